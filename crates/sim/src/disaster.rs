@@ -2,13 +2,14 @@
 //!
 //! Each hazard comes in some of the runs: a node elsewhere that alone copied the region's last
 //! writes, and is down until the new log has grown; parts of the region that were not destroyed;
-//! an old disk that turns up later; an operator who is interrupted; and a second disaster.
+//! an old disk that turns up later; an operator who is interrupted; and a second disaster. In an
+//! [`erosion`], the disks elsewhere that hold the region's log are wiped first, as fast as is allowed.
 
 use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use meridian_model::{Peer, Region};
+use meridian_model::{Peer, Region, Stripe};
 use meridian_protocol::rebuild::{Rebuild, Roll, Step};
 
 use crate::clients::{self, probe};
@@ -23,6 +24,8 @@ const LOAD: Duration = Duration::from_secs(9);
 const OPERATOR_PACE: Duration = Duration::from_millis(50);
 /// The operator gives up after this many steps, and runs the command again.
 const OPERATOR_STEPS: u64 = 100;
+/// How long a wiped replica is given to claim that it has caught up, without the records to do so.
+const TEMPTATION: Duration = Duration::from_millis(1_500);
 
 struct Disaster {
     sim: Sim,
@@ -67,6 +70,50 @@ pub(crate) async fn tell(sim: &Sim, faults: &[Fault]) -> Vec<Handle> {
     let lost = world.oracle.lost_acks();
     world.tally.add("rebuild: regional acks lost", lost as u64);
     world.await_within("the clients to finish", LOAD * 2 + CONVERGENCE);
+    tasks
+}
+
+/// Only two replicas abroad are let copy a region's log, which is enough to fold it. Each is then
+/// wiped, once the last says that it has caught up, and then the region is destroyed.
+pub(crate) async fn erosion(sim: &Sim) -> Vec<Handle> {
+    let (nemesis, mut dice, cluster) = (Nemesis::new(sim), sim.dice(), &sim.plan.cluster);
+    let tasks = clients::start(sim, sim.now() + LOAD);
+    sim.world().await_within("a region to be rebuilt", LOAD * 2 + CONVERGENCE);
+    let victim = nemesis.choose_victim();
+    let region = regions_of_nodes(cluster)[victim];
+    let eroded = dice.chance(0.7).then(|| Stripe(dice.below(cluster.stripes().len()) as u16));
+    let holds_it = |peer: &Peer| match *peer {
+        Peer::Stripe { stripe, .. } => eroded == Some(stripe),
+        Peer::Hub { .. } => eroded.is_none(),
+        _ => false,
+    };
+    let abroad: Vec<Peer> =
+        cluster.peers().filter(holds_it).filter(|peer| peer.region() != region).collect();
+    let mut others = abroad.clone();
+    let keepers = [(); 2].map(|()| others.remove(dice.below(others.len())));
+    others.iter().for_each(|peer| sim.world().starve(*peer, Some(region)));
+    sim.sleep(dice.millis(1_000..=3_000)).await;
+    for keeper in keepers {
+        sim.world().starve(keeper, Some(region));
+        let wipe = nemesis.clone();
+        let wiped = sim.spawn(async move {
+            wipe.spoil(vec![(keeper, Backup::default())], Duration::ZERO).await
+        });
+        for fed in [&[keeper][..], &abroad] {
+            sim.sleep(TEMPTATION).await;
+            if nemesis.has_bad_disk() {
+                fed.iter().for_each(|peer| sim.world().starve(*peer, None));
+            }
+        }
+        sim.join(&[wiped]).await;
+    }
+    sim.world().tally.note("rebuild: the other copies were wiped first");
+    let mut disaster = Disaster { sim: sim.clone(), nemesis, dice, absent: Rc::default() };
+    disaster.destroy(victim, region).await;
+    abroad.iter().for_each(|peer| sim.world().starve(*peer, None));
+    disaster.rebuild(region).await;
+    disaster.await_recovery().await;
+    sim.world().await_within("the clients to finish", LOAD + CONVERGENCE);
     tasks
 }
 
@@ -142,7 +189,7 @@ impl Disaster {
                 world.swap_disk(*peer, Backup::default());
             }
         }
-        self.sim.world().oracle.destroyed(region);
+        self.sim.world().destroyed(region);
         self.sim.sleep(self.dice.millis(0..=1_500)).await;
         peers.iter().for_each(|peer| self.sim.world().restart(*peer));
     }

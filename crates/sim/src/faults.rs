@@ -323,6 +323,10 @@ impl Nemesis {
         }
     }
 
+    pub(crate) fn has_bad_disk(&self) -> bool {
+        !self.weakened.borrow().is_empty()
+    }
+
     /// `None` if the peer has no disk, or nothing that could stand in for it.
     fn group(&self, peer: Peer) -> Option<Group> {
         let (regions, lanes) = (self.cluster().regions().len(), self.cluster().lanes().len());

@@ -62,6 +62,8 @@ pub(crate) enum Scenario {
     Storm { faults: Vec<Fault>, gap: Duration, length: Duration },
     /// A region is destroyed and rebuilt. With no other faults, the other regions may not stall.
     Disaster { faults: Vec<Fault> },
+    /// The same, just after the only other copies of its log have been wiped in turn.
+    Erosion,
 }
 
 impl Plan {
@@ -110,7 +112,9 @@ impl Plan {
             (plan.weather, plan.cramped) = (draw_weather(dice, false), false);
         }
         plan.habits.extend([Habit::Write(Ack::Regional), Habit::Resend, Habit::Read]);
-        Self { scenario: Scenario::Disaster { faults }, ..plan }
+        let erodes = faults.is_empty() && plan.cluster.lanes().len() > 1 && dice.chance(0.3);
+        let scenario = if erodes { Scenario::Erosion } else { Scenario::Disaster { faults } };
+        Self { scenario, ..plan }
     }
 
     pub(crate) fn round_trip(&self, from: Region, to: Region) -> Duration {

@@ -31,6 +31,7 @@ pub(crate) async fn tell(sim: Sim) {
         Scenario::Single(fault) => single(&sim, fault).await,
         Scenario::Storm { faults, gap, length } => storm(&sim, &faults, gap, length).await,
         Scenario::Disaster { faults } => disaster::tell(&sim, &faults).await,
+        Scenario::Erosion => disaster::erosion(&sim).await,
     };
     sim.join(&tasks).await;
     sim.world().network.weather = Weather::default();

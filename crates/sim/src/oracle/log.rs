@@ -48,6 +48,11 @@ impl Log {
         self.folded[region.index()].origin
     }
 
+    /// How many of a region's blocks are folded.
+    pub(super) fn blocks(&self, region: Region) -> BlockNumber {
+        self.folded[region.index()].number
+    }
+
     /// How much of a region's stripe is folded.
     pub(super) fn length(&self, region: Region, stripe: Stripe) -> Length {
         self.lengths.get(&(region, stripe)).copied().unwrap_or_default()

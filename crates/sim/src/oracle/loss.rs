@@ -1,15 +1,29 @@
 //! What may be lost with a destroyed region, and nothing more: the writes in its log that were not
 //! folded when that log was closed. A bookmark that covers one must be refused.
 
-use meridian_model::{BlockId, Bookmark, Origin, Region};
-use meridian_protocol::disk::TapeId;
+use meridian_model::{BlockId, Bookmark, Origin, Peer, Region};
+use meridian_protocol::disk::{Recovered, TapeId};
+use meridian_replication::Tape;
 
-use super::Oracle;
+use super::{Oracle, ledger};
 
 impl Oracle {
-    /// Every disk of the region is gone.
-    pub(crate) fn destroyed(&mut self, region: Region) {
-        self.destroyed.insert(self.log.origin(region));
+    /// Every disk of the region is gone, so all that is folded of its log must be on the others.
+    pub(crate) fn destroyed(&mut self, region: Region, others: &[(Peer, Recovered)]) {
+        let log = self.log.origin(region);
+        self.destroyed.insert(log);
+        let blocks = ((TapeId::Blocks(log), None), self.log.blocks(region).into());
+        let batches = |stripe| {
+            ((TapeId::Batches(log), Some(stripe)), self.log.length(region, stripe).batches.into())
+        };
+        for (reel @ (tape, _), folded) in self.cluster().stripes().map(batches).chain([blocks]) {
+            let copies = others.iter().filter(|(holder, _)| ledger::reel(*holder, tape) == reel);
+            let left = copies.map(|(_, disk)| Tape::open(tape, disk, 0).head()).max();
+            assert!(
+                left >= Some(folded),
+                "the last copy is gone: {reel:?} is folded through {folded}, and left through {left:?}"
+            );
+        }
     }
 
     pub(crate) fn is_yet_to_open(&self, log: Origin) -> bool {

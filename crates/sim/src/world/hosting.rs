@@ -8,7 +8,7 @@ use meridian_model::{Index, Origin, Peer, codec};
 use meridian_protocol::disk::{Change, SyncId, TapeId};
 use meridian_protocol::status::{GroupStatus, Status};
 use meridian_protocol::timing::HEARTBEAT;
-use meridian_protocol::{Boot, Effect, Input, Message};
+use meridian_protocol::{Boot, Effect, Flow, Input, Message};
 use meridian_stores::{Desk, Job};
 
 use super::clock::Clock;
@@ -131,6 +131,12 @@ impl World {
 
     fn send(&mut self, pid: Pid, to: Peer, mut message: Message) {
         let (now, receiver) = (self.now(), self.pid(to));
+        if let Message::Flow(TapeId::Batches(log) | TapeId::Blocks(log), Flow::Records { .. }) =
+            &message
+            && self.processes[receiver].starved_of == Some(log.region)
+        {
+            return;
+        }
         if self.dice.chance(ENCODED) {
             let bytes = codec::encode(&message);
             self.trace.absorb(now, &bytes);

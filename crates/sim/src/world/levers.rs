@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use meridian_gateway::CallId;
-use meridian_model::Peer;
 use meridian_model::api::Code;
+use meridian_model::{Peer, Region};
 use meridian_protocol::Input;
 use meridian_stores::{MemoryDisk, StoreError};
 
@@ -59,6 +59,20 @@ impl World {
     pub(crate) fn free_disk(&mut self, peer: Peer) {
         self.restore_disk_speed(peer);
         self.arrive(self.pid(peer), Arrival::Input(Input::Cramped(false)));
+    }
+
+    /// From now on it gets no records of this region's log; with `None`, it gets everything.
+    pub(crate) fn starve(&mut self, peer: Peer, of: Option<Region>) {
+        self.tell(format_args!("{peer} is starved of {of:?}"));
+        let pid = self.pid(peer);
+        self.processes[pid].starved_of = of;
+    }
+
+    /// Every disk of the region has just been lost. The oracle is shown what is left elsewhere.
+    pub(crate) fn destroyed(&mut self, region: Region) {
+        let abroad = self.processes.iter().filter(|process| process.peer.region() != region);
+        let disks: Vec<_> = abroad.map(|it| (it.peer, it.tapes.recover())).collect();
+        self.oracle.destroyed(region, &disks);
     }
 
     pub(crate) fn leap_clock(&mut self, peer: Peer, span: Duration) {

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use meridian_gateway::{CallId, Gateway};
 use meridian_model::api::Request;
-use meridian_model::{Index, Instant, Peer};
+use meridian_model::{Index, Instant, Peer, Region};
 use meridian_protocol::disk::TapeId;
 use meridian_protocol::status::Status;
 use meridian_protocol::{Boot, Input, Role};
@@ -52,6 +52,8 @@ pub(super) struct Process {
     pub(super) down: u8,
     pub(super) paused: u8,
     pub(super) slowed: u8,
+    /// It is sent none of this region's log, as if the link for bulk data were very slow.
+    pub(super) starved_of: Option<Region>,
     pub(super) life: Option<Life>,
 }
 
@@ -78,7 +80,17 @@ impl Process {
     pub(super) fn new(plan: &Plan, peer: Peer) -> Self {
         let node = plan.cluster.host(peer).expect("the cluster lists only roles that it places");
         let (tapes, rows) = Default::default();
-        Self { peer, node, tapes, rows, down: 0, paused: 0, slowed: 0, life: None }
+        Self {
+            peer,
+            node,
+            tapes,
+            rows,
+            down: 0,
+            paused: 0,
+            slowed: 0,
+            starved_of: None,
+            life: None,
+        }
     }
 
     pub(super) fn start(
