@@ -51,7 +51,7 @@ they saved, 31,900 rejections, 24,000 repeated verdicts and 720 expiries.
 
 ## Planted bugs
 
-Nine are in the real code, behind a feature that only the simulator's tests turn on
+They are in the real code, behind a feature that only the simulator's tests turn on
 ([`planted.rs`](../crates/protocol/src/planted.rs)). Each must be caught by the check that is meant
 for it, on a seed that passes without it. When they were planted, none took more than seven seeds.
 

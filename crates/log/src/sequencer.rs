@@ -96,13 +96,19 @@ impl Sequencer {
         self.sum.entries
     }
 
+    /// For each stripe, what the sealed blocks cover.
+    pub fn lengths(&self) -> &[Length] {
+        &self.sum.lengths
+    }
+
     pub fn on_report(&mut self, from: Peer, stripe: Stripe, report: &Report) {
         let news = &mut self.stripes[stripe.index()];
         // What is sealed is there for ever, so a length that no stripe can have is left out.
-        let Length { batches, writes, bytes } = report.length;
+        let Length { batches, writes, bytes, turnovers } = report.length;
         let is_possible = writes >= news.length.writes
             && (news.length.bytes..MOST_STRIPE_BYTES).contains(&bytes)
-            && writes.0 <= bytes;
+            && writes.0 <= bytes
+            && turnovers <= batches.0;
         if batches > news.length.batches && is_possible {
             news.length = report.length;
         }

@@ -105,7 +105,7 @@ fn news_of_an_offset_acks_no_write_that_is_uncommitted() {
     let mut leader = Leader::elected();
     leader.write(Ack::Regional, 8);
     leader.write(Ack::Global, 8);
-    let to = Length { batches: BatchNumber(2), writes: StripeOffset(2), bytes: 100 };
+    let to = Length { batches: BatchNumber(2), writes: StripeOffset(2), bytes: 100, turnovers: 1 };
     let growth = Growth { stripe: Stripe(0), from: Length::default(), to };
     let run = Run { origin: Origin::default(), growth, first: Position(7) };
     let hear = |leader: &mut Leader| {

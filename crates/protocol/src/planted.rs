@@ -29,6 +29,8 @@ pub enum Bug {
     ForgetTestament,
     /// A gateway serves a bookmark whose regional acks were lost with their region.
     IgnoreLoss,
+    /// A wiped stripe replica is called caught up before it has the other regions' batches again.
+    SkipRestocking,
 }
 
 #[cfg(feature = "planted-bugs")]

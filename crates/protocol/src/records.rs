@@ -69,6 +69,9 @@ pub struct Length {
     pub batches: BatchNumber,
     pub writes: StripeOffset,
     pub bytes: u64,
+    /// The batches that Raft added: one for each new leader, and a voucher for each restart. A
+    /// replica that has counted fewer may have lost its disk since.
+    pub turnovers: u64,
 }
 
 /// One step of a regional log.

@@ -59,6 +59,8 @@ pub struct StripeStatus {
     pub group: GroupStatus,
     /// How far its feed goes.
     pub fed: Mark,
+    /// Since it started, it has made sure of having everything that it may have had before.
+    pub restocked: bool,
     /// Writes that it has taken and not yet answered.
     pub waiting: u64,
     pub room: Room,
@@ -150,7 +152,11 @@ impl Status {
             Self::Hub(hub) if hub.room != Room::Ample => on_disk(hub.room),
             Self::Hub(hub) if hub.health == Health::CutOff => in_region(hub.health),
             Self::Hub(hub) => self.groups().find_map(in_group).or(in_region(hub.health)),
-            Self::Stripe(stripe) => on_disk(stripe.room).or(in_group(&stripe.group)),
+            Self::Stripe(stripe) => {
+                let restocking = "has restarted, and may still lack other regions' writes";
+                let in_cluster = (!stripe.restocked).then_some(restocking);
+                on_disk(stripe.room).or(in_group(&stripe.group)).or(in_cluster)
+            }
             Self::Gateway(gateway) => in_region(gateway.health),
             Self::Store(store) => match store.activity {
                 Activity::Following => None,

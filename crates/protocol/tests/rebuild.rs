@@ -42,9 +42,13 @@ fn status(peer: Peer, epoch: Epoch, leader: Peer) -> Option<(Peer, Status)> {
             round_trips: Vec::new(),
             room,
         }),
-        Peer::Stripe { .. } => {
-            Status::Stripe(StripeStatus { group: group(None), fed: mark, waiting: 0, room })
-        }
+        Peer::Stripe { .. } => Status::Stripe(StripeStatus {
+            group: group(None),
+            fed: mark,
+            restocked: false,
+            waiting: 0,
+            room,
+        }),
         Peer::Store { .. } | Peer::Gateway { .. } => return None,
     };
     Some((peer, status))

@@ -32,6 +32,11 @@ impl DiskQueue {
         SyncId(self.issued.0 + 1)
     }
 
+    /// The sync that makes everything durable that has been pushed so far.
+    pub fn so_far(&self) -> SyncId {
+        SyncId(self.issued.0 + u64::from(!self.changes.is_empty()))
+    }
+
     /// Somebody is waiting for what has been pushed.
     pub fn hurry(&mut self) {
         self.urgent = true;

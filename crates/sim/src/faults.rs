@@ -1,7 +1,7 @@
 //! The faults. Each is a short story: break something, wait, and mend it.
 //!
 //! They stay within what PROMISES.md allows. That limits only bad disks: a replica group has one
-//! at a time, until that replica is vouched for again.
+//! at a time, until that replica says that it has caught up.
 
 use std::cell::RefCell;
 use std::collections::BTreeSet;
@@ -313,6 +313,9 @@ impl Nemesis {
         let is_sound = |status: &Status| match status {
             Status::Store(store) => {
                 store.activity != Activity::Seeding && store.applied.position >= head
+            }
+            Status::Stripe(stripe) => {
+                stripe.group.standing == Standing::Vouched && stripe.restocked
             }
             _ => status.groups().all(|group| group.standing == Standing::Vouched),
         };

@@ -78,3 +78,8 @@ fn a_rebuilt_region_that_forgets_its_requests() {
 fn a_bookmark_for_lost_writes_that_is_honoured() {
     assert_caught_from(DISASTERS, Bug::IgnoreLoss, "read your writes");
 }
+
+#[test]
+fn a_wiped_replica_called_caught_up_without_the_other_regions_batches() {
+    assert_caught_from(DISASTERS, Bug::SkipRestocking, "the last copy is gone");
+}

@@ -53,6 +53,7 @@ impl State {
         let batch = Batch::open(data);
         self.length.batches += 1;
         self.length.bytes += data.len() as u64;
+        self.length.turnovers += u64::from(data.is_empty());
         self.time = batch.time.max(self.time);
         for Update { stamp, .. } in &batch.updates {
             self.length.writes += 1;
@@ -103,6 +104,11 @@ impl StripeLog {
     /// What is committed.
     pub fn length(&self) -> Length {
         self.state.length
+    }
+
+    /// What is known to have its place in the global log.
+    pub fn placed(&self) -> Length {
+        self.places.placed()
     }
 
     pub fn awaits_seal(&self) -> bool {

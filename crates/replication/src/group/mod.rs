@@ -159,6 +159,14 @@ impl Group {
         self.standing
     }
 
+    /// Whether it is vouched for, and has decided a record of its present leader's. Unless its disk
+    /// was known to be good, it has then decided one that is newer than its boot.
+    pub fn is_current(&self) -> bool {
+        self.standing == Standing::Vouched
+            && self.leader_index().is_some()
+            && self.tape().term(self.committed) == self.term()
+    }
+
     pub fn term(&self) -> u64 {
         self.node.raft.term
     }

@@ -49,6 +49,7 @@ impl Hub {
             logs.publisher.retarget(logs.own_tape());
             // What it knew of its health was measured in the old log's blocks.
             (self.vitals, self.relief) = (Vitals::new(now), Relief::default());
+            self.lane.forget_holdings();
         }
     }
 }

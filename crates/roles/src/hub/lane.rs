@@ -1,7 +1,7 @@
 //! What a hub knows of its region's stripe replicas.
 
 use meridian_model::{BatchNumber, Cluster, Epoch, Instant, Lane, Origin, Peer, Region, Stripe};
-use meridian_protocol::records::Growth;
+use meridian_protocol::records::{Growth, Length};
 use meridian_protocol::timing::SILENCE;
 use meridian_protocol::{Leader, Report, Room};
 
@@ -12,6 +12,8 @@ struct Replica {
     heard: Option<Instant>,
     /// For each region.
     held: Vec<(Epoch, BatchNumber)>,
+    /// The stripe's, as it had counted them when it said so.
+    turnovers: u64,
     room: Room,
 }
 
@@ -29,6 +31,8 @@ pub(super) struct LaneView {
     /// By stripe, and then by lane.
     replicas: Vec<Vec<Replica>>,
     leaders: Vec<Option<Leader>>,
+    /// For each stripe, those in sealed blocks.
+    turnovers: Vec<u64>,
 }
 
 impl LaneView {
@@ -39,14 +43,32 @@ impl LaneView {
             lanes: lanes_from(cluster, lane).collect(),
             replicas: vec![vec![Replica::default(); cluster.lanes().len()]; stripes],
             leaders: vec![None; stripes],
+            turnovers: vec![0; stripes],
         }
     }
 
     pub(super) fn on_report(&mut self, now: Instant, stripe: Stripe, lane: Lane, report: Report) {
         let leader = &mut self.leaders[stripe.index()];
         *leader = report.leads.map(|term| Leader { term, lane }).max(*leader);
+        let Report { held, length: Length { turnovers, .. }, room, .. } = report;
         self.replicas[stripe.index()][lane.index()] =
-            Replica { heard: Some(now), held: report.held, room: report.room };
+            Replica { heard: Some(now), held, turnovers, room };
+    }
+
+    /// Takes in how far each stripe is sealed. Returns whether a replica may have restarted, which
+    /// voids whatever was concluded from [`Self::holds`].
+    pub(super) fn on_sealed(&mut self, lengths: &[Length]) -> bool {
+        let turnovers = lengths.iter().map(|length| length.turnovers);
+        let is_news = !turnovers.clone().eq(self.turnovers.iter().copied());
+        if is_news {
+            self.turnovers = turnovers.collect();
+        }
+        is_news
+    }
+
+    /// The region's log has been cut back, so the turnovers in old reports mean nothing.
+    pub(super) fn forget_holdings(&mut self) {
+        self.replicas.iter_mut().flatten().for_each(|replica| replica.held.clear());
     }
 
     pub(super) fn leaders(&self) -> &[Option<Leader>] {
@@ -63,12 +85,15 @@ impl LaneView {
     /// lane has synced them, or else both of the others have. Either way, two hubs that say yes
     /// stand for two different disks. The region's own batches are on a majority of its disks
     /// before any block names them. A replica that has yet to hear of a closing may hold other
-    /// batches under the same numbers, and does not count.
+    /// batches under the same numbers, and does not count. Nor does a report from before the
+    /// stripe's last turnover, which may be about a disk that is gone.
     pub(super) fn holds(&self, origin: Origin, growth: &Growth) -> bool {
         let has = |lane: &Lane| {
             let replica = &self.replicas[growth.stripe.index()][lane.index()];
             let held = replica.held.get(origin.region.index());
-            held.is_some_and(|(epoch, last)| *epoch >= origin.epoch && *last >= growth.to.batches)
+            let covers =
+                |&(epoch, last): &(Epoch, _)| epoch >= origin.epoch && last >= growth.to.batches;
+            replica.turnovers >= self.turnovers[growth.stripe.index()] && held.is_some_and(covers)
         };
         let (own, others) = self.lanes.split_first().expect("there is at least one lane");
         origin.region == self.region || has(own) || (!others.is_empty() && others.iter().all(has))
@@ -79,5 +104,41 @@ impl LaneView {
         let is_alive = move |lane: &Lane| self.replicas[stripe.index()][lane.index()].is_alive(now);
         let replica = move |lane| Peer::Stripe { region: self.region, stripe, lane };
         self.lanes.iter().copied().filter(is_alive).map(replica)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use meridian_model::ClusterId;
+    use meridian_model::cluster::ClusterFile;
+
+    use super::*;
+
+    #[test]
+    fn a_report_from_before_a_restart_backs_nothing_once_the_voucher_is_sealed() {
+        let file = ClusterFile::compact(ClusterId(1), &["east", "central", "west"], 3, 1);
+        let mut view = LaneView::new(&Cluster::new(file).unwrap(), Region(0), Lane(0));
+        let after = |turnovers| Length { turnovers, ..Length::default() };
+        let report = |turnovers| Report {
+            epoch: Epoch(0),
+            leads: None,
+            length: after(turnovers),
+            awaits_seal: false,
+            held: vec![(Epoch(0), BatchNumber(7)); 3],
+            room: Room::Ample,
+        };
+        let to = Length { batches: BatchNumber(7), ..Length::default() };
+        let growth = Growth { stripe: Stripe(0), from: Length::default(), to };
+        let holds = |view: &LaneView| view.holds(Origin::first(Region(2)), &growth);
+
+        view.on_sealed(&[after(1)]);
+        view.on_report(Instant::ZERO, Stripe(0), Lane(0), report(1));
+        assert!(holds(&view) && !view.on_sealed(&[after(1)]));
+
+        assert!(view.on_sealed(&[after(2)]) && !holds(&view));
+        view.on_report(Instant::ZERO, Stripe(0), Lane(0), report(1));
+        assert!(!holds(&view), "a late copy of an old report counts");
+        view.on_report(Instant::ZERO, Stripe(0), Lane(0), report(2));
+        assert!(holds(&view));
     }
 }

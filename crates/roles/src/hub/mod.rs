@@ -300,8 +300,14 @@ impl Hub {
     }
 
     /// Moves each region's `ready` past the blocks whose batches this lane holds. Returns whether
-    /// it stopped early.
+    /// it stopped early. It starts again from the last ruling when a replica may have lost its disk.
     fn find_ready(&mut self) -> bool {
+        if self.lane.on_sealed(self.logs.sequencer.lengths()) {
+            let abroad = self.logs.mirrors.iter().zip(&mut self.logs.ready);
+            abroad
+                .filter(|(mirror, _)| mirror.is_some())
+                .for_each(|(_, it)| *it = BlockNumber::ZERO);
+        }
         let mut unfinished = false;
         for region in self.cluster.regions() {
             let (blocks, origin) = (self.logs.of(region.index()), self.logs.origin(region));

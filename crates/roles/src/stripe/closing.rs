@@ -54,6 +54,7 @@ impl StripeReplica {
         } else {
             batches.log.succeed(log.next().epoch, now, &mut self.disk);
             batches.publisher.retarget(batches.own_tape());
+            self.restock.start_again();
             // The feed so far names batches that are now gone.
             self.shares.tape.trim(self.fed.fold.into(), &mut self.disk);
             let runs = self.milestones.runs_through(self.fed.fold, log.region);

@@ -4,6 +4,7 @@
 mod closing;
 mod feed;
 mod reports;
+mod restock;
 mod screening;
 mod upkeep;
 
@@ -26,6 +27,7 @@ use meridian_replication::{
 use self::closing::Succession;
 use self::feed::Feed;
 use self::reports::Reports;
+use self::restock::Restock;
 use self::screening::Screening;
 use self::upkeep::Milestones;
 use crate::{Budget, lanes_from};
@@ -117,6 +119,7 @@ pub struct StripeReplica {
     reports: Reports,
     milestones: Milestones,
     succession: Succession,
+    restock: Restock,
     retention: Retention,
     /// What every region's stores of this stripe have saved.
     saved: BTreeMap<Peer, FoldNumber>,
@@ -194,6 +197,7 @@ impl StripeReplica {
             reports: Reports::new(&cluster, home, lane),
             milestones,
             succession: Succession::default(),
+            restock: Restock::default(),
             retention: Retention::new(peers.into_iter().chain(stores), shares.tape.base().into()),
             shares,
             saved: BTreeMap::new(),
@@ -296,6 +300,7 @@ impl StripeReplica {
 
     fn on_synced(&mut self, sync: SyncId, effects: &mut Vec<Effect>) {
         self.batches.log.group.on_synced(sync, effects);
+        self.restock.on_synced(sync);
         for mirror in self.batches.mirrors.iter_mut().flatten().chain([&mut self.shares]) {
             mirror.tape.on_synced(sync);
         }
@@ -305,6 +310,7 @@ impl StripeReplica {
         self.batches.log.tick(now, &mut self.disk, effects);
         self.notice_rebases();
         self.unfinished = self.advance();
+        self.restock.tick(&self.batches.log, &self.disk);
         self.screening.answer(now, &self.batches, effects);
         self.batches.log.send_acks(effects);
 
@@ -428,8 +434,13 @@ impl Role for StripeReplica {
 
     fn status(&self, _now: Instant) -> Status {
         let log = &self.batches.log;
-        let (waiting, room) = (log.waiting() as u64, self.room());
-        Status::Stripe(StripeStatus { group: log.group.status(), fed: self.fed, waiting, room })
+        Status::Stripe(StripeStatus {
+            group: log.group.status(),
+            fed: self.fed,
+            restocked: self.restock.is_done(),
+            waiting: log.waiting() as u64,
+            room: self.room(),
+        })
     }
 }
 

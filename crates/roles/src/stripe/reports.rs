@@ -43,7 +43,8 @@ impl Reports {
         effects: &mut Vec<Effect>,
     ) {
         let last = self.last.as_ref().unwrap_or(&report);
-        let for_all = is_heartbeat || (last.leads, last.room) != (report.leads, report.room);
+        let state = |report: &Report| (report.leads, report.room, report.length.turnovers);
+        let for_all = is_heartbeat || state(last) != state(&report);
         let has_grown = last.length != report.length || (report.awaits_seal && !last.awaits_seal);
         let for_sequencer = report.leads.is_some() && has_grown;
         let mut abroad = (0..report.held.len()).filter(|region| *region != self.region.index());

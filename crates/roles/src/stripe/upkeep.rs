@@ -77,8 +77,7 @@ impl Milestones {
             let batches = &mut self.batches[run.origin.region.index()];
             *batches = run.growth.to.batches.max(*batches);
             let last = self.last_runs.entry(run.origin.region).or_default();
-            if last.back().is_none_or(|(_, known)| known.first < run.first)
-                && run.growth.writes() > 0
+            if last.back().is_none_or(|(_, known)| known.growth.to.batches < run.growth.to.batches)
             {
                 last.push_back((fold, *run));
             }

@@ -71,7 +71,8 @@ impl World {
     /// Every disk of the region has just been lost. The oracle is shown what is left elsewhere.
     pub(crate) fn destroyed(&mut self, region: Region) {
         let abroad = self.processes.iter().filter(|process| process.peer.region() != region);
-        let disks: Vec<_> = abroad.map(|it| (it.peer, it.tapes.recover())).collect();
+        let disks: Vec<_> =
+            abroad.map(|it| (it.peer, Disk::holding(it.tapes.image()).recover())).collect();
         self.oracle.destroyed(region, &disks);
     }
 
