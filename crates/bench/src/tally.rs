@@ -49,6 +49,8 @@ pub(crate) struct Work {
     pub rejections: u64,
     pub commits: u64,
     pub commits_within_1s: u64,
+    /// Commits on the ten busiest containers.
+    pub busiest_commits: u64,
 }
 
 impl std::ops::AddAssign for Work {
@@ -61,6 +63,7 @@ impl std::ops::AddAssign for Work {
         self.rejections += other.rejections;
         self.commits += other.commits;
         self.commits_within_1s += other.commits_within_1s;
+        self.busiest_commits += other.busiest_commits;
     }
 }
 

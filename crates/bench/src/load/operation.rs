@@ -19,6 +19,8 @@ use crate::tally::{Class, Sample, Work};
 use crate::workload::Plan;
 
 const OWN_WRITE_SHARE: f64 = 0.1;
+/// The hot containers whose commits are also counted apart.
+const BUSIEST: u64 = 10;
 const PAGE: u32 = 100;
 /// The pause before each resend of a request whose outcome is unknown.
 const RESEND_PAUSE: std::ops::Range<Duration> = Duration::from_secs(1)..Duration::from_secs(3);
@@ -125,6 +127,11 @@ impl Running {
     pub(super) fn hot_container(&mut self) -> Entity {
         let nth = self.mix.hot_containers.draw(&mut self.rng);
         Kind::Container.numbered(self.mix.plan.container(self.arrival.due, nth))
+    }
+
+    pub(super) fn is_busiest(&self, container: Entity) -> bool {
+        let mut busiest = (1..=BUSIEST).map(|rank| self.mix.hot_containers.ranked(rank));
+        busiest.any(|nth| self.mix.plan.container(self.arrival.due, nth) == container.number)
     }
 
     pub(super) fn any(&mut self, kind: Kind) -> Entity {

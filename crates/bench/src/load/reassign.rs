@@ -17,6 +17,7 @@ const TRUCKS: u32 = 100_000;
 
 struct Move {
     container: Key,
+    is_busiest: bool,
     slot: Key,
     /// Their `status` is read, and their `truck` set.
     shipments: Vec<Key>,
@@ -94,10 +95,12 @@ impl Running {
         // One that fails before it learns of its slot counts against the share that committed.
         self.work.slot_free = 1;
         if self.rng.random_bool(self.mix.plan.workload.transactions.conditional_share) {
-            self.by_conditions(&wanted).await
+            self.by_conditions(&wanted).await?;
         } else {
-            self.by_reading(&wanted).await
+            self.by_reading(&wanted).await?;
         }
+        self.work.busiest_commits = if wanted.is_busiest { self.work.commits } else { 0 };
+        Ok(())
     }
 
     fn draw_move(&mut self) -> Move {
@@ -116,6 +119,7 @@ impl Running {
         shipments.iter().for_each(|shipment| self.mix.notes.touch(*shipment));
         Move {
             container: container.key(),
+            is_busiest: self.is_busiest(container),
             slot: self.any(Kind::Slot).key(),
             shipments: shipments.into_iter().map(|n| Kind::Shipment.numbered(n).key()).collect(),
             truck: format!("truck/{}", self.rng.random_range(0..TRUCKS)).into(),
@@ -142,12 +146,26 @@ impl Running {
             }
             match self.attempt(wanted.as_seen_in(&view)).await? {
                 Outcome::Committed { .. } => return Ok(()),
+                Outcome::Rejected { .. } if self.back_off().await => {
+                    view = self.look(wanted).await?
+                }
                 Outcome::Rejected { position, conflicts } => view.move_to(position, conflicts),
                 Outcome::Expired { .. } => view = self.look(wanted).await?,
                 Outcome::Declined { .. } => return Err(WRONG_REPLY),
             }
         }
         self.find_taken(self.work.attempts == 0)
+    }
+
+    /// Returns whether the workload has callers back off.
+    async fn back_off(&mut self) -> bool {
+        let first = Duration::from_secs_f64(self.mix.plan.workload.transactions.backoff_ms / 1e3);
+        if !first.is_zero() {
+            let most = first * (1 << (self.work.rejections - 1).min(10));
+            let rested = tokio::time::Instant::now() + most.mul_f64(self.rng.random());
+            tokio::time::sleep_until(rested.min(self.deadline.into())).await;
+        }
+        !first.is_zero()
     }
 
     /// That the slot is taken is a final answer too.

@@ -19,7 +19,7 @@ use serde::Serialize;
 
 use crate::faults::Episode;
 use crate::monitor::Sweep;
-use crate::tally::{Class, Tally};
+use crate::tally::{Class, Tally, Work};
 use crate::waits::Waits;
 use crate::workload::Plan;
 pub use recovery::Recovery;
@@ -101,7 +101,10 @@ pub struct Hot {
     /// A share of those that found their slot free.
     pub committed_within_1s: f64,
     pub attempts_per_commit: f64,
+    pub commits_per_s: f64,
     pub commit_share: ByRegion,
+    /// On the ten busiest containers.
+    pub busiest_commit_share: ByRegion,
 }
 
 #[derive(Clone, Debug, Serialize)]
@@ -213,7 +216,11 @@ impl Figures<'_> {
         let classes = [Class::Cold, Class::Hot];
         let [cold, hot] = classes.map(|class| self.tally.work(class, None));
         let offered = classes.map(|class| self.tally.waits(class, None).count());
-        let hot_commits = |region| self.tally.work(Class::Hot, Some(region)).commits;
+        let hot_share = |count: fn(Work) -> u64| {
+            by_region(self.plan, |at| {
+                ratio(count(self.tally.work(Class::Hot, Some(at))), count(hot))
+            })
+        };
         Transactions {
             offered_per_s: self.per_s(offered.iter().sum()),
             commits_per_s: self.per_s(cold.commits + hot.commits),
@@ -229,7 +236,9 @@ impl Figures<'_> {
                 p99_ms: self.quantiles(Class::Hot, 0.99),
                 committed_within_1s: ratio(hot.commits_within_1s, hot.slot_free),
                 attempts_per_commit: ratio(hot.attempts, hot.commits),
-                commit_share: by_region(self.plan, |at| ratio(hot_commits(at), hot.commits)),
+                commits_per_s: self.per_s(hot.commits),
+                commit_share: hot_share(|work| work.commits),
+                busiest_commit_share: hot_share(|work| work.busiest_commits),
             },
         }
     }

@@ -2,7 +2,7 @@
 
 use std::fmt::{self, Display, Formatter};
 
-use super::{ByRegion, Report};
+use super::{ByRegion, Hot, Report};
 
 /// A figure to one decimal place, or `never` if it is infinite.
 struct Figure(f64);
@@ -42,6 +42,12 @@ impl Report {
             100.0 * transactions.hot.committed_within_1s,
             transactions.hot.attempts_per_commit
         )?;
+        let percent = |shares: &ByRegion| {
+            list(run.regions.iter().map(|name| format!("{name} {:.1}%", 100.0 * shares[name])))
+        };
+        let Hot { commits_per_s, commit_share, busiest_commit_share, .. } = &transactions.hot;
+        writeln!(f, "hot commits   {commits_per_s:.0}/s: {}", percent(commit_share))?;
+        writeln!(f, "ten busiest   {}", percent(busiest_commit_share))?;
         writeln!(f, "reads         {:.0}/s answered", self.reads.answered_per_s)?;
         let failures = self.failures.iter().map(|(cause, count)| format!("{count} {cause}"));
         writeln!(f, "no answer     {}", list(failures))?;

@@ -76,6 +76,8 @@ pub struct Transactions {
     pub hot_unscaled: bool,
     #[serde(default)]
     pub think_ms: f64,
+    #[serde(default)]
+    pub backoff_ms: f64,
     #[serde(default = "default_deadline_ms")]
     pub deadline_ms: f64,
     #[serde(default)]
@@ -133,6 +135,7 @@ impl Workload {
             ("transactions.hot_zipf", transactions.hot_zipf, 100.0),
             ("transactions.hot_moves_every_s", transactions.hot_moves_every_s, MOST_SECONDS),
             ("transactions.think_ms", transactions.think_ms, MOST_SECONDS * 1e3),
+            ("transactions.backoff_ms", transactions.backoff_ms, MOST_SECONDS * 1e3),
             ("transactions.deadline_ms", transactions.deadline_ms, MOST_SECONDS * 1e3),
             ("transactions.conditional_share", transactions.conditional_share, 1.0),
             ("reads.gets_per_s", reads.gets_per_s, 1e12),
