@@ -1,7 +1,12 @@
 //! A file that the manifest names, with the size and checksum that it must have.
 
+use std::ops::Range;
+
 use bytes::Bytes;
+use meridian_model::codec;
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::shelf::{Shelf, damaged};
 use crate::store::SCRUB_BYTES;
@@ -12,6 +17,18 @@ pub(super) struct File {
     pub(super) path: String,
     pub(super) bytes: u64,
     pub(super) crc32c: u32,
+}
+
+/// Ties a sealed part of a file to whatever points at it. A seal shows only that the part is
+/// sound, and so is the same part of another archive's file. This is no CRC, since all sealed
+/// bytes have the same one.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Hallmark(u32);
+
+impl Hallmark {
+    pub(super) fn of(sealed: &[u8]) -> Self {
+        Self(xxh3_64(sealed) as u32)
+    }
 }
 
 impl File {
@@ -28,6 +45,19 @@ impl File {
     pub(super) fn extend(&mut self, bytes: &[u8]) {
         self.bytes += bytes.len() as u64;
         self.crc32c = crc32c::crc32c_append(self.crc32c, bytes);
+    }
+
+    pub(super) fn unseal<T: DeserializeOwned>(
+        &self,
+        shelf: &dyn Shelf,
+        place: Range<u64>,
+        expected: Hallmark,
+    ) -> Result<T, StoreError> {
+        let sealed = shelf.read(&self.path, place)?;
+        if Hallmark::of(&sealed) != expected {
+            return Err(damaged(&self.path, "it is not what the manifest names"));
+        }
+        codec::unseal(&sealed).map_err(|why| damaged(&self.path, why))
     }
 
     /// Reads on from the part already `seen`. The last piece is given only if the whole is sound.

@@ -12,7 +12,7 @@ use parquet::errors::ParquetError;
 use serde::{Deserialize, Serialize};
 
 use super::columns::{self, COLUMNS, Chunks, Columns, FileWriter, Row};
-use super::file::File;
+use super::file::{File, Hallmark};
 use super::names::{Names, Touched};
 use super::postings::{GroupNumber, KeyHash, Posting};
 use super::shelf::{Shelf, damaged};
@@ -29,6 +29,7 @@ pub(super) struct Object {
     pub(super) rows: u64,
     pub(super) groups: Range<GroupNumber>,
     pub(super) directory: Range<u64>,
+    directory_hash: Hallmark,
 }
 
 /// What an object's directory says of a row group.
@@ -52,8 +53,7 @@ impl Object {
     }
 
     pub(super) fn directory(&self, shelf: &dyn Shelf) -> Result<Vec<Group>, StoreError> {
-        let path = &self.file.path;
-        codec::unseal(&shelf.read(path, self.directory.clone())?).map_err(|why| damaged(path, why))
+        self.file.unseal(shelf, self.directory.clone(), self.directory_hash)
     }
 
     /// Visits a group's rows of the entities from `first` up to, but not including, `end`.
@@ -107,7 +107,8 @@ impl Draft {
             groups.push(write_group(&mut file, group, columns)?);
         }
         let directory_start = file.bytes_written() as u64;
-        file.write_all(&codec::seal(&groups))?;
+        let sealed = codec::seal(&groups);
+        file.write_all(&sealed)?;
         let directory = directory_start..file.bytes_written() as u64;
         let bytes = Bytes::from(file.into_inner()?);
         let mut object = Object {
@@ -117,6 +118,7 @@ impl Draft {
             rows: groups.iter().map(|group| group.rows as u64).sum(),
             groups: first..first.plus(groups.len()),
             directory,
+            directory_hash: Hallmark::of(&sealed),
         };
         object.file.path = object.path();
         Ok(Self { object, bytes, postings })

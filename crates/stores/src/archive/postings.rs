@@ -12,9 +12,9 @@ use meridian_model::codec;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::file::File;
+use super::file::{File, Hallmark};
 use super::names::Touched;
-use super::shelf::{Shelf, Upload, damaged};
+use super::shelf::{Shelf, Upload};
 use crate::StoreError;
 
 pub(super) const FOLDER: &str = "index";
@@ -65,6 +65,7 @@ pub(super) struct RunHeader {
     /// A hash of what it was made from, so that no name is used for other bytes.
     source: u64,
     fences_at: u64,
+    fences_hash: Hallmark,
 }
 
 impl RunHeader {
@@ -79,6 +80,7 @@ impl RunHeader {
 struct Fence {
     first: (KeyHash, GroupNumber),
     offset: u64,
+    hash: Hallmark,
 }
 
 pub(super) struct Run {
@@ -88,9 +90,8 @@ pub(super) struct Run {
 
 impl Run {
     pub(super) fn open(shelf: &dyn Shelf, header: RunHeader) -> Result<Self, StoreError> {
-        let path = &header.file.path;
-        let fences = shelf.read(path, header.fences_at..header.file.bytes)?;
-        Ok(Self { fences: codec::unseal(&fences).map_err(|why| damaged(path, why))?, header })
+        let place = header.fences_at..header.file.bytes;
+        Ok(Self { fences: header.file.unseal(shelf, place, header.fences_hash)?, header })
     }
 
     /// Writes the run for one object.
@@ -160,10 +161,9 @@ impl Run {
     }
 
     fn block(&self, shelf: &dyn Shelf, block: usize) -> Result<Vec<Posting>, StoreError> {
-        let (path, fence) = (&self.header.file.path, &self.fences[block]);
+        let (file, fence) = (&self.header.file, &self.fences[block]);
         let end = self.fences.get(block + 1).map_or(self.header.fences_at, |next| next.offset);
-        let bytes = shelf.read(path, fence.offset..end)?;
-        let mut postings: Vec<Posting> = codec::unseal(&bytes).map_err(|why| damaged(path, why))?;
+        let mut postings: Vec<Posting> = file.unseal(shelf, fence.offset..end, fence.hash)?;
         let mut key = fence.first.0;
         for posting in &mut postings {
             key.0 = key.0.wrapping_add(posting.key.0);
@@ -189,7 +189,8 @@ impl Writer {
         block_postings: usize,
     ) -> Result<Self, StoreError> {
         let source = xxh3_64(&codec::encode(&(sources, block_postings)));
-        let mut header = RunHeader { file: File::default(), groups, tier, source, fences_at: 0 };
+        let (file, fences_at, fences_hash) = Default::default();
+        let mut header = RunHeader { file, groups, tier, source, fences_at, fences_hash };
         header.file.path = header.path();
         let upload = shelf.upload(&header.file.path)?;
         let run = Run { header, fences: Vec::new() };
@@ -204,12 +205,13 @@ impl Writer {
     /// Each hash is stored as its distance from the one before, which takes half the bytes.
     fn end_block(&mut self) -> Result<(), StoreError> {
         let Some(first) = self.block.first().map(Posting::order) else { return Ok(()) };
-        self.run.fences.push(Fence { first, offset: self.run.header.file.bytes });
         let mut before = first.0;
         for posting in &mut self.block {
             (posting.key.0, before) = (posting.key.0.wrapping_sub(before.0), posting.key);
         }
         let bytes = codec::seal(&self.block);
+        let (offset, hash) = (self.run.header.file.bytes, Hallmark::of(&bytes));
+        self.run.fences.push(Fence { first, offset, hash });
         self.block.clear();
         self.write(&bytes)
     }
@@ -222,7 +224,9 @@ impl Writer {
     fn finish(mut self) -> Result<Run, StoreError> {
         self.end_block()?;
         self.run.header.fences_at = self.run.header.file.bytes;
-        self.write(&codec::seal(&self.run.fences))?;
+        let fences = codec::seal(&self.run.fences);
+        self.run.header.fences_hash = Hallmark::of(&fences);
+        self.write(&fences)?;
         self.upload.finish()?;
         Ok(self.run)
     }

@@ -167,6 +167,30 @@ fn a_flipped_bit_anywhere_is_reported_and_never_served() {
 }
 
 #[test]
+fn a_sound_file_of_the_same_size_from_another_archive_is_never_served() {
+    let filled = |entity: &str, value| {
+        let disk = MemoryDisk::default();
+        save(&open(&disk).unwrap(), [set("a", "weight", value), set(entity, "weight", 0)]).unwrap();
+        disk
+    };
+    let (mine, query) = (filled("b", 1), history("a", None, 1));
+    for (folder, other) in [(object::FOLDER, filled("b", 2)), (postings::FOLDER, filled("c", 1))] {
+        let [(path, own), (_, stranger)] = [&mine, &other].map(|disk| {
+            let files = BTreeMap::clone(&disk.files());
+            files.into_iter().find(|(path, _)| path.starts_with(folder)).unwrap()
+        });
+        assert_eq!(own.len(), stranger.len());
+        let disk = mine.copy();
+        let running = open(&disk).unwrap();
+        disk.put(&path, stranger).unwrap();
+        for archive in [Ok(running), open(&disk)] {
+            let answer = (|| archive?.answer(Position(1), &query))();
+            assert!(matches!(answer, Err(AnswerError::Store(StoreError::Damaged(_)))), "{path}");
+        }
+    }
+}
+
+#[test]
 fn a_lost_or_shortened_file_is_damage_and_nothing_is_deleted_for_it() {
     let sound = MemoryDisk::default();
     (0..5).for_each(|_| save(&open(&sound).unwrap(), shipments(0..3)).unwrap());
