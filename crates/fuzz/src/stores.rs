@@ -92,9 +92,6 @@ pub(crate) const FILE: Target = Target {
             fs::write(path, if is_hit { found } else { bytes }).expect("it can be written");
         }
         let checked = open(original.kind, Medium::Folder(dir.path())).and_then(|store| {
-            if is_another_stores_table(found, original.kind) {
-                store.scrub(&mut |_| true)?;
-            }
             for (answer, right) in answers(&*store).into_iter().zip(&original.answers) {
                 match answer {
                     Err(AnswerError::Store(failure)) => return Err(failure),
@@ -108,14 +105,6 @@ pub(crate) const FILE: Target = Target {
     },
     rounds: 3_000,
 };
-
-/// Opening a table compares only its number and size, so it may take a scrub to tell that a whole
-/// sound table is in the wrong place.
-fn is_another_stores_table(found: &[u8], kind: StoreKind) -> bool {
-    let others = ORIGINALS.iter().filter(|other| other.kind != kind).flat_map(|other| &other.files);
-    let mut tables = others.filter(|(name, _)| name.starts_with("tables"));
-    tables.any(|(_, table)| table.last_chunk::<32>() == found.last_chunk())
-}
 
 /// One kind of store, after the recording's feed.
 struct Original {

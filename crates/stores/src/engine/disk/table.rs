@@ -4,6 +4,7 @@
 //! knows keys rather than versions, and one point read finds the pack that a position falls in.
 
 use std::fs::{self, File};
+use std::hash::{BuildHasher, RandomState};
 use std::ops::ControlFlow;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
@@ -83,6 +84,8 @@ impl Shelf {
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub(super) struct Label {
     pub(super) number: u64,
+    /// Drawn when it was written, and kept inside it. Numbers recur in every store.
+    identity: u64,
     pub(super) bytes: u64,
     checksum: u128,
 }
@@ -90,6 +93,7 @@ pub(super) struct Label {
 /// Its file goes with its last reader, unless a manifest may name it.
 pub(super) struct Table {
     shelf: Arc<Shelf>,
+    number: u64,
     inner: lsm_tree::Table,
     pub(super) is_listed: AtomicBool,
 }
@@ -108,7 +112,8 @@ impl Table {
         let (blocks, files) = (Arc::clone(&shelf.blocks), Some(Arc::clone(&shelf.files)));
         let path = shelf.path(number);
         let inner = lsm_tree::Table::recover(path, checksum, 0, TREE, blocks, files, true, true)?;
-        let table = Self { shelf: Arc::clone(shelf), inner, is_listed: AtomicBool::new(false) };
+        let table =
+            Self { shelf: Arc::clone(shelf), number, inner, is_listed: AtomicBool::new(false) };
         shelf.resident_bytes.fetch_add(table.resident_bytes(), SeqCst);
         Ok(table)
     }
@@ -119,7 +124,12 @@ impl Table {
 
     pub(super) fn label(&self) -> Label {
         let checksum = self.inner.checksum().into_u128();
-        Label { number: self.inner.id(), bytes: self.inner.metadata.file_size, checksum }
+        Label {
+            number: self.number,
+            identity: self.inner.id(),
+            bytes: self.inner.metadata.file_size,
+            checksum,
+        }
     }
 
     pub(super) fn first_key(&self) -> &Slice {
@@ -226,7 +236,7 @@ pub(super) struct Scribe<'a> {
     shelf: &'a Arc<Shelf>,
     age: Age,
     tables: Vec<Table>,
-    open: Option<Writer>,
+    open: Option<(u64, Writer)>,
     open_bytes: usize,
     key: Slice,
     pack: Vec<u8>,
@@ -267,7 +277,7 @@ impl<'a> Scribe<'a> {
         if self.pack.is_empty() {
             return Ok(());
         }
-        let writer = match &mut self.open {
+        let (_, writer) = match &mut self.open {
             Some(writer) => writer,
             none => none.insert(new_writer(self.shelf, self.age)?),
         };
@@ -280,22 +290,25 @@ impl<'a> Scribe<'a> {
 
     fn close_table(&mut self) -> Result<(), StoreError> {
         self.open_bytes = 0;
-        if let Some((number, checksum)) = self.open.take().map_or(Ok(None), Writer::finish)? {
+        if let Some((number, writer)) = self.open.take()
+            && let Some((_, checksum)) = writer.finish()?
+        {
             self.tables.push(Table::read(self.shelf, number, checksum)?);
         }
         Ok(())
     }
 }
 
-fn new_writer(shelf: &Shelf, age: Age) -> Result<Writer, StoreError> {
+fn new_writer(shelf: &Shelf, age: Age) -> Result<(u64, Writer), StoreError> {
     let number = shelf.take_number();
+    let identity = RandomState::new().hash_one(number);
     let mut writer =
-        Writer::new(shelf.path(number), number, 0)?.use_data_block_size(BLOCK_BYTES as u32);
+        Writer::new(shelf.path(number), identity, 0)?.use_data_block_size(BLOCK_BYTES as u32);
     if age != Age::Young && shelf.resident_bytes.load(SeqCst) >= shelf.most_resident_bytes {
         writer = writer.use_partitioned_index().use_partitioned_filter();
     }
     if age == Age::Old && !shelf.keys_rise {
         writer = writer.use_data_block_compression(CompressionType::Lz4);
     }
-    Ok(writer)
+    Ok((number, writer))
 }

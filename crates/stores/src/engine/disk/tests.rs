@@ -147,3 +147,20 @@ fn runs_stay_few_and_dead_rows_and_files_go() {
     assert_eq!(std::fs::read_dir(&disk.shared.shelf.folder).unwrap().count(), listed);
     assert!(disk.shared.shape().runs.values().map(|run| run.bytes()).sum::<u64>() < 3 * 200 * 200);
 }
+
+#[test]
+fn a_sound_table_of_the_same_number_and_size_from_another_store_is_refused() {
+    let open = |folder: &tempfile::TempDir| DiskEngine::open(folder.path(), &Tuning::tiny());
+    let [(mine, table), (_other, stranger)] = [b"mine", b"else"].map(|value| {
+        let folder = tempfile::tempdir().unwrap();
+        let disk = open(&folder).unwrap();
+        disk.put(b"key", value);
+        disk.seal(&[]);
+        disk.save().unwrap();
+        let table = folder.path().join("tables/0");
+        (folder, table)
+    });
+    assert_eq!(table.metadata().unwrap().len(), stranger.metadata().unwrap().len());
+    std::fs::copy(stranger, table).unwrap();
+    assert!(matches!(open(&mine), Err(crate::StoreError::Damaged(_))));
+}
