@@ -175,7 +175,8 @@ fn every_request_survives_protobuf() {
         Call::History { entity: "e".into(), limit, page, at: At::AtLeast(Position(5)) },
         Call::Scan { filter: filter.clone(), after: Some("k".into()), limit, at: At::Recent },
         Call::Events { filter, after: Some(Position(0)), limit },
-        Call::Verify,
+        Call::Verify { resume: None },
+        Call::Verify { resume: Some(PageToken("on".into())) },
         Call::Import { recipe: "recipe".into() },
     ];
     for call in calls {
@@ -220,6 +221,7 @@ fn every_response_survives_protobuf() {
         Reply::History { position, changes: vec![(Position(0), write)], next_page: None },
         Reply::Events { entries: vec![entry], through: position },
         Reply::Verify { position, copies: vec![copy] },
+        Reply::Verifying { position, percent: 40, resume: PageToken("on".into()) },
         Reply::Import { position },
     ];
     for reply in replies {

@@ -65,6 +65,13 @@ async fn scan(kind: Kind, callers: &[Caller], at: At) -> Result<()> {
 }
 
 pub(crate) async fn verify(caller: &Caller) -> Result<()> {
-    let mut ticket = caller.prepare(Call::Verify, std::time::Instant::now() + limits::TIMEOUT);
-    caller.send(&mut ticket).await.map(drop).context("verify")
+    let mut resume = None;
+    loop {
+        let deadline = std::time::Instant::now() + limits::TIMEOUT;
+        let mut ticket = caller.prepare(Call::Verify { resume }, deadline);
+        match caller.send(&mut ticket).await.context("verify")? {
+            Reply::Verifying { resume: next, .. } => resume = Some(next),
+            _ => return Ok(()),
+        }
+    }
 }

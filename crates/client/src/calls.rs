@@ -109,11 +109,28 @@ impl Client {
         }
     }
 
-    /// Every store reads all its data for this, so allow a long timeout.
+    /// Every store reads all its data for this, however long that takes. The client's timeout
+    /// applies to each wait for news of them.
     pub async fn verify(&self) -> Result<Verification, Error> {
-        match self.call(Call::Verify).await?.reply {
+        match self.verify_showing(drop).await?.reply {
             Reply::Verify { position, copies } => Ok(Verification { position, copies }),
             _ => Err(wrong_reply()),
+        }
+    }
+
+    /// The last response of a `verify`. Until then, `progress` is given a percentage each second.
+    pub async fn verify_showing(
+        &self,
+        mut progress: impl FnMut(u8),
+    ) -> Result<api::Response, Error> {
+        let mut resume = None;
+        loop {
+            let response = self.call(Call::Verify { resume }).await?;
+            let Reply::Verifying { percent, resume: next, .. } = response.reply else {
+                return Ok(response);
+            };
+            progress(percent);
+            resume = Some(next);
         }
     }
 

@@ -42,7 +42,7 @@ async fn bookmarks_are_carried_handed_over_and_pruned() {
 #[tokio::test]
 async fn an_answer_to_an_earlier_request_does_not_uncover_a_regional_write() {
     let (_fake, client, _) = start().await;
-    let mut earlier = client.prepare(Call::Verify);
+    let mut earlier = client.prepare(Call::Verify { resume: None });
     client.write_regional(update("e").set("n", 1)).await.unwrap();
     client.send(&mut earlier).await.unwrap();
     assert_eq!(client.bookmark().unwrap().unmerged.len(), 1);

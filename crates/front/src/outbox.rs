@@ -101,6 +101,10 @@ fn query_weight(reply: &Reply) -> usize {
         Reply::Events { entries, .. } => {
             entries.iter().flat_map(|entry| &entry.writes).map(Write::weight).sum()
         }
-        Reply::Write { .. } | Reply::Transact(_) | Reply::Verify { .. } | Reply::Import { .. } => 0,
+        Reply::Write { .. }
+        | Reply::Transact(_)
+        | Reply::Verify { .. }
+        | Reply::Verifying { .. }
+        | Reply::Import { .. } => 0,
     }
 }

@@ -170,7 +170,7 @@ fn answers(store: &dyn Store) -> Vec<Result<Answer, AnswerError>> {
         Query::Search { search, after: None, limit },
         Query::History { entity: "a".into(), after: None, limit },
         Query::Events { filter: filter(), after: Position::ZERO, limit },
-        Query::Digest { changes_after: Position::ZERO },
+        Query::digest(Position::ZERO),
     ];
     let positions = [Position(2), store.applied().position];
     positions.iter().flat_map(|at| queries.iter().map(|query| store.answer(*at, query))).collect()

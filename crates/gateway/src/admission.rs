@@ -37,7 +37,7 @@ impl Class {
             Call::Read { .. } | Call::Search { .. } | Call::History { .. } | Call::Scan { .. } => {
                 Self::Read
             }
-            Call::Events { .. } | Call::Verify | Call::Import { .. } => Self::Other,
+            Call::Events { .. } | Call::Verify { .. } | Call::Import { .. } => Self::Other,
         }
     }
 

@@ -376,7 +376,7 @@ fn size(call: &Call) -> usize {
         Call::Read { entities, .. } => codec::encoded_len(entities),
         Call::Search { search, .. } => codec::encoded_len(search),
         Call::Import { recipe } => recipe.len(),
-        Call::History { .. } | Call::Scan { .. } | Call::Events { .. } | Call::Verify => 0,
+        Call::History { .. } | Call::Scan { .. } | Call::Events { .. } | Call::Verify { .. } => 0,
     }
 }
 

@@ -1,7 +1,7 @@
 //! Page tokens. One fixes the position of the later pages, and says where the next one starts.
 
 use meridian_model::api::{Error, PageToken};
-use meridian_model::query::Ordinal;
+use meridian_model::query::{AuditId, Ordinal};
 use meridian_model::{ClusterId, Position, Shard, codec};
 use serde::{Deserialize, Serialize};
 
@@ -18,6 +18,8 @@ pub(crate) struct Page {
 pub(crate) enum After {
     Hit(Shard, Ordinal),
     Change(Position),
+    /// Not a page, but a `verify` that is under way; with the position that changes count from.
+    Audit(AuditId, Position),
 }
 
 impl Page {

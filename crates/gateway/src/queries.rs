@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use meridian_model::query::{Answer, Query, QueryError};
+use meridian_model::query::{Answer, AuditId, Query, QueryError};
 use meridian_model::{Cluster, Instant, Peer, Position, Region, Shard, StoreKind};
 use meridian_protocol::{Asked, Effect, Health, Message, SendTo, Ticket};
 
@@ -89,6 +89,11 @@ impl Queries {
         pending.ask(now, copy, self.home, &mut self.outbox);
         self.pending.insert(ticket, pending);
         ticket
+    }
+
+    /// Its tickets start afresh at each boot, so no other gateway or boot makes the same.
+    pub(crate) fn new_audit(&self) -> AuditId {
+        AuditId(self.next_ticket.0)
     }
 
     pub(crate) fn cancel(&mut self, ticket: Ticket) {

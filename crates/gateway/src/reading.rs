@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use meridian_model::api::{CopyDigest, Error, Reply};
-use meridian_model::query::{Answer, Digest, EntityState, Filter, Query, Search};
+use meridian_model::query::{Answer, AuditId, Digest, EntityState, Filter, Query, Search};
 use meridian_model::{Cluster, Entry, Key, Peer, Position, Selection, Shard, StoreKind};
 
 use crate::pages::{After, Page};
@@ -24,6 +24,8 @@ pub(crate) enum Plan {
     /// The copy behind each part.
     Verify {
         copies: Vec<Peer>,
+        audit: AuditId,
+        changes_after: Position,
     },
 }
 
@@ -99,12 +101,16 @@ pub(crate) fn plan_filtered(
     (Plan::Whole, shards.map(|shard| (Address::AnyCopy(kind, shard), query.clone())).collect())
 }
 
-pub(crate) fn plan_verify(cluster: &Cluster, changes_after: Position) -> (Plan, Parts) {
+pub(crate) fn plan_verify(
+    cluster: &Cluster,
+    audit: AuditId,
+    changes_after: Position,
+) -> (Plan, Parts) {
     let copies: Vec<Peer> =
         cluster.peers().filter(|peer| matches!(peer, Peer::Store { .. })).collect();
-    let part = |copy: &Peer| (Address::Exactly(*copy), Query::Digest { changes_after });
+    let part = |copy: &Peer| (Address::Exactly(*copy), Query::Digest { audit, changes_after });
     let parts = copies.iter().map(part).collect();
-    (Plan::Verify { copies }, parts)
+    (Plan::Verify { copies, audit, changes_after }, parts)
 }
 
 /// No store of this version does that, but a peer's bytes must not be able to crash a gateway.
@@ -198,6 +204,15 @@ pub(crate) fn events(limit: u32, answers: Vec<Answer>) -> Result<(Vec<Entry>, Po
         parts.truncate(limit as usize);
     }
     Ok((parts, through))
+}
+
+/// How far the slowest copy has got, unless all have finished.
+pub(crate) fn still_digesting(answers: &[Answer]) -> Option<u8> {
+    let percent = |answer: &Answer| match answer {
+        Answer::Digesting { percent } => Some(*percent),
+        _ => None,
+    };
+    answers.iter().filter_map(percent).min()
 }
 
 /// Where one shard has fewer copies than another, its last copy stands in for the missing ones.

@@ -72,13 +72,14 @@ impl Gateway {
                 positions.max().map_or(At::Recent, At::AtLeast)
             }
             Call::Events { after, .. } => after.map_or(At::Recent, At::AtLeast),
-            Call::Write { .. } | Call::Verify | Call::Import { .. } => At::Recent,
+            Call::Write { .. } | Call::Verify { .. } | Call::Import { .. } => At::Recent,
         })
     }
 
     fn page(&self, call: &Call) -> Result<Option<Page>, Error> {
-        let (Call::Search { page: Some(token), .. } | Call::History { page: Some(token), .. }) =
-            call
+        let (Call::Search { page: Some(token), .. }
+        | Call::History { page: Some(token), .. }
+        | Call::Verify { resume: Some(token) }) = call
         else {
             return Ok(None);
         };
@@ -127,7 +128,10 @@ impl Gateway {
                 let query = Query::Events { filter: filter.clone(), after: *after, limit: *limit };
                 reading::plan_filtered(cluster, StoreKind::Stream, filter, &query)
             }
-            Call::Verify => reading::plan_verify(cluster, Position::ZERO),
+            Call::Verify { .. } => match self.page(&task.call)?.map(|page| page.after) {
+                Some(After::Audit(audit, after)) => reading::plan_verify(cluster, audit, after),
+                _ => reading::plan_verify(cluster, self.queries.new_audit(), Position::ZERO),
+            },
         };
         self.ask(now, task, at, plan)
     }
@@ -197,9 +201,14 @@ impl Gateway {
                 self.ask(now, task, at, plan)
             }
             // The stream has dropped its oldest events, and will drop more while this runs.
-            (Call::Verify, _) if oldest <= at => {
-                let plan = reading::plan_verify(&self.cluster, oldest + (at - oldest) / 2);
-                self.ask(now, task, at, plan)
+            (_, &Plan::Verify { audit, changes_after, .. }) if oldest <= at => {
+                let changes_after = changes_after.max(oldest + (at - oldest) / 2);
+                self.ask(now, task, at, reading::plan_verify(&self.cluster, audit, changes_after))
+            }
+            // A store did not begin in time, or has restarted since. They all start over.
+            (_, &Plan::Verify { audit, .. }) if newest > at => {
+                let plan = reading::plan_verify(&self.cluster, audit, Position::ZERO);
+                self.ask(now, task, newest, plan)
             }
             (call, _) if !is_fixed && newest > at && !matches!(call, Call::Events { .. }) => {
                 self.proceed(now, task, newest)
@@ -245,8 +254,17 @@ impl Gateway {
                 task.bookmark.position = task.bookmark.position.max(through);
                 return Ok(Some(Reply::Events { entries, through }));
             }
-            (_, Plan::Verify { copies }) => {
-                Reply::Verify { position: at, copies: reading::digests(&copies, answers)? }
+            (_, Plan::Verify { copies, audit, changes_after }) => {
+                match reading::still_digesting(&answers) {
+                    Some(percent) => {
+                        let after = After::Audit(audit, changes_after);
+                        let resume = Page { after, ..page(&task.call) }.token();
+                        Reply::Verifying { position: at, percent, resume }
+                    }
+                    None => {
+                        Reply::Verify { position: at, copies: reading::digests(&copies, answers)? }
+                    }
+                }
             }
             _ => unreachable!("the plan was made for this call"),
         };

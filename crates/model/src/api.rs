@@ -67,8 +67,11 @@ pub enum Call {
         after: Option<Position>,
         limit: u32,
     },
-    /// The digest of every copy of every store, in every region, at one position.
-    Verify,
+    /// The digest of every copy of every store, in every region, at one position. While it is
+    /// answered with [`Reply::Verifying`], send it again with that reply's `resume`.
+    Verify {
+        resume: Option<PageToken>,
+    },
     /// Makes `S(0)` the data that `recipe` describes. Only an empty log accepts it.
     Import {
         recipe: String,
@@ -110,6 +113,13 @@ pub enum Reply {
     Verify {
         position: Position,
         copies: Vec<CopyDigest>,
+    },
+    /// The stores are still reading. If one of them restarts, they may all begin again.
+    Verifying {
+        position: Position,
+        /// Of the copy that has most left to do.
+        percent: u8,
+        resume: PageToken,
     },
     /// The import is in the log. Stores answer at `position` once they have built their shares.
     Import {

@@ -21,9 +21,21 @@ pub enum Query {
     /// Stream: the entries after `after`, with only their matching writes. Answered with
     /// [`Answer::Events`], which may reach past the position asked at.
     Events { filter: Filter, after: Position, limit: u32 },
-    /// Every store. Answered with [`Answer::Digest`].
-    Digest { changes_after: Position },
+    /// Every store. Answered with [`Answer::Digest`]; or with [`Answer::Digesting`], and then the
+    /// store goes on reading, and the same query is to be sent again.
+    Digest { audit: AuditId, changes_after: Position },
 }
+
+impl Query {
+    /// For asking a store directly, which answers only when it has finished.
+    pub fn digest(changes_after: Position) -> Self {
+        Self::Digest { audit: AuditId(0), changes_after }
+    }
+}
+
+/// Tells one `verify` from another, even at the same position.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct AuditId(pub u64);
 
 /// A page may be shorter than its limit, to stay within the answer size limit, but a page that
 /// says there is `more` is never empty.
@@ -52,6 +64,10 @@ pub enum Answer {
         through: Position,
     },
     Digest(Digest),
+    /// Copies differ in this.
+    Digesting {
+        percent: u8,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]

@@ -41,7 +41,7 @@ impl Call {
                 page(*limit).and(check.filter(filter))
             }
             Self::Events { filter, limit, .. } => page(*limit).and(check.filter(filter)),
-            Self::Verify => Ok(()),
+            Self::Verify { .. } => Ok(()),
             Self::Import { recipe } => check.spend(recipe.len()),
         }
     }

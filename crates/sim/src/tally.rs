@@ -57,6 +57,7 @@ impl Tally {
             Ok(Reply::Scan { .. }) => "answer: scan",
             Ok(Reply::Events { .. }) => "answer: events",
             Ok(Reply::Verify { .. }) => "answer: verify",
+            Ok(Reply::Verifying { .. }) => "answer: verify, unfinished",
             Ok(Reply::Import { .. }) => "answer: import",
             Err(Code::TooOld) => "error: too old",
             Err(Code::Overloaded) => "error: overloaded",

@@ -88,7 +88,7 @@ fn main() {
         println!("index: {} MB", disk(&folder.join("index")) / 1_000_000);
     }
     let start = Instant::now();
-    store.answer(at, &Query::Digest { changes_after: recent }).unwrap();
+    store.answer(at, &Query::digest(recent)).unwrap();
     let status = fs::read_to_string("/proc/self/status").unwrap();
     let peak = status.lines().find(|line| line.starts_with("VmHWM")).unwrap();
     println!("digest: {:.1?}; {peak}", start.elapsed());

@@ -98,7 +98,7 @@ fn main() {
     run(&store, &mut traffic, writes, searches, seconds);
     println!("then: {} MB on disk, {} peak memory", disk_mb(), peak_memory());
 
-    let digest = Query::Digest { changes_after: Position::ZERO };
+    let digest = Query::digest(Position::ZERO);
     let (answer, took) = timed(|| store.answer(traffic.position, &digest).unwrap());
     println!("digest: {took:.1?}, {answer:?}");
     store.save().unwrap();

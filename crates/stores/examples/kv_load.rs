@@ -95,7 +95,7 @@ fn main() {
     println!("CPU a write: {:.1?} = apply {a:.1?} + save {s:.1?} + compact {c:.1?}", a + s + c);
 
     let (start, at) = (Instant::now(), store.applied().position);
-    store.answer(at, &Query::Digest { changes_after: at }).unwrap();
+    store.answer(at, &Query::digest(at)).unwrap();
     println!("digest: {:.1?}", start.elapsed());
 }
 

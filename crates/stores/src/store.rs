@@ -11,7 +11,7 @@ use meridian_model::query::{Answer, Query, QueryError};
 use meridian_model::{FoldNumber, Position};
 use meridian_protocol::records::{FeedBatch, Mark};
 
-use crate::Dataset;
+use crate::{Dataset, Gauge};
 
 /// One thread at a time calls `import`, `apply` or `restore`. Meanwhile one more may `save`, and
 /// any number may do the rest.
@@ -35,7 +35,18 @@ pub trait Store: Send + Sync {
     fn save(&self) -> Result<(), StoreError>;
 
     /// Answers as of `at`. A position that is not applied yet is `Unavailable`.
-    fn answer(&self, at: Position, query: &Query) -> Result<Answer, AnswerError>;
+    fn answer(&self, at: Position, query: &Query) -> Result<Answer, AnswerError> {
+        self.answer_under(&Gauge::default(), at, query)
+    }
+
+    /// A digest shows its progress on `gauge`. Once it has begun it may take any time: it holds on
+    /// to what it needs, even after `at` is no longer kept, and holds up nothing but a restore.
+    fn answer_under(
+        &self,
+        gauge: &Gauge,
+        at: Position,
+        query: &Query,
+    ) -> Result<Answer, AnswerError>;
 
     /// A copy of the store as it is now, or as it was saved. Later changes do not show in it.
     /// `None` while the store is importing or restoring.

@@ -147,10 +147,7 @@ fn answers_stay_within_their_size_limit() {
 fn damage_to_any_file_is_reported_or_harmless() {
     let digest = |store: Arc<dyn Store>| {
         let at = store.applied();
-        Ok::<_, AnswerError>((
-            at,
-            store.answer(at.position, &Query::Digest { changes_after: at.position })?,
-        ))
+        Ok::<_, AnswerError>((at, store.answer(at.position, &Query::digest(at.position))?))
     };
     let folder = tempfile::tempdir().unwrap();
     let store = open(Medium::Folder(folder.path())).unwrap();

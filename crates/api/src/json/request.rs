@@ -42,7 +42,11 @@ impl Endpoint {
             Self::History => history(parse(body)?),
             Self::Verify => {
                 let body: VerifyBody = parse(if body.is_empty() { b"{}" } else { body })?;
-                request(Call::Verify, body.bookmark, body.timeout_ms)
+                request(
+                    Call::Verify { resume: body.resume.map(PageToken) },
+                    body.bookmark,
+                    body.timeout_ms,
+                )
             }
             Self::Import => {
                 let ImportBody { recipe, bookmark, timeout_ms } = parse(body)?;
@@ -196,7 +200,7 @@ fn history(body: HistoryBody) -> Result<Request, Error> {
     request(call, body.bookmark, body.timeout_ms)
 }
 
-body!(VerifyBody {});
+body!(VerifyBody { resume: Option<String> });
 body!(ImportBody { recipe: String });
 
 /// The query string of `GET /v1/watch`.

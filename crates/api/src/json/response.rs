@@ -66,6 +66,9 @@ pub fn response(response: &Response, cluster: &Cluster) -> Json {
             json!({"position": through, "entries": entries})
         }
         Reply::Verify { position, copies } => verification(*position, copies, cluster),
+        Reply::Verifying { position, percent, resume } => {
+            json!({"position": position, "unfinished": {"percent": percent, "resume": resume.0}})
+        }
         Reply::Import { position } => json!({"position": position}),
     };
     json["bookmark"] = response.bookmark.to_string().into();

@@ -51,7 +51,7 @@ fn envelope(wire: &mut Wire) -> (&mut String, &mut u32) {
         | Wire::History(v1::HistoryRequest { bookmark, timeout_ms, .. })
         | Wire::Scan(v1::ScanRequest { bookmark, timeout_ms, .. })
         | Wire::Events(v1::EventsRequest { bookmark, timeout_ms, .. })
-        | Wire::Verify(v1::VerifyRequest { bookmark, timeout_ms })
+        | Wire::Verify(v1::VerifyRequest { bookmark, timeout_ms, .. })
         | Wire::Import(v1::ImportRequest { bookmark, timeout_ms, .. }) => (bookmark, timeout_ms),
     }
 }
@@ -119,7 +119,9 @@ fn encode_call(call: &Call) -> Wire {
             limit: Some(*limit),
             ..Default::default()
         }),
-        Call::Verify => Wire::Verify(Default::default()),
+        Call::Verify { resume } => {
+            Wire::Verify(v1::VerifyRequest { resume: token(resume), ..Default::default() })
+        }
         Call::Import { recipe } => {
             Wire::Import(v1::ImportRequest { recipe: recipe.clone(), ..Default::default() })
         }
@@ -174,7 +176,7 @@ fn decode_call(wire: Wire) -> Result<Call, Error> {
             after: events.after.map(Position),
             limit: events.limit.unwrap_or(limits::DEFAULT_PAGE),
         },
-        Wire::Verify(_) => Call::Verify,
+        Wire::Verify(verify) => Call::Verify { resume: verify.resume.map(PageToken) },
         Wire::Import(import) => Call::Import { recipe: import.recipe },
     })
 }

@@ -61,6 +61,13 @@ pub fn encode_response(Response { reply, bookmark }: Response, cluster: &Cluster
         Reply::Verify { position, copies } => Wire::Verify(v1::VerifyResponse {
             position: position.0,
             copies: copies.iter().map(|copy| encode_copy(copy, cluster)).collect(),
+            unfinished: None,
+            bookmark,
+        }),
+        Reply::Verifying { position, percent, resume } => Wire::Verify(v1::VerifyResponse {
+            position: position.0,
+            copies: Vec::new(),
+            unfinished: Some(v1::Unfinished { percent: percent.into(), resume: resume.0 }),
             bookmark,
         }),
         Reply::Import { position } => {
@@ -107,7 +114,11 @@ fn decode_reply(wire: Option<Wire>) -> Result<Response, Error> {
         Wire::Events(v1::EventsResponse { entries, through, bookmark }) => {
             (Reply::Events { entries: each(entries)?, through: Position(through) }, bookmark)
         }
-        Wire::Verify(v1::VerifyResponse { position, copies, bookmark }) => {
+        Wire::Verify(v1::VerifyResponse { position, unfinished: Some(it), bookmark, .. }) => {
+            let (percent, resume) = (it.percent.min(100) as u8, PageToken(it.resume));
+            (Reply::Verifying { position: Position(position), percent, resume }, bookmark)
+        }
+        Wire::Verify(v1::VerifyResponse { position, copies, unfinished: None, bookmark }) => {
             (Reply::Verify { position: Position(position), copies: each(copies)? }, bookmark)
         }
         Wire::Import(v1::ImportResponse { position, bookmark }) => {

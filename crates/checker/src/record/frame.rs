@@ -239,7 +239,10 @@ fn put_body(call: &Call, reply: Option<&Reply>, block: &mut Vec<u8>) {
         (Call::Events { filter, after, .. }, Some(Reply::Events { entries, .. })) => {
             put_events(filter, *after, entries, block);
         }
-        (Call::Verify, Some(Reply::Verify { copies, .. })) => {
+        (Call::Verify { .. }, Some(Reply::Verifying { .. })) => {
+            put(&Vec::<meridian_model::query::Digest>::new(), block)
+        }
+        (Call::Verify { .. }, Some(Reply::Verify { copies, .. })) => {
             put(&copies.iter().map(|copy| copy.digest).collect::<Vec<_>>(), block);
         }
         _ => {}
@@ -291,7 +294,9 @@ fn kind(call: &Call, reply: Option<&Reply>) -> Kind {
         (Call::Search { .. }, None | Some(Reply::Search { .. })) => Kind::Search,
         (Call::History { .. }, None | Some(Reply::History { .. })) => Kind::History,
         (Call::Events { .. }, None | Some(Reply::Events { .. })) => Kind::Events,
-        (Call::Verify, None | Some(Reply::Verify { .. })) => Kind::Verify,
+        (Call::Verify { .. }, None | Some(Reply::Verify { .. } | Reply::Verifying { .. })) => {
+            Kind::Verify
+        }
         (Call::Import { .. }, None | Some(Reply::Import { .. })) => Kind::Import,
         _ => Kind::Garbled,
     }
@@ -322,6 +327,7 @@ fn position(reply: &Reply) -> Option<Position> {
         | Reply::Scan { position, .. }
         | Reply::Events { through: position, .. }
         | Reply::Verify { position, .. }
+        | Reply::Verifying { position, .. }
         | Reply::Import { position } => Some(*position),
     }
 }

@@ -414,7 +414,7 @@ fn digests_differ() {
                 let digest = Digest { terms: Some(terms), ..Digest::default() };
                 CopyDigest { region: Region(0), kind: StoreKind::Index, copy: 0, digest }
             };
-            let op = world.send(0, Call::Verify);
+            let op = world.send(0, Call::Verify { resume: None });
             part!(op, Reply::Verify { copies, .. } => copies.extend(terms.map(copy)));
         }
     };

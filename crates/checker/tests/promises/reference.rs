@@ -361,6 +361,7 @@ pub(crate) fn position_of(reply: &Reply) -> Option<Position> {
         | Reply::History { position, .. }
         | Reply::Events { through: position, .. }
         | Reply::Verify { position, .. }
+        | Reply::Verifying { position, .. }
         | Reply::Import { position } => Some(*position),
     }
 }

@@ -9,9 +9,10 @@ mod write;
 use std::time::Duration;
 
 use anyhow::{Context as _, Result};
+use indicatif::{ProgressBar, ProgressStyle};
 use meridian_api::{json, verify};
 use meridian_client::{Client, Config, Error};
-use meridian_model::api::{Call, Reply, Response};
+use meridian_model::api::{Reply, Response};
 use meridian_model::{Bookmark, Cluster, Outcome, Region, limits};
 
 use crate::context::{Context, Exit};
@@ -63,7 +64,7 @@ pub(crate) async fn run(context: &Context, command: Command) -> Result<Exit> {
         Command::Read(read) => caller.client.call(read.call()).await,
         Command::Search(search) => search.run(&caller.client).await,
         Command::History(history) => history.run(&caller.client).await,
-        Command::Verify(_) => caller.client.call(Call::Verify).await,
+        Command::Verify(_) => caller.verify().await,
         Command::Watch(watch) => {
             return Ok(watch
                 .run(&caller)
@@ -102,6 +103,13 @@ impl<'a> Caller<'a> {
         let client = Client::new(config);
         connection.bookmark.iter().try_for_each(|bookmark| client.join_bookmark(bookmark))?;
         Ok(Self { context, cluster, client })
+    }
+
+    /// The bar is drawn only on a terminal, and only if the stores take a while.
+    async fn verify(&self) -> Result<Response, Error> {
+        let style = ProgressStyle::with_template("reading every store {bar:30} {pos}% {elapsed}");
+        let bar = ProgressBar::new(100).with_style(style.expect("the template is well formed"));
+        self.client.verify_showing(|percent| bar.set_position(percent.into())).await
     }
 
     fn answer(&self, response: &Response) -> Exit {

@@ -31,6 +31,9 @@ pub(super) fn response(response: &Response, cluster: &Cluster) -> String {
         }
         Reply::Events { entries, .. } => entries.iter().flat_map(|e| entry(e, cluster)).collect(),
         Reply::Verify { position, copies } => verification(*position, copies, cluster),
+        Reply::Verifying { position, percent, .. } => {
+            vec![format!("{percent}% read at {position}")]
+        }
         Reply::Import { position } => vec![format!("imported at {position}")],
     };
     lines.join("\n")

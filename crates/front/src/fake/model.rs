@@ -53,7 +53,9 @@ impl Model {
                 Reply::Transact(outcome)
             }),
             Call::Import { .. } => Reply::Import { position: self.append(region, &None, vec![]) },
-            Call::Verify => Reply::Verify { position: self.last(), copies: self.digests.clone() },
+            Call::Verify { .. } => {
+                Reply::Verify { position: self.last(), copies: self.digests.clone() }
+            }
             query => self.query(query)?,
         };
         let mut bookmark = Bookmark::at(self.cluster.id(), self.last());

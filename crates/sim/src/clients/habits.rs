@@ -95,7 +95,7 @@ impl Client {
                 self.page_through(Call::Scan { filter, after: None, limit, at }, PAGES).await;
             }
             Habit::Watch => self.watch().await,
-            Habit::Verify => drop(self.ask(Call::Verify, None).await),
+            Habit::Verify => drop(self.page_through(Call::Verify { resume: None }, 8).await),
             Habit::Resend if self.finished.is_empty() => {}
             Habit::Resend => {
                 let errand = self.dice.pick(&self.finished);
@@ -211,7 +211,7 @@ impl Client {
         self.dice.pick(&[At::Recent, At::Recent, At::Latest, At::Exactly(past), At::AtLeast(soon)])
     }
 
-    /// Follows a search, a history or a scan, and says whether it came to the end.
+    /// Follows a search, a history, a scan or a verify, and says whether it came to the end.
     pub(crate) async fn page_through(&mut self, mut call: Call, most_pages: usize) -> bool {
         let mut earlier = None;
         for _ in 0..most_pages {
@@ -224,6 +224,9 @@ impl Client {
                 (Call::Scan { after, at, .. }, Reply::Scan { position, entities, more: true }) => {
                     *after = entities.last().map(|(key, _)| key.clone());
                     *at = At::Exactly(position);
+                }
+                (Call::Verify { resume }, Reply::Verifying { resume: next, .. }) => {
+                    *resume = Some(next)
                 }
                 _ => return true,
             }

@@ -81,7 +81,7 @@ pub(crate) async fn audit(sim: Sim, region: Region) {
     let (at, limit) = (At::AtLeast(sim.world().oracle.head()), 1_000);
     let search = Search { text: "fish".into(), ..Search::default() };
     let mut calls = vec![
-        Call::Verify,
+        Call::Verify { resume: None },
         Call::Scan { filter: Filter::default(), after: None, limit, at },
         Call::Search { search, limit, page: None, at },
     ];

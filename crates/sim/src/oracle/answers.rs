@@ -93,7 +93,8 @@ impl Oracle {
                 check_page(entries.len(), *limit, false);
                 self.check_events(filter, after.unwrap_or(*through), *through, entries);
             }
-            (Call::Verify, Reply::Verify { copies, .. }) => self.check_digests(copies),
+            (Call::Verify { .. }, Reply::Verifying { percent, .. }) => assert!(*percent < 100),
+            (Call::Verify { .. }, Reply::Verify { copies, .. }) => self.check_digests(copies),
             (Call::Import { .. }, Reply::Import { position }) => {
                 assert!(self.scan.imported && *position == Position(1), "an import was lost");
             }
@@ -266,6 +267,7 @@ pub(crate) fn position_in(reply: &Reply) -> Position {
         | Reply::Scan { position, .. }
         | Reply::Events { through: position, .. }
         | Reply::Verify { position, .. }
+        | Reply::Verifying { position, .. }
         | Reply::Import { position } => *position,
     }
 }

@@ -255,6 +255,8 @@ impl World {
         for job in jobs {
             let delay = match job.desk() {
                 Desk::Urgent | Desk::Apply => self.dice.up_to(SCHEDULING),
+                // Longer than a store makes a query wait for one.
+                Desk::Digest if self.dice.chance(0.05) => self.dice.up_to(Duration::from_secs(2)),
                 _ => self.disk_delay(pid),
             };
             self.agenda.after(delay, Event::Work(pid, boot, Box::new(job)));

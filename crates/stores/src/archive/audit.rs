@@ -13,22 +13,28 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::columns::Row;
 use super::object::Object;
 use super::snapshot::Snapshot;
-use crate::{StoreError, digest};
+use crate::{AnswerError, Gauge, digest};
 
 pub(super) fn digest(
     snapshot: &Snapshot<'_>,
     changes_after: Position,
     memory: usize,
-) -> Result<Digest, StoreError> {
+    gauge: &Gauge,
+) -> Result<Digest, AnswerError> {
     // Only outside readers use the footers, so nothing else would notice damage in one.
-    snapshot.catalog.files().try_for_each(|file| file.verify(snapshot.shelf))?;
-    let (mut state, mut changes) = (0_u64, 0_u64);
+    for file in snapshot.catalog.files() {
+        file.verify(snapshot.shelf)?;
+        gauge.show(0, 1)?;
+    }
+    let (mut state, mut changes, mut rows) = (0_u64, 0_u64, 0);
+    let all_rows = snapshot.catalog.objects.iter().map(|object| object.rows).sum();
     let mut next = Some(Key::default());
     while let Some(first) = next {
         let tallies = BTreeMap::new();
         let mut window = Window { first, end: None, tallies, bytes: 0, memory, changes_after };
         for object in &snapshot.catalog.objects {
             window.replay(snapshot, object)?;
+            gauge.show(rows, all_rows)?;
         }
         let unsaved = snapshot.unsaved.all().take_while(|(position, _)| *position <= snapshot.at);
         for (position, Write { entity, removed, changes }) in unsaved {
@@ -40,6 +46,7 @@ pub(super) fn digest(
         for tally in window.tallies.values() {
             state = tally.cells.iter().fold(state, |sum, (_, cell)| sum.wrapping_add(*cell));
             changes = changes.wrapping_add(tally.changes);
+            rows += tally.rows;
         }
         next = window.end;
     }
@@ -61,10 +68,11 @@ struct Tally {
     /// The hash of each attribute's name, in order, with that of its cell; 0 if it is absent.
     cells: Vec<(u64, u64)>,
     changes: u64,
+    rows: u64,
 }
 
 impl Window {
-    fn replay(&mut self, snapshot: &Snapshot<'_>, object: &Object) -> Result<(), StoreError> {
+    fn replay(&mut self, snapshot: &Snapshot<'_>, object: &Object) -> Result<(), AnswerError> {
         if object.first_position > snapshot.at {
             return Ok(());
         }
@@ -95,7 +103,7 @@ impl Window {
     fn add(&mut self, row: Row<'_>) {
         let entity = row.entity;
         let tally = self.tallies.entry(entity.into()).or_insert_with(|| {
-            let tally = Tally { cells: Vec::with_capacity(row.changes.len()), changes: 0 };
+            let tally = Tally { cells: Vec::with_capacity(row.changes.len()), changes: 0, rows: 0 };
             self.bytes += tally.weight(entity);
             tally
         });
@@ -113,6 +121,7 @@ impl Window {
 impl Tally {
     fn add(&mut self, row: Row<'_>, changes_after: Position) {
         let Row { position, entity, removed, changes } = row;
+        self.rows += 1;
         if position > changes_after {
             self.changes = self.changes.wrapping_add(digest::write(position, &row.to_write()));
         }

@@ -35,7 +35,7 @@ use meridian_model::{FoldNumber, LogTime, Position, Write};
 use meridian_protocol::records::{FeedBatch, Mark};
 
 use crate::{
-    AnswerError, Checkpoint, Chunk, Dataset, Medium, Pace, Spec, Store, StoreError, Urge,
+    AnswerError, Checkpoint, Chunk, Dataset, Gauge, Medium, Pace, Spec, Store, StoreError, Urge,
     assert_follows,
 };
 use catalog::{Catalog, Sizes};
@@ -247,7 +247,12 @@ impl Store for Archive {
         }
     }
 
-    fn answer(&self, at: Position, query: &Query) -> Result<Answer, AnswerError> {
+    fn answer_under(
+        &self,
+        gauge: &Gauge,
+        at: Position,
+        query: &Query,
+    ) -> Result<Answer, AnswerError> {
         let live = lock(&self.live);
         let catalog = live.current.clone().filter(|_| at <= live.applied.position);
         let (catalog, unsaved) = (catalog.ok_or(QueryError::Unavailable)?, live.unsaved.clone());
@@ -258,9 +263,9 @@ impl Store for Archive {
                 Ok(snapshot.history(entity, *after, *limit)?)
             }
             Query::Get(entities) => snapshot.get(entities),
-            Query::Digest { changes_after } => {
+            Query::Digest { changes_after, .. } => {
                 let memory = self.spec.tuning.save_bytes;
-                Ok(Answer::Digest(audit::digest(&snapshot, *changes_after, memory)?))
+                Ok(Answer::Digest(audit::digest(&snapshot, *changes_after, memory, gauge)?))
             }
             Query::Scan { .. } | Query::Search { .. } | Query::Events { .. } => {
                 Err(QueryError::Unsupported.into())

@@ -159,7 +159,7 @@ fn a_flipped_bit_anywhere_is_reported_and_never_served() {
                     let answer = archive.answer(at, query);
                     assert!(answer == *right || answer.is_err_and(is_damage), "{path} at {byte}");
                 }
-                archive.answer(at, &Query::Digest { changes_after: at })
+                archive.answer(at, &Query::digest(at))
             });
             assert!(noticed.is_err_and(is_damage), "{path} at {byte}");
         }

@@ -187,6 +187,10 @@ impl Engine for MemoryEngine {
         }))
     }
 
+    fn approximate_rows(&self) -> u64 {
+        self.live().rows.len() as u64
+    }
+
     fn last_saved_key(&self) -> Option<Slice> {
         self.disk.platter().rows.keys().next_back().map(|(key, _)| key.clone())
     }

@@ -67,6 +67,9 @@ pub trait Engine: Send + Sync {
         self.range(&[], &[RESERVED])
     }
 
+    /// For showing how far a read of them all has got.
+    fn approximate_rows(&self) -> u64;
+
     /// The greatest key that is saved, which may have been deleted.
     fn last_saved_key(&self) -> Option<Slice>;
 

@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::engine::{Engine, Sweeper};
 use crate::{
-    AnswerError, Checkpoint, Chunk, Dataset, Pace, Spec, Store, StoreError, Timeline, Urge,
+    AnswerError, Checkpoint, Chunk, Dataset, Gauge, Pace, Spec, Store, StoreError, Timeline, Urge,
     assert_follows,
 };
 use transfer::{Incoming, Outgoing};
@@ -77,6 +77,7 @@ pub struct Horizon {
 /// A query's position, and its window on what the store keeps.
 pub struct View<'a> {
     pub at: Position,
+    pub gauge: &'a Gauge,
     standing: &'a Mutex<Standing>,
 }
 
@@ -277,10 +278,15 @@ impl<S: Schema> Store for EngineStore<S> {
         schema.forget(horizon)
     }
 
-    fn answer(&self, at: Position, query: &Query) -> Result<Answer, AnswerError> {
+    fn answer_under(
+        &self,
+        gauge: &Gauge,
+        at: Position,
+        query: &Query,
+    ) -> Result<Answer, AnswerError> {
         // The lock is contended only when the rows are about to be replaced.
         let schema = self.schema.try_read().map_err(|_| QueryError::Unavailable)?;
-        let view = View { at, standing: &self.standing };
+        let view = View { at, gauge, standing: &self.standing };
         let schema = schema.as_ref().filter(|_| at <= view.newest());
         let schema = schema.ok_or(QueryError::Unavailable)?;
         view.check(at)?;

@@ -212,12 +212,8 @@ impl Schema for Index {
                 Ok(Searcher { engine, shape, zones, recent }.search(&terms, *after, limit)?)
             }
             Query::Digest { .. } => {
-                let (zones, mut sum) = (self.shape.zones(self.kept(view)?.entities), 0u64);
-                for zone in 0..zones {
-                    sum = sum.wrapping_add(self.digest(view, zone)?);
-                }
-                drop(self.kept(view)?);
-                Ok(Answer::Digest(Digest { terms: Some(sum), ..Digest::default() }))
+                let terms = Some(self.digest(view)?);
+                Ok(Answer::Digest(Digest { terms, ..Digest::default() }))
             }
             _ => Err(QueryError::Unsupported.into()),
         }
@@ -305,24 +301,39 @@ impl Index {
         }
     }
 
-    /// Reads a whole zone, so it holds no lock while it does. A settlement may get to the pages
-    /// first, but that changes only what the amendment replaces.
-    fn digest(&self, view: &View<'_>, zone: Zone) -> Result<u64, AnswerError> {
-        let (amendment, entities) = {
-            let shared = self.kept(view)?;
-            (shared.recent.as_of(view.at).amendment(self.shape, zone), shared.entities)
-        };
+    /// Takes a snapshot of every zone before it reads any. A settlement may get to the pages
+    /// first, but that changes only what the amendment replaces; after that it changes nothing.
+    fn digest(&self, view: &View<'_>) -> Result<u64, AnswerError> {
+        let entities = self.kept(view)?.entities;
+        let (count, mut zones, mut sum) = (self.shape.zones(entities), Vec::new(), 0u64);
+        for zone in 0..count {
+            let amendment = self.kept(view)?.recent.as_of(view.at).amendment(self.shape, zone);
+            zones.push(Amended::new(&*self.engine, zone, amendment));
+        }
+        drop(self.kept(view)?);
+        for (zone, pages) in (0..count).zip(zones) {
+            sum = sum.wrapping_add(self.digest_zone(zone, pages, entities)?);
+            view.gauge.show(u64::from(zone) + 1, count.into())?;
+        }
+        Ok(sum)
+    }
+
+    fn digest_zone(
+        &self,
+        zone: Zone,
+        mut pages: Amended,
+        entities: u32,
+    ) -> Result<u64, StoreError> {
         let mut keys = Keys::new(&*self.engine);
         let numbers = (self.shape.join(zone, 0)..entities).take(self.shape.zone_size());
         let keys = numbers.map(|entity| keys.get(entity)).collect::<Result<Vec<Key>, _>>()?;
-        let (mut pages, mut sum) = (Amended::new(&*self.engine, zone, amendment), 0u64);
+        let mut sum = 0u64;
         while let Some(page) = pages.next_page()? {
             for columns in page.lists.chunk_by(|a, b| a.term == b.term) {
                 let mut offsets: Vec<_> = columns.iter().flat_map(|list| &list.offsets).collect();
                 offsets.sort();
                 offsets.dedup();
                 let term = digest::term_hash(&columns[0].term);
-                // One that is past `keys` was settled after the position, which the caller sees.
                 let found = offsets.iter().filter_map(|offset| keys.get(**offset as usize));
                 sum = found.map(|key| digest::hashed_term(key, term)).fold(sum, u64::wrapping_add);
             }

@@ -104,8 +104,9 @@ impl Kv {
 
     pub(super) fn digest(&self, view: &View<'_>) -> Result<Answer, AnswerError> {
         let mut walk = Walk::new(self.engine.snapshot(), view)?;
-        let (mut state, mut terms) = (0u64, 0u64);
+        let (mut state, mut terms, rows) = (0u64, 0u64, self.engine.approximate_rows());
         while let Some(entity) = walk.next_entity(|_| true)? {
+            view.gauge.show(walk.passed, rows)?;
             let mut present = Vec::with_capacity(16);
             for cell in walk.merge.cells() {
                 if let (name, Some(value)) = cell.decode()? {
@@ -127,13 +128,15 @@ struct Walk {
     at: Position,
     /// The entity that was last returned.
     merge: Merge,
+    /// How many rows it has read.
+    passed: u64,
 }
 
 impl Walk {
     /// `rows` cannot change now, so the walk may last longer than its position is kept.
     fn new(rows: Rows, view: &View<'_>) -> Result<Self, QueryError> {
         view.check(view.at)?;
-        Ok(Self { rows: rows.peekable(), at: view.at, merge: Merge::new() })
+        Ok(Self { rows: rows.peekable(), at: view.at, merge: Merge::new(), passed: 0 })
     }
 
     /// An entity that is not `wanted` comes out empty.
@@ -145,6 +148,7 @@ impl Walk {
         self.merge.clear();
         while let Some(row) = self.rows.next_if(|row| !row.as_ref().is_ok_and(|it| it.key != key)) {
             let row = row?;
+            self.passed += 1;
             if is_wanted && row.version <= self.at && !self.merge.is_whole {
                 self.merge.add(row.version, &row.value, |_| true)?;
             }

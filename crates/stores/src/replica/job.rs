@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use bytes::Bytes;
-use meridian_model::query::Query;
+use meridian_model::query::{Answer, Query, QueryError};
 use meridian_model::{Buckets, Peer, Position, codec, limits};
 use meridian_protocol::planted::Bug;
 use meridian_protocol::records::{FeedBatch, Mark};
@@ -14,7 +14,7 @@ use meridian_protocol::{Message, Ticket};
 use super::donor::{Cut, Cutting};
 use super::feed;
 use super::seeker::Progress;
-use crate::{AnswerError, Chunk, Recipes, Store, StoreError, Urge};
+use crate::{AnswerError, Chunk, Gauge, Recipes, Store, StoreError, Urge};
 
 /// Answers to one gateway share a message until it is this large.
 const MESSAGE_BYTES: usize = 1 << 20;
@@ -44,8 +44,8 @@ impl Desk {
     pub fn width(self) -> usize {
         match self {
             Self::Urgent => 4,
-            Self::Query => 2,
-            Self::Apply | Self::Save | Self::Digest | Self::Checkpoint => 1,
+            Self::Query | Self::Digest => 2,
+            Self::Apply | Self::Save | Self::Checkpoint => 1,
         }
     }
 }
@@ -63,6 +63,11 @@ pub(super) enum Work {
         desk: Desk,
         questions: Vec<Question>,
     },
+    Audit {
+        at: Position,
+        query: Query,
+        gauge: Arc<Gauge>,
+    },
     Cut(Cutting),
     Restore {
         transfer: u64,
@@ -76,6 +81,8 @@ pub(super) struct Question {
     pub(super) at: Position,
     pub(super) query: Query,
 }
+
+pub(super) type Response = Result<Answer, QueryError>;
 
 pub struct Done {
     pub(super) outcome: Outcome,
@@ -94,6 +101,7 @@ pub(super) enum Outcome {
         urge: Urge,
     },
     Answered(Desk),
+    Audited(Arc<Gauge>, Response),
     Cut(Cut),
     Restored {
         transfer: u64,
@@ -117,6 +125,7 @@ impl Job {
             Work::Apply { .. } | Work::Restore { .. } => Desk::Apply,
             Work::Save => Desk::Save,
             Work::Answer { desk, .. } => *desk,
+            Work::Audit { .. } => Desk::Digest,
             Work::Cut(_) => Desk::Checkpoint,
         }
     }
@@ -128,7 +137,7 @@ impl Job {
                 records.iter().map(Bytes::len).sum::<usize>() <= SMALL_APPLY_BYTES
             }
             Work::Answer { desk, .. } => *desk == Desk::Urgent,
-            Work::Save | Work::Cut(_) | Work::Restore { .. } => false,
+            Work::Save | Work::Audit { .. } | Work::Cut(_) | Work::Restore { .. } => false,
         }
     }
 
@@ -147,6 +156,10 @@ impl Job {
             Work::Answer { desk, questions } => {
                 replies = answer(store, questions)?;
                 Outcome::Answered(desk)
+            }
+            Work::Audit { at, query, gauge } => {
+                let response = for_asker(store.answer_under(&gauge, at, &query))?;
+                Outcome::Audited(gauge, response)
             }
             Work::Cut(cutting) => Outcome::Cut(cutting.run(store)?),
             Work::Restore { transfer, chunk } => {
@@ -196,16 +209,21 @@ fn is_sound(reached: Position, batch: &FeedBatch) -> bool {
         && writes.all(|write| write.entity.len() <= limits::KEY_BYTES)
 }
 
+/// Sorts what the asker is told from what the host is.
+fn for_asker(result: Result<Answer, AnswerError>) -> Result<Response, StoreError> {
+    match result {
+        Ok(answer) => Ok(Ok(answer)),
+        Err(AnswerError::Query(error)) => Ok(Err(error)),
+        Err(AnswerError::Store(failure)) => Err(failure),
+    }
+}
+
 fn answer(store: &dyn Store, questions: Vec<Question>) -> Result<Vec<(Peer, Message)>, StoreError> {
     let mut replies = Vec::new();
     let mut gathered = BTreeMap::<Peer, (Vec<_>, usize)>::new();
     let message = |answers| Message::Answers { applied: store.applied().position, answers };
     for Question { from, ticket, at, query } in questions {
-        let result = match store.answer(at, &query) {
-            Ok(answer) => Ok(answer),
-            Err(AnswerError::Query(error)) => Err(error),
-            Err(AnswerError::Store(failure)) => return Err(failure),
-        };
+        let result = for_asker(store.answer(at, &query))?;
         let (answers, bytes) = gathered.entry(from).or_default();
         *bytes += codec::encoded_len(&result);
         answers.push((ticket, result));

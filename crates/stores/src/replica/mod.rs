@@ -10,6 +10,7 @@
 //! No [`Desk`] ever has more jobs out than its width, so a host's queues need no limits of their
 //! own. Whatever has to wait, waits here, where it can be batched, refused or dropped.
 
+mod audits;
 mod donor;
 mod feed;
 mod job;
@@ -183,6 +184,7 @@ impl Replica {
                 (self.saving, self.saved, self.urge) = (false, mark, urge);
             }
             Outcome::Answered(desk) => self.queries.answered(desk),
+            Outcome::Audited(gauge, response) => self.queries.audits.finished(&gauge, response),
             Outcome::Cut(cut) => self.donor.cut(cut, &mut self.outbox),
             Outcome::Restored { transfer, progress, applied, saved } => {
                 (self.applying, self.applied, self.saved) = (false, applied, saved);

@@ -9,7 +9,8 @@ use meridian_model::query::{Query, QueryError};
 use meridian_model::{Instant, Peer, Position, codec, limits};
 use meridian_protocol::{Asked, Effect, Message, SendTo, Ticket};
 
-use super::job::{Desk, Job, Question, Work};
+use super::audits::Audits;
+use super::job::{Desk, Job, Question, Response, Work};
 
 /// What one queue may hold: some 40,000 small gets. Queries past it are refused.
 pub(super) const QUEUE_BYTES: usize = 8 << 20;
@@ -38,7 +39,9 @@ pub(super) struct Queries {
     parked_bytes: usize,
     arrivals: u64,
     lines: BTreeMap<Desk, Line>,
-    refused: BTreeMap<Peer, Vec<Ticket>>,
+    pub(super) audits: Audits,
+    /// The answers that no job sends.
+    replies: BTreeMap<Peer, Vec<(Ticket, Response)>>,
 }
 
 fn desk_of(query: &Query) -> Desk {
@@ -56,7 +59,7 @@ impl Queries {
             let question = Question { from, ticket, at, query };
             let waiting = Waiting { question, until: now + patience.min(limits::TIMEOUT), weight };
             if once.max(at) <= applied {
-                self.line_up(waiting);
+                self.line_up(now, waiting);
             } else if self.parked_bytes < QUEUE_BYTES {
                 self.parked_bytes += weight;
                 self.arrivals += 1;
@@ -81,14 +84,16 @@ impl Queries {
         while let Some(first) = self.parked.first_entry().filter(|first| first.key().0 <= applied) {
             let waiting = first.remove();
             self.parked_bytes -= waiting.weight;
-            self.line_up(waiting);
+            self.line_up(now, waiting);
         }
         for (desk, line) in &mut self.lines {
             jobs.extend(std::iter::from_fn(|| line.job(now, *desk)));
         }
-        for (gateway, tickets) in std::mem::take(&mut self.refused) {
-            let answers = tickets.into_iter().map(|it| (it, Err(QueryError::Unavailable)));
-            effects.send(gateway, Message::Answers { applied, answers: answers.collect() });
+        self.audits.tick(now, jobs, |to, ticket, response| {
+            self.replies.entry(to).or_default().push((ticket, response));
+        });
+        for (gateway, answers) in std::mem::take(&mut self.replies) {
+            effects.send(gateway, Message::Answers { applied, answers });
         }
     }
 
@@ -98,6 +103,7 @@ impl Queries {
     }
 
     pub(super) fn refuse_all(&mut self) {
+        self.audits.abandon_all();
         self.remove(|_| true).iter().for_each(|waiting| self.refuse(waiting));
     }
 
@@ -118,8 +124,12 @@ impl Queries {
         removed
     }
 
-    fn line_up(&mut self, waiting: Waiting) {
-        let line = self.lines.entry(desk_of(&waiting.question.query)).or_default();
+    fn line_up(&mut self, now: Instant, waiting: Waiting) {
+        let line = match desk_of(&waiting.question.query) {
+            Desk::Digest if self.audits.ask(now, &waiting.question, waiting.until) => return,
+            Desk::Digest => return self.refuse(&waiting),
+            desk => self.lines.entry(desk).or_default(),
+        };
         if line.bytes >= QUEUE_BYTES {
             return self.refuse(&waiting);
         }
@@ -128,7 +138,8 @@ impl Queries {
     }
 
     fn refuse(&mut self, Waiting { question, .. }: &Waiting) {
-        self.refused.entry(question.from).or_default().push(question.ticket);
+        let refusal = (question.ticket, Err(QueryError::Unavailable));
+        self.replies.entry(question.from).or_default().push(refusal);
     }
 }
 

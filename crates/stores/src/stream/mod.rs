@@ -146,14 +146,20 @@ impl Stream {
         Ok(block.ok_or_else(missing)?.into())
     }
 
+    /// Each block is a walk of its own, so the stream may drop those that have been read.
     fn digest(&self, view: &View<'_>, after: Position) -> Result<Digest, AnswerError> {
-        let mut sum = 0_u64;
-        self.walk(view, after, view.at, |block, seen| {
-            for record in block.select(Buckets::ALL, seen, view.at) {
-                sum = sum.wrapping_add(digest::write(record.position, &record.decode()?.0));
-            }
-            Ok(ControlFlow::Continue(()))
-        })?;
+        view.check(after)?;
+        let (mut sum, mut done) = (0_u64, after);
+        while done < view.at {
+            view.gauge.show(done - after, view.at - after)?;
+            self.walk(view, done, view.at, |block, seen| {
+                for record in block.select(Buckets::ALL, seen, view.at) {
+                    sum = sum.wrapping_add(digest::write(record.position, &record.decode()?.0));
+                }
+                done = block.last().filter(|last| *last > seen).unwrap_or(view.at);
+                Ok(ControlFlow::Break(()))
+            })?;
+        }
         Ok(Digest { changes: Some(sum), ..Digest::default() })
     }
 }
@@ -216,7 +222,7 @@ impl Schema for Stream {
                 self.walk(view, *after, newest, |block, seen| page.gather(block, seen))?;
                 Ok(page.finish())
             }
-            Query::Digest { changes_after } => {
+            Query::Digest { changes_after, .. } => {
                 Ok(Answer::Digest(self.digest(view, *changes_after)?))
             }
             Query::Get(_) | Query::Scan { .. } | Query::Search { .. } | Query::History { .. } => {

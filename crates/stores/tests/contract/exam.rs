@@ -10,7 +10,7 @@ use crate::traffic::Traffic;
 
 /// The oldest position that `store` says it keeps.
 pub(crate) fn oldest(store: &dyn Store) -> Position {
-    match store.answer(Position::ZERO, &Query::Digest { changes_after: Position::ZERO }) {
+    match store.answer(Position::ZERO, &Query::digest(Position::ZERO)) {
         Ok(_) => Position::ZERO,
         Err(AnswerError::Query(QueryError::TooOld { oldest, newest })) => {
             assert_eq!(newest, store.applied().position);
@@ -153,7 +153,7 @@ impl Exam<'_> {
             StoreKind::Archive => Digest { terms: None, ..all },
             StoreKind::Stream => Digest { changes: all.changes, ..Digest::default() },
         };
-        let got = self.ask(&Query::Digest { changes_after });
+        let got = self.ask(&Query::digest(changes_after));
         assert_eq!(got, Answer::Digest(expected), "at {}, after {changes_after}", self.at);
     }
 }

@@ -11,7 +11,7 @@ use std::time::Duration;
 use meridian_model::query::{Query, QueryError};
 use meridian_model::{FoldNumber, Position, StoreKind};
 use meridian_protocol::records::Mark;
-use meridian_stores::{Chunk, MemoryDisk, StoreError, Tuning};
+use meridian_stores::{Chunk, Gauge, MemoryDisk, StoreError, Tuning};
 use rand::RngExt;
 
 use exam::{Exam, oldest};
@@ -31,6 +31,7 @@ macro_rules! contract {
                 a_malformed_checkpoint_is_refused,
                 an_idle_store_saves_its_mark,
                 refuses_what_it_cannot_answer,
+                a_digest_shows_progress_and_can_be_called_off,
                 #[should_panic(expected = "neither skip nor repeat")] will_not_skip,
                 #[should_panic(expected = "neither skip nor repeat")] will_not_repeat
             );
@@ -191,7 +192,7 @@ fn a_broken_restore_is_never_served(kind: StoreKind) {
         let outcome: Outcome = chunks.iter().try_for_each(|chunk| {
             store.restore(chunk)?;
             let at = store.applied().position;
-            if !chunk.last && store.answer(at, &Query::Digest { changes_after: at }).is_ok() {
+            if !chunk.last && store.answer(at, &Query::digest(at)).is_ok() {
                 assert_eq!(store.applied(), old.saved(), "only its old self may answer");
             }
             Ok(())
@@ -256,7 +257,7 @@ fn refuses_what_it_cannot_answer(kind: StoreKind) {
     let store = rig.open(&Disk::memory());
     rig.follow(&*store, 200).unwrap();
     let (oldest, newest) = (oldest(&*store), store.applied().position);
-    let digest = |at| store.answer(at, &Query::Digest { changes_after: at });
+    let digest = |at| store.answer(at, &Query::digest(at));
     assert_eq!(digest(newest.next()), Err(QueryError::Unavailable.into()));
     if kind != StoreKind::Archive {
         assert!(oldest > Position::ZERO, "only the archive keeps everything");
@@ -269,6 +270,18 @@ fn refuses_what_it_cannot_answer(kind: StoreKind) {
         StoreKind::Index | StoreKind::Stream => Query::Get(Vec::new()),
     };
     assert_eq!(store.answer(newest, &foreign), Err(QueryError::Unsupported.into()));
+}
+
+fn a_digest_shows_progress_and_can_be_called_off(kind: StoreKind) {
+    let mut rig = Rig::new(kind, 21);
+    let store = rig.open(&Disk::memory());
+    rig.follow(&*store, 200).unwrap();
+    let (gauge, query) = (Gauge::default(), Query::digest(oldest(&*store)));
+    let digest = || store.answer_under(&gauge, store.applied().position, &query);
+    digest().unwrap();
+    assert!((30..100).contains(&gauge.percent()), "{}", gauge.percent());
+    gauge.abandon();
+    assert_eq!(digest(), Err(QueryError::Unavailable.into()));
 }
 
 fn apply_after_five(kind: StoreKind, fold: usize) {

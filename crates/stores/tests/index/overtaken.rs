@@ -12,10 +12,24 @@ use crate::world::{World, digest, spec};
 
 type Trap = Box<dyn FnOnce() + Send>;
 
-/// An engine that springs a trap just before its next `range`.
+/// A digest takes its snapshots with ranges, and then begins to read with a point read.
+#[derive(PartialEq)]
+enum Moment {
+    Snapshot,
+    Reading,
+}
+
+/// An engine that springs a trap at one moment of a digest.
 struct Ambush {
     engine: Arc<dyn Engine>,
-    trap: Mutex<Option<Trap>>,
+    trap: Mutex<Option<(Moment, Trap)>>,
+}
+
+impl Ambush {
+    fn reach(&self, moment: &Moment) {
+        let trap = self.trap.lock().unwrap().take_if(|(when, _)| when == moment);
+        trap.into_iter().for_each(|(_, spring)| spring());
+    }
 }
 
 macro_rules! forward {
@@ -28,14 +42,18 @@ macro_rules! forward {
 
 impl Engine for Ambush {
     fn range(&self, start: &[u8], end: &[u8]) -> Rows {
-        let trap = self.trap.lock().unwrap().take();
-        trap.into_iter().for_each(|spring| spring());
+        self.reach(&Moment::Snapshot);
         self.engine.range(start, end)
     }
 
+    fn versions(&self, key: &[u8], at: Position, visit: Visit<'_>) -> Result<(), StoreError> {
+        self.reach(&Moment::Reading);
+        self.engine.versions(key, at, visit)
+    }
+
     forward! {
-        versions(key: &[u8], at: Position, visit: Visit<'_>) -> Result<(), StoreError>;
         snapshot() -> Rows;
+        approximate_rows() -> u64;
         last_saved_key() -> Option<Slice>;
         put_version(key: &[u8], version: Position, value: &[u8]);
         delete(key: &[u8]);
@@ -50,8 +68,8 @@ impl Engine for Ambush {
     }
 }
 
-/// A digest of the newest position, and the right one, if `folds` are applied while it is read.
-fn digest_during(folds: usize) -> (Result<u64, QueryError>, u64) {
+/// A digest of the newest position, and the right one, if `folds` are applied at `moment`.
+fn digest_during(moment: Moment, folds: usize) -> (Result<u64, QueryError>, u64) {
     let tuning = tuned(|index| index.shape = Tuning::default().index.shape);
     let engine = Medium::Memory(&MemoryDisk::default()).engine(&tuning).unwrap();
     let engine = Arc::new(Ambush { engine, trap: Mutex::default() });
@@ -66,17 +84,26 @@ fn digest_during(folds: usize) -> (Result<u64, QueryError>, u64) {
     run(&mut world, &store, 60);
     let (at, writer) = (world.end(), store.clone());
     let expected = world.twin.digest(at);
-    *engine.trap.lock().unwrap() = Some(Box::new(move || run(&mut world, &writer, folds)));
-    (digest(&*store, at), expected)
+    *engine.trap.lock().unwrap() =
+        Some((moment, Box::new(move || run(&mut world, &writer, folds))));
+    let found = digest(&*store, at);
+    assert!(engine.trap.lock().unwrap().is_none(), "the trap was sprung");
+    (found, expected)
 }
 
 #[test]
 fn a_settlement_behind_a_digest_does_not_change_it() {
-    let (found, expected) = digest_during(35);
+    let (found, expected) = digest_during(Moment::Snapshot, 35);
     assert_eq!(found, Ok(expected));
 }
 
 #[test]
 fn a_digest_that_a_settlement_passes_is_refused() {
-    assert!(matches!(digest_during(100).0, Err(QueryError::TooOld { .. })));
+    assert!(matches!(digest_during(Moment::Snapshot, 100).0, Err(QueryError::TooOld { .. })));
+}
+
+#[test]
+fn a_digest_that_has_begun_to_read_outlasts_its_position() {
+    let (found, expected) = digest_during(Moment::Reading, 100);
+    assert_eq!(found, Ok(expected));
 }

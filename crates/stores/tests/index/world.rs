@@ -163,7 +163,7 @@ pub(crate) fn page(
 }
 
 pub(crate) fn digest(store: &dyn Store, at: Position) -> Result<u64, QueryError> {
-    match ask(store, at, &Query::Digest { changes_after: at })? {
+    match ask(store, at, &Query::digest(at))? {
         Answer::Digest(digest) => Ok(digest.terms.unwrap()),
         other => panic!("a digest was answered with {other:?}"),
     }

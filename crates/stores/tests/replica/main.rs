@@ -6,7 +6,7 @@ mod world;
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use meridian_model::query::{Answer, Filter, Query, QueryError};
+use meridian_model::query::{Answer, AuditId, Filter, Query, QueryError};
 use meridian_model::{Index, Peer, Position, Region, Selection, Value, codec};
 use meridian_protocol::disk::TapeId;
 use meridian_protocol::records::FeedBatch;
@@ -81,7 +81,7 @@ fn a_flood_of_slow_or_early_queries_is_refused_and_holds_up_no_get() {
     let mut world = following(3);
     world.stuck = vec![Desk::Query, Desk::Digest, Desk::Save];
     let scan = Query::Scan { filter: Filter::default(), after: None, limit: 1 };
-    let floods = [(3, scan), (3, Query::Digest { changes_after: Position(0) }), (9, get("a"))];
+    let floods = [(3, scan), (3, Query::digest(Position(0))), (9, get("a"))];
     for ((at, query), first) in floods.iter().zip([100_000, 200_000, 300_000]) {
         world.ask(first..first + 100_000, *at, query);
         world.run_for(1);
@@ -90,6 +90,33 @@ fn a_flood_of_slow_or_early_queries_is_refused_and_holds_up_no_get() {
     world.ask([1], 3, &get("entity/3"));
     world.run_for(2);
     assert_eq!(found(&world, 1), Some(Value::Integer(3)));
+}
+
+#[test]
+fn a_digest_outlasts_its_queries_and_is_given_only_to_its_own_verify() {
+    let mut world = following(3);
+    let audit = |id| Query::Digest { audit: AuditId(id), changes_after: Position(3) };
+    let ask = |world: &mut World, ticket, id| {
+        world.ask([ticket], 3, &audit(id));
+        world.until(|world| world.answers().contains_key(&ticket));
+        world.answers()[&ticket].clone()
+    };
+    let unfinished = Ok(Answer::Digesting { percent: 0 });
+    world.stuck = vec![Desk::Digest];
+    (1..4).for_each(|ticket| assert_eq!(ask(&mut world, ticket, 7), unfinished));
+    assert_eq!(world.copies[&ME].jobs.len(), 1, "asking again starts nothing");
+    world.stuck.clear();
+    world.run_for(2);
+    world.stuck = vec![Desk::Digest];
+    assert_eq!(ask(&mut world, 4, 7), Ok(world.digest(ME)));
+    assert_eq!(ask(&mut world, 5, 8), unfinished);
+
+    // Nobody asks again, so the store is told to stop.
+    world.run_for(121_000);
+    world.stuck.clear();
+    world.run_for(2);
+    world.stuck = vec![Desk::Digest];
+    assert_eq!([ask(&mut world, 6, 7), ask(&mut world, 7, 8)], [unfinished.clone(), unfinished]);
 }
 
 #[test]

@@ -191,7 +191,7 @@ impl World {
 
     pub(crate) fn digest(&self, copy: Peer) -> Answer {
         let at = self.feed.position;
-        self.copies[&copy].store.answer(at, &Query::Digest { changes_after: at }).unwrap()
+        self.copies[&copy].store.answer(at, &Query::digest(at)).unwrap()
     }
 
     pub(crate) fn catch_up(&mut self) -> Duration {

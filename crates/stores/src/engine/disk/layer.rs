@@ -96,6 +96,10 @@ impl Layer {
         self.chains().bytes
     }
 
+    pub(super) fn rows(&self) -> u64 {
+        self.chains().links.len() as u64
+    }
+
     pub(super) fn write(&self, key: &[u8], version: Position, value: Option<&[u8]>) {
         let chains = &mut *self.chains.write().expect("no writer panics");
         let older = chains.heads.insert(key.into(), narrow(chains.links.len()));

@@ -211,6 +211,12 @@ impl Engine for DiskEngine {
         Box::new(Merged::new(layers.chain(runs)).filter_map(move |it| it.map(row).transpose()))
     }
 
+    fn approximate_rows(&self) -> u64 {
+        let shape = Arc::clone(&self.shared.shape());
+        let saved = shape.runs.values().flat_map(|run| &run.0).map(|piece| piece.table.rows());
+        shape.layers().map(|layer| layer.rows()).chain(saved).sum()
+    }
+
     fn last_saved_key(&self) -> Option<Slice> {
         let shape = self.shared.shape();
         shape.runs.values().filter_map(Run::last_key).max().cloned()

@@ -132,6 +132,10 @@ impl Table {
         }
     }
 
+    pub(super) fn rows(&self) -> u64 {
+        self.inner.metadata.item_count
+    }
+
     pub(super) fn first_key(&self) -> &Slice {
         self.inner.metadata.key_range.min()
     }
