@@ -65,6 +65,15 @@ impl Tuning {
         }
     }
 
+    /// Saves up to a quarter sooner, by `luck`. All the copies of a shard see the same writes, and
+    /// would otherwise save, and then merge, at the same instant.
+    #[must_use]
+    pub fn scattered(self, luck: u64) -> Self {
+        let share = 1.0 - (luck % 256) as f64 / 1024.0;
+        let save_bytes = (self.save_bytes as f64 * share) as usize;
+        Self { save_bytes, save_every: self.save_every.mul_f64(share), ..self }
+    }
+
     /// Makes everything that is rare happen often, for tests and the simulator.
     pub fn tiny() -> Self {
         Self {

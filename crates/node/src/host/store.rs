@@ -50,7 +50,7 @@ impl Tenant for Store {
 
     fn open(host: &Arc<Host>, boot: Boot) -> Result<Self, Failure> {
         let Peer::Store { kind, shard, .. } = host.me else { unreachable!("it was matched on") };
-        let spec = Spec::new(&host.cluster, kind, shard, host.allowance.tuning());
+        let spec = Spec::new(&host.cluster, kind, shard, host.allowance.tuning().scattered(boot.0));
         let store = meridian_stores::open(&spec, Medium::Folder(&host.dir))?;
         let recipes = Recipes::new(|recipe| Freight::parse(recipe).ok().map(Import));
         let role = Replica::new(&host.cluster, host.me, boot, &*store, recipes, host.clock.now());
