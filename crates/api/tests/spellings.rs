@@ -210,7 +210,6 @@ fn every_response_survives_protobuf() {
         declined(Decline::Condition { index: 1, found: vec![(field.clone(), None)] }),
         declined(Decline::WrongType { field: field.clone(), found: found.clone() }),
         declined(Decline::Overflow { field, found }),
-        declined(Decline::TooLarge),
         Reply::Read { position, entities: entities.clone() },
         Reply::Scan { position, entities, more: true },
         Reply::Search {

@@ -242,15 +242,13 @@ impl<'a> Trial<'a> {
     }
 }
 
-/// An import has no id, so the client cannot resend it when a busy gateway is slow to answer. But
-/// a log takes only one: if a second finds the log in use, the first got there.
+/// A busy gateway may be slow to answer, and sending the same recipe again is harmless.
 async fn send_import(caller: &Caller, freight: &Freight) -> Result<Position> {
-    for attempt in 0..IMPORT_ATTEMPTS {
+    for _ in 0..IMPORT_ATTEMPTS {
         match caller.ask(Call::Import { recipe: freight.recipe().to_string() }).await {
             Ok(Reply::Import { position }) => return Ok(position),
             Ok(reply) => bail!("an import was given {reply:?}"),
             Err(error) if error.code == Code::Unknown => {}
-            Err(error) if error.code == Code::Invalid && attempt > 0 => return Ok(Position(1)),
             Err(error) => return Err(error).context("the import failed"),
         }
     }

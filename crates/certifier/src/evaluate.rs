@@ -14,6 +14,18 @@ pub(crate) struct Inputs<'a> {
     pub values: Vec<Option<Value>>,
 }
 
+/// Why a transaction whose reads hold writes nothing.
+pub(crate) enum Obstacle {
+    Declined(Decline),
+    TooLarge,
+}
+
+impl From<Decline> for Obstacle {
+    fn from(reason: Decline) -> Self {
+        Self::Declined(reason)
+    }
+}
+
 #[derive(Default)]
 struct Draft<'a> {
     removed: bool,
@@ -22,13 +34,13 @@ struct Draft<'a> {
 
 impl Inputs<'_> {
     /// What the transaction writes, one entity at a time in key order.
-    pub(crate) fn evaluate(&self, transaction: &Transaction) -> Result<Vec<Write>, Decline> {
+    pub(crate) fn evaluate(&self, transaction: &Transaction) -> Result<Vec<Write>, Obstacle> {
         if size(self.values.iter()) > limits::REQUEST_BYTES {
-            return Err(Decline::TooLarge);
+            return Err(Obstacle::TooLarge);
         }
         for (index, condition) in (0..).zip(&transaction.conditions) {
             if !self.holds(condition)? {
-                return Err(Decline::Condition { index, found: self.found_for(condition) });
+                return Err(Decline::Condition { index, found: self.found_for(condition) }.into());
             }
         }
         let mut drafts = BTreeMap::new();
@@ -36,7 +48,7 @@ impl Inputs<'_> {
         for intent in &transaction.writes {
             bytes += self.draft(intent, &mut drafts)?;
             if bytes > limits::REQUEST_BYTES {
-                return Err(Decline::TooLarge);
+                return Err(Obstacle::TooLarge);
             }
         }
         let write = |(entity, Draft { removed, changes })| {
@@ -98,7 +110,7 @@ impl Inputs<'_> {
         &self,
         intent: &'t Intent,
         drafts: &mut BTreeMap<Key, Draft<'t>>,
-    ) -> Result<usize, Decline> {
+    ) -> Result<usize, Obstacle> {
         let Some(entity) = self.target(&intent.target)? else { return Ok(0) };
         let mut bytes = entity.len();
         let draft = drafts.entry(entity.clone()).or_default();
@@ -116,7 +128,7 @@ impl Inputs<'_> {
             };
             bytes += name.len() + size([&value].into_iter());
             if bytes > limits::REQUEST_BYTES {
-                return Err(Decline::TooLarge);
+                return Err(Obstacle::TooLarge);
             }
             draft.changes.insert(name, value);
         }

@@ -9,7 +9,7 @@ use std::collections::VecDeque;
 use bytes::Bytes;
 use meridian_log::{Case, Closings, Docket};
 use meridian_model::api::Stamp;
-use meridian_model::{Decline, LogTime, Outcome, Position, Value, Write, codec};
+use meridian_model::{LogTime, Outcome, Position, Value, Write, codec};
 use meridian_protocol::planted::Bug;
 use meridian_protocol::records::{self, Closing, Motion, Ruling, Verdict};
 use meridian_protocol::{Denial, Touch};
@@ -17,7 +17,7 @@ use meridian_replication::{Memory, Sessions, Weighed};
 use serde::{Deserialize, Serialize};
 
 use crate::allowance::{Allowance, Spent};
-use crate::evaluate::Inputs;
+use crate::evaluate::{Inputs, Obstacle};
 use crate::overtaken::Overtaken;
 use crate::recent::Recent;
 use crate::trial::{Need, Needs, Trial};
@@ -29,7 +29,7 @@ const SMALL_BYTES: usize = 1 << 10;
 const RECENT_BYTES: usize = 512 << 20;
 
 #[derive(Debug, Serialize, Deserialize)]
-struct Ending(Outcome);
+struct Ending(Result<Outcome, Denial>);
 
 impl Weighed for Ending {
     fn weight(&self) -> usize {
@@ -41,7 +41,8 @@ impl Weighed for Ending {
 #[derive(Debug, Default, Serialize, Deserialize)]
 struct Lasting {
     sessions: Sessions<Ending>,
-    imported: bool,
+    /// The recipe of `S(0)`.
+    imported: Option<String>,
     closings: Closings,
 }
 
@@ -109,8 +110,8 @@ impl Judge {
             if let (Motion::Import { recipe }, true) =
                 (proposal.motion, result == Ok(Outcome::Committed { position }))
             {
-                ruling.import = Some(recipe);
-                self.lasting.imported = true;
+                ruling.import = Some(recipe.clone());
+                self.lasting.imported = Some(recipe);
             }
             let (caller, stamp) = (proposal.caller, proposal.stamp);
             let verdict = Verdict { position, origin, caller, stamp, result, writes };
@@ -125,7 +126,9 @@ impl Judge {
     pub fn adopt(&mut self, ruling: &Ruling) {
         self.recall(ruling);
         self.lasting.closings.pass(&ruling.layout);
-        self.lasting.imported |= ruling.import.is_some();
+        if ruling.import.is_some() {
+            self.lasting.imported.clone_from(&ruling.import);
+        }
         ruling
             .verdicts
             .iter()
@@ -162,10 +165,14 @@ impl Judge {
     }
 
     fn remember_outcome(&mut self, time: LogTime, verdict: &Verdict) {
-        if let Ok(outcome) = &verdict.result
-            && outcome.position() == verdict.position
-        {
-            self.lasting.sessions.remember(time, &verdict.stamp, Ending(outcome.clone()));
+        let sessions = &mut self.lasting.sessions;
+        let is_first_ending = match &verdict.result {
+            Ok(outcome) => outcome.position() == verdict.position,
+            Err(Denial::TooLarge) => matches!(sessions.recall(&verdict.stamp), Memory::New),
+            Err(_) => false,
+        };
+        if is_first_ending {
+            sessions.remember(time, &verdict.stamp, Ending(verdict.result.clone()));
         }
     }
 
@@ -179,7 +186,7 @@ impl Judge {
     fn decide(&self, hearing: Hearing<'_>, stamp: &Stamp, motion: &Motion) -> Decision {
         // The id comes first: a resend would otherwise conflict with its own first copy.
         match self.lasting.sessions.recall(stamp) {
-            Memory::Seen(Ending(outcome)) => return Ok((outcome.clone(), Vec::new())),
+            Memory::Seen(Ending(first)) => return Ok((first.clone()?, Vec::new())),
             Memory::TooOld => return Err(Denial::TooOld),
             Memory::Full => return Err(Denial::Overloaded),
             Memory::New => {}
@@ -188,8 +195,11 @@ impl Judge {
             Motion::Transact { transaction, evidence } => {
                 self.certify(hearing, &Needs::of(transaction, evidence.as_ref()))
             }
-            Motion::Import { .. } if hearing.position == Position(1) => {
-                Ok((Outcome::Committed { position: hearing.position }, Vec::new()))
+            Motion::Import { recipe }
+                if hearing.position == Position(1)
+                    || self.lasting.imported.as_ref() == Some(recipe) =>
+            {
+                Ok((Outcome::Committed { position: Position(1) }, Vec::new()))
             }
             Motion::Import { .. } => Err(Denial::NotEmpty),
         }
@@ -205,7 +215,8 @@ impl Judge {
             return Err(Denial::Malformed);
         }
         // A read at 0 may have seen the empty state that the import then replaced.
-        let before_import = self.lasting.imported && seen_at.any(|seen| seen == Position::ZERO);
+        let before_import =
+            self.lasting.imported.is_some() && seen_at.any(|seen| seen == Position::ZERO);
         if hearing.overdue
             || before_import
             || needs.base().is_some_and(|base| base < hearing.horizon)
@@ -214,7 +225,7 @@ impl Judge {
         }
         let values = needs.evidence.map_or(&[][..], |evidence| &evidence.inputs);
         if values.len() != needs.inputs.len() {
-            return no_effect(Outcome::Declined { position, reason: Decline::TooLarge });
+            return Err(Denial::TooLarge);
         }
         let (overtaken, values) =
             self.bring_up_to(hearing, needs, values.to_vec()).map_err(|Spent| Denial::Deferred)?;
@@ -224,7 +235,8 @@ impl Judge {
         }
         match (Inputs { fields: &needs.inputs, values }).evaluate(needs.transaction) {
             Ok(writes) => Ok((Outcome::Committed { position }, writes)),
-            Err(reason) => no_effect(Outcome::Declined { position, reason }),
+            Err(Obstacle::Declined(reason)) => no_effect(Outcome::Declined { position, reason }),
+            Err(Obstacle::TooLarge) => Err(Denial::TooLarge),
         }
     }
 

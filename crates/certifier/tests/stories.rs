@@ -61,6 +61,11 @@ impl Bench {
                 let verdict = self.fold(None, vec![proposal(name, clauses)]).remove(0);
                 Some(format!("{name} {}", describe(&verdict)))
             }
+            ["import", name, recipe] => {
+                let motion = Motion::Import { recipe: recipe.into() };
+                let verdict = self.fold(None, vec![Proposal { motion, ..proposal(name, &[]) }]);
+                Some(format!("{name} {}", describe(&verdict[0])))
+            }
             _ => panic!("what is {line:?}?"),
         }
     }
@@ -233,7 +238,6 @@ fn describe(verdict: &Verdict) -> String {
             Decline::Overflow { field, .. } => {
                 format!("declined at {position}: {field} would overflow")
             }
-            Decline::TooLarge => format!("declined at {position}: too large"),
         },
         Ok(Outcome::Expired { position }) => format!("expired at {position}"),
         Err(denial) => format!("denied: {denial:?}"),
@@ -264,6 +268,19 @@ fn conditions() {
 #[test]
 fn resends_and_expiry() {
     tell(include_str!("stories/resends.txt"));
+}
+
+/// Were the resend to commit, a caller who was told `invalid` would have changed something.
+#[test]
+fn a_transaction_that_is_too_large_is_not_declined_and_stays_without_effect() {
+    let large = "x".repeat(1 << 20);
+    for clauses in ["if=a.x!null if=b.x!null if=c.x!null", "copy=d.x:a.x copy=d.y:a.x"] {
+        tell(&format!(
+            "write a.x:{large}\nwrite b.x:{large}\nwrite c.x:{large}\ntransact first {clauses}\n\
+             write a.x:1\nwrite b.x:1\ntransact first {clauses}\n\
+             ---\nfirst denied: TooLarge\nfirst denied: TooLarge"
+        ));
+    }
 }
 
 /// A megabyte is written, and then one fold has 200 small transactions that each bring it up.

@@ -1,7 +1,7 @@
 //! When a request is sent again, where, and what its caller is told in the end.
 //!
 //! - Every send of a ticket has the same id, so it takes effect once. A write that has no id is
-//!   not sent again once it may have run.
+//!   not sent again once it may have run. An import's recipe is its id.
 //! - A plain write stays in the region it first went to, as only that region remembers its id.
 //! - A refusal speaks only of the send that it answers. Once any send may have run, no later
 //!   error says otherwise.
@@ -87,7 +87,8 @@ impl Delivery<'_> {
     async fn run(&mut self) -> Result<Response, Error> {
         loop {
             let ticket = &*self.ticket;
-            if ticket.may_have_run && ticket.id().is_none() {
+            let is_import = matches!(ticket.request.call, Call::Import { .. });
+            if ticket.may_have_run && ticket.id().is_none() && !is_import {
                 let unsafe_resend = || Error::invalid("without an id it cannot be sent again");
                 return Err(self.failure.take().unwrap_or_else(unsafe_resend));
             }

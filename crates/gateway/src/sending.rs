@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use meridian_model::api::{Ack, Code, Error, Stamp};
 use meridian_model::{
-    BlockId, Cluster, Epoch, Instant, Key, Outcome, Peer, Region, RequestId, Stripe,
+    BlockId, Cluster, Epoch, Instant, Key, Outcome, Peer, Region, RequestId, Stripe, limits,
 };
 use meridian_protocol::records::{Caller, Proposal, Update};
 use meridian_protocol::{
@@ -251,6 +251,11 @@ fn stripe_of(leader: Peer) -> usize {
     stripe.index()
 }
 
+pub(crate) fn too_large() -> Error {
+    let most = limits::REQUEST_BYTES >> 20;
+    Error::invalid(format!("the values that it needs or would write pass {most} MiB; split it up"))
+}
+
 fn explain(denial: Denial, payload: &Payload) -> Error {
     let has_own_id = match payload {
         Payload::Write(.., update) => update.stamp.id.public().is_some(),
@@ -267,6 +272,7 @@ fn explain(denial: Denial, payload: &Payload) -> Error {
             Error::new(Code::Unknown, "the outcome was lost; send an id to avoid this")
         }
         Denial::Malformed => Error::invalid("a read's position is past the end of the log"),
+        Denial::TooLarge => too_large(),
         Denial::NotEmpty => Error::invalid("data can be imported only into an empty cluster"),
     }
 }

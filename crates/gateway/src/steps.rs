@@ -9,7 +9,7 @@ use meridian_protocol::{Receipt, Ticket};
 
 use crate::pages::{After, Page};
 use crate::reading::{self, Parts, Plan};
-use crate::sending::{Ending, Logged, Payload};
+use crate::sending::{self, Ending, Logged, Payload};
 use crate::{Asking, Freshness, Gateway, Stage, Step, Task, evidence, unavailable};
 
 impl Gateway {
@@ -275,6 +275,12 @@ impl Gateway {
     fn propose(&mut self, now: Instant, task: &mut Task, evidence: Option<Evidence>) -> Step {
         self.charge(task, &evidence)?;
         let (stamp, motion) = match &mut task.call {
+            // One with an id may be the resend of one that committed, which only a judge knows.
+            Call::Transact { stamp: None, transaction }
+                if evidence.is_none() && !transaction.inputs().is_empty() =>
+            {
+                return Err(sending::too_large());
+            }
             Call::Transact { stamp, transaction } => (
                 stamp.take(),
                 Motion::Transact { transaction: std::mem::take(transaction), evidence },

@@ -4,21 +4,23 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use meridian_gateway::{CallId, Gateway};
-use meridian_model::api::{At, Call, Code, Request};
+use meridian_model::api::{At, Call, Code, Request, Stamp};
 use meridian_model::cluster::ClusterFile;
-use meridian_model::query::{Answer, Cell, EntityState};
+use meridian_model::query::{Answer, Cell, EntityState, Query};
 use meridian_model::{
     BlockId, Cluster, ClusterId, Condition, Epoch, Field, Instant, Lane, Peer, Position, Region,
-    Selection, Shard, Test, Transaction, Value,
+    RequestId, Selection, Shard, Test, Transaction, Value,
 };
-use meridian_protocol::{Boot, Bulletin, Effect, Health, Input, Message, Progress, Role, Room};
+use meridian_protocol::{
+    Asked, Boot, Bulletin, Effect, Health, Input, Message, Progress, Role, Room,
+};
 
 const REGION: Region = Region(0);
 const NOW: Instant = Instant::ZERO;
 
-/// Of 300 such calls, how many are refused. Only the first shard answers, always with a megabyte,
-/// and the log has no leader.
-fn refused(call: &Call) -> usize {
+/// Of 300 such calls, how many end at once with `code`. Only the first shard answers, always with
+/// a megabyte for each entity, and the log has no leader.
+fn ended(call: &Call, code: Code) -> usize {
     let cluster = Cluster::new(ClusterFile::compact(ClusterId(1), &["east"], 3, 2)).unwrap();
     let me = Peer::Gateway { region: REGION, number: 0 };
     let mut gateway = Gateway::new(Arc::new(cluster), me, Boot(1), NOW);
@@ -48,19 +50,23 @@ fn refused(call: &Call) -> usize {
 
     let value = Some(Value::Bytes(vec![0; 1 << 20].into()));
     let cells = vec![Cell { attribute: "image".into(), version: Position::ZERO, value }];
-    let entities = vec![EntityState { cells, removed_at: None }];
-    let answer = Answer::Entities { entities, removals_after: Position::ZERO };
+    let state = EntityState { cells, removed_at: None };
+    let answer = |asked: &Asked| {
+        let Query::Get(wanted) = &asked.query else { panic!("it was asked {asked:?}") };
+        let entities = vec![state.clone(); wanted.len()];
+        (asked.ticket, Ok(Answer::Entities { entities, removals_after: Position::ZERO }))
+    };
     for effect in effects {
         if let Effect::Send { to: from, message: Message::Queries(queries) } = effect
             && matches!(from, Peer::Store { shard: Shard(0), .. })
         {
-            let answers = queries.iter().map(|asked| (asked.ticket, Ok(answer.clone()))).collect();
+            let answers = queries.iter().map(answer).collect();
             let message = Message::Answers { applied: Position::ZERO, answers };
             gateway.step(NOW, Input::Message { from, message }, &mut Vec::new());
         }
     }
     let codes = gateway.finished().map(|(_, ending)| ending.unwrap_err().code);
-    codes.filter(|code| *code == Code::Overloaded).count()
+    codes.filter(|ended| *ended == code).count()
 }
 
 fn key_in(shard: u16) -> String {
@@ -72,11 +78,25 @@ fn key_in(shard: u16) -> String {
 fn the_evidence_for_a_transaction_counts() {
     let conditions = vec![Condition::Test(Field::new(key_in(0), "image"), Test::Present)];
     let transaction = Transaction { conditions, ..Transaction::default() };
-    assert_eq!(refused(&Call::Transact { stamp: None, transaction }), 300 - 256);
+    assert_eq!(ended(&Call::Transact { stamp: None, transaction }, Code::Overloaded), 300 - 256);
 }
 
 #[test]
 fn an_answer_that_waits_for_another_counts() {
     let entities = [0, 1].map(|shard| (key_in(shard).into(), Selection::All)).into();
-    assert_eq!(refused(&Call::Read { entities, at: At::Recent }), 300 - 256);
+    assert_eq!(ended(&Call::Read { entities, at: At::Recent }, Code::Overloaded), 300 - 256);
+}
+
+#[test]
+fn inputs_that_are_too_large_are_not_logged_unless_they_may_be_a_resends() {
+    let image = |number| {
+        let mut keys = (0..).map(|at| format!("scan/{number}/{at}"));
+        let key = keys.find(|key| meridian_model::Bucket::of(key).part(2) == 0).unwrap();
+        Condition::Test(Field::new(key, "image"), Test::Present)
+    };
+    let transaction = Transaction { conditions: (0..3).map(image).collect(), ..Default::default() };
+    let call = |stamp| Call::Transact { stamp, transaction: transaction.clone() };
+    assert_eq!(ended(&call(None), Code::Invalid), 300);
+    let id = RequestId { client: "depot".into(), sequence: 1 };
+    assert_eq!(ended(&call(Some(Stamp { id, settled_below: 0 })), Code::Invalid), 0);
 }

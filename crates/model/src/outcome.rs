@@ -74,6 +74,4 @@ pub enum Decline {
     WrongType { field: Field, found: Value },
     /// Adding to the field would leave the range of its type.
     Overflow { field: Field, found: Value },
-    /// The values it needs, or would write, pass the request size limit.
-    TooLarge,
 }

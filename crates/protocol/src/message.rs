@@ -113,7 +113,10 @@ pub enum Denial {
     TooOld,
     /// It claims a read at or past its own position.
     Malformed,
-    /// An import met a log that was not empty.
+    /// The values that it needs, or would write, pass the request size limit. This one is final:
+    /// every resend gets the same, so that none can take effect after its caller was told `invalid`.
+    TooLarge,
+    /// An import met a log that was not empty, and did not start from the same recipe.
     NotEmpty,
 }
 

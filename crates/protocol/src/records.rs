@@ -124,7 +124,7 @@ pub enum Motion {
         transaction: Transaction,
         evidence: Option<Evidence>,
     },
-    /// Commits only at position 1, which it leaves empty.
+    /// Commits only at position 1, which it leaves empty. Its recipe serves as its id.
     Import {
         recipe: String,
     },

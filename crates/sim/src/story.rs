@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use meridian_model::api::{Call, Request};
-use meridian_model::{Peer, Position, Shard, StoreKind};
+use meridian_model::{Peer, Shard, StoreKind};
 use meridian_protocol::status::Status;
 use meridian_protocol::{Health, Order};
 
@@ -55,9 +55,11 @@ async fn found(sim: &Sim) {
         let request = Request { call, bookmark: None, timeout: Duration::from_secs(2) };
         let gateway = sim.plan.cluster.peers().find(|peer| matches!(peer, Peer::Gateway { .. }));
         let gateway = gateway.expect("every region has a gateway");
-        while sim.world().oracle.head() == Position::ZERO {
-            let _ = sim.call(gateway, request.clone(), Context::default()).await;
-            sim.sleep(Duration::from_millis(20)).await;
+        // Its first answer is taken to be lost.
+        for _ in 0..2 {
+            while sim.call(gateway, request.clone(), Context::default()).await.1.is_err() {
+                sim.sleep(Duration::from_millis(20)).await;
+            }
         }
         sim.until(|world| has_converged(sim, world)).await;
     }

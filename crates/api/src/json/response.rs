@@ -185,7 +185,6 @@ fn declined(position: Position, reason: &Decline) -> Json {
         }
         Decline::WrongType { field, found } => ("wrong_type", None, vec![one(field, Some(found))]),
         Decline::Overflow { field, found } => ("overflow", None, vec![one(field, Some(found))]),
-        Decline::TooLarge => ("too_large", None, Vec::new()),
     };
     json!({
         "outcome": "declined",

@@ -201,7 +201,6 @@ impl From<Decline> for Reason {
             }),
             Decline::WrongType { field, found } => Self::WrongType(one(&field, Some(&found))),
             Decline::Overflow { field, found } => Self::Overflow(one(&field, Some(&found))),
-            Decline::TooLarge => Self::TooLarge(true),
         }
     }
 }
@@ -224,7 +223,6 @@ impl TryFrom<Reason> for Decline {
             Reason::Overflow(found) => {
                 present(found).map(|(field, found)| Self::Overflow { field, found })
             }
-            Reason::TooLarge(_) => Ok(Self::TooLarge),
         }
     }
 }

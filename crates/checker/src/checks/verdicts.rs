@@ -3,8 +3,7 @@
 use std::collections::BTreeMap;
 
 use meridian_model::{
-    Condition, Conflict, Decline, Field, Outcome, Position, Selection, Transaction, Value, codec,
-    limits,
+    Condition, Conflict, Decline, Field, Outcome, Position, Selection, Transaction, Value, limits,
 };
 use rayon::prelude::*;
 
@@ -136,10 +135,7 @@ impl Case<'_> {
         let mut before = Before::new(self.log, self.position);
         let due = before.obstacle(self.transaction);
         let right = self.is_right(given, due.as_ref(), &mut before);
-        // One that is too large to be judged at all need not have had its reads looked at.
-        if let Some((field, &at)) =
-            overtaken.first_key_value().filter(|_| *given != Decline::TooLarge)
-        {
+        if let Some((field, &at)) = overtaken.first_key_value() {
             let involved = self.involving(field, at);
             breach!(self.findings, WrongDecline, involved, "it is due a rejection, for {field}");
         } else if !right && before.is_sure() {
@@ -150,13 +146,6 @@ impl Case<'_> {
 
     fn is_right(&self, given: &Decline, due: Option<&Decline>, before: &mut Before<'_>) -> bool {
         match (given, due) {
-            (Decline::TooLarge, _) => {
-                let mut fields = Vec::new();
-                self.transaction.conditions.iter().for_each(|it| named_by(it, &mut fields));
-                fields.into_iter().for_each(|field| drop(before.get(field)));
-                drop(before.writes(self.transaction));
-                before.bytes() + codec::encoded_len(self.transaction) > SMALL_BYTES
-            }
             (Decline::Condition { index, found }, Some(Decline::Condition { index: due, .. })) => {
                 let mut fields = Vec::new();
                 named_by(&self.transaction.conditions[*due as usize], &mut fields);

@@ -351,10 +351,12 @@ fn a_decline_is_wrong() {
         let found = vec![(Field::new("slot/4", "holder"), None)];
         Outcome::Declined { position, reason: Decline::Condition { index: 0, found } }
     };
-    let too_large: fn(_) -> _ =
-        |position| Outcome::Declined { position, reason: Decline::TooLarge };
+    let overflow: fn(_) -> _ = |position| {
+        let (field, found) = (Field::new("slot/4", "holder"), i64::MAX.into());
+        Outcome::Declined { position, reason: Decline::Overflow { field, found } }
+    };
     // Slot 4 is free, and slot 3 is not what the decline describes.
-    for (verdict, slot) in [(decline, 4), (decline, 3), (too_large, 4)] {
+    for (verdict, slot) in [(decline, 4), (decline, 3), (overflow, 4)] {
         caught(WrongDecline, |world| {
             world.system.forced = Some(verdict);
             world.transact(1, slot, None);

@@ -109,7 +109,6 @@ fn decline(reason: &Decline) -> Vec<String> {
         Decline::Overflow { field, found } => {
             vec![format!("{field} is {}, and adding to it would overflow", value(Some(found)))]
         }
-        Decline::TooLarge => vec!["its values pass the size limit".into()],
     }
 }
 

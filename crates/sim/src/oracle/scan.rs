@@ -97,9 +97,9 @@ impl Oracle {
     }
 
     fn scan_import(&mut self, recipe: &str, verdict: &Verdict) {
-        let committed = verdict.result == Ok(Outcome::Committed { position: self.scan.head });
-        assert_eq!(committed, self.scan.head == Position(1), "an import came to {verdict:?}");
-        if committed {
+        // The operator sends one recipe, before anything else, as often as it takes.
+        assert_eq!(verdict.result, Ok(Outcome::Committed { position: Position(1) }));
+        if self.scan.head == Position(1) {
             self.scan.imported = true;
             for (entity, changes) in imported(recipe).expect("the operator sends a good recipe") {
                 self.state.import(Write { entity, removed: false, changes });
