@@ -40,6 +40,12 @@ rebuild needs no resuming: the next run closes another epoch. That also settles 
 told apart from the outside, a region that was rebuilt and at once destroyed again. Its steps are a
 pure function, which the simulator drives as the command does.
 
+**Two commands at once.** One could found an epoch while the other's order to close it was on its way, and
+the regional acks given in between were lost. A lock in the command would not stop an order that is already
+sent, or a command on another machine. So a command first has the region's blank hubs *abandon* the epoch,
+and closes it only when too few are left to found it. That need not be on disk, because an order to found
+names a boot from before the epoch. The simulator runs a second command whose orders are up to 2 s late.
+
 **What we got wrong.** The simulator found all three.
 
 - A write need not wait for its own region's blocks, because the log puts it after them. A new epoch

@@ -52,6 +52,7 @@ fn describe(survey: &Survey, region: &str, awaited: Awaited) -> String {
     match awaited {
         Awaited::Answer(peer) => format!("{} to answer", survey.describe(peer)),
         Awaited::Merger => "the other regions to elect the merger's leader".into(),
+        Awaited::Abandonment => format!("{region}'s hubs to give up its old log"),
         Awaited::Closing => format!("the merger to close {region}'s old log"),
         Awaited::Heir(peer) => {
             format!("{} to learn where the old log ended", survey.describe(peer))

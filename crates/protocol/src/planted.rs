@@ -31,6 +31,8 @@ pub enum Bug {
     IgnoreLoss,
     /// A wiped stripe replica is called caught up before it has the other regions' batches again.
     SkipRestocking,
+    /// A rebuild closes an epoch that another may be about to found.
+    CloseUnabandoned,
 }
 
 #[cfg(feature = "planted-bugs")]

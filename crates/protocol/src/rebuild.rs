@@ -1,18 +1,21 @@
 //! The operator's side of rebuilding a destroyed region: which orders to give, and when.
 //!
-//! 1. The merger closes the region's epoch, and every holder cuts its log back to the closing.
-//! 2. The region's blank replicas take up where the old log ended.
-//! 3. Its stripes are founded, and **last of all its sequencer**.
+//! 1. The region's blank hubs abandon its present epoch, so that nobody else can found that.
+//! 2. The merger closes the epoch, and every holder cuts its log back to the closing.
+//! 3. The region's blank replicas take up where the old log ended.
+//! 4. Its stripes are founded, and **last of all its sequencer**.
 //!
 //! Without a sequencer a region acks nothing. So until it has one, a rebuild can be given up and
 //! begun again with nothing lost; and once it has one, it is never rebuilt. An attempt founds only
 //! an epoch that began after it did, and only with the boots that it saw before. No epoch is
-//! founded twice, which would fork its log.
+//! founded twice, which would fork its log. And no epoch is both founded and closed, however many
+//! attempts run at once: each takes a majority of the hubs, and a hub does only one or the other.
 
 use std::collections::BTreeMap;
 
 use meridian_model::{Cluster, Epoch, Origin, Peer, Region};
 
+use crate::planted::Bug;
 use crate::status::{GroupStatus, HubStatus, Status};
 use crate::{Boot, Health, Order, Standing};
 
@@ -34,6 +37,8 @@ pub enum Awaited {
     Answer(Peer),
     /// A merger with a leader.
     Merger,
+    /// The region's hubs have yet to abandon the epoch that is to be closed.
+    Abandonment,
     Closing,
     /// A replica has yet to take up where the old log ended.
     Heir(Peer),
@@ -95,6 +100,10 @@ impl Rebuild {
         }
         let attempt = self.attempt.get_or_insert(Attempt { closes: log, boots, is_final: false });
         if log.epoch <= attempt.closes.epoch {
+            let orders = abandon(&replicas, attempt.closes.epoch);
+            if !orders.is_empty() && !Bug::CloseUnabandoned.is_planted() {
+                return Step::Wait(Awaited::Abandonment, orders);
+            }
             let orders = leader.map(|leader| (leader, Order::Close(attempt.closes)));
             return Step::Wait(Awaited::Closing, Vec::from_iter(orders));
         }
@@ -120,6 +129,15 @@ impl Attempt {
         self.is_final = true;
         Step::Wait(Awaited::Opening, hubs)
     }
+}
+
+/// Orders for the hubs that could yet be founded in this epoch.
+fn abandon(replicas: &[Replica<'_>], epoch: Epoch) -> Vec<(Peer, Order)> {
+    let has_chosen = |group: &GroupStatus| {
+        group.epoch == epoch && (group.abandoned || group.standing != Standing::Blank)
+    };
+    let undecided = replicas.iter().filter(|(peer, group)| is_hub(*peer) && !has_chosen(group));
+    undecided.map(|(peer, _)| (*peer, Order::Abandon(epoch))).collect()
 }
 
 /// Whether a region needs rebuilding: all its hubs are up and none holds its log, although the

@@ -41,6 +41,8 @@ pub enum Order {
     /// Start a new group from an empty disk. Only this boot obeys, so that a late or repeated
     /// order cannot found a disk that was wiped since.
     Found(Boot),
+    /// A hub that is still blank in this epoch of its region's log will never found it.
+    Abandon(Epoch),
     /// The merger's leader ends this regional log at its last folded block, for ever.
     Close(Origin),
     /// Like `Found`, for a rebuilt region's own group in this epoch. See [`crate::rebuild`].

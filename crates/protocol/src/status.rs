@@ -23,6 +23,8 @@ pub struct GroupStatus {
     pub boot: Boot,
     pub epoch: Epoch,
     pub standing: Standing,
+    /// It has obeyed [`crate::Order::Abandon`] for this epoch.
+    pub abandoned: bool,
     pub term: u64,
     pub leader: Option<Peer>,
     /// The records through here have been trimmed.

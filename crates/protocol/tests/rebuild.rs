@@ -21,8 +21,9 @@ fn status(peer: Peer, epoch: Epoch, leader: Peer) -> Option<(Peer, Status)> {
     let (base, committed, last) = (Index::ZERO, Index::ZERO, Index::ZERO);
     let group = |leader| GroupStatus {
         boot: Boot(1),
-        epoch: Epoch(0),
+        epoch,
         standing,
+        abandoned: true,
         term: 0,
         leader,
         base,

@@ -2,8 +2,9 @@
 //!
 //! Each hazard comes in some of the runs: a node elsewhere that alone copied the region's last
 //! writes, and is down until the new log has grown; parts of the region that were not destroyed;
-//! an old disk that turns up later; an operator who is interrupted; and a second disaster. In an
-//! [`erosion`], the disks elsewhere that hold the region's log are wiped first, as fast as is allowed.
+//! an old disk that turns up later; an operator who is interrupted; a second operator, whose orders
+//! are late; and a second disaster. In an [`erosion`], the disks elsewhere that hold the region's log
+//! are wiped first, as fast as is allowed.
 
 use std::cell::Cell;
 use std::rc::Rc;
@@ -195,26 +196,26 @@ impl Disaster {
     }
 
     async fn rebuild(&mut self, region: Region) {
-        let cluster = &self.sim.plan.cluster;
+        let rival = self.dice.chance(0.4).then(|| {
+            let (sim, start) = (self.sim.clone(), self.dice.millis(0..=800));
+            let lag = self.dice.millis(0..=2_000);
+            self.sim.world().tally.note("rebuild: two commands at once");
+            self.sim.spawn(async move {
+                sim.sleep(start).await;
+                command(&sim, region, OPERATOR_STEPS, lag).await;
+            })
+        });
         loop {
-            let mut rebuild = Rebuild::of(region);
             let is_interrupted = self.dice.chance(0.3);
             let steps = if is_interrupted { self.dice.within(1..=30) } else { OPERATOR_STEPS };
-            for _ in 0..steps {
-                let step = rebuild.next(cluster, &roll(&self.sim, &self.sim.world()));
-                let orders = match step {
-                    Step::Wait(_, orders) => orders,
-                    Step::Done(_) => return self.sim.world().tally.note("rebuild: done"),
-                    Step::Refuse(why) => panic!("r{region} cannot be rebuilt: {why:?}"),
-                };
-                for (peer, order) in orders.into_iter().filter(|_| self.dice.chance(0.7)) {
-                    self.sim.world().order(peer, order);
-                }
-                self.sim.sleep(OPERATOR_PACE).await;
+            if command(&self.sim, region, steps, Duration::ZERO).await {
+                break;
             }
             self.sim.world().tally.note("rebuild: command run again");
             self.sim.sleep(self.dice.millis(0..=1_000)).await;
         }
+        self.sim.join(rival.as_slice()).await;
+        self.sim.world().tally.note("rebuild: done");
     }
 
     /// Until then another bad disk would be one too many.
@@ -227,6 +228,24 @@ impl Disaster {
             self.sim.until(|world| is_sound(world, peer)).await;
         }
     }
+}
+
+/// One run of `meridian rebuild`, whose orders arrive after `lag`. Returns whether it finished.
+async fn command(sim: &Sim, region: Region, steps: u64, lag: Duration) -> bool {
+    let (mut rebuild, mut dice) = (Rebuild::of(region), sim.dice());
+    for _ in 0..steps {
+        let step = rebuild.next(&sim.plan.cluster, &roll(sim, &sim.world()));
+        let orders = match step {
+            Step::Wait(_, orders) => orders,
+            Step::Done(_) => return true,
+            Step::Refuse(why) => panic!("r{region} cannot be rebuilt: {why:?}"),
+        };
+        for (peer, order) in orders.into_iter().filter(|_| dice.chance(0.7)) {
+            sim.world().order_after(lag, peer, order);
+        }
+        sim.sleep(OPERATOR_PACE).await;
+    }
+    false
 }
 
 fn roll<'a>(sim: &Sim, world: &'a World) -> Roll<'a> {

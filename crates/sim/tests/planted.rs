@@ -83,3 +83,8 @@ fn a_bookmark_for_lost_writes_that_is_honoured() {
 fn a_wiped_replica_called_caught_up_without_the_other_regions_batches() {
     assert_caught_from(DISASTERS, Bug::SkipRestocking, "the last copy is gone");
 }
+
+#[test]
+fn a_rebuild_that_closes_what_another_has_founded() {
+    assert_caught_from(DISASTERS, Bug::CloseUnabandoned, "for no good reason");
+}

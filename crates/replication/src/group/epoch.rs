@@ -39,9 +39,14 @@ impl Group {
     }
 
     pub(super) fn found(&mut self, boot: Boot, epoch: Epoch, disk: &mut DiskQueue) {
-        if (boot, epoch, epoch.first_term()) == (self.boot, self.epoch(), self.term()) {
+        let is_meant = (boot, epoch, epoch.first_term()) == (self.boot, self.epoch(), self.term());
+        if is_meant && !self.abandoned {
             self.enrol(disk);
         }
+    }
+
+    pub(super) fn abandon(&mut self, epoch: Epoch) {
+        self.abandoned |= epoch == self.epoch() && self.enrolling.is_none();
     }
 
     fn restart(&mut self, ballot: Ballot, now: Instant, disk: &mut DiskQueue) {

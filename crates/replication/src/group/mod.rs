@@ -91,6 +91,9 @@ pub struct Group {
     voucher: Option<(Index, u64)>,
     /// A blank replica has a say once this sync has recorded that it does.
     enrolling: Option<SyncId>,
+    /// It will not found this epoch. Nor will a later boot, since an order to found one names a
+    /// boot from before the epoch began.
+    abandoned: bool,
     lead: Option<lead::Lead>,
     announced: Option<Holding>,
 }
@@ -146,6 +149,7 @@ impl Group {
             synced: SyncId::default(),
             voucher: None,
             enrolling: None,
+            abandoned: false,
             lead: None,
             announced: None,
         }
@@ -193,6 +197,7 @@ impl Group {
             boot: self.boot,
             epoch: self.epoch(),
             standing: self.standing,
+            abandoned: self.abandoned,
             term: self.term(),
             leader: self.leader(),
             base: self.tape().base(),
@@ -205,6 +210,7 @@ impl Group {
         match (order, self.standing) {
             (Order::Found(boot), Standing::Blank) => self.found(boot, Epoch(0), disk),
             (Order::Refound(boot, epoch), Standing::Blank) => self.found(boot, epoch, disk),
+            (Order::Abandon(epoch), Standing::Blank) => self.abandon(epoch),
             (Order::Vouch(boot), Standing::Unvouched) if boot == self.boot => {
                 self.standing = Standing::Vouched;
             }

@@ -393,7 +393,7 @@ impl Role for Hub {
             Input::Synced(sync) => self.on_synced(sync, effects),
             Input::Order(Order::Close(log)) => self.merger.close(log),
             // A rebuilt region's hubs join the merger that the others have kept going.
-            Input::Order(order @ Order::Refound(..)) => {
+            Input::Order(order @ (Order::Refound(..) | Order::Abandon(_))) => {
                 self.logs.sequencer.group.order(order, &mut self.disk);
             }
             Input::Order(order) => {

@@ -132,6 +132,12 @@ impl World {
         self.arrive(self.pid(peer), Arrival::Input(Input::Order(order)));
     }
 
+    pub(crate) fn order_after(&mut self, lag: Duration, peer: Peer, order: Order) {
+        self.tell(format_args!("{peer} is told {order:?}, after {lag:?}"));
+        let order = Arrival::Input(Input::Order(order));
+        self.agenda.after(lag, Event::Arrive(self.pid(peer), order));
+    }
+
     /// Gives a request to a gateway, and ends `wait` when there is an answer to collect.
     pub(crate) fn call(
         &mut self,
