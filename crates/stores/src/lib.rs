@@ -17,6 +17,7 @@ mod store;
 mod stream;
 mod terms;
 mod timeline;
+mod varint;
 pub mod volume;
 
 use std::path::Path;

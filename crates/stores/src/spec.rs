@@ -42,8 +42,10 @@ pub struct Tuning {
     pub table_bytes: usize,
     pub chunk_bytes: usize,
     /// The store writes only keys beyond all those that it has saved, and drops them from the front.
-    /// Its engine then merges and compresses nothing.
+    /// Its engine then merges nothing.
     pub keys_rise: bool,
+    /// Whether an engine compresses its oldest tables. A store may do better by itself.
+    pub compresses: bool,
     pub index: IndexTuning,
 }
 
@@ -61,6 +63,7 @@ impl Tuning {
             table_bytes: (memory / 12).clamp(8 << 20, 32 << 20),
             chunk_bytes: 512 << 10,
             keys_rise: false,
+            compresses: true,
             index: IndexTuning::within(memory),
         }
     }
@@ -87,6 +90,7 @@ impl Tuning {
             table_bytes: 4 << 10,
             chunk_bytes: 512,
             keys_rise: false,
+            compresses: true,
             index: IndexTuning::tiny(),
         }
     }

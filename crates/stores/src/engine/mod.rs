@@ -10,9 +10,9 @@ mod memory;
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
-pub use disk::DiskEngine;
 /// Shared bytes. It is made from `&[u8]` or `Vec<u8>`, and holds short ones inline.
-pub use lsm_tree::Slice;
+pub use byteview::ByteView as Slice;
+pub use disk::DiskEngine;
 pub use memory::{MemoryDisk, MemoryEngine};
 use meridian_model::Position;
 use meridian_model::codec::DecodeError;

@@ -65,7 +65,7 @@ impl Stream {
     /// The stream outlasts the other stores' old versions, so that subscribers can be away longer.
     pub(crate) fn spec(spec: &Spec) -> Spec {
         let retention = spec.tuning.stream_retention;
-        let tuning = Tuning { retention, keys_rise: true, ..spec.tuning };
+        let tuning = Tuning { retention, keys_rise: true, compresses: false, ..spec.tuning };
         Spec { tuning, ..spec.clone() }
     }
 

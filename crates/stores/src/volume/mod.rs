@@ -3,6 +3,8 @@
 #![allow(clippy::disallowed_types, clippy::disallowed_methods, reason = "a store meets the disk")]
 
 mod gentle;
+#[cfg(test)]
+pub(crate) mod platter;
 
 use std::fs::{self, File};
 use std::io::{Result, Write};

@@ -8,17 +8,18 @@
 //! has passed. So a merge needs little spare disk, a crash wastes one step, and newer runs can be
 //! merged between the steps of a long one.
 
-use std::iter::Peekable;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::{Condvar, Mutex};
 
+use super::block::Change;
 use super::manifest::Runs;
-use super::pack::{Change, Merged};
+use super::merged::Merged;
 use super::run::Run;
-use super::table::{Age, Scribe};
+use super::scribe::{Age, Scribe};
 use super::{Shared, all_keys, lock};
 use crate::StoreError;
 use crate::engine::{Fate, Reach, Slice, Sweep};
+use crate::volume::Haste;
 
 /// A run is merged with the newer ones when they are this many times its size.
 const GROWTH: u64 = 3;
@@ -83,7 +84,7 @@ impl Compactor {
             }
             (state.wanted, state.running) = (false, true);
             drop(state);
-            // The library trusts what it reads, and a panic here would leave saves waiting.
+            // A panic here would leave saves waiting.
             let result = catch_unwind(AssertUnwindSafe(|| step(engine, &mut merges)))
                 .unwrap_or_else(|_| Err(StoreError::Damaged("a compaction panicked".into())));
             let mut state = lock(&self.state);
@@ -99,7 +100,7 @@ impl Compactor {
 pub(super) fn keeps_up(engine: &Shared) -> bool {
     let runs = &engine.shape().runs;
     let mut sizes = runs.values().map(Run::bytes);
-    let least = LEAST_OLDEST_TABLES * engine.shelf.table_bytes as u64;
+    let least = LEAST_OLDEST_TABLES * engine.shelf.tuning.table_bytes as u64;
     let oldest = sizes.next().unwrap_or(0).max(least);
     runs.len() < MAX_RUNS && sizes.sum::<u64>() <= MAX_DEBT * oldest
 }
@@ -107,7 +108,7 @@ pub(super) fn keeps_up(engine: &Shared) -> bool {
 /// Whether there was anything to do.
 fn step(engine: &Shared, merges: &mut Vec<Merge>) -> Result<bool, StoreError> {
     // Saves extend the one run there, and a run must not grow while it is being merged.
-    if engine.shelf.keys_rise {
+    if engine.shelf.tuning.keys_rise {
         return Ok(false);
     }
     let free_from = merges.last().map_or(0, |merge| merge.runs[0] + 1);
@@ -138,7 +139,8 @@ struct Merge {
     /// Neighbours, newest first. What is merged goes into the last.
     runs: Vec<u64>,
     reach: Reach,
-    changes: Peekable<Merged>,
+    /// Between steps, it has the first change of the next in hand.
+    changes: Merged,
     sweep: Option<Box<dyn Sweep>>,
     /// The keys before this are done.
     from: Slice,
@@ -149,10 +151,10 @@ impl Merge {
     fn begin(engine: &Shared, free_from: u64) -> Option<Self> {
         let saved = lock(&engine.saved);
         let all = &saved.manifest.runs;
-        let runs = choose(all, free_from, engine.shelf.table_bytes as u64 / LEAST_RUN_SHARE);
+        let runs = choose(all, free_from, engine.shelf.tuning.table_bytes as u64 / LEAST_RUN_SHARE);
         let reach = if runs.last()? == all.keys().next()? { Reach::Oldest } else { Reach::Some };
         Some(Self {
-            changes: Merged::new(runs.iter().map(|number| all[number].scan())).peekable(),
+            changes: Merged::new(runs.iter().map(|number| all[number].stream(&all_keys()))),
             sweep: saved.sweeper.as_ref().map(|sweeper| sweeper(reach)),
             from: all_keys().start,
             clearings: saved.clearings,
@@ -163,21 +165,9 @@ impl Merge {
 
     /// Whether there is more to do.
     fn step(&mut self, engine: &Shared) -> Result<bool, StoreError> {
-        let age = if self.reach == Reach::Oldest { Age::Old } else { Age::Middle };
-        let mut scribe = Scribe::new(&engine.shelf, age);
-        let (mut left, mut last) = (STEP_TABLES * engine.shelf.table_bytes, Slice::empty());
-        while let Some(change) =
-            self.changes.next_if(|next| left > 0 || !next.as_ref().is_ok_and(|it| it.key != last))
-        {
-            let change = change?;
-            left = left
-                .saturating_sub(change.key.len() + change.value.as_deref().map_or(0, <[u8]>::len));
-            if left == 0 {
-                last = change.key.clone();
-            }
-            self.swept(change).map_or(Ok(()), |change| scribe.write(change))?;
-        }
-        let next = self.changes.peek().and_then(|next| Some(next.as_ref().ok()?.key.clone()));
+        let age = if self.reach == Reach::Oldest { Age::Old } else { Age::Young };
+        let mut scribe = Scribe::new(&engine.shelf, age, Haste::Leisurely);
+        let next = self.copy(STEP_TABLES * engine.shelf.tuning.table_bytes, &mut scribe)?;
         let done = self.from.clone()..next.clone().unwrap_or(all_keys().end);
         let tables = scribe.finish()?;
         let saved = lock(&engine.saved);
@@ -195,15 +185,32 @@ impl Merge {
         Ok(next.is_some())
     }
 
-    fn swept(&mut self, mut change: Change) -> Option<Change> {
-        let Some(value) = &change.value else {
-            return (self.reach == Reach::Some).then_some(change);
-        };
-        match self.sweep.as_mut().map(|sweep| sweep.fate(&change.key, change.version, value)) {
-            None | Some(Fate::Keep) => {}
-            Some(Fate::Replace(value)) => change.value = Some(value.into()),
-            Some(Fate::Vanish) => return None,
+    /// Goes through about `bytes`, and gives the key that it stopped before.
+    fn copy(
+        &mut self,
+        mut bytes: usize,
+        scribe: &mut Scribe<'_>,
+    ) -> Result<Option<Slice>, StoreError> {
+        if self.changes.change().is_none() {
+            self.changes.advance()?;
         }
-        Some(change)
+        while let Some(change) = self.changes.change() {
+            if bytes == 0 && self.changes.is_new_key() {
+                return Ok(Some(change.key.into()));
+            }
+            bytes = bytes.saturating_sub(change.key.len() + change.value.map_or(0, <[u8]>::len));
+            let fate = match (change.value, &mut self.sweep) {
+                (Some(value), Some(sweep)) => sweep.fate(change.key, change.version, value),
+                (None, _) if self.reach == Reach::Oldest => Fate::Vanish,
+                _ => Fate::Keep,
+            };
+            match fate {
+                Fate::Keep => scribe.write(change)?,
+                Fate::Replace(value) => scribe.write(Change { value: Some(&value), ..change })?,
+                Fate::Vanish => {}
+            }
+            self.changes.advance()?;
+        }
+        Ok(None)
     }
 }

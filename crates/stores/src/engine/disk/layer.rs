@@ -1,184 +1,300 @@
-//! What has been written but not saved: for each key, a chain of its versions, found by hash.
+//! What has been written but not saved: records in an [`Arena`], chained by the hash of their key.
 //!
-//! A write appends its bytes and moves one pointer. Nothing is sorted until a save or a range asks
-//! for it, and nothing is ever changed in place, so a count of links is a snapshot.
+//! ```text
+//! record   version   older record, value's length   key's length   key   value
+//! ```
+//!
+//! A write appends a record and moves one pointer. It compares no keys, so a chain may now and then
+//! mix two, and readers tell them apart. A point read takes no lock, so a writer that has lost its
+//! core holds none up. Nothing is sorted until a save or a range asks for it, and nothing is ever
+//! changed in place, so the arena's length is a snapshot.
 
-use std::collections::BTreeMap;
-use std::ops::{Bound, ControlFlow, Range};
-use std::sync::{Arc, Mutex, RwLock, RwLockReadGuard};
+use std::cmp::Ordering;
+use std::hash::BuildHasher;
+use std::ops::{ControlFlow, Range};
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
+use std::sync::atomic::{AtomicU64, AtomicUsize};
+use std::sync::{Arc, Mutex, OnceLock};
 
-use indexmap::IndexMap;
 use meridian_model::Position;
 
-use super::pack::{self, Pack, Packs};
+use super::arena::{Arena, words};
+use super::block::{Builder, Change};
+use super::merged::Blocks;
 use super::{Flow, Search, lock};
+use crate::StoreError;
 use crate::engine::Slice;
 
-/// Values are kept in chunks of this size, so that growing never copies them.
-const CHUNK_BYTES: usize = 64 << 10;
+const HEADER_WORDS: usize = 3;
+const PREFIX_WORDS: usize = 3;
+const FEWEST_SLOTS: usize = 64;
 
-/// What a key takes besides its bytes: its entry, its slot, and its place in the order.
-const KEY_OVERHEAD: usize = 96;
-
-/// A range holds up the writer for no longer than it takes to copy this many keys, or bytes.
-const BATCH_KEYS: usize = 1024;
-const BATCH_BYTES: usize = 32 << 10;
+/// A range is read in blocks of this many records, or fewer if they are large.
+const BLOCK_RECORDS: usize = 64;
+const BLOCK_BYTES: usize = 16 << 10;
 
 #[derive(Default)]
 pub(super) struct Layer {
-    chains: RwLock<Chains>,
-    /// The first so many keys of `chains`, each with its number there. It is locked first.
-    order: Mutex<BTreeMap<Slice, usize>>,
+    arena: Arena,
+    /// The words, the records and the chains that have been written.
+    length: AtomicUsize,
+    records: AtomicUsize,
+    chains: AtomicUsize,
+    /// Each is twice the size of the last, which a reader may still be using.
+    heads: [OnceLock<Heads>; 26],
+    newest_heads: AtomicUsize,
+    hasher: foldhash::fast::RandomState,
+    order: Mutex<Order>,
 }
 
-#[derive(Default)]
-struct Chains {
-    /// Each key's newest link.
-    heads: IndexMap<Slice, u32, foldhash::fast::RandomState>,
-    links: Vec<Link>,
-    chunks: Vec<Vec<u8>>,
-    bytes: usize,
-}
+/// Open addressing. A slot is 0, or half a hash and then a [`Link`].
+struct Heads(Box<[AtomicU64]>);
 
-struct Link {
-    version: Position,
-    older: Option<u32>,
-    /// A chunk, and a place in it. `None` is a deletion.
-    value: Option<(u32, Range<u32>)>,
-}
+/// One more than where a record starts, or 0 for none.
+type Link = u32;
 
-fn narrow(number: usize) -> u32 {
-    number.try_into().expect("a layer is saved long before it holds 4 GiB")
-}
+impl Heads {
+    fn with_slots(slots: usize) -> Self {
+        Self(std::iter::repeat_with(AtomicU64::default).take(slots).collect())
+    }
 
-impl Chains {
-    fn keep(&mut self, value: &[u8]) -> (u32, Range<u32>) {
-        if self.chunks.last().is_none_or(|chunk| chunk.capacity() - chunk.len() < value.len()) {
-            // A large value would leave much of a chunk unused, were the next one like it.
-            let is_large = value.len() > CHUNK_BYTES / 16;
-            self.chunks.push(Vec::with_capacity(if is_large { value.len() } else { CHUNK_BYTES }));
-            if let [.., short, _] = &mut self.chunks[..] {
-                short.shrink_to_fit();
+    /// The slot that is `hash`'s, or that would be, and the link in it.
+    #[inline]
+    fn find(&self, hash: u32) -> (&AtomicU64, Link) {
+        let mut nth = hash as usize;
+        loop {
+            let slot = &self.0[nth & (self.0.len() - 1)];
+            let held = slot.load(Acquire);
+            if held == 0 || (held >> 32) as u32 == hash {
+                return (slot, held as Link);
             }
+            nth += 1;
         }
-        let number = self.chunks.len() - 1;
-        let chunk = &mut self.chunks[number];
-        chunk.extend_from_slice(value);
-        (narrow(number), narrow(chunk.len() - value.len())..narrow(chunk.len()))
     }
 
-    /// The links from `head` back, each with its number.
-    fn chain(&self, head: u32) -> impl Iterator<Item = (usize, &Link)> {
-        let link = |number: u32| (number as usize, &self.links[number as usize]);
-        std::iter::successors(Some(link(head)), move |(_, newer)| newer.older.map(link))
+    fn doubled(&self) -> Self {
+        let larger = Self::with_slots(2 * self.0.len());
+        for held in self.0.iter().map(|slot| slot.load(Relaxed)).filter(|held| *held != 0) {
+            larger.find((held >> 32) as u32).0.store(held, Relaxed);
+        }
+        larger
     }
+}
 
-    fn value(&self, link: &Link) -> Option<&[u8]> {
-        let (chunk, place) = link.value.as_ref()?;
-        Some(&self.chunks[*chunk as usize][place.start as usize..place.end as usize])
+struct Record {
+    version: Position,
+    older: Link,
+    key_at: usize,
+    key_bytes: usize,
+    /// `None` is a deletion.
+    value_bytes: Option<usize>,
+}
+
+impl Record {
+    fn value_at(&self) -> usize {
+        self.key_at + words(self.key_bytes)
     }
+}
+
+/// The records before `sorted_to`, in a few sorted segments: oldest and longest first.
+#[derive(Default)]
+struct Order {
+    sorted_to: usize,
+    segments: Vec<Arc<Vec<Place>>>,
+    /// Memory for the next.
+    spare: Vec<Place>,
+}
+
+/// Where a record starts, with enough of its key that sorting seldom has to go there.
+#[derive(Clone, Copy)]
+struct Place {
+    prefix: [u64; PREFIX_WORDS],
+    key_bytes: u32,
+    at: u32,
 }
 
 impl Layer {
-    /// An empty layer with room for as much as this one holds, so that it need not stop to grow.
-    pub(super) fn successor(&self) -> Self {
-        let (mut next, full) = (Chains::default(), self.chains());
-        next.heads.reserve(full.heads.len() + full.heads.len() / 8);
-        next.links.reserve(full.links.len() + full.links.len() / 8);
-        Self { chains: next.into(), order: Mutex::default() }
+    /// An empty layer in the same memory, which need not stop to grow or to fault pages in.
+    pub(super) fn recycled(mut self) -> Self {
+        let mut next = Self { arena: self.arena, ..Self::default() };
+        if let Some(mut heads) = self.heads[*self.newest_heads.get_mut()].take() {
+            heads.0.fill_with(AtomicU64::default);
+            next.heads[0] = heads.into();
+        }
+        let longest =
+            self.order.into_inner().expect("no holder panics").segments.into_iter().next();
+        let mut spare = longest.and_then(Arc::into_inner).unwrap_or_default();
+        spare.clear();
+        next.order = Order { spare, ..Order::default() }.into();
+        next
     }
 
-    fn chains(&self) -> RwLockReadGuard<'_, Chains> {
-        self.chains.read().expect("no writer panics")
-    }
-
-    pub(super) fn bytes(&self) -> usize {
-        self.chains().bytes
+    fn chains(&self) -> usize {
+        self.chains.load(Relaxed)
     }
 
     pub(super) fn rows(&self) -> u64 {
-        self.chains().links.len() as u64
+        self.records.load(Relaxed) as u64
     }
 
-    pub(super) fn write(&self, key: &[u8], version: Position, value: Option<&[u8]>) {
-        let chains = &mut *self.chains.write().expect("no writer panics");
-        let older = chains.heads.insert(key.into(), narrow(chains.links.len()));
-        chains.bytes += size_of::<Link>() + value.map_or(0, <[u8]>::len);
-        chains.bytes += if older.is_none() { KEY_OVERHEAD + key.len() } else { 0 };
-        let value = value.map(|value| chains.keep(value));
-        chains.links.push(Link { version, older, value });
+    /// With what it will take to sort.
+    pub(super) fn bytes(&self) -> usize {
+        let words = self.length.load(Relaxed) + 3 * self.chains();
+        8 * words + size_of::<Place>() * self.records.load(Relaxed)
     }
 
-    pub(super) fn search(&self, search: &mut Search<'_>) -> Flow {
-        let chains = self.chains();
-        let head = chains.heads.get(search.key);
-        for (_, link) in head.into_iter().flat_map(|head| chains.chain(*head)) {
-            if search.offer(link.version, chains.value(link))?.is_break() {
+    fn heads(&self) -> &Heads {
+        self.heads[self.newest_heads.load(Acquire)].get_or_init(|| Heads::with_slots(FEWEST_SLOTS))
+    }
+
+    fn hash(&self, key: &[u8]) -> u32 {
+        self.hasher.hash_one(key) as u32
+    }
+
+    /// For one thread at a time.
+    pub(super) fn write(&self, Change { key, version, value }: Change<'_>) {
+        let (heads, hash, at) = (self.heads(), self.hash(key), self.length.load(Relaxed));
+        let (slot, older) = heads.find(hash);
+        let value_bytes = value.map_or(0, |value| value.len() as u64 + 1);
+        let header = [version.0, value_bytes << 32 | u64::from(older), key.len() as u64];
+        let header = header.map(u64::to_le_bytes);
+        let parts = [header.as_flattened(), key, value.unwrap_or_default()];
+        let end = parts.into_iter().fold(at, |at, part| self.arena.write(at, part));
+        self.length.store(end, Release);
+        slot.store(u64::from(hash) << 32 | (at as u64 + 1), Release);
+
+        let chains = self.chains() + usize::from(older == 0);
+        self.chains.store(chains, Relaxed);
+        self.records.store(self.records.load(Relaxed) + 1, Relaxed);
+        if chains > heads.0.len() / 4 * 3 {
+            let next = self.newest_heads.load(Relaxed) + 1;
+            self.heads[next].get_or_init(|| heads.doubled());
+            self.newest_heads.store(next, Release);
+        }
+    }
+
+    #[inline]
+    fn record(&self, at: usize) -> Record {
+        let [version, both, key_bytes] = [0, 1, 2].map(|nth| self.arena.word(at + nth));
+        Record {
+            version: Position(version),
+            older: both as Link,
+            key_at: at + HEADER_WORDS,
+            key_bytes: key_bytes as usize,
+            value_bytes: ((both >> 32) as usize).checked_sub(1),
+        }
+    }
+
+    pub(super) fn search(&self, search: &mut Search<'_>, buffer: &mut Vec<u8>) -> Flow {
+        let mut link = self.heads().find(self.hash(search.key)).1;
+        while let Some(at) = link.checked_sub(1) {
+            let record = self.record(at as usize);
+            link = record.older;
+            if record.version >= search.below
+                || self.arena.read(record.key_at, record.key_bytes, buffer) != search.key
+            {
+                continue;
+            }
+            let value = record.value_bytes.map(|it| self.arena.read(record.value_at(), it, buffer));
+            if search.offer(record.version, value)?.is_break() {
                 return Ok(ControlFlow::Break(()));
             }
         }
         Ok(ControlFlow::Continue(()))
     }
 
-    /// What it holds now of the keys in `range`.
-    pub(super) fn packs(self: &Arc<Self>, range: &Range<Slice>) -> Packs {
-        let chains = self.chains();
-        let mut reader = Reader {
-            layer: Arc::clone(self),
-            keys: chains.heads.len(),
-            links: chains.links.len(),
-            from: Bound::Included(range.start.clone()),
-            end: range.end.clone(),
+    /// What it holds now from `start` on, newest first.
+    pub(super) fn streams(self: &Arc<Self>, start: &[u8]) -> Vec<Box<dyn Blocks>> {
+        let mut buffer = Vec::new();
+        let stream = |segment: Arc<Vec<Place>>| -> Box<dyn Blocks> {
+            let first = segment.partition_point(|place| {
+                let key_at = place.at as usize + HEADER_WORDS;
+                self.arena.read(key_at, place.key_bytes as usize, &mut buffer) < start
+            });
+            Box::new(Reader { layer: Arc::clone(self), left: first..segment.len(), segment })
         };
-        Box::new(std::iter::from_fn(move || reader.next_batch()).flatten().map(Ok))
+        self.sorted().into_iter().rev().map(stream).collect()
     }
 
-    /// Brings `order` up to at least the first `keys` keys.
-    fn sort(&self, order: &mut BTreeMap<Slice, usize>, keys: usize) {
-        let batches = (order.len()..keys).step_by(BATCH_KEYS);
-        let unsorted = batches.flat_map(|first| -> Vec<_> {
-            let batch = first..keys.min(first + BATCH_KEYS);
-            self.chains().heads[batch.clone()].keys().cloned().zip(batch).collect()
-        });
-        if order.is_empty() {
-            // This sorts them all at once, which is much quicker than inserting each.
-            *order = unsorted.collect();
-        } else {
-            order.extend(unsorted);
+    /// Sorts what is new, together with any segments that are not much longer.
+    fn sorted(&self) -> Vec<Arc<Vec<Place>>> {
+        let Order { sorted_to, segments, spare } = &mut *lock(&self.order);
+        let length = self.length.load(Acquire);
+        if *sorted_to == length {
+            return segments.clone();
         }
+        let sorted: usize = segments.iter().map(|segment| segment.len()).sum();
+        let mut places = std::mem::take(spare);
+        places.reserve(self.records.load(Relaxed).saturating_sub(sorted));
+        while *sorted_to < length {
+            let record = self.record(*sorted_to);
+            let prefix = std::array::from_fn(|nth| self.key_word(&record, nth));
+            places.push(Place {
+                prefix,
+                key_bytes: record.key_bytes as u32,
+                at: *sorted_to as u32,
+            });
+            *sorted_to = record.value_at() + words(record.value_bytes.unwrap_or(0));
+        }
+        while let Some(older) = segments.pop_if(|older| older.len() <= 2 * places.len()) {
+            places.extend_from_slice(&older);
+        }
+        places.sort_unstable_by(|one, other| self.compare(one, other));
+        segments.push(places.into());
+        segments.clone()
+    }
+
+    /// These compare as the key's bytes do.
+    fn key_word(&self, record: &Record, nth: usize) -> u64 {
+        let is_held = nth < words(record.key_bytes);
+        if is_held { self.arena.word(record.key_at + nth).swap_bytes() } else { 0 }
+    }
+
+    /// By key, and then the later first.
+    #[inline]
+    fn compare(&self, one: &Place, other: &Place) -> Ordering {
+        let front = |it: &Place| u128::from(it.prefix[0]) << 64 | u128::from(it.prefix[1]);
+        let rest = |place: &Place| {
+            let record = self.record(place.at as usize);
+            (PREFIX_WORDS..words(record.key_bytes)).map(move |nth| self.key_word(&record, nth))
+        };
+        let are_long = || one.key_bytes.min(other.key_bytes) as usize > 8 * PREFIX_WORDS;
+        (front(one), one.prefix[2])
+            .cmp(&(front(other), other.prefix[2]))
+            .then_with(|| if are_long() { rest(one).cmp(rest(other)) } else { Ordering::Equal })
+            .then_with(|| (one.key_bytes, other.at).cmp(&(other.key_bytes, one.at)))
     }
 }
 
 struct Reader {
     layer: Arc<Layer>,
-    /// How many there were when it was made.
-    keys: usize,
-    links: usize,
-    from: Bound<Slice>,
-    end: Slice,
+    segment: Arc<Vec<Place>>,
+    left: Range<usize>,
 }
 
-impl Reader {
-    /// `None` once no key is left.
-    fn next_batch(&mut self) -> Option<Vec<Pack>> {
-        let mut order = lock(&self.layer.order);
-        self.layer.sort(&mut order, self.keys);
-        let chains = self.layer.chains();
-        let (mut packs, mut pack, mut bytes, mut last) = (Vec::new(), Vec::new(), 0, None);
-        let keys = order.range::<Slice, _>((self.from.as_ref(), Bound::Excluded(&self.end)));
-        for (key, number) in keys.take(BATCH_KEYS) {
-            last = Some(key);
-            pack.clear();
-            for (_, link) in chains.chain(chains.heads[*number]).filter(|it| it.0 < self.links) {
-                pack::push(&mut pack, link.version, chains.value(link));
-            }
-            packs.push((key.clone(), Slice::from(&pack[..])));
-            bytes += pack.len();
-            if bytes >= BATCH_BYTES {
+impl Blocks for Reader {
+    fn next_block(&mut self, block: &mut Vec<u8>) -> Result<Option<Slice>, StoreError> {
+        let (layer, places) = (&*self.layer, &self.segment[self.left.clone()]);
+        // They lie all over memory. Reading all the headers first lets those misses overlap.
+        let records: Vec<_> = places
+            .iter()
+            .take(BLOCK_RECORDS)
+            .map(|place| layer.record(place.at as usize))
+            .collect();
+        let (mut builder, mut buffer) = (Builder::default(), Vec::new());
+        block.clear();
+        for record in records {
+            let value_from = 8 * words(record.key_bytes);
+            let length = value_from + record.value_bytes.unwrap_or(0);
+            let both = layer.arena.read(record.key_at, length, &mut buffer);
+            let value = record.value_bytes.map(|_| &both[value_from..]);
+            let key = &both[..record.key_bytes];
+            builder.push(Change { key, version: record.version, value }, block);
+            self.left.start += 1;
+            if block.len() >= BLOCK_BYTES {
                 break;
             }
         }
-        self.from = Bound::Excluded(last?.clone());
-        Some(packs)
+        Ok((!block.is_empty()).then(Slice::default))
     }
 }

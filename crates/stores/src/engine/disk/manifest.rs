@@ -4,8 +4,7 @@
 //! does not name is left over from a crash.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::fs::{self, File};
-use std::io::{ErrorKind, Write};
+use std::io::{self, ErrorKind};
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
@@ -15,6 +14,7 @@ use meridian_model::codec;
 use super::run::{Piece, Run};
 use super::table::{Label, Shelf, Table};
 use crate::StoreError;
+use crate::volume::Volume;
 
 const MANIFEST_FILE: &str = "manifest";
 
@@ -33,19 +33,26 @@ type Stored = (Option<Vec<u8>>, Vec<(u64, Vec<(Label, Vec<u8>)>)>);
 impl Manifest {
     /// Reads it, or starts one in an empty folder.
     pub(super) fn open(folder: &Path, shelf: &Arc<Shelf>) -> Result<Self, StoreError> {
-        let (note, stored): Stored = match fs::read(folder.join(MANIFEST_FILE)) {
-            Err(error) if error.kind() == ErrorKind::NotFound && !shelf.folder.exists() => {
-                fs::create_dir_all(folder)?;
-                Self::default().write(folder)?;
+        let volume = &*shelf.volume;
+        let (note, stored): Stored = match read(volume, &folder.join(MANIFEST_FILE)) {
+            Err(error)
+                if error.kind() == ErrorKind::NotFound && volume.list(&shelf.folder).is_err() =>
+            {
+                volume.create_folder(folder)?;
+                Self::default().write(volume, folder)?;
                 Stored::default()
             }
             read => codec::unseal(&read?)?,
         };
-        fs::create_dir_all(&shelf.folder)?;
+        // What was read may be a rename that no sync followed. It must last before the tables'
+        // folder says that there is a manifest, and before the files of the last one go.
+        volume.sync_folder(folder)?;
+        volume.create_folder(&shelf.folder)?;
+        folder.ancestors().take(2).try_for_each(|folder| volume.sync_folder(folder))?;
         let mut manifest = Self { note, runs: Runs::new() };
         for (number, pieces) in stored {
             let open = |(label, start): (Label, Vec<u8>)| {
-                Ok(Piece { table: Arc::new(Table::open(shelf, label)?), start: start.into() })
+                Ok(Piece { table: Arc::new(Table::open(shelf, label, true)?), start: start.into() })
             };
             let pieces = pieces.into_iter().map(open).collect::<Result<_, StoreError>>()?;
             manifest.runs.insert(number, Run(pieces));
@@ -54,14 +61,8 @@ impl Manifest {
         let highest = numbers.last().max(manifest.runs.keys().last());
         shelf.next_number.store(highest.map_or(0, |highest| highest + 1), SeqCst);
         let listed: BTreeSet<_> = numbers.into_iter().map(|number| shelf.path(number)).collect();
-        // What was read may be a rename that no sync followed, and the files of the manifest
-        // before it are about to go.
-        File::open(folder)?.sync_all()?;
-        for file in fs::read_dir(&shelf.folder)? {
-            let path = file?.path();
-            if !listed.contains(&path) {
-                fs::remove_file(path)?;
-            }
+        for path in volume.list(&shelf.folder)?.iter().filter(|path| !listed.contains(*path)) {
+            volume.remove(path)?;
         }
         Ok(manifest)
     }
@@ -71,32 +72,43 @@ impl Manifest {
     }
 
     pub(super) fn table_numbers(&self) -> BTreeSet<u64> {
-        self.tables().map(|table| table.label().number).collect()
+        self.tables().map(|table| table.label.number).collect()
     }
 
     /// Makes `next` durable in its place. After a failure either may be found, so the tables of
     /// both are kept.
-    pub(super) fn replace(&mut self, folder: &Path, mut next: Self) -> Result<(), StoreError> {
+    pub(super) fn replace(
+        &mut self,
+        volume: &dyn Volume,
+        folder: &Path,
+        mut next: Self,
+    ) -> Result<(), StoreError> {
         next.runs.retain(|_, run| !run.0.is_empty());
         next.tables().for_each(|table| table.is_listed.store(true, SeqCst));
-        next.write(folder)?;
+        next.write(volume, folder)?;
         let listed = next.table_numbers();
         for table in self.tables() {
-            table.is_listed.store(listed.contains(&table.label().number), SeqCst);
+            table.is_listed.store(listed.contains(&table.label.number), SeqCst);
         }
         *self = next;
         Ok(())
     }
 
-    fn write(&self, folder: &Path) -> Result<(), StoreError> {
-        let piece = |piece: &Piece| (piece.table.label(), piece.start.to_vec());
+    fn write(&self, volume: &dyn Volume, folder: &Path) -> Result<(), StoreError> {
+        let piece = |piece: &Piece| (piece.table.label, piece.start.to_vec());
         let runs = self.runs.iter().map(|(at, run)| (*at, run.0.iter().map(piece).collect()));
         let stored: Stored = (self.note.clone(), runs.collect());
         let draft = folder.join(MANIFEST_FILE).with_extension("new");
-        let mut file = File::create(&draft)?;
-        file.write_all(&codec::seal(&stored))?;
-        file.sync_all()?;
-        fs::rename(draft, folder.join(MANIFEST_FILE))?;
-        Ok(File::open(folder)?.sync_all()?)
+        let mut file = volume.create(&draft)?;
+        file.append(&codec::seal(&stored))?;
+        file.sync()?;
+        volume.rename(&draft, &folder.join(MANIFEST_FILE))?;
+        Ok(volume.sync_folder(folder)?)
     }
+}
+
+fn read(volume: &dyn Volume, path: &Path) -> io::Result<Vec<u8>> {
+    let file = volume.open(path)?;
+    let mut bytes = vec![0; file.bytes()? as usize];
+    file.read(0, &mut bytes).map(|()| bytes)
 }

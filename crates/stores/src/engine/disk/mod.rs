@@ -4,16 +4,20 @@
 //! as one [`run`] and names it, with the note, in the [`manifest`]. A read asks the layers and then
 //! the runs, newest first, and stops as soon as it has enough.
 //!
-//! Readers use a [`Shape`], which is replaced and never changed. They take no lock that is held
-//! during IO, and are not left to free a layer or delete a table unless they read for long.
+//! Readers use a [`Shape`], which is replaced and never changed. A point read takes no lock, and is
+//! not left to free a layer or delete a table.
 
-#![allow(clippy::disallowed_types, clippy::disallowed_methods, reason = "a store meets the disk")]
+#![allow(clippy::disallowed_methods, reason = "it waits for its readers")]
 
+mod arena;
+mod block;
 mod compactor;
 mod layer;
 mod manifest;
-mod pack;
+mod merged;
 mod run;
+mod scribe;
+mod summary;
 mod table;
 #[cfg(test)]
 mod tests;
@@ -21,21 +25,25 @@ mod tests;
 use std::ops::{ControlFlow, Range};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::Ordering::SeqCst;
-use std::sync::{Arc, Mutex, MutexGuard, RwLock, RwLockReadGuard};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
-use lsm_tree::table::filter::standard_bloom::Builder as Bloom;
+use arc_swap::{ArcSwap, Guard};
 use meridian_model::Position;
 
 use super::{Engine, RESERVED, Row, Rows, Slice, Sweeper, Visit};
+use crate::volume::{FileSystem, Haste, Volume};
 use crate::{Pace, StoreError, Tuning};
+use block::Change;
 use compactor::Compactor;
 use layer::Layer;
 use manifest::{Manifest, Runs};
-use pack::{Change, Merged};
+use merged::Merged;
 use run::Run;
-use table::{Age, Scribe, Shelf};
+use scribe::{Age, Scribe};
+use summary::Print;
+use table::Shelf;
 
 const TABLES_FOLDER: &str = "tables";
 
@@ -47,15 +55,17 @@ pub struct DiskEngine {
     recovered_note: Option<Vec<u8>>,
     /// The note of the last seal, until it is saved. It is held while layers are set aside.
     sealed: Mutex<Option<Vec<u8>>>,
+    /// The next layer to be written to, in the memory of one that has been saved.
+    spare: Mutex<Option<Layer>>,
     compactor: Option<JoinHandle<()>>,
 }
 
 struct Shared {
     folder: PathBuf,
     shelf: Arc<Shelf>,
-    /// Held while the manifest is written. It is locked before `shape`.
+    /// Held while the manifest is written.
     saved: Mutex<Saved>,
-    shape: RwLock<Arc<Shape>>,
+    shape: ArcSwap<Shape>,
     compactor: Compactor,
 }
 
@@ -85,8 +95,7 @@ impl Shape {
 /// One key's versions, on their way to a visitor.
 struct Search<'a> {
     key: &'a [u8],
-    /// The key's hash, for filters.
-    hash: u64,
+    print: Print,
     /// Versions from this one up are too new, or were given already.
     below: Position,
     visit: Visit<'a>,
@@ -97,7 +106,7 @@ type Flow = Result<ControlFlow<()>, StoreError>;
 
 impl<'a> Search<'a> {
     fn new(key: &'a [u8], at: Position, visit: Visit<'a>) -> Self {
-        Self { key, hash: Bloom::get_hash(key), below: at.next(), visit }
+        Self { key, print: Print::of(key), below: at.next(), visit }
     }
 
     fn offer(&mut self, version: Position, value: Option<&[u8]>) -> Flow {
@@ -119,12 +128,16 @@ fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 }
 
 fn all_keys() -> Range<Slice> {
-    Slice::empty()..Slice::from([RESERVED])
+    Slice::default()..Slice::from([RESERVED])
 }
 
 impl DiskEngine {
     pub fn open(folder: &Path, tuning: &Tuning) -> Result<Self, StoreError> {
-        let shelf = Arc::new(Shelf::new(folder.join(TABLES_FOLDER), tuning));
+        Self::on(Arc::new(FileSystem), folder, tuning)
+    }
+
+    fn on(volume: Arc<dyn Volume>, folder: &Path, tuning: &Tuning) -> Result<Self, StoreError> {
+        let shelf = Arc::new(Shelf::new(volume, folder.join(TABLES_FOLDER), *tuning));
         let manifest = Manifest::open(folder, &shelf)?;
         let recovered_note = manifest.note.clone();
         let shape = Shape { runs: Arc::new(manifest.runs.clone()), ..Shape::default() };
@@ -132,23 +145,24 @@ impl DiskEngine {
             folder: folder.into(),
             shelf,
             saved: Mutex::new(Saved { manifest, sweeper: None, clearings: 0 }),
-            shape: RwLock::new(Arc::new(shape)),
+            shape: ArcSwap::from_pointee(shape),
             compactor: Compactor::default(),
         });
         let compactor = thread::Builder::new().name("compactor".into()).spawn({
             let shared = Arc::clone(&shared);
             move || shared.compactor.run_until_closed(&shared)
         })?;
-        Ok(Self { shared, recovered_note, sealed: Mutex::default(), compactor: Some(compactor) })
+        let (sealed, spare) = Default::default();
+        Ok(Self { shared, recovered_note, sealed, spare, compactor: Some(compactor) })
     }
 
     fn set_active_aside(&self) {
         let active = Arc::clone(&self.shared.shape().active);
         if active.bytes() > 0 {
-            let successor = Arc::new(active.successor());
+            let successor = Arc::new(lock(&self.spare).take().unwrap_or_default());
             self.shared.reshape(|shape| {
-                shape.active = successor;
-                shape.sealed.push(active);
+                shape.active = Arc::clone(&successor);
+                shape.sealed.push(Arc::clone(&active));
             });
         }
     }
@@ -156,20 +170,28 @@ impl DiskEngine {
     /// Makes a run of the oldest `layers` sealed layers. With no `note`, the last one stands.
     fn write_out(&self, layers: usize, note: Option<Vec<u8>>) -> Result<(), StoreError> {
         let Shared { shelf, saved, compactor, .. } = &*self.shared;
-        let sealed = self.shared.shape().sealed[..layers].to_vec();
-        let mut scribe = Scribe::new(shelf, Age::Young);
-        Merged::new(sealed.into_iter().rev().map(|layer| layer.packs(&all_keys())))
-            .try_for_each(|change| scribe.write(change?))?;
+        let mut sealed = self.shared.shape().sealed[..layers].to_vec();
+        let mut scribe = Scribe::new(shelf, Age::Young, Haste::Leisurely);
+        let mut changes = Merged::new(sealed.iter().rev().flat_map(|layer| layer.streams(&[])));
+        while let Some(change) = changes.advance()? {
+            scribe.write(change)?;
+        }
+        drop(changes);
         let (tables, saved) = (scribe.finish()?, lock(saved));
         let mut manifest = saved.manifest.clone();
         manifest.note = note.or(manifest.note);
         let follows = |run: &Run| tables.iter().all(|it| Some(it.first_key()) > run.last_key());
         let newest = manifest.runs.last_key_value();
-        let extended = newest.filter(|(_, run)| shelf.keys_rise && follows(run));
+        let extended = newest.filter(|(_, run)| shelf.tuning.keys_rise && follows(run));
         let number = extended.map_or_else(|| shelf.take_number(), |(number, _)| *number);
         manifest.runs.entry(number).or_default().append(tables);
         self.shared.commit(saved, manifest, layers)?;
         compactor.wake();
+        // One that grew while saves were behind would keep its memory for good.
+        let is_usual = |layer: &Layer| layer.bytes() < shelf.tuning.save_bytes / 2 * 3;
+        if let Some(layer) = sealed.pop().and_then(Arc::into_inner).filter(is_usual) {
+            *lock(&self.spare) = Some(layer.recycled());
+        }
         Ok(())
     }
 
@@ -177,23 +199,25 @@ impl DiskEngine {
     fn run_before(&self, row: &Row) -> Result<Option<u64>, StoreError> {
         let runs = Arc::clone(&self.shared.shape().runs);
         let Some((number, run)) = runs.last_key_value() else { return Ok(None) };
-        let is_last_key = run.last_key() <= Some(&row.key);
+        let is_last_key = run.last_key() <= Some(&*row.key);
         let mut stop = |_, _: &[u8]| Ok(ControlFlow::Break(()));
         let mut search = Search::new(&row.key, row.version, &mut stop);
-        Ok((is_last_key && run.search(&mut search)?.is_continue()).then_some(*number))
+        Ok((is_last_key && run.search(&mut search, &mut Vec::new())?.is_continue())
+            .then_some(*number))
     }
 }
 
 impl Engine for DiskEngine {
     fn versions(&self, key: &[u8], at: Position, visit: Visit<'_>) -> Result<(), StoreError> {
-        let (shape, mut search) = (Arc::clone(&self.shared.shape()), Search::new(key, at, visit));
+        let (shape, mut search) = (self.shared.shape(), Search::new(key, at, visit));
+        let buffer = &mut Vec::new();
         for layer in shape.layers() {
-            if layer.search(&mut search)?.is_break() {
+            if layer.search(&mut search, buffer)?.is_break() {
                 return Ok(());
             }
         }
         for run in shape.runs.values().rev() {
-            if run.search(&mut search)?.is_break() {
+            if run.search(&mut search, buffer)?.is_break() {
                 break;
             }
         }
@@ -205,29 +229,29 @@ impl Engine for DiskEngine {
             return Box::new(std::iter::empty());
         }
         let (shape, range) = (Arc::clone(&self.shared.shape()), start.into()..end.into());
-        let layers = shape.layers().map(|layer| layer.packs(&range));
-        let runs = shape.runs.values().rev().map(|run| run.packs(&range));
-        let row = |Change { key, version, value }| Some(Row { key, version, value: value? });
-        Box::new(Merged::new(layers.chain(runs)).filter_map(move |it| it.map(row).transpose()))
+        let layers = shape.layers().flat_map(|layer| layer.streams(start));
+        let runs = shape.runs.values().rev().map(|run| run.stream(&range));
+        Merged::new(layers.chain(runs)).rows(range.end.clone())
     }
 
     fn approximate_rows(&self) -> u64 {
         let shape = Arc::clone(&self.shared.shape());
-        let saved = shape.runs.values().flat_map(|run| &run.0).map(|piece| piece.table.rows());
+        let saved =
+            shape.runs.values().flat_map(|run| &run.0).map(|piece| piece.table.summary.rows);
         shape.layers().map(|layer| layer.rows()).chain(saved).sum()
     }
 
     fn last_saved_key(&self) -> Option<Slice> {
         let shape = self.shared.shape();
-        shape.runs.values().filter_map(Run::last_key).max().cloned()
+        shape.runs.values().filter_map(Run::last_key).max().map(Slice::from)
     }
 
     fn put_version(&self, key: &[u8], version: Position, value: &[u8]) {
-        self.shared.shape().active.write(key, version, Some(value));
+        self.shared.shape().active.write(Change { key, version, value: Some(value) });
     }
 
     fn delete(&self, key: &[u8]) {
-        self.shared.shape().active.write(key, Position::ZERO, None);
+        self.shared.shape().active.write(Change { key, version: Position::ZERO, value: None });
     }
 
     fn unsealed_bytes(&self) -> usize {
@@ -275,9 +299,10 @@ impl Engine for DiskEngine {
         compactor.wait_until(|| false)?;
         let mut rows = rows.peekable();
         let Some(first) = rows.peek() else { return Ok(()) };
-        let (run, mut scribe) = (self.run_before(first)?, Scribe::new(shelf, Age::Old));
+        let (run, mut scribe) =
+            (self.run_before(first)?, Scribe::new(shelf, Age::Old, Haste::Hurried));
         for Row { key, version, value } in rows {
-            scribe.write(Change { key, version, value: Some(value) })?;
+            scribe.write(Change { key: &key, version, value: Some(&value) })?;
         }
         let (tables, saved) = (scribe.finish()?, lock(saved));
         let mut manifest = saved.manifest.clone();
@@ -325,16 +350,17 @@ impl Drop for DiskEngine {
 }
 
 impl Shared {
-    fn shape(&self) -> RwLockReadGuard<'_, Arc<Shape>> {
-        self.shape.read().expect("no writer panics")
+    fn shape(&self) -> Guard<Arc<Shape>> {
+        self.shape.load()
     }
 
-    /// Returns the old shape.
-    fn reshape(&self, change: impl FnOnce(&mut Shape)) -> Arc<Shape> {
-        let mut shape = self.shape.write().expect("no writer panics");
-        let mut next = Shape::clone(&shape);
-        change(&mut next);
-        std::mem::replace(&mut shape, Arc::new(next))
+    /// Returns the old shape. If another change gets in first, this one is made again.
+    fn reshape(&self, change: impl Fn(&mut Shape)) -> Arc<Shape> {
+        self.shape.rcu(|shape| {
+            let mut next = Shape::clone(shape);
+            change(&mut next);
+            next
+        })
     }
 
     /// Makes `manifest` durable, and shows it to readers in place of the oldest `layers` layers.
@@ -344,10 +370,10 @@ impl Shared {
         manifest: Manifest,
         layers: usize,
     ) -> Result<(), StoreError> {
-        saved.manifest.replace(&self.folder, manifest)?;
+        saved.manifest.replace(&*self.shelf.volume, &self.folder, manifest)?;
         let runs = Arc::new(saved.manifest.runs.clone());
         let old = self.reshape(|shape| {
-            shape.runs = runs;
+            shape.runs = Arc::clone(&runs);
             shape.sealed.drain(..layers);
         });
         drop(saved);

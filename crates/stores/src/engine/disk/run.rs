@@ -3,9 +3,10 @@
 use std::ops::{ControlFlow, Range};
 use std::sync::Arc;
 
-use super::pack::Packs;
-use super::table::Table;
+use super::merged::Blocks;
+use super::table::{Scan, Table};
 use super::{Flow, Search};
+use crate::StoreError;
 use crate::engine::Slice;
 
 #[derive(Clone, Default)]
@@ -20,16 +21,16 @@ pub(super) struct Piece {
 
 impl From<Table> for Piece {
     fn from(table: Table) -> Self {
-        Self { start: table.first_key().clone(), table: Arc::new(table) }
+        Self { start: table.first_key().into(), table: Arc::new(table) }
     }
 }
 
 impl Run {
     pub(super) fn bytes(&self) -> u64 {
-        self.0.iter().map(|piece| piece.table.label().bytes).sum()
+        self.0.iter().map(|piece| piece.table.label.bytes).sum()
     }
 
-    pub(super) fn last_key(&self) -> Option<&Slice> {
+    pub(super) fn last_key(&self) -> Option<&[u8]> {
         self.0.last().map(|piece| piece.table.last_key())
     }
 
@@ -39,7 +40,7 @@ impl Run {
 
     /// The pieces that have keys from `key` on.
     fn from(&self, key: &[u8]) -> &[Piece] {
-        &self.0[self.0.partition_point(|piece| **piece.table.last_key() < *key)..]
+        &self.0[self.0.partition_point(|piece| piece.table.last_key() < key)..]
     }
 
     pub(super) fn has_table_before(&self, key: &[u8]) -> bool {
@@ -63,28 +64,43 @@ impl Run {
         self.0.append(&mut after.0);
     }
 
-    pub(super) fn search(&self, search: &mut Search<'_>) -> Flow {
+    pub(super) fn search(&self, search: &mut Search<'_>, buffer: &mut Vec<u8>) -> Flow {
         let key = search.key;
         for piece in self.from(key).iter().take_while(|piece| *piece.start <= *key) {
-            if piece.table.search(search)?.is_break() {
+            if piece.table.search(search, buffer)?.is_break() {
                 return Ok(ControlFlow::Break(()));
             }
         }
         Ok(ControlFlow::Continue(()))
     }
 
-    pub(super) fn packs(&self, range: &Range<Slice>) -> Packs {
+    /// Its last block may go on past `range`.
+    pub(super) fn stream(&self, range: &Range<Slice>) -> Box<dyn Blocks> {
         let pieces = self.from(&range.start).iter().take_while(|piece| piece.start < range.end);
-        let (pieces, range) = (pieces.cloned().collect::<Vec<_>>(), range.clone());
-        Box::new(pieces.into_iter().flat_map(move |Piece { table, start }| {
-            table.range(start.max(range.start.clone())..range.end.clone())
-        }))
+        let piece = |Piece { table, start }: &Piece| Piece {
+            table: Arc::clone(table),
+            start: start.max(&range.start).clone(),
+        };
+        Box::new(Reader { pieces: Vec::from_iter(pieces.map(piece)).into_iter(), scan: None })
     }
+}
 
-    /// All its packs, without disturbing the cache.
-    pub(super) fn scan(&self) -> Packs {
-        Box::new(self.0.clone().into_iter().flat_map(|Piece { table, start }| {
-            table.scan().skip_while(move |pack| pack.as_ref().is_ok_and(|(key, _)| *key < start))
-        }))
+/// It lets go of each table once it has passed it.
+struct Reader {
+    pieces: std::vec::IntoIter<Piece>,
+    scan: Option<Scan>,
+}
+
+impl Blocks for Reader {
+    fn next_block(&mut self, block: &mut Vec<u8>) -> Result<Option<Slice>, StoreError> {
+        let mut first = Slice::default();
+        loop {
+            if let Some(next) = self.scan.as_mut().map_or(Ok(None), Scan::next_block)? {
+                next.clone_into(block);
+                return Ok(Some(first));
+            }
+            let Some(Piece { table, start }) = self.pieces.next() else { return Ok(None) };
+            (self.scan, first) = (Some(Scan::new(table, &start)?), start);
+        }
     }
 }

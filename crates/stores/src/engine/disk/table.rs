@@ -1,55 +1,39 @@
-//! One sorted file of packs. Its blocks, index, filter and checksums are those of `lsm-tree`.
+//! One sorted file: [blocks](super::block), and then their [`Summary`].
 //!
-//! A pack is stored under its key, with its *oldest* version as the sequence number. So the filter
-//! knows keys rather than versions, and one point read finds the pack that a position falls in.
+//! The manifest has the summary's hash, and the summary has each block's. So nothing is decoded
+//! unless it is what this store wrote there, and another store's sound table is only damage.
+//!
+//! A point read is one call to the kernel, for one block. The page cache is the only cache.
 
-use std::fs::{self, File};
-use std::hash::{BuildHasher, RandomState};
 use std::ops::ControlFlow;
-use std::os::unix::fs::FileExt;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::SeqCst};
 
-use lsm_tree::table::Writer;
-use lsm_tree::{Cache, Checksum, CompressionType, DescriptorTable, InternalValue, ValueType};
-use meridian_model::Position;
+use bytes::Bytes;
+use meridian_model::{Position, codec};
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::Xxh3Default;
+use xxhash_rust::xxh3::xxh3_64;
 
-use super::pack::{self, Change, Cursor, Pack};
+use super::block::Probe;
+use super::summary::{Site, Summary, ends_early};
 use super::{Flow, Search};
-use crate::engine::Slice;
 use crate::store::SCRUB_BYTES;
+use crate::volume::{Handle, Volume};
 use crate::{Pace, StoreError, Tuning};
 
-const OPEN_FILES: usize = 256;
+/// Further tables open their files for each read.
+const OPEN_FILES: usize = 512;
 
-/// A point read copies, checks and unpacks a whole block. A pack ends at about this size too.
-const BLOCK_BYTES: usize = 4 << 10;
-
-/// Each engine has caches of its own, so its tables need no number to tell them from others'.
-const TREE: u64 = 0;
-
-impl From<lsm_tree::Error> for StoreError {
-    fn from(error: lsm_tree::Error) -> Self {
-        match error {
-            lsm_tree::Error::Io(error) => error.into(),
-            damage => Self::Damaged(damage.to_string()),
-        }
-    }
-}
+/// A scan reads twice as much each time, up to this.
+const READ_AHEAD_BYTES: usize = 128 << 10;
 
 /// The folder of an engine's tables, and what they share.
 pub(super) struct Shelf {
+    pub(super) volume: Arc<dyn Volume>,
     pub(super) folder: PathBuf,
-    pub(super) table_bytes: usize,
-    pub(super) keys_rise: bool,
-    /// Half the cache's memory is for whole indexes and filters, and this much of it is taken.
-    resident_bytes: AtomicUsize,
-    most_resident_bytes: usize,
-    blocks: Arc<Cache>,
-    files: Arc<DescriptorTable>,
+    pub(super) tuning: Tuning,
+    open_files: AtomicUsize,
     /// Higher than that of any table or run.
     pub(super) next_number: AtomicU64,
     /// The folder may have another owner now, so a late reader must delete nothing in it.
@@ -57,18 +41,9 @@ pub(super) struct Shelf {
 }
 
 impl Shelf {
-    pub(super) fn new(folder: PathBuf, tuning: &Tuning) -> Self {
-        Self {
-            folder,
-            table_bytes: tuning.table_bytes,
-            keys_rise: tuning.keys_rise,
-            resident_bytes: AtomicUsize::new(0),
-            most_resident_bytes: tuning.cache_bytes / 2,
-            blocks: Arc::new(Cache::with_capacity_bytes(tuning.cache_bytes as u64 / 2)),
-            files: Arc::new(DescriptorTable::new(OPEN_FILES)),
-            next_number: AtomicU64::new(0),
-            is_closed: AtomicBool::new(false),
-        }
+    pub(super) fn new(volume: Arc<dyn Volume>, folder: PathBuf, tuning: Tuning) -> Self {
+        let (open_files, next_number, is_closed) = Default::default();
+        Self { volume, folder, tuning, open_files, next_number, is_closed }
     }
 
     pub(super) fn take_number(&self) -> u64 {
@@ -78,241 +53,209 @@ impl Shelf {
     pub(super) fn path(&self, number: u64) -> PathBuf {
         self.folder.join(number.to_string())
     }
+
+    fn damaged(&self, number: u64) -> StoreError {
+        StoreError::Damaged(format!("{} is not as it was written", self.path(number).display()))
+    }
 }
 
 /// What a manifest says of a table.
-#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 pub(super) struct Label {
     pub(super) number: u64,
-    /// Drawn when it was written, and kept inside it. Numbers recur in every store.
-    identity: u64,
     pub(super) bytes: u64,
-    checksum: u128,
+    summary_at: u64,
+    summary_hash: u64,
+}
+
+impl Label {
+    pub(super) fn new(number: u64, summary_at: u64, summary: &[u8]) -> Self {
+        let bytes = summary_at + summary.len() as u64;
+        Self { number, bytes, summary_at, summary_hash: xxh3_64(summary) }
+    }
+
+    /// Opens the file, and reads its summary.
+    fn check(&self, shelf: &Shelf) -> Result<(Box<dyn Handle>, Vec<u8>), StoreError> {
+        let file = shelf.volume.open(&shelf.path(self.number))?;
+        if file.bytes()? != self.bytes {
+            return Err(shelf.damaged(self.number));
+        }
+        let mut summary = vec![0; self.bytes.saturating_sub(self.summary_at) as usize];
+        file.read(self.summary_at, &mut summary)?;
+        if xxh3_64(&summary) != self.summary_hash {
+            return Err(shelf.damaged(self.number));
+        }
+        Ok((file, summary))
+    }
 }
 
 /// Its file goes with its last reader, unless a manifest may name it.
 pub(super) struct Table {
     shelf: Arc<Shelf>,
-    number: u64,
-    inner: lsm_tree::Table,
+    pub(super) label: Label,
+    pub(super) summary: Summary,
+    file: Option<Box<dyn Handle>>,
     pub(super) is_listed: AtomicBool,
 }
 
 impl Table {
-    pub(super) fn open(shelf: &Arc<Shelf>, label: Label) -> Result<Self, StoreError> {
-        let path = shelf.path(label.number);
-        check_sections(&path)?;
-        let table = Self::read(shelf, label.number, Checksum::from_raw(label.checksum))?;
-        table.is_listed.store(true, SeqCst);
-        let damaged = || StoreError::Damaged(format!("{} is another table", path.display()));
-        (table.label() == label).then_some(table).ok_or_else(damaged)
+    pub(super) fn open(
+        shelf: &Arc<Shelf>,
+        label: Label,
+        is_listed: bool,
+    ) -> Result<Self, StoreError> {
+        let (file, summary) = label.check(shelf)?;
+        let summary = codec::decode(&summary)?;
+        let take = |open| (open < OPEN_FILES).then_some(open + 1);
+        let file = shelf.open_files.fetch_update(SeqCst, SeqCst, take).ok().map(|_| file);
+        Ok(Self { shelf: Arc::clone(shelf), label, summary, file, is_listed: is_listed.into() })
     }
 
-    fn read(shelf: &Arc<Shelf>, number: u64, checksum: Checksum) -> Result<Self, StoreError> {
-        let (blocks, files) = (Arc::clone(&shelf.blocks), Some(Arc::clone(&shelf.files)));
-        let path = shelf.path(number);
-        let inner = lsm_tree::Table::recover(path, checksum, 0, TREE, blocks, files, true, true)?;
-        let table =
-            Self { shelf: Arc::clone(shelf), number, inner, is_listed: AtomicBool::new(false) };
-        shelf.resident_bytes.fetch_add(table.resident_bytes(), SeqCst);
-        Ok(table)
+    pub(super) fn first_key(&self) -> &[u8] {
+        &self.summary.first_key
     }
 
-    fn resident_bytes(&self) -> usize {
-        self.inner.pinned_filter_size() + self.inner.pinned_block_index_size()
+    pub(super) fn last_key(&self) -> &[u8] {
+        &self.summary.last_key
     }
 
-    pub(super) fn label(&self) -> Label {
-        let checksum = self.inner.checksum().into_u128();
-        Label {
-            number: self.number,
-            identity: self.inner.id(),
-            bytes: self.inner.metadata.file_size,
-            checksum,
+    fn read(&self, at: u64, into: &mut [u8]) -> Result<(), StoreError> {
+        match &self.file {
+            Some(file) => Ok(file.read(at, into)?),
+            None => {
+                Ok(self.shelf.volume.open(&self.shelf.path(self.label.number))?.read(at, into)?)
+            }
         }
     }
 
-    pub(super) fn rows(&self) -> u64 {
-        self.inner.metadata.item_count
+    /// Checks a block as it was stored, and uncompresses it by way of `buffer` if it has to.
+    fn unpack<'a>(
+        &self,
+        site: Site,
+        stored: &'a [u8],
+        buffer: &'a mut Vec<u8>,
+    ) -> Result<&'a [u8], StoreError> {
+        let damaged = || self.shelf.damaged(self.label.number);
+        if !site.holds(stored) {
+            return Err(damaged());
+        } else if site.plain_bytes == 0 {
+            return Ok(stored);
+        }
+        buffer.resize(site.plain_bytes, 0);
+        lz4_flex::block::decompress_into(stored, buffer).map_err(|_| damaged())?;
+        Ok(buffer)
     }
 
-    pub(super) fn first_key(&self) -> &Slice {
-        self.inner.metadata.key_range.min()
-    }
-
-    pub(super) fn last_key(&self) -> &Slice {
-        self.inner.metadata.key_range.max()
-    }
-
-    pub(super) fn search(&self, search: &mut Search<'_>) -> Flow {
-        while let Some(row) = self.inner.get(search.key, search.below.0, search.hash)? {
-            let mut cursor = Cursor::START;
-            while let Some((version, value)) = cursor.next(&row.value)? {
-                if search.offer(version, value.map(|value| &row.value[value]))?.is_break() {
+    pub(super) fn search(&self, search: &mut Search<'_>, buffer: &mut Vec<u8>) -> Flow {
+        if !self.summary.may_hold(search.print) {
+            return Ok(ControlFlow::Continue(()));
+        }
+        let (key, mut plain) = (search.key, Vec::new());
+        let mut index = Probe::new(self.summary.index_near(key, search.below), key);
+        while let Some(last) = index.next()? {
+            if ends_early(&last, search.below) {
+                continue;
+            }
+            let site = Site::in_index(&last)?;
+            buffer.resize(site.bytes, 0);
+            self.read(site.at, buffer)?;
+            let mut block = Probe::new(self.unpack(site, buffer, &mut plain)?, key);
+            while let Some(change) = block.next()? {
+                if change.order.is_gt() {
+                    return Ok(ControlFlow::Continue(()));
+                } else if change.order.is_eq()
+                    && search.offer(change.version, change.value)?.is_break()
+                {
                     return Ok(ControlFlow::Break(()));
                 }
             }
-            if !pack::goes_on(&row.value) {
-                break;
-            }
-            search.below = search.below.min(Position(row.key.seqno));
         }
         Ok(ControlFlow::Continue(()))
     }
 
-    /// Reads through the cache.
-    pub(super) fn range(
-        self: Arc<Self>,
-        keys: std::ops::Range<Slice>,
-    ) -> impl Iterator<Item = Result<Pack, StoreError>> + Send {
-        self.inner.range(keys).map(move |row| self.pack(row))
-    }
-
-    /// Reads all of it, past the cache.
-    pub(super) fn scan(self: Arc<Self>) -> impl Iterator<Item = Result<Pack, StoreError>> + Send {
-        let (rows, failure) = match self.inner.scan() {
-            Ok(rows) => (Some(rows), None),
-            Err(failure) => (None, Some(Err(failure))),
-        };
-        rows.into_iter().flatten().chain(failure).map(move |row| self.pack(row))
-    }
-
-    /// It takes `self` so that an iterator that calls it keeps the file.
-    fn pack(&self, row: lsm_tree::Result<InternalValue>) -> Result<Pack, StoreError> {
-        Ok(row.map(|row| (row.key.user_key, row.value))?)
-    }
-
     /// Whether to go on.
     pub(super) fn scrub(&self, pace: Pace<'_>) -> Result<bool, StoreError> {
-        let path = &*self.inner.path;
-        let (mut file, mut piece) = (File::open(path)?, vec![0; SCRUB_BYTES]);
-        let mut hash = Xxh3Default::new();
-        while let count @ 1.. = std::io::Read::read(&mut file, &mut piece)? {
-            hash.update(&piece[..count]);
-            if !pace(count) {
+        // By its name, as a restart would find it.
+        let (file, summary) = self.label.check(&self.shelf)?;
+        let (mut index, mut window) = (Probe::new(self.summary.index(), &[]), Window::default());
+        let mut unpaced = summary.len();
+        while let Some(last) = index.next()? {
+            let site = Site::in_index(&last)?;
+            if !site.holds(window.over(site, self.label, |at, into| Ok(file.read(at, into)?))?) {
+                return Err(self.shelf.damaged(self.label.number));
+            }
+            unpaced += site.bytes;
+            if unpaced >= SCRUB_BYTES && !pace(std::mem::take(&mut unpaced)) {
                 return Ok(false);
             }
         }
-        let damaged = || StoreError::Damaged(format!("{} has changed", path.display()));
-        (hash.digest128() == self.label().checksum).then_some(true).ok_or_else(damaged)
+        Ok(pace(unpaced))
     }
 }
 
 impl Drop for Table {
     fn drop(&mut self) {
-        self.shelf.resident_bytes.fetch_sub(self.resident_bytes(), SeqCst);
-        if !self.is_listed.load(SeqCst) && !self.shelf.is_closed.load(SeqCst) {
-            self.shelf.files.remove_for_table(&(TREE, self.inner.id()).into());
+        let shelf = &*self.shelf;
+        shelf.open_files.fetch_sub(self.file.is_some().into(), SeqCst);
+        if !self.is_listed.load(SeqCst) && !shelf.is_closed.load(SeqCst) {
             // If this fails, the next opening clears the file away.
-            fs::remove_file(&*self.inner.path).ok();
+            shelf.volume.remove(&shelf.path(self.label.number)).ok();
         }
     }
 }
 
-/// The library allocates for as many sections as a table claims, before it checks that claim. With
-/// one bit flipped that is more memory than there is, and the process would abort at every start.
-fn check_sections(path: &Path) -> Result<(), StoreError> {
-    const MOST_SECTIONS: u32 = 64;
-    let sections = || {
-        let (file, mut bytes) = (File::open(path).ok()?, [0; 8]);
-        file.read_exact_at(&mut bytes, file.metadata().ok()?.len().checked_sub(16)?).ok()?;
-        let contents_at = u64::from_le_bytes(bytes);
-        file.read_exact_at(&mut bytes, contents_at).ok()?;
-        Some(u32::from_le_bytes(bytes.strip_prefix(b"TOC!")?.try_into().ok()?))
-    };
-    let damaged = || StoreError::Damaged(format!("the end of {}", path.display()));
-    (sections() <= Some(MOST_SECTIONS)).then_some(()).ok_or_else(damaged)
+/// A part of a file, which moves only forwards.
+#[derive(Default)]
+struct Window {
+    at: u64,
+    bytes: Vec<u8>,
 }
 
-/// How long a table is expected to last, which decides how it is written.
-#[derive(Clone, Copy, PartialEq)]
-pub(super) enum Age {
-    /// Straight from memory. There are only a few, so their indexes and filters stay in memory.
-    Young,
-    /// Theirs do while there is room, and are otherwise cut into blocks that go through the cache.
-    Middle,
-    /// It has the bulk of the data, and is rewritten so seldom that it is worth compressing.
-    Old,
-}
-
-/// Writes changes, which come in order, into tables. It never splits a key between two.
-pub(super) struct Scribe<'a> {
-    shelf: &'a Arc<Shelf>,
-    age: Age,
-    tables: Vec<Table>,
-    open: Option<(u64, Writer)>,
-    open_bytes: usize,
-    key: Slice,
-    pack: Vec<u8>,
-    oldest: Position,
-}
-
-impl<'a> Scribe<'a> {
-    pub(super) fn new(shelf: &'a Arc<Shelf>, age: Age) -> Self {
-        let (tables, key, pack) = (Vec::new(), Slice::empty(), Vec::new());
-        Self { shelf, age, tables, open: None, open_bytes: 0, key, pack, oldest: Position::ZERO }
-    }
-
-    pub(super) fn write(&mut self, change: Change) -> Result<(), StoreError> {
-        if change.key != self.key {
-            assert!(change.key > self.key, "keys must rise");
-            self.close_pack()?;
-            if self.open_bytes >= self.shelf.table_bytes {
-                self.close_table()?;
-            }
-            self.key = change.key;
-        } else if self.pack.len() >= BLOCK_BYTES {
-            pack::mark_going_on(&mut self.pack);
-            self.close_pack()?;
+impl Window {
+    fn over(
+        &mut self,
+        site: Site,
+        label: Label,
+        read: impl FnOnce(u64, &mut [u8]) -> Result<(), StoreError>,
+    ) -> Result<&[u8], StoreError> {
+        if site.at + site.bytes as u64 > self.at + self.bytes.len() as u64 {
+            let left = (label.summary_at - site.at) as usize;
+            let length = (2 * self.bytes.len()).min(READ_AHEAD_BYTES).min(left).max(site.bytes);
+            self.bytes.resize(length, 0);
+            self.at = site.at;
+            read(self.at, &mut self.bytes)?;
         }
-        pack::push(&mut self.pack, change.version, change.value.as_deref());
-        self.oldest = change.version;
-        Ok(())
-    }
-
-    /// The tables are durable, but nothing names them yet.
-    pub(super) fn finish(mut self) -> Result<Vec<Table>, StoreError> {
-        self.close_pack()?;
-        self.close_table()?;
-        Ok(self.tables)
-    }
-
-    fn close_pack(&mut self) -> Result<(), StoreError> {
-        if self.pack.is_empty() {
-            return Ok(());
-        }
-        let (_, writer) = match &mut self.open {
-            Some(writer) => writer,
-            none => none.insert(new_writer(self.shelf, self.age)?),
-        };
-        let (key, pack) = (self.key.clone(), &self.pack[..]);
-        writer.write(InternalValue::from_components(key, pack, self.oldest.0, ValueType::Value))?;
-        self.open_bytes += self.key.len() + self.pack.len();
-        self.pack.clear();
-        Ok(())
-    }
-
-    fn close_table(&mut self) -> Result<(), StoreError> {
-        self.open_bytes = 0;
-        if let Some((number, writer)) = self.open.take()
-            && let Some((_, checksum)) = writer.finish()?
-        {
-            self.tables.push(Table::read(self.shelf, number, checksum)?);
-        }
-        Ok(())
+        Ok(&self.bytes[(site.at - self.at) as usize..][..site.bytes])
     }
 }
 
-fn new_writer(shelf: &Shelf, age: Age) -> Result<(u64, Writer), StoreError> {
-    let number = shelf.take_number();
-    let identity = RandomState::new().hash_one(number);
-    let mut writer =
-        Writer::new(shelf.path(number), identity, 0)?.use_data_block_size(BLOCK_BYTES as u32);
-    if age != Age::Young && shelf.resident_bytes.load(SeqCst) >= shelf.most_resident_bytes {
-        writer = writer.use_partitioned_index().use_partitioned_filter();
+/// Reads a table's blocks in order.
+pub(super) struct Scan {
+    table: Arc<Table>,
+    /// From the next block on.
+    index: Bytes,
+    window: Window,
+    plain: Vec<u8>,
+}
+
+impl Scan {
+    /// From the first block that has a key from `start` on.
+    pub(super) fn new(table: Arc<Table>, start: &[u8]) -> Result<Self, StoreError> {
+        let mut index = Probe::new(table.summary.index_near(start, Position(u64::MAX)), start);
+        let mut rest = index.rest;
+        while index.next()?.is_some_and(|last| last.order.is_lt()) {
+            rest = index.rest;
+        }
+        let index = table.summary.index().slice_ref(rest);
+        Ok(Self { table, index, window: Window::default(), plain: Vec::new() })
     }
-    if age == Age::Old && !shelf.keys_rise {
-        writer = writer.use_data_block_compression(CompressionType::Lz4);
+
+    pub(super) fn next_block(&mut self) -> Result<Option<&[u8]>, StoreError> {
+        let (table, mut index) = (&*self.table, Probe::new(&self.index, &[]));
+        let Some(last) = index.next()? else { return Ok(None) };
+        let (site, passed) = (Site::in_index(&last)?, self.index.len() - index.rest.len());
+        bytes::Buf::advance(&mut self.index, passed);
+        let stored = self.window.over(site, table.label, |at, into| table.read(at, into))?;
+        table.unpack(site, stored, &mut self.plain).map(Some)
     }
-    Ok((number, writer))
 }

@@ -1,5 +1,7 @@
 //! The engine on disk against its obvious twin, the engine in memory.
 
+mod crashes;
+
 use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::time::Duration;
@@ -18,10 +20,13 @@ fn all(rows: Rows) -> Vec<Row> {
     rows.map(Result::unwrap).collect()
 }
 
-/// Low keys are hot. Even keys have versions; odd ones are overwritten and deleted.
+/// Low keys are hot, and some share a long prefix or end in zeros. Even keys have versions; odd ones are overwritten and deleted.
 fn any_key(dice: &mut Pcg64Mcg) -> (Vec<u8>, bool) {
     let number = dice.random_range(0..KEYS) >> dice.random_range(0..8);
-    (number.to_string().into_bytes(), number.is_multiple_of(2))
+    let prefix = ["", "k", "twenty-two bytes long.", "longer than what a sort keeps at hand"];
+    let (prefix, zeros) = (prefix[number as usize / 6 % 4], "\0".repeat(number as usize / 2 % 3));
+    let key = format!("{prefix}{}{zeros}", number / 24 * 2 + number % 2);
+    (key.into_bytes(), number.is_multiple_of(2))
 }
 
 fn versions(engine: &dyn Engine, key: &[u8], at: Position) -> Vec<(Position, Vec<u8>)> {
@@ -39,7 +44,8 @@ fn write_some(engines: [&dyn Engine; 2], dice: &mut Pcg64Mcg, now: &mut Position
         *now += dice.random_range(0..2);
         let (key, has_versions) = any_key(dice);
         let length = dice.random_range(0..6_000) >> dice.random_range(0..16);
-        let value: Vec<u8> = (0..length).map(|_| dice.random()).collect();
+        let value: Vec<u8> =
+            (0..length).map(|nth| if nth % 64 < 32 { dice.random() } else { 0 }).collect();
         for engine in engines {
             match (has_versions, length % 3) {
                 (true, _) => engine.put_version(&key, *now, &value),
@@ -65,8 +71,7 @@ fn it_agrees_with_its_twin_through_saves_merges_and_crashes() {
     for seed in 0..2 {
         let (folder, platter) = (tempfile::tempdir().unwrap(), MemoryDisk::default());
         let (dice, mut now) = (&mut Pcg64Mcg::seed_from_u64(seed), Position::ZERO);
-        // With no cache, no index or filter of a merged table stays in memory.
-        let tuning = Tuning { cache_bytes: (seed as usize) << 20, ..Tuning::tiny() };
+        let tuning = Tuning { compresses: seed == 0, ..Tuning::tiny() };
         for _ in 0..8 {
             let disk = DiskEngine::open(folder.path(), &tuning).unwrap();
             let twin = MemoryEngine::open(&platter);

@@ -1,0 +1,164 @@
+//! Changes in order, end to end. Tables are made of these blocks, and so are their indexes.
+//!
+//! ```text
+//! block   (key  version  value)*
+//! key     0                        the same as the one before
+//!         shared+1  length  rest   the first `shared` bytes of that one, and then `rest`
+//! value   0                        a deletion
+//!         length+1  bytes
+//! ```
+
+use std::cmp::Ordering;
+use std::ops::Range;
+
+use meridian_model::Position;
+use meridian_model::codec::DecodeError;
+
+use crate::varint;
+
+/// A row, or its deletion.
+#[derive(Clone, Copy)]
+pub(super) struct Change<'a> {
+    pub(super) key: &'a [u8],
+    pub(super) version: Position,
+    pub(super) value: Option<&'a [u8]>,
+}
+
+#[inline]
+fn shared_bytes(one: &[u8], other: &[u8]) -> usize {
+    let words = one.as_chunks::<8>().0.iter().zip(other.as_chunks::<8>().0);
+    let whole = 8 * words.take_while(|(one, other)| one == other).count();
+    whole + one[whole..].iter().zip(&other[whole..]).take_while(|(one, other)| one == other).count()
+}
+
+#[derive(Default)]
+pub(super) struct Builder {
+    /// That of the last change.
+    pub(super) key: Vec<u8>,
+    /// Whether a reader can be relied on to know `key`.
+    is_known: bool,
+}
+
+impl Builder {
+    /// Makes the next change one that a reader can start at.
+    pub(super) fn restart(&mut self) {
+        self.is_known = false;
+    }
+
+    /// Says how the change's key compares with the last.
+    #[inline]
+    pub(super) fn push(&mut self, change: Change<'_>, block: &mut Vec<u8>) -> Ordering {
+        let shared = shared_bytes(&self.key, change.key);
+        let order = change.key.get(shared).cmp(&self.key.get(shared));
+        if order.is_eq() && self.is_known {
+            block.push(0);
+        } else {
+            let shared = if self.is_known { shared } else { 0 };
+            varint::put(shared as u64 + 1, block);
+            varint::put_bytes(&change.key[shared..], block);
+            self.key.truncate(shared);
+            self.key.extend_from_slice(&change.key[shared..]);
+            self.is_known = true;
+        }
+        varint::put(change.version.0, block);
+        varint::put(change.value.map_or(0, |value| value.len() as u64 + 1), block);
+        block.extend_from_slice(change.value.unwrap_or_default());
+        order
+    }
+}
+
+/// A change as it is stored.
+struct Stored<'a> {
+    /// What it shares with the key before it, and the rest; unless it is the same key.
+    key: Option<(usize, &'a [u8])>,
+    version: Position,
+    value: Option<&'a [u8]>,
+}
+
+#[inline(always)]
+fn take<'a>(rest: &mut &'a [u8]) -> Result<Stored<'a>, DecodeError> {
+    let key = match varint::take(rest)?.checked_sub(1) {
+        Some(shared) => Some((shared as usize, varint::take_bytes(rest)?)),
+        None => None,
+    };
+    let version = Position(varint::take(rest)?);
+    let length = varint::take(rest)?.checked_sub(1);
+    let value = length.map(|length| varint::take_exactly(length, rest)).transpose()?;
+    Ok(Stored { key, version, value })
+}
+
+/// Goes through a block, spelling out each key.
+#[derive(Default)]
+pub(super) struct Cursor {
+    /// Where the next change starts.
+    next: usize,
+    pub(super) key: Vec<u8>,
+    /// If not, the key may still be the same, at the start of a block.
+    pub(super) is_same_key: bool,
+    version: Position,
+    value: Option<Range<usize>>,
+}
+
+impl Cursor {
+    pub(super) fn rewind(&mut self) {
+        self.next = 0;
+    }
+
+    /// Whether there was another change.
+    #[inline]
+    pub(super) fn advance(&mut self, block: &[u8]) -> Result<bool, DecodeError> {
+        let Some(mut rest @ [_, ..]) = block.get(self.next..) else { return Ok(false) };
+        let Stored { key, version, value } = take(&mut rest)?;
+        if let Some((shared, own)) = key {
+            self.key.truncate(shared);
+            self.key.extend_from_slice(own);
+        }
+        (self.next, self.is_same_key) = (block.len() - rest.len(), key.is_none());
+        self.version = version;
+        self.value = value.map(|value| self.next - value.len()..self.next);
+        Ok(true)
+    }
+
+    #[inline]
+    pub(super) fn change<'a>(&'a self, block: &'a [u8]) -> Change<'a> {
+        let value = self.value.clone().map(|value| &block[value]);
+        Change { key: &self.key, version: self.version, value }
+    }
+}
+
+/// Goes through a block, only comparing each key with the one that it is looking for.
+pub(super) struct Probe<'a> {
+    pub(super) rest: &'a [u8],
+    wanted: &'a [u8],
+    /// How the last key compared with `wanted`, and how many bytes they shared.
+    order: Ordering,
+    matched: usize,
+}
+
+/// A change whose key is less than, equal to or greater than the one wanted.
+pub(super) struct Sighting<'a> {
+    pub(super) order: Ordering,
+    pub(super) version: Position,
+    pub(super) value: Option<&'a [u8]>,
+}
+
+impl<'a> Probe<'a> {
+    pub(super) fn new(block: &'a [u8], wanted: &'a [u8]) -> Self {
+        Self { rest: block, wanted, order: Ordering::Greater, matched: 0 }
+    }
+
+    #[inline]
+    pub(super) fn next(&mut self) -> Result<Option<Sighting<'a>>, DecodeError> {
+        if self.rest.is_empty() {
+            return Ok(None);
+        }
+        let Stored { key, version, value } = take(&mut self.rest)?;
+        // A key that shares more than that with the last differs from `wanted` in the same way.
+        if let Some((shared, own)) = key.filter(|(shared, _)| *shared <= self.matched) {
+            let more = shared_bytes(own, &self.wanted[shared..]);
+            self.matched = shared + more;
+            self.order = own.get(more).cmp(&self.wanted.get(self.matched));
+        }
+        Ok(Some(Sighting { order: self.order, version, value }))
+    }
+}

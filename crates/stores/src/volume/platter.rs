@@ -1,0 +1,183 @@
+//! A file system in memory that remembers what has been synced, and how it stood after every step.
+
+use std::collections::BTreeMap;
+use std::io::{Error, ErrorKind, Result};
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex};
+
+use bytes::Bytes;
+
+use super::{Handle, Volume};
+
+/// A file's number, or `None` for a folder.
+type Node = Option<usize>;
+
+/// Names that one step gave to something, or took away. A rename does both.
+type Naming = Vec<(PathBuf, Option<Node>)>;
+
+#[derive(Clone, Default)]
+pub(crate) struct State {
+    /// Each file's bytes, and how many of them are synced.
+    files: Vec<(Bytes, usize)>,
+    names: BTreeMap<PathBuf, Node>,
+    synced_names: BTreeMap<PathBuf, Node>,
+    unsynced: Vec<Naming>,
+}
+
+fn rename(names: &mut BTreeMap<PathBuf, Node>, naming: &Naming) {
+    for (path, node) in naming {
+        match node {
+            Some(node) => names.insert(path.clone(), *node),
+            None => names.remove(path),
+        };
+    }
+}
+
+impl State {
+    /// What is left if the power goes now. Whatever is not synced lasts only if it `survives`.
+    pub(crate) fn after_power_loss(&self, mut survives: impl FnMut() -> bool) -> Self {
+        let mut names = self.synced_names.clone();
+        self.unsynced.iter().filter(|_| survives()).for_each(|naming| rename(&mut names, naming));
+        let all = names.clone();
+        names.retain(|path, _| {
+            path.ancestors().all(|above| above.parent().is_none() || all.contains_key(above))
+        });
+        let remains = |(bytes, synced): &(Bytes, usize)| {
+            let kept = synced + (bytes.len() - synced) * (0..2).filter(|_| survives()).count() / 2;
+            (bytes.slice(..kept), kept)
+        };
+        let files = self.files.iter().map(remains).collect();
+        Self { files, synced_names: names.clone(), names, unsynced: Vec::new() }
+    }
+
+    fn name(&mut self, naming: Naming) {
+        rename(&mut self.names, &naming);
+        self.unsynced.push(naming);
+    }
+
+    fn node(&self, path: &Path) -> Result<Node> {
+        self.names.get(path).copied().ok_or_else(|| ErrorKind::NotFound.into())
+    }
+}
+
+#[derive(Clone)]
+pub(crate) struct Platter(Arc<Mutex<History>>);
+
+struct History {
+    /// The last is the present.
+    states: Vec<State>,
+    /// The one step that fails.
+    failing: Option<usize>,
+}
+
+impl Platter {
+    pub(crate) fn new(state: State, failing: Option<usize>) -> Self {
+        Self(Arc::new(Mutex::new(History { states: vec![state], failing })))
+    }
+
+    pub(crate) fn steps(&self) -> usize {
+        self.0.lock().unwrap().states.len() - 1
+    }
+
+    /// At the start, and after each step.
+    pub(crate) fn states(&self) -> Vec<State> {
+        self.0.lock().unwrap().states.clone()
+    }
+
+    fn look<T>(&self, look: impl FnOnce(&State) -> Result<T>) -> Result<T> {
+        look(self.0.lock().unwrap().states.last().expect("there is a present"))
+    }
+
+    fn step<T>(&self, change: impl FnOnce(&mut State) -> Result<T>) -> Result<T> {
+        let History { states, failing } = &mut *self.0.lock().unwrap();
+        let mut state = states.last().expect("there is a present").clone();
+        let fails = *failing == Some(states.len() - 1);
+        let result = if fails { Err(Error::other("injected")) } else { change(&mut state) };
+        states.push(state);
+        result
+    }
+}
+
+impl Volume for Platter {
+    fn create_folder(&self, folder: &Path) -> Result<()> {
+        self.step(|state| {
+            if state.node(folder).is_err() {
+                state.name(vec![(folder.into(), Some(None))]);
+            }
+            Ok(())
+        })
+    }
+
+    fn list(&self, folder: &Path) -> Result<Vec<PathBuf>> {
+        self.look(|state| {
+            state.node(folder)?;
+            Ok(state.names.keys().filter(|path| path.parent() == Some(folder)).cloned().collect())
+        })
+    }
+
+    fn sync_folder(&self, folder: &Path) -> Result<()> {
+        self.step(|State { unsynced, synced_names, .. }| {
+            let within = unsynced.extract_if(.., |naming| naming[0].0.parent() == Some(folder));
+            within.for_each(|naming| rename(synced_names, &naming));
+            Ok(())
+        })
+    }
+
+    fn create(&self, path: &Path) -> Result<Box<dyn Handle>> {
+        self.step(|state| {
+            let file = state.node(path).ok().flatten().unwrap_or_else(|| {
+                state.name(vec![(path.into(), Some(Some(state.files.len())))]);
+                state.files.push(Default::default());
+                state.files.len() - 1
+            });
+            state.files[file] = Default::default();
+            Ok(Box::new(Open(self.clone(), file)) as _)
+        })
+    }
+
+    fn open(&self, path: &Path) -> Result<Box<dyn Handle>> {
+        let file = self.look(|state| state.node(path))?.expect("it is no folder");
+        Ok(Box::new(Open(self.clone(), file)))
+    }
+
+    fn rename(&self, from: &Path, to: &Path) -> Result<()> {
+        self.step(|state| {
+            state.name(vec![(from.into(), None), (to.into(), Some(state.node(from)?))]);
+            Ok(())
+        })
+    }
+
+    fn remove(&self, path: &Path) -> Result<()> {
+        self.step(|state| state.node(path).map(|_| state.name(vec![(path.into(), None)])))
+    }
+}
+
+struct Open(Platter, usize);
+
+impl Handle for Open {
+    fn bytes(&self) -> Result<u64> {
+        self.0.look(|state| Ok(state.files[self.1].0.len() as u64))
+    }
+
+    fn read(&self, at: u64, into: &mut [u8]) -> Result<()> {
+        self.0.look(|state| {
+            let bytes = state.files[self.1].0.get(at as usize..at as usize + into.len());
+            into.copy_from_slice(bytes.ok_or(ErrorKind::UnexpectedEof)?);
+            Ok(())
+        })
+    }
+
+    fn append(&mut self, bytes: &[u8]) -> Result<()> {
+        self.0.step(|state| {
+            state.files[self.1].0 = [&state.files[self.1].0, bytes].concat().into();
+            Ok(())
+        })
+    }
+
+    fn sync(&mut self) -> Result<()> {
+        self.0.step(|state| {
+            state.files[self.1].1 = state.files[self.1].0.len();
+            Ok(())
+        })
+    }
+}
