@@ -9,7 +9,7 @@ use std::collections::VecDeque;
 use bytes::Bytes;
 use meridian_log::{Case, Closings, Docket};
 use meridian_model::api::Stamp;
-use meridian_model::{LogTime, Outcome, Position, Value, Write, codec};
+use meridian_model::{Field, LogTime, Outcome, Position, Selection, Value, Write, codec};
 use meridian_protocol::planted::Bug;
 use meridian_protocol::records::{self, Closing, Motion, Ruling, Verdict};
 use meridian_protocol::{Denial, Touch};
@@ -77,6 +77,19 @@ impl Judge {
     /// Oldest first.
     pub fn closings(&self) -> &[Closing] {
         self.lasting.closings.all()
+    }
+
+    /// Whether a request with this id would get an old outcome, or `too_old`, and not be judged.
+    pub(crate) fn has_ruled_on(&self, stamp: &Stamp) -> bool {
+        matches!(self.lasting.sessions.recall(stamp), Memory::Seen(_) | Memory::TooOld)
+    }
+
+    /// Whether a recent transaction wrote to the field at this position.
+    pub(crate) fn committed_to(&self, field: &Field, position: Position) -> bool {
+        let (attribute, mut allowance) = (Selection::only([&*field.attribute]), Allowance::JUDGE);
+        let span = (position.previous(), position.next());
+        let touches = self.recent.search(&field.entity, &attribute, span, &mut allowance);
+        touches.is_ok_and(|touches| !touches.attributes.is_empty())
     }
 
     /// Rules on the next fold, once every screen has answered.

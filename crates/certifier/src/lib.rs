@@ -3,6 +3,8 @@
 //! The work is split by kind of write, not by key. Plain writes always commit, so checking against
 //! them needs no verdicts and shards perfectly: each stripe's [`Screen`] does that. Transactions
 //! are few, so one [`Judge`] takes them all in order. Both remember only a [`Window`] of the log.
+//!
+//! [`Turns`] decides nothing. It keeps callers from retrying each other to death on a hot field.
 
 mod allowance;
 mod evaluate;
@@ -11,9 +13,11 @@ mod overtaken;
 mod recent;
 mod screen;
 mod trial;
+mod turns;
 mod window;
 
 pub use judge::Judge;
 pub use screen::Screen;
 pub use trial::Trial;
+pub use turns::{Cues, Turns};
 pub use window::{Reach, Window};

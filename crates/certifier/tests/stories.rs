@@ -180,7 +180,7 @@ fn proposal(name: &str, clauses: &[&str]) -> Proposal {
     }
     let inputs = vec![None; transaction.inputs().len()];
     let evidence = Some(Evidence { position: Position::ZERO, inputs, overtaken: None });
-    let caller = Caller { gateway: 0, ticket: Ticket(0) };
+    let caller = Caller { gateway: 0, ticket: Ticket(0), bid: None };
     Proposal {
         caller,
         stamp: stamp(name),

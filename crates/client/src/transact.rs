@@ -3,15 +3,17 @@
 //! A rejection at C lists every attribute that was overtaken, with its value there. So what the
 //! closure read, corrected by that list, is exactly the snapshot at C, and the rerun starts from
 //! it without asking a store. On a busy entity that saves the time in which it would be overtaken
-//! again.
+//! again. On a hot one the cluster holds the rejection until the caller's turn, and then says to
+//! read again if others have committed meanwhile.
 
-use meridian_model::api::{At, Code};
+use meridian_model::api::{At, Call, Code, Reply};
 use meridian_model::query::{Cell, EntityState};
 use meridian_model::{
     Condition, Conflict, Key, Name, Outcome, Position, Read, Selection, Transaction, Value, limits,
 };
 use tokio::time::Instant;
 
+use crate::calls::wrong_reply;
 use crate::{Client, Error, Snapshot, Update};
 
 /// A list of conflicts is cut short only where one more would pass the request size limit. A list
@@ -73,7 +75,11 @@ impl Client {
                 return Ok(Transacted { value, position, attempts });
             }
             attempt.keep_only(&transaction.reads);
-            match attempt.client().commit(transaction).await? {
+            let response =
+                attempt.client().call(Call::Transact { stamp: None, transaction }).await?;
+            let read_again = response.says_read_again();
+            let Reply::Transact(outcome) = response.reply else { return Err(wrong_reply()) };
+            match outcome {
                 Outcome::Committed { position } => {
                     return Ok(Transacted { value, position, attempts });
                 }
@@ -81,6 +87,7 @@ impl Client {
                     return Err(Error::Declined { position, reason });
                 }
                 last if spent(attempt.deadline) => return Err(Error::Contended { attempts, last }),
+                Outcome::Rejected { .. } if read_again => attempt.start_afresh(),
                 Outcome::Rejected { position, conflicts } => attempt.move_to(position, conflicts),
                 Outcome::Expired { .. } => attempt.start_afresh(),
             }
@@ -110,7 +117,7 @@ impl Attempt {
         let position = self.fetch(&wanted).await?;
         let mut entities = Vec::with_capacity(wanted.len());
         for (entity, attributes) in wanted {
-            let state = self.recall(&entity, &attributes).ok_or_else(crate::calls::wrong_reply)?;
+            let state = self.recall(&entity, &attributes).ok_or_else(wrong_reply)?;
             entities.push((entity.clone(), select(state, &attributes)));
             let read = Read { entity, attributes, position };
             if !self.transaction.reads.contains(&read) {

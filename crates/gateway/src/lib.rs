@@ -12,6 +12,7 @@ mod reading;
 mod room;
 mod sending;
 mod steps;
+mod turns;
 mod view;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -23,13 +24,14 @@ use meridian_model::query::Answer;
 use meridian_model::{Bookmark, Cluster, Epoch, Instant, Peer, Position, codec, limits};
 use meridian_protocol::status::{GatewayStatus, Status};
 use meridian_protocol::timing::HEARTBEAT;
-use meridian_protocol::{Appended, Boot, Effect, Input, Message, Role, SendTo, Ticket};
+use meridian_protocol::{Appended, Boot, Effect, Input, Leader, Message, Role, SendTo, Ticket};
 use serde::Serialize;
 
 use self::admission::{Admission, Class};
 use self::queries::Queries;
 use self::room::Rooms;
 use self::sending::{Logged, Sendings};
+use self::turns::{Pause, Standing, Turns};
 use self::view::View;
 
 /// Calls beyond this are refused.
@@ -60,6 +62,7 @@ struct Task {
     proceeded: Instant,
     bytes: usize,
     stage: Stage,
+    standing: Standing,
 }
 
 enum Stage {
@@ -67,6 +70,8 @@ enum Stage {
     Waiting(Freshness),
     Asking(Asking),
     Logging(Ticket),
+    /// For its turn on a hot field.
+    Paused(Box<Pause>),
 }
 
 /// Whether the gateway knows of everything that was acked before the call.
@@ -95,6 +100,7 @@ pub struct Gateway {
     rooms: Rooms,
     sendings: Sendings,
     queries: Queries,
+    turns: Turns,
     tasks: BTreeMap<TaskId, Task>,
     task_bytes: usize,
     next_task: TaskId,
@@ -120,6 +126,7 @@ impl Gateway {
             rooms: Rooms::new(&cluster),
             sendings: Sendings::new(&cluster, region, number, first_ticket),
             queries: Queries::new(&cluster, region, first_ticket),
+            turns: Turns::default(),
             tasks: BTreeMap::new(),
             task_bytes: 0,
             next_task: TaskId(0),
@@ -153,6 +160,7 @@ impl Gateway {
             deadline: now + timeout.min(limits::TIMEOUT),
             proceeded: now,
             stage: Stage::Waiting(Freshness::Unknown),
+            standing: Standing::Unasked,
         };
         self.task_bytes += task.bytes;
         self.drive(now, task, |gateway, task| gateway.start(now, task));
@@ -230,7 +238,9 @@ impl Gateway {
         match stage {
             Stage::Waiting(Freshness::Asked(ticket)) | Stage::Logging(ticket) => {
                 self.sendings.cancel(*ticket);
+                self.turns.forget(*ticket);
             }
+            Stage::Paused(pause) => self.turns.forget(pause.ticket),
             Stage::Waiting(_) => {}
             Stage::Asking(asking) => asking.tickets.iter().for_each(|t| self.queries.cancel(*t)),
         }
@@ -268,6 +278,10 @@ impl Gateway {
                     let ending = self.sendings.answered(now, ticket, verdict.map(Logged::Ruled));
                     self.on_logged(now, ending);
                 }
+            }
+            (Peer::Hub { .. }, Message::Hot(fields)) => self.turns.on_hot(now, fields),
+            (Peer::Hub { .. }, Message::Cues(cues)) => {
+                cues.into_iter().for_each(|(ticket, cue)| self.on_cue(now, ticket, cue));
             }
             (Peer::Hub { .. }, Message::Passed(tickets, block)) => {
                 for ticket in tickets {
@@ -328,6 +342,8 @@ impl Gateway {
         }
         self.sendings.flush(now, self.view.epoch(), effects);
         self.queries.flush(effects);
+        let usher = |Leader { lane, .. }| Peer::Hub { region: self.me.region(), lane };
+        self.turns.flush(self.view.leader(None).map(usher), effects);
     }
 
     fn sweep(&mut self, now: Instant) {
@@ -339,6 +355,7 @@ impl Gateway {
         for id in overdue.map(|task| task.id).collect::<Vec<_>>() {
             self.resume(now, id, |gateway, task| gateway.time_out(task));
         }
+        self.sweep_pauses(now);
         for ending in self.sendings.sweep(now, &self.view) {
             self.on_logged(now, Some(ending));
         }

@@ -12,6 +12,7 @@ use meridian_model::{
     BlockId, Cluster, Epoch, Instant, Key, Outcome, Peer, Region, RequestId, Stripe, limits,
 };
 use meridian_protocol::records::{Caller, Proposal, Update};
+use meridian_protocol::turns::Bid;
 use meridian_protocol::{
     Denial, Effect, Health, Leader, Message, Receipt, SendTo, Submission, Ticket,
 };
@@ -112,8 +113,14 @@ impl Sendings {
     }
 
     /// For the next payload.
-    pub(crate) fn caller(&self) -> Caller {
-        Caller { gateway: self.gateway, ticket: self.next_ticket }
+    pub(crate) fn caller(&self, bid: Option<Bid>) -> Caller {
+        Caller { gateway: self.gateway, ticket: self.next_ticket, bid }
+    }
+
+    /// One that no payload will have.
+    pub(crate) fn spare_ticket(&mut self) -> Ticket {
+        self.next_ticket.0 += 1;
+        Ticket(self.next_ticket.0 - 1)
     }
 
     /// For the next payload, if its client gave no id.

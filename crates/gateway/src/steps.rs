@@ -89,6 +89,9 @@ impl Gateway {
     /// Asks the stores at `at`, or goes straight to the log.
     fn proceed(&mut self, now: Instant, task: &mut Task, at: Position) -> Step {
         task.proceeded = now;
+        if self.knock(now, task) {
+            return Ok(None);
+        }
         let cluster = &*self.cluster;
         let plan = match &task.call {
             Call::Write { stamp, entity, changes, ack } => {
@@ -289,7 +292,7 @@ impl Gateway {
             _ => unreachable!("no other call is proposed"),
         };
         let proposal = Proposal {
-            caller: self.sendings.caller(),
+            caller: self.sendings.caller(task.standing.bid()),
             stamp: stamp.unwrap_or_else(|| self.sendings.stamp()),
             deadline: self.view.log_time(task.deadline),
             motion,
@@ -301,7 +304,11 @@ impl Gateway {
         self.rooms.require(payload.stripe())?;
         self.sendings.require_room(now, &payload)?;
         self.abandon(&task.stage);
-        task.stage = Stage::Logging(self.sendings.start(now, task.id, payload, &self.view));
+        let ticket = self.sendings.start(now, task.id, payload, &self.view);
+        if task.standing.bid().is_some() {
+            self.turns.expect(ticket, task.id);
+        }
+        task.stage = Stage::Logging(ticket);
         Ok(None)
     }
 
@@ -331,7 +338,7 @@ impl Gateway {
         };
         self.view.on_acked(position);
         task.bookmark.position = task.bookmark.position.max(position);
-        Ok(Some(reply))
+        Ok(self.hold(now, task, reply))
     }
 
     pub(crate) fn time_out(&mut self, task: &mut Task) -> Step {
@@ -344,6 +351,7 @@ impl Gateway {
             (Stage::Waiting(_), _) => Err(unavailable(
                 "this region has not yet caught up with the request's bookmark or position",
             )),
+            (Stage::Paused(pause), _) => pause.cut_short(),
             (Stage::Asking(_), _) => Err(unavailable("no copy of the store answered in time")),
         }
     }

@@ -24,6 +24,15 @@ pub struct Response {
     pub bookmark: Bookmark,
 }
 
+impl Response {
+    /// Whether this is a rejection that was held until its caller's turn, and whose values have
+    /// been overtaken meanwhile. A read with this bookmark gets the ones that can win.
+    pub fn says_read_again(&self) -> bool {
+        matches!(self.reply, Reply::Transact(Outcome::Rejected { position, .. })
+            if position < self.bookmark.position)
+    }
+}
+
 /// Each call is answered by the [`Reply`] of the same name.
 #[derive(Clone, Debug, PartialEq)]
 pub enum Call {

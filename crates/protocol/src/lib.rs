@@ -11,6 +11,7 @@ pub mod records;
 mod role;
 pub mod status;
 pub mod timing;
+pub mod turns;
 
 pub use message::{
     Appended, Ask, Asked, Bulletin, Denial, Findings, Flow, Health, Holding, Leader, Message,

@@ -6,14 +6,15 @@ use bytes::Bytes;
 use meridian_model::api::Ack;
 use meridian_model::query::{Answer, Query, QueryError};
 use meridian_model::{
-    BatchNumber, BlockId, BlockNumber, Epoch, FoldNumber, Index, Instant, Key, Lane, LogTime, Name,
-    Origin, Outcome, Position, Selection, Value,
+    BatchNumber, BlockId, BlockNumber, Epoch, Field, FoldNumber, Index, Instant, Key, Lane,
+    LogTime, Name, Origin, Outcome, Position, Selection, Value,
 };
 use serde::{Deserialize, Serialize};
 
 use crate::Boot;
 use crate::disk::TapeId;
 use crate::records::{Closing, Length, Mark, Proposal, Run, Update};
+use crate::turns::{Cue, Knock};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Message {
@@ -52,6 +53,12 @@ pub enum Message {
     /// These barriers were passed when `block` was sealed.
     Passed(Vec<Ticket>, BlockId),
     Progress(Progress),
+
+    /// The sequencer's leader to gateways, every heartbeat while any field is hot.
+    Hot(Vec<Field>),
+    /// Gateway to the sequencer's leader.
+    Knocks(Vec<Knock>),
+    Cues(Vec<(Ticket, Cue)>),
 
     /// Between the merger's voters in different regions, every heartbeat.
     Ping(Ping),

@@ -15,6 +15,7 @@ use meridian_model::{
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::turns::Bid;
 use crate::{Denial, Ticket};
 
 /// Decodes a record's data. An empty record, which Raft added, reads as the default.
@@ -116,6 +117,8 @@ pub struct Proposal {
 pub struct Caller {
     pub gateway: u16,
     pub ticket: Ticket,
+    /// If it takes turns on a hot field. No verdict depends on this.
+    pub bid: Option<Bid>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

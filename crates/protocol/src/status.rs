@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use meridian_model::{BlockId, Epoch, Index, Peer, Position};
+use meridian_model::{BlockId, Epoch, Index, Key, Name, Peer, Position};
 use serde::{Deserialize, Serialize};
 
 use crate::records::Mark;
@@ -54,6 +54,22 @@ pub struct HubStatus {
     /// To each region; `None` if it cannot be reached.
     pub round_trips: Vec<Option<Duration>>,
     pub room: Room,
+    pub hottest: Vec<Hotspot>,
+}
+
+/// A field that transactions conflict on. The rates are over the last few seconds.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Hotspot {
+    pub entity: Key,
+    pub attribute: Name,
+    /// Rejections that name it, from all regions.
+    pub conflicts_per_s: f64,
+    /// Commits by those who take turns on it, from all regions.
+    pub commits_per_s: f64,
+    /// Transactions that this hub has turned away because the line was full.
+    pub refusals_per_s: f64,
+    /// Callers in its line, from all regions.
+    pub waiting: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -34,6 +34,7 @@ fn status(peer: Peer, epoch: Epoch, leader: Peer) -> Option<(Peer, Status)> {
     let (mark, room) = (Mark::default(), Room::Ample);
     let status = match peer {
         Peer::Hub { .. } => Status::Hub(HubStatus {
+            hottest: Vec::new(),
             health: Health::Open,
             sequencer: group(None),
             merger: group(Some(leader)),

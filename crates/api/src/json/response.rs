@@ -71,6 +71,9 @@ pub fn response(response: &Response, cluster: &Cluster) -> Json {
         }
         Reply::Import { position } => json!({"position": position}),
     };
+    if response.says_read_again() {
+        json["read_again"] = true.into();
+    }
     json["bookmark"] = response.bookmark.to_string().into();
     json
 }

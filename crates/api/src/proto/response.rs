@@ -17,15 +17,16 @@ use super::{each, narrow, required, v1};
 /// The trailer in which a failed call carries its typed error.
 pub const ERROR_TRAILER: &str = "meridian-error-bin";
 
-pub fn encode_response(Response { reply, bookmark }: Response, cluster: &Cluster) -> Wire {
-    let bookmark = bookmark.to_string();
-    match reply {
+pub fn encode_response(response: Response, cluster: &Cluster) -> Wire {
+    let (read_again, bookmark) = (response.says_read_again(), response.bookmark.to_string());
+    match response.reply {
         Reply::Write { position } => {
             Wire::Write(v1::WriteResponse { position: position.map(|at| at.0), bookmark })
         }
         Reply::Transact(outcome) => Wire::Transact(v1::TransactResponse {
             position: outcome.position().0,
             outcome: Some(outcome.into()),
+            read_again,
             bookmark,
         }),
         Reply::Read { position, entities } => Wire::Read(v1::ReadResponse {
@@ -92,7 +93,7 @@ fn decode_reply(wire: Option<Wire>) -> Result<Response, Error> {
         Wire::Write(v1::WriteResponse { position, bookmark }) => {
             (Reply::Write { position: position.map(Position) }, bookmark)
         }
-        Wire::Transact(v1::TransactResponse { position, outcome, bookmark }) => {
+        Wire::Transact(v1::TransactResponse { position, outcome, bookmark, .. }) => {
             (Reply::Transact(decode_outcome(position, outcome)?), bookmark)
         }
         Wire::Read(v1::ReadResponse { position, entities, bookmark }) => {

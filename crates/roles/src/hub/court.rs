@@ -97,6 +97,10 @@ impl Court {
         Mark { fold: self.tape.head().into(), position: self.layout.through }
     }
 
+    pub(super) fn judge(&self) -> &Judge {
+        &self.judge
+    }
+
     pub(super) fn closings(&self) -> &[Closing] {
         self.judge.closings()
     }

@@ -47,6 +47,10 @@ impl Listeners {
         self.edition
     }
 
+    pub(super) fn gateways(&self) -> impl Iterator<Item = u16> {
+        self.gateways.keys().copied()
+    }
+
     pub(super) fn renew(&mut self, now: Instant, gateway: u16) {
         self.gateways.entry(gateway).or_default().heard = now;
     }

@@ -12,10 +12,12 @@ mod listeners;
 mod relief;
 mod shares;
 mod upkeep;
+mod usher;
 
 use std::sync::Arc;
 use std::time::Duration;
 
+use meridian_certifier::Turns;
 use meridian_log::{Backlogs, Merger, Outline, Placement, Sequencer, Supply};
 use meridian_model::{BlockId, BlockNumber, Cluster, Instant, Lane, Origin, Peer, Region};
 use meridian_protocol::disk::{Recovered, SyncId, TapeId};
@@ -96,6 +98,7 @@ pub struct Hub {
     court: Court,
     shares: Shares,
     listeners: Listeners,
+    turns: Turns,
     vitals: Vitals,
     retention: Retention,
     next_heartbeat: Instant,
@@ -165,6 +168,7 @@ impl Hub {
             court,
             shares: Shares::new(cluster.clone()),
             listeners: Listeners::new(home, boot),
+            turns: Turns::new(home),
             vitals: Vitals::new(now),
             next_heartbeat: now,
             next_upkeep: now + budget.checkpoint_every,
@@ -215,6 +219,9 @@ impl Hub {
             }
             (Peer::Gateway { number, .. }, Message::Listen) if is_local => {
                 self.listeners.renew(now, number);
+            }
+            (Peer::Gateway { number, .. }, Message::Knocks(knocks)) if is_local => {
+                self.on_knocks(now, number, knocks);
             }
             (Peer::Gateway { .. }, Message::Submit(epoch, submissions))
                 if is_local && epoch == own_epoch =>
@@ -280,6 +287,7 @@ impl Hub {
         self.court.open_trials(self.merger.group.decided(), &blocks);
         while let Some((fold, ruling)) = self.court.next_ruling(&self.lane, &mut self.disk) {
             self.shares.learn(fold, &ruling);
+            self.turns.learn(now, &ruling, self.court.judge());
             self.listeners.learn(ruling.verdicts);
         }
         self.court.open_trials(self.merger.group.decided(), &blocks);
@@ -293,6 +301,7 @@ impl Hub {
         }
         let bulletin = self.bulletin(now);
         self.listeners.tick(now, bulletin, &self.court, effects);
+        self.give_cues(now, effects);
         if now >= self.next_upkeep {
             self.upkeep(now);
         }
@@ -339,6 +348,7 @@ impl Hub {
             self.merger.group.hand_over(|voter| voter == heir);
         }
         self.tell_closings(effects);
+        self.name_hot_fields(now, effects);
         let leads = self.logs.sequencer.group.leading().is_some();
         let rulings = self.court.rulings().offer();
         let tapes: Vec<Offer> = self.logs.all().map(Decided::offer).chain([rulings]).collect();
@@ -421,6 +431,7 @@ impl Role for Hub {
             self.court.wake_at(),
             self.shares.wake_at(),
             self.listeners.wake_at(),
+            self.turns.wake_at(),
         ];
         let mirrors = mirrors.iter().flatten().map(Mirror::wake_at);
         mirrors.chain(stages).fold(self.next_heartbeat, Instant::min)
@@ -441,6 +452,7 @@ impl Role for Hub {
             backlog: self.logs.sequencer.entries().saturating_sub(taken),
             round_trips: self.placement.round_trips(now),
             room: self.room(),
+            hottest: self.turns.hottest().to_vec(),
         })
     }
 }
