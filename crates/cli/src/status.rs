@@ -6,13 +6,14 @@ use anyhow::Result;
 use meridian_local::Survey;
 use meridian_model::{Lane, Peer, Position, Region, StoreKind};
 use meridian_protocol::Health;
-use meridian_protocol::status::Status;
+use meridian_protocol::status::{Hotspot, Status};
 use serde::Serialize;
 use serde_json::json;
 
 use crate::context::{Context, Exit};
 
 const LISTED_PROBLEMS: usize = 20;
+const LISTED_HOTSPOTS: usize = 10;
 
 #[derive(Serialize)]
 struct RegionView<'a> {
@@ -34,7 +35,7 @@ pub(crate) async fn run(context: &Context) -> Result<Exit> {
     let cluster = &survey.cluster;
     let regions: Vec<_> = cluster.regions().map(|region| view(&survey, region)).collect();
     let merger = survey.merger_leader().map(|leader| survey.host_name(leader));
-    let problems = survey.problems();
+    let (problems, hottest) = (survey.problems(), hottest(&survey));
     let nodes = cluster.nodes().iter().zip(&survey.nodes).map(|(node, answer)| {
         json!({"name": node.name, "region": node.region, "http": format!("http://{}", node.api),
                "up": answer.is_ok(), "status": answer.as_ref().ok()})
@@ -42,6 +43,7 @@ pub(crate) async fn run(context: &Context) -> Result<Exit> {
     let json = json!({
         "healthy": problems.is_empty(), "problems": problems, "position": survey.head(),
         "merger_leader": merger, "regions": regions, "nodes": nodes.collect::<Vec<_>>(),
+        "hottest": hottest,
     });
     let headline = match problems.len() {
         0 => "Healthy".to_owned(),
@@ -56,6 +58,9 @@ pub(crate) async fn run(context: &Context) -> Result<Exit> {
         text += "  ! and more, which --json lists\n";
     }
     text += &format!("\n{}\n{}", region_table(&regions), node_table(&survey));
+    if !hottest.is_empty() {
+        text += &format!("\n{}", hot_table(&hottest));
+    }
     context.print(&json, &text);
     Ok(if survey.nodes.iter().any(Result::is_ok) { Exit::Success } else { Exit::Error })
 }
@@ -89,6 +94,35 @@ fn view(survey: &Survey, region: Region) -> RegionView<'_> {
             .collect(),
         lag: StoreKind::ALL.map(lag).into(),
     }
+}
+
+/// Every hub sees all the conflicts, and only the refusals that it gave itself.
+fn hottest(survey: &Survey) -> Vec<Hotspot> {
+    let mut spots: Vec<Hotspot> = Vec::new();
+    for (_, status) in survey.roles() {
+        let Status::Hub(hub) = status else { continue };
+        for spot in &hub.hottest {
+            let is_same =
+                |it: &&mut Hotspot| it.entity == spot.entity && it.attribute == spot.attribute;
+            match spots.iter_mut().find(is_same) {
+                Some(known) => known.refusals_per_s += spot.refusals_per_s,
+                None => spots.push(spot.clone()),
+            }
+        }
+    }
+    let pressure = |spot: &Hotspot| spot.conflicts_per_s + spot.refusals_per_s;
+    spots.sort_by(|a, b| pressure(b).total_cmp(&pressure(a)));
+    spots.truncate(LISTED_HOTSPOTS);
+    spots
+}
+
+fn hot_table(spots: &[Hotspot]) -> String {
+    let row = |spot: &Hotspot| {
+        let names = [&spot.entity, &spot.attribute].map(|name| name.escape_debug().to_string());
+        let rates = [spot.conflicts_per_s, spot.commits_per_s, spot.refusals_per_s];
+        [&names[..], &rates.map(|rate| format!("{rate:.1}")), &[spot.waiting.to_string()]].concat()
+    };
+    table("HOT ENTITY,ATTRIBUTE,CONFLICTS/S,COMMITS/S,REFUSED/S,WAITING", spots.iter().map(row))
 }
 
 fn region_table(regions: &[RegionView<'_>]) -> String {

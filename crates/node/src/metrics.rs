@@ -5,7 +5,7 @@ use std::sync::atomic::AtomicU64;
 
 use meridian_model::Peer;
 use meridian_model::cluster::RoleName;
-use meridian_protocol::status::Status;
+use meridian_protocol::status::{Hotspot, Status};
 use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
@@ -194,6 +194,9 @@ impl Gauges {
                 set("seedings", "Times that a store was re-seeded", store.seedings);
             }
         }
+        if let Status::Hub(hub) = status {
+            hub.hottest.iter().for_each(|spot| self.describe_hotspot(&role, spot));
+        }
         for (group, name) in status.groups().zip(["regional", "merger"]) {
             let labels = [role.clone(), vec![("group", name.to_owned())]].concat();
             let mut set = |name, help, value: u64| self.set(name, help, &labels, value as f64);
@@ -202,6 +205,16 @@ impl Gauges {
             set("group_committed", "The last committed record", group.committed.0);
             set("group_trimmed", "The last trimmed record", group.base.0);
         }
+    }
+
+    fn describe_hotspot(&mut self, role: &Labels, spot: &Hotspot) {
+        let field = [("entity", &spot.entity), ("attribute", &spot.attribute)];
+        let labels = [role, &field.map(|(label, text)| (label, text.to_string()))[..]].concat();
+        let mut set = |name, help, value| self.set(name, help, &labels, value);
+        set("hot_conflicts_per_second", "Rejections that name a field", spot.conflicts_per_s);
+        set("hot_commits_per_second", "Commits by those who take turns", spot.commits_per_s);
+        set("hot_refusals_per_second", "Callers who met a full line", spot.refusals_per_s);
+        set("hot_waiting", "Callers in a field's line", spot.waiting as f64);
     }
 }
 
