@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use meridian_checker::{Exchange, Recorder, Spool};
 use meridian_client::{Client, Config, Ticket};
-use meridian_model::api::{Call, Code, Error, Reply};
+use meridian_model::api::{Call, Code, Error, Reply, Response};
 use meridian_model::{Cluster, Region};
 
 use crate::lock;
@@ -68,7 +68,7 @@ impl Caller {
         self.client.prepare(call).with_timeout(deadline.saturating_duration_since(Instant::now()))
     }
 
-    pub(crate) async fn send(&self, ticket: &mut Ticket) -> Result<Reply, Error> {
+    pub(crate) async fn send(&self, ticket: &mut Ticket) -> Result<Response, Error> {
         let answer = self.exchange(ticket, false).await;
         if answer.as_ref().is_err_and(|error| error.code == Code::Invalid)
             && self.may_have_lost(ticket)
@@ -87,15 +87,15 @@ impl Caller {
 
     /// A call that is not measured.
     pub(crate) async fn ask(&self, call: Call) -> Result<Reply, Error> {
-        self.exchange(&mut self.client.prepare(call), false).await
+        self.exchange(&mut self.client.prepare(call), false).await.map(|response| response.reply)
     }
 
     /// A read of the final state.
     pub(crate) async fn read_back(&self, call: Call) -> Result<Reply, Error> {
-        self.exchange(&mut self.client.prepare(call), true).await
+        self.exchange(&mut self.client.prepare(call), true).await.map(|response| response.reply)
     }
 
-    async fn exchange(&self, ticket: &mut Ticket, closing: bool) -> Result<Reply, Error> {
+    async fn exchange(&self, ticket: &mut Ticket, closing: bool) -> Result<Response, Error> {
         let sent = self.desk.now();
         let result = self.client.send(ticket).await;
         lock(&self.desk.recorder).exchange(&Exchange {
@@ -108,6 +108,6 @@ impl Caller {
             result: result.as_ref(),
             closing,
         });
-        result.map(|response| response.reply)
+        result
     }
 }

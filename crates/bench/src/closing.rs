@@ -69,7 +69,7 @@ pub(crate) async fn verify(caller: &Caller) -> Result<()> {
     loop {
         let deadline = std::time::Instant::now() + limits::TIMEOUT;
         let mut ticket = caller.prepare(Call::Verify { resume }, deadline);
-        match caller.send(&mut ticket).await.context("verify")? {
+        match caller.send(&mut ticket).await.context("verify")?.reply {
             Reply::Verifying { resume: next, .. } => resume = Some(next),
             _ => return Ok(()),
         }

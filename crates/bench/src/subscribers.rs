@@ -82,7 +82,7 @@ impl Subscriber {
                 anyhow::ensure!(!stuck, "a subscriber is stuck at {before:?}, short of {end}");
             }
             let mut ticket = self.caller.prepare(cursor.next_call(), asked + 2 * PROGRESS);
-            match self.caller.send(&mut ticket).await {
+            match self.caller.send(&mut ticket).await.map(|response| response.reply) {
                 Ok(reply) => {
                     let pause = cursor.advance(&reply)?;
                     if let Reply::Events { entries, .. } = reply {

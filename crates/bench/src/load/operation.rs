@@ -71,6 +71,8 @@ pub(super) struct Running {
     pub(super) deadline: Instant,
     class: Class,
     pub(super) work: Work,
+    /// What the last response said.
+    pub(super) must_read_again: bool,
     /// A request that may yet take effect.
     unknown: Option<Box<Ticket>>,
 }
@@ -95,6 +97,7 @@ impl Running {
             deadline: due + patience,
             class,
             work: Work::default(),
+            must_read_again: false,
             unknown: None,
         }
     }
@@ -152,7 +155,9 @@ impl Running {
             return Err("gave up");
         }
         match self.member.caller.send(&mut ticket).await {
-            Ok(reply) => {
+            Ok(response) => {
+                self.must_read_again = response.says_read_again();
+                let reply = response.reply;
                 if let (Reply::Write { position: None }, Some(id)) = (&reply, ticket.id()) {
                     self.mix.notes.acked_regionally(id);
                 }

@@ -75,8 +75,8 @@ impl Move {
 }
 
 impl View {
-    /// A rejection lists all that was overtaken, so the retry needs no new read. The client's
-    /// transaction closure does the same.
+    /// A rejection lists all that was overtaken, so the retry needs no new read unless it
+    /// says so. The client's transaction closure does the same.
     fn move_to(&mut self, position: Position, conflicts: Vec<Conflict>) {
         self.position = position;
         for Conflict { attribute, value, .. } in conflicts {
@@ -146,7 +146,7 @@ impl Running {
             }
             match self.attempt(wanted.as_seen_in(&view)).await? {
                 Outcome::Committed { .. } => return Ok(()),
-                Outcome::Rejected { .. } if self.back_off().await => {
+                Outcome::Rejected { .. } if self.back_off().await || self.must_read_again => {
                     view = self.look(wanted).await?
                 }
                 Outcome::Rejected { position, conflicts } => view.move_to(position, conflicts),
