@@ -28,6 +28,11 @@ impl Dice {
         probability > 0.0 && self.0.random_bool(probability)
     }
 
+    /// From 0 up to 1.
+    pub(crate) fn fraction(&mut self) -> f64 {
+        self.0.random()
+    }
+
     pub(crate) fn below(&mut self, count: usize) -> usize {
         self.within(0..=count as u64 - 1) as usize
     }

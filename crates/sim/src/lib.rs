@@ -12,6 +12,7 @@ mod disaster;
 mod faults;
 mod oracle;
 mod plan;
+mod rush;
 mod story;
 mod sweep;
 mod tally;
@@ -19,13 +20,15 @@ mod tasks;
 mod trace;
 mod world;
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::panic::{self, AssertUnwindSafe};
+use std::rc::Rc;
 use std::sync::{Arc, Once};
 use std::time::Duration;
 
 use dice::Dice;
 use plan::Plan;
+pub use rush::{Figures, Manner, Mishap, Rush};
 pub use sweep::{Sweep, sweep};
 pub use tally::Tally;
 use tasks::Sim;
@@ -34,6 +37,8 @@ use world::World;
 
 /// From this seed on, every run destroys a region and rebuilds it.
 pub const DISASTERS: u64 = 1_000_000_000;
+/// From this one on, every run instead has a crowd that fights over two containers.
+pub const CROWDS: u64 = 2_000_000_000;
 
 /// A run that kept every promise.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -58,9 +63,31 @@ pub struct Failure {
 /// Runs one seed, on this thread.
 pub fn run(seed: u64, detail: Detail) -> Result<Report, Failure> {
     let mut dice = Dice::new(seed);
-    let plan = Arc::new(if seed < DISASTERS { Plan::draw } else { Plan::draw_disaster }(&mut dice));
+    let plan = match seed {
+        ..DISASTERS => Plan::draw(&mut dice),
+        DISASTERS..CROWDS => Plan::draw_disaster(&mut dice),
+        CROWDS.. => Plan::draw_crowd(&mut dice),
+    };
+    play(seed, plan, dice, detail, Rc::default())
+}
+
+/// Runs a storm on hot containers, on this thread.
+pub fn rush(seed: u64, rush: Rush) -> Result<Figures, Failure> {
+    let figures = Rc::default();
+    play(seed, Plan::for_rush(rush), Dice::new(seed), Detail::Quiet, Rc::clone(&figures))?;
+    Ok(figures.take())
+}
+
+fn play(
+    seed: u64,
+    plan: Plan,
+    dice: Dice,
+    detail: Detail,
+    figures: Rc<RefCell<Figures>>,
+) -> Result<Report, Failure> {
+    let plan = Arc::new(plan);
     let sim = Sim::new(plan.clone(), World::new(plan, dice, detail));
-    let ending = catch(detail, || sim.run(story::tell(sim.clone())));
+    let ending = catch(detail, || sim.run(story::tell(sim.clone(), figures)));
     let mut world = sim.world();
     if let Err(message) = ending {
         world.roll_call();

@@ -17,6 +17,7 @@ use meridian_stores::Tuning;
 use crate::clients::Habit;
 use crate::dice::Dice;
 use crate::faults::Fault;
+use crate::rush::Rush;
 
 #[derive(Debug)]
 pub(crate) struct Plan {
@@ -60,6 +61,8 @@ pub(crate) enum Scenario {
     Single(Fault),
     /// Faults of these kinds overlap, about `gap` apart. Only safety is promised until they end.
     Storm { faults: Vec<Fault>, gap: Duration, length: Duration },
+    /// Thousands of transactions a second on hot containers, to measure what commits.
+    Rush(Rush),
     /// A region is destroyed and rebuilt. With no other faults, the other regions may not stall.
     Disaster { faults: Vec<Fault> },
     /// The same, just after the only other copies of its log have been wiped in turn.
@@ -115,6 +118,46 @@ impl Plan {
         let erodes = faults.is_empty() && plan.cluster.lanes().len() > 1 && dice.chance(0.3);
         let scenario = if erodes { Scenario::Erosion } else { Scenario::Disaster { faults } };
         Self { scenario, ..plan }
+    }
+
+    /// Any plan, with enough clients on the containers that they must take turns.
+    pub(crate) fn draw_crowd(dice: &mut Dice) -> Self {
+        let mut plan = Self::draw(dice);
+        let crowd = vec![Habit::Reassign; 2 * plan.habits.len()];
+        plan.habits.extend(crowd.into_iter().chain([Habit::Resend]));
+        Self {
+            clients_per_region: dice.within(6..=16) as usize,
+            pace: dice.millis(5..=100),
+            ..plan
+        }
+    }
+
+    /// The brief's regions, on a good network.
+    pub(crate) fn for_rush(rush: Rush) -> Self {
+        let mut file = ClusterFile::compact(ClusterId(1), &["east", "central", "west"], 3, 1);
+        for region in file.regions.clone() {
+            let first = file.nodes.iter().find(|node| node.region == region).cloned();
+            let first = first.expect("every region has nodes");
+            file.nodes.extend((3..rush.gateways_per_region).map(|number| Node {
+                name: format!("{region}-gateway-{number}"),
+                roles: vec![RoleName::Gateway],
+                ..first.clone()
+            }));
+        }
+        Self {
+            cluster: Arc::new(Cluster::new(file).expect("the layout is complete")),
+            round_trips: (Duration::from_millis(1), [80, 120, 40].map(Duration::from_millis)),
+            tiny: false,
+            cramped: false,
+            weather: Weather { jitter: Duration::from_micros(500), ..Weather::default() },
+            sync: Duration::from_millis(3),
+            drift: 1,
+            import: false,
+            habits: Vec::new(),
+            clients_per_region: 0,
+            pace: Duration::ZERO,
+            scenario: Scenario::Rush(rush),
+        }
     }
 
     pub(crate) fn round_trip(&self, from: Region, to: Region) -> Duration {

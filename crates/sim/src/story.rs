@@ -1,5 +1,7 @@
 //! The course of every run: found the cluster, put it through its scenario, and see it converge.
 
+use std::cell::RefCell;
+use std::rc::Rc;
 use std::time::Duration;
 
 use meridian_model::api::{Call, Request};
@@ -12,6 +14,7 @@ use crate::disaster;
 use crate::faults::{Fault, Nemesis, Scope};
 use crate::oracle::Context;
 use crate::plan::{Scenario, Weather};
+use crate::rush::{self, Figures};
 use crate::tasks::{Handle, Sim};
 use crate::world::{World, regions_of_nodes};
 
@@ -23,13 +26,14 @@ const LONG_FAULT: Duration = Duration::from_secs(5);
 /// How long the probes go on after that, to see that the return stalls nobody either.
 const RETURN: Duration = Duration::from_secs(2);
 
-pub(crate) async fn tell(sim: Sim) {
+pub(crate) async fn tell(sim: Sim, figures: Rc<RefCell<Figures>>) {
     sim.world().await_within("the cluster to be founded", CONVERGENCE);
     found(&sim).await;
     let tasks = match sim.plan.scenario.clone() {
         Scenario::Calm => calm(&sim),
         Scenario::Single(fault) => single(&sim, fault).await,
         Scenario::Storm { faults, gap, length } => storm(&sim, &faults, gap, length).await,
+        Scenario::Rush(rush) => rush::tell(&sim, rush, figures).await,
         Scenario::Disaster { faults } => disaster::tell(&sim, &faults).await,
         Scenario::Erosion => disaster::erosion(&sim).await,
     };

@@ -32,6 +32,9 @@ impl Tally {
     }
 
     pub(crate) fn verdict(&mut self, verdict: &Verdict) {
+        if let Some(bid) = verdict.caller.bid {
+            self.note(if bid.turn.is_some() { "turn: taken" } else { "turn: bid" });
+        }
         self.note(match &verdict.result {
             Ok(outcome) if outcome.position() < verdict.position => {
                 "verdict: repeated for a resend"
@@ -46,6 +49,13 @@ impl Tally {
     }
 
     pub(crate) fn answer(&mut self, answer: &Result<Response, Error>) {
+        match answer {
+            Ok(response) if response.says_read_again() => {
+                self.note("turn: caller told to read again");
+            }
+            Err(error) if error.message.contains("waiting to write") => self.note("turn: refused"),
+            _ => {}
+        }
         self.note(match answer.as_ref().map(|response| &response.reply).map_err(|e| e.code) {
             Ok(Reply::Write { position: None }) => "answer: regional ack",
             Ok(Reply::Write { .. }) => "answer: global ack",

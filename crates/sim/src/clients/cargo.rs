@@ -132,7 +132,7 @@ pub(super) fn intent(dice: &mut Dice, inputs: bool) -> Intent {
     Intent { target, remove, edits }
 }
 
-pub(super) fn set(target: Target, attribute: &str, value: Option<Value>) -> Intent {
+pub(crate) fn set(target: Target, attribute: &str, value: Option<Value>) -> Intent {
     let edits = vec![(attribute.into(), value.map_or(Edit::Remove, Edit::Set))];
     Intent { target, remove: false, edits }
 }

@@ -12,7 +12,7 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
-pub(crate) use cargo::imported;
+pub(crate) use cargo::{imported, set};
 pub(crate) use habits::Habit;
 use meridian_gateway::CallId;
 use meridian_model::api::{Call, Code, Error, Reply, Request, Response, Stamp};
