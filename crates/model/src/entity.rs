@@ -149,7 +149,12 @@ pub struct Changes(Bytes);
 
 impl Changes {
     pub fn iter(&self) -> impl Iterator<Item = (&str, Option<ValueRef<'_>>)> + Clone {
-        Unpacker::new(&self.0)
+        Self::unpack(&self.0)
+    }
+
+    /// [`Changes::iter`], for a copy of [`Changes::as_bytes`] that lies elsewhere.
+    pub fn unpack(bytes: &[u8]) -> impl Iterator<Item = (&str, Option<ValueRef<'_>>)> + Clone {
+        Unpacker::new(bytes)
     }
 
     /// `None` if the attribute is left alone, and `Some(None)` if it is removed.

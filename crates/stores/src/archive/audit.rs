@@ -38,9 +38,9 @@ pub(super) fn digest(
         }
         let unsaved = snapshot.unsaved.all().take_while(|(position, _)| *position <= snapshot.at);
         for (position, Write { entity, removed, changes }) in unsaved {
-            if window.holds(entity) {
+            if window.holds(&entity) {
                 let changes = &Vec::from_iter(changes.iter());
-                window.add(Row { position, entity, removed: *removed, changes });
+                window.add(Row { position, entity: &entity, removed, changes });
             }
         }
         for tally in window.tallies.values() {

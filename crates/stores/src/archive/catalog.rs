@@ -7,16 +7,18 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use meridian_model::LogTime;
 use meridian_model::codec::{self, FORMAT_VERSION};
-use meridian_model::{LogTime, Position, Write};
 use meridian_protocol::records::Mark;
 use serde::{Deserialize, Serialize};
 
+use super::draft::Draft;
 use super::file::File;
 use super::names::Names;
-use super::object::{Draft, Object};
+use super::object::Object;
 use super::postings::{FAN_IN, GroupNumber, Run, RunHeader};
 use super::shelf::{Shelf, damaged};
+use super::unsaved::Unsaved;
 use crate::{StoreError, Tuning};
 
 pub(super) const MANIFEST: &str = "manifest.json";
@@ -25,8 +27,8 @@ pub(super) const PAGE_FOLDER: &str = "pages";
 /// How large things are cut. They shrink with the memory budget, so that tests meet every edge.
 #[derive(Clone, Copy)]
 pub(super) struct Sizes {
-    /// The weight of a row group's writes. A lookup decodes at least this much.
-    group_bytes: usize,
+    /// The bytes of a row group's writes. A lookup decodes at least this much.
+    pub(super) group_bytes: usize,
     block_postings: usize,
     page_objects: usize,
 }
@@ -34,7 +36,7 @@ pub(super) struct Sizes {
 impl Sizes {
     pub(super) fn new(Tuning { save_bytes, .. }: &Tuning) -> Self {
         Self {
-            group_bytes: (save_bytes / 8).min(160 << 10),
+            group_bytes: (save_bytes / 8).min(128 << 10),
             block_postings: (save_bytes >> 10).clamp(2, 512),
             page_objects: (save_bytes >> 11).clamp(2, 256),
         }
@@ -48,7 +50,7 @@ pub(super) struct Catalog {
     pub(super) names: Names,
     /// In order of position, with no write in two of them.
     pub(super) objects: Vec<Arc<Object>>,
-    /// Oldest first. Together they cover every row group once.
+    /// Oldest first. Together they cover, once, every row group that was not imported.
     pub(super) runs: Vec<Arc<Run>>,
     pages: Vec<File>,
     /// How many of the objects are listed in pages.
@@ -157,21 +159,19 @@ impl Catalog {
         shelf.put(MANIFEST, json(&manifest).into())
     }
 
-    /// Shelves and indexes one more object, of `rows` in order of position. There may be none.
+    /// Shelves and indexes one more object, unless there are no `writes`.
     pub(super) fn append(
         &mut self,
         shelf: &dyn Shelf,
         sizes: Sizes,
-        mut rows: Vec<(Position, &Write)>,
+        writes: &Unsaved,
     ) -> Result<(), StoreError> {
-        if rows.is_empty() {
+        let Some(draft) = Draft::begin(shelf, writes, self.groups(), sizes)? else { return Ok(()) };
+        let (object, postings) = draft.write(&mut self.names)?;
+        if object.is_imported() {
+            self.objects.push(object.into());
             return Ok(());
         }
-        rows.sort_by_cached_key(|(_, write)| write.entity.clone());
-        let Draft { object, bytes, postings } =
-            Draft::new(&rows, self.groups(), sizes.group_bytes, &mut self.names)
-                .expect("any write can be encoded in memory");
-        shelf.put(&object.file.path, bytes)?;
         let groups = object.groups.clone();
         let run = Run::create(shelf, &object.file, groups, postings, sizes.block_postings)?;
         self.objects.push(object.into());
@@ -188,6 +188,16 @@ impl Catalog {
     /// The number of the next row group.
     pub(super) fn groups(&self) -> GroupNumber {
         self.objects.last().map_or_else(GroupNumber::default, |object| object.groups.end)
+    }
+
+    pub(super) fn imported(&self) -> &[Arc<Object>] {
+        &self.objects[..self.objects.partition_point(|object| object.is_imported())]
+    }
+
+    /// The first row group that neither the import nor a run accounts for.
+    pub(super) fn indexed(&self) -> GroupNumber {
+        let imported = self.imported().last().map(|object| object.groups.end);
+        self.runs.last().map(|run| run.header.groups.end).or(imported).unwrap_or_default()
     }
 
     pub(super) fn files(&self) -> impl Iterator<Item = &File> {

@@ -1,4 +1,4 @@
-//! The Parquet schema, and how the writes of one row group become its columns and come back.
+//! The Parquet schema, and how a row group's columns become writes again.
 //!
 //! The schema is a promise to those who read the objects with their own tools.
 
@@ -6,17 +6,17 @@ use std::ops::Range;
 use std::sync::{Arc, LazyLock};
 
 use bytes::Bytes;
-use meridian_model::{Changes, Position, ValueRef, Write};
-use parquet::basic::{Compression, Encoding, ZstdLevel};
+use meridian_model::{Position, ValueRef, Write};
+use parquet::basic::{Compression, ZstdLevel};
 use parquet::column::reader::ColumnReaderImpl;
 use parquet::data_type::{BoolType, ByteArray, ByteArrayType, DataType, DoubleType, Int64Type};
 use parquet::errors::{ParquetError, Result};
-use parquet::file::metadata::{ColumnChunkMetaData, RowGroupMetaDataPtr, SortingColumn};
-use parquet::file::properties::{EnabledStatistics, WriterProperties};
+use parquet::file::metadata::{ColumnChunkMetaData, SortingColumn};
+use parquet::file::properties::WriterProperties;
 use parquet::file::serialized_reader::SerializedPageReader;
-use parquet::file::writer::{SerializedFileWriter, SerializedRowGroupWriter};
+use parquet::file::writer::SerializedFileWriter;
 use parquet::schema::parser::parse_message_type;
-use parquet::schema::types::SchemaDescriptor;
+use parquet::schema::types::{ColumnDescPtr, SchemaDescriptor};
 
 /// A row is one write to one entity. In `changes`, a null value removes its attribute; any other
 /// has exactly one field set.
@@ -44,10 +44,11 @@ static SCHEMA: LazyLock<SchemaDescriptor> = LazyLock::new(|| {
 });
 
 pub(super) const COLUMNS: usize = 9;
+pub(super) const ZSTD_LEVEL: i32 = 1;
 
 /// The schema's leaves, in order.
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Leaf {
+pub(super) enum Leaf {
     Entity,
     Position,
     Removed,
@@ -60,8 +61,34 @@ enum Leaf {
 }
 
 impl Leaf {
-    /// Setting up the codec costs more than it saves on columns that are already packed.
-    fn compression(self) -> Compression {
+    pub(super) const ALL: [Self; COLUMNS] = [
+        Self::Entity,
+        Self::Position,
+        Self::Removed,
+        Self::Attribute,
+        Self::String,
+        Self::Integer,
+        Self::Float,
+        Self::Boolean,
+        Self::Bytes,
+    ];
+
+    pub(super) fn of(value: ValueRef<'_>) -> Self {
+        match value {
+            ValueRef::String(_) => Self::String,
+            ValueRef::Integer(_) => Self::Integer,
+            ValueRef::Float(_) => Self::Float,
+            ValueRef::Boolean(_) => Self::Boolean,
+            ValueRef::Bytes(_) => Self::Bytes,
+        }
+    }
+
+    pub(super) fn column(self) -> ColumnDescPtr {
+        SCHEMA.column(self as usize)
+    }
+
+    /// The codec costs more than it saves on columns that are already packed.
+    pub(super) fn compression(self) -> Compression {
         match self {
             Self::String | Self::Bytes => Compression::ZSTD(ZstdLevel::default()),
             _ => Compression::UNCOMPRESSED,
@@ -70,148 +97,23 @@ impl Leaf {
 }
 
 /// Parquet's definition levels for a value's field: how much of its path is there.
-const NO_CHANGES: i16 = 0;
-const NULL_VALUE: i16 = 1;
-const OTHER_TYPE: i16 = 2;
-const PRESENT: i16 = 3;
+pub(super) const NO_CHANGES: i16 = 0;
+pub(super) const NULL_VALUE: i16 = 1;
+pub(super) const OTHER_TYPE: i16 = 2;
+pub(super) const PRESENT: i16 = 3;
 
 pub(super) type FileWriter = SerializedFileWriter<Vec<u8>>;
 
-pub(super) fn file_writer(capacity: usize) -> Result<FileWriter> {
-    let path = |leaf: Leaf| SCHEMA.column(leaf as usize).path().clone();
+pub(super) fn file_writer() -> Result<FileWriter> {
     let sorted = [Leaf::Entity, Leaf::Position].map(|leaf| SortingColumn {
         column_idx: leaf as i32,
         descending: false,
         nulls_first: false,
     });
-    let mut properties = WriterProperties::builder()
+    let properties = WriterProperties::builder()
         .set_sorting_columns(Some(sorted.into()))
-        .set_offset_index_disabled(true)
-        .set_statistics_enabled(EnabledStatistics::None)
-        .set_dictionary_enabled(false)
-        .set_column_dictionary_enabled(path(Leaf::Attribute), true)
-        .set_column_encoding(path(Leaf::Entity), Encoding::DELTA_BYTE_ARRAY)
-        .set_column_encoding(path(Leaf::Position), Encoding::DELTA_BINARY_PACKED)
-        .set_column_encoding(path(Leaf::Integer), Encoding::DELTA_BINARY_PACKED);
-    for leaf in [Leaf::Entity, Leaf::Position] {
-        properties = properties.set_column_statistics_enabled(path(leaf), EnabledStatistics::Chunk);
-    }
-    for leaf in [Leaf::String, Leaf::Bytes] {
-        properties = properties
-            .set_column_encoding(path(leaf), Encoding::DELTA_LENGTH_BYTE_ARRAY)
-            .set_column_compression(path(leaf), leaf.compression());
-    }
-    let schema = SCHEMA.root_schema_ptr();
-    FileWriter::new(Vec::with_capacity(capacity), schema, properties.build().into())
-}
-
-/// One row group, being put together.
-#[derive(Default)]
-pub(super) struct Columns {
-    /// The keys and changes of the rows still to come. Writes lie all over memory, and copying them
-    /// together first lets their cache misses overlap.
-    text: Bytes,
-    entities: Vec<ByteArray>,
-    positions: Vec<i64>,
-    removed: Vec<bool>,
-    /// One for each change, and one for a write with none: 0 where a write begins, otherwise 1.
-    repetition: Vec<i16>,
-    /// For each of those, the column that has its value; or its level in all of them.
-    homes: Vec<std::result::Result<Leaf, i16>>,
-    attributes: Vec<ByteArray>,
-    strings: Vec<ByteArray>,
-    integers: Vec<i64>,
-    floats: Vec<f64>,
-    booleans: Vec<bool>,
-    bytes: Vec<ByteArray>,
-}
-
-impl Columns {
-    /// For these rows, which must then be pushed in this order.
-    pub(super) fn of(rows: &[(Position, &Write)]) -> Self {
-        let parts =
-            |(_, write): &(_, &'_ Write)| write.entity.len() + write.changes.as_bytes().len();
-        let mut text = Vec::with_capacity(rows.iter().map(parts).sum());
-        for (_, write) in rows {
-            text.extend_from_slice(write.entity.as_bytes());
-            text.extend_from_slice(write.changes.as_bytes());
-        }
-        Self { text: text.into(), ..Self::default() }
-    }
-
-    /// Adds a row, and tells `named` of each attribute in it.
-    pub(super) fn push(&mut self, position: Position, write: &Write, mut named: impl FnMut(&str)) {
-        self.entities.push(self.text.split_to(write.entity.len()).into());
-        let changes =
-            Changes::from_logged_bytes(self.text.split_to(write.changes.as_bytes().len()));
-        self.positions.push(position.0.cast_signed());
-        self.removed.push(write.removed);
-        if changes.is_empty() {
-            self.repetition.push(0);
-            self.homes.push(Err(NO_CHANGES));
-        }
-        let share = |part: &[u8]| ByteArray::from(changes.as_bytes().slice_ref(part));
-        for (nth, (attribute, value)) in changes.iter().enumerate() {
-            named(attribute);
-            self.repetition.push((nth > 0).into());
-            self.attributes.push(share(attribute.as_bytes()));
-            self.homes.push(value.map(home).ok_or(NULL_VALUE));
-            match value {
-                None => {}
-                Some(ValueRef::String(text)) => self.strings.push(share(text.as_bytes())),
-                Some(ValueRef::Integer(number)) => self.integers.push(number),
-                Some(ValueRef::Float(number)) => self.floats.push(number),
-                Some(ValueRef::Boolean(flag)) => self.booleans.push(flag),
-                Some(ValueRef::Bytes(bytes)) => self.bytes.push(share(bytes)),
-            }
-        }
-    }
-
-    pub(super) fn write_to(self, file: &mut FileWriter) -> Result<RowGroupMetaDataPtr> {
-        let level = |leaf: Leaf, home| match home {
-            Err(NO_CHANGES) => NO_CHANGES,
-            _ if leaf == Leaf::Attribute => 1,
-            Err(level) => level,
-            Ok(home) if home == leaf => PRESENT,
-            Ok(_) => OTHER_TYPE,
-        };
-        let levels = |leaf| {
-            let definition = self.homes.iter().map(|home| level(leaf, *home)).collect();
-            Some((definition, &self.repetition[..]))
-        };
-        let mut group = file.next_row_group()?;
-        write::<ByteArrayType>(&mut group, &self.entities, None)?;
-        write::<Int64Type>(&mut group, &self.positions, None)?;
-        write::<BoolType>(&mut group, &self.removed, None)?;
-        write::<ByteArrayType>(&mut group, &self.attributes, levels(Leaf::Attribute))?;
-        write::<ByteArrayType>(&mut group, &self.strings, levels(Leaf::String))?;
-        write::<Int64Type>(&mut group, &self.integers, levels(Leaf::Integer))?;
-        write::<DoubleType>(&mut group, &self.floats, levels(Leaf::Float))?;
-        write::<BoolType>(&mut group, &self.booleans, levels(Leaf::Boolean))?;
-        write::<ByteArrayType>(&mut group, &self.bytes, levels(Leaf::Bytes))?;
-        group.close()
-    }
-}
-
-fn home(value: ValueRef<'_>) -> Leaf {
-    match value {
-        ValueRef::String(_) => Leaf::String,
-        ValueRef::Integer(_) => Leaf::Integer,
-        ValueRef::Float(_) => Leaf::Float,
-        ValueRef::Boolean(_) => Leaf::Boolean,
-        ValueRef::Bytes(_) => Leaf::Bytes,
-    }
-}
-
-fn write<T: DataType>(
-    group: &mut SerializedRowGroupWriter<'_, Vec<u8>>,
-    values: &[T::T],
-    levels: Option<(Vec<i16>, &[i16])>,
-) -> Result<()> {
-    let (definition, repetition) = levels.unzip();
-    let mut column = group.next_column()?.expect("the schema has this column");
-    column.typed::<T>().write_batch(values, definition.as_deref(), repetition)?;
-    column.close()
+        .set_offset_index_disabled(true);
+    FileWriter::new(Vec::new(), SCHEMA.root_schema_ptr(), properties.build().into())
 }
 
 /// One row group as it is stored: the bytes of each column.
@@ -293,7 +195,7 @@ impl Chunks {
         if rows.is_empty() {
             return Ok(decoded);
         }
-        let (column, bytes) = (SCHEMA.column(leaf as usize), &self.columns[leaf as usize]);
+        let (column, bytes) = (leaf.column(), &self.columns[leaf as usize]);
         let chunk = ColumnChunkMetaData::builder(Arc::clone(&column))
             .set_compression(leaf.compression())
             .set_total_compressed_size(bytes.len() as i64)

@@ -4,7 +4,7 @@
 //! manifest.json        the saved mark, and the files that count
 //! pages/*.json         the older part of the manifest's list of objects
 //! objects/*.parquet    one for each save that had writes; several, at position 0, for an import
-//! index/*.postings     which row groups hold each entity
+//! index/*.postings     which row groups hold each entity, apart from those of an import
 //! ```
 //!
 //! - An object is written once and never merged, so the objects hold each write exactly once.
@@ -16,11 +16,14 @@
 mod audit;
 mod catalog;
 mod columns;
+mod draft;
 mod file;
+mod integers;
 mod names;
 mod object;
 mod postings;
 mod shelf;
+mod shred;
 mod snapshot;
 #[cfg(test)]
 mod tests;
@@ -46,8 +49,8 @@ use unsaved::Unsaved;
 
 const FOLDERS: [&str; 3] = [object::FOLDER, postings::FOLDER, catalog::PAGE_FOLDER];
 
-/// What an unsaved write takes beyond its own weight: its position, hash and allocations.
-const WRITE_OVERHEAD: usize = 64;
+/// An import's objects need not be large to be found quickly, and small ones are quicker to make.
+const IMPORT_BYTES: usize = 32 << 20;
 
 /// Locks are taken in the order of the fields.
 pub(crate) struct Archive {
@@ -168,17 +171,15 @@ impl Store for Archive {
         self.replace(&mut keeper, catalog.clone(), false)?;
         let mut entities = dataset.entities(self.spec.buckets).peekable();
         while entities.peek().is_some() {
-            let (mut writes, mut bytes) = (Vec::new(), 0);
-            while bytes < self.spec.tuning.save_bytes
+            let (mut writes, mut bytes) = (Unsaved::default(), 0);
+            while bytes < self.spec.tuning.save_bytes.min(IMPORT_BYTES)
                 && let Some((entity, changes)) = entities.next()
             {
                 let write = Write { entity, removed: false, changes };
-                bytes += write.weight() + WRITE_OVERHEAD;
-                writes.push(write);
+                bytes += writes.extend([(Position::ZERO, &write)].into_iter());
+                done.fetch_add(1, Ordering::Relaxed);
             }
-            let rows = writes.iter().map(|write| (Position::ZERO, write)).collect();
-            catalog.append(&*self.shelf, self.sizes, rows)?;
-            done.fetch_add(writes.len() as u64, Ordering::Relaxed);
+            catalog.append(&*self.shelf, self.sizes, &writes)?;
         }
         let mut live = lock(&self.live);
         (live.current, live.imported) = (Some(keeper.publish(catalog)), true);
@@ -191,14 +192,9 @@ impl Store for Archive {
             assert!(live.current.is_some(), "nothing is applied half way through a restore");
             live.applied = assert_follows(live.applied, first + nth, batch);
             live.time = live.time.max(batch.time);
-            let writes = batch
-                .entries
-                .iter()
-                .flat_map(|entry| entry.writes.iter().map(|write| (entry.position, write.clone())));
-            let weigh = |(_, write): &(_, Write)| {
-                live.uncut_bytes += write.weight() + WRITE_OVERHEAD;
-            };
-            live.unsaved.extend(writes.inspect(weigh));
+            let writes = (batch.entries.iter())
+                .flat_map(|entry| entry.writes.iter().map(|write| (entry.position, write)));
+            live.uncut_bytes += live.unsaved.extend(writes);
         }
         Ok(())
     }
@@ -230,10 +226,10 @@ impl Store for Archive {
         let Some(mut catalog) = live.current.as_deref().cloned() else { return Ok(()) };
         (catalog.mark, catalog.time) = (live.applied, live.time);
         (live.cut_at, live.uncut_bytes, live.imported) = (live.time, 0, false);
-        let cut = live.unsaved.clone();
+        let cut = live.unsaved.cut();
         drop(live);
 
-        catalog.append(&*self.shelf, self.sizes, cut.all().collect())?;
+        catalog.append(&*self.shelf, self.sizes, &cut)?;
         catalog.commit(&*self.shelf, self.sizes)?;
 
         let (catalog, mut live) = (keeper.publish(catalog), lock(&self.live));

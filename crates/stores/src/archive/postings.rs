@@ -27,9 +27,9 @@ pub(super) const FAN_IN: usize = 4;
 pub(super) struct KeyHash(u64);
 
 impl KeyHash {
-    pub(super) fn of(key: &str) -> Self {
+    pub(super) fn of(key: &[u8]) -> Self {
         // The low bits chose the shard, so they say little here.
-        Self(xxh3_64(key.as_bytes()) >> 16)
+        Self(xxh3_64(key) >> 16)
     }
 }
 

@@ -44,7 +44,7 @@ impl Snapshot<'_> {
         });
         let unsaved = self.unsaved.of(entity).filter(|(position, _)| self.spans(after, *position));
         let (mut changes, mut bytes) = (Vec::new(), 0);
-        for change in saved.chain(unsaved.cloned().map(Ok)) {
+        for change in saved.chain(unsaved.map(Ok)) {
             let (position, write) = change?;
             bytes += write.weight();
             let full = changes.len() >= limit as usize || bytes > limits::ANSWER_BYTES;
@@ -81,13 +81,22 @@ impl Snapshot<'_> {
             && let Some(posting) = postings.next_back().transpose()?
         {
             if posting.touched.meets(rewind.unknown) {
-                rewind.undo(lookup.writes(posting.group)?.iter())?;
+                rewind.undo(lookup.writes(posting.group)?.into_iter())?;
             }
         }
         Ok(EntityState {
             cells: rewind.cells.into_values().collect(),
             removed_at: rewind.removed_at,
         })
+    }
+
+    /// The only row group of the import that could hold `entity`.
+    fn imported_group(&self, entity: &str) -> Result<Option<GroupNumber>, StoreError> {
+        let objects = self.catalog.imported();
+        let earlier = &objects[..objects.partition_point(|it| *it.first_entity <= *entity)];
+        let Some(object) = earlier.last() else { return Ok(None) };
+        let later = object.directory(self.shelf)?.partition_point(|it| *it.first_entity <= *entity);
+        Ok(later.checked_sub(1).map(|nth| object.groups.start.plus(nth)))
     }
 
     fn spans(&self, after: Option<Position>, position: Position) -> bool {
@@ -115,8 +124,13 @@ impl<'a> Lookup<'a> {
         let edge = |nth: usize| objects.get(nth).map_or(catalog.groups(), |it| it.groups.start);
         let start = edge(objects.partition_point(|it| Some(it.last_position) <= self.after));
         let end = edge(objects.partition_point(|it| it.first_position <= *at));
-        let key = KeyHash::of(self.entity);
-        catalog.runs.iter().flat_map(move |run| run.find(*shelf, key, start..end))
+        let (key, entity) = (KeyHash::of(self.entity.as_bytes()), self.entity);
+        let snapshot = self.snapshot;
+        let imported = self.after.is_none().then_some(()).into_iter().flat_map(move |()| {
+            let posting = |group| Posting { key, group, touched: Touched::EVERYTHING };
+            snapshot.imported_group(entity).map(|group| group.map(posting)).transpose()
+        });
+        imported.chain(catalog.runs.iter().flat_map(move |run| run.find(*shelf, key, start..end)))
     }
 
     fn writes(&mut self, number: GroupNumber) -> Result<Vec<(Position, Write)>, StoreError> {
@@ -165,9 +179,9 @@ impl<'a> Rewind<'a> {
     }
 
     /// `writes` are in order, and all earlier than those it has had.
-    fn undo<'w>(
+    fn undo(
         &mut self,
-        writes: impl DoubleEndedIterator<Item = &'w (Position, Write)>,
+        writes: impl DoubleEndedIterator<Item = (Position, Write)>,
     ) -> Result<(), QueryError> {
         for (version, write) in writes.rev() {
             for (name, value) in write.changes.iter() {
@@ -178,10 +192,10 @@ impl<'a> Rewind<'a> {
                 *self.room = self.room.checked_sub(bytes).ok_or(QueryError::TooLarge)?;
                 self.unknown.take(self.names.bit(name));
                 let (attribute, value) = (name.into(), value.map(ValueRef::to_owned));
-                self.cells.insert(name.into(), Cell { attribute, version: *version, value });
+                self.cells.insert(name.into(), Cell { attribute, version, value });
             }
             if write.removed {
-                self.removed_at = Some(*version);
+                self.removed_at = Some(version);
                 break;
             }
         }

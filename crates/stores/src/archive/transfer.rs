@@ -11,7 +11,7 @@ use super::catalog::Catalog;
 use super::file::File;
 use super::names::Names;
 use super::object::Object;
-use super::postings::{GroupNumber, Run, RunHeader};
+use super::postings::{Run, RunHeader};
 use super::shelf::{Shelf, Upload};
 use crate::StoreError::{self, BadCheckpoint};
 use crate::{Checkpoint, Chunk};
@@ -109,7 +109,9 @@ impl Incoming {
         self.chunks += 1;
         match piece {
             Piece::Of(part, bytes) => self.receive(shelf, part, &bytes).map(|()| None),
-            Piece::End(..) if self.file.is_some() || self.indexed() != self.catalog.groups() => {
+            Piece::End(..)
+                if self.file.is_some() || self.catalog.indexed() != self.catalog.groups() =>
+            {
                 Err(BadCheckpoint)
             }
             Piece::End(mark, time, names) => {
@@ -124,7 +126,7 @@ impl Incoming {
         // The path is worked out here, so that no chunk can choose where it is written.
         let (path, groups, next) = match &part {
             Part::Object(object) => (object.path(), &object.groups, self.catalog.groups()),
-            Part::Run(run) => (run.path(), &run.groups, self.indexed()),
+            Part::Run(run) => (run.path(), &run.groups, self.catalog.indexed()),
         };
         if groups.start != next || groups.is_empty() {
             return Err(BadCheckpoint);
@@ -148,9 +150,5 @@ impl Incoming {
             Part::Run(run) => self.catalog.runs.push(Run::open(shelf, run)?.into()),
         }
         Ok(())
-    }
-
-    fn indexed(&self) -> GroupNumber {
-        self.catalog.runs.last().map_or_else(GroupNumber::default, |run| run.header.groups.end)
     }
 }

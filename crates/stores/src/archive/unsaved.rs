@@ -1,61 +1,219 @@
-//! The writes that are applied and not yet in an object.
+//! The writes that are applied and not yet in an object, packed end to end.
 //!
 //! They are written thousands of times for each time they are read, so they have no index: a
-//! lookup scans a packed list of their keys' hashes. A clone is a cheap snapshot.
+//! lookup scans a list of their keys' hashes. A clone is a cheap snapshot.
 
 use std::sync::Arc;
 
-use meridian_model::{Position, Write};
+use bytes::Bytes;
+use meridian_model::{Changes, Key, Position, Write};
+use xxhash_rust::xxh3::{Xxh3Default, xxh3_64};
 
-use super::postings::KeyHash;
+const SEGMENT_BYTES: usize = 128 << 10;
 
-const SEGMENT_WRITES: usize = 2_048;
+/// What a write takes beside its bytes: its hash, its end, and its place while it is sorted.
+const WRITE_OVERHEAD: usize = 8 + size_of::<Place>();
 
 /// In order of position.
 #[derive(Clone, Default)]
 pub(super) struct Unsaved(Vec<Arc<Segment>>);
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct Segment {
-    keys: Vec<KeyHash>,
-    writes: Vec<(Position, Write)>,
+    hashes: Vec<u32>,
+    ends: Vec<u32>,
+    text: Vec<u8>,
+}
+
+/// A write as it lies in memory: `position removed key_length key changes`.
+#[derive(Clone, Copy)]
+pub(super) struct Packed<'a>(pub(super) &'a [u8]);
+
+impl<'a> Packed<'a> {
+    const HEADER: usize = 11;
+
+    fn push(position: Position, write: &Write, text: &mut Vec<u8>) {
+        let length = u16::try_from(write.entity.len()).expect("keys are short");
+        text.extend(position.0.to_le_bytes());
+        text.push(write.removed.into());
+        text.extend(length.to_le_bytes());
+        text.extend_from_slice(write.entity.as_bytes());
+        text.extend_from_slice(write.changes.as_bytes());
+    }
+
+    pub(super) fn position(self) -> Position {
+        Position(u64::from_le_bytes(*self.0.first_chunk().expect("it has a header")))
+    }
+
+    pub(super) fn removed(self) -> bool {
+        self.0[8] != 0
+    }
+
+    pub(super) fn entity(self) -> &'a [u8] {
+        &self.0[Self::HEADER..][..u16::from_le_bytes([self.0[9], self.0[10]]).into()]
+    }
+
+    pub(super) fn key(self) -> Key {
+        Key::from_utf8(self.entity()).expect("it was a key")
+    }
+
+    pub(super) fn changes(self) -> &'a [u8] {
+        &self.0[Self::HEADER + self.entity().len()..]
+    }
+
+    fn unpack(self) -> (Position, Write) {
+        let changes = Changes::from_logged_bytes(Bytes::copy_from_slice(self.changes()));
+        (self.position(), Write { entity: self.key(), removed: self.removed(), changes })
+    }
+}
+
+/// Where a write lies, behind enough of its key to sort it by.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Place {
+    /// The key's first bytes, and then its length if they are all of it.
+    head: (u128, u64),
+    segment: u32,
+    nth: u32,
+}
+
+impl Place {
+    const HEAD_BYTES: usize = 23;
+
+    fn head(key: &[u8]) -> (u128, u64) {
+        let (mut head, shown) = ([0; Self::HEAD_BYTES + 1], key.len().min(Self::HEAD_BYTES));
+        head[..shown].copy_from_slice(&key[..shown]);
+        head[Self::HEAD_BYTES] = key.len().min(Self::HEAD_BYTES + 1) as u8;
+        let (high, low) = (head.first_chunk(), head.last_chunk());
+        (u128::from_be_bytes(*high.expect("it fits")), u64::from_be_bytes(*low.expect("it fits")))
+    }
+
+    fn is_cut_short(&self) -> bool {
+        usize::from(self.head.1 as u8) > Self::HEAD_BYTES
+    }
+}
+
+impl Segment {
+    fn get(&self, nth: usize) -> Packed<'_> {
+        let start = nth.checked_sub(1).map_or(0, |before| self.ends[before]);
+        Packed(&self.text[start as usize..self.ends[nth] as usize])
+    }
+
+    fn writes(&self) -> impl DoubleEndedIterator<Item = Packed<'_>> {
+        (0..self.ends.len()).map(|nth| self.get(nth))
+    }
+}
+
+fn hash(entity: &str) -> u32 {
+    // The low bits chose the shard, so they say little here.
+    (xxh3_64(entity.as_bytes()) >> 32) as u32
 }
 
 impl Unsaved {
-    pub(super) fn extend(&mut self, writes: impl Iterator<Item = (Position, Write)>) {
-        let mut writes = writes.peekable();
-        while writes.peek().is_some() {
-            // A segment that a snapshot shares is left as it is.
-            let last = self.0.last_mut().and_then(Arc::get_mut);
-            let Some(segment) = last.filter(|last| last.keys.len() < SEGMENT_WRITES) else {
+    /// Returns the memory that they take.
+    pub(super) fn extend<'a>(
+        &mut self,
+        writes: impl Iterator<Item = (Position, &'a Write)>,
+    ) -> usize {
+        let size =
+            |write: &Write| Packed::HEADER + write.entity.len() + write.changes.as_bytes().len();
+        let (mut writes, mut bytes) = (writes.peekable(), 0);
+        while let Some((_, next)) = writes.peek() {
+            let is_full = |last: &Arc<Segment>| last.text.len() + size(next) > SEGMENT_BYTES;
+            if self.0.last().is_none_or(is_full) {
                 self.0.push(Arc::default());
-                continue;
-            };
-            for (position, write) in writes.by_ref().take(SEGMENT_WRITES - segment.keys.len()) {
-                segment.keys.push(KeyHash::of(&write.entity));
-                segment.writes.push((position, write));
+            }
+            // A snapshot seldom shares it, and it is small.
+            let Segment { hashes, ends, text } = Arc::make_mut(self.0.last_mut().expect("pushed"));
+            text.reserve_exact(SEGMENT_BYTES.max(size(next)) - text.len());
+            while let Some((position, write)) =
+                writes.next_if(|(_, write)| text.len() + size(write) <= text.capacity())
+            {
+                Packed::push(position, write, text);
+                hashes.push(hash(&write.entity));
+                ends.push(text.len() as u32);
+                bytes += size(write) + WRITE_OVERHEAD;
             }
         }
+        bytes
     }
 
-    /// Drops what an earlier clone holds.
-    pub(super) fn forget(&mut self, saved: &Self) {
-        self.0.drain(..saved.0.len());
+    /// A snapshot that later writes do not join, so that it can be forgotten.
+    pub(super) fn cut(&mut self) -> Self {
+        let cut = self.clone();
+        self.0.push(Arc::default());
+        cut
     }
 
-    pub(super) fn all(&self) -> impl Iterator<Item = (Position, &Write)> {
-        self.0.iter().flat_map(|segment| &segment.writes).map(|(position, it)| (*position, it))
+    pub(super) fn forget(&mut self, cut: &Self) {
+        self.0.drain(..cut.0.len());
+    }
+
+    pub(super) fn all(&self) -> impl Iterator<Item = (Position, Write)> {
+        self.packed().map(Packed::unpack)
     }
 
     pub(super) fn of<'a>(
         &'a self,
         entity: &'a str,
-    ) -> impl DoubleEndedIterator<Item = &'a (Position, Write)> {
-        let key = KeyHash::of(entity);
-        self.0.iter().flat_map(move |segment| {
-            (segment.keys.iter().zip(&segment.writes))
-                .filter(move |(hash, (_, write))| **hash == key && write.entity == entity)
-                .map(|(_, write)| write)
-        })
+    ) -> impl DoubleEndedIterator<Item = (Position, Write)> + 'a {
+        let wanted = hash(entity);
+        let likely = self.0.iter().filter(move |segment| segment.hashes.contains(&wanted));
+        let matches = likely.flat_map(move |segment| {
+            let hashes = segment.hashes.iter().enumerate();
+            hashes.filter(move |(_, hash)| **hash == wanted).map(|(nth, _)| segment.get(nth))
+        });
+        matches.filter(|write| write.entity() == entity.as_bytes()).map(Packed::unpack)
+    }
+
+    /// The first and the last; `None` if there are no writes.
+    pub(super) fn positions(&self) -> Option<(Position, Position)> {
+        Some((self.packed().next()?.position(), self.packed().next_back()?.position()))
+    }
+
+    /// A hash of all the writes.
+    pub(super) fn fingerprint(&self) -> u64 {
+        let mut hash = Xxh3Default::new();
+        self.0.iter().for_each(|segment| hash.update(&segment.text));
+        hash.digest()
+    }
+
+    /// By entity, and then by position.
+    pub(super) fn sorted(&self) -> impl Iterator<Item = Packed<'_>> {
+        let mut places = Vec::with_capacity(self.0.iter().map(|segment| segment.ends.len()).sum());
+        for (held, segment) in self.0.iter().zip(0..) {
+            let heads = held.writes().map(|write| Place::head(write.entity()));
+            places.extend(heads.zip(0..).map(|(head, nth)| Place { head, segment, nth }));
+        }
+        places.sort_unstable();
+        let write = |place: Place| self.0[place.segment as usize].get(place.nth as usize);
+        for alike in places.chunk_by_mut(|one, next| one.is_cut_short() && one.head == next.head) {
+            alike.sort_by_key(|place| write(*place).entity());
+        }
+        places.into_iter().map(write)
+    }
+
+    fn packed(&self) -> impl DoubleEndedIterator<Item = Packed<'_>> {
+        self.0.iter().flat_map(|segment| segment.writes())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn it_sorts_as_whole_keys_do_and_keeps_each_ones_writes_in_order() {
+        let stems = ["", "a", &"a".repeat(21), &"a".repeat(22), &"a".repeat(400)].map(Key::from);
+        let ends = ["b", "", "\0", "a", "\0\0", "\0a", "é", "aa"];
+        let write = |nth: usize| {
+            let entity = stems[nth % stems.len()].clone() + ends[nth % ends.len()];
+            (Position(nth as u64), Write { entity, removed: true, changes: Changes::default() })
+        };
+        let mut writes: Vec<_> = (0..5_000).map(write).collect();
+        let mut unsaved = Unsaved::default();
+        unsaved.extend(writes.iter().map(|(position, write)| (*position, write)));
+        assert!(unsaved.0.len() > 1);
+        writes.sort_by_key(|(_, write)| write.entity.clone());
+        assert!(unsaved.sorted().map(Packed::unpack).eq(writes));
     }
 }
