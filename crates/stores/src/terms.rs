@@ -12,6 +12,19 @@ use meridian_model::{Attributes, ValueRef, codec};
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Term(Vec<u8>);
 
+/// Which kinds of term an attribute gives.
+#[derive(Clone, Copy)]
+pub(crate) struct Uses {
+    exact: bool,
+    words: bool,
+}
+
+impl Uses {
+    pub(crate) fn of(attributes: &Attributes, name: &str) -> Self {
+        Self { exact: attributes.is_indexed(name), words: attributes.is_text(name) }
+    }
+}
+
 impl Term {
     const EXACT: u8 = 0;
     const WORD: u8 = 1;
@@ -31,15 +44,31 @@ impl Term {
         attributes: &Attributes,
         name: &str,
         value: ValueRef<'_>,
+        visit: impl FnMut(&Self),
+    ) {
+        self.visit(Uses::of(attributes, name), name, value, visit);
+    }
+
+    pub(crate) fn visit(
+        &mut self,
+        uses: Uses,
+        name: &str,
+        value: ValueRef<'_>,
         mut visit: impl FnMut(&Self),
     ) {
-        if attributes.is_indexed(name) {
+        if uses.exact {
             visit(self.set_exact(name, value));
         }
-        if let ValueRef::String(text) = value
-            && attributes.is_text(name)
-        {
-            words(text).for_each(|word| visit(self.set_word(&word)));
+        let (ValueRef::String(text), true) = (value, uses.words) else { return };
+        if !text.is_ascii() {
+            return words(text).for_each(|word| visit(self.set_word(&word)));
+        }
+        let runs = text.as_bytes().split(|byte| !byte.is_ascii_alphanumeric());
+        for word in runs.filter(|run| !run.is_empty()) {
+            self.0.clear();
+            codec::encode_into(&(Self::WORD, word.len()), &mut self.0);
+            self.0.extend(word.iter().map(u8::to_ascii_lowercase));
+            visit(self);
         }
     }
 
@@ -77,5 +106,20 @@ impl Term {
         self.0.clear();
         codec::encode_into(&(Self::WORD, word), &mut self.0);
         self
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn ascii_text_gives_the_words_that_any_text_would() {
+        let every_byte: String = (0..128).flat_map(|byte| [byte as u8 as char, 'Q']).collect();
+        for text in [&every_byte, &"Ab".repeat(100), " a  B ", ""] {
+            let (uses, mut found) = (Uses { exact: false, words: true }, Vec::new());
+            Term::default().visit(uses, "", ValueRef::String(text), |it| found.push(it.clone()));
+            assert_eq!(found, Vec::from_iter(words(text).map(|word| Term::word(&word))));
+        }
     }
 }

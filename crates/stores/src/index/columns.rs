@@ -6,10 +6,11 @@ use meridian_model::{Attributes, Name, ValueRef, Write};
 
 use super::rows::Column;
 use crate::Term;
+use crate::terms::Uses;
 
 pub(super) struct Columns {
-    attributes: Attributes,
     names: Vec<Name>,
+    uses: Vec<Uses>,
     all: Vec<Column>,
     text: Vec<Column>,
 }
@@ -20,7 +21,8 @@ impl Columns {
         let all: Vec<Column> = (0..).take(names.len()).collect();
         let is_text = |column: &Column| attributes.is_text(&names[*column as usize]);
         let text = all.iter().copied().filter(is_text).collect();
-        Self { attributes: attributes.clone(), names, all, text }
+        let uses = names.iter().map(|name| Uses::of(attributes, name)).collect();
+        Self { names, uses, all, text }
     }
 
     pub(super) fn len(&self) -> usize {
@@ -41,22 +43,22 @@ impl Columns {
         visit: impl FnMut(&Term),
     ) {
         if let Some((name, value)) = self.names.get(column as usize).zip(value) {
-            scratch.visit_attribute(&self.attributes, name, value, visit);
+            scratch.visit(self.uses[column as usize], name, value, visit);
         }
     }
 
-    /// Appends each column that `write` writes, with its new value.
+    /// Visits each column that `write` writes, with its new value.
     pub(super) fn written<'a>(
         &self,
         write: &'a Write,
-        written: &mut Vec<(Column, Option<ValueRef<'a>>)>,
+        mut visit: impl FnMut(Column, Option<ValueRef<'a>>),
     ) {
         if write.removed {
             let values = self.names.iter().map(|name| write.changes.get(name).flatten());
-            written.extend((0..).zip(values));
-        } else {
-            let known = |(name, value)| Some((self.named(name)?, value));
-            written.extend(write.changes.iter().filter_map(known));
+            return (0..).zip(values).for_each(|(column, value)| visit(column, value));
+        }
+        for (name, value) in write.changes.iter() {
+            self.named(name).into_iter().for_each(|column| visit(column, value));
         }
     }
 

@@ -3,22 +3,25 @@
 //! *Sheets* list the keys by number. *Buckets* lead the other way: they pair numbers with
 //! fingerprints, and a match is confirmed on its sheet. Both are so small (about a dozen bytes an
 //! entity) that their caches usually hold them all, and then a write costs the engine no read.
+//! They are filled in one pass at opening, which is far cheaper than a miss for each.
 
+use std::hint::black_box;
 use std::sync::Arc;
 
-use meridian_model::{Key, codec};
+use meridian_model::Key;
 
-use super::rows::{Entity, Shape, Table, damaged};
+use super::rows::{Entity, Shape, Table, damaged, group_in};
+use super::sheet::{self, KEYS_PER_SHEET, Keys, place};
 use crate::StoreError;
 use crate::engine::Engine;
-
-pub(super) const KEYS_PER_SHEET: u32 = 64;
 
 /// Two bytes of a key's hash, and its entity.
 pub(super) type Pointer = [u8; 6];
 
 /// A key's bucket, and its fingerprint there.
-pub(super) fn locate(shape: Shape, key: &str) -> (u16, [u8; 2]) {
+pub(super) type Located = (u16, [u8; 2]);
+
+pub(super) fn locate(shape: Shape, key: &str) -> Located {
     let [a, b, c, d, ..] = shape.hash(key.as_bytes()).to_le_bytes();
     (u16::from_le_bytes([a, b]), [c, d])
 }
@@ -28,8 +31,26 @@ pub(super) fn pointer([a, b]: [u8; 2], entity: Entity) -> Pointer {
     [a, b, c, d, e, f]
 }
 
+fn rank(pointer: &Pointer) -> u16 {
+    u16::from_be_bytes([pointer[0], pointer[1]])
+}
+
+/// About where a fingerprint lies among `count` that are sorted, since they are spread evenly.
+fn expected(fingerprint: [u8; 2], count: usize) -> usize {
+    (usize::from(u16::from_be_bytes(fingerprint)) * count) >> u16::BITS
+}
+
+/// How many pointers of a sorted bucket come before those with this fingerprint.
+fn seek(bucket: &[u8], fingerprint: [u8; 2]) -> usize {
+    let (pointers, wanted) = (bucket.as_chunks().0, u16::from_be_bytes(fingerprint));
+    let (before, after) = pointers.split_at(expected(fingerprint, pointers.len()));
+    let back = before.iter().rev().take_while(|pointer| rank(pointer) >= wanted).count();
+    before.len() - back + after.iter().take_while(|pointer| rank(pointer) < wanted).count()
+}
+
 fn matches(bucket: &[u8], fingerprint: [u8; 2]) -> impl Iterator<Item = Entity> {
-    let matching = bucket.as_chunks().0.iter().filter(move |it: &&Pointer| it[..2] == fingerprint);
+    let rest: &[Pointer] = &bucket.as_chunks().0[seek(bucket, fingerprint)..];
+    let matching = rest.iter().take_while(move |pointer| pointer[..2] == fingerprint);
     matching.map(|&[_, _, a, b, c, d]| Entity::from_le_bytes([a, b, c, d]))
 }
 
@@ -37,6 +58,7 @@ pub(super) struct Directory {
     engine: Arc<dyn Engine>,
     shape: Shape,
     entities: u32,
+    /// Each is sorted by fingerprint.
     buckets: Cache,
     sheets: Cache,
     /// The keys of the last sheet, until it is full.
@@ -55,7 +77,9 @@ impl Directory {
         let mut keys = Keys::new(&*engine);
         let open_sheet = (entities - entities % KEYS_PER_SHEET..entities).map(|at| keys.get(at));
         let open_sheet = open_sheet.collect::<Result<_, _>>()?;
-        let (buckets, sheets) = (Cache::new(cache_bytes / 2), Cache::new(cache_bytes / 2));
+        let (mut buckets, mut sheets) = (Cache::new(cache_bytes / 2), Cache::new(cache_bytes / 2));
+        buckets.fill(&*engine, Table::Buckets, u32::from(u16::MAX) + 1, sorted)?;
+        sheets.fill(&*engine, Table::Sheets, place(entities).0, |sheet| sheet)?;
         Ok(Self { engine, shape, entities, buckets, sheets, open_sheet, behind: false })
     }
 
@@ -63,20 +87,32 @@ impl Directory {
         self.entities
     }
 
-    /// Touches the memory that finding these keys will need, so that their cache misses overlap.
-    pub(super) fn prefetch<'a>(&self, keys: impl Iterator<Item = &'a str>) {
-        let located: Vec<_> = keys.map(|key| locate(self.shape, key)).collect();
-        self.buckets.touch(located.iter().map(|(bucket, _)| usize::from(*bucket)));
-        let sheet = |(bucket, fingerprint): &(u16, [u8; 2])| {
-            let entity = matches(self.buckets.peek((*bucket).into()), *fingerprint).next()?;
-            Some(place(entity).0 as usize)
-        };
-        let sheets: Vec<_> = located.iter().filter_map(sheet).collect();
-        self.sheets.touch(sheets.into_iter());
+    /// Also touches the memory that finding the keys will need, so that the cache misses overlap.
+    pub(super) fn locate<'a>(&self, keys: impl Iterator<Item = &'a str>) -> Vec<Located> {
+        let located: Vec<Located> = keys.map(|key| locate(self.shape, key)).collect();
+        let bucket =
+            |&(bucket, fingerprint): &Located| (self.buckets.peek(bucket.into()), fingerprint);
+        let buckets: Vec<_> = located.iter().map(bucket).collect();
+        touch(
+            buckets
+                .iter()
+                .map(|(bucket, fingerprint)| bucket.get(expected(*fingerprint, bucket.len()))),
+        );
+        let first =
+            |&(bucket, fingerprint): &(_, _)| matches(bucket, fingerprint).next().map(place);
+        let places: Vec<_> = buckets.iter().filter_map(first).collect();
+        let sheet = |&(sheet, line): &(u32, _)| (self.sheets.peek(sheet as usize), line);
+        let sheets: Vec<_> = places.iter().map(sheet).collect();
+        touch(sheets.iter().flat_map(|(sheet, line)| sheet::landmarks(sheet, *line)));
+        located
     }
 
-    pub(super) fn find(&mut self, key: &str) -> Result<Option<Entity>, StoreError> {
-        let (engine, (bucket, fingerprint)) = (&*self.engine, locate(self.shape, key));
+    pub(super) fn find(
+        &mut self,
+        key: &str,
+        (bucket, fingerprint): Located,
+    ) -> Result<Option<Entity>, StoreError> {
+        let engine = &*self.engine;
         let pointers = self.buckets.get(bucket.into(), || read_bucket(engine, bucket))?;
         for entity in matches(pointers, fingerprint) {
             if entity >= self.entities {
@@ -86,8 +122,8 @@ impl Directory {
             let found = if sheet == place(self.entities).0 {
                 self.open_sheet.get(line).is_some_and(|open| open == key)
             } else {
-                let sheet = self.sheets.get(sheet as usize, || read_sheet(engine, sheet))?;
-                let (prefix, suffix) = line_of(sheet, line)?;
+                let sheet = self.sheets.get(sheet as usize, || sheet::read(engine, sheet))?;
+                let (prefix, suffix) = sheet::line(sheet, line)?;
                 key.as_bytes().strip_prefix(prefix) == Some(suffix)
             };
             if found {
@@ -98,12 +134,17 @@ impl Directory {
     }
 
     /// Numbers a key that [`Directory::find`] did not find.
-    pub(super) fn add(&mut self, key: &Key) -> Result<Entity, StoreError> {
-        let (entity, (bucket, fingerprint)) = (self.entities, locate(self.shape, key));
+    pub(super) fn add(
+        &mut self,
+        key: &Key,
+        (bucket, fingerprint): Located,
+    ) -> Result<Entity, StoreError> {
+        let entity = self.entities;
         self.entities = one_more(entity)?;
         let pointer = pointer(fingerprint, entity);
         self.engine.put(&Table::Buckets.key(bucket.into(), entity.into()), &pointer);
-        self.buckets.extend(bucket.into(), &pointer);
+        self.buckets
+            .insert(bucket.into(), &pointer, |held| seek(held, fingerprint) * size_of::<Pointer>());
         self.open_sheet.push(key.clone());
         self.behind = true;
         if self.open_sheet.len() == KEYS_PER_SHEET as usize {
@@ -116,7 +157,7 @@ impl Directory {
     /// Lets [`Keys`] see every key that was added.
     pub(super) fn publish(&mut self) {
         if std::mem::take(&mut self.behind) {
-            self.engine.put(&sheet_key(self.entities - 1), &write_sheet(&self.open_sheet));
+            self.engine.put(&sheet::row_key(self.entities - 1), &sheet::write(&self.open_sheet));
         }
     }
 }
@@ -126,64 +167,14 @@ pub(super) fn one_more(entities: u32) -> Result<u32, StoreError> {
     entities.checked_add(1).ok_or_else(full)
 }
 
-/// Reads keys by number. It is quickest if the numbers rise.
-pub(super) struct Keys<'a> {
-    engine: &'a dyn Engine,
-    held: Option<u32>,
-    sheet: Vec<u8>,
+fn touch<'a>(bytes: impl Iterator<Item = Option<&'a u8>>) {
+    black_box(bytes.flatten().fold(0, |sum, byte| sum ^ byte));
 }
 
-impl<'a> Keys<'a> {
-    pub(super) fn new(engine: &'a dyn Engine) -> Self {
-        Self { engine, held: None, sheet: Vec::new() }
-    }
-
-    pub(super) fn get(&mut self, entity: Entity) -> Result<Key, StoreError> {
-        let (sheet, line) = place(entity);
-        if self.held != Some(sheet) {
-            (self.sheet, self.held) = (read_sheet(self.engine, sheet)?, Some(sheet));
-        }
-        let (prefix, suffix) = line_of(&self.sheet, line)?;
-        Key::from_utf8([prefix, suffix].concat()).map_err(|_| damaged("a key is not UTF-8"))
-    }
-}
-
-/// An entity's sheet, and its line there.
-fn place(entity: Entity) -> (u32, usize) {
-    (entity / KEYS_PER_SHEET, (entity % KEYS_PER_SHEET) as usize)
-}
-
-pub(super) fn sheet_key(entity: Entity) -> [u8; 13] {
-    Table::Sheets.key(place(entity).0, 0)
-}
-
-/// What all the keys start with, then the lengths of the rest of each, then the rest of each.
-pub(super) fn write_sheet(keys: &[Key]) -> Vec<u8> {
-    let mut prefix = keys[0].as_bytes();
-    for key in keys {
-        prefix = &prefix[..key.bytes().zip(prefix).take_while(|(a, b)| a == *b).count()];
-    }
-    let (mut lengths, mut suffixes) = (Vec::new(), Vec::new());
-    for suffix in keys.iter().map(|key| &key.as_bytes()[prefix.len()..]) {
-        lengths.extend(u16::try_from(suffix.len()).expect("keys are short").to_le_bytes());
-        suffixes.extend_from_slice(suffix);
-    }
-    codec::encode(&(prefix, lengths, suffixes)).into()
-}
-
-/// A key, in two parts.
-fn line_of(sheet: &[u8], line: usize) -> Result<(&[u8], &[u8]), StoreError> {
-    let (prefix, lengths, suffixes): (&[u8], &[u8], &[u8]) = codec::decode(sheet)?;
-    let length = |bytes: &[u8; 2]| usize::from(u16::from_le_bytes(*bytes));
-    let suffix = lengths.as_chunks().0.split_at_checked(line).and_then(|(before, rest)| {
-        suffixes.get(before.iter().map(length).sum()..)?.get(..length(rest.first()?))
-    });
-    Ok((prefix, suffix.ok_or_else(|| damaged("a sheet of keys is too short"))?))
-}
-
-fn read_sheet(engine: &dyn Engine, sheet: u32) -> Result<Vec<u8>, StoreError> {
-    let row = engine.get(&Table::Sheets.key(sheet, 0))?;
-    Ok(row.ok_or_else(|| damaged("a sheet of keys is missing"))?.to_vec())
+fn sorted(mut bucket: Vec<u8>) -> Vec<u8> {
+    bucket.as_chunks_mut().0.sort_by_key(rank);
+    bucket.shrink_to_fit();
+    bucket
 }
 
 fn read_bucket(engine: &dyn Engine, bucket: u16) -> Result<Vec<u8>, StoreError> {
@@ -191,8 +182,7 @@ fn read_bucket(engine: &dyn Engine, bucket: u16) -> Result<Vec<u8>, StoreError> 
     for row in Table::Buckets.group(engine, bucket.into()) {
         pointers.extend_from_slice(&row?.value);
     }
-    pointers.shrink_to_fit();
-    Ok(pointers)
+    Ok(sorted(pointers))
 }
 
 /// Byte strings by number. Each stands for dozens of unrelated entities, so none is much hotter
@@ -207,6 +197,30 @@ struct Cache {
 impl Cache {
     fn new(limit: usize) -> Self {
         Self { slots: Vec::new(), next_victim: 0, bytes: 0, limit }
+    }
+
+    /// Takes the table's groups below `count`, each with its rows joined, until it is full.
+    fn fill(
+        &mut self,
+        engine: &dyn Engine,
+        table: Table,
+        count: u32,
+        finish: impl Fn(Vec<u8>) -> Vec<u8>,
+    ) -> Result<(), StoreError> {
+        let mut joined = Vec::new();
+        for row in engine.range(&table.key(0, 0), &table.key(count, 0)) {
+            let row = row?;
+            // The last group is left out, with all that follow it: they are read when needed.
+            while self.slots.len() < group_in(&row.key)? as usize {
+                if self.bytes > self.limit {
+                    return Ok(());
+                }
+                self.bytes += joined.len();
+                self.slots.push(Some(finish(std::mem::take(&mut joined))));
+            }
+            joined.extend_from_slice(&row.value);
+        }
+        Ok(())
     }
 
     fn get(
@@ -232,16 +246,11 @@ impl Cache {
         self.slots.get(number).and_then(Option::as_deref).unwrap_or_default()
     }
 
-    fn touch(&self, numbers: impl Iterator<Item = usize>) {
-        let strings: Vec<_> = numbers.map(|number| self.peek(number)).collect();
-        let lines = strings.iter().flat_map(|bytes| bytes.iter().step_by(64).take(8));
-        std::hint::black_box(lines.fold(0, |sum, byte| sum ^ byte));
-    }
-
     /// Does nothing unless that string is held.
-    fn extend(&mut self, number: usize, more: &[u8]) {
+    fn insert(&mut self, number: usize, more: &[u8], place: impl FnOnce(&[u8]) -> usize) {
         if let Some(Some(bytes)) = self.slots.get_mut(number) {
-            bytes.extend_from_slice(more);
+            let place = place(bytes);
+            bytes.splice(place..place, more.iter().copied());
             self.bytes += more.len();
         }
     }

@@ -9,9 +9,10 @@ use indexmap::IndexMap;
 use meridian_model::{Changes, Key, ValueRef};
 
 use super::columns::Columns;
-use super::directory::{self, KEYS_PER_SHEET, Pointer};
+use super::directory::{self, Pointer};
 use super::page::{self, List, Superseded};
 use super::rows::{Column, Offset, Shape, Table};
+use super::sheet::{self, KEYS_PER_SHEET};
 use crate::engine::{Engine, Row};
 use crate::{StoreError, Term};
 
@@ -112,8 +113,8 @@ impl<'a> Importer<'a> {
         if self.open_sheet.is_empty() {
             return Ok(());
         }
-        let sheet = directory::write_sheet(&std::mem::take(&mut self.open_sheet));
-        self.sheets.push(&directory::sheet_key(self.entities - 1), &sheet)
+        let sheet = sheet::write(&std::mem::take(&mut self.open_sheet));
+        self.sheets.push(&sheet::row_key(self.entities - 1), &sheet)
     }
 
     fn write_lists(&mut self) -> Result<(), StoreError> {
@@ -139,7 +140,9 @@ impl<'a> Importer<'a> {
 
     fn write_buckets(&mut self) -> Result<(), StoreError> {
         let first = u64::from(self.entities) - self.pointers.len() as u64;
-        self.pointers.sort_unstable_by_key(|(bucket, _)| *bucket);
+        self.pointers.sort_unstable_by_key(|&(bucket, [a, b, c, d, e, f])| {
+            u64::from(bucket) << 48 | u64::from_be_bytes([0, 0, a, b, c, d, e, f])
+        });
         let mut load = Load::new(self.engine, self.limit);
         for same in self.pointers.chunk_by(|a, b| a.0 == b.0) {
             let row: Vec<u8> = same.iter().flat_map(|(_, pointer)| *pointer).collect();

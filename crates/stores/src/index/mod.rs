@@ -12,11 +12,13 @@
 mod columns;
 mod directory;
 mod import;
+mod lexicon;
 mod page;
 mod recent;
 mod rows;
 mod search;
 mod settle;
+mod sheet;
 mod spool;
 
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -30,12 +32,13 @@ use meridian_protocol::records::FeedBatch;
 use crate::engine::{Engine, Sweeper};
 use crate::{AnswerError, Dataset, Horizon, Schema, Spec, StoreError, Timeline, View, digest};
 use columns::Columns;
-use directory::{Directory, Keys};
+use directory::Directory;
 use import::Importer;
 use recent::Recent;
 use rows::{Shape, Table, Zone, damaged};
 use search::Searcher;
 use settle::{Amended, Settlement};
+use sheet::Keys;
 use spool::{Record, Spool};
 
 /// The index's part of [`crate::Tuning`].
@@ -47,7 +50,7 @@ pub struct IndexTuning {
     pub recent_bytes: usize,
     /// For the directory's caches, and before that for an import.
     pub directory_bytes: usize,
-    /// A settlement waits for half as many changes as there are entities, within these bounds.
+    /// A settlement waits for as many changes as there are entities, within these bounds.
     pub settle_after: (usize, usize),
     /// The bytes of pages that a settlement works through for each change that is applied.
     pub settle_pace: usize,
@@ -61,7 +64,7 @@ impl IndexTuning {
             retention: Duration::from_secs(90),
             recent_bytes: (2 * memory).min(512 << 20),
             directory_bytes: memory / 2,
-            settle_after: (1 << 14, 1 << 21),
+            settle_after: (1 << 14, 1 << 23),
             settle_pace: 512,
             shape: Shape::ROOMY,
         }
@@ -240,26 +243,32 @@ impl Index {
         directory: &mut Directory,
         batch: &'a FeedBatch,
     ) -> Result<Vec<Record<'a>>, StoreError> {
-        let (mut records, mut written) = (Vec::with_capacity(2 * batch.entries.len()), Vec::new());
-        let writes = batch.entries.iter().flat_map(|entry| &entry.writes);
-        directory.prefetch(writes.map(|write| write.entity.as_str()));
+        let (mut records, mut writes) = (Vec::with_capacity(2 * batch.entries.len()), Vec::new());
         for entry in &batch.entries {
             for write in &entry.writes {
-                written.clear();
-                self.columns.written(write, &mut written);
-                if written.is_empty() {
-                    continue;
+                let (position, first) = (entry.position, records.len());
+                self.columns.written(write, |column, value| {
+                    records.push(Record { position, entity: 0, column, value });
+                });
+                if records.len() > first {
+                    writes.push((&write.entity, first..records.len()));
                 }
-                let entity = match directory.find(&write.entity)? {
-                    Some(entity) => entity,
-                    None if written.iter().all(|(_, value)| value.is_none()) => continue,
-                    None => directory.add(&write.entity)?,
-                };
-                let position = entry.position;
-                let record = |&(column, value)| Record { position, entity, column, value };
-                records.extend(written.iter().map(record));
             }
         }
+        let located = directory.locate(writes.iter().map(|(key, _)| key.as_str()));
+        let mut kept = 0;
+        for ((key, own), located) in writes.into_iter().zip(located) {
+            let entity = match directory.find(key, located)? {
+                Some(entity) => entity,
+                None if records[own.clone()].iter().all(|it| it.value.is_none()) => continue,
+                None => directory.add(key, located)?,
+            };
+            for nth in own {
+                records[kept] = Record { entity, ..records[nth] };
+                kept += 1;
+            }
+        }
+        records.truncate(kept);
         directory.publish();
         Ok(records)
     }
@@ -296,7 +305,7 @@ impl Index {
             let through = recent.position(recent.len() / 3).max(expired).min(applied);
             (recent.as_of(through).len() > 0).then_some(through)
         } else {
-            let enough = (*entities as usize / 2).clamp(fewest, most);
+            let enough = (*entities as usize).clamp(fewest, most);
             (recent.as_of(expired).len() >= enough).then_some(expired)
         }
     }

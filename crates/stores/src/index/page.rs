@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use meridian_model::codec;
+use meridian_model::codec::{self, DecodeError};
 use serde::{Deserialize, Serialize, Serializer};
 
 use super::rows::{Column, Offset, Shape};
@@ -43,12 +43,20 @@ fn widen(&[low, middle, high]: &[u8; 3]) -> Offset {
 }
 
 impl Packed<'_> {
-    pub(super) fn contains(&self, offset: Offset) -> bool {
-        if self.dense {
-            has_bit(self.members, offset)
+    /// Those of `candidates` that it has, in order. They must be the ones that are `marked`.
+    pub(super) fn among(&self, candidates: &[Offset], marked: &Bitmap) -> Vec<Offset> {
+        /// A binary search costs about as much as passing over this many offsets.
+        const SEARCH_COST: usize = 32;
+        let candidates = candidates.iter().copied();
+        let mut found: Vec<Offset> = if self.dense {
+            candidates.filter(|offset| has_bit(self.members, *offset)).collect()
+        } else if candidates.len() * SEARCH_COST < self.count {
+            candidates.filter(|it| self.sparse().binary_search_by_key(it, widen).is_ok()).collect()
         } else {
-            self.sparse().binary_search_by_key(&offset, widen).is_ok()
-        }
+            self.sparse().iter().map(widen).filter(|offset| marked.contains(*offset)).collect()
+        };
+        found.sort();
+        found
     }
 
     /// Appends its offsets, in order.
@@ -65,21 +73,13 @@ impl Packed<'_> {
         }
     }
 
-    pub(super) fn mark(&self, bitmap: &mut Bitmap) {
-        if self.dense {
-            bitmap.0.iter_mut().zip(self.members).for_each(|(into, bits)| *into |= bits);
-        } else {
-            self.sparse().iter().for_each(|offset| bitmap.insert(widen(offset)));
-        }
-    }
-
     fn sparse(&self) -> &[[u8; 3]] {
         self.members.as_chunks().0
     }
 }
 
-pub(super) fn read(page: &[u8]) -> Result<Vec<Packed<'_>>, StoreError> {
-    Ok(codec::decode(page)?)
+pub(super) fn read(page: &[u8]) -> Result<Vec<Packed<'_>>, DecodeError> {
+    codec::decode(page)
 }
 
 pub(super) fn write(shape: Shape, lists: &[List]) -> Vec<u8> {
@@ -152,8 +152,11 @@ impl Bitmap {
         has_bit(&self.0, offset)
     }
 
-    pub(super) fn clear(&mut self) {
-        self.0.fill(0);
+    /// Takes out `all`, which are all that it has.
+    pub(super) fn clear(&mut self, all: &[Offset]) {
+        for offset in all {
+            self.0.get_mut(*offset as usize / 8).into_iter().for_each(|byte| *byte = 0);
+        }
     }
 }
 

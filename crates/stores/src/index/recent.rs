@@ -6,10 +6,10 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use indexmap::IndexMap;
 use meridian_model::{Lookup, Position};
 
 use super::columns::Columns;
+use super::lexicon::{Lexicon, Number, Posting, Postings};
 use super::page::{Bitmap, List, Superseded};
 use super::rows::{Column, Entity, Shape, Zone};
 use super::spool::Record;
@@ -18,12 +18,8 @@ use crate::Term;
 /// Changes are kept in runs of this many, so that growing never copies them.
 const RUN: usize = 4_096;
 
-/// What a change takes in `latest`, on average, and what a term takes beside its bytes.
+/// What a change takes in `latest`, on average.
 const LATEST_BYTES: usize = 8;
-const TERM_BYTES: usize = 128;
-
-/// A change's number. It wraps, since far fewer than 2^31 are ever held.
-type Number = u32;
 
 struct Change {
     position: Position,
@@ -33,16 +29,6 @@ struct Change {
     previous: u32,
     next: u32,
 }
-
-/// Says that a change gave its entity some term.
-#[derive(Clone, Copy)]
-pub(super) struct Posting {
-    pub(super) entity: Entity,
-    change: Number,
-}
-
-/// A term's postings, in the order of their changes.
-pub(super) type Postings = VecDeque<Posting>;
 
 #[derive(Default)]
 pub(super) struct Recent {
@@ -54,9 +40,7 @@ pub(super) struct Recent {
     len: usize,
     /// By column: the end of each entity's chain.
     latest: Vec<Lookup<Entity, Number>>,
-    /// In order of first use, whatever the hasher's seed.
-    terms: IndexMap<Term, Postings, foldhash::fast::RandomState>,
-    terms_bytes: usize,
+    lexicon: Lexicon,
 }
 
 impl Recent {
@@ -66,7 +50,7 @@ impl Recent {
 
     /// Roughly the memory it takes.
     pub(super) fn bytes(&self) -> usize {
-        self.len * (size_of::<Change>() + LATEST_BYTES) + self.terms_bytes
+        self.len * (size_of::<Change>() + LATEST_BYTES) + self.lexicon.bytes()
     }
 
     /// The position of the change that has this many before it.
@@ -95,18 +79,12 @@ impl Recent {
             self.runs[before / RUN][before % RUN].next = back;
         }
 
-        let (mut scratch, mut postings) = (Term::default(), Vec::with_capacity(2 * records.len()));
+        let mut scratch = Term::default();
         for (&Record { entity, column, value, .. }, change) in records.iter().zip(numbers) {
-            let post = |term: &Term| postings.push((self.intern(term), Posting { entity, change }));
-            columns.terms(column, value, &mut scratch, post);
+            let note = |term: &Term| self.lexicon.note(term, Posting { entity, change });
+            columns.terms(column, value, &mut scratch, note);
         }
-        for (term, posting) in postings {
-            let postings = &mut self.terms[term];
-            if postings.back().is_none_or(|last| last.change != posting.change) {
-                postings.push_back(posting);
-                self.terms_bytes += size_of::<Posting>();
-            }
-        }
+        self.lexicon.file();
     }
 
     fn push(&mut self, change: Change) {
@@ -115,14 +93,6 @@ impl Recent {
         }
         self.runs[(self.skipped + self.len) / RUN].push(change);
         self.len += 1;
-    }
-
-    /// The term's place in `terms`, which holds until `tidy`.
-    fn intern(&mut self, term: &Term) -> usize {
-        self.terms.get_index_of(term).unwrap_or_else(|| {
-            self.terms_bytes += TERM_BYTES + term.as_bytes().len();
-            self.terms.insert_full(term.clone(), Postings::new()).0
-        })
     }
 
     pub(super) fn as_of(&self, position: Position) -> AsOf<'_> {
@@ -150,16 +120,8 @@ impl Recent {
     }
 
     pub(super) fn tidy(&mut self) {
-        let (first, mut bytes) = (self.first(), 0);
-        self.terms.retain(|term, postings| {
-            postings.drain(..postings.partition_point(|posting| rank(posting.change, first) < 0));
-            postings.shrink_to(2 * postings.len());
-            if !postings.is_empty() {
-                bytes += TERM_BYTES + term.as_bytes().len() + postings.len() * size_of::<Posting>();
-            }
-            !postings.is_empty()
-        });
-        self.terms_bytes = bytes;
+        let first = self.first();
+        self.lexicon.tidy(|posting| rank(posting.change, first) < 0);
     }
 
     fn first(&self) -> Number {
@@ -199,7 +161,7 @@ impl<'a> AsOf<'a> {
     /// Everything that is held for a term, to be passed to the methods below.
     pub(super) fn postings(self, term: &Term) -> &'a Postings {
         static NONE: Postings = Postings::new();
-        self.recent.terms.get(term).unwrap_or(&NONE)
+        self.recent.lexicon.get(term).unwrap_or(&NONE)
     }
 
     /// Those that were made by now, whether or not they still stand.
@@ -238,7 +200,7 @@ impl<'a> AsOf<'a> {
             }
         }
         let (mut added, mut found) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
-        for (term, postings) in &self.recent.terms {
+        for (term, postings) in self.recent.lexicon.iter() {
             found.clear();
             found.extend(self.made(postings).filter_map(|posting| {
                 let offset = offset_of(posting.entity)?;
@@ -247,8 +209,8 @@ impl<'a> AsOf<'a> {
             found.sort_unstable();
             for same in found.chunk_by(|a, b| a.0 == b.0) {
                 let offsets = same.iter().map(|(_, offset)| *offset).collect();
-                let list = List { term: term.as_bytes().to_vec(), column: same[0].0, offsets };
-                added.entry(shape.hash(term.as_bytes())).or_default().push(list);
+                let list = List { term: term.to_vec(), column: same[0].0, offsets };
+                added.entry(shape.hash(term)).or_default().push(list);
             }
         }
         Amendment { superseded, added }

@@ -78,6 +78,12 @@ impl Table {
     }
 }
 
+/// The `group` that [`Table::key`] was given.
+pub(super) fn group_in(key: &[u8]) -> Result<u32, StoreError> {
+    let group = key.get(1..).and_then(<[u8]>::first_chunk);
+    Ok(u32::from_be_bytes(*group.ok_or_else(|| damaged("a row's key is too short"))?))
+}
+
 /// The `number` that [`Table::key`] was given.
 pub(super) fn number_in(key: &[u8]) -> Result<u64, StoreError> {
     let number = key.last_chunk().ok_or_else(|| damaged("a row's key is too short"))?;

@@ -1,22 +1,25 @@
 //! Answers a search one zone at a time, and stops as soon as its page is full.
 //!
 //! In each zone the rarest term proposes candidates, and the others cheaply strike out most of
-//! them. Neither step cares whether a settled posting is stale: the few candidates that are left
-//! are each checked exactly.
+//! them. Neither step cares whether a settled posting is stale: the few candidates that are left are each
+//! checked exactly.
 
-use std::cell::{Cell, OnceCell};
+use std::cell::OnceCell;
+use std::ops::ControlFlow;
 
+use meridian_model::Position;
 use meridian_model::query::{Answer, Ordinal};
 
-use super::directory::Keys;
+use super::lexicon::{Posting, Postings};
 use super::page::{self, Bitmap, Packed};
-use super::recent::{AsOf, Posting, Postings};
+use super::recent::AsOf;
 use super::rows::{Column, Entity, Offset, Shape, Table, Zone};
-use crate::engine::{Engine, Slice};
+use super::sheet::Keys;
+use crate::engine::Engine;
 use crate::{StoreError, Term};
 
-/// Checking a candidate exactly costs about as much as marking this many postings.
-const CHECK_COST: usize = 256;
+/// Checking a candidate exactly costs about as much as passing over this many recent postings.
+const CHECK_COST: usize = 64;
 
 /// The index at one position.
 pub(super) struct Searcher<'a> {
@@ -33,11 +36,10 @@ struct Clause<'a> {
     postings: &'a Postings,
     by_zone: OnceCell<Vec<Vec<Posting>>>,
     /// About how many postings it had in the zone where its page was last read.
-    size: Cell<usize>,
+    size: usize,
+    /// For each column, the candidates of that zone that the page has, in order.
+    settled: Vec<(Column, Vec<Offset>)>,
 }
-
-/// A clause's settled lists in one zone.
-type Lists<'a> = Vec<Packed<'a>>;
 
 impl Searcher<'_> {
     /// There must be at least one term.
@@ -54,12 +56,10 @@ impl Searcher<'_> {
         let mut clauses = clauses.collect::<Result<Vec<_>, _>>()?;
         let (mut found, mut marks) = (Vec::new(), Bitmap::new(self.shape));
         for zone in first..self.zones {
-            clauses.sort_by_key(|clause| clause.size.get());
-            let mut pages = vec![None; clauses.len()];
-            let (candidates, lists) = self.candidates(zone, &clauses, &mut pages, &mut marks)?;
+            clauses.sort_by_key(|clause| clause.size);
+            let candidates = self.candidates(zone, &mut clauses, &mut marks)?;
             let is_hit = |entity: &Entity| {
-                let holds = |(clause, lists)| self.holds(clause, lists, *entity);
-                *entity >= from && clauses.iter().zip(&lists).all(holds)
+                *entity >= from && clauses.iter().all(|clause| self.holds(clause, *entity))
             };
             let candidates = candidates.into_iter().map(|offset| self.shape.join(zone, offset));
             // One more than the limit, to learn whether there is another page.
@@ -80,81 +80,106 @@ impl Searcher<'_> {
         term: &'a Term,
         columns: &'a [Column],
     ) -> Result<Clause<'a>, StoreError> {
-        let (postings, size) = (self.recent.postings(term), Cell::new(0));
-        let clause = Clause { term, columns, postings, by_zone: OnceCell::new(), size };
-        self.read(zone, &clause, &mut None)?;
+        let (postings, by_zone) = (self.recent.postings(term), OnceCell::new());
+        let mut clause = Clause { term, columns, postings, by_zone, size: 0, settled: Vec::new() };
+        self.read(zone, &mut clause, |_| Vec::new())?;
         Ok(clause)
     }
 
-    /// Reads the clause's page into `page`, and notes its size.
-    fn read<'a>(
+    /// Notes the size of the clause's lists, and what `choose` takes from each. The page is read
+    /// where it lies: a common term's is far larger than what a search wants of it.
+    fn read(
         &self,
         zone: Zone,
-        clause: &Clause<'_>,
-        page: &'a mut Option<Slice>,
-    ) -> Result<Lists<'a>, StoreError> {
+        clause: &mut Clause<'_>,
+        choose: impl Fn(&Packed<'_>) -> Vec<Offset>,
+    ) -> Result<(), StoreError> {
         let term = clause.term.as_bytes();
-        *page = self.engine.get(&Table::Pages.key(zone, self.shape.hash(term)))?;
-        let mut lists = page.as_deref().map_or(Ok(Vec::new()), page::read)?;
-        lists.retain(|list| list.term == term);
-        let recent = clause.postings.len() / self.zones.max(1) as usize;
-        clause.size.set(recent + lists.iter().map(|list| list.count).sum::<usize>());
-        Ok(lists)
+        let key = Table::Pages.key(zone, self.shape.hash(term));
+        clause.size = clause.postings.len() / self.zones.max(1) as usize;
+        clause.settled.clear();
+        self.engine.versions(&key, Position::ZERO, &mut |_, page| {
+            for list in page::read(page)?.iter().filter(|list| list.term == term) {
+                clause.size += list.count;
+                clause.settled.push((list.column, choose(list)));
+            }
+            Ok(ControlFlow::Break(()))
+        })
     }
 
-    /// Every hit in the zone and a few that are not, in order; and each clause's lists. The last
-    /// and largest pages are not read at all if no candidate gets that far.
-    fn candidates<'a>(
+    /// Every hit in the zone and a few that are not, in order. The last and largest pages are not
+    /// read at all if no candidate gets that far. `marks` is empty before and after.
+    fn candidates(
         &self,
         zone: Zone,
-        clauses: &[Clause<'_>],
-        pages: &'a mut [Option<Slice>],
+        clauses: &mut [Clause<'_>],
         marks: &mut Bitmap,
-    ) -> Result<(Vec<Offset>, Vec<Lists<'a>>), StoreError> {
+    ) -> Result<Vec<Offset>, StoreError> {
+        let (rarest, others) = clauses.split_first_mut().expect("there is a term");
+        self.read(zone, rarest, |list| {
+            let mut offsets = Vec::new();
+            list.unpack_into(&mut offsets);
+            offsets
+        })?;
+        let mut candidates: Vec<Offset> = rarest.settled().collect();
+        // A busy entity has had every term at some time. Only those that stand count.
+        let stands = |posting: &&Posting| self.recent.standing(**posting).is_some();
         let offset = |posting: &Posting| self.shape.split(posting.entity).1;
-        let (mut candidates, mut read) = (Vec::new(), Vec::new());
-        for (clause, page) in clauses.iter().zip(pages) {
-            let lists = self.read(zone, clause, page)?;
-            if read.is_empty() {
-                // A busy entity has had every term at some time. Only those that stand count.
-                let stands = |posting: &&Posting| self.recent.standing(**posting).is_some();
-                candidates.extend(self.recent_in(zone, clause).iter().filter(stands).map(offset));
-                lists.iter().for_each(|list| list.unpack_into(&mut candidates));
-            } else if clause.size.get() < candidates.len() * CHECK_COST {
-                marks.clear();
-                lists.iter().for_each(|list| list.mark(marks));
-                self.recent_in(zone, clause).iter().for_each(|at| marks.insert(offset(at)));
-                candidates.retain(|offset| marks.contains(*offset));
-            }
-            read.push(lists);
+        candidates.extend(self.recent_in(zone, rarest).iter().filter(stands).map(offset));
+        for clause in others {
             if candidates.is_empty() {
                 break;
             }
+            candidates.iter().for_each(|offset| marks.insert(*offset));
+            self.read(zone, clause, |list| list.among(&candidates, marks))?;
+            let mut left: Vec<Offset> = clause.settled().collect();
+            if clause.postings.len() < candidates.len() * CHECK_COST * self.zones as usize {
+                let recent = self.recent_in(zone, clause).iter().map(offset);
+                left.extend(recent.filter(|offset| marks.contains(*offset)));
+            } else {
+                let holds = |offset: &&Offset| self.holds(clause, self.shape.join(zone, **offset));
+                left.extend(candidates.iter().filter(holds));
+            }
+            marks.clear(&candidates);
+            candidates = distinct(left);
         }
-        candidates.sort();
-        candidates.dedup();
-        Ok((candidates, read))
+        Ok(distinct(candidates))
     }
 
     fn recent_in<'a>(&self, zone: Zone, clause: &'a Clause<'_>) -> &'a [Posting] {
         let by_zone = clause.by_zone.get_or_init(|| {
-            let mut by_zone = vec![Vec::new(); self.zones as usize];
-            for posting in self.recent.made(clause.postings) {
+            let usual = clause.postings.len() / self.zones as usize;
+            let mut by_zone = Vec::from_iter((0..self.zones).map(|_| Vec::with_capacity(usual)));
+            self.recent.made(clause.postings).for_each(|posting| {
                 by_zone[self.shape.split(posting.entity).0 as usize].push(posting);
-            }
+            });
             by_zone
         });
         &by_zone[zone as usize]
     }
 
-    fn holds(&self, clause: &Clause<'_>, lists: &Lists<'_>, entity: Entity) -> bool {
+    /// For a candidate of the zone where the clause's page was last read.
+    fn holds(&self, clause: &Clause<'_>, entity: Entity) -> bool {
         let offset = self.shape.split(entity).1;
         clause.columns.iter().any(|&column| {
-            let settled =
-                || lists.iter().any(|list| list.column == column && list.contains(offset));
+            let has =
+                |(its, list): &(_, Vec<_>)| *its == column && list.binary_search(&offset).is_ok();
+            let settled = || clause.settled.iter().any(has);
             self.recent.has(clause.postings, entity, column).unwrap_or_else(settled)
         })
     }
+}
+
+impl Clause<'_> {
+    fn settled(&self) -> impl Iterator<Item = Offset> {
+        self.settled.iter().flat_map(|(_, offsets)| offsets).copied()
+    }
+}
+
+fn distinct(mut offsets: Vec<Offset>) -> Vec<Offset> {
+    offsets.sort();
+    offsets.dedup();
+    offsets
 }
 
 #[cfg(test)]
@@ -162,7 +187,7 @@ mod tests {
     use std::collections::BTreeMap;
 
     use meridian_model::query::{Query, Search};
-    use meridian_model::{Attributes, Buckets, Changes, Key, Position, StoreKind, ValueRef};
+    use meridian_model::{Attributes, Buckets, Changes, Key, StoreKind, ValueRef};
 
     use super::*;
     use crate::index::Index;
