@@ -3,10 +3,13 @@
 use std::fmt::Write;
 use std::path::Path;
 
+/// In protobuf's own descriptors.
+const TYPE_BYTES: i32 = 12;
+
 fn main() -> Result<(), Box<dyn std::error::Error>> {
     let root = "../../proto";
     println!("cargo::rerun-if-changed={root}");
-    let files = protox::compile(["meridian/v1/service.proto"], [root])?;
+    let mut files = protox::compile(["meridian/v1/service.proto"], [root])?;
 
     // Which fields hold messages, for `proto::codec` to count a request's parts by.
     let mut nesting = String::from("match (message, number) {\n");
@@ -20,6 +23,13 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         Path::new(&std::env::var("OUT_DIR")?).join("nesting.rs"),
         nesting + "_ => None }",
     )?;
+
+    // On the wire a message is bytes. As such, `proto::entries` can spell these more cheaply.
+    let messages = files.file.iter_mut().flat_map(|file| &mut file.message_type);
+    let fields = messages.flat_map(|message| &mut message.field);
+    for field in fields.filter(|field| field.type_name() == ".meridian.v1.Entry") {
+        (field.r#type, field.type_name) = (Some(TYPE_BYTES), None);
+    }
 
     let mut config = tonic_prost_build::Config::new();
     config.enable_type_names().bytes(["."]);

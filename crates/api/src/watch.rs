@@ -12,7 +12,7 @@ use meridian_model::{Bucket, Buckets, Key, Position};
 /// The entries or entities asked for in one call.
 pub const PAGE: u32 = 1_000;
 /// A subscriber that is keeping up asks this often, so that one call carries many entries.
-pub const PACE: Duration = Duration::from_millis(20);
+pub const PACE: Duration = Duration::from_millis(50);
 /// How often an idle subscriber is told how far the log has come.
 pub const PROGRESS: Duration = Duration::from_secs(1);
 

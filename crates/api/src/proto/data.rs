@@ -132,15 +132,6 @@ impl TryFrom<v1::Write> for Write {
     }
 }
 
-pub(super) fn encode_entry(entry: Entry, cluster: &Cluster) -> v1::Entry {
-    v1::Entry {
-        position: entry.position.0,
-        origin: Some(encode_region(entry.origin, cluster)),
-        id: entry.id.and_then(|id| id.public()).as_ref().map(Into::into),
-        writes: entry.writes.into_iter().map(Into::into).collect(),
-    }
-}
-
 impl TryFrom<v1::Entry> for Entry {
     type Error = Error;
 

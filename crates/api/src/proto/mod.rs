@@ -2,6 +2,7 @@
 
 mod codec;
 mod data;
+mod entries;
 mod request;
 mod response;
 mod transaction;

@@ -9,10 +9,10 @@ use prost::Message;
 use tonic::Status;
 use tonic::metadata::MetadataValue;
 
-use super::data::{decode_region, encode_entry, encode_region};
+use super::data::{decode_region, encode_region};
 use super::transaction::decode_outcome;
 use super::v1::response::Reply as Wire;
-use super::{each, narrow, required, v1};
+use super::{each, entries, narrow, required, v1};
 
 /// The trailer in which a failed call carries its typed error.
 pub const ERROR_TRAILER: &str = "meridian-error-bin";
@@ -55,7 +55,7 @@ pub fn encode_response(response: Response, cluster: &Cluster) -> Wire {
             bookmark,
         }),
         Reply::Events { entries, through } => Wire::Events(v1::EventsResponse {
-            entries: entries.into_iter().map(|entry| encode_entry(entry, cluster)).collect(),
+            entries: entries::encode(&entries, cluster),
             through: through.0,
             bookmark,
         }),
@@ -112,9 +112,10 @@ fn decode_reply(wire: Option<Wire>) -> Result<Response, Error> {
             let entities = each(entities)?;
             (Reply::Scan { position: Position(position), entities, more }, bookmark)
         }
-        Wire::Events(v1::EventsResponse { entries, through, bookmark }) => {
-            (Reply::Events { entries: each(entries)?, through: Position(through) }, bookmark)
-        }
+        Wire::Events(v1::EventsResponse { entries, through, bookmark }) => (
+            Reply::Events { entries: entries::decode(entries)?, through: Position(through) },
+            bookmark,
+        ),
         Wire::Verify(v1::VerifyResponse { position, unfinished: Some(it), bookmark, .. }) => {
             let (percent, resume) = (it.percent.min(100) as u8, PageToken(it.resume));
             (Reply::Verifying { position: Position(position), percent, resume }, bookmark)
