@@ -32,6 +32,9 @@ const AFTER_BLOCKS: [u8; 1] = [BLOCK_TAG + 1];
 
 const BLOCK_BYTES: usize = 256 << 10;
 
+/// Tables are never merged, so larger saves would gain nothing, and would keep taking fresh memory.
+const SAVE_BYTES: usize = 16 << 20;
+
 fn block_key(last: Position) -> [u8; 9] {
     let mut key = [BLOCK_TAG; 9];
     key[1..].copy_from_slice(&last.0.to_be_bytes());
@@ -65,7 +68,9 @@ impl Stream {
     /// The stream outlasts the other stores' old versions, so that subscribers can be away longer.
     pub(crate) fn spec(spec: &Spec) -> Spec {
         let retention = spec.tuning.stream_retention;
-        let tuning = Tuning { retention, keys_rise: true, compresses: false, ..spec.tuning };
+        let save_bytes = spec.tuning.save_bytes.min(SAVE_BYTES);
+        let tuning =
+            Tuning { retention, save_bytes, keys_rise: true, compresses: false, ..spec.tuning };
         Spec { tuning, ..spec.clone() }
     }
 
