@@ -18,6 +18,7 @@ mod catalog;
 mod columns;
 mod draft;
 mod file;
+mod folder;
 mod integers;
 mod names;
 mod object;
@@ -42,10 +43,11 @@ use crate::{
     assert_follows,
 };
 use catalog::{Catalog, Sizes};
-use shelf::{ObjectShelf, Shelf};
+use folder::Folder;
+use shelf::Shelf;
 use snapshot::Snapshot;
 use transfer::{Incoming, Outgoing, Piece};
-use unsaved::Unsaved;
+use unsaved::{Spares, Unsaved};
 
 const FOLDERS: [&str; 3] = [object::FOLDER, postings::FOLDER, catalog::PAGE_FOLDER];
 
@@ -79,6 +81,7 @@ struct Live {
     /// The same, but for an import that is not saved yet. `None` while it is being replaced.
     current: Option<Arc<Catalog>>,
     unsaved: Unsaved,
+    spares: Spares,
     applied: Mark,
     time: LogTime,
     /// When the last save began, and the memory taken by what has been applied since.
@@ -129,7 +132,7 @@ fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 impl Archive {
     pub(crate) fn open(spec: &Spec, medium: Medium<'_>) -> Result<Self, StoreError> {
         match medium {
-            Medium::Folder(folder) => Self::on(Arc::new(ObjectShelf::in_folder(folder)?), spec),
+            Medium::Folder(folder) => Self::on(Arc::new(Folder::open(folder)?), spec),
             Medium::Memory(disk) => Self::on(Arc::new(disk.clone()), spec),
         }
     }
@@ -170,16 +173,18 @@ impl Store for Archive {
         let mut catalog = Catalog::empty(mark);
         self.replace(&mut keeper, catalog.clone(), false)?;
         let mut entities = dataset.entities(self.spec.buckets).peekable();
+        let mut spares = Spares::default();
         while entities.peek().is_some() {
             let (mut writes, mut bytes) = (Unsaved::default(), 0);
             while bytes < self.spec.tuning.save_bytes.min(IMPORT_BYTES)
                 && let Some((entity, changes)) = entities.next()
             {
                 let write = Write { entity, removed: false, changes };
-                bytes += writes.extend([(Position::ZERO, &write)].into_iter());
+                bytes += writes.extend([(Position::ZERO, &write)].into_iter(), &mut spares);
                 done.fetch_add(1, Ordering::Relaxed);
             }
             catalog.append(&*self.shelf, self.sizes, &writes)?;
+            spares = writes.into_spares();
         }
         let mut live = lock(&self.live);
         (live.current, live.imported) = (Some(keeper.publish(catalog)), true);
@@ -194,7 +199,7 @@ impl Store for Archive {
             live.time = live.time.max(batch.time);
             let writes = (batch.entries.iter())
                 .flat_map(|entry| entry.writes.iter().map(|write| (entry.position, write)));
-            live.uncut_bytes += live.unsaved.extend(writes);
+            live.uncut_bytes += live.unsaved.extend(writes, &mut live.spares);
         }
         Ok(())
     }
@@ -235,6 +240,7 @@ impl Store for Archive {
         let (catalog, mut live) = (keeper.publish(catalog), lock(&self.live));
         (live.saved, live.current) = (Arc::clone(&catalog), Some(catalog));
         live.unsaved.forget(&cut);
+        live.spares = cut.into_spares();
         drop(live);
         if keeper.untidy {
             keeper.tidy_all(&*self.shelf)

@@ -3,20 +3,11 @@
 //! A file appears whole or not at all, and is durable by the time the call that made it returns.
 
 use std::collections::BTreeMap;
-use std::error::Error;
 use std::ops::Range;
-use std::path::Path;
-use std::{fs, io, mem};
 
 use bytes::Bytes;
-use futures_executor::{block_on, block_on_stream};
-use object_store::local::LocalFileSystem;
-use object_store::{MultipartUpload, ObjectStore, ObjectStoreExt};
 
 use crate::{MemoryDisk, StoreError};
-
-/// S3 refuses parts under 5 MiB, apart from the last.
-const PART_BYTES: usize = 5 << 20;
 
 pub(super) trait Shelf: Send + Sync {
     fn put(&self, path: &str, bytes: Bytes) -> Result<(), StoreError>;
@@ -43,107 +34,6 @@ pub(super) trait Upload: Send {
 
 pub(super) fn damaged(path: &str, problem: impl std::fmt::Display) -> StoreError {
     StoreError::Damaged(format!("{path}: {problem}"))
-}
-
-pub(super) struct ObjectShelf(Box<dyn ObjectStore>);
-
-impl ObjectShelf {
-    #[expect(clippy::disallowed_types, reason = "this is where the archive meets the disk")]
-    pub(super) fn in_folder(folder: &Path) -> Result<Self, StoreError> {
-        fs::create_dir_all(folder)?;
-        fs::File::open(folder.join(".."))?.sync_all()?;
-        remove_drafts(folder)?;
-        // Only when asked does the library sync a file before naming it, and its folder after.
-        let files = LocalFileSystem::new_with_prefix(folder).map_err(failed)?.with_fsync(true);
-        Ok(Self(Box::new(files)))
-    }
-}
-
-/// The library drafts a file as `name#1`. A crash leaves that behind, hidden from its listings.
-fn remove_drafts(folder: &Path) -> io::Result<()> {
-    for entry in fs::read_dir(folder)? {
-        let entry = entry?;
-        if entry.file_type()?.is_dir() {
-            remove_drafts(&entry.path())?;
-        } else if entry.file_name().to_string_lossy().contains('#') {
-            fs::remove_file(entry.path())?;
-        }
-    }
-    Ok(())
-}
-
-fn failed(error: object_store::Error) -> StoreError {
-    match cause(&error) {
-        Some(io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded) => StoreError::Full,
-        _ => StoreError::Disk(error.to_string()),
-    }
-}
-
-fn cause(error: &object_store::Error) -> Option<io::ErrorKind> {
-    let mut causes = std::iter::successors(error.source(), |cause| (*cause).source());
-    causes.find_map(|cause| cause.downcast_ref::<io::Error>()).map(io::Error::kind)
-}
-
-/// Tells a disk that fails from a file that is not what the manifest says.
-fn unreadable(path: &str, error: object_store::Error) -> StoreError {
-    match cause(&error) {
-        None | Some(io::ErrorKind::NotFound | io::ErrorKind::UnexpectedEof) => damaged(path, error),
-        Some(_) => failed(error),
-    }
-}
-
-impl Shelf for ObjectShelf {
-    fn put(&self, path: &str, bytes: Bytes) -> Result<(), StoreError> {
-        block_on(self.0.put(&path.into(), bytes.into())).map(drop).map_err(failed)
-    }
-
-    fn upload(&self, path: &str) -> Result<Box<dyn Upload>, StoreError> {
-        let parts = block_on(self.0.put_multipart(&path.into())).map_err(failed)?;
-        Ok(Box::new(Multipart { parts, part: Vec::new() }))
-    }
-
-    fn read(&self, path: &str, range: Range<u64>) -> Result<Bytes, StoreError> {
-        let bytes = block_on(self.0.get_range(&path.into(), range.clone()))
-            .map_err(|error| unreadable(path, error))?;
-        let whole = range.start + bytes.len() as u64 == range.end;
-        whole.then_some(bytes).ok_or_else(|| damaged(path, "it is too short"))
-    }
-
-    fn list(&self, folder: &str) -> Result<BTreeMap<String, u64>, StoreError> {
-        block_on_stream(self.0.list(Some(&folder.into())))
-            .map(|file| file.map(|file| (file.location.into(), file.size)).map_err(failed))
-            .collect()
-    }
-
-    fn delete(&self, path: &str) -> Result<(), StoreError> {
-        block_on(self.0.delete(&path.into())).map_err(failed)
-    }
-}
-
-struct Multipart {
-    parts: Box<dyn MultipartUpload>,
-    part: Vec<u8>,
-}
-
-impl Multipart {
-    fn send_part(&mut self) -> Result<(), StoreError> {
-        block_on(self.parts.put_part(mem::take(&mut self.part).into())).map_err(failed)
-    }
-}
-
-impl Upload for Multipart {
-    fn write(&mut self, bytes: &[u8]) -> Result<(), StoreError> {
-        if self.part.len() >= PART_BYTES {
-            self.send_part()?;
-        }
-        self.part.extend_from_slice(bytes);
-        Ok(())
-    }
-
-    fn finish(mut self: Box<Self>) -> Result<(), StoreError> {
-        self.send_part()?;
-        block_on(self.parts.complete()).map(drop).map_err(failed)
-    }
 }
 
 impl Shelf for MemoryDisk {

@@ -9,6 +9,8 @@ use meridian_model::query::EntityState;
 use meridian_model::{Attributes, Buckets, Changes, Entry, Region, Selection, StoreKind, ValueRef};
 use parquet::file::reader::{FileReader, SerializedFileReader};
 use parquet::record::RowAccessor;
+use rand::{RngExt, SeedableRng};
+use rand_pcg::Pcg64Mcg;
 
 use super::shelf::Upload;
 use super::*;
@@ -324,4 +326,51 @@ fn a_thousand_objects_and_a_million_changes_cost_a_lookup_few_reads() {
     }
     let versions = get(&archive, "hot", middle).cells.into_iter().map(|cell| cell.version);
     assert!(versions.eq([Position(1), middle]));
+}
+
+/// The pages are written by hand and read by the library, so this compares the two.
+#[test]
+fn values_of_every_type_and_width_come_back_from_full_row_groups() {
+    let archive = Archive::open(&spec(Tuning::default()), Medium::Memory(&MemoryDisk::default()));
+    let (archive, mut rng) = (archive.unwrap(), Pcg64Mcg::seed_from_u64(1));
+    for (round, count) in (0..64).zip([1, 2, 32, 33, 34, 128, 129, 130, 3_000].into_iter().cycle())
+    {
+        let entity = format!("entity/{round}");
+        let write = |_| {
+            let (text, first) = ("é".repeat(rng.random_range(0..=round)), rng.random_range(0..300));
+            let change = |nth| {
+                let value = match rng.random_range(0..=round % 7) {
+                    0 | 6 => Some(ValueRef::Integer(rng.random::<i64>() >> round)),
+                    1 => Some(ValueRef::String(&text)),
+                    2 => Some(ValueRef::Float(rng.random())),
+                    3 => Some(ValueRef::Boolean(rng.random())),
+                    4 => Some(ValueRef::Bytes(text.as_bytes())),
+                    _ => None,
+                };
+                (format!("a{nth}"), value)
+            };
+            let changes = (first..first + (first + round) % 4).map(change).collect();
+            Write { entity: entity.as_str().into(), removed: rng.random(), changes }
+        };
+        let writes: Vec<Write> = (0..count).map(write).collect();
+        let first = archive.applied().position;
+        save(&archive, writes.clone()).unwrap();
+        let changes = (1..).map(|nth| first + nth).zip(writes).collect();
+        let answer = archive.answer(first + count, &history(&entity, None, u32::MAX));
+        assert!(answer == Ok(Answer::History { changes, more: false }), "round {round}");
+    }
+}
+
+#[test]
+fn an_import_has_no_postings_and_each_of_its_entities_is_found() {
+    let disk = MemoryDisk::default();
+    let writes = (0..2_000).step_by(2).map(|n| set(&format!("shipment/{n:04}"), "weight", n));
+    let dataset: BTreeMap<_, _> = writes.map(|write| (write.entity, write.changes)).collect();
+    let archive = open(&disk).unwrap();
+    archive.import(&dataset, &AtomicU64::new(0)).unwrap();
+    assert!(objects(&disk).len() > 2 && disk.list(postings::FOLDER).unwrap().is_empty());
+    for key in (0..2_001).map(|n| format!("shipment/{n:04}")).chain(["a".into()]) {
+        let found = get(&archive, &key, Position::ZERO).cells.len();
+        assert_eq!(found, usize::from(dataset.contains_key(&*key)), "{key}");
+    }
 }

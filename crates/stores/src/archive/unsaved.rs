@@ -18,6 +18,10 @@ const WRITE_OVERHEAD: usize = 8 + size_of::<Place>();
 #[derive(Clone, Default)]
 pub(super) struct Unsaved(Vec<Arc<Segment>>);
 
+/// The segments of the last save, emptied. Fresh memory costs more than filling it does.
+#[derive(Default)]
+pub(super) struct Spares(Vec<Segment>);
+
 #[derive(Clone, Default)]
 struct Segment {
     hashes: Vec<u32>,
@@ -113,6 +117,7 @@ impl Unsaved {
     pub(super) fn extend<'a>(
         &mut self,
         writes: impl Iterator<Item = (Position, &'a Write)>,
+        spares: &mut Spares,
     ) -> usize {
         let size =
             |write: &Write| Packed::HEADER + write.entity.len() + write.changes.as_bytes().len();
@@ -120,7 +125,7 @@ impl Unsaved {
         while let Some((_, next)) = writes.peek() {
             let is_full = |last: &Arc<Segment>| last.text.len() + size(next) > SEGMENT_BYTES;
             if self.0.last().is_none_or(is_full) {
-                self.0.push(Arc::default());
+                self.0.push(spares.0.pop().unwrap_or_default().into());
             }
             // A snapshot seldom shares it, and it is small.
             let Segment { hashes, ends, text } = Arc::make_mut(self.0.last_mut().expect("pushed"));
@@ -146,6 +151,17 @@ impl Unsaved {
 
     pub(super) fn forget(&mut self, cut: &Self) {
         self.0.drain(..cut.0.len());
+    }
+
+    pub(super) fn into_spares(self) -> Spares {
+        let mut spares = Vec::from_iter(self.0.into_iter().filter_map(Arc::into_inner));
+        spares.retain(|segment| segment.text.capacity() == SEGMENT_BYTES);
+        for Segment { hashes, ends, text } in &mut spares {
+            hashes.clear();
+            ends.clear();
+            text.clear();
+        }
+        Spares(spares)
     }
 
     pub(super) fn all(&self) -> impl Iterator<Item = (Position, Write)> {
@@ -211,7 +227,10 @@ mod tests {
         };
         let mut writes: Vec<_> = (0..5_000).map(write).collect();
         let mut unsaved = Unsaved::default();
-        unsaved.extend(writes.iter().map(|(position, write)| (*position, write)));
+        unsaved.extend(
+            writes.iter().map(|(position, write)| (*position, write)),
+            &mut Spares::default(),
+        );
         assert!(unsaved.0.len() > 1);
         writes.sort_by_key(|(_, write)| write.entity.clone());
         assert!(unsaved.sorted().map(Packed::unpack).eq(writes));

@@ -1,0 +1,122 @@
+//! A shelf in a folder on this machine.
+//!
+//! A file is drafted under another name, gently, since the log shares the disk. It is renamed once
+//! it is durable, so a crash leaves a whole file or a draft; and drafts go at the next opening.
+
+use std::collections::BTreeMap;
+use std::io::{self, Write};
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+
+use bytes::Bytes;
+
+use super::FOLDERS;
+use super::shelf::{Shelf, Upload, damaged};
+use crate::StoreError;
+use crate::volume::{FileSystem, GentleWriter, Haste, Volume};
+
+/// It ends a draft's name, so that no outside reader takes one for an object.
+const DRAFT: &str = "#draft";
+
+pub(super) struct Folder(PathBuf);
+
+impl Folder {
+    pub(super) fn open(root: &Path) -> Result<Self, StoreError> {
+        for folder in FOLDERS {
+            FileSystem.create_folder(&root.join(folder))?;
+        }
+        FileSystem.sync_folder(root)?;
+        FileSystem.sync_folder(&root.join(".."))?;
+        let shelf = Self(root.into());
+        for draft in shelf.names("")?.iter().filter(|name| name.ends_with(DRAFT)) {
+            shelf.delete(draft)?;
+        }
+        Ok(shelf)
+    }
+
+    /// Of files and drafts.
+    fn names(&self, folder: &str) -> io::Result<Vec<String>> {
+        let mut names = Vec::new();
+        for path in FileSystem.list(&self.0.join(folder))? {
+            let name = path.strip_prefix(&self.0).expect("it was listed there").to_string_lossy();
+            if FOLDERS.contains(&&*name) {
+                names.extend(self.names(&name)?);
+            } else {
+                names.push(name.into());
+            }
+        }
+        Ok(names)
+    }
+}
+
+/// Tells a disk that fails from a file that is not what the manifest says.
+fn unreadable(path: &str, error: io::Error) -> StoreError {
+    match error.into() {
+        StoreError::Damaged(why) => damaged(path, why),
+        other => other,
+    }
+}
+
+impl Shelf for Folder {
+    fn put(&self, path: &str, bytes: Bytes) -> Result<(), StoreError> {
+        let mut upload = self.upload(path)?;
+        upload.write(&bytes)?;
+        upload.finish()
+    }
+
+    fn upload(&self, path: &str) -> Result<Box<dyn Upload>, StoreError> {
+        let draft = self.0.join([path, DRAFT].concat());
+        // Even an import is made more slowly than this writes.
+        let file = GentleWriter::new(FileSystem.create(&draft)?, Haste::Leisurely);
+        Ok(Box::new(Draft { file, draft: Some(draft), path: self.0.join(path) }))
+    }
+
+    fn read(&self, path: &str, range: Range<u64>) -> Result<Bytes, StoreError> {
+        let read = || {
+            let file = FileSystem.open(&self.0.join(path))?;
+            if range.start > range.end || range.end > file.bytes()? {
+                return Err(io::ErrorKind::UnexpectedEof.into());
+            }
+            let mut bytes = vec![0; (range.end - range.start) as usize];
+            file.read(range.start, &mut bytes).map(|()| bytes.into())
+        };
+        read().map_err(|error| unreadable(path, error))
+    }
+
+    fn list(&self, folder: &str) -> Result<BTreeMap<String, u64>, StoreError> {
+        let size = |name: &str| FileSystem.open(&self.0.join(name))?.bytes();
+        let files = self.names(folder)?.into_iter().filter(|name| !name.ends_with(DRAFT));
+        files.map(|name| Ok((name.clone(), size(&name)?))).collect()
+    }
+
+    fn delete(&self, path: &str) -> Result<(), StoreError> {
+        Ok(FileSystem.remove(&self.0.join(path))?)
+    }
+}
+
+struct Draft {
+    file: GentleWriter,
+    /// `None` once it has been renamed.
+    draft: Option<PathBuf>,
+    path: PathBuf,
+}
+
+impl Upload for Draft {
+    fn write(&mut self, bytes: &[u8]) -> Result<(), StoreError> {
+        Ok(self.file.write_all(bytes)?)
+    }
+
+    fn finish(mut self: Box<Self>) -> Result<(), StoreError> {
+        self.file.flush()?;
+        FileSystem.rename(self.draft.as_ref().expect("it is finished once"), &self.path)?;
+        self.draft = None;
+        Ok(FileSystem.sync_folder(self.path.parent().expect("it is in the shelf's folder"))?)
+    }
+}
+
+impl Drop for Draft {
+    fn drop(&mut self) {
+        // If this fails, the next opening clears it away.
+        self.draft.take().map(|draft| FileSystem.remove(&draft));
+    }
+}
