@@ -178,7 +178,7 @@ impl Freight {
         link: Option<(&'a str, Entity)>,
         rng: &mut impl Rng,
     ) -> Changes {
-        let mut text = String::with_capacity(512);
+        let mut text = Vec::with_capacity(512);
         let mut spans = Vec::with_capacity(16);
         for column in columns {
             let start = text.len();
@@ -187,9 +187,10 @@ impl Freight {
         }
         if let Some((name, entity)) = link {
             let start = text.len();
-            text.push_str(&entity.key());
+            text.extend(entity.key().as_bytes());
             spans.push((name, start..text.len()));
         }
+        let text = str::from_utf8(&text).expect("the values are ASCII");
         spans.into_iter().map(|(name, span)| (name, Some(ValueRef::String(&text[span])))).collect()
     }
 

@@ -85,8 +85,8 @@ impl Column {
 pub(crate) struct Values {
     bytes: (u32, u32),
     words: Words,
-    carriers: Vec<String>,
-    destinations: Vec<String>,
+    carriers: Vec<Vec<u8>>,
+    destinations: Vec<Vec<u8>>,
 }
 
 impl Values {
@@ -97,10 +97,10 @@ impl Values {
         let mut name = |number: usize| {
             let length = (rng.random_range(bytes.0..=bytes.1) as usize).min(LONGEST_NAME);
             let suffix = format!(" {number}");
-            let mut name = String::new();
+            let mut name = Vec::new();
             words.phrase(length.saturating_sub(suffix.len()), &mut rng, &mut name);
             name[..1].make_ascii_uppercase();
-            name + &suffix
+            [name, suffix.into()].concat()
         };
         let carriers = (0..CARRIERS).map(&mut name).collect();
         let destinations = (0..DESTINATIONS).map(&mut name).collect();
@@ -108,22 +108,32 @@ impl Values {
     }
 
     /// Appends one new value to `text`.
-    pub(crate) fn draw(&self, style: Style, rng: &mut impl Rng, text: &mut String) {
+    pub(crate) fn draw(&self, style: Style, rng: &mut impl Rng, text: &mut Vec<u8>) {
         let bytes = rng.random_range(self.bytes.0..=self.bytes.1) as usize;
         match style {
-            Style::Status => text.push_str(STATUSES[rng.random_range(0..STATUSES.len())]),
-            Style::Carrier => text.push_str(&self.carriers[rng.random_range(0..CARRIERS)]),
+            Style::Status => text.extend(STATUSES[rng.random_range(0..STATUSES.len())].as_bytes()),
+            Style::Carrier => text.extend(&self.carriers[rng.random_range(0..CARRIERS)]),
             Style::Destination => {
-                text.push_str(&self.destinations[rng.random_range(0..DESTINATIONS)]);
+                text.extend(&self.destinations[rng.random_range(0..DESTINATIONS)]);
             }
             Style::Words => self.words.phrase(bytes, rng, text),
-            Style::Pattern(pattern) => {
-                text.extend(pattern.bytes().cycle().take(bytes).map(|mark| match mark {
-                    b'#' => char::from(b'0' + (rng.next_u32() % 10) as u8),
-                    b'@' => char::from(b'A' + (rng.next_u32() % 16) as u8),
-                    literal => char::from(literal),
-                }));
+            Style::Pattern(pattern) => follow(pattern, bytes, rng, text),
+        }
+    }
+}
+
+/// Appends `bytes` of a [`Style::Pattern`].
+fn follow(pattern: &str, mut bytes: usize, rng: &mut impl Rng, text: &mut Vec<u8>) {
+    while bytes > 0 {
+        let (start, part) = (text.len(), &pattern.as_bytes()[..bytes.min(pattern.len())]);
+        text.extend_from_slice(part);
+        for mark in &mut text[start..] {
+            match mark {
+                b'#' => *mark = b'0' + (rng.next_u32() % 10) as u8,
+                b'@' => *mark = b'A' + (rng.next_u32() % 16) as u8,
+                _ => {}
             }
         }
+        bytes -= part.len();
     }
 }

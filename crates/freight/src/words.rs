@@ -17,7 +17,8 @@ const REAL: &str = "tea oil wax dry raw fish rice wine wool tile steel grain pap
 
 #[derive(Clone, Debug)]
 pub(crate) struct Words {
-    by_length: Vec<Vec<CompactString>>,
+    /// Padded, since a copy of a fixed size needs no call and no branch.
+    by_length: Vec<Vec<[u8; LONGEST]>>,
 }
 
 impl Words {
@@ -29,27 +30,30 @@ impl Words {
             (real.chain(std::iter::repeat_with(|| invent(length, &mut rng))))
                 .filter(|word| seen.insert(word.clone()))
                 .take(OF_EACH_LENGTH)
+                .map(|word| std::array::from_fn(|at| word.as_bytes().get(at).copied().unwrap_or(0)))
                 .collect()
         };
         Self { by_length: (SHORTEST..=LONGEST).map(of_length).collect() }
     }
 
     /// Appends words that take exactly `bytes`, or one shortest word if that is longer.
-    pub(crate) fn phrase(&self, bytes: usize, rng: &mut impl Rng, text: &mut String) {
+    pub(crate) fn phrase(&self, bytes: usize, rng: &mut impl Rng, text: &mut Vec<u8>) {
         let mut left = bytes.max(SHORTEST);
         while left > LONGEST {
             let length = rng.random_range(SHORTEST..=LONGEST.min(left - 1 - SHORTEST));
-            text.push_str(self.word(length, rng));
-            text.push(' ');
+            self.word(length, rng, text);
+            text.push(b' ');
             left -= length + 1;
         }
-        text.push_str(self.word(left, rng));
+        self.word(left, rng, text);
     }
 
     /// Squaring an even draw makes the first words common and the last rare, as in real text.
-    fn word(&self, length: usize, rng: &mut impl Rng) -> &str {
+    fn word(&self, length: usize, rng: &mut impl Rng, text: &mut Vec<u8>) {
         let even = (rng.next_u32() >> 16) as u64;
-        &self.by_length[length - SHORTEST][((even * even * OF_EACH_LENGTH as u64) >> 32) as usize]
+        let (nth, end) = ((even * even * OF_EACH_LENGTH as u64) >> 32, text.len() + length);
+        text.extend_from_slice(&self.by_length[length - SHORTEST][nth as usize]);
+        text.truncate(end);
     }
 }
 

@@ -111,3 +111,13 @@ fn popularity_is_skewed_and_reaches_every_number() {
     let top = (0..10_000).filter(|_| popularity.draw(&mut rng) == popularity.ranked(1)).count();
     assert!((1_150..1_450).contains(&top), "{top}");
 }
+
+/// Copies of a shard that were imported by different builds must agree.
+#[test]
+fn what_a_recipe_makes_never_changes() {
+    let made = |value_bytes| {
+        let freight = Freight::new(Recipe { value_bytes, ..Recipe::new(7, 1_000, 50) }).unwrap();
+        meridian_model::codec::fingerprint(&Vec::from_iter(freight.entities(Buckets::ALL, None)))
+    };
+    assert_eq!([(8, 40), (1, 300)].map(made), [1882711918475258191, 13686880860229716766]);
+}
