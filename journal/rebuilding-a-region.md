@@ -66,4 +66,4 @@ the merger.
 over up to a checkpoint interval of its writes; we have not measured that pause at peak load. A
 testament over 8 MB is not shipped, so that work then recurs at every trim. A holder that was away for
 longer than the log is kept knows the positions of only the last 256 runs that it skipped; if it is the
-one that answers, an older resend may get `too_old`, though it never runs twice.
+one that answers, the rest must be [claimed from another](request-ids.md).

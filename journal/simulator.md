@@ -74,9 +74,7 @@ for it, on a seed that passes without it. When they were planted, none took more
 | Transactions expired needlessly just after an election, because a new leader's first fold repeats the old time. | c8ccc63 |
 | A late echo, and a late bulletin, each made a cut-off region take transactions again. | e26ecce, 0e33d38 |
 
-The third is narrowed and not closed. Replicas hand on each region's last 256 runs. One that missed
-the position of an older write, and is not sent a Raft snapshot, would still answer `too_old`. It
-would not run the write again. No seed has reached that.
+The third was at first only narrowed; [request-ids.md](request-ids.md) says how it was closed.
 
 ## What it does not cover
 

@@ -28,12 +28,35 @@ const SMALL_BYTES: usize = 1 << 10;
 /// this much.
 const RECENT_BYTES: usize = 512 << 20;
 
+/// Nearly every transaction commits, and is then remembered in a few bytes.
 #[derive(Debug, Serialize, Deserialize)]
-struct Ending(Result<Outcome, Denial>);
+enum Ending {
+    Committed(Position),
+    Other(Box<Result<Outcome, Denial>>),
+}
+
+impl Ending {
+    fn of(result: &Result<Outcome, Denial>) -> Self {
+        match result {
+            Ok(Outcome::Committed { position }) => Self::Committed(*position),
+            other => Self::Other(Box::new(other.clone())),
+        }
+    }
+
+    fn result(&self) -> Result<Outcome, Denial> {
+        match self {
+            Self::Committed(position) => Ok(Outcome::Committed { position: *position }),
+            Self::Other(result) => (**result).clone(),
+        }
+    }
+}
 
 impl Weighed for Ending {
     fn weight(&self) -> usize {
-        96 + codec::encoded_len(&self.0)
+        match self {
+            Self::Committed(_) => 24,
+            Self::Other(result) => 120 + codec::encoded_len(result),
+        }
     }
 }
 
@@ -100,6 +123,7 @@ impl Judge {
         let mut touches = VecDeque::from(touches);
         self.recent.forget_through(horizon.position);
         self.lasting.closings.pass(&layout);
+        self.lasting.sessions.sweep(layout.time);
         let mut ruling = Ruling { layout, horizon, verdicts: Vec::new(), import: None };
         let mut allowance = Allowance::JUDGE;
         for (at, Case { position, origin, proposal }) in cases.into_iter().enumerate() {
@@ -139,6 +163,7 @@ impl Judge {
     pub fn adopt(&mut self, ruling: &Ruling) {
         self.recall(ruling);
         self.lasting.closings.pass(&ruling.layout);
+        self.lasting.sessions.sweep(ruling.layout.time);
         if ruling.import.is_some() {
             self.lasting.imported.clone_from(&ruling.import);
         }
@@ -185,7 +210,7 @@ impl Judge {
             Err(_) => false,
         };
         if is_first_ending {
-            sessions.remember(time, &verdict.stamp, Ending(verdict.result.clone()));
+            sessions.remember(time, &verdict.stamp, Ending::of(&verdict.result));
         }
     }
 
@@ -199,9 +224,9 @@ impl Judge {
     fn decide(&self, hearing: Hearing<'_>, stamp: &Stamp, motion: &Motion) -> Decision {
         // The id comes first: a resend would otherwise conflict with its own first copy.
         match self.lasting.sessions.recall(stamp) {
-            Memory::Seen(Ending(first)) => return Ok((first.clone()?, Vec::new())),
+            Memory::Seen(first) => return Ok((first.result()?, Vec::new())),
             Memory::TooOld => return Err(Denial::TooOld),
-            Memory::Full => return Err(Denial::Overloaded),
+            Memory::Full => return Err(Denial::Deferred),
             Memory::New => {}
         }
         match motion {

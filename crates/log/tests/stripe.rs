@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
-use meridian_log::StripeLog;
+use meridian_log::{StripeLog, testament};
 use meridian_model::api::{Ack, Stamp};
 use meridian_model::{
     BatchNumber, BlockId, Index, Instant, Lane, Origin, Peer, Position, Region, RequestId, Stripe,
@@ -29,6 +29,7 @@ struct Leader {
     log: StripeLog,
     disk: DiskQueue,
     now: Instant,
+    client: u32,
     sequence: u64,
     ticket: Ticket,
 }
@@ -51,6 +52,7 @@ impl Leader {
             log,
             disk: DiskQueue::default(),
             now: Instant::ZERO,
+            client: 0,
             sequence: 0,
             ticket: Ticket(0),
         };
@@ -64,7 +66,7 @@ impl Leader {
     fn write(&mut self, ack: Ack, bytes: usize) {
         self.sequence += 1;
         self.ticket.0 += 1;
-        let id = RequestId { client: "depot".into(), sequence: self.sequence };
+        let id = RequestId { client: self.client.to_string().into(), sequence: self.sequence };
         let update = Update {
             stamp: Stamp { id, settled_below: 0 },
             entity: "shipment/1".into(),
@@ -144,4 +146,59 @@ fn resends_cannot_fill_the_memory_with_callers() {
         leader.write(Ack::Regional, 8);
     }
     assert_eq!((leader.log.waiting(), leader.answers().len()), (200_000, 100));
+}
+
+/// Two replicas commit the same two writes. One never sees the share that places the first.
+#[test]
+fn a_replica_that_missed_a_position_fetches_it_and_never_says_too_old() {
+    let [mut present, mut absent] = [Leader::elected(), Leader::elected()];
+    for (leader, first_seen) in [(&mut present, 0), (&mut absent, 1)] {
+        for (at, first) in [7, 9].map(Position).into_iter().enumerate() {
+            let from = leader.log.length();
+            leader.write(Ack::Global, 8);
+            leader.commit();
+            let growth = Growth { stripe: Stripe(0), from, to: leader.log.length() };
+            if at >= first_seen {
+                leader.log.on_placed(&Run { origin: Origin::default(), growth, first });
+            }
+        }
+        leader.answers();
+    }
+    let resend = |leader: &mut Leader| {
+        leader.sequence = 0;
+        leader.write(Ack::Global, 8);
+        leader.answers()
+    };
+    let with_gaps = absent.log.checkpoint(&mut absent.disk);
+    assert!(absent.log.has_gaps());
+    assert_eq!(testament::reach(&with_gaps), BatchNumber::ZERO, "it would replace a better one");
+    assert_eq!(resend(&mut absent), [Err(Denial::Deferred)]);
+
+    absent.log.fill_gaps(&present.log.checkpoint(&mut present.disk));
+    assert_eq!(resend(&mut absent), [Ok(Receipt::Global(Position(7)))]);
+    absent.log.checkpoint(&mut absent.disk);
+    assert!(!absent.log.has_gaps());
+}
+
+#[test]
+fn a_stripe_filled_by_clients_that_each_came_once_has_room_again_when_they_are_forgotten() {
+    let mut leader = Leader::elected();
+    let newcomer_is_turned_away = |leader: &mut Leader| {
+        for _ in 0..5_000 {
+            leader.client += 1;
+            leader.write(Ack::Regional, 0);
+        }
+        let is_turned_away = leader.answers().contains(&Err(Denial::Deferred));
+        leader.commit();
+        leader.log.on_sealed(BlockId::default(), leader.log.length());
+        is_turned_away
+    };
+    while !newcomer_is_turned_away(&mut leader) {}
+    for (minutes, is_turned_away) in [(30, true), (7, false)] {
+        for _ in 0..minutes * 60 {
+            leader.now = leader.now + Duration::from_millis(950);
+            leader.commit();
+        }
+        assert_eq!(newcomer_is_turned_away(&mut leader), is_turned_away);
+    }
 }

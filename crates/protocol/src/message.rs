@@ -88,7 +88,8 @@ pub enum Message {
     /// What a stripe remembers of its requests, for the day that its region is destroyed. Its
     /// leader leaves it with the other regions' replicas, and they answer a `Claim` with it.
     Testament(Origin, Bytes),
-    /// A blank replica of a rebuilt region asks for the testament of this closed log.
+    /// A replica asks for a testament of its own region's log: of a closed one, to start from; or
+    /// of the open one, for positions that it missed.
     Claim(Origin),
 }
 
@@ -114,7 +115,8 @@ pub struct Ticket(pub u64);
 pub enum Denial {
     NotLeader,
     Overloaded,
-    /// Its fold had cost too much already. A later one may have room.
+    /// This request must wait, though others need not: its fold had cost too much already, or there
+    /// is no room to remember its id, or its first position has to be fetched.
     Deferred,
     /// Its id has been forgotten, so it may be a resend.
     TooOld,

@@ -21,5 +21,5 @@ pub use group::{Group, GroupConfig, is_quorum};
 pub use mirror::Mirror;
 pub use publisher::{Publisher, Reel};
 pub use retention::Retention;
-pub use sessions::{Memory, Sessions, Weighed};
+pub use sessions::{Memory, SESSIONS_BYTES, Sessions, Weighed};
 pub use tape::{Decided, Tape};

@@ -25,6 +25,8 @@ pub struct Budget {
     pub tail_bytes: usize,
     /// How often state is written down, and the log trimmed.
     pub checkpoint_every: Duration,
+    /// Of each region's runs, how many a stripe replica keeps for those that skip their shares.
+    pub last_runs: usize,
     /// Verdicts depend on it, so it is the same for every role, and only the simulator changes it.
     pub reach: Reach,
 }
@@ -36,6 +38,8 @@ impl Default for Budget {
             refuse_bytes: 6 << 30,
             tail_bytes: 4 << 20,
             checkpoint_every: Duration::from_secs(10),
+            // About a second's at peak: more than can be on their way when a region fails.
+            last_runs: 256,
             reach: Reach::default(),
         }
     }
@@ -71,6 +75,7 @@ impl Budget {
             refuse_bytes: 16 << 20,
             tail_bytes: 1 << 10,
             checkpoint_every: Duration::from_millis(400),
+            last_runs: 1,
             reach: Reach { time: Duration::from_millis(1_200), weight: 256 << 10 },
         }
     }

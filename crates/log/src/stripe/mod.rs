@@ -26,6 +26,8 @@ use self::places::{Place, Places};
 
 /// The least time between batches.
 const PACE: Duration = Duration::from_millis(8);
+/// Sessions are forgotten by log time. So while they leave no room, it is kept going with no writes.
+const IDLE_PACE: Duration = Duration::from_secs(5);
 const UNCOMMITTED_BATCHES: u64 = 4;
 const BATCH_BYTES: usize = 1 << 20;
 /// Writes beyond this, waiting for a batch, are refused.
@@ -55,18 +57,27 @@ impl State {
         self.length.bytes += data.len() as u64;
         self.length.turnovers += u64::from(data.is_empty());
         self.time = batch.time.max(self.time);
+        self.sessions.sweep(self.time);
         for Update { stamp, .. } in &batch.updates {
             self.length.writes += 1;
             remember(&mut self.sessions, self.time, stamp, Place::Regional(self.length.writes));
         }
     }
 
-    fn settle(&mut self, places: &Places) {
-        for place in self.sessions.endings_mut() {
-            *place = places.refine(*place).unwrap_or(*place);
+    /// Gives the sessions their positions. Returns whether it had them all.
+    fn settle(&mut self, places: &Places) -> bool {
+        let mut is_whole = true;
+        for (_, _, place) in self.sessions.endings_mut() {
+            let refined = places.refine(*place);
+            is_whole &= refined.is_some();
+            *place = refined.unwrap_or(*place);
         }
-        let placed = min_by_key(places.placed(), self.length, |length| length.batches);
-        self.settled = max_by_key(placed, self.settled, |length| length.batches);
+        // A testament with gaps must not take the place of one without.
+        if is_whole {
+            let placed = min_by_key(places.placed(), self.length, |length| length.batches);
+            self.settled = max_by_key(placed, self.settled, |length| length.batches);
+        }
+        is_whole
     }
 }
 
@@ -90,13 +101,15 @@ pub struct StripeLog {
     acks: Acks,
     /// How many of its bytes this replica has heard to be in blocks.
     sealed_bytes: u64,
+    has_gaps: bool,
     lead: Option<Lead>,
 }
 
 impl StripeLog {
     pub fn new(group: Group) -> Self {
         let (state, places, acks) = Default::default();
-        let mut log = Self { group, state, places, acks, sealed_bytes: 0, lead: None };
+        let mut log =
+            Self { group, state, places, acks, sealed_bytes: 0, has_gaps: false, lead: None };
         log.apply();
         log
     }
@@ -190,11 +203,29 @@ impl StripeLog {
     /// Writes down the sessions, with every position learned so far. The runs that gave those
     /// positions are then not needed again. Returns what it wrote, which is a [`testament`].
     pub fn checkpoint(&mut self, disk: &mut DiskQueue) -> Bytes {
-        self.state.settle(&self.places);
+        self.has_gaps = !self.state.settle(&self.places);
         self.places.forget_through(self.state.length.writes);
         let state = codec::encode(&self.state);
         self.group.checkpoint(self.state.length.batches.into(), state.clone(), disk);
         state
+    }
+
+    /// Whether, as of its last checkpoint, it remembers requests and not their positions. It then
+    /// skipped their shares, having been away for longer than the log is kept.
+    pub fn has_gaps(&self) -> bool {
+        self.has_gaps
+    }
+
+    /// Takes the positions that it lacks from anybody's [`testament`] of this log.
+    pub fn fill_gaps(&mut self, testament: &[u8]) {
+        let Ok(theirs) = codec::decode::<State>(testament) else { return };
+        for (client, sequence, place) in self.state.sessions.endings_mut() {
+            if matches!(*place, Place::Regional(offset) if offset <= theirs.length.writes)
+                && let Some(known @ Place::Global(_)) = theirs.sessions.ending(client, sequence)
+            {
+                *place = *known;
+            }
+        }
     }
 
     /// Gives up a log that has been closed, and is a blank replica of the next.
@@ -225,9 +256,9 @@ impl StripeLog {
             return Ok(Place::Regional(*offset));
         }
         match self.state.sessions.recall(&update.stamp) {
-            Memory::Seen(place) => self.places.refine(*place).ok_or(Denial::TooOld),
+            Memory::Seen(place) => self.places.refine(*place).ok_or(Denial::Deferred),
             Memory::TooOld => Err(Denial::TooOld),
-            Memory::Full => Err(Denial::Overloaded),
+            Memory::Full => Err(Denial::Deferred),
             Memory::New if full || lead.queue_bytes >= QUEUE_BYTES => Err(Denial::Overloaded),
             Memory::New => {
                 lead.taken += 1;
@@ -257,9 +288,9 @@ impl StripeLog {
 
     fn next_batch(&self) -> Instant {
         match &self.lead {
-            Some(lead) if !lead.queue.is_empty() && self.group.has_room(UNCOMMITTED_BATCHES) => {
-                lead.batched_at + PACE
-            }
+            _ if !self.group.has_room(UNCOMMITTED_BATCHES) => Instant::NEVER,
+            Some(lead) if !lead.queue.is_empty() => lead.batched_at + PACE,
+            Some(lead) if self.state.sessions.is_tight() => lead.batched_at + IDLE_PACE,
             _ => Instant::NEVER,
         }
     }

@@ -1,5 +1,6 @@
 //! A stripe replica's part in rebuilding a region: it keeps the other regions' testaments, cuts a
 //! closed log back, and in the rebuilt region claims the testament that its new log starts from.
+//! A replica that has missed the positions of its own region's writes claims one too.
 //!
 //! **A copy's testament is never older than its first batch,** so it can always be brought up to a
 //! closing. Usually its origin has sent a newer one by the time that the batches are trimmed.
@@ -80,6 +81,8 @@ impl StripeReplica {
             }
         } else if let Some(closing) = self.unclaimed() {
             self.batches.log.inherit(closing.length(self.stripe), &testament, now, &mut self.disk);
+        } else if log.region == self.me.region() && self.batches.log.has_gaps() {
+            self.batches.log.fill_gaps(&testament);
         }
     }
 
@@ -113,20 +116,46 @@ impl StripeReplica {
         self.succession.next_claim = now + CLAIM_PATIENCE;
     }
 
-    /// Answers only once it has fed the whole of the closed log, and so knows its positions.
-    pub(super) fn on_claim(&mut self, from: Peer, log: Origin, effects: &mut Vec<Effect>) {
-        let closing = self.succession.closing(log).filter(|_| log.region == from.region());
-        let Some(closing) = closing.filter(|closing| closing.position <= self.fed.position) else {
+    /// Asks another replica at each checkpoint, those abroad first, until it has no gaps.
+    pub(super) fn claim_positions(&mut self, effects: &mut Vec<Effect>) {
+        if !self.batches.log.has_gaps() {
             return;
-        };
-        let end = closing.length(self.stripe).batches;
-        self.extend_testament(log.region, end);
-        if let Some(mirror) = &self.batches.mirrors[log.region.index()]
-            && self.testament_reach(log.region) == Some(end)
+        }
+        let home = self.me.region();
+        let all = replicas(&self.cluster, self.stripe, Lane(0));
+        let neighbours = all.filter(|peer| peer.region() == home && *peer != self.me);
+        let holders: Vec<Peer> = self.abroad().chain(neighbours).collect();
+        if let Some(turn) = self.succession.claims.checked_rem(holders.len()) {
+            effects.send(holders[turn], Message::Claim(self.batches.origin(home)));
+        }
+        self.succession.claims += 1;
+    }
+
+    pub(super) fn on_claim(&mut self, from: Peer, log: Origin, effects: &mut Vec<Effect>) {
+        if log.region == from.region()
+            && let Some(testament) = self.testament_for(log)
         {
-            let testament = Bytes::copy_from_slice(testament_in(&mirror.tape));
             effects.send(from, Message::Testament(log, testament));
         }
+    }
+
+    /// Of a closed log, only once it has fed the whole, and so knows its positions.
+    fn testament_for(&mut self, log: Origin) -> Option<Bytes> {
+        let closing = self.succession.closing(log);
+        if closing.is_none() && log.region == self.me.region() {
+            return Some(self.batches.log.checkpoint(&mut self.disk));
+        }
+        let end = match closing {
+            Some(closing) if closing.position > self.fed.position => return None,
+            Some(closing) => closing.length(self.stripe).batches,
+            None => {
+                self.milestones.runs_through(self.fed.fold, log.region).last()?.growth.to.batches
+            }
+        };
+        let is_open = closing.is_none();
+        self.extend_testament(log.region, end);
+        let testament = testament_in(&self.batches.mirrors[log.region.index()].as_ref()?.tape);
+        (is_open || testament::reach(testament) == end).then(|| Bytes::copy_from_slice(testament))
     }
 
     /// The closing that this replica's own log starts from, while it lacks the testament.

@@ -12,13 +12,11 @@ use super::{StripeReplica, stores};
 
 /// Past this many, every other milestone is dropped.
 const MILESTONES: usize = 1_024;
-/// About a second of one region's runs at peak: more than can be on their way when it fails.
-const LAST_RUNS: usize = 256;
-/// More are kept while their region's testament lacks them. Past this many, it is made to take them.
+/// Runs are kept while their region's testament lacks them. Past this many, it is made to take them.
 const UNTESTIFIED_RUNS: usize = 8_192;
 
 /// One region's latest runs, each with its fold. A replica that was away for longer than the log
-/// is kept learns from these where its last writes went, and so can still answer their resends.
+/// is kept learns from these where its last writes went. For older ones it claims a testament.
 type LastRuns = VecDeque<(FoldNumber, Run)>;
 
 /// A point at which all the tapes can be cut together.
@@ -84,11 +82,11 @@ impl Milestones {
         }
     }
 
-    /// Drops a region's older runs, as far as they lie within the batches through `settled`.
-    fn forget_runs(&mut self, region: Region, settled: BatchNumber) {
+    /// Drops a region's runs before the last `kept`, as far as they lie within `settled` batches.
+    fn forget_runs(&mut self, region: Region, settled: BatchNumber, kept: usize) {
         let last = self.last_runs.entry(region).or_default();
         let settled = last.partition_point(|(_, run)| run.growth.to.batches <= settled);
-        last.drain(..settled.min(last.len().saturating_sub(LAST_RUNS)));
+        last.drain(..settled.min(last.len().saturating_sub(kept)));
     }
 
     fn add(&mut self, fold: FoldNumber, shares: &mut Tape, disk: &mut DiskQueue) {
@@ -126,6 +124,7 @@ impl StripeReplica {
         self.next_upkeep =
             now + self.budget.checkpoint_interval(testament.len(), self.disk_bytes());
         self.bequeath(&testament, effects);
+        self.claim_positions(effects);
         let saved = Mark { fold: self.shares.tape.synced().into(), ..Mark::default() };
         for lane in self.cluster.lanes() {
             effects.send(Peer::Hub { region: self.me.region(), lane }, Message::Saved(saved));
@@ -153,7 +152,7 @@ impl StripeReplica {
             let base = self.batches.of(region).base().into();
             // Runs whose batches are gone are of no use to a testament.
             let reach = self.testament_reach(region).filter(|reach| *reach >= base);
-            self.milestones.forget_runs(region, reach.unwrap_or(fed));
+            self.milestones.forget_runs(region, reach.unwrap_or(fed), self.budget.last_runs);
         }
     }
 

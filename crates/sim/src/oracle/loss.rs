@@ -26,6 +26,10 @@ impl Oracle {
         }
     }
 
+    pub(crate) fn is_open(&self, log: Origin) -> bool {
+        log == self.log.origin(log.region)
+    }
+
     pub(crate) fn is_yet_to_open(&self, log: Origin) -> bool {
         log > self.log.origin(log.region)
     }

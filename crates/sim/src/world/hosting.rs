@@ -137,6 +137,9 @@ impl World {
         {
             return;
         }
+        if matches!(message, Message::Claim(log) if self.oracle.is_open(log)) {
+            self.tally.note("recovery: positions claimed");
+        }
         if self.dice.chance(ENCODED) {
             let bytes = codec::encode(&message);
             self.trace.absorb(now, &bytes);

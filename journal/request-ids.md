@@ -1,0 +1,43 @@
+# Keeping request ids when memory is short, or a replica was away
+
+A resend must get its first answer for 30 minutes, unless its client has moved far on. We knew of two ways
+in which it got `too_old` sooner, and found a third fault while closing them. Nothing ever ran twice.
+
+## A replica that skipped the shares
+
+A stripe remembers each request by its offset, and learns the position from a share. One that was away for
+longer than the log is kept skips shares, and was handed only its region's last 256 runs.
+
+- *Keep every run for 35 minutes.* By arithmetic that is half a million for each region, in every checkpoint.
+- *Send the table with every rebase.* The source may be in any region, or have gaps of its own.
+- *Chosen: claim it when there is a gap.* The other regions already keep the whole table, as a
+  [testament](rebuilding-a-region.md). A replica that finds a gap at a checkpoint claims one from each of the
+  other eight in turn, until it has none. Meanwhile the resend waits, and its caller may be told `unknown`.
+
+A checkpoint with gaps also used to be sent abroad, where it replaced the testament that could have filled
+them. It now speaks only as far as the last one without. The simulator keeps one run instead of 256, so that
+it gets here: 4 of 500 seeds did.
+
+## A table that is full
+
+It refused new clients, but let old ones in by forgetting: a client might be left with eight writes, or with
+one verdict. Now an id goes early only when its client has settled it or made 64 later requests, and whatever
+does not fit waits. There are three limits, so that careless clients cannot lock out the rest.
+
+| the table's size | who must wait |
+|---|---|
+| 96 MiB | a client that never says what is settled, if it would add to the table |
+| 112 MiB | any request that adds to the table, and all of that client's |
+| 128 MiB | everybody |
+
+Every id for 30 minutes is out of reach: the peak makes 450 million. But 39,000 clients that never settle
+anything fit with 64 each, since a commit now weighs 24 bytes and not 100. Clients that each come once fill the
+first limit at 466,000, which is 220 new names a second for one stripe or for the judges.
+
+One client's waiting used to make its gateway refuse everybody for 100 ms. It now holds up nobody else.
+
+## A table that stayed full
+
+Silent clients were dropped only when a request was remembered. A table full of clients that each came once
+refused everything, and so never dropped any. It is now swept at every step of the log, and a stripe whose
+table is tight writes an empty batch every five seconds to keep its time moving.
