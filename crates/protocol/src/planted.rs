@@ -33,6 +33,8 @@ pub enum Bug {
     SkipRestocking,
     /// A rebuild closes an epoch that another may be about to found.
     CloseUnabandoned,
+    /// A group of old disks elects a leader, though other regions have more of its log.
+    IgnoreCopies,
 }
 
 #[cfg(feature = "planted-bugs")]

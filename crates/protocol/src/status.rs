@@ -25,6 +25,8 @@ pub struct GroupStatus {
     pub standing: Standing,
     /// It has obeyed [`crate::Order::Abandon`] for this epoch.
     pub abandoned: bool,
+    /// Another region has copied records of this group that this replica lacks.
+    pub outrun: bool,
     pub term: u64,
     pub leader: Option<Peer>,
     /// The records through here have been trimmed.
@@ -150,6 +152,10 @@ impl Status {
     /// What keeps the role from its full duties, as the end of a sentence about it.
     pub fn trouble(&self) -> Option<&'static str> {
         let in_group = |group: &GroupStatus| match (group.standing, group.leader) {
+            (Standing::Unvouched, None) if group.outrun => Some(
+                "has less of its region's log than another region has; if its whole group stays \
+                 so, their disks are old copies: empty the region's folders, and rebuild it",
+            ),
             (Standing::Blank, _) => Some("has an empty disk, and no vote until it has caught up"),
             (Standing::Unvouched, _) => Some("has restarted, and is not yet vouched for"),
             (Standing::Vouched, None) => Some("knows of no leader"),

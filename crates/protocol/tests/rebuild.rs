@@ -24,6 +24,7 @@ fn status(peer: Peer, epoch: Epoch, leader: Peer) -> Option<(Peer, Status)> {
         epoch,
         standing,
         abandoned: true,
+        outrun: false,
         term: 0,
         leader,
         base,

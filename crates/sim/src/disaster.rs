@@ -10,8 +10,9 @@ use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use meridian_model::{Peer, Region, Stripe};
+use meridian_model::{Lane, Peer, Region, Stripe};
 use meridian_protocol::rebuild::{Rebuild, Roll, Step};
+use meridian_protocol::status::Status;
 
 use crate::clients::{self, probe};
 use crate::dice::Dice;
@@ -27,6 +28,8 @@ const OPERATOR_PACE: Duration = Duration::from_millis(50);
 const OPERATOR_STEPS: u64 = 100;
 /// How long a wiped replica is given to claim that it has caught up, without the records to do so.
 const TEMPTATION: Duration = Duration::from_millis(1_500);
+/// How long a region is down while it is restored, and then how long it is left to run.
+const RESTORING: Duration = Duration::from_secs(3);
 
 struct Disaster {
     sim: Sim,
@@ -112,6 +115,44 @@ pub(crate) async fn erosion(sim: &Sim) -> Vec<Handle> {
     let mut disaster = Disaster { sim: sim.clone(), nemesis, dice, absent: Rc::default() };
     disaster.destroy(victim, region).await;
     abroad.iter().for_each(|peer| sim.world().starve(*peer, None));
+    disaster.rebuild(region).await;
+    disaster.await_recovery().await;
+    sim.world().await_within("the clients to finish", LOAD + CONVERGENCE);
+    tasks
+}
+
+/// A region comes back from backups that are older than what the others have of its log. It must do
+/// no harm, and say what is wrong. The operator then does as it says.
+pub(crate) async fn restoration(sim: &Sim) -> Vec<Handle> {
+    let (nemesis, mut dice, cluster) = (Nemesis::new(sim), sim.dice(), &sim.plan.cluster);
+    let tasks = clients::start(sim, sim.now() + LOAD);
+    sim.world().await_within("a region to be rebuilt", LOAD * 2 + CONVERGENCE);
+    let victim = nemesis.choose_victim();
+    let region = regions_of_nodes(cluster)[victim];
+    let peers = nemesis.peers(Scope::Region, victim);
+    let replicas: Vec<Peer> = peers.iter().copied().filter(|peer| peer.lane().is_some()).collect();
+    sim.sleep(dice.millis(300..=2_000)).await;
+    let backups: Vec<_> = peers.iter().map(|peer| (*peer, sim.world().back_up(*peer))).collect();
+    // Each restart is vouched for, so even an idle group's log then grows.
+    for peer in replicas.iter().filter(|peer| peer.lane() == Some(Lane(0))) {
+        sim.world().crash(*peer);
+        sim.world().restart(*peer);
+    }
+    let mut disaster = Disaster { sim: sim.clone(), nemesis, dice, absent: Rc::default() };
+    disaster.await_recovery().await;
+    for (peer, backup) in backups {
+        sim.world().crash(peer);
+        sim.world().swap_disk(peer, backup);
+    }
+    sim.sleep(RESTORING).await;
+    peers.iter().for_each(|peer| sim.world().restart(*peer));
+    sim.sleep(RESTORING).await;
+    for peer in replicas {
+        let trouble = sim.world().status(peer).and_then(Status::trouble);
+        assert!(trouble.is_some_and(|it| it.contains("rebuild")), "{peer} is old, and {trouble:?}");
+    }
+    sim.world().tally.note("rebuild: old disks stood still");
+    disaster.destroy(victim, region).await;
     disaster.rebuild(region).await;
     disaster.await_recovery().await;
     sim.world().await_within("the clients to finish", LOAD + CONVERGENCE);

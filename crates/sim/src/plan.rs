@@ -67,6 +67,8 @@ pub(crate) enum Scenario {
     Disaster { faults: Vec<Fault> },
     /// The same, just after the only other copies of its log have been wiped in turn.
     Erosion,
+    /// The same, after all its disks were restored from backups, which no promise covers.
+    Restoration,
 }
 
 impl Plan {
@@ -115,8 +117,12 @@ impl Plan {
             (plan.weather, plan.cramped) = (draw_weather(dice, false), false);
         }
         plan.habits.extend([Habit::Write(Ack::Regional), Habit::Resend, Habit::Read]);
-        let erodes = faults.is_empty() && plan.cluster.lanes().len() > 1 && dice.chance(0.3);
-        let scenario = if erodes { Scenario::Erosion } else { Scenario::Disaster { faults } };
+        let is_plain = faults.is_empty() && plan.cluster.lanes().len() > 1;
+        let scenario = match dice.below(10) {
+            0..=2 if is_plain => Scenario::Erosion,
+            3 if is_plain => Scenario::Restoration,
+            _ => Scenario::Disaster { faults },
+        };
         Self { scenario, ..plan }
     }
 

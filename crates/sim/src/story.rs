@@ -36,6 +36,7 @@ pub(crate) async fn tell(sim: Sim, figures: Rc<RefCell<Figures>>) {
         Scenario::Rush(rush) => rush::tell(&sim, rush, figures).await,
         Scenario::Disaster { faults } => disaster::tell(&sim, &faults).await,
         Scenario::Erosion => disaster::erosion(&sim).await,
+        Scenario::Restoration => disaster::restoration(&sim).await,
     };
     sim.join(&tasks).await;
     sim.world().network.weather = Weather::default();

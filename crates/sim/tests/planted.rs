@@ -88,3 +88,8 @@ fn a_wiped_replica_called_caught_up_without_the_other_regions_batches() {
 fn a_rebuild_that_closes_what_another_has_founded() {
     assert_caught_from(DISASTERS, Bug::CloseUnabandoned, "for no good reason");
 }
+
+#[test]
+fn a_region_of_old_disks_that_goes_on() {
+    assert_caught_from(DISASTERS, Bug::IgnoreCopies, "one order");
+}

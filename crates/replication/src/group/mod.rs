@@ -94,6 +94,8 @@ pub struct Group {
     /// It will not found this epoch. Nor will a later boot, since an order to found one names a
     /// boot from before the epoch began.
     abandoned: bool,
+    /// The furthest that a copy of the tape in another region is known to go.
+    copied: Index,
     lead: Option<lead::Lead>,
     announced: Option<Holding>,
 }
@@ -150,6 +152,7 @@ impl Group {
             voucher: None,
             enrolling: None,
             abandoned: false,
+            copied: Index::ZERO,
             lead: None,
             announced: None,
         }
@@ -198,6 +201,7 @@ impl Group {
             epoch: self.epoch(),
             standing: self.standing,
             abandoned: self.abandoned,
+            outrun: self.is_outrun(),
             term: self.term(),
             leader: self.leader(),
             base: self.tape().base(),
@@ -257,6 +261,7 @@ impl Group {
     ) {
         self.admit(gate);
         self.keep_time(now);
+        self.stand_down_if_outrun();
         self.oversee(now);
         self.flush(disk, effects);
         self.oversee(now);

@@ -181,6 +181,10 @@ impl Hub {
         let is_local = from.region() == self.me.region();
         let own_epoch = self.logs.sequencer.group.epoch();
         match (from, message) {
+            // If all of a region's disks are old, their votes could lose a committed fold.
+            (_, Message::Raft(TapeId::Folds, _))
+                if self.merger.group.standing() == Standing::Unvouched
+                    && self.logs.sequencer.group.is_outrun() => {}
             (_, Message::Raft(TapeId::Folds, raft)) => {
                 self.merger.group.receive(now, from, raft, effects);
             }
@@ -236,6 +240,9 @@ impl Hub {
     fn on_offers(&mut self, now: Instant, from: Peer, leads: bool, offers: &[Offer]) {
         for mirror in self.logs.mirrors.iter_mut().flatten() {
             mirror.follower.offered(now, from, leads, offers);
+        }
+        if from.region() != self.me.region() {
+            self.logs.sequencer.group.on_offers_from_abroad(offers);
         }
         self.court.offered(now, from, offers);
         let mine = self.logs.sequencer.group.decided().offer();

@@ -265,6 +265,9 @@ impl StripeReplica {
         for mirror in self.batches.mirrors.iter_mut().flatten() {
             mirror.follower.offered(now, from, leads, offers);
         }
+        if from.region() != self.me.region() {
+            self.batches.log.group.on_offers_from_abroad(offers);
+        }
         self.reports.heard(now, from, leads);
         if let Some(feed) = offers.iter().find(|offer| offer.tape == TapeId::Feed) {
             self.retention.heard(now, from, feed.head.into());
