@@ -27,6 +27,8 @@ const SETTLING: Duration = Duration::from_secs(30);
 const IMPORT_ATTEMPTS: u32 = 10;
 /// Open files that a run needs beside one for each client.
 const OTHER_FILES: u64 = 256;
+const IN_MEMORY: &str = "the nodes' disks were in memory, where a sync costs nothing: every wait \
+    is shorter than it would be on a real disk";
 
 pub struct Options {
     /// A founded, empty cluster to use. Without one, the run starts its own.
@@ -63,6 +65,7 @@ pub async fn run(plan: Plan, options: Options) -> Result<Report> {
         crashes.fold(error, anyhow::Error::context)
     })?;
     trial.spool.finish().context("cannot write the record")?;
+    let flattered = local.is_some() && site::is_memory(dir.path());
     drop(local);
 
     Stage::announce("checking every answer");
@@ -76,7 +79,9 @@ pub async fn run(plan: Plan, options: Options) -> Result<Report> {
             destroyed: &destroyed,
         };
         let checked = meridian_checker::check(Record::load(&[path])?, &setup);
-        Ok(Report::new(&plan, &cluster, measured, checked))
+        let mut report = Report::new(&plan, &cluster, measured, checked);
+        report.notes.extend(flattered.then(|| IN_MEMORY.into()));
+        Ok(report)
     });
     checking.await?
 }

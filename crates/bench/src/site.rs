@@ -13,26 +13,27 @@ use crate::faults;
 use crate::schedule::Operation;
 use crate::workload::Plan;
 
-/// A new folder on a real disk, which is deleted when dropped.
+/// A new folder, which is deleted when dropped. Unless `parent` says where, it is on a real disk.
 pub(crate) fn scratch(parent: Option<&Path>) -> Result<TempDir> {
-    let usual = [std::env::temp_dir(), "/var/tmp".into(), ".".into()];
-    let parents: Vec<PathBuf> = parent.map_or(usual.into(), |parent| vec![parent.into()]);
-    let create =
-        |parent| tempfile::Builder::new().prefix("meridian-bench-").tempdir_in(parent).ok();
-    parents.iter().filter(|parent| !is_memory(parent)).find_map(create).with_context(|| {
-        format!("none of {parents:?} is a writable folder on a real disk; name one with --dir")
+    let create = |parent: &Path| tempfile::TempDir::with_prefix_in("meridian-bench-", parent);
+    if let Some(parent) = parent {
+        return create(parent).with_context(|| format!("cannot make a folder in {parent:?}"));
+    }
+    let usual: [PathBuf; 3] = [std::env::temp_dir(), "/var/tmp".into(), ".".into()];
+    usual.iter().filter(|it| !is_memory(it)).find_map(|it| create(it).ok()).with_context(|| {
+        format!("none of {usual:?} is a writable folder on a real disk; name one with --dir")
     })
 }
 
 /// A sync there costs nothing, which would flatter every figure.
 #[cfg(target_os = "linux")]
-fn is_memory(path: &Path) -> bool {
+pub(crate) fn is_memory(path: &Path) -> bool {
     const TMPFS_MAGIC: u32 = 0x0102_1994;
     rustix::fs::statfs(path).is_ok_and(|disk| disk.f_type as u32 == TMPFS_MAGIC)
 }
 
 #[cfg(not(target_os = "linux"))]
-fn is_memory(_: &Path) -> bool {
+pub(crate) fn is_memory(_: &Path) -> bool {
     false
 }
 
