@@ -1,81 +1,158 @@
-//! A session without HTTP/2 under it, which costs both sides much less.
+//! The Rust client's session: the model's own encoding, with neither HTTP/2 nor protobuf under it.
 //!
-//! The client upgrades an HTTP/1.1 connection. Then each side sends the messages of the gRPC call
-//! `Session`, framed as gRPC frames them: a zero byte, a 32-bit length, and the message.
+//! The client upgrades an HTTP/1.1 connection. Then each side sends frames: the length of a body,
+//! a tag, and the body. An answer has its request's tag. A write's changes cross as the packed
+//! bytes that they are, and nothing is built on the way, so a call costs few allocations.
 
-use bytes::{Buf, BufMut, Bytes, BytesMut};
-use meridian_model::api::Error;
-use prost::Message;
+use std::time::Duration;
+
+use meridian_model::api::{Call, Code, Error, Reply, Request, Response};
+use meridian_model::{Bookmark, codec};
+use postcard::de_flavors::{Flavor, Slice};
+use serde::{Deserialize, Serialize};
+
+use crate::proto::MESSAGE_BYTES;
 
 pub const PATH: &str = "/v1/session";
-/// The value of the `Upgrade` header.
-pub const PROTOCOL: &str = "meridian-session/1";
+/// The value of the `Upgrade` header. Its number rises when a call or an answer changes shape.
+pub const PROTOCOL: &str = "meridian-session/2";
+/// The tag of a ping and of its answer. They have no body.
+pub const PING: u64 = 0;
 
-const HEADER_BYTES: usize = 5;
-/// Requests are joined into one message up to this size.
-const BATCH_BYTES: usize = 8 << 10;
+const HEADER_BYTES: usize = 12;
+/// What decoding one request may take: a step for each text, and for each byte of anything else.
+/// Two bytes can spell a part that takes a hundred in memory, so a limit on bytes is not enough.
+const STEPS: usize = 1 << 19;
 
-pub fn frame(message: &impl Message) -> Vec<u8> {
-    let length = message.encoded_len();
-    let mut framed = Vec::with_capacity(HEADER_BYTES + length);
-    put_header(&mut framed, length);
-    message.encode(&mut framed).expect("a Vec has room for anything");
-    framed
+pub fn put_ping(frames: &mut Vec<u8>) {
+    put(PING, &(), frames);
 }
 
-/// Frames encoded `SessionRequest`s. In protobuf, two of them end to end are one with the
-/// requests of both, so a batch is made without encoding anything again.
-pub fn frame_joined(mut messages: &[Vec<u8>]) -> Vec<u8> {
-    let size = |messages: &[Vec<u8>]| messages.iter().map(Vec::len).sum::<usize>();
-    let mut framed = Vec::with_capacity(HEADER_BYTES + size(messages));
-    while let [first, others @ ..] = messages {
-        let mut length = first.len();
-        let joined = others.iter().take_while(|message| {
-            length += message.len();
-            length <= BATCH_BYTES
-        });
-        let batch;
-        (batch, messages) = messages.split_at(1 + joined.count());
-        put_header(&mut framed, size(batch));
-        batch.iter().for_each(|message| framed.extend_from_slice(message));
+/// Takes the timeout apart from the request, since each send has less of it left. Adds nothing if
+/// the request is too large, as the gateway would end the whole session over it.
+pub fn put_request(
+    tag: u64,
+    request: &Request,
+    timeout: Duration,
+    frames: &mut Vec<u8>,
+) -> Result<(), Error> {
+    let start = frames.len();
+    put(tag, &(&request.call, &request.bookmark, crate::millis(timeout).max(1)), frames);
+    if frames.len() - start > HEADER_BYTES + MESSAGE_BYTES {
+        frames.truncate(start);
+        return Err(Error::invalid(format!("the request is larger than {MESSAGE_BYTES} bytes")));
     }
-    framed
+    Ok(())
 }
 
-fn put_header(framed: &mut Vec<u8>, length: usize) {
-    framed.put_u8(0);
-    framed.put_u32(length as u32);
+pub fn read_request(body: &[u8]) -> Result<Request, Error> {
+    let mut reader = postcard::Deserializer::from_flavor(Rationed(Slice::new(body), STEPS));
+    match (<(Call, Option<Bookmark>, u32)>::deserialize(&mut reader), reader.finalize()) {
+        (Ok((call, bookmark, millis)), Ok([])) => {
+            Ok(Request { call, bookmark, timeout: crate::timeout(Some(millis.into())) })
+        }
+        _ => {
+            Err(Error::invalid("the request is malformed, nests too deeply or has too many parts"))
+        }
+    }
 }
 
-/// Finds the messages in a stream that arrives in arbitrary pieces. Between messages it holds no
-/// memory, so an idle connection has no buffer.
+pub fn put_answer(tag: u64, mut answer: Result<Response, Error>, frames: &mut Vec<u8>) {
+    if let Ok(Response { reply: Reply::Events { entries, .. }, .. }) = &mut answer {
+        entries.iter_mut().for_each(|entry| entry.id = entry.id.take().and_then(|id| id.public()));
+    }
+    put(tag, &answer, frames);
+}
+
+/// An answer that cannot be understood says nothing of what happened, so it is `Unknown`.
+pub fn read_answer(body: &[u8]) -> Result<Response, Error> {
+    codec::decode(body)
+        .unwrap_or_else(|_| Err(Error::new(Code::Unknown, "the gateway's answer is malformed")))
+}
+
+fn put(tag: u64, body: &impl Serialize, frames: &mut Vec<u8>) {
+    let start = frames.len();
+    frames.extend_from_slice(&[0; 4]);
+    frames.extend_from_slice(&tag.to_le_bytes());
+    codec::encode_into(body, frames);
+    let length = u32::try_from(frames.len() - start - HEADER_BYTES).unwrap_or(u32::MAX);
+    frames[start..start + 4].copy_from_slice(&length.to_le_bytes());
+}
+
+/// Bytes that end early, once so many steps have been taken through them.
+struct Rationed<'a>(Slice<'a>, usize);
+
+impl Rationed<'_> {
+    fn step(&mut self) -> postcard::Result<()> {
+        self.1 = self.1.checked_sub(1).ok_or(postcard::Error::DeserializeUnexpectedEnd)?;
+        Ok(())
+    }
+}
+
+impl<'a> Flavor<'a> for Rationed<'a> {
+    type Remainder = &'a [u8];
+    type Source = &'a [u8];
+
+    fn pop(&mut self) -> postcard::Result<u8> {
+        self.step().and_then(|()| self.0.pop())
+    }
+
+    fn size_hint(&self) -> Option<usize> {
+        self.0.size_hint()
+    }
+
+    fn try_take_n(&mut self, count: usize) -> postcard::Result<&'a [u8]> {
+        self.step().and_then(|()| self.0.try_take_n(count))
+    }
+
+    fn finalize(self) -> postcard::Result<&'a [u8]> {
+        self.0.finalize()
+    }
+}
+
+/// Finds the frames in a stream that arrives in arbitrary pieces. It copies only what it cannot
+/// hand on at once, so as a rule a connection has no buffer.
 #[derive(Default)]
-pub struct Deframer(BytesMut);
+pub struct Deframer(Vec<u8>);
 
 impl Deframer {
-    pub fn push(&mut self, piece: &[u8]) {
-        self.0.extend_from_slice(piece);
-    }
-
-    /// The bytes that have been pushed and not yet taken.
+    /// The bytes that have been fed and not yet taken.
     pub fn held(&self) -> usize {
         self.0.len()
     }
 
-    /// The next message, if all of it is here. Fails as soon as one is known to pass `most_bytes`.
-    pub fn take(&mut self, most_bytes: usize) -> Result<Option<Bytes>, Error> {
-        let Some(mut header) = self.0.get(..HEADER_BYTES) else { return Ok(None) };
-        let (flags, length) = (header.get_u8(), header.get_u32() as usize);
-        if flags != 0 || length > most_bytes {
-            return Err(Error::invalid("a frame is malformed or too large"));
+    /// Offers `take` the tag and body of each whole frame. One that it turns down is kept for the
+    /// next call, with all that follow, and the result is false. Fails as soon as a body is known
+    /// to pass `most_bytes`.
+    pub fn feed(
+        &mut self,
+        piece: &[u8],
+        most_bytes: usize,
+        mut take: impl FnMut(u64, &[u8]) -> bool,
+    ) -> Result<bool, Error> {
+        let is_fresh = self.0.is_empty();
+        if !is_fresh {
+            self.0.extend_from_slice(piece);
         }
-        let mut message = match self.0.len().checked_sub(HEADER_BYTES + length) {
-            None => return Ok(None),
-            Some(0) => std::mem::take(&mut self.0),
-            Some(_) => self.0.split_to(HEADER_BYTES + length),
-        };
-        message.advance(HEADER_BYTES);
-        Ok(Some(message.freeze()))
+        let (mut rest, mut all_taken) = (if is_fresh { piece } else { &self.0 }, true);
+        while let Some((length, after)) = rest.split_first_chunk()
+            && let Some((tag, after)) = after.split_first_chunk()
+        {
+            let length = u32::from_le_bytes(*length) as usize;
+            if length > most_bytes {
+                return Err(Error::invalid("a frame is too large"));
+            }
+            let Some((body, after)) = after.split_at_checked(length) else { break };
+            all_taken = take(u64::from_le_bytes(*tag), body);
+            if !all_taken {
+                break;
+            }
+            rest = after;
+        }
+        if rest.len() != self.0.len() || is_fresh {
+            self.0 = rest.to_vec();
+        }
+        Ok(all_taken)
     }
 }
 
@@ -84,19 +161,22 @@ mod tests {
     use super::*;
 
     #[test]
-    fn small_messages_are_joined_and_all_survive_any_cutting() {
-        let sizes = [3, 40, BATCH_BYTES, 1, BATCH_BYTES - 1, 1];
-        let messages: Vec<Vec<u8>> =
-            sizes.iter().zip(1..).map(|(n, byte)| vec![byte; *n]).collect();
-        for piece in [1, 4, 5, 7, 1_000, usize::MAX] {
-            let (mut deframer, mut found) = (Deframer::default(), Vec::new());
-            for piece in frame_joined(&messages).chunks(piece) {
-                deframer.push(piece);
-                found.extend(std::iter::from_fn(|| deframer.take(BATCH_BYTES).unwrap()));
+    fn frames_survive_any_cutting_and_being_turned_down() {
+        let sent: Vec<(u64, Vec<u8>)> = (1..).zip([3, 40, 0, 120, 1].map(|n| vec![7; n])).collect();
+        let mut stream = Vec::new();
+        sent.iter().for_each(|(tag, body)| put(*tag, body, &mut stream));
+        for piece in [1, 4, 12, 13, 100, usize::MAX] {
+            let (mut deframer, mut found, mut willing) = (Deframer::default(), Vec::new(), true);
+            let mut take = |tag, body: &[u8]| {
+                willing = !willing;
+                found.extend(willing.then(|| (tag, codec::decode::<Vec<u8>>(body).unwrap())));
+                willing
+            };
+            for mut piece in stream.chunks(piece) {
+                while !deframer.feed(std::mem::take(&mut piece), 121, &mut take).unwrap() {}
             }
-            let lengths: Vec<usize> = found.iter().map(Bytes::len).collect();
-            assert_eq!(lengths, [43, BATCH_BYTES, BATCH_BYTES, 1]);
-            assert_eq!(found.concat(), messages.concat());
+            assert_eq!((&found, deframer.held()), (&sent, 0));
         }
+        assert!(Deframer::default().feed(&stream, 120, |_, _| true).is_err());
     }
 }

@@ -1,4 +1,5 @@
-//! The spellings of [`meridian_model::api`]: protobuf for gRPC, and JSON for HTTP.
+//! The spellings of [`meridian_model::api`]: protobuf for gRPC, JSON for HTTP, and frames for the
+//! Rust client.
 //!
 //! Decoding checks a request's shape, and the gateway then checks its content. Nothing here does
 //! IO, so servers and clients share all of it.

@@ -1,8 +1,9 @@
-//! Both spellings say what the model says, and nothing else is taken for them.
+//! All spellings say what the model says, and nothing else is taken for them.
 
 use std::time::Duration;
 
 use bytes::Bytes;
+use meridian_api::frames::{self, Deframer};
 use meridian_api::json::Endpoint;
 use meridian_api::proto::{
     check_size, decode_request, decode_response, encode_request, encode_response, v1,
@@ -80,6 +81,59 @@ fn cluster() -> Cluster {
 fn encoded(call: &Call, bookmark: Option<&Bookmark>) -> Vec<u8> {
     let call = Some(encode_request(call, bookmark, Duration::from_millis(70)));
     v1::Request { tag: 1, call }.encode_to_vec()
+}
+
+fn body(frame: &[u8]) -> Vec<u8> {
+    let mut found = Vec::new();
+    let take = |_, body: &[u8]| {
+        found.extend_from_slice(body);
+        true
+    };
+    Deframer::default().feed(frame, usize::MAX, take).unwrap();
+    found
+}
+
+fn framed(request: &Request) -> Vec<u8> {
+    let mut frame = Vec::new();
+    frames::put_request(1, request, request.timeout, &mut frame).unwrap();
+    body(&frame)
+}
+
+fn framed_answer(response: &Response) -> Vec<u8> {
+    let mut frame = Vec::new();
+    frames::put_answer(1, Ok(response.clone()), &mut frame);
+    body(&frame)
+}
+
+fn plainly(call: Call) -> Request {
+    Request { call, bookmark: None, timeout: Duration::from_secs(1) }
+}
+
+#[test]
+fn a_frame_cannot_unpack_into_a_huge_request() {
+    let read = |entities| {
+        let entities = vec![("e".into(), Selection::only([""; 1_000])); entities];
+        frames::read_request(&framed(&plainly(Call::Read { entities, at: At::Recent })))
+    };
+    assert!(read(250).is_ok() && read(1_000).is_err());
+}
+
+#[test]
+fn a_frame_hides_the_ids_that_gateways_make_up() {
+    let events = |id| {
+        let entry = Entry { position: Position(1), origin: Region(0), id, writes: Vec::new() };
+        let reply = Reply::Events { entries: vec![entry], through: Position(1) };
+        Response { reply, bookmark: Bookmark::at(ClusterId(7), Position(1)) }
+    };
+    let made_up = RequestId { client: format!("{}g", RequestId::GATEWAY_PREFIX).into(), ..id() };
+    assert_eq!(frames::read_answer(&framed_answer(&events(Some(made_up)))), Ok(events(None)));
+}
+
+/// Applications keep the client that they were built with.
+#[test]
+fn frames_change_shape_only_with_the_protocol() {
+    let shape = codec::fingerprint(&framed(&plainly(transaction())));
+    assert_eq!((frames::PROTOCOL, shape), ("meridian-session/2", 4_053_999_264_697_198_378));
 }
 
 #[test]
@@ -161,7 +215,7 @@ fn a_small_body_cannot_unpack_into_a_huge_request() {
 }
 
 #[test]
-fn every_request_survives_protobuf() {
+fn every_request_survives_protobuf_and_frames() {
     let filter =
         Filter { entity: Some("e".into()), prefix: "p".into(), buckets: Buckets::part(2, 8) };
     let search = Search { equals: vec![("status".into(), 0.into())], text: "fish".into() };
@@ -183,12 +237,14 @@ fn every_request_survives_protobuf() {
         let bookmark = Some(Bookmark::at(ClusterId(7), Position(9)));
         let wire = v1::Request::decode(&encoded(&call, bookmark.as_ref())[..]).unwrap();
         let timeout = Duration::from_millis(70);
-        assert_eq!(decode_request(wire.call), Ok(Request { call, bookmark, timeout }));
+        let request = Request { call, bookmark, timeout };
+        assert_eq!(frames::read_request(&framed(&request)).as_ref(), Ok(&request));
+        assert_eq!(decode_request(wire.call), Ok(request));
     }
 }
 
 #[test]
-fn every_response_survives_protobuf() {
+fn every_response_survives_protobuf_and_frames() {
     let (position, field, found) = (Position(9), Field::new("a", "x"), Value::from(1));
     let cell = |value| Cell { attribute: "x".into(), version: Position(2), value };
     let cells = vec![cell(None), cell(Some(false.into()))];
@@ -225,6 +281,7 @@ fn every_response_survives_protobuf() {
     ];
     for reply in replies {
         let response = Response { reply, bookmark: Bookmark::at(ClusterId(7), position) };
+        assert_eq!(frames::read_answer(&framed_answer(&response)).as_ref(), Ok(&response));
         let reply = Some(encode_response(response.clone(), &cluster()));
         let bytes = v1::Response { tag: 1, reply }.encode_to_vec();
         assert_eq!(decode_response(v1::Response::decode(&bytes[..]).unwrap().reply), Ok(response));
@@ -249,9 +306,10 @@ proptest! {
     fn damaged_requests_never_panic(
         json in damaged(TRANSACTION.into()),
         wire in damaged(encoded(&transaction(), None)),
+        frame in damaged(framed(&plainly(transaction()))),
     ) {
         let from_wire = v1::Request::decode(&wire[..]).map(|wire| decode_request(wire.call));
-        for request in from_wire.into_iter().chain([Endpoint::Transact.parse(&json)]) {
+        for request in from_wire.into_iter().chain([Endpoint::Transact.parse(&json), frames::read_request(&frame)]) {
             let checked = request.and_then(|request| request.call.validate(&Attributes::freight()));
             prop_assert!(checked.err().is_none_or(|error| error.code == Code::Invalid));
         }

@@ -10,9 +10,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use meridian_api::has_effect;
-use meridian_api::proto::encode_request;
 use meridian_model::api::{Call, Code, Error, Response};
-use meridian_model::{Attributes, limits};
+use meridian_model::limits;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
 use crate::Ticket;
@@ -27,7 +26,6 @@ const DEFAULT_HINT: Duration = Duration::from_millis(50);
 const BRIEF_HINT: Duration = Duration::from_millis(100);
 
 pub(crate) async fn deliver(routes: &Routes, ticket: &mut Ticket) -> Result<Response, Error> {
-    check_spelling(&ticket.request.call)?;
     let timeout = ticket.request.timeout.min(limits::TIMEOUT);
     let deadline = Instant::now() + timeout;
     let settling = ticket.may_have_run;
@@ -54,14 +52,6 @@ pub(crate) async fn deliver(routes: &Routes, ticket: &mut Ticket) -> Result<Resp
         Code::Unknown => Error { code: Code::Unavailable, ..error },
         _ => error,
     })
-}
-
-/// Protobuf would spell an empty selection as "all", and cannot carry conditions of any depth.
-fn check_spelling(call: &Call) -> Result<(), Error> {
-    match call {
-        Call::Read { .. } | Call::Transact { .. } => call.validate(&Attributes::default()),
-        _ => Ok(()),
-    }
 }
 
 pub(crate) fn no_answer() -> Error {
@@ -118,8 +108,7 @@ impl Delivery<'_> {
         let room = link.reserve().await?;
         let ticket = &mut *self.ticket;
         let left = self.last_call.saturating_duration_since(Instant::now());
-        let wire = encode_request(&ticket.request.call, ticket.request.bookmark.as_ref(), left);
-        let answer = match room.send(wire) {
+        let answer = match room.send(&ticket.request, left) {
             Ok(answer) => answer,
             Err(error) if error.code == Code::Invalid => return Ok(Err(error)),
             Err(closed) => return Err(closed),

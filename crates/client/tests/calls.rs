@@ -56,8 +56,9 @@ async fn what_cannot_be_sent_is_invalid_and_spoils_nothing() {
     for bad in [too_large, update("e").add("n", 1), remove("e")] {
         assert_eq!(client.write(bad).await.unwrap_err().code(), Some(Code::Invalid));
     }
+    assert_eq!(fake.state().calls.len(), 0);
     let nothing = client.read([("e", Selection::Only(Vec::new()))], At::Recent).await;
-    assert_eq!((nothing.unwrap_err().code(), fake.state().calls.len()), (Some(Code::Invalid), 0));
+    assert_eq!(nothing.unwrap_err().code(), Some(Code::Invalid));
     client.write(update("e").set("n", large.as_str())).await.unwrap();
     assert!(client.get("e").await.unwrap().value("n") == Some(&large.into()));
 }

@@ -1,10 +1,12 @@
 //! The gRPC service.
 
+use std::pin::Pin;
 use std::sync::Arc;
+use std::task::{Context, Poll};
 
 use axum::Router;
-use futures_util::StreamExt;
 use futures_util::stream::BoxStream;
+use futures_util::{Stream, StreamExt};
 use meridian_api::proto::v1::meridian_server::{Meridian, MeridianServer, SERVICE_NAME};
 use meridian_api::proto::v1::request::Call;
 use meridian_api::proto::v1::response::Reply;
@@ -13,6 +15,7 @@ use meridian_api::proto::{
     MESSAGE_BYTES, decode_request, decode_watch, encode_response, status_from_error, v1,
 };
 use meridian_model::limits;
+use prost::Message;
 use tonic::{Request, Response, Status, Streaming};
 
 use crate::service::Front;
@@ -106,12 +109,73 @@ impl Meridian for Grpc {
         Ok(Response::new(messages.boxed()))
     }
 
-    type SessionStream = Session<Streaming<v1::SessionRequest>>;
+    type SessionStream = GrpcSession;
 
     async fn session(
         &self,
         calls: Request<Streaming<v1::SessionRequest>>,
     ) -> Answered<Self::SessionStream> {
-        Ok(Response::new(Session::new(self.0.clone(), calls.into_inner())))
+        let (session, incoming) = (Session::new(self.0.clone()), Some(calls.into_inner()));
+        Ok(Response::new(GrpcSession { session, incoming, waiting: Default::default() }))
+    }
+}
+
+/// The stream of a session's responses, which also reads its requests.
+struct GrpcSession {
+    session: Session,
+    /// `None` once the client has closed its side.
+    incoming: Option<Streaming<v1::SessionRequest>>,
+    /// The rest of a message that had more requests than there was room for.
+    waiting: std::vec::IntoIter<v1::Request>,
+}
+
+impl GrpcSession {
+    /// Starts as many requests as have arrived and there is room for.
+    fn admit(&mut self, context: &mut Context<'_>) -> Result<(), Status> {
+        loop {
+            while self.session.has_room()
+                && let Some(request) = self.waiting.next()
+            {
+                let (tag, bytes) = (request.tag, request.encoded_len());
+                self.session.start(tag, bytes, decode_request(request.call));
+            }
+            let Some(incoming) = self.incoming.as_mut().filter(|_| self.waiting.len() == 0) else {
+                return Ok(());
+            };
+            self.waiting = Default::default();
+            match incoming.poll_next_unpin(context)? {
+                Poll::Pending => return Ok(()),
+                Poll::Ready(None) => self.incoming = None,
+                Poll::Ready(Some(message)) => {
+                    self.waiting = message.requests.into_iter();
+                    if message.ping {
+                        self.session.ping();
+                    }
+                }
+            }
+        }
+    }
+}
+
+impl Stream for GrpcSession {
+    type Item = Result<v1::SessionResponse, Status>;
+
+    fn poll_next(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Option<Self::Item>> {
+        self.admit(context)?;
+        let (cluster, mut responses) = (self.session.front.cluster.clone(), Vec::new());
+        let pong = self.session.take(context.waker(), |tag, answer| {
+            let reply = match answer {
+                Ok(response) => encode_response(response, &cluster),
+                Err(error) => Reply::Error(error.into()),
+            };
+            responses.push(v1::Response { tag, reply: Some(reply) });
+        });
+        if pong || !responses.is_empty() {
+            Poll::Ready(Some(Ok(v1::SessionResponse { responses, pong })))
+        } else if self.incoming.is_none() && self.session.owes_nothing() {
+            Poll::Ready(None)
+        } else {
+            Poll::Pending
+        }
     }
 }

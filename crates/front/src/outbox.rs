@@ -15,8 +15,6 @@ use crate::service::{Answer, overloaded};
 
 /// With this much unsent, further answers to queries become refusals.
 const UNSENT_BYTES: usize = 16 << 20;
-/// Answers are added to a message until it has this much.
-const MESSAGE_BYTES: usize = 64 << 10;
 
 #[derive(Default)]
 pub(crate) struct Outbox(Mutex<State>);
@@ -48,23 +46,21 @@ impl Outbox {
         self.change(|state| state.pong = true);
     }
 
-    /// One message's worth of answers, and whether it carries a pong. If there is nothing to
-    /// send, `sender` is woken when there is.
-    pub(crate) fn take(&self, sender: &Waker) -> Option<(Vec<(u64, Answer)>, bool)> {
+    /// The next answer, with its tag and weight. If there is none, `sender` is woken at the next
+    /// change.
+    pub(crate) fn pop(&self, sender: &Waker) -> Option<(u64, usize, Answer)> {
         let mut state = self.state();
-        if state.answers.is_empty() && !state.pong {
-            state.sender = Some(sender.clone());
-            return None;
+        let next = state.answers.pop_front();
+        match (&next, &state.sender) {
+            (Some((_, weight, _)), _) => state.weight -= weight,
+            (None, Some(known)) if known.will_wake(sender) => {}
+            (None, _) => state.sender = Some(sender.clone()),
         }
-        let (mut answers, mut taken) = (Vec::with_capacity(state.answers.len()), 0);
-        while taken < MESSAGE_BYTES
-            && let Some((tag, weight, answer)) = state.answers.pop_front()
-        {
-            taken += weight;
-            answers.push((tag, answer));
-        }
-        state.weight -= taken;
-        Some((answers, std::mem::take(&mut state.pong)))
+        next
+    }
+
+    pub(crate) fn take_pong(&self) -> bool {
+        std::mem::take(&mut self.state().pong)
     }
 
     fn change(&self, change: impl FnOnce(&mut State)) {

@@ -1,5 +1,6 @@
 //! A session on an upgraded HTTP/1.1 connection. The connection's own task runs all of it.
 
+use std::future::poll_fn;
 use std::mem::MaybeUninit;
 use std::pin::Pin;
 use std::sync::Arc;
@@ -10,16 +11,14 @@ use axum::http::StatusCode;
 use axum::http::header::{CONNECTION, UPGRADE};
 use axum::response::IntoResponse;
 use axum::{BoxError, Extension};
-use futures_util::{Stream, TryStreamExt};
 use hyper::upgrade::OnUpgrade;
 use hyper_util::rt::TokioIo;
 use hyper_util::server::conn::auto::upgrade::downcast;
-use meridian_api::frames::{Deframer, PROTOCOL, frame};
-use meridian_api::proto::{MESSAGE_BYTES, decode, v1};
+use meridian_api::frames::{self, Deframer, PING, PROTOCOL};
+use meridian_api::proto::MESSAGE_BYTES;
 use meridian_model::api::Error;
-use tokio::io::{AsyncRead, AsyncWriteExt, ReadBuf};
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
-use tokio::net::tcp::ReadHalf;
 use tokio::sync::OwnedSemaphorePermit;
 
 use crate::http::Failure;
@@ -28,6 +27,8 @@ use crate::session::Session;
 
 /// Read at once, onto the stack. A message that needs more is charged for while it arrives.
 const READ_BYTES: usize = 16 << 10;
+/// Room for most answers, so that their buffer is allocated once.
+const ANSWER_BYTES: usize = 1 << 10;
 
 /// Left in the response, for the task that owns the connection.
 #[derive(Clone)]
@@ -49,49 +50,101 @@ pub(crate) async fn accept(
 
 impl Upgrade {
     pub(crate) async fn run(self) -> Result<(), BoxError> {
-        let mut deframer = Deframer::default();
-        let mut socket = {
+        let mut connection = {
             let parts = downcast::<TokioIo<TcpStream>>(self.connection.await?);
             let parts = parts.map_err(|_| "the connection is not plain TCP")?;
-            deframer.push(&parts.read_buf);
-            parts.io.into_inner()
+            let mut connection = Connection::new(self.front, parts.io.into_inner());
+            connection.admit(&parts.read_buf)?;
+            connection
         };
-        let (reader, mut writer) = socket.split();
-        let incoming = Incoming { front: &self.front, reader, deframer, charge: None };
-        let mut session = Session::new(self.front.clone(), incoming);
-        while let Some(framed) = session.try_next().await?.map(|message| frame(&message)) {
-            writer.write_all(&framed).await?;
-        }
-        Ok(())
+        poll_fn(|context| connection.poll(context)).await
     }
 }
 
-struct Incoming<'a> {
-    front: &'a Front,
-    reader: ReadHalf<'a>,
+struct Connection {
+    session: Session,
+    socket: TcpStream,
     deframer: Deframer,
+    /// For what the deframer holds, if that is much.
     charge: Option<OwnedSemaphorePermit>,
+    /// The deframer holds a request that there was no room for.
+    is_blocked: bool,
+    /// The client has closed its side.
+    is_closed: bool,
+    /// One message's worth of answers, and how much of it the socket has taken.
+    unsent: Vec<u8>,
+    sent: usize,
 }
 
-impl Stream for Incoming<'_> {
-    type Item = Result<v1::SessionRequest, BoxError>;
+impl Connection {
+    fn new(front: Arc<Front>, socket: TcpStream) -> Self {
+        Self {
+            session: Session::new(front),
+            socket,
+            deframer: Deframer::default(),
+            charge: None,
+            is_blocked: false,
+            is_closed: false,
+            unsent: Vec::new(),
+            sent: 0,
+        }
+    }
 
-    fn poll_next(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Option<Self::Item>> {
+    fn poll(&mut self, context: &mut Context<'_>) -> Poll<Result<(), BoxError>> {
         loop {
-            self.charge = None;
-            if let Some(message) = self.deframer.take(MESSAGE_BYTES)? {
-                return Poll::Ready(Some(Ok(decode(message)?)));
+            while self.sent < self.unsent.len() {
+                let rest = &self.unsent[self.sent..];
+                self.sent += ready!(Pin::new(&mut self.socket).poll_write(context, rest))?;
             }
-            if self.deframer.held() > READ_BYTES {
-                self.charge = Some(self.front.charge(self.deframer.held())?);
+            (self.unsent, self.sent) = (Vec::new(), 0);
+            self.receive(context)?;
+            let pong = self.session.take(context.waker(), |tag, answer| {
+                self.unsent.reserve(ANSWER_BYTES);
+                frames::put_answer(tag, answer, &mut self.unsent);
+            });
+            if pong {
+                frames::put_ping(&mut self.unsent);
             }
+            if self.unsent.is_empty() {
+                let is_over = self.is_closed && self.session.owes_nothing();
+                return if is_over { Poll::Ready(Ok(())) } else { Poll::Pending };
+            }
+        }
+    }
+
+    /// Starts as many requests as have arrived and there is room for.
+    fn receive(&mut self, context: &mut Context<'_>) -> Result<(), BoxError> {
+        if self.is_blocked {
+            self.admit(&[])?;
+        }
+        while !self.is_blocked && !self.is_closed {
             let mut space = [MaybeUninit::uninit(); READ_BYTES];
             let mut piece = ReadBuf::uninit(&mut space);
-            ready!(Pin::new(&mut self.reader).poll_read(context, &mut piece))?;
-            if piece.filled().is_empty() {
-                return Poll::Ready(None);
+            if Pin::new(&mut self.socket).poll_read(context, &mut piece)?.is_pending() {
+                break;
             }
-            self.deframer.push(piece.filled());
+            self.is_closed = piece.filled().is_empty();
+            self.admit(piece.filled())?;
         }
+        Ok(())
+    }
+
+    fn admit(&mut self, piece: &[u8]) -> Result<(), Error> {
+        let Self { session, deframer, .. } = self;
+        self.charge = None;
+        self.is_blocked = !deframer.feed(piece, MESSAGE_BYTES, |tag, body| {
+            match tag {
+                PING => session.ping(),
+                _ if session.has_room() => {
+                    session.start(tag, body.len(), frames::read_request(body));
+                }
+                _ => return false,
+            }
+            true
+        })?;
+        if deframer.held() > READ_BYTES {
+            self.charge = Some(session.front.charge(deframer.held())?);
+        }
+        Ok(())
     }
 }

@@ -1,9 +1,9 @@
 //! What clients send, all the way into a gateway; and what they are sent.
 
-use meridian_api::frames::{Deframer, frame};
+use meridian_api::frames::{self, Deframer};
 use meridian_api::json::{self, Endpoint};
 use meridian_api::proto::{self, MESSAGE_BYTES, v1};
-use meridian_model::api::{Call, PageToken, Reply, Request};
+use meridian_model::api::{Call, Error, PageToken, Reply, Request};
 use meridian_model::{Bookmark, codec};
 use prost::Message;
 
@@ -28,19 +28,28 @@ pub(crate) const SESSION: Target = Target {
             let requests = vec![v1::Request { tag: 1, call }];
             v1::SessionRequest { requests, ping: true }
         };
-        let requests = recording().requests.iter().map(encode);
-        requests.flat_map(|request| [frame(&request), request.encode_to_vec()]).collect()
+        let frame = |request: &Request| {
+            let mut frame = Vec::new();
+            frames::put_request(1, request, request.timeout, &mut frame).expect("it was sent");
+            frame
+        };
+        let requests = recording().requests.iter();
+        requests.flat_map(|request| [frame(request), encode(request).encode_to_vec()]).collect()
     },
     run: |input| {
-        let (mut deframer, mut messages) = (Deframer::default(), vec![input.to_vec().into()]);
-        for piece in input.chunks(7) {
-            deframer.push(piece);
-            messages.extend(std::iter::from_fn(|| deframer.take(MESSAGE_BYTES).ok()?));
-        }
-        let _ = proto::decode::<v1::WatchRequest>(messages[0].clone()).map(proto::decode_watch);
-        let sessions = messages.into_iter().flat_map(proto::decode::<v1::SessionRequest>);
-        let requests = sessions.flat_map(|session| session.requests);
-        requests.flat_map(|request| proto::decode_request(request.call)).map(call).count() > 0
+        let (mut deframer, mut requests) = (Deframer::default(), Vec::new());
+        let _ = input.chunks(7).try_for_each(|piece| {
+            let read = |_, body: &[u8]| {
+                requests.extend(frames::read_request(body));
+                true
+            };
+            deframer.feed(piece, MESSAGE_BYTES, read).map(drop)
+        });
+        let _ = proto::decode::<v1::WatchRequest>(input.to_vec().into()).map(proto::decode_watch);
+        let session = proto::decode::<v1::SessionRequest>(input.to_vec().into());
+        let spelled = session.into_iter().flat_map(|session| session.requests);
+        requests.extend(spelled.flat_map(|request| proto::decode_request(request.call)));
+        requests.into_iter().map(call).count() > 0
     },
     rounds: 20_000,
 };
@@ -49,14 +58,16 @@ pub(crate) const RESPONSE: Target = Target {
     name: "response",
     seeds: || {
         let encode = |response| {
+            let body = codec::encode(&Ok::<_, Error>(&response)).into();
             let reply = Some(proto::encode_response(response, &recording().cluster));
-            v1::Response { tag: 1, reply }.encode_to_vec()
+            [body, v1::Response { tag: 1, reply }.encode_to_vec()]
         };
-        recording().responses.iter().cloned().map(encode).collect()
+        recording().responses.iter().cloned().flat_map(encode).collect()
     },
     run: |input| {
         let wire = proto::decode::<v1::Response>(input.to_vec().into());
         wire.and_then(|wire| proto::decode_response(wire.reply)).is_ok()
+            | frames::read_answer(input).is_ok()
     },
     rounds: 100_000,
 };

@@ -1,4 +1,6 @@
 //! The calls that clients make, whatever carries them. HTTP and gRPC are two spellings of these.
+//!
+//! The Rust client sends them as they are, so a change of shape needs a new session protocol.
 
 use std::time::Duration;
 
@@ -17,7 +19,7 @@ pub struct Request {
     pub timeout: Duration,
 }
 
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Response {
     pub reply: Reply,
     /// Covers the request's bookmark and this reply.
@@ -34,7 +36,7 @@ impl Response {
 }
 
 /// Each call is answered by the [`Reply`] of the same name.
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Call {
     Write {
         stamp: Option<Stamp>,
@@ -87,7 +89,7 @@ pub enum Call {
     },
 }
 
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Reply {
     /// No position for a regional ack.
     Write {
@@ -137,7 +139,7 @@ pub enum Reply {
 }
 
 /// The sum over one copy of each of a store's shards.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CopyDigest {
     pub region: Region,
     pub kind: StoreKind,
@@ -164,7 +166,7 @@ pub enum Ack {
 }
 
 /// Which snapshot to answer from. All but `Exactly` also cover the request's bookmark.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum At {
     /// Whatever the region has, without waiting for any other.
     #[default]
@@ -176,7 +178,7 @@ pub enum At {
 }
 
 /// Where the next page starts, and at which position. Opaque to clients.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PageToken(pub String);
 
 /// Named for what the caller should do.
@@ -216,7 +218,7 @@ impl Code {
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 #[error("{}: {message}", code.name())]
 pub struct Error {
     pub code: Code,

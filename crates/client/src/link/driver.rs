@@ -11,8 +11,7 @@ use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
-use meridian_api::frames::{Deframer, PATH, PROTOCOL, frame, frame_joined};
-use meridian_api::proto::{decode, v1};
+use meridian_api::frames::{self, Deframer, PATH, PING, PROTOCOL};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::task::AbortHandle;
@@ -127,7 +126,9 @@ impl Driver<'_> {
 
     fn ping(&mut self) {
         self.wait = Wait::Pong(Instant::now());
-        self.unsent.extend(frame(&v1::SessionRequest { requests: Vec::new(), ping: true }));
+        let mut ping = Vec::new();
+        frames::put_ping(&mut ping);
+        self.unsent.extend(ping);
     }
 
     /// Sends whatever callers have queued, in as few writes as the socket allows.
@@ -137,7 +138,7 @@ impl Driver<'_> {
         let outgoing = std::mem::take(&mut state.outgoing);
         drop(state);
         if !outgoing.is_empty() {
-            match frame_joined(&outgoing) {
+            match outgoing {
                 framed if self.unsent.is_empty() => self.unsent = framed.into(),
                 framed => self.unsent.extend(framed),
             }
@@ -163,13 +164,6 @@ impl Driver<'_> {
                 return Ok(());
             }
             self.take_in(piece.filled())?;
-            while let Some(message) = self.deframer.take(usize::MAX)? {
-                let v1::SessionResponse { responses, pong } = decode(message)?;
-                if pong && !std::mem::replace(&mut self.up, true) {
-                    self.shared.come_up();
-                }
-                responses.into_iter().for_each(|response| self.shared.answer(response));
-            }
             if self.up {
                 let idle = lock(&self.shared.state).unanswered.is_empty();
                 self.wait = if idle { Wait::Request } else { Wait::Answer }(Instant::now());
@@ -177,24 +171,35 @@ impl Driver<'_> {
         }
     }
 
-    /// Gives the deframer whatever comes after the HTTP response.
+    /// Hands out whatever comes after the HTTP response.
     fn take_in(&mut self, piece: &[u8]) -> Result<(), Failure> {
         if piece.is_empty() {
             return Err("it closed the connection".into());
         }
         let Some(head) = &mut self.head else {
-            self.deframer.push(piece);
-            return Ok(());
+            return self.hand_out(piece);
         };
         head.extend_from_slice(piece);
         match head.windows(4).position(|four| four == b"\r\n\r\n") {
             Some(end) if head.starts_with(b"HTTP/1.1 101") => {
-                self.deframer.push(&head[end + 4..]);
+                let rest = head.split_off(end + 4);
                 self.head = None;
-                Ok(())
+                self.hand_out(&rest)
             }
             None if head.len() < READ_BYTES => Ok(()),
-            _ => Err("it is not a gateway".into()),
+            _ => Err(format!("it is not a gateway that speaks {PROTOCOL}").into()),
         }
+    }
+
+    fn hand_out(&mut self, piece: &[u8]) -> Result<(), Failure> {
+        self.deframer.feed(piece, usize::MAX, |tag, body| {
+            match tag {
+                PING if std::mem::replace(&mut self.up, true) => {}
+                PING => self.shared.come_up(),
+                _ => self.shared.answer(tag, body),
+            }
+            true
+        })?;
+        Ok(())
     }
 }

@@ -6,17 +6,19 @@
 mod driver;
 
 use std::collections::BTreeMap;
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
 use std::task::Waker;
 use std::time::Duration;
 
-use meridian_api::proto::{SESSION_REQUESTS, check_size, decode_response, v1};
-use meridian_model::api::{Code, Error, Response};
-use prost::Message;
+use meridian_api::frames::{self, PING};
+use meridian_api::proto::SESSION_REQUESTS;
+use meridian_model::api::{Code, Error, Request, Response};
 use tokio::sync::{Semaphore, SemaphorePermit, oneshot};
 
 use crate::lock;
+
+/// Room for most requests, so that their buffer is allocated once.
+const REQUEST_BYTES: usize = 1 << 10;
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Timing {
@@ -63,7 +65,6 @@ struct Shared {
     address: Arc<str>,
     /// Places for unanswered requests: none until the link is up, and closed with it.
     room: Semaphore,
-    next_tag: AtomicU64,
     state: Mutex<State>,
 }
 
@@ -71,8 +72,9 @@ struct Shared {
 struct State {
     phase: Phase,
     why_closed: Option<Error>,
-    /// Each is a `SessionRequest` with one request.
-    outgoing: Vec<Vec<u8>>,
+    /// Whole frames, for the driver to take.
+    outgoing: Vec<u8>,
+    sent: u64,
     unanswered: BTreeMap<u64, oneshot::Sender<Result<Response, Error>>>,
     driver: Option<Waker>,
 }
@@ -85,8 +87,7 @@ pub(crate) struct Room<'a> {
 
 impl Link {
     pub(crate) fn open(address: Arc<str>, timing: Timing) -> Self {
-        let (room, next_tag, state) = (Semaphore::new(0), AtomicU64::new(0), Mutex::default());
-        let shared = Arc::new(Shared { address, room, next_tag, state });
+        let shared = Arc::new(Shared { address, room: Semaphore::new(0), state: Mutex::default() });
         let driver = driver::spawn(shared.clone(), timing);
         Self(Arc::new(Handle { shared, driver }))
     }
@@ -115,20 +116,19 @@ impl<'a> Room<'a> {
     /// If this fails, nothing was sent. The future fails if the link closes before an answer.
     pub(crate) fn send(
         self,
-        call: v1::request::Call,
-    ) -> Result<impl Future<Output = Result<Result<Response, Error>, Error>> + 'a, Error> {
+        request: &Request,
+        timeout: Duration,
+    ) -> Result<impl Future<Output = Result<Result<Response, Error>, Error>> + use<'a>, Error> {
         let Self { shared, permit } = self;
-        let tag = shared.next_tag.fetch_add(1, Ordering::Relaxed);
-        let requests = vec![v1::Request { tag, call: Some(call) }];
-        let message = v1::SessionRequest { requests, ping: false }.encode_to_vec();
-        // The gateway would end the whole session over it.
-        check_size::<v1::SessionRequest>(&message)?;
         let (sender, answer) = oneshot::channel();
         let mut state = lock(&shared.state);
         if let Some(error) = &state.why_closed {
             return Err(error.clone());
         }
-        state.outgoing.push(message);
+        state.sent += 1;
+        let tag = PING + state.sent;
+        state.outgoing.reserve(REQUEST_BYTES);
+        frames::put_request(tag, request, timeout, &mut state.outgoing)?;
         state.unanswered.insert(tag, sender);
         let driver = state.driver.take();
         drop(state);
@@ -145,12 +145,12 @@ impl Shared {
         self.room.add_permits(SESSION_REQUESTS);
     }
 
-    fn answer(&self, response: v1::Response) {
-        let caller = lock(&self.state).unanswered.remove(&response.tag);
+    fn answer(&self, tag: u64, body: &[u8]) {
+        let caller = lock(&self.state).unanswered.remove(&tag);
         if let Some(caller) = caller {
             self.room.add_permits(1);
             // A caller that has stopped waiting needs no answer.
-            drop(caller.send(decode_response(response.reply)));
+            drop(caller.send(frames::read_answer(body)));
         }
     }
 
