@@ -63,6 +63,10 @@ pub(crate) struct Caller {
 }
 
 impl Caller {
+    pub(crate) fn number(&self) -> u32 {
+        self.number
+    }
+
     /// Gives the call an id and the client's bookmark, and until `deadline` to be answered.
     pub(crate) fn prepare(&self, call: Call, deadline: Instant) -> Ticket {
         self.client.prepare(call).with_timeout(deadline.saturating_duration_since(Instant::now()))

@@ -149,14 +149,15 @@ impl<'a> Trial<'a> {
         let import_s = self.epoch.elapsed().as_secs_f64();
 
         Stage::announce(format_args!("connecting {} clients", plan.clients()));
-        let mut generator = Generator::connect(plan, notes, || self.desk()).await?;
+        let generator = Generator::connect(plan, notes, || self.desk()).await?;
         let subscribers = self.subscribe(plan.subscribers, imported).await?;
 
         let stage = Stage::announce(format_args!("offering the load for {:?}", plan.duration));
         let (began, used) = (notes.began(), own_cpu_seconds());
         let monitor = Monitor::start(cluster, began);
         let offered = async {
-            tokio::join!(generator.offer(began), stage.count_down(began, plan.duration)).0?;
+            generator.start(began);
+            stage.count_down(began, plan.duration).await;
             Ok((own_cpu_seconds() - used) / began.elapsed().as_secs_f64())
         };
         let (generator_cores, episodes) =

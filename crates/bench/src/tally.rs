@@ -21,6 +21,18 @@ pub(crate) enum Class {
     History,
 }
 
+impl Class {
+    pub(crate) const NAMED: [(Self, &str); 7] = [
+        (Self::Update, "updates"),
+        (Self::Cold, "cold transactions"),
+        (Self::Hot, "hot transactions"),
+        (Self::Get, "gets"),
+        (Self::OwnGet, "gets after own writes"),
+        (Self::Search, "searches"),
+        (Self::History, "histories"),
+    ];
+}
+
 /// How one operation ended.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Sample {
@@ -78,6 +90,21 @@ pub(crate) struct Second {
     pub latest_start: Duration,
 }
 
+impl Second {
+    fn add(&mut self, other: &Self) {
+        for (group, waits) in &other.waits {
+            self.waits.entry(*group).or_insert_with(Waits::coarse).add(waits);
+        }
+        for (region, ms) in &other.longest_unrejected_ms {
+            let longest = self.longest_unrejected_ms.entry(*region).or_default();
+            *longest = longest.max(*ms);
+        }
+        self.done += other.done;
+        self.reads_answered += other.reads_answered;
+        self.latest_start = self.latest_start.max(other.latest_start);
+    }
+}
+
 #[derive(Clone, Debug)]
 pub(crate) struct Tally {
     totals: BTreeMap<(Class, usize), (Waits, Work)>,
@@ -97,8 +124,7 @@ impl Tally {
     pub(crate) fn record(&mut self, sample: &Sample) {
         let Sample { class, region, due, late, ended, failure, work } = *sample;
         let wait = failure.is_none().then(|| ended.saturating_sub(due));
-        let (waits, total) =
-            self.totals.entry((class, region)).or_insert_with(|| (Waits::fine(), Work::default()));
+        let (waits, total) = self.total(class, region);
         waits.record(wait);
         *total += work;
         self.lateness.record(Some(late));
@@ -118,6 +144,22 @@ impl Tally {
         second.reads_answered += u64::from(class >= Class::Get && failure.is_none());
     }
 
+    /// The sum is what one tally of both would have been.
+    pub(crate) fn add(&mut self, other: &Self) {
+        for ((class, region), (waits, work)) in &other.totals {
+            let total = self.total(*class, *region);
+            total.0.add(waits);
+            total.1 += *work;
+        }
+        for (at, second) in (0..).zip(&other.seconds) {
+            self.second(Duration::from_secs(at)).add(second);
+        }
+        self.lateness.add(&other.lateness);
+        for (cause, count) in &other.failures {
+            *self.failures.entry(cause).or_default() += count;
+        }
+    }
+
     /// Of one region, or of all.
     pub(crate) fn waits(&self, class: Class, region: Option<usize>) -> Waits {
         self.of(class, region).map(|(waits, _)| waits).collect()
@@ -133,6 +175,10 @@ impl Tally {
     fn of(&self, class: Class, region: Option<usize>) -> impl Iterator<Item = &(Waits, Work)> {
         let regions = region.map_or((0, usize::MAX), |region| (region, region));
         self.totals.range((class, regions.0)..=(class, regions.1)).map(|(_, total)| total)
+    }
+
+    fn total(&mut self, class: Class, region: usize) -> &mut (Waits, Work) {
+        self.totals.entry((class, region)).or_insert_with(|| (Waits::fine(), Work::default()))
     }
 
     fn second(&mut self, at: Duration) -> &mut Second {

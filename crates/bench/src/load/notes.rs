@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use meridian_model::{Entry, Position, RequestId};
 
 use crate::lock;
-use crate::tally::{Sample, Tally};
+use crate::tally::Tally;
 
 /// Regional acks are followed into the global log this far apart, to learn when they are visible.
 const FOLLOW_EVERY: Duration = Duration::from_millis(2);
@@ -20,6 +20,10 @@ pub(crate) struct Notes {
     unsettled: AtomicU64,
     tally: Mutex<Tally>,
     acks: Mutex<Acks>,
+    /// These two spare nearly every ack the lock: the furthest position acked, and the time in
+    /// microseconds from which the next regional ack is followed.
+    furthest: AtomicU64,
+    next_followed: AtomicU64,
     /// A bit for each shipment that was sent a write.
     touched: Vec<AtomicU64>,
 }
@@ -27,10 +31,8 @@ pub(crate) struct Notes {
 #[derive(Default)]
 struct Acks {
     placed: Vec<(Duration, Position)>,
-    furthest: Position,
     /// Regional acks whose positions no subscriber has seen yet.
     followed: BTreeMap<RequestId, Duration>,
-    next_followed: Duration,
 }
 
 impl Notes {
@@ -41,6 +43,8 @@ impl Notes {
             unsettled: AtomicU64::new(0),
             tally: Mutex::default(),
             acks: Mutex::default(),
+            furthest: AtomicU64::new(0),
+            next_followed: AtomicU64::new(0),
             touched: (0..shipments.div_ceil(64)).map(|_| AtomicU64::new(0)).collect(),
         }
     }
@@ -66,8 +70,8 @@ impl Notes {
         self.unsettled.load(Ordering::Relaxed)
     }
 
-    pub(super) fn sample(&self, sample: &Sample) {
-        lock(&self.tally).record(sample);
+    pub(super) fn add(&self, tally: &Tally) {
+        lock(&self.tally).add(tally);
     }
 
     /// Counts a failure of something other than a scheduled operation.
@@ -76,23 +80,25 @@ impl Notes {
     }
 
     pub(super) fn acked(&self, position: Position) {
-        let mut acks = lock(&self.acks);
-        if position > acks.furthest {
-            acks.furthest = position;
-            acks.placed.push((self.began().elapsed(), position));
+        if position.0 > self.furthest.load(Ordering::Relaxed) {
+            self.furthest.fetch_max(position.0, Ordering::Relaxed);
+            lock(&self.acks).placed.push((self.began().elapsed(), position));
         }
     }
 
     pub(super) fn acked_regionally(&self, id: &RequestId) {
-        let (mut acks, now) = (lock(&self.acks), self.began().elapsed());
-        if now >= acks.next_followed {
-            acks.next_followed = now + FOLLOW_EVERY;
-            acks.followed.insert(id.clone(), now);
+        let now = self.began().elapsed();
+        if now.as_micros() as u64 >= self.next_followed.load(Ordering::Relaxed) {
+            self.next_followed.store((now + FOLLOW_EVERY).as_micros() as u64, Ordering::Relaxed);
+            lock(&self.acks).followed.insert(id.clone(), now);
         }
     }
 
     pub(crate) fn delivered(&self, entries: &[Entry]) {
         let mut acks = lock(&self.acks);
+        if acks.followed.is_empty() {
+            return;
+        }
         for entry in entries {
             if let Some(acked) = entry.id.as_ref().and_then(|id| acks.followed.remove(id)) {
                 acks.placed.push((acked, entry.position));

@@ -15,7 +15,7 @@ use super::{Notes, SHED};
 use crate::caller::Caller;
 use crate::lock;
 use crate::schedule::{Arrival, Operation};
-use crate::tally::{Class, Sample, Work};
+use crate::tally::{Class, Sample, Tally, Work};
 use crate::workload::Plan;
 
 const OWN_WRITE_SHARE: f64 = 0.1;
@@ -30,12 +30,13 @@ pub(super) type Failure = &'static str;
 /// The checker reports this as a breach.
 pub(super) const WRONG_REPLY: Failure = "wrong kind of reply";
 
-/// What all operations share.
+/// What one worker's operations share.
 pub(super) struct Mix {
     pub(super) plan: Arc<Plan>,
     pub(super) notes: Arc<Notes>,
     shipments: Popularity,
     hot_containers: Popularity,
+    tally: Mutex<Tally>,
 }
 
 impl Mix {
@@ -46,7 +47,12 @@ impl Mix {
             notes: Arc::clone(notes),
             shipments: popularity(plan.freight.count(Kind::Shipment), plan.workload.updates.zipf),
             hot_containers: popularity(plan.hot_containers, plan.workload.transactions.hot_zipf),
+            tally: Mutex::default(),
         }
+    }
+
+    pub(super) fn hand_in_tally(&self) {
+        self.notes.add(&lock(&self.tally));
     }
 }
 
@@ -114,7 +120,7 @@ impl Running {
             Operation::Cold | Operation::Hot => Box::pin(self.reassign()).await,
             Operation::Get | Operation::Search | Operation::History => self.query().await,
         };
-        self.mix.notes.sample(&Sample {
+        lock(&self.mix.tally).record(&Sample {
             class: self.class,
             region: self.arrival.region,
             due: self.arrival.due,

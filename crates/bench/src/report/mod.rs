@@ -60,6 +60,8 @@ pub struct Report {
     pub faults: Vec<Recovery>,
     /// Operations with no final answer, by cause.
     pub failures: BTreeMap<&'static str, u64>,
+    /// The same, by kind of operation.
+    pub unanswered: BTreeMap<&'static str, u64>,
     pub run: Run,
     pub generator: Generator,
     pub checker: Checked,
@@ -135,6 +137,7 @@ pub struct Generator {
     /// How long after their scheduled starts operations were begun. The waits include this.
     pub late_p50_ms: f64,
     pub late_p99_ms: f64,
+    pub late_p999_ms: f64,
     /// With a local cluster, this includes the relays that delay its links.
     pub cores: f64,
 }
@@ -178,6 +181,7 @@ impl Report {
             generator,
             nodes,
             series: series::moments(plan, &tally, loaded, &lags),
+            unanswered: figures.unanswered(),
             failures: tally.failures,
             breaches: checked.breaches,
             checker: Checked {
@@ -253,6 +257,12 @@ impl Figures<'_> {
         Reads { answered_per_s, get_p99_ms, own_write_get_p99_ms, search_p99_ms, history_p99_ms }
     }
 
+    fn unanswered(&self) -> BTreeMap<&'static str, u64> {
+        let failed =
+            Class::NAMED.map(|(class, name)| (name, self.tally.waits(class, None).failed()));
+        failed.into_iter().filter(|(_, count)| *count > 0).collect()
+    }
+
     fn run(&self, import_s: f64) -> Run {
         Run {
             scale: self.plan.scale,
@@ -267,10 +277,11 @@ impl Figures<'_> {
     }
 
     fn generator(&self, cores: f64) -> Generator {
-        let [late_p50_ms, late_p99_ms] = [0.5, 0.99].map(|q| self.tally.lateness.quantile_ms(q));
+        let [late_p50_ms, late_p99_ms, late_p999_ms] =
+            [0.5, 0.99, 0.999].map(|q| self.tally.lateness.quantile_ms(q));
         let shed = self.tally.failures.contains_key(crate::load::SHED);
         let kept_up = late_p99_ms <= TOLERABLE_LATENESS_MS && !shed;
-        Generator { kept_up, late_p50_ms, late_p99_ms, cores }
+        Generator { kept_up, late_p50_ms, late_p99_ms, late_p999_ms, cores }
     }
 
     fn quantiles(&self, class: Class, share: f64) -> ByRegion {

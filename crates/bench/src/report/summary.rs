@@ -49,15 +49,16 @@ impl Report {
         writeln!(f, "hot commits   {commits_per_s:.0}/s: {}", percent(commit_share))?;
         writeln!(f, "ten busiest   {}", percent(busiest_commit_share))?;
         writeln!(f, "reads         {:.0}/s answered", self.reads.answered_per_s)?;
-        let failures = self.failures.iter().map(|(cause, count)| format!("{count} {cause}"));
-        writeln!(f, "no answer     {}", list(failures))?;
+        let kinds = self.unanswered.iter().map(|(kind, count)| format!("{count} {kind}"));
+        let causes = self.failures.iter().map(|(cause, count)| format!("{count} {cause}"));
+        writeln!(f, "no answer     {} (by cause: {})", list(kinds), list(causes))?;
+        let (p50, p99) = (generator.late_p50_ms, generator.late_p99_ms);
         writeln!(
             f,
-            "cores         {:.2} for the nodes, {:.2} for the generator (p99 {} ms late)\n",
-            self.server_cores,
-            generator.cores,
-            Figure(generator.late_p99_ms)
-        )
+            "started late  by {p50:.2} ms at p50 and {p99:.2} at p99, which the waits include"
+        )?;
+        let (servers, generator) = (self.server_cores, generator.cores);
+        writeln!(f, "cores         {servers:.2} for the nodes, {generator:.2} for the generator\n")
     }
 
     fn write_waits(&self, f: &mut Formatter<'_>) -> fmt::Result {

@@ -9,8 +9,8 @@
 use std::fs::File;
 use std::io::{self, BufReader, Read, Write};
 use std::path::Path;
-use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, SyncSender};
+use std::sync::{Arc, Mutex};
 use std::thread::{self, JoinHandle};
 
 use rayon::prelude::*;
@@ -20,14 +20,20 @@ use super::{BLOCK_BYTES, Block, Delivery, Exchange, Record, frame};
 const MAGIC: &[u8; 8] = b"mrdnrec1";
 /// Blocks that may wait for the disk. Past this, recording waits too: it never drops anything.
 const QUEUED_BLOCKS: usize = 1_024;
+const SPARE_BLOCKS: usize = 16;
 /// Blocks read from a file before they are unpacked, in parallel.
 const LOADED_BLOCKS: usize = 1_024;
 /// Blocks that are joined in memory, where the allocator would round each one up.
 const JOINED_BLOCKS: usize = 16;
 
+/// Buffers that have been written out. A fresh one would cost its recorder a page fault every
+/// few calls.
+type Spares = Arc<Mutex<Receiver<Vec<u8>>>>;
+
 /// The record of one machine. All the times in it must be readings of one monotonic clock.
 pub struct Spool {
     queue: Arc<SyncSender<Vec<u8>>>,
+    spares: Spares,
     writer: JoinHandle<io::Result<()>>,
 }
 
@@ -35,13 +41,19 @@ impl Spool {
     pub fn create(path: &Path) -> io::Result<Self> {
         let file = File::create(path)?;
         let (queue, blocks) = mpsc::sync_channel(QUEUED_BLOCKS);
-        let writer = thread::Builder::new().name("spool".into()).spawn(|| write(file, blocks))?;
-        Ok(Self { queue: Arc::new(queue), writer })
+        let (used, spares) = mpsc::sync_channel(SPARE_BLOCKS);
+        let writer = thread::Builder::new().name("spool".into());
+        let writer = writer.spawn(move || write(file, blocks, &used))?;
+        Ok(Self { queue: Arc::new(queue), spares: Arc::new(spares.into()), writer })
     }
 
     /// Each holds a buffer of about 256 KiB, so make one for each thread, not for each client.
     pub fn recorder(&self) -> Recorder {
-        Recorder { block: Vec::new(), queue: Arc::clone(&self.queue) }
+        Recorder {
+            block: Vec::new(),
+            queue: Arc::clone(&self.queue),
+            spares: Arc::clone(&self.spares),
+        }
     }
 
     /// Completes the file. Every recorder must have been dropped.
@@ -58,6 +70,7 @@ impl Spool {
 pub struct Recorder {
     block: Vec<u8>,
     queue: Arc<SyncSender<Vec<u8>>>,
+    spares: Spares,
 }
 
 impl Recorder {
@@ -73,7 +86,8 @@ impl Recorder {
 
     fn spill_past(&mut self, bytes: usize) {
         if self.block.len() > bytes {
-            let fresh = Vec::with_capacity(bytes + bytes / 8);
+            let spare = self.spares.lock().ok().and_then(|spares| spares.try_recv().ok());
+            let fresh = spare.unwrap_or_else(|| Vec::with_capacity(bytes + bytes / 8));
             // If this fails the writer has stopped, and `Spool::finish` will say why.
             let _ = self.queue.send(std::mem::replace(&mut self.block, fresh));
         }
@@ -87,9 +101,9 @@ impl Drop for Recorder {
 }
 
 /// An empty block ends the file.
-fn write(mut file: File, blocks: Receiver<Vec<u8>>) -> io::Result<()> {
+fn write(mut file: File, blocks: Receiver<Vec<u8>>, used: &SyncSender<Vec<u8>>) -> io::Result<()> {
     file.write_all(MAGIC)?;
-    for block in blocks {
+    for mut block in blocks {
         if block.is_empty() {
             return file.write_all(&[0; 8]);
         }
@@ -97,6 +111,8 @@ fn write(mut file: File, blocks: Receiver<Vec<u8>>) -> io::Result<()> {
         let header = [packed.len() as u32, crc32c::crc32c(&packed)].map(u32::to_le_bytes);
         file.write_all(header.as_flattened())?;
         file.write_all(&packed)?;
+        block.clear();
+        let _ = used.try_send(block);
     }
     Ok(())
 }

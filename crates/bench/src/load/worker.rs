@@ -1,0 +1,103 @@
+//! One thread of the load, with its own clients, connections, tally and buffer of the record.
+//!
+//! It keeps its own time. An async timer is good only to a millisecond or two, and waking for each
+//! start and each answer costs more than they do. So it works in short rounds: it starts what is
+//! due, takes the answers that have come, and sleeps out the rest of the round.
+
+use std::io;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use futures_util::{StreamExt, TryStreamExt, stream};
+use tokio::runtime::{Builder, Runtime};
+use tokio::task::{JoinSet, yield_now};
+
+use super::operation::{Member, Mix, Running};
+use super::roster::Roster;
+use crate::caller::Desk;
+use crate::schedule::{Arrival, Schedule};
+
+/// With the kernel's slack of 50 µs, the most that a worker with time to spare is late in starting
+/// an operation, or in seeing an answer. Both count in the wait.
+const ROUND: Duration = Duration::from_micros(150);
+/// A start that is further off than this is waited for on the async timer, and answers wake it.
+const TIMER_ERROR: Duration = Duration::from_millis(2);
+/// Operations started in one round, so that a worker that is behind still takes answers.
+const STARTS: usize = 256;
+/// Operations in progress on one worker. At its full rate, that is a deadline's worth.
+const MOST_RUNNING: usize = 100_000;
+/// Unknown outcomes on one worker, at a kilobyte or two each.
+const MOST_SETTLING: usize = 1_000_000;
+/// Connections that one worker opens at a time.
+const CONNECTING: usize = 32;
+
+/// One yield lets every task that is ready run.
+pub(super) fn runtime() -> io::Result<Runtime> {
+    Builder::new_current_thread().event_interval(16 * STARTS as u32).enable_all().build()
+}
+
+pub(super) struct Worker {
+    roster: Arc<Roster>,
+    mix: Arc<Mix>,
+    /// By number; `None` for the clients of other workers.
+    members: Vec<Option<Arc<Member>>>,
+}
+
+impl Worker {
+    pub(super) async fn connect(
+        number: usize,
+        roster: Arc<Roster>,
+        mix: Mix,
+        desk: Desk,
+    ) -> Result<Self> {
+        let mut members = vec![None; roster.len()];
+        let connecting = stream::iter(roster.clients(number))
+            .map(|(label, number, region)| desk.connect(label, number, region))
+            .buffer_unordered(CONNECTING);
+        for caller in connecting.try_collect::<Vec<_>>().await? {
+            let number = caller.number() as usize;
+            members[number] = Some(Arc::new(Member::new(caller)));
+        }
+        Ok(Self { roster, mix: Arc::new(mix), members })
+    }
+
+    /// Every worker draws the whole schedule and keeps its own part, so the load is the same
+    /// however many there are. Returns once every operation has ended and been settled.
+    pub(super) async fn offer(self, began: Instant) {
+        let own = |arrival: Arrival| {
+            Some((self.members[self.roster.number(&arrival)].as_ref()?, arrival))
+        };
+        let mut arrivals = Schedule::new(&self.mix.plan).filter_map(own).peekable();
+        // An unknown outcome may wait out a whole fault, and must not keep new operations out.
+        let (mut running, mut settling) = (JoinSet::new(), JoinSet::new());
+        while let Some((_, next)) = arrivals.peek() {
+            if began + next.due > Instant::now() + TIMER_ERROR {
+                tokio::time::sleep_until((began + next.due - TIMER_ERROR).into()).await;
+            }
+            let round = Instant::now();
+            let due = std::iter::from_fn(|| arrivals.next_if(|(_, it)| began + it.due <= round));
+            let mut starts = 0;
+            for (member, arrival) in due.take(STARTS) {
+                let shed = running.len() >= MOST_RUNNING || settling.len() >= MOST_SETTLING;
+                running.spawn(Running::new(&self.mix, member, arrival).perform(shed));
+                starts += 1;
+            }
+            // The first yield sends those and polls the sockets; the second takes the answers.
+            yield_now().await;
+            yield_now().await;
+            while let Some(ended) = running.try_join_next() {
+                settling.extend(ended.expect("an operation does not panic"));
+            }
+            while let Some(ended) = settling.try_join_next() {
+                ended.expect("a resend does not panic");
+            }
+            if starts < STARTS {
+                std::thread::sleep(ROUND.saturating_sub(round.elapsed()));
+            }
+        }
+        settling.extend(running.join_all().await.into_iter().flatten());
+        settling.join_all().await;
+        self.mix.hand_in_tally();
+    }
+}
