@@ -50,8 +50,11 @@ fn tables(folder: &Path) -> Vec<std::path::PathBuf> {
     fs::read_dir(folder.join("tables")).unwrap().map(|file| file.unwrap().path()).collect()
 }
 
+/// The rows of entities come before this key, and what is known of their attributes after it.
+const COLUMNS: &[u8] = &[1];
+
 fn rows(disk: &MemoryDisk) -> usize {
-    MemoryEngine::open(disk).snapshot().count()
+    MemoryEngine::open(disk).range(&[], COLUMNS).count()
 }
 
 #[test]
@@ -123,12 +126,50 @@ fn a_get_of_a_hot_entity_needs_only_its_last_few_rows() {
     let expected = store.answer(at, &get).unwrap();
 
     let engine = MemoryEngine::open(&disk);
-    let newest: Vec<_> = engine.snapshot().take(40).map(Result::unwrap).collect();
+    let newest: Vec<_> = engine
+        .snapshot()
+        .take(40)
+        .chain(engine.range(COLUMNS, &[0xff]))
+        .map(Result::unwrap)
+        .collect();
     engine.clear(&[]).unwrap();
     engine.load(&mut newest.into_iter()).unwrap();
     engine.seal(&engine.recovered_note().unwrap());
     engine.save().unwrap();
     assert_eq!(open(Medium::Memory(&disk)).unwrap().answer(at, &get), Ok(expected));
+}
+
+/// Some have no column, some no symbols yet, and the last strings are nothing like the first.
+#[test]
+fn what_is_learnt_of_attributes_survives_a_restart_and_a_seeding() {
+    let value = |entity: u32, attribute: u32| match entity {
+        0..30 => format!("port of call number {}", entity * attribute),
+        _ => format!("\0\u{1f69a}{attribute}"),
+    };
+    let disks = [(); 2].map(|()| MemoryDisk::default());
+    for entity in 0..32 {
+        let store = open(Medium::Memory(&disks[0])).unwrap();
+        let write = |nth| set(&format!("e{entity}"), &format!("a{nth:03}"), &value(entity, nth));
+        // Restarting loses the examples so far, so one attribute is given enough at once.
+        apply(&*store, (0..20).map(|_| write(entity)).chain((0..entity * 5).map(write)));
+        store.save().unwrap();
+    }
+    let [source, twin] = disks.each_ref().map(|disk| open(Medium::Memory(disk)).unwrap());
+    apply(&*twin, [set("other", "a100", "numbered differently")]);
+    let mut checkpoint = source.checkpoint().unwrap().unwrap();
+    while twin.saved() != source.saved() {
+        twin.restore(&checkpoint.next_chunk().unwrap()).unwrap();
+    }
+    for (store, entity) in (1..32).flat_map(|entity| [(&source, entity), (&twin, entity)]) {
+        let get = Query::Get(vec![(format!("e{entity}").into(), Selection::All)]);
+        let Ok(Answer::Entities { entities, .. }) = store.answer(store.applied().position, &get)
+        else {
+            panic!("not the answer to a get")
+        };
+        let found = entities[0].cells.iter().map(|it| (it.attribute.to_string(), it.value.clone()));
+        let cell = |nth| (format!("a{nth:03}"), Some(value(entity, nth).into()));
+        assert!(found.eq((0..entity * 5).map(cell)), "e{entity}");
+    }
 }
 
 #[test]

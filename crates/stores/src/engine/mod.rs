@@ -102,7 +102,7 @@ pub trait Engine: Send + Sync {
 
     /// Writes rows, which are in order, straight to disk; fastest if they come after all others.
     /// It may make earlier writes durable without a note, so it is only for use between a `clear`
-    /// and the next save that is to be trusted.
+    /// and the next save that is to be trusted. `rows` may write to the engine as it goes.
     fn load(&self, rows: &mut dyn Iterator<Item = Row>) -> Result<(), StoreError>;
 
     /// Drops saved rows before `end`, as far as that can be done without rewriting any others. It

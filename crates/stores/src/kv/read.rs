@@ -8,7 +8,7 @@ use meridian_model::{Key, Position, Selection, limits};
 
 use super::Kv;
 use super::merge::Merge;
-use super::row;
+use super::row::{self, Attribute};
 use crate::engine::{Rows, prefix_end};
 use crate::{AnswerError, StoreError, Term, View, digest};
 
@@ -29,7 +29,7 @@ impl Kv {
         merge: &mut Merge,
         entity: &str,
         at: Position,
-        wanted: impl Fn(&[u8]) -> bool,
+        wanted: impl Fn(Attribute<'_>) -> bool,
     ) -> Result<(), StoreError> {
         self.engine.versions(&row::key(entity), at, &mut |position, value| {
             merge.add(position, value, &wanted)?;
@@ -45,15 +45,17 @@ impl Kv {
         let (mut entities, mut bytes) = (Vec::with_capacity(wanted.len()), 0);
         let mut merge = Merge::new();
         for (entity, selection) in wanted {
-            let is_selected = |name: &[u8]| match selection {
+            let is_selected = |attribute: Attribute<'_>| match selection {
                 Selection::All => true,
-                Selection::Only(names) => names.iter().any(|it| it.as_bytes() == name),
+                // One that has no name is taken, so that it is reported.
+                Selection::Only(names) => (self.columns.name(attribute).ok())
+                    .is_none_or(|name| names.iter().any(|it| it == name)),
             };
             merge.clear();
             if entity.len() <= limits::KEY_BYTES {
                 self.merge(&mut merge, entity, view.at, is_selected)?;
             }
-            let state = merge.state()?;
+            let state = merge.state(&self.columns)?;
             bytes += weight(&state);
             if bytes > limits::ANSWER_BYTES {
                 return Err(QueryError::TooLarge.into());
@@ -73,7 +75,7 @@ impl Kv {
         let mut walk = Walk::new(self.rows_for(filter, after), view)?;
         let (mut entities, mut bytes) = (Vec::new(), 0);
         while let Some(entity) = walk.next_entity(|entity| filter.matches(entity))? {
-            let state = walk.merge.state()?;
+            let state = walk.merge.state(&self.columns)?;
             if state.cells.iter().all(|cell| cell.value.is_none()) {
                 continue;
             }
@@ -103,13 +105,15 @@ impl Kv {
     }
 
     pub(super) fn digest(&self, view: &View<'_>) -> Result<Answer, AnswerError> {
-        let mut walk = Walk::new(self.engine.snapshot(), view)?;
+        let mut walk = Walk::new(self.rows_for(&Filter::default(), None), view)?;
         let (mut state, mut terms, rows) = (0u64, 0u64, self.engine.approximate_rows());
         while let Some(entity) = walk.next_entity(|_| true)? {
             view.gauge.show(walk.passed, rows)?;
-            let mut present = Vec::with_capacity(16);
-            for cell in walk.merge.cells() {
-                if let (name, Some(value)) = cell.decode()? {
+            let cells = walk.merge.state(&self.columns)?.cells;
+            let mut present = Vec::with_capacity(cells.len());
+            for cell in &cells {
+                if let (name, Some(value)) = (cell.attribute.as_str(), &cell.value) {
+                    let value = value.as_ref();
                     state = state.wrapping_add(digest::cell(&entity, name, value, cell.version));
                     present.push((name, value));
                 }

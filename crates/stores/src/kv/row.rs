@@ -1,17 +1,25 @@
 //! The key-value store's rows.
 //!
 //! ```text
-//! key     0  entity                           and the row's version is the write's position
-//! delta   0  (name, value?)*                   one write, exactly as it came
-//! image   1  removed_at?  (name, value?)*      all written at this position; hides older rows
-//! image   2  removed_at?  (age, name, value?)* the same, with each version given by its age
+//! key     0  entity                      and the row's version is the write's position
+//!         1  number                      a column: see `columns`
+//! delta   0  cell*                       one write
+//! image   1  removed_at?  cell*          all written at this position; hides older rows
+//! image   2  removed_at?  (age, cell)*   the same, with each version given by its age
+//! cell    4 * column + form  name?  value?
 //! ```
+//!
+//! Columns count from 1 there, and 0 is followed by a name. A cell can be passed over, or copied
+//! to another row, without knowing anything about its column.
 
 use meridian_model::codec::{self, DecodeError};
-use meridian_model::{Key, Position, ValueRef, Write};
+use meridian_model::{Key, Position, ValueRef};
 
-/// Starts every key, since the engine takes none that is empty.
+use super::columns::COLUMNS;
+use crate::varint;
+
 const ENTITY: u8 = 0;
+const COLUMN: u8 = 1;
 
 const DELTA: u8 = 0;
 const FRESH_IMAGE: u8 = 1;
@@ -32,52 +40,86 @@ pub(super) fn key_after(entity: &str) -> Vec<u8> {
     [&[ENTITY], entity.as_bytes(), &[0]].concat()
 }
 
+pub(super) fn column_key(number: u8) -> [u8; 2] {
+    [COLUMN, number]
+}
+
 pub(super) fn entity_of(key: &[u8]) -> Result<Key, DecodeError> {
     let entity = key.strip_prefix(&[ENTITY]).and_then(|entity| Key::from_utf8(entity).ok());
     entity.ok_or(DecodeError::Malformed)
 }
 
-/// The value that records `write`. It needs nothing from older rows.
-pub(super) fn write_value(position: Position, write: &Write, into: &mut Vec<u8>) {
+/// Begins a row to which cells are then added.
+pub(super) fn begin_delta(into: &mut Vec<u8>) {
     into.clear();
-    if write.removed {
-        codec::encode_into(&(FRESH_IMAGE, Some(position)), into);
-    } else {
-        into.push(DELTA);
-    }
-    into.extend_from_slice(write.changes.as_bytes());
+    into.push(DELTA);
 }
 
-pub(super) fn imported_value(changes: &[u8], into: &mut Vec<u8>) {
+/// The same, for a write that needs nothing from older rows.
+pub(super) fn begin_image(removed_at: Option<Position>, into: &mut Vec<u8>) {
     into.clear();
-    codec::encode_into(&(FRESH_IMAGE, None::<Position>), into);
-    into.extend_from_slice(changes);
+    codec::encode_into(&(FRESH_IMAGE, removed_at), into);
 }
 
-pub(super) fn image<'a>(
+pub(super) fn write_image<'a>(
     position: Position,
     removed_at: Option<Position>,
-    cells: impl Iterator<Item = Cell<'a>>,
-) -> Vec<u8> {
-    let mut value = Vec::with_capacity(512);
-    codec::encode_into(&(IMAGE, removed_at), &mut value);
-    for cell in cells {
-        codec::encode_into(&(position - cell.version), &mut value);
-        value.extend_from_slice(cell.change);
+    cells: impl Iterator<Item = (Position, &'a [u8])>,
+    into: &mut Vec<u8>,
+) {
+    into.clear();
+    codec::encode_into(&(IMAGE, removed_at), into);
+    for (version, whole) in cells {
+        varint::put(position - version, into);
+        into.extend_from_slice(whole);
     }
-    value
 }
 
-pub(super) fn delta<'a>(cells: impl Iterator<Item = Cell<'a>>) -> Vec<u8> {
-    let mut value = vec![DELTA];
-    cells.for_each(|cell| value.extend_from_slice(cell.change));
-    value
+#[derive(Clone, Copy)]
+pub(super) enum Attribute<'a> {
+    /// Below [`COLUMNS`].
+    Column(u8),
+    Spelled(&'a [u8]),
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Form {
+    Removal,
+    /// A [`ValueRef`], encoded.
+    Plain,
+    /// A string, in its column's symbols.
+    Packed,
+}
+
+pub(super) fn put_cell(attribute: Attribute<'_>, value: Option<ValueRef<'_>>, into: &mut Vec<u8>) {
+    put_head(attribute, if value.is_some() { Form::Plain } else { Form::Removal }, into);
+    if let Some(value) = value {
+        varint::put(codec::encoded_len(&value) as u64, into);
+        codec::encode_into(&value, into);
+    }
+}
+
+#[inline]
+pub(super) fn put_packed_cell(column: u8, codes: &[u8], into: &mut Vec<u8>) {
+    put_head(Attribute::Column(column), Form::Packed, into);
+    varint::put_bytes(codes, into);
+}
+
+#[inline]
+fn put_head(attribute: Attribute<'_>, form: Form, into: &mut Vec<u8>) {
+    match attribute {
+        Attribute::Column(number) => varint::put(4 * (u64::from(number) + 1) + form as u64, into),
+        Attribute::Spelled(name) => {
+            into.push(form as u8);
+            varint::put_bytes(name, into);
+        }
+    }
 }
 
 /// One row of one entity.
 #[derive(Clone, Copy)]
 pub(super) struct Version<'a> {
-    pub(super) position: Position,
+    position: Position,
     /// Only an image has one.
     pub(super) removed_at: Option<Position>,
     kind: u8,
@@ -87,59 +129,52 @@ pub(super) struct Version<'a> {
 /// Most cells are passed over, so their text is left unchecked until it is wanted.
 #[derive(Clone, Copy)]
 pub(super) struct Cell<'a> {
-    pub(super) name: &'a [u8],
+    pub(super) attribute: Attribute<'a>,
     pub(super) version: Position,
-    pub(super) is_removal: bool,
-    /// The name and the value, encoded.
-    pub(super) change: &'a [u8],
-}
-
-/// A [`ValueRef`] whose string has not been checked.
-#[derive(serde::Deserialize)]
-#[expect(dead_code, reason = "it is decoded only to find where it ends")]
-enum Unchecked<'a> {
-    String(&'a [u8]),
-    Integer(i64),
-    Float(f64),
-    Boolean(bool),
-    Bytes(&'a [u8]),
-}
-
-fn take<'a, T: serde::Deserialize<'a>>(bytes: &mut &'a [u8]) -> Result<T, DecodeError> {
-    let value;
-    (value, *bytes) = postcard::take_from_bytes(bytes).map_err(|_| DecodeError::Malformed)?;
-    Ok(value)
+    pub(super) form: Form,
+    pub(super) value: &'a [u8],
+    /// All of it, as it is stored.
+    pub(super) whole: &'a [u8],
 }
 
 impl<'a> Version<'a> {
-    pub(super) fn parse(position: Position, mut value: &'a [u8]) -> Result<Self, DecodeError> {
-        let kind = take(&mut value)?;
-        let removed_at = if kind == DELTA { None } else { take(&mut value)? };
-        Ok(Self { position, removed_at, kind, cells: value })
+    #[inline]
+    pub(super) fn parse(position: Position, value: &'a [u8]) -> Result<Self, DecodeError> {
+        let (kind, rest) = value.split_first().ok_or(DecodeError::Malformed)?;
+        let (removed_at, cells) = match *kind {
+            DELTA => (None, rest),
+            _ => postcard::take_from_bytes(rest).map_err(|_| DecodeError::Malformed)?,
+        };
+        Ok(Self { position, removed_at, kind: *kind, cells })
     }
 
     pub(super) fn is_image(&self) -> bool {
         self.kind != DELTA
     }
 
+    #[inline(always)]
     pub(super) fn next_cell(&mut self) -> Result<Option<Cell<'a>>, DecodeError> {
         if self.cells.is_empty() {
             return Ok(None);
         }
-        let age: u64 = if self.kind == IMAGE { take(&mut self.cells)? } else { 0 };
-        let start = self.cells;
-        let (name, value): (_, Option<Unchecked>) = take(&mut self.cells)?;
-        Ok(Some(Cell {
-            name,
-            version: Position(self.position.0.saturating_sub(age)),
-            is_removal: value.is_none(),
-            change: &start[..start.len() - self.cells.len()],
-        }))
+        let age = if self.kind == IMAGE { varint::take(&mut self.cells)? } else { 0 };
+        Cell::take(Position(self.position.0.saturating_sub(age)), &mut self.cells).map(Some)
     }
 }
 
 impl<'a> Cell<'a> {
-    pub(super) fn decode(&self) -> Result<(&'a str, Option<ValueRef<'a>>), DecodeError> {
-        codec::decode(self.change)
+    #[inline(always)]
+    pub(super) fn take(version: Position, rest: &mut &'a [u8]) -> Result<Self, DecodeError> {
+        let start = *rest;
+        let head = varint::take(rest)?;
+        let attribute = match head / 4 {
+            0 => Attribute::Spelled(varint::take_bytes(rest)?),
+            column if column <= COLUMNS as u64 => Attribute::Column(column as u8 - 1),
+            _ => return Err(DecodeError::Malformed),
+        };
+        let form = [Form::Removal, Form::Plain, Form::Packed].get(head as usize % 4);
+        let form = *form.ok_or(DecodeError::Malformed)?;
+        let value = if form == Form::Removal { &[] } else { varint::take_bytes(rest)? };
+        Ok(Self { attribute, version, form, value, whole: &start[..start.len() - rest.len()] })
     }
 }

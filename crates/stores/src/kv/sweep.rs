@@ -11,7 +11,7 @@ use meridian_model::Position;
 use meridian_model::codec::DecodeError;
 
 use super::merge::Settled;
-use super::row::{self, Version};
+use super::row::{self, Form, Version};
 use crate::Horizon;
 use crate::engine::{Fate, Reach, Sweep};
 
@@ -35,9 +35,8 @@ impl OldVersions {
         }
         if key != self.key {
             key.clone_into(&mut self.key);
-            self.settled.clear();
-            self.is_whole = false;
-            // Most rows are imported, and were never written since.
+            (self.settled, self.is_whole) = (Settled::new(), false);
+            // Most rows are imported, and were never written since. Columns are kept here too.
             if position == Position::ZERO {
                 return Ok(Fate::Keep);
             }
@@ -51,8 +50,11 @@ impl OldVersions {
         let is_old = |removal| removal <= self.horizon.removals_after;
         let (mut kept, mut all) = (Vec::with_capacity(16), 0);
         while let Some(cell) = version.next_cell()? {
-            let is_spent = (self.is_whole || sees_all) && cell.is_removal && is_old(cell.version);
-            kept.extend((self.settled.insert(cell.name) && !is_spent).then_some(cell));
+            let is_spent =
+                (self.is_whole || sees_all) && cell.form == Form::Removal && is_old(cell.version);
+            if self.settled.insert(cell.attribute) && !is_spent {
+                kept.push((cell.version, cell.whole));
+            }
             all += 1;
         }
         Ok(match kept.len() {
@@ -60,10 +62,16 @@ impl OldVersions {
                 Fate::Vanish
             }
             count if count == all => Fate::Keep,
-            _ if self.is_whole => {
-                Fate::Replace(row::image(position, version.removed_at, kept.into_iter()))
+            _ => {
+                let mut rest = Vec::with_capacity(value.len());
+                if self.is_whole {
+                    row::write_image(position, version.removed_at, kept.into_iter(), &mut rest);
+                } else {
+                    row::begin_delta(&mut rest);
+                    kept.iter().for_each(|(_, whole)| rest.extend_from_slice(whole));
+                }
+                Fate::Replace(rest)
             }
-            _ => Fate::Replace(row::delta(kept.into_iter())),
         })
     }
 }

@@ -1,0 +1,157 @@
+//! What this copy has learnt about attributes, so that rows need not spell them out.
+//!
+//! The first names that it meets are given numbers, and are its *columns*. Once a column has had
+//! enough strings, it is given [`Symbols`] for them. Neither ever changes, and each is written to
+//! the engine before any row that relies on it, so saves and checkpoints carry them. Copies may
+//! learn differently; no answer shows it.
+
+use std::sync::OnceLock;
+
+use indexmap::IndexMap;
+use meridian_model::codec::{self, DecodeError};
+use meridian_model::{Changes, Name, Value, ValueRef};
+
+use super::row::{self, Attribute, Cell, Form};
+use super::symbols::Symbols;
+use crate::engine::Engine;
+use crate::{StoreError, Tuning};
+
+/// Later names are spelled out in every cell.
+pub(super) const COLUMNS: usize = 127;
+
+/// Symbols are found from this much text, and from no more of one string than this.
+const EXAMPLES_BYTES: usize = 16 << 10;
+const EXAMPLE_BYTES: usize = 512;
+
+/// For readers, who take no lock.
+pub(super) struct Columns([OnceLock<Column>; COLUMNS]);
+
+struct Column {
+    name: Name,
+    symbols: OnceLock<Box<Symbols>>,
+}
+
+/// A column's row: its name, and its symbols if it has them.
+type Stored<'a> = (&'a str, Option<Vec<u64>>);
+
+/// For the writer.
+pub(super) struct Learner {
+    /// In the order of their numbers.
+    examples: IndexMap<Name, Examples, foldhash::fast::RandomState>,
+    enough_bytes: usize,
+    buffer: Vec<u8>,
+}
+
+#[derive(Default)]
+struct Examples {
+    texts: Vec<Vec<u8>>,
+    bytes: usize,
+}
+
+pub(super) fn open(engine: &dyn Engine, tuning: &Tuning) -> Result<(Columns, Learner), StoreError> {
+    let columns = Columns(std::array::from_fn(|_| OnceLock::new()));
+    let enough_bytes = EXAMPLES_BYTES.min(tuning.table_bytes / 16);
+    let mut learner = Learner { examples: IndexMap::default(), enough_bytes, buffer: Vec::new() };
+    for (number, slot) in (0..).zip(&columns.0) {
+        let Some(row) = engine.get(&row::column_key(number))? else { break };
+        let (name, symbols): Stored = codec::decode(&row)?;
+        if learner.examples.insert(name.into(), Examples::default()).is_some() {
+            return Err(DecodeError::Malformed.into());
+        }
+        let symbols = symbols.map_or_else(OnceLock::new, |it| Box::new(Symbols::new(&it)).into());
+        slot.get_or_init(|| Column { name: name.into(), symbols });
+    }
+    Ok((columns, learner))
+}
+
+impl Columns {
+    fn column(&self, number: u8) -> Result<&Column, DecodeError> {
+        self.0.get(usize::from(number)).and_then(OnceLock::get).ok_or(DecodeError::Malformed)
+    }
+
+    pub(super) fn name<'a>(&'a self, attribute: Attribute<'a>) -> Result<&'a str, DecodeError> {
+        match attribute {
+            Attribute::Column(number) => Ok(&self.column(number)?.name),
+            Attribute::Spelled(name) => str::from_utf8(name).map_err(|_| DecodeError::Malformed),
+        }
+    }
+
+    pub(super) fn value(
+        &self,
+        cell: &Cell<'_>,
+        buffer: &mut Vec<u8>,
+    ) -> Result<Option<Value>, DecodeError> {
+        match (cell.form, cell.attribute) {
+            (Form::Removal, _) => Ok(None),
+            (Form::Plain, _) => Ok(Some(codec::decode::<ValueRef>(cell.value)?.to_owned())),
+            (Form::Packed, Attribute::Column(number)) => {
+                let symbols = self.column(number)?.symbols.get().ok_or(DecodeError::Malformed)?;
+                let text = str::from_utf8(symbols.unpack(cell.value, buffer)?);
+                Ok(Some(text.map_err(|_| DecodeError::Malformed)?.into()))
+            }
+            (Form::Packed, Attribute::Spelled(_)) => Err(DecodeError::Malformed),
+        }
+    }
+}
+
+impl Learner {
+    /// Appends a cell for each change.
+    pub(super) fn write_cells(
+        &mut self,
+        (engine, columns): (&dyn Engine, &Columns),
+        changes: &Changes,
+        into: &mut Vec<u8>,
+    ) {
+        for (name, value) in changes.iter() {
+            let Some(number) = self.number(engine, columns, name) else {
+                row::put_cell(Attribute::Spelled(name.as_bytes()), value, into);
+                continue;
+            };
+            let column = columns.column(number).expect("it has a number");
+            let packed = match (value, column.symbols.get()) {
+                (Some(ValueRef::String(text)), Some(symbols)) => {
+                    Some(symbols.pack(text.as_bytes(), &mut self.buffer))
+                        .filter(|codes| codes.len() <= text.len())
+                }
+                (Some(ValueRef::String(text)), None) => {
+                    self.learn(engine, number, column, text);
+                    None
+                }
+                _ => None,
+            };
+            match packed {
+                Some(codes) => row::put_packed_cell(number, codes, into),
+                None => row::put_cell(Attribute::Column(number), value, into),
+            }
+        }
+    }
+
+    #[inline]
+    fn number(&mut self, engine: &dyn Engine, columns: &Columns, name: &str) -> Option<u8> {
+        let number = self.examples.get_index_of(name).or_else(|| {
+            let number = self.examples.len();
+            columns
+                .0
+                .get(number)?
+                .get_or_init(|| Column { name: name.into(), symbols: OnceLock::new() });
+            engine.put(&row::column_key(number as u8), &codec::encode::<Stored>(&(name, None)));
+            Some(self.examples.insert_full(name.into(), Examples::default()).0)
+        });
+        number.map(|number| number as u8)
+    }
+
+    fn learn(&mut self, engine: &dyn Engine, number: u8, column: &Column, text: &str) {
+        let examples = &mut self.examples[usize::from(number)];
+        if Symbols::is_example(text) {
+            let text = &text.as_bytes()[..text.len().min(EXAMPLE_BYTES)];
+            examples.bytes += text.len();
+            examples.texts.push(text.to_vec());
+        }
+        if examples.bytes >= self.enough_bytes {
+            let found = Symbols::find(&std::mem::take(examples).texts);
+            column.symbols.get_or_init(|| Symbols::new(&found).into());
+            let stored: Stored = (&column.name, Some(found));
+            engine.put(&row::column_key(number), &codec::encode(&stored));
+        }
+    }
+}

@@ -1,0 +1,159 @@
+//! Shortens the strings of one attribute, each by itself, with a table of their commonest pieces.
+//!
+//! This is FSST: a byte stands for one of 255 *symbols* of up to eight bytes, or escapes the next.
+//! The library finds the symbols. Its coder takes 160 KiB for each table and trusts what it reads,
+//! so the coding is done here, in 7 KiB, and is safe with any table and any codes.
+
+use meridian_model::codec::DecodeError;
+
+const ESCAPE: u8 = u8::MAX;
+const SLOTS: usize = 2_048;
+
+pub(super) struct Symbols {
+    /// By code, first byte lowest. A symbol ends at its last byte that is not zero.
+    words: [u64; 256],
+    lengths: [u8; 256],
+    /// A code to try, by a text's first byte, by its first two, and by its first three.
+    singles: [u8; 256],
+    pairs: [u8; SLOTS],
+    longer: [u8; SLOTS],
+}
+
+/// No two pairs of digits share a slot, and no two pairs of small letters.
+fn pair_slot(word: u64) -> usize {
+    (usize::from(word as u8) * 41 + usize::from((word >> 8) as u8)) % SLOTS
+}
+
+fn longer_slot(word: u64) -> usize {
+    (((word as u32) << 8).wrapping_mul(0x9e37_79b1) >> (u32::BITS - SLOTS.ilog2())) as usize
+}
+
+impl Symbols {
+    /// Whether `text` can be learnt from.
+    pub(super) fn is_example(text: &str) -> bool {
+        !text.is_empty() && !text.contains('\0')
+    }
+
+    /// The symbols that suit `examples`. It takes a few milliseconds.
+    pub(super) fn find(examples: &[Vec<u8>]) -> Vec<u64> {
+        let found = fsst::Compressor::train(&examples.iter().map(Vec::as_slice).collect());
+        found.symbol_table().iter().map(|symbol| symbol.to_u64()).collect()
+    }
+
+    pub(super) fn new(symbols: &[u64]) -> Self {
+        let mut table = Self {
+            words: [0; 256],
+            lengths: [0; 256],
+            singles: [ESCAPE; 256],
+            pairs: [ESCAPE; SLOTS],
+            longer: [ESCAPE; SLOTS],
+        };
+        for (code, &word) in (0..ESCAPE).zip(symbols) {
+            let length = 8 - word.leading_zeros() as u8 / 8;
+            (table.words[usize::from(code)], table.lengths[usize::from(code)]) = (word, length);
+            match length {
+                0 => {}
+                1 => table.singles[word as usize] = code,
+                2 => table.pairs[pair_slot(word)] = code,
+                _ => table.longer[longer_slot(word)] = code,
+            }
+        }
+        table
+    }
+
+    /// The codes for `text`, made in `buffer`.
+    #[inline]
+    pub(super) fn pack<'a>(&self, text: &[u8], buffer: &'a mut Vec<u8>) -> &'a [u8] {
+        if buffer.len() < 3 * text.len() + 8 {
+            buffer.resize(3 * text.len() + 8, 0);
+        }
+        // No symbol ends in a zero, so none can reach into the padding.
+        let (padded, codes) = buffer.split_at_mut(text.len() + 8);
+        padded[..text.len()].copy_from_slice(text);
+        padded[text.len()..].fill(0);
+        let (mut read, mut written) = (0, 0);
+        while read < text.len() {
+            let word = u64::from_le_bytes(*padded[read..].first_chunk().expect("it is padded"));
+            let (code, length) = self.longest(word);
+            codes[written..written + 2].copy_from_slice(&[code, word as u8]);
+            (read, written) = (read + length, written + 1 + usize::from(code == ESCAPE));
+        }
+        &codes[..written]
+    }
+
+    /// A code for the start of `word`, and how much of it that covers. Which kind it will be is
+    /// anyone's guess, so there are no branches.
+    #[inline]
+    fn longest(&self, word: u64) -> (u8, usize) {
+        use std::hint::select_unpredictable as select;
+        let (pair, longer) = (self.pairs[pair_slot(word)], self.longer[longer_slot(word)]);
+        let length = usize::from(self.lengths[usize::from(longer)]);
+        let agreed = (word ^ self.words[usize::from(longer)]).trailing_zeros() as usize / 8;
+        let is_pair = (pair != ESCAPE) & (self.words[usize::from(pair)] as u16 == word as u16);
+        let short = select(is_pair, (pair, 2), (self.singles[usize::from(word as u8)], 1));
+        select((longer != ESCAPE) & (agreed >= length), (longer, length), short)
+    }
+
+    /// The text for `codes`, made in `buffer`.
+    #[inline]
+    pub(super) fn unpack<'a>(
+        &self,
+        codes: &[u8],
+        buffer: &'a mut Vec<u8>,
+    ) -> Result<&'a [u8], DecodeError> {
+        if buffer.len() < 8 * codes.len() {
+            buffer.resize((8 * codes.len()).max(256), 0);
+        }
+        let (mut codes, mut written) = (codes.iter().copied(), 0);
+        while let Some(code) = codes.next() {
+            let (word, length) = match code {
+                ESCAPE => (codes.next().ok_or(DecodeError::Malformed)?.into(), 1),
+                _ => (self.words[usize::from(code)], self.lengths[usize::from(code)]),
+            };
+            buffer[written..written + 8].copy_from_slice(&u64::to_le_bytes(word));
+            written += usize::from(length);
+        }
+        Ok(&buffer[..written])
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::{RngExt, SeedableRng};
+    use rand_pcg::Pcg64Mcg;
+
+    use super::*;
+
+    fn round_trip(symbols: &Symbols, text: &[u8]) -> usize {
+        let codes = symbols.pack(text, &mut Vec::new()).to_vec();
+        assert_eq!(symbols.unpack(&codes, &mut Vec::new()), Ok(text));
+        codes.len()
+    }
+
+    #[test]
+    fn any_text_comes_back_under_any_table() {
+        let dice = &mut Pcg64Mcg::seed_from_u64(1);
+        // With so few letters, symbols match often, and share slots.
+        let mut text = |most| -> Vec<u8> {
+            let length = dice.random_range(0..=most);
+            (0..length).map(|_| [0, 1, 42, 50, 0xff][dice.random_range(0..5)]).collect()
+        };
+        for count in 0..300 {
+            let word =
+                |text: Vec<u8>| text.iter().fold(0, |word, byte| word << 8 | u64::from(*byte));
+            let symbols = Symbols::new(&Vec::from_iter((0..count).map(|_| word(text(8)))));
+            for _ in 0..50 {
+                round_trip(&symbols, &text(30));
+                symbols.unpack(&text(30), &mut Vec::new()).ok();
+            }
+        }
+    }
+
+    #[test]
+    fn texts_like_the_examples_shrink() {
+        let time =
+            |nth: u32| format!("2027-01-{:02}T10:{:02}:00Z", nth % 31, nth % 60).into_bytes();
+        let symbols = Symbols::new(&Symbols::find(&Vec::from_iter((0..800).map(time))));
+        assert!((800..900).all(|nth| round_trip(&symbols, &time(nth)) <= 7));
+    }
+}
