@@ -59,6 +59,5 @@ budget. Where it may not mount, it says so and tests only `disk_gb`.
 - If one region's nodes have far smaller disks than the others', the others may keep more for it than
   it can take in. It then waits, and says that its disk is full, until it is given room.
 - Key-value, index and archive data has no budget: when it outgrows the disk, writes are refused.
-- Memory is bounded queue by queue, and nothing adds the bounds up. The largest are 64 MiB for each
-  role's inbox, 32 MiB for each link and for each tape's unsynced records, and 128 MiB of request ids
-  for each stripe and judge. A node that met them all at once could pass 4 GiB.
+
+Memory has [its own page](memory.md).

@@ -16,6 +16,10 @@ impl Allowance {
     pub(crate) const SCREEN: Self = Self(8 << 20);
     pub(crate) const JUDGE: Self = Self(32 << 20);
 
+    pub(crate) const fn bytes(&self) -> usize {
+        self.0
+    }
+
     pub(crate) fn copy(&mut self, bytes: usize) -> Result<(), Spent> {
         self.0 = self.0.checked_sub(bytes).ok_or(Spent)?;
         Ok(())

@@ -27,6 +27,8 @@ const SMALL_BYTES: usize = 1 << 10;
 /// The window weighs transactions, and not what they copy. Larger decisions wait while it holds
 /// this much.
 const RECENT_BYTES: usize = 512 << 20;
+/// The most that a judge holds, apart from its sessions.
+pub const JUDGE_BYTES: usize = RECENT_BYTES + Allowance::JUDGE.bytes();
 
 /// Nearly every transaction commits, and is then remembered in a few bytes.
 #[derive(Debug, Serialize, Deserialize)]

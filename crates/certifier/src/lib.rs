@@ -16,7 +16,7 @@ mod trial;
 mod turns;
 mod window;
 
-pub use judge::Judge;
+pub use judge::{JUDGE_BYTES, Judge};
 pub use screen::Screen;
 pub use trial::Trial;
 pub use turns::{Cues, Turns};

@@ -20,13 +20,15 @@ mod watch;
 use std::sync::Arc;
 
 use axum::Router;
-pub use listen::serve;
+pub use listen::{CONNECTION_BYTES, serve};
 use meridian_model::Cluster;
 pub use service::{Job, Ping, Responder, Service};
 
 /// The whole client API. It has no fallback, so other routes can be merged into it. Run it
 /// with [`serve`], which takes over the connections that become sessions.
-pub fn router(cluster: Arc<Cluster>, service: impl Service) -> Router {
-    let front = service::Front::new(cluster, service);
+///
+/// It has `bytes` for calls in progress and answers that wait to be sent, and then refuses.
+pub fn router(cluster: Arc<Cluster>, service: impl Service, bytes: usize) -> Router {
+    let front = service::Front::new(cluster, service, bytes);
     http::routes(front.clone()).merge(grpc::routes(front))
 }

@@ -19,8 +19,8 @@ use tokio::time::{sleep, timeout};
 
 use crate::upgrade::Upgrade;
 
-/// With this many open, new connections wait in the kernel's queue.
-const CONNECTIONS: usize = 50_000;
+/// About what an open connection takes, apart from its calls.
+pub const CONNECTION_BYTES: usize = 64 << 10;
 /// Calls and watches in progress on one HTTP/2 connection.
 const STREAMS: u32 = 256;
 const HEADER_BYTES: u32 = 64 << 10;
@@ -33,8 +33,9 @@ const KEEP_ALIVE: Duration = Duration::from_secs(30);
 /// After a failure to accept, such as running out of file descriptors.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
 
-/// Serves `router` until the future is dropped, which closes every connection.
-pub async fn serve(listener: TcpListener, router: Router) -> Infallible {
+/// Serves `router` until the future is dropped, which closes every connection. With `most` of them
+/// open, new ones wait in the kernel's queue.
+pub async fn serve(listener: TcpListener, router: Router, most: usize) -> Infallible {
     let builder = Arc::new(builder());
     // Builds each route's service now, and not again for every request.
     let router = router.with_state(());
@@ -42,7 +43,7 @@ pub async fn serve(listener: TcpListener, router: Router) -> Infallible {
     loop {
         tokio::select! {
             Some(_) = connections.join_next() => {}
-            accepted = listener.accept(), if connections.len() < CONNECTIONS => match accepted {
+            accepted = listener.accept(), if connections.len() < most => match accepted {
                 Ok((socket, _)) => {
                     connections.spawn(converse(socket, builder.clone(), router.clone()));
                 }

@@ -1,43 +1,57 @@
 //! The answers that wait to be sent on one session.
 //!
 //! Their number is bounded by the session's limit on unanswered requests. Their size is bounded
-//! here, since a small read can have a large answer and its client may have stopped reading.
+//! here, since a small read can have a large answer and its client may have stopped reading. What
+//! piles up is charged to the gateway's allowance, since there may be thousands of such clients.
 
 use std::collections::VecDeque;
-use std::sync::{Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::Waker;
 
 use meridian_model::api::Reply;
 use meridian_model::query::EntityState;
 use meridian_model::{Key, Value, Write};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::service::{Answer, overloaded};
 
 /// With this much unsent, further answers to queries become refusals.
 const UNSENT_BYTES: usize = 16 << 20;
+/// This much comes with the connection.
+const FREE_BYTES: usize = 8 << 10;
 
-#[derive(Default)]
-pub(crate) struct Outbox(Mutex<State>);
+pub(crate) struct Outbox {
+    state: Mutex<State>,
+    allowance: Arc<Semaphore>,
+}
 
 #[derive(Default)]
 struct State {
-    /// Each with its tag and weight.
-    answers: VecDeque<(u64, usize, Answer)>,
+    /// Each with its tag, its weight, and what it was charged.
+    answers: VecDeque<(u64, usize, Option<OwnedSemaphorePermit>, Answer)>,
     weight: usize,
     pong: bool,
     sender: Option<Waker>,
 }
 
 impl Outbox {
+    pub(crate) fn new(allowance: Arc<Semaphore>) -> Self {
+        Self { state: Mutex::default(), allowance }
+    }
+
     pub(crate) fn push(&self, tag: u64, answer: Answer) {
         let weight = answer.as_ref().map_or(0, |response| query_weight(&response.reply));
         self.change(|state| {
-            if weight > 0 && state.weight >= UNSENT_BYTES {
-                let refusal = overloaded("this session's earlier answers have not been read");
-                state.answers.push_back((tag, 0, Err(refusal)));
-            } else {
+            let is_free = weight == 0 || state.weight + weight <= FREE_BYTES;
+            let charge = (!is_free && state.weight < UNSENT_BYTES)
+                .then(|| self.allowance.clone().try_acquire_many_owned(weight as u32).ok())
+                .flatten();
+            if is_free || charge.is_some() {
                 state.weight += weight;
-                state.answers.push_back((tag, weight, answer));
+                state.answers.push_back((tag, weight, charge, answer));
+            } else {
+                let refusal = overloaded("too many earlier answers have not been read");
+                state.answers.push_back((tag, 0, None, Err(refusal)));
             }
         });
     }
@@ -50,7 +64,7 @@ impl Outbox {
     /// change.
     pub(crate) fn pop(&self, sender: &Waker) -> Option<(u64, usize, Answer)> {
         let mut state = self.state();
-        let next = state.answers.pop_front();
+        let next = state.answers.pop_front().map(|(tag, weight, _, answer)| (tag, weight, answer));
         match (&next, &state.sender) {
             (Some((_, weight, _)), _) => state.weight -= weight,
             (None, Some(known)) if known.will_wake(sender) => {}
@@ -74,7 +88,7 @@ impl Outbox {
     }
 
     fn state(&self) -> MutexGuard<'_, State> {
-        self.0.lock().expect("nothing panics while it holds the outbox")
+        self.state.lock().expect("nothing panics while it holds the outbox")
     }
 }
 
@@ -102,5 +116,26 @@ fn query_weight(reply: &Reply) -> usize {
         | Reply::Verify { .. }
         | Reply::Verifying { .. }
         | Reply::Import { .. } => 0,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use meridian_model::api::Response;
+    use meridian_model::{Bookmark, ClusterId, Position};
+
+    use super::*;
+
+    #[test]
+    fn clients_that_do_not_read_share_one_allowance() {
+        let allowance = Arc::new(Semaphore::new(10 << 20));
+        let entities = vec![Key::from("k".repeat(1 << 20))];
+        let reply = Reply::Search { position: Position(1), entities, next_page: None };
+        let answer = Ok(Response { reply, bookmark: Bookmark::at(ClusterId(1), Position(1)) });
+        let outboxes: Vec<_> = (0..100).map(|_| Outbox::new(allowance.clone())).collect();
+        outboxes.iter().for_each(|outbox| outbox.push(0, answer.clone()));
+        let is_answered = |outbox: &&Outbox| outbox.pop(Waker::noop()).unwrap().2.is_ok();
+        assert_eq!(outboxes.iter().filter(is_answered).count(), 9);
+        assert_eq!(allowance.available_permits(), 10 << 20);
     }
 }

@@ -13,8 +13,6 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 
 use crate::outbox::Outbox;
 
-/// For all calls in progress on one gateway. When it is spent, calls are refused as overloaded.
-const ALLOWANCE_BYTES: usize = 256 << 20;
 /// What a call is charged on top of its size on the wire.
 const CALL_BYTES: usize = 2 << 10;
 
@@ -97,8 +95,8 @@ pub(crate) struct Front {
 }
 
 impl Front {
-    pub(crate) fn new(cluster: Arc<Cluster>, service: impl Service) -> Arc<Self> {
-        let allowance = Arc::new(Semaphore::new(ALLOWANCE_BYTES));
+    pub(crate) fn new(cluster: Arc<Cluster>, service: impl Service, bytes: usize) -> Arc<Self> {
+        let allowance = Arc::new(Semaphore::new(bytes));
         Arc::new(Self { cluster, service: Box::new(service), allowance })
     }
 
@@ -106,6 +104,10 @@ impl Front {
         let bytes = u32::try_from(bytes).unwrap_or(u32::MAX);
         let charge = self.allowance.clone().try_acquire_many_owned(bytes);
         charge.map_err(|_| overloaded("the gateway has too many calls in progress"))
+    }
+
+    pub(crate) fn outbox(&self) -> Arc<Outbox> {
+        Arc::new(Outbox::new(self.allowance.clone()))
     }
 
     pub(crate) fn submit(&self, request: Request, wire_bytes: usize, caller: Caller) {

@@ -25,7 +25,7 @@ pub(crate) struct Session {
 
 impl Session {
     pub(crate) fn new(front: Arc<Front>) -> Self {
-        Self { front, unanswered: 0, pinged: false, outbox: Arc::default() }
+        Self { outbox: front.outbox(), front, unanswered: 0, pinged: false }
     }
 
     /// A full session should read on until it meets a request, so that pings get through.

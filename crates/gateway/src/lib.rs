@@ -34,7 +34,7 @@ use self::sending::{Logged, Sendings};
 use self::turns::{Pause, Standing, Turns};
 use self::view::View;
 
-/// Calls beyond this are refused.
+/// Calls beyond this are refused, unless its host says otherwise.
 const TASK_BYTES: usize = 256 << 20;
 /// How often deadlines and resends are looked at, while there is any call in progress.
 const SWEEP: Duration = Duration::from_millis(20);
@@ -103,6 +103,7 @@ pub struct Gateway {
     turns: Turns,
     tasks: BTreeMap<TaskId, Task>,
     task_bytes: usize,
+    most_task_bytes: usize,
     next_task: TaskId,
     /// The tasks in [`Stage::Waiting`], and whether anything that they wait for has changed.
     waiting: BTreeSet<TaskId>,
@@ -129,6 +130,7 @@ impl Gateway {
             turns: Turns::default(),
             tasks: BTreeMap::new(),
             task_bytes: 0,
+            most_task_bytes: TASK_BYTES,
             next_task: TaskId(0),
             waiting: BTreeSet::new(),
             has_news: false,
@@ -138,6 +140,12 @@ impl Gateway {
             next_sweep: now,
             cluster,
         }
+    }
+
+    /// With this much for its calls, and what they have fetched.
+    #[must_use]
+    pub fn within(self, bytes: usize) -> Self {
+        Self { most_task_bytes: bytes, ..self }
     }
 
     /// Starts a call. Like any input, it is acted on at the next tick. Every call is
@@ -179,7 +187,7 @@ impl Gateway {
         if bookmark.unmerged.iter().any(|block| block.origin.region.index() >= regions) {
             return Err(Error::invalid("the bookmark names a region that does not exist"));
         }
-        if self.task_bytes >= TASK_BYTES {
+        if self.task_bytes >= self.most_task_bytes {
             return Err(overloaded());
         }
         self.admission.enter(Class::of(call))
@@ -187,7 +195,7 @@ impl Gateway {
 
     /// Counts what a task has fetched and must now keep. One task alone is never too much.
     fn charge(&mut self, task: &mut Task, fetched: &impl Serialize) -> Result<(), Error> {
-        if self.task_bytes - task.bytes >= TASK_BYTES {
+        if self.task_bytes - task.bytes >= self.most_task_bytes {
             return Err(overloaded());
         }
         let bytes = codec::encoded_len(fetched);

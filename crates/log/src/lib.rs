@@ -17,8 +17,8 @@ pub use closings::Closings;
 pub use layout::{Case, Docket, Outline, lay_out};
 pub use merger::{Merger, Supply};
 pub use placement::Placement;
-pub use sequencer::Sequencer;
-pub use stripe::{StripeLog, testament};
+pub use sequencer::{PROPOSALS_BYTES, Sequencer};
+pub use stripe::{StripeLog, WRITES_BYTES, testament};
 
 /// Encodes a record for a group to propose.
 fn record(value: &impl serde::Serialize) -> Vec<u8> {

@@ -20,7 +20,7 @@ const QUIET_PACE: Duration = Duration::from_millis(8);
 const UNSEALED_BLOCKS: u64 = 4;
 const BLOCK_BYTES: usize = 1 << 20;
 /// Proposals beyond this are refused.
-const QUEUE_BYTES: usize = 16 << 20;
+pub const PROPOSALS_BYTES: usize = 16 << 20;
 const MOST_STRIPE_BYTES: u64 = 1 << 56;
 
 /// What the blocks so far add up to.
@@ -129,12 +129,12 @@ impl Sequencer {
         let mut refused = Vec::new();
         for submission in submissions {
             match (submission, &mut self.lead) {
-                (Submission::Barrier(ticket), Some(lead)) if lead.queue_bytes < QUEUE_BYTES => {
+                (Submission::Barrier(ticket), Some(lead)) if lead.queue_bytes < PROPOSALS_BYTES => {
                     lead.queue_bytes += size_of::<Ticket>();
                     lead.barriers.entry(from).or_default().push(ticket);
                 }
                 (Submission::Proposal(proposal), Some(lead))
-                    if !full && lead.queue_bytes < QUEUE_BYTES =>
+                    if !full && lead.queue_bytes < PROPOSALS_BYTES =>
                 {
                     let bytes = codec::encoded_len(&proposal);
                     lead.queue_bytes += bytes;

@@ -2,10 +2,15 @@
 //!
 //! Logs and streams are given budgets, and trim to keep them. The other stores hold the data itself
 //! and cannot trim; they get what is left, less the reserve that [`crate::space`] defends.
+//!
+//! Memory goes first to what the log's roles must remember, then to the queues, which are parts of
+//! the whole, and then to the stores. [`Allowance::most_memory`] adds it all up.
 
 use meridian_model::{Peer, StoreKind};
 use meridian_roles::Budget;
-use meridian_stores::Tuning;
+use meridian_stores::{REPLICA_BYTES, Tuning};
+
+use crate::transport;
 
 /// Sixteenths of the disk for logs: beside stores, and alone.
 const LOGS: [u64; 2] = [9, 14];
@@ -19,6 +24,32 @@ const STRIPES_PER_HUB: u64 = 3;
 const RETAINED_PER_MEMORY: u64 = 2;
 /// Besides what any store takes, an index keeps its recent changes and its directory in memory.
 const INDEX_EXTRA_SHARES: u64 = 3;
+/// Each kind of queue has one in this many parts of the memory.
+const QUEUE_PARTS: u64 = 64;
+/// An inbox holds at least two of a tape's windows.
+const INBOX_BYTES: (usize, usize) = (8 << 20, 64 << 20);
+/// Sixteenths of the memory for clients' connections: beside other roles, and alone.
+const CLIENTS: [u64; 2] = [1, 8];
+/// A node with no gateway is only asked for its status and metrics.
+const OPERATORS: usize = 256;
+/// Sixteenths for the stores: at least, and at most.
+const STORES: (u64, u64) = (2, 8);
+/// Sixteenths for the program, its threads, and the page cache.
+const SPARE: u64 = 1;
+
+/// The limits of a node's queues.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Queues {
+    /// The bytes in each role's inbox. The role may be working through as many more.
+    pub(crate) inbox: usize,
+    /// The bytes that wait on all links, and in all half-read frames.
+    pub(crate) sending: usize,
+    pub(crate) receiving: usize,
+    /// The bytes of the calls in the front, and again of those in the gateway.
+    pub(crate) calls: usize,
+    /// Connections to the port for clients.
+    pub(crate) clients: usize,
+}
 
 #[derive(Clone, Debug)]
 pub(crate) struct Allowance {
@@ -26,6 +57,9 @@ pub(crate) struct Allowance {
     pub(crate) memory: u64,
     /// In the whole cluster.
     pub(crate) stripes: u64,
+    pub(crate) regions: usize,
+    /// The most that other nodes may have open to this one.
+    pub(crate) connections: usize,
     pub(crate) roles: Vec<Peer>,
 }
 
@@ -44,19 +78,61 @@ impl Allowance {
         Budget { retain_bytes, ..budget }
     }
 
-    /// For any of its stores. Half the memory is theirs; the rest is for logs, queues, clients and
-    /// the page cache.
+    pub(crate) fn queues(&self) -> Queues {
+        let part = (self.memory / QUEUE_PARTS) as usize;
+        let for_clients = self.memory / 16 * CLIENTS[usize::from(self.roles.len() == 1)];
+        Queues {
+            inbox: (part / self.roles.len().max(1)).clamp(INBOX_BYTES.0, INBOX_BYTES.1),
+            sending: part,
+            receiving: part,
+            calls: part,
+            clients: match self.count(is_gateway) {
+                0 => OPERATORS,
+                _ => for_clients as usize / meridian_front::CONNECTION_BYTES,
+            },
+        }
+    }
+
+    /// What the node takes with every queue and table at its limit. It is more than the node has
+    /// only if that has too many roles for its size.
+    pub(crate) fn most_memory(&self) -> u64 {
+        self.besides_stores() + self.for_stores()
+    }
+
+    fn besides_stores(&self) -> u64 {
+        let Queues { inbox, sending, receiving, calls, clients } = self.queues();
+        let of_role = |role: &Peer| match role {
+            Peer::Hub { .. } => self.budget(*role).hub_memory(self.regions),
+            Peer::Stripe { .. } => self.budget(*role).stripe_memory(self.regions),
+            Peer::Store { .. } => REPLICA_BYTES as u64,
+            Peer::Gateway { .. } => 2 * calls as u64,
+        };
+        let roles: u64 = self.roles.iter().map(|role| of_role(role) + 2 * inbox as u64).sum();
+        let stripe = self.roles.iter().find(|role| matches!(role, Peer::Stripe { .. }));
+        let screens = stripe.map_or(0, |stripe| self.budget(*stripe).screens_memory());
+        let connections = self.connections * transport::CONNECTION_BYTES
+            + clients * meridian_front::CONNECTION_BYTES;
+        roles + screens + (sending + receiving + connections) as u64 + self.memory / 16 * SPARE
+    }
+
+    fn for_stores(&self) -> u64 {
+        let (least, most) = (self.memory / 16 * STORES.0, self.memory / 16 * STORES.1);
+        let left = self.memory.saturating_sub(self.besides_stores());
+        if self.count(is_store) == 0 { 0 } else { left.clamp(least, most) }
+    }
+
+    /// For any of its stores.
     pub(crate) fn tuning(&self) -> Tuning {
         let streams =
             self.count(|role| matches!(role, Peer::Store { kind: StoreKind::Stream, .. }));
-        let alone = streams == self.count(|role| !matches!(role, Peer::Gateway { .. }));
+        let alone = streams == self.count(|role| !is_gateway(role));
         let indexes = self.count(|role| matches!(role, Peer::Store { kind: StoreKind::Index, .. }));
         let shares = self.count(is_store) + INDEX_EXTRA_SHARES * indexes;
         let for_streams = self.disk / 16 * STREAMS[usize::from(alone)];
         let for_streams = if alone { for_streams } else { for_streams.min(STREAMS_BESIDE_OTHERS) };
         Tuning {
             stream_bytes: for_streams / streams.max(1),
-            ..Tuning::within((self.memory / 2 / shares.max(1)) as usize)
+            ..Tuning::within((self.for_stores() / shares.max(1)) as usize)
         }
     }
 
@@ -67,6 +143,10 @@ impl Allowance {
 
 fn is_store(role: &Peer) -> bool {
     matches!(role, Peer::Store { .. })
+}
+
+fn is_gateway(role: &Peer) -> bool {
+    matches!(role, Peer::Gateway { .. })
 }
 
 #[cfg(test)]
@@ -82,7 +162,19 @@ mod tests {
     fn crowded(stripes: u16, disk: u64) -> Allowance {
         let cluster = Cluster::new(ClusterFile::compact(ClusterId(1), &["a"], 1, stripes)).unwrap();
         let roles = cluster.hosted_by(0).collect();
-        Allowance { disk, memory: 4 * GIB, stripes: stripes.into(), roles }
+        Allowance {
+            disk,
+            memory: 4 * GIB,
+            stripes: stripes.into(),
+            regions: 3,
+            connections: 32,
+            roles,
+        }
+    }
+
+    fn four_stores(tuning: &Tuning) -> u64 {
+        let index = tuning.index.recent_bytes + tuning.index.directory_bytes;
+        (4 * (3 * tuning.save_bytes + tuning.cache_bytes) + index) as u64
     }
 
     #[test]
@@ -94,9 +186,30 @@ mod tests {
             let worst: u64 = logs.map(|budget| budget.refuse_bytes + budget.retain_bytes).sum();
             let (tuning, each) = (node.tuning(), u64::from(stripes));
             assert!((4 * GIB..5 * GIB).contains(&(worst + each * tuning.stream_bytes)));
-            let index = tuning.index.recent_bytes + tuning.index.directory_bytes;
-            let four_stores = 4 * (3 * tuning.save_bytes + tuning.cache_bytes) + index;
-            assert!(each * four_stores as u64 <= 2 * GIB);
+            assert!(each * four_stores(&tuning) <= 2 * GIB);
+        }
+    }
+
+    #[test]
+    fn every_limit_at_once_fits_a_node_with_four_gigabytes_for_each_stripe() {
+        for stripes in [1, 2, 4, 8, 32] {
+            let memory = 4 * GIB * u64::from(stripes);
+            let node = Allowance { memory, ..crowded(stripes, 8 * GIB) };
+            assert!(node.most_memory() <= memory, "with {stripes} stripes");
+            assert!(u64::from(stripes) * four_stores(&node.tuning()) <= node.for_stores());
+        }
+        let overcrowded = crowded(4, 8 * GIB);
+        assert!(overcrowded.most_memory() > overcrowded.memory, "it should be warned");
+    }
+
+    #[test]
+    fn any_role_fits_a_small_machine_that_a_thousand_others_dial() {
+        let all = crowded(1, 8 * GIB);
+        for role in &all.roles {
+            let node = Allowance { roles: vec![*role], connections: 4_000, ..all.clone() };
+            assert!(node.most_memory() <= node.memory, "{role} does not");
+            assert_eq!(node.for_stores(), if is_store(role) { 2 * GIB } else { 0 });
+            assert!(!is_gateway(role) || node.queues().clients > 30_000);
         }
     }
 

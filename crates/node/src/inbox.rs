@@ -11,9 +11,8 @@ use tokio::sync::oneshot;
 
 use crate::failure::Failure;
 
-/// Past either limit, messages are dropped. Only those from other nodes are counted in bytes.
+/// Past this many, messages are dropped.
 const MESSAGES: usize = 32_768;
-const BYTES: usize = 64 << 20;
 
 pub(crate) enum Mail {
     Input(Input),
@@ -25,8 +24,11 @@ pub(crate) enum Mail {
     Failed(Failure),
 }
 
-#[derive(Default)]
-pub(crate) struct Inbox(Mutex<State>);
+pub(crate) struct Inbox {
+    state: Mutex<State>,
+    /// And past this much. Only those from other nodes are counted.
+    most_bytes: usize,
+}
 
 #[derive(Default)]
 struct State {
@@ -39,6 +41,10 @@ struct State {
 }
 
 impl Inbox {
+    pub(crate) fn new(most_bytes: usize) -> Self {
+        Self { state: Mutex::default(), most_bytes }
+    }
+
     pub(crate) fn deliver(&self, from: Peer, message: Message, bytes: usize) {
         self.offer(Mail::Input(Input::Message { from, message }), bytes);
     }
@@ -46,7 +52,7 @@ impl Inbox {
     /// False if the inbox is full.
     pub(crate) fn offer(&self, mail: Mail, bytes: usize) -> bool {
         let mut state = self.state();
-        if state.offered >= MESSAGES || state.bytes >= BYTES {
+        if state.offered >= MESSAGES || state.bytes >= self.most_bytes {
             state.dropped += 1;
             return false;
         }
@@ -90,7 +96,7 @@ impl Inbox {
     }
 
     fn state(&self) -> MutexGuard<'_, State> {
-        self.0.lock().expect("a panic stops the process")
+        self.state.lock().expect("a panic stops the process")
     }
 }
 

@@ -14,7 +14,7 @@ use tokio::runtime::{Handle, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::admin::Admin;
-use crate::allowance::Allowance;
+use crate::allowance::{Allowance, Queues};
 use crate::failure::halt_on_panic;
 use crate::folder::Folder;
 use crate::host::{Clock, Host};
@@ -22,7 +22,7 @@ use crate::inbox::Mail;
 use crate::metrics::Metrics;
 use crate::raise_open_file_limit;
 use crate::seats::{Seat, Threads, chores};
-use crate::transport::Transport;
+use crate::transport::{Transport, most_connections};
 
 /// Connections waiting to be accepted. Thousands of clients may move to a gateway at once.
 const BACKLOG: u32 = 8_192;
@@ -76,11 +76,11 @@ impl Node {
         let result = runtime.block_on(async {
             let mut terminate = signal(SignalKind::terminate())?;
             let mut interrupt = signal(SignalKind::interrupt())?;
-            let admin = start(&cluster, index, cores, &folder, chores.handle())?;
+            let (admin, queues) = start(&cluster, index, cores, &folder, chores.handle())?;
             let (name, api) = (&cluster.nodes()[index].name, clients.local_addr()?);
             tracing::info!("{name} serves clients at {api} and nodes at {}", peers.local_addr()?);
             tokio::spawn(Arc::clone(&admin.transport).listen(peers));
-            serve_clients(&admin, clients, cores)?;
+            serve_clients(&admin, clients, cores, queues)?;
             tokio::select! {
                 _ = terminate.recv() => {}
                 _ = interrupt.recv() => {}
@@ -108,17 +108,25 @@ fn start(
     cores: usize,
     folder: &Folder,
     chores: &Handle,
-) -> Result<Arc<Admin>> {
+) -> Result<(Arc<Admin>, Queues)> {
     let metrics = Metrics::default();
     let threads = Threads::start(cluster, index, cores)?;
-    let transport = Transport::new(Arc::clone(cluster), index, threads, &metrics);
+    let others = (0..cluster.nodes().len()).filter(|host| *host != index);
     let space = Arc::clone(&folder.space);
     let allowance = Allowance {
         disk: space.bytes(),
         memory: memory_share(cores),
         stripes: cluster.stripes().len() as u64,
+        regions: cluster.regions().len(),
+        connections: others.map(|host| most_connections(cluster, &threads, index, host)).sum(),
         roles: cluster.hosted_by(index).collect(),
     };
+    if allowance.most_memory() > allowance.memory {
+        let (most, has) = (allowance.most_memory() >> 20, allowance.memory >> 20);
+        tracing::warn!("at the worst these roles take {most} MiB, and this node has {has}");
+    }
+    let queues = allowance.queues();
+    let transport = Transport::new(Arc::clone(cluster), index, threads, queues, &metrics);
     let clock = Clock::start();
     for (&me, inbox) in &transport.inboxes {
         let host = Host {
@@ -136,29 +144,35 @@ fn start(
         };
         host.spawn();
     }
-    Ok(Arc::new(Admin { cluster: Arc::clone(cluster), index, transport, metrics, space }))
+    Ok((Arc::new(Admin { cluster: Arc::clone(cluster), index, transport, metrics, space }), queues))
 }
 
 /// A connection stays with the front that accepted it, which is the first to have time.
-fn serve_clients(admin: &Arc<Admin>, listener: TcpListener, cores: usize) -> Result<()> {
-    let (listener, routes) = (listener.into_std()?, routes(admin));
+fn serve_clients(
+    admin: &Arc<Admin>,
+    listener: TcpListener,
+    cores: usize,
+    queues: Queues,
+) -> Result<()> {
+    let (listener, routes) = (listener.into_std()?, routes(admin, queues));
+    let most = queues.clients / Seat::fronts(cores).count();
     for seat in Seat::fronts(cores) {
         let runtime = admin.transport.threads.runtime(seat);
         let _inside = runtime.enter();
         let listener = TcpListener::from_std(listener.try_clone()?)?;
-        runtime.spawn(meridian_front::serve(listener, routes.clone()));
+        runtime.spawn(meridian_front::serve(listener, routes.clone(), most));
     }
     Ok(())
 }
 
-fn routes(admin: &Arc<Admin>) -> axum::Router {
+fn routes(admin: &Arc<Admin>, queues: Queues) -> axum::Router {
     let mut inboxes = admin.transport.inboxes.iter();
     let Some((_, gateway)) = inboxes.find(|(peer, _)| matches!(peer, Peer::Gateway { .. })) else {
         return admin.routes();
     };
     let gateway = Arc::clone(gateway);
     let service = move |job| gateway.put(Mail::Call(Box::new(job)));
-    admin.routes().merge(meridian_front::router(Arc::clone(&admin.cluster), service))
+    admin.routes().merge(meridian_front::router(Arc::clone(&admin.cluster), service, queues.calls))
 }
 
 /// Returns once this node leads nothing.

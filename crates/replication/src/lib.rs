@@ -22,4 +22,4 @@ pub use mirror::Mirror;
 pub use publisher::{Publisher, Reel};
 pub use retention::Retention;
 pub use sessions::{Memory, SESSIONS_BYTES, Sessions, Weighed};
-pub use tape::{Decided, Tape};
+pub use tape::{Decided, Tape, UNSYNCED_BYTES};

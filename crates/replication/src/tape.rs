@@ -19,7 +19,7 @@ use crate::{DiskQueue, Reel};
 /// What a record costs beyond its data, in memory or on disk.
 const RECORD_OVERHEAD: usize = 96;
 /// With this much waiting for the disk, records from others are dropped, to be sent again.
-const UNSYNCED_BYTES: usize = 32 << 20;
+pub const UNSYNCED_BYTES: usize = 32 << 20;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 struct Base {

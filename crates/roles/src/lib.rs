@@ -4,6 +4,7 @@
 //! [`StripeReplica`] is a replica of one stripe's log, a screen, and the source of a feed.
 
 mod hub;
+mod memory;
 mod stripe;
 
 use std::time::Duration;

@@ -62,7 +62,11 @@ impl Fake {
         let servers = listeners.into_iter().enumerate().map(|(gateway, listener)| {
             let state = state.clone();
             let service = move |job| lock(&state).take(gateway, job);
-            tokio::spawn(crate::serve(listener, crate::router(cluster.clone(), service)))
+            tokio::spawn(crate::serve(
+                listener,
+                crate::router(cluster.clone(), service, 256 << 20),
+                usize::MAX,
+            ))
         });
         Self { servers: servers.collect(), cluster, state }
     }

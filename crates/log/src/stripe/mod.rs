@@ -31,7 +31,7 @@ const IDLE_PACE: Duration = Duration::from_secs(5);
 const UNCOMMITTED_BATCHES: u64 = 4;
 const BATCH_BYTES: usize = 1 << 20;
 /// Writes beyond this, waiting for a batch, are refused.
-const QUEUE_BYTES: usize = 16 << 20;
+pub const WRITES_BYTES: usize = 16 << 20;
 /// So are writes beyond this that wait for a block. A block takes all of them, and so does one fold.
 const UNSEALED_BYTES: u64 = 32 << 20;
 
@@ -259,7 +259,7 @@ impl StripeLog {
             Memory::Seen(place) => self.places.refine(*place).ok_or(Denial::Deferred),
             Memory::TooOld => Err(Denial::TooOld),
             Memory::Full => Err(Denial::Deferred),
-            Memory::New if full || lead.queue_bytes >= QUEUE_BYTES => Err(Denial::Overloaded),
+            Memory::New if full || lead.queue_bytes >= WRITES_BYTES => Err(Denial::Overloaded),
             Memory::New => {
                 lead.taken += 1;
                 lead.uncommitted.insert(update.stamp.id.clone(), lead.taken);

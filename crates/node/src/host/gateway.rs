@@ -24,6 +24,7 @@ impl Tenant for Gateway {
     fn open(host: &Arc<Host>, boot: Boot) -> Result<Self, Failure> {
         let cluster = Arc::clone(&host.cluster);
         let role = meridian_gateway::Gateway::new(cluster, host.me, boot, host.clock.now());
+        let role = role.within(host.allowance.queues().calls);
         Ok(Self { role, callers: Lookup::default(), calls: 0 })
     }
 

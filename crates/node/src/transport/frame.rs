@@ -58,6 +58,12 @@ pub struct Envelope {
     pub bytes: usize,
 }
 
+/// The size of the frame at the start of `bytes`, if that much has arrived and it is possible.
+pub(super) fn size(bytes: &[u8]) -> Option<usize> {
+    let length = take_u32(bytes)?.0 as usize;
+    (length <= MAX_BYTES).then_some(HEADER_BYTES + length)
+}
+
 /// Opens the frame at the start of `bytes` into `envelopes`, and gives its size; or `None` if it
 /// has not all arrived.
 pub fn open(bytes: &[u8], envelopes: &mut Vec<Envelope>) -> Result<Option<usize>, DecodeError> {

@@ -1,28 +1,29 @@
 //! The receiving end of a connection. Whatever is wrong with one closes it, and nothing else.
 
+use std::collections::{BTreeMap, VecDeque};
 use std::convert::Infallible;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use bytes::{Buf, BytesMut};
+use bytes::Buf;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::task::JoinSet;
+use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::frame::{self, Envelope};
-use super::{HANDSHAKE_PATIENCE, RECEIPT_INTERVAL, Transport, mismatch};
+use super::intake::Intake;
+use super::{HANDSHAKE_PATIENCE, RECEIPT_INTERVAL, Transport, mismatch, most_connections};
 use crate::Hello;
 use crate::seats::Seat;
 
 /// With this many strangers yet to say hello, others wait in the kernel's queue.
 const HANDSHAKES: usize = 1_024;
-const READ_BYTES: usize = 64 << 10;
-/// A buffer that one large frame grew past this is given back.
-const KEPT_BYTES: usize = 4 << 20;
+/// A connection that stops in the middle of a frame for this long is closed, to free its buffer.
+const STALL: Duration = Duration::from_secs(3);
 /// The kernel probes a connection that has been idle this long, in case its dialler has gone.
 const KEEPALIVE: Duration = Duration::from_secs(10);
 const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
@@ -32,6 +33,7 @@ const COMPLAINT_INTERVAL: Duration = Duration::from_secs(10);
 impl Transport {
     pub(crate) async fn listen(self: Arc<Self>, listener: TcpListener) -> Infallible {
         let (mut handshakes, mut connections) = (JoinSet::new(), JoinSet::new());
+        let mut open: BTreeMap<usize, VecDeque<AbortHandle>> = BTreeMap::new();
         let mut quiet_until = Instant::now();
         loop {
             tokio::select! {
@@ -47,7 +49,8 @@ impl Transport {
                 },
                 Some(Ok((address, greeted))) = handshakes.join_next() => match greeted {
                     Ok(Ok(Some((stream, host)))) => {
-                        connections.spawn(Arc::clone(&self).serve(stream, host));
+                        let newest = connections.spawn(Arc::clone(&self).serve(stream, host));
+                        self.make_way(open.entry(host).or_default(), newest, host);
                     }
                     Ok(Ok(None)) | Err(_) => {}
                     Ok(Err(error)) => {
@@ -60,6 +63,18 @@ impl Transport {
                 },
                 Some(_) = connections.join_next() => {}
             }
+        }
+    }
+
+    /// A dialler that gives up on a connection may not be able to say so. The oldest are the ones to
+    /// close, so that a node is never locked out by its former self.
+    fn make_way(&self, open: &mut VecDeque<AbortHandle>, newest: AbortHandle, host: usize) {
+        open.retain(|connection| !connection.is_finished());
+        open.push_back(newest);
+        let most = most_connections(&self.cluster, &self.threads, self.me, host);
+        for oldest in open.drain(..open.len().saturating_sub(most)) {
+            self.traffic.refused_connections.inc();
+            oldest.abort();
         }
     }
 
@@ -97,13 +112,13 @@ impl Transport {
 
     /// Reads a connection here until its first message shows which seat it is for, and then there.
     async fn settle(self: Arc<Self>, mut stream: TcpStream, host: usize) -> Result<()> {
-        let mut buffer = BytesMut::new();
-        let Some(seat) = self.receive(&mut stream, &mut buffer, host, false).await? else {
+        let mut intake = Intake::default();
+        let Some(seat) = self.receive(&mut stream, &mut intake, host, false).await? else {
             return Ok(());
         };
         let (stream, runtime) = (stream.into_std()?, self.threads.runtime(seat).clone());
         let seated = async move {
-            self.receive(TcpStream::from_std(stream)?, &mut buffer, host, true).await
+            self.receive(TcpStream::from_std(stream)?, &mut intake, host, true).await
         };
         let mut task = JoinSet::new();
         task.spawn_on(seated, &runtime);
@@ -115,15 +130,15 @@ impl Transport {
     async fn receive(
         &self,
         mut stream: impl AsyncRead + AsyncWrite + Unpin,
-        buffer: &mut BytesMut,
+        intake: &mut Intake,
         host: usize,
         is_seated: bool,
     ) -> Result<Option<Seat>> {
         let (mut envelopes, mut seat) = (Vec::new(), None);
         let (mut next_receipt, mut owed) = (pin!(sleep(Duration::ZERO)), is_seated);
         while is_seated || seat.is_none() {
-            // Memory is taken only as bytes arrive, whatever length a frame claims.
-            buffer.reserve(READ_BYTES);
+            intake.make_room(&self.receiving).await;
+            let (is_midway, buffer) = (!intake.buffer.is_empty(), &mut intake.buffer);
             tokio::select! {
                 biased;
                 () = &mut next_receipt, if owed => {
@@ -139,15 +154,13 @@ impl Transport {
                     self.traffic.received_bytes.inc_by(count as u64);
                     while let Some(size) = frame::open(buffer, &mut envelopes)? {
                         buffer.advance(size);
-                        if size > KEPT_BYTES {
-                            *buffer = BytesMut::from(&buffer[..]);
-                        }
                         self.traffic.received_messages.inc_by(envelopes.len() as u64);
                         let first = envelopes.first().map(|envelope| envelope.to);
                         envelopes.drain(..).try_for_each(|envelope| self.admit(envelope, host))?;
                         seat = seat.or_else(|| first.map(|to| self.threads.seat(to)));
                     }
                 }
+                () = async { sleep(STALL).await }, if is_midway => return Ok(None),
             }
         }
         Ok(seat)

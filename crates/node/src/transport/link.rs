@@ -7,7 +7,7 @@
 use std::collections::VecDeque;
 use std::io;
 use std::pin::pin;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
@@ -27,17 +27,45 @@ use crate::metrics::Traffic;
 
 /// With this much queued, further messages are dropped.
 pub(super) const QUEUE_BYTES: usize = 32 << 20;
+/// So they are with only this much, while all the node's links together hold too much.
+pub(super) const FREE_BYTES: usize = 64 << 10;
 /// A frame this large takes no more messages.
 const FRAME_BYTES: usize = 256 << 10;
 const DIAL_INTERVAL: Duration = Duration::from_millis(150);
 /// While there is no connection, messages older than this are dropped.
 pub(super) const STALE: Duration = Duration::from_millis(500);
 
+/// What all of a node's links hold beyond their free bytes.
+pub(super) struct Backlog {
+    bytes: AtomicUsize,
+    most: usize,
+}
+
+impl Backlog {
+    pub(super) fn new(most: usize) -> Self {
+        Self { bytes: AtomicUsize::new(0), most }
+    }
+
+    fn has_room(&self, queued: usize) -> bool {
+        queued < FREE_BYTES
+            || (queued < QUEUE_BYTES && self.bytes.load(Ordering::Relaxed) < self.most)
+    }
+
+    /// One link's queue has changed in size.
+    fn note(&self, before: usize, after: usize) {
+        let [before, after] = [before, after].map(|bytes| bytes.saturating_sub(FREE_BYTES));
+        if before != after {
+            self.bytes.fetch_add(after.wrapping_sub(before), Ordering::Relaxed);
+        }
+    }
+}
+
 pub(super) struct Link {
     address: String,
     hello: Hello,
     queue: Mutex<Queue>,
     filled: Notify,
+    backlog: Arc<Backlog>,
     traffic: Traffic,
 }
 
@@ -55,9 +83,14 @@ struct Queued {
 }
 
 impl Link {
-    pub(super) fn open(address: String, hello: Hello, traffic: Traffic) -> Arc<Self> {
+    pub(super) fn open(
+        address: String,
+        hello: Hello,
+        backlog: Arc<Backlog>,
+        traffic: Traffic,
+    ) -> Arc<Self> {
         let (queue, filled) = Default::default();
-        let link = Arc::new(Self { address, hello, queue, filled, traffic });
+        let link = Arc::new(Self { address, hello, queue, filled, backlog, traffic });
         tokio::spawn(Arc::clone(&link).run());
         link
     }
@@ -65,7 +98,8 @@ impl Link {
     pub(super) fn push(&self, from: Peer, to: Peer, message: &Message) {
         let mut queue = self.queue();
         let Queue { frames, bytes } = &mut *queue;
-        if *bytes >= QUEUE_BYTES {
+        let before = *bytes;
+        if !self.backlog.has_room(before) {
             self.traffic.dropped_messages.inc();
             return;
         }
@@ -84,6 +118,7 @@ impl Link {
             tracing::error!(%from, %to, "a message is too large to send");
         }
         *bytes += last.frame.len();
+        self.backlog.note(before, *bytes);
         drop(queue);
         if was_empty {
             self.filled.notify_one();
@@ -169,14 +204,19 @@ impl Link {
     fn drop_while(&self, unwanted: impl Fn(&Queued) -> bool) {
         let mut queue = self.queue();
         while let Some(queued) = queue.frames.pop_front_if(|queued| unwanted(queued)) {
-            queue.bytes -= queued.frame.len();
+            self.release(&mut queue, &queued);
             self.traffic.dropped_messages.inc_by(queued.messages);
         }
     }
 
     fn pop(&self) -> Option<Queued> {
         let mut queue = self.queue();
-        queue.frames.pop_front().inspect(|queued| queue.bytes -= queued.frame.len())
+        queue.frames.pop_front().inspect(|queued| self.release(&mut queue, queued))
+    }
+
+    fn release(&self, queue: &mut Queue, queued: &Queued) {
+        self.backlog.note(queue.bytes, queue.bytes - queued.frame.len());
+        queue.bytes -= queued.frame.len();
     }
 
     async fn write(

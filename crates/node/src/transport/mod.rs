@@ -9,19 +9,22 @@
 
 pub(crate) mod frame;
 mod inbound;
+mod intake;
 mod link;
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, RwLock, RwLockReadGuard};
 use std::time::Duration;
 
 use meridian_model::{Cluster, Peer};
 use meridian_protocol::Message;
 
-use self::link::Link;
+use self::intake::Pool;
+use self::link::{Backlog, Link};
 use crate::Hello;
+use crate::allowance::Queues;
 use crate::inbox::Inbox;
 use crate::metrics::{Metrics, Traffic};
 use crate::seats::{Seat, Threads};
@@ -31,6 +34,8 @@ const RECEIPT_INTERVAL: Duration = Duration::from_millis(400);
 /// A connection that has been written to and brings no receipt for this long is given up.
 const PATIENCE: Duration = Duration::from_secs(1);
 const HANDSHAKE_PATIENCE: Duration = Duration::from_secs(2);
+/// What a connection and a link may hold without drawing on what the node's others share.
+pub(crate) const CONNECTION_BYTES: usize = 2 * intake::FREE_BYTES + link::FREE_BYTES;
 
 pub(crate) struct Transport {
     cluster: Arc<Cluster>,
@@ -40,6 +45,8 @@ pub(crate) struct Transport {
     pub(crate) inboxes: BTreeMap<Peer, Arc<Inbox>>,
     pub(crate) threads: Threads,
     links: RwLock<BTreeMap<Way, Arc<Link>>>,
+    sending: Arc<Backlog>,
+    receiving: Pool,
     traffic: Traffic,
 }
 
@@ -57,13 +64,17 @@ impl Transport {
         cluster: Arc<Cluster>,
         me: usize,
         threads: Threads,
+        queues: Queues,
         metrics: &Metrics,
     ) -> Arc<Self> {
+        let inbox = |peer| (peer, Arc::new(Inbox::new(queues.inbox)));
         Arc::new(Self {
             charter: cluster.charter(),
-            inboxes: cluster.hosted_by(me).map(|peer| (peer, Arc::default())).collect(),
+            inboxes: cluster.hosted_by(me).map(inbox).collect(),
             threads,
             links: RwLock::default(),
+            sending: Arc::new(Backlog::new(queues.sending)),
+            receiving: Pool::new(queues.receiving),
             traffic: metrics.traffic.clone(),
             cluster,
             me,
@@ -104,13 +115,28 @@ impl Transport {
         let _inside = self.threads.runtime(way.from).enter();
         let (me, node) = (&self.cluster.nodes()[self.me], &self.cluster.nodes()[way.host]);
         let address = node.via.get(&me.region).unwrap_or(&node.peer);
-        Link::open(address.clone(), self.hello_to(&node.name), self.traffic.clone())
+        let (hello, backlog) = (self.hello_to(&node.name), Arc::clone(&self.sending));
+        Link::open(address.clone(), hello, backlog, self.traffic.clone())
     }
 
     fn hello_to(&self, name: &str) -> Hello {
         let from = self.cluster.nodes()[self.me].name.clone();
         Hello { charter: self.charter, from, to: name.to_owned() }
     }
+}
+
+/// How many connections `host` may have open to `me`: one for each [`Way`], and as many again that
+/// it has given up.
+pub(crate) fn most_connections(
+    cluster: &Cluster,
+    threads: &Threads,
+    me: usize,
+    host: usize,
+) -> usize {
+    let seats = |node| {
+        cluster.hosted_by(node).map(|peer| threads.seat(peer)).collect::<BTreeSet<_>>().len()
+    };
+    2 * 2 * seats(host) * seats(me)
 }
 
 /// Why a node that said `theirs` is not the one that `ours` was meant for.

@@ -17,6 +17,7 @@ const A: Peer = Peer::Hub { region: Region(0), lane: Lane(0) };
 const B: Peer = Peer::Hub { region: Region(0), lane: Lane(1) };
 const C: Peer = Peer::Hub { region: Region(0), lane: Lane(2) };
 const LONG: Duration = Duration::from_secs(20);
+const POOL: usize = 48 << 20;
 
 /// The node of this index in a cluster where B's node is at `address`.
 fn node(index: usize, id: i64, address: &str) -> Arc<Transport> {
@@ -26,7 +27,8 @@ fn node(index: usize, id: i64, address: &str) -> Arc<Transport> {
     file.nodes[0].cores = Some(1);
     let cluster = Arc::new(Cluster::new(file).unwrap());
     let threads = Threads::start(&cluster, index, 1).unwrap();
-    Transport::new(cluster, index, threads, &Metrics::default())
+    let queues = Queues { inbox: 64 << 20, sending: POOL, receiving: POOL, calls: 0, clients: 0 };
+    Transport::new(cluster, index, threads, queues, &Metrics::default())
 }
 
 async fn bind() -> (TcpListener, String) {
@@ -162,6 +164,56 @@ async fn strangers_liars_and_garbage_lose_their_connection_and_nothing_else() {
     }
     a.send(A, B, Message::Listen);
     assert_eq!(receive(&b, 1).await, [Message::Listen]);
+}
+
+#[tokio::test]
+async fn all_links_together_are_bounded_and_each_still_takes_a_heartbeat() {
+    let (_deaf, address) = bind().await;
+    let a = node(0, 1, &address);
+    for to in [B, C] {
+        (0..40).for_each(|n| a.send(A, to, numbered(n, 1 << 20)));
+    }
+    let (queued, dropped) = (a.queued_bytes(), a.traffic.dropped_messages.get());
+    assert!((POOL..POOL + (2 << 20)).contains(&queued));
+    a.send(A, B, Message::Listen);
+    assert_eq!(a.traffic.dropped_messages.get(), dropped);
+}
+
+#[tokio::test]
+async fn a_node_that_dials_too_often_loses_its_oldest_connections() {
+    let (b, address) = start_b().await;
+    let hello = node(0, 1, &address).hello_to("east-2").to_bytes();
+    let mut streams = Vec::new();
+    for _ in 0..=most_connections(&b.cluster, &b.threads, 1, 0) {
+        let mut stream = TcpStream::connect(&address).await.unwrap();
+        stream.write_all(&hello).await.unwrap();
+        Hello::read(&mut stream).await.unwrap();
+        streams.push(stream);
+    }
+    let _reset = timeout(LONG, streams[0].read_u8()).await.expect("the oldest is closed");
+    let mut frame = Frame::new();
+    frame.push(A, B, &Message::Listen);
+    streams[1].write_all(&frame.seal()).await.unwrap();
+    assert_eq!(receive(&b, 1).await, [Message::Listen]);
+}
+
+#[tokio::test]
+async fn a_large_frame_waits_for_others_to_end_and_a_small_one_does_not() {
+    let pool = Pool::new(4 << 20);
+    let begun = |length: u32| {
+        let mut intake = intake::Intake::default();
+        intake.buffer.extend(length.to_le_bytes());
+        intake
+    };
+    let has_room = |intake: &mut intake::Intake| {
+        let mut context = std::task::Context::from_waker(std::task::Waker::noop());
+        std::pin::pin!(intake.make_room(&pool)).poll(&mut context).is_ready()
+    };
+    let mut large = [(); 3].map(|()| begun(2_000_000));
+    assert_eq!(large.each_mut().map(has_room), [true, true, false]);
+    assert!(has_room(&mut begun(1_000)));
+    large[0].buffer.clear();
+    assert!(has_room(&mut large[0]) && has_room(&mut large[2]));
 }
 
 proptest! {

@@ -25,7 +25,7 @@ const TRIALS: usize = 16;
 /// Copied rulings taken in on one tick.
 const COPIES: usize = 64;
 /// Each new source sends a window of its own. Past this, they are dropped, to be sent again.
-const COPIES_BYTES: usize = 32 << 20;
+pub(crate) const COPIES_BYTES: usize = 32 << 20;
 /// When a screen is this slow, the other screens of its stripe are asked too.
 const FIRST_PATIENCE: Duration = Duration::from_millis(20);
 const LATER_PATIENCE: Duration = Duration::from_millis(100);

@@ -32,6 +32,7 @@ use meridian_replication::{
     Decided, DiskQueue, Group, GroupConfig, Mirror, Publisher, Retention, Source, Tape,
 };
 
+pub(crate) use self::court::COPIES_BYTES;
 use self::court::Court;
 use self::health::{Signs, Vitals};
 use self::lane::LaneView;

@@ -46,6 +46,8 @@ const APPLY_RECORDS: usize = 1_024;
 
 /// The publisher's window keeps the backlog well below this. Records past it are asked for again.
 const BACKLOG_BYTES: usize = 32 << 20;
+/// The most that waits in a replica: its feed, its parked queries, and a line at each of three desks.
+pub const REPLICA_BYTES: usize = BACKLOG_BYTES + 4 * queries::QUEUE_BYTES;
 
 pub struct Replica {
     /// The replicas in every region: none trims what is not saved in two.
