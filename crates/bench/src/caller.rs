@@ -13,6 +13,8 @@ use crate::lock;
 
 /// For connecting, and for the calls that are not measured.
 pub(crate) const PATIENCE: Duration = Duration::from_secs(60);
+/// The label of the clients that run transactions.
+pub(crate) const DISPATCHER: &str = "desk";
 
 /// Makes callers that share one recorder, and so should share one thread.
 #[derive(Clone)]
@@ -44,7 +46,9 @@ impl Desk {
     /// would.
     pub(crate) async fn connect(&self, label: &str, number: u32, region: usize) -> Result<Caller> {
         let region = Region(region as u8);
-        let config = Config::for_cluster(&self.cluster, region).home_only();
+        let among =
+            if label == DISPATCHER { Config::for_transactions } else { Config::for_cluster };
+        let config = among(&self.cluster, region).home_only();
         let client = Client::connect(config.label(label).timeout(PATIENCE)).await;
         let client = client.with_context(|| format!("client {number} could not connect"))?;
         Ok(Caller { client, number, region, desk: self.clone() })

@@ -28,9 +28,19 @@ impl Config {
 
     /// At home in `region`, and turning to the others when it has to.
     pub fn for_cluster(cluster: &Cluster, region: Region) -> Self {
+        Self::among(cluster, region, false)
+    }
+
+    /// The same, for a client that mostly runs transactions. A large cluster keeps express gateways
+    /// for those, which are not busy with bulk updates and hear each verdict at once.
+    pub fn for_transactions(cluster: &Cluster, region: Region) -> Self {
+        Self::among(cluster, region, true)
+    }
+
+    fn among(cluster: &Cluster, region: Region, transactions: bool) -> Self {
         let gateways = |region| {
-            let hosts = cluster.gateways(region).into_iter().filter_map(|peer| cluster.host(peer));
-            hosts.map(|host| &cluster.nodes()[host].api)
+            let gateways = cluster.gateways_for(region, transactions).into_iter();
+            gateways.filter_map(|peer| cluster.host(peer)).map(|host| &cluster.nodes()[host].api)
         };
         let mut others: Vec<Region> = cluster.regions().filter(|other| *other != region).collect();
         others.sort_by_key(|other| other.0.abs_diff(region.0));

@@ -186,9 +186,8 @@ fn deal(machines: &[&Machine], roles: Vec<(RoleName, f64)>) -> Vec<Node> {
         peer: machine.peer.clone(),
         api: machine.api.clone(),
         cores: Some(machine.cores),
-        disk_gb: None,
         roles,
-        via: Default::default(),
+        ..Node::default()
     });
     nodes.collect()
 }

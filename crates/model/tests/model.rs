@@ -2,7 +2,7 @@ use meridian_model::api::{Ack, Call, Code};
 use meridian_model::cluster::{ClusterFile, RoleName};
 use meridian_model::{
     Attributes, BlockId, Bookmark, Bucket, Buckets, Changes, Cluster, ClusterId, Condition, Field,
-    Position, StoreKind, Test, Transaction, ValueRef, codec, limits,
+    Position, Region, StoreKind, Test, Transaction, ValueRef, codec, limits,
 };
 use proptest::prelude::*;
 
@@ -15,6 +15,18 @@ fn a_cluster_file_survives_being_written_and_read() {
     let cluster = Cluster::new(three_regions()).unwrap();
     let read = Cluster::parse(&cluster.to_toml()).unwrap();
     assert_eq!((read.file(), read.charter()), (cluster.file(), cluster.charter()));
+}
+
+#[test]
+fn transactions_go_to_express_gateways_only_where_there_are_any() {
+    let mut file = three_regions();
+    file.nodes[1].express = true;
+    let cluster = Cluster::new(file).unwrap();
+    let (east, central) = (Region(0), Region(1));
+    let all = cluster.gateways(east);
+    assert_eq!(cluster.gateways_for(east, true), [all[1]]);
+    assert_eq!(cluster.gateways_for(east, false), [all[0], all[2]]);
+    assert_eq!(cluster.gateways_for(central, true), cluster.gateways(central));
 }
 
 #[test]
@@ -31,6 +43,10 @@ fn a_wrong_cluster_file_says_what_is_wrong() {
     assert!(complaint(|f| f.nodes[0].roles.push(RoleName::Hub)).contains("lists hub twice"));
     assert!(complaint(|f| f.nodes[1].name = "east-1".into()).contains("two nodes are named"));
     assert!(complaint(|f| f.nodes[1].region = "north".into()).contains("no known region"));
+    assert!(
+        complaint(|f| (f.nodes[0].express, _) = (true, f.nodes[0].roles.remove(0)))
+            .contains("runs no gateway")
+    );
     assert!(complaint(|f| f.shards.index = 4).contains("shards.index must be a multiple"));
 }
 

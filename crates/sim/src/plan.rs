@@ -3,7 +3,6 @@
 //! Each run turns on only some kinds of fault and some kinds of call (swarm testing): a bug that
 //! needs a long stretch of one thing is missed by runs that all have a little of everything.
 
-use std::collections::BTreeMap;
 use std::fmt;
 use std::sync::Arc;
 use std::time::Duration;
@@ -229,12 +228,8 @@ fn spread(file: &ClusterFile, region: &str, dice: &mut Dice) -> Vec<Node> {
     let node = |(number, roles)| Node {
         name: format!("{region}-{number}"),
         region: region.to_owned(),
-        peer: String::new(),
-        api: String::new(),
-        cores: None,
-        disk_gb: None,
         roles,
-        via: BTreeMap::new(),
+        ..Node::default()
     };
     (1..).zip(hosted).map(node).collect()
 }

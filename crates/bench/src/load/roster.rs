@@ -43,7 +43,7 @@ impl Roster {
     ) -> impl Iterator<Item = (&'static str, u32, usize)> {
         (worker..self.len()).step_by(self.workers).map(|number| {
             let group = self.firsts.partition_point(|first| *first <= number) - 1;
-            let label = if group < self.regions() { "depot" } else { "desk" };
+            let label = if group < self.regions() { "depot" } else { crate::caller::DISPATCHER };
             (label, number as u32, group % self.regions())
         })
     }

@@ -98,7 +98,7 @@ impl Attributes {
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Node {
     pub name: String,
@@ -114,6 +114,9 @@ pub struct Node {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub disk_gb: Option<NonZeroU32>,
     pub roles: Vec<RoleName>,
+    /// Its gateway is kept for clients that run transactions. It still takes any call.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub express: bool,
     /// For nodes in the regions named here, the address to dial instead of `peer`.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub via: BTreeMap<String, String>,
@@ -201,15 +204,11 @@ impl ClusterFile {
         let node = |region: &str, lane: u8| Node {
             name: format!("{region}-{}", lane + 1),
             region: region.to_owned(),
-            peer: String::new(),
-            api: String::new(),
-            cores: None,
-            disk_gb: None,
             roles: ([RoleName::Gateway, RoleName::Hub].into_iter())
                 .chain((0..stripes).map(|stripe| RoleName::Stripe(Stripe(stripe))))
                 .chain(stores.iter().copied().skip(lane.into()).step_by(replicas.into()))
                 .collect(),
-            via: BTreeMap::new(),
+            ..Node::default()
         };
         Self {
             id,

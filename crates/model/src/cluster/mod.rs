@@ -133,6 +133,20 @@ impl Cluster {
         gateways.take_while(|peer| self.has(*peer)).collect()
     }
 
+    /// Whether this is a gateway that is kept for clients that run transactions.
+    pub fn is_express(&self, peer: Peer) -> bool {
+        matches!(peer, Peer::Gateway { .. })
+            && self.host(peer).is_some_and(|host| self.nodes()[host].express)
+    }
+
+    /// The gateways for clients that run transactions, or for all the others. Where a region has
+    /// only one kind, that serves both.
+    pub fn gateways_for(&self, region: Region, transactions: bool) -> Vec<Peer> {
+        let (meant, others): (Vec<_>, _) =
+            self.gateways(region).into_iter().partition(|it| self.is_express(*it) == transactions);
+        if meant.is_empty() { others } else { meant }
+    }
+
     pub fn nodes(&self) -> &[Node] {
         &self.file.nodes
     }
@@ -160,6 +174,8 @@ impl Cluster {
             require!(self.region_named(region).is_some(), "{name} names no known region: {region}");
         }
         let region = self.region_named(&node.region).expect("checked above");
+        let has_gateway = node.roles.contains(&RoleName::Gateway);
+        require!(has_gateway || !node.express, "{name} is marked express, but runs no gateway");
         for (at, role) in node.roles.iter().enumerate() {
             require!(!node.roles[..at].contains(role), "{name} lists {role} twice");
             let (exists, most) = match *role {

@@ -48,6 +48,7 @@ fn cluster() -> Cluster {
         api: format!("node{nth}:2"),
         cores: None,
         disk_gb: None,
+        express: false,
         roles: roles.split(' ').map(|role| role.to_owned().try_into().unwrap()).collect(),
         via: BTreeMap::new(),
     };
