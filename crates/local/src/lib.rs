@@ -3,7 +3,7 @@
 //! Every node is a real `meridian start` with its own sockets and folder. Latency, cuts and
 //! crashes are applied from outside, with no privileges, so a node cannot tell that it is on trial.
 //!
-//! [`Survey`], [`found`], [`rebuild()`] and [`place`] work on any cluster, wherever it runs.
+//! [`Survey`], [`found`] and [`rebuild()`] work on any cluster, wherever it runs.
 
 #![allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "this crate does IO")]
 
@@ -21,7 +21,7 @@ mod target;
 
 pub use cluster::{LocalCluster, Options};
 pub use fault::{Fault, FaultKind};
-pub use placement::{Load, Machine, new_cluster_id, place, place_locally};
+pub use placement::{Load, new_cluster_id, place_locally};
 pub use port::Port;
 pub use rebuild::rebuild;
 pub use survey::{Survey, found, order, wait_for};

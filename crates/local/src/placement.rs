@@ -35,7 +35,7 @@ pub struct Load {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Machine {
+struct Machine {
     pub name: String,
     pub region: String,
     pub peer: String,
@@ -48,7 +48,7 @@ pub fn new_cluster_id() -> ClusterId {
 }
 
 /// A layout with a node on each machine, and `copies` of each key-value shard in each region.
-pub fn place(machines: &[Machine], load: Load, replicas: u8, copies: u8) -> Result<ClusterFile> {
+fn place(machines: &[Machine], load: Load, replicas: u8, copies: u8) -> Result<ClusterFile> {
     let mut regions: Vec<String> = Vec::new();
     for machine in machines {
         ensure!(machine.cores > 0, "{} has no cores", machine.name);

@@ -5,6 +5,7 @@
 
 pub mod disk;
 mod message;
+mod paces;
 pub mod planted;
 pub mod rebuild;
 pub mod records;
@@ -18,4 +19,5 @@ pub use message::{
     Offer, Ping, Probe, Progress, Raft, Readiness, Receipt, Report, Room, Screened, Seeding,
     Standing, Submission, Ticket, Touch,
 };
+pub use paces::{Crowd, Paces};
 pub use role::{Boot, Effect, Input, Order, Role, SendTo};

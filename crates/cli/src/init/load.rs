@@ -1,0 +1,137 @@
+//! The load that `init` is told of: a workload file, or a few figures.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use meridian_bench::workload::Workload;
+use meridian_planner::{Brief, Costs, Load};
+
+/// The share of the peak that is assumed for any figure that is not stated.
+const UNSTATED_LOAD: f64 = 0.01;
+const UNSTATED_ENTITIES: f64 = 1e6;
+const REGIONS: [&str; 3] = ["east", "central", "west"];
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "The load, in all regions together")]
+pub(super) struct Stated {
+    /// Plan for this workload file. The figures below override it
+    #[arg(long, value_name = "FILE")]
+    workload: Option<PathBuf>,
+    /// Multiplies the workload's counts and rates
+    #[arg(long, value_name = "S", requires = "workload")]
+    scale: Option<f64>,
+    /// Overrides --scale for the entities stored
+    #[arg(long, value_name = "D", requires = "workload")]
+    data_scale: Option<f64>,
+    /// Attribute updates a second [default: 15000]
+    #[arg(long, value_name = "N")]
+    attributes_per_s: Option<u32>,
+    /// [default: 400]
+    #[arg(long, value_name = "N")]
+    transactions_per_s: Option<u32>,
+    /// [default: 1000]
+    #[arg(long, value_name = "N")]
+    gets_per_s: Option<u32>,
+    /// Entities stored [default: 1000000]
+    #[arg(long, value_name = "N")]
+    entities: Option<u64>,
+    /// How long a region may be cut off, and still catch up from the logs
+    #[arg(long, value_name = "MINUTES", default_value_t = 10)]
+    outage: u32,
+    /// For how long the disks must hold what this load writes. The archive keeps all of it
+    #[arg(long, value_name = "MINUTES", default_value_t = 15)]
+    span: u32,
+    /// Replicas of each group in each region: 3, or 1 for a trial
+    #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u8).range(1..=3))]
+    replicas: u8,
+    /// Copies of each key-value shard in each region
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u8).range(1..=8))]
+    copies: u8,
+    /// Your own measurements, in TOML, such as `message_us = 15`. See docs/sizing.md
+    #[arg(long, value_name = "FILE")]
+    costs: Option<PathBuf>,
+}
+
+impl Stated {
+    /// And the regions, for when no machines are listed.
+    pub(super) fn brief(&self) -> Result<(Brief, Vec<String>)> {
+        let (mut load, regions) = match &self.workload {
+            Some(path) => {
+                let workload = read(path, Workload::parse)?;
+                (self.scaled(&load_of(&workload))?, workload.regions.names)
+            }
+            None => {
+                let load = Load { entities: UNSTATED_ENTITIES, ..Load::PEAK.scaled(UNSTATED_LOAD) };
+                (load, REGIONS.map(str::to_owned).into())
+            }
+        };
+        load.attributes = self.attributes_per_s.map_or(load.attributes, f64::from);
+        load.transactions = self.transactions_per_s.map_or(load.transactions, f64::from);
+        load.gets = self.gets_per_s.map_or(load.gets, f64::from);
+        load.entities = self.entities.map_or(load.entities, |count| count as f64);
+        [load.outage, load.span] =
+            [self.outage, self.span].map(|it| Duration::from_mins(it.into()));
+        let costs = self.costs.as_ref().map(|path| read(path, parse_costs)).transpose()?;
+        let (costs, replicas, copies) = (costs.unwrap_or_default(), self.replicas, self.copies);
+        Ok((Brief { load, costs, replicas, copies }, regions))
+    }
+
+    fn scaled(&self, load: &Load) -> Result<Load> {
+        let scale = self.scale.unwrap_or(1.0);
+        let data = self.data_scale.unwrap_or(scale);
+        ensure!([scale, data].iter().all(|it| *it > 0.0 && *it <= 1e3), "a scale must be above 0");
+        Ok(Load { entities: load.entities * data, ..load.scaled(scale) })
+    }
+}
+
+fn read<T>(path: &Path, parse: impl Fn(&str) -> Result<T>) -> Result<T> {
+    let text = fs::read_to_string(path).map_err(anyhow::Error::from);
+    text.and_then(|text| parse(&text)).with_context(|| path.display().to_string())
+}
+
+fn parse_costs(text: &str) -> Result<Costs> {
+    let is_cost = |value: &toml::Value| {
+        let number = value.as_float().or(value.as_integer().map(|it| it as f64));
+        number.is_some_and(|it| it > 0.0 && it.is_finite())
+    };
+    let table: toml::Table = toml::from_str(text)?;
+    ensure!(table.values().all(is_cost), "every cost must be a number above 0");
+    Ok(table.try_into()?)
+}
+
+/// With every rate as it is in the highest burst.
+fn load_of(workload: &Workload) -> Load {
+    let Workload { data, regions, updates, transactions, reads, bursts, .. } = workload;
+    let burst = bursts.iter().map(|burst| burst.factor).fold(1.0, f64::max);
+    let mean = |(least, most): (usize, usize)| (least + most) as f64 / 2.0;
+    Load {
+        attributes: updates.attributes_per_s * burst,
+        attributes_per_write: mean(updates.attributes_per_write),
+        transactions: transactions.per_s * burst,
+        entities_per_transaction: mean(transactions.entities),
+        gets: reads.gets_per_s * burst,
+        searches: reads.searches_per_s * burst,
+        histories: reads.histories_per_s * burst,
+        subscribers: reads.subscribers as f64,
+        transacting_clients: transactions.clients as f64,
+        other_clients: updates.clients as f64,
+        busiest_share: regions.share.iter().copied().fold(0.0, f64::max),
+        entities: (data.shipments + data.containers) as f64,
+        attributes_per_entity: data.attributes.into(),
+        value_bytes: f64::from(data.value_bytes.0 + data.value_bytes.1) / 2.0,
+        ..Load::PEAK
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_planners_peak_is_the_workload_files() {
+        let peak = Workload::parse(include_str!("../../../../workloads/peak.toml")).unwrap();
+        assert_eq!(Load { busiest_share: 0.0, ..load_of(&peak) }, Load::PEAK);
+    }
+}

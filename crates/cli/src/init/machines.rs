@@ -1,0 +1,88 @@
+//! The machines that `init` is told of.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use anyhow::{Context, Result, ensure};
+use meridian_model::cluster::Node;
+use meridian_planner::Size;
+
+const PORT: u16 = 7400;
+/// Assumed for placing roles; the node itself then uses all that it finds.
+const UNSTATED_CORES: u16 = 4;
+
+#[derive(clap::Args)]
+pub(super) struct Listed {
+    /// A region's machines, each HOST[:PORT][/CORES[/DISK_GB]]. Clients use PORT (7400), and nodes
+    /// the next. A region may be named again, so a shell can expand east=e{1..40}/1
+    #[arg(value_name = "REGION=MACHINE,...", value_parser = region)]
+    #[arg(required_unless_present_any = ["found", "size"])]
+    regions: Vec<(String, Vec<Machine>)>,
+    /// The cores of each machine that does not state its own. Each core is to have 4 GiB of memory
+    #[arg(long)]
+    cores: Option<u16>,
+    /// The data disk of each machine that does not state its own
+    #[arg(long, default_value_t = 8, value_parser = clap::value_parser!(u32).range(1..))]
+    pub(super) disk_gb: u32,
+    /// Name each node after its host, and not REGION-NUMBER
+    #[arg(long)]
+    name_by_host: bool,
+}
+
+#[derive(Clone)]
+struct Machine {
+    host: String,
+    port: u16,
+    cores: Option<u16>,
+    disk_gb: Option<u32>,
+}
+
+impl Listed {
+    /// With no roles yet.
+    pub(super) fn nodes(&self) -> Result<Vec<(Node, Size)>> {
+        let (mut nodes, mut counts, mut addresses) = (Vec::new(), BTreeMap::new(), BTreeSet::new());
+        for (region, Machine { host, port, cores, disk_gb }) in self.machines() {
+            let [api, peer] = [*port, port + 1].map(|port| format!("{host}:{port}"));
+            let is_free = addresses.insert(api.clone()) && addresses.insert(peer.clone());
+            ensure!(is_free, "two nodes would share a port on {host}; each needs two in a row");
+            let number = counts.entry(region).and_modify(|count| *count += 1).or_insert(1);
+            let name = if self.name_by_host { host.clone() } else { format!("{region}-{number}") };
+            let (region, cores) = (region.clone(), cores.or(self.cores));
+            let disk_gb = disk_gb.unwrap_or(self.disk_gb);
+            let size = Size { cores: cores.unwrap_or(UNSTATED_CORES), disk_gb };
+            nodes.push((Node { name, region, peer, api, cores, ..Node::default() }, size));
+        }
+        Ok(nodes)
+    }
+
+    pub(super) fn share_a_host(&self) -> bool {
+        let mut hosts = BTreeSet::new();
+        !self.machines().all(|(_, machine)| hosts.insert(&machine.host))
+    }
+
+    fn machines(&self) -> impl Iterator<Item = (&String, &Machine)> {
+        self.regions.iter().flat_map(|(region, all)| all.iter().map(move |it| (region, it)))
+    }
+}
+
+fn region(text: &str) -> Result<(String, Vec<Machine>)> {
+    let (name, machines) = text.split_once('=').context("write it as REGION=HOST,HOST,HOST")?;
+    let is_plain = |c: char| c.is_ascii_alphanumeric() || "-_".contains(c);
+    ensure!(!name.is_empty() && name.chars().all(is_plain), "name a region in letters and digits");
+    let machines = machines.split(',').map(|text| {
+        machine(text).with_context(|| format!("{text:?} is not HOST[:PORT][/CORES[/DISK_GB]]"))
+    });
+    Ok((name.to_owned(), machines.collect::<Result<_>>()?))
+}
+
+fn machine(text: &str) -> Option<Machine> {
+    let mut parts = text.splitn(3, '/');
+    let address = parts.next()?;
+    let port = address.rsplit_once(':').filter(|(_, port)| !port.ends_with(']'));
+    let (host, port) = port.map_or((address, Ok(PORT)), |(host, port)| (host, port.parse()));
+    Some(Machine {
+        host: (!host.is_empty()).then(|| host.to_owned())?,
+        port: port.ok().filter(|port| (1..u16::MAX).contains(port))?,
+        cores: parts.next().map(str::parse).transpose().ok()?,
+        disk_gb: parts.next().map(str::parse).transpose().ok()?,
+    })
+}

@@ -1,0 +1,112 @@
+//! `meridian init`: plans a cluster and writes its file; and with `--found`, founds the cluster that
+//! runs from it.
+
+mod account;
+mod load;
+mod machines;
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context as _, Result, ensure};
+use meridian_local::{Survey, found, new_cluster_id, wait_for};
+use meridian_model::cluster::Node;
+use meridian_node::write_durably;
+use meridian_planner::{Brief, Plan, machines_for, plan};
+use serde_json::json;
+
+use self::account::Account;
+use crate::context::{Context, Exit};
+
+const PATIENCE: Duration = Duration::from_secs(30);
+
+#[derive(clap::Args)]
+#[command(after_help = "Examples:
+  meridian init --size --workload workloads/peak.toml                           # what to order
+  meridian init east=e1,e2,e3 central=c1,c2,c3 west=w1,w2,w3/8 --attributes-per-s 100000
+  meridian start --cluster cluster.toml --node east-1 --dir /var/lib/meridian   # on each machine
+  meridian init --found --cluster cluster.toml")]
+pub(crate) struct Args {
+    /// Found the groups of a new cluster whose nodes have all been started. Run it once
+    #[arg(long, conflicts_with = "regions")]
+    found: bool,
+    /// Say what machines the load needs in each of three regions, and write nothing
+    #[arg(long, conflicts_with_all = ["regions", "found"])]
+    size: bool,
+    #[command(flatten)]
+    machines: machines::Listed,
+    #[command(flatten)]
+    load: load::Stated,
+}
+
+pub(crate) async fn run(context: &Context, args: Args) -> Result<Exit> {
+    if args.found {
+        let cluster = Arc::new(context.load_cluster()?);
+        found(&wait_for(&cluster, PATIENCE, Survey::is_complete).await?).await?;
+        wait_for(&cluster, PATIENCE, Survey::is_healthy).await?;
+        context.print(&json!({"founded": true}), "The cluster is founded, and ready.");
+    } else if args.size {
+        let (brief, regions) = args.load.brief()?;
+        let plan = sized(&brief, &regions, args.machines.disk_gb)?;
+        let account = Account::of(&plan);
+        let warnings = shortages(&plan);
+        let json = json!({"shape": plan.shape, "machines": account, "warnings": warnings});
+        context.print(&json, &warned(format!("{account}"), &warnings));
+    } else {
+        write(context, &args)?;
+    }
+    Ok(Exit::Success)
+}
+
+/// The plan for the machines that the load needs.
+fn sized(brief: &Brief, regions: &[String], disk_gb: u32) -> Result<Plan> {
+    let sizes = machines_for(brief, regions.len(), disk_gb)?;
+    let machines = regions.iter().flat_map(|region| {
+        (1..).zip(&sizes).map(move |(number, size)| {
+            let (name, region) = (format!("{region}-{number}"), region.clone());
+            (Node { name, region, ..Node::default() }, *size)
+        })
+    });
+    Ok(plan(new_cluster_id(), brief, &machines.collect::<Vec<_>>())?)
+}
+
+fn write(context: &Context, args: &Args) -> Result<()> {
+    let path = context.cluster.clone().unwrap_or_else(|| PathBuf::from("cluster.toml"));
+    ensure!(!path.exists(), "{} exists; a new one would be a new cluster", path.display());
+    let (brief, _) = args.load.brief()?;
+    let plan = plan(new_cluster_id(), &brief, &args.machines.nodes()?)?;
+    let mut warnings = shortages(&plan);
+    if !warnings.is_empty()
+        && let Ok(enough) = sized(&brief, &plan.cluster.file().regions, args.machines.disk_gb)
+    {
+        let needs = Account::of(&enough).order();
+        warnings.push(format!("to be short of nothing, each region needs {needs}"));
+    }
+    if args.machines.share_a_host() {
+        warnings.push("some nodes share a machine, and will fail together".to_owned());
+    }
+    write_durably(&path, plan.cluster.to_toml().as_bytes())
+        .with_context(|| format!("cannot write {}", path.display()))?;
+    let account = Account::of(&plan);
+    let json = json!({
+        "cluster": path, "nodes": plan.cluster.nodes(), "shape": plan.shape,
+        "machines": account, "warnings": warnings,
+    });
+    let path = path.display();
+    let text = format!(
+        "Wrote {path}. Check its [attributes]: they cannot be changed later.\n\n{account}\n\
+         On each machine:  meridian start --cluster {path} --node NAME --dir DIR\n\
+         Then, once:       meridian init --found --cluster {path}\n"
+    );
+    context.print(&json, &warned(text, &warnings));
+    Ok(())
+}
+
+fn shortages(plan: &Plan) -> Vec<String> {
+    plan.shortages.iter().map(ToString::to_string).collect()
+}
+
+fn warned(text: String, warnings: &[String]) -> String {
+    warnings.iter().fold(text, |text, warning| format!("{text}\nWarning: {warning}."))
+}
