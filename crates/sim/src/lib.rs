@@ -6,6 +6,7 @@
 //!
 //! Read `story.rs` first, then `plan.rs`, `faults.rs` and `oracle/`.
 
+pub mod census;
 mod clients;
 mod dice;
 mod disaster;
@@ -35,6 +36,8 @@ use tasks::Sim;
 pub use trace::Detail;
 use world::World;
 
+/// From this seed on, every cluster is so large that its paces are widened.
+pub const WIDE: u64 = 500_000_000;
 /// From this seed on, every run destroys a region and rebuilds it.
 pub const DISASTERS: u64 = 1_000_000_000;
 /// From this one on, every run instead has a crowd that fights over two containers.
@@ -64,7 +67,8 @@ pub struct Failure {
 pub fn run(seed: u64, detail: Detail) -> Result<Report, Failure> {
     let mut dice = Dice::new(seed);
     let plan = match seed {
-        ..DISASTERS => Plan::draw(&mut dice),
+        ..WIDE => Plan::draw(&mut dice),
+        WIDE..DISASTERS => Plan::draw_wide(&mut dice),
         DISASTERS..CROWDS => Plan::draw_disaster(&mut dice),
         CROWDS.. => Plan::draw_crowd(&mut dice),
     };

@@ -101,6 +101,45 @@ impl Plan {
         }
     }
 
+    /// The brief's distances and a small machine's network, with no clients and nothing wrong.
+    pub(crate) fn calm(cluster: Arc<Cluster>) -> Self {
+        Self {
+            cluster,
+            round_trips: (Duration::from_micros(2_500), [80, 120, 40].map(Duration::from_millis)),
+            tiny: false,
+            cramped: false,
+            weather: Weather::default(),
+            sync: Duration::ZERO,
+            drift: 0,
+            import: false,
+            habits: Vec::new(),
+            clients_per_region: 0,
+            pace: Duration::ZERO,
+            scenario: Scenario::Calm,
+        }
+    }
+
+    /// Some plan of three regions and three lanes, with many more stripes and gateways.
+    pub(crate) fn draw_wide(dice: &mut Dice) -> Self {
+        let is_full = |plan: &Self| plan.cluster.regions().len() * plan.cluster.lanes().len() == 9;
+        let plan =
+            std::iter::repeat_with(|| Self::draw(dice)).find(is_full).expect("it is endless");
+        let mut file = plan.cluster.file().clone();
+        file.stripes = dice.pick(&[4, 7, 11]);
+        (file.shards, file.nodes) = (Shards::each(file.stripes), Vec::new());
+        let (express, more) = (dice.pick(&[0, 2, 6]), dice.pick(&[8, 20]));
+        for region in file.regions.clone() {
+            let mut nodes = spread(&file, &region, dice);
+            let gateway = nodes[nodes.len() - 1].clone();
+            let name = |number| format!("{}-{number}", gateway.name);
+            let numbered =
+                |nth| Node { name: name(nth), express: nth < express, ..gateway.clone() };
+            nodes.extend((0..more).map(numbered));
+            file.nodes.extend(nodes);
+        }
+        Self { cluster: Arc::new(Cluster::new(file).expect("it is complete")), ..plan }
+    }
+
     /// Some plan of three regions, with a disaster for its scenario.
     pub(crate) fn draw_disaster(dice: &mut Dice) -> Self {
         let mut plans = std::iter::repeat_with(|| Self::draw(dice));

@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::time::Duration;
 
-pub(super) struct Agenda<E> {
+pub(crate) struct Agenda<E> {
     now: Duration,
     /// When each event is due, how many were scheduled before it, and its place in `events`.
     due: BinaryHeap<Reverse<(u64, u32, u32)>>,
@@ -14,20 +14,20 @@ pub(super) struct Agenda<E> {
 }
 
 impl<E> Agenda<E> {
-    pub(super) fn new() -> Self {
+    pub(crate) fn new() -> Self {
         let (events, free) = (Vec::new(), Vec::new());
         Self { now: Duration::ZERO, due: BinaryHeap::new(), scheduled: 0, events, free }
     }
 
-    pub(super) fn now(&self) -> Duration {
+    pub(crate) fn now(&self) -> Duration {
         self.now
     }
 
-    pub(super) fn scheduled(&self) -> u32 {
+    pub(crate) fn scheduled(&self) -> u32 {
         self.scheduled
     }
 
-    pub(super) fn after(&mut self, delay: Duration, event: E) {
+    pub(crate) fn after(&mut self, delay: Duration, event: E) {
         let place = self.free.pop().unwrap_or_else(|| {
             self.events.push(None);
             self.events.len() as u32 - 1
@@ -38,7 +38,7 @@ impl<E> Agenda<E> {
     }
 
     /// Moves time on to the next event.
-    pub(super) fn advance(&mut self) -> Option<E> {
+    pub(crate) fn advance(&mut self) -> Option<E> {
         let Reverse((at, _, place)) = self.due.pop()?;
         self.now = Duration::from_micros(at);
         self.free.push(place);

@@ -111,7 +111,7 @@ impl Shelf for Shared {
 }
 
 #[derive(Debug, Default)]
-pub(super) struct Disk {
+pub(crate) struct Disk {
     platter: Arc<Shared>,
     unsynced: VecDeque<(Vec<Change>, Option<SyncId>)>,
     last_sync: Option<SyncId>,
@@ -149,11 +149,11 @@ impl Disk {
     }
 
     /// Makes one change visible. It is part of the write that [`Disk::queue`] is given next.
-    pub(super) fn change(&mut self, change: &Change) {
+    pub(crate) fn change(&mut self, change: &Change) {
         self.platter.lock().written.apply(change);
     }
 
-    pub(super) fn queue(&mut self, changes: Vec<Change>, sync: Option<SyncId>) {
+    pub(crate) fn queue(&mut self, changes: Vec<Change>, sync: Option<SyncId>) {
         if sync.is_some() {
             assert!(sync > self.last_sync, "{sync:?} was asked for after {:?}", self.last_sync);
             self.last_sync = sync;
@@ -162,12 +162,12 @@ impl Disk {
     }
 
     /// The latest sync that has been asked for and is not done.
-    pub(super) fn wanted(&self) -> Option<SyncId> {
+    pub(crate) fn wanted(&self) -> Option<SyncId> {
         self.unsynced.iter().rev().find_map(|(_, sync)| *sync)
     }
 
     /// Makes the writes through `sync` durable, and returns their changes.
-    pub(super) fn sync(&mut self, sync: SyncId) -> Vec<Change> {
+    pub(crate) fn sync(&mut self, sync: SyncId) -> Vec<Change> {
         let at = self.unsynced.iter().position(|(_, id)| *id == Some(sync));
         self.land(at.map_or(0, |at| at + 1))
     }

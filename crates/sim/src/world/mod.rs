@@ -16,7 +16,8 @@ use std::fmt;
 use std::sync::Arc;
 use std::time::Duration;
 
-use agenda::Agenda;
+pub(crate) use agenda::Agenda;
+pub(crate) use disk::Disk;
 pub(crate) use levers::Backup;
 use meridian_gateway::CallId;
 use meridian_model::Peer;
@@ -27,7 +28,8 @@ use meridian_protocol::{Boot, Input, Order};
 use meridian_stores::Job;
 use network::Network;
 pub(crate) use network::{Node, regions_of_nodes};
-use process::{Arrival, Process};
+use process::Arrival;
+pub(crate) use process::{Hosted, Process};
 
 use crate::dice::Dice;
 use crate::oracle::{Context, Oracle};

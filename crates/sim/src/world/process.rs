@@ -26,14 +26,14 @@ pub(super) enum Arrival {
     Done(Boot, Box<Done>),
 }
 
-pub(super) enum Hosted {
+pub(crate) enum Hosted {
     Log(Box<dyn Role>),
     Store(Box<Replica>, Arc<dyn Store>),
     Gateway(Box<Gateway>),
 }
 
 impl Hosted {
-    pub(super) fn role(&mut self) -> &mut dyn Role {
+    pub(crate) fn role(&mut self) -> &mut dyn Role {
         match self {
             Self::Log(role) => &mut **role,
             Self::Store(replica, _) => &mut **replica,
@@ -42,11 +42,11 @@ impl Hosted {
     }
 }
 
-pub(super) struct Process {
+pub(crate) struct Process {
     pub(super) peer: Peer,
-    pub(super) node: Node,
+    pub(crate) node: Node,
     /// A hub or a stripe replica uses the first, and a store the second.
-    pub(super) tapes: Disk,
+    pub(crate) tapes: Disk,
     pub(super) rows: MemoryDisk,
     /// How many faults are keeping it down, keeping it paused, and slowing its disk.
     pub(super) down: u8,
@@ -77,7 +77,7 @@ pub(super) struct Life {
 }
 
 impl Process {
-    pub(super) fn new(plan: &Plan, peer: Peer) -> Self {
+    pub(crate) fn new(plan: &Plan, peer: Peer) -> Self {
         let node = plan.cluster.host(peer).expect("the cluster lists only roles that it places");
         let (tapes, rows) = Default::default();
         Self {
@@ -123,7 +123,7 @@ impl Process {
         self.life.as_mut().filter(|life| life.boot == boot)
     }
 
-    fn open(&self, plan: &Plan, boot: Boot, now: Instant) -> Result<Hosted, StoreError> {
+    pub(crate) fn open(&self, plan: &Plan, boot: Boot, now: Instant) -> Result<Hosted, StoreError> {
         let (cluster, me, budget) = (plan.cluster.clone(), self.peer, plan.budget());
         let disk = self.tapes.recover();
         Ok(match me {

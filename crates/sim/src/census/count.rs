@@ -1,0 +1,121 @@
+//! What a census found.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
+use std::time::Duration;
+
+use meridian_model::{Cluster, Peer};
+use meridian_planner::Part;
+use meridian_protocol::disk::TapeId;
+use meridian_protocol::{Flow, Message};
+
+/// Of one role, while it was being counted.
+#[derive(Clone, Debug, Default)]
+pub(super) struct Count {
+    /// Both ways, by topic. Those that leave for one machine together count as the first of them.
+    pub(super) messages: BTreeMap<&'static str, u64>,
+    pub(super) bytes: u64,
+    pub(super) machines: BTreeSet<usize>,
+    pub(super) memory: usize,
+}
+
+/// Each figure is the most that any role of one part came to.
+#[derive(Clone, Debug, Default)]
+pub struct Row {
+    pub roles: usize,
+    /// The other machines that it heard from or spoke to.
+    pub peers: usize,
+    /// A second, sent and received, with those of clients.
+    pub messages: f64,
+    /// Of those, the ones that are not one for each call.
+    pub rounds: f64,
+    pub bytes: f64,
+    pub memory: usize,
+    /// Of the role with the most messages.
+    pub topics: BTreeMap<&'static str, f64>,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Census {
+    pub nodes: usize,
+    pub cores: u32,
+    pub rows: BTreeMap<Part, Row>,
+    /// For each region, how long its transactions took, their reads included, in order.
+    pub transactions: Vec<Vec<Duration>>,
+    pub writes: Vec<Vec<Duration>>,
+    /// Calls that ended in an error.
+    pub failures: u64,
+}
+
+pub(super) const CLIENTS: &str = "clients";
+const QUERIES: &str = "queries";
+
+pub(super) fn topic(message: &Message) -> &'static str {
+    match message {
+        Message::Flow(_, Flow::Follow { .. }) => "heartbeats",
+        Message::Raft(tape, _) | Message::Holding(tape, _) | Message::Flow(tape, _) => match tape {
+            TapeId::Batches(_) => "batches",
+            TapeId::Blocks(_) => "blocks",
+            TapeId::Folds => "folds",
+            TapeId::Rulings | TapeId::Shares => "shares",
+            TapeId::Feed => "feeds",
+        },
+        Message::Append(..) | Message::Appended(_) => "writes",
+        Message::Report(_) | Message::Sealed { .. } => "reports",
+        Message::Submit(..) | Message::Refused(..) | Message::Passed(..) => "proposals",
+        Message::Progress(_) => "progress",
+        Message::Ask(_) | Message::Screened(_) => "screens",
+        Message::Queries(_) | Message::Answers { .. } => QUERIES,
+        _ => "heartbeats",
+    }
+}
+
+impl Census {
+    pub(super) fn add(&mut self, cluster: &Cluster, peer: Peer, count: &Count, span: Duration) {
+        let part = match peer {
+            Peer::Hub { .. } => Part::Hub,
+            Peer::Stripe { .. } => Part::Stripe,
+            Peer::Store { kind, .. } => Part::Store(kind),
+            Peer::Gateway { .. } if cluster.is_express(peer) => Part::Express,
+            Peer::Gateway { .. } => Part::Gateway,
+        };
+        let rate = |count: u64| count as f64 / span.as_secs_f64();
+        let topics: BTreeMap<_, _> = count.messages.iter().map(|(it, n)| (*it, rate(*n))).collect();
+        let rounds = topics.iter().filter(|(topic, _)| ![CLIENTS, QUERIES].contains(topic));
+        let (row, messages) = (self.rows.entry(part).or_default(), topics.values().sum());
+        row.roles += 1;
+        row.peers = row.peers.max(count.machines.len());
+        row.rounds = row.rounds.max(rounds.map(|(_, rate)| rate).sum());
+        row.bytes = row.bytes.max(rate(count.bytes));
+        row.memory = row.memory.max(count.memory);
+        if messages > row.messages {
+            (row.messages, row.topics) = (messages, topics);
+        }
+    }
+
+    /// For each region. A region that finished none waited for ever.
+    pub fn percentile(waits: &[Vec<Duration>], percent: usize) -> Vec<Duration> {
+        let of = |waits: &Vec<Duration>| waits.get(waits.len() * percent / 100).copied();
+        waits.iter().map(|waits| of(waits).unwrap_or(Duration::MAX)).collect()
+    }
+}
+
+impl fmt::Display for Census {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        writeln!(f, "{} nodes, {} cores, {} failed calls", self.nodes, self.cores, self.failures)?;
+        writeln!(f, "{:<16} roles peers messages/s in rounds  MB/s    MB", "the busiest")?;
+        for (part, Row { roles, peers, messages, rounds, bytes, memory, topics }) in &self.rows {
+            let (part, bytes, memory) = (part.to_string(), bytes / 1e6, *memory as f64 / 1e6);
+            write!(f, "{part:<16} {roles:>5} {peers:>5} {messages:>10.0} {rounds:>9.0} ")?;
+            write!(f, "{bytes:>5.1} {memory:>5.1} ")?;
+            topics.iter().try_for_each(|(topic, rate)| write!(f, " {topic} {rate:.0}"))?;
+            writeln!(f)?;
+        }
+        for (name, waits) in [("transactions", &self.transactions), ("writes", &self.writes)] {
+            let [p50, p99] = [50, 99].map(|percent| Self::percentile(waits, percent));
+            let count: usize = waits.iter().map(Vec::len).sum();
+            writeln!(f, "{count} {name}: p50 {p50:.0?}, p99 {p99:.0?}")?;
+        }
+        Ok(())
+    }
+}

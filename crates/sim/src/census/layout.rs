@@ -1,0 +1,54 @@
+//! The clusters that a census is taken of.
+
+use meridian_model::cluster::{ClusterFile, Node, RoleName, Shards};
+use meridian_model::{Attributes, Cluster, ClusterId, Shard, StoreKind, Stripe};
+use meridian_planner::{Brief, Plan, PlanError, machines_for, plan};
+
+const REGIONS: [&str; 3] = ["east", "central", "west"];
+const DISK_GB: u32 = 8;
+
+/// What `meridian init` would make of the machines that it asks for.
+pub fn as_planned(brief: &Brief) -> Result<Plan, PlanError> {
+    let sizes = machines_for(brief, REGIONS.len(), DISK_GB)?;
+    let machines = REGIONS.iter().flat_map(|region| {
+        (1..).zip(&sizes).map(move |(number, size)| (node(region, number, size.cores), *size))
+    });
+    plan(ClusterId(1), brief, &machines.collect::<Vec<_>>())
+}
+
+/// A role to a machine, and 1,005 of them. It is split far more finely than the peak needs.
+pub fn thousand_nodes() -> Cluster {
+    const STRIPES: u16 = 16;
+    const EXPRESS: usize = 16;
+    const ORDINARY: usize = 60;
+    let shards = Shards { kv: 96, index: 32, archive: 64, stream: 16 };
+    let stripes = (0..STRIPES).flat_map(|stripe| [RoleName::Stripe(Stripe(stripe)); 3]);
+    let stores = StoreKind::ALL
+        .into_iter()
+        .flat_map(|kind| (0..shards.of(kind)).map(move |it| RoleName::Store(kind, Shard(it))));
+    let small = stripes.chain(stores).chain([RoleName::Gateway; ORDINARY]).map(|role| (role, 1));
+    let large = [(RoleName::Hub, 4); 3].into_iter().chain([(RoleName::Gateway, 2); EXPRESS]);
+    let roles: Vec<(RoleName, u16)> = large.chain(small).collect();
+    let nodes = REGIONS.iter().flat_map(|region| {
+        (1..).zip(&roles).map(move |(number, (role, cores))| Node {
+            roles: vec![*role],
+            express: *role == RoleName::Gateway && *cores > 1,
+            ..node(region, number, *cores)
+        })
+    });
+    let file = ClusterFile {
+        id: ClusterId(1),
+        regions: REGIONS.map(str::to_owned).into(),
+        replicas: 3,
+        stripes: STRIPES,
+        shards,
+        attributes: Attributes::freight(),
+        nodes: nodes.collect(),
+    };
+    Cluster::new(file).expect("it is complete")
+}
+
+fn node(region: &str, number: u16, cores: u16) -> Node {
+    let (name, region) = (format!("{region}-{number}"), region.to_owned());
+    Node { name, region, cores: Some(cores), ..Node::default() }
+}

@@ -1,0 +1,163 @@
+//! The benchmark's mix of calls, open loop, with every transaction cold and every key drawn evenly.
+
+use std::time::Duration;
+
+use meridian_freight::{Freight, Kind, Recipe};
+use meridian_model::api::{Ack, At, Call, Reply, Stamp};
+use meridian_model::query::Filter;
+use meridian_model::{
+    Buckets, Cluster, Edit, Intent, Key, Peer, Position, Read, RequestId, Selection, Target,
+    Transaction, Value,
+};
+use meridian_planner::Load;
+use rand::{RngExt, SeedableRng};
+use rand_pcg::Pcg64Mcg;
+
+const PAGE: u32 = 100;
+const EVENTS_PAGE: u32 = 1_000;
+/// How often a subscriber that is keeping up asks.
+pub(super) const POLL: Duration = Duration::from_millis(20);
+
+/// What a client is doing, and so what it does with its answer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Errand {
+    Write,
+    Query,
+    /// A transaction's read, and then its commit.
+    Look,
+    Commit,
+    Watch(Buckets),
+}
+
+pub(super) struct Traffic {
+    load: Load,
+    freight: Freight,
+    /// Every region's gateways: for other calls, and for transactions.
+    gateways: Vec<[Vec<Peer>; 2]>,
+    random: Pcg64Mcg,
+    sequence: u64,
+}
+
+impl Traffic {
+    pub(super) fn new(cluster: &Cluster, load: Load) -> Self {
+        let entities = (load.entities as u64).max(1_000);
+        let of_region = |region| [false, true].map(|kind| cluster.gateways_for(region, kind));
+        Self {
+            load,
+            freight: Freight::new(Recipe::new(1, entities, entities / 20)).expect("it is sensible"),
+            gateways: cluster.regions().map(of_region).collect(),
+            random: Pcg64Mcg::seed_from_u64(1),
+            sequence: 0,
+        }
+    }
+
+    pub(super) fn subscribers(&mut self) -> Vec<(Peer, Errand, Call)> {
+        let count = self.load.subscribers.ceil() as u16;
+        let subscriber = |nth| {
+            let buckets = Buckets::part(nth, count);
+            (self.gateway(false), Errand::Watch(buckets), events(buckets, None))
+        };
+        (0..count).map(subscriber).collect()
+    }
+
+    /// The next call, and the seconds from the last one until it.
+    pub(super) fn draw(&mut self) -> (f64, (Peer, Errand, Call)) {
+        let Load { transactions, gets, searches, histories, .. } = self.load;
+        let rates = [self.load.writes(), transactions, gets, searches, histories];
+        let total: f64 = rates.iter().sum();
+        let mut left = self.random.random_range(0.0..total);
+        let drawn = rates.iter().position(|rate| {
+            left -= rate;
+            left < 0.0
+        });
+        let (entity, at) = (self.key(Kind::Shipment), At::Recent);
+        let (errand, call) = match drawn {
+            Some(0) => (Errand::Write, self.write(entity)),
+            Some(1) => (Errand::Look, self.look()),
+            Some(2) => (Errand::Query, Call::Read { entities: vec![(entity, Selection::All)], at }),
+            Some(3) => {
+                let search = self.freight.search_for(0, &mut self.random);
+                (Errand::Query, Call::Search { search, limit: PAGE, page: None, at })
+            }
+            _ => (Errand::Query, Call::History { entity, limit: PAGE, page: None, at }),
+        };
+        let gap = -(1.0 - self.random.random::<f64>()).ln() / total;
+        (gap, (self.gateway(errand == Errand::Look), errand, call))
+    }
+
+    /// What the same client does next.
+    pub(super) fn follow(&mut self, errand: Errand, reply: Reply) -> Option<(Errand, Call)> {
+        match (errand, reply) {
+            (Errand::Look, Reply::Read { position, entities }) => {
+                let keys: Vec<Key> = entities.into_iter().map(|(key, _)| key).collect();
+                Some((Errand::Commit, self.commit(position, keys)))
+            }
+            (Errand::Watch(buckets), Reply::Events { through, .. }) => {
+                Some((errand, events(buckets, Some(through))))
+            }
+            _ => None,
+        }
+    }
+
+    fn write(&mut self, entity: Key) -> Call {
+        let count = self.load.attributes_per_write as usize;
+        let changes = self.freight.update(Kind::Shipment, count, &mut self.random);
+        Call::Write {
+            stamp: self.stamp(self.load.other_clients),
+            entity,
+            changes,
+            ack: Ack::Global,
+        }
+    }
+
+    fn look(&mut self) -> Call {
+        let kinds = [Kind::Container, Kind::Slot].into_iter().chain([Kind::Shipment; 8]);
+        let kinds = kinds.take(self.load.entities_per_transaction as usize).enumerate();
+        let entities = kinds.map(|(nth, kind)| (self.key(kind), Selection::only([fields(nth).0])));
+        Call::Read { entities: entities.collect(), at: At::Recent }
+    }
+
+    /// It frees a slot, besides writing to all that it read.
+    fn commit(&mut self, position: Position, keys: Vec<Key>) -> Call {
+        let read = |(nth, entity): (usize, &Key)| {
+            let attributes = Selection::only([fields(nth).0]);
+            Read { entity: entity.clone(), attributes, position }
+        };
+        let write = |(nth, entity): (usize, Key)| {
+            let edits = vec![(fields(nth).1.into(), Edit::Set(Value::from(keys[0].as_str())))];
+            Intent { target: Target::Key(entity), remove: false, edits }
+        };
+        let written = keys.iter().cloned().enumerate().chain([(1, self.key(Kind::Slot))]);
+        let transaction = Transaction {
+            reads: keys.iter().enumerate().map(read).collect(),
+            conditions: Vec::new(),
+            writes: written.map(write).collect(),
+        };
+        Call::Transact { stamp: self.stamp(self.load.transacting_clients), transaction }
+    }
+
+    fn stamp(&mut self, clients: f64) -> Option<Stamp> {
+        self.sequence += 1;
+        let client = format!("client-{:x}", self.sequence % (clients as u64).max(1)).into();
+        Some(Stamp { id: RequestId { client, sequence: self.sequence }, settled_below: 0 })
+    }
+
+    fn key(&mut self, kind: Kind) -> Key {
+        kind.numbered(self.random.random_range(0..self.freight.count(kind))).key()
+    }
+
+    fn gateway(&mut self, transactions: bool) -> Peer {
+        let region = self.random.random_range(0..self.gateways.len());
+        let gateways = &self.gateways[region][usize::from(transactions)];
+        gateways[self.random.random_range(0..gateways.len())]
+    }
+}
+
+/// What a transaction reads of its `nth` entity, and what it sets.
+fn fields(nth: usize) -> (&'static str, &'static str) {
+    [("slot", "slot"), ("holder", "holder"), ("status", "truck")][nth.min(2)]
+}
+
+fn events(buckets: Buckets, after: Option<Position>) -> Call {
+    Call::Events { filter: Filter { buckets, ..Filter::default() }, after, limit: EVENTS_PAGE }
+}
