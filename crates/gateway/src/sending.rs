@@ -14,7 +14,7 @@ use meridian_model::{
 use meridian_protocol::records::{Caller, Proposal, Update};
 use meridian_protocol::turns::Bid;
 use meridian_protocol::{
-    Denial, Effect, Health, Leader, Message, Receipt, SendTo, Submission, Ticket,
+    Denial, Effect, Health, Leader, Message, Paces, Receipt, SendTo, Submission, Ticket,
 };
 
 use crate::view::{View, refusal};
@@ -94,12 +94,17 @@ pub(crate) struct Sendings {
     outbox: Outbox,
     /// For each stripe.
     appended_at: Vec<Instant>,
+    append_pace: Duration,
+    submitted_at: Instant,
+    submit_pace: Duration,
     /// When each overloaded stripe's respite ends, and the sequencer's.
     respites: BTreeMap<Option<Stripe>, Instant>,
 }
 
 impl Sendings {
     pub(crate) fn new(cluster: &Cluster, region: Region, gateway: u16, first: Ticket) -> Self {
+        let (paces, me) = (Paces::of(cluster), Peer::Gateway { region, number: gateway });
+        let transacts = cluster.gateways_for(region, true).contains(&me);
         Self {
             region,
             gateway,
@@ -108,6 +113,9 @@ impl Sendings {
             pending: BTreeMap::new(),
             outbox: Outbox::default(),
             appended_at: vec![Instant::ZERO; cluster.stripes().len()],
+            append_pace: APPEND_PACE.max(paces.writes),
+            submitted_at: Instant::ZERO,
+            submit_pace: if transacts { paces.proposals } else { paces.stray_proposals },
             respites: BTreeMap::new(),
         }
     }
@@ -203,12 +211,15 @@ impl Sendings {
     }
 
     pub(crate) fn flush(&mut self, now: Instant, epoch: Epoch, effects: &mut Vec<Effect>) {
-        for (leader, submissions) in std::mem::take(&mut self.outbox.submissions) {
-            effects.send(leader, Message::Submit(epoch, submissions));
+        if now - self.submitted_at >= self.submit_pace {
+            for (leader, submissions) in std::mem::take(&mut self.outbox.submissions) {
+                self.submitted_at = now;
+                effects.send(leader, Message::Submit(epoch, submissions));
+            }
         }
         self.outbox.appends.retain(|leader, writes| {
             let last = &mut self.appended_at[stripe_of(*leader)];
-            let is_due = now - *last >= APPEND_PACE;
+            let is_due = now - *last >= self.append_pace;
             if is_due {
                 *last = now;
                 effects.send(*leader, Message::Append(epoch, std::mem::take(writes)));
@@ -218,8 +229,9 @@ impl Sendings {
     }
 
     pub(crate) fn wake_at(&self) -> Instant {
-        let due = |leader: &Peer| self.appended_at[stripe_of(*leader)] + APPEND_PACE;
-        self.outbox.appends.keys().map(due).min().unwrap_or(Instant::NEVER)
+        let due = |leader: &Peer| self.appended_at[stripe_of(*leader)] + self.append_pace;
+        let submits = self.outbox.submissions.keys().map(|_| self.submitted_at + self.submit_pace);
+        self.outbox.appends.keys().map(due).chain(submits).min().unwrap_or(Instant::NEVER)
     }
 }
 

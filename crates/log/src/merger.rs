@@ -14,9 +14,9 @@
 use std::time::Duration;
 
 use meridian_model::{BlockId, BlockNumber, Index, Instant, Origin, codec};
-use meridian_protocol::Effect;
 use meridian_protocol::planted::Bug;
 use meridian_protocol::records::{self, Fold, Growth};
+use meridian_protocol::{Effect, Paces};
 use meridian_replication::{Decided, DiskQueue, Group};
 
 use crate::Outline;
@@ -29,6 +29,8 @@ const UNDECIDED_FOLDS: u64 = 200;
 /// A fold takes blocks from one region until it has this many entries, so that a backlog is mixed
 /// in with the other regions' traffic instead of going ahead of it.
 const REGION_ENTRIES: u64 = 2_000;
+/// Folds that are far apart take more, or a backlog would never be cleared.
+const REGION_ENTRIES_PER_MS: u64 = 500;
 const REGION_BLOCKS: u64 = 256;
 /// Or this many bytes, since each fold's ruling and feed must fit in memory and in a message.
 const REGION_BYTES: u64 = 4 << 20;
@@ -78,13 +80,14 @@ pub struct Merger {
     /// The last committed fold, and when this voter learned of it.
     last: (Fold, Instant),
     lead: Option<Lead>,
+    pace: Duration,
 }
 
 impl Merger {
     /// `start` has each region's log before its first block.
-    pub fn new(group: Group, start: Vec<BlockId>, now: Instant) -> Self {
+    pub fn new(group: Group, start: Vec<BlockId>, paces: Paces, now: Instant) -> Self {
         let last = (Fold { through: start, ..Fold::default() }, now);
-        Self { group, applied: Index::ZERO, last, lead: None }
+        Self { group, applied: Index::ZERO, last, lead: None, pace: PACE.max(paces.folds) }
     }
 
     pub fn tick(
@@ -144,7 +147,7 @@ impl Merger {
     fn next_fold(&self) -> Instant {
         match &self.lead {
             Some(lead) if self.group.has_room(UNDECIDED_FOLDS) => {
-                lead.at + if lead.has_more { PACE } else { IDLE_PACE }
+                lead.at + if lead.has_more { self.pace } else { IDLE_PACE }
             }
             _ => Instant::NEVER,
         }
@@ -160,7 +163,7 @@ impl Merger {
                 lead.fold.closed.push(*through);
                 through.origin = through.origin.next();
             } else if supply.goes_past(*through) {
-                through.number = helping(through.number, supply);
+                through.number = helping(through.number, supply, self.pace);
             }
         }
         lead.has_more = has_more(&lead.fold, supplies);
@@ -177,19 +180,20 @@ fn has_more(fold: &Fold, supplies: &[Supply<'_>]) -> bool {
 }
 
 /// How far the next fold goes in a regional log that is folded through `folded`.
-fn helping(folded: BlockNumber, supply: &Supply<'_>) -> BlockNumber {
+fn helping(folded: BlockNumber, supply: &Supply<'_>, pace: Duration) -> BlockNumber {
     if Index::from(folded) < supply.blocks.base() {
         // Others have ruled past this leader's last fold, so it has been deposed.
         return folded;
     }
     let most = supply.foldable().min(folded + REGION_BLOCKS);
+    let most_entries = REGION_ENTRIES.max(REGION_ENTRIES_PER_MS * pace.as_millis() as u64);
     let (mut through, mut entries, mut bytes) = (folded, 0, 0);
     for block in supply.blocks.between(folded.into(), most.into()) {
         through += 1;
         let outline = Outline::of(&block);
         entries += outline.entries();
         bytes += block.len() as u64 + outline.growth.iter().map(Growth::bytes).sum::<u64>();
-        if entries >= REGION_ENTRIES || bytes >= REGION_BYTES {
+        if entries >= most_entries || bytes >= REGION_BYTES {
             break;
         }
     }
@@ -217,7 +221,7 @@ mod tests {
     }
 
     /// Of a backlog of blocks with this many writes and bytes each.
-    fn blocks_in_a_fold(writes: u64, bytes: u64) -> u64 {
+    fn blocks_in_a_fold(writes: u64, bytes: u64, pace: Duration) -> u64 {
         let to = Length { writes: StripeOffset(writes), bytes, ..Length::default() };
         let growth = vec![Growth { stripe: Stripe(0), from: Length::default(), to }];
         let block = codec::encode(&Block { growth, ..Block::default() });
@@ -227,15 +231,17 @@ mod tests {
         helping(
             BlockNumber::ZERO,
             &Supply { blocks: tape.decided(), ready: BlockNumber(1_000), limit: None },
+            pace,
         )
         .0
     }
 
     #[test]
     fn a_backlog_is_folded_in_helpings() {
-        assert_eq!(blocks_in_a_fold(1, 100), REGION_BLOCKS);
-        assert_eq!(blocks_in_a_fold(500, 100), 4);
-        assert_eq!(blocks_in_a_fold(1, 2 << 20), 2);
-        assert_eq!(blocks_in_a_fold(1, 30 << 20), 1);
+        assert_eq!(blocks_in_a_fold(1, 100, PACE), REGION_BLOCKS);
+        assert_eq!(blocks_in_a_fold(500, 100, PACE), 4);
+        assert_eq!(blocks_in_a_fold(500, 100, Duration::from_millis(12)), 12);
+        assert_eq!(blocks_in_a_fold(1, 2 << 20, PACE), 2);
+        assert_eq!(blocks_in_a_fold(1, 30 << 20, PACE), 1);
     }
 }

@@ -12,7 +12,7 @@ use meridian_model::{
 };
 use meridian_protocol::disk::{Record, Recovered, Shelf, TapeId};
 use meridian_protocol::records::{Growth, Length, Run, Update};
-use meridian_protocol::{Boot, Denial, Effect, Message, Order, Receipt, Ticket};
+use meridian_protocol::{Boot, Denial, Effect, Message, Order, Paces, Receipt, Ticket};
 use meridian_replication::{DiskQueue, Group, GroupConfig};
 
 /// Every record stays in memory.
@@ -47,7 +47,7 @@ impl Leader {
             wide_area: false,
         };
         let empty = Recovered { tapes: Default::default(), shelf: Arc::new(NoShelf) };
-        let log = StripeLog::new(Group::open(config, &empty, Instant::ZERO));
+        let log = StripeLog::new(Group::open(config, &empty, Instant::ZERO), Paces::default());
         let mut leader = Self {
             log,
             disk: DiskQueue::default(),

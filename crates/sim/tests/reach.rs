@@ -2,7 +2,7 @@
 
 use std::thread::available_parallelism;
 
-use meridian_sim::{Detail, sweep};
+use meridian_sim::{Detail, WIDE, sweep};
 
 #[test]
 fn a_short_sweep_passes_and_reaches_every_kind_of_recovery() {
@@ -33,4 +33,10 @@ fn a_short_sweep_passes_and_reaches_every_kind_of_recovery() {
     ] {
         assert!(sweep.reached.get(path) > 0, "no run reached {path:?}");
     }
+}
+
+#[test]
+fn clusters_with_widened_paces_keep_every_promise_too() {
+    let sweep = sweep(WIDE..WIDE + 6, available_parallelism().unwrap(), Detail::Quiet);
+    assert_eq!(sweep.failures, []);
 }

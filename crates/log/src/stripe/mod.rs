@@ -17,7 +17,7 @@ use meridian_model::{
 };
 use meridian_protocol::planted::Bug;
 use meridian_protocol::records::{self, Batch, Length, Run, Update};
-use meridian_protocol::{Denial, Effect, Receipt, Ticket};
+use meridian_protocol::{Denial, Effect, Paces, Receipt, Ticket};
 use meridian_replication::{DiskQueue, Group, Memory, Sessions};
 use serde::{Deserialize, Serialize};
 
@@ -103,13 +103,15 @@ pub struct StripeLog {
     sealed_bytes: u64,
     has_gaps: bool,
     lead: Option<Lead>,
+    pace: Duration,
 }
 
 impl StripeLog {
-    pub fn new(group: Group) -> Self {
+    pub fn new(group: Group, paces: Paces) -> Self {
         let (state, places, acks) = Default::default();
+        let pace = PACE.max(paces.writes);
         let mut log =
-            Self { group, state, places, acks, sealed_bytes: 0, has_gaps: false, lead: None };
+            Self { group, state, places, acks, sealed_bytes: 0, has_gaps: false, lead: None, pace };
         log.apply();
         log
     }
@@ -289,7 +291,7 @@ impl StripeLog {
     fn next_batch(&self) -> Instant {
         match &self.lead {
             _ if !self.group.has_room(UNCOMMITTED_BATCHES) => Instant::NEVER,
-            Some(lead) if !lead.queue.is_empty() => lead.batched_at + PACE,
+            Some(lead) if !lead.queue.is_empty() => lead.batched_at + self.pace,
             Some(lead) if self.state.sessions.is_tight() => lead.batched_at + IDLE_PACE,
             _ => Instant::NEVER,
         }

@@ -1,12 +1,15 @@
 //! The gateways that listen to this hub, and what each has yet to be told.
+//!
+//! Only a gateway that is meant for transactions hears of its verdicts at every fold. All other
+//! news is paced by the number of gateways, and spread over the heartbeat.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use meridian_model::{Instant, Outcome, Peer, Region};
+use meridian_model::{Cluster, Instant, Outcome, Peer, Region};
 use meridian_protocol::records::{Mark, Verdict};
 use meridian_protocol::timing::HEARTBEAT;
-use meridian_protocol::{Boot, Bulletin, Denial, Effect, Message, Progress, SendTo, Ticket};
+use meridian_protocol::{Boot, Bulletin, Denial, Effect, Message, Paces, Progress, SendTo, Ticket};
 
 use super::court::Court;
 
@@ -14,6 +17,9 @@ use super::court::Court;
 const LEASE: Duration = Duration::from_secs(1);
 /// The least time between reports of progress that carry no verdict.
 const QUIET_PACE: Duration = Duration::from_millis(10);
+/// So many gateways get their bulletins together, and the next as many this much earlier.
+const TOGETHER: u16 = 4;
+const STAGGER: Duration = Duration::from_millis(4);
 
 #[derive(Debug, Default)]
 struct Listener {
@@ -27,16 +33,21 @@ struct Listener {
 pub(super) struct Listeners {
     region: Region,
     gateways: BTreeMap<u16, Listener>,
+    /// Those that are meant for transactions.
+    transacting: BTreeSet<Peer>,
+    paces: Paces,
     bulletin: Option<Bulletin>,
     edition: (Boot, u64),
     wake_at: Instant,
 }
 
 impl Listeners {
-    pub(super) fn new(region: Region, boot: Boot) -> Self {
+    pub(super) fn new(cluster: &Cluster, region: Region, boot: Boot) -> Self {
         Self {
             region,
             gateways: BTreeMap::new(),
+            transacting: cluster.gateways_for(region, true).into_iter().collect(),
+            paces: Paces::of(cluster),
             bulletin: None,
             edition: (boot, 0),
             wake_at: Instant::NEVER,
@@ -82,9 +93,13 @@ impl Listeners {
             let gateway = Peer::Gateway { region: self.region, number: *number };
             let is_due = is_news || now >= listener.next_bulletin;
             let (told, told_at) = listener.told;
-            let has_moved = told != head;
-            let is_wanted = is_due || !listener.verdicts.is_empty();
-            if court.knows_head() && (is_wanted || (has_moved && now - told_at >= QUIET_PACE)) {
+            let tell_at = match listener.verdicts.is_empty() {
+                true if told == head => Instant::NEVER,
+                true => told_at + QUIET_PACE.max(self.paces.progress),
+                false if self.transacting.contains(&gateway) => now,
+                false => told_at + self.paces.stray_proposals,
+            };
+            if court.knows_head() && (is_due || now >= tell_at) {
                 listener.told = (head, now);
                 let progress = Progress {
                     head,
@@ -95,13 +110,15 @@ impl Listeners {
                     verdicts: std::mem::take(&mut listener.verdicts),
                 };
                 effects.send(gateway, Message::Progress(progress));
-            } else if court.knows_head() && has_moved {
-                self.wake_at = self.wake_at.min(told_at + QUIET_PACE);
+            } else if court.knows_head() {
+                self.wake_at = self.wake_at.min(tell_at);
             }
             if is_due {
-                listener.next_bulletin = now.next_beat(HEARTBEAT);
+                let ahead = now + STAGGER * u32::from(number / TOGETHER);
+                listener.next_bulletin = now + (ahead.next_beat(HEARTBEAT) - ahead);
                 effects.send(gateway, Message::Bulletin(bulletin.clone()));
             }
+            self.wake_at = self.wake_at.min(listener.next_bulletin);
         }
         self.bulletin = Some(bulletin);
     }

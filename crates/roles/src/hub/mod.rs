@@ -25,8 +25,8 @@ use meridian_protocol::records::Closing;
 use meridian_protocol::status::{HubStatus, Status};
 use meridian_protocol::timing::HEARTBEAT;
 use meridian_protocol::{
-    Boot, Bulletin, Effect, Flow, Input, Leader, Message, Offer, Order, Readiness, Role, Room,
-    SendTo, Standing,
+    Boot, Bulletin, Effect, Flow, Input, Leader, Message, Offer, Order, Paces, Readiness, Role,
+    Room, SendTo, Standing,
 };
 use meridian_replication::{
     Decided, DiskQueue, Group, GroupConfig, Mirror, Publisher, Retention, Source, Tape,
@@ -159,7 +159,7 @@ impl Hub {
             disk: DiskQueue::default(),
             logs,
             closings: Vec::new(),
-            merger: Merger::new(voters, start, now),
+            merger: Merger::new(voters, start, Paces::of(&cluster), now),
             backlogs: Backlogs::new(cluster.regions().len(), hubs(&cluster).count()),
             placement: Placement::new(home, cluster.regions().len(), others),
             round_trip: Duration::ZERO,
@@ -168,8 +168,8 @@ impl Hub {
             retention: Retention::new(readers, court.rulings().base().into()),
             court,
             shares: Shares::new(cluster.clone()),
-            listeners: Listeners::new(home, boot),
             turns: Turns::new(home),
+            listeners: Listeners::new(&cluster, home, boot),
             vitals: Vitals::new(now),
             next_heartbeat: now,
             next_upkeep: now + budget.checkpoint_every,

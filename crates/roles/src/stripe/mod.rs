@@ -19,7 +19,9 @@ use meridian_protocol::disk::{Recovered, SyncId, TapeId};
 use meridian_protocol::records::{self, Batch, Mark, Run, Share, Update};
 use meridian_protocol::status::{Status, StripeStatus};
 use meridian_protocol::timing::HEARTBEAT;
-use meridian_protocol::{Boot, Effect, Flow, Input, Message, Offer, Report, Role, Room, SendTo};
+use meridian_protocol::{
+    Boot, Effect, Flow, Input, Message, Offer, Paces, Report, Role, Room, SendTo,
+};
 use meridian_replication::{
     Decided, DiskQueue, Group, GroupConfig, Mirror, Publisher, Retention, Source, Tape,
 };
@@ -167,7 +169,7 @@ impl StripeReplica {
         let group = Group::open(config, &disk, now);
         let mut batches = Batches {
             publisher: Publisher::metered(tape_of(home).in_epoch(group.epoch()), home),
-            log: StripeLog::new(group),
+            log: StripeLog::new(group, Paces::of(&cluster)),
             mirrors: cluster
                 .regions()
                 .map(|region| (region != home).then(|| mirror(region)))

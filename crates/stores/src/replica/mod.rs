@@ -128,13 +128,18 @@ impl Replica {
     ) -> Self {
         let Peer::Store { region, kind, shard, copy } = me else { panic!("{me} is not a store") };
         let stripe = cluster.shard_stripe(kind, shard);
-        // Without a replica on this node, shards and copies spread themselves over the lanes.
+        // Without a replica on this node, shards and copies divide themselves between the two
+        // followers. The leader has the gateways and the other regions to serve.
         let spread = shard.index() + usize::from(copy) + kind as usize;
         let source = |lane: Lane| {
             let peer = Peer::Stripe { region, stripe, lane };
-            let turn = (lane.index() + spread) % cluster.lanes().len();
-            let is_local = cluster.host(peer) == cluster.host(me);
-            Source::ranked(peer, if is_local { 0 } else { 1 + turn as u8 })
+            if cluster.host(peer) == cluster.host(me) {
+                return Source::ranked(peer, 0);
+            }
+            let lanes = cluster.lanes().len();
+            let turn =
+                if spread.is_multiple_of(2) { lane.index() } else { lanes - 1 - lane.index() };
+            Source { peer, rank: 1 + turn as u8, rank_as_leader: u8::MAX }
         };
         let copies = cluster.regions().flat_map(|region| cluster.copies(region, kind, shard));
         let mut siblings: Vec<Peer> = copies.filter(|copy| *copy != me).collect();

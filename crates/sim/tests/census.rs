@@ -1,0 +1,60 @@
+//! No role's messages or memory may grow with the cluster, and the planner must know what they are.
+
+use std::sync::Mutex;
+use std::time::Duration;
+
+use cap::Cap;
+use meridian_model::{Cluster, StoreKind};
+use meridian_planner::{Brief, Costs, Load, Part};
+use meridian_sim::census::{Census, Survey, as_planned, thousand_nodes};
+use mimalloc::MiMalloc;
+
+#[global_allocator]
+static ALLOCATOR: Cap<MiMalloc> = Cap::new(MiMalloc, usize::MAX);
+
+/// Memory is counted for the whole process, so only one census is taken at a time.
+fn take(cluster: Cluster, load: Load) -> Census {
+    static ALONE: Mutex<()> = Mutex::new(());
+    let _alone = ALONE.lock();
+    let survey =
+        Survey { cluster, load, costs: Costs::default(), span: Duration::from_millis(200) };
+    let census = survey.take(|| ALLOCATOR.allocated());
+    assert_eq!(census.failures, 0, "{census}");
+    census
+}
+
+/// At 80 µs a message, a core carries 12,500 a second. A hub has four, and an express gateway two.
+#[test]
+fn a_thousand_nodes_at_peak_keep_within_what_small_machines_can_do() {
+    // Every call of the peak, but with small writes, which take less time to simulate.
+    let load = Load { attributes: Load::PEAK.writes(), attributes_per_write: 1.0, ..Load::PEAK };
+    let census = take(thousand_nodes(), load);
+    assert!(census.nodes >= 1_000);
+    for (part, row) in &census.rows {
+        let (messages, in_rounds, megabytes) = match part {
+            Part::Hub => (25_000.0, 25_000.0, 64),
+            Part::Express => (12_500.0, 1_500.0, 1),
+            Part::Stripe => (6_250.0, 6_250.0, 16),
+            Part::Store(StoreKind::Kv) => (3_000.0, 500.0, 16),
+            Part::Store(_) => (1_000.0, 250.0, 16),
+            Part::Gateway => (9_000.0, 1_500.0, 1),
+        };
+        assert!(row.messages <= messages && row.rounds <= in_rounds, "{part}\n{census}");
+        assert!(row.peers <= 250 && row.memory <= megabytes << 20, "{part}\n{census}");
+    }
+    for (p99, floor) in Census::percentile(&census.transactions, 99).into_iter().zip([40, 40, 80]) {
+        assert!(p99 <= Duration::from_millis(floor + 60), "{census}");
+    }
+}
+
+#[test]
+fn the_planner_expects_about_the_messages_that_the_roles_send() {
+    let load = Load::PEAK.scaled(0.25);
+    let plan = as_planned(&Brief::new(load)).unwrap();
+    let census = take(plan.cluster.clone(), load);
+    for part in [Part::Hub, Part::Express, Part::Stripe, Part::Store(StoreKind::Kv), Part::Gateway]
+    {
+        let (expected, counted) = (plan.demands[&part].messages, census.rows[&part].messages);
+        assert!((0.67..1.5).contains(&(expected / counted)), "{part}: {expected:.0}\n{census}");
+    }
+}
