@@ -8,6 +8,9 @@ use serde::{Deserialize, Serialize};
 use crate::api::Error;
 use crate::{BlockNumber, ClusterId, Origin, Position, codec};
 
+/// Far more regional logs than a bookmark can honestly name. It bounds the cost of joining.
+const MOST_LOGS: usize = 64;
+
 /// One block of one regional log.
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
@@ -55,9 +58,23 @@ impl fmt::Display for Bookmark {
 impl FromStr for Bookmark {
     type Err = Error;
 
+    /// Several, with commas between them, are joined. A client cannot do that for itself without
+    /// looking inside them.
     fn from_str(text: &str) -> Result<Self, Error> {
-        codec::from_text(text).map_err(|_| {
-            Error::invalid("the bookmark is malformed; send one exactly as an answer gave it")
+        let malformed =
+            || Error::invalid("the bookmark is malformed; send one exactly as an answer gave it");
+        let mut parts = text.split(',').map(|part| {
+            let part = codec::from_text::<Self>(part).ok();
+            part.filter(|part| part.unmerged.len() <= MOST_LOGS).ok_or_else(malformed)
+        });
+        let first = parts.next().expect("a split has a first part")?;
+        parts.try_fold(first, |mut joined, part| {
+            let part = part?;
+            if part.cluster != joined.cluster {
+                return Err(Error::invalid("the bookmarks are from different clusters"));
+            }
+            joined.join(&part);
+            (joined.unmerged.len() <= MOST_LOGS).then_some(joined).ok_or_else(malformed)
         })
     }
 }

@@ -143,6 +143,18 @@ proptest! {
     }
 
     #[test]
+    fn bookmarks_with_commas_between_them_are_joined(one: u64, other: u64) {
+        let [mut one, mut other] = [one, other].map(|at| Bookmark::at(ClusterId(7), Position(at)));
+        other.cover(BlockId::default());
+        let (both, foreign) = (format!("{one},{other}"), Bookmark::at(ClusterId(8), Position(1)));
+        one.join(&other);
+        prop_assert_eq!(both.parse(), Ok(one));
+        for bad in [format!("{both},"), format!("{both},{foreign}")] {
+            prop_assert!(bad.parse::<Bookmark>().is_err());
+        }
+    }
+
+    #[test]
     fn a_bookmark_is_read_back_unless_it_was_altered(position: u64, at: prop::sample::Index) {
         let mut bookmark = Bookmark::at(ClusterId(7), Position(position));
         bookmark.cover(BlockId::default());
