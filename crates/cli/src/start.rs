@@ -25,6 +25,9 @@ pub(crate) struct Args {
     /// The node's folder [default without --node: meridian-data]
     #[arg(long)]
     dir: Option<PathBuf>,
+    /// Keep this node's archives on the S3 server that the AWS_* variables describe
+    #[arg(long, env = "MERIDIAN_ARCHIVE", value_name = "s3://BUCKET/PREFIX")]
+    archive: Option<String>,
     /// Where a cluster of one serves HTTP and gRPC
     #[arg(
         long,
@@ -41,8 +44,9 @@ pub(crate) struct Args {
 pub(crate) fn run(context: &Context, args: Args) -> Result<Exit> {
     context.start_logging();
     let dir = args.dir.unwrap_or_else(|| START_DIR.into());
+    let archive = args.archive.as_deref();
     match (args.node, &context.cluster) {
-        (None, None) => alone(context, &dir, args.listen)?,
+        (None, None) => alone(context, &dir, args.listen, archive)?,
         (Some(name), Some(file)) => {
             if args.until_stdin_closes {
                 std::thread::spawn(|| {
@@ -50,14 +54,15 @@ pub(crate) fn run(context: &Context, args: Args) -> Result<Exit> {
                     std::process::exit(0);
                 });
             }
-            Node::bind(Arc::new(read_cluster(file)?), &name, &dir)?.run(std::future::pending())?;
+            let node = Node::bind(Arc::new(read_cluster(file)?), &name, &dir, archive)?;
+            node.run(std::future::pending())?;
         }
         _ => return Ok(context.misuse("--cluster FILE and --node NAME go together")),
     }
     Ok(Exit::Success)
 }
 
-fn alone(context: &Context, dir: &Path, listen: String) -> Result<()> {
+fn alone(context: &Context, dir: &Path, listen: String, archive: Option<&str>) -> Result<()> {
     let path = dir.join("cluster.toml");
     let mut file = if path.exists() {
         read_cluster(&path)?.file().clone()
@@ -66,7 +71,8 @@ fn alone(context: &Context, dir: &Path, listen: String) -> Result<()> {
     };
     ensure!(file.nodes.len() == 1, "{} belongs to a cluster of several nodes", dir.display());
     (file.nodes[0].api, file.nodes[0].peer) = (listen, "127.0.0.1:0".into());
-    let node = Node::bind(Arc::new(Cluster::new(file.clone())?), &file.nodes[0].name, dir)?;
+    let node =
+        Node::bind(Arc::new(Cluster::new(file.clone())?), &file.nodes[0].name, dir, archive)?;
     file.nodes[0].api = node.api_address()?.to_string();
     let cluster = Arc::new(Cluster::new(file)?);
     // The disk may be full, and the node can start without writing.

@@ -14,6 +14,9 @@ pub(crate) enum Failure {
     /// The role starts again from what it had made durable.
     #[error("its disk is full")]
     Full,
+    /// The role starts again from what it had made durable.
+    #[error("its server failed: {0}")]
+    Unreachable(String),
     /// The process stops. After a failed write or sync, nothing says what the disk holds.
     #[error("its disk failed: {0}")]
     Disk(String),

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 
 use anyhow::{Context, Result, bail, ensure};
-use meridian_model::{Cluster, ClusterId, Peer, codec};
+use meridian_model::{Cluster, ClusterId, Peer, StoreKind, codec};
 use serde::{Deserialize, Serialize};
 
 use crate::files::{sync_parent, write_durably};
@@ -29,6 +29,8 @@ struct Stamp {
 pub(crate) struct Folder {
     path: PathBuf,
     pub(crate) space: Arc<Space>,
+    /// Where the node's archives are, if not here.
+    archives: Option<meridian_s3::Folder>,
     _lock: File,
 }
 
@@ -60,7 +62,12 @@ impl Folder {
         Ok(())
     }
 
-    pub(crate) fn claim(path: &Path, cluster: &Cluster, node: usize) -> Result<Self> {
+    pub(crate) fn claim(
+        path: &Path,
+        cluster: &Cluster,
+        node: usize,
+        archives: Option<&meridian_s3::Folder>,
+    ) -> Result<Self> {
         let dir = path.display();
         fs::create_dir_all(path).with_context(|| format!("cannot create the folder {dir}"))?;
         let lock = File::open(path)?;
@@ -73,13 +80,24 @@ impl Folder {
             space.insist(|| write_durably(&path.join(STAMP), &stamp))?;
             sync_parent(path)?;
         }
-        Ok(Self { path: path.to_owned(), space, _lock: lock })
+        let archives = crate::archives::locate(path, cluster, node, archives)?;
+        Ok(Self { path: path.to_owned(), space, archives, _lock: lock })
     }
 
     /// The folder of one role.
     pub(crate) fn of(&self, peer: Peer) -> PathBuf {
-        self.path.join(meridian_model::cluster::RoleName::from(peer).to_string().replace('/', "-"))
+        self.path.join(folder_name(peer))
     }
+
+    /// What takes its place, if the role is an archive that is kept on a server.
+    pub(crate) fn on_server(&self, peer: Peer) -> Option<meridian_s3::Folder> {
+        let is_archive = matches!(peer, Peer::Store { kind: StoreKind::Archive, .. });
+        self.archives.as_ref().filter(|_| is_archive).map(|node| node.join(&folder_name(peer)))
+    }
+}
+
+fn folder_name(peer: Peer) -> String {
+    meridian_model::cluster::RoleName::from(peer).to_string().replace('/', "-")
 }
 
 /// Moves a damaged folder to where a person can study it, in place of the node's last. One that is

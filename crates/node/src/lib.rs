@@ -12,6 +12,7 @@
 
 mod admin;
 mod allowance;
+mod archives;
 mod disk;
 mod failure;
 mod files;

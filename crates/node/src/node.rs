@@ -44,8 +44,15 @@ pub struct Node {
 }
 
 impl Node {
-    /// If it fails, it has changed nothing.
-    pub fn bind(cluster: Arc<Cluster>, name: &str, dir: &Path) -> Result<Self> {
+    /// If it fails, it has changed nothing. `archive` is an `s3://` URL, for archives that are not
+    /// to be kept in `dir`.
+    pub fn bind(
+        cluster: Arc<Cluster>,
+        name: &str,
+        dir: &Path,
+        archive: Option<&str>,
+    ) -> Result<Self> {
+        let archives = archive.map(meridian_s3::Folder::new).transpose()?;
         let index = cluster.node_named(name).with_context(|| {
             let names: Vec<&str> = cluster.nodes().iter().map(|node| node.name.as_str()).collect();
             format!("the cluster file has no node named {name:?}; it has {}", names.join(", "))
@@ -59,7 +66,7 @@ impl Node {
             let _inside = runtime.enter();
             (listen(&node.peer)?, listen(&node.api)?)
         };
-        let folder = Folder::claim(dir, &cluster, index)?;
+        let folder = Folder::claim(dir, &cluster, index, archives.as_ref())?;
         Ok(Self { cluster, index, cores, folder, peers, clients, runtime })
     }
 
@@ -133,6 +140,7 @@ fn start(
             cluster: Arc::clone(cluster),
             me,
             dir: folder.of(me),
+            archive: folder.on_server(me),
             allowance: allowance.clone(),
             space: Arc::clone(&space),
             clock,

@@ -23,6 +23,7 @@ pub mod volume;
 use std::path::Path;
 use std::sync::Arc;
 
+pub use archive::{MANIFEST, Shelf, Upload};
 pub use dataset::{Dataset, Recipes};
 pub use engine::MemoryDisk;
 pub use engine_store::{EngineStore, Horizon, Schema, View};
@@ -62,6 +63,11 @@ pub fn open(spec: &Spec, medium: Medium<'_>) -> Result<Arc<dyn Store>, StoreErro
         StoreKind::Archive => Ok(Arc::new(archive::Archive::open(spec, medium)?)),
         StoreKind::Stream => on_engine::<stream::Stream>(&stream::Stream::spec(spec), medium),
     }
+}
+
+/// Opens an archive whose files are kept somewhere other than a [`Medium`].
+pub fn open_archive(spec: &Spec, shelf: Arc<dyn Shelf>) -> Result<Arc<dyn Store>, StoreError> {
+    Ok(Arc::new(archive::Archive::on(shelf, spec)?))
 }
 
 fn on_engine<S: Schema>(spec: &Spec, medium: Medium<'_>) -> Result<Arc<dyn Store>, StoreError> {

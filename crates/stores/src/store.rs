@@ -100,6 +100,9 @@ pub enum StoreError {
     /// Drop the store and open it again, which clears away what was half written.
     #[error("the store's disk is full")]
     Full,
+    /// Drop the store and open it again, which finds out whether the last request took effect.
+    #[error("the store's server failed: {0}")]
+    Unreachable(String),
     /// Drop the store and open an empty one, which a sibling will seed.
     #[error("the store's data is damaged: {0}")]
     Damaged(String),

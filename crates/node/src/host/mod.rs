@@ -27,7 +27,7 @@ use crate::transport::Transport;
 
 /// The longest that a role sleeps, whatever it asks for.
 const LONGEST_SLEEP: Duration = Duration::from_secs(60);
-/// Between one boot that ran out of space and the next.
+/// Between one boot that ran out of space, or lost its server, and the next.
 const REOPEN_PAUSE: Duration = Duration::from_millis(500);
 
 /// A role, with whatever it needs besides messages.
@@ -89,6 +89,8 @@ pub(crate) struct Host {
     pub(crate) cluster: Arc<Cluster>,
     pub(crate) me: Peer,
     pub(crate) dir: PathBuf,
+    /// Takes the place of `dir`, for an archive that is kept on a server.
+    pub(crate) archive: Option<meridian_s3::Folder>,
     pub(crate) allowance: Allowance,
     pub(crate) space: Arc<Space>,
     pub(crate) clock: Clock,
@@ -135,6 +137,9 @@ impl Host {
                 self.start_empty(&failure).await;
                 is_emptied = true;
             } else {
+                if let Failure::Unreachable(_) = failure {
+                    tracing::warn!("{}: {failure}; trying again", self.me);
+                }
                 tokio::time::sleep(REOPEN_PAUSE).await;
             }
             // What the last boot's disk and jobs reported means nothing to the next.
@@ -144,13 +149,27 @@ impl Host {
 
     async fn start_empty(&self, failure: &Failure) {
         let (me, dir, space) = (self.me, self.dir.clone(), Arc::clone(&self.space));
-        let fate = match blocking(&self.chores, move || set_aside(&dir, &space)).await {
-            Ok(Some(aside)) => format!("is now in {}", aside.display()),
-            Ok(None) => "was too large to keep".to_owned(),
-            Err(error) => halt(format!("{me}: {failure}, and then: {error}")),
+        let fate = match &self.archive {
+            Some(folder) => format!("is left in {}", self.set_aside_on_server(folder).await),
+            None => match blocking(&self.chores, move || set_aside(&dir, &space)).await {
+                Ok(Some(aside)) => format!("is now in {}", aside.display()),
+                Ok(None) => "was too large to keep".to_owned(),
+                Err(error) => halt(format!("{me}: {failure}, and then: {error}")),
+            },
         };
         tracing::error!("{me}: {failure}; it {fate}, and {me} starts empty");
         self.turns.damaged_disks.inc();
+    }
+
+    async fn set_aside_on_server(&self, folder: &meridian_s3::Folder) -> meridian_s3::Folder {
+        loop {
+            let folder = folder.clone();
+            match blocking(&self.chores, move || folder.set_aside()).await {
+                Ok(aside) => return aside,
+                Err(error) => tracing::warn!("{}: {error}; trying again", self.me),
+            }
+            tokio::time::sleep(REOPEN_PAUSE).await;
+        }
     }
 
     fn halt_if_fatal(&self, failure: &Failure) {

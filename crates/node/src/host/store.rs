@@ -51,7 +51,10 @@ impl Tenant for Store {
     fn open(host: &Arc<Host>, boot: Boot) -> Result<Self, Failure> {
         let Peer::Store { kind, shard, .. } = host.me else { unreachable!("it was matched on") };
         let spec = Spec::new(&host.cluster, kind, shard, host.allowance.tuning().scattered(boot.0));
-        let store = meridian_stores::open(&spec, Medium::Folder(&host.dir))?;
+        let store = match &host.archive {
+            Some(folder) => meridian_stores::open_archive(&spec, folder.open()?)?,
+            None => meridian_stores::open(&spec, Medium::Folder(&host.dir))?,
+        };
         let recipes = Recipes::new(|recipe| Freight::parse(recipe).ok().map(Import));
         let role = Replica::new(&host.cluster, host.me, boot, &*store, recipes, host.clock.now());
         let (_open, closed) = mpsc::channel();
@@ -134,6 +137,7 @@ impl From<StoreError> for Failure {
         match error {
             StoreError::Disk(why) => Self::Disk(why),
             StoreError::Full => Self::Full,
+            StoreError::Unreachable(why) => Self::Unreachable(why),
             StoreError::Damaged(why) => Self::Damaged(why),
             StoreError::BadCheckpoint => Self::Damaged(error.to_string()),
         }

@@ -21,7 +21,7 @@ use super::shelf::{Shelf, damaged};
 use super::unsaved::Unsaved;
 use crate::{StoreError, Tuning};
 
-pub(super) const MANIFEST: &str = "manifest.json";
+pub const MANIFEST: &str = "manifest.json";
 pub(super) const PAGE_FOLDER: &str = "pages";
 
 /// How large things are cut. They shrink with the memory budget, so that tests meet every edge.

@@ -42,9 +42,10 @@ use crate::{
     AnswerError, Checkpoint, Chunk, Dataset, Gauge, Medium, Pace, Spec, Store, StoreError, Urge,
     assert_follows,
 };
+pub use catalog::MANIFEST;
 use catalog::{Catalog, Sizes};
 use folder::Folder;
-use shelf::Shelf;
+pub use shelf::{Shelf, Upload};
 use snapshot::Snapshot;
 use transfer::{Incoming, Outgoing, Piece};
 use unsaved::{Spares, Unsaved};
@@ -137,7 +138,7 @@ impl Archive {
         }
     }
 
-    fn on(shelf: Arc<dyn Shelf>, spec: &Spec) -> Result<Self, StoreError> {
+    pub(crate) fn on(shelf: Arc<dyn Shelf>, spec: &Spec) -> Result<Self, StoreError> {
         let (sizes, mut keeper) = (Sizes::new(&spec.tuning), Keeper::default());
         let mut files = shelf.list("")?;
         // From now on there is always a manifest, so files without one are never taken for orphans.

@@ -1,4 +1,4 @@
-//! Where the archive's files lie: an `object_store`, or the simulator's disk.
+//! Where the archive's files lie: a folder, the simulator's disk, or a server.
 //!
 //! A file appears whole or not at all, and is durable by the time the call that made it returns.
 
@@ -9,7 +9,7 @@ use bytes::Bytes;
 
 use crate::{MemoryDisk, StoreError};
 
-pub(super) trait Shelf: Send + Sync {
+pub trait Shelf: Send + Sync {
     fn put(&self, path: &str, bytes: Bytes) -> Result<(), StoreError>;
 
     /// For a file that may not fit in memory.
@@ -26,7 +26,7 @@ pub(super) trait Shelf: Send + Sync {
 }
 
 /// Dropping it leaves no file.
-pub(super) trait Upload: Send {
+pub trait Upload: Send {
     fn write(&mut self, bytes: &[u8]) -> Result<(), StoreError>;
 
     fn finish(self: Box<Self>) -> Result<(), StoreError>;
