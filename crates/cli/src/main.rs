@@ -7,6 +7,7 @@ mod calls;
 mod context;
 mod demo;
 mod init;
+mod postgres;
 mod rebuild;
 mod start;
 mod status;
@@ -40,6 +41,8 @@ enum Command {
     Init(init::Args),
     #[command(flatten)]
     Call(Box<calls::Command>),
+    /// Keep a PostgreSQL table in step with the global log.
+    Postgres(postgres::Args),
     /// Show health, leaders, positions and lag.
     Status,
     /// Start a destroyed region again, from the other two.
@@ -59,6 +62,7 @@ fn main() -> ExitCode {
         Command::Start(args) => start::run(&context, args),
         Command::Init(args) => context::block_on(init::run(&context, args)),
         Command::Call(call) => context::block_on(calls::run(&context, *call)),
+        Command::Postgres(args) => context::block_on(postgres::run(&context, args)),
         Command::Status => context::block_on(status::run(&context)),
         Command::Rebuild(args) => context::block_on(rebuild::run(&context, args)),
         Command::Fault(args) => context::block_on(demo::control::run(&context, Some(args))),
