@@ -40,6 +40,7 @@ pub(crate) fn routes(front: Arc<Front>) -> Router {
     );
     let mut router = Router::new()
         .route("/v1/watch", get(subscribe).fallback(use_get))
+        .route("/v1/openapi.yaml", get(description).fallback(use_get))
         .route(frames::PATH, get(upgrade::accept).fallback(use_get))
         .route("/v1/{*unknown}", any(no_such_call));
     for (path, endpoint) in Endpoint::PATHS {
@@ -47,6 +48,10 @@ pub(crate) fn routes(front: Arc<Front>) -> Router {
         router = router.route(path, post(handler).fallback(use_post));
     }
     router.with_state(front)
+}
+
+async fn description() -> impl IntoResponse {
+    ([(CONTENT_TYPE, "application/yaml")], include_str!("../../../proto/openapi.yaml"))
 }
 
 pub(crate) struct Failure(Error);

@@ -1,0 +1,585 @@
+openapi: 3.1.0
+info:
+  title: Meridian
+  version: "1"
+  license: {name: Apache-2.0, identifier: Apache-2.0}
+  description: |
+    Write an entity once, and read it back consistently from a key-value store, a search index, an
+    archive and a live stream. Every gateway serves this description at `/v1/openapi.yaml`.
+
+    An unknown field in a request is an error. An optional field that is `null` counts as left out.
+    Answers may gain fields. Lengths are limited in bytes of UTF-8, and the keys, names and values
+    of one request to 2 MiB.
+servers:
+  - url: /
+security:
+  - {}
+  - token: []
+
+paths:
+  /v1/write:
+    post:
+      operationId: write
+      summary: Set or remove attributes of one entity
+      description: Resend it with the same `id`, and only to the region that it first went to.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/WriteRequest"}
+            example: {entity: shipment/1, set: {status: loaded, note: null}}
+      responses:
+        "200":
+          description: It is durable.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Written"}}}
+        "400": {$ref: "#/components/responses/Invalid"}
+        "410": {$ref: "#/components/responses/TooOld"}
+        "429": {$ref: "#/components/responses/Refused"}
+        "503": {$ref: "#/components/responses/Refused"}
+        "504": {$ref: "#/components/responses/Unknown"}
+        default: {$ref: "#/components/responses/Denied"}
+
+  /v1/transact:
+    post:
+      operationId: transact
+      summary: Write several entities at once, if what was read still holds
+      description: |
+        It commits if nothing in `reads` was written after its `position`, and every condition holds
+        just before the commit. It may be resent with the same `id` to any region.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/TransactRequest"}
+            example:
+              conditions: [{entity: slot/a8, attribute: holder, equals: null}]
+              writes:
+                - {entity: {from: {entity: container/a3, attribute: slot}}, set: {holder: null}}
+                - {entity: slot/a8, set: {holder: container/a3}}
+                - {entity: container/a3, set: {slot: slot/a8}, add: {moves: 1}}
+      responses:
+        "200":
+          description: All of its writes took effect, at one position.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Committed"}}}
+        "409":
+          description: A final verdict, with no effect. To try again, use a new id.
+          content:
+            application/json:
+              schema:
+                oneOf:
+                  - $ref: "#/components/schemas/Rejected"
+                  - $ref: "#/components/schemas/Declined"
+                  - $ref: "#/components/schemas/Expired"
+        "400": {$ref: "#/components/responses/Invalid"}
+        "410": {$ref: "#/components/responses/TooOld"}
+        "429": {$ref: "#/components/responses/Refused"}
+        "503": {$ref: "#/components/responses/Refused"}
+        "504": {$ref: "#/components/responses/Unknown"}
+        default: {$ref: "#/components/responses/Denied"}
+
+  /v1/read:
+    post:
+      operationId: read
+      summary: Read entities at one position
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/ReadRequest"}
+            example: {entities: [shipment/1, slot/a8], latest: true}
+      responses:
+        "200":
+          description: A snapshot.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Snapshot"}}}
+        "400": {$ref: "#/components/responses/Invalid"}
+        "429": {$ref: "#/components/responses/Refused"}
+        "503": {$ref: "#/components/responses/Refused"}
+        default: {$ref: "#/components/responses/Denied"}
+
+  /v1/search:
+    post:
+      operationId: search
+      summary: Find entities by exact values and by words
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/SearchRequest"}
+            example: {where: {status: loaded}, limit: 2}
+      responses:
+        "200":
+          description: One page of keys.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Hits"}}}
+        "400": {$ref: "#/components/responses/Invalid"}
+        "410": {$ref: "#/components/responses/TooOld"}
+        "429": {$ref: "#/components/responses/Refused"}
+        "503": {$ref: "#/components/responses/Refused"}
+        default: {$ref: "#/components/responses/Denied"}
+
+  /v1/history:
+    post:
+      operationId: history
+      summary: List the writes to one entity, oldest first
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/HistoryRequest"}
+            example: {entity: shipment/1}
+      responses:
+        "200":
+          description: One page of changes.
+          content: {application/json: {schema: {$ref: "#/components/schemas/History"}}}
+        "400": {$ref: "#/components/responses/Invalid"}
+        "429": {$ref: "#/components/responses/Refused"}
+        "503": {$ref: "#/components/responses/Refused"}
+        default: {$ref: "#/components/responses/Denied"}
+
+  /v1/watch:
+    get:
+      operationId: watch
+      summary: Follow the writes as they commit
+      parameters:
+        - {name: after, in: query, schema: {$ref: "#/components/schemas/Position"}, description: "Resume after this position, in any region. The default is the present."}
+        - {name: Last-Event-ID, in: header, schema: {$ref: "#/components/schemas/Position"}, description: Overrides `after` and `snapshot`.}
+        - {name: snapshot, in: query, schema: {type: boolean}, description: First send the matching entities at one position. Not with `after`.}
+        - {name: entity, in: query, schema: {$ref: "#/components/schemas/Key"}}
+        - {name: prefix, in: query, schema: {type: string, maxLength: 512}}
+        - {name: share, in: query, schema: {type: string, pattern: "^[0-9]+/[0-9]+$"}, description: "One of N equal shares of the entities, from `0/N`."}
+        - {name: bookmark, in: query, schema: {$ref: "#/components/schemas/Bookmark"}}
+        - {name: timeout_ms, in: query, schema: {type: integer, minimum: 0}, description: How long refusals are waited out before the stream ends.}
+      responses:
+        "200":
+          description: |
+            Server-sent events. `x-events` gives the schema of each kind's `data`; an entry has no
+            name, which a browser calls `message`. An event's id is the position to resume after. A
+            snapshot has one only on its last page: if the stream breaks before that, start again.
+            A watch never skips. If it cannot go on, it sends an `error` and ends.
+          content:
+            text/event-stream:
+              schema: {type: string}
+              x-events:
+                message: {$ref: "#/components/schemas/Entry"}
+                progress: {$ref: "#/components/schemas/Reached"}
+                snapshot: {$ref: "#/components/schemas/SnapshotPage"}
+                error: {$ref: "#/components/schemas/Error"}
+        "400": {$ref: "#/components/responses/Invalid"}
+        "410": {$ref: "#/components/responses/TooOld"}
+        "429": {$ref: "#/components/responses/Refused"}
+        "503": {$ref: "#/components/responses/Refused"}
+        default: {$ref: "#/components/responses/Denied"}
+
+  /v1/verify:
+    post:
+      operationId: verify
+      summary: Compare the digests of every copy of every store at one position
+      requestBody:
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/VerifyRequest"}
+            example: {timeout_ms: 120000}
+      responses:
+        "200":
+          description: The digests, whether or not they agree.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Verification"}}}
+        "400": {$ref: "#/components/responses/Invalid"}
+        "410": {$ref: "#/components/responses/TooOld"}
+        "429": {$ref: "#/components/responses/Refused"}
+        "503": {$ref: "#/components/responses/Refused"}
+        default: {$ref: "#/components/responses/Denied"}
+
+  /v1/import:
+    post:
+      operationId: import
+      summary: Make generated data the starting state of an empty cluster
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/ImportRequest"}
+            example: {recipe: "freight:seed=1,shipments=1000,containers=50,attributes=12,value_bytes=8-40"}
+      responses:
+        "200":
+          description: It is in the log. Stores answer once they have built their shares.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Reached"}}}
+        "400": {$ref: "#/components/responses/Invalid"}
+        "429": {$ref: "#/components/responses/Refused"}
+        "503": {$ref: "#/components/responses/Refused"}
+        "504": {$ref: "#/components/responses/Unknown"}
+        default: {$ref: "#/components/responses/Denied"}
+
+components:
+  securitySchemes:
+    token: {type: http, scheme: bearer}
+
+  responses:
+    Invalid:
+      description: "`invalid`: fix the request. It had no effect."
+      content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
+    TooOld:
+      description: "`too_old`: the position or the id is no longer kept."
+      content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
+    Refused:
+      description: "`refused`: this send had no effect. That says nothing of an earlier send."
+      headers:
+        Retry-After: {required: true, description: In seconds., schema: {type: integer, minimum: 1}}
+      content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
+    Unknown:
+      description: "`unknown`: it may yet take effect. Send it again with the same id to find out."
+      content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
+    Denied:
+      description: "`unauthenticated` (401) or `forbidden` (403), from a cluster that wants tokens."
+      content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
+
+  schemas:
+    Key: {type: string, minLength: 1, maxLength: 512, examples: [container/MSKU1234567]}
+    Name: {type: string, minLength: 1, maxLength: 128, examples: [status]}
+    Position: {type: integer, format: int64, minimum: 0, description: A place in the global log.}
+    Bookmark:
+      type: string
+      description: |
+        Opaque. Send the newest with each request, to read your own writes and never go back. To
+        cover several, join them with commas; the answer's one bookmark then covers them all.
+    Value:
+      description: At most 1 MiB. A number is a 64-bit integer, unless it has a point or an exponent.
+      oneOf:
+        - type: [string, number, boolean]
+        - type: object
+          required: [base64]
+          additionalProperties: false
+          properties: {base64: {type: string, contentEncoding: base64}}
+    MaybeValue:
+      description: "`null` is absent."
+      oneOf: [{$ref: "#/components/schemas/Value"}, {type: "null"}]
+    Changes:
+      type: object
+      description: New values by attribute. `null` removes one.
+      maxProperties: 1024
+      propertyNames: {$ref: "#/components/schemas/Name"}
+      additionalProperties: {$ref: "#/components/schemas/MaybeValue"}
+    Field:
+      type: object
+      required: [entity, attribute]
+      additionalProperties: false
+      properties:
+        entity: {$ref: "#/components/schemas/Key"}
+        attribute: {$ref: "#/components/schemas/Name"}
+    Selection:
+      type: array
+      description: If left out, the whole entity, including the attributes that it lacks.
+      minItems: 1
+      maxItems: 1024
+      items: {$ref: "#/components/schemas/Name"}
+    Id:
+      type: object
+      description: With it, a request takes effect once however often it is sent, for 30 minutes.
+      required: [client, sequence]
+      additionalProperties: false
+      properties:
+        client: {type: string, minLength: 1, maxLength: 128}
+        sequence: {type: integer, format: int64, minimum: 0}
+        settled_below: {type: integer, format: int64, minimum: 0, description: No sequence below this will be resent.}
+
+    Request:
+      type: object
+      properties:
+        bookmark: {$ref: "#/components/schemas/Bookmark"}
+        timeout_ms: {type: integer, minimum: 1, default: 5000, description: More than 120000 counts as that.}
+    Query:
+      type: object
+      description: The snapshot is a recent one, unless one of these three is given.
+      allOf: [{$ref: "#/components/schemas/Request"}]
+      properties:
+        at: {$ref: "#/components/schemas/Position"}
+        at_least: {$ref: "#/components/schemas/Position"}
+        latest: {type: boolean, description: Include everything globally acked anywhere before the call.}
+    PagedQuery:
+      type: object
+      allOf: [{$ref: "#/components/schemas/Query"}]
+      properties:
+        limit: {type: integer, minimum: 1, maximum: 10000, default: 100}
+        page: {type: string, description: The last answer's `next_page`. All pages are from one position.}
+
+    WriteRequest:
+      type: object
+      allOf: [{$ref: "#/components/schemas/Request"}]
+      required: [entity, set]
+      unevaluatedProperties: false
+      properties:
+        entity: {$ref: "#/components/schemas/Key"}
+        set: {$ref: "#/components/schemas/Changes", minProperties: 1}
+        remove: {const: false, description: Only a transaction can remove a whole entity.}
+        ack:
+          enum: [global, regional]
+          default: global
+          description: A regional ack works in a cut-off region, but is lost if that is destroyed before it rejoins.
+        id: {$ref: "#/components/schemas/Id"}
+    TransactRequest:
+      type: object
+      allOf: [{$ref: "#/components/schemas/Request"}]
+      unevaluatedProperties: false
+      properties:
+        reads: {type: array, maxItems: 1000, items: {$ref: "#/components/schemas/Read"}}
+        conditions: {type: array, maxItems: 1000, items: {$ref: "#/components/schemas/Condition"}}
+        writes: {type: array, maxItems: 1000, items: {$ref: "#/components/schemas/Update"}}
+        id: {$ref: "#/components/schemas/Id"}
+    Read:
+      type: object
+      required: [entity, position]
+      additionalProperties: false
+      properties:
+        entity: {$ref: "#/components/schemas/Key"}
+        attributes: {$ref: "#/components/schemas/Selection"}
+        position: {$ref: "#/components/schemas/Position"}
+    Condition:
+      oneOf:
+        - type: object
+          description: An attribute, and exactly one test of it.
+          required: [entity, attribute]
+          minProperties: 3
+          maxProperties: 3
+          additionalProperties: false
+          properties:
+            entity: {$ref: "#/components/schemas/Key"}
+            attribute: {$ref: "#/components/schemas/Name"}
+            equals: {$ref: "#/components/schemas/MaybeValue"}
+            not_equals: {$ref: "#/components/schemas/MaybeValue"}
+            present: {type: boolean}
+            less_than: {type: number}
+            at_most: {type: number}
+            greater_than: {type: number}
+            at_least: {type: number}
+        - type: object
+          description: A group. They may nest 8 deep.
+          minProperties: 1
+          maxProperties: 1
+          additionalProperties: false
+          properties:
+            all: {type: array, minItems: 1, maxItems: 1000, items: {$ref: "#/components/schemas/Condition"}}
+            any: {type: array, minItems: 1, maxItems: 1000, items: {$ref: "#/components/schemas/Condition"}}
+    Update:
+      type: object
+      required: [entity]
+      additionalProperties: false
+      properties:
+        entity:
+          oneOf:
+            - $ref: "#/components/schemas/Key"
+            - type: object
+              description: The key is this attribute's value. The write is skipped if there is none.
+              required: [from]
+              additionalProperties: false
+              properties: {from: {$ref: "#/components/schemas/Field"}}
+        remove: {type: boolean, description: First remove the whole entity.}
+        set: {$ref: "#/components/schemas/Changes"}
+        add: {type: object, additionalProperties: {type: number}}
+        copy: {type: object, additionalProperties: {$ref: "#/components/schemas/Field"}}
+    ReadRequest:
+      type: object
+      allOf: [{$ref: "#/components/schemas/Query"}]
+      required: [entities]
+      unevaluatedProperties: false
+      properties:
+        entities: {type: array, minItems: 1, maxItems: 1000, items: {$ref: "#/components/schemas/Key"}}
+        attributes: {$ref: "#/components/schemas/Selection"}
+    SearchRequest:
+      type: object
+      description: It needs from 1 to 32 values and words.
+      allOf: [{$ref: "#/components/schemas/PagedQuery"}]
+      unevaluatedProperties: false
+      properties:
+        where: {type: object, description: Exact values of `indexed` attributes., additionalProperties: {$ref: "#/components/schemas/Value"}}
+        text: {type: string, description: Words that must each occur in some `text` attribute.}
+    HistoryRequest:
+      type: object
+      allOf: [{$ref: "#/components/schemas/PagedQuery"}]
+      required: [entity]
+      unevaluatedProperties: false
+      properties:
+        entity: {$ref: "#/components/schemas/Key"}
+    VerifyRequest:
+      type: object
+      allOf: [{$ref: "#/components/schemas/Request"}]
+      unevaluatedProperties: false
+    ImportRequest:
+      type: object
+      allOf: [{$ref: "#/components/schemas/Request"}]
+      required: [recipe]
+      unevaluatedProperties: false
+      properties:
+        recipe: {type: string}
+
+    Written:
+      type: object
+      required: [position, bookmark]
+      properties:
+        position: {type: [integer, "null"], format: int64, description: "`null` for a regional ack."}
+        bookmark: {$ref: "#/components/schemas/Bookmark"}
+    Reached:
+      type: object
+      required: [position, bookmark]
+      properties:
+        position: {$ref: "#/components/schemas/Position"}
+        bookmark: {$ref: "#/components/schemas/Bookmark"}
+    Committed:
+      type: object
+      required: [outcome, position, bookmark]
+      properties:
+        outcome: {const: committed}
+        position: {$ref: "#/components/schemas/Position"}
+        bookmark: {$ref: "#/components/schemas/Bookmark"}
+    Rejected:
+      type: object
+      description: Something that it read was written since.
+      required: [outcome, position, conflicts, bookmark]
+      properties:
+        outcome: {const: rejected}
+        position: {$ref: "#/components/schemas/Position"}
+        bookmark: {$ref: "#/components/schemas/Bookmark"}
+        conflicts:
+          type: array
+          minItems: 1
+          description: Every overtaken attribute, unless their keys, names and values pass 2 MiB.
+          items:
+            type: object
+            required: [entity, attribute, overtaken_at, value]
+            properties:
+              entity: {$ref: "#/components/schemas/Key"}
+              attribute: {type: [string, "null"], description: "`null` if the whole entity was removed."}
+              overtaken_at: {$ref: "#/components/schemas/Position"}
+              value: {$ref: "#/components/schemas/MaybeValue"}
+    Declined:
+      type: object
+      description: A condition was false, or a write did not fit what it met.
+      required: [outcome, position, reason, condition, found, bookmark]
+      properties:
+        outcome: {const: declined}
+        position: {$ref: "#/components/schemas/Position"}
+        bookmark: {$ref: "#/components/schemas/Bookmark"}
+        reason: {enum: [condition, wrong_type, overflow, too_large]}
+        condition: {type: [integer, "null"], description: "The first that was false, from 0."}
+        found:
+          type: array
+          items:
+            type: object
+            required: [entity, attribute, value]
+            properties:
+              entity: {$ref: "#/components/schemas/Key"}
+              attribute: {$ref: "#/components/schemas/Name"}
+              value: {$ref: "#/components/schemas/MaybeValue"}
+    Expired:
+      type: object
+      description: It reached the log too late to be judged. That is not a conflict.
+      required: [outcome, position, bookmark]
+      properties:
+        outcome: {const: expired}
+        position: {$ref: "#/components/schemas/Position"}
+        bookmark: {$ref: "#/components/schemas/Bookmark"}
+    Entities:
+      type: object
+      description: By key, and then by attribute. An absent entity is `{}`.
+      additionalProperties:
+        type: object
+        additionalProperties:
+          type: object
+          required: [value, version]
+          properties:
+            value: {$ref: "#/components/schemas/Value"}
+            version: {$ref: "#/components/schemas/Position"}
+    Snapshot:
+      type: object
+      required: [position, entities, bookmark]
+      properties:
+        position: {$ref: "#/components/schemas/Position"}
+        entities: {$ref: "#/components/schemas/Entities"}
+        bookmark: {$ref: "#/components/schemas/Bookmark"}
+    SnapshotPage:
+      type: object
+      required: [position, entities, more, bookmark]
+      properties:
+        position: {$ref: "#/components/schemas/Position"}
+        entities: {$ref: "#/components/schemas/Entities"}
+        more: {type: boolean}
+        bookmark: {$ref: "#/components/schemas/Bookmark"}
+    Hits:
+      type: object
+      required: [position, entities, next_page, bookmark]
+      properties:
+        position: {$ref: "#/components/schemas/Position"}
+        entities: {type: array, items: {$ref: "#/components/schemas/Key"}}
+        next_page: {type: [string, "null"]}
+        bookmark: {$ref: "#/components/schemas/Bookmark"}
+    History:
+      type: object
+      required: [position, changes, next_page, bookmark]
+      properties:
+        position: {$ref: "#/components/schemas/Position"}
+        changes:
+          type: array
+          items:
+            type: object
+            required: [position, set]
+            properties:
+              position: {$ref: "#/components/schemas/Position"}
+              remove: {const: true, description: The entity was removed first.}
+              set: {$ref: "#/components/schemas/Changes"}
+        next_page: {type: [string, "null"]}
+        bookmark: {$ref: "#/components/schemas/Bookmark"}
+    Entry:
+      type: object
+      description: A committed write or transaction, with all of its writes that match.
+      required: [position, origin, id, writes, bookmark]
+      properties:
+        position: {$ref: "#/components/schemas/Position"}
+        origin: {type: string, description: The region that took it.}
+        id: {oneOf: [{$ref: "#/components/schemas/Id"}, {type: "null"}]}
+        writes:
+          type: array
+          minItems: 1
+          items:
+            type: object
+            required: [entity, set]
+            properties:
+              entity: {$ref: "#/components/schemas/Key"}
+              remove: {const: true, description: The entity was removed first.}
+              set: {$ref: "#/components/schemas/Changes"}
+        bookmark: {$ref: "#/components/schemas/Bookmark"}
+    Digest: {type: [string, "null"], pattern: "^[0-9a-f]{16}$", description: "`null` if this kind of store has none."}
+    Verification:
+      type: object
+      required: [position, agree, differing, copies, bookmark]
+      properties:
+        position: {$ref: "#/components/schemas/Position"}
+        agree: {type: boolean}
+        differing: {type: array, items: {enum: [state, terms, changes]}}
+        copies:
+          type: array
+          items:
+            type: object
+            required: [region, store, copy, state, terms, changes]
+            properties:
+              region: {type: string}
+              store: {enum: [kv, index, archive, stream]}
+              copy: {type: integer}
+              state: {$ref: "#/components/schemas/Digest"}
+              terms: {$ref: "#/components/schemas/Digest"}
+              changes: {$ref: "#/components/schemas/Digest"}
+        bookmark: {$ref: "#/components/schemas/Bookmark"}
+    Error:
+      type: object
+      required: [error]
+      properties:
+        error:
+          type: object
+          required: [code, message]
+          properties:
+            code: {enum: [invalid, unauthenticated, forbidden, too_old, refused, unknown]}
+            message: {type: string}
+            retry_after_ms: {type: integer, minimum: 0}
+            kept:
+              type: object
+              description: With `too_old`, the positions that are kept.
+              required: [oldest, newest]
+              properties:
+                oldest: {$ref: "#/components/schemas/Position"}
+                newest: {$ref: "#/components/schemas/Position"}
