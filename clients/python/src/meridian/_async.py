@@ -1,0 +1,179 @@
+"""The client for asyncio. Each call is described on its twin in `Client`."""
+
+import asyncio
+import time
+from collections.abc import AsyncGenerator, AsyncIterator, Awaitable, Callable, Iterable, Mapping
+from contextlib import suppress
+from typing import Any, Self
+
+import httpx
+
+from ._core import CALLS_AT_ONCE, Core, broken, page_fields
+from ._errors import TooOld
+from ._resend import CROWDED, Answer, Broken, Send, Steps, Ticket
+from ._transact import BaseAttempt
+from ._types import Change, Event, Outcome, Page, Snapshot, T, Transacted, Value
+from ._updates import Condition, Update
+from ._watch import SILENCE, Cursor
+
+
+class AsyncClient(Core):
+    """One identity and one bookmark, for any number of tasks on one loop.
+
+    A write that is cancelled may yet take effect. To find out, `prepare` and `settle` it.
+    """
+
+    def _connect(self, **options: Any) -> None:
+        self._http = httpx.AsyncClient(**options)
+        self._room = asyncio.Semaphore(CALLS_AT_ONCE)
+
+    async def aclose(self) -> None:
+        await self._http.aclose()
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        await self.aclose()
+
+    async def write(self, update: Update) -> int:
+        return await self.settle(self.prepare_write(update))
+
+    async def write_regional(self, update: Update) -> None:
+        await self.settle(self._write_regional(update))
+
+    async def write_if(self, conditions: Iterable[Condition], updates: Iterable[Update]) -> Outcome:
+        return await self.settle(self.prepare_write_if(conditions, updates))
+
+    async def transact(self, body: Callable[["AsyncAttempt"], Awaitable[T]]) -> Transacted[T]:
+        attempt = AsyncAttempt(self)
+        while True:
+            try:
+                value = await body(attempt)
+            except TooOld as error:
+                if not attempt._outlived(error):
+                    raise
+            else:
+                if done := await self._run(attempt._finish(value)):
+                    return done
+
+    async def settle(self, ticket: Ticket[T]) -> T:
+        return await self._run(ticket._deliver(self._timeout))
+
+    async def get(self, entity: str) -> dict[str, Value]:
+        return (await self.read(entity))[entity]
+
+    async def read(
+        self,
+        entities: str | Iterable[str],
+        attributes: str | Iterable[str] | None = None,
+        *,
+        at: int | None = None,
+        at_least: int | None = None,
+        latest: bool = False,
+    ) -> Snapshot:
+        snapshot = page_fields(at, at_least, latest, None)
+        return await self.settle(self._read(entities, attributes, snapshot))
+
+    async def search(
+        self,
+        where: Mapping[str, Value] | None = None,
+        text: str = "",
+        *,
+        limit: int = 100,
+        page: str | None = None,
+        at: int | None = None,
+        at_least: int | None = None,
+        latest: bool = False,
+    ) -> AsyncIterator[Page[str]]:
+        while True:
+            fields = {"limit": limit, **page_fields(at, at_least, latest, page)}
+            found = await self.settle(self._search(dict(where or {}), text, fields))
+            yield found
+            if (page := found.next) is None:
+                return
+
+    async def history(
+        self,
+        entity: str,
+        *,
+        limit: int = 100,
+        page: str | None = None,
+        at: int | None = None,
+        at_least: int | None = None,
+        latest: bool = False,
+    ) -> AsyncIterator[Page[Change]]:
+        while True:
+            fields = {"limit": limit, **page_fields(at, at_least, latest, page)}
+            found = await self.settle(self._history(entity, fields))
+            yield found
+            if (page := found.next) is None:
+                return
+
+    async def watch(
+        self,
+        *,
+        after: int | None = None,
+        snapshot: bool = False,
+        entity: str | None = None,
+        prefix: str | None = None,
+        share: tuple[int, int] | None = None,
+    ) -> AsyncGenerator[Event, None]:
+        cursor = Cursor(self._session, after, snapshot, entity, prefix, share)
+        while True:
+            url, params = cursor.open()
+            request = self._http.stream("GET", url, params=params, timeout=SILENCE)
+            with suppress(httpx.RequestError):
+                async with request as stream:
+                    if stream.status_code != 200:
+                        cursor.refused(Answer(stream.status_code, await stream.aread()))
+                    else:
+                        async for chunk in stream.aiter_bytes():
+                            for event in cursor.feed(chunk):
+                                yield event
+            await asyncio.sleep(cursor.ended())
+
+    async def _run(self, steps: Steps[T]) -> T:
+        result: Answer | Broken | None = None
+        while True:
+            try:
+                step = steps.send(result)
+            except StopIteration as end:
+                value: T = end.value
+                return value
+            if isinstance(step, Send):
+                result = await self._send(step)
+            else:
+                await asyncio.sleep(step)
+
+    async def _send(self, send: Send) -> Answer | Broken:
+        try:
+            async with asyncio.timeout(send.deadline - time.monotonic()):
+                await self._room.acquire()
+        except TimeoutError:
+            return CROWDED
+        try:
+            answer = await self._http.request(**send.request())
+            return Answer(answer.status_code, answer.content)
+        except httpx.RequestError as error:
+            return broken(error)
+        finally:
+            self._room.release()
+
+
+class AsyncAttempt(BaseAttempt):
+    """One run of a transaction's function.
+
+    Its reads are all from one snapshot, and are checked when it commits. Its writes are held until
+    then, so its reads do not see them.
+    """
+
+    _client: AsyncClient
+
+    async def get(self, entity: str, attribute: str) -> Value | None:
+        return (await self.read(entity, attribute))[entity].get(attribute)
+
+    async def read(
+        self, entities: str | Iterable[str], attributes: str | Iterable[str] | None = None
+    ) -> Snapshot:
+        return await self._client._run(self._read(entities, attributes))

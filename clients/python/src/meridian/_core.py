@@ -1,0 +1,162 @@
+"""What the two clients share: everything but IO."""
+
+import copy
+import ssl
+from collections.abc import Iterable, Sequence
+from typing import Any, Self
+
+import httpx
+
+from ._resend import Broken, Ticket
+from ._session import Session
+from ._types import (
+    Change,
+    Json,
+    Outcome,
+    Page,
+    Snapshot,
+    Value,
+    encode,
+    parse_entities,
+    parse_outcome,
+)
+from ._updates import Condition, Update
+
+CALLS_AT_ONCE = 64
+"""Each takes a connection. Any more wait their turn, until their timeouts."""
+
+
+def broken(error: httpx.RequestError) -> Broken:
+    unsent = isinstance(error, httpx.ConnectError | httpx.ConnectTimeout)
+    timed_out = isinstance(error, httpx.TimeoutException)
+    return Broken(str(error) or type(error).__name__, not unsent, timed_out)
+
+
+def listed(given: str | Iterable[str]) -> list[str]:
+    """A string is one item, and not a list of letters."""
+    return [given] if isinstance(given, str) else list(given)
+
+
+def given(**fields: Any) -> Json:
+    return {name: value for name, value in fields.items() if value is not None}
+
+
+def page_fields(at: int | None, at_least: int | None, latest: bool, page: str | None) -> Json:
+    """A page's token holds its position."""
+    return {"page": page} if page else given(at=at, at_least=at_least, latest=latest or None)
+
+
+class Core:
+    def __init__(
+        self,
+        gateways: str | Sequence[str],
+        *,
+        other_regions: Iterable[str | Sequence[str]] = (),
+        token: str | None = None,
+        tls: ssl.SSLContext | None = None,
+        timeout: float = 5.0,
+        attempts: int = 16,
+        label: str = "",
+    ) -> None:
+        """Connects when it is first used.
+
+        Args:
+            gateways: Those of the client's own region, as URLs or `host:port`. They must all be in
+                one region, or a resent write could take effect twice.
+            other_regions: Each other region's gateways, for when those before are down or refuse.
+            token: A bearer token.
+            tls: Whom to trust, and any client certificate. With it, `host:port` means `https`.
+            timeout: In seconds, for one call with all its resends and reruns.
+            attempts: How many times a transaction's function may be run.
+            label: Starts the client's name, which subscribers see in ids.
+        """
+        scheme = "https://" if tls else "http://"
+        regions = [
+            [(url if "://" in url else scheme + url).rstrip("/") for url in listed(region)]
+            for region in [gateways, *other_regions]
+        ]
+        if not all(regions):
+            raise ValueError("each region needs a gateway")
+        if tls and not all(url.startswith(scheme) for region in regions for url in region):
+            raise ValueError("with `tls`, every gateway must be https")
+        self._session, self._timeout, self._attempts = Session(regions, label), timeout, attempts
+        self._connect(
+            verify=tls or True,
+            headers={"content-type": "application/json"}
+            | given(authorization=token and f"Bearer {token}"),
+            limits=httpx.Limits(max_connections=None, max_keepalive_connections=CALLS_AT_ONCE),
+            trust_env=False,
+        )
+
+    def _connect(self, **options: Any) -> None:
+        raise NotImplementedError
+
+    @property
+    def name(self) -> str:
+        """The `client` in its requests' ids."""
+        return self._session.name
+
+    @property
+    def bookmark(self) -> str:
+        """Covers everything that this client has written and seen. Empty at first."""
+        return self._session.bookmark
+
+    def join_bookmark(self, bookmark: str) -> None:
+        """From now on, answers also include everything that another client's bookmark covers."""
+        self._session.absorb(bookmark)
+
+    def forget_bookmark(self) -> None:
+        """Starts afresh: the way on after a bookmark that the cluster finds `Invalid`."""
+        self._session.forget_bookmark()
+
+    def with_timeout(self, timeout: float) -> Self:
+        """The same client, with another timeout for the calls made through this handle."""
+        handle = copy.copy(self)
+        handle._timeout = timeout
+        return handle
+
+    def prepare_write(self, update: Update) -> Ticket[int]:
+        """A `write` for `settle` to send, for a caller that may be cancelled half way."""
+        return Ticket(self._session, "write", update.json, lambda json: int(json["position"]))
+
+    def prepare_write_if(
+        self, conditions: Iterable[Condition], updates: Iterable[Update]
+    ) -> Ticket[Outcome]:
+        """The same, for `write_if`."""
+        return self._commit([], conditions, updates)
+
+    def _write_regional(self, update: Update) -> Ticket[None]:
+        return Ticket(self._session, "write", {**update.json, "ack": "regional"}, lambda _: None)
+
+    def _commit(
+        self, reads: list[Json], conditions: Iterable[Condition], updates: Iterable[Update]
+    ) -> Ticket[Outcome]:
+        body = {
+            "reads": reads,
+            "conditions": [condition.json for condition in conditions],
+            "writes": [update.json for update in updates],
+        }
+        return Ticket(self._session, "transact", body, parse_outcome)
+
+    def _read(
+        self, entities: str | Iterable[str], attributes: str | Iterable[str] | None, snapshot: Json
+    ) -> Ticket[Snapshot]:
+        selection = None if attributes is None else listed(attributes)
+        body = given(entities=listed(entities), attributes=selection, **snapshot)
+        return Ticket(
+            self._session, "read", body, lambda it: Snapshot(it["position"], parse_entities(it))
+        )
+
+    def _search(self, where: dict[str, Value], text: str, fields: Json) -> Ticket[Page[str]]:
+        def parse(json: Json) -> Page[str]:
+            return Page(json["position"], json["entities"], json["next_page"])
+
+        values = {name: encode(value) for name, value in where.items()}
+        return Ticket(self._session, "search", {"where": values, "text": text, **fields}, parse)
+
+    def _history(self, entity: str, fields: Json) -> Ticket[Page[Change]]:
+        def parse(json: Json) -> Page[Change]:
+            changes = [Change.parse(entity, it["position"], it) for it in json["changes"]]
+            return Page(json["position"], changes, json["next_page"])
+
+        return Ticket(self._session, "history", {"entity": entity, **fields}, parse)

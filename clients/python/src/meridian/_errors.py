@@ -1,0 +1,74 @@
+"""Why a call did not succeed, by what the caller should do. Only `Unknown` may take effect."""
+
+from typing import TYPE_CHECKING, Any
+
+from ._types import Declined, Expired, Json, Rejected
+
+if TYPE_CHECKING:
+    from ._resend import Ticket
+
+
+class Error(Exception):
+    """Any of this client's errors."""
+
+
+class Invalid(Error):
+    """Fix the request."""
+
+
+class Denied(Error):
+    """The token is missing or wrong, or does not allow this."""
+
+
+class TooOld(Error):
+    """The position or the request's id is no longer kept."""
+
+    kept: tuple[int, int] | None = None
+    """For a position, the oldest and the newest that are."""
+
+
+class Refused(Error):
+    """No gateway took it before the timeout. Try again later."""
+
+
+class Unknown(Error):
+    """It may yet take effect. Pass `ticket` to `settle` to find out.
+
+    Do not make the call again, as that would have a new id.
+    """
+
+    def __init__(self, message: str, ticket: "Ticket[Any]") -> None:
+        super().__init__(message)
+        self.ticket = ticket
+
+
+class DeclinedError(Error):
+    """A condition that a transaction's function required was false, or its writes did not fit."""
+
+    def __init__(self, outcome: Declined) -> None:
+        super().__init__(str(outcome))
+        self.outcome = outcome
+
+
+class Contended(Error):
+    """A transaction's function ran out of attempts or of time."""
+
+    def __init__(self, attempts: int, last: Rejected | Expired) -> None:
+        super().__init__(f"the transaction did not commit in {attempts} attempts")
+        self.attempts, self.last = attempts, last
+
+
+def final_error(json: Json) -> Error | None:
+    """The error in an answer, unless sending again may end otherwise."""
+    match json["code"]:
+        case "refused" | "unknown":
+            return None
+        case "unauthenticated" | "forbidden":
+            return Denied(json["message"])
+        case "too_old":
+            error = TooOld(json["message"])
+            if kept := json.get("kept"):
+                error.kept = kept["oldest"], kept["newest"]
+            return error
+        case _:
+            return Invalid(json["message"])

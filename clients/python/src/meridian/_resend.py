@@ -1,0 +1,204 @@
+"""When a request is sent again, where, and what its caller is told in the end.
+
+This does no IO. A call is a generator of `Steps`, which each client carries out in its own way.
+
+- Every send of a ticket has the same id, so it takes effect once.
+- A plain write stays in the region it first went to, as only that region remembers its id.
+- A refusal speaks only of the send that it answers. Once any send may have run, no later error
+  says otherwise.
+"""
+
+import json
+import math
+import random
+import time
+from collections.abc import Callable, Generator
+from dataclasses import dataclass
+from typing import Any, Generic, TypeAlias
+
+from ._errors import Error, Invalid, Refused, TooOld, Unknown, final_error
+from ._session import Route, Session
+from ._types import Json, T
+
+PATIENCE = 1.0
+"""How long a gateway has to answer, before it is asked whether it is running at all."""
+PROBE_PATIENCE = 0.4
+MARGIN = 0.2
+"""A gateway is told to finish this much early at most, so that its answer arrives in time."""
+PAUSE = 0.01
+"""Before the first resend. It doubles, this many times at most."""
+DOUBLINGS = 5
+
+
+class Ticket(Generic[T]):
+    """A request, with all that must be remembered to resend it safely.
+
+    Until it is answered or dropped, the cluster is asked to remember its outcome and those of the
+    client's later requests. So do not keep one for longer than you might settle it.
+    """
+
+    def __init__(self, session: Session, call: str, body: Json, parse: Callable[[Json], T]) -> None:
+        self._session, self._call, self._body, self._parse = session, call, body, parse
+        self._claim = session.claim() if call in ("write", "transact") else None
+        self._route: Route | None = None
+        self._may_have_run = False
+        self._answer: Json | None = None
+
+    @property
+    def id(self) -> tuple[str, int] | None:
+        """As subscribers see it."""
+        return (self._session.name, self._claim.id["sequence"]) if self._claim else None
+
+    def _deliver(self, timeout: float) -> "Steps[T]":
+        if self._answer is None:
+            self._answer = yield from _Delivery(self, timeout).run()
+            if self._claim:
+                self._session.release(self._claim)
+        return self._parse(self._answer)
+
+
+@dataclass(frozen=True)
+class Answer:
+    status: int
+    body: bytes
+
+
+@dataclass(frozen=True)
+class Broken:
+    why: str
+    may_have_arrived: bool
+    timed_out: bool = False
+
+
+CROWDED = Broken("the client has too many calls in progress", may_have_arrived=False)
+
+
+@dataclass(frozen=True)
+class Send:
+    """A step that is answered with an `Answer`, or with `Broken` if none came in time."""
+
+    url: str
+    deadline: float
+    patience: float
+    """For the gateway. It does not count the wait for a connection."""
+    write: Callable[[], bytes] | None
+    """Gives a POST's body. It is called late, so that a crowd of calls shares few bookmarks."""
+
+    def request(self) -> dict[str, Any]:
+        return {
+            "method": "POST" if self.write else "GET",
+            "url": self.url,
+            "content": self.write() if self.write else None,
+            "timeout": max(0.001, min(self.patience, self.deadline - time.monotonic())),
+        }
+
+
+Steps: TypeAlias = Generator[Send | float, Answer | Broken | None, T]
+"""A float is a pause, in seconds."""
+
+
+def pause(failures: int, hint: float = 0.0) -> float:
+    """Jitter keeps callers that failed together from coming back together."""
+    return max(hint, PAUSE * 2.0 ** min(failures, DOUBLINGS)) * random.uniform(1.0, 1.25)
+
+
+def read_json(answer: Answer) -> Json | None:
+    """`None` if it is not from a gateway, but from some proxy on the way."""
+    try:
+        body = json.loads(answer.body)
+    except ValueError:
+        return None
+    if isinstance(body, dict):
+        error = body.get("error")
+        if "bookmark" in body or (isinstance(error, dict) and {"code", "message"} <= error.keys()):
+            return body
+    return None
+
+
+class _Delivery(Generic[T]):
+    def __init__(self, ticket: Ticket[T], timeout: float) -> None:
+        self.ticket, self.session = ticket, ticket._session
+        self.deadline = time.monotonic() + timeout
+        self.last_call = self.deadline - min(MARGIN, timeout / 10)
+        self.tour = self.session.tour()
+        self.merely_slow: str | None = None
+        self.why = "no gateway answered in time"
+        self.bookmark = ""
+
+    def run(self) -> Steps[Json]:
+        ticket, settling = self.ticket, self.ticket._may_have_run
+        try:
+            failures, wait = 0, 0.0
+            while time.monotonic() + wait < self.last_call:
+                if wait:
+                    yield wait
+                result = yield from self.send()
+                if isinstance(result, dict):
+                    return result
+                failures, wait = failures + 1, pause(failures, result)
+            raise Refused(self.why)
+        except Error as error:
+            # The id has been forgotten, so there is no point in trying to settle it again.
+            if not ticket._may_have_run or (settling and isinstance(error, TooOld)):
+                raise
+            raise Unknown(f"it may yet take effect: {error}", ticket) from None
+
+    def write(self) -> bytes:
+        ticket, self.bookmark = self.ticket, self.session.bookmark
+        millis = max(1, int((self.last_call - time.monotonic()) * 1000))
+        body = {**ticket._body, "bookmark": self.bookmark, "timeout_ms": millis}
+        if ticket._claim:
+            body["id"] = ticket._claim.id
+        try:
+            written = json.dumps(body, allow_nan=False, ensure_ascii=False).encode()
+        except ValueError as error:
+            raise Invalid(str(error)) from None
+        # Recorded before it is sent, since the caller may be cancelled at any moment.
+        ticket._may_have_run = ticket._claim is not None
+        return written
+
+    def send(self) -> Steps[Json | float]:
+        """Gives the answer, or the least time to wait before the next send."""
+        ticket = self.ticket
+        had_run, was_pinned = ticket._may_have_run, ticket._route
+        route = was_pinned or self.tour.route()
+        gateway = route.gateways[0]
+        # A write that went to a dead region would have to wait for it.
+        if route.is_down and not (yield from self.is_running(gateway)):
+            self.tour.failed(route, gateway, silent=True)
+            return 0.0
+        ticket._route = route if ticket._call == "write" else None
+        patience = math.inf if gateway == self.merely_slow else PATIENCE
+        result = yield Send(f"{gateway}/v1/{ticket._call}", self.deadline, patience, self.write)
+        assert result is not None
+
+        if isinstance(result, Broken):
+            self.why = f"{gateway}: {result.why}"
+            if not result.may_have_arrived:
+                ticket._may_have_run, ticket._route = had_run, was_pinned
+            if result.timed_out and (yield from self.is_running(gateway)):
+                self.merely_slow = gateway
+            elif result is not CROWDED:
+                self.tour.failed(route, gateway, silent=True)
+            return 0.0
+
+        route.answered()
+        body = read_json(result) or {
+            "error": {"code": "unknown", "message": f"{gateway}: status {result.status}"}
+        }
+        if not (error := body.get("error")):
+            self.session.absorb(body["bookmark"], sent=self.bookmark)
+            return body
+        self.why = error["message"]
+        if error["code"] != "unknown":
+            ticket._may_have_run, ticket._route = had_run, was_pinned
+        if final := final_error(error):
+            raise final
+        # An overloaded gateway is waited for: taking the load elsewhere would only spread it.
+        if result.status != 429:
+            self.tour.failed(route, gateway, silent=False)
+        return float(error.get("retry_after_ms", 0) / 1000)
+
+    def is_running(self, gateway: str) -> Steps[bool]:
+        result = yield Send(f"{gateway}/livez", self.deadline, PROBE_PATIENCE, None)
+        return isinstance(result, Answer) and result.status < 500

@@ -1,0 +1,111 @@
+"""What a client remembers between calls: its gateways, its ids and its bookmark.
+
+All of it may be used from any thread.
+"""
+
+import random
+import secrets
+import threading
+import time
+import weakref
+from collections.abc import Iterable, Sequence
+
+from ._types import Json
+
+SHUN_SECONDS = 5.0
+"""A region that is down is passed over for this long, before it is tried again."""
+
+
+class Route:
+    """One region's gateways. It stays with one until that fails, and then takes the next."""
+
+    def __init__(self, gateways: Sequence[str]) -> None:
+        self.gateways = random.sample(gateways, len(gateways))
+        self.shunned_until = 0.0
+        self._silences = 0
+        self._lock = threading.Lock()
+
+    @property
+    def is_down(self) -> bool:
+        """Every gateway in turn has failed to answer."""
+        return self._silences >= len(self.gateways)
+
+    def answered(self) -> None:
+        with self._lock:
+            self._silences, self.shunned_until = 0, 0.0
+
+    def leave(self, gateway: str, *, silent: bool) -> None:
+        with self._lock:
+            # Many calls meet the same failure, and it counts once.
+            if gateway == self.gateways[0]:
+                self.gateways = [*self.gateways[1:], gateway]
+                self._silences += silent
+                if self.is_down:
+                    self.shunned_until = time.monotonic() + SHUN_SECONDS
+
+
+class Tour:
+    """One call's way round the regions. It turns to the next once each gateway has failed it."""
+
+    def __init__(self, routes: list[Route]) -> None:
+        self._failures = dict.fromkeys(routes, 0)
+
+    def route(self) -> Route:
+        def laps(route: Route) -> int:
+            is_shunned = route.shunned_until > time.monotonic()
+            return self._failures[route] // len(route.gateways) + is_shunned
+
+        return min(self._failures, key=laps)
+
+    def failed(self, route: Route, gateway: str, *, silent: bool) -> None:
+        self._failures[route] += 1
+        route.leave(gateway, silent=silent)
+
+
+class Claim:
+    """Has the cluster remember a request's outcome, until it is released or collected."""
+
+    def __init__(self, id: Json) -> None:
+        self.id = id
+
+
+class Session:
+    def __init__(self, regions: Iterable[Sequence[str]], label: str) -> None:
+        # The random part keeps a restarted program from reusing an id.
+        self.name = f"{label}{'-' if label else ''}{secrets.token_urlsafe(12)}"
+        self._routes = [Route(gateways) for gateways in regions]
+        self._lock = threading.Lock()
+        self._sequence = 0
+        self._claims: weakref.WeakValueDictionary[int, Claim] = weakref.WeakValueDictionary()
+        # Bookmarks are opaque, so those of overlapping calls are all kept, and all sent. The
+        # answer's then replaces them: there are never more than there were calls at once.
+        self._bookmarks: frozenset[str] = frozenset()
+
+    def tour(self) -> Tour:
+        return Tour(self._routes)
+
+    def claim(self) -> Claim:
+        with self._lock:
+            self._sequence += 1
+            oldest = next(iter(self._claims), self._sequence)
+            id = {"client": self.name, "sequence": self._sequence, "settled_below": oldest}
+            claim = self._claims[self._sequence] = Claim(id)
+            return claim
+
+    def release(self, claim: Claim) -> None:
+        with self._lock:
+            self._claims.pop(claim.id["sequence"], None)
+
+    @property
+    def bookmark(self) -> str:
+        return ",".join(sorted(self._bookmarks))
+
+    def absorb(self, answered: str, *, sent: str = "") -> None:
+        """`answered` covers all that was `sent`."""
+        with self._lock:
+            kept = self._bookmarks.difference(sent.split(","))
+            self._bookmarks = kept.union(filter(None, answered.split(",")))
+
+    def forget_bookmark(self) -> None:
+        with self._lock:
+            self._bookmarks = frozenset()

@@ -1,0 +1,192 @@
+"""The client that blocks."""
+
+import threading
+import time
+from collections.abc import Callable, Generator, Iterable, Iterator, Mapping
+from contextlib import suppress
+from typing import Any, Self
+
+import httpx
+
+from ._core import CALLS_AT_ONCE, Core, broken, page_fields
+from ._errors import TooOld
+from ._resend import CROWDED, Answer, Broken, Send, Steps, Ticket
+from ._transact import BaseAttempt
+from ._types import Change, Event, Outcome, Page, Snapshot, T, Transacted, Value
+from ._updates import Condition, Update
+from ._watch import SILENCE, Cursor
+
+
+class Client(Core):
+    """One identity and one bookmark, for any number of threads. Make another after a fork."""
+
+    def _connect(self, **options: Any) -> None:
+        self._http = httpx.Client(**options)
+        self._room = threading.Semaphore(CALLS_AT_ONCE)
+
+    def close(self) -> None:
+        self._http.close()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def write(self, update: Update) -> int:
+        """A plain write. It returns its position once it is on disk in two regions."""
+        return self.settle(self.prepare_write(update))
+
+    def write_regional(self, update: Update) -> None:
+        """Works in a cut-off region, but is lost if that is destroyed before it is merged."""
+        self.settle(self._write_regional(update))
+
+    def write_if(self, conditions: Iterable[Condition], updates: Iterable[Update]) -> Outcome:
+        """Makes the updates if all the conditions hold where they commit.
+
+        This is never rejected, however busy the entities are: prefer it to `transact`.
+        """
+        return self.settle(self.prepare_write_if(conditions, updates))
+
+    def transact(self, body: Callable[["Attempt"], T]) -> Transacted[T]:
+        """Runs `body` and commits what it wrote. If it raises, nothing is written.
+
+        After a rejection it is run again on fresh values, so it should have no other effects.
+        """
+        attempt = Attempt(self)
+        while True:
+            try:
+                value = body(attempt)
+            except TooOld as error:
+                if not attempt._outlived(error):
+                    raise
+            else:
+                if done := self._run(attempt._finish(value)):
+                    return done
+
+    def settle(self, ticket: Ticket[T]) -> T:
+        """Sends a ticket until it is answered. However often that is done, it takes effect once."""
+        return self._run(ticket._deliver(self._timeout))
+
+    def get(self, entity: str) -> dict[str, Value]:
+        """One whole entity, at a recent position that covers the bookmark."""
+        return self.read(entity)[entity]
+
+    def read(
+        self,
+        entities: str | Iterable[str],
+        attributes: str | Iterable[str] | None = None,
+        *,
+        at: int | None = None,
+        at_least: int | None = None,
+        latest: bool = False,
+    ) -> Snapshot:
+        """`latest` includes everything that was globally acked anywhere before the call."""
+        snapshot = page_fields(at, at_least, latest, None)
+        return self.settle(self._read(entities, attributes, snapshot))
+
+    def search(
+        self,
+        where: Mapping[str, Value] | None = None,
+        text: str = "",
+        *,
+        limit: int = 100,
+        page: str | None = None,
+        at: int | None = None,
+        at_least: int | None = None,
+        latest: bool = False,
+    ) -> Iterator[Page[str]]:
+        """The keys that match, `limit` at a time. Every page is from the first one's position."""
+        while True:
+            fields = {"limit": limit, **page_fields(at, at_least, latest, page)}
+            found = self.settle(self._search(dict(where or {}), text, fields))
+            yield found
+            if (page := found.next) is None:
+                return
+
+    def history(
+        self,
+        entity: str,
+        *,
+        limit: int = 100,
+        page: str | None = None,
+        at: int | None = None,
+        at_least: int | None = None,
+        latest: bool = False,
+    ) -> Iterator[Page[Change]]:
+        """An entity's writes, oldest first, in pages like those of a search."""
+        while True:
+            fields = {"limit": limit, **page_fields(at, at_least, latest, page)}
+            found = self.settle(self._history(entity, fields))
+            yield found
+            if (page := found.next) is None:
+                return
+
+    def watch(
+        self,
+        *,
+        after: int | None = None,
+        snapshot: bool = False,
+        entity: str | None = None,
+        prefix: str | None = None,
+        share: tuple[int, int] | None = None,
+    ) -> Generator[Event, None, None]:
+        """Follows the log from `after`, from a snapshot, or from when it is first iterated.
+
+        It waits out failures for as long as they last, and goes on exactly where it was. An error
+        means that it is invalid, or cannot go on without a gap. `share=(0, 8)` is the first eighth.
+        """
+        cursor = Cursor(self._session, after, snapshot, entity, prefix, share)
+        while True:
+            url, params = cursor.open()
+            request = self._http.stream("GET", url, params=params, timeout=SILENCE)
+            with suppress(httpx.RequestError), request as stream:
+                if stream.status_code != 200:
+                    cursor.refused(Answer(stream.status_code, stream.read()))
+                else:
+                    for chunk in stream.iter_bytes():
+                        yield from cursor.feed(chunk)
+            time.sleep(cursor.ended())
+
+    def _run(self, steps: Steps[T]) -> T:
+        result: Answer | Broken | None = None
+        while True:
+            try:
+                step = steps.send(result)
+            except StopIteration as end:
+                value: T = end.value
+                return value
+            if isinstance(step, Send):
+                result = self._send(step)
+            else:
+                time.sleep(step)
+
+    def _send(self, send: Send) -> Answer | Broken:
+        if not self._room.acquire(timeout=send.deadline - time.monotonic()):
+            return CROWDED
+        try:
+            answer = self._http.request(**send.request())
+            return Answer(answer.status_code, answer.content)
+        except httpx.RequestError as error:
+            return broken(error)
+        finally:
+            self._room.release()
+
+
+class Attempt(BaseAttempt):
+    """One run of a transaction's function.
+
+    Its reads are all from one snapshot, and are checked when it commits. Its writes are held until
+    then, so its reads do not see them.
+    """
+
+    _client: Client
+
+    def get(self, entity: str, attribute: str) -> Value | None:
+        return self.read(entity, attribute)[entity].get(attribute)
+
+    def read(
+        self, entities: str | Iterable[str], attributes: str | Iterable[str] | None = None
+    ) -> Snapshot:
+        """A write to any attribute read is a conflict, so name only those that matter."""
+        return self._client._run(self._read(entities, attributes))

@@ -1,0 +1,166 @@
+"""What calls answer with, and how each is read from its JSON."""
+
+import base64
+from dataclasses import dataclass
+from typing import Any, Generic, Self, TypeAlias, TypeVar
+
+T = TypeVar("T")
+Json: TypeAlias = dict[str, Any]
+Value: TypeAlias = str | int | float | bool | bytes
+
+
+def encode(value: Value | None) -> Any:
+    return {"base64": base64.b64encode(value).decode()} if isinstance(value, bytes) else value
+
+
+def decode(json: Any) -> Any:
+    return base64.b64decode(json["base64"]) if isinstance(json, dict) else json
+
+
+@dataclass(frozen=True)
+class Snapshot:
+    """Entities as they were at one position. An absent entity is `{}`."""
+
+    position: int
+    entities: dict[str, dict[str, Value]]
+
+    def __getitem__(self, entity: str) -> dict[str, Value]:
+        return self.entities[entity]
+
+
+def parse_entities(json: Json) -> dict[str, dict[str, Value]]:
+    return {
+        key: {name: decode(cell["value"]) for name, cell in cells.items()}
+        for key, cells in json["entities"].items()
+    }
+
+
+@dataclass(frozen=True)
+class Change:
+    """What happened to one entity at one position. A value of `None` removed its attribute."""
+
+    entity: str
+    position: int
+    set: dict[str, Value | None]
+    removed: bool = False
+    """The whole entity was removed first."""
+
+    @classmethod
+    def parse(cls, entity: str, position: int, json: Json) -> Self:
+        values = {name: decode(value) for name, value in json["set"].items()}
+        return cls(entity, position, values, json.get("remove", False))
+
+
+@dataclass(frozen=True)
+class Page(Generic[T]):
+    position: int
+    items: list[T]
+    next: str | None
+    """The `page` that goes on from here, in this client or another. `None` on the last."""
+
+
+@dataclass(frozen=True)
+class Transacted(Generic[T]):
+    """What a transaction's function returned on its last run."""
+
+    value: T
+    position: int
+    """Where it committed; or, if it only read, its snapshot; or 0 if it did nothing."""
+    attempts: int
+
+
+@dataclass(frozen=True)
+class Conflict:
+    entity: str
+    attribute: str | None
+    """`None` if the whole entity was removed."""
+    overtaken_at: int
+    value: Value | None
+
+
+@dataclass(frozen=True)
+class _Verdict:
+    position: int
+
+    def __bool__(self) -> bool:
+        """Only a commit is true, so that `if client.write_if(...)` means what it says."""
+        return isinstance(self, Committed)
+
+
+@dataclass(frozen=True)
+class Committed(_Verdict):
+    """All of its writes took effect."""
+
+
+@dataclass(frozen=True)
+class Rejected(_Verdict):
+    """Something that it read was written since."""
+
+    conflicts: list[Conflict]
+
+
+@dataclass(frozen=True)
+class Declined(_Verdict):
+    """A condition was false, or a write did not fit what it met."""
+
+    reason: str
+    """`condition`, `wrong_type`, `overflow` or `too_large`."""
+    condition: int | None
+    """The first that was false, from 0."""
+    found: dict[tuple[str, str], Value | None]
+    """By entity and attribute."""
+
+
+@dataclass(frozen=True)
+class Expired(_Verdict):
+    """It reached the log too late to be judged, and had no effect."""
+
+
+Outcome: TypeAlias = Committed | Rejected | Declined | Expired
+
+
+def parse_outcome(json: Json) -> Outcome:
+    position = json["position"]
+    match json["outcome"]:
+        case "committed":
+            return Committed(position)
+        case "expired":
+            return Expired(position)
+        case "rejected":
+            conflicts = [
+                Conflict(it["entity"], it["attribute"], it["overtaken_at"], decode(it["value"]))
+                for it in json["conflicts"]
+            ]
+            return Rejected(position, conflicts)
+        case _:
+            found = {(it["entity"], it["attribute"]): decode(it["value"]) for it in json["found"]}
+            return Declined(position, json["reason"], json["condition"], found)
+
+
+@dataclass(frozen=True)
+class Entry:
+    """A committed write or transaction, with all of its writes that the watch matches."""
+
+    position: int
+    origin: str
+    id: tuple[str, int] | None
+    writes: list[Change]
+
+
+@dataclass(frozen=True)
+class Progress:
+    """Nothing else matched through this position. An idle watch has one about every second."""
+
+    position: int
+
+
+@dataclass(frozen=True)
+class SnapshotPage(Snapshot):
+    """One page of a watch's starting snapshot. Entries after `position` follow the last."""
+
+    first: bool
+    """Drop any earlier pages: a snapshot whose gateway fails starts again."""
+    more: bool
+
+
+Event: TypeAlias = Entry | Progress | SnapshotPage

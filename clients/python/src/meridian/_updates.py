@@ -1,0 +1,108 @@
+"""Spells writes and conditions. Each method gives a new object, and leaves its own alone."""
+
+from collections.abc import Mapping
+from dataclasses import dataclass
+from typing import Any
+
+from ._types import Json, Value, encode
+
+
+@dataclass(frozen=True)
+class Update:
+    """Changes to one entity. Only `set` and `unset`, of a named entity, make a plain write."""
+
+    json: Json
+
+    def set(
+        self, values: Mapping[str, Value | None] | None = None, /, **named: Value | None
+    ) -> "Update":
+        """`None` removes an attribute."""
+        given = {**(values or {}), **named}
+        return self._with("set", {name: encode(value) for name, value in given.items()})
+
+    def unset(self, *attributes: str) -> "Update":
+        return self.set(dict.fromkeys(attributes))
+
+    def add(self, amounts: Mapping[str, float] | None = None, /, **named: float) -> "Update":
+        """Adds to numbers, where the transaction commits. An absent one counts as 0."""
+        return self._with("add", {**(amounts or {}), **named})
+
+    def copy(self, attribute: str, *, source: tuple[str, str]) -> "Update":
+        """Gives `attribute` the value of an entity's attribute, just before the commit."""
+        return self._with("copy", {attribute: _field(*source)})
+
+    def _with(self, kind: str, edits: Json) -> "Update":
+        return Update({**self.json, kind: {**self.json.get(kind, {}), **edits}})
+
+
+def update(entity: str) -> Update:
+    return Update({"entity": entity})
+
+
+def update_from(entity: str, attribute: str) -> Update:
+    """Updates the entity whose key this attribute holds just before the commit, if it holds one."""
+    return Update({"entity": {"from": _field(entity, attribute)}})
+
+
+def remove(entity: str) -> Update:
+    """Removes the whole entity, before any other change in the same update."""
+    return Update({"entity": entity, "remove": True})
+
+
+@dataclass(frozen=True)
+class Condition:
+    json: Json
+
+    def __bool__(self) -> bool:
+        raise TypeError("`and` and `or` would drop a condition; use all_of and any_of")
+
+
+@dataclass(frozen=True)
+class When:
+    """An attribute that is about to be tested."""
+
+    entity: str
+    attribute: str
+
+    def equals(self, value: Value | None) -> Condition:
+        return self._test("equals", encode(value))
+
+    def not_equals(self, value: Value | None) -> Condition:
+        return self._test("not_equals", encode(value))
+
+    def is_absent(self) -> Condition:
+        return self._test("present", False)
+
+    def is_present(self) -> Condition:
+        return self._test("present", True)
+
+    def less_than(self, bound: float) -> Condition:
+        return self._test("less_than", bound)
+
+    def at_most(self, bound: float) -> Condition:
+        return self._test("at_most", bound)
+
+    def greater_than(self, bound: float) -> Condition:
+        return self._test("greater_than", bound)
+
+    def at_least(self, bound: float) -> Condition:
+        return self._test("at_least", bound)
+
+    def _test(self, test: str, operand: Any) -> Condition:
+        return Condition({**_field(self.entity, self.attribute), test: operand})
+
+
+def when(entity: str, attribute: str) -> When:
+    return When(entity, attribute)
+
+
+def all_of(*conditions: Condition) -> Condition:
+    return Condition({"all": [condition.json for condition in conditions]})
+
+
+def any_of(*conditions: Condition) -> Condition:
+    return Condition({"any": [condition.json for condition in conditions]})
+
+
+def _field(entity: str, attribute: str) -> Json:
+    return {"entity": entity, "attribute": attribute}

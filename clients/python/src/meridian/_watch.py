@@ -1,0 +1,91 @@
+"""Turns server-sent events into a watch's, and knows where to go on when a stream breaks."""
+
+import json
+from collections.abc import Iterator
+
+from ._core import given
+from ._errors import final_error
+from ._resend import Answer, pause, read_json
+from ._session import Session
+from ._types import Change, Entry, Event, Json, Progress, SnapshotPage, parse_entities
+
+REFUSALS_MS = 2000
+"""How long a gateway may wait out its own troubles, before it ends the stream."""
+SILENCE = 5.0
+"""A gateway that is well says something about every second."""
+
+
+class Cursor:
+    def __init__(
+        self,
+        session: Session,
+        after: int | None,
+        snapshot: bool,
+        entity: str | None,
+        prefix: str | None,
+        share: tuple[int, int] | None,
+    ) -> None:
+        if snapshot and after is not None:
+            raise ValueError("give at most one of `after` and `snapshot`")
+        self._session, self._after, self._snapshot = session, after, snapshot
+        self._filter = given(entity=entity, prefix=prefix, share=share and f"{share[0]}/{share[1]}")
+        self._tour, self._failures = session.tour(), 0
+
+    def open(self) -> tuple[str, Json]:
+        """The URL and the parameters of the next stream."""
+        self._route, self._bookmark = self._tour.route(), self._session.bookmark
+        self._gateway, self._is_first, self._unread = self._route.gateways[0], True, bytearray()
+        start = {"snapshot": self._snapshot} if self._after is None else {"after": self._after}
+        options = {"bookmark": self._bookmark, "timeout_ms": REFUSALS_MS}
+        return f"{self._gateway}/v1/watch", self._filter | start | options
+
+    def refused(self, answer: Answer) -> None:
+        """Raises the error that a stream began with, if it is one that will not pass."""
+        body = read_json(answer)
+        if error := body and final_error(body["error"]):
+            raise error
+
+    def ended(self) -> float:
+        """How long to wait before the next stream."""
+        self._tour.failed(self._route, self._gateway, silent=False)
+        self._failures += 1
+        return pause(self._failures - 1)
+
+    def feed(self, chunk: bytes) -> Iterator[Event]:
+        """Only whole events are given: a stream may break anywhere."""
+        unread = self._unread
+        searched = max(0, len(unread) - 1)
+        unread += chunk
+        while (end := unread.find(b"\n\n", searched)) >= 0:
+            fields = dict(line.partition(b": ")[::2] for line in bytes(unread[:end]).split(b"\n"))
+            del unread[: end + 2]
+            searched = 0
+            if b"data" in fields and (event := self._take(fields)):
+                yield event
+
+    def _take(self, fields: dict[bytes, bytes]) -> Event | None:
+        kind, data = fields.get(b"event"), json.loads(fields[b"data"])
+        if kind == b"error":
+            if error := final_error(data["error"]):
+                raise error
+            return None
+        is_first, self._is_first, self._failures = self._is_first, False, 0
+        if is_first:
+            self._tour = self._session.tour()
+        if data["bookmark"] != self._bookmark:
+            self._session.absorb(data["bookmark"], sent=self._bookmark)
+            self._bookmark = data["bookmark"]
+        if b"id" in fields:
+            self._after = int(fields[b"id"])
+        position = data["position"]
+        match kind:
+            case None:
+                writes = [Change.parse(it["entity"], position, it) for it in data["writes"]]
+                id = data["id"] and (data["id"]["client"], data["id"]["sequence"])
+                return Entry(position, data["origin"], id, writes)
+            case b"snapshot":
+                return SnapshotPage(position, parse_entities(data), is_first, data["more"])
+            case b"progress":
+                return Progress(position)
+            case _:
+                return None
