@@ -73,3 +73,7 @@ pub fn open_archive(spec: &Spec, shelf: Arc<dyn Shelf>) -> Result<Arc<dyn Store>
 fn on_engine<S: Schema>(spec: &Spec, medium: Medium<'_>) -> Result<Arc<dyn Store>, StoreError> {
     Ok(Arc::new(EngineStore::<S>::open(medium.engine(&spec.tuning)?, spec)?))
 }
+
+#[cfg(doctest)]
+#[doc = include_str!("../../../docs/your-own-store.md")]
+struct YourOwnStore;
