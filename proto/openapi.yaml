@@ -180,8 +180,13 @@ paths:
             example: {timeout_ms: 120000}
       responses:
         "200":
-          description: The digests, whether or not they agree.
-          content: {application/json: {schema: {$ref: "#/components/schemas/Verification"}}}
+          description: The digests, whether or not they agree; or how far they have come.
+          content:
+            application/json:
+              schema:
+                oneOf:
+                  - $ref: "#/components/schemas/Verification"
+                  - $ref: "#/components/schemas/Verifying"
         "400": {$ref: "#/components/responses/Invalid"}
         "410": {$ref: "#/components/responses/TooOld"}
         "429": {$ref: "#/components/responses/Refused"}
@@ -401,6 +406,8 @@ components:
       type: object
       allOf: [{$ref: "#/components/schemas/Request"}]
       unevaluatedProperties: false
+      properties:
+        resume: {type: string, description: "From an unfinished answer, within two minutes."}
     ImportRequest:
       type: object
       allOf: [{$ref: "#/components/schemas/Request"}]
@@ -545,6 +552,18 @@ components:
               set: {$ref: "#/components/schemas/Changes"}
         bookmark: {$ref: "#/components/schemas/Bookmark"}
     Digest: {type: [string, "null"], pattern: "^[0-9a-f]{16}$", description: "`null` if this kind of store has none."}
+    Verifying:
+      type: object
+      required: [position, unfinished, bookmark]
+      properties:
+        position: {$ref: "#/components/schemas/Position"}
+        unfinished:
+          type: object
+          required: [percent, resume]
+          properties:
+            percent: {type: integer, minimum: 0, maximum: 100}
+            resume: {type: string}
+        bookmark: {$ref: "#/components/schemas/Bookmark"}
     Verification:
       type: object
       required: [position, agree, differing, copies, bookmark]

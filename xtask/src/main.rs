@@ -2,18 +2,21 @@
 
 #![allow(clippy::disallowed_methods, reason = "it times the checks")]
 
+mod interop;
+
 use std::env;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::{Command, ExitCode};
 use std::time::Instant;
 
-/// Each check's name, and its arguments to cargo.
+/// Each check's name, and its arguments to cargo. For `interop` that is only the first step.
 const CHECKS: &[(&str, &str)] = &[
     ("format", "fmt --all --check"),
     ("lint", "clippy --workspace --all-targets --locked -- -D warnings"),
     ("tests", "test --workspace --locked"),
     ("simulator", "run --release --locked -p meridian-sim -- 0..2000"),
     ("disasters", "run --release --locked -p meridian-sim -- 1000000000..1000000200"),
+    ("interop", "build --locked"),
     ("bench", "run --locked -- bench workloads/ci.toml"),
 ];
 
@@ -43,12 +46,20 @@ fn main() -> ExitCode {
 fn passes(name: &str, arguments: &str) -> bool {
     eprintln!("== {name}: cargo {arguments}");
     let started = Instant::now();
-    let status = Command::new(env::var_os("CARGO").unwrap_or_else(|| "cargo".into()))
-        .args(arguments.split_whitespace())
-        .current_dir(Path::new(env!("CARGO_MANIFEST_DIR")).join(".."))
-        .status()
-        .expect("cargo has just run this program, so it exists");
-    let verdict = if status.success() { "passed" } else { "FAILED" };
+    let mut cargo = Command::new(env::var_os("CARGO").unwrap_or_else(|| "cargo".into()));
+    let passed = succeeds(cargo.args(arguments.split_whitespace()))
+        && (name != "interop" || interop::passes());
+    let verdict = if passed { "passed" } else { "FAILED" };
     eprintln!("== {name} {verdict} in {:.0?}", started.elapsed());
-    status.success()
+    passed
+}
+
+fn root() -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("..")
+}
+
+fn succeeds(command: &mut Command) -> bool {
+    let status = command.current_dir(root()).status();
+    let program = command.get_program().display();
+    status.inspect_err(|why| eprintln!("cannot run {program}: {why}")).is_ok_and(|it| it.success())
 }

@@ -1,0 +1,37 @@
+import secrets
+
+import pytest
+
+from harness import Cluster, eventually
+from servers import S3, Postgres
+
+
+@pytest.fixture(scope="session")
+def shared_demo(tmp_path_factory):
+    with Cluster.demo(tmp_path_factory.mktemp("demo")) as demo:
+        yield demo
+
+
+@pytest.fixture
+def demo(shared_demo):
+    """Nine nodes in three regions, with two stripes. Every test leaves it healed."""
+    eventually("the demo is healthy", shared_demo.is_healthy)
+    return shared_demo
+
+
+@pytest.fixture
+def own():
+    """A prefix for keys that no other test uses."""
+    return f"test/{secrets.token_hex(4)}/"
+
+
+@pytest.fixture(scope="session")
+def postgres():
+    with Postgres() as server:
+        yield server
+
+
+@pytest.fixture(scope="session")
+def s3(tmp_path_factory):
+    with S3(tmp_path_factory.mktemp("s3")) as server:
+        yield server

@@ -1,0 +1,224 @@
+"""Every call, through both clients, against a real cluster."""
+
+import asyncio
+import inspect
+from concurrent.futures import ThreadPoolExecutor
+
+import meridian
+import pytest
+from meridian import (
+    AsyncClient,
+    Change,
+    Client,
+    Contended,
+    DeclinedError,
+    Entry,
+    Invalid,
+    all_of,
+    any_of,
+    remove,
+    update,
+    update_from,
+    when,
+)
+
+
+class Blocking:
+    """Gives an `AsyncClient` the shape of a `Client`, so that one test serves for both."""
+
+    def __init__(self, inner, loop):
+        self.inner, self.loop = inner, loop
+
+    def __getattr__(self, name):
+        found = getattr(self.inner, name)
+        return (lambda *a, **k: self.wait(found(*a, **k))) if callable(found) else found
+
+    def wait(self, result):
+        if inspect.isasyncgen(result):
+            return iter(lambda: self.wait(self.next(result)), None)
+        if inspect.isawaitable(result):
+            return asyncio.run_coroutine_threadsafe(result, self.loop).result()
+        return result
+
+    async def next(self, generator):
+        return await anext(generator, None)
+
+    def transact(self, body):
+        async def run(attempt):
+            return await asyncio.to_thread(body, Blocking(attempt, self.loop))
+
+        return self.wait(self.inner.transact(run))
+
+
+@pytest.fixture(params=["sync", "async"])
+def client(request, demo):
+    if request.param == "sync":
+        with Client(demo.gateways("east"), timeout=30, attempts=3) as client:
+            yield client
+        return
+    loop = asyncio.new_event_loop()
+    client = Blocking(AsyncClient(demo.gateways("east"), timeout=30, attempts=3), loop)
+    with ThreadPoolExecutor(1) as thread:
+        thread.submit(loop.run_forever)
+        yield client
+        client.wait(loop.shutdown_asyncgens())
+        client.aclose()
+        loop.call_soon_threadsafe(loop.stop)
+    loop.close()
+
+
+def test_both_clients_have_the_same_calls():
+    def calls(kind):
+        functions = inspect.getmembers(kind, inspect.isfunction)
+        parameters = {name: [*inspect.signature(call).parameters] for name, call in functions}
+        return {name: it for name, it in parameters.items() if not name.startswith("_")}
+
+    assert calls(Client) | {"aclose": ["self"]} == calls(AsyncClient) | {"close": ["self"]}
+    assert calls(meridian.Attempt) == calls(meridian.AsyncAttempt)
+
+
+def test_every_kind_of_value_comes_back_as_it_went(client, own):
+    values = {"text": "å\0\n\n🚚", "big": 2**63 - 1, "real": 2.0, "flag": True, "raw": b"\0\xff"}
+    first = client.write(update(own).set(values, gone=1))
+    second = client.write(update(own).unset("gone"))
+    assert repr(sorted(client.get(own).items())) == repr(sorted(values.items()))
+    assert client.read([own, own + "x"], "gone", at=first).entities == {
+        own: {"gone": 1},
+        own + "x": {},
+    }
+    assert [page.items for page in client.history(own, limit=1)] == [
+        [Change(own, first, values | {"gone": 1})],
+        [Change(own, second, {"gone": None})],
+    ]
+    for bad in [{"real": float("nan")}, {"big": 2**63}, {"holder": "transactional"}]:
+        with pytest.raises(Invalid):
+            client.write(update(own).set(bad))
+
+
+def test_the_pages_of_a_search_are_from_one_position(client, own):
+    client.write_if([], [update(f"{own}{n}").set(carrier=own) for n in range(5)])
+    pages = client.search({"carrier": own}, limit=2, latest=True)
+    first = next(pages)
+    client.write_if([], [remove(f"{own}{n}") for n in range(5)])
+    found = first.items + [key for page in pages for key in page.items]
+    assert sorted(found) == [f"{own}{n}" for n in range(5)]
+
+
+def test_conditions_and_computed_writes(client, own):
+    box, old, new = own + "box", own + "old", own + "new"
+    assert client.write_if([], [update(box).set(slot=old, load=5), update(old).set(holder=box)])
+    load = when(box, "load")
+    true = [load.equals(5), load.not_equals(6), load.at_most(5), load.at_least(5)]
+    true += [load.less_than(6), load.greater_than(4), load.is_present()]
+    false = [load.equals(6), load.not_equals(5), load.less_than(5), load.greater_than(5)]
+    conditions = [all_of(*true), any_of(*false, when(new, "holder").is_absent())]
+    move = [
+        update_from(box, "slot").unset("holder"),
+        update(new).set(holder=box),
+        update(box).set(slot=new).add(load=2).copy("was", source=(box, "slot")),
+    ]
+    declined = client.write_if([all_of(*true), any_of(*false)], move)
+    assert not declined
+    assert (declined.condition, declined.found) == (1, {(box, "load"): 5})
+    assert client.write_if(conditions, move)
+    assert client.read([box, old, new]).entities == {
+        box: {"slot": new, "load": 7, "was": old},
+        old: {},
+        new: {"holder": box},
+    }
+
+
+def test_a_rejected_function_runs_again_on_the_state_that_rejected_it(client, demo, own):
+    rival, whole, part, seen = demo.client("central"), own + "whole", own + "part", []
+    client.write_if([], [update(whole).set(a=1, b=1), update(part).set(a=1, b=1, c=1)])
+    rivalry = [
+        [remove(whole).set(c=2), update(part).set(a=None, c=2, d=2)],
+        [remove(part).set(b=3)],
+    ]
+
+    def body(attempt):
+        snapshot = attempt.read(whole)
+        seen.append((snapshot[whole], attempt.read(part, ["a", "b", "d"])[part]))
+        if len(seen) == 2:
+            assert attempt.get(part, "c") == 2
+        if rivalry:
+            assert rival.write_if([], rivalry.pop(0))
+        attempt.write(update(own).add(commits=1))
+        return len(seen)
+
+    done = client.transact(body)
+    assert (done.value, done.attempts) == (3, 3)
+    assert seen == [
+        ({"a": 1, "b": 1}, {"a": 1, "b": 1}),
+        ({"c": 2}, {"b": 1, "d": 2}),
+        ({"c": 2}, {"b": 3}),
+    ]
+    assert client.read(own, at=done.position)[own] == {"commits": 1}
+
+
+def test_a_function_that_does_not_commit_writes_nothing(client, demo, own):
+    rival = demo.client("east")
+
+    def always_overtaken(attempt):
+        attempt.get(own, "count")
+        rival.write_if([], [update(own).add(count=1)])
+        attempt.write(update(own).set(spoiled=True))
+
+    def declined(attempt):
+        attempt.require(when(own, "count").is_absent())
+        attempt.write(update(own).set(spoiled=True))
+
+    def failing(attempt):
+        attempt.write(update(own).set(spoiled=True))
+        raise KeyError
+
+    for body, error in (
+        (always_overtaken, Contended),
+        (declined, DeclinedError),
+        (failing, KeyError),
+    ):
+        with pytest.raises(error):
+            client.transact(body)
+    assert client.transact(lambda attempt: attempt.read(own)[own]).value == {"count": 3}
+
+
+def test_a_watch_gives_a_snapshot_and_then_what_follows(client, own):
+    for start in 0, 600:
+        client.write_if([], [update(f"{own}{start + n}").set(n=start + n) for n in range(600)])
+    events = client.watch(snapshot=True, prefix=own)
+    pages = [next(events), next(events)]
+    assert [(page.first, page.more) for page in pages] == [(True, True), (False, False)]
+    assert pages[0].entities | pages[1].entities == {f"{own}{n}": {"n": n} for n in range(1200)}
+    ticket = client.prepare_write_if([], [remove(own + "1"), update("elsewhere").set(n=0)])
+    at = client.settle(ticket).position
+    expected = Entry(at, "east", ticket.id, [Change(own + "1", at, {}, removed=True)])
+    resumed = client.watch(after=pages[1].position, entity=own + "1")
+    for watch in events, resumed:
+        assert next(event for event in watch if isinstance(event, Entry)) == expected
+    with pytest.raises(Invalid):
+        next(client.watch(share=(8, 8)))
+
+
+def test_a_bookmark_covers_a_crowd_of_writes_and_can_be_handed_on(demo, own):
+    keys = [f"{own}{n}" for n in range(300)]
+
+    async def write():
+        async with AsyncClient(demo.gateways("west"), timeout=60) as west:
+            await asyncio.gather(*(west.write_regional(update(key).set(a=1)) for key in keys))
+            return west.bookmark
+
+    east = demo.client("east", timeout=2)
+    with demo.fault("cut", "west"):
+        bookmark = asyncio.run(write())
+        assert bookmark.count(",") < 64
+        assert east.get(keys[-1]) == {}
+        east.join_bookmark(bookmark)
+        with pytest.raises(meridian.Refused):
+            east.get(keys[-1])
+    assert east.with_timeout(90).read(keys).entities == {key: {"a": 1} for key in keys}
+    assert "," not in east.bookmark
+    east.join_bookmark("nonsense")
+    with pytest.raises(Invalid):
+        east.get(own)
+    east.forget_bookmark()
+    assert east.with_timeout(30).get(own) == {}

@@ -1,0 +1,150 @@
+"""The Python client while answers are lost and nodes are killed."""
+
+import asyncio
+import itertools
+import json
+import random
+import ssl
+import time
+
+import pytest
+import trustme
+from meridian import AsyncClient, Client, Contended, Denied, Entry, Refused, Unknown, update
+
+from harness import a_random_moment, eventually, repeating, settled
+from servers import Proxy
+
+
+def error(status, code):
+    return status, [], json.dumps({"error": {"code": code, "message": code}}).encode()
+
+
+def writes(client, entity):
+    return [change.set for page in client.history(entity, latest=True) for change in page.items]
+
+
+def test_a_write_whose_answer_is_lost_stays_unknown_and_at_home_until_it_is_settled(demo, own):
+    def meddle(request, forward):
+        if request.path != "/v1/write":
+            return forward()
+        sent.append(json.loads(request.body)["id"])
+        if len(sent) == 1:
+            forward()
+            return None
+        return forward() if is_mended else error(503, "refused")
+
+    sent, is_mended = [], False
+    with Proxy(demo.url("east-1"), meddle) as proxy:
+        client = Client(proxy.address, other_regions=[demo.gateways("west")], timeout=30)
+        with pytest.raises(Unknown) as unknown:
+            client.with_timeout(1.5).write(update(own).set(n=1))
+        is_mended = True
+        client.write(update(own).set(n=2))
+        assert sent[-1]["settled_below"] == 1
+        position = client.settle(unknown.value.ticket)
+        assert client.read(own, at=position)[own] == {"n": 1}
+        client.write(update(own).set(n=3))
+        assert sent[-1]["settled_below"] == 3
+    assert writes(demo.client("west"), own) == [{"n": 1}, {"n": 2}, {"n": 3}]
+
+
+@pytest.mark.parametrize("lost", [None, (502, [], b"Bad Gateway"), error(504, "unknown")])
+def test_a_transaction_whose_answer_is_lost_is_settled_in_another_region(demo, own, lost):
+    with Proxy(demo.url("east-1"), lambda _, forward: forward() and lost) as proxy:
+        client = Client(proxy.address, other_regions=[demo.gateways("central")], timeout=30)
+        assert client.write_if([], [update(own).add(n=1)])
+    assert writes(demo.client("east"), own) == [{"n": 1}]
+
+
+def test_refusals_alone_are_no_doubt_and_overload_is_not_taken_elsewhere(demo, own):
+    with Proxy(demo.url(), lambda *_: error(429, "refused")) as proxy:
+        client = Client(proxy.address, other_regions=[demo.url("west-1")], timeout=0.5)
+        with pytest.raises(Refused):
+            client.write(update(own).set(n=1))
+    assert client.with_timeout(30).write(update(own).set(n=2))
+    assert writes(demo.client("east"), own) == [{"n": 2}]
+
+
+def test_a_gateway_that_is_slow_is_waited_for(demo, own):
+    def slowly(request, forward):
+        time.sleep(1.2 if request.command == "POST" else 0)
+        return forward()
+
+    with Proxy(demo.url(), slowly) as proxy:
+        assert Client(proxy.address, timeout=30).get(own) == {}
+
+
+def test_a_cancelled_write_can_be_settled(demo, own):
+    async def cancel_and_settle():
+        async with AsyncClient(demo.gateways("west"), timeout=30) as client:
+            await client.get(own)
+            ticket = client.prepare_write_if([], [update(own).add(n=1)])
+            with pytest.raises(TimeoutError):
+                await asyncio.wait_for(client.settle(ticket), 0.04)
+            assert await client.settle(ticket)
+
+    asyncio.run(cancel_and_settle())
+    assert writes(demo.client("east"), own) == [{"n": 1}]
+
+
+def test_the_token_goes_only_to_a_server_that_is_trusted(demo, own):
+    def guard(request, forward):
+        is_known = request.headers["authorization"] == "Bearer sesame"
+        return forward() if is_known else error(401, "unauthenticated")
+
+    authority, trusting = trustme.CA(), ssl.create_default_context()
+    authority.configure_trust(trusting)
+    serving = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
+    authority.issue_cert("127.0.0.1").configure_cert(serving)
+    with Proxy(demo.url(), guard, serving) as proxy:
+        assert Client(proxy.address, tls=trusting, token="sesame", timeout=30).get(own) == {}
+        with pytest.raises(Denied):
+            Client(proxy.address, tls=trusting, token="barley", timeout=30).get(own)
+        with pytest.raises(Refused, match="CERTIFICATE_VERIFY_FAILED"):
+            Client(f"https://{proxy.address}", token="sesame", timeout=0.5).get(own)
+
+
+def test_nothing_is_lost_or_repeated_while_nodes_fail(demo, own):
+    def connect():
+        return Client(demo.gateways("east"), other_regions=[demo.gateways("central")])
+
+    client, acked, watched, numbers = connect(), {}, [], itertools.count()
+    start = settled(client, lambda: client.write(update("elsewhere").set(n=0)))
+    events = connect().watch(after=start, prefix=own)
+
+    def write():
+        key = f"{own}{next(numbers)}"
+        acked[settled(client, lambda: client.write(update(key).set(n=1)))] = key
+
+    def increment(attempt):
+        attempt.write(update(own).set(n=(attempt.get(own, "n") or 0) + 1))
+
+    def transact():
+        try:
+            done = settled(client, lambda: client.transact(increment))
+        except Contended:
+            return
+        if done:
+            acked[done.position] = own
+
+    def watch():
+        if isinstance(event := next(events), Entry):
+            watched.append(event)
+
+    def until_more_is_acked():
+        before = len(acked)
+        eventually("transactions commit", lambda: [*acked.values()][before:].count(own) >= 3)
+
+    with repeating(watch):
+        with repeating(write, write, transact, transact):
+            faults = [("kill", f"east-{n}") for n in random.sample([1, 2, 3], 3)]
+            for kind, target in [*faults, ("pause", "east"), ("cut", "east")]:
+                a_random_moment(0.3)
+                with demo.fault(kind, target):
+                    until_more_is_acked()
+                eventually("the demo is healthy", demo.is_healthy)
+        write()
+        eventually("the watch is up to date", lambda: watched[-1].position >= max(acked))
+    assert [(entry.position, entry.writes[0].entity) for entry in watched] == sorted(acked.items())
+    counts = [entry.writes[0].set["n"] for entry in watched if entry.writes[0].entity == own]
+    assert counts == list(range(1, len(counts) + 1))

@@ -1,0 +1,192 @@
+"""The archive on an S3 server, while nodes and the server are killed."""
+
+import json
+import os
+import re
+import signal
+import subprocess
+import threading
+
+import httpx
+import pytest
+from meridian import update
+
+from harness import (
+    BINARY,
+    PATIENCE,
+    Cluster,
+    Process,
+    a_random_moment,
+    eventually,
+    repeating,
+    settled,
+)
+from servers import Proxy
+
+
+@pytest.fixture
+def url(s3, own):
+    return f"s3://{s3.BUCKET}/{own.rstrip('/')}"
+
+
+def history(client, entity):
+    pages = settled(client, lambda: list(client.history(entity, limit=10_000, latest=True)))
+    return [(change.position, change.set) for page in pages for change in page.items]
+
+
+def manifests(s3, prefix):
+    keys = (key for key in s3.list(prefix) if key.endswith("manifest.json"))
+    return {key: json.loads(s3.get(key)) for key in keys}
+
+
+def has_saved(s3, prefix, copies, position):
+    saved = [it["saved"]["position"] for it in manifests(s3, prefix).values()]
+    return len(saved) >= copies and sorted(saved)[-copies] >= position
+
+
+def is_trimmed(cluster):
+    nodes = (httpx.get(f"{cluster.url(node)}/admin/status").json() for node in cluster.nodes)
+    statuses = [role["status"] or {} for node in nodes for role in node["roles"]]
+    return all(it["group"]["base"] > 0 for it in statuses if it.get("role") == "stripe")
+
+
+def test_archives_resume_exactly_whatever_is_killed(s3, url, own, tmp_path):
+    """Every archive's requests pass a proxy, so that a kill can be timed to fall inside a save."""
+    acked, objects, saving = {f"ledger/{n}": [] for n in range(4)}, {}, threading.Event()
+    parts = []
+
+    def watch_for_saves(request, forward):
+        if request.command == "PUT" and "/objects/" in request.path:
+            saving.node = next(node for node in demo.nodes if f"/{node}/" in request.path)
+            saving.set()
+        parts.extend(re.findall("partNumber=[0-9]+", request.path))
+        return forward()
+
+    def write(entity):
+        value = {"value": os.urandom(64 << 10)}
+        acked[entity].append(
+            (settled(client, lambda: client.write(update(entity).set(value))), value)
+        )
+        a_random_moment(0.2)
+
+    def note_objects():
+        """Those that a manifest names must never change or go."""
+        for key, manifest in manifests(s3, own).items():
+            for file in (it["file"] for it in manifest["objects"]):
+                objects[key.replace("manifest.json", file["path"])] = file["bytes"]
+
+    with Proxy(s3.url) as proxy:
+        env = s3.env | {"AWS_ENDPOINT": f"http://{proxy.address}", "MERIDIAN_ARCHIVE": url}
+        with Cluster.demo(tmp_path, env) as demo:
+            proxy.meddle, client = watch_for_saves, demo.client("central")
+            with repeating(*(lambda entity=entity: write(entity) for entity in acked)):
+                assert saving.wait(PATIENCE)
+                a_random_moment(0.02)
+                with demo.fault("kill", saving.node):
+                    note_objects()
+                    s3.kill()
+                    # Commits need no archive, and its failure takes no node with it.
+                    before = sum(map(len, acked.values()))
+                    eventually("more is acked", lambda: sum(map(len, acked.values())) > before + 8)
+                s3.start()
+                for kind in "kill", "wipe", "kill":
+                    a_random_moment(0.3)
+                    with demo.fault(kind, "archive"):
+                        note_objects()
+                    eventually("the demo is healthy", demo.is_healthy)
+            # One copy loses an object, and is seeded from another in files of several parts.
+            eventually("the log has been trimmed", lambda: is_trimmed(demo))
+            lost = max(objects, key=objects.get)
+            s3.api.delete_object(Bucket=s3.BUCKET, Key=lost)
+            del objects[lost]
+            with demo.fault("kill", lost.split("/")[-5]):
+                pass
+            eventually("it is being seeded", lambda: "partNumber=2" in parts)
+            eventually("it has been seeded", lambda: has_saved(s3, own, 7, 1))
+            for region in "east", "central", "west":
+                for entity, writes in acked.items():
+                    assert history(demo.client(region), entity) == writes
+            assert demo.run("verify")["agree"]
+            assert not demo.logged("starts it again"), "no node stopped by itself"
+    assert not [*demo.dir.glob("*/archive-[0-9]")]
+    assert len(objects) >= 6
+    assert {key: len(s3.get(key)) for key in objects} == objects
+    assert len(manifests(s3, own)) == 7, "no other copy was found damaged"
+
+
+def test_a_copy_that_is_damaged_is_set_aside_and_a_late_manifest_is_refused(s3, url, own, tmp_path):
+    def hold_a_manifest(request, forward):
+        is_a_save = request.path.endswith("manifest.json") and b".parquet" in request.body
+        if is_a_save and not held:
+            held.append(request)
+            assert released.wait(PATIENCE)
+            statuses.append(forward()[0])
+            return None
+        # The next boot must be safe from it even before it has saved anything.
+        if held and request.command == "PUT" and "/objects/" in request.path:
+            released.set()
+            eventually("the late manifest is answered", lambda: statuses)
+        return forward()
+
+    held, statuses, released = [], [], threading.Event()
+    with Proxy(s3.url, hold_a_manifest) as proxy:
+        env = s3.env | {"AWS_ENDPOINT": f"http://{proxy.address}"}
+        with Cluster.alone(tmp_path, "--archive", url, env=env) as node:
+            node.load(1_000)
+            eventually("a save is under way", lambda: held)
+            client = node.restart().client()
+            eventually("the import is saved", lambda: has_saved(s3, own, 1, 1))
+            assert statuses == [412]
+
+            before = history(client, "shipment/1")
+            [(key, manifest)] = manifests(s3, own).items()
+            victim = key.replace("manifest.json", manifest["objects"][0]["file"]["path"])
+            s3.put(victim, s3.get(victim)[:100])
+            node.restart()
+            assert history(client, "shipment/1") == before != []
+            assert key.removesuffix("/manifest.json") in node.until_logged("starts empty")
+            assert len(s3.get(victim)) == 100
+
+
+def test_a_node_does_not_forget_where_its_archives_are(s3, url, tmp_path):
+    for first, then, advice in [
+        (["--archive", url], [], f"pass --archive {url}"),
+        ([], ["--archive", url], f"move it to {url}/"),
+    ]:
+        with Cluster.alone(tmp_path / str(len(first)), *first, env=s3.env) as node:
+            pass
+        command = [BINARY, "start", "--listen", "127.0.0.1:0", "--dir", node.dir, *then]
+        done = subprocess.run(command, capture_output=True, text=True, timeout=PATIENCE)
+        assert (done.returncode, advice in done.stderr) == (1, True), done.stderr
+
+
+def test_a_node_can_be_killed_at_every_request_of_a_save(s3, url, own, tmp_path):
+    def kill_in_turn(request, forward):
+        nonlocal countdown
+        is_fatal = (countdown := countdown - (request.command != "GET")) == 0
+        answer = None if is_fatal and kills % 2 else forward()
+        if is_fatal:
+            node.signal(signal.SIGKILL)
+        return answer
+
+    countdown, kills = -1, 0
+    with Proxy(s3.url, kill_in_turn) as proxy:
+        env = s3.env | {"AWS_ENDPOINT": f"http://{proxy.address}"}
+        with Cluster.alone(tmp_path, "--archive", url, env=env) as node:
+            proxy.meddle = lambda *_: None
+            node.load(2_000)
+            node.kill()
+            proxy.meddle = kill_in_turn
+            while not has_saved(s3, own, 1, 1):
+                countdown, kills = kills // 2 + 1, kills + 1
+                Process.start(node)
+                is_over = lambda: node.child.poll() or has_saved(s3, own, 1, 1)  # noqa: E731
+                eventually("it is killed, or has saved", is_over)
+                node.kill()
+            countdown = -1
+            assert kills >= 6
+            assert node.start().run("verify")["agree"]
+            assert not node.logged("starts empty")
+            [(key, manifest)] = manifests(s3, own).items()
+            named = {key.replace("manifest.json", it["file"]["path"]) for it in manifest["objects"]}
+            assert {key for key in s3.list(own) if key.endswith(".parquet")} == named
