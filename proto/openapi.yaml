@@ -197,6 +197,7 @@ paths:
     post:
       operationId: import
       summary: Make generated data the starting state of an empty cluster
+      description: The recipe is its id, so sending the same one again gets the first answer.
       requestBody:
         required: true
         content:
@@ -443,6 +444,7 @@ components:
         outcome: {const: rejected}
         position: {$ref: "#/components/schemas/Position"}
         bookmark: {$ref: "#/components/schemas/Bookmark"}
+        read_again: {const: true, description: "It was held until the caller's turn on a hot field, and others have committed since: read afresh."}
         conflicts:
           type: array
           minItems: 1
@@ -463,7 +465,7 @@ components:
         outcome: {const: declined}
         position: {$ref: "#/components/schemas/Position"}
         bookmark: {$ref: "#/components/schemas/Bookmark"}
-        reason: {enum: [condition, wrong_type, overflow, too_large]}
+        reason: {enum: [condition, wrong_type, overflow]}
         condition: {type: [integer, "null"], description: "The first that was false, from 0."}
         found:
           type: array

@@ -3,6 +3,7 @@
 A rejection at C lists every attribute that was overtaken, with its value there. So what the
 function read, corrected by that list, is exactly the snapshot at C, and the rerun starts from it
 without asking a store. On a busy entity that saves the time in which it would be overtaken again.
+On a hot one the cluster holds the rejection until the caller's turn, and may say to read again.
 """
 
 import time
@@ -116,7 +117,7 @@ class BaseAttempt:
         if self._is_spent():
             raise Contended(self._runs, outcome)
         self._runs += 1
-        if isinstance(outcome, Rejected) and sum(map(_size, outcome.conflicts)) <= WHOLE_LIST_BYTES:
+        if isinstance(outcome, Rejected) and _tells_all(outcome):
             # It vouches only for what this run read. An entity's removal comes first in the list.
             for conflict in outcome.conflicts:
                 self._seen[conflict.entity].correct(conflict)
@@ -124,6 +125,10 @@ class BaseAttempt:
         else:
             self._start(None, {})
         return None
+
+
+def _tells_all(rejected: Rejected) -> bool:
+    return not rejected.read_again and sum(map(_size, rejected.conflicts)) <= WHOLE_LIST_BYTES
 
 
 def _size(conflict: Conflict) -> int:

@@ -97,6 +97,8 @@ class Rejected(_Verdict):
     """Something that it read was written since."""
 
     conflicts: list[Conflict]
+    read_again: bool = False
+    """It was held until the caller's turn, and others have committed since these conflicts."""
 
 
 @dataclass(frozen=True)
@@ -104,7 +106,7 @@ class Declined(_Verdict):
     """A condition was false, or a write did not fit what it met."""
 
     reason: str
-    """`condition`, `wrong_type`, `overflow` or `too_large`."""
+    """`condition`, `wrong_type` or `overflow`."""
     condition: int | None
     """The first that was false, from 0."""
     found: dict[tuple[str, str], Value | None]
@@ -131,7 +133,7 @@ def parse_outcome(json: Json) -> Outcome:
                 Conflict(it["entity"], it["attribute"], it["overtaken_at"], decode(it["value"]))
                 for it in json["conflicts"]
             ]
-            return Rejected(position, conflicts)
+            return Rejected(position, conflicts, json.get("read_again", False))
         case _:
             found = {(it["entity"], it["attribute"]): decode(it["value"]) for it in json["found"]}
             return Declined(position, json["reason"], json["condition"], found)
