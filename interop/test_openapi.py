@@ -11,7 +11,7 @@ import yaml
 from jsonschema import Draft202012Validator
 from openapi_spec_validator import validate
 
-from harness import PATIENCE, ROOT, Cluster, eventually
+from harness import PATIENCE, ROOT, Cluster, eventually, recipe, repeating
 from servers import Proxy
 
 
@@ -138,12 +138,23 @@ def test_every_kind_of_answer_fits(api, own):
     assert api.expect(200, "history", entity=own, page=page)["changes"][0]["remove"]
     api.expect(410, "write", entity=own, set=values, id={"client": own, "sequence": 6})
     api.expect(400, "read", entities=[own], at_least=2**62)
-    api.expect(400, "import", **api.request("import")["example"])
+    api.expect(400, "import", recipe=recipe(1))
 
     events = api.watch(after=at - 1, entity=own, share="0/1")
     assert [next(events) for _ in range(4)] == ["message"] * 3 + ["progress"]
     assert next(api.watch(snapshot=True, prefix="shipment/1")) == "snapshot"
     assert next(api.watch(after=2**62)) == 400
+
+
+def test_the_verdicts_of_a_storm_fit(demo, own):
+    def race():
+        at = east.expect(200, "read", entities=[own])["position"]
+        read, write = {"entity": own, "position": at}, {"entity": own, "add": {"n": 1}}
+        fields.update(east.send("transact", {"reads": [read], "writes": [write]})[1])
+
+    east, fields = Checked(demo.url("east-1")), {}
+    with repeating(*[race] * 12):
+        eventually("a rejection is held for its turn", lambda: "read_again" in fields)
 
 
 def test_refusals_and_doubts_fit(demo, own):

@@ -63,7 +63,7 @@ def test_archives_resume_exactly_whatever_is_killed(s3, url, own, tmp_path):
         return forward()
 
     def write(entity):
-        value = {"value": os.urandom(64 << 10)}
+        value = {"value": os.urandom(16)}
         acked[entity].append(
             (settled(client, lambda: client.write(update(entity).set(value))), value)
         )
@@ -79,6 +79,12 @@ def test_archives_resume_exactly_whatever_is_killed(s3, url, own, tmp_path):
         env = s3.env | {"AWS_ENDPOINT": f"http://{proxy.address}", "MERIDIAN_ARCHIVE": url}
         with Cluster.demo(tmp_path, env) as demo:
             proxy.meddle, client = watch_for_saves, demo.client("central")
+            # Enough for an object that is uploaded in parts.
+            for _ in range(20):
+                settled(
+                    client,
+                    lambda: client.write_regional(update("bulk").set(bytes=os.urandom(1 << 20))),
+                )
             with repeating(*(lambda entity=entity: write(entity) for entity in acked)):
                 assert saving.wait(PATIENCE)
                 a_random_moment(0.02)
@@ -96,6 +102,7 @@ def test_archives_resume_exactly_whatever_is_killed(s3, url, own, tmp_path):
                     eventually("the demo is healthy", demo.is_healthy)
             # One copy loses an object, and is seeded from another in files of several parts.
             eventually("the log has been trimmed", lambda: is_trimmed(demo))
+            note_objects()
             lost = max(objects, key=objects.get)
             s3.api.delete_object(Bucket=s3.BUCKET, Key=lost)
             del objects[lost]
