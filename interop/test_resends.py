@@ -28,19 +28,21 @@ def test_a_write_whose_answer_is_lost_stays_unknown_and_at_home_until_it_is_sett
         if request.path != "/v1/write":
             return forward()
         sent.append(json.loads(request.body)["id"])
+        if request.server is west:
+            return forward()
         if len(sent) == 1:
             forward()
             return None
         return forward() if is_mended else error(503, "refused")
 
     sent, is_mended = [], False
-    with Proxy(demo.url("east-1"), meddle) as proxy:
-        client = Client(proxy.address, other_regions=[demo.gateways("west")], timeout=30)
+    with Proxy(demo.url("east-1"), meddle) as east, Proxy(demo.url("west-1"), meddle) as west:
+        client = Client(east.address, other_regions=[west.address], timeout=30)
         with pytest.raises(Unknown) as unknown:
             client.with_timeout(1.5).write(update(own).set(n=1))
         is_mended = True
         client.write(update(own).set(n=2))
-        assert sent[-1]["settled_below"] == 1
+        assert (sent[-1]["sequence"], sent[-1]["settled_below"]) == (2, 1)
         position = client.settle(unknown.value.ticket)
         assert client.read(own, at=position)[own] == {"n": 1}
         client.write(update(own).set(n=3))
@@ -72,6 +74,15 @@ def test_a_gateway_that_is_slow_is_waited_for(demo, own):
 
     with Proxy(demo.url(), slowly) as proxy:
         assert Client(proxy.address, timeout=30).get(own) == {}
+
+
+def test_a_client_that_has_written_abroad_can_read_while_its_home_is_cut_off(demo, own):
+    abroad = demo.client("central")
+    client = Client(demo.gateways("east"), other_regions=[demo.gateways("central")], timeout=30)
+    with demo.fault("cut", "east"):
+        settled(abroad, lambda: abroad.write(update(own).set(n=1)))
+        client.join_bookmark(abroad.bookmark)
+        assert client.get(own) == {"n": 1}
 
 
 def test_a_cancelled_write_can_be_settled(demo, own):

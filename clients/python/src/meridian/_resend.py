@@ -23,6 +23,8 @@ from ._types import Json, T
 PATIENCE = 1.0
 """How long a gateway has to answer, before it is asked whether it is running at all."""
 PROBE_PATIENCE = 0.4
+BRIEF_HINT = 0.1
+"""No more of a refusal's hint than this is waited out, before another gateway is tried."""
 MARGIN = 0.2
 """A gateway is told to finish this much early at most, so that its answer arrives in time."""
 PAUSE = 0.01
@@ -121,7 +123,7 @@ class _Delivery(Generic[T]):
         self.deadline = time.monotonic() + timeout
         self.last_call = self.deadline - min(MARGIN, timeout / 10)
         self.tour = self.session.tour()
-        self.merely_slow: str | None = None
+        self.patience = PATIENCE
         self.why = "no gateway answered in time"
         self.bookmark = ""
 
@@ -168,8 +170,9 @@ class _Delivery(Generic[T]):
             self.tour.failed(route, gateway, silent=True)
             return 0.0
         ticket._route = route if ticket._call == "write" else None
-        patience = math.inf if gateway == self.merely_slow else PATIENCE
-        result = yield Send(f"{gateway}/v1/{ticket._call}", self.deadline, patience, self.write)
+        result = yield Send(
+            f"{gateway}/v1/{ticket._call}", self.deadline, self.patience, self.write
+        )
         assert result is not None
 
         if isinstance(result, Broken):
@@ -177,7 +180,10 @@ class _Delivery(Generic[T]):
             if not result.may_have_arrived:
                 ticket._may_have_run, ticket._route = had_run, was_pinned
             if result.timed_out and (yield from self.is_running(gateway)):
-                self.merely_slow = gateway
+                self.patience = math.inf
+                # A region that is cut off would keep a read waiting for its bookmark to the end.
+                if not ticket._claim:
+                    self.tour.pass_over(route)
             elif result is not CROWDED:
                 self.tour.failed(route, gateway, silent=True)
             return 0.0
@@ -195,9 +201,11 @@ class _Delivery(Generic[T]):
         if final := final_error(error):
             raise final
         # An overloaded gateway is waited for: taking the load elsewhere would only spread it.
-        if result.status != 429:
-            self.tour.failed(route, gateway, silent=False)
-        return float(error.get("retry_after_ms", 0) / 1000)
+        hint = float(error.get("retry_after_ms", 0) / 1000)
+        if result.status == 429:
+            return hint
+        self.tour.failed(route, gateway, silent=False)
+        return min(hint, BRIEF_HINT)
 
     def is_running(self, gateway: str) -> Steps[bool]:
         result = yield Send(f"{gateway}/livez", self.deadline, PROBE_PATIENCE, None)

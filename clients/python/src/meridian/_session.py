@@ -12,8 +12,8 @@ from collections.abc import Iterable, Sequence
 
 from ._types import Json
 
-SHUN_SECONDS = 5.0
-"""A region that is down is passed over for this long, before it is tried again."""
+SHUN_SECONDS = 3.0
+"""A region whose gateways have all failed or refused is passed over for this long."""
 
 
 class Route:
@@ -32,7 +32,7 @@ class Route:
 
     def answered(self) -> None:
         with self._lock:
-            self._silences, self.shunned_until = 0, 0.0
+            self._silences = 0
 
     def leave(self, gateway: str, *, silent: bool) -> None:
         with self._lock:
@@ -40,8 +40,6 @@ class Route:
             if gateway == self.gateways[0]:
                 self.gateways = [*self.gateways[1:], gateway]
                 self._silences += silent
-                if self.is_down:
-                    self.shunned_until = time.monotonic() + SHUN_SECONDS
 
 
 class Tour:
@@ -60,6 +58,11 @@ class Tour:
     def failed(self, route: Route, gateway: str, *, silent: bool) -> None:
         self._failures[route] += 1
         route.leave(gateway, silent=silent)
+        if route.is_down or self._failures[route] >= len(route.gateways):
+            route.shunned_until = time.monotonic() + SHUN_SECONDS
+
+    def pass_over(self, route: Route) -> None:
+        self._failures[route] += len(route.gateways)
 
 
 class Claim:
