@@ -134,7 +134,7 @@ impl Recording {
             } => {
                 self.records.extend(records.iter().map(|record| (*tape, record.clone())));
             }
-            Effect::Send { .. } => {}
+            Effect::Send { .. } | Effect::Took(..) => {}
             Effect::Write { changes, .. } => {
                 for change in changes {
                     if let Change::Append { tape, records, .. } = change {

@@ -22,6 +22,7 @@ use std::time::Duration;
 use meridian_model::api::{Call, Code, Error, Reply, Request, Response};
 use meridian_model::query::Answer;
 use meridian_model::{Bookmark, Cluster, Epoch, Instant, Peer, Position, codec, limits};
+use meridian_protocol::hop::Hop;
 use meridian_protocol::status::{GatewayStatus, Status};
 use meridian_protocol::timing::HEARTBEAT;
 use meridian_protocol::{Appended, Boot, Effect, Input, Leader, Message, Role, SendTo, Ticket};
@@ -109,6 +110,8 @@ pub struct Gateway {
     waiting: BTreeSet<TaskId>,
     has_news: bool,
     finished: Vec<(CallId, Result<Response, Error>)>,
+    /// For the next tick to report.
+    timings: Vec<Effect>,
     /// When the last message came, from anyone.
     heard: Instant,
     next_heartbeat: Instant,
@@ -135,6 +138,7 @@ impl Gateway {
             waiting: BTreeSet::new(),
             has_news: false,
             finished: Vec::new(),
+            timings: Vec::new(),
             heard: now,
             next_heartbeat: now,
             next_sweep: now,
@@ -225,6 +229,12 @@ impl Gateway {
         self.abandon(&task.stage);
         self.task_bytes -= task.bytes;
         self.admission.leave(Class::of(&task.call), ending.is_ok().then(|| now - task.proceeded));
+        let hop = match ending {
+            Ok(Reply::Read { .. }) => Some(Hop::Read),
+            Ok(Reply::Transact(_)) => Some(Hop::Verdict),
+            _ => None,
+        };
+        self.timings.extend(hop.map(|hop| Effect::Took(hop, now - task.proceeded)));
         let Task { caller, mut bookmark, .. } = task;
         self.view.settle(&mut bookmark);
         self.finished.push((caller, ending.map(|reply| Response { reply, bookmark })));
@@ -352,6 +362,7 @@ impl Gateway {
         self.queries.flush(effects);
         let usher = |Leader { lane, .. }| Peer::Hub { region: self.me.region(), lane };
         self.turns.flush(self.view.leader(None).map(usher), effects);
+        effects.append(&mut self.timings);
     }
 
     fn sweep(&mut self, now: Instant) {

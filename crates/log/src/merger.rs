@@ -123,6 +123,11 @@ impl Merger {
         }
     }
 
+    /// How far this voter has folded a region's log, if it leads.
+    pub fn proposed(&self, region: usize) -> Option<BlockNumber> {
+        Some(self.lead.as_ref()?.fold.through[region].number)
+    }
+
     pub fn wake_at(&self) -> Instant {
         self.group.wake_at().min(self.next_fold())
     }

@@ -40,6 +40,8 @@ struct Lead {
     lengths: Vec<Length>,
     queue: VecDeque<(Proposal, usize)>,
     queue_bytes: usize,
+    /// The proposals that have left the queue.
+    sealed: u64,
     barriers: Barriers,
     unsealed_barriers: VecDeque<(Index, Barriers)>,
     time: LogTime,
@@ -99,6 +101,12 @@ impl Sequencer {
     /// For each stripe, what the sealed blocks cover.
     pub fn lengths(&self) -> &[Length] {
         &self.sum.lengths
+    }
+
+    /// How many proposals this leader has taken, and how many it has put in blocks.
+    pub fn proposals(&self) -> (u64, u64) {
+        let count = |lead: &Lead| (lead.sealed + lead.queue.len() as u64, lead.sealed);
+        self.lead.as_ref().map(count).unwrap_or_default()
     }
 
     pub fn on_report(&mut self, from: Peer, stripe: Stripe, report: &Report) {
@@ -213,6 +221,7 @@ impl Sequencer {
             proposals.push(proposal);
             bytes += size;
         }
+        lead.sealed += proposals.len() as u64;
         lead.queue_bytes = lead.queue.iter().map(|(_, bytes)| bytes).sum();
         lead.time = lead.time.advanced(now - lead.sealed_at);
         lead.sealed_at = now;

@@ -5,6 +5,7 @@ use std::sync::atomic::AtomicU64;
 
 use meridian_model::Peer;
 use meridian_model::cluster::RoleName;
+use meridian_protocol::hop::Hop;
 use meridian_protocol::status::{Hotspot, Status};
 use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::family::Family;
@@ -21,6 +22,7 @@ type Levels = Family<Labels, Gauge<f64, AtomicU64>>;
 
 pub(crate) struct Metrics {
     pub(crate) traffic: Traffic,
+    hop_seconds: Durations,
     turn_seconds: Durations,
     sync_seconds: Durations,
     sweep_seconds: Durations,
@@ -44,6 +46,13 @@ pub(crate) struct Traffic {
 pub(crate) struct TurnMetrics {
     pub(crate) seconds: Histogram,
     pub(crate) damaged_disks: Counter,
+    hops: [Histogram; Hop::ALL.len()],
+}
+
+impl TurnMetrics {
+    pub(crate) fn hop(&self, hop: Hop) -> &Histogram {
+        &self.hops[hop as usize]
+    }
 }
 
 #[derive(Clone)]
@@ -67,6 +76,7 @@ impl Default for Metrics {
     fn default() -> Self {
         Self {
             traffic: Traffic::default(),
+            hop_seconds: Durations::new_with_constructor(fine_durations),
             turn_seconds: Durations::new_with_constructor(durations),
             sync_seconds: Durations::new_with_constructor(durations),
             sweep_seconds: Durations::new_with_constructor(durations),
@@ -78,7 +88,9 @@ impl Default for Metrics {
 
 impl Metrics {
     pub(crate) fn turns(&self, role: Peer) -> TurnMetrics {
+        let hop = |hop: Hop| self.hop_seconds.get_or_create_owned(&vec![("hop", hop.name())]);
         TurnMetrics {
+            hops: Hop::ALL.map(hop),
             seconds: self.turn_seconds.get_or_create_owned(&labels(role)),
             damaged_disks: self.damaged_disks.get_or_create_owned(&labels(role)),
         }
@@ -139,6 +151,7 @@ impl Metrics {
             registry.register(name, help, counters.clone());
         }
         for (name, help, durations) in [
+            ("hop_seconds", "Time spent in one hop of a transaction", &self.hop_seconds),
             ("turn_seconds", "Time a role took over one batch of inputs", &self.turn_seconds),
             ("log_sync_seconds", "Time to write and sync one batch", &self.sync_seconds),
             (
@@ -221,6 +234,11 @@ impl Gauges {
 /// From 25 microseconds to 3 seconds.
 fn durations() -> Histogram {
     Histogram::new(exponential_buckets(25e-6, 2.0, 18))
+}
+
+/// From 100 microseconds to 600 ms, in steps small enough to tell a round trip from what is added.
+fn fine_durations() -> Histogram {
+    Histogram::new(exponential_buckets(100e-6, 1.25, 40))
 }
 
 fn labels(role: Peer) -> Labels {

@@ -4,6 +4,7 @@
 //! timers; the simulator hosts the same code with fakes.
 
 pub mod disk;
+pub mod hop;
 mod message;
 mod paces;
 pub mod planted;

@@ -1,10 +1,13 @@
 //! The contract between a role and its host.
 
+use std::time::Duration;
+
 use meridian_model::{Epoch, Instant, Origin, Peer};
 use serde::{Deserialize, Serialize};
 
 use crate::Message;
 use crate::disk::{Change, SyncId};
+use crate::hop::Hop;
 use crate::status::Status;
 
 /// A host gives a role whatever inputs are waiting, then one [`Input::Tick`]; and another `Tick`
@@ -61,6 +64,8 @@ pub enum Effect {
     Send { to: Peer, message: Message },
     /// Writes land in order, each whole or not at all. A crash may lose those not yet synced.
     Write { changes: Vec<Change>, sync: Option<SyncId> },
+    /// For the metrics.
+    Took(Hop, Duration),
 }
 
 pub trait SendTo {

@@ -200,8 +200,10 @@ impl Host {
                 }
             }
             for effect in effects.drain(..) {
-                if let Effect::Send { to, message } = effect {
-                    self.transport.send(self.me, to, message);
+                match effect {
+                    Effect::Send { to, message } => self.transport.send(self.me, to, message),
+                    Effect::Took(hop, time) => self.turns.hop(hop).observe(time.as_secs_f64()),
+                    Effect::Write { .. } => unreachable!("they were taken out"),
                 }
             }
             tenant.dispatch();

@@ -162,6 +162,17 @@ impl Group {
         self.tape().decided_through(self.committed)
     }
 
+    /// The last record on the tape, decided or not.
+    pub fn taken(&self) -> Index {
+        self.tape().head()
+    }
+
+    /// The last record that is on the tape or waits at the gate.
+    pub fn arrived(&self) -> Index {
+        let gated = self.gated.back().and_then(|append| append.entries.last());
+        gated.map_or(Index::ZERO, |entry| Index(entry.index)).max(self.taken())
+    }
+
     pub fn standing(&self) -> Standing {
         self.standing
     }

@@ -7,6 +7,7 @@
 mod closing;
 mod court;
 mod health;
+mod hops;
 mod lane;
 mod listeners;
 mod relief;
@@ -35,6 +36,7 @@ use meridian_replication::{
 pub(crate) use self::court::COPIES_BYTES;
 use self::court::Court;
 use self::health::{Signs, Vitals};
+use self::hops::Hops;
 use self::lane::LaneView;
 use self::listeners::Listeners;
 use self::relief::Relief;
@@ -101,6 +103,7 @@ pub struct Hub {
     listeners: Listeners,
     turns: Turns,
     vitals: Vitals,
+    hops: Hops,
     retention: Retention,
     next_heartbeat: Instant,
     next_upkeep: Instant,
@@ -171,6 +174,7 @@ impl Hub {
             turns: Turns::new(home),
             listeners: Listeners::new(&cluster, home, boot),
             vitals: Vitals::new(now),
+            hops: Hops::new(cluster.regions().len()),
             next_heartbeat: now,
             next_upkeep: now + budget.checkpoint_every,
             unfinished: false,
@@ -313,6 +317,7 @@ impl Hub {
         if now >= self.next_upkeep {
             self.upkeep(now);
         }
+        self.time_hops(now, effects);
         self.disk.flush(now, effects);
     }
 

@@ -91,6 +91,7 @@ impl World {
             match effect {
                 Effect::Send { to, message } => self.send(pid, to, message),
                 Effect::Write { changes, sync } => self.write(pid, changes, sync),
+                Effect::Took(..) => {}
             }
         }
         self.observe(pid);
