@@ -78,7 +78,7 @@ impl Context {
     pub(crate) fn start_logging(&self) {
         // The log's engine warns of corruption after every stop, on meeting its own preallocation.
         let filter = EnvFilter::try_from_default_env()
-            .unwrap_or_else(|_| EnvFilter::new("warn,meridian=info,raft_engine=error"));
+            .unwrap_or_else(|_| EnvFilter::new("warn,meridian=info"));
         let logs = tracing_subscriber::fmt().with_env_filter(filter).with_writer(io::stderr);
         // Complaining on stderr that stderr is full would be a panic.
         let logs = logs.log_internal_errors(false);

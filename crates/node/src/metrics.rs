@@ -25,7 +25,7 @@ pub(crate) struct Metrics {
     hop_seconds: Durations,
     turn_seconds: Durations,
     sync_seconds: Durations,
-    sweep_seconds: Durations,
+    new_file_seconds: Durations,
     written_bytes: Family<Labels, Counter>,
     damaged_disks: Family<Labels, Counter>,
 }
@@ -58,7 +58,7 @@ impl TurnMetrics {
 #[derive(Clone)]
 pub(crate) struct DiskMetrics {
     pub(crate) sync_seconds: Histogram,
-    pub(crate) sweep_seconds: Histogram,
+    pub(crate) new_file_seconds: Histogram,
     pub(crate) written_bytes: Counter,
 }
 
@@ -66,7 +66,7 @@ impl Default for DiskMetrics {
     fn default() -> Self {
         Self {
             sync_seconds: durations(),
-            sweep_seconds: durations(),
+            new_file_seconds: durations(),
             written_bytes: Counter::default(),
         }
     }
@@ -79,7 +79,7 @@ impl Default for Metrics {
             hop_seconds: Durations::new_with_constructor(fine_durations),
             turn_seconds: Durations::new_with_constructor(durations),
             sync_seconds: Durations::new_with_constructor(durations),
-            sweep_seconds: Durations::new_with_constructor(durations),
+            new_file_seconds: Durations::new_with_constructor(durations),
             written_bytes: Family::default(),
             damaged_disks: Family::default(),
         }
@@ -100,7 +100,7 @@ impl Metrics {
     pub(crate) fn disk(&self, role: Peer) -> DiskMetrics {
         role.lane().map_or_else(DiskMetrics::default, |_| DiskMetrics {
             sync_seconds: self.sync_seconds.get_or_create_owned(&labels(role)),
-            sweep_seconds: self.sweep_seconds.get_or_create_owned(&labels(role)),
+            new_file_seconds: self.new_file_seconds.get_or_create_owned(&labels(role)),
             written_bytes: self.written_bytes.get_or_create_owned(&labels(role)),
         })
     }
@@ -154,11 +154,7 @@ impl Metrics {
             ("hop_seconds", "Time spent in one hop of a transaction", &self.hop_seconds),
             ("turn_seconds", "Time a role took over one batch of inputs", &self.turn_seconds),
             ("log_sync_seconds", "Time to write and sync one batch", &self.sync_seconds),
-            (
-                "log_sweep_seconds",
-                "Time to start a log file and delete old ones",
-                &self.sweep_seconds,
-            ),
+            ("log_new_file_seconds", "Time to start a log file", &self.new_file_seconds),
         ] {
             registry.register(name, help, durations.clone());
         }

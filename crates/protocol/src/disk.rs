@@ -62,7 +62,7 @@ pub struct Record {
 }
 
 /// A small value that is kept beside a tape, and replaced whole.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Note {
     /// Where the tape now starts, and its epoch.
     Base,

@@ -33,11 +33,15 @@ fn find(demo: &Demo, region: &str, role: &str) -> (String, PathBuf) {
 }
 
 /// Spoils the largest of a role's files: a log at its latest write, and a store a third of the way in.
-fn spoil(dir: &Path, harm: Harm) {
+/// A running log writes its last block again from memory, which would undo the harm; so it is spoiled
+/// at the latest write that is a block further back.
+fn spoil(dir: &Path, harm: Harm, while_running: bool) {
     let read = |path: PathBuf| fs::read(&path).ok().map(|bytes| (bytes.len(), path, bytes));
     let (length, path, bytes) = files_in(dir).into_iter().filter_map(read).max().unwrap();
+    let last_write = |end: usize| bytes[..end].windows(5).rposition(|it| it == b"load/").unwrap();
     let at = match path.extension().is_some_and(|it| it == "raftlog") {
-        true => bytes.windows(5).rposition(|found| found == b"load/").unwrap(),
+        true if while_running => last_write(last_write(length) - (4 << 10)),
+        true => last_write(length),
         false => length / 3,
     };
     eprintln!("{harm:?} at {at} of {}", path.display());
@@ -82,7 +86,7 @@ async fn survive(harm: Harm, while_running: bool) {
         } else {
             nodes.iter().for_each(|node| drop(demo.fault(&format!("kill {node}"))));
         }
-        victims.iter().for_each(|(_, dir)| spoil(dir, harm));
+        victims.iter().for_each(|(_, dir)| spoil(dir, harm, while_running));
         if !while_running {
             demo.command("heal");
         }

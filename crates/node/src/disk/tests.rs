@@ -2,8 +2,8 @@ use std::fs;
 use std::path::PathBuf;
 
 use bytes::Bytes;
-use meridian_model::{Epoch, Origin, Region};
-use meridian_protocol::disk::Note;
+use meridian_model::{Epoch, Index, Origin, Region};
+use meridian_protocol::disk::{Note, Record, TapeId};
 use rand::{RngExt, SeedableRng};
 use rand_pcg::Pcg64Mcg;
 
@@ -65,26 +65,20 @@ fn space() -> Arc<Space> {
 }
 
 fn open(dir: &Path) -> (Arc<Tapes>, Writer) {
-    let tapes = Arc::new(Tapes::open(dir, &space()).unwrap());
-    (Arc::clone(&tapes), Writer::new(tapes))
+    Tapes::open(dir, &space()).unwrap()
 }
 
 fn log_files(dir: &Path) -> Vec<PathBuf> {
-    tapes::log_files(dir).unwrap().into_values().collect()
-}
-
-/// On a thread of its own, for the reason that `Desk` gives.
-fn alone<T: Send>(work: impl FnOnce() -> T + Send) -> T {
-    std::thread::scope(|scope| scope.spawn(work).join().unwrap())
+    recovery::log_files(dir).unwrap().into_values().collect()
 }
 
 #[test]
-fn it_agrees_with_its_twin_through_overwrites_clears_sweeps_and_restarts() {
+fn it_agrees_with_its_twin_through_overwrites_clears_new_files_and_restarts() {
     let dir = tempfile::tempdir().unwrap();
     let (mut rng, mut twin) = (Pcg64Mcg::seed_from_u64(1), Twin::default());
     for _restart in 0..25 {
         let (tapes, mut writer) = open(dir.path());
-        assert_eq!(alone(|| twin.read_back(&tapes)).unwrap(), twin);
+        assert_eq!(twin.read_back(&tapes).unwrap(), twin);
         for _change in 0..60 {
             let tape = TAPES[rng.random_range(0..TAPES.len())];
             let anywhere = rng.random_range(1..1_000_000);
@@ -105,32 +99,35 @@ fn it_agrees_with_its_twin_through_overwrites_clears_sweeps_and_restarts() {
             if rng.random_ratio(1, 4) {
                 writer.commit().unwrap();
                 if rng.random_ratio(1, 4) {
-                    writer.sweep();
+                    writer.start_file().unwrap();
                 }
+                writer.rescue_notes().unwrap();
             }
         }
         writer.commit().unwrap();
-        assert_eq!(alone(|| twin.read_back(&tapes)).unwrap(), twin);
+        assert_eq!(twin.read_back(&tapes).unwrap(), twin);
     }
 }
 
 #[test]
-fn trimmed_files_are_deleted_and_live_records_are_never_copied() {
+fn trimmed_files_are_used_again_and_live_records_are_never_copied() {
     let dir = tempfile::tempdir().unwrap();
     let (tapes, mut writer) = open(dir.path());
-    let tape = TapeId::Folds;
+    let (tape, mut written) = (TapeId::Folds, 0);
     writer.stage(Change::Put { tape: TapeId::Shares, note: Note::Ballot, value: "once".into() });
     for index in 1..=20 {
+        writer.rescue_notes().unwrap();
         writer.stage(append(tape, index, 1, 1, 100_000));
         writer.stage(Change::Trim { tape, through: Index(index.saturating_sub(3)) });
-        writer.commit().unwrap();
-        writer.sweep();
+        written += writer.commit().unwrap();
+        writer.start_file().unwrap();
     }
     drop((tapes, writer));
-    let sizes = fs::read_dir(dir.path()).unwrap().map(|e| e.unwrap().metadata().unwrap().len());
-    assert!((300_000..310_000).contains(&sizes.sum::<u64>()));
-    let found = Tapes::open(dir.path(), &space()).unwrap().found().unwrap();
+    assert!(written < 2_010_000);
+    assert_eq!(log_files(dir.path()).len(), 6);
+    let found = open(dir.path()).0.found().unwrap();
     assert_eq!(found[&TapeId::Shares].notes[&Note::Ballot], "once");
+    assert_eq!(found[&tape].last, Some(Index(20)));
 }
 
 /// Two files of three writes each, and the twin after each write.
@@ -147,7 +144,7 @@ fn written(dir: &Path) -> Vec<Twin> {
         writer.commit().unwrap();
         states.push(twin);
         if n == 3 {
-            writer.sweep();
+            writer.start_file().unwrap();
         }
     }
     states
@@ -161,15 +158,18 @@ fn outcomes(file: usize, ways: impl Fn(&[u8]) -> Vec<Vec<u8>>) -> Vec<Option<usi
     let files: Vec<_> =
         log_files(dir.path()).into_iter().map(|p| (fs::read(&p).unwrap(), p)).collect();
     let outcome = |spoiled| {
+        log_files(dir.path()).into_iter().for_each(|path| fs::remove_file(path).unwrap());
         files.iter().for_each(|(bytes, path)| fs::write(path, bytes).unwrap());
         fs::write(&files[file].1, spoiled).unwrap();
-        match alone(|| states[6].read_back(&Tapes::open(dir.path(), &space())?)) {
+        match Tapes::open(dir.path(), &space()).and_then(|(tapes, _)| states[6].read_back(&tapes)) {
             Ok(read) => Some(states.iter().position(|state| *state == read).expect("a past state")),
             Err(Failure::Damaged(_)) => None,
             Err(failure) => panic!("{failure}"),
         }
     };
-    ways(&files[file].0).into_iter().map(outcome).collect()
+    // The zeros that follow the last write are not part of the log, which ends in a zero of its own.
+    let end = files[file].0.iter().rposition(|byte| *byte != 0).unwrap() + 2;
+    ways(&files[file].0[..end]).into_iter().map(outcome).collect()
 }
 
 fn flips(bytes: &[u8]) -> Vec<Vec<u8>> {
@@ -200,6 +200,13 @@ fn a_flipped_bit_in_the_newest_file_is_damage_or_an_earlier_disk() {
 }
 
 #[test]
+fn a_flipped_bit_before_the_last_write_is_not_taken_for_a_tear() {
+    let mut ends = outcomes(1, flips);
+    ends.dedup();
+    assert_eq!(ends, [Some(3), None, Some(5)]);
+}
+
+#[test]
 fn a_flipped_bit_before_a_torn_tail_is_no_worse() {
     let torn =
         |bytes: &[u8]| flips(bytes).into_iter().map(|it| [it, vec![7; 40]].concat()).collect();
@@ -212,7 +219,7 @@ fn a_shortened_or_missing_older_file_is_damage() {
 
     let dir = tempfile::tempdir().unwrap();
     written(dir.path());
-    open(dir.path()).1.sweep();
+    drop(open(dir.path()));
     fs::remove_file(&log_files(dir.path())[1]).unwrap();
     assert!(matches!(Tapes::open(dir.path(), &space()), Err(Failure::Damaged(_))));
 }
@@ -220,20 +227,11 @@ fn a_shortened_or_missing_older_file_is_damage() {
 /// A disk with one record of `fill`, once that is synced.
 async fn disk_with(dir: &Path, fill: u8) -> (Disk, Recovered) {
     let (report, mut reports) = tokio::sync::mpsc::unbounded_channel();
-    let synced = move |sync| report.send(sync).unwrap();
+    let synced = move |sync: Result<_, _>| report.send(sync.unwrap()).unwrap();
     let (disk, found) = Disk::open(dir, &space(), DiskMetrics::default(), synced).unwrap();
     disk.write(vec![append(TapeId::Folds, 1, 1, fill, 100)], Some(SyncId(1))).await;
     assert_eq!(reports.recv().await, Some(SyncId(1)));
     (disk, found)
-}
-
-#[tokio::test]
-async fn two_disks_read_from_one_thread_keep_their_own_records() {
-    let dir = tempfile::tempdir().unwrap();
-    for fill in [1, 2] {
-        let (_disk, found) = disk_with(&dir.path().join(fill.to_string()), fill).await;
-        assert_eq!(found.shelf.read(TapeId::Folds, Index(1)..=Index(1), 0)[0].data[0], fill);
-    }
 }
 
 #[tokio::test]

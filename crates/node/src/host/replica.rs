@@ -21,8 +21,10 @@ pub(super) struct Replica {
 impl Tenant for Replica {
     fn open(host: &Arc<Host>, boot: Boot) -> Result<Self, Failure> {
         let inbox = Arc::clone(&host.inbox);
-        let synced = move |sync| inbox.put(Mail::Input(Input::Synced(sync)));
-        let (disk, found) = Disk::open(&host.dir, &host.space, host.disk.clone(), synced)?;
+        let report = move |news: Result<_, _>| {
+            inbox.put(news.map(Input::Synced).map_or_else(Mail::Failed, Mail::Input))
+        };
+        let (disk, found) = Disk::open(&host.dir, &host.space, host.disk.clone(), report)?;
         let (cluster, budget, now) =
             (Arc::clone(&host.cluster), host.allowance.budget(host.me), host.clock.now());
         let role = catch(|| -> Box<dyn Role + Send> {

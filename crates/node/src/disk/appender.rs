@@ -1,0 +1,86 @@
+//! Adds to one file so that a sync has as little as possible to do.
+//!
+//! Writes bypass the page cache, and wherever they can they land on blocks that the file already
+//! has. A sync then involves neither the file system's own records nor anybody else's dirty pages.
+
+use std::fs::{File, OpenOptions};
+use std::io;
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::path::Path;
+
+/// Such writes must start and end on a block, both in the file and in memory.
+const BLOCK: usize = 4_096;
+/// A write this small that makes the file longer takes zeros along, for the next ones to land on.
+const SMALL_BYTES: usize = 16 << 10;
+const ZEROS_BYTES: usize = 128 << 10;
+/// A buffer that one large write grew past this is given back.
+const KEPT_BYTES: usize = 4 << 20;
+
+pub(super) struct Appender {
+    file: File,
+    /// Of the file, which may go on past `end` with zeros, or with what it held in an earlier use.
+    length: usize,
+    end: usize,
+    /// The last block as far as `end`. It is written again, with what follows it.
+    last_block: Vec<u8>,
+    buffer: Vec<u8>,
+}
+
+impl Appender {
+    /// Starts from the beginning of the file, which it creates if need be.
+    pub(super) fn open(path: &Path) -> io::Result<Self> {
+        let open = |flags| {
+            OpenOptions::new()
+                .write(true)
+                .create(true)
+                .truncate(false)
+                .custom_flags(flags)
+                .open(path)
+        };
+        // Not every file system can.
+        let file = open(uncached()).or_else(|_| open(0))?;
+        let length = file.metadata()?.len() as usize;
+        Ok(Self { file, length, end: 0, last_block: Vec::new(), buffer: Vec::new() })
+    }
+
+    pub(super) fn end(&self) -> usize {
+        self.end
+    }
+
+    /// If it fails, it may be tried again.
+    pub(super) fn write(&mut self, bytes: &[u8]) -> io::Result<()> {
+        let (start, filled) =
+            (self.end - self.last_block.len(), self.last_block.len() + bytes.len());
+        let mut size = filled.next_multiple_of(BLOCK);
+        if start + size > self.length && bytes.len() <= SMALL_BYTES {
+            size += ZEROS_BYTES;
+        }
+        if self.buffer.len() < size + BLOCK || self.buffer.len() > KEPT_BYTES.max(2 * size) {
+            self.buffer = vec![0; (size + BLOCK).next_power_of_two()];
+        }
+        let aligned = self.buffer.as_ptr().addr().wrapping_neg() % BLOCK;
+        let blocks = &mut self.buffer[aligned..aligned + size];
+        blocks[..self.last_block.len()].copy_from_slice(&self.last_block);
+        blocks[self.last_block.len()..filled].copy_from_slice(bytes);
+        blocks[filled..].fill(0);
+        self.file.write_all_at(blocks, start as u64)?;
+        self.last_block.clear();
+        self.last_block.extend_from_slice(&blocks[filled - filled % BLOCK..filled]);
+        (self.end, self.length) = (start + filled, self.length.max(start + size));
+        Ok(())
+    }
+
+    pub(super) fn sync(&self) -> io::Result<()> {
+        self.file.sync_data()
+    }
+}
+
+#[cfg(target_os = "linux")]
+fn uncached() -> i32 {
+    rustix::fs::OFlags::DIRECT.bits().cast_signed()
+}
+
+#[cfg(not(target_os = "linux"))]
+fn uncached() -> i32 {
+    0
+}

@@ -1,0 +1,113 @@
+//! What a log file is made of.
+//!
+//! ```text
+//! file  = start write*
+//! write = (record | trim | note)* commit
+//! item  = checksum:u32 length:u32 label payload        the checksum covers the rest
+//! ```
+//!
+//! Files are used again without being erased. A checksum therefore also covers where its item lies,
+//! and a salt that is drawn for each use of the file, so that nothing left over can pass for new.
+
+use bytes::Bytes;
+use meridian_model::{Index, codec};
+use meridian_protocol::disk::{Note, TapeId};
+use serde::{Deserialize, Serialize};
+
+const HEADER_BYTES: usize = 8;
+/// No commit is longer.
+const COMMIT_BYTES: usize = 32;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum Label {
+    /// It is salted with the file's number. The file before this one ends at `previous_end`.
+    Start {
+        version: u8,
+        salt: u32,
+        previous_end: u32,
+    },
+    /// It replaces everything from `index` on.
+    Record {
+        tape: TapeId,
+        index: Index,
+        term: u64,
+        context: Bytes,
+    },
+    Trim {
+        tape: TapeId,
+        through: Index,
+    },
+    Note {
+        tape: TapeId,
+        note: Note,
+    },
+    /// Ends the write that began at `began`. No file before `oldest` is needed any more.
+    Commit {
+        began: u32,
+        oldest: u64,
+    },
+}
+
+/// Where an item lies.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Place {
+    pub(super) file: u64,
+    pub(super) offset: u32,
+    pub(super) length: u32,
+}
+
+impl Place {
+    pub(super) fn end(self) -> u32 {
+        self.offset + self.length
+    }
+}
+
+pub(super) struct Item<'a> {
+    pub(super) label: Label,
+    pub(super) payload: &'a [u8],
+    pub(super) length: u32,
+}
+
+impl<'a> Item<'a> {
+    /// Appends an item that will lie at `offset`, and gives its length.
+    pub(super) fn write(
+        label: &Label,
+        payload: &Bytes,
+        (salt, offset): (u32, u32),
+        buffer: &mut Vec<u8>,
+    ) -> u32 {
+        let start = buffer.len();
+        buffer.extend([0; HEADER_BYTES]);
+        codec::encode_into(&(label, payload), buffer);
+        let item = &mut buffer[start..];
+        let length = u32::try_from(item.len()).expect("no item is gigabytes long");
+        item[4..HEADER_BYTES].copy_from_slice(&length.to_le_bytes());
+        let checksum = checksum(salt, offset, &item[4..]);
+        item[..4].copy_from_slice(&checksum.to_le_bytes());
+        length
+    }
+
+    /// The sound item at the start of `bytes`, which were read from `offset`.
+    pub(super) fn read(bytes: &'a [u8], (salt, offset): (u32, u32)) -> Option<Self> {
+        let (stated, rest) = bytes.split_first_chunk()?;
+        let length = u32::from_le_bytes(*rest.first_chunk()?);
+        let body = bytes.get(HEADER_BYTES..length as usize)?;
+        if checksum(salt, offset, &bytes[4..length as usize]) != u32::from_le_bytes(*stated) {
+            return None;
+        }
+        let (label, payload) = codec::decode(body).ok()?;
+        Some(Self { label, payload, length })
+    }
+}
+
+/// Whether a write that began after `end` was committed anywhere in `file`.
+pub(super) fn has_later_commit(file: &[u8], salt: u32, end: u32) -> bool {
+    (end as usize..file.len()).any(|at| {
+        let item = Item::read(&file[at..file.len().min(at + COMMIT_BYTES)], (salt, at as u32));
+        item.is_some_and(|item| matches!(item.label, Label::Commit { began, .. } if began > end))
+    })
+}
+
+fn checksum(salt: u32, offset: u32, bytes: &[u8]) -> u32 {
+    crc32c::crc32c_append(salt ^ offset, bytes)
+}

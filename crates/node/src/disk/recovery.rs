@@ -1,0 +1,112 @@
+//! Reads a log's files back into a catalog.
+//!
+//! Only the last write can be torn. Any other flaw is damage, with one exception: a flaw in the
+//! last write, or in the start of the newest file, looks like a tear. The log is then cut back to
+//! before it, which leaves the disk as it was at an earlier time, and every restart allows for that.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io;
+use std::path::{Path, PathBuf};
+
+use meridian_model::codec::{DecodeError, FORMAT_VERSION};
+
+use super::catalog::Catalog;
+use super::item::{Item, Label, Place, has_later_commit};
+use crate::failure::Failure;
+use crate::files::sync_parent;
+
+#[derive(Default)]
+pub(super) struct Recovery {
+    pub(super) catalog: Catalog,
+    /// The last file with a whole write in it, and where its last such write ends.
+    pub(super) newest: (u64, u32),
+    /// Earlier files that nothing needs.
+    pub(super) spares: Vec<u64>,
+}
+
+/// The whole writes of one file.
+struct Contents {
+    items: Vec<(Label, Place)>,
+    previous_end: u32,
+    end: u32,
+    oldest: u64,
+}
+
+pub(super) fn path_of(dir: &Path, file: u64) -> PathBuf {
+    dir.join(format!("{file:016}.raftlog"))
+}
+
+/// By number.
+pub(super) fn log_files(dir: &Path) -> io::Result<BTreeMap<u64, PathBuf>> {
+    let mut files = BTreeMap::new();
+    for entry in fs::read_dir(dir)? {
+        let entry = entry?;
+        let name = entry.file_name();
+        let number = name.to_str().and_then(|name| name.strip_suffix(".raftlog")?.parse().ok());
+        files.extend(number.map(|number: u64| (number, entry.path())));
+    }
+    Ok(files)
+}
+
+pub(super) fn recover(dir: &Path) -> Result<Recovery, Failure> {
+    let files = log_files(dir)?;
+    let Some(&last) = files.keys().next_back() else { return Ok(Recovery::default()) };
+    let read = |number| match files.get(&number) {
+        Some(path) => contents(number, &fs::read(path)?),
+        None => Err(damaged(number, "is missing")),
+    };
+    // A file is made before it is written to, so the last may hold nothing yet.
+    let (number, newest) = match read(last)? {
+        Some(newest) => (last, newest),
+        None if last <= 1 => return Ok(Recovery::default()),
+        None => (last - 1, read(last - 1)?.ok_or_else(|| damaged(last - 1, "starts badly"))?),
+    };
+    let mut recovery = Recovery {
+        catalog: Catalog::default(),
+        newest: (number, newest.end),
+        spares: files.range(..newest.oldest).map(|(number, _)| *number).collect(),
+    };
+    let older = (newest.oldest..number).map(|number| (number, read(number)));
+    let mut end = None;
+    for (number, contents) in older.chain([(number, Ok(Some(newest)))]) {
+        let contents = contents?.ok_or_else(|| damaged(number, "starts badly"))?;
+        if end.replace(contents.end).is_some_and(|end| end != contents.previous_end) {
+            return Err(damaged(number - 1, "ends badly"));
+        }
+        contents.items.iter().for_each(|(label, place)| recovery.catalog.enter(label, *place));
+    }
+    // A killed process leaves a write that can be read but is not yet on the disk.
+    let sync = || File::open(&files[&number])?.sync_all().and(sync_parent(&files[&number]));
+    sync().and(sync_parent(dir)).map_err(|error| Failure::Disk(error.to_string()))?;
+    Ok(recovery)
+}
+
+/// `None` if the file has no whole write.
+fn contents(file: u64, bytes: &[u8]) -> Result<Option<Contents>, Failure> {
+    let Some(start) = Item::read(bytes, (file as u32, 0)) else { return Ok(None) };
+    let Label::Start { version, salt, previous_end } = start.label else { return Ok(None) };
+    if version != FORMAT_VERSION {
+        return Err(Failure::Disk(DecodeError::Version(version).to_string()));
+    }
+    let mut contents = Contents { items: Vec::new(), previous_end, end: 0, oldest: 0 };
+    let (mut next, mut offset, mut whole) = (Some(start), 0, 0);
+    while let Some(Item { label, length, .. }) = next {
+        let place = Place { file, offset, length };
+        offset = place.end();
+        if let Label::Commit { oldest, .. } = label {
+            (contents.end, contents.oldest, whole) = (offset, oldest, contents.items.len() + 1);
+        }
+        contents.items.push((label, place));
+        next = Item::read(&bytes[offset as usize..], (salt, offset));
+    }
+    if has_later_commit(bytes, salt, contents.end) {
+        return Err(damaged(file, &format!("has a flaw at byte {offset}")));
+    }
+    contents.items.truncate(whole);
+    Ok((whole > 0).then_some(contents))
+}
+
+pub(super) fn damaged(file: u64, how: &str) -> Failure {
+    Failure::Damaged(format!("log file {file} {how}"))
+}

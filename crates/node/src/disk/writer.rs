@@ -1,0 +1,209 @@
+//! Turns changes into atomic, synced writes, and puts files that nothing needs to use again.
+//!
+//! A tape is only ever trimmed from its front, so files die oldest first and no record is ever
+//! copied. A note is copied forward when it is all that keeps a file alive.
+//!
+//! A write waits for room instead of failing. To its role a full disk is then only a very slow one.
+
+use std::collections::VecDeque;
+use std::fs;
+use std::io;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use meridian_model::Index;
+use meridian_model::codec::FORMAT_VERSION;
+use meridian_protocol::disk::{Change, Record};
+
+use super::appender::Appender;
+use super::item::{Item, Label, Place};
+use super::recovery::path_of;
+use super::tapes::Tapes;
+use crate::failure::{Failure, spawn_thread};
+use crate::files::sync_parent;
+use crate::space::{Level, Space};
+
+/// A new file is started once about this much is in the last, or this share of a small disk.
+const FILE_BYTES: u64 = 16 << 20;
+const FILES_PER_DISK: u64 = 256;
+/// A log is trimmed more often than this, so a file that has been spare this long is one too many.
+const SPARE_FOR: Duration = Duration::from_secs(30);
+/// Freeing gigabytes at once can hold up every sync on the disk for minutes.
+const FREEING_PAUSE: Duration = Duration::from_secs(1);
+
+pub(super) struct Writer {
+    tapes: Arc<Tapes>,
+    space: Arc<Space>,
+    current: Current,
+    staged: Vec<u8>,
+    items: Vec<(Label, Place)>,
+    /// The first file that is needed, as of the last commit.
+    oldest: u64,
+    spares: Spares,
+}
+
+/// The file that is being written.
+struct Current {
+    number: u64,
+    salt: u32,
+    appender: Appender,
+    /// Starting a file holds up writes, and a group's replicas all write the same bytes. So each
+    /// draws its own moment, and the other two carry the quorum.
+    full_at: usize,
+}
+
+/// Files that nothing needs, oldest first, each with the time that it became so.
+struct Spares {
+    files: VecDeque<(u64, Instant)>,
+    freed_at: Instant,
+}
+
+impl Writer {
+    /// Every boot starts a file, so nothing is ever written after a tear.
+    pub(super) fn new(
+        tapes: Arc<Tapes>,
+        space: Arc<Space>,
+        (newest, end): (u64, u32),
+        spares: Vec<u64>,
+    ) -> Result<Self, Failure> {
+        let now = Instant::now();
+        let files = spares.into_iter().map(|file| (file, now)).collect();
+        let mut spares = Spares { files, freed_at: now };
+        let current = Current::start(newest + 1, &tapes, &space, &mut spares)?;
+        let oldest = tapes.catalog().salts.keys().next().copied().unwrap_or(current.number);
+        let (staged, items) = Default::default();
+        let mut writer = Self { tapes, space, current, staged, items, oldest, spares };
+        writer.stage_start(end);
+        Ok(writer)
+    }
+
+    pub(super) fn stage(&mut self, change: Change) {
+        let nothing = Bytes::new();
+        match change {
+            Change::Append { tape, first, records } => {
+                assert!(!records.is_empty(), "a tape is cut short only by replacing its end");
+                for (Record { term, context, data }, index) in records.into_iter().zip(first.0..) {
+                    let (tape, index) = (tape.slot(), Index(index));
+                    self.add(Label::Record { tape, index, term, context }, &data);
+                }
+            }
+            Change::Trim { tape, through } => {
+                self.add(Label::Trim { tape: tape.slot(), through }, &nothing);
+            }
+            Change::Clear { tape } => self.stage(Change::Trim { tape, through: Index(u64::MAX) }),
+            Change::Put { tape, note, value } => {
+                self.add(Label::Note { tape: tape.slot(), note }, &value);
+            }
+        }
+    }
+
+    pub(super) fn staged_bytes(&self) -> usize {
+        self.staged.len()
+    }
+
+    /// Makes what is staged durable, as a whole.
+    pub(super) fn commit(&mut self) -> io::Result<usize> {
+        let (began, oldest) = (self.current.appender.end() as u32, self.oldest_needed());
+        self.add(Label::Commit { began, oldest }, &Bytes::new());
+        self.space.insist(|| {
+            self.spares.shed(&self.tapes, &self.space);
+            self.current.appender.write(&self.staged)
+        })?;
+        self.current.appender.sync()?;
+        let mut catalog = self.tapes.catalog();
+        self.items.drain(..).for_each(|(label, place)| catalog.enter(&label, place));
+        let dead = std::mem::replace(&mut self.oldest, oldest)..oldest;
+        self.spares.files.extend(dead.map(|file| (file, Instant::now())));
+        let bytes = self.staged.len();
+        self.staged.clear();
+        self.staged.shrink_to(FILE_BYTES as usize);
+        Ok(bytes)
+    }
+
+    pub(super) fn is_full(&self) -> bool {
+        self.current.appender.end() >= self.current.full_at
+    }
+
+    /// Call it straight after a commit.
+    pub(super) fn start_file(&mut self) -> io::Result<()> {
+        let (number, end) = (self.current.number + 1, self.current.appender.end() as u32);
+        self.current = Current::start(number, &self.tapes, &self.space, &mut self.spares)?;
+        self.stage_start(end);
+        Ok(())
+    }
+
+    /// Stages the notes in files that hold nothing else. Call it before staging anything newer.
+    pub(super) fn rescue_notes(&mut self) -> Result<(), Failure> {
+        let catalog = self.tapes.catalog();
+        let kept = catalog.oldest_record().unwrap_or(self.current.number);
+        let stranded = catalog.notes.iter().filter(|(_, place)| place.file < kept);
+        let stranded: Vec<_> = stranded.map(|(name, place)| (*name, *place)).collect();
+        drop(catalog);
+        for ((tape, note), place) in stranded {
+            self.add(Label::Note { tape, note }, &self.tapes.note_at(place)?);
+            // However large the notes grow, they must not fill each file as soon as it starts.
+            self.current.full_at += 2 * place.length as usize;
+        }
+        Ok(())
+    }
+
+    /// By what is durable already, so that a torn write cannot have given away what it replaces.
+    fn oldest_needed(&self) -> u64 {
+        let catalog = self.tapes.catalog();
+        let notes = catalog.notes.values().map(|place| place.file);
+        notes.chain(catalog.oldest_record()).fold(self.current.number, u64::min)
+    }
+
+    fn stage_start(&mut self, previous_end: u32) {
+        let start = Label::Start { version: FORMAT_VERSION, salt: self.current.salt, previous_end };
+        self.add(start, &Bytes::new());
+    }
+
+    fn add(&mut self, label: Label, payload: &Bytes) {
+        let Current { number: file, salt, ref appender, .. } = self.current;
+        let offset = u32::try_from(appender.end() + self.staged.len());
+        let offset = offset.expect("no write is gigabytes long");
+        let salt = if offset == 0 { file as u32 } else { salt };
+        let length = Item::write(&label, payload, (salt, offset), &mut self.staged);
+        self.items.push((label, Place { file, offset, length }));
+    }
+}
+
+impl Current {
+    fn start(number: u64, tapes: &Tapes, space: &Space, spares: &mut Spares) -> io::Result<Self> {
+        let path = path_of(&tapes.dir, number);
+        if let Some((spare, _)) = spares.files.pop_back() {
+            // If it cannot be had, a new file will do.
+            let _ = fs::rename(path_of(&tapes.dir, spare), &path);
+        }
+        let appender = space.insist(|| {
+            spares.shed(tapes, space);
+            Appender::open(&path)
+        })?;
+        sync_parent(&path)?;
+        let usual = FILE_BYTES.min(space.bytes() / FILES_PER_DISK) as f64;
+        let full_at = (usual * rand::random_range(0.75..1.25)) as usize;
+        Ok(Self { number, salt: rand::random(), appender, full_at })
+    }
+}
+
+impl Spares {
+    /// Deletes one that has not been wanted; or all of them, if the disk is short of room.
+    fn shed(&mut self, tapes: &Tapes, space: &Space) {
+        let path = |(file, _)| path_of(&tapes.dir, file);
+        if space.level() > Level::Ample {
+            self.files.drain(..).for_each(|spare| drop(fs::remove_file(path(spare))));
+        }
+        let is_surplus = |(_, since): &mut (u64, Instant)| {
+            since.elapsed() >= SPARE_FOR && self.freed_at.elapsed() >= FREEING_PAUSE
+        };
+        if let Some(surplus) = self.files.pop_front_if(is_surplus).map(path) {
+            self.freed_at = Instant::now();
+            // Its blocks are freed when it is last closed, which is slow.
+            let file = fs::File::open(&surplus);
+            let _ = fs::remove_file(surplus);
+            spawn_thread("log-closer", move || drop(file));
+        }
+    }
+}
