@@ -1,7 +1,7 @@
 //! Reads a tape's old records from its disk in large pieces.
 //!
 //! Whoever is catching up asks for one record after another, and several may be doing so at
-//! different places. A disk reads and checks a whole write to find one record in it.
+//! different places. A read that does not go on from an earlier one takes one record alone.
 
 use std::cell::RefCell;
 use std::collections::VecDeque;
@@ -36,10 +36,12 @@ impl ReadAhead {
     ) -> T {
         let (first, mut pieces) = (*range.start(), self.pieces.borrow_mut());
         let end = |(start, records): &(Index, Vec<Record>)| *start + records.len() as u64;
-        let found = pieces.iter().rposition(|piece| (piece.0..end(piece)).contains(&first));
-        let piece = found
-            .and_then(|at| pieces.remove(at))
-            .unwrap_or_else(|| (first, self.shelf.read(self.tape, range, self.piece_bytes)));
+        let holds = |piece: &(Index, Vec<Record>)| (piece.0..end(piece)).contains(&first);
+        let found = pieces.iter().rposition(holds).and_then(|at| pieces.remove(at));
+        let piece = found.unwrap_or_else(|| {
+            let goes_on = pieces.iter().any(|piece| end(piece) == first);
+            (first, self.shelf.read(self.tape, range, if goes_on { self.piece_bytes } else { 0 }))
+        });
         let seen = look(&piece.1[(first - piece.0) as usize..]);
         if pieces.len() == PIECES {
             pieces.pop_front();
