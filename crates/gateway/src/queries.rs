@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use meridian_model::query::{Answer, AuditId, Query, QueryError};
-use meridian_model::{Cluster, Instant, Peer, Position, Region, Shard, StoreKind};
+use meridian_model::{Cluster, Instant, Lookup, Peer, Position, Region, Shard, StoreKind};
 use meridian_protocol::{Asked, Effect, Health, Message, SendTo, Ticket};
 
 use crate::TaskId;
@@ -42,6 +42,8 @@ pub(crate) struct Queries {
     copies: BTreeMap<(StoreKind, Shard), Vec<Peer>>,
     /// The copies being passed over, and when each was last probed.
     slow: BTreeMap<Peer, Instant>,
+    /// How far each of the region's key-value copies had come when it last answered.
+    applied: Lookup<Peer, Position>,
     /// The region's head at the last two heartbeats, older first.
     heads: [Position; 2],
     next_ticket: Ticket,
@@ -63,6 +65,7 @@ impl Queries {
             home,
             copies: shards.into_iter().flatten().map(with_copies).collect(),
             slow: BTreeMap::new(),
+            applied: Lookup::default(),
             heads: [Position::ZERO; 2],
             next_ticket: first,
             pending: BTreeMap::new(),
@@ -108,6 +111,23 @@ impl Queries {
         if applied >= self.heads[0] {
             self.slow.remove(&from);
         }
+        if matches!(from, Peer::Store { region, kind: StoreKind::Kv, .. } if region == self.home) {
+            self.applied.insert(from, applied);
+        }
+    }
+
+    /// The latest position at which none of these parts should have to wait, as far as is known.
+    pub(crate) fn at_hand(&self, parts: &[(Address, Query)]) -> Position {
+        let copies = parts.iter().flat_map(|(address, _)| match address {
+            Address::AnyCopy(kind, shard) => &self.copies[&(*kind, *shard)][..],
+            Address::Exactly(copy) => std::slice::from_ref(copy),
+        });
+        let local =
+            copies.filter(|copy| copy.region() == self.home && !self.slow.contains_key(copy));
+        local
+            .map(|copy| self.applied.get(copy).copied().unwrap_or_default())
+            .min()
+            .unwrap_or_default()
     }
 
     pub(crate) fn answered(

@@ -136,7 +136,23 @@ impl Gateway {
                 _ => reading::plan_verify(cluster, self.queries.new_audit(), Position::ZERO),
             },
         };
+        let at = self.without_waiting(now, task, &plan.1).map_or(at, |earlier| earlier.min(at));
         self.ask(now, task, at, plan)
+    }
+
+    /// The gateway hears of a position a few hops before the key-value store has it. A caller whose
+    /// bookmark says what it must see is given what the store has already, if that is recent. One
+    /// with no bookmark may be looking for its own write, and is given the very latest.
+    fn without_waiting(&self, now: Instant, task: &Task, parts: &Parts) -> Option<Position> {
+        let least = match &task.call {
+            Call::Read { at: At::Recent, .. } if task.bookmark.position > Position::ZERO => None,
+            Call::Transact { transaction, .. } => {
+                transaction.reads.iter().map(|it| it.position).max()
+            }
+            _ => return None,
+        };
+        let recent = self.queries.at_hand(parts).max(self.view.oldest_recent(now));
+        Some(recent.max(task.bookmark.position).max(least.unwrap_or_default()))
     }
 
     fn ask(

@@ -1,5 +1,6 @@
 //! What a gateway knows of its region, put together from all of the region's hubs.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use meridian_model::api::Error;
@@ -16,6 +17,9 @@ pub(crate) const BULLETIN_LIFE: Duration = Duration::from_secs(1);
 /// The gateway's idea of log time runs behind by up to an idle fold and a wide-area trip.
 const DEADLINE_SLACK: Duration = Duration::from_secs(1);
 
+/// A read may leave out what the gateway has heard of within this long, rather than wait for it.
+const LEEWAY: Duration = Duration::from_millis(25);
+
 /// What one hub said last.
 #[derive(Clone, Copy)]
 struct Word {
@@ -29,6 +33,8 @@ pub(crate) struct View {
     home: Origin,
     /// The furthest that any judge has come, and when its log time was first heard.
     progress: (Progress, Instant),
+    /// Where the judges had come to before each recent piece of news, and when that came.
+    trail: VecDeque<(Instant, Position)>,
     /// The latest position given to any caller.
     acked: Position,
     health: Health,
@@ -45,6 +51,7 @@ impl View {
         Self {
             home: Origin::first(home),
             progress: Default::default(),
+            trail: VecDeque::new(),
             acked: Position::ZERO,
             health: Health::Starting,
             hubs: vec![None; cluster.lanes().len()],
@@ -57,6 +64,13 @@ impl View {
 
     pub(crate) fn head(&self) -> Position {
         self.progress.0.head.position.max(self.acked)
+    }
+
+    /// The oldest position that still counts as recent. It is past the import, if the log is.
+    pub(crate) fn oldest_recent(&self, now: Instant) -> Position {
+        let before = self.trail.iter().find(|(heard, _)| now - *heard < LEEWAY);
+        let before = before.map(|(_, position)| *position).filter(|it| *it > Position::ZERO);
+        before.unwrap_or(self.head())
     }
 
     pub(crate) fn epoch(&self) -> Epoch {
@@ -102,6 +116,8 @@ impl View {
         if is_news {
             // A new leader's first fold repeats the old time, however long the election took.
             let heard = if progress.time > self.progress.0.time { now } else { self.progress.1 };
+            while self.trail.pop_front_if(|(heard, _)| now - *heard >= LEEWAY).is_some() {}
+            self.trail.push_back((now, self.progress.0.head.position));
             self.progress = (progress, heard);
         }
         is_news
