@@ -2,6 +2,9 @@
 //!
 //! A block names only what its stripes have committed, so a sealed block is a durable prefix of
 //! the regional log. A stripe that is silent simply does not grow, and holds nobody up.
+//!
+//! A block cannot be folded until its batches are synced abroad, and every transaction in that fold
+//! waits with it. So while there are transactions, batches are given a head start on their block.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -17,6 +20,10 @@ use crate::Outline;
 /// The least time between blocks when somebody waits on a proposal, and when only stripes grew.
 const PACE: Duration = Duration::from_millis(3);
 const QUIET_PACE: Duration = Duration::from_millis(8);
+/// It covers all but the slowest of the stripes' hops and syncs abroad.
+const HEAD_START: Duration = Duration::from_millis(6);
+/// Batches are given it for this long after the last proposal.
+const BUSY_FOR: Duration = Duration::from_secs(1);
 const UNSEALED_BLOCKS: u64 = 4;
 const BLOCK_BYTES: usize = 1 << 20;
 /// Proposals beyond this are refused.
@@ -48,9 +55,12 @@ struct Lead {
     sealed_at: Instant,
 }
 
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Default)]
 struct StripeNews {
+    /// What may be sealed.
     length: Length,
+    /// Later lengths, and when each will have had its head start.
+    ahead: VecDeque<(Instant, Length)>,
     /// Its leader, while a regional ack waits there; and what that leader was last told.
     awaiting: Option<(Peer, Option<Length>)>,
 }
@@ -62,6 +72,7 @@ pub struct Sequencer {
     sum: Sum,
     stripes: Vec<StripeNews>,
     lead: Option<Lead>,
+    busy_until: Instant,
 }
 
 impl Sequencer {
@@ -73,6 +84,7 @@ impl Sequencer {
             sum: Sum { lengths: vec![Length::default(); stripes], ..Sum::default() },
             stripes: vec![StripeNews::default(); stripes],
             lead: None,
+            busy_until: Instant::ZERO,
         };
         sequencer.apply();
         sequencer
@@ -109,16 +121,18 @@ impl Sequencer {
         self.lead.as_ref().map(count).unwrap_or_default()
     }
 
-    pub fn on_report(&mut self, from: Peer, stripe: Stripe, report: &Report) {
+    pub fn on_report(&mut self, now: Instant, from: Peer, stripe: Stripe, report: &Report) {
         let news = &mut self.stripes[stripe.index()];
         // What is sealed is there for ever, so a length that no stripe can have is left out.
         let Length { batches, writes, bytes, turnovers } = report.length;
-        let is_possible = writes >= news.length.writes
-            && (news.length.bytes..MOST_STRIPE_BYTES).contains(&bytes)
+        let last = news.ahead.back().map_or(news.length, |(_, length)| *length);
+        let is_possible = writes >= last.writes
+            && (last.bytes..MOST_STRIPE_BYTES).contains(&bytes)
             && writes.0 <= bytes
             && turnovers <= batches.0;
-        if batches > news.length.batches && is_possible {
-            news.length = report.length;
+        if batches > last.batches && is_possible {
+            let head_start = if now < self.busy_until { HEAD_START } else { Duration::ZERO };
+            news.ahead.push_back((now + head_start, report.length));
         }
         if report.leads.is_some() {
             news.awaiting = report.awaits_seal.then_some((from, None));
@@ -166,6 +180,11 @@ impl Sequencer {
             let Sum { time, lengths, .. } = self.sum.clone();
             self.lead = term.map(|term| Lead { term, lengths, time, ..Lead::default() });
         }
+        for news in &mut self.stripes {
+            while let Some((_, length)) = news.ahead.pop_front_if(|(due, _)| *due <= now) {
+                news.length = length;
+            }
+        }
         if now >= self.next_seal() {
             self.seal(now);
             self.group.flush(disk, effects);
@@ -208,7 +227,8 @@ impl Sequencer {
         } else if growth(&lead.lengths, &self.stripes).next().is_some() {
             lead.sealed_at + QUIET_PACE
         } else {
-            Instant::NEVER
+            let due = self.stripes.iter().filter_map(|news| Some(news.ahead.front()?.0)).min();
+            due.unwrap_or(Instant::NEVER).max(lead.sealed_at + QUIET_PACE)
         }
     }
 
@@ -220,6 +240,9 @@ impl Sequencer {
         while let Some((proposal, size)) = lead.queue.pop_front_if(|_| bytes < BLOCK_BYTES) {
             proposals.push(proposal);
             bytes += size;
+        }
+        if !proposals.is_empty() {
+            self.busy_until = now + BUSY_FOR;
         }
         lead.sealed += proposals.len() as u64;
         lead.queue_bytes = lead.queue.iter().map(|(_, bytes)| bytes).sum();

@@ -217,7 +217,7 @@ impl Hub {
             (Peer::Stripe { stripe, lane, .. }, Message::Report(report))
                 if is_local && report.epoch == own_epoch =>
             {
-                self.logs.sequencer.on_report(from, stripe, &report);
+                self.logs.sequencer.on_report(now, from, stripe, &report);
                 self.lane.on_report(now, stripe, lane, report);
             }
             (Peer::Stripe { stripe, .. }, Message::Screened(screened)) => {
