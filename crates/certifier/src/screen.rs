@@ -1,7 +1,6 @@
 //! Answers, for one stripe: which plain write last touched this attribute before this position?
 
 use meridian_model::{FoldNumber, Position, Write};
-use meridian_protocol::records::Update;
 use meridian_protocol::{Findings, Probe};
 
 use crate::allowance::{Allowance, Spent};
@@ -27,11 +26,20 @@ impl Screen {
     }
 
     /// Takes in all of this stripe's plain writes in the next fold.
-    pub fn advance(&mut self, writes: impl Iterator<Item = (Position, Update)>) {
+    pub fn advance(&mut self, writes: impl Iterator<Item = (Position, Write)>) {
         self.fold += 1;
-        for (position, Update { entity, changes, .. }) in writes {
-            self.recent.remember(position, Write { entity, removed: false, changes });
-        }
+        writes.for_each(|(position, write)| self.recent.remember(position, write));
+    }
+
+    /// Whether a write at `position` could come next.
+    pub fn is_before(&self, position: Position) -> bool {
+        self.recent.last_position().unwrap_or(self.knows_after) < position
+    }
+
+    /// Undoes the last fold, whose first write was at `first` if it had any.
+    pub fn retreat(&mut self, first: Option<Position>) {
+        self.fold = self.fold.previous();
+        first.into_iter().for_each(|first| self.recent.take_back(first));
     }
 
     pub fn forget_through(&mut self, position: Position) {

@@ -48,10 +48,25 @@ impl Window {
 
     /// Takes in a fold, with the horizon that was found for it here or by another judge.
     pub fn advance(&mut self, fold: FoldNumber, layout: &Layout, horizon: Mark) {
-        while self.ends.pop_front_if(|end| end.mark.fold <= horizon.fold).is_some() {}
-        self.ends.push_front(End { mark: horizon, ..End::default() });
+        self.extend(fold, layout);
+        self.settle(horizon);
+    }
+
+    /// Takes in a fold that may yet be replaced, in place of any that it had from there on.
+    pub fn extend(&mut self, fold: FoldNumber, layout: &Layout) {
+        self.cut_back_to(fold.previous());
         let mark = Mark { fold, position: layout.through };
         self.ends.push_back(End { mark, time: layout.time, weight: layout.weight });
+    }
+
+    pub fn cut_back_to(&mut self, fold: FoldNumber) {
+        self.ends.truncate(self.ends.partition_point(|end| end.mark.fold <= fold).max(1));
+    }
+
+    /// Moves the horizon to that of a fold which has been ruled on.
+    pub fn settle(&mut self, horizon: Mark) {
+        while self.ends.pop_front_if(|end| end.mark.fold <= horizon.fold).is_some() {}
+        self.ends.push_front(End { mark: horizon, ..End::default() });
     }
 
     /// Reads from here on have at least four fifths of the window left in which to be judged.

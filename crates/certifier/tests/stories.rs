@@ -15,7 +15,7 @@ use meridian_model::{
     Outcome, Position, Read, Region, RequestId, Selection, Target, Test, Transaction, Value, Write,
     codec,
 };
-use meridian_protocol::records::{Caller, Evidence, Layout, Motion, Proposal, Update, Verdict};
+use meridian_protocol::records::{Caller, Evidence, Layout, Motion, Proposal, Verdict};
 use meridian_protocol::{Denial, Ticket};
 
 struct Bench {
@@ -54,7 +54,7 @@ impl Bench {
                 let (Field { entity, attribute }, value) = assignment(change);
                 let changes =
                     [(attribute, value.as_ref().map(Value::as_ref))].into_iter().collect();
-                self.fold(Some(Update { stamp: stamp("depot"), entity, changes }), Vec::new());
+                self.fold(Some(Write { entity, removed: false, changes }), Vec::new());
                 None
             }
             ["transact", name, ref clauses @ ..] => {
@@ -70,7 +70,7 @@ impl Bench {
         }
     }
 
-    fn fold(&mut self, update: Option<Update>, proposals: Vec<Proposal>) -> Vec<Verdict> {
+    fn fold(&mut self, update: Option<Write>, proposals: Vec<Proposal>) -> Vec<Verdict> {
         self.fold += 1;
         self.layout.after = self.layout.through;
         self.layout.through += proposals.len().max(1) as u64;

@@ -87,6 +87,16 @@ pub fn fingerprint<T: Serialize + ?Sized>(value: &T) -> u64 {
     xxhash_rust::xxh3::xxh3_64(&encode(value))
 }
 
+/// A string or some bytes, left where they lie in an encoding and copied whole into another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+pub struct Raw<'a>(pub &'a [u8]);
+
+impl Serialize for Raw<'_> {
+    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_bytes(self.0)
+    }
+}
+
 struct Appender<'a>(&'a mut Vec<u8>);
 
 impl postcard::ser_flavors::Flavor for Appender<'_> {

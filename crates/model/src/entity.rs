@@ -23,7 +23,11 @@ impl Bucket {
 
     /// Part of the disk format: changing the hash would move every entity.
     pub fn of(key: &str) -> Self {
-        Self((xxhash_rust::xxh3::xxh3_64(key.as_bytes()) % u64::from(Self::COUNT)) as u16)
+        Self::of_bytes(key.as_bytes())
+    }
+
+    pub fn of_bytes(key: &[u8]) -> Self {
+        Self((xxhash_rust::xxh3::xxh3_64(key) % u64::from(Self::COUNT)) as u16)
     }
 
     /// Which of `parts` equal ranges holds this bucket.

@@ -320,10 +320,13 @@ pub struct Readiness {
     pub ready: Vec<BlockNumber>,
 }
 
-/// Which plain writes touched what the transactions of `fold` depend on?
+/// Which plain writes touched what the transactions of `fold` depend on? A judge asks as soon as it
+/// sees the fold, which may never be committed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Ask {
     pub fold: FoldNumber,
+    /// Tells this fold, and all before it, from any other under the same number.
+    pub term: u64,
     /// This stripe's runs in `fold` and in the folds just before it that have no ruling yet.
     pub runs: Vec<Vec<Run>>,
     pub probes: Vec<Probe>,
@@ -341,6 +344,7 @@ pub struct Probe {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Screened {
     pub fold: FoldNumber,
+    pub term: u64,
     /// `None` if this screen no longer remembers that far back.
     pub findings: Option<Findings>,
 }

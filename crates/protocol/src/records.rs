@@ -8,9 +8,10 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use meridian_model::api::Stamp;
+use meridian_model::codec::Raw;
 use meridian_model::{
     BatchNumber, BlockId, Changes, Conflict, Entry, FoldNumber, Key, LogTime, Origin, Outcome,
-    Position, Region, Stripe, StripeOffset, Transaction, Value, Write, codec,
+    Position, Region, RequestId, Stripe, StripeOffset, Transaction, Value, Write, codec,
 };
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -46,22 +47,42 @@ pub struct Batch {
     pub updates: Vec<Update>,
 }
 
+/// An [`Update`] where it lies in its batch.
+#[derive(Clone, Copy, Debug, Deserialize)]
+pub struct LoggedUpdate<'a> {
+    #[serde(borrow)]
+    pub id: (Raw<'a>, u64),
+    settled_below: u64,
+    pub entity: Raw<'a>,
+    pub changes: Raw<'a>,
+}
+
 impl Batch {
-    /// The same as [`read`], except that the changes stay where they are in `data`. Every replica
-    /// in every region opens every batch, so this is the most used decoder of all.
-    pub fn open(data: &Bytes) -> Self {
+    /// The same as [`read`], but it copies and checks nothing. Every replica in every region opens
+    /// every batch, so this is the most used decoder of all.
+    pub fn open(data: &[u8]) -> (LogTime, Vec<LoggedUpdate<'_>>) {
         if data.is_empty() {
-            return Self::default();
+            return Default::default();
         }
-        let (time, updates): (_, Vec<(Stamp, Key, &[u8])>) =
-            codec::decode(data).expect("a tape holds records of one type");
-        let update = |(stamp, entity, changes)| Update {
-            stamp,
-            entity,
-            changes: Changes::from_logged_bytes(data.slice_ref(changes)),
-        };
-        Self { time, updates: updates.into_iter().map(update).collect() }
+        codec::decode(data).expect("a tape holds records of one type")
     }
+}
+
+impl LoggedUpdate<'_> {
+    pub fn stamp(&self) -> Stamp {
+        let id = RequestId { client: text(self.id.0), sequence: self.id.1 };
+        Stamp { id, settled_below: self.settled_below }
+    }
+
+    /// Its changes stay in `batch`.
+    pub fn write(&self, batch: &Bytes) -> Write {
+        let changes = Changes::from_logged_bytes(batch.slice_ref(self.changes.0));
+        Write { entity: text(self.entity), removed: false, changes }
+    }
+}
+
+fn text(Raw(bytes): Raw<'_>) -> Key {
+    Key::from_utf8(bytes).expect("a tape holds records of one type")
 }
 
 /// How long one region's share of one stripe is.

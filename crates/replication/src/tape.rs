@@ -304,7 +304,8 @@ fn weight(record: &Record) -> usize {
 }
 
 /// The part of a tape that can never change. It is the only way to read one from outside this
-/// crate, so nothing can be built on a record that Raft might yet replace.
+/// crate, but for [`crate::Group::foresee`], so nothing is built by mistake on a record that Raft
+/// might yet replace.
 #[derive(Clone, Copy)]
 pub struct Decided<'a> {
     tape: &'a Tape,

@@ -52,15 +52,16 @@ impl State {
         data: &Bytes,
         mut remember: impl FnMut(&mut Sessions<Place>, LogTime, &Stamp, Place),
     ) {
-        let batch = Batch::open(data);
+        let (time, updates) = Batch::open(data);
         self.length.batches += 1;
         self.length.bytes += data.len() as u64;
         self.length.turnovers += u64::from(data.is_empty());
-        self.time = batch.time.max(self.time);
+        self.time = time.max(self.time);
         self.sessions.sweep(self.time);
-        for Update { stamp, .. } in &batch.updates {
+        for update in updates {
             self.length.writes += 1;
-            remember(&mut self.sessions, self.time, stamp, Place::Regional(self.length.writes));
+            let place = Place::Regional(self.length.writes);
+            remember(&mut self.sessions, self.time, &update.stamp(), place);
         }
     }
 

@@ -167,6 +167,13 @@ impl Group {
         self.tape().head()
     }
 
+    /// A record and its term, whether or not it is decided. If a later call gives the same term,
+    /// then nothing through there has been replaced.
+    pub fn foresee(&self, index: impl Into<Index>) -> Option<(u64, Bytes)> {
+        let (index, tape) = (index.into(), self.tape());
+        tape.decided().get(index).map(|data| (tape.term(index), data))
+    }
+
     /// The last record that is on the tape or waits at the gate.
     pub fn arrived(&self) -> Index {
         let gated = self.gated.back().and_then(|append| append.entries.last());

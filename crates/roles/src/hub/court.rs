@@ -2,6 +2,9 @@
 //!
 //! Every judge tries every fold, so there is no leader to elect and nothing to fail over. One that
 //! has fallen behind copies instead, which is quicker, and works when the screens have moved on.
+//!
+//! A trial opens as soon as its fold is on the merger's tape, so the screens answer while the voters
+//! sync. **It is ruled on only once that very fold is committed.**
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -14,14 +17,15 @@ use meridian_model::{BlockId, Cluster, FoldNumber, Index, Instant, Peer, Positio
 use meridian_protocol::disk::{Recovered, SyncId, TapeId};
 use meridian_protocol::records::{self, Closing, Layout, Mark, Ruling, Run};
 use meridian_protocol::{Ask, Effect, Flow, Message, Offer, Screened, SendTo};
-use meridian_replication::{Decided, DiskQueue, Follower, Publisher, Source, Tape};
+use meridian_replication::{Decided, DiskQueue, Follower, Group, Publisher, Source, Tape};
 
 use super::hubs;
 use super::lane::LaneView;
 use crate::Budget;
 
-/// Folds that may be with the screens at once.
-const TRIALS: usize = 16;
+/// Folds that may be on trial at once, and what they may weigh. It takes a round trip's worth.
+const TRIALS: usize = 64;
+const TRIALS_WEIGHT: u64 = 64 << 20;
 /// Copied rulings taken in on one tick.
 const COPIES: usize = 64;
 /// Each new source sends a window of its own. Past this, they are dropped, to be sent again.
@@ -32,8 +36,17 @@ const LATER_PATIENCE: Duration = Duration::from_millis(100);
 
 struct Pending {
     trial: Trial,
+    /// Of its fold.
+    term: u64,
+    is_committed: bool,
     /// When to ask the screens; `None` before the first time.
     ask_again: Option<Instant>,
+}
+
+impl Pending {
+    fn is_ripe(&self) -> bool {
+        self.is_committed && self.trial.unanswered().is_empty()
+    }
 }
 
 pub(super) struct Court {
@@ -152,11 +165,11 @@ impl Court {
         }
     }
 
-    pub(super) fn on_screened(&mut self, stripe: Stripe, Screened { fold, findings }: Screened) {
+    pub(super) fn on_screened(&mut self, stripe: Stripe, screened: Screened) {
+        let Screened { fold, term, findings } = screened;
         let at = (fold - self.head().fold).checked_sub(1);
-        if let (Some(pending), Some(findings)) =
-            (at.and_then(|at| self.trials.get_mut(at as usize)), findings)
-        {
+        let pending = at.and_then(|at| self.trials.get_mut(at as usize));
+        if let Some((pending, findings)) = pending.filter(|it| it.term == term).zip(findings) {
             pending.trial.answer(stripe, findings);
         }
     }
@@ -165,20 +178,37 @@ impl Court {
         self.tape.on_synced(sync);
     }
 
-    /// Lays out as many committed folds as there is room for.
-    pub(super) fn open_trials(&mut self, folds: Decided<'_>, blocks: &[Decided<'_>]) {
-        while self.trials.len() < TRIALS && !self.is_behind() {
+    /// Lays out as many folds as there is room for.
+    pub(super) fn open_trials(&mut self, folds: &Group, blocks: &[Decided<'_>]) {
+        let committed = FoldNumber::from(folds.decided().head());
+        self.review_trials(folds, committed);
+        // A tape that is behind the rulings may go on from other folds than those ruled on.
+        while self.trials.len() < TRIALS && !self.is_behind() && committed >= self.head().fold {
             let fold = self.head().fold + self.trials.len() as u64 + 1;
             let previous = self.trials.back().map_or(&self.layout, |last| last.trial.layout());
-            let next = folds.get(fold).map(|fold| records::read(&fold));
-            let Some(docket) = next.and_then(|next| lay_out(previous, &next, blocks)) else {
-                return;
-            };
+            let has_room = previous.weight - self.layout.weight < TRIALS_WEIGHT;
+            let Some((term, next)) = folds.foresee(fold).filter(|_| has_room) else { return };
+            let Some(docket) = lay_out(previous, &records::read(&next), blocks) else { return };
             let horizon = self.window.horizon_for(&docket.layout);
-            self.window.advance(fold, &docket.layout, horizon);
-            let trial = Trial::new(docket, horizon, &self.cluster);
-            self.trials.push_back(Pending { trial, ask_again: None });
+            self.window.extend(fold, &docket.layout);
+            let (trial, is_committed) =
+                (Trial::new(docket, horizon, &self.cluster), fold <= committed);
+            self.trials.push_back(Pending { trial, term, is_committed, ask_again: None });
         }
+    }
+
+    /// Drops the trials whose folds have been replaced, and notes which are committed.
+    fn review_trials(&mut self, folds: &Group, committed: FoldNumber) {
+        let ruled = self.head().fold;
+        while let Some(last) = self.trials.back().filter(|last| !last.is_committed)
+            && let fold = ruled + self.trials.len() as u64
+            && folds.foresee(fold).is_none_or(|(term, _)| term != last.term)
+        {
+            self.trials.pop_back();
+            self.window.cut_back_to(fold.previous());
+        }
+        let decided = self.trials.iter_mut().take((committed - ruled) as usize);
+        decided.for_each(|pending| pending.is_committed = true);
     }
 
     /// Adds one ruling to the tape, if one can be had.
@@ -189,13 +219,14 @@ impl Court {
     ) -> Option<(FoldNumber, Ruling)> {
         let (ruling, record) = self.rule(disk).or_else(|| self.copy(lane))?;
         self.copies.pop_front();
+        self.window.settle(ruling.horizon);
         self.tape.extend([record], disk);
         (self.layout, self.horizon) = (ruling.layout.clone(), ruling.horizon);
         Some((self.head().fold, ruling))
     }
 
     pub(super) fn tick(&mut self, now: Instant, lane: &LaneView, effects: &mut Vec<Effect>) {
-        let can_rule = self.trials.front().is_some_and(|next| self.can_rule(&next.trial));
+        let can_rule = self.trials.front().is_some_and(|next| self.can_rule(next));
         self.is_busy = std::mem::take(&mut self.copied_this_tick) == COPIES || can_rule;
         self.ask_screens(now, lane, effects);
         let head = self.tape.head();
@@ -233,14 +264,14 @@ impl Court {
 
     /// Screens keep two windows. Waiting for the horizon to be synced means that a judge that
     /// crashes comes back less than one window behind them, so they can still answer it.
-    fn can_rule(&self, trial: &Trial) -> bool {
-        trial.unanswered().is_empty() && Index::from(trial.horizon().fold) <= self.tape.synced()
+    fn can_rule(&self, next: &Pending) -> bool {
+        next.is_ripe() && Index::from(next.trial.horizon().fold) <= self.tape.synced()
     }
 
     fn rule(&mut self, disk: &mut DiskQueue) -> Option<(Ruling, Bytes)> {
-        let next = &self.trials.front()?.trial;
+        let next = self.trials.front()?;
         if !self.can_rule(next) {
-            if next.unanswered().is_empty() {
+            if next.is_ripe() {
                 disk.hurry();
             }
             return None;
@@ -262,8 +293,9 @@ impl Court {
         self.copied_this_tick += 1;
         let ruling: Ruling = records::read(&record);
         let fold = self.head().fold.next();
-        if self.trials.pop_front().is_none() {
-            self.window.advance(fold, &layout, ruling.horizon);
+        if self.trials.pop_front().is_none_or(|pending| !pending.is_committed) {
+            self.trials.clear();
+            self.window.extend(fold, &layout);
         }
         self.take_in(fold, &ruling);
         Some((ruling, record))
@@ -319,6 +351,7 @@ impl Court {
         };
         Ask {
             fold: self.head().fold + at as u64 + 1,
+            term: self.trials[at].term,
             runs: self.trials.range(..=at).map(runs_in).collect(),
             probes: self.trials[at].trial.probes(stripe).to_vec(),
         }

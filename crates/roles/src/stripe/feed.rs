@@ -8,15 +8,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use meridian_model::{
-    Buckets, Cluster, Entry, FoldNumber, Index, Instant, Peer, StoreKind, Write, codec,
-};
+use meridian_model::{Buckets, Cluster, FoldNumber, Index, Instant, Peer, StoreKind};
 use meridian_protocol::disk::TapeId;
-use meridian_protocol::records::{self, FeedBatch, Share, Update};
 use meridian_protocol::{Effect, Flow};
 use meridian_replication::{Decided, Publisher, Reel};
 
 use super::Batches;
+use super::splice::splice;
 
 /// The latest records are kept, since shards of different kinds often cover the same buckets.
 const CACHED: usize = 32;
@@ -100,31 +98,12 @@ impl FeedReel<'_> {
         if let Some((_, record)) = self.cache.iter().rfind(|(key, _)| *key == (fold, buckets)) {
             return record.clone();
         }
-        let share = records::read(&self.shares.get(fold).expect("the feed lies within the shares"));
-        let record = codec::encode(&assemble(share, self.batches, buckets));
+        let share = self.shares.get(fold).expect("the feed lies within the shares");
+        let record = splice(&share, |run| self.batches.in_run(run).collect(), buckets);
         if self.cache.len() == CACHED {
             self.cache.pop_front();
         }
         self.cache.push_back(((fold, buckets), record.clone()));
         record
     }
-}
-
-fn assemble(share: Share, batches: &Batches, buckets: Buckets) -> FeedBatch {
-    let Share { after, through, time, import, runs, mut entries, .. } = share;
-    entries.retain_mut(|entry| {
-        entry.writes.retain(|write| buckets.holds(&write.entity));
-        !entry.writes.is_empty()
-    });
-    for run in &runs {
-        let mine = batches.writes(run).filter(|(_, update)| buckets.holds(&update.entity));
-        entries.extend(mine.map(|(position, Update { stamp, entity, changes })| Entry {
-            position,
-            origin: run.origin.region,
-            id: stamp.id.public(),
-            writes: vec![Write { entity, removed: false, changes }],
-        }));
-    }
-    entries.sort_by_key(|entry| entry.position);
-    FeedBatch { after, through, time, import, entries }
 }

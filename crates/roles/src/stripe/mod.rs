@@ -6,17 +6,19 @@ mod feed;
 mod reports;
 mod restock;
 mod screening;
+mod splice;
 mod upkeep;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use meridian_log::StripeLog;
 use meridian_model::{
     BatchNumber, Cluster, FoldNumber, Index, Instant, Lane, Origin, Peer, Position, Region, Stripe,
 };
 use meridian_protocol::disk::{Recovered, SyncId, TapeId};
-use meridian_protocol::records::{self, Batch, Mark, Run, Share, Update};
+use meridian_protocol::records::{self, Mark, Run, Share};
 use meridian_protocol::status::{Status, StripeStatus};
 use meridian_protocol::timing::HEARTBEAT;
 use meridian_protocol::{
@@ -92,12 +94,10 @@ impl Batches {
         runs.iter().map(stock).max().unwrap_or(Stock::Held)
     }
 
-    /// The writes of a run that is [`Stock::Held`].
-    fn writes(&self, run: &Run) -> impl Iterator<Item = (Position, Update)> + use<'_> {
+    /// The batches of a run that is [`Stock::Held`].
+    fn in_run(&self, run: &Run) -> impl Iterator<Item = Bytes> + use<'_> {
         let (after, through) = (run.growth.from.batches.into(), run.growth.to.batches.into());
-        let batches = self.of(run.origin.region).between(after, through);
-        let updates = batches.flat_map(|batch| Batch::open(&batch).updates);
-        (run.first.0..).map(Position).zip(updates)
+        self.of(run.origin.region).between(after, through)
     }
 }
 

@@ -1,25 +1,30 @@
 //! Feeds a stripe's screen, and answers the judges' questions from it.
 //!
 //! The screen learns a fold's runs from its share, or sooner from a judge's question: a share
-//! needs the verdicts, and the verdicts need the screen.
+//! needs the verdicts, and the verdicts need the screen. What a question says is only a **guess**,
+//! because its fold may never be committed. A guess is taken back if a share or another question
+//! says otherwise, and a question is answered only from shares and from what it says itself.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use bytes::Bytes;
 use meridian_certifier::Screen;
-use meridian_model::{FoldNumber, Instant, Peer};
-use meridian_protocol::records::{Mark, Run, Share};
+use meridian_model::{FoldNumber, Instant, Peer, Position, Write};
+use meridian_protocol::records::{Batch, Mark, Run, Share};
 use meridian_protocol::{Ask, Effect, Message, Screened, SendTo};
 
 use super::{Batches, Stock};
 
 /// Questions that wait for batches. A judge asks again, so the rest can be dropped.
-const PARKED: usize = 64;
+const PARKED: usize = 192;
 const PARKED_FOR: Duration = Duration::from_millis(500);
 
 pub(super) struct Screening {
     /// `None` until a share says at which position the screen starts.
     screen: Option<Screen>,
+    /// The runs of the screen's last folds, whose shares have yet to come.
+    guesses: VecDeque<Vec<Run>>,
     /// The horizon of each fold in the window.
     horizons: VecDeque<(FoldNumber, Mark)>,
     keeps_after: FoldNumber,
@@ -29,7 +34,8 @@ pub(super) struct Screening {
 impl Screening {
     pub(super) fn after(fold: FoldNumber) -> Self {
         let screen = (fold == FoldNumber::ZERO).then(Screen::default);
-        Self { screen, horizons: VecDeque::new(), keeps_after: fold, parked: BTreeMap::new() }
+        let (guesses, horizons, parked) = Default::default();
+        Self { screen, guesses, horizons, keeps_after: fold, parked }
     }
 
     /// The screen must be able to rebuild itself from the shares after this one.
@@ -38,7 +44,10 @@ impl Screening {
     }
 
     pub(super) fn skip_to(&mut self, fold: FoldNumber) {
-        self.screen.take_if(|screen| screen.fold() < fold);
+        let guessed = self.guesses.len() as u64;
+        if self.screen.take_if(|screen| screen.fold() < fold + guessed).is_some() {
+            self.guesses.clear();
+        }
     }
 
     pub(super) fn on_ask(&mut self, now: Instant, from: Peer, ask: Ask) {
@@ -50,8 +59,11 @@ impl Screening {
 
     pub(super) fn on_share(&mut self, fold: FoldNumber, share: &Share, batches: &Batches) {
         let screen = self.screen.get_or_insert_with(|| Screen::after(fold.previous(), share.after));
-        if screen.fold() < fold && !take_in(screen, &share.runs, batches) {
-            *screen = Screen::after(fold, share.through);
+        if self.guesses.pop_front_if(|guess| *guess == share.runs).is_none() {
+            take_back(screen, &mut self.guesses, 0);
+            if !take_in(screen, &share.runs, batches) {
+                *screen = Screen::after(fold, share.through);
+            }
         }
         // It keeps a second window, for judges that have come back from a crash a little behind.
         self.horizons.push_back((fold, share.horizon));
@@ -66,24 +78,53 @@ impl Screening {
     pub(super) fn answer(&mut self, now: Instant, batches: &Batches, effects: &mut Vec<Effect>) {
         let Some(screen) = &mut self.screen else { return };
         self.parked.retain(|(fold, judge), (ask, asked_at)| {
-            let missing = (*fold - screen.fold()) as usize;
-            let news = ask.runs.len().checked_sub(missing).map_or(&[][..], |at| &ask.runs[at..]);
-            let _ = news.iter().all(|runs| take_in(screen, runs, batches));
-            if screen.fold() < *fold {
+            if !guess_through(screen, &mut self.guesses, ask, batches) {
                 return now - *asked_at < PARKED_FOR;
             }
-            let findings = screen.answer(&ask.probes);
-            effects.send(*judge, Message::Screened(Screened { fold: *fold, findings }));
+            let (fold, term, findings) = (*fold, ask.term, screen.answer(&ask.probes));
+            effects.send(*judge, Message::Screened(Screened { fold, term, findings }));
             false
         });
     }
+}
+
+/// Brings the screen through the fold in question, as the question has it. Returns whether it could.
+fn guess_through(
+    screen: &mut Screen,
+    guesses: &mut VecDeque<Vec<Run>>,
+    ask: &Ask,
+    batches: &Batches,
+) -> bool {
+    let unshared = (ask.fold + guesses.len() as u64 - screen.fold()) as usize;
+    let Some(shared) = ask.runs.len().checked_sub(unshared) else { return false };
+    ask.runs[shared..].iter().enumerate().all(|(at, runs)| {
+        if guesses.get(at) == Some(runs) {
+            return true;
+        }
+        take_back(screen, guesses, at);
+        // A fold that has lost to a shared one may put its writes anywhere.
+        let fits = runs.first().is_none_or(|run| screen.is_before(run.first));
+        let is_taken = fits && take_in(screen, runs, batches);
+        guesses.extend(is_taken.then(|| runs.clone()));
+        is_taken
+    })
+}
+
+/// Of all the guesses but the first `kept`.
+fn take_back(screen: &mut Screen, guesses: &mut VecDeque<Vec<Run>>, kept: usize) {
+    guesses.drain(kept..).rev().for_each(|runs| screen.retreat(runs.first().map(|run| run.first)));
 }
 
 /// Moves the screen over its next fold, if that fold's batches are held.
 fn take_in(screen: &mut Screen, runs: &[Run], batches: &Batches) -> bool {
     let is_held = batches.stock(runs) == Stock::Held;
     if is_held {
-        screen.advance(runs.iter().flat_map(|run| batches.writes(run)));
+        let writes = |batch: Bytes| -> Vec<Write> {
+            Batch::open(&batch).1.iter().map(|update| update.write(&batch)).collect()
+        };
+        let placed =
+            |run: &Run| (run.first.0..).map(Position).zip(batches.in_run(run).flat_map(writes));
+        screen.advance(runs.iter().flat_map(placed));
     }
     is_held
 }

@@ -1,0 +1,155 @@
+//! Makes a record of the feed out of a share and its batches.
+//!
+//! Every write passes through here once for each store, so its bytes go straight from one encoding
+//! into the other. The test has the obvious way, which decodes both.
+
+use bytes::Bytes;
+use meridian_model::codec::{self, Raw};
+use meridian_model::{Bucket, Buckets, LogTime, Position, Region, RequestId};
+use meridian_protocol::records::{Batch, LoggedUpdate, Mark, Run};
+use serde::{Deserialize, Serialize};
+
+/// What the start of a record takes at most, besides its import; and each piece, besides its strings.
+const FRAMING_BYTES: usize = 40;
+
+/// A `Share`, where it lies.
+#[derive(Deserialize)]
+struct RawShare<'a> {
+    after: Position,
+    through: Position,
+    time: LogTime,
+    _horizon: Mark,
+    runs: Vec<Run>,
+    #[serde(borrow)]
+    entries: Vec<(Heading<'a>, Vec<RawWrite<'a>>)>,
+    import: Option<&'a str>,
+}
+
+/// An `Entry`, but for its writes.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Heading<'a> {
+    position: Position,
+    origin: Region,
+    #[serde(borrow)]
+    id: Option<(Raw<'a>, u64)>,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct RawWrite<'a> {
+    #[serde(borrow)]
+    entity: Raw<'a>,
+    removed: bool,
+    changes: Raw<'a>,
+}
+
+type Piece<'a> = (Heading<'a>, RawWrite<'a>);
+
+/// The encoding of the `FeedBatch` for a shard that has `buckets`.
+pub(super) fn splice(
+    share: &[u8],
+    batches: impl Fn(&Run) -> Vec<Bytes>,
+    buckets: Buckets,
+) -> Bytes {
+    let RawShare { after, through, time, runs, entries, import, .. } =
+        codec::decode(share).expect("a tape holds records of one type");
+    let batches: Vec<Vec<Bytes>> = runs.iter().map(batches).collect();
+    let is_mine = |(_, write): &Piece<'_>| {
+        buckets == Buckets::ALL || buckets.contains(Bucket::of_bytes(write.entity.0))
+    };
+    let mut pieces = Vec::with_capacity(runs.iter().map(|run| run.growth.writes() as usize).sum());
+    for (run, batches) in runs.iter().zip(&batches) {
+        let updates = batches.iter().flat_map(|batch| Batch::open(batch).1);
+        let piece = |(position, update)| plain(Position(position), run.origin.region, update);
+        pieces.extend((run.first.0..).zip(updates).map(piece).filter(is_mine));
+    }
+    for (heading, writes) in entries {
+        pieces.extend(writes.into_iter().map(|write| (heading, write)).filter(is_mine));
+    }
+    pieces.sort_by_key(|(heading, _)| heading.position);
+
+    let entries = pieces.chunk_by(|a, b| a.0.position == b.0.position);
+    let mut record = Vec::with_capacity(FRAMING_BYTES + pieces.iter().map(size).sum::<usize>());
+    codec::encode_into(&(after, through, time, import, entries.clone().count()), &mut record);
+    for entry in entries {
+        codec::encode_into(&(entry[0].0, entry.len()), &mut record);
+        entry.iter().for_each(|(_, write)| codec::encode_into(write, &mut record));
+    }
+    record.into()
+}
+
+fn plain(position: Position, origin: Region, update: LoggedUpdate<'_>) -> Piece<'_> {
+    let LoggedUpdate { id: id @ (Raw(client), _), entity, changes, .. } = update;
+    let is_public = client.first() != Some(&(RequestId::GATEWAY_PREFIX as u8));
+    let heading = Heading { position, origin, id: is_public.then_some(id) };
+    (heading, RawWrite { entity, removed: false, changes })
+}
+
+fn size((heading, write): &Piece<'_>) -> usize {
+    let client = heading.id.map_or(0, |(Raw(client), _)| client.len());
+    FRAMING_BYTES + client + write.entity.0.len() + write.changes.0.len()
+}
+
+#[cfg(test)]
+mod tests {
+    use meridian_model::api::Stamp;
+    use meridian_model::{Entry, Origin, Stripe, ValueRef, Write};
+    use meridian_protocol::records::{FeedBatch, Growth, Share, Update};
+
+    use super::*;
+
+    #[test]
+    fn it_gives_what_decoding_and_encoding_would() {
+        let write = |n: u64| Write {
+            entity: format!("entity/{n}").into(),
+            removed: n > 100,
+            changes: [("a", Some(ValueRef::Integer(n as i64)))].into_iter().collect(),
+        };
+        let id = |n: u64| RequestId {
+            client: ["depot", "\0made up"][n as usize % 2].into(),
+            sequence: n,
+        };
+        let origin = Origin::first(Region(2));
+        let entry = |n, writes| Entry {
+            position: Position(n),
+            origin: origin.region,
+            id: id(n).public(),
+            writes,
+        };
+        let batch = |first: u64| {
+            let update = |n| {
+                let Write { entity, changes, .. } = write(n);
+                Update { stamp: Stamp { id: id(n), settled_below: 3 }, entity, changes }
+            };
+            codec::encode(&Batch {
+                time: LogTime::ZERO,
+                updates: (first..first + 5).map(update).collect(),
+            })
+        };
+        let growth = Growth { stripe: Stripe(0), from: Default::default(), to: Default::default() };
+        let share = Share {
+            after: Position(9),
+            through: Position(31),
+            runs: [10, 21].map(|first| Run { origin, growth, first: Position(first) }).into(),
+            entries: [20, 31].map(|n| entry(n, (n * 10..n * 10 + 6).map(write).collect())).into(),
+            import: Some("recipe".into()),
+            ..Share::default()
+        };
+        for buckets in [Buckets::ALL, Buckets::part(0, 2), Buckets::part(5, 9)] {
+            let plain = (10..20).chain(21..31).map(|n| entry(n, vec![write(n)]));
+            let mut entries: Vec<Entry> = plain.chain(share.entries.clone()).collect();
+            entries
+                .iter_mut()
+                .for_each(|it| it.writes.retain(|write| buckets.holds(&write.entity)));
+            entries.retain(|entry| !entry.writes.is_empty());
+            entries.sort_by_key(|entry| entry.position);
+            let Share { after, through, time, import, .. } = share.clone();
+            let batches =
+                |run: &Run| vec![batch(run.first.0), Bytes::new(), batch(run.first.0 + 5)];
+            let spliced = splice(&codec::encode(&share), batches, buckets);
+            assert_eq!(
+                spliced,
+                codec::encode(&FeedBatch { after, through, time, import, entries })
+            );
+        }
+    }
+}
