@@ -16,8 +16,12 @@ use tokio::runtime::{Builder, Handle, Runtime};
 use crate::failure::spawn_thread;
 use crate::pace::Pace;
 
-/// A verdict crosses a dozen seats, and waits half a round at each that is busy.
-const ROUND: Duration = Duration::from_millis(1);
+/// A verdict waits half a round at each busy seat that it crosses: seven times at a hub, four at a
+/// front, and once at a key-value store. It waits for no stripe.
+const HUB_ROUND: Duration = Duration::from_micros(250);
+const FRONT_ROUND: Duration = Duration::from_millis(1);
+const KV_ROUND: Duration = Duration::from_millis(1);
+const STRIPE_ROUND: Duration = Duration::from_millis(1);
 const BACK_ROUND: Duration = Duration::from_millis(5);
 /// A node has a thread for client connections for every so many cores.
 const CORES_PER_FRONT: usize = 4;
@@ -62,7 +66,14 @@ impl Seat {
     }
 
     pub(crate) fn runtime(self) -> io::Result<Runtime> {
-        Pace::new(if self == Self::Back { BACK_ROUND } else { ROUND }).runtime()
+        let round = match self {
+            Self::Front(_) => FRONT_ROUND,
+            Self::Hub => HUB_ROUND,
+            Self::Stripes(_) => STRIPE_ROUND,
+            Self::Kv(_) => KV_ROUND,
+            Self::Back => BACK_ROUND,
+        };
+        Pace::new(round).runtime()
     }
 
     fn name(self) -> String {
