@@ -11,8 +11,16 @@ use super::item::{Label, Place};
 pub(super) struct Catalog {
     pub(super) tapes: BTreeMap<TapeId, Places>,
     pub(super) notes: BTreeMap<(TapeId, Note), Place>,
-    /// Of every file that is still needed.
-    pub(super) salts: BTreeMap<u64, u32>,
+    /// Those that are still needed.
+    pub(super) files: BTreeMap<u64, Extent>,
+}
+
+/// Where a file's writes lie, after its start, and how they are salted.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Extent {
+    pub(super) salt: u32,
+    pub(super) start: u32,
+    pub(super) end: u32,
 }
 
 /// Of one tape's records.
@@ -26,13 +34,21 @@ impl Catalog {
     /// Takes in an item of a write that is durable.
     pub(super) fn enter(&mut self, label: &Label, place: Place) {
         match *label {
-            Label::Start { salt, .. } => drop(self.salts.insert(place.file, salt)),
+            Label::Start { salt, .. } => {
+                self.files
+                    .insert(place.file, Extent { salt, start: place.end(), end: place.end() });
+            }
             Label::Record { tape, index, .. } => {
                 self.tapes.entry(tape).or_default().replace_from(index, place);
             }
             Label::Trim { tape, through } => self.tapes.entry(tape).or_default().trim(through),
             Label::Note { tape, note } => drop(self.notes.insert((tape, note), place)),
-            Label::Commit { oldest, .. } => self.salts.retain(|file, _| *file >= oldest),
+            Label::Commit { oldest, .. } => {
+                while self.files.first_key_value().is_some_and(|(file, _)| *file < oldest) {
+                    self.files.pop_first();
+                }
+                self.files.entry(place.file).or_default().end = place.end();
+            }
         }
     }
 
@@ -43,12 +59,8 @@ impl Catalog {
 }
 
 impl Places {
-    pub(super) fn first(&self) -> Option<Index> {
-        (!self.places.is_empty()).then_some(self.first)
-    }
-
     pub(super) fn last(&self) -> Option<Index> {
-        self.first().map(|first| (first + self.places.len() as u64).previous())
+        (!self.places.is_empty()).then(|| (self.first + self.places.len() as u64).previous())
     }
 
     /// Of the record at `index` and all those after it, if it is held.

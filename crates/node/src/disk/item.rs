@@ -87,10 +87,14 @@ impl<'a> Item<'a> {
         length
     }
 
+    /// What the item at the start of `bytes` claims.
+    pub(super) fn length(bytes: &[u8]) -> Option<u32> {
+        Some(u32::from_le_bytes(*bytes.get(4..)?.first_chunk()?))
+    }
+
     /// The sound item at the start of `bytes`, which were read from `offset`.
     pub(super) fn read(bytes: &'a [u8], (salt, offset): (u32, u32)) -> Option<Self> {
-        let (stated, rest) = bytes.split_first_chunk()?;
-        let length = u32::from_le_bytes(*rest.first_chunk()?);
+        let (stated, length) = (bytes.first_chunk()?, Self::length(bytes)?);
         let body = bytes.get(HEADER_BYTES..length as usize)?;
         if checksum(salt, offset, &bytes[4..length as usize]) != u32::from_le_bytes(*stated) {
             return None;

@@ -12,7 +12,6 @@ mod tapes;
 mod tests;
 mod writer;
 
-use std::collections::BTreeMap;
 use std::path::Path;
 use std::sync::Arc;
 use std::thread::JoinHandle;
@@ -65,8 +64,8 @@ impl Disk {
     }
 
     pub(crate) fn scrubber(&self, inbox: &Arc<Inbox>) -> Scrubber {
-        let (tapes, mut firsts) = (Arc::clone(&self.tapes), BTreeMap::new());
-        Scrubber::start(inbox, move |pace| tapes.scrub(&mut firsts, pace))
+        let (tapes, mut oldest) = (Arc::clone(&self.tapes), 0);
+        Scrubber::start(inbox, move |pace| tapes.scrub(&mut oldest, pace))
     }
 
     /// Blocks until nothing more will be written or reported.

@@ -101,10 +101,14 @@ fn contents(file: u64, bytes: &[u8]) -> Result<Option<Contents>, Failure> {
         next = Item::read(&bytes[offset as usize..], (salt, offset));
     }
     if has_later_commit(bytes, salt, contents.end) {
-        return Err(damaged(file, &format!("has a flaw at byte {offset}")));
+        return Err(flawed(file, offset));
     }
     contents.items.truncate(whole);
     Ok((whole > 0).then_some(contents))
+}
+
+pub(super) fn flawed(file: u64, offset: u32) -> Failure {
+    damaged(file, &format!("has a flaw at byte {offset}"))
 }
 
 pub(super) fn damaged(file: u64, how: &str) -> Failure {

@@ -13,9 +13,9 @@ use meridian_model::Index;
 use meridian_protocol::disk::{Record, RecoveredTape, Shelf, TapeId};
 use meridian_stores::Pace;
 
-use super::catalog::Catalog;
+use super::catalog::{Catalog, Extent};
 use super::item::{Item, Label, Place};
-use super::recovery::{Recovery, damaged, path_of, recover};
+use super::recovery::{Recovery, damaged, flawed, path_of, recover};
 use super::writer::Writer;
 use crate::failure::Failure;
 use crate::space::Space;
@@ -23,7 +23,7 @@ use crate::space::Space;
 /// A tape's records lie among those of the others. One read spans at most this many times the
 /// bytes that it is for.
 const SPARSENESS: usize = 4;
-const SCRUBBED_BYTES: usize = 64 << 10;
+const SCRUBBED_BYTES: u32 = 256 << 10;
 
 pub(super) struct Tapes {
     pub(super) dir: PathBuf,
@@ -77,33 +77,41 @@ impl Tapes {
         Ok(self.fetch(&places)?.into_iter().map(record).collect())
     }
 
-    /// Reads back the tapes that have not been trimmed since the last scrub, which left their first
-    /// indexes in `firsts`. The records of any other will be gone before they could matter.
-    pub(super) fn scrub(
-        &self,
-        firsts: &mut BTreeMap<TapeId, Index>,
-        pace: Pace<'_>,
-    ) -> Result<(), Failure> {
-        let tapes: Vec<_> = self.catalog().tapes.keys().copied().collect();
-        for tape in tapes {
-            let span = self.catalog().tapes.get(&tape).and_then(|it| it.first().zip(it.last()));
-            let Some((mut next, last)) = span else { continue };
-            if firsts.insert(tape, next) != Some(next) {
-                continue;
-            }
-            while let places @ [first, ..] = &self.places(tape, next..=last, SCRUBBED_BYTES)[..] {
-                // Its file may have been put to another use since it was looked up.
-                let is_live = || self.catalog().salts.contains_key(&first.file);
-                if let Some(failure) = self.fetch(places).err().filter(|_| is_live()) {
-                    return Err(failure);
-                }
-                next += places.len() as u64;
-                if !pace((places[places.len() - 1].end() - first.offset) as usize) {
+    /// Reads back every file, unless the `oldest` has gone since the last scrub. The others would
+    /// then be gone too before they could matter.
+    pub(super) fn scrub(&self, oldest: &mut u64, pace: Pace<'_>) -> Result<(), Failure> {
+        let files = self.catalog().files.clone();
+        let first = files.keys().next().copied().unwrap_or_default();
+        if std::mem::replace(oldest, first) != first {
+            return Ok(());
+        }
+        for (file, Extent { salt, start: mut offset, end }) in files {
+            while offset < end {
+                let checked = self.check(Place { file, offset, length: end - offset }, salt);
+                // It may have been put to another use meanwhile.
+                if !self.catalog().files.contains_key(&file)
+                    || !pace(*checked.as_ref().unwrap_or(&0) as usize)
+                {
                     return Ok(());
                 }
+                offset += checked?;
             }
         }
         Ok(())
+    }
+
+    /// Checks some of the items at the start of `span`, and gives their length.
+    fn check(&self, span: Place, salt: u32) -> Result<u32, Failure> {
+        let Place { file, offset, .. } = span;
+        let mut bytes = self.bytes(Place { length: span.length.min(SCRUBBED_BYTES), ..span })?;
+        if let Some(length) = Item::length(&bytes).filter(|length| *length > SCRUBBED_BYTES) {
+            bytes = self.bytes(Place { length: span.length.min(length), ..span })?;
+        }
+        let mut checked = 0;
+        while let Some(item) = Item::read(&bytes[checked as usize..], (salt, offset + checked)) {
+            checked += item.length;
+        }
+        if checked == 0 { Err(flawed(file, offset)) } else { Ok(checked) }
     }
 
     /// Of the first record in `range`, and of those after it that are worth taking in one read.
@@ -124,25 +132,28 @@ impl Tapes {
     /// The places are in one file, in order.
     fn fetch(&self, places: &[Place]) -> Result<Vec<(Label, Bytes)>, Failure> {
         let (Place { file, offset: start, .. }, last) = (places[0], places[places.len() - 1]);
-        let salt = self.catalog().salts.get(&file).copied().unwrap_or_default();
-        let mut bytes = vec![0; (last.end() - start) as usize];
+        let salt = self.catalog().files.get(&file).map_or(0, |extent| extent.salt);
+        let bytes = self.bytes(Place { file, offset: start, length: last.end() - start })?;
+        let open = |&Place { offset, .. }: &Place| {
+            let item = Item::read(&bytes[(offset - start) as usize..], (salt, offset));
+            let Item { label, payload, .. } = item.ok_or_else(|| flawed(file, offset))?;
+            Ok((label, Bytes::copy_from_slice(payload)))
+        };
+        places.iter().map(open).collect()
+    }
+
+    fn bytes(&self, Place { file, offset, length }: Place) -> Result<Vec<u8>, Failure> {
+        let mut bytes = vec![0; length as usize];
         let read = File::open(path_of(&self.dir, file)).and_then(|file| {
             // The kernel's own guess is megabytes, and every sync would queue behind them.
             #[cfg(target_os = "linux")]
             let _ = rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::Random);
-            file.read_exact_at(&mut bytes, start.into())
+            file.read_exact_at(&mut bytes, offset.into())
         });
-        read.map_err(|error| match error.kind() {
+        read.map(|()| bytes).map_err(|error| match error.kind() {
             ErrorKind::NotFound | ErrorKind::UnexpectedEof => damaged(file, "is short or missing"),
             _ => error.into(),
-        })?;
-        let open = |Place { offset, .. }: &Place| {
-            let item = Item::read(&bytes[(offset - start) as usize..], (salt, *offset));
-            let item =
-                item.ok_or_else(|| damaged(file, &format!("has a flaw at byte {offset}")))?;
-            Ok((item.label, Bytes::copy_from_slice(item.payload)))
-        };
-        places.iter().map(open).collect()
+        })
     }
 }
 

@@ -1,3 +1,4 @@
+use std::collections::BTreeMap;
 use std::fs;
 use std::path::PathBuf;
 
@@ -222,6 +223,23 @@ fn a_shortened_or_missing_older_file_is_damage() {
     drop(open(dir.path()));
     fs::remove_file(&log_files(dir.path())[1]).unwrap();
     assert!(matches!(Tapes::open(dir.path(), &space()), Err(Failure::Damaged(_))));
+}
+
+#[test]
+fn a_scrub_finds_a_flipped_bit_anywhere_in_a_log_that_is_not_being_trimmed() {
+    let dir = tempfile::tempdir().unwrap();
+    let (tapes, mut writer) = open(dir.path());
+    for (index, bytes) in (1..).zip([100_000, 200_000, 700_000, 9]) {
+        writer.stage(append(TapeId::Folds, index, 1, 1, bytes));
+        writer.commit().unwrap();
+    }
+    let (path, scrub) = (&log_files(dir.path())[0], || tapes.scrub(&mut 1, &mut |_| true));
+    let sound = fs::read(path).unwrap();
+    scrub().unwrap();
+    for at in (50..1_000_120).step_by(50_003) {
+        fs::write(path, [&sound[..at], &[!sound[at]], &sound[at + 1..]].concat()).unwrap();
+        assert!(matches!(scrub(), Err(Failure::Damaged(_))), "at {at}");
+    }
 }
 
 /// A disk with one record of `fill`, once that is synced.

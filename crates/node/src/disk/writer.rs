@@ -71,7 +71,7 @@ impl Writer {
         let files = spares.into_iter().map(|file| (file, now)).collect();
         let mut spares = Spares { files, freed_at: now };
         let current = Current::start(newest + 1, &tapes, &space, &mut spares)?;
-        let oldest = tapes.catalog().salts.keys().next().copied().unwrap_or(current.number);
+        let oldest = tapes.catalog().files.keys().next().copied().unwrap_or(current.number);
         let (staged, items) = Default::default();
         let mut writer = Self { tapes, space, current, staged, items, oldest, spares };
         writer.stage_start(end);
