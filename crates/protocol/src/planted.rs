@@ -35,6 +35,8 @@ pub enum Bug {
     CloseUnabandoned,
     /// A group of old disks elects a leader, though other regions have more of its log.
     IgnoreCopies,
+    /// A screen keeps what it guessed from a fold that was never committed.
+    KeepWrongGuess,
 }
 
 #[cfg(feature = "planted-bugs")]

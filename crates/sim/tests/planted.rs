@@ -45,6 +45,11 @@ fn a_rejected_write_counted_as_a_conflict() {
 }
 
 #[test]
+fn a_guess_from_a_fold_that_was_replaced() {
+    assert_caught(Bug::KeepWrongGuess, "a serial scan");
+}
+
+#[test]
 fn a_batch_applied_twice() {
     assert_caught(Bug::ApplyTwice, "wrong history");
 }

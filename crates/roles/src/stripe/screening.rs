@@ -11,6 +11,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use meridian_certifier::Screen;
 use meridian_model::{FoldNumber, Instant, Peer, Position, Write};
+use meridian_protocol::planted::Bug;
 use meridian_protocol::records::{Batch, Mark, Run, Share};
 use meridian_protocol::{Ask, Effect, Message, Screened, SendTo};
 
@@ -59,7 +60,7 @@ impl Screening {
 
     pub(super) fn on_share(&mut self, fold: FoldNumber, share: &Share, batches: &Batches) {
         let screen = self.screen.get_or_insert_with(|| Screen::after(fold.previous(), share.after));
-        if self.guesses.pop_front_if(|guess| *guess == share.runs).is_none() {
+        if self.guesses.pop_front_if(|guess| is_right(guess, &share.runs)).is_none() {
             take_back(screen, &mut self.guesses, 0);
             if !take_in(screen, &share.runs, batches) {
                 *screen = Screen::after(fold, share.through);
@@ -98,7 +99,7 @@ fn guess_through(
     let unshared = (ask.fold + guesses.len() as u64 - screen.fold()) as usize;
     let Some(shared) = ask.runs.len().checked_sub(unshared) else { return false };
     ask.runs[shared..].iter().enumerate().all(|(at, runs)| {
-        if guesses.get(at) == Some(runs) {
+        if guesses.get(at).is_some_and(|guess| is_right(guess, runs)) {
             return true;
         }
         take_back(screen, guesses, at);
@@ -108,6 +109,10 @@ fn guess_through(
         guesses.extend(is_taken.then(|| runs.clone()));
         is_taken
     })
+}
+
+fn is_right(guess: &[Run], runs: &[Run]) -> bool {
+    guess == runs || Bug::KeepWrongGuess.is_planted()
 }
 
 /// Of all the guesses but the first `kept`.
