@@ -142,9 +142,13 @@ impl Gateway {
 
     /// The gateway hears of a position a few hops before the key-value store has it. A caller whose
     /// bookmark says what it must see is given what the store has already, if that is recent. One
-    /// with no bookmark may be looking for its own write, and is given the very latest.
+    /// with no bookmark may be looking for its own write, and is given the very latest; so is one that
+    /// reads something hot, for which a few milliseconds are likely to make it stale.
     fn without_waiting(&self, now: Instant, task: &Task, parts: &Parts) -> Option<Position> {
         let least = match &task.call {
+            Call::Read { entities, .. } if entities.iter().any(|it| self.turns.is_hot(&it.0)) => {
+                return None;
+            }
             Call::Read { at: At::Recent, .. } if task.bookmark.position > Position::ZERO => None,
             Call::Transact { transaction, .. } => {
                 transaction.reads.iter().map(|it| it.position).max()

@@ -70,6 +70,10 @@ impl Turns {
         }
     }
 
+    pub(crate) fn is_hot(&self, entity: &Key) -> bool {
+        self.hot.get(entity).is_some()
+    }
+
     pub(crate) fn expect(&mut self, ticket: Ticket, task: TaskId) {
         self.expecting.insert(ticket, task);
     }
