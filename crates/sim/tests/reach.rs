@@ -6,7 +6,8 @@ use meridian_sim::{Detail, WIDE, sweep};
 
 #[test]
 fn a_short_sweep_passes_and_reaches_every_kind_of_recovery() {
-    let sweep = sweep(0..96, available_parallelism().unwrap(), Detail::Quiet);
+    // The rarest path is taken by one seed in thirty, and any change to a role deals them anew.
+    let sweep = sweep(0..320, available_parallelism().unwrap(), Detail::Quiet);
     assert_eq!(sweep.failures, []);
     for path in [
         "answer: import",
