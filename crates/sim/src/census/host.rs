@@ -226,6 +226,7 @@ impl Host {
         let mut links = BTreeSet::new();
         for effect in effects {
             match effect {
+                Effect::Took(..) => {}
                 Effect::Send { to, message } => self.send(pid, to, message, &mut links),
                 Effect::Write { changes, sync } => {
                     let disk = &mut self.seats[pid].disk;
