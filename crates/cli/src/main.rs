@@ -21,6 +21,9 @@ use crate::context::Context;
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
+/// Freed memory is kept this long. On a virtual machine a fresh page costs more than most calls.
+const MEMORY_KEPT_MS: std::ffi::c_long = 30_000;
+
 /// Write an entity once, and read it back consistently from four stores in three regions.
 #[derive(Parser)]
 #[command(name = "meridian", version)]
@@ -56,6 +59,7 @@ enum Command {
 }
 
 fn main() -> ExitCode {
+    mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, MEMORY_KEPT_MS);
     let Cli { context, command } = Cli::parse();
     let result = match command {
         Command::Demo(args) => context::block_on(demo::run(&context, args)),
