@@ -1,11 +1,13 @@
 //! Tests a transaction's conditions and resolves its writes, given the values that it needs.
 
+use std::borrow::Cow;
 use std::cmp::Ordering;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
+use bytes::Bytes;
 use meridian_model::{
-    Condition, Decline, Edit, Field, Intent, Key, Name, Target, Test, Transaction, Value, Write,
-    limits,
+    Changes, Condition, Decline, Edit, Field, Intent, Key, Name, Target, Test, Transaction, Value,
+    Write, codec, limits,
 };
 
 /// The value of each of [`Transaction::inputs`] just before the transaction's position.
@@ -26,10 +28,17 @@ impl From<Decline> for Obstacle {
     }
 }
 
-#[derive(Default)]
-struct Draft<'a> {
-    removed: bool,
-    changes: BTreeMap<&'a Name, Option<Value>>,
+/// What one intent does to its entity, or to one attribute of it.
+struct Step<'a> {
+    entity: &'a Key,
+    removes: bool,
+    change: Option<(&'a Name, Option<Cow<'a, Value>>)>,
+}
+
+impl<'a> Step<'a> {
+    fn name(&self) -> Option<&'a Name> {
+        self.change.as_ref().map(|(name, _)| *name)
+    }
 }
 
 impl Inputs<'_> {
@@ -43,19 +52,15 @@ impl Inputs<'_> {
                 return Err(Decline::Condition { index, found: self.found_for(condition) }.into());
             }
         }
-        let mut drafts = BTreeMap::new();
+        let mut steps = Vec::with_capacity(2 * transaction.writes.len());
         let mut bytes = 0;
         for intent in &transaction.writes {
-            bytes += self.draft(intent, &mut drafts)?;
+            bytes += self.resolve(intent, &mut steps)?;
             if bytes > limits::REQUEST_BYTES {
                 return Err(Obstacle::TooLarge);
             }
         }
-        let write = |(entity, Draft { removed, changes })| {
-            let changes = changes.iter().map(|(name, new)| (name, new.as_ref().map(Value::as_ref)));
-            Write { entity, removed, changes: changes.collect() }
-        };
-        Ok(drafts.into_iter().map(write).collect())
+        Ok(pack(steps, bytes))
     }
 
     fn value(&self, field: &Field) -> Option<&Value> {
@@ -105,32 +110,31 @@ impl Inputs<'_> {
         found
     }
 
-    /// Adds one write to the drafts, and returns its size.
-    fn draft<'t>(
-        &self,
+    /// Adds the steps of one intent, and returns their size.
+    fn resolve<'t>(
+        &'t self,
         intent: &'t Intent,
-        drafts: &mut BTreeMap<Key, Draft<'t>>,
+        steps: &mut Vec<Step<'t>>,
     ) -> Result<usize, Obstacle> {
         let Some(entity) = self.target(&intent.target)? else { return Ok(0) };
         let mut bytes = entity.len();
-        let draft = drafts.entry(entity.clone()).or_default();
-        if intent.remove {
-            *draft = Draft { removed: true, changes: BTreeMap::new() };
+        if intent.remove || intent.edits.is_empty() {
+            steps.push(Step { entity, removes: intent.remove, change: None });
         }
         for (name, edit) in &intent.edits {
             let value = match edit {
-                Edit::Set(value) => Some(value.clone()),
+                Edit::Set(value) => Some(Cow::Borrowed(value)),
                 Edit::Remove => None,
-                Edit::Copy(source) => self.value(source).cloned(),
+                Edit::Copy(source) => self.value(source).map(Cow::Borrowed),
                 Edit::Add(amount) => {
-                    Some(self.add(Field::new(entity.clone(), name.clone()), amount)?)
+                    Some(Cow::Owned(self.add(Field::new(entity.clone(), name.clone()), amount)?))
                 }
             };
-            bytes += name.len() + size([&value].into_iter());
+            bytes += name.len() + value.as_deref().map_or(0, Value::size);
             if bytes > limits::REQUEST_BYTES {
                 return Err(Obstacle::TooLarge);
             }
-            draft.changes.insert(name, value);
+            steps.push(Step { entity, removes: false, change: Some((name, value)) });
         }
         Ok(bytes)
     }
@@ -163,6 +167,32 @@ impl Inputs<'_> {
         };
         sum.ok_or_else(|| Decline::Overflow { field, found: found.clone() })
     }
+}
+
+/// One write for each entity, with what its last removal and its later steps leave. Every judge does
+/// this for every transaction, so the writes share one allocation.
+fn pack(mut steps: Vec<Step<'_>>, bytes: usize) -> Vec<Write> {
+    let (mut packed, mut spans) = (Vec::with_capacity(bytes), Vec::with_capacity(steps.len()));
+    steps.sort_by_key(|step| step.entity);
+    for steps in steps.chunk_by_mut(|a, b| a.entity == b.entity) {
+        let (entity, start) = (steps[0].entity, packed.len());
+        let removal = steps.iter().rposition(|step| step.removes);
+        let steps = &mut steps[removal.unwrap_or(0)..];
+        steps.sort_by_key(Step::name);
+        for rivals in steps.chunk_by(|a, b| a.name() == b.name()) {
+            if let Some((name, value)) = &rivals[rivals.len() - 1].change {
+                codec::encode_into(&(name, value), &mut packed);
+            }
+        }
+        spans.push((entity, removal.is_some(), start..packed.len()));
+    }
+    let packed = Bytes::from(packed);
+    let write = |(entity, removed, span): (&Key, _, _)| Write {
+        entity: entity.clone(),
+        removed,
+        changes: Changes::from_logged_bytes(packed.slice(span)),
+    };
+    spans.into_iter().map(write).collect()
 }
 
 fn size<'a>(values: impl Iterator<Item = &'a Option<Value>>) -> usize {

@@ -20,8 +20,11 @@ struct Link {
     position: Position,
     write: Write,
     /// The head of its chain before it came.
-    previous: Serial,
+    previous: Pointer,
 }
+
+/// It carries the link's position, so that a search need not fetch one that is too old.
+type Pointer = (Serial, Position);
 
 /// Counts links from 1. It may name one that has been forgotten.
 type Serial = u64;
@@ -37,7 +40,7 @@ pub(crate) struct Recent {
     dropped: Serial,
     forgotten: Serial,
     last: Serial,
-    heads: Box<[Serial]>,
+    heads: Box<[Pointer]>,
     hasher: RandomState,
     bytes: usize,
 }
@@ -45,7 +48,7 @@ pub(crate) struct Recent {
 impl Default for Recent {
     fn default() -> Self {
         let (pages, hasher) = Default::default();
-        let heads = vec![0; CHAINS].into();
+        let heads = vec![Pointer::default(); CHAINS].into();
         Self { pages, dropped: 0, forgotten: 0, last: 0, heads, hasher, bytes: 0 }
     }
 }
@@ -67,7 +70,8 @@ impl Recent {
         }
         self.last += 1;
         self.bytes += write.weight();
-        let previous = std::mem::replace(&mut self.heads[self.chain_of(&write.entity)], self.last);
+        let head = &mut self.heads[self.chain_of(&write.entity)];
+        let previous = std::mem::replace(head, (self.last, position));
         self.pages.back_mut().expect("it has room").push(Link { position, write, previous });
     }
 
@@ -110,8 +114,7 @@ impl Recent {
         (after, before): (Position, Position),
         allowance: &mut Allowance,
     ) -> Result<Touches, Spent> {
-        let span = self.chain(entity).skip_while(|link| link.position >= before);
-        let span = span.take_while(|link| link.position > after);
+        let span = self.chain(entity, after).skip_while(|link| link.position >= before);
         let mut span = span.filter(|link| link.write.entity == entity).peekable();
         let mut touches = Touches::default();
         // The names that are still wanted; or, of a whole entity, those that no longer are.
@@ -147,10 +150,11 @@ impl Recent {
         Ok(touches)
     }
 
-    /// The writes to an entity and to those that share its chain, newest first.
-    fn chain(&self, entity: &str) -> impl Iterator<Item = &Link> {
-        let newest = self.link(self.heads[self.chain_of(entity)]);
-        std::iter::successors(newest, |newer| self.link(newer.previous))
+    /// The later writes to an entity and to those that share its chain, newest first.
+    fn chain(&self, entity: &str, after: Position) -> impl Iterator<Item = &Link> {
+        let follow = move |(serial, position)| self.link((position > after).then_some(serial)?);
+        let newest = follow(self.heads[self.chain_of(entity)]);
+        std::iter::successors(newest, move |newer| follow(newer.previous))
     }
 
     fn chain_of(&self, entity: &str) -> usize {

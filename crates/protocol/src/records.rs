@@ -263,6 +263,15 @@ pub struct Share {
     pub import: Option<String>,
 }
 
+impl Share {
+    /// The same as [`read`], without the entries or the import, which only a feed needs.
+    pub fn outline(data: &[u8]) -> Self {
+        let (after, through, time, horizon, runs) =
+            codec::decode_prefix(data).expect("a tape holds records of one type");
+        Self { after, through, time, horizon, runs, ..Self::default() }
+    }
+}
+
 /// Everything that was committed to one shard in one fold, in position order. It may be nothing.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FeedBatch {

@@ -5,9 +5,11 @@
 //! the promise lasts. **A table with no room refuses new requests, and forgets no more than that.**
 //! What happens depends on nothing but the calls made, so replicas agree.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::time::Duration;
 
+use foldhash::fast::RandomState;
+use indexmap::IndexMap;
 use meridian_model::api::Stamp;
 use meridian_model::{Key, LogTime, limits};
 use meridian_protocol::planted::Bug;
@@ -54,14 +56,15 @@ struct Session<T> {
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Sessions<T> {
-    clients: BTreeMap<Key, Session<T>>,
+    /// In the order that they came, which is the same for every replica whatever the seed.
+    clients: IndexMap<Key, Session<T>, RandomState>,
     bytes: usize,
     swept: LogTime,
 }
 
 impl<T> Default for Sessions<T> {
     fn default() -> Self {
-        Self { clients: BTreeMap::new(), bytes: 0, swept: LogTime::ZERO }
+        Self { clients: IndexMap::default(), bytes: 0, swept: LogTime::ZERO }
     }
 }
 

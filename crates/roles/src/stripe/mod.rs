@@ -18,7 +18,7 @@ use meridian_model::{
     BatchNumber, Cluster, FoldNumber, Index, Instant, Lane, Origin, Peer, Position, Region, Stripe,
 };
 use meridian_protocol::disk::{Recovered, SyncId, TapeId};
-use meridian_protocol::records::{self, Mark, Run, Share};
+use meridian_protocol::records::{Mark, Run, Share};
 use meridian_protocol::status::{Status, StripeStatus};
 use meridian_protocol::timing::HEARTBEAT;
 use meridian_protocol::{
@@ -356,7 +356,8 @@ impl StripeReplica {
         while bytes < ADVANCE_BYTES {
             let fold = self.fed.fold.next();
             if self.next.is_none() {
-                self.next = self.shares.tape.decided().get(fold).map(|share| records::read(&share));
+                self.next =
+                    self.shares.tape.decided().get(fold).map(|share| Share::outline(&share));
             }
             let stock = self.next.as_ref().map(|share| self.batches.stock(&share.runs));
             let Some(share) = self.next.take_if(|_| stock < Some(Stock::Awaited)) else { break };

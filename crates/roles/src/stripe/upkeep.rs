@@ -65,7 +65,7 @@ impl Milestones {
     /// Where a restarted replica takes up its shares: two windows before the last milestone, so
     /// that its screen knows again all that it did.
     pub(super) fn restart_after(&self, shares: Decided<'_>) -> FoldNumber {
-        let horizon = |fold| Some(records::read::<Share>(&shares.get(fold)?).horizon.fold);
+        let horizon = |fold| Some(Share::outline(&shares.get(fold)?).horizon.fold);
         let start = self.passed.last().map(|last| last.fold).and_then(horizon).and_then(horizon);
         start.unwrap_or_default().max(shares.base().into())
     }
