@@ -29,6 +29,9 @@ common (as `Estrange` and `Amnesia` are), and do not pin its seed.
   that a fold names is synced in two regions. So an early ack fails at once; it need not be followed
   by a crash that happens to lose it. The oracle lays out the global log itself, runs the clients'
   own requests through a serial model, and compares every verdict, delivered or not, and every answer.
+- **The serial model is built unlike the judge.** Its first evaluator was nearly a copy, and would have
+  shared any mistake. The present one follows `docs/api.md`, and is given numbers at which integers and
+  floats part ways. It found one difference: adding -0.0 to an absent attribute gave -0.0, and not 0.
 - **It takes two things on trust, within bounds.** A judge may say `expired`, but only for a deadline
   that has passed or a read from before a horizon that is a full window old. It may say `too_old`,
   but only for an id that its client has declared settled.

@@ -155,7 +155,7 @@ impl Inputs<'_> {
 
     /// Two integers make an integer; a float on either side makes a float.
     fn add(&self, field: Field, amount: &Value) -> Result<Value, Decline> {
-        let Some(found) = self.value(&field) else { return Ok(amount.clone()) };
+        let found = self.value(&field).unwrap_or(&Value::Integer(0));
         let finite = |sum: f64| sum.is_finite().then_some(Value::Float(sum));
         let sum = match (found, amount) {
             (Value::Integer(a), Value::Integer(b)) => a.checked_add(*b).map(Value::Integer),

@@ -51,6 +51,11 @@ pub(super) fn selection(dice: &mut Dice) -> Selection {
 }
 
 fn number(dice: &mut Dice) -> Value {
+    if dice.chance(0.15) {
+        // Where integers and floats part ways.
+        let edge = dice.pick(&[(1 << 53) + 1, i64::MAX, i64::MIN]);
+        return dice.pick(&[edge.into(), (edge as f64).into(), f64::MAX.into(), (-0.0).into()]);
+    }
     let small = dice.within(0..=6) as i64 - 2;
     if dice.chance(0.85) { small.into() } else { (small as f64 / 2.0).into() }
 }
