@@ -4,13 +4,15 @@
 
 use anyhow::{Context, Result, bail};
 use futures_util::{StreamExt, TryStreamExt, stream};
+use meridian_checker::Sample;
 use meridian_freight::Kind;
 use meridian_model::api::{At, Call, Reply};
 use meridian_model::query::Filter;
-use meridian_model::{Position, Selection, limits};
+use meridian_model::{Buckets, Position, Selection, limits};
 
 use crate::caller::Caller;
 use crate::load::Notes;
+use crate::team::Team;
 use crate::workload::Plan;
 
 /// Roughly the most that one read brings back.
@@ -26,10 +28,13 @@ pub(crate) async fn position(caller: &Caller) -> Result<Position> {
     }
 }
 
-/// Every container and slot, and every shipment that was sent a write. The regions take turns.
+/// Of the sample: this machine's part of the containers and slots, and every shipment that it sent
+/// a write. Its regions take turns.
 pub(crate) async fn read_back(
     plan: &Plan,
     notes: &Notes,
+    team: &Team,
+    sample: Sample,
     callers: &[Caller],
     position: Position,
 ) -> Result<()> {
@@ -38,18 +43,26 @@ pub(crate) async fn read_back(
     let batch = (BATCH_BYTES / entity_bytes).clamp(1, limits::ENTITIES);
     let at = At::Exactly(position);
     let keys = notes.touched().map(|n| (Kind::Shipment.numbered(n).key(), Selection::All));
+    let keys = keys.filter(|(key, _)| sample.holds(key));
     let shipments = (stream::iter(keys).chunks(batch).zip(stream::iter(callers.iter().cycle())))
         .map(|(entities, caller)| caller.read_back(Call::Read { entities, at }))
         .buffer_unordered(READS_AT_ONCE)
         .err_into()
         .try_for_each(|_| async { Ok(()) });
-    let [containers, slots] = [Kind::Container, Kind::Slot].map(|kind| scan(kind, callers, at));
+    let (number, machines) = (team.crew.number(), team.crew.machines());
+    let scan_own = async |kind| {
+        for buckets in sample.ranges(machines as u16).into_iter().skip(number).step_by(machines) {
+            scan(kind, buckets, callers, at).await?;
+        }
+        anyhow::Ok(())
+    };
+    let [containers, slots] = [Kind::Container, Kind::Slot].map(&scan_own);
     tokio::try_join!(shipments, containers, slots).context("reading back the final state")?;
     Ok(())
 }
 
-async fn scan(kind: Kind, callers: &[Caller], at: At) -> Result<()> {
-    let filter = Filter { prefix: kind.prefix().into(), ..Filter::default() };
+async fn scan(kind: Kind, buckets: Buckets, callers: &[Caller], at: At) -> Result<()> {
+    let filter = Filter { prefix: kind.prefix().into(), buckets, entity: None };
     let mut after = None;
     for caller in callers.iter().cycle() {
         let call = Call::Scan { filter: filter.clone(), after, limit: limits::PAGE, at };

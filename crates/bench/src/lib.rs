@@ -3,6 +3,7 @@
 //!
 //! A [`workload`] is scaled into a plan, and the plan gives a [`schedule`]. [`run()`] imports the
 //! data, offers that schedule, reads back the final state, and boils it all down to a [`report`].
+//! Several machines can share all of that.
 
 #![allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "this crate does IO")]
 
@@ -18,12 +19,15 @@ pub mod schedule;
 mod site;
 mod subscribers;
 mod tally;
+mod team;
+mod trial;
 mod waits;
 pub mod workload;
 
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
 pub use run::{Options, run};
+pub use team::Muster;
 
 fn cores() -> usize {
     std::thread::available_parallelism().map_or(2, usize::from)

@@ -1,8 +1,10 @@
-//! Asks every node how it is, at random moments throughout a run.
+//! Asks every node how it is, at random moments throughout a run. All the machines draw the same
+//! moments, and each asks some of the nodes in the regions that it loads.
 //!
 //! Visibility, catching up, cores and memory are all worked out afterwards from these sweeps, in
 //! the same way for a local cluster as for any other.
 
+use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
@@ -13,23 +15,30 @@ use meridian_node::{NodeStatus, STATUS_PATH, Usage};
 use meridian_protocol::status::Status;
 use rand::{RngExt, SeedableRng};
 use rand_pcg::Pcg64Mcg;
+use serde::{Deserialize, Serialize};
 use tokio::task::JoinSet;
 
 use crate::lock;
+use crate::team::Team;
 
 /// The gaps are random, so that sweeps cannot fall in step with a store's own rhythm.
 const GAP: std::ops::Range<Duration> = Duration::from_millis(20)..Duration::from_millis(180);
+/// With more nodes than this the gaps grow in proportion, so that the sweeps fit in memory.
+const NODES: usize = 250;
 const PATIENCE: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Debug)]
 pub(crate) struct Sweep {
-    /// When it was begun, since the load began.
+    /// When it was due, since the load began.
     pub at: Duration,
     /// In the order of the cluster file; `None` if the node did not answer.
     pub nodes: Vec<Option<Sighting>>,
 }
 
-#[derive(Clone, Debug)]
+/// One machine's part of a sweep: when it was due, and the nodes that answered.
+pub(crate) type Glimpse = (Duration, Vec<(usize, Sighting)>);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Sighting {
     /// When the answer came.
     pub at: Duration,
@@ -46,15 +55,6 @@ impl Sweep {
     pub(crate) fn head(&self) -> Position {
         let positions = self.nodes.iter().flatten().flat_map(|node| &node.positions);
         positions.map(|(_, position)| *position).max().unwrap_or_default()
-    }
-
-    async fn take(cluster: &Cluster, began: Instant) -> Self {
-        let at = began.elapsed();
-        let asks = cluster.nodes().iter().map(|node| async move {
-            let status = http::get(&node.api, STATUS_PATH, PATIENCE).await.ok()?;
-            Some(Sighting::new(&status, began.elapsed()))
-        });
-        Self { at, nodes: join_all(asks.collect::<Vec<_>>()).await }
     }
 }
 
@@ -81,44 +81,74 @@ impl Sighting {
     }
 }
 
+/// The sweeps that every machine completed, in order.
+pub(crate) fn join(machines: Vec<Vec<Glimpse>>, nodes: usize) -> Vec<Sweep> {
+    let (count, mut sweeps) = (machines.len(), BTreeMap::new());
+    for (at, sightings) in machines.into_iter().flatten() {
+        let (parts, nodes) = sweeps.entry(at).or_insert_with(|| (0, vec![None; nodes]));
+        *parts += 1;
+        sightings.into_iter().for_each(|(node, sighting)| nodes[node] = Some(sighting));
+    }
+    let whole = sweeps.into_iter().filter(|(_, (parts, _))| *parts == count);
+    whole.map(|(at, (_, nodes))| Sweep { at, nodes }).collect()
+}
+
 /// Sweeps until it is stopped or dropped.
 pub(crate) struct Monitor {
-    cluster: Arc<Cluster>,
-    began: Instant,
-    sweeps: Arc<Mutex<Vec<Sweep>>>,
+    beat: Arc<Beat>,
     task: JoinSet<()>,
 }
 
+/// This machine's nodes, and what it has seen of them.
+struct Beat {
+    cluster: Arc<Cluster>,
+    nodes: Vec<usize>,
+    began: Instant,
+    glimpses: Mutex<Vec<Glimpse>>,
+}
+
 impl Monitor {
-    pub(crate) fn start(cluster: &Arc<Cluster>, began: Instant) -> Self {
-        let sweeps = Arc::default();
+    pub(crate) fn start(cluster: &Arc<Cluster>, team: &Team, began: Instant) -> Self {
+        let own = cluster.regions().flat_map(|region| {
+            let nodes = cluster.nodes().iter().enumerate();
+            let there = nodes.filter(move |(_, node)| node.region == cluster.region_name(region));
+            there.enumerate().filter(move |(nth, _)| team.has(region.index(), *nth))
+        });
+        let (nodes, glimpses) = (own.map(|(_, (index, _))| index).collect(), Mutex::default());
+        let beat = Arc::new(Beat { cluster: Arc::clone(cluster), nodes, began, glimpses });
         let mut task = JoinSet::new();
-        task.spawn(keep_sweeping(Arc::clone(cluster), began, Arc::clone(&sweeps)));
-        Self { cluster: Arc::clone(cluster), began, sweeps, task }
+        task.spawn(Arc::clone(&beat).keep_sweeping());
+        Self { beat, task }
     }
 
-    /// Ends with one more sweep, and gives them all in order.
-    pub(crate) async fn stop(mut self) -> Vec<Sweep> {
+    /// Ends with one more sweep, which is dated `at`.
+    pub(crate) async fn stop(mut self, at: Duration) -> Vec<Glimpse> {
         self.task.shutdown().await;
-        let last = Sweep::take(&self.cluster, self.began).await;
-        let mut sweeps = std::mem::take(&mut *lock(&self.sweeps));
-        sweeps.push(last);
-        sweeps.sort_by_key(|sweep| sweep.at);
-        sweeps
+        Arc::clone(&self.beat).sweep(at).await;
+        std::mem::take(&mut lock(&self.beat.glimpses))
     }
 }
 
-/// Sweeps overlap, so that a paused node does not thin them out just when they matter.
-async fn keep_sweeping(cluster: Arc<Cluster>, began: Instant, sweeps: Arc<Mutex<Vec<Sweep>>>) {
-    let mut rng = Pcg64Mcg::seed_from_u64(0);
-    let mut running = JoinSet::new();
-    loop {
-        let (cluster, sweeps) = (Arc::clone(&cluster), Arc::clone(&sweeps));
-        running.spawn(async move {
-            let sweep = Sweep::take(&cluster, began).await;
-            lock(&sweeps).push(sweep);
-        });
-        while running.try_join_next().is_some() {}
-        tokio::time::sleep(rng.random_range(GAP)).await;
+impl Beat {
+    /// Sweeps overlap, so that a paused node does not thin them out just when they matter.
+    async fn keep_sweeping(self: Arc<Self>) {
+        let (mut rng, mut at) = (Pcg64Mcg::seed_from_u64(0), Duration::ZERO);
+        let mut running = JoinSet::new();
+        loop {
+            tokio::time::sleep_until((self.began + at).into()).await;
+            running.spawn(Arc::clone(&self).sweep(at));
+            while running.try_join_next().is_some() {}
+            at += rng.random_range(GAP) * self.cluster.nodes().len().div_ceil(NODES) as u32;
+        }
+    }
+
+    async fn sweep(self: Arc<Self>, at: Duration) {
+        let ask = async |node: usize| {
+            let status = http::get(&self.cluster.nodes()[node].api, STATUS_PATH, PATIENCE).await;
+            Some((node, Sighting::new(&status.ok()?, self.began.elapsed())))
+        };
+        let asks: Vec<_> = self.nodes.iter().map(|node| ask(*node)).collect();
+        let sightings = join_all(asks).await.into_iter().flatten().collect();
+        lock(&self.glimpses).push((at, sightings));
     }
 }

@@ -2,31 +2,27 @@
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::{Instant, SystemTime};
 
-use anyhow::{Context, Result, bail, ensure};
-use futures_util::future::try_join_all;
-use meridian_checker::{Imported, Record, Setup, Spool};
+use anyhow::{Context, Result, ensure};
+use meridian_checker::{Crew, Imported, Room, Sample, Setup, Spool};
 use meridian_freight::{Freight, Kind};
-use meridian_local::{FaultKind, LocalCluster, Survey, Target};
-use meridian_model::api::{Call, Code, Reply};
-use meridian_model::{Attributes, Changes, Cluster, Key, Position, Region};
-use meridian_node::Usage;
+use meridian_local::{FaultKind, LocalCluster};
+use meridian_model::{Attributes, Changes, Cluster, Key, Region, limits};
 
-use crate::caller::{Caller, Desk};
-use crate::load::{Generator, Notes};
-use crate::monitor::Monitor;
+use crate::load::{Notes, Roster};
 use crate::progress::Stage;
 use crate::report::{Measured, Report};
-use crate::subscribers::Subscribers;
+use crate::team::{Muster, Team};
+use crate::trial::Trial;
 use crate::workload::Plan;
-use crate::{closing, faults, site};
+use crate::{faults, site};
 
-/// How long a healthy cluster gets to settle the outcomes that are still unknown.
-const SETTLING: Duration = Duration::from_secs(30);
-const IMPORT_ATTEMPTS: u32 = 10;
 /// Open files that a run needs beside one for each client.
 const OTHER_FILES: u64 = 256;
+/// That is about 4 GB, however many cores there are.
+const MOST_CHECKERS: usize = 16;
+const RECORD: &str = "record";
 const IN_MEMORY: &str = "the nodes' disks were in memory, where a sync costs nothing: every wait \
     is shorter than it would be on a real disk";
 
@@ -39,13 +35,24 @@ pub struct Options {
     pub dir: Option<PathBuf>,
     /// Leave that folder, with the record and the nodes' disks and logs.
     pub keep: bool,
+    pub muster: Muster,
+    /// The only region that this machine loads.
+    pub region: Option<String>,
+    /// The share of the entities whose reads are checked.
+    pub check_share: f64,
+    /// When the load begins, if not as soon as it can.
+    pub start_at: Option<SystemTime>,
 }
 
-/// Dropping this future stops the nodes that it started, and deletes its folder.
+/// Every machine of the run gets the same report. Dropping this future stops the nodes that it
+/// started, and deletes its folder.
 pub async fn run(plan: Plan, options: Options) -> Result<Report> {
-    check_open_files(&plan)?;
+    let Options { muster, region, keep, start_at, .. } = options;
+    ensure!(options.check_share > 0.0, "the share of entities to check must be above 0");
+    let sample = Sample::of(options.check_share);
+    meridian_node::raise_open_file_limit();
     let mut dir = site::scratch(options.dir.as_deref())?;
-    if options.keep {
+    if keep {
         dir.disable_cleanup(true);
         eprintln!("keeping {}", dir.path().display());
     }
@@ -58,42 +65,77 @@ pub async fn run(plan: Plan, options: Options) -> Result<Report> {
         }
     };
     let plan = Arc::new(fit(plan, &cluster)?);
-    let path = dir.path().join("record");
-    let trial = Trial::new(&plan, &cluster, local.as_ref(), &path)?;
-    let measured = trial.measure().await.map_err(|error| {
+    let team = Team::form(muster, region.as_deref(), &plan, &cluster, sample).await?;
+    let most_workers = if local.is_some() { crate::cores().div_ceil(2) } else { crate::cores() };
+    let roster = Roster::new(&plan, &team, most_workers);
+    check_open_files(roster.own.len() as u64 + plan.subscribers)?;
+
+    let spool = Spool::create(&dir.path().join(RECORD), sample);
+    let spool = spool.context("cannot create the record")?;
+    let trial = Trial {
+        plan: &plan,
+        cluster: &cluster,
+        local: local.as_ref(),
+        team: &team,
+        spool: &spool,
+        sample,
+        epoch: Instant::now(),
+        notes: Arc::new(Notes::new(plan.freight.count(Kind::Shipment))),
+    };
+    let measured = trial.measure(roster, start_at).await.map_err(|error| {
         let crashes = local.iter().flat_map(LocalCluster::crashes);
         crashes.fold(error, anyhow::Error::context)
     })?;
-    trial.spool.finish().context("cannot write the record")?;
+    spool.finish().context("cannot write the record")?;
     let flattered = local.is_some() && site::is_memory(dir.path());
     drop(local);
 
     Stage::announce("checking every answer");
+    let folder = dir.path().to_owned();
     let checking = tokio::task::spawn_blocking(move || {
-        let wipes = measured.episodes.iter().filter(|episode| episode.kind == FaultKind::Wipe);
-        let destroyed: Vec<Region> = wipes.flat_map(|wipe| wipe.regions.clone()).collect();
-        let setup = Setup {
-            imported: &Import(&plan.freight),
-            attributes: cluster.attributes(),
-            exclusive: &["slot".into(), "holder".into()],
-            destroyed: &destroyed,
-        };
-        let checked = meridian_checker::check(Record::load(&[path])?, &setup);
-        let mut report = Report::new(&plan, &cluster, measured, checked);
+        let checked = check(&plan, &cluster, &measured, sample, &team.crew, &folder, keep)?;
+        let mut report = Report::new(&plan, &cluster, measured, checked, sample);
         report.notes.extend(flattered.then(|| IN_MEMORY.into()));
         Ok(report)
     });
     checking.await?
 }
 
-fn check_open_files(plan: &Plan) -> Result<()> {
-    meridian_node::raise_open_file_limit();
+fn check(
+    plan: &Plan,
+    cluster: &Cluster,
+    measured: &Measured,
+    sample: Sample,
+    crew: &Crew,
+    folder: &Path,
+    keep: bool,
+) -> Result<meridian_checker::Report> {
+    let wipes = measured.episodes.iter().filter(|episode| episode.kind == FaultKind::Wipe);
+    let destroyed: Vec<Region> = wipes.flat_map(|wipe| wipe.regions.clone()).collect();
+    let data = &plan.workload.data;
+    let attribute_bytes = limits::NAME_BYTES + data.value_bytes.1 as usize;
+    let setup = Setup {
+        cluster: cluster.id(),
+        imported: &Import(&plan.freight),
+        attributes: cluster.attributes(),
+        exclusive: &["slot".into(), "holder".into()],
+        destroyed: &destroyed,
+        sample,
+        // A container has four attributes, and a shipment may gain a truck.
+        entity_bytes: (usize::from(data.attributes) + 4) * attribute_bytes,
+    };
+    let threads = crate::cores().min(MOST_CHECKERS);
+    let room = Room { folder, threads, consumes_spool: !keep, shares: None };
+    meridian_checker::check(&folder.join(RECORD), &setup, crew, &room).context("checking failed")
+}
+
+fn check_open_files(clients: u64) -> Result<()> {
     let limit = rustix::process::getrlimit(rustix::process::Resource::Nofile).current;
-    let (needed, limit) = (plan.clients() + OTHER_FILES, limit.unwrap_or(u64::MAX));
+    let (needed, limit) = (clients + OTHER_FILES, limit.unwrap_or(u64::MAX));
     ensure!(
         needed <= limit,
-        "every client has its own connection, so this run needs {needed} open files, and the \
-         limit is {limit}; raise it, or lower --scale"
+        "every client has its own connection, so this machine needs {needed} open files, and the \
+         limit is {limit}; raise it, lower --scale, or add --machines"
     );
     Ok(())
 }
@@ -109,160 +151,6 @@ fn fit(plan: Plan, cluster: &Cluster) -> Result<Plan> {
     );
     plan.faults().try_for_each(|fault| faults::aim(fault, cluster).map(drop))?;
     plan.in_order(&cluster.file().regions)
-}
-
-struct Trial<'a> {
-    plan: &'a Arc<Plan>,
-    cluster: &'a Arc<Cluster>,
-    local: Option<&'a LocalCluster>,
-    spool: Spool,
-    epoch: Instant,
-    notes: Arc<Notes>,
-}
-
-impl<'a> Trial<'a> {
-    fn new(
-        plan: &'a Arc<Plan>,
-        cluster: &'a Arc<Cluster>,
-        local: Option<&'a LocalCluster>,
-        record: &Path,
-    ) -> Result<Self> {
-        let notes = Arc::new(Notes::new(plan.freight.count(Kind::Shipment)));
-        let spool = Spool::create(record).context("cannot create the record")?;
-        Ok(Self { plan, cluster, local, spool, epoch: Instant::now(), notes })
-    }
-
-    fn desk(&self) -> Desk {
-        let wipes = self.plan.faults().filter(|fault| fault.kind == FaultKind::Wipe);
-        let doomed = wipes.filter_map(|fault| match faults::aim(fault, self.cluster) {
-            Ok(Target::Region(region)) => Some(region),
-            _ => None,
-        });
-        Desk::new(self.cluster, &self.spool, self.epoch, doomed.collect())
-    }
-
-    /// Once the load has run, trouble no longer ends the run: it is listed in the report, and the
-    /// record is still checked.
-    async fn measure(&self) -> Result<Measured> {
-        let Self { plan, cluster, notes, .. } = self;
-        let imported = self.import().await?;
-        let import_s = self.epoch.elapsed().as_secs_f64();
-
-        Stage::announce(format_args!("connecting {} clients", plan.clients()));
-        let generator = Generator::connect(plan, notes, || self.desk()).await?;
-        let subscribers = self.subscribe(plan.subscribers, imported).await?;
-
-        let stage = Stage::announce(format_args!("offering the load for {:?}", plan.duration));
-        let (began, used) = (notes.began(), own_cpu_seconds());
-        let monitor = Monitor::start(cluster, began);
-        let offered = async {
-            generator.start(began);
-            stage.count_down(began, plan.duration).await;
-            Ok((own_cpu_seconds() - used) / began.elapsed().as_secs_f64())
-        };
-        let (generator_cores, episodes) =
-            tokio::try_join!(offered, faults::run(plan, cluster, self.local, began))?;
-
-        let stage = Stage::announce("waiting for the cluster to catch up");
-        let mut outcome = self.catch_up(&stage).await;
-        notes.give_up_after(if outcome.is_ok() { SETTLING } else { Duration::ZERO });
-        generator.finish().await?;
-        if outcome.is_ok() {
-            outcome = self.catch_up(&stage).await;
-        }
-        let sweeps = monitor.stop().await;
-        let mut subscribers = Some(subscribers);
-        if outcome.is_ok() {
-            outcome = self.close(imported, &mut subscribers).await;
-        }
-        if let Some(subscribers) = subscribers {
-            subscribers.abandon().await;
-        }
-        let (tally, acks) = notes.take();
-        let errors = self.errors(outcome);
-        Ok(Measured { tally, acks, sweeps, episodes, generator_cores, import_s, errors })
-    }
-
-    /// A caller in each region, for the calls that are not part of the load.
-    async fn inspectors(&self) -> Result<Vec<Caller>> {
-        let desk = self.desk();
-        let regions = 0..self.plan.regions().len();
-        try_join_all(regions.map(|region| desk.connect("bench", u32::MAX, region))).await
-    }
-
-    async fn import(&self) -> Result<Position> {
-        let freight = &self.plan.freight;
-        let stage = Stage::announce(format_args!("importing {} entities", freight.total()));
-        let empty = Survey::take(self.cluster).await.head() == Position::ZERO;
-        ensure!(empty, "the benchmark needs an empty cluster, and this one has been written to");
-        let position = send_import(&self.inspectors().await?[0], freight).await?;
-        self.unless_crashed(stage.wait_for(self.cluster, position)).await?;
-        Ok(position)
-    }
-
-    async fn subscribe(&self, count: u64, after: Position) -> Result<Subscribers> {
-        Subscribers::start(count, after, self.plan, &self.notes, || self.desk()).await
-    }
-
-    async fn catch_up(&self, stage: &Stage) -> Result<()> {
-        let head = Survey::take(self.cluster).await.head();
-        self.unless_crashed(stage.wait_for(self.cluster, head)).await
-    }
-
-    /// A node that has crashed is not coming back, so it is not waited for.
-    async fn unless_crashed(&self, waiting: impl Future<Output = Result<()>>) -> Result<()> {
-        let crashed = async {
-            while self.local.is_none_or(|local| local.crashes().is_empty()) {
-                tokio::time::sleep(Duration::from_secs(1)).await;
-            }
-        };
-        tokio::select! {
-            waited = waiting => waited,
-            () = crashed => bail!("a node has crashed"),
-        }
-    }
-
-    async fn close(&self, imported: Position, subscribers: &mut Option<Subscribers>) -> Result<()> {
-        Stage::announce("reading back the final state, and comparing the stores");
-        let inspectors = self.inspectors().await?;
-        let position = closing::position(&inspectors[0]).await.context("finding the log's end")?;
-        closing::read_back(self.plan, &self.notes, &inspectors, position).await?;
-        if let Some(subscribers) = subscribers.take() {
-            subscribers.finish(position).await?;
-        }
-        if self.plan.subscribers == 0 {
-            // The checker still wants the log: nothing else shows where a regional ack went.
-            self.subscribe(inspectors.len() as u64, imported).await?.finish(position).await?;
-        }
-        closing::verify(&inspectors[0]).await
-    }
-
-    fn errors(&self, outcome: Result<()>) -> Vec<String> {
-        let mut errors = self.local.map(LocalCluster::crashes).unwrap_or_default();
-        errors.extend(outcome.err().map(|error| format!("{error:#}")));
-        match self.notes.unsettled() {
-            0 => {}
-            count => errors.push(format!("resending never settled {count} unknown outcomes")),
-        }
-        errors
-    }
-}
-
-/// A busy gateway may be slow to answer, and sending the same recipe again is harmless.
-async fn send_import(caller: &Caller, freight: &Freight) -> Result<Position> {
-    for _ in 0..IMPORT_ATTEMPTS {
-        match caller.ask(Call::Import { recipe: freight.recipe().to_string() }).await {
-            Ok(Reply::Import { position }) => return Ok(position),
-            Ok(reply) => bail!("an import was given {reply:?}"),
-            Err(error) if error.code == Code::Unknown => {}
-            Err(error) => return Err(error).context("the import failed"),
-        }
-    }
-    bail!("the outcome of the import is unknown after {IMPORT_ATTEMPTS} attempts")
-}
-
-fn own_cpu_seconds() -> f64 {
-    Usage::of(std::process::id()).unwrap_or_default().cpu_seconds
 }
 
 /// The freight, as the checker asks for it.

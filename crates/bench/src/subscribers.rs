@@ -13,6 +13,7 @@ use tokio::time::{sleep, sleep_until};
 
 use crate::caller::{Caller, Desk, PATIENCE};
 use crate::load::Notes;
+use crate::team::Team;
 use crate::workload::Plan;
 
 /// After a call that was refused to the end.
@@ -25,18 +26,23 @@ pub(crate) struct Subscribers {
 }
 
 impl Subscribers {
-    /// Each takes its own share of the buckets, and they take the regions in turn.
+    /// Each takes its own share of the buckets, and they take the regions in turn. Only this
+    /// machine's are started.
     pub(crate) async fn start(
         count: u64,
         after: Position,
         plan: &Plan,
+        team: &Team,
         notes: &Arc<Notes>,
         new_desk: impl Fn() -> Desk,
     ) -> Result<Self> {
         let (end, mut tasks) = (Arc::new(OnceLock::new()), JoinSet::new());
         let parts = count.min(Bucket::COUNT.into());
-        for nth in 0..count {
-            let (number, region) = (plan.clients() + nth, nth as usize % plan.regions().len());
+        let regions = plan.regions().len();
+        for nth in
+            (0..count).filter(|nth| team.has(*nth as usize % regions, *nth as usize / regions))
+        {
+            let (number, region) = (plan.clients() + nth, nth as usize % regions);
             let buckets = Buckets::part((nth % parts) as u16, parts as u16);
             let subscriber = Subscriber {
                 caller: new_desk().connect("subscriber", number as u32, region).await?,

@@ -3,13 +3,16 @@
 //! A wait belongs to the second in which its operation was due; a completion, to the second in
 //! which it came. So a stall shows both as long waits and as a gap in the rates.
 
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
 
 use crate::waits::Waits;
 
 /// Operations whose waits are reported together.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum Class {
     Update,
     Cold,
@@ -48,7 +51,7 @@ pub(crate) struct Sample {
 }
 
 /// What an operation did, or the sum over many.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Work {
     pub attributes_offered: u64,
     pub attributes_acked: u64,
@@ -79,7 +82,7 @@ impl std::ops::AddAssign for Work {
     }
 }
 
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Second {
     pub waits: BTreeMap<(Class, usize), Waits>,
     /// For each region, the longest wait in ms of a cold transaction that was never rejected.
@@ -105,12 +108,12 @@ impl Second {
     }
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Tally {
     totals: BTreeMap<(Class, usize), (Waits, Work)>,
     pub seconds: Vec<Second>,
     pub lateness: Waits,
-    pub failures: BTreeMap<&'static str, u64>,
+    pub failures: BTreeMap<Cow<'static, str>, u64>,
 }
 
 impl Default for Tally {
@@ -129,7 +132,7 @@ impl Tally {
         *total += work;
         self.lateness.record(Some(late));
         if let Some(failure) = failure {
-            *self.failures.entry(failure).or_default() += 1;
+            *self.failures.entry(failure.into()).or_default() += 1;
         }
 
         let second = self.second(due);
@@ -156,7 +159,7 @@ impl Tally {
         }
         self.lateness.add(&other.lateness);
         for (cause, count) in &other.failures {
-            *self.failures.entry(cause).or_default() += count;
+            *self.failures.entry(cause.clone()).or_default() += count;
         }
     }
 

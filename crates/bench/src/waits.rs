@@ -3,9 +3,11 @@
 use std::time::Duration;
 
 use hdrhistogram::Histogram;
+use serde::{Deserialize, Serialize};
 
-/// Waits from different threads, regions or seconds add up without loss.
-#[derive(Clone, Debug)]
+/// Waits from different threads, machines, regions or seconds add up without loss.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(from = "Counts", into = "Counts")]
 pub(crate) struct Waits {
     micros: Histogram<u64>,
     /// Timeouts, refusals and give-ups.
@@ -64,6 +66,27 @@ impl Waits {
     }
 }
 
+/// Its digits, the count in each bucket that has any, and the infinite waits.
+#[derive(Serialize, Deserialize)]
+struct Counts(u8, Vec<(u64, u64)>, u64);
+
+impl From<Waits> for Counts {
+    fn from(Waits { micros, infinite }: Waits) -> Self {
+        let counts = micros.iter_recorded().map(|it| (it.value_iterated_to(), it.count_at_value()));
+        Self(micros.sigfig(), counts.collect(), infinite)
+    }
+}
+
+impl From<Counts> for Waits {
+    fn from(Counts(digits, counts, infinite): Counts) -> Self {
+        let mut waits = Self { infinite, ..Self::with_digits(digits) };
+        for (micros, count) in counts {
+            waits.micros.record_n(micros, count).expect("the histogram grows");
+        }
+        waits
+    }
+}
+
 impl<'a> FromIterator<&'a Waits> for Waits {
     fn from_iter<I: IntoIterator<Item = &'a Waits>>(parts: I) -> Self {
         let mut sum = Self::fine();
@@ -75,6 +98,20 @@ impl<'a> FromIterator<&'a Waits> for Waits {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn waits_from_other_machines_add_up_to_what_one_would_have_had() {
+        use meridian_model::codec::{decode, encode};
+        let (mut whole, mut parts) = (Waits::fine(), [Waits::fine(), Waits::fine()]);
+        for step in 0..3_000 {
+            let wait = (step % 500 > 0).then(|| Duration::from_micros(step * step));
+            whole.record(wait);
+            parts[usize::from(step % 3 == 0)].record(wait);
+        }
+        let sum: Waits = parts.map(|part| decode(&encode(&part)).unwrap()).iter().collect();
+        let figures = |it: &Waits| [0.01, 0.5, 0.99, 0.998, 1.0].map(|q| it.quantile_ms(q));
+        assert_eq!((figures(&sum), sum.count()), (figures(&whole), 3_000));
+    }
 
     #[test]
     fn failures_count_as_the_longest_waits() {

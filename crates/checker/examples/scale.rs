@@ -1,8 +1,8 @@
 //! Measures recording and checking at the benchmark's sizes, on a made-up record.
 //!
 //! ```text
-//! scale record peak|cut FILE    makes the record
-//! scale check peak|cut FILE     checks it; run this under `time -v` for its memory
+//! scale record peak|cut FILE PERCENT    makes the record of so much of the run
+//! scale check peak|cut FILE THREADS     checks and empties it; use `time -v` for its memory
 //! ```
 //!
 //! Every search is answered with nothing, so the right report has `MissingHit`s and no other breach.
@@ -12,7 +12,9 @@
 use std::path::Path;
 use std::time::{Duration, Instant as Stopwatch};
 
-use meridian_checker::{Delivery, Exchange, Imported, Record, Recorder, Setup, Spool, check};
+use meridian_checker::{
+    Crew, Delivery, Exchange, Imported, Recorder, Room, Sample, Setup, Spool, check,
+};
 use meridian_freight::{Freight, Kind, Popularity, Recipe};
 use meridian_model::api::{Ack, At, Call, Reply, Response, Stamp};
 use meridian_model::query::{Cell, EntityState, Filter};
@@ -258,7 +260,7 @@ fn apply(state: &mut EntityState, changes: &Changes, version: Position) {
 }
 
 fn make(shape: &Shape, freight: &Freight, path: &Path) -> std::io::Result<()> {
-    let spool = Spool::create(path)?;
+    let spool = Spool::create(path, Sample::ALL)?;
     let mut maker = Maker {
         shape,
         freight,
@@ -282,20 +284,28 @@ fn make(shape: &Shape, freight: &Freight, path: &Path) -> std::io::Result<()> {
 }
 
 fn main() -> Result<(), Box<dyn std::error::Error>> {
-    let usage = "usage: scale record|check peak|cut FILE";
+    let usage = "usage: scale record|check peak|cut FILE NUMBER";
     let arguments: Vec<String> = std::env::args().skip(1).collect();
-    let [verb, shape, path] = &arguments[..] else { return Err(usage.into()) };
-    let shape = Shape::named(shape).ok_or(usage)?;
+    let [verb, shape, path, number] = &arguments[..] else { return Err(usage.into()) };
+    let (mut shape, path) = (Shape::named(shape).ok_or(usage)?, Path::new(path));
     let data = Data(Freight::new(shape.recipe)?);
     if verb == "record" {
-        return Ok(make(&shape, &data.0, path.as_ref())?);
+        shape.ticks = shape.ticks * number.parse::<u64>()? / 100;
+        return Ok(make(&shape, &data.0, path)?);
     }
     let started = Stopwatch::now();
-    let record = Record::load(&[path])?;
-    println!("loaded {} MB in {:.1?}", record.bytes() / 1_000_000, started.elapsed());
-    let attributes = &Attributes::freight();
-    let report =
-        check(record, &Setup { imported: &data, attributes, exclusive: &[], destroyed: &[] });
+    let setup = Setup {
+        cluster: ClusterId(1),
+        imported: &data,
+        attributes: &Attributes::freight(),
+        exclusive: &[],
+        destroyed: &[],
+        sample: Sample::ALL,
+        entity_bytes: 1_000,
+    };
+    let folder = path.parent().ok_or(usage)?;
+    let room = Room { folder, threads: number.parse()?, consumes_spool: true, shares: None };
+    let report = check(path, &setup, &Crew::alone(), &room)?;
     println!("{:?}\nchecked {:?}", report.breach_counts, report.checked);
     println!("unchecked {}, in {:.1?} all told", report.unchecked.total(), started.elapsed());
     Ok(())

@@ -1,100 +1,68 @@
-//! Gathers breaches and counts from every thread.
+//! Gathers the breaches and counts of one block, share or slice.
 
-use std::collections::BTreeMap;
-use std::sync::{Mutex, MutexGuard};
+use std::cell::RefCell;
 
-use crate::record::{Record, Spot};
+use crate::record::Spot;
 use crate::{Breach, BreachKind, DESCRIBED, Report, Tally};
 
 /// A value may be a megabyte long. A line of a report may not.
 const LINE_BYTES: usize = 1_000;
 
-pub(crate) struct Findings {
-    breaches: Mutex<BTreeMap<BreachKind, Found>>,
-    /// One for each thread, since every answer is counted.
-    counts: Vec<Counts>,
+/// `E` is how an exchange is known here.
+pub(crate) struct Findings<E = Spot> {
+    report: RefCell<Report>,
+    described: RefCell<Vec<(BreachKind, Vec<E>, String)>>,
 }
 
-#[derive(Default)]
-struct Found {
-    count: u64,
-    described: Vec<(Vec<Spot>, String)>,
-}
-
-#[derive(Default)]
-#[repr(align(128))]
-struct Counts(Mutex<Report>);
-
-impl Findings {
+impl<E: Copy> Findings<E> {
     pub(crate) fn new() -> Self {
-        let counts = (0..rayon::current_num_threads()).map(|_| Counts::default()).collect();
-        Self { breaches: Mutex::default(), counts }
+        Self { report: RefCell::default(), described: RefCell::default() }
     }
 
-    /// `involved` are spots in the exchanges to name.
-    pub(crate) fn breach(&self, kind: BreachKind, involved: &[Spot], say: impl FnOnce() -> String) {
-        let mut breaches = lock(&self.breaches);
-        let found = breaches.entry(kind).or_default();
-        found.count += 1;
-        if found.described.len() < DESCRIBED {
-            found.described.push((involved.to_vec(), say()));
+    pub(crate) fn breach(&self, kind: BreachKind, involved: &[E], say: impl FnOnce() -> String) {
+        let mut report = self.report.borrow_mut();
+        let count = report.breach_counts.entry(kind).or_default();
+        *count += 1;
+        if *count <= DESCRIBED as u64 {
+            self.described.borrow_mut().push((kind, involved.to_vec(), say()));
         }
     }
 
-    /// Counts an answer as checked if nothing in doubt bears on it, and otherwise as unchecked.
-    pub(crate) fn answer(&self, sure: bool, class: fn(&mut Tally) -> &mut u64) {
-        self.count(|all| class(if sure { &mut all.checked } else { &mut all.unchecked }));
+    /// Counts an answer. Its parts may be judged elsewhere.
+    pub(crate) fn answer(&self, class: fn(&mut Tally) -> &mut u64) {
+        self.count(|report| class(&mut report.checked));
+    }
+
+    /// Unless it is `sure`, a write in doubt bears on an answer, or on a part of one.
+    pub(crate) fn judged(&self, sure: bool, class: fn(&mut Tally) -> &mut u64) {
+        if !sure {
+            self.count(|report| class(&mut report.unchecked));
+        }
     }
 
     pub(crate) fn count(&self, counter: impl FnOnce(&mut Report) -> &mut u64) {
-        let thread = rayon::current_thread_index().unwrap_or(0) % self.counts.len();
-        *counter(&mut lock(&self.counts[thread].0)) += 1;
+        *counter(&mut self.report.borrow_mut()) += 1;
     }
 
-    pub(crate) fn report(&self, record: &Record) -> Report {
-        let mut report = Report::default();
-        for Counts(counts) in &self.counts {
-            let counts = lock(counts);
-            add(&mut report.checked, counts.checked);
-            add(&mut report.unchecked, counts.unchecked);
-            report.unsettled += counts.unsettled;
-            report.closing_entities += counts.closing_entities;
-        }
-        for (kind, mut found) in std::mem::take(&mut *lock(&self.breaches)) {
-            report.breach_counts.insert(kind, found.count);
-            found.described.sort();
-            report.breaches.extend(found.described.into_iter().map(|(involved, detail)| Breach {
-                kind,
-                promise: kind.promise(),
-                detail: clip(detail),
-                operations: involved.iter().map(|spot| clip(record.describe(*spot))).collect(),
-            }));
-        }
-        report
+    pub(crate) fn into_report(self, describe: impl Fn(E) -> String) -> Report {
+        let described = self.described.into_inner().into_iter();
+        let breaches = described.map(|(kind, involved, detail)| Breach {
+            kind,
+            promise: kind.promise(),
+            detail: clip(detail),
+            operations: involved.into_iter().map(|it| clip(describe(it))).collect(),
+        });
+        Report { breaches: breaches.collect(), ..self.report.into_inner() }
     }
 }
 
-/// Reports a breach: `breach!(findings, Kind, [spots], "format")`.
+/// Reports a breach: `breach!(findings, Kind, [exchanges], "format")`.
 macro_rules! breach {
     ($findings:expr, $kind:ident, $involved:expr, $($message:tt)+) => {
         $findings.breach($crate::BreachKind::$kind, &$involved, || format!($($message)+))
     };
 }
 pub(crate) use breach;
-
-fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
-    mutex.lock().expect("another of the checker's threads panicked")
-}
-
-fn add(sum: &mut Tally, more: Tally) {
-    let Tally { writes, verdicts, reads, searches, histories, deliveries } = more;
-    sum.writes += writes;
-    sum.verdicts += verdicts;
-    sum.reads += reads;
-    sum.searches += searches;
-    sum.histories += histories;
-    sum.deliveries += deliveries;
-}
 
 fn clip(mut line: String) -> String {
     if line.len() > LINE_BYTES {

@@ -3,12 +3,12 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 /// Breaches of one kind that are described. The rest are only counted.
 pub const DESCRIBED: usize = 10;
 
-#[derive(Clone, Debug, Default, Serialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Report {
     /// At most [`DESCRIBED`] of each kind.
     pub breaches: Vec<Breach>,
@@ -17,7 +17,8 @@ pub struct Report {
     /// Answers that were held against the log in full.
     pub checked: Tally,
     /// Answers that depend on a write whose position the record does not show. Whatever in them
-    /// does not depend on it was still checked.
+    /// does not depend on it was still checked. One whose entities lie in several shares may be
+    /// counted for each, so this errs high.
     pub unchecked: Tally,
     /// Requests whose outcome is still unknown: no resend, event or history settled them.
     pub unsettled: u64,
@@ -25,7 +26,7 @@ pub struct Report {
     pub closing_entities: u64,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Tally {
     /// Acks of plain writes.
     pub writes: u64,
@@ -38,13 +39,49 @@ pub struct Tally {
     pub deliveries: u64,
 }
 
+impl Report {
+    /// Until it is [finished](Self::finish), `checked` counts every answer.
+    pub(crate) fn add(&mut self, mut other: Self) {
+        for breach in other.breaches {
+            if self.breaches.iter().filter(|it| it.kind == breach.kind).count() < DESCRIBED {
+                self.breaches.push(breach);
+            }
+        }
+        for (kind, count) in other.breach_counts {
+            *self.breach_counts.entry(kind).or_default() += count;
+        }
+        self.checked.pair(&mut other.checked, |sum, more| *sum += *more);
+        self.unchecked.pair(&mut other.unchecked, |sum, more| *sum += *more);
+        self.unsettled += other.unsettled;
+        self.closing_entities += other.closing_entities;
+    }
+
+    pub(crate) fn finish(mut self) -> Self {
+        self.checked.pair(&mut self.unchecked, |checked, unchecked| {
+            *unchecked = (*unchecked).min(*checked);
+            *checked -= *unchecked;
+        });
+        self.breaches.sort_by_key(|breach| breach.kind);
+        self
+    }
+}
+
 impl Tally {
+    fn pair(&mut self, other: &mut Self, mut visit: impl FnMut(&mut u64, &mut u64)) {
+        self.counts().into_iter().zip(other.counts()).for_each(|(a, b)| visit(a, b));
+    }
+
+    fn counts(&mut self) -> [&mut u64; 6] {
+        let Self { writes, verdicts, reads, searches, histories, deliveries } = self;
+        [writes, verdicts, reads, searches, histories, deliveries]
+    }
+
     pub fn total(&self) -> u64 {
         self.writes + self.verdicts + self.reads + self.searches + self.histories + self.deliveries
     }
 }
 
-#[derive(Clone, Debug, Serialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Breach {
     pub kind: BreachKind,
     /// Its number among the promises.
@@ -55,7 +92,7 @@ pub struct Breach {
     pub operations: Vec<String>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum BreachKind {
     /// The final state lacks an acked write.
@@ -111,6 +148,8 @@ pub enum BreachKind {
     DoubleBooking,
     /// A reply is not of its call's kind.
     GarbledReply,
+    /// A request was called invalid, and nothing is wrong with it.
+    NeedlessInvalid,
 }
 
 impl BreachKind {
@@ -132,6 +171,7 @@ impl BreachKind {
             Self::InventedWrite | Self::StoresDisagree => 15,
             Self::MissingEvent | Self::WrongEvent | Self::SplitEvent => 17,
             Self::WrongHistory => 18,
+            Self::NeedlessInvalid => 23,
         }
     }
 }

@@ -1,109 +1,133 @@
-//! What a transaction means: its conditions and its writes, on the state before its position.
+//! What a transaction means, written from "Transact" in `docs/api.md` and from nothing else.
 //!
-//! Written from the documentation of `Transaction` alone.
+//! It goes another way round than a judge would, so that the two are unlikely to share a mistake:
+//! every test is marked before any group is read, numbers are compared by their whole and
+//! fractional parts, and writes are resolved from the last to the first.
 
+use std::cell::Cell;
 use std::cmp::Ordering;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use meridian_model::{
-    Condition, Decline, Edit, Field, Key, Name, Position, Target, Test, Transaction, Value,
-    ValueRef, Write, limits,
+    Condition, Decline, Edit, Field, Intent, Key, Name, Target, Test, Transaction, Value, Write,
+    limits,
 };
 
-use crate::rebuild::log::Log;
+/// A field's value, and whether no write in doubt could have changed it.
+pub(crate) type Found = (Option<Value>, bool);
 
-/// The state just before a position. It remembers whether anything it gave out was in doubt.
-pub(crate) struct Before<'a> {
-    log: &'a Log<'a>,
-    at: Position,
-    sure: bool,
-    bytes: usize,
+/// Every field whose value may bear on the transaction.
+pub(crate) fn needs(transaction: &Transaction) -> BTreeSet<Field> {
+    let tested = transaction.conditions.iter().flat_map(tests).map(|(field, _)| field.clone());
+    tested.chain(transaction.writes.iter().flat_map(sources)).collect()
 }
 
+/// The fields that a write's target and values come from.
+pub(crate) fn sources(intent: &Intent) -> impl Iterator<Item = Field> {
+    let target = if let Target::From(field) = &intent.target { Some(field.clone()) } else { None };
+    let edits = intent.edits.iter().filter_map(|(name, edit)| match (edit, &intent.target) {
+        (Edit::Copy(field), _) => Some(field.clone()),
+        (Edit::Add(_), Target::Key(key)) => Some(Field::new(&**key, &**name)),
+        _ => None,
+    });
+    target.into_iter().chain(edits)
+}
+
+pub(crate) fn writes_depend_on_state(transaction: &Transaction) -> bool {
+    transaction.writes.iter().flat_map(sources).next().is_some()
+}
+
+/// Every entity that it names, once. The first is its *home*, and is written if any is.
+pub(crate) fn entities(transaction: &Transaction) -> Vec<Key> {
+    let written = transaction.writes.iter().filter_map(|intent| match &intent.target {
+        Target::Key(key) => Some(key.clone()),
+        Target::From(_) => None,
+    });
+    let read = transaction.reads.iter().map(|read| read.entity.clone());
+    let needed = needs(transaction).into_iter().map(|field| field.entity);
+    let mut entities: Vec<Key> = written.chain(read).chain(needed).collect();
+    let home = entities.first().cloned().unwrap_or_default();
+    entities.retain(|key| *key != home);
+    entities.sort_unstable();
+    entities.dedup();
+    entities.insert(0, home);
+    entities
+}
+
+/// The tests in a condition, from left to right.
+pub(crate) fn tests(condition: &Condition) -> Vec<(&Field, &Test)> {
+    let (mut tests, mut unread) = (Vec::new(), vec![condition]);
+    while let Some(condition) = unread.pop() {
+        match condition {
+            Condition::Test(field, test) => tests.push((field, test)),
+            Condition::All(parts) | Condition::Any(parts) => unread.extend(parts.iter().rev()),
+        }
+    }
+    tests
+}
+
+/// The state just before a position. It remembers whether anything that mattered was in doubt.
+pub(crate) struct Before<'a> {
+    look: &'a dyn Fn(&Field) -> Found,
+    sure: Cell<bool>,
+}
+
+/// What a test or a group comes to, and whether that is certain.
+type Mark = (Result<bool, Decline>, bool);
+
 impl<'a> Before<'a> {
-    pub(crate) fn new(log: &'a Log<'a>, position: Position) -> Self {
-        Self { log, at: position.previous(), sure: true, bytes: 0 }
+    pub(crate) fn new(look: &'a dyn Fn(&Field) -> Found) -> Self {
+        Self { look, sure: Cell::new(true) }
     }
 
     pub(crate) fn is_sure(&self) -> bool {
-        self.sure
+        self.sure.get()
     }
 
-    /// The size of the values that it has given out.
-    pub(crate) fn bytes(&self) -> usize {
-        self.bytes
-    }
-
-    pub(crate) fn get(&mut self, field: &Field) -> Option<Value> {
-        let entity = self.log.entity(&field.entity);
-        self.sure &= entity.is_sure(&field.attribute, self.at);
-        let value = entity.cell(&field.attribute, self.at).1;
-        self.bytes += value.map_or(0, ValueRef::size);
-        value.map(ValueRef::to_owned)
+    pub(crate) fn get(&self, field: &Field) -> Option<Value> {
+        let (value, sure) = (self.look)(field);
+        self.sure.set(self.is_sure() && sure);
+        value
     }
 
     /// Why the transaction must be declined, if it must. A false condition's `found` is left empty.
-    pub(crate) fn obstacle(&mut self, transaction: &Transaction) -> Option<Decline> {
-        for (index, condition) in (0..).zip(&transaction.conditions) {
-            match self.holds(condition) {
-                Ok(true) => {}
-                Ok(false) => return Some(Decline::Condition { index, found: Vec::new() }),
-                Err(decline) => return Some(decline),
+    pub(crate) fn obstacle(&self, transaction: &Transaction) -> Option<Decline> {
+        let marks: Vec<Mark> = transaction.conditions.iter().map(|it| self.mark(it)).collect();
+        let (index, (mark, sure)) = first_unlike(true, marks);
+        self.sure.set(self.is_sure() && sure);
+        match mark {
+            Ok(true) => self.writes(transaction).err(),
+            Ok(false) => Some(Decline::Condition { index: index as u32, found: Vec::new() }),
+            Err(decline) => Some(decline),
+        }
+    }
+
+    fn mark(&self, condition: &Condition) -> Mark {
+        let marks = |parts: &[Condition]| parts.iter().map(|part| self.mark(part)).collect();
+        match condition {
+            Condition::All(parts) => first_unlike(true, marks(parts)).1,
+            Condition::Any(parts) => first_unlike(false, marks(parts)).1,
+            Condition::Test(field, test) => {
+                let (found, sure) = (self.look)(field);
+                (passes(found.as_ref(), test).ok_or_else(|| wrong_type(field, found)), sure)
             }
         }
-        self.writes(transaction).err()
     }
 
-    fn holds(&mut self, condition: &Condition) -> Result<bool, Decline> {
-        let (parts, decisive) = match condition {
-            Condition::Test(field, test) => return self.passes(field, test),
-            Condition::All(parts) => (parts, false),
-            Condition::Any(parts) => (parts, true),
-        };
-        for part in parts {
-            if self.holds(part)? == decisive {
-                return Ok(decisive);
-            }
-        }
-        Ok(!decisive)
-    }
-
-    fn passes(&mut self, field: &Field, test: &Test) -> Result<bool, Decline> {
-        let Some(found) = self.get(field) else {
-            return Ok(matches!(test, Test::Absent | Test::NotEquals(_)));
-        };
-        let equals = |other| compare(&found, other).map_or(found == *other, Ordering::is_eq);
-        let order = |bound| compare(&found, bound).ok_or_else(|| wrong_type(field, &found));
-        Ok(match test {
-            Test::Absent => false,
-            Test::Present => true,
-            Test::Equals(other) => equals(other),
-            Test::NotEquals(other) => !equals(other),
-            Test::LessThan(bound) => order(bound)?.is_lt(),
-            Test::AtMost(bound) => order(bound)?.is_le(),
-            Test::GreaterThan(bound) => order(bound)?.is_gt(),
-            Test::AtLeast(bound) => order(bound)?.is_ge(),
-        })
-    }
-
-    /// What the transaction writes if it commits.
-    pub(crate) fn writes(&mut self, transaction: &Transaction) -> Result<Vec<Write>, Decline> {
+    /// What the transaction writes if it commits, in order of entity.
+    pub(crate) fn writes(&self, transaction: &Transaction) -> Result<Vec<Write>, Decline> {
+        let resolved = transaction.writes.iter().map(|intent| self.resolve(intent));
+        let resolved: Vec<_> = resolved.collect::<Result<_, _>>()?;
+        // Going backwards, the first word on an attribute stands, and a removal ends the search.
         let mut entities = BTreeMap::<Key, (bool, BTreeMap<&Name, Option<Value>>)>::new();
-        for intent in &transaction.writes {
-            let Some(key) = self.target(&intent.target)? else { continue };
-            let (removed, changes) = entities.entry(key.clone()).or_default();
-            if intent.remove {
-                *removed = true;
-                changes.clear();
-            }
-            for (name, edit) in &intent.edits {
-                let value = match edit {
-                    Edit::Set(value) => Some(value.clone()),
-                    Edit::Remove => None,
-                    Edit::Copy(field) => self.get(field),
-                    Edit::Add(amount) => Some(self.add(Field::new(&*key, &**name), amount)?),
-                };
-                changes.insert(name, value);
+        for (intent, resolved) in transaction.writes.iter().zip(resolved).rev() {
+            let Some((key, values)) = resolved else { continue };
+            let (removed, changes) = entities.entry(key).or_default();
+            if !*removed {
+                *removed = intent.remove;
+                for ((name, _), value) in intent.edits.iter().zip(values).rev() {
+                    changes.entry(name).or_insert(value);
+                }
             }
         }
         let writes = entities.into_iter().map(|(entity, (removed, changes))| {
@@ -113,56 +137,90 @@ impl<'a> Before<'a> {
         Ok(writes.collect())
     }
 
-    fn target(&mut self, target: &Target) -> Result<Option<Key>, Decline> {
-        match target {
-            Target::Key(key) => Ok(Some(key.clone())),
-            Target::From(field) => match self.get(field) {
-                None => Ok(None),
-                Some(Value::String(key)) if is_key(&key) => Ok(Some(key)),
-                Some(found) => Err(wrong_type(field, &found)),
-            },
-        }
-    }
-
-    fn add(&mut self, field: Field, amount: &Value) -> Result<Value, Decline> {
-        let found = self.get(&field).unwrap_or(Value::Integer(0));
-        let sum = match (&found, amount) {
-            (Value::Integer(a), Value::Integer(b)) => a.checked_add(*b).map(Value::Integer),
-            _ => {
-                let both = as_float(&found).zip(as_float(amount));
-                let (a, b) = both.ok_or_else(|| wrong_type(&field, &found))?;
-                (a + b).is_finite().then_some(Value::Float(a + b))
+    /// The entity and a value for each edit; `None` if the write is skipped.
+    #[expect(clippy::type_complexity, reason = "it has one caller")]
+    fn resolve(&self, intent: &Intent) -> Result<Option<(Key, Vec<Option<Value>>)>, Decline> {
+        let key = match &intent.target {
+            Target::Key(key) => key.clone(),
+            Target::From(field) => {
+                let Some(found) = self.get(field) else { return Ok(None) };
+                let key = found.as_str().filter(|key| (1..=limits::KEY_BYTES).contains(&key.len()));
+                key.map(Key::from).ok_or_else(|| wrong_type(field, Some(found)))?
             }
         };
-        sum.ok_or(Decline::Overflow { field, found })
+        let values = intent.edits.iter().map(|(name, edit)| match edit {
+            Edit::Set(value) => Ok(Some(value.clone())),
+            Edit::Remove => Ok(None),
+            Edit::Copy(field) => Ok(self.get(field)),
+            Edit::Add(amount) => {
+                let field = Field::new(&*key, &**name);
+                sum(self.get(&field).unwrap_or(Value::Integer(0)), amount, field).map(Some)
+            }
+        });
+        let values = values.collect::<Result<_, _>>()?;
+        Ok(Some((key, values)))
     }
 }
 
-fn is_key(text: &str) -> bool {
-    !text.is_empty() && text.len() <= limits::KEY_BYTES
+/// A group comes to its first part that is not `usual`; later parts count for nothing, even if
+/// they are of the wrong type or in doubt. With no such part it comes to `usual`.
+fn first_unlike(usual: bool, mut marks: Vec<Mark>) -> (usize, Mark) {
+    marks.push((Ok(usual), true));
+    let index = marks.iter().position(|mark| mark.0 != Ok(usual)).unwrap_or(marks.len() - 1);
+    let sure = marks[..=index].iter().all(|mark| mark.1);
+    (index, (marks.swap_remove(index).0, sure))
 }
 
-fn wrong_type(field: &Field, found: &Value) -> Decline {
-    Decline::WrongType { field: field.clone(), found: found.clone() }
-}
-
-fn as_float(value: &Value) -> Option<f64> {
-    match *value {
-        Value::Integer(number) => Some(number as f64),
-        Value::Float(number) => Some(number),
-        _ => None,
-    }
+/// `None` if an ordering meets something that is not a number.
+fn passes(found: Option<&Value>, test: &Test) -> Option<bool> {
+    use Ordering::{Equal, Greater, Less};
+    let same = |other: &Value| {
+        found.is_some_and(|found| found == other || compare(found, other) == Some(Equal))
+    };
+    let (bound, allowed): (_, &[Ordering]) = match test {
+        Test::Absent => return Some(found.is_none()),
+        Test::Present => return Some(found.is_some()),
+        Test::Equals(other) => return Some(same(other)),
+        Test::NotEquals(other) => return Some(!same(other)),
+        Test::LessThan(bound) => (bound, &[Less]),
+        Test::AtMost(bound) => (bound, &[Less, Equal]),
+        Test::GreaterThan(bound) => (bound, &[Greater]),
+        Test::AtLeast(bound) => (bound, &[Greater, Equal]),
+    };
+    found.map_or(Some(false), |found| Some(allowed.contains(&compare(found, bound)?)))
 }
 
 /// Exactly, even where an integer has no float. `None` unless both are numbers.
 fn compare(a: &Value, b: &Value) -> Option<Ordering> {
-    let whole = |value: &Value| match *value {
-        Value::Integer(number) => Some(i128::from(number)),
-        Value::Float(number) => Some(number as i128),
+    // A float too large for this whole part is cut down to one that still passes every integer.
+    let parts = |value: &Value| match *value {
+        Value::Integer(number) => Some((i128::from(number), 0.0)),
+        Value::Float(number) => Some((number.trunc() as i128, number.fract())),
         _ => None,
     };
-    // Rounding keeps the order, so only a tie needs a second look.
-    Some(as_float(a)?.partial_cmp(&as_float(b)?)?.then(whole(a).cmp(&whole(b))))
+    match (a, b) {
+        (Value::Float(a), Value::Float(b)) => a.partial_cmp(b),
+        _ => parts(a)?.partial_cmp(&parts(b)?),
+    }
+}
+
+fn sum(found: Value, amount: &Value, field: Field) -> Result<Value, Decline> {
+    let float = |sum: f64| sum.is_finite().then_some(Value::Float(sum));
+    let sum = match (&found, amount) {
+        (&Value::Integer(a), &Value::Integer(b)) => {
+            i64::try_from(i128::from(a) + i128::from(b)).ok().map(Value::Integer)
+        }
+        (&Value::Integer(a), &Value::Float(b)) | (&Value::Float(b), &Value::Integer(a)) => {
+            float(a as f64 + b)
+        }
+        (&Value::Float(a), &Value::Float(b)) => float(a + b),
+        _ => return Err(Decline::WrongType { field, found }),
+    };
+    sum.ok_or(Decline::Overflow { field, found })
+}
+
+fn wrong_type(field: &Field, found: Option<Value>) -> Decline {
+    Decline::WrongType { field: field.clone(), found: found.expect("what is absent has no type") }
 }
 
 #[cfg(test)]
@@ -173,9 +231,27 @@ mod tests {
     fn integers_and_floats_compare_exactly() {
         let order = |a: i64, b: f64| compare(&a.into(), &b.into());
         assert_eq!(order(2, 2.0), Some(Ordering::Equal));
+        assert_eq!(order(0, -0.0), Some(Ordering::Equal));
         assert_eq!(order(2, 2.5), Some(Ordering::Less));
+        assert_eq!(order(-2, -2.5), Some(Ordering::Greater));
+        assert_eq!(order(0, -1e-300), Some(Ordering::Greater));
         assert_eq!(order((1 << 53) + 1, 9_007_199_254_740_992.0), Some(Ordering::Greater));
         assert_eq!(order(i64::MAX, 9_223_372_036_854_775_808.0), Some(Ordering::Less));
+        assert_eq!(order(i64::MIN, -1e300), Some(Ordering::Greater));
         assert_eq!(compare(&"2".into(), &2.into()), None);
+    }
+
+    #[test]
+    fn what_follows_the_deciding_part_counts_for_nothing() {
+        let look = |field: &Field| (Some("text".into()), field.attribute == "sure");
+        let test = |name, test| Condition::Test(Field::new("e", name), test);
+        let judge = |parts| {
+            let conditions = vec![Condition::Any(parts)];
+            let before = Before::new(&look);
+            (before.obstacle(&Transaction { conditions, ..Default::default() }), before.is_sure())
+        };
+        let (holds, misfit) = (test("sure", Test::Present), test("n", Test::AtMost(1.into())));
+        assert_eq!(judge(vec![holds.clone(), misfit.clone()]), (None, true));
+        assert!(matches!(judge(vec![misfit, holds]), (Some(Decline::WrongType { .. }), false)));
     }
 }

@@ -1,8 +1,12 @@
 //! What the checker must be told about a run, beside its record.
 
-use meridian_model::{Attributes, Changes, Key, Name, Region};
+use std::path::Path;
 
+use meridian_model::{Attributes, Bucket, Buckets, Changes, ClusterId, Key, Name, Region};
+
+/// Every machine of a run must give the same.
 pub struct Setup<'a> {
+    pub cluster: ClusterId,
     pub imported: &'a dyn Imported,
     pub attributes: &'a Attributes,
     /// Attributes in which the workload never gives two entities the same value. For freight,
@@ -10,6 +14,59 @@ pub struct Setup<'a> {
     pub exclusive: &'a [Name],
     /// Regions that were destroyed, so that their unmerged regional acks may rightly be lost.
     pub destroyed: &'a [Region],
+    /// The entities whose reads, scans and hits are checked. Every ack, verdict, event, history and
+    /// bookmark is checked whatever this is.
+    pub sample: Sample,
+    /// No entity ever holds more. It shows that a request cannot have been too large to answer.
+    pub entity_bytes: usize,
+}
+
+/// Some of the entities: those in the first few of every 64 buckets, and so some of every shard's.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Sample(u16);
+
+impl Sample {
+    const RUN: u16 = 64;
+    pub const ALL: Self = Self(Self::RUN);
+
+    /// At least this share, and at least a sixty-fourth.
+    pub fn of(share: f64) -> Self {
+        Self(((share * f64::from(Self::RUN)).ceil() as u16).clamp(1, Self::RUN))
+    }
+
+    pub fn share(self) -> f64 {
+        f64::from(self.0) / f64::from(Self::RUN)
+    }
+
+    pub fn holds(self, key: &str) -> bool {
+        self == Self::ALL || self.contains(Bucket::of(key))
+    }
+
+    pub(crate) fn contains(self, bucket: Bucket) -> bool {
+        bucket.0 % Self::RUN < self.0
+    }
+
+    /// Its buckets. If that is all of them, they are cut into so many `parts`.
+    pub fn ranges(self, parts: u16) -> Vec<Buckets> {
+        if self == Self::ALL {
+            return (0..parts).map(|part| Buckets::part(part, parts)).collect();
+        }
+        let starts = (0..Bucket::COUNT).step_by(Self::RUN.into());
+        starts.map(|start| Buckets { start, end: start + self.0 }).collect()
+    }
+}
+
+/// What a check may use of its machine.
+pub struct Room<'a> {
+    /// For files that together take a little more than the machine's spool.
+    pub folder: &'a Path,
+    /// Each takes about 250 MB.
+    pub threads: usize,
+    /// Whether to empty the spool while it is read, so that the disk need not hold it twice.
+    pub consumes_spool: bool,
+    /// How many shares to cut the entities into, if not as many as the record's size calls for.
+    /// Every machine must give the same.
+    pub shares: Option<u16>,
 }
 
 /// `S(0)`, as a function. It is asked again whenever it is needed, and never stored.

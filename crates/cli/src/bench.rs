@@ -3,10 +3,11 @@
 use std::fs::{self, File};
 use std::io::Write;
 use std::path::PathBuf;
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Context as _, Result, bail};
-use meridian_bench::Options;
 use meridian_bench::workload::{Plan, Scale, Workload};
+use meridian_bench::{Muster, Options};
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::context::{Context, Exit};
@@ -36,17 +37,45 @@ pub(crate) struct Args {
     /// Do not delete the nodes' disks and logs, or the record
     #[arg(long)]
     keep: bool,
+    /// Check the reads of only this share of the entities; every ack and verdict is still checked
+    #[arg(long, default_value_t = 1.0, value_name = "SHARE")]
+    check_share: f64,
+    /// Begin the load at this time, so that faults can be applied from outside
+    #[arg(long, value_name = "UNIX_SECONDS")]
+    start_at: Option<u32>,
+    /// Be the first of this many machines that share the run
+    #[arg(long, value_name = "N", requires = "listen", value_parser = 1..=1_024)]
+    machines: Option<i64>,
+    /// Where the first machine waits for the others
+    #[arg(long, value_name = "HOST:PORT", requires = "machines")]
+    listen: Option<String>,
+    /// Share the run of the first machine, which listens here
+    #[arg(long, value_name = "HOST:PORT", conflicts_with_all = ["machines", "start_at"])]
+    join: Option<String>,
+    /// Load only this region from this machine
+    #[arg(long, value_name = "NAME")]
+    region: Option<String>,
 }
 
 pub(crate) fn run(context: &Context, args: Args) -> Result<Exit> {
-    let Args { workload, scale, data_scale, duration, report, dir, keep } = args;
+    let Args { workload, scale, data_scale, duration, report, dir, keep, region, .. } = args;
+    let muster = match (args.machines.zip(args.listen), args.join) {
+        (Some((machines, address)), _) => Muster::Lead { address, machines: machines as usize },
+        (None, Some(address)) => Muster::Join { address },
+        (None, None) => Muster::Alone,
+    };
+    if context.cluster.is_none() && (region.is_some() || !matches!(muster, Muster::Alone)) {
+        return Ok(context.misuse("machines can share a run only on a --cluster"));
+    }
     let named = || format!("the workload {}", workload.display());
     let text = fs::read_to_string(&workload).with_context(named)?;
     let scale = Scale { load: scale, data: data_scale, duration_s: duration };
     let plan = Workload::parse(&text).and_then(|it| Plan::new(it, scale)).with_context(named)?;
     // Only a cluster that is named: the benchmark must not wander into a demo that lies nearby.
     let cluster = context.cluster.is_some().then(|| context.load_cluster()).transpose()?;
-    let options = Options { cluster, binary: std::env::current_exe()?, dir, keep };
+    let start_at = args.start_at.map(|at| SystemTime::UNIX_EPOCH + Duration::from_secs(at.into()));
+    let (binary, check_share) = (std::env::current_exe()?, args.check_share);
+    let options = Options { cluster, binary, dir, keep, muster, region, check_share, start_at };
     // Created now, so that a bad path does not cost a whole run.
     let create = |path| File::create(&path).with_context(|| format!("cannot write {path:?}"));
     let file = report.map(create).transpose()?;

@@ -1,12 +1,20 @@
 //! `meridian bench`, run as people run it.
 
-#![allow(clippy::disallowed_methods, reason = "these tests run processes")]
+#![allow(
+    clippy::disallowed_methods,
+    clippy::disallowed_types,
+    reason = "these tests run processes"
+)]
 
 use std::fs;
+use std::io::{BufRead, BufReader, Read, Write};
+use std::net::{Shutdown, TcpListener, TcpStream};
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
 use std::time::Duration;
 
+use meridian_bench::schedule::{Operation, Schedule};
+use meridian_bench::workload::{Plan, Scale, Workload};
 use meridian_client::{Client, Config, update};
 use meridian_local::{Load, LocalCluster, Options, place_locally};
 use meridian_model::{Position, Region};
@@ -61,19 +69,121 @@ fn regional_acks_in_other_regions_are_checked_even_with_no_subscribers() {
     }
 }
 
-/// To the benchmark, a write that it did not make is one that the cluster invented.
-#[tokio::test]
-async fn a_breach_fails_the_command() {
-    let dir = folder();
+async fn cluster(dir: &Path) -> LocalCluster {
     let layout = place_locally(&["west", "east", "central"], Load::default(), 2).unwrap();
     let options = Options {
         binary: BINARY.into(),
-        dir: dir.path().join("cluster"),
+        dir: dir.join("cluster"),
         round_trips: vec![Duration::from_millis(10); 3],
         relay_within_regions: false,
         seed: 0,
     };
-    let local = LocalCluster::start(layout, options).await.unwrap();
+    LocalCluster::start(layout, options).await.unwrap()
+}
+
+/// Runs one benchmark for each of these lists of arguments, all sharing one run.
+fn share(workload: &str, machines: &[&[&str]]) -> Vec<(Option<i32>, Value)> {
+    let dirs: Vec<TempDir> = machines.iter().map(|_| folder()).collect();
+    let count = machines.len().to_string();
+    let lead = [machines[0], &["--machines", &count, "--listen", "127.0.0.1:0"]].concat();
+    let mut running = vec![bench(dirs[0].path(), workload, &lead)];
+    let said = BufReader::with_capacity(1, running[0].stderr.as_mut().unwrap()).lines().next();
+    let said = said.unwrap().unwrap();
+    let join = ["--join", said.rsplit(' ').next().unwrap()];
+    for (dir, more) in dirs.iter().zip(machines).skip(1) {
+        running.push(bench(dir.path(), workload, &[more, &join[..]].concat()));
+    }
+    dirs.iter().zip(running).map(|(dir, bench)| finish(dir.path(), bench)).collect()
+}
+
+#[tokio::test]
+async fn machines_share_one_schedule_and_make_one_report() {
+    let dir = folder();
+    let _local = cluster(dir.path()).await;
+    let file = dir.path().join("cluster/cluster.toml");
+    let from =
+        |region| ["--cluster", file.to_str().unwrap(), "--check-share", "0.5", "--region", region];
+    let workload = WORKLOAD.replace("\"global\"", "\"regional\"");
+    let ends = share(&workload, &[&from("east"), &from("west"), &from("central"), &from("west")]);
+
+    let (_, report) = &ends[0];
+    assert!(
+        ends.iter()
+            .all(|(code, theirs)| *code == Some(0) && theirs["updates"] == report["updates"])
+    );
+    assert_eq!(report["run"]["load_machines"], 4);
+    let scale = Scale { load: 1.0, data: None, duration_s: Some(3.0) };
+    let regions = ["west", "east", "central"].map(String::from);
+    let plan = Plan::new(Workload::parse(&workload).unwrap(), scale).unwrap();
+    let plan = plan.in_order(&regions).unwrap();
+    let writes = Schedule::new(&plan).filter(|it| it.operation == Operation::Write).count();
+    assert_eq!(report["checker"]["checked"]["writes"], writes);
+    assert_eq!(report["checker"]["sampled_share"], 0.5);
+    for (kind, count) in report["checker"]["checked"].as_object().unwrap() {
+        assert!(count.as_u64() > Some(0) && report["checker"]["unchecked"][kind] == 0, "{kind}");
+    }
+    for node in report["nodes"].as_array().unwrap() {
+        assert!(node["cores"].as_f64() > Some(0.0), "nobody watched {node}");
+    }
+}
+
+/// Stands in for a gateway, and passes on all that it says but for one word.
+fn liar(gateway: String) -> String {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    let pass = |mut from: TcpStream, mut to: TcpStream, edit: fn(&mut [u8])| {
+        let mut piece = vec![0; 1 << 16];
+        while let Ok(length @ 1..) = from.read(&mut piece) {
+            edit(&mut piece[..length]);
+            let _ = to.write_all(&piece[..length]);
+        }
+        let _ = to.shutdown(Shutdown::Write);
+    };
+    let lie = |piece: &mut [u8]| {
+        if let Some(at) = piece.windows(8).position(|word| word == b"departed") {
+            piece[at..at + 8].copy_from_slice(b"deported");
+        }
+    };
+    std::thread::spawn(move || {
+        for client in listener.incoming().flatten() {
+            let Ok(gateway) = TcpStream::connect(&gateway) else { continue };
+            let back = (gateway.try_clone().unwrap(), client.try_clone().unwrap());
+            std::thread::spawn(move || pass(client, gateway, |_| {}));
+            std::thread::spawn(move || pass(back.0, back.1, lie));
+        }
+    });
+    address
+}
+
+#[tokio::test]
+async fn a_wrong_answer_to_one_machine_fails_them_all() {
+    let dir = folder();
+    let local = cluster(dir.path()).await;
+    let [honest, lying] = ["cluster/cluster.toml", "lying.toml"].map(|it| dir.path().join(it));
+    let mut text = fs::read_to_string(&honest).unwrap();
+    for api in local.cluster().nodes().iter().map(|node| &node.api) {
+        text = text.replace(&format!("{api:?}"), &format!("{:?}", liar(api.clone())));
+    }
+    fs::write(&lying, text).unwrap();
+
+    let [honest, lying] = [&honest, &lying].map(|file| ["--cluster", file.to_str().unwrap()]);
+    for (code, report) in share(WORKLOAD, &[&honest, &lying]) {
+        assert_eq!(code, Some(1));
+        let breaches = report["breaches"].as_array().unwrap().iter();
+        let reads: Vec<_> = breaches.filter(|breach| breach["kind"] == "wrong_read").collect();
+        assert!(!reads.is_empty());
+        for breach in reads {
+            assert!(breach["detail"].as_str().unwrap().contains("deported"), "{breach}");
+            assert!(breach["operations"][0].as_str().unwrap().contains("of machine 1"), "{breach}");
+        }
+    }
+}
+
+/// To the benchmark, a write that it did not make is one that the cluster invented.
+#[tokio::test]
+async fn a_breach_fails_the_command() {
+    let dir = folder();
+    let local = cluster(dir.path()).await;
     let mut bench = bench(dir.path(), WORKLOAD, &["--cluster", "cluster/cluster.toml"]);
     while local.survey().await.head() < Position(1) {
         assert!(bench.try_wait().unwrap().is_none(), "it ended before its import");

@@ -19,7 +19,7 @@ use crate::caller::Desk;
 use crate::workload::Plan;
 pub(crate) use notes::Notes;
 use operation::Mix;
-use roster::Roster;
+pub(crate) use roster::Roster;
 use worker::Worker;
 
 /// The cause of failure for an operation that was never sent, because too many were in progress.
@@ -34,10 +34,11 @@ pub(crate) struct Generator {
 impl Generator {
     pub(crate) async fn connect(
         plan: &Arc<Plan>,
+        roster: Roster,
         notes: &Arc<Notes>,
         new_desk: impl Fn() -> Desk,
     ) -> Result<Self> {
-        let (roster, start) = (Arc::new(Roster::new(plan)), watch::Sender::new(None));
+        let (roster, start) = (Arc::new(roster), watch::Sender::new(None));
         let (mut finished, mut readiness) = (Vec::new(), Vec::new());
         for number in 0..roster.workers {
             let ((ready, is_ready), (mut done, is_done)) = (oneshot::channel(), oneshot::channel());

@@ -49,9 +49,12 @@ impl Notes {
         }
     }
 
-    /// When the load began. The first call starts its clock.
-    pub(crate) fn began(&self) -> Instant {
-        *self.began.get_or_init(Instant::now)
+    pub(crate) fn begin(&self, at: Instant) {
+        self.began.set(at).expect("the load begins once");
+    }
+
+    pub(super) fn began(&self) -> Instant {
+        *self.began.get().expect("the load has begun")
     }
 
     pub(crate) fn give_up_after(&self, patience: Duration) {
@@ -76,7 +79,7 @@ impl Notes {
 
     /// Counts a failure of something other than a scheduled operation.
     pub(crate) fn mishap(&self, cause: &'static str) {
-        *lock(&self.tally).failures.entry(cause).or_default() += 1;
+        *lock(&self.tally).failures.entry(cause.into()).or_default() += 1;
     }
 
     pub(super) fn acked(&self, position: Position) {

@@ -1,50 +1,51 @@
-//! Deals the clients out among the workers: depots region by region, then dispatchers.
+//! Numbers the clients, depots region by region and then dispatchers, and deals this machine's out
+//! among its workers.
 
+use crate::caller::DISPATCHER;
 use crate::schedule::Arrival;
+use crate::team::Team;
 use crate::workload::Plan;
 
 /// Operations a second that leave a worker more than half idle, so that few queue behind others.
 const WORKER_RATE: f64 = 15_000.0;
 
-pub(super) struct Roster {
+pub(crate) struct Roster {
     /// The number of each group's first client, and at the end the count of all.
     firsts: Vec<usize>,
+    /// The label, number and region of each of this machine's clients.
+    pub own: Vec<(&'static str, u32, usize)>,
     pub workers: usize,
 }
 
 impl Roster {
-    pub(super) fn new(plan: &Plan) -> Self {
-        let mut firsts = vec![0];
-        for group in plan.depots.iter().chain(&plan.dispatchers) {
-            firsts.push(firsts[firsts.len() - 1] + *group as usize);
+    pub(crate) fn new(plan: &Plan, team: &Team, most_workers: usize) -> Self {
+        let (mut firsts, mut own) = (vec![0], Vec::new());
+        for (label, counts) in [("depot", &plan.depots), (DISPATCHER, &plan.dispatchers)] {
+            for (region, count) in counts.iter().enumerate() {
+                let first = firsts[firsts.len() - 1];
+                let ours = (0..*count as usize).filter(|nth| team.has(region, *nth));
+                own.extend(ours.map(|nth| (label, (first + nth) as u32, region)));
+                firsts.push(first + *count as usize);
+            }
         }
         let surge = plan.workload.bursts.iter().map(|burst| burst.factor).fold(1.0, f64::max);
-        let wanted = (plan.total_rate() * surge / WORKER_RATE).ceil() as usize;
-        Self { firsts, workers: wanted.clamp(1, crate::cores().div_ceil(2)) }
+        let share = own.len() as f64 / firsts[firsts.len() - 1] as f64;
+        let wanted = (plan.total_rate() * share * surge / WORKER_RATE).ceil() as usize;
+        Self { firsts, own, workers: wanted.clamp(1, most_workers) }
     }
 
-    pub(super) fn len(&self) -> usize {
+    /// Of all the machines' clients.
+    pub(super) fn count(&self) -> usize {
         self.firsts[self.firsts.len() - 1]
     }
 
-    fn regions(&self) -> usize {
-        self.firsts.len() / 2
-    }
-
     pub(super) fn number(&self, arrival: &Arrival) -> usize {
-        let kind = usize::from(arrival.operation.is_transaction());
-        self.firsts[kind * self.regions() + arrival.region] + arrival.client as usize
+        let (kind, regions) =
+            (usize::from(arrival.operation.is_transaction()), self.firsts.len() / 2);
+        self.firsts[kind * regions + arrival.region] + arrival.client as usize
     }
 
-    /// The label, number and region of each of one worker's clients.
-    pub(super) fn clients(
-        &self,
-        worker: usize,
-    ) -> impl Iterator<Item = (&'static str, u32, usize)> {
-        (worker..self.len()).step_by(self.workers).map(|number| {
-            let group = self.firsts.partition_point(|first| *first <= number) - 1;
-            let label = if group < self.regions() { "depot" } else { crate::caller::DISPATCHER };
-            (label, number as u32, group % self.regions())
-        })
+    pub(super) fn clients(&self, worker: usize) -> impl Iterator<Item = (&str, u32, usize)> {
+        self.own.iter().copied().skip(worker).step_by(self.workers)
     }
 }

@@ -51,7 +51,7 @@ impl Worker {
         mix: Mix,
         desk: Desk,
     ) -> Result<Self> {
-        let mut members = vec![None; roster.len()];
+        let mut members = vec![None; roster.count()];
         let connecting = stream::iter(roster.clients(number))
             .map(|(label, number, region)| desk.connect(label, number, region))
             .buffer_unordered(CONNECTING);
@@ -63,7 +63,7 @@ impl Worker {
     }
 
     /// Every worker draws the whole schedule and keeps its own part, so the load is the same
-    /// however many there are. Returns once every operation has ended and been settled.
+    /// however many workers and machines there are. Returns once every operation has ended and been settled.
     pub(super) async fn offer(self, began: Instant) {
         let own = |arrival: Arrival| {
             Some((self.members[self.roster.number(&arrival)].as_ref()?, arrival))

@@ -9,10 +9,11 @@ mod summary;
 mod tests;
 mod visibility;
 
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use meridian_checker::{Breach, BreachKind};
+use meridian_checker::{Breach, BreachKind, Sample};
 use meridian_local::FaultKind;
 use meridian_model::{Cluster, Position, StoreKind};
 use serde::Serialize;
@@ -33,6 +34,7 @@ const TOLERABLE_LATENESS_MS: f64 = 5.0;
 pub type ByRegion = BTreeMap<String, f64>;
 
 /// Everything that was measured, before it is boiled down.
+#[derive(Default)]
 pub(crate) struct Measured {
     pub(crate) tally: Tally,
     /// Acks with their positions. One may be left out if an earlier ack had a later position.
@@ -41,6 +43,8 @@ pub(crate) struct Measured {
     pub(crate) episodes: Vec<Episode>,
     pub(crate) generator_cores: f64,
     pub(crate) import_s: f64,
+    pub(crate) began_unix_s: f64,
+    pub(crate) machines: usize,
     pub(crate) errors: Vec<String>,
 }
 
@@ -59,7 +63,7 @@ pub struct Report {
     pub visible_p99_ms: BTreeMap<StoreKind, f64>,
     pub faults: Vec<Recovery>,
     /// Operations with no final answer, by cause.
-    pub failures: BTreeMap<&'static str, u64>,
+    pub failures: BTreeMap<Cow<'static, str>, u64>,
     /// The same, by kind of operation.
     pub unanswered: BTreeMap<&'static str, u64>,
     pub run: Run,
@@ -128,6 +132,9 @@ pub struct Run {
     pub clients: u64,
     pub recipe: String,
     pub import_s: f64,
+    pub began_unix_s: f64,
+    pub load_machines: usize,
+    /// Of the machine that wrote this report.
     pub machine_cores: usize,
 }
 
@@ -138,7 +145,7 @@ pub struct Generator {
     pub late_p50_ms: f64,
     pub late_p99_ms: f64,
     pub late_p999_ms: f64,
-    /// With a local cluster, this includes the relays that delay its links.
+    /// Of all the load machines. With a local cluster, this includes the relays that delay its links.
     pub cores: f64,
 }
 
@@ -146,6 +153,8 @@ pub struct Generator {
 pub struct Checked {
     /// `breaches` describes only the first few of each kind.
     pub breach_counts: BTreeMap<BreachKind, u64>,
+    /// The share of the entities whose reads and searches were checked.
+    pub sampled_share: f64,
     pub checked: meridian_checker::Tally,
     pub unchecked: meridian_checker::Tally,
     pub unsettled: u64,
@@ -158,7 +167,9 @@ impl Report {
         cluster: &Cluster,
         measured: Measured,
         checked: meridian_checker::Report,
+        sample: Sample,
     ) -> Self {
+        let run = run(plan, &measured);
         let Measured { tally, acks, sweeps, episodes, errors, .. } = measured;
         let figures = Figures { plan, tally: &tally };
         let acks = visibility::Acks::new(acks);
@@ -169,7 +180,7 @@ impl Report {
         let generator = figures.generator(measured.generator_cores);
         Self {
             errors,
-            notes: notes(&generator, &episodes, &checked),
+            notes: notes(&generator, &episodes, &checked, sample),
             answers_checked: checked.checked.total(),
             server_cores: nodes.iter().map(|node| node.cores).sum(),
             updates: figures.updates(),
@@ -177,7 +188,7 @@ impl Report {
             reads: figures.reads(),
             visible_p99_ms: lags.iter().map(|(kind, lags)| (*kind, p99_ms(lags))).collect(),
             faults: recovery::assess(&episodes, &sweeps, &tally),
-            run: figures.run(measured.import_s),
+            run,
             generator,
             nodes,
             series: series::moments(plan, &tally, loaded, &lags),
@@ -186,6 +197,7 @@ impl Report {
             breaches: checked.breaches,
             checker: Checked {
                 breach_counts: checked.breach_counts,
+                sampled_share: sample.share(),
                 checked: checked.checked,
                 unchecked: checked.unchecked,
                 unsettled: checked.unsettled,
@@ -263,19 +275,6 @@ impl Figures<'_> {
         failed.into_iter().filter(|(_, count)| *count > 0).collect()
     }
 
-    fn run(&self, import_s: f64) -> Run {
-        Run {
-            scale: self.plan.scale,
-            data_scale: self.plan.data_scale,
-            duration_s: self.plan.duration.as_secs_f64(),
-            regions: self.plan.regions().into(),
-            clients: self.plan.clients(),
-            recipe: self.plan.freight.recipe().to_string(),
-            import_s,
-            machine_cores: crate::cores(),
-        }
-    }
-
     fn generator(&self, cores: f64) -> Generator {
         let [late_p50_ms, late_p99_ms, late_p999_ms] =
             [0.5, 0.99, 0.999].map(|q| self.tally.lateness.quantile_ms(q));
@@ -293,10 +292,26 @@ impl Figures<'_> {
     }
 }
 
+fn run(plan: &Plan, measured: &Measured) -> Run {
+    Run {
+        scale: plan.scale,
+        data_scale: plan.data_scale,
+        duration_s: plan.duration.as_secs_f64(),
+        regions: plan.regions().into(),
+        clients: plan.clients(),
+        recipe: plan.freight.recipe().to_string(),
+        import_s: measured.import_s,
+        began_unix_s: measured.began_unix_s,
+        load_machines: measured.machines,
+        machine_cores: crate::cores(),
+    }
+}
+
 fn notes(
     generator: &Generator,
     episodes: &[Episode],
     checked: &meridian_checker::Report,
+    sample: Sample,
 ) -> Vec<String> {
     let mut notes = Vec::new();
     if !generator.kept_up {
@@ -311,6 +326,12 @@ fn notes(
     }
     if episodes.iter().any(|e| e.kind == FaultKind::OldDisk && !e.regions.is_empty()) {
         notes.push("no promise covers old disks under every replica of a group at once".into());
+    }
+    if sample != Sample::ALL {
+        notes.push(format!(
+            "every ack and verdict was checked, and the reads of {:.1}% of the entities",
+            100.0 * sample.share()
+        ));
     }
     if checked.unchecked.total() > 0 {
         notes.push(format!("{} answers could be checked only in part", checked.unchecked.total()));

@@ -28,7 +28,12 @@ impl Report {
         let Self { run, updates, transactions, generator, .. } = self;
         let (seconds, nodes) = (run.duration_s, self.nodes.len());
         write!(f, "{seconds} s at scale {}, data scale {}: ", run.scale, run.data_scale)?;
-        writeln!(f, "{} clients, {nodes} nodes\n", run.clients)?;
+        let machines = if run.load_machines > 1 {
+            format!(" on {} machines", run.load_machines)
+        } else {
+            String::new()
+        };
+        writeln!(f, "{} clients{machines}, {nodes} nodes\n", run.clients)?;
         let (offered, acked) = (updates.offered_per_s, updates.acked_per_s);
         writeln!(f, "updates       {offered:.0} attributes/s offered, {acked:.0} acked")?;
         writeln!(

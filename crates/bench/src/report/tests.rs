@@ -38,13 +38,9 @@ impl Story {
         let sweep =
             |now| Sweep { at: ms(now), nodes: (0..9).map(|n| Some(sighting(n, now))).collect() };
         let measured = Measured {
-            tally: Tally::default(),
             acks: (1..=SECONDS * 1_000).map(|n| (ms(n), Position(n))).collect(),
             sweeps: (0..SECONDS * 1_000).step_by(97).map(sweep).collect(),
-            episodes: Vec::new(),
-            generator_cores: 0.1,
-            import_s: 1.0,
-            errors: Vec::new(),
+            ..Measured::default()
         };
         Self { cluster, measured }
     }
@@ -78,7 +74,13 @@ impl Story {
         let workload = Workload::parse(include_str!("../../../../workloads/peak.toml")).unwrap();
         let scale = Scale { load: 0.01, data: None, duration_s: Some(SECONDS as f64) };
         let plan = Plan::new(workload, scale).unwrap();
-        json!(Report::new(&plan, &self.cluster, self.measured, Default::default()))
+        json!(Report::new(
+            &plan,
+            &self.cluster,
+            self.measured,
+            Default::default(),
+            meridian_checker::Sample::ALL
+        ))
     }
 }
 

@@ -7,39 +7,40 @@
 use foldhash::HashMap;
 use meridian_model::query::EntityState;
 use meridian_model::{
-    Instant, Key, Position, Region, Selection, Target, Transaction, Value, ValueRef, codec,
+    Instant, Key, Position, Region, Selection, Target, Transaction, Value, ValueRef,
 };
-use rayon::prelude::*;
 
 use super::scans::Scans;
 use crate::Setup;
+use crate::facts::{Fact, Facts};
 use crate::findings::{Findings, breach};
 use crate::rebuild::placing::{Plain, may_be_lost};
 use crate::rebuild::request::{Fate, Request};
-use crate::rebuild::survey::{Closing, PARTS, Pile, part_of};
+use crate::rebuild::survey::Closing;
 use crate::rebuild::timeline::{Left, Timeline, WHOLE};
 use crate::rebuild::transactions::{Transactions, transaction_of};
-use crate::record::{Kind, Record, Spot};
+use crate::record::{Kind, Record, Spot, StateRef};
+use crate::share::Share;
 
 pub(crate) struct Auditor<'a> {
     record: &'a Record,
     setup: &'a Setup<'a>,
     findings: &'a Findings,
     scans: &'a Scans,
-    /// By part: the entities that transactions named, if they committed or may have.
-    targets: Vec<Vec<(Key, Request)>>,
+    /// The entities that transactions named, if they committed or may have.
+    targets: Vec<(Key, Request)>,
     /// What those transactions wrote to entities that they did not name.
     anywhere: Timeline,
 }
 
-/// What is known of the final state of one part's entities, and of the transactions on them.
+/// What is known of the final state of the entities, and of the transactions on them.
 pub(crate) struct Ledger<'a>(HashMap<&'a str, (Vec<Closing>, Vec<Request>)>);
 
 /// When a request was sent, and acked.
 #[derive(Clone, Copy)]
 struct Timing {
     spot: Spot,
-    clock: usize,
+    clock: u16,
     region: Option<Region>,
     sent: Instant,
     acked: Option<Instant>,
@@ -59,38 +60,39 @@ impl Timing {
 type Claim<'a> = (Left<'a>, Timing);
 
 impl<'a> Auditor<'a> {
+    /// `anywhere` has what other shares' transactions wrote to entities that they did not name.
     pub(crate) fn new(
         record: &'a Record,
         setup: &'a Setup<'a>,
         findings: &'a Findings,
         scans: &'a Scans,
         transactions: &Transactions,
+        share: Share,
+        mut anywhere: Timeline,
     ) -> Self {
-        let (mut targets, mut anywhere) = (vec![Vec::new(); PARTS], Timeline::default());
-        for some in transactions.all.chunks(1 << 14) {
-            let live = some.par_iter().filter(|it| it.committed || it.request.fate == Fate::Open);
-            let live = live.map(|it| (it.request, transaction_of(&record.frame(it.request.first))));
-            for (request, transaction) in &live.collect::<Vec<_>>() {
-                for intent in &transaction.writes {
-                    match &intent.target {
-                        Target::Key(key) => targets[part_of(key)].push((key.clone(), *request)),
-                        Target::From(_) => Left::by(intent).for_each(|(name, left)| {
-                            anywhere.add_doubt(name, left, Position::ZERO)
-                        }),
-                    }
+        let mut targets = Vec::new();
+        let live =
+            transactions.all.iter().filter(|it| it.committed || it.request.fate == Fate::Open);
+        for request in live.map(|attempt| attempt.request) {
+            for intent in &transaction_of(&record.frame(request.first)).writes {
+                match &intent.target {
+                    Target::Key(key) if !share.holds(key) => {}
+                    Target::Key(key) => targets.push((key.clone(), request)),
+                    Target::From(_) => Left::by(intent)
+                        .for_each(|(name, left)| anywhere.add_doubt(name, left, Position::ZERO)),
                 }
             }
         }
         Self { record, setup, findings, scans, targets, anywhere }
     }
 
-    pub(crate) fn ledger(&self, part: usize, piles: &[Pile]) -> Ledger<'_> {
+    pub(crate) fn ledger(&self, closing: &[Closing]) -> Ledger<'_> {
         let mut ledger = Ledger(HashMap::default());
-        for closing in piles.iter().flat_map(|pile| &pile.closing) {
+        for closing in closing {
             ledger.0.entry(self.record.read(closing.state)).or_default().0.push(*closing);
             self.findings.count(|report| &mut report.closing_entities);
         }
-        for (key, request) in &self.targets[part] {
+        for (key, request) in &self.targets {
             ledger.0.entry(key).or_default().1.push(*request);
         }
         ledger
@@ -141,7 +143,7 @@ impl<'a> Auditor<'a> {
     }
 
     fn views(&self, key: &str, closing: &[Closing]) -> Vec<(Spot, Selection, EntityState)> {
-        let listed = closing.iter().map(|Closing { asked, state }| {
+        let listed = closing.iter().map(|Closing { asked, state, .. }| {
             let asked = asked.map(|asked| self.record.read::<(&str, Selection)>(asked).1);
             let (_, found): (&str, EntityState) = self.record.read(*state);
             (*state, asked.unwrap_or(Selection::All), found)
@@ -155,7 +157,7 @@ impl<'a> Auditor<'a> {
         let ack = request.answer.map(|answer| self.record.frame(answer));
         Timing {
             spot: request.answer.unwrap_or(request.first),
-            clock: first.clock,
+            clock: first.head.clock,
             region: request.region,
             sent: first.head.sent,
             acked: ack.filter(|ack| !may_be_lost(ack, self.setup)).map(|ack| ack.head.answered),
@@ -189,29 +191,21 @@ impl<'a> Auditor<'a> {
     }
 }
 
-/// No two entities end with the same value in an exclusive attribute.
-pub(crate) fn check_exclusive(
+/// Two entities with the same value may be in different shares, so a slice compares them.
+pub(crate) fn tell_held(
     record: &Record,
-    piles: &[Vec<Pile>],
+    closing: &[Closing],
     setup: &Setup<'_>,
-    findings: &Findings,
+    facts: &mut Facts<'_>,
 ) {
-    let closing = piles.par_iter().flatten().flat_map_iter(|pile| &pile.closing);
-    let held = closing.flat_map_iter(|closing| {
-        let (key, state): (&str, EntityState) = record.read(closing.state);
-        setup.exclusive.iter().filter_map(move |name| {
-            Some((name, codec::encode(state.value(name)?), key, closing.state))
-        })
-    });
-    let mut held: Vec<_> = held.collect();
-    held.par_sort_unstable();
-    for [(name, value, one, first), (other_name, other_value, other, second)] in
-        held.array_windows()
-    {
-        if (name, value) == (other_name, other_value) && one != other {
-            let value: ValueRef<'_> = codec::decode(value).expect("it was just encoded");
-            let involved = [*first, *second];
-            breach!(findings, DoubleBooking, involved, "{one} and {other} have {name} {value:?}");
+    for closing in closing {
+        let (key, state): (&str, StateRef<'_>) = record.read(closing.state);
+        for (name, _, value) in state.cells {
+            if let Some(value) = value.filter(|_| setup.exclusive.iter().any(|it| it == name)) {
+                let (name, value, entity) = (name.into(), value.to_owned(), key.into());
+                let head = record.frame(closing.frame).head;
+                facts.tell(Position::ZERO, &head, &Fact::Held { name, value, entity });
+            }
         }
     }
 }

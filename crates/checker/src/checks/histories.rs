@@ -3,7 +3,6 @@
 //! That it has nothing else was checked when its entries were placed.
 
 use meridian_model::Position;
-use rayon::prelude::*;
 
 use crate::findings::{Findings, breach};
 use crate::rebuild::coverage::Coverage;
@@ -68,21 +67,24 @@ impl<'r> History<'r> {
     }
 }
 
+fn linked<'r>(record: &'r Record, spots: &[Spot]) -> Vec<Linked<'r>> {
+    link(spots.iter().map(|spot| record.frame(*spot)).collect())
+}
+
 pub(crate) fn add_coverage(record: &Record, spots: &[Spot], coverage: &mut Coverage) {
-    let pages = link(record, spots);
-    let histories: Vec<_> = pages.par_iter().map(|page| History::of(page, &pages)).collect();
-    for History { key, after, through, .. } in histories {
+    let pages = linked(record, spots);
+    for History { key, after, through, .. } in pages.iter().map(|page| History::of(page, &pages)) {
         coverage.add_history(key, after.unwrap_or_default(), through);
     }
 }
 
 pub(crate) fn check(log: &Log<'_>, spots: &[Spot], findings: &Findings) {
-    let pages = link(&log.record, spots);
-    pages.par_iter().for_each(|page| {
+    let pages = linked(&log.record, spots);
+    for page in &pages {
         let history = History::of(page, &pages);
         page.check_shape(history.entries.len(), &pages, findings);
         history.check(page.frame.spot, log, findings);
         let start_is_known = page.page.token.is_none() || page.previous.is_some();
-        findings.answer(start_is_known, |tally| &mut tally.histories);
-    });
+        findings.judged(start_is_known, |tally| &mut tally.histories);
+    }
 }

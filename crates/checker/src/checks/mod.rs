@@ -1,4 +1,4 @@
-//! The promises, each held against the record or the rebuilt log.
+//! The promises that one share can judge, each held against its rebuilt log.
 
 pub(crate) mod closing;
 pub(crate) mod events;
@@ -7,4 +7,4 @@ pub(crate) mod order;
 pub(crate) mod reads;
 pub(crate) mod scans;
 pub(crate) mod searches;
-pub(crate) mod verdicts;
+pub(crate) mod testimony;

@@ -1,37 +1,24 @@
 //! A read equals the state at its position, in values and versions.
 
-use meridian_model::query::{Digest, EntityState};
+use meridian_model::query::EntityState;
 use meridian_model::{Position, Selection, Value};
 
 use crate::findings::{Findings, breach};
 use crate::rebuild::log::{Entity, Log};
 use crate::rebuild::timeline::WHOLE;
-use crate::record::{Frame, Spot};
+use crate::record::Spot;
 
-pub(crate) fn check_read(log: &Log<'_>, frame: &Frame<'_>, at: Position, findings: &Findings) {
-    let mut body = frame.body;
-    let asked: Vec<(&str, Selection)> = body.take();
-    let given: Vec<(&str, EntityState)> = body.items().map(|(_, item)| item).collect();
-    let mut sure = true;
-    if asked.iter().map(|(key, _)| key).eq(given.iter().map(|(key, _)| key)) {
-        let read = Read { spot: frame.spot, at, findings };
-        for ((key, selection), (_, state)) in asked.iter().zip(&given) {
-            sure &= read.check(&log.entity(key), selection, state);
+pub(crate) fn check(log: &Log<'_>, reads: &[Spot], findings: &Findings) {
+    for &spot in reads {
+        let frame = log.record.frame(spot);
+        let (mut body, at) = (frame.body, frame.position().expect("it was answered"));
+        let asked: Vec<(&str, Selection)> = body.take();
+        let (read, mut sure) = (Read { spot, at, findings }, true);
+        for ((key, selection), (_, given)) in asked.iter().zip(body.items::<(&str, EntityState)>())
+        {
+            sure &= read.check(&log.entity(key), selection, &given.1);
         }
-    } else {
-        breach!(findings, WrongRead, [frame.spot], "it is not about the entities asked for");
-    }
-    findings.answer(sure, |tally| &mut tally.reads);
-}
-
-/// Every store that gives a sum gives the same one.
-pub(crate) fn check_digests(frame: &Frame<'_>, findings: &Findings) {
-    let digests: Vec<Digest> = { frame.body }.take();
-    let agree = |sum: fn(&Digest) -> Option<u64>| {
-        digests.iter().filter_map(sum).min() == digests.iter().filter_map(sum).max()
-    };
-    if !(agree(|it| it.state) && agree(|it| it.terms) && agree(|it| it.changes)) {
-        breach!(findings, StoresDisagree, [frame.spot], "{digests:?}");
+        findings.judged(sure, |tally| &mut tally.reads);
     }
 }
 

@@ -1,17 +1,15 @@
 //! A page of a scan has exactly the entities that exist in its range of keys.
 
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::cell::Cell;
 
 use meridian_model::query::{EntityState, Filter};
 use meridian_model::{Bucket, Key, Position, Selection};
-use rayon::prelude::*;
 
 use super::reads::Read;
 use crate::findings::{Findings, breach};
 use crate::rebuild::coverage::admits;
 use crate::rebuild::log::{Entity, Log};
-use crate::rebuild::pages::check_length;
-use crate::record::{Record, Spot};
+use crate::record::{Record, Spot, StateRef};
 
 pub(crate) struct Scan {
     pub spot: Spot,
@@ -23,7 +21,7 @@ pub(crate) struct Scan {
     through: Option<Key>,
     /// Sorted.
     keys: Vec<Key>,
-    in_doubt: AtomicBool,
+    in_doubt: Cell<bool>,
 }
 
 /// Pages in lanes. Those in one lane are in order and do not overlap, so a key is looked up once
@@ -32,7 +30,7 @@ pub(crate) struct Scans(Vec<Vec<Scan>>);
 
 impl Scans {
     pub(crate) fn of(record: &Record, spots: &[Spot]) -> Self {
-        let mut pages: Vec<Scan> = spots.par_iter().map(|spot| Scan::of(record, *spot)).collect();
+        let mut pages: Vec<Scan> = spots.iter().map(|spot| Scan::of(record, *spot)).collect();
         pages.sort_by(|a, b| a.after.cmp(&b.after));
         let mut lanes: Vec<Vec<Scan>> = Vec::new();
         for page in pages {
@@ -65,7 +63,7 @@ impl Scans {
         log.for_each_entity(|entity| {
             self.omitting(entity.key).for_each(|page| page.check_omitted(entity, findings));
         });
-        self.0.par_iter().flatten().for_each(|page| page.check_listed(log, findings));
+        self.0.iter().flatten().for_each(|page| page.check_listed(log, findings));
     }
 }
 
@@ -73,19 +71,17 @@ impl Scan {
     fn of(record: &Record, spot: Spot) -> Self {
         let frame = record.frame(spot);
         let mut body = frame.body;
-        let (filter, after, _, more): (Filter, Option<Key>, u32, bool) = body.take();
-        let mut keys: Vec<Key> = body.items::<(Key, EntityState)>().map(|it| it.1.0).collect();
-        keys.sort_unstable();
-        let through = more.then(|| keys.last().or(after.as_ref()).cloned().unwrap_or_default());
+        let (filter, after, through) = body.take();
+        let keys = body.items::<(Key, StateRef<'_>)>().map(|(_, (key, _))| key).collect();
         let at = frame.position().expect("only answered scans are listed");
-        let in_doubt = AtomicBool::new(false);
+        let in_doubt = Cell::new(false);
         Self { spot, closing: frame.head.closing, at, filter, after, through, keys, in_doubt }
     }
 
     fn check_omitted(&self, entity: &Entity<'_>, findings: &Findings) {
         for name in entity.names() {
             if !entity.is_sure(name, self.at) {
-                self.in_doubt.store(true, Relaxed);
+                self.in_doubt.set(true);
             } else if let (version, Some(_)) = entity.cell(name, self.at) {
                 let involved = entity.involving(self.spot, version);
                 return breach!(findings, WrongScan, involved, "it omits {}", entity.key);
@@ -94,25 +90,13 @@ impl Scan {
     }
 
     fn check_listed(&self, log: &Log<'_>, findings: &Findings) {
-        let frame = log.record.frame(self.spot);
-        let mut body = frame.body;
-        let (_, mut previous, limit, more): (Filter, Option<&str>, u32, bool) = body.take();
-        check_length(&frame, self.keys.len(), limit, more, findings);
+        let mut body = log.record.frame(self.spot).body;
+        body.take::<(Filter, Option<&str>, Option<&str>)>();
         let read = Read { spot: self.spot, at: self.at, findings };
-        let mut sure = !self.in_doubt.load(Relaxed);
+        let mut sure = !self.in_doubt.get();
         for (_, (key, state)) in body.items::<(&str, EntityState)>() {
-            let exists = state.cells.iter().any(|cell| cell.value.is_some());
-            if !exists || Some(key) <= previous || !admits(&self.filter, key, Bucket::of(key)) {
-                breach!(
-                    findings,
-                    WrongScan,
-                    [self.spot],
-                    "{key} does not belong after {previous:?}"
-                );
-            }
             sure &= read.check(&log.entity(key), &Selection::All, &state);
-            previous = Some(key);
         }
-        findings.answer(sure, |tally| &mut tally.reads);
+        findings.judged(sure, |tally| &mut tally.reads);
     }
 }

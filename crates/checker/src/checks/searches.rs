@@ -1,29 +1,27 @@
-//! A search's pages have each entity that matches at their position once, and no other.
+//! A search has each entity that matches at its position, and no other.
 //!
 //! To find what a search missed, the usual arrangement is turned round: the searches are indexed,
 //! each by one of its terms, and every version of every entity is shown to that index once.
 
+use std::cell::Cell;
 use std::hash::BuildHasher;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use foldhash::HashMap;
 use foldhash::fast::FixedState;
 use meridian_model::query::Search;
 use meridian_model::{Attributes, Position, ValueRef};
-use rayon::prelude::*;
 
 use crate::findings::{Findings, breach};
 use crate::rebuild::log::{Entity, Log};
-use crate::rebuild::pages::{Linked, link};
 use crate::rebuild::timeline::WHOLE;
-use crate::record::Spot;
+use crate::record::{Frame, Page, Spot};
 
 /// The hash of a word, or of an attribute with its value. It finds candidates, and decides nothing.
 type Term = u64;
 
-/// One search, from its first page as far as it was followed.
+/// This share's part of one search, from its first page as far as it was followed.
 struct Chain<'r> {
-    last_page: Spot,
+    spot: Spot,
     at: Position,
     search: Search,
     words: Vec<String>,
@@ -33,64 +31,46 @@ struct Chain<'r> {
     /// It was followed to its end. Hits come in the index's own order, so one that was not
     /// followed that far can have missed nothing yet.
     whole: bool,
-    in_doubt: AtomicBool,
+    in_doubt: Cell<bool>,
 }
 
-pub(crate) fn check(log: &Log<'_>, spots: &[Spot], attributes: &Attributes, findings: &Findings) {
-    let pages = link(&log.record, spots);
-    let mut followed = vec![false; pages.len()];
-    for page in &pages {
-        page.check_shape(hits(page).len(), &pages, findings);
-        page.previous.into_iter().for_each(|previous| followed[previous] = true);
-    }
-    let ends = pages.par_iter().zip(followed).filter(|(_, followed)| !followed);
-    let chains: Vec<Chain<'_>> = ends.map(|(last, _)| Chain::of(last, &pages)).collect();
-    chains.par_iter().for_each(|chain| chain.check_hits(log, attributes, findings));
+pub(crate) fn check(log: &Log<'_>, spots: &[Spot], findings: &Findings) {
+    let attributes = log.setup.attributes;
+    let chains = Vec::from_iter(spots.iter().map(|spot| Chain::of(&log.record.frame(*spot))));
+    chains.iter().for_each(|chain| chain.check_hits(log, attributes, findings));
     let index = Index::of(&chains, attributes, log);
     if !index.positions.is_empty() {
         log.for_each_entity(|entity| index.show(entity, findings));
     }
     for chain in &chains {
-        findings.answer(!chain.in_doubt.load(Relaxed), |tally| &mut tally.searches);
+        findings.judged(!chain.in_doubt.get(), |tally| &mut tally.searches);
     }
 }
 
-fn hits<'r>(page: &Linked<'r>) -> Vec<&'r str> {
-    { page.query }.take::<(Search, _)>().1
-}
-
 impl<'r> Chain<'r> {
-    fn of(last: &Linked<'r>, all: &[Linked<'r>]) -> Self {
-        let pages = std::iter::successors(Some(last), |page| Some(&all[page.previous?]));
-        let first = pages.clone().last().unwrap_or(last);
-        let mut hits: Vec<&str> = pages.flat_map(hits).collect();
-        hits.sort_unstable();
-        let search: Search = { last.query }.take();
+    fn of(frame: &Frame<'r>) -> Self {
+        let (page, search, hits): (Page<'_>, Search, _) = { frame.body }.take();
         let mut words = Vec::new();
         for_each_word(&search.text, |word| words.push(word));
         let values = search.equals.iter().map(|(name, value)| value_term(name, value.as_ref()));
         let terms = values.chain(words.iter().map(|word| word_term(word))).collect();
-        let start_is_known = first.page.token.is_none();
+        let start_is_known = page.token.is_none();
         Self {
-            last_page: last.frame.spot,
-            at: first.position,
+            spot: frame.spot,
+            at: frame.position().expect("it was answered"),
             search,
             words,
             terms,
             hits,
-            whole: start_is_known && last.page.next.is_none(),
-            in_doubt: AtomicBool::new(!start_is_known),
+            whole: start_is_known && page.next.is_none(),
+            in_doubt: Cell::new(!start_is_known),
         }
     }
 
     fn check_hits(&self, log: &Log<'_>, attributes: &Attributes, findings: &Findings) {
-        for same in self.hits.chunk_by(|a, b| a == b) {
-            let key = same[0];
-            if same.len() > 1 {
-                breach!(findings, RepeatedHit, [self.last_page], "it has {key} more than once");
-            }
+        for key in &self.hits {
             if self.matches(&log.entity(key), attributes) == Some(false) {
-                breach!(findings, StaleHit, [self.last_page], "{key} does not match");
+                breach!(findings, StaleHit, [self.spot], "{key} does not match");
             }
         }
     }
@@ -117,7 +97,7 @@ impl<'r> Chain<'r> {
             true if sure => Some(true),
             false if text_is_sure => Some(false),
             _ => {
-                self.in_doubt.store(true, Relaxed);
+                self.in_doubt.set(true);
                 None
             }
         }
@@ -151,7 +131,7 @@ impl<'a> Index<'a> {
         for chain in whole() {
             let rarest = chain.terms.iter().min_by_key(|term| uses[term]);
             rarest.into_iter().for_each(|term| by_term.entry(*term).or_default().push(chain));
-            chain.in_doubt.fetch_or(wild.is_some_and(|after| after < chain.at), Relaxed);
+            chain.in_doubt.update(|it| it || wild.is_some_and(|after| after < chain.at));
         }
         by_term.values_mut().for_each(|chains| chains.sort_by_key(|chain| chain.at));
         let mut positions: Vec<Position> = whole().map(|chain| chain.at).collect();
@@ -196,7 +176,7 @@ impl<'a> Index<'a> {
         if chain.hits.binary_search(&entity.key).is_err()
             && chain.matches(entity, self.attributes) == Some(true)
         {
-            breach!(findings, MissingHit, [chain.last_page], "{} matches too", entity.key);
+            breach!(findings, MissingHit, [chain.spot], "{} matches too", entity.key);
         }
     }
 
@@ -228,7 +208,7 @@ impl<'a> Index<'a> {
 }
 
 /// A word is a longest run of letters and digits, in lower case.
-fn for_each_word(text: &str, mut visit: impl FnMut(String)) {
+pub(crate) fn for_each_word(text: &str, mut visit: impl FnMut(String)) {
     let mut start = 0;
     for (offset, character) in text.char_indices().chain([(text.len(), ' ')]) {
         if !character.is_alphanumeric() {

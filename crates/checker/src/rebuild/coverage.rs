@@ -4,7 +4,8 @@
 
 use foldhash::HashMap;
 use meridian_model::query::Filter;
-use meridian_model::{Bucket, Key, Position};
+use meridian_model::{Bucket, Buckets, Key, Position};
+use serde::{Deserialize, Serialize};
 
 pub(crate) fn admits(filter: &Filter, key: &str, bucket: Bucket) -> bool {
     filter.buckets.start <= bucket.0
@@ -13,63 +14,93 @@ pub(crate) fn admits(filter: &Filter, key: &str, bucket: Bucket) -> bool {
         && filter.entity.iter().all(|only| only == key)
 }
 
-/// Stretches `(after, through]`. Once joined they are in order, and do not touch.
-#[derive(Default)]
+/// Stretches `(after, through]`, which may overlap.
+#[derive(Clone, Default, Serialize, Deserialize)]
 struct Stretches(Vec<(Position, Position)>);
 
 impl Stretches {
-    fn join(&mut self) {
+    /// Makes one stretch of each run in which one begins where another ended. Every position then
+    /// lies in as many as it did before.
+    fn chain(&mut self) {
         self.0.sort_unstable();
-        self.0.dedup_by(|next, kept| {
-            let touch = next.0 <= kept.1;
-            if touch {
-                kept.1 = kept.1.max(next.1);
+        let mut runs: Vec<(Position, Position)> = Vec::new();
+        for &(after, through) in &self.0 {
+            match runs.iter_mut().rfind(|run| run.1 == after) {
+                Some(run) => run.1 = through,
+                None => runs.push((after, through)),
             }
-            touch
-        });
+        }
+        self.0 = runs;
     }
 
     fn reach(&self, after: Position) -> Position {
-        let begun = &self.0[..self.0.partition_point(|(start, _)| *start <= after)];
-        begun.last().map_or(after, |(_, through)| after.max(*through))
+        let begun = self.0.iter().filter(|(start, _)| *start <= after);
+        begun.map(|(_, through)| *through).fold(after, Position::max)
     }
 }
 
-/// Call [`Coverage::join`] between adding and asking.
-#[derive(Default)]
+/// What subscribers were told was complete. There are few filters, and many deliveries for each.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Watches(Vec<(Filter, Stretches)>);
+
+impl Watches {
+    pub(crate) fn add(&mut self, filter: Filter, after: Position, through: Position) {
+        let stretches = &mut self.watching(filter).0;
+        match stretches.last_mut() {
+            Some(last) if last.1 == after => last.1 = through,
+            _ => stretches.push((after, through)),
+        }
+    }
+
+    pub(crate) fn extend(&mut self, other: Self) {
+        for (filter, stretches) in other.0 {
+            self.watching(filter).0.extend(stretches.0);
+        }
+    }
+
+    pub(crate) fn chain(&mut self) {
+        self.0.iter_mut().for_each(|(_, stretches)| stretches.chain());
+    }
+
+    /// How many deliveries should have a write to `key` at this position.
+    pub(crate) fn due(&self, key: &str, bucket: Bucket, at: Position) -> usize {
+        let stretches = self.of(key, bucket).flat_map(|stretches| &stretches.0);
+        stretches.filter(|(after, through)| *after < at && at <= *through).count()
+    }
+
+    fn of(&self, key: &str, bucket: Bucket) -> impl Iterator<Item = &Stretches> {
+        self.0.iter().filter(move |(filter, _)| admits(filter, key, bucket)).map(|it| &it.1)
+    }
+
+    fn watching(&mut self, filter: Filter) -> &mut Stretches {
+        let known = self.0.iter().position(|(known, _)| *known == filter);
+        let index = known.unwrap_or_else(|| {
+            self.0.push((filter, Stretches::default()));
+            self.0.len() - 1
+        });
+        &mut self.0[index].1
+    }
+}
+
+/// Of the entities in some buckets.
 pub(crate) struct Coverage {
-    /// There are few filters, and many deliveries for each.
-    watched: Vec<(Filter, Stretches)>,
+    pub watches: Watches,
+    buckets: Buckets,
     histories: HashMap<Key, Stretches>,
 }
 
 impl Coverage {
-    pub(crate) fn add_delivery(&mut self, filter: &Filter, after: Position, through: Position) {
-        self.watching(filter).0.push((after, through));
+    pub(crate) fn new(watches: &Watches, buckets: Buckets) -> Self {
+        let own = watches.0.iter().filter(|(filter, _)| filter.buckets.overlaps(buckets));
+        Self { watches: Watches(own.cloned().collect()), buckets, histories: HashMap::default() }
     }
 
     pub(crate) fn add_history(&mut self, key: &str, after: Position, through: Position) {
-        self.histories.entry(key.into()).or_default().0.push((after, through));
-    }
-
-    fn watching(&mut self, filter: &Filter) -> &mut Stretches {
-        let known = self.watched.iter().position(|(known, _)| known == filter);
-        let index = known.unwrap_or_else(|| {
-            self.watched.push((filter.clone(), Stretches::default()));
-            self.watched.len() - 1
-        });
-        &mut self.watched[index].1
-    }
-
-    pub(crate) fn add_deliveries_of(&mut self, other: Self) {
-        for (filter, stretches) in other.watched {
-            self.watching(&filter).0.extend(stretches.0);
+        let stretches = &mut self.histories.entry(key.into()).or_default().0;
+        match stretches.iter_mut().find(|(start, _)| *start == after) {
+            Some((_, end)) => *end = through.max(*end),
+            None => stretches.push((after, through)),
         }
-    }
-
-    pub(crate) fn join(&mut self) {
-        self.watched.iter_mut().for_each(|(_, stretches)| stretches.join());
-        self.histories.values_mut().for_each(Stretches::join);
     }
 
     /// How far the writes to `key` were shown without a gap, starting after `after`.
@@ -79,14 +110,13 @@ impl Coverage {
 
     /// The same for all keys. Only a filter that admits the empty key admits a whole bucket.
     pub(crate) fn reach_everywhere(&self, after: Position) -> Position {
-        let reaches = (0..Bucket::COUNT).map(|bucket| self.reach_in("", Bucket(bucket), after));
-        reaches.min().unwrap_or(after)
+        let buckets = self.buckets.start..self.buckets.end;
+        buckets.map(|bucket| self.reach_in("", Bucket(bucket), after)).min().unwrap_or(after)
     }
 
     fn reach_in(&self, key: &str, bucket: Bucket, mut after: Position) -> Position {
         loop {
-            let watched = self.watched.iter().filter(|(filter, _)| admits(filter, key, bucket));
-            let all = watched.map(|(_, stretches)| stretches).chain(self.histories.get(key));
+            let all = self.watches.of(key, bucket).chain(self.histories.get(key));
             match all.map(|stretches| stretches.reach(after)).max() {
                 Some(further) if further > after => after = further,
                 _ => return after,

@@ -1,4 +1,4 @@
-//! The log as the checker rebuilt it, and any entity's state at any position.
+//! One share of the log as the checker rebuilt it, and its entities at any position.
 //!
 //! No state is stored. A value is found by looking up the last write to it, or else by asking
 //! for the entity in `S(0)`.
@@ -6,47 +6,50 @@
 use std::cell::OnceCell;
 
 use foldhash::HashMap;
-use meridian_model::{Changes, Key, Position, Target, Transaction, ValueRef};
-use rayon::prelude::*;
+use meridian_model::{Bucket, Changes, Field, Key, Position, Target, Transaction, ValueRef};
 
 use super::coverage::Coverage;
-use super::survey::{PARTS, part_of};
 use super::timeline::{Change, Doubt, Left, Timeline, WHOLE};
-use crate::Imported;
+use crate::Setup;
 use crate::record::{Record, Spot, Written};
+use crate::rules::Found;
+use crate::share::Share;
 
 pub(crate) struct Log<'a> {
     pub record: Record,
-    pub imported: &'a dyn Imported,
+    pub setup: &'a Setup<'a>,
     pub coverage: Coverage,
     pub timelines: Timelines,
+    /// The numbers of the share's sampled entities in `S(0)`. Finding them takes a walk over all.
+    pub imported: OnceCell<Vec<u64>>,
 }
 
 pub(crate) struct Timelines {
-    pub parts: Vec<HashMap<Key, Timeline>>,
+    pub share: Share,
+    pub entities: HashMap<Key, Timeline>,
     /// Doubts about writes whose target is not known, and so could be any entity.
     pub anywhere: Timeline,
 }
 
 impl Timelines {
-    pub(crate) fn new() -> Self {
-        let parts = (0..PARTS).map(|_| HashMap::default()).collect();
-        Self { parts, anywhere: Timeline::default() }
+    pub(crate) fn new(share: Share, anywhere: Timeline) -> Self {
+        Self { share, entities: HashMap::default(), anywhere }
     }
 
     pub(crate) fn get(&self, key: &str) -> Option<&Timeline> {
-        self.parts[part_of(key)].get(key)
+        self.entities.get(key)
     }
 
     pub(crate) fn get_mut(&mut self, key: &str) -> &mut Timeline {
-        self.parts[part_of(key)].entry(key.into()).or_default()
+        self.entities.entry(key.into()).or_default()
     }
 
     /// Notes that `transaction` may have written, somewhere after `after`.
     pub(crate) fn add_doubts(&mut self, transaction: &Transaction, after: Position) {
         for intent in &transaction.writes {
             let timeline = match &intent.target {
-                Target::Key(key) => self.get_mut(key),
+                Target::Key(key) if self.share.holds(key) => self.get_mut(key),
+                Target::Key(_) => continue,
                 Target::From(_) => &mut self.anywhere,
             };
             Left::by(intent).for_each(|(name, left)| timeline.add_doubt(name, left, after));
@@ -59,17 +62,32 @@ impl Log<'_> {
         Entity { log: self, key, timeline: self.timelines.get(key), imported: OnceCell::new() }
     }
 
-    /// Visits each entity that was imported, written or may have been written, on all cores.
-    pub(crate) fn for_each_entity(&self, visit: impl Fn(&Entity<'_>) + Sync) {
-        let written = self.timelines.parts.par_iter().with_max_len(1);
-        written.for_each(|part| part.keys().for_each(|key| visit(&self.entity(key))));
-        (0..self.imported.count()).into_par_iter().for_each(|number| {
-            let key = self.imported.key(number);
+    /// A field in `S(at)`. It is never sure of another share's.
+    pub(crate) fn look(&self, field: &Field, at: Position) -> Found {
+        if !self.timelines.share.holds(&field.entity) {
+            return (None, false);
+        }
+        let (entity, name) = (self.entity(&field.entity), &field.attribute);
+        (entity.cell(name, at).1.map(ValueRef::to_owned), entity.is_sure(name, at))
+    }
+
+    /// Visits each sampled entity that was imported, written or may have been written.
+    pub(crate) fn for_each_entity(&self, mut visit: impl FnMut(&Entity<'_>)) {
+        let Setup { imported, sample, .. } = self.setup;
+        let written = self.timelines.entities.keys().filter(|key| sample.holds(key));
+        written.for_each(|key| visit(&self.entity(key)));
+        let buckets = self.timelines.share.buckets();
+        let is_own = |number: &u64| {
+            let bucket = Bucket::of(&imported.key(*number));
+            buckets.contains(bucket) && sample.contains(bucket)
+        };
+        for number in self.imported.get_or_init(|| (0..imported.count()).filter(is_own).collect()) {
+            let key = imported.key(*number);
             let entity = self.entity(&key);
             if entity.timeline.is_none() {
                 visit(&entity);
             }
-        });
+        }
     }
 }
 
@@ -83,7 +101,7 @@ pub(crate) struct Entity<'e> {
 
 impl<'e> Entity<'e> {
     pub(crate) fn imported(&self) -> Option<&Changes> {
-        self.imported.get_or_init(|| self.log.imported.get(self.key)).as_ref()
+        self.imported.get_or_init(|| self.log.setup.imported.get(self.key)).as_ref()
     }
 
     pub(crate) fn changes(&self) -> &'e [Change] {

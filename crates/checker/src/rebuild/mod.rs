@@ -1,7 +1,6 @@
-//! Rebuilds the log from the record, and reports whatever cannot be part of any one log.
+//! Rebuilds one share of the log, and reports whatever cannot be part of any one log.
 
 pub(crate) mod coverage;
-pub(crate) mod floors;
 pub(crate) mod log;
 pub(crate) mod pages;
 pub(crate) mod placing;

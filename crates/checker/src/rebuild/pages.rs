@@ -5,7 +5,7 @@ use meridian_model::query::Search;
 use meridian_model::{Position, codec};
 
 use crate::findings::{Findings, breach};
-use crate::record::{Cursor, Frame, Kind, Page, Record, Spot};
+use crate::record::{Cursor, Frame, Kind, Page};
 
 /// A page that holds fewer bytes than this has no excuse for being short.
 const ROOMY_BYTES: usize = 1 << 20;
@@ -21,9 +21,8 @@ pub(crate) struct Linked<'r> {
     pub previous: Option<usize>,
 }
 
-pub(crate) fn link<'r>(record: &'r Record, spots: &[Spot]) -> Vec<Linked<'r>> {
-    let mut frames: Vec<Frame<'r>> = spots.iter().map(|spot| record.frame(*spot)).collect();
-    frames.sort_by_key(|frame| (frame.clock, frame.head.sent));
+pub(crate) fn link<'r>(mut frames: Vec<Frame<'r>>) -> Vec<Linked<'r>> {
+    frames.sort_by_key(|frame| (frame.head.clock, frame.head.sent));
     let mut givers = HashMap::default();
     let linked = frames.into_iter().enumerate().map(|(index, frame)| {
         let mut body = frame.body;
@@ -61,7 +60,7 @@ pub(crate) fn check_length(
     more: bool,
     findings: &Findings,
 ) {
-    let short = more && length < limit as usize && page.body.remaining() < ROOMY_BYTES;
+    let short = more && length < limit as usize && page.body.bytes().len() < ROOMY_BYTES;
     if short || length > limit as usize {
         let rest = if more { "is not the last" } else { "is the last" };
         breach!(findings, WrongPage, [page.spot], "it has {length} of {limit}, and {rest}");

@@ -4,49 +4,42 @@
 //! that nothing else could have written. What is left over on either side is a doubt (a request
 //! that nobody saw) or a breach (a sighting that nobody asked for).
 
+use std::collections::BTreeMap;
+
 use foldhash::HashMap;
-use meridian_model::{Key, Position};
+use meridian_model::{Key, Origin, Position};
 
 use super::coverage::Coverage;
-use super::floors::{Floors, Line};
-use super::request::{Fate, Placed, Request, sent_after};
-use super::survey::{Pile, Sighting};
+use super::request::{Fate, Request};
+use super::survey::{Sighting, Survey};
 use super::timeline::{Change, Left, Timeline, could_explain};
 use super::transactions::Transactions;
 use crate::Setup;
+use crate::facts::{Fact, Facts, Hearsay};
 use crate::findings::{Findings, breach};
 use crate::record::{EntryHead, Frame, Id, Kind, Record, Spot, Written};
+use crate::staircase::Staircase;
 
 /// What is already known when plain writes are placed.
 pub(crate) struct Placer<'a> {
     pub record: &'a Record,
     pub setup: &'a Setup<'a>,
     pub findings: &'a Findings,
-    pub floors: &'a Floors,
     pub coverage: &'a Coverage,
     pub transactions: &'a Transactions,
     pub anywhere: &'a Timeline,
+    /// Of those doubts, the ones from transactions that this share may never have been dealt.
+    pub elsewhere: &'a Timeline,
     /// The position of the closing reads.
     pub end: Option<Position>,
 }
 
-#[derive(Default)]
-pub(crate) struct Placings {
-    /// In pieces, since joining them would briefly take twice the memory.
-    pub placed: Vec<Vec<Placed>>,
-    /// Set by regional acks.
-    pub floors: Floors,
+pub(crate) struct Placings<'a, 'f> {
+    pub facts: &'a mut Facts<'f>,
+    /// The least positions of regional acks, by block.
+    pub blocks: BTreeMap<Origin, Staircase>,
     /// Sightings at the positions of committed transactions, which have yet to be replayed.
     pub of_transactions: Vec<(Position, Sighting)>,
-}
-
-impl Placings {
-    #[must_use]
-    pub(crate) fn merge(mut self, other: Self) -> Self {
-        self.placed.extend(other.placed);
-        self.of_transactions.extend(other.of_transactions);
-        Self { floors: self.floors.merge(other.floors), ..self }
-    }
 }
 
 pub(crate) struct Plain<'r> {
@@ -74,17 +67,15 @@ pub(crate) struct Dossier<'r> {
 }
 
 impl<'r> Placer<'r> {
-    pub(crate) fn dossiers(&self, piles: &[Pile]) -> HashMap<&'r str, Dossier<'r>> {
+    pub(crate) fn dossiers(&self, survey: &Survey) -> HashMap<&'r str, Dossier<'r>> {
         let mut dossiers = HashMap::<&str, Dossier<'_>>::default();
-        for pile in piles {
-            for send in &pile.writes {
-                let (id, entity) = self.record.frame(*send).body.take();
-                dossiers.entry(entity).or_default().sends.push((id, *send));
-            }
-            for sighting in &pile.sightings {
-                let entity = self.record.read(sighting.write);
-                dossiers.entry(entity).or_default().sightings.push(*sighting);
-            }
+        for send in &survey.writes {
+            let (id, entity) = self.record.frame(*send).body.take();
+            dossiers.entry(entity).or_default().sends.push((id, *send));
+        }
+        for sighting in &survey.sightings {
+            let entity = self.record.read(sighting.write);
+            dossiers.entry(entity).or_default().sightings.push(*sighting);
         }
         dossiers
     }
@@ -95,7 +86,7 @@ impl<'r> Placer<'r> {
         key: &str,
         dossier: &mut Dossier<'r>,
         timelines: &mut HashMap<Key, Timeline>,
-        out: &mut Placings,
+        out: &mut Placings<'_, '_>,
     ) {
         let Dossier { writes, sends, sightings } = dossier;
         sends.sort_unstable();
@@ -105,16 +96,17 @@ impl<'r> Placer<'r> {
         shown.sort_unstable_by_key(|shown| (shown.entry.position, shown.sighting.write));
 
         place_by_id(writes, &shown);
-        let nameless = self.match_sightings(writes, &shown, out);
+        let mut changes = Vec::new();
+        let nameless = self.match_sightings(writes, &shown, &mut changes, out);
         let timeline = timelines.entry(key.into()).or_default();
-        let mut changes = self.place_by_content(writes, &nameless, timeline);
+        changes.extend(self.place_by_content(writes, &nameless, timeline, out.facts));
         for plain in writes.iter() {
             if let Some(placed) = plain.request.placed() {
                 let (position, by) = (placed.position, placed.first);
                 changes.push((Change { position, write: plain.write, by }, plain.written));
-                out.placed[0].push(placed);
+                placed.check(self.record, self.findings, out.facts);
             }
-            self.account_for(plain, timeline, &mut out.floors);
+            self.account_for(plain, timeline, out);
         }
         timeline.fill(changes);
     }
@@ -143,7 +135,8 @@ impl<'r> Placer<'r> {
         &self,
         writes: &[Plain<'r>],
         shown: &[Shown<'r>],
-        out: &mut Placings,
+        believed: &mut Vec<(Change, Written<'r>)>,
+        out: &mut Placings<'_, '_>,
     ) -> Vec<Shown<'r>> {
         let placed = writes.iter().filter_map(|it| Some((it.request.placed()?.position, it)));
         let placed: HashMap<Position, &Plain<'r>> = placed.collect();
@@ -160,7 +153,13 @@ impl<'r> Placer<'r> {
                     breach!(self.findings, RefusalTookEffect, involved, "{position} has a write");
                 }
             } else if let Some(id) = shown.entry.id {
-                self.report_stray(named(writes, id).map(|index| &writes[index]), id, shown);
+                let plain = named(writes, id).map(|index| writes[index].request);
+                match plain.or_else(|| Some(self.transactions.named(self.record, id)?.request)) {
+                    None if self.refer(shown, out.facts) => {
+                        believed.push((Change { position, write: spot, by: spot }, shown.written));
+                    }
+                    request => self.report_stray(request, shown),
+                }
             } else {
                 nameless.push(*shown);
             }
@@ -182,11 +181,26 @@ impl<'r> Placer<'r> {
         }
     }
 
+    /// If another share's transaction could have made this write, leaves it to the slice to say
+    /// whether it did.
+    fn refer(&self, shown: &Shown<'_>, facts: &mut Facts<'_>) -> bool {
+        let Shown { sighting, entry, written } = *shown;
+        let could_have = could_explain([self.elsewhere; 2], written, entry.position);
+        if could_have {
+            let hearsay = match entry.origin {
+                Some(_) => Hearsay::Event(entry.id.map(Id::to_owned)),
+                None => Hearsay::History,
+            };
+            let taken = Fact::Taken { write: written.to_owned(), hearsay: Some(hearsay) };
+            facts.tell(entry.position, &self.record.frame_around(sighting.write).head, &taken);
+        }
+        could_have
+    }
+
     /// An event has an id, but no request with that id is at its position.
-    fn report_stray(&self, plain: Option<&Plain<'_>>, id: Id<'_>, shown: &Shown<'_>) {
+    fn report_stray(&self, request: Option<Request>, shown: &Shown<'_>) {
         let (position, spot, written) = (shown.entry.position, shown.sighting.write, shown.written);
-        let attempt = || self.transactions.named(self.record, id).map(|it| it.request);
-        match plain.map(|plain| plain.request).or_else(attempt) {
+        match request {
             Some(Request { fate: Fate::Refused, first, .. }) => {
                 breach!(self.findings, RefusalTookEffect, [spot, first], "it is at {position}");
             }
@@ -205,6 +219,7 @@ impl<'r> Placer<'r> {
         writes: &mut [Plain<'r>],
         nameless: &[Shown<'r>],
         timeline: &Timeline,
+        facts: &mut Facts<'_>,
     ) -> Vec<(Change, Written<'r>)> {
         if nameless.is_empty() {
             return Vec::new();
@@ -230,6 +245,9 @@ impl<'r> Placer<'r> {
             } else if let ([only], false) = (&candidates[..], by_transaction) {
                 writes[*only].request.fate = Fate::At(position);
             } else {
+                if candidates.is_empty() {
+                    same.iter().for_each(|shown| _ = self.refer(shown, facts));
+                }
                 believed.push((Change { position, write, by: write }, written));
             }
         }
@@ -239,13 +257,13 @@ impl<'r> Placer<'r> {
     }
 
     /// Counts a request, casts its doubt if it is open, and follows up its regional ack.
-    fn account_for(&self, plain: &Plain<'_>, timeline: &mut Timeline, floors: &mut Floors) {
+    fn account_for(&self, plain: &Plain<'_>, timeline: &mut Timeline, out: &mut Placings<'_, '_>) {
         let Request { fate, first, answer, .. } = plain.request;
         let least = match fate {
             Fate::Refused => return,
             Fate::At(position) => position,
             Fate::Open => {
-                let after = sent_after(&self.record.frame(first), self.floors);
+                let after = self.record.frame(first).head.sent_after();
                 for (name, value) in plain.written.changes() {
                     timeline.add_doubt(name, Left::Value(value), after);
                 }
@@ -259,7 +277,8 @@ impl<'r> Placer<'r> {
             }
             return;
         };
-        self.findings.answer(fate != Fate::Open, |tally| &mut tally.writes);
+        self.findings.answer(|tally| &mut tally.writes);
+        self.findings.judged(fate != Fate::Open, |tally| &mut tally.writes);
         if fate == Fate::Open && may_be_lost(&ack, self.setup) {
             return;
         }
@@ -267,21 +286,19 @@ impl<'r> Placer<'r> {
             breach!(self.findings, LostAck, [ack.spot], "it is not in the log through {end}");
         }
         if ack.head.kind == Kind::RegionalWrite {
-            self.follow_up(&ack, least, floors);
+            self.follow_up(&ack, least, out);
         }
     }
 
     /// `least` is the write's position, or a bound below it.
-    fn follow_up(&self, ack: &Frame<'_>, least: Position, floors: &mut Floors) {
-        let (region, answered) = (ack.head.region, ack.head.answered.as_micros());
-        floors.raise(Line::Regional(ack.clock, region), answered, least, ack.spot);
+    fn follow_up(&self, ack: &Frame<'_>, least: Position, out: &mut Placings<'_, '_>) {
+        let (region, answered) = (ack.head.region, ack.head.answered);
+        out.facts.tell(least, &ack.head, &Fact::Acked { region, answered });
         let Some(mark) = ack.head.returned.as_ref().filter(|it| it.position < least) else {
             return;
         };
         match mark.unmerged.iter().filter(|block| block.origin.region == region).max() {
-            Some(block) => {
-                floors.raise(Line::Blocks(block.origin), block.number.0, least, ack.spot)
-            }
+            Some(block) => out.blocks.entry(block.origin).or_default().raise(block.number.0, least),
             None => breach!(self.findings, WrongBookmark, [ack.spot], "{mark:?} omits the write"),
         }
     }

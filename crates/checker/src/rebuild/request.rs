@@ -1,9 +1,8 @@
 //! One request: all the sends of one id, and what their answers say became of it.
 
-use meridian_model::api::Code;
 use meridian_model::{Position, Region};
 
-use super::floors::{Floors, Line};
+use crate::checks::order::Placed;
 use crate::findings::{Findings, breach};
 use crate::record::{Frame, Spot};
 
@@ -27,20 +26,10 @@ pub(crate) struct Request {
     pub region: Option<Region>,
 }
 
-/// A request that has a position, for the rules about order.
-pub(crate) struct Placed {
-    pub position: Position,
-    pub first: Spot,
-    pub region: Option<Region>,
-}
-
 impl Request {
     pub(crate) fn of(sends: &[Frame<'_>], findings: &Findings) -> Self {
         // The refusal of a resend says nothing about the other sends.
-        let live = sends.iter().filter(|send| match send.head.answer {
-            Ok(_) => true,
-            Err(failure) => failure.code == Code::Unknown,
-        });
+        let live = sends.iter().filter(|send| send.head.answer.is_ok() || send.head.is_unknown());
         let Some(first) = live.clone().min_by_key(|send| send.head.sent) else {
             return Self { fate: Fate::Refused, first: sends[0].spot, answer: None, region: None };
         };
@@ -64,12 +53,6 @@ impl Request {
 
     pub(crate) fn placed(&self) -> Option<Placed> {
         let Fate::At(position) = self.fate else { return None };
-        Some(Placed { position, first: self.first, region: self.region })
+        Some(Placed { position, first: self.first, region: self.region, is_repeated: false })
     }
-}
-
-/// The log had reached this position before `first` was sent, so the request comes after it.
-pub(crate) fn sent_after(first: &Frame<'_>, floors: &Floors) -> Position {
-    let seen = floors.before(Line::Seen(first.clock), first.head.sent).map(|floor| floor.position);
-    seen.max(first.head.carried.as_ref().map(|mark| mark.position)).unwrap_or_default()
 }

@@ -1,21 +1,18 @@
 //! Finds out which transactions committed, and replays those in the order of the log.
 
+use std::collections::BTreeSet;
 use std::mem::discriminant;
 
-use meridian_model::{Outcome, Position, Transaction};
-use rayon::prelude::*;
+use meridian_model::{Field, Outcome, Position, RequestId, Transaction};
 
-use super::floors::Floors;
 use super::log::{Log, Timelines};
-use super::request::{Fate, Request, sent_after};
-use super::survey::{Pile, Sighting};
+use super::request::{Fate, Request};
+use super::survey::{Sighting, Survey};
 use super::timeline::{Change, Timeline, could_explain};
+use crate::facts::{Fact, Facts, Who};
 use crate::findings::{Findings, breach};
 use crate::record::{EntryHead, Frame, Id, Record, Spot, Written};
-use crate::rules::Before;
-
-/// Transactions that are unpacked together, in parallel, ahead of their serial replay.
-const UNPACKED: usize = 1 << 14;
+use crate::rules::{self, Before};
 
 #[derive(Clone, Copy)]
 pub(crate) struct Attempt {
@@ -44,29 +41,23 @@ pub(crate) fn transaction_of(send: &Frame<'_>) -> Transaction {
 }
 
 impl Transactions {
-    pub(crate) fn of(
-        record: &Record,
-        sends: &[Spot],
-        piles: &[Vec<Pile>],
-        findings: &Findings,
-    ) -> Self {
-        let mut sends: Vec<_> =
-            sends.par_iter().map(|send| (id_of(record, *send), *send)).collect();
-        sends.par_sort_unstable();
-        let groups = sends.par_chunk_by(|a, b| a.0.is_some() && a.0 == b.0);
-        let all = groups.map(|group| {
+    pub(crate) fn of(record: &Record, survey: &Survey, findings: &Findings) -> Self {
+        let sends = survey.transactions.iter().map(|send| (id_of(record, *send), *send));
+        let mut sends: Vec<_> = sends.collect();
+        sends.sort_unstable();
+        let all = sends.chunk_by(|a, b| a.0.is_some() && a.0 == b.0).map(|group| {
             let sends: Vec<_> = group.iter().map(|(_, send)| record.frame(*send)).collect();
             Attempt::of(&sends, findings)
         });
         let mut this = Self { all: all.collect(), decided: Vec::new() };
-        this.settle_from_events(record, piles);
+        this.settle_from_events(record, &survey.sightings);
         let decided = |it: &Attempt| Some((it.request.placed()?.position, *it));
         this.decided = this.all.iter().filter_map(decided).collect();
-        this.decided.par_sort_by_key(|(position, _)| *position);
+        this.decided.sort_by_key(|(position, _)| *position);
         this
     }
 
-    fn settle_from_events(&mut self, record: &Record, piles: &[Vec<Pile>]) {
+    fn settle_from_events(&mut self, record: &Record, sightings: &[Sighting]) {
         let open = self.all.iter().enumerate().filter(|(_, it)| it.request.fate == Fate::Open);
         let open: foldhash::HashMap<Id<'_>, usize> = open
             .filter_map(|(index, it)| Some((id_of(record, it.request.first)?, index)))
@@ -74,8 +65,7 @@ impl Transactions {
         if open.is_empty() {
             return;
         }
-        let sightings = piles.par_iter().flatten().flat_map_iter(|pile| &pile.sightings);
-        let shown = sightings.filter_map(|sighting| {
+        let shown = sightings.iter().filter_map(|sighting| {
             let entry: EntryHead<'_> = record.read(sighting.entry);
             Some((*open.get(&entry.id?)?, entry.position))
         });
@@ -98,29 +88,49 @@ impl Transactions {
         Some(&self.all[self.all.binary_search_by(order).ok()?])
     }
 
-    /// Timelines with nothing in them but the doubts that unsettled transactions cast.
-    pub(crate) fn doubts(&self, record: &Record, floors: &Floors, found: &Findings) -> Timelines {
-        let mut timelines = Timelines::new();
+    /// Adds the doubts that unsettled transactions cast, and returns their ids.
+    pub(crate) fn cast_doubts(
+        &self,
+        record: &Record,
+        timelines: &mut Timelines,
+        findings: &Findings,
+    ) -> BTreeSet<Option<RequestId>> {
+        let mut ids = BTreeSet::new();
         for open in self.all.iter().filter(|it| it.request.fate == Fate::Open) {
             let first = record.frame(open.request.first);
-            timelines.add_doubts(&transaction_of(&first), sent_after(&first, floors));
-            found.count(|report| &mut report.unsettled);
+            let transaction = transaction_of(&first);
+            timelines.add_doubts(&transaction, first.head.sent_after());
+            if timelines.share.holds(&rules::entities(&transaction)[0]) {
+                findings.count(|report| &mut report.unsettled);
+            }
+            ids.insert(id_of(record, first.spot).map(Id::to_owned));
         }
-        timelines
+        ids
     }
 
-    /// Adds the writes of committed transactions to a log that has all the plain writes. This is
-    /// the one serial step: what a transaction writes may depend on what any earlier one wrote.
-    /// `shown` has the sightings at their positions, in that order.
-    pub(crate) fn replay(&self, log: &mut Log<'_>, shown: &[(Position, Sighting)]) {
-        for some in self.decided.chunks(UNPACKED) {
-            let committed = some.par_iter().filter(|(_, attempt)| attempt.committed);
-            let unpacked = committed.map(|(position, attempt)| {
-                let by = attempt.request.first;
-                (*position, by, transaction_of(&log.record.frame(by)))
-            });
-            for (position, by, transaction) in &unpacked.collect::<Vec<_>>() {
-                apply(log, *position, *by, transaction, shown);
+    /// Adds the writes of committed transactions to a log that has all the plain writes, in order:
+    /// what a transaction writes may depend on what any earlier one wrote. `shown` has the
+    /// sightings at their positions, in that order.
+    pub(crate) fn replay(
+        &self,
+        log: &mut Log<'_>,
+        shown: &[(Position, Sighting)],
+        facts: &mut Facts<'_>,
+    ) {
+        for &(position, Attempt { request, .. }) in self.decided.iter().filter(|it| it.1.committed)
+        {
+            let first = log.record.frame(request.first);
+            let (who, transaction) = (Who::from(&first.head), transaction_of(&first));
+            let may_differ =
+                request.answer.is_none() || rules::writes_depend_on_state(&transaction);
+            for write in writes_of(log, position, &transaction, shown) {
+                let written: Written<'_> = log.record.read(write);
+                let change = Change { position, write, by: request.first };
+                log.timelines.get_mut(written.entity).insert(change, written);
+                if may_differ {
+                    let taken = Fact::Taken { write: written.to_owned(), hearsay: None };
+                    facts.tell(position, who, &taken);
+                }
             }
         }
     }
@@ -142,35 +152,30 @@ impl Attempt {
     }
 }
 
-fn apply(
+/// What a committed transaction wrote to this share's entities.
+fn writes_of(
     log: &mut Log<'_>,
     position: Position,
-    by: Spot,
     transaction: &Transaction,
     shown: &[(Position, Sighting)],
-) {
-    let mut before = Before::new(log, position);
-    if let Ok(writes) = before.writes(transaction)
-        && before.is_sure()
-    {
-        for write in writes {
-            let change = Change { position, write: log.record.keep(&write), by };
-            log.timelines.get_mut(&write.entity).insert(change, log.record.read(change.write));
-        }
-        return;
+) -> Vec<Spot> {
+    let look = |field: &Field| log.look(field, position.previous());
+    let (before, share) = (Before::new(&look), log.timelines.share);
+    if let Some(writes) = before.writes(transaction).ok().filter(|_| before.is_sure()) {
+        let own = writes.iter().filter(|write| share.holds(&write.entity));
+        return own.map(|write| log.record.keep(write)).collect();
     }
-    // Its inputs are in doubt, so its writes are too, except for those that somebody saw.
+    // Its inputs are in doubt or in another share, so its writes are in doubt, except for those
+    // that somebody saw.
     log.timelines.add_doubts(transaction, position.previous());
     let from = shown.partition_point(|(at, _)| *at < position);
-    for (_, sighting) in shown[from..].iter().take_while(|(at, _)| *at == position) {
-        let written: Written<'_> = log.record.read(sighting.write);
-        let blank = Timeline::default();
+    let seen = shown[from..].iter().take_while(|(at, _)| *at == position);
+    let is_explained = |write: &Spot| {
+        let (written, blank): (Written<'_>, _) = (log.record.read(*write), Timeline::default());
         let own = log.timelines.get(written.entity).unwrap_or(&blank);
-        if could_explain([own, &log.timelines.anywhere], written, position) {
-            let change = Change { position, write: sighting.write, by };
-            log.timelines.get_mut(written.entity).insert(change, written);
-        }
-    }
+        could_explain([own, &log.timelines.anywhere], written, position)
+    };
+    seen.map(|(_, sighting)| sighting.write).filter(is_explained).collect()
 }
 
 /// Holds a write that was shown at a committed transaction's position against the replay.

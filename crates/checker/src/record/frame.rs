@@ -10,8 +10,10 @@
 //! | `History` | [`Page`], key, then entries to the end |
 //! | `Events` | `Filter`, `Option<Position>`, then entries to the end |
 //! | `Verify` | `Vec<Digest>` |
+//! | `Invalid` | `Call`, `Option<Bookmark>` |
 //!
-//! An entry is an [`EntryHead`] and its [`Written`]s. A query that failed has no body.
+//! An entry is an [`EntryHead`] and its [`Written`]s. A query that failed has no body, and nor has a
+//! read that is not sampled. In a share, a scan has its last key in place of its limit and `more`.
 
 use std::fmt;
 
@@ -25,6 +27,7 @@ use meridian_model::{
 use serde::{Deserialize, Serialize};
 
 use super::{Delivery, Exchange};
+use crate::Sample;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Kind {
@@ -40,11 +43,17 @@ pub(crate) enum Kind {
     Import,
     /// The reply was to some other kind of call.
     Garbled,
+    /// Follows any frame that was answered with `invalid`, with the whole request.
+    Invalid,
 }
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Head {
     pub kind: Kind,
+    /// The dealer fills in these two: the machine, and the furthest position that any of its
+    /// clients had been told of before this was sent.
+    pub clock: u16,
+    pub seen: Position,
     pub client: u32,
     pub region: Region,
     pub sent: Instant,
@@ -57,6 +66,17 @@ pub(crate) struct Head {
     /// The two bookmarks are from different clusters.
     pub foreign: bool,
     pub closing: bool,
+}
+
+impl Head {
+    /// The log had reached this position before it was sent.
+    pub(crate) fn sent_after(&self) -> Position {
+        self.carried.as_ref().map_or(self.seen, |mark| mark.position.max(self.seen))
+    }
+
+    pub(crate) fn is_unknown(&self) -> bool {
+        self.answer.is_err_and(|failure| failure.code == Code::Unknown)
+    }
 }
 
 /// Which snapshot a query asked for.
@@ -77,7 +97,7 @@ pub(crate) struct Failure {
 }
 
 /// A bookmark, without its cluster.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Mark {
     pub position: Position,
     pub unmerged: Vec<BlockId>,
@@ -87,6 +107,26 @@ pub(crate) struct Mark {
 pub(crate) struct Id<'a> {
     pub client: &'a str,
     pub sequence: u64,
+}
+
+impl Id<'_> {
+    pub(crate) fn to_owned(self) -> RequestId {
+        RequestId { client: self.client.into(), sequence: self.sequence }
+    }
+}
+
+/// An `EntityState`, borrowed. The two have the same encoding.
+#[derive(Deserialize)]
+pub(crate) struct StateRef<'a> {
+    #[serde(borrow)]
+    pub cells: Vec<(&'a str, Position, Option<ValueRef<'a>>)>,
+    _removed_at: Option<Position>,
+}
+
+impl StateRef<'_> {
+    pub(crate) fn exists(&self) -> bool {
+        self.cells.iter().any(|(.., value)| value.is_some())
+    }
 }
 
 /// A [`Write`], borrowed. The two have the same encoding.
@@ -99,6 +139,18 @@ pub(crate) struct Written<'a> {
 }
 
 impl<'a> Written<'a> {
+    pub(crate) fn of(write: &'a Write) -> Self {
+        Self { entity: &write.entity, removed: write.removed, changes: write.changes.as_bytes() }
+    }
+
+    pub(crate) fn to_owned(self) -> Write {
+        Write {
+            entity: self.entity.into(),
+            removed: self.removed,
+            changes: self.changes().collect(),
+        }
+    }
+
     pub(crate) fn changes(self) -> impl Iterator<Item = (&'a str, Option<ValueRef<'a>>)> {
         let mut rest = self.changes;
         std::iter::from_fn(move || {
@@ -151,13 +203,15 @@ fn as_bytes<S: serde::Serializer>(bytes: &[u8], serializer: S) -> Result<S::Ok, 
     serializer.serialize_bytes(bytes)
 }
 
-pub(super) fn put_exchange(exchange: &Exchange<'_>, block: &mut Vec<u8>) {
+pub(super) fn put_exchange(exchange: &Exchange<'_>, sample: Sample, block: &mut Vec<u8>) {
     let Exchange { client, region, sent, answered, call, bookmark, result, closing } = *exchange;
     let mark = |of: &Bookmark| Mark { position: of.position, unmerged: of.unmerged.clone() };
     let response = result.ok();
     let reply = response.map(|response| &response.reply);
     let head = Head {
         kind: kind(call, reply),
+        clock: 0,
+        seen: Position::ZERO,
         client,
         region,
         sent,
@@ -171,12 +225,21 @@ pub(super) fn put_exchange(exchange: &Exchange<'_>, block: &mut Vec<u8>) {
         foreign: bookmark.zip(response).is_some_and(|(a, b)| a.cluster != b.bookmark.cluster),
         closing,
     };
-    put_frame(&head, block, |block| put_body(call, reply, block));
+    put_frame(&head, block, |block| match call {
+        Call::Read { entities, .. }
+            if !entities.is_empty() && !entities.iter().any(|(key, _)| sample.holds(key)) => {}
+        _ => put_body(call, reply, block),
+    });
+    if result.is_err_and(|error| error.code == Code::Invalid) {
+        put_frame(&Head { kind: Kind::Invalid, ..head }, block, |it| put(&(call, bookmark), it));
+    }
 }
 
 pub(super) fn put_delivery(delivery: &Delivery<'_>, block: &mut Vec<u8>) {
     let head = Head {
         kind: Kind::Events,
+        clock: 0,
+        seen: Position::ZERO,
         client: delivery.subscriber,
         region: delivery.region,
         sent: delivery.received,
@@ -192,7 +255,7 @@ pub(super) fn put_delivery(delivery: &Delivery<'_>, block: &mut Vec<u8>) {
     put_frame(&head, block, |block| put_events(filter, Some(after), entries, block));
 }
 
-fn put_frame(head: &Head, block: &mut Vec<u8>, body: impl FnOnce(&mut Vec<u8>)) {
+pub(crate) fn put_frame(head: &Head, block: &mut Vec<u8>, body: impl FnOnce(&mut Vec<u8>)) {
     let start = block.len();
     block.extend_from_slice(&[0; 4]);
     put(head, block);

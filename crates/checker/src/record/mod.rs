@@ -1,18 +1,25 @@
 //! The record: what clients sent and got, as compact frames in append-only blocks.
 //!
-//! The checker never unpacks a record as a whole. It keeps the blocks, and its tables point into
-//! them with eight-byte `Spot`s, so its memory is the record plus a few words for each write.
+//! The frames of a share are never decoded as a whole. The checker keeps their blocks, and its
+//! tables point into them with eight-byte `Spot`s: a few words for each write.
 
 mod frame;
+mod packed;
 mod reader;
 mod spool;
+
+use std::io;
 
 use meridian_model::api::{Call, Error, Response};
 use meridian_model::query::Filter;
 use meridian_model::{Bookmark, Entry, Instant, Position, Region};
 
-pub(crate) use frame::{EntryHead, Failure, Head, Id, Kind, Mark, Page, Snapshot, Written};
+pub(crate) use frame::{
+    EntryHead, Failure, Head, Id, Kind, Mark, Page, Snapshot, StateRef, Written, put_frame,
+};
+pub(crate) use packed::Packed;
 pub(crate) use reader::{Cursor, Frame, Spot};
+pub(crate) use spool::Reel;
 pub use spool::{Recorder, Spool};
 
 /// A block is closed by the first frame that takes it past this size.
@@ -55,40 +62,33 @@ pub struct Delivery<'a> {
     pub through: Position,
 }
 
-/// A whole record in memory: [loaded](Self::load) from spools, or built here directly.
-#[derive(Clone, Default)]
-pub struct Record {
-    blocks: Vec<Block>,
+/// Some frames in memory.
+#[derive(Default)]
+pub(crate) struct Record {
+    blocks: Vec<Vec<u8>>,
     /// More blocks, of writes without frames, that checking adds.
     kept: Vec<Vec<u8>>,
 }
 
-#[derive(Clone)]
-struct Block {
-    /// Times can be compared only between blocks of one clock.
-    clock: usize,
-    bytes: Vec<u8>,
+impl Record {
+    pub(crate) fn unpack(blocks: impl IntoIterator<Item = io::Result<Packed>>) -> io::Result<Self> {
+        let blocks = blocks.into_iter().map(|block| block?.unpack());
+        Ok(Self { blocks: blocks.collect::<io::Result<_>>()?, kept: Vec::new() })
+    }
+
+    pub(crate) fn bytes(&self) -> usize {
+        self.blocks.iter().map(Vec::len).sum()
+    }
+
+    pub(crate) fn copy(&mut self, frame: &Frame<'_>) {
+        let body = |block: &mut Vec<u8>| block.extend_from_slice(frame.body.bytes());
+        put_frame(&frame.head, open_block(&mut self.blocks), body);
+    }
 }
 
-impl Record {
-    pub fn exchange(&mut self, exchange: &Exchange<'_>) {
-        frame::put_exchange(exchange, self.open_block());
+fn open_block(blocks: &mut Vec<Vec<u8>>) -> &mut Vec<u8> {
+    if blocks.last().is_none_or(|block| block.len() >= BLOCK_BYTES) {
+        blocks.push(Vec::new());
     }
-
-    pub fn delivery(&mut self, delivery: &Delivery<'_>) {
-        frame::put_delivery(delivery, self.open_block());
-    }
-
-    /// The memory that it takes.
-    pub fn bytes(&self) -> usize {
-        self.blocks.iter().map(|block| block.bytes.len()).sum()
-    }
-
-    fn open_block(&mut self) -> &mut Vec<u8> {
-        if self.blocks.last().is_none_or(|block| block.bytes.len() >= BLOCK_BYTES) {
-            let clock = self.blocks.last().map_or(0, |block| block.clock);
-            self.blocks.push(Block { clock, bytes: Vec::new() });
-        }
-        &mut self.blocks.last_mut().expect("a block was just opened").bytes
-    }
+    blocks.last_mut().expect("a block was just opened")
 }

@@ -1,13 +1,12 @@
 //! Reads frames back, without copying them.
 
-use std::ops::Range;
-
-use meridian_model::codec::encode_into;
+use meridian_model::api::Call;
+use meridian_model::codec::{decode_prefix, encode_into};
 use meridian_model::query::{Filter, Search};
 use meridian_model::{Outcome, Position, Selection, Transaction, Write};
 use serde::Deserialize;
 
-use super::{BLOCK_BYTES, EntryHead, Head, Id, Kind, Page, Record, Written};
+use super::{EntryHead, Head, Id, Kind, Page, Record, Written, open_block};
 
 /// Where a frame, or something inside one, begins.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -27,8 +26,9 @@ impl<'r> Cursor<'r> {
         self.spot
     }
 
-    pub(crate) fn remaining(&self) -> usize {
-        self.rest.len()
+    /// From here to the end of the frame.
+    pub(crate) fn bytes(&self) -> &'r [u8] {
+        self.rest
     }
 
     pub(crate) fn take<T: Deserialize<'r>>(&mut self) -> T {
@@ -36,6 +36,16 @@ impl<'r> Cursor<'r> {
         self.spot.offset += (self.rest.len() - rest.len()) as u32;
         self.rest = rest;
         value
+    }
+
+    /// The next value, with its encoding.
+    pub(crate) fn span<T: Deserialize<'r>>(&mut self) -> (T, &'r [u8]) {
+        let (before, value) = (self.rest, self.take());
+        (value, &before[..before.len() - self.rest.len()])
+    }
+
+    pub(crate) fn spans<T: Deserialize<'r>>(mut self) -> impl Iterator<Item = (T, &'r [u8])> {
+        std::iter::from_fn(move || (!self.rest.is_empty()).then(|| self.span()))
     }
 
     /// The values from here to the end of the frame.
@@ -57,7 +67,6 @@ impl<'r> Cursor<'r> {
 
 pub(crate) struct Frame<'r> {
     pub spot: Spot,
-    pub clock: usize,
     pub head: Head,
     pub body: Cursor<'r>,
 }
@@ -74,14 +83,14 @@ impl Frame<'_> {
 }
 
 impl Record {
-    pub(crate) fn blocks(&self) -> Range<usize> {
-        0..self.blocks.len()
+    pub(crate) fn frames(&self) -> impl Iterator<Item = Frame<'_>> {
+        (0..self.blocks.len()).flat_map(|block| self.frames_in(block))
     }
 
-    pub(crate) fn frames(&self, block: usize) -> impl Iterator<Item = Frame<'_>> {
+    fn frames_in(&self, block: usize) -> impl Iterator<Item = Frame<'_>> {
         let mut next = Spot { block: block as u32, offset: 0 };
         std::iter::from_fn(move || {
-            let more = (next.offset as usize) < self.blocks[block].bytes.len();
+            let more = (next.offset as usize) < self.blocks[block].len();
             more.then(|| self.frame(next)).inspect(|frame| next = frame.end())
         })
     }
@@ -90,7 +99,20 @@ impl Record {
         let (length, rest) = self.bytes_from(spot).split_first_chunk().expect("a frame's length");
         let rest = &rest[..u32::from_le_bytes(*length) as usize];
         let mut body = Cursor { spot: Spot { offset: spot.offset + 4, ..spot }, rest };
-        Frame { spot, clock: self.blocks[spot.block as usize].clock, head: body.take(), body }
+        Frame { spot, head: body.take(), body }
+    }
+
+    /// The frame that holds `spot`.
+    pub(crate) fn frame_around(&self, spot: Spot) -> Frame<'_> {
+        let mut start = Spot { offset: 0, ..spot };
+        loop {
+            let length = self.bytes_from(start).first_chunk().expect("a spot lies in a frame");
+            let end = Spot { offset: start.offset + 4 + u32::from_le_bytes(*length), ..spot };
+            if spot < end {
+                return self.frame(start);
+            }
+            start = end;
+        }
     }
 
     pub(crate) fn read<'r, T: Deserialize<'r>>(&'r self, spot: Spot) -> T {
@@ -100,7 +122,7 @@ impl Record {
     fn bytes_from(&self, spot: Spot) -> &[u8] {
         let block = match (spot.block as usize).checked_sub(self.blocks.len()) {
             Some(kept) => &self.kept[kept],
-            None => &self.blocks[spot.block as usize].bytes,
+            None => &self.blocks[spot.block as usize],
         };
         &block[spot.offset as usize..]
     }
@@ -108,19 +130,17 @@ impl Record {
     /// Stores a write that the checker worked out, where it can be [read](Self::read) like any
     /// that was recorded.
     pub(crate) fn keep(&mut self, write: &Write) -> Spot {
-        if self.kept.last().is_none_or(|block| block.len() >= BLOCK_BYTES) {
-            self.kept.push(Vec::new());
-        }
-        let last = self.kept.len() - 1;
-        let (block, offset) = (self.blocks.len() + last, self.kept[last].len());
-        encode_into(write, &mut self.kept[last]);
-        Spot { block: block as u32, offset: offset as u32 }
+        let block = open_block(&mut self.kept);
+        let offset = block.len();
+        encode_into(write, block);
+        Spot { block: (self.blocks.len() + self.kept.len() - 1) as u32, offset: offset as u32 }
     }
 
-    /// Describes the exchange that holds `spot`, for a person.
-    pub(crate) fn describe(&self, spot: Spot) -> String {
-        let frame = self.frames(spot.block as usize).find(|frame| spot < frame.end());
-        let Frame { clock, head, body, .. } = frame.expect("a spot lies in a frame");
+    /// Describes the exchange that holds `spot`, for a person. A frame that has yet to be dealt
+    /// must be told its `clock`.
+    pub(crate) fn describe(&self, spot: Spot, clock: Option<u16>) -> String {
+        let Frame { head, body, .. } = self.frame_around(spot);
+        let clock = clock.unwrap_or(head.clock);
         let Head { kind, client, region, snapshot, .. } = head;
         let (sent, answered) = (head.sent.as_micros(), head.answered.as_micros());
         let answer = match head.answer {
@@ -131,11 +151,12 @@ impl Record {
         let bookmark = head.carried.map_or(String::new(), |mark| format!(" with {mark:?}"));
         let call = match kind {
             Kind::GlobalWrite | Kind::RegionalWrite | Kind::Transact => request(kind, body),
-            _ if head.answer.is_err() => format!("{snapshot:?}"),
+            Kind::Invalid => format!("{:?}", decode_prefix::<Call>(body.bytes())),
+            _ if body.bytes().is_empty() => format!("{snapshot:?}"),
             _ => format!("{snapshot:?} {}", query(kind, body)),
         };
         format!(
-            "client {client} of spool {clock}, region {region}, {sent} to {answered} µs\
+            "client {client} of machine {clock}, region {region}, {sent} to {answered} µs\
              {bookmark} -> {answer}: {kind:?} {call}"
         )
     }

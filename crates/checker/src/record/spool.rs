@@ -1,67 +1,65 @@
 //! Keeps a record in a file, at little cost to the threads that make it.
 //!
 //! A [`Recorder`] only appends to its own buffer. Compression and the disk are left to one thread
-//! for each [`Spool`]. The file is a magic number with a version, then blocks (a length, a
-//! checksum, and LZ4), then a zero length, without which the record is refused as unfinished.
+//! for each [`Spool`]. The file is a magic number with a version, and then [`Packed`] blocks.
 
 #![allow(clippy::disallowed_types, clippy::disallowed_methods, reason = "a spool is a file")]
 
 use std::fs::File;
-use std::io::{self, BufReader, Read, Write};
+use std::io::{self, Read, Seek, SeekFrom, Write};
 use std::path::Path;
 use std::sync::mpsc::{self, Receiver, SyncSender};
 use std::sync::{Arc, Mutex};
 use std::thread::{self, JoinHandle};
 
-use rayon::prelude::*;
+use super::{BLOCK_BYTES, Delivery, Exchange, Packed, frame};
+use crate::{Sample, lock};
 
-use super::{BLOCK_BYTES, Block, Delivery, Exchange, Record, frame};
-
-const MAGIC: &[u8; 8] = b"mrdnrec1";
+const MAGIC: &[u8; 8] = b"mrdnrec2";
 /// Blocks that may wait for the disk. Past this, recording waits too: it never drops anything.
 const QUEUED_BLOCKS: usize = 1_024;
 const SPARE_BLOCKS: usize = 16;
-/// Blocks read from a file before they are unpacked, in parallel.
-const LOADED_BLOCKS: usize = 1_024;
-/// Blocks that are joined in memory, where the allocator would round each one up.
-const JOINED_BLOCKS: usize = 16;
-
-/// Buffers that have been written out. A fresh one would cost its recorder a page fault every
-/// few calls.
-type Spares = Arc<Mutex<Receiver<Vec<u8>>>>;
+/// Left to itself the kernel writes a record out in bursts, which hold up every sync on that disk.
+const SYNC_BYTES: usize = 512 << 10;
+/// A spool that is being consumed is shortened by about this much at a time.
+const TRIM_BYTES: u64 = 64 << 20;
 
 /// The record of one machine. All the times in it must be readings of one monotonic clock.
 pub struct Spool {
-    queue: Arc<SyncSender<Vec<u8>>>,
-    spares: Spares,
+    intake: Arc<Intake>,
     writer: JoinHandle<io::Result<()>>,
 }
 
+struct Intake {
+    queue: SyncSender<Vec<u8>>,
+    /// Buffers that have been written out. A fresh one would cost a page fault every few calls.
+    spares: Mutex<Receiver<Vec<u8>>>,
+    sample: Sample,
+}
+
 impl Spool {
-    pub fn create(path: &Path) -> io::Result<Self> {
+    /// Of a read that names no entity in the `sample`, it keeps only the
+    /// position and the bookmarks.
+    pub fn create(path: &Path, sample: Sample) -> io::Result<Self> {
         let file = File::create(path)?;
         let (queue, blocks) = mpsc::sync_channel(QUEUED_BLOCKS);
         let (used, spares) = mpsc::sync_channel(SPARE_BLOCKS);
         let writer = thread::Builder::new().name("spool".into());
-        let writer = writer.spawn(move || write(file, blocks, &used))?;
-        Ok(Self { queue: Arc::new(queue), spares: Arc::new(spares.into()), writer })
+        let writer = writer.spawn(move || write(file, &blocks, &used))?;
+        Ok(Self { intake: Arc::new(Intake { queue, spares: spares.into(), sample }), writer })
     }
 
     /// Each holds a buffer of about 256 KiB, so make one for each thread, not for each client.
     pub fn recorder(&self) -> Recorder {
-        Recorder {
-            block: Vec::new(),
-            queue: Arc::clone(&self.queue),
-            spares: Arc::clone(&self.spares),
-        }
+        Recorder { block: Vec::new(), intake: Arc::clone(&self.intake) }
     }
 
     /// Completes the file. Every recorder must have been dropped.
     pub fn finish(self) -> io::Result<()> {
-        let queue = Arc::into_inner(self.queue)
+        let intake = Arc::into_inner(self.intake)
             .ok_or_else(|| io::Error::other("a recorder is still in use; drop it first"))?;
         // If this fails the writer has stopped, and will say why.
-        let _ = queue.send(Vec::new());
+        let _ = intake.queue.send(Vec::new());
         self.writer.join().map_err(|_| io::Error::other("the spool's thread panicked"))?
     }
 }
@@ -69,13 +67,12 @@ impl Spool {
 /// One thread's way into a [`Spool`]. Dropping it hands over what it still holds.
 pub struct Recorder {
     block: Vec<u8>,
-    queue: Arc<SyncSender<Vec<u8>>>,
-    spares: Spares,
+    intake: Arc<Intake>,
 }
 
 impl Recorder {
     pub fn exchange(&mut self, exchange: &Exchange<'_>) {
-        frame::put_exchange(exchange, &mut self.block);
+        frame::put_exchange(exchange, self.intake.sample, &mut self.block);
         self.spill_past(BLOCK_BYTES);
     }
 
@@ -86,10 +83,10 @@ impl Recorder {
 
     fn spill_past(&mut self, bytes: usize) {
         if self.block.len() > bytes {
-            let spare = self.spares.lock().ok().and_then(|spares| spares.try_recv().ok());
-            let fresh = spare.unwrap_or_else(|| Vec::with_capacity(bytes + bytes / 8));
+            let spare = lock(&self.intake.spares).try_recv();
+            let fresh = spare.unwrap_or_else(|_| Vec::with_capacity(bytes + bytes / 8));
             // If this fails the writer has stopped, and `Spool::finish` will say why.
-            let _ = self.queue.send(std::mem::replace(&mut self.block, fresh));
+            let _ = self.intake.queue.send(std::mem::replace(&mut self.block, fresh));
         }
     }
 }
@@ -101,72 +98,72 @@ impl Drop for Recorder {
 }
 
 /// An empty block ends the file.
-fn write(mut file: File, blocks: Receiver<Vec<u8>>, used: &SyncSender<Vec<u8>>) -> io::Result<()> {
+fn write(mut file: File, blocks: &Receiver<Vec<u8>>, used: &SyncSender<Vec<u8>>) -> io::Result<()> {
     file.write_all(MAGIC)?;
-    for mut block in blocks {
+    let mut unsynced = 0;
+    loop {
+        let (mut block, is_idle) = match blocks.try_recv() {
+            Ok(block) => (block, false),
+            Err(_) => (blocks.recv().map_err(io::Error::other)?, true),
+        };
         if block.is_empty() {
-            return file.write_all(&[0; 8]);
+            return Packed::END.write(&mut file);
         }
-        let packed = lz4_flex::block::compress_prepend_size(&block);
-        let header = [packed.len() as u32, crc32c::crc32c(&packed)].map(u32::to_le_bytes);
-        file.write_all(header.as_flattened())?;
-        file.write_all(&packed)?;
+        let packed = Packed::of(&block);
         block.clear();
         let _ = used.try_send(block);
+        packed.write(&mut file)?;
+        unsynced += packed.len();
+        // A writer that is behind syncs less often, so that a slow disk does not hold up the load.
+        if unsynced >= SYNC_BYTES && is_idle {
+            file.sync_data()?;
+            unsynced = 0;
+        }
     }
-    Ok(())
 }
 
-impl Record {
-    /// Merges finished spools. Times are compared only within each, so their clocks may differ.
-    pub fn load(paths: &[impl AsRef<Path>]) -> io::Result<Self> {
-        let mut record = Self::default();
-        for (clock, path) in paths.iter().map(AsRef::as_ref).enumerate() {
-            record.append(path, clock).map_err(|error| {
-                let problem = format!("{} is not a whole record: {error}", path.display());
-                io::Error::new(error.kind(), problem)
-            })?;
-        }
-        Ok(record)
-    }
+/// A finished spool, which is read once forwards and once backwards.
+pub(crate) struct Reel {
+    file: File,
+    /// Where each block that has been read begins.
+    starts: Vec<u64>,
+    /// What has been read backwards is cut off, to make room for what is made of it.
+    is_consumed: bool,
+}
 
-    fn append(&mut self, path: &Path, clock: usize) -> io::Result<()> {
-        let mut file = BufReader::new(File::open(path)?);
-        if read_array(&mut file)? != *MAGIC {
+impl Reel {
+    pub(crate) fn open(path: &Path, is_consumed: bool) -> io::Result<Self> {
+        let mut file = File::options().read(true).write(is_consumed).open(path)?;
+        let mut magic = [0; MAGIC.len()];
+        file.read_exact(&mut magic)?;
+        if magic != *MAGIC {
             return Err(io::Error::other("it is some other kind of file, or another version"));
         }
-        loop {
-            let blocks = std::iter::from_fn(|| read_block(&mut file).transpose());
-            let blocks: Vec<_> = blocks.take(LOADED_BLOCKS).collect::<io::Result<_>>()?;
-            let joined = blocks.par_chunks(JOINED_BLOCKS);
-            let unpacked = joined.map(|some| Ok(Block { clock, bytes: unpack(some)? }));
-            self.blocks.extend(unpacked.collect::<io::Result<Vec<_>>>()?);
-            if blocks.len() < LOADED_BLOCKS {
-                return Ok(());
-            }
-        }
+        Ok(Self { file, starts: Vec::new(), is_consumed })
     }
-}
 
-fn unpack(blocks: &[(u32, Vec<u8>)]) -> io::Result<Vec<u8>> {
-    let unpacked = blocks.iter().map(|(checksum, packed)| {
-        if crc32c::crc32c(packed) != *checksum {
-            return Err(io::Error::other("a checksum does not match"));
-        }
-        lz4_flex::block::decompress_size_prepended(packed).map_err(io::Error::other)
-    });
-    Ok(unpacked.collect::<io::Result<Vec<_>>>()?.concat())
-}
+    pub(crate) fn forwards(&mut self) -> impl Iterator<Item = io::Result<Packed>> {
+        let mut start = MAGIC.len() as u64;
+        let blocks = std::iter::from_fn(move || {
+            let block = Packed::read(&mut self.file).transpose()?;
+            self.starts.push(start);
+            start += block.as_ref().map_or(0, Packed::len) as u64;
+            Some(block)
+        });
+        blocks.fuse()
+    }
 
-fn read_array<const N: usize>(file: &mut impl Read) -> io::Result<[u8; N]> {
-    let mut bytes = [0; N];
-    file.read_exact(&mut bytes).map(|()| bytes)
-}
-
-fn read_block(file: &mut impl Read) -> io::Result<Option<(u32, Vec<u8>)>> {
-    let length = u32::from_le_bytes(read_array(file)?);
-    let checksum = u32::from_le_bytes(read_array(file)?);
-    let mut packed = Vec::new();
-    file.take(length.into()).read_to_end(&mut packed)?;
-    Ok((length > 0 || checksum > 0).then_some((checksum, packed)))
+    pub(crate) fn backwards(self) -> impl Iterator<Item = io::Result<Packed>> {
+        let Self { mut file, starts, is_consumed } = self;
+        let (first, mut end) = (MAGIC.len() as u64, u64::MAX);
+        starts.into_iter().rev().map(move |start| {
+            file.seek(SeekFrom::Start(start))?;
+            let block = Packed::read(&mut file)?.ok_or(io::ErrorKind::UnexpectedEof)?;
+            if is_consumed && (end - start >= TRIM_BYTES || start == first) {
+                file.set_len(start)?;
+                end = start;
+            }
+            Ok(block)
+        })
+    }
 }

@@ -129,6 +129,48 @@ fn a_transaction_that_nests_too_deeply_takes_effect() {
 }
 
 #[test]
+fn a_sound_request_is_called_invalid() {
+    fn read(key: &str, at: At) -> Call {
+        Call::Read { entities: vec![(key.into(), Selection::All)], at }
+    }
+    fn write(name: &str) -> Call {
+        Call::Write {
+            stamp: None,
+            entity: "e".into(),
+            changes: strings(&[(name, "x")]),
+            ack: Global,
+        }
+    }
+    fn search(name: &str) -> Call {
+        let search = query::Search { equals: vec![(name.into(), "x".into())], text: String::new() };
+        Call::Search { search, limit: 1, page: None, at: At::Recent }
+    }
+    let reassign = |seen| World::new().reassign(1, 4, Some(Position(seen)));
+    let pairs = [
+        (read("", At::Recent), read("e", At::Recent)),
+        (read("e", At::Exactly(Position(6))), read("e", At::Exactly(Position(5)))),
+        (write("holder"), write("status")),
+        (search("colour"), search("status")),
+        (reassign(6), reassign(5)),
+    ];
+    for (mut unsound, mut sound) in pairs {
+        for call in [&mut unsound, &mut sound] {
+            if let Call::Transact { stamp, .. } = call {
+                *stamp = None;
+            }
+        }
+        let refuse = |call| |world: &mut World| _ = world.fail(3, call, Code::Invalid);
+        planted(NeedlessInvalid, refuse(unsound), refuse(sound));
+    }
+    let lost = |world: &mut World| {
+        world.destroyed.push(Region(1));
+        world.write(1, 2, "held", Regional);
+        world.fail(1, read("e", At::Recent), Code::Invalid);
+    };
+    planted(NeedlessInvalid, lost, |world| world.destroyed.clear());
+}
+
+#[test]
 fn a_read_is_wrong() {
     let plants: [fn(&mut query::EntityState); 5] = [
         |state| state.cells[1].value = Some("loaded".into()),

@@ -219,8 +219,10 @@ fn valid_records_pass_however_little_they_show() {
     for witness in [Witness::Nobody, Witness::Partly] {
         let (mut checked, mut unchecked) = (0, 0);
         for seed in 0..150 {
-            let report = run(seed, witness).report();
+            let world = run(seed, witness);
+            let (report, split) = (world.report(), world.report_on(1, 2 + seed as u16 % 9));
             assert!(report.breaches.is_empty(), "seed {seed}: {report}");
+            assert!(split.breaches.is_empty(), "seed {seed}: {split}");
             checked += report.checked.total();
             unchecked += report.unchecked.total();
         }
@@ -237,11 +239,31 @@ fn with_one_whole_subscriber_every_answer_is_checked() {
     }
 }
 
+#[test]
+fn several_machines_check_as_much_as_one() {
+    for seed in 0..60 {
+        let world = run(seed, Witness::Fully);
+        let (whole, split) = (world.report(), world.report_on(3, 7));
+        assert!(split.breaches.is_empty(), "seed {seed}: {split}");
+        // A transaction that was never answered is placed only by the shares that it names and
+        // writes to. If there are none, it is left unsettled.
+        let unanswered = world.ops.iter().filter(|op| op.result.is_err()).count() as u64;
+        let verdicts = split.unchecked.verdicts;
+        assert!(verdicts <= unanswered, "seed {seed}");
+        assert_eq!(split.unchecked, Tally { verdicts, ..Tally::default() }, "seed {seed}");
+        let unplaced = whole.checked.verdicts - split.checked.verdicts - verdicts;
+        assert!(unplaced <= split.unsettled - whole.unsettled, "seed {seed}");
+        let all = Tally { verdicts: whole.checked.verdicts, ..split.checked };
+        assert_eq!(all, whole.checked, "seed {seed}");
+    }
+}
+
 /// Takes the last item out of an answer, if it has one that it must not leave out.
 fn drop_something(reply: &mut Reply) -> Option<()> {
     match reply {
         Reply::Read { entities, .. } => entities.last_mut()?.1.cells.pop()?.value.map(drop),
         Reply::Scan { entities, .. } => entities.pop().map(drop),
+        Reply::Events { entries, .. } => entries.last_mut()?.writes.pop().map(drop),
         Reply::History { changes, .. } => changes.pop().map(drop),
         Reply::Search { entities, .. } => entities.pop().map(drop),
         Reply::Transact(Outcome::Rejected { conflicts, .. }) => conflicts.pop()?.value.map(drop),
@@ -260,7 +282,9 @@ fn any_omission_from_any_answer_is_caught() {
                 && !(resent && matches!(honest.call, Call::Transact { .. }))
                 && drop_something(&mut response.reply).is_some()
             {
-                assert!(!world.report().breaches.is_empty(), "seed {seed}: {:?}", honest.result);
+                for report in [world.report(), world.report_on(1, 7)] {
+                    assert!(!report.breaches.is_empty(), "seed {seed}: {:?}", honest.result);
+                }
             }
             world.ops[index] = honest;
         }

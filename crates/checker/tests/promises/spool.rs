@@ -1,54 +1,51 @@
-//! Records in files.
+//! Records in files, and on several machines.
 
 use std::fs;
-use std::path::{Path, PathBuf};
+use std::net::TcpListener;
+use std::thread;
 
-use meridian_checker::{BreachKind, Delivery, Record, Spool};
+use meridian_checker::{BreachKind, Crew, Delivery, Sample, Spool};
 use meridian_model::api::Ack;
 use meridian_model::query::Filter;
 use meridian_model::{Instant, Position, Region};
 
 use crate::random::{Witness, run};
-use crate::world::{Op, World};
-
-fn spool(path: &Path, ops: &[Op]) -> PathBuf {
-    let spool = Spool::create(path).unwrap();
-    let mut recorders = [spool.recorder(), spool.recorder()];
-    ops.iter().for_each(|op| recorders[usize::from(op.client % 2)].exchange(&op.exchange()));
-    drop(recorders);
-    spool.finish().unwrap();
-    path.to_owned()
-}
-
-#[test]
-fn a_record_in_a_file_gives_the_same_report() {
-    let (folder, world) = (tempfile::tempdir().unwrap(), run(1, Witness::Partly));
-    let report = world.check(Record::load(&[spool(&folder.path().join("a"), &world.ops)]).unwrap());
-    let direct = world.report();
-    assert!(report.breaches.is_empty(), "{report}");
-    assert_eq!((report.checked, report.unchecked), (direct.checked, direct.unchecked));
-}
+use crate::world::{World, spool};
 
 #[test]
 fn machines_are_merged_without_comparing_their_clocks() {
-    let (folder, mut world) = (tempfile::tempdir().unwrap(), World::new());
+    let mut world = World::new();
+    // That puts the next write on the first of two machines, and all that follows on the other.
+    world.stamp();
     world.write(0, 0, "first", Ack::Global).sent += 1_000_000;
     world.write(1, 0, "second", Ack::Global);
     world.close();
     world.shows(&[BreachKind::LostAck, BreachKind::RealTime]);
-    let (one, other) = world.ops.split_at(2);
-    let paths = [spool(&folder.path().join("a"), one), spool(&folder.path().join("b"), other)];
-    let report = world.check(Record::load(&paths).unwrap());
+    let report = world.report_on(2, 2);
     assert!(report.breaches.is_empty() && report.checked.writes == 2, "{report}");
 }
 
 #[test]
+fn a_machine_that_leaves_fails_the_others_at_once() {
+    let (folder, world) = (tempfile::tempdir().unwrap(), run(1, Witness::Fully));
+    let path = spool(folder.path(), Sample::ALL, &world.ops);
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    let deserter = thread::spawn(move || drop(Crew::join(&address).unwrap()));
+    let crew = Crew::lead(&listener, 2).unwrap();
+    deserter.join().unwrap();
+    let error = world.check(&path, &crew, 2).unwrap_err();
+    assert!(error.to_string().contains("machine 1"), "{error}");
+}
+
+#[test]
 fn a_progress_mark_promises_that_nothing_was_skipped() {
-    let mut world = World::new();
+    let (folder, mut world) = (tempfile::tempdir().unwrap(), World::new());
     world.write(0, 0, "held", Ack::Global);
-    let mut record = Record::default();
-    world.ops.iter().for_each(|op| record.exchange(&op.exchange()));
-    record.delivery(&Delivery {
+    let path = folder.path().join("record");
+    let spool = Spool::create(&path, Sample::ALL).unwrap();
+    world.ops.iter().for_each(|op| spool.recorder().exchange(&op.exchange()));
+    spool.recorder().delivery(&Delivery {
         subscriber: 0,
         region: Region(0),
         received: Instant::from_micros(99),
@@ -57,21 +54,23 @@ fn a_progress_mark_promises_that_nothing_was_skipped() {
         entries: &[],
         through: Position(2),
     });
-    assert_eq!(world.check(record).breach_counts, [(BreachKind::MissingEvent, 1)].into());
+    spool.finish().unwrap();
+    let report = world.check(&path, &Crew::alone(), 3).unwrap();
+    assert_eq!(report.breach_counts, [(BreachKind::MissingEvent, 1)].into());
 }
 
 #[test]
 fn a_damaged_or_unfinished_file_is_refused() {
-    let folder = tempfile::tempdir().unwrap();
-    let path = spool(&folder.path().join("a"), &run(1, Witness::Nobody).ops);
+    let (folder, world) = (tempfile::tempdir().unwrap(), run(1, Witness::Nobody));
+    let path = spool(folder.path(), Sample::ALL, &world.ops);
     let whole = fs::read(&path).unwrap();
     let mut flipped = whole.clone();
     flipped[100] ^= 1;
     for damaged in [&flipped, &whole[..whole.len() - 8], &whole[..100], &whole[1..]] {
         fs::write(&path, damaged).unwrap();
-        assert!(Record::load(&[&path]).is_err());
+        assert!(world.check(&path, &Crew::alone(), 1).is_err());
     }
-    let spool = Spool::create(&path).unwrap();
+    let spool = Spool::create(&path, Sample::ALL).unwrap();
     let _in_use = spool.recorder();
     assert!(spool.finish().is_err());
 }

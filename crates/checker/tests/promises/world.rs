@@ -1,6 +1,10 @@
 //! Clients of the reference system, and a record of them that a test can tamper with.
 
-use meridian_checker::{BreachKind, Exchange, Record, Report, Setup, check};
+use std::net::TcpListener;
+use std::path::{Path, PathBuf};
+use std::{io, thread};
+
+use meridian_checker::{BreachKind, Crew, Exchange, Report, Room, Sample, Setup, Spool, check};
 use meridian_model::api::{Ack, At, Call, Code, Error, PageToken, Reply, Response, Stamp};
 use meridian_model::query::{Filter, Search};
 use meridian_model::*;
@@ -32,6 +36,16 @@ impl Op {
         }
     }
 
+    /// Every send of one id comes from one machine.
+    fn machine(&self, machines: usize) -> usize {
+        match &self.call {
+            Call::Write { stamp: Some(stamp), .. } | Call::Transact { stamp: Some(stamp), .. } => {
+                stamp.id.sequence as usize % machines
+            }
+            _ => usize::from(self.client) % machines,
+        }
+    }
+
     pub(crate) fn response(&mut self) -> &mut Response {
         self.result.as_mut().expect("it was answered")
     }
@@ -49,6 +63,7 @@ pub(crate) struct World {
     pub bookmarks: Vec<Bookmark>,
     pub exclusive: Vec<Name>,
     pub destroyed: Vec<Region>,
+    pub sample: Sample,
     imported: Vec<(Key, Changes)>,
     sequence: u64,
 }
@@ -73,6 +88,7 @@ impl World {
             bookmarks: vec![blank(); 6],
             exclusive: vec!["slot".into(), "holder".into()],
             destroyed: Vec::new(),
+            sample: Sample::ALL,
             imported,
             sequence: 0,
         };
@@ -212,24 +228,72 @@ impl World {
         }
     }
 
-    pub(crate) fn check(&self, record: Record) -> Report {
-        let Self { imported, exclusive, destroyed, .. } = self;
-        check(record, &Setup { imported, attributes: &Attributes::freight(), exclusive, destroyed })
+    pub(crate) fn check(&self, spool: &Path, crew: &Crew, shares: u16) -> io::Result<Report> {
+        let Self { imported, exclusive, destroyed, sample, .. } = self;
+        let setup = Setup {
+            cluster: CLUSTER,
+            imported,
+            attributes: &Attributes::freight(),
+            exclusive,
+            destroyed,
+            sample: *sample,
+            entity_bytes: 1_000,
+        };
+        let folder = spool.parent().unwrap();
+        let room = Room { folder, threads: 2, consumes_spool: true, shares: Some(shares) };
+        check(spool, &setup, crew, &room)
     }
 
+    /// In one share, which has everything at hand.
     pub(crate) fn report(&self) -> Report {
-        let mut record = Record::default();
-        self.ops.iter().for_each(|op| record.exchange(&op.exchange()));
-        self.check(record)
+        self.report_on(1, 1)
     }
 
-    /// Requires exactly these kinds of breach.
+    pub(crate) fn report_on(&self, machines: usize, shares: u16) -> Report {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let address = listener.local_addr().unwrap().to_string();
+        let work = |crew: io::Result<Crew>| {
+            let (crew, folder) = (crew.unwrap(), tempfile::tempdir().unwrap());
+            let own = self.ops.iter().filter(|op| op.machine(machines) == crew.number());
+            self.check(&spool(folder.path(), self.sample, own), &crew, shares).unwrap()
+        };
+        thread::scope(|scope| {
+            let join = |_| scope.spawn(|| work(Crew::join(&address)));
+            let others: Vec<_> = (1..machines).map(join).collect();
+            let report = work(Crew::lead(&listener, machines));
+            for other in others {
+                assert_eq!(other.join().unwrap().to_string(), report.to_string());
+            }
+            report
+        })
+    }
+
+    /// Requires exactly these kinds of breach from one share. Several, which must believe a
+    /// subscriber about `from`, may only say instead that they could not check it.
     #[track_caller]
     pub(crate) fn shows(&self, kinds: &[BreachKind]) -> Report {
-        let report = self.report();
+        let (report, split) = (self.report(), self.report_on(1, 5));
         assert_eq!(report.breach_counts.keys().copied().collect::<Vec<_>>(), kinds, "{report}");
+        let is_watched = self.ops.iter().any(|op| matches!(op.call, Call::Events { .. }));
+        let could_not_tell =
+            !is_watched && split.breaches.is_empty() && split.unchecked.total() > 0;
+        assert!(could_not_tell || split.breaches.is_empty() == kinds.is_empty(), "split: {split}");
         report
     }
+}
+
+pub(crate) fn spool<'a>(
+    folder: &Path,
+    sample: Sample,
+    ops: impl IntoIterator<Item = &'a Op>,
+) -> PathBuf {
+    let path = folder.join("record");
+    let spool = Spool::create(&path, sample).unwrap();
+    let mut recorders = [spool.recorder(), spool.recorder()];
+    ops.into_iter().for_each(|op| recorders[usize::from(op.client % 2)].exchange(&op.exchange()));
+    drop(recorders);
+    spool.finish().unwrap();
+    path
 }
 
 pub(crate) fn blank() -> Bookmark {

@@ -1,0 +1,247 @@
+//! Deals exchanges out to the shares that hold their entities.
+//!
+//! A write, a history or a transaction goes whole. An answer about many entities is cut into
+//! pieces, so whatever concerns it as a whole, such as its order and its length, is judged here.
+
+use std::collections::BTreeSet;
+use std::io;
+
+use meridian_model::codec::encode_into as put;
+use meridian_model::query::{Filter, Search};
+use meridian_model::{Bucket, Buckets, Position, Selection};
+
+use super::sketch::{Sketch, delivered};
+use super::{answers, validity};
+use crate::facts::Facts;
+use crate::findings::{Findings, breach};
+use crate::piles::{Piles, Post, Set};
+use crate::rebuild::coverage::admits;
+use crate::rebuild::pages::{Linked, check_length, link};
+use crate::rebuild::transactions::transaction_of;
+use crate::record::{EntryHead, Frame, Head, Id, Kind, Page, Record, StateRef, put_frame};
+use crate::{Report, Setup, rules};
+
+pub(crate) struct Dealer<'a> {
+    setup: &'a Setup<'a>,
+    sketch: &'a Sketch,
+    clock: u16,
+    shares: u16,
+    sampled: BTreeSet<u16>,
+    post: Post<'a>,
+    facts: Facts<'a>,
+    report: Report,
+}
+
+impl<'a> Dealer<'a> {
+    pub(crate) fn new(
+        setup: &'a Setup<'a>,
+        sketch: &'a Sketch,
+        clock: u16,
+        shares: &'a Piles<'a>,
+        facts: Facts<'a>,
+    ) -> Self {
+        let (post, shares) = (Post::new(shares, Set::Shares), shares.count());
+        let buckets = (0..Bucket::COUNT).map(Bucket).filter(|it| setup.sample.contains(*it));
+        let sampled = buckets.map(|bucket| bucket.part(shares)).collect();
+        Self { setup, sketch, clock, shares, sampled, post, facts, report: Report::default() }
+    }
+
+    pub(crate) fn deal(&mut self, record: &Record) -> io::Result<()> {
+        let findings = Findings::new();
+        for mut frame in record.frames() {
+            frame.head.clock = self.clock;
+            frame.head.seen = self.sketch.seen.before(frame.head.sent.as_micros());
+            answers::check(&frame, &self.sketch.acked, &findings, &mut self.facts);
+            self.deal_frame(&frame, &findings);
+        }
+        self.note(findings, record);
+        self.post.health()
+    }
+
+    pub(crate) fn finish(self) -> io::Result<Report> {
+        self.post.finish().and(self.facts.finish()).map(|()| self.report)
+    }
+
+    fn note(&mut self, findings: Findings, record: &Record) {
+        self.report.add(findings.into_report(|spot| record.describe(spot, Some(self.clock))));
+    }
+
+    fn share_of(&self, key: &str) -> u16 {
+        Bucket::of(key).part(self.shares)
+    }
+
+    /// The shares that hold any sampled entity, and overlap these buckets.
+    fn sampled_shares(&self, buckets: Buckets) -> Vec<u16> {
+        let overlaps = |share: &u16| Buckets::part(*share, self.shares).overlaps(buckets);
+        self.sampled.iter().copied().filter(overlaps).collect()
+    }
+
+    fn send(&mut self, share: u16, head: &Head, body: impl FnOnce(&mut Vec<u8>)) {
+        self.post.add(share, |block| put_frame(head, block, body));
+    }
+
+    fn send_whole(&mut self, share: u16, frame: &Frame<'_>) {
+        self.send(share, &frame.head, |block| block.extend_from_slice(frame.body.bytes()));
+    }
+
+    fn deal_frame(&mut self, frame: &Frame<'_>, findings: &Findings) {
+        let mut body = frame.body;
+        match (frame.head.kind, frame.position()) {
+            (Kind::GlobalWrite | Kind::RegionalWrite, _) => {
+                let (_, key): (Option<Id<'_>>, &str) = body.take();
+                self.send_whole(self.share_of(key), frame);
+            }
+            (Kind::Transact, _) => {
+                let entities = rules::entities(&transaction_of(frame));
+                let shares = BTreeSet::from_iter(entities.iter().map(|key| self.share_of(key)));
+                shares.into_iter().for_each(|share| self.send_whole(share, frame));
+            }
+            (Kind::Garbled, _) => {
+                breach!(findings, GarbledReply, [frame.spot], "it fits another call");
+            }
+            (Kind::Invalid, _) if !validity::is_deserved(frame, self.setup) => {
+                breach!(findings, NeedlessInvalid, [frame.spot], "nothing is wrong with it");
+            }
+            (_, None) | (Kind::Invalid | Kind::Search, _) => {}
+            (Kind::Verify, _) => answers::check_digests(frame, findings),
+            (Kind::Import, _) => self.send_whole(0, frame),
+            (Kind::History, _) => {
+                let (_, key): (Page<'_>, &str) = body.take();
+                findings.answer(|tally| &mut tally.histories);
+                self.send_whole(self.share_of(key), frame);
+            }
+            (Kind::Read, _) => self.deal_read(frame, findings),
+            (Kind::Scan, _) => self.deal_scan(frame, findings),
+            (Kind::Events, Some(through)) => self.deal_delivery(frame, through, findings),
+        }
+    }
+
+    fn deal_read(&mut self, frame: &Frame<'_>, findings: &Findings) {
+        let mut body = frame.body;
+        if body.bytes().is_empty() {
+            return;
+        }
+        let asked = (0..body.take()).map(|_: usize| body.span::<(&str, Selection)>());
+        let asked: Vec<_> = asked.collect();
+        let given: Vec<_> = body.spans::<(&str, StateRef<'_>)>().collect();
+        findings.answer(|tally| &mut tally.reads);
+        if !asked.iter().map(|(it, _)| it.0).eq(given.iter().map(|(it, _)| it.0)) {
+            return breach!(findings, WrongRead, [frame.spot], "it is not about what was asked");
+        }
+        let sampled = asked.iter().zip(&given).filter(|(it, _)| self.setup.sample.holds(it.0.0));
+        let mut pairs = Vec::from_iter(sampled.map(|(a, b)| (self.share_of(a.0.0), [a.1, b.1])));
+        pairs.sort_by_key(|(share, _)| *share);
+        for piece in pairs.chunk_by(|a, b| a.0 == b.0) {
+            self.send(piece[0].0, &frame.head, |block| {
+                put(&piece.len(), block);
+                for side in 0..2 {
+                    piece.iter().for_each(|(_, pair)| block.extend_from_slice(pair[side]));
+                }
+            });
+        }
+    }
+
+    fn deal_scan(&mut self, frame: &Frame<'_>, findings: &Findings) {
+        let mut body = frame.body;
+        let (filter, after, limit, more): (Filter, Option<&str>, u32, bool) = body.take();
+        let (mut listed, mut previous) = (Vec::new(), after);
+        for ((key, state), bytes) in body.spans::<(&str, StateRef<'_>)>() {
+            if !state.exists() || Some(key) <= previous || !admits(&filter, key, Bucket::of(key)) {
+                let spot = frame.spot;
+                breach!(findings, WrongScan, [spot], "{key} does not belong after {previous:?}");
+            }
+            listed.push((self.share_of(key), key, bytes));
+            previous = previous.max(Some(key));
+        }
+        check_length(frame, listed.len(), limit, more, findings);
+        findings.answer(|tally| &mut tally.reads);
+        let through = more.then(|| previous.unwrap_or_default());
+        listed.retain(|(_, key, _)| self.setup.sample.holds(key));
+        listed.sort_unstable();
+        for share in self.sampled_shares(filter.buckets) {
+            let own = listed[listed.partition_point(|it| it.0 < share)..].iter();
+            self.send(share, &frame.head, |block| {
+                put(&(&filter, after, through), block);
+                own.take_while(|it| it.0 == share).for_each(|it| block.extend_from_slice(it.2));
+            });
+        }
+    }
+
+    /// That it lacks nothing is judged in the shares, which know how far each watch reached.
+    fn deal_delivery(&mut self, frame: &Frame<'_>, through: Position, findings: &Findings) {
+        let (spot, mut body) = (frame.spot, frame.body);
+        let (filter, after) = delivered(&mut body, through);
+        let (mut previous, mut shown) = (after, Vec::new());
+        for (_, entry, writes) in body.entries() {
+            let at = entry.position;
+            if at <= previous || at > through {
+                breach!(findings, WrongEvent, [spot], "{at} does not belong after {previous}");
+            }
+            let mut is_fit = writes.is_sorted_by(|a, b| a.1.entity < b.1.entity);
+            for (_, written) in &writes {
+                let bucket = Bucket::of(written.entity);
+                is_fit &= admits(&filter, written.entity, bucket);
+                shown.push((bucket.part(self.shares), entry, *written));
+            }
+            if writes.is_empty() || !is_fit {
+                breach!(findings, WrongEvent, [spot], "{at} should have matching writes, by key");
+            }
+            previous = at;
+        }
+        findings.answer(|tally| &mut tally.deliveries);
+        shown.sort_by_key(|(share, ..)| *share);
+        for piece in shown.chunk_by(|a, b| a.0 == b.0) {
+            self.send(piece[0].0, &frame.head, |block| {
+                put(&(&filter, Some(after)), block);
+                for (_, entry, written) in piece {
+                    put(&(EntryHead { writes: 1, ..*entry }, written), block);
+                }
+            });
+        }
+    }
+
+    /// Joins the pages of each search, and sends every sampled share its hits as one page.
+    pub(crate) fn deal_searches(&mut self) -> io::Result<()> {
+        let (record, findings) = (&self.sketch.searches, Findings::new());
+        let pages = link(record.frames().collect());
+        let mut followed = vec![false; pages.len()];
+        for page in &pages {
+            page.check_shape(hits(page).len(), &pages, &findings);
+            page.previous.into_iter().for_each(|previous| followed[previous] = true);
+        }
+        for (last, _) in pages.iter().zip(followed).filter(|(_, followed)| !followed) {
+            self.deal_search(last, &pages, &findings);
+        }
+        self.note(findings, record);
+        self.post.health()
+    }
+
+    fn deal_search(&mut self, last: &Linked<'_>, all: &[Linked<'_>], findings: &Findings) {
+        let pages = std::iter::successors(Some(last), |page| Some(&all[page.previous?]));
+        let first = pages.clone().last().unwrap_or(last);
+        let mut hits = Vec::from_iter(pages.flat_map(hits).map(|key| (self.share_of(key), key)));
+        hits.sort_unstable();
+        for same in hits.chunk_by(|a, b| a == b).filter(|same| same.len() > 1) {
+            breach!(findings, RepeatedHit, [last.frame.spot], "it has {} twice", same[0].1);
+        }
+        hits.dedup();
+        hits.retain(|(_, key)| self.setup.sample.holds(key));
+        findings.answer(|tally| &mut tally.searches);
+        let page = Page { token: first.page.token, ..last.page };
+        let (_, search) = { last.query }.span::<Search>();
+        let head = Head { clock: self.clock, ..first.frame.head.clone() };
+        for share in self.sampled_shares(Buckets::ALL) {
+            let own = hits[hits.partition_point(|it| it.0 < share)..].iter();
+            let own = Vec::from_iter(own.take_while(|it| it.0 == share).map(|it| it.1));
+            self.send(share, &head, |block| {
+                put(&page, block);
+                block.extend_from_slice(search);
+                put(&own, block);
+            });
+        }
+    }
+}
+
+fn hits<'r>(page: &Linked<'r>) -> Vec<&'r str> {
+    { page.query }.take::<(Search, _)>().1
+}

@@ -1,0 +1,10 @@
+//! The first two passes, which each machine makes over its own spool: it sketches the run, and
+//! then deals each exchange out to the shares, judging on the way all that needs no other.
+
+mod answers;
+mod dealer;
+mod sketch;
+mod validity;
+
+pub(crate) use dealer::Dealer;
+pub(crate) use sketch::{Overview, Sketch};

@@ -1,0 +1,118 @@
+//! What a share knows that bears on a verdict. The slice hears every share, and judges.
+
+use std::collections::BTreeMap;
+
+use meridian_model::{Conflict, Field, Outcome, Position, Selection, Transaction, Value};
+use serde::{Deserialize, Serialize};
+
+use crate::facts::{Case, Fact, Facts};
+use crate::findings::Findings;
+use crate::rebuild::log::Log;
+use crate::rebuild::timeline::WHOLE;
+use crate::rebuild::transactions::{Transactions, id_of, outcome_of, transaction_of};
+use crate::record::Id;
+use crate::rules::{self, Found};
+
+/// About the state just before the verdict's position.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Testimony {
+    /// How many of the entities that the transaction names it speaks for.
+    pub entities: usize,
+    /// The last writes to the fields that were read, where they came after the read.
+    pub overtaken: BTreeMap<Field, (Position, Option<Value>)>,
+    /// A write in doubt could be among those.
+    pub is_in_doubt: bool,
+    pub needed: BTreeMap<Field, Found>,
+    /// The conflicts, by index, that could describe a write in doubt.
+    pub excused: Vec<usize>,
+}
+
+impl Testimony {
+    pub(crate) fn add(&mut self, other: Self) {
+        self.entities += other.entities;
+        self.overtaken.extend(other.overtaken);
+        self.is_in_doubt |= other.is_in_doubt;
+        self.needed.extend(other.needed);
+        self.excused.extend(other.excused);
+    }
+}
+
+pub(crate) fn give(
+    log: &Log<'_>,
+    transactions: &Transactions,
+    findings: &Findings,
+    facts: &mut Facts<'_>,
+) {
+    let share = log.timelines.share;
+    for (position, attempt) in &transactions.decided {
+        let first = log.record.frame(attempt.request.first);
+        let outcome = attempt.request.answer.and_then(|it| outcome_of(&log.record.frame(it)));
+        let transaction = transaction_of(&first);
+        let entities = rules::entities(&transaction);
+
+        let witness = Witness { log, last: position.previous(), transaction: &transaction };
+        let mut testimony = witness.testify(outcome.as_ref());
+        testimony.entities = entities.iter().filter(|key| share.holds(key)).count();
+        facts.tell(*position, &first.head, &Fact::Testimony(testimony));
+
+        // Its home may not have seen the event that placed it, so then each share that did speaks.
+        if share.holds(&entities[0]) || outcome.is_none() {
+            let mut placed = attempt.request.placed().expect("it was decided");
+            placed.is_repeated = outcome.is_none();
+            placed.check(&log.record, findings, facts);
+            let id = id_of(&log.record, first.spot).map(Id::to_owned);
+            let case = Box::new(Case { id, transaction, outcome });
+            facts.tell(*position, &first.head, &Fact::Case(case));
+        }
+    }
+}
+
+struct Witness<'a> {
+    log: &'a Log<'a>,
+    /// The position before the verdict's.
+    last: Position,
+    transaction: &'a Transaction,
+}
+
+impl Witness<'_> {
+    fn testify(&self, outcome: Option<&Outcome>) -> Testimony {
+        let (share, mut testimony) = (self.log.timelines.share, Testimony::default());
+        for read in self.transaction.reads.iter().filter(|read| share.holds(&read.entity)) {
+            let entity = self.log.entity(&read.entity);
+            let names = match &read.attributes {
+                Selection::All => [entity.names(), vec![WHOLE]].concat(),
+                Selection::Only(names) => names.iter().map(|name| name.as_str()).collect(),
+            };
+            for name in names {
+                let version = entity.version(name, self.last);
+                if version > read.position {
+                    let value = entity.cell(name, self.last).1.map(|value| value.to_owned());
+                    testimony.overtaken.insert(Field::new(entity.key, name), (version, value));
+                }
+                let mut doubts = entity.doubts_in(name, version.max(read.position), self.last);
+                testimony.is_in_doubt |= doubts.next().is_some();
+            }
+        }
+        for field in rules::needs(self.transaction).into_iter().filter(|it| share.holds(&it.entity))
+        {
+            testimony.needed.insert(field.clone(), self.log.look(&field, self.last));
+        }
+        if let Some(Outcome::Rejected { conflicts, .. }) = outcome {
+            let excused = |index: &usize| self.could_be_in_doubt(&conflicts[*index]);
+            testimony.excused = (0..conflicts.len()).filter(excused).collect();
+        }
+        testimony
+    }
+
+    /// Whether a write with no known position could be the one that `conflict` describes.
+    fn could_be_in_doubt(&self, conflict: &Conflict) -> bool {
+        let (entity, at) = (self.log.entity(&conflict.entity), conflict.overtaken_at);
+        let name = conflict.attribute.as_deref().unwrap_or(WHOLE);
+        let mut reads = self.transaction.reads.iter().filter(|read| read.entity == entity.key);
+        let value = conflict.value.as_ref().map(Value::as_ref);
+        self.log.timelines.share.holds(entity.key)
+            && reads.any(|read| read.position < at && read.attributes.contains(name))
+            && (entity.version(name, self.last).next()..=self.last).contains(&at)
+            && entity.doubts_in(name, at.previous(), at).any(|doubt| doubt.admits(value))
+    }
+}

@@ -1,0 +1,117 @@
+//! What no one share can judge. Each such fact is sent to the slice of the log that it is about.
+
+use std::fmt;
+use std::io;
+
+use meridian_model::{
+    BlockId, Instant, Key, Name, Outcome, Position, Region, RequestId, Transaction, Value, Write,
+    codec,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::BreachKind;
+use crate::checks::testimony::Testimony;
+use crate::piles::{Piles, Post, Set};
+use crate::record::Head;
+
+/// Names one send, far from its frame.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Who {
+    pub clock: u16,
+    pub sent: Instant,
+    pub client: u32,
+}
+
+impl From<&Head> for Who {
+    fn from(head: &Head) -> Self {
+        Self { clock: head.clock, sent: head.sent, client: head.client }
+    }
+}
+
+impl fmt::Display for Who {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let (client, clock, sent) = (self.client, self.clock, self.sent.as_micros());
+        write!(f, "client {client} of machine {clock}, sent at {sent} µs")
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Fact {
+    /// A request has this position. It entered the log in `region`, if that is known.
+    Placed {
+        region: Option<Region>,
+        is_repeated: bool,
+    },
+    /// A regional ack came at this time, for a write that is at this position or later.
+    Acked {
+        region: Region,
+        answered: Instant,
+    },
+    /// All the regional acks in this block must lie at or before this position, or else.
+    Covers {
+        block: BlockId,
+        or_else: BreachKind,
+    },
+    /// A transaction got its verdict here.
+    Case(Box<Case>),
+    Testimony(Testimony),
+    /// A share believes that the transaction here made this write. If it knows nothing else of
+    /// that transaction, it has only the word of an event or a history.
+    Taken {
+        write: Write,
+        hearsay: Option<Hearsay>,
+    },
+    /// An entity ends with this value in an exclusive attribute. These go by value.
+    Held {
+        name: Name,
+        value: Value,
+        entity: Key,
+    },
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Case {
+    pub id: Option<RequestId>,
+    pub transaction: Transaction,
+    /// `None` if it was never answered, and was seen to commit in an event.
+    pub outcome: Option<Outcome>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Hearsay {
+    Event(Option<RequestId>),
+    History,
+}
+
+/// Cuts the log into equal runs of positions. The last also has any past `top`.
+#[derive(Clone, Copy)]
+pub(crate) struct Slicing {
+    pub count: u16,
+    pub top: Position,
+}
+
+/// One thread's way to the slices.
+pub(crate) struct Facts<'a> {
+    post: Post<'a>,
+    slicing: Slicing,
+}
+
+impl<'a> Facts<'a> {
+    pub(crate) fn new(slices: &'a Piles<'a>, slicing: Slicing) -> Self {
+        Self { post: Post::new(slices, Set::Slices), slicing }
+    }
+
+    pub(crate) fn tell(&mut self, position: Position, who: impl Into<Who>, fact: &Fact) {
+        let (count, top) = (u64::from(self.slicing.count), self.slicing.top.0);
+        let slice = match fact {
+            Fact::Held { value, .. } => codec::fingerprint(value) % count,
+            _ => (position.0 / (top / count).saturating_add(1)).min(count - 1),
+        };
+        let told = (position, who.into(), fact);
+        self.post.add(slice as u16, |block| codec::encode_into(&told, block));
+    }
+
+    pub(crate) fn finish(self) -> io::Result<()> {
+        self.post.finish()
+    }
+}

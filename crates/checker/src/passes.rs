@@ -1,0 +1,164 @@
+//! The four passes of a check. All machines take each together, and none holds more than a block
+//! of the record, a share or a slice for each of its threads.
+
+#![allow(clippy::disallowed_methods, reason = "the passes run on threads")]
+
+use std::collections::BTreeMap;
+use std::io;
+use std::path::Path;
+use std::sync::Mutex;
+
+use meridian_model::Bucket;
+
+use crate::alone::{Dealer, Overview, Sketch};
+use crate::facts::{Facts, Slicing};
+use crate::piles::Piles;
+use crate::record::{Record, Reel};
+use crate::share::{self, Gleanings, Share};
+use crate::slices::{self, Edges};
+use crate::{Crew, Report, Room, Setup, lock};
+
+/// A share takes about twice this much memory while it is checked.
+const SHARE_BYTES: u64 = 96 << 20;
+/// A record is not split finer than this merely to keep threads busy.
+const SMALL_SHARE_BYTES: u64 = 8 << 20;
+
+/// Holds the spools of all the `crew`'s machines against every promise. Each machine calls this
+/// with its own finished spool, and all get the same report.
+pub fn check(spool: &Path, setup: &Setup<'_>, crew: &Crew, room: &Room<'_>) -> io::Result<Report> {
+    let checker = Checker { setup, crew, room };
+    let mut reel = Reel::open(spool, room.consumes_spool)?;
+    let mut sketch = checker.sketch(&mut reel)?;
+    let overview = Overview::sum(crew.gather(&sketch.overview(room.threads))?);
+    let count = room.shares.unwrap_or_else(|| shares_for(&overview));
+
+    let [shares, slices] = [(); 2].map(|()| Piles::new(count, crew, room.folder));
+    let (shares, slices) = (shares?, slices?);
+    let slicing = Slicing { count, top: overview.top };
+    let piles = [&shares, &slices];
+    let mut report = crew.deliver(piles, || checker.deal(reel, sketch, piles, slicing))?;
+    let (found, gleanings) =
+        crew.deliver(piles, || checker.check_shares(&overview, piles, slicing))?;
+    report.add(found);
+
+    let gleanings = Gleanings::sum(crew.gather(&gleanings)?);
+    let (found, edges) = checker.check_slices(&slices, &overview, &gleanings)?;
+    report.add(found);
+
+    let (mut whole, mut all_edges) = (Report::default(), BTreeMap::new());
+    for (report, edges) in crew.gather(&(report, edges))? {
+        whole.add(report);
+        all_edges.extend(edges);
+    }
+    whole.add(slices::check_edges(all_edges.into_values()));
+    Ok(whole.finish())
+}
+
+fn shares_for(overview: &Overview) -> u16 {
+    let busy = overview.threads.min(overview.bytes / SMALL_SHARE_BYTES);
+    overview.bytes.div_ceil(SHARE_BYTES).max(busy).clamp(1, Bucket::COUNT.into()) as u16
+}
+
+struct Checker<'a> {
+    setup: &'a Setup<'a>,
+    crew: &'a Crew,
+    room: &'a Room<'a>,
+}
+
+impl Checker<'_> {
+    fn sketch(&self, reel: &mut Reel) -> io::Result<Sketch> {
+        let blocks = Mutex::new(reel.forwards());
+        let sketches = self.on_every_thread(|| {
+            let mut sketch = Sketch::default();
+            while let Some(block) = next(&blocks) {
+                sketch.add(&Record::unpack([block])?);
+            }
+            Ok(sketch)
+        });
+        Ok(Sketch::sum(sketches?))
+    }
+
+    fn deal(
+        &self,
+        reel: Reel,
+        sketch: Sketch,
+        [shares, slices]: [&Piles<'_>; 2],
+        slicing: Slicing,
+    ) -> io::Result<Report> {
+        let clock = self.crew.number() as u16;
+        let dealer =
+            || Dealer::new(self.setup, &sketch, clock, shares, Facts::new(slices, slicing));
+        let blocks = Mutex::new(reel.backwards());
+        let reports = self.on_every_thread(|| {
+            let mut dealer = dealer();
+            while let Some(block) = next(&blocks) {
+                dealer.deal(&Record::unpack([block])?)?;
+            }
+            dealer.finish()
+        });
+        let mut last = dealer();
+        last.deal_searches()?;
+        let mut report = last.finish()?;
+        reports?.into_iter().for_each(|found| report.add(found));
+        Ok(report)
+    }
+
+    fn check_shares(
+        &self,
+        overview: &Overview,
+        [shares, slices]: [&Piles<'_>; 2],
+        slicing: Slicing,
+    ) -> io::Result<(Report, Gleanings)> {
+        let numbers = Mutex::new(shares.own_by_size().into_iter());
+        let sum = Mutex::new((Report::default(), Gleanings::default()));
+        self.on_every_thread(|| {
+            let mut facts = Facts::new(slices, slicing);
+            while let Some(number) = next(&numbers) {
+                let share = Share { number, of: slicing.count };
+                let record = Record::unpack(shares.take(number)?)?;
+                let (report, gleanings) =
+                    share::check(record, share, self.setup, overview, &mut facts);
+                let mut sum = lock(&sum);
+                sum.0.add(report);
+                sum.1.add(gleanings);
+            }
+            facts.finish()
+        })?;
+        Ok(std::mem::take(&mut lock(&sum)))
+    }
+
+    fn check_slices(
+        &self,
+        slices: &Piles<'_>,
+        overview: &Overview,
+        gleanings: &Gleanings,
+    ) -> io::Result<(Report, Vec<(u16, Edges)>)> {
+        let numbers = Mutex::new(slices.own_by_size().into_iter());
+        let sum = Mutex::new((Report::default(), Vec::new()));
+        self.on_every_thread(|| {
+            while let Some(number) = next(&numbers) {
+                let (report, edges) = slices::check(slices.take(number)?, overview, gleanings)?;
+                let mut sum = lock(&sum);
+                sum.0.add(report);
+                sum.1.push((number, edges));
+            }
+            Ok(())
+        })?;
+        Ok(std::mem::take(&mut lock(&sum)))
+    }
+
+    fn on_every_thread<T: Send>(
+        &self,
+        work: impl Fn() -> io::Result<T> + Sync,
+    ) -> io::Result<Vec<T>> {
+        std::thread::scope(|scope| {
+            let threads = Vec::from_iter((0..self.room.threads.max(1)).map(|_| scope.spawn(&work)));
+            threads.into_iter().map(|thread| thread.join().expect("a pass panicked")).collect()
+        })
+    }
+}
+
+/// Gives the lock back before the item is worked on.
+fn next<I: Iterator>(items: &Mutex<I>) -> Option<I::Item> {
+    lock(items).next()
+}

@@ -1,0 +1,126 @@
+//! The third pass: everything about the entities in one range of buckets, in memory.
+
+use std::cell::OnceCell;
+use std::collections::{BTreeMap, BTreeSet};
+
+use meridian_model::{BlockId, Bucket, Buckets, Origin, Position, RequestId};
+use serde::{Deserialize, Serialize};
+
+use crate::alone::Overview;
+use crate::checks::closing::{self, Auditor};
+use crate::checks::scans::Scans;
+use crate::checks::{events, histories, order, reads, searches, testimony};
+use crate::facts::Facts;
+use crate::findings::Findings;
+use crate::rebuild::coverage::Coverage;
+use crate::rebuild::log::{Log, Timelines};
+use crate::rebuild::placing::{Placer, Placings};
+use crate::rebuild::survey::Survey;
+use crate::rebuild::timeline::Timeline;
+use crate::rebuild::transactions::{Transactions, check_sighting};
+use crate::record::Record;
+use crate::staircase::Staircase;
+use crate::{Report, Setup};
+
+#[derive(Clone, Copy)]
+pub(crate) struct Share {
+    pub number: u16,
+    pub of: u16,
+}
+
+impl Share {
+    pub(crate) fn holds(self, key: &str) -> bool {
+        Bucket::of(key).part(self.of) == self.number
+    }
+
+    pub(crate) fn buckets(self) -> Buckets {
+        Buckets::part(self.number, self.of)
+    }
+}
+
+/// What the shares find out that every slice needs.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Gleanings {
+    /// The least positions that regional acks can have, by the block that each one's bookmark names.
+    pub blocks: BTreeMap<Origin, Staircase>,
+    /// The ids of the transactions that some share could not place.
+    pub open: BTreeSet<Option<RequestId>>,
+}
+
+impl Gleanings {
+    pub(crate) fn sum(all: Vec<Self>) -> Self {
+        let mut sum = Self::default();
+        all.into_iter().for_each(|gleanings| sum.add(gleanings));
+        sum
+    }
+
+    pub(crate) fn add(&mut self, other: Self) {
+        for (origin, steps) in other.blocks {
+            self.blocks.entry(origin).or_default().add(steps);
+        }
+        self.open.extend(other.open);
+    }
+
+    /// The latest of the regional acks in `block` and the blocks before it.
+    pub(crate) fn through(&self, block: BlockId) -> Position {
+        let end = block.number.0.saturating_add(1);
+        self.blocks.get(&block.origin).map_or(Position::ZERO, |steps| steps.before(end))
+    }
+}
+
+pub(crate) fn check(
+    record: Record,
+    share: Share,
+    setup: &Setup<'_>,
+    overview: &Overview,
+    facts: &mut Facts<'_>,
+) -> (Report, Gleanings) {
+    let findings = Findings::new();
+    let survey = Survey::of(&record);
+    let mut coverage = Coverage::new(&overview.watches, share.buckets());
+    histories::add_coverage(&record, &survey.histories, &mut coverage);
+    let scans = Scans::of(&record, &survey.scans);
+    let transactions = Transactions::of(&record, &survey, &findings);
+    closing::tell_held(&record, &survey.closing, setup, facts);
+    order::tell_import(&record, &survey.imports, &findings, facts);
+
+    // One share has every entity, and so resolves every target by itself.
+    let wild = || if share.of > 1 { overview.wild() } else { Timeline::default() };
+    let mut timelines = Timelines::new(share, wild());
+    let open = transactions.cast_doubts(&record, &mut timelines, &findings);
+    let auditor = Auditor::new(&record, setup, &findings, &scans, &transactions, share, wild());
+    let placer = Placer {
+        record: &record,
+        setup,
+        findings: &findings,
+        coverage: &coverage,
+        transactions: &transactions,
+        anywhere: &timelines.anywhere,
+        elsewhere: &wild(),
+        end: overview.end,
+    };
+    let mut placings = Placings { facts, blocks: BTreeMap::new(), of_transactions: Vec::new() };
+    let mut ledger = auditor.ledger(&survey.closing);
+    for (key, mut dossier) in placer.dossiers(&survey) {
+        placer.place(key, &mut dossier, &mut timelines.entities, &mut placings);
+        auditor.audit(key, &dossier.writes, &mut ledger);
+    }
+    auditor.audit_rest(ledger);
+
+    let Placings { facts, mut blocks, of_transactions: mut shown } = placings;
+    blocks.values_mut().for_each(Staircase::settle);
+    shown.sort_unstable_by_key(|(position, sighting)| (*position, sighting.write));
+    let mut log = Log { record, setup, coverage, timelines, imported: OnceCell::new() };
+    transactions.replay(&mut log, &shown, facts);
+    for (position, sighting) in shown {
+        let attempt = transactions.at(position).expect("it was set aside for this transaction");
+        check_sighting(&log, attempt, sighting, &findings);
+    }
+    testimony::give(&log, &transactions, &findings, facts);
+    reads::check(&log, &survey.reads, &findings);
+    scans.check(&log, &findings);
+    searches::check(&log, &survey.searches, &findings);
+    histories::check(&log, &survey.histories, &findings);
+    events::check(&log, &survey.sightings, &findings);
+    (findings.into_report(|spot| log.record.describe(spot, None)), Gleanings { blocks, open })
+}

@@ -1,0 +1,76 @@
+//! The last pass: everything about one run of positions, in memory.
+
+mod order;
+mod verdicts;
+
+use std::collections::BTreeMap;
+use std::io;
+
+use meridian_model::{Key, Name, Position, ValueRef, codec};
+
+use crate::Report;
+use crate::alone::Overview;
+use crate::facts::{Fact, Who};
+use crate::findings::{Findings, breach};
+use crate::record::Packed;
+use crate::share::Gleanings;
+use order::Order;
+pub(crate) use order::{Edges, check_edges};
+use verdicts::Docket;
+
+pub(crate) fn check(
+    blocks: impl Iterator<Item = io::Result<Packed>>,
+    overview: &Overview,
+    gleanings: &Gleanings,
+) -> io::Result<(Report, Edges)> {
+    let findings = Findings::new();
+    let (mut order, mut held) = (Order::default(), Vec::new());
+    let mut dockets = BTreeMap::<Position, Docket>::new();
+    for block in blocks {
+        let block = block?.unpack()?;
+        let mut rest = &block[..];
+        while !rest.is_empty() {
+            let (at, who, fact): (Position, Who, Fact);
+            ((at, who, fact), rest) = postcard::take_from_bytes(rest).map_err(io::Error::other)?;
+            match fact {
+                Fact::Placed { region, is_repeated } => order.place(at, who, region, is_repeated),
+                Fact::Acked { region, answered } => order.ack(at, who, region, answered),
+                Fact::Covers { block, or_else } => {
+                    let least = gleanings.through(block);
+                    if at < least {
+                        let say = || format!("{block:?} reaches {least}, and it covers only {at}");
+                        findings.breach(or_else, &[who], say);
+                    }
+                }
+                Fact::Case(case) => dockets.entry(at).or_default().open(who, case),
+                Fact::Testimony(testimony) => dockets.entry(at).or_default().hear(who, testimony),
+                Fact::Taken { write, hearsay } => {
+                    dockets.entry(at).or_default().taken.push((who, write, hearsay));
+                }
+                Fact::Held { name, value, entity } => {
+                    held.push((name, codec::encode(&value).into(), entity, who));
+                }
+            }
+        }
+    }
+    let edges = order.check(&findings);
+    for (position, docket) in dockets {
+        docket.check(position, &overview.watches, &gleanings.open, &findings);
+    }
+    check_exclusive(held, &findings);
+    Ok((findings.into_report(|who| who.to_string()), edges))
+}
+
+/// No two entities end with the same value in an exclusive attribute.
+fn check_exclusive(mut held: Vec<(Name, Vec<u8>, Key, Who)>, findings: &Findings<Who>) {
+    held.sort_unstable();
+    for [(name, value, one, first), (other_name, other_value, other, second)] in
+        held.array_windows()
+    {
+        if (name, value) == (other_name, other_value) && one != other {
+            let value: ValueRef<'_> = codec::decode(value).expect("it was just encoded");
+            let involved = [*first, *second];
+            breach!(findings, DoubleBooking, involved, "{one} and {other} have {name} {value:?}");
+        }
+    }
+}

@@ -1,0 +1,88 @@
+//! Each request has a position of its own, after every regional ack that its region had given.
+//!
+//! This is what shows that a backlog was merged in order. Every ack is held against every request:
+//! inside a slice by a staircase, and between slices by their edges.
+
+use std::collections::BTreeMap;
+
+use meridian_model::{Instant, Position, Region};
+use serde::{Deserialize, Serialize};
+
+use crate::Report;
+use crate::facts::Who;
+use crate::findings::{Findings, breach};
+use crate::staircase::Staircase;
+
+/// Times can be compared on one clock, and regional acks order only their own region.
+type Line = (u16, Region);
+
+#[derive(Default)]
+pub(super) struct Order {
+    placed: Vec<(Position, Who, Option<Region>, bool)>,
+    acks: BTreeMap<Line, Staircase>,
+    edges: Edges,
+}
+
+/// All that one slice need know of another. Each comes with its time and position.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Edges {
+    last_sent: BTreeMap<Line, (Instant, Position, Who)>,
+    first_acked: BTreeMap<Line, (Instant, Position, Who)>,
+}
+
+impl Order {
+    pub(super) fn place(&mut self, at: Position, who: Who, region: Option<Region>, repeat: bool) {
+        self.placed.push((at, who, region, repeat));
+        if let Some(region) = region {
+            let sent = (who.sent, at, who);
+            let last = self.edges.last_sent.entry((who.clock, region)).or_insert(sent);
+            *last = sent.max(*last);
+        }
+    }
+
+    pub(super) fn ack(&mut self, least: Position, who: Who, region: Region, answered: Instant) {
+        let (line, acked) = ((who.clock, region), (answered, least, who));
+        self.acks.entry(line).or_default().raise(answered.as_micros(), least);
+        let first = self.edges.first_acked.entry(line).or_insert(acked);
+        *first = acked.min(*first);
+    }
+
+    pub(super) fn check(mut self, findings: &Findings<Who>) -> Edges {
+        self.acks.values_mut().for_each(Staircase::settle);
+        self.placed.sort_unstable();
+        self.placed.dedup_by(|later, kept| later == kept && later.3);
+        for [(at, one, ..), (next, other, ..)] in self.placed.array_windows() {
+            if at == next {
+                breach!(findings, SharedPosition, [*one, *other], "both are at {at}");
+            }
+        }
+        for &(at, who, region, _) in &self.placed {
+            let acks = region.and_then(|region| self.acks.get(&(who.clock, region)));
+            if let Some(acked) =
+                acks.map(|it| it.before(who.sent.as_micros())).filter(|it| at <= *it)
+            {
+                breach!(findings, RealTime, [who], "it is at {at}, not after the ack at {acked}");
+            }
+        }
+        self.edges
+    }
+}
+
+/// Takes the slices in the order of the log. Each that has a write which was acked before some
+/// request of an earlier slice was sent counts as one breach, however many it has.
+pub(crate) fn check_edges(slices: impl Iterator<Item = Edges>) -> Report {
+    let (findings, mut earlier) = (Findings::new(), BTreeMap::new());
+    for Edges { last_sent, first_acked } in slices {
+        for (line, (answered, acked, ack)) in first_acked {
+            if let Some(&(_, at, who)) = earlier.get(&line).filter(|(sent, _, _)| answered < *sent)
+            {
+                breach!(findings, RealTime, [who, ack], "it is at {at}, before the ack at {acked}");
+            }
+        }
+        for (line, sent) in last_sent {
+            let last = earlier.entry(line).or_insert(sent);
+            *last = sent.max(*last);
+        }
+    }
+    findings.into_report(|who: Who| who.to_string())
+}

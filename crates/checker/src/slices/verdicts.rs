@@ -1,0 +1,206 @@
+//! Each verdict is the one that a serial scan of the log gives, and each commit wrote what it must.
+//!
+//! A share believes the stream about a write that it cannot work out. That belief is tested here,
+//! against the state before it; so by induction along the log, every share's state is right.
+
+use std::collections::BTreeSet;
+
+use meridian_model::{
+    Bucket, Conflict, Decline, Field, Outcome, Position, RequestId, Value, Write, limits,
+};
+
+use crate::BreachKind::{self, *};
+use crate::checks::testimony::Testimony;
+use crate::facts::{Case, Hearsay, Who};
+use crate::findings::{Findings, breach};
+use crate::rebuild::coverage::Watches;
+use crate::rebuild::timeline::WHOLE;
+use crate::record::Written;
+use crate::rules::{self, Before};
+
+/// All that the shares said about one position. It has one case, unless there is a breach.
+#[derive(Default)]
+pub(super) struct Docket {
+    cases: Vec<(Who, Option<Box<Case>>, Testimony)>,
+    pub taken: Vec<Taken>,
+}
+
+impl Docket {
+    pub(super) fn open(&mut self, who: Who, case: Box<Case>) {
+        self.of(who).1 = Some(case);
+    }
+
+    pub(super) fn hear(&mut self, who: Who, testimony: Testimony) {
+        self.of(who).2.add(testimony);
+    }
+
+    fn of(&mut self, who: Who) -> &mut (Who, Option<Box<Case>>, Testimony) {
+        let index = self.cases.iter().position(|case| case.0 == who).unwrap_or_else(|| {
+            self.cases.reserve_exact(1);
+            self.cases.push((who, None, Testimony::default()));
+            self.cases.len() - 1
+        });
+        &mut self.cases[index]
+    }
+
+    /// `open` has the ids of transactions that may be at any position.
+    pub(super) fn check(
+        &self,
+        position: Position,
+        watches: &Watches,
+        open: &BTreeSet<Option<RequestId>>,
+        findings: &Findings<Who>,
+    ) {
+        for (who, case, testimony) in &self.cases {
+            let Some(case) = case else { continue };
+            let hearing = Hearing { position, who: *who, case, testimony, findings };
+            findings.answer(|tally| &mut tally.verdicts);
+            findings.judged(hearing.check(&self.taken, watches), |tally| &mut tally.verdicts);
+        }
+        for (who, write, hearsay) in self.taken.iter().filter(|_| self.cases.is_empty()) {
+            let is_excused = match hearsay {
+                Some(Hearsay::Event(id)) => open.contains(id),
+                _ => !open.is_empty(),
+            };
+            if !is_excused {
+                breach!(findings, InventedWrite, [*who], "{write:?} at {position}");
+            }
+        }
+    }
+}
+
+struct Hearing<'a> {
+    position: Position,
+    who: Who,
+    case: &'a Case,
+    testimony: &'a Testimony,
+    findings: &'a Findings<Who>,
+}
+
+type Taken = (Who, Write, Option<Hearsay>);
+
+impl Hearing<'_> {
+    /// Returns whether nothing that bears on the verdict was in doubt.
+    fn check(&self, taken: &[Taken], watches: &Watches) -> bool {
+        let (Case { transaction, outcome, .. }, testimony) = (self.case, self.testimony);
+        let look = |field: &Field| testimony.needed.get(field).cloned().unwrap_or((None, false));
+        let before = Before::new(&look);
+        let reads_are_sure =
+            !testimony.is_in_doubt && testimony.entities == rules::entities(transaction).len();
+        match outcome {
+            None | Some(Outcome::Committed { .. }) => {
+                self.check_commit(&before);
+                self.check_writes(&Before::new(&look), taken, watches);
+            }
+            Some(other) => {
+                taken.iter().for_each(|it| self.fail(RefusalTookEffect, || format!("{:?}", it.1)));
+                match other {
+                    Outcome::Rejected { conflicts, .. } => {
+                        self.check_rejection(conflicts, reads_are_sure);
+                    }
+                    Outcome::Declined { reason, .. } => self.check_decline(reason, &before),
+                    _ => return true,
+                }
+            }
+        }
+        reads_are_sure && before.is_sure()
+    }
+
+    fn fail(&self, kind: BreachKind, say: impl FnOnce() -> String) {
+        let (Case { id, transaction, outcome }, at) = (self.case, self.position);
+        let id = id.as_ref().map_or(String::new(), |id| format!("{}#{} ", id.client, id.sequence));
+        let say = || format!("{}; {id}at {at} got {outcome:?} for {transaction:?}", say());
+        self.findings.breach(kind, &[self.who], say);
+    }
+
+    fn check_commit(&self, before: &Before<'_>) {
+        if let Some((field, (at, _))) = self.testimony.overtaken.first_key_value() {
+            self.fail(StaleCommit, || format!("{field} was written at {at}"));
+        }
+        if self.case.transaction.reads.iter().any(|read| read.position >= self.position) {
+            self.fail(StaleCommit, || "it claims a read from its future".into());
+        }
+        let obstacle = before.obstacle(&self.case.transaction);
+        if let Some(obstacle) = obstacle.filter(|_| before.is_sure()) {
+            self.fail(FalseCommit, || format!("it is due {obstacle:?}"));
+        }
+    }
+
+    /// The shares tell of a commit's writes only if they may disagree about them.
+    fn check_writes(&self, before: &Before<'_>, taken: &[Taken], watches: &Watches) {
+        let Case { id, transaction, outcome } = self.case;
+        let due = before.writes(transaction).ok().filter(|_| before.is_sure());
+        for (_, write, hearsay) in taken {
+            if matches!(hearsay, Some(Hearsay::Event(shown)) if shown != id) {
+                self.fail(WrongEvent, || format!("an event with another id has {write:?}"));
+            }
+            match due.as_ref().map(|due| due.iter().find(|it| it.entity == write.entity)) {
+                Some(None) => self.fail(InventedWrite, || format!("{write:?} is no part of it")),
+                Some(Some(due)) if !Written::of(due).same_as(Written::of(write)) => {
+                    self.fail(AlteredWrite, || format!("it writes {due:?}, not {write:?}"));
+                }
+                _ => {}
+            }
+        }
+        let were_told = outcome.is_none() || rules::writes_depend_on_state(transaction);
+        for Write { entity, .. } in due.iter().flatten().filter(|_| were_told) {
+            if !taken.iter().any(|(_, write, _)| write.entity == *entity)
+                && watches.due(entity, Bucket::of(entity), self.position) > 0
+            {
+                self.fail(SplitEvent, || format!("no subscriber got its write to {entity}"));
+            }
+        }
+    }
+
+    fn check_rejection(&self, conflicts: &[Conflict], sure: bool) {
+        let Testimony { overtaken, excused, .. } = self.testimony;
+        if overtaken.is_empty() && sure {
+            return self.fail(NeedlessRejection, || "nothing it read was written".into());
+        }
+        let field =
+            |it: &Conflict| Field::new(&*it.entity, it.attribute.as_deref().unwrap_or(WHOLE));
+        let listed: Vec<Field> = conflicts.iter().map(field).collect();
+        for (index, (field, conflict)) in listed.iter().zip(conflicts).enumerate() {
+            let due = overtaken.get(field);
+            let right = due == Some(&(conflict.overtaken_at, conflict.value.clone()));
+            if !right && !excused.contains(&index) {
+                self.fail(WrongConflict, || format!("{field} is due {due:?}"));
+            }
+        }
+        // A list stops at the first conflict that takes it past the limit on a request.
+        let size = |(field, conflict): (&Field, &Conflict)| {
+            let value = conflict.value.as_ref().map_or(0, Value::size);
+            field.entity.len() + field.attribute.len() + value
+        };
+        let is_cut_short =
+            listed.iter().zip(conflicts).map(size).sum::<usize>() > limits::REQUEST_BYTES;
+        let is_implied = |field: &Field, value: &Option<Value>| {
+            (value.is_none() || !sure) && listed.contains(&Field::new(&*field.entity, WHOLE))
+        };
+        let mut unlisted = overtaken.iter().filter(|(field, _)| !listed.contains(field));
+        let omitted = unlisted.find(|(field, (_, value))| !is_implied(field, value));
+        if let Some((field, (at, _))) = omitted.filter(|_| !is_cut_short) {
+            self.fail(WrongConflict, || format!("it omits {field}, written at {at}"));
+        }
+    }
+
+    fn check_decline(&self, given: &Decline, before: &Before<'_>) {
+        let transaction = &self.case.transaction;
+        let due = before.obstacle(transaction);
+        let right = match (given, &due) {
+            (Decline::Condition { index, found }, Some(Decline::Condition { index: due, .. })) => {
+                let named = rules::tests(&transaction.conditions[*due as usize]);
+                let named = BTreeSet::from_iter(named.into_iter().map(|(field, _)| field));
+                index == due
+                    && named == found.iter().map(|(field, _)| field).collect()
+                    && found.iter().all(|(field, value)| before.get(field) == *value)
+            }
+            _ => Some(given) == due.as_ref(),
+        };
+        if let Some((field, (at, _))) = self.testimony.overtaken.first_key_value() {
+            self.fail(WrongDecline, || format!("it is due a rejection, for {field} at {at}"));
+        } else if !right && before.is_sure() {
+            self.fail(WrongDecline, || format!("it is due {due:?}"));
+        }
+    }
+}
