@@ -153,8 +153,9 @@ impl Merge {
         let all = &saved.manifest.runs;
         let runs = choose(all, free_from, engine.shelf.tuning.table_bytes as u64 / LEAST_RUN_SHARE);
         let reach = if runs.last()? == all.keys().next()? { Reach::Oldest } else { Reach::Some };
+        let streams = Vec::from_iter(runs.iter().map(|number| all[number].stream(&all_keys())));
         Some(Self {
-            changes: Merged::new(runs.iter().map(|number| all[number].stream(&all_keys()))),
+            changes: Merged::new(streams.into_iter()),
             sweep: saved.sweeper.as_ref().map(|sweeper| sweeper(reach)),
             from: all_keys().start,
             clearings: saved.clearings,

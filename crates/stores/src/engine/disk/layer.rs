@@ -20,7 +20,7 @@ use meridian_model::Position;
 
 use super::arena::{Arena, words};
 use super::block::{Builder, Change};
-use super::merged::Blocks;
+use super::merged::{Blocks, Streams};
 use super::{Flow, Search, lock};
 use crate::StoreError;
 use crate::engine::Slice;
@@ -173,9 +173,10 @@ impl Layer {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     fn record(&self, at: usize) -> Record {
-        let [version, both, key_bytes] = [0, 1, 2].map(|nth| self.arena.word(at + nth));
+        let [version, both, key_bytes] =
+            [self.arena.word(at), self.arena.word(at + 1), self.arena.word(at + 2)];
         Record {
             version: Position(version),
             older: both as Link,
@@ -203,17 +204,25 @@ impl Layer {
         Ok(ControlFlow::Continue(()))
     }
 
-    /// What it holds now from `start` on, newest first.
-    pub(super) fn streams(self: &Arc<Self>, start: &[u8]) -> Vec<Box<dyn Blocks>> {
+    /// What it holds now from `start` on, newest first. Nothing is sorted until one is taken, so a
+    /// snapshot may be made while the writer waits.
+    pub(super) fn streams(self: &Arc<Self>, start: Slice) -> impl Streams + use<> {
+        let (layer, length) = (Arc::clone(self), self.length.load(Acquire));
+        std::iter::once(layer).flat_map(move |layer| {
+            let (segments, start) = (layer.sorted(), start.clone());
+            segments.into_iter().rev().map(move |segment| {
+                let left = layer.count_before(&segment, &start)..segment.len();
+                Box::new(Reader { layer: Arc::clone(&layer), length, segment, left }) as _
+            })
+        })
+    }
+
+    fn count_before(&self, segment: &[Place], key: &[u8]) -> usize {
         let mut buffer = Vec::new();
-        let stream = |segment: Arc<Vec<Place>>| -> Box<dyn Blocks> {
-            let first = segment.partition_point(|place| {
-                let key_at = place.at as usize + HEADER_WORDS;
-                self.arena.read(key_at, place.key_bytes as usize, &mut buffer) < start
-            });
-            Box::new(Reader { layer: Arc::clone(self), left: first..segment.len(), segment })
-        };
-        self.sorted().into_iter().rev().map(stream).collect()
+        segment.partition_point(|place| {
+            let key_at = place.at as usize + HEADER_WORDS;
+            self.arena.read(key_at, place.key_bytes as usize, &mut buffer) < key
+        })
     }
 
     /// Sorts what is new, together with any segments that are not much longer.
@@ -268,33 +277,38 @@ impl Layer {
 
 struct Reader {
     layer: Arc<Layer>,
+    /// The records from here on came after it was made.
+    length: usize,
     segment: Arc<Vec<Place>>,
     left: Range<usize>,
 }
 
 impl Blocks for Reader {
     fn next_block(&mut self, block: &mut Vec<u8>) -> Result<Option<Slice>, StoreError> {
-        let (layer, places) = (&*self.layer, &self.segment[self.left.clone()]);
+        if self.left.is_empty() {
+            return Ok(None);
+        }
+        let (layer, places) = (&*self.layer, self.segment[self.left.clone()].iter());
         // They lie all over memory. Reading all the headers first lets those misses overlap.
-        let records: Vec<_> = places
-            .iter()
-            .take(BLOCK_RECORDS)
-            .map(|place| layer.record(place.at as usize))
-            .collect();
+        let records =
+            Vec::from_iter(places.take(BLOCK_RECORDS).map(|it| layer.record(it.at as usize)));
         let (mut builder, mut buffer) = (Builder::default(), Vec::new());
         block.clear();
         for record in records {
+            self.left.start += 1;
+            if record.key_at > self.length {
+                continue;
+            }
             let value_from = 8 * words(record.key_bytes);
             let length = value_from + record.value_bytes.unwrap_or(0);
             let both = layer.arena.read(record.key_at, length, &mut buffer);
             let value = record.value_bytes.map(|_| &both[value_from..]);
             let key = &both[..record.key_bytes];
             builder.push(Change { key, version: record.version, value }, block);
-            self.left.start += 1;
             if block.len() >= BLOCK_BYTES {
                 break;
             }
         }
-        Ok((!block.is_empty()).then(Slice::default))
+        Ok(Some(Slice::default()))
     }
 }

@@ -16,6 +16,11 @@ pub(super) trait Blocks: Send {
     fn next_block(&mut self, block: &mut Vec<u8>) -> Result<Option<Slice>, StoreError>;
 }
 
+/// Newest first.
+pub(super) trait Streams: Iterator<Item = Box<dyn Blocks>> + Send + 'static {}
+
+impl<T: Iterator<Item = Box<dyn Blocks>> + Send + 'static> Streams for T {}
+
 struct Stream {
     blocks: Box<dyn Blocks>,
     block: Vec<u8>,
@@ -43,8 +48,8 @@ impl Stream {
 }
 
 pub(super) struct Merged {
-    /// Newest first. None is read before it has to be.
-    unopened: Vec<Box<dyn Blocks>>,
+    /// Until the first advance.
+    unopened: Option<Box<dyn Streams>>,
     streams: Vec<Stream>,
     /// The stream that has the change in hand, its key, and whether it is the first of that key.
     current: usize,
@@ -54,10 +59,10 @@ pub(super) struct Merged {
 }
 
 impl Merged {
-    /// `streams` are newest first. There is no change in hand until it has advanced.
-    pub(super) fn new(streams: impl IntoIterator<Item = Box<dyn Blocks>>) -> Self {
+    /// There is no change in hand until it has advanced.
+    pub(super) fn new(streams: impl Streams) -> Self {
         Self {
-            unopened: streams.into_iter().collect(),
+            unopened: Some(Box::new(streams)),
             streams: Vec::new(),
             current: 0,
             key: Vec::new(),
@@ -108,7 +113,7 @@ impl Merged {
     }
 
     fn open(&mut self) -> Result<(), StoreError> {
-        for blocks in self.unopened.drain(..) {
+        for blocks in self.unopened.take().into_iter().flatten() {
             let mut stream = Stream { blocks, block: Vec::new(), cursor: Cursor::default() };
             if stream.advance()? {
                 self.streams.push(stream);

@@ -39,7 +39,7 @@ use block::Change;
 use compactor::Compactor;
 use layer::Layer;
 use manifest::{Manifest, Runs};
-use merged::Merged;
+use merged::{Merged, Streams};
 use run::Run;
 use scribe::{Age, Scribe};
 use summary::Print;
@@ -131,6 +131,14 @@ fn all_keys() -> Range<Slice> {
     Slice::default()..Slice::from([RESERVED])
 }
 
+/// What `layers` hold now.
+fn streams_of<'a, L>(layers: L, start: &Slice) -> impl Streams + use<L>
+where
+    L: Iterator<Item = &'a Arc<Layer>>,
+{
+    Vec::from_iter(layers.map(|layer| layer.streams(start.clone()))).into_iter().flatten()
+}
+
 impl DiskEngine {
     pub fn open(folder: &Path, tuning: &Tuning) -> Result<Self, StoreError> {
         Self::on(Arc::new(FileSystem), folder, tuning)
@@ -172,7 +180,7 @@ impl DiskEngine {
         let Shared { shelf, saved, compactor, .. } = &*self.shared;
         let mut sealed = self.shared.shape().sealed[..layers].to_vec();
         let mut scribe = Scribe::new(shelf, Age::Young, Haste::Leisurely);
-        let mut changes = Merged::new(sealed.iter().rev().flat_map(|layer| layer.streams(&[])));
+        let mut changes = Merged::new(streams_of(sealed.iter().rev(), &Slice::default()));
         while let Some(change) = changes.advance()? {
             scribe.write(change)?;
         }
@@ -229,9 +237,8 @@ impl Engine for DiskEngine {
             return Box::new(std::iter::empty());
         }
         let (shape, range) = (Arc::clone(&self.shared.shape()), start.into()..end.into());
-        let layers = shape.layers().flat_map(|layer| layer.streams(start));
-        let runs = shape.runs.values().rev().map(|run| run.stream(&range));
-        Merged::new(layers.chain(runs)).rows(range.end.clone())
+        let runs = Vec::from_iter(shape.runs.values().rev().map(|run| run.stream(&range)));
+        Merged::new(streams_of(shape.layers(), &range.start).chain(runs)).rows(range.end.clone())
     }
 
     fn approximate_rows(&self) -> u64 {
