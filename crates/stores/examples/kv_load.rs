@@ -10,16 +10,17 @@ use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 use std::time::{Duration, Instant};
 use std::{fs, thread};
 
+use bytes::Bytes;
 use clap::Parser;
 use hdrhistogram::Histogram;
 use meridian_freight::{Freight, Kind, Popularity, Recipe};
 use meridian_model::query::Query;
 use meridian_model::{
-    Attributes, Buckets, Changes, Entry, Key, LogTime, Position, Region, Selection, StoreKind,
-    Write,
+    Attributes, Buckets, Changes, Entry, Key, LogTime, Position, Region, RequestId, Selection,
+    StoreKind, Write, codec,
 };
 use meridian_protocol::records::FeedBatch;
-use meridian_stores::{Dataset, Medium, Spec, Store, Tuning, Urge};
+use meridian_stores::{Dataset, Medium, Spec, Store, Tuning, Urge, decode_feed};
 use rand::{RngExt, SeedableRng};
 use rand_pcg::Pcg64Mcg;
 
@@ -69,9 +70,11 @@ fn main() {
     let folder = tempfile::tempdir().unwrap();
     let store = &*meridian_stores::open(&spec, Medium::Folder(folder.path())).unwrap();
 
-    let start = Instant::now();
+    let before = cpu(THIS_THREAD);
     store.import(&data, &AtomicU64::new(0)).unwrap();
-    println!("import: {:.1?}, {} MB", start.elapsed(), disk_mb(folder.path()));
+    let (each, entities) = (cpu(THIS_THREAD) - before, data.0.total());
+    let (each, bytes) = (each / entities as u32, disk_bytes(folder.path()) / entities);
+    println!("import: {each:.1?} of CPU and {bytes} bytes of disk an entity");
 
     let ((batches, feed), (urges, saves)) = (sync_channel(64), sync_channel(0));
     let is_over = AtomicBool::new(false);
@@ -92,14 +95,17 @@ fn main() {
     let compacting: Duration = compactors.map(cpu).sum();
     let writes = load.writes_per_s * load.seconds;
     let [a, s, c] = [applying, saving, compacting].map(|spent| spent / writes);
-    println!("CPU a write: {:.1?} = apply {a:.1?} + save {s:.1?} + compact {c:.1?}", a + s + c);
+    println!(
+        "CPU a write: {:.1?} = decode and apply {a:.1?} + save {s:.1?} + compact {c:.1?}",
+        a + s + c
+    );
 
-    let (start, at) = (Instant::now(), store.applied().position);
+    let (before, at) = (cpu(THIS_THREAD), store.applied().position);
     store.answer(at, &Query::digest(at)).unwrap();
-    println!("digest: {:.1?}", start.elapsed());
+    println!("digest: {:.1?} an entity", (cpu(THIS_THREAD) - before) / entities as u32);
 }
 
-fn generate(load: &Load, Data(freight, popularity): &Data, batches: SyncSender<FeedBatch>) {
+fn generate(load: &Load, Data(freight, popularity): &Data, batches: SyncSender<Bytes>) {
     let (mut rng, start, mut position) = (Pcg64Mcg::seed_from_u64(1), Instant::now(), Position(0));
     for nth in 0..load.seconds * BATCHES_PER_S {
         let (after, due) = (position, Duration::from_secs(nth.into()) / BATCHES_PER_S);
@@ -108,27 +114,24 @@ fn generate(load: &Load, Data(freight, popularity): &Data, batches: SyncSender<F
             let entity = Kind::Shipment.numbered(popularity.draw(&mut rng)).key();
             let changes = freight.update(Kind::Shipment, rng.random_range(1..=11), &mut rng);
             let writes = vec![Write { entity, removed: false, changes }];
-            Entry { position, origin: Region(0), id: None, writes }
+            let id = Some(RequestId { client: "depot-1234-a1b2c3d4".into(), sequence: position.0 });
+            Entry { position, origin: Region(0), id, writes }
         };
         let entries = (0..load.writes_per_s / BATCHES_PER_S).map(entry).collect();
         thread::sleep(due.saturating_sub(start.elapsed()));
         let time = LogTime::ZERO + due;
-        batches.send(FeedBatch { after, through: position, time, import: None, entries }).unwrap();
+        let batch = FeedBatch { after, through: position, time, import: None, entries };
+        batches.send(codec::encode(&batch)).unwrap();
     }
 }
 
 /// Returns the CPU time that it took.
-fn apply(
-    store: &dyn Store,
-    feed: Receiver<FeedBatch>,
-    urges: SyncSender<()>,
-    at: &Path,
-) -> Duration {
+fn apply(store: &dyn Store, feed: Receiver<Bytes>, urges: SyncSender<()>, at: &Path) -> Duration {
     let (start, before) = (Instant::now(), cpu(THIS_THREAD));
     let (mut waits, mut disk) = (Histogram::new(3).unwrap(), Vec::new());
-    for batch in feed {
+    for record in feed {
         let began = Instant::now();
-        store.apply(store.applied().fold.next(), &[batch]).unwrap();
+        store.apply(store.applied().fold.next(), &[decode_feed(&record).unwrap()]).unwrap();
         match store.urge() {
             Urge::Content => {}
             Urge::Due => drop(urges.try_send(())),
@@ -136,7 +139,7 @@ fn apply(
         }
         waits += began.elapsed().as_micros() as u64;
         if waits.len().is_multiple_of(10 * u64::from(BATCHES_PER_S)) {
-            disk.push(disk_mb(at));
+            disk.push(disk_bytes(at) / 1_000_000);
         }
     }
     println!("ran for {:.1?}; MB on disk every 10 s: {disk:?}", start.elapsed());
@@ -177,7 +180,7 @@ fn get(load: &Load, Data(freight, popularity): &Data, store: &dyn Store, is_over
 fn report(name: &str, micros: &Histogram<u64>) {
     let [p50, p99, p999, max] = [0.5, 0.99, 0.999, 1.0].map(|it| micros.value_at_quantile(it));
     println!(
-        "{name:>22}: mean {:.0} us, p50 {p50} us, p99 {p99} us, p99.9 {p999} us, max {max} us",
+        "{name:>22}: mean {:.1} us, p50 {p50} us, p99 {p99} us, p99.9 {p999} us, max {max} us",
         micros.mean()
     );
 }
@@ -192,7 +195,7 @@ fn cpu(task: impl AsRef<Path>) -> Duration {
     schedule(task)[0]
 }
 
-fn disk_mb(folder: &Path) -> u64 {
+fn disk_bytes(folder: &Path) -> u64 {
     let files = fs::read_dir(folder.join("tables")).unwrap();
-    files.filter_map(|file| Some(file.ok()?.metadata().ok()?.len())).sum::<u64>() / 1_000_000
+    files.filter_map(|file| Some(file.ok()?.metadata().ok()?.len())).sum()
 }

@@ -29,7 +29,7 @@ pub use engine::MemoryDisk;
 pub use engine_store::{EngineStore, Horizon, Schema, View};
 pub use gauge::Gauge;
 pub use index::{Index, IndexTuning};
-pub use replica::{Desk, Done, Job, REPLICA_BYTES, Replica};
+pub use replica::{Desk, Done, Job, REPLICA_BYTES, Replica, decode_feed};
 pub use spec::{Spec, Tuning};
 pub use store::{AnswerError, Checkpoint, Chunk, Pace, Store, StoreError, Urge, assert_follows};
 pub use terms::Term;

@@ -8,7 +8,7 @@ use meridian_protocol::records::FeedBatch;
 use serde::Deserialize;
 
 /// `None` if it is malformed.
-pub(super) fn decode(record: &Bytes) -> Option<FeedBatch> {
+pub fn decode(record: &Bytes) -> Option<FeedBatch> {
     let rest = &mut &record[..];
     let write = |rest: &mut &[u8]| {
         let (entity, removed, changes): (_, _, &[u8]) = take(rest)?;

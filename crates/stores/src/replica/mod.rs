@@ -32,6 +32,7 @@ use meridian_replication::{Follower, Source};
 
 use crate::{Recipes, Store, Urge};
 use donor::Donor;
+pub use feed::decode as decode_feed;
 pub use job::{Desk, Done, Job};
 use job::{Importer, Outcome, Work};
 use queries::Queries;
