@@ -12,7 +12,7 @@ use meridian_model::codec::{self, DecodeError};
 use meridian_model::{Changes, Name, Value, ValueRef};
 
 use super::row::{self, Attribute, Cell, Form};
-use super::symbols::Symbols;
+use super::symbols::{Packer, Symbols};
 use crate::engine::Engine;
 use crate::{StoreError, Tuning};
 
@@ -95,35 +95,39 @@ impl Columns {
 }
 
 impl Learner {
-    /// Appends a cell for each change.
+    /// Appends a cell for each change, in any order.
     pub(super) fn write_cells(
         &mut self,
         (engine, columns): (&dyn Engine, &Columns),
         changes: &Changes,
         into: &mut Vec<u8>,
     ) {
+        let mut buffer = std::mem::take(&mut self.buffer);
+        let (mut packer, mut packed) = (Packer::new(&mut buffer), Vec::with_capacity(16));
         for (name, value) in changes.iter() {
             let Some(number) = self.number(engine, columns, name) else {
                 row::put_cell(Attribute::Spelled(name.as_bytes()), value, into);
                 continue;
             };
             let column = columns.column(number).expect("it has a number");
-            let packed = match (value, column.symbols.get()) {
-                (Some(ValueRef::String(text)), Some(symbols)) => {
-                    Some(symbols.pack(text.as_bytes(), &mut self.buffer))
-                        .filter(|codes| codes.len() <= text.len())
+            if let Some(ValueRef::String(text)) = value {
+                if let Some(symbols) = column.symbols.get() {
+                    packer.add(symbols, text.as_bytes());
+                    packed.push((number, text));
+                    continue;
                 }
-                (Some(ValueRef::String(text)), None) => {
-                    self.learn(engine, number, column, text);
-                    None
-                }
-                _ => None,
-            };
-            match packed {
-                Some(codes) => row::put_packed_cell(number, codes, into),
-                None => row::put_cell(Attribute::Column(number), value, into),
+                self.learn(engine, number, column, text);
+            }
+            row::put_cell(Attribute::Column(number), value, into);
+        }
+        for ((number, text), codes) in packed.into_iter().zip(packer.finish()) {
+            if codes.len() <= text.len() {
+                row::put_packed_cell(number, codes, into);
+            } else {
+                row::put_cell(Attribute::Column(number), Some(ValueRef::String(text)), into);
             }
         }
+        self.buffer = buffer;
     }
 
     #[inline]

@@ -4,6 +4,8 @@
 //! The library finds the symbols. Its coder takes 160 KiB for each table and trusts what it reads,
 //! so the coding is done here, in 7 KiB, and is safe with any table and any codes.
 
+use std::ops::Range;
+
 use meridian_model::codec::DecodeError;
 
 const ESCAPE: u8 = u8::MAX;
@@ -61,26 +63,6 @@ impl Symbols {
         table
     }
 
-    /// The codes for `text`, made in `buffer`.
-    #[inline]
-    pub(super) fn pack<'a>(&self, text: &[u8], buffer: &'a mut Vec<u8>) -> &'a [u8] {
-        if buffer.len() < 3 * text.len() + 8 {
-            buffer.resize(3 * text.len() + 8, 0);
-        }
-        // No symbol ends in a zero, so none can reach into the padding.
-        let (padded, codes) = buffer.split_at_mut(text.len() + 8);
-        padded[..text.len()].copy_from_slice(text);
-        padded[text.len()..].fill(0);
-        let (mut read, mut written) = (0, 0);
-        while read < text.len() {
-            let word = u64::from_le_bytes(*padded[read..].first_chunk().expect("it is padded"));
-            let (code, length) = self.longest(word);
-            codes[written..written + 2].copy_from_slice(&[code, word as u8]);
-            (read, written) = (read + length, written + 1 + usize::from(code == ESCAPE));
-        }
-        &codes[..written]
-    }
-
     /// A code for the start of `word`, and how much of it that covers. Which kind it will be is
     /// anyone's guess, so there are no branches.
     #[inline]
@@ -117,6 +99,72 @@ impl Symbols {
     }
 }
 
+/// Packs several strings at once.
+///
+/// Where a symbol starts depends on the one before it, and each takes three loads in a row to
+/// find. Taking a step of each string in turn lets the processor overlap those.
+pub(super) struct Packer<'a> {
+    /// For each string: its text, eight zeros, and room for its codes. No symbol ends in a zero, so
+    /// none can reach past the text.
+    buffer: &'a mut Vec<u8>,
+    used: usize,
+    unfinished: Vec<Lane<'a>>,
+    codes: Vec<Range<usize>>,
+}
+
+#[derive(Clone, Copy)]
+struct Lane<'a> {
+    symbols: &'a Symbols,
+    nth: usize,
+    read: usize,
+    end: usize,
+    written: usize,
+}
+
+impl<'a> Packer<'a> {
+    pub(super) fn new(buffer: &'a mut Vec<u8>) -> Self {
+        Self { buffer, used: 0, unfinished: Vec::with_capacity(16), codes: Vec::with_capacity(16) }
+    }
+
+    #[inline]
+    pub(super) fn add(&mut self, symbols: &'a Symbols, text: &[u8]) {
+        let (read, end, written) = (self.used, self.used + text.len(), self.used + text.len() + 8);
+        self.used = written + 2 * text.len();
+        if self.buffer.len() < self.used {
+            self.buffer.resize(self.used, 0);
+        }
+        self.buffer[read..end].copy_from_slice(text);
+        self.buffer[end..written].fill(0);
+        if read < end {
+            self.unfinished.push(Lane { symbols, nth: self.codes.len(), read, end, written });
+        }
+        self.codes.push(written..written);
+    }
+
+    /// Each string's codes, in the order that they were added.
+    pub(super) fn finish(mut self) -> impl Iterator<Item = &'a [u8]> {
+        let (buffer, lanes) = (&mut self.buffer[..], &mut self.unfinished);
+        while !lanes.is_empty() {
+            let mut nth = 0;
+            while let Some(lane) = lanes.get_mut(nth) {
+                let word = u64::from_le_bytes(*buffer[lane.read..].first_chunk().expect("padded"));
+                let (code, length) = lane.symbols.longest(word);
+                buffer[lane.written..][..2].copy_from_slice(&[code, word as u8]);
+                lane.read += length;
+                lane.written += 1 + usize::from(code == ESCAPE);
+                if lane.read < lane.end {
+                    nth += 1;
+                } else {
+                    self.codes[lane.nth].end = lane.written;
+                    lanes.swap_remove(nth);
+                }
+            }
+        }
+        let buffer: &'a [u8] = self.buffer;
+        self.codes.into_iter().map(|codes| &buffer[codes])
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use rand::{RngExt, SeedableRng};
@@ -125,9 +173,14 @@ mod tests {
     use super::*;
 
     fn round_trip(symbols: &Symbols, text: &[u8]) -> usize {
-        let codes = symbols.pack(text, &mut Vec::new()).to_vec();
-        assert_eq!(symbols.unpack(&codes, &mut Vec::new()), Ok(text));
-        codes.len()
+        let (texts, buffer) = ([&text[..text.len() / 2], text], &mut vec![7; 50]);
+        let mut packer = Packer::new(buffer);
+        texts.iter().for_each(|text| packer.add(symbols, text));
+        let codes = Vec::from_iter(packer.finish());
+        for (codes, text) in codes.iter().zip(texts) {
+            assert_eq!(symbols.unpack(codes, &mut Vec::new()), Ok(text));
+        }
+        codes[1].len()
     }
 
     #[test]
