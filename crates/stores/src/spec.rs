@@ -37,6 +37,7 @@ pub struct Tuning {
     pub save_every: Duration,
     /// Unsaved data is worth saving at this size. A store holds up to three times as much.
     pub save_bytes: usize,
+    /// Set aside for what finds rows quickly. An engine takes about 2% of the size of its files.
     pub cache_bytes: usize,
     /// An engine's files are about this large, before they are compressed.
     pub table_bytes: usize,

@@ -27,6 +27,9 @@ const GROWTH: u64 = 3;
 /// A smaller run counts as this fraction of a table, so that tiny saves do not make many tiers.
 const LEAST_RUN_SHARE: u64 = 8;
 
+/// Up to this many tables of newer runs, it is the writing that is worth sparing and not the disk.
+const SLACK_TABLES: u64 = 32;
+
 /// A step reads about this many tables' worth.
 const STEP_TABLES: usize = 4;
 
@@ -122,12 +125,14 @@ fn step(engine: &Shared, merges: &mut Vec<Merge>) -> Result<bool, StoreError> {
 
 /// The runs to merge now, newest first, among those numbered `free_from` and up.
 ///
-/// The oldest is merged as soon as the others outweigh it, which bounds the dead rows on disk.
-fn choose(runs: &Runs, free_from: u64, least_bytes: u64) -> Vec<u64> {
+/// The oldest is merged as soon as the others outweigh it, or half of it if it is large. That
+/// bounds the dead rows on disk.
+fn choose(runs: &Runs, free_from: u64, table_bytes: u64) -> Vec<u64> {
     let (mut newer, mut count, oldest) = (0, 0, runs.keys().next());
     for (nth, (number, run)) in runs.range(free_from..).rev().enumerate() {
-        let bytes = run.bytes().max(least_bytes);
-        if newer >= bytes * if Some(number) == oldest { 1 } else { GROWTH } {
+        let bytes = run.bytes().max(table_bytes / LEAST_RUN_SHARE);
+        let slack = bytes.min(SLACK_TABLES * table_bytes).max(bytes / 2);
+        if newer >= if Some(number) == oldest { slack } else { bytes * GROWTH } {
             count = nth + 1;
         }
         newer += bytes;
@@ -151,7 +156,7 @@ impl Merge {
     fn begin(engine: &Shared, free_from: u64) -> Option<Self> {
         let saved = lock(&engine.saved);
         let all = &saved.manifest.runs;
-        let runs = choose(all, free_from, engine.shelf.tuning.table_bytes as u64 / LEAST_RUN_SHARE);
+        let runs = choose(all, free_from, engine.shelf.tuning.table_bytes as u64);
         let reach = if runs.last()? == all.keys().next()? { Reach::Oldest } else { Reach::Some };
         let streams = Vec::from_iter(runs.iter().map(|number| all[number].stream(&all_keys())));
         Some(Self {
