@@ -204,7 +204,7 @@ impl<'a> Unpacker<'a> {
     const SOME_STRING: &'static str = "\x01\x00";
 
     fn new(bytes: &'a [u8]) -> Self {
-        Self { rest: bytes, text: simdutf8::basic::from_utf8(bytes).ok() }
+        Self { rest: bytes, text: str::from_utf8(bytes).ok() }
     }
 
     /// The next name, its value and what follows, if the first two are short strings.

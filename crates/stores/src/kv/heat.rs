@@ -28,11 +28,6 @@ impl Heat {
         Self(vec![Slot::default(); (bytes / size_of::<Slot>()).max(1)])
     }
 
-    /// Their slots lie all over memory. Fetching them in one go lets those misses overlap.
-    pub(super) fn prefetch<'a>(&mut self, entities: impl Iterator<Item = &'a str>) {
-        std::hint::black_box(entities.fold(0, |tags, entity| tags ^ self.slot(entity).0.tag));
-    }
-
     /// Counts a write, and says whether it should be an image.
     pub(super) fn wants_image(&mut self, entity: &str, position: Position) -> bool {
         let (slot, tag) = self.slot(entity);

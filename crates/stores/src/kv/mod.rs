@@ -69,8 +69,6 @@ impl Schema for Kv {
 
     fn apply(&self, batch: &FeedBatch, _: Horizon) -> Result<(), StoreError> {
         let mut writer = self.writer.lock().expect("no holder panics");
-        let writes = batch.entries.iter().flat_map(|entry| &entry.writes);
-        writer.heat.prefetch(writes.map(|write| write.entity.as_str()));
         for entry in &batch.entries {
             for write in &entry.writes {
                 self.write(&mut writer, entry.position, write)?;

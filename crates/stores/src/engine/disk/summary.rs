@@ -11,8 +11,7 @@ use meridian_model::codec::DecodeError;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use super::block::{Builder, Change, Probe, Sighting, shared_bytes};
-use crate::engine::Slice;
+use super::block::{Builder, Change, Probe, Sighting};
 use crate::varint;
 
 /// A key sets five bits of one word, so a lookup misses the processor's cache once. At this load,
@@ -20,7 +19,7 @@ use crate::varint;
 const KEYS_PER_WORD: usize = 5;
 
 /// A search of the index ends by going through up to this many of its changes.
-const RESTART_EVERY: usize = 12;
+const RESTART_EVERY: usize = 16;
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct Summary {
@@ -29,27 +28,8 @@ pub(super) struct Summary {
     pub(super) rows: u64,
     filter: Bytes,
     index: Bytes,
-    /// How many bytes all its keys start with.
-    stem: usize,
-    restarts: Vec<Restart>,
-}
-
-/// A place in the index that a reader can start at, with enough of the key there that a search
-/// seldom has to look.
-#[derive(Serialize, Deserialize)]
-struct Restart {
-    at: u32,
-    fence: Fence,
-}
-
-/// What follows the stem of a key, padded with zeros.
-type Fence = [u8; 20];
-
-fn fence(key: &[u8], stem: usize) -> Fence {
-    let (mut fence, rest) = (Fence::default(), &key[stem..]);
-    let length = rest.len().min(fence.len());
-    fence[..length].copy_from_slice(&rest[..length]);
-    fence
+    /// The places in `index` that a reader can start at.
+    restarts: Vec<u32>,
 }
 
 /// A key's hash, for filters.
@@ -115,16 +95,9 @@ impl Summary {
 
     /// The index, from a little before the first block that reaches `key` at a version `below`.
     pub(super) fn index_near(&self, key: &[u8], below: Position) -> &[u8] {
-        let from = |restart: &Restart| &self.index[restart.at as usize..];
-        let wanted = key.starts_with(&self.first_key[..self.stem]).then(|| fence(key, self.stem));
+        let from = |restart: &u32| &self.index[*restart as usize..];
         let passed = self.restarts.partition_point(|restart| {
-            match wanted.map_or(Ordering::Equal, |wanted| restart.fence.cmp(&wanted)) {
-                Ordering::Equal => {
-                    let last = Probe::new(from(restart), key).next();
-                    matches!(last, Ok(Some(last)) if ends_early(&last, below))
-                }
-                order => order.is_lt(),
-            }
+            matches!(Probe::new(from(restart), key).next(), Ok(Some(it)) if ends_early(&it, below))
         });
         from(&self.restarts[passed.saturating_sub(1)])
     }
@@ -144,7 +117,7 @@ pub(super) struct Summarizer {
     builder: Builder,
     index: Vec<u8>,
     blocks: usize,
-    restarts: Vec<(u32, Slice)>,
+    restarts: Vec<u32>,
 }
 
 impl Summarizer {
@@ -159,7 +132,7 @@ impl Summarizer {
 
     pub(super) fn add_block(&mut self, key: &[u8], version: Position, site: Site) {
         if self.blocks.is_multiple_of(RESTART_EVERY) {
-            self.restarts.push((self.index.len() as u32, key.into()));
+            self.restarts.push(self.index.len() as u32);
             self.builder.restart();
         }
         self.blocks += 1;
@@ -175,16 +148,13 @@ impl Summarizer {
         let mut filter = vec![0_u64; self.keys.len().div_ceil(KEYS_PER_WORD)];
         let words = filter.len();
         self.keys.iter().for_each(|key| filter[key.word(words)] |= key.bits());
-        let stem = shared_bytes(&self.first_key, &self.builder.key);
-        let restart = |(at, key): &(u32, Slice)| Restart { at: *at, fence: fence(key, stem) };
         Summary {
             first_key: self.first_key,
             last_key: self.builder.key.into(),
             rows: self.rows,
             filter: filter.into_iter().flat_map(u64::to_le_bytes).collect(),
             index: self.index.into_boxed_slice().into(),
-            stem,
-            restarts: self.restarts.iter().map(restart).collect(),
+            restarts: self.restarts,
         }
     }
 }
