@@ -130,19 +130,6 @@ impl Learner {
         self.buffer = buffer;
     }
 
-    /// The same, with strings left as they are.
-    pub(super) fn write_plain_cells(
-        &mut self,
-        (engine, columns): (&dyn Engine, &Columns),
-        changes: &Changes,
-        into: &mut Vec<u8>,
-    ) {
-        for (name, value) in changes.iter() {
-            let column = self.number(engine, columns, name).map(Attribute::Column);
-            row::put_cell(column.unwrap_or(Attribute::Spelled(name.as_bytes())), value, into);
-        }
-    }
-
     #[inline]
     fn number(&mut self, engine: &dyn Engine, columns: &Columns, name: &str) -> Option<u8> {
         let number = self.examples.get_index_of(name).or_else(|| {

@@ -105,7 +105,7 @@ impl Kv {
         } else {
             row::begin_delta(value);
         }
-        learner.write_plain_cells((&*self.engine, &self.columns), &write.changes, value);
+        learner.write_cells((&*self.engine, &self.columns), &write.changes, value);
         if !write.removed && heat.wants_image(&write.entity, at) {
             merge.clear();
             merge.add(at, value, |_| true)?;

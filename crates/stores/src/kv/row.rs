@@ -93,10 +93,7 @@ pub(super) enum Form {
 
 pub(super) fn put_cell(attribute: Attribute<'_>, value: Option<ValueRef<'_>>, into: &mut Vec<u8>) {
     put_head(attribute, if value.is_some() { Form::Plain } else { Form::Removal }, into);
-    if let Some(ValueRef::String(text)) = value.filter(|value| value.size() < 126) {
-        into.extend_from_slice(&[text.len() as u8 + 2, 0, text.len() as u8]);
-        into.extend_from_slice(text.as_bytes());
-    } else if let Some(value) = value {
+    if let Some(value) = value {
         varint::put(codec::encoded_len(&value) as u64, into);
         codec::encode_into(&value, into);
     }
