@@ -13,11 +13,11 @@ use std::{fs, thread};
 use bytes::Bytes;
 use clap::Parser;
 use hdrhistogram::Histogram;
-use meridian_freight::{Freight, Kind, Popularity, Recipe};
+use meridian_freight::{Entity, Freight, Kind, Popularity, Recipe};
 use meridian_model::query::Query;
 use meridian_model::{
-    Attributes, Buckets, Changes, Entry, Key, LogTime, Position, Region, RequestId, Selection,
-    StoreKind, Write, codec,
+    Attributes, Bucket, Buckets, Changes, Entry, Key, LogTime, Position, Region, RequestId,
+    Selection, StoreKind, Write, codec,
 };
 use meridian_protocol::records::FeedBatch;
 use meridian_stores::{Dataset, Medium, Spec, Store, Tuning, Urge, decode_feed};
@@ -34,6 +34,9 @@ const THIS_THREAD: &str = "/proc/thread-self";
 struct Load {
     #[arg(long, default_value_t = 5_000_000)]
     shipments: u64,
+    /// The shipments are divided among this many, and the traffic is all for the first.
+    #[arg(long, default_value_t = 1)]
+    shards: u16,
     #[arg(long, default_value_t = 50_000)]
     writes_per_s: u32,
     #[arg(long, default_value_t = 10_000)]
@@ -47,7 +50,14 @@ struct Load {
     memory_mib: usize,
 }
 
-struct Data(Freight, Popularity);
+struct Data(Freight, Popularity, Buckets);
+
+impl Data {
+    /// The first in the shard that `draw` gives.
+    fn held(&self, mut draw: impl FnMut() -> Entity) -> Key {
+        std::iter::repeat_with(|| draw().key()).find(|key| self.2.holds(key)).unwrap()
+    }
+}
 
 impl Dataset for Data {
     fn entities(&self, buckets: Buckets) -> Box<dyn Iterator<Item = (Key, Changes)> + '_> {
@@ -62,19 +72,23 @@ impl Dataset for Data {
 fn main() {
     let load = Load::parse();
     let freight = Freight::new(Recipe::new(1, load.shipments, load.shipments / 21)).unwrap();
-    let data = Data(freight, Popularity::new(load.shipments, 0.9).unwrap());
+    let buckets = Buckets { start: 0, end: Bucket::COUNT / load.shards };
+    let data = Data(freight, Popularity::new(load.shipments, 0.9).unwrap(), buckets);
     let retention = Duration::from_secs(load.retention_s);
     let tuning = Tuning { retention, ..Tuning::within(load.memory_mib << 20) };
     let attributes = Attributes::freight();
-    let spec = Spec { kind: StoreKind::Kv, buckets: Buckets::ALL, attributes, tuning };
+    let spec = Spec { kind: StoreKind::Kv, buckets, attributes, tuning };
     let folder = tempfile::tempdir().unwrap();
     let store = &*meridian_stores::open(&spec, Medium::Folder(folder.path())).unwrap();
 
-    let before = cpu(THIS_THREAD);
-    store.import(&data, &AtomicU64::new(0)).unwrap();
-    let (each, entities) = (cpu(THIS_THREAD) - before, data.0.total());
+    let (before, memory, entities) = (cpu(THIS_THREAD), resident_bytes(), AtomicU64::new(0));
+    store.import(&data, &entities).unwrap();
+    let (each, entities) = (cpu(THIS_THREAD) - before, entities.into_inner());
     let (each, bytes) = (each / entities as u32, disk_bytes(folder.path()) / entities);
-    println!("import: {each:.1?} of CPU and {bytes} bytes of disk an entity");
+    let memory = resident_bytes().saturating_sub(memory) as f64 / entities as f64;
+    println!(
+        "{entities} imported; each took {each:.1?}, {bytes} B of disk, {memory:.1} B of memory"
+    );
 
     let ((batches, feed), (urges, saves)) = (sync_channel(64), sync_channel(0));
     let is_over = AtomicBool::new(false);
@@ -100,18 +114,20 @@ fn main() {
         a + s + c
     );
 
+    println!("memory: {} MB", resident_bytes() / 1_000_000);
+
     let (before, at) = (cpu(THIS_THREAD), store.applied().position);
     store.answer(at, &Query::digest(at)).unwrap();
     println!("digest: {:.1?} an entity", (cpu(THIS_THREAD) - before) / entities as u32);
 }
 
-fn generate(load: &Load, Data(freight, popularity): &Data, batches: SyncSender<Bytes>) {
+fn generate(load: &Load, data @ Data(freight, popularity, _): &Data, batches: SyncSender<Bytes>) {
     let (mut rng, start, mut position) = (Pcg64Mcg::seed_from_u64(1), Instant::now(), Position(0));
     for nth in 0..load.seconds * BATCHES_PER_S {
         let (after, due) = (position, Duration::from_secs(nth.into()) / BATCHES_PER_S);
         let entry = |_| {
             position += 1;
-            let entity = Kind::Shipment.numbered(popularity.draw(&mut rng)).key();
+            let entity = data.held(|| Kind::Shipment.numbered(popularity.draw(&mut rng)));
             let changes = freight.update(Kind::Shipment, rng.random_range(1..=11), &mut rng);
             let writes = vec![Write { entity, removed: false, changes }];
             let id = Some(RequestId { client: "depot-1234-a1b2c3d4".into(), sequence: position.0 });
@@ -149,10 +165,17 @@ fn apply(store: &dyn Store, feed: Receiver<Bytes>, urges: SyncSender<()>, at: &P
 
 /// One get at a time, so these are times of service. Time spent waiting for a core is left out,
 /// which keeps the figures meaningful on a busy machine.
-fn get(load: &Load, Data(freight, popularity): &Data, store: &dyn Store, is_over: &AtomicBool) {
+fn get(
+    load: &Load,
+    data @ Data(freight, popularity, _): &Data,
+    store: &dyn Store,
+    is_over: &AtomicBool,
+) {
     let names = ["get, Zipf", "get, cold shipment", "get, cold slot", "get, hottest, 1 s ago"];
     let mut waits = names.map(|_| Histogram::new(3).unwrap());
     let (mut rng, start, mut gets) = (Pcg64Mcg::seed_from_u64(2), Instant::now(), 0u32);
+    let mut ranks = 0..;
+    let hottest = data.held(|| Kind::Shipment.numbered(popularity.ranked(ranks.next().unwrap())));
     while !is_over.load(Relaxed) {
         gets += 1;
         if gets % 16 == 0 {
@@ -160,15 +183,20 @@ fn get(load: &Load, Data(freight, popularity): &Data, store: &dyn Store, is_over
             thread::sleep(due.saturating_sub(start.elapsed()));
         }
         let class = [0, 0, 0, 0, 1, 1, 2, 3][rng.random_range(0..8)];
-        let mut cold = |kind: Kind| kind.numbered(rng.random_range(0..freight.count(kind)));
+        let mut cold =
+            |kind: Kind| data.held(|| kind.numbered(rng.random_range(0..freight.count(kind))));
         let (entity, selection, age) = match class {
-            0 => (Kind::Shipment.numbered(popularity.draw(&mut rng)), Selection::All, 0),
+            0 => (
+                data.held(|| Kind::Shipment.numbered(popularity.draw(&mut rng))),
+                Selection::All,
+                0,
+            ),
             1 => (cold(Kind::Shipment), Selection::only(["status"]), 0),
             2 => (cold(Kind::Slot), Selection::only(["holder"]), 0),
-            _ => (Kind::Shipment.numbered(popularity.ranked(0)), Selection::All, load.writes_per_s),
+            _ => (hottest.clone(), Selection::All, load.writes_per_s),
         };
         let at = Position(store.applied().position.0.saturating_sub(age.into()));
-        let query = Query::Get(vec![(entity.key(), selection)]);
+        let query = Query::Get(vec![(entity, selection)]);
         let (before, began) = (schedule(THIS_THREAD), Instant::now());
         store.answer(at, &query).unwrap();
         let (took, after) = (began.elapsed(), schedule(THIS_THREAD));
@@ -193,6 +221,12 @@ fn schedule(task: impl AsRef<Path>) -> [Duration; 2] {
 
 fn cpu(task: impl AsRef<Path>) -> Duration {
     schedule(task)[0]
+}
+
+fn resident_bytes() -> u64 {
+    let status = fs::read_to_string("/proc/self/status").unwrap();
+    let figure = status.split_whitespace().skip_while(|word| *word != "RssAnon:").nth(1);
+    figure.unwrap().parse::<u64>().unwrap() << 10
 }
 
 fn disk_bytes(folder: &Path) -> u64 {
