@@ -10,6 +10,7 @@
 //! reads no old value and touches no page.
 
 mod columns;
+mod common;
 mod directory;
 mod import;
 mod lexicon;
@@ -30,8 +31,11 @@ use meridian_model::{Buckets, Key, Position, codec, limits};
 use meridian_protocol::records::FeedBatch;
 
 use crate::engine::{Engine, Sweeper};
-use crate::{AnswerError, Dataset, Horizon, Schema, Spec, StoreError, Timeline, View, digest};
+use crate::{
+    AnswerError, Dataset, Horizon, Schema, Spec, StoreError, Timeline, Tuning, View, digest,
+};
 use columns::Columns;
+use common::CommonPages;
 use directory::Directory;
 use import::Importer;
 use recent::Recent;
@@ -41,7 +45,7 @@ use settle::{Amended, Settlement};
 use sheet::Keys;
 use spool::{Record, Spool};
 
-/// The index's part of [`crate::Tuning`].
+/// The index's part of [`Tuning`].
 #[derive(Clone, Copy, Debug)]
 pub struct IndexTuning {
     /// History costs the index memory, so it may keep less than other stores do.
@@ -108,6 +112,7 @@ struct Writer {
 /// What queries see.
 struct Shared {
     recent: Recent,
+    pages: CommonPages,
     entities: u32,
     /// The pages may show changes through here.
     floor: Position,
@@ -146,7 +151,8 @@ impl Schema for Index {
             settlement: None,
             sealed_entities: entities,
         });
-        let shared = RwLock::new(Shared { recent, entities, floor: Position::ZERO });
+        let pages = CommonPages::new(shape, spec.tuning.cache_bytes);
+        let shared = RwLock::new(Shared { recent, pages, entities, floor: Position::ZERO });
         Ok(Self { engine, tuning, buckets: spec.buckets, shape, columns, writer, shared })
     }
 
@@ -212,7 +218,8 @@ impl Schema for Index {
                 let (engine, shape) = (&*self.engine, self.shape);
                 let (zones, recent) = (shape.zones(shared.entities), shared.recent.as_of(view.at));
                 let limit = (*limit).clamp(1, limits::PAGE) as usize;
-                Ok(Searcher { engine, shape, zones, recent }.search(&terms, *after, limit)?)
+                let searcher = Searcher { engine, pages: &shared.pages, shape, zones, recent };
+                Ok(searcher.search(&terms, *after, limit)?)
             }
             Query::Digest { .. } => {
                 let terms = Some(self.digest(view)?);
@@ -224,6 +231,11 @@ impl Schema for Index {
 }
 
 impl Index {
+    /// Pages are most of its bytes, and do not compress.
+    pub(crate) fn spec(spec: &Spec) -> Spec {
+        Spec { tuning: Tuning { compresses: false, ..spec.tuning }, ..spec.clone() }
+    }
+
     fn writer(&self) -> MutexGuard<'_, Writer> {
         self.writer.lock().expect("no holder panics")
     }

@@ -1,7 +1,7 @@
 //! Settled postings. A page holds one zone's lists for every term of one hash: nearly always one
 //! term, with a list for each column that it occurs in.
 //!
-//! A search reads a page where it lies in the engine's cache, without unpacking it.
+//! A search reads a page where it lies, without unpacking it.
 
 use std::collections::BTreeMap;
 

@@ -5,15 +5,14 @@
 //! checked exactly.
 
 use std::cell::OnceCell;
-use std::ops::ControlFlow;
 
-use meridian_model::Position;
 use meridian_model::query::{Answer, Ordinal};
 
+use super::common::CommonPages;
 use super::lexicon::{Posting, Postings};
 use super::page::{self, Bitmap, Packed};
 use super::recent::AsOf;
-use super::rows::{Column, Entity, Offset, Shape, Table, Zone};
+use super::rows::{Column, Entity, Offset, Shape, Zone};
 use super::sheet::Keys;
 use crate::engine::Engine;
 use crate::{StoreError, Term};
@@ -24,6 +23,7 @@ const CHECK_COST: usize = 64;
 /// The index at one position.
 pub(super) struct Searcher<'a> {
     pub(super) engine: &'a dyn Engine,
+    pub(super) pages: &'a CommonPages,
     pub(super) shape: Shape,
     pub(super) zones: Zone,
     pub(super) recent: AsOf<'a>,
@@ -86,8 +86,7 @@ impl Searcher<'_> {
         Ok(clause)
     }
 
-    /// Notes the size of the clause's lists, and what `choose` takes from each. The page is read
-    /// where it lies: a common term's is far larger than what a search wants of it.
+    /// Notes the size of the clause's lists, and what `choose` takes from each.
     fn read(
         &self,
         zone: Zone,
@@ -95,15 +94,14 @@ impl Searcher<'_> {
         choose: impl Fn(&Packed<'_>) -> Vec<Offset>,
     ) -> Result<(), StoreError> {
         let term = clause.term.as_bytes();
-        let key = Table::Pages.key(zone, self.shape.hash(term));
         clause.size = clause.postings.len() / self.zones.max(1) as usize;
         clause.settled.clear();
-        self.engine.versions(&key, Position::ZERO, &mut |_, page| {
+        self.pages.read(self.engine, (zone, self.shape.hash(term)), |page| {
             for list in page::read(page)?.iter().filter(|list| list.term == term) {
                 clause.size += list.count;
                 clause.settled.push((list.column, choose(list)));
             }
-            Ok(ControlFlow::Break(()))
+            Ok(())
         })
     }
 
@@ -187,10 +185,11 @@ mod tests {
     use std::collections::BTreeMap;
 
     use meridian_model::query::{Query, Search};
-    use meridian_model::{Attributes, Buckets, Changes, Key, StoreKind, ValueRef};
+    use meridian_model::{Attributes, Buckets, Changes, Key, Position, StoreKind, ValueRef};
 
     use super::*;
     use crate::index::Index;
+    use crate::index::rows::Table;
     use crate::{AnswerError, EngineStore, Medium, MemoryDisk, Spec, Store, Tuning};
 
     #[test]

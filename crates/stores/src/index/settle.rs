@@ -86,7 +86,8 @@ impl Settlement {
             }
             effort = effort.saturating_sub(PAGE_EFFORT + self.rewrite_page(engine, shared, shape)?);
         }
-        let recent = &mut write(shared).recent;
+        let Shared { recent, pages, .. } = &mut *write(shared);
+        pages.clear();
         let left = recent.as_of(self.through).len();
         let count = left.min(effort.div_ceil(CHANGE_EFFORT));
         recent.forget(count);
