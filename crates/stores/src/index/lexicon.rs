@@ -51,8 +51,9 @@ impl Lexicon {
         self.terms.get(term.as_bytes())
     }
 
-    pub(super) fn iter(&self) -> impl Iterator<Item = (&[u8], &Postings)> {
-        self.terms.iter().map(|(term, postings)| (&**term, postings))
+    /// A term keeps its place until `tidy`.
+    pub(super) fn nth(&self, nth: usize) -> Option<(&[u8], &Postings)> {
+        self.terms.get_index(nth).map(|(term, postings)| (&**term, postings))
     }
 
     /// It counts from the next [`Lexicon::file`]. A change may give the same term twice.
@@ -100,6 +101,6 @@ impl Lexicon {
         let bytes = |(term, postings): (&[u8], &Postings)| {
             TERM_BYTES + term.len() + postings.len() * size_of::<Posting>()
         };
-        self.bytes = self.iter().map(bytes).sum();
+        self.bytes = (0..).map_while(|nth| self.nth(nth)).map(bytes).sum();
     }
 }

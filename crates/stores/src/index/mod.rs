@@ -69,7 +69,7 @@ impl IndexTuning {
             recent_bytes: (2 * memory).min(512 << 20),
             directory_bytes: memory / 2,
             settle_after: (1 << 14, 1 << 23),
-            settle_pace: 512,
+            settle_pace: 1_024,
             shape: Shape::ROOMY,
         }
     }
@@ -80,7 +80,7 @@ impl IndexTuning {
             recent_bytes: 64 << 20,
             directory_bytes: 8 << 10,
             settle_after: (8, 64),
-            settle_pace: 32,
+            settle_pace: 64,
             shape: Shape::CRAMPED,
         }
     }

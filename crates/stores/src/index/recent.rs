@@ -18,6 +18,9 @@ use crate::Term;
 /// Changes are kept in runs of this many, so that growing never copies them.
 const RUN: usize = 4_096;
 
+/// Looking at a change or a posting counts as a byte of effort, and taking one as this many.
+const TAKING_EFFORT: usize = 16;
+
 /// What a change takes in `latest`, on average.
 const LATEST_BYTES: usize = 8;
 
@@ -147,10 +150,14 @@ pub(super) struct AsOf<'a> {
 }
 
 /// What one zone's pages must lose and gain to show the state at some position.
+#[derive(Default)]
 pub(super) struct Amendment {
     pub(super) superseded: Superseded,
     /// By page.
     pub(super) added: BTreeMap<u64, Vec<List>>,
+    /// How many changes, and how many terms, it takes account of so far.
+    changes: usize,
+    terms: usize,
 }
 
 impl<'a> AsOf<'a> {
@@ -191,29 +198,49 @@ impl<'a> AsOf<'a> {
     }
 
     pub(super) fn amendment(self, shape: Shape, zone: Zone) -> Amendment {
+        let mut amendment = Amendment::default();
+        self.gather(&mut amendment, shape, zone, &mut { usize::MAX });
+        amendment
+    }
+
+    /// Spends some `effort` on an amendment, and returns whether it is complete. Nothing may be
+    /// forgotten between the calls for one.
+    pub(super) fn gather(
+        self,
+        amendment: &mut Amendment,
+        shape: Shape,
+        zone: Zone,
+        effort: &mut usize,
+    ) -> bool {
+        let Amendment { superseded, added, changes, terms } = amendment;
         let offset_of = |entity| Some(shape.split(entity)).filter(|at| at.0 == zone).map(|at| at.1);
-        let mut superseded = Superseded::new();
-        for change in (0..self.len).map(|nth| self.recent.change(nth)) {
+        while *changes < self.len && *effort > 0 {
+            let (change, mut cost) = (self.recent.change(*changes), 1);
             if let Some(offset) = offset_of(change.entity) {
                 let bitmap = superseded.entry(change.column).or_insert_with(|| Bitmap::new(shape));
                 bitmap.insert(offset);
+                cost = TAKING_EFFORT;
             }
+            (*changes, *effort) = (*changes + 1, effort.saturating_sub(cost));
         }
-        let (mut added, mut found) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
-        for (term, postings) in self.recent.lexicon.iter() {
+        let mut found = Vec::new();
+        while *effort > 0 {
+            let Some((term, postings)) = self.recent.lexicon.nth(*terms) else { return true };
             found.clear();
-            found.extend(self.made(postings).filter_map(|posting| {
-                let offset = offset_of(posting.entity)?;
-                Some((self.standing(posting)?, offset))
-            }));
+            self.made(postings).for_each(|posting| {
+                let offset = offset_of(posting.entity);
+                found.extend(offset.and_then(|offset| Some((self.standing(posting)?, offset))));
+            });
             found.sort_unstable();
             for same in found.chunk_by(|a, b| a.0 == b.0) {
                 let offsets = same.iter().map(|(_, offset)| *offset).collect();
                 let list = List { term: term.to_vec(), column: same[0].0, offsets };
                 added.entry(shape.hash(term)).or_default().push(list);
             }
+            *terms += 1;
+            *effort = effort.saturating_sub(postings.len() + (found.len() + 1) * TAKING_EFFORT);
         }
-        Amendment { superseded, added }
+        false
     }
 }
 

@@ -42,7 +42,7 @@ impl Amended {
     }
 
     pub(super) fn next_page(&mut self) -> Result<Option<Page>, StoreError> {
-        let Amendment { superseded, added } = &mut self.amendment;
+        let Amendment { superseded, added, .. } = &mut self.amendment;
         let stored = match self.pages.peek() {
             Some(row) => Some(number_in(&row.as_ref().map_err(Clone::clone)?.key)?),
             None => None,
@@ -62,6 +62,8 @@ pub(super) struct Settlement {
     /// The zones still to be rewritten, the first of which may be `open`.
     zones: std::ops::Range<Zone>,
     open: Option<Amended>,
+    /// The first zone's, until that is open. Making it at one go would hold up searches.
+    amendment: Amendment,
 }
 
 impl Settlement {
@@ -69,7 +71,8 @@ impl Settlement {
     pub(super) fn begin(shared: &RwLock<Shared>, shape: Shape, through: Position) -> Self {
         let mut shared = write(shared);
         shared.floor = shared.floor.max(through);
-        Self { through, zones: 0..shape.zones(shared.entities), open: None }
+        let zones = 0..shape.zones(shared.entities);
+        Self { through, zones, open: None, amendment: Amendment::default() }
     }
 
     /// Works through about `effort` bytes. Returns whether it has finished.
@@ -84,7 +87,14 @@ impl Settlement {
             if effort == 0 {
                 return Ok(false);
             }
-            effort = effort.saturating_sub(PAGE_EFFORT + self.rewrite_page(engine, shared, shape)?);
+            if self.open.is_some() {
+                effort = effort.saturating_sub(PAGE_EFFORT + self.rewrite_page(engine, shape)?);
+                continue;
+            }
+            let (zone, amendment) = (self.zones.start, &mut self.amendment);
+            if read(shared).recent.as_of(self.through).gather(amendment, shape, zone, &mut effort) {
+                self.open = Some(Amended::new(engine, zone, std::mem::take(amendment)));
+            }
         }
         let Shared { recent, pages, .. } = &mut *write(shared);
         pages.clear();
@@ -98,17 +108,8 @@ impl Settlement {
     }
 
     /// Returns the page's size.
-    fn rewrite_page(
-        &mut self,
-        engine: &dyn Engine,
-        shared: &RwLock<Shared>,
-        shape: Shape,
-    ) -> Result<usize, StoreError> {
-        let zone = self.zones.start;
-        let pages = self.open.get_or_insert_with(|| {
-            let amendment = read(shared).recent.as_of(self.through).amendment(shape, zone);
-            Amended::new(engine, zone, amendment)
-        });
+    fn rewrite_page(&mut self, engine: &dyn Engine, shape: Shape) -> Result<usize, StoreError> {
+        let (zone, pages) = (self.zones.start, self.open.as_mut().expect("a zone is open"));
         // Every change supersedes something, so with nothing superseded the zone is up to date.
         let untouched = pages.amendment.superseded.is_empty();
         let Some(Page { hash, old, lists }) = (if untouched { None } else { pages.next_page()? })
