@@ -16,7 +16,7 @@ use super::draft::Draft;
 use super::file::File;
 use super::names::Names;
 use super::object::Object;
-use super::postings::{FAN_IN, GroupNumber, Run, RunHeader};
+use super::postings::{FAN_IN, GroupNumber, Merge, Run, RunHeader};
 use super::shelf::{Shelf, damaged};
 use super::unsaved::Unsaved;
 use crate::{StoreError, Tuning};
@@ -30,6 +30,8 @@ pub(super) struct Sizes {
     /// The bytes of a row group's writes. A lookup decodes at least this much.
     pub(super) group_bytes: usize,
     block_postings: usize,
+    /// What one save moves in each merge: several times what it can add.
+    merge_postings: usize,
     page_objects: usize,
 }
 
@@ -38,6 +40,7 @@ impl Sizes {
         Self {
             group_bytes: (save_bytes / 8).min(128 << 10),
             block_postings: (save_bytes >> 10).clamp(2, 512),
+            merge_postings: save_bytes / 16,
             page_objects: (save_bytes >> 11).clamp(2, 256),
         }
     }
@@ -176,11 +179,31 @@ impl Catalog {
         let run = Run::create(shelf, &object.file, groups, postings, sizes.block_postings)?;
         self.objects.push(object.into());
         self.runs.push(run.into());
-        while let Some(tier) = self.runs.last_chunk::<FAN_IN>()
-            && tier[0].header.tier == tier[FAN_IN - 1].header.tier
-        {
-            let merged = Run::merge(shelf, tier, sizes.block_postings)?;
-            self.runs.splice(self.runs.len() - FAN_IN.., [merged.into()]);
+        Ok(())
+    }
+
+    /// Takes a step in merging the oldest runs of each tier that has enough. A merge that is too
+    /// long for one save stays `under_way`, by tier, so that it never holds up the next.
+    pub(super) fn merge(
+        &mut self,
+        shelf: &dyn Shelf,
+        sizes: Sizes,
+        under_way: &mut BTreeMap<u8, Merge>,
+    ) -> Result<(), StoreError> {
+        for tier in 0..u8::MAX {
+            let first = self.runs.partition_point(|run| run.header.tier > tier);
+            let is_alike =
+                |runs: &&[Arc<Run>; FAN_IN]| runs.iter().all(|it| it.header.tier == tier);
+            let Some(runs) = self.runs[first..].first_chunk().filter(is_alike) else { continue };
+            let mut merge = match under_way.remove(&tier) {
+                Some(merge) => merge,
+                None => Merge::begin(shelf, runs, sizes.block_postings)?,
+            };
+            if merge.step(shelf, sizes.merge_postings)? {
+                self.runs.splice(first..first + FAN_IN, [merge.finish()?.into()]);
+            } else {
+                under_way.insert(tier, merge);
+            }
         }
         Ok(())
     }

@@ -31,6 +31,7 @@ mod tests;
 mod transfer;
 mod unsaved;
 
+use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
 
@@ -45,6 +46,7 @@ use crate::{
 pub use catalog::MANIFEST;
 use catalog::{Catalog, Sizes};
 use folder::Folder;
+use postings::Merge;
 pub use shelf::{Shelf, Upload};
 use snapshot::Snapshot;
 use transfer::{Incoming, Outgoing, Piece};
@@ -73,6 +75,7 @@ struct Keeper {
     /// An object or a page may be on the shelf only because an old catalog was still being read.
     untidy: bool,
     incoming: Option<Incoming>,
+    merges: BTreeMap<u8, Merge>,
 }
 
 #[derive(Default)]
@@ -160,6 +163,7 @@ impl Archive {
         mut catalog: Catalog,
         serving: bool,
     ) -> Result<(), StoreError> {
+        keeper.merges.clear();
         catalog.commit(&*self.shelf, self.sizes)?;
         *lock(&self.live) = Live::new(keeper.publish(catalog), serving);
         keeper.tidy_all(&*self.shelf)
@@ -236,6 +240,7 @@ impl Store for Archive {
         drop(live);
 
         catalog.append(&*self.shelf, self.sizes, &cut)?;
+        catalog.merge(&*self.shelf, self.sizes, &mut keeper.merges)?;
         catalog.commit(&*self.shelf, self.sizes)?;
 
         let (catalog, mut live) = (keeper.publish(catalog), lock(&self.live));

@@ -113,35 +113,6 @@ impl Run {
         writer.finish()
     }
 
-    /// Writes one run with the postings of consecutive `runs`, holding a block of each at a time.
-    pub(super) fn merge(
-        shelf: &dyn Shelf,
-        runs: &[Arc<Self>; FAN_IN],
-        block_postings: usize,
-    ) -> Result<Self, StoreError> {
-        let (first, last) = (&runs[0].header, &runs[FAN_IN - 1].header);
-        let (groups, tier) = (first.groups.start..last.groups.end, first.tier.saturating_add(1));
-        let sources = runs.each_ref().map(|run| &run.header.file);
-        let mut writer = Writer::new(shelf, groups, tier, &sources, block_postings)?;
-        let mut inputs = runs.each_ref().map(|run| (run, 0..run.fences.len(), Vec::new()));
-        loop {
-            for (run, blocks, backwards) in &mut inputs {
-                if backwards.is_empty()
-                    && let Some(block) = blocks.next()
-                {
-                    *backwards = run.block(shelf, block)?;
-                    backwards.reverse();
-                }
-            }
-            let waiting = inputs.iter_mut().map(|input| &mut input.2).filter(|it| !it.is_empty());
-            let least = waiting.min_by_key(|backwards| backwards.last().map(Posting::order));
-            match least.and_then(Vec::pop) {
-                Some(posting) => writer.push(posting)?,
-                None => return writer.finish(),
-            }
-        }
-    }
-
     /// The postings of `key` within `groups`, in order. Blocks are read as they are needed.
     pub(super) fn find<'a>(
         &'a self,
@@ -170,6 +141,59 @@ impl Run {
             posting.key = key;
         }
         Ok(postings)
+    }
+}
+
+/// Writes one run with the postings of consecutive others, holding a block of each at a time.
+pub(super) struct Merge {
+    inputs: [Input; FAN_IN],
+    writer: Writer,
+}
+
+struct Input {
+    run: Arc<Run>,
+    unread: Range<usize>,
+    /// What is left of the block in hand.
+    block: std::vec::IntoIter<Posting>,
+}
+
+impl Merge {
+    pub(super) fn begin(
+        shelf: &dyn Shelf,
+        runs: &[Arc<Run>; FAN_IN],
+        block_postings: usize,
+    ) -> Result<Self, StoreError> {
+        let (first, last) = (&runs[0].header, &runs[FAN_IN - 1].header);
+        let (groups, tier) = (first.groups.start..last.groups.end, first.tier.saturating_add(1));
+        let sources = runs.each_ref().map(|run| &run.header.file);
+        let writer = Writer::new(shelf, groups, tier, &sources, block_postings)?;
+        let input =
+            |run: Arc<Run>| Input { unread: 0..run.fences.len(), run, block: Default::default() };
+        Ok(Self { inputs: runs.clone().map(input), writer })
+    }
+
+    /// Moves up to so many postings. Returns whether none is left.
+    pub(super) fn step(&mut self, shelf: &dyn Shelf, postings: usize) -> Result<bool, StoreError> {
+        for _ in 0..postings {
+            for Input { run, unread, block } in &mut self.inputs {
+                if block.as_slice().is_empty()
+                    && let Some(next) = unread.next()
+                {
+                    *block = run.block(shelf, next)?.into_iter();
+                }
+            }
+            let blocks = self.inputs.iter_mut().map(|input| &mut input.block);
+            let heads = blocks.filter_map(|block| Some((block.as_slice().first()?.order(), block)));
+            match heads.min_by_key(|(order, _)| *order).and_then(|(_, block)| block.next()) {
+                Some(posting) => self.writer.push(posting)?,
+                None => return Ok(true),
+            }
+        }
+        Ok(false)
+    }
+
+    pub(super) fn finish(self) -> Result<Run, StoreError> {
+        self.writer.finish()
     }
 }
 

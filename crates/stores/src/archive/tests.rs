@@ -374,3 +374,25 @@ fn an_import_has_no_postings_and_each_of_its_entities_is_found() {
         assert_eq!(found, usize::from(dataset.contains_key(&*key)), "{key}");
     }
 }
+
+#[test]
+fn a_long_merge_is_spread_over_saves_and_a_restart_begins_it_again() {
+    let (disk, mut waited) = (MemoryDisk::default(), 0);
+    let mut archive = open(&disk).unwrap();
+    for round in 1..=100 {
+        save(&archive, (0..100).map(|n| set(&format!("shipment/{n}"), "weight", round))).unwrap();
+        let answer = archive.answer(archive.applied().position, &history("shipment/7", None, 100));
+        assert!(
+            matches!(answer, Ok(Answer::History { changes, .. }) if changes.len() as i64 == round)
+        );
+        waited += lock(&archive.keeper).merges.len();
+        if round == 70 {
+            assert!(lock(&archive.keeper).merges.contains_key(&2));
+            archive = open(&disk).unwrap();
+        }
+    }
+    assert!(waited > 20);
+    let tiers = Vec::from_iter(lock(&archive.live).saved.runs.iter().map(|run| run.header.tier));
+    assert_eq!(tiers, [3, 2, 2, 1]);
+    assert_eq!(disk.list(postings::FOLDER).unwrap().len(), tiers.len());
+}
