@@ -14,7 +14,7 @@ use super::names::{Names, Touched};
 use super::object::Group;
 use super::postings::{GroupNumber, KeyHash, Posting};
 use super::shelf::{Shelf, damaged};
-use super::unsaved::Unsaved;
+use super::unsaved::{Packed, Unsaved};
 use crate::{AnswerError, StoreError};
 
 /// What an entity and a cell count for against the answer's size, as in the key-value store.
@@ -42,9 +42,9 @@ impl Snapshot<'_> {
                 Err(error) => vec![Err(error)],
             }
         });
-        let unsaved = self.unsaved.of(entity).filter(|(position, _)| self.spans(after, *position));
+        let unsaved = self.unsaved.of(entity).filter(|write| self.spans(after, write.position()));
         let (mut changes, mut bytes) = (Vec::new(), 0);
-        for change in saved.chain(unsaved.map(Ok)) {
+        for change in saved.chain(unsaved.map(Packed::unpack).map(Ok)) {
             let (position, write) = change?;
             bytes += write.weight();
             let full = changes.len() >= limit as usize || bytes > limits::ANSWER_BYTES;
@@ -73,8 +73,8 @@ impl Snapshot<'_> {
         room: &mut usize,
     ) -> Result<EntityState, AnswerError> {
         let mut rewind = Rewind::new(&self.catalog.names, selection, room);
-        let unsaved = self.unsaved.of(entity).filter(|(position, _)| *position <= self.at);
-        rewind.undo(unsaved)?;
+        let unsaved = self.unsaved.of(entity).filter(|write| write.position() <= self.at);
+        rewind.undo(unsaved.map(Packed::unpack))?;
         let mut lookup = Lookup::new(self, entity, None);
         let mut postings = lookup.postings();
         while rewind.removed_at.is_none()

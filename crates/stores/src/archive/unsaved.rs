@@ -65,7 +65,7 @@ impl<'a> Packed<'a> {
         &self.0[Self::HEADER + self.entity().len()..]
     }
 
-    fn unpack(self) -> (Position, Write) {
+    pub(super) fn unpack(self) -> (Position, Write) {
         let changes = Changes::from_logged_bytes(Bytes::copy_from_slice(self.changes()));
         (self.position(), Write { entity: self.key(), removed: self.removed(), changes })
     }
@@ -168,17 +168,14 @@ impl Unsaved {
         self.packed().map(Packed::unpack)
     }
 
-    pub(super) fn of<'a>(
-        &'a self,
-        entity: &'a str,
-    ) -> impl DoubleEndedIterator<Item = (Position, Write)> + 'a {
+    pub(super) fn of<'a>(&'a self, entity: &'a str) -> impl DoubleEndedIterator<Item = Packed<'a>> {
         let wanted = hash(entity);
         let likely = self.0.iter().filter(move |segment| segment.hashes.contains(&wanted));
         let matches = likely.flat_map(move |segment| {
             let hashes = segment.hashes.iter().enumerate();
             hashes.filter(move |(_, hash)| **hash == wanted).map(|(nth, _)| segment.get(nth))
         });
-        matches.filter(|write| write.entity() == entity.as_bytes()).map(Packed::unpack)
+        matches.filter(|write| write.entity() == entity.as_bytes())
     }
 
     /// The first and the last; `None` if there are no writes.
