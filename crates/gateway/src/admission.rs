@@ -109,6 +109,16 @@ impl Admission {
         Ok(())
     }
 
+    /// A transaction that waits for its turn on a hot field is no load, and must not keep out the
+    /// cold ones.
+    pub(crate) fn step_aside(&mut self) {
+        self.lines[Class::Transaction as usize].running -= 1;
+    }
+
+    pub(crate) fn step_back(&mut self) {
+        self.lines[Class::Transaction as usize].running += 1;
+    }
+
     /// `served_in` leaves out any wait for a bookmark. It is `None` for a call that failed.
     pub(crate) fn leave(&mut self, class: Class, served_in: Option<Duration>) {
         let line = &mut self.lines[class as usize];

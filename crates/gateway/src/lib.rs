@@ -228,10 +228,11 @@ impl Gateway {
         };
         self.abandon(&task.stage);
         self.task_bytes -= task.bytes;
-        self.admission.leave(Class::of(&task.call), ending.is_ok().then(|| now - task.proceeded));
+        let is_timed = ending.is_ok() && !matches!(task.stage, Stage::Paused(_));
+        self.admission.leave(Class::of(&task.call), is_timed.then(|| now - task.proceeded));
         let hop = match ending {
             Ok(Reply::Read { .. }) => Some(Hop::Read),
-            Ok(Reply::Transact(_)) => Some(Hop::Verdict),
+            Ok(Reply::Transact(_)) if is_timed => Some(Hop::Verdict),
             _ => None,
         };
         self.timings.extend(hop.map(|hop| Effect::Took(hop, now - task.proceeded)));
@@ -258,7 +259,10 @@ impl Gateway {
                 self.sendings.cancel(*ticket);
                 self.turns.forget(*ticket);
             }
-            Stage::Paused(pause) => self.turns.forget(pause.ticket),
+            Stage::Paused(pause) => {
+                self.turns.forget(pause.ticket);
+                self.admission.step_back();
+            }
             Stage::Waiting(_) => {}
             Stage::Asking(asking) => asking.tickets.iter().for_each(|t| self.queries.cancel(*t)),
         }

@@ -19,8 +19,8 @@ use crate::{Freshness, Gateway, RETRY_HINT, SWEEP, Stage, Step, Task, TaskId};
 
 /// A little longer than the leader keeps anyone at the door.
 const DOOR_LIMIT: Duration = Duration::from_millis(400);
-/// The longest that a rejection is held.
-const LINE_LIMIT: Duration = Duration::from_millis(1_500);
+/// The longest that a rejection is held, whatever its caller's timeout.
+const LINE_LIMIT: Duration = Duration::from_secs(4);
 /// The first part of a refusal's hint is waited out here, which also paces those who ignore hints.
 const REFUSAL_DELAY: Duration = Duration::from_millis(100);
 
@@ -133,10 +133,13 @@ impl Gateway {
         match (&task.stage, task.standing, reply) {
             (
                 &Stage::Logging(ticket),
-                Standing::Bidding(_),
+                Standing::Bidding(bid),
                 Reply::Transact(rejection @ Outcome::Rejected { .. }),
             ) => {
-                self.pause(task, ticket, now + LINE_LIMIT, Some(Ok(rejection)));
+                if self.charge(task, &rejection).is_err() {
+                    return Some(Reply::Transact(rejection));
+                }
+                self.pause(task, ticket, now + bid.patience(), Some(Ok(rejection)));
                 None
             }
             (.., reply) => Some(reply),
@@ -195,14 +198,13 @@ impl Gateway {
     ) {
         self.abandon(&task.stage);
         self.turns.expect(ticket, task.id);
+        self.admission.step_aside();
         task.stage =
             Stage::Paused(Box::new(Pause { ticket, usher: self.view.leader(None), until, answer }));
     }
 
     fn go_on(&mut self, now: Instant, task: &mut Task) -> Step {
         let Stage::Paused(pause) = &task.stage else { return Ok(None) };
-        // A wait for a turn is no sign of overload.
-        task.proceeded = now;
         if pause.answer.is_some() {
             return pause.cut_short();
         }

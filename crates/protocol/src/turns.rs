@@ -40,8 +40,14 @@ pub struct Bid {
     pub line: LineId,
     /// The place whose turn this is. Without one, a rejection takes a place at the back.
     pub turn: Option<Position>,
-    /// How long its caller can wait.
+    /// The longest that its rejection will be held.
     pub patience_ms: u16,
+}
+
+impl Bid {
+    pub fn patience(self) -> Duration {
+        Duration::from_millis(self.patience_ms.into())
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

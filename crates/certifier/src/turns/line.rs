@@ -18,8 +18,11 @@ use meridian_protocol::turns::{Bid, Cue, Knock};
 
 use super::Cues;
 
-/// A longer line would commit no more, and would make everyone in it late.
-const LONGEST_WAIT: Duration = Duration::from_millis(800);
+/// A line may be as long as its callers' patience, so a burst or a fixed crowd is served in order.
+/// But once it has overflowed, length commits no more and makes everyone late. It is then kept this
+/// short, until it has refused nobody for a while.
+const SHORT_WAIT: Duration = Duration::from_millis(800);
+const SWAMPED_FOR: Duration = Duration::from_secs(1);
 /// Bounds the places, and also each of the door's two queues.
 const MOST_PLACES: usize = 128;
 /// What a turn is taken to last until one has been timed.
@@ -83,6 +86,7 @@ pub(super) struct Line {
     door: VecDeque<Newcomer>,
     /// When each newcomer was let through that has no verdict yet.
     entering: VecDeque<Instant>,
+    swamped_until: Instant,
 }
 
 impl Line {
@@ -97,6 +101,7 @@ impl Line {
             pace: FIRST_PACE,
             door: VecDeque::new(),
             entering: VecDeque::new(),
+            swamped_until: Instant::ZERO,
         }
     }
 
@@ -128,7 +133,7 @@ impl Line {
             origin: verdict.origin,
             caller: (verdict.caller.gateway, verdict.caller.ticket),
             client: client_of(&verdict.stamp),
-            until: at.logged + Duration::from_millis(bid.patience_ms.into()),
+            until: at.logged + bid.patience(),
         });
         // Its region may have seen the turns before it lapse sooner than this one did.
         let Some(ahead) = self.places.iter().position(|it| Some(it.position) == bid.turn) else {
@@ -165,12 +170,8 @@ impl Line {
             return true;
         }
         while self.entering.pop_front_if(|since| at.now - *since >= DOOR_LIMIT).is_some() {}
-        let ahead = self.ahead();
-        let wait = self.pace * ahead as u32;
-        let is_late =
-            wait + 2 * self.pace > newcomer.knock.patience.min(LONGEST_WAIT.max(4 * self.pace));
-        if ahead >= MOST_PLACES || (ahead > 0 && is_late) {
-            cues.push((gateway, newcomer.knock.ticket, Cue::Full((wait / 2).max(LEAST_HINT))));
+        if let Some(hint) = self.refusal(at.now, newcomer.knock.patience) {
+            cues.push((gateway, newcomer.knock.ticket, Cue::Full(hint)));
             return false;
         }
         self.door.push_back(newcomer);
@@ -214,6 +215,21 @@ impl Line {
         (3 * self.pace).clamp(TURN_LIMITS.0, TURN_LIMITS.1)
     }
 
+    /// The hint for a newcomer whose turn would come too late.
+    fn refusal(&mut self, now: Instant, patience: Duration) -> Option<Duration> {
+        let (ahead, short) = (self.ahead(), SHORT_WAIT.max(4 * self.pace));
+        let patience = if now < self.swamped_until { patience.min(short) } else { patience };
+        // Its own rejection and its own commit take a turn's time each.
+        let needed = self.pace * (ahead as u32 + 2);
+        if ahead == 0 || (ahead < MOST_PLACES && needed <= patience) {
+            return None;
+        }
+        if needed > short {
+            self.swamped_until = now + SWAMPED_FOR;
+        }
+        Some((needed / 2).max(LEAST_HINT))
+    }
+
     /// How many would be served before a newcomer. The other regions in the line are taken to be
     /// letting in as many as this one, which it cannot see yet.
     fn ahead(&self) -> usize {
@@ -236,7 +252,7 @@ impl Line {
         let Some((front, turn)) = self.open_turn() else { return false };
         let client = knock.stamp.as_ref().and_then(client_of);
         if knock.read >= self.written {
-            client == front.client || now >= turn.since + GRACE
+            client == front.client || now >= turn.since + GRACE || !self.is_guarded()
         } else {
             let is_named = client.is_some() && knock.read > front.position;
             client == front.client && (is_named || knock.read == front.position)
@@ -244,7 +260,7 @@ impl Line {
     }
 
     fn take_turn(&mut self, now: Instant, newcomer: &Newcomer, cues: &mut Cues) {
-        newcomer.enter(now, self.places.front().map(|front| front.position), cues);
+        self.enter(now, newcomer, self.places.front().map(|front| front.position), cues);
         self.turn.iter_mut().for_each(|turn| turn.is_taken = true);
         self.open_door(now, cues);
     }
@@ -264,10 +280,19 @@ impl Line {
             } else if could_commit && self.is_guarded() && now < newcomer.since + DOOR_LIMIT {
                 self.door.push_back(newcomer);
             } else {
-                newcomer.enter(now, None, cues);
+                self.enter(now, &newcomer, None, cues);
                 self.entering.push_back(now);
             }
         }
+    }
+
+    /// Its gateway holds a rejection no longer than the bid says, which bounds what a lost cue costs.
+    fn enter(&self, now: Instant, newcomer: &Newcomer, turn: Option<Position>, cues: &mut Cues) {
+        let Knock { ticket, line, patience, .. } = newcomer.knock;
+        let ample = 2 * (self.pace * self.ahead() as u32 + self.turn_limit());
+        let left = patience.saturating_sub(now - newcomer.since).min(ample);
+        let bid = Bid { line, turn, patience_ms: left.as_millis().try_into().unwrap_or(u16::MAX) };
+        cues.push((newcomer.gateway, ticket, Cue::Enter(Some(bid))));
     }
 
     fn join(&mut self, place: Place, cues: &mut Cues) {
@@ -291,15 +316,6 @@ impl Line {
         if place.origin == self.home {
             cues.push((place.caller.0, place.caller.1, Cue::Release(self.written)));
         }
-    }
-}
-
-impl Newcomer {
-    fn enter(&self, now: Instant, turn: Option<Position>, cues: &mut Cues) {
-        let Knock { ticket, line, patience, .. } = self.knock;
-        let left = patience.saturating_sub(now - self.since).as_millis();
-        let bid = Bid { line, turn, patience_ms: left.try_into().unwrap_or(u16::MAX) };
-        cues.push((self.gateway, ticket, Cue::Enter(Some(bid))));
     }
 }
 
