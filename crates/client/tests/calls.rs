@@ -126,6 +126,30 @@ async fn a_rerun_rereads_after_an_expiry_or_a_list_that_may_be_cut_short() {
 }
 
 #[tokio::test]
+async fn a_rerun_rereads_when_its_rejection_was_held_while_others_committed() {
+    let (fake, client, rival) = start().await;
+    let transact = client.transact(async |attempt| {
+        let seen = attempt.get("e", "a").await?;
+        if seen.is_none() {
+            rival.write(update("e").set("a", 1)).await?;
+            fake.set(0..3, Mood::Slow);
+        }
+        attempt.write(update("e").set("a", 0));
+        Ok(seen)
+    });
+    let hold = async {
+        fake.until(|state| !state.held.is_empty()).await;
+        fake.set(0..3, Mood::Healthy);
+        let (_, request, responder) = fake.state().held.remove(0);
+        let mut rejection = fake.state().model.run(Region(0), &request).unwrap();
+        rejection.bookmark.position = rival.write(update("e").set("a", 2)).await.unwrap();
+        responder.send(Ok(rejection));
+    };
+    let done = tokio::join!(transact, hold).0.unwrap();
+    assert_eq!((done.value, done.attempts), (Some(Value::Integer(2)), 2));
+}
+
+#[tokio::test]
 async fn a_closure_ends_without_effect_when_it_must() {
     let (fake, _, rival) = start().await;
     let client = Client::new(Config::new([fake.address(0)]).attempts(3));

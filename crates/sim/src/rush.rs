@@ -20,7 +20,8 @@ use crate::oracle::{Context, SERIAL};
 use crate::story::CONVERGENCE;
 use crate::tasks::{Handle, Sim};
 
-const DEADLINE: Duration = Duration::from_secs(1);
+/// A commit counts if it comes this soon.
+const PROMPT: Duration = Duration::from_secs(1);
 const CLIENTS_PER_REGION: usize = 150;
 const BUSIEST: usize = 10;
 const FIRST_BACKOFF: Duration = Duration::from_millis(50);
@@ -33,6 +34,9 @@ pub struct Rush {
     pub zipf: f64,
     pub length: Duration,
     pub manner: Manner,
+    /// Between a read, or a rejection, and the commit.
+    pub think: Duration,
+    pub deadline: Duration,
     pub gateways_per_region: usize,
     pub moves_every: Duration,
     /// Plain writes to the same containers' other attributes, for each transaction.
@@ -50,6 +54,8 @@ impl Default for Rush {
             zipf: 0.99,
             length: Duration::from_secs(10),
             manner: Manner::Library,
+            think: Duration::ZERO,
+            deadline: PROMPT,
             gateways_per_region: 3,
             moves_every: Duration::MAX,
             reports: 0,
@@ -67,6 +73,8 @@ pub enum Manner {
     Backoff,
     /// No id, no bookmark and any gateway. Whatever it is told, it reads and tries again at once.
     Plain,
+    /// As the library does, but under a new name each time.
+    Renamed,
     /// It never reads again, and resends at once whatever is refused.
     Stubborn,
     /// As the library does, but half of those who are rejected walk away.
@@ -87,7 +95,7 @@ pub struct Figures {
     /// Those that entered the log.
     pub attempts: u64,
     pub refusals: u64,
-    /// For each region: all within the deadline, and those on the ten busiest containers.
+    /// For each region: all within a second, and those on the ten busiest containers.
     pub commits: [u64; 3],
     pub busiest_commits: [u64; 3],
     /// For each second of the run, the commits on the ten busiest.
@@ -121,6 +129,7 @@ struct Dispatcher {
     /// Among its region's.
     client: usize,
     container: Key,
+    think: Duration,
     deadline: Duration,
     bookmark: Option<Bookmark>,
     figures: Rc<RefCell<Figures>>,
@@ -134,10 +143,7 @@ pub(crate) async fn tell(sim: &Sim, rush: Rush, figures: Rc<RefCell<Figures>>) -
     let weights = (1..=rush.containers).map(|rank| (rank as f64).powf(-rush.zipf));
     let sums: Vec<f64> = weights.scan(0.0, |sum, it| Some((*sum += it, *sum).1)).collect();
     let mut tasks = Vec::from_iter(rush.mishap.map(|it| sim.spawn(befall(sim.clone(), it, rush))));
-    figures
-        .borrow_mut()
-        .busiest_by_second
-        .resize((rush.length + DEADLINE).as_secs() as usize + 1, 0);
+    figures.borrow_mut().busiest_by_second.resize((rush.length + PROMPT).as_secs() as usize + 1, 0);
     while sim.now() < start + rush.length {
         let drawn = dice.fraction() * sums[rush.containers - 1];
         let rank = sums.partition_point(|sum| *sum < drawn);
@@ -149,7 +155,8 @@ pub(crate) async fn tell(sim: &Sim, rush: Rush, figures: Rc<RefCell<Figures>>) -
             region: Region(dice.below(3) as u8),
             client: dice.below(CLIENTS_PER_REGION),
             container: format!("container/{}", moves * rush.containers + rank).into(),
-            deadline: sim.now() + DEADLINE,
+            think: rush.think,
+            deadline: sim.now() + rush.deadline,
             bookmark: None,
             figures: Rc::clone(&figures),
             sequence: Rc::clone(&sequence),
@@ -176,7 +183,8 @@ async fn befall(sim: Sim, mishap: Mishap, rush: Rush) {
 
 impl Dispatcher {
     async fn run(mut self, start: Duration, is_busiest: bool) {
-        let is_committed = self.reassign().await.is_some() && self.sim.now() <= self.deadline;
+        let due = self.sim.now() + PROMPT;
+        let is_committed = self.reassign().await.is_some() && self.sim.now() <= due;
         let (figures, region) = (&mut *self.figures.borrow_mut(), self.region.index());
         figures.offered += 1;
         figures.commits[region] += u64::from(is_committed);
@@ -190,6 +198,7 @@ impl Dispatcher {
     async fn reassign(&mut self) -> Option<()> {
         let (mut position, mut rejections) = (self.look().await?, 0);
         loop {
+            self.sim.sleep(self.think).await;
             let Ok(response) = self.attempt(position).await? else {
                 position = self.look().await?;
                 continue;
@@ -205,7 +214,9 @@ impl Dispatcher {
                     self.look().await?
                 }
                 (outcome, Manner::Stubborn) => outcome.position(),
-                (outcome, Manner::Library | Manner::Fickle) if !read_again => outcome.position(),
+                (outcome, Manner::Library | Manner::Renamed | Manner::Fickle) if !read_again => {
+                    outcome.position()
+                }
                 _ => self.look().await?,
             };
             rejections += 1;
@@ -235,7 +246,8 @@ impl Dispatcher {
                 set(Target::Key(format!("slot/{sequence}").into()), SERIAL, Some(serial(sequence))),
             ],
         };
-        let client = format!("r{}-desk-{}", self.region, self.client).into();
+        let name = if self.manner == Manner::Renamed { sequence } else { self.client as u64 };
+        let client = format!("r{}-desk-{name}", self.region).into();
         let stamp = Stamp { id: RequestId { client, sequence }, settled_below: 0 };
         let stamp = (self.manner != Manner::Plain).then_some(stamp);
         let call = Call::Transact { stamp, transaction };
@@ -274,7 +286,7 @@ impl Dispatcher {
         let entity = self.container.clone();
         let call = Call::Write { stamp: None, entity, changes, ack: Ack::Global };
         let (request, gateway) =
-            (Request { call, bookmark: None, timeout: DEADLINE }, self.gateway());
+            (Request { call, bookmark: None, timeout: PROMPT }, self.gateway());
         self.sim.world().call(gateway, request, Context::default(), None);
     }
 

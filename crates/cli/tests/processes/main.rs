@@ -7,6 +7,7 @@ mod damage;
 mod faults;
 mod full_disks;
 mod harness;
+mod hot;
 mod operating;
 mod rebuilding;
 mod verdicts;

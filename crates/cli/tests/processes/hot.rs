@@ -1,0 +1,61 @@
+//! Plain HTTP callers in three regions fight over one counter, and retry at once.
+
+use std::cell::Cell;
+
+use futures_util::future::{join, join_all};
+use meridian_local::http;
+use serde_json::{Value, json};
+
+use crate::harness::{Demo, Gateway, PATIENCE, eventually};
+
+const COUNTER: &str = "counter/\"busy\"";
+const CALLERS: usize = 24;
+const EACH: u64 = 4;
+
+/// Counts the attempts that were logged.
+async fn increment(gateway: &Gateway, name: &str, attempts: &Cell<u64>) {
+    loop {
+        let read = gateway.ok("read", json!({"entities": [COUNTER]})).await;
+        let count = read["entities"][COUNTER]["count"]["value"].as_i64().unwrap_or(0);
+        attempts.set(attempts.get() + 1);
+        let body = json!({
+            "id": {"client": name, "sequence": attempts.get()},
+            "reads": [{"entity": COUNTER, "attributes": ["count"], "position": read["position"]}],
+            "writes": [{"entity": COUNTER, "set": {"count": count + 1}}],
+        });
+        let verdict = eventually("there is a verdict", async || {
+            let (code, answer) = gateway.call("transact", &body).await;
+            assert!(code != 429 || answer["error"]["retry_after_ms"].is_u64(), "{answer}");
+            answer["outcome"].as_str().map(str::to_owned)
+        });
+        if verdict.await == "committed" {
+            return;
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_crowd_takes_turns_on_a_counter_which_is_named_as_hot() {
+    let demo = Demo::start();
+    let (gateways, attempts) = (demo.gateways(), Cell::new(0));
+    let crowd = join_all((0..CALLERS).map(async |caller| {
+        for _ in 0..EACH {
+            increment(&gateways[caller % 3], &format!("desk-{caller}"), &attempts).await;
+        }
+    }));
+    let named = eventually("the metrics name the counter", async || {
+        let (_, text) = http::request(&gateways[0].0, "/metrics", None, PATIENCE).await.unwrap();
+        let line =
+            r#"hot_conflicts_per_second{role="hub",entity="counter/\"busy\"",attribute="count"}"#;
+        String::from_utf8_lossy(&text).contains(line).then(|| demo.command("status"))
+    });
+    let (_, status) = join(crowd, named).await;
+
+    let is_counter = |spot: &&Value| spot["entity"] == COUNTER && spot["attribute"] == "count";
+    let spot = status["hottest"].as_array().unwrap().iter().find(is_counter);
+    assert!(spot.is_some_and(|spot| spot["conflicts_per_s"].as_f64() > Some(0.0)), "{status}");
+    let commits = CALLERS as u64 * EACH;
+    assert_eq!(gateways[2].get(COUNTER, "count").await.0, commits);
+    // With no turns it takes about ten attempts for each; with them, two once it is known as hot.
+    assert!(attempts.get() <= 5 * commits, "{} attempts", attempts.get());
+}
