@@ -1,7 +1,7 @@
 //! The callers who wait to write one field.
 //!
-//! A *place* is a logged rejection whose caller has not been told of it yet. Places are in log
-//! order, so every region has the same line. The front one has the *turn*: its caller is told, reads
+//! A *place* is a logged rejection whose caller has not been told of it yet. Each region has a
+//! line of its own, and their turns race. The front one has the *turn*: its caller is told, reads
 //! again, and commits with nobody in its way.
 //!
 //! In front of the line each region has a *door*. It refuses those whose turn would come too late,
@@ -32,7 +32,7 @@ const TURN_LIMITS: (Duration, Duration) = (Duration::from_millis(250), Duration:
 /// A newcomer may have the turn of a caller who has not come back by then.
 const GRACE: Duration = Duration::from_millis(30);
 /// A caller who is beaten in its own turn keeps it, for this many attempts in all.
-const TRIES: u8 = 3;
+const TRIES: u8 = 16;
 /// After this many lapses in a row, the callers are evidently not the kind who try again.
 const LAPSES: u8 = 2;
 /// The longest that a newcomer waits at the door, or is expected in the log after it.
@@ -128,6 +128,9 @@ impl Line {
         if is_committed {
             self.on_written(verdict.position);
         }
+        if verdict.origin != self.home {
+            return;
+        }
         let place = matches!(outcome, Some(Outcome::Rejected { .. })).then(|| Place {
             position: verdict.position,
             origin: verdict.origin,
@@ -141,7 +144,8 @@ impl Line {
         };
         (0..ahead).for_each(|_| self.dismiss(cues));
         if let Some(turn) = self.turn.filter(|_| is_committed) {
-            self.pace = (self.pace * 7 + (at.now - turn.since).min(TURN_LIMITS.1)) / 8;
+            let took = (at.now - turn.since) * (u32::from(self.beaten) + 1);
+            self.pace = (self.pace * 7 + took.min(TURN_LIMITS.1)) / 8;
         }
         let beaten = self.beaten + 1;
         self.lapses = 0;
@@ -212,7 +216,7 @@ impl Line {
     }
 
     fn turn_limit(&self) -> Duration {
-        (3 * self.pace).clamp(TURN_LIMITS.0, TURN_LIMITS.1)
+        self.pace.clamp(TURN_LIMITS.0, TURN_LIMITS.1)
     }
 
     /// The hint for a newcomer whose turn would come too late.
@@ -265,11 +269,10 @@ impl Line {
         self.open_door(now, cues);
     }
 
-    /// Whether a newcomer that could commit must not go now. When only one waits it may: whoever
-    /// loses that race is next, which is quicker than waiting to lose.
+    /// Whether a newcomer that could commit must not go now.
     fn is_guarded(&self) -> bool {
         let is_on_its_way = self.turn.is_some_and(|turn| turn.is_taken);
-        !is_on_its_way && (self.places.len() > 1 || self.beaten > 0)
+        !is_on_its_way && !self.places.is_empty()
     }
 
     fn open_door(&mut self, now: Instant, cues: &mut Cues) {
