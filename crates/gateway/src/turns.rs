@@ -22,7 +22,7 @@ const DOOR_LIMIT: Duration = Duration::from_millis(400);
 /// The longest that a rejection is held, whatever its caller's timeout.
 const LINE_LIMIT: Duration = Duration::from_secs(4);
 /// The first part of a refusal's hint is waited out here, which also paces those who ignore hints.
-const REFUSAL_DELAY: Duration = Duration::from_millis(20);
+const REFUSAL_DELAY: Duration = Duration::from_millis(100);
 
 /// How far a transaction has come with its turn.
 #[derive(Clone, Copy, Debug, Default)]
@@ -135,7 +135,7 @@ impl Gateway {
                 &Stage::Logging(ticket),
                 Standing::Bidding(bid),
                 Reply::Transact(rejection @ Outcome::Rejected { .. }),
-            ) if bid.patience_ms > 0 => {
+            ) => {
                 if self.charge(task, &rejection).is_err() {
                     return Some(Reply::Transact(rejection));
                 }

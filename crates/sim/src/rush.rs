@@ -257,7 +257,6 @@ impl Dispatcher {
             self.figures.borrow_mut().attempts += u64::from(refusal.is_none());
             self.figures.borrow_mut().refusals += u64::from(refusal.is_some());
             let hint = refusal.and_then(|refusal| refusal.retry_after).unwrap_or(FIRST_BACKOFF);
-            let was_refused = refusal.is_some();
             match (self.manner, answer) {
                 (Manner::Plain, Err(error)) if error.code == Code::Unknown => return None,
                 (Manner::Plain, answer) | (_, answer @ Ok(_)) => return Some(answer),
@@ -265,9 +264,6 @@ impl Dispatcher {
                 _ => {
                     let jitter = 1.0 + self.dice.fraction() / 4.0;
                     self.sim.sleep(hint.mul_f64(jitter) * (1 << refusals.min(4))).await;
-                    if was_refused {
-                        return Some(Err(Error::new(Code::Overloaded, "it must read again")));
-                    }
                 }
             }
         }

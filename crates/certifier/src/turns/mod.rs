@@ -20,7 +20,7 @@ use meridian_protocol::status::Hotspot;
 use meridian_protocol::turns::{Cue, Knock, LineId};
 
 use self::heat::Heat;
-use self::line::Line;
+use self::line::{Line, Moment};
 use crate::Judge;
 
 /// The fields that are watched. Past half of this, each review forgets the coolest; past all of it,
@@ -70,7 +70,7 @@ impl Spot {
             conflicts_per_s: self.conflicts.per_s(),
             commits_per_s: self.commits.per_s(),
             refusals_per_s: self.refusals.per_s(),
-            waiting: 0,
+            waiting: self.line.waiting() as u64,
         }
     }
 }
@@ -101,8 +101,9 @@ impl Turns {
     }
 
     /// Takes in the next ruling, after `judge` has.
-    pub fn learn(&mut self, _now: Instant, ruling: &Ruling, judge: &Judge) {
+    pub fn learn(&mut self, now: Instant, ruling: &Ruling, judge: &Judge) {
         self.logged = ruling.layout.time;
+        let at = self.moment(now);
         for verdict in &ruling.verdicts {
             self.count_conflicts(verdict, judge);
             if let Some(bid) = verdict.caller.bid {
@@ -113,24 +114,41 @@ impl Turns {
                 if verdict.result == Ok(Outcome::Committed { position: verdict.position }) {
                     spot.commits.add();
                 }
-                spot.line.on_verdict(verdict);
+                spot.line.on_verdict(at, verdict, bid, &mut self.cues);
+            }
+        }
+        // Only now, so that whoever is released hears of the whole fold's writes.
+        for bid in ruling.verdicts.iter().filter_map(|verdict| verdict.caller.bid) {
+            if let Some(Spot { line, .. }) = self.spots.get_mut(&bid.line) {
+                line.advance(at, &mut self.cues);
+                self.wake_at = self.wake_at.min(line.wake_at());
             }
         }
     }
 
     pub fn knock(&mut self, now: Instant, gateway: u16, knock: Knock, judge: &Judge) {
+        let at = self.moment(now);
         // The id comes first: a resend is owed its first outcome, however long the line is.
         let is_resend = knock.stamp.as_ref().is_some_and(|stamp| judge.has_ruled_on(stamp));
         let Some(spot) = self.spots.get_mut(&knock.line).filter(|_| !is_resend) else {
             return self.cues.push((gateway, knock.ticket, Cue::Enter(None)));
         };
-        if !spot.line.knock(now, gateway, knock, &mut self.cues) {
+        if !spot.line.knock(at, gateway, knock, &mut self.cues) {
             spot.refusals.add();
         }
+        self.wake_at = self.wake_at.min(spot.line.wake_at());
     }
 
     /// Does whatever is due, and gives all that there is to tell.
-    pub fn tick(&mut self, _now: Instant) -> Cues {
+    pub fn tick(&mut self, now: Instant) -> Cues {
+        if now >= self.wake_at {
+            let at = self.moment(now);
+            self.wake_at = Instant::NEVER;
+            for Spot { line, .. } in self.spots.values_mut().filter(|spot| !spot.line.is_idle()) {
+                line.advance(at, &mut self.cues);
+                self.wake_at = self.wake_at.min(line.wake_at());
+            }
+        }
         std::mem::take(&mut self.cues)
     }
 
@@ -139,7 +157,7 @@ impl Turns {
     }
 
     /// Call it every heartbeat. Returns the hot fields.
-    pub fn review(&mut self, _now: Instant) -> Vec<Field> {
+    pub fn review(&mut self, now: Instant) -> Vec<Field> {
         let elapsed = self.logged - std::mem::replace(&mut self.reviewed, self.logged);
         for spot in self.spots.values_mut() {
             let bar = if spot.is_hot { COOL_BELOW } else { HOT_ABOVE };
@@ -157,7 +175,7 @@ impl Turns {
         let hot = kept.filter(|spot| spot.is_hot).take(HOT_FIELDS);
         let hot = hot.map(|spot| spot.field.clone()).collect();
         for id in forgotten.iter().map(|(id, _)| **id).collect::<Vec<_>>() {
-            self.spots.remove(&id);
+            self.spots.remove(&id).expect("it was ranked").line.close(now, &mut self.cues);
         }
         hot
     }
@@ -165,6 +183,10 @@ impl Turns {
     /// As of the last review, hottest first.
     pub fn hottest(&self) -> &[Hotspot] {
         &self.hottest
+    }
+
+    fn moment(&self, now: Instant) -> Moment {
+        Moment { now, logged: self.logged }
     }
 
     fn count_conflicts(&mut self, verdict: &Verdict, judge: &Judge) {
