@@ -67,6 +67,7 @@ struct Turn {
 struct Newcomer {
     gateway: u16,
     knock: Knock,
+    client: Option<u64>,
     since: Instant,
 }
 
@@ -81,6 +82,8 @@ pub(super) struct Line {
     /// The front place's attempts that were beaten.
     beaten: u8,
     lapses: u8,
+    /// The last turn's caller never came back under its name. Some use a new one for each request.
+    names_change: bool,
     /// How long turns have been taking.
     pace: Duration,
     door: VecDeque<Newcomer>,
@@ -98,6 +101,7 @@ impl Line {
             turn: None,
             beaten: 0,
             lapses: 0,
+            names_change: false,
             pace: FIRST_PACE,
             door: VecDeque::new(),
             entering: VecDeque::new(),
@@ -164,8 +168,10 @@ impl Line {
         knock: Knock,
         cues: &mut Cues,
     ) -> bool {
-        let newcomer = Newcomer { gateway, knock, since: at.now };
-        if self.may_take_turn(at.now, &newcomer.knock) {
+        let client = knock.stamp.as_ref().and_then(client_of);
+        let newcomer = Newcomer { gateway, knock, client, since: at.now };
+        self.names_change &= self.places.front().is_none_or(|front| front.client != client);
+        if self.may_take_turn(at.now, &newcomer) {
             self.take_turn(at.now, &newcomer, cues);
             return true;
         }
@@ -248,11 +254,12 @@ impl Line {
 
     /// A retry is a new request, so the turn's own caller is known only by its name, if it gives
     /// one, or by its having read at the position of its rejection.
-    fn may_take_turn(&self, now: Instant, knock: &Knock) -> bool {
+    fn may_take_turn(&self, now: Instant, newcomer: &Newcomer) -> bool {
         let Some((front, turn)) = self.open_turn() else { return false };
-        let client = knock.stamp.as_ref().and_then(client_of);
+        let Newcomer { ref knock, client, .. } = *newcomer;
         if knock.read >= self.written {
-            client == front.client || now >= turn.since + GRACE || !self.is_guarded()
+            let is_anyones = self.names_change || now >= turn.since + GRACE || !self.is_guarded();
+            client == front.client || is_anyones
         } else {
             let is_named = client.is_some() && knock.read > front.position;
             client == front.client && (is_named || knock.read == front.position)
@@ -260,7 +267,9 @@ impl Line {
     }
 
     fn take_turn(&mut self, now: Instant, newcomer: &Newcomer, cues: &mut Cues) {
-        self.enter(now, newcomer, self.places.front().map(|front| front.position), cues);
+        let front = self.places.front().expect("a turn is the front place's");
+        self.names_change = front.client != newcomer.client;
+        self.enter(now, newcomer, Some(front.position), cues);
         self.turn.iter_mut().for_each(|turn| turn.is_taken = true);
         self.open_door(now, cues);
     }
@@ -275,7 +284,7 @@ impl Line {
     fn open_door(&mut self, now: Instant, cues: &mut Cues) {
         for newcomer in std::mem::take(&mut self.door) {
             let could_commit = newcomer.knock.read >= self.written;
-            if self.may_take_turn(now, &newcomer.knock) {
+            if self.may_take_turn(now, &newcomer) {
                 self.take_turn(now, &newcomer, cues);
             } else if could_commit && self.is_guarded() && now < newcomer.since + DOOR_LIMIT {
                 self.door.push_back(newcomer);
