@@ -58,7 +58,7 @@ struct Place {
 
 #[derive(Clone, Copy, Debug)]
 struct Turn {
-    since: Instant,
+    since: Moment,
     /// This region has let its attempt through.
     is_taken: bool,
 }
@@ -145,7 +145,8 @@ impl Line {
         };
         (0..ahead).for_each(|_| self.dismiss(cues));
         if let Some(turn) = self.turn.filter(|_| is_committed) {
-            self.pace = (self.pace * 7 + (at.now - turn.since).min(TURN_LIMITS.1)) / 8;
+            // By the log's clock: a hub that is catching up sees turn after turn take no time.
+            self.pace = (self.pace * 7 + (at.logged - turn.since.logged).min(TURN_LIMITS.1)) / 8;
         }
         let beaten = self.beaten + 1;
         self.lapses = 0;
@@ -187,7 +188,7 @@ impl Line {
 
     /// Does whatever is due.
     pub(super) fn advance(&mut self, at: Moment, cues: &mut Cues) {
-        if self.turn.is_some_and(|turn| at.now >= turn.since + self.turn_limit()) {
+        if self.turn.is_some_and(|turn| at.now >= turn.since.now + self.turn_limit()) {
             self.lapses = self.lapses.saturating_add(1);
             let count = if self.lapses < LAPSES { 1 } else { self.places.len() };
             (0..count).for_each(|_| self.dismiss(cues));
@@ -197,16 +198,16 @@ impl Line {
                 self.dismiss(cues);
             } else {
                 self.release(front, cues);
-                self.turn = Some(Turn { since: at.now, is_taken: false });
+                self.turn = Some(Turn { since: at, is_taken: false });
             }
         }
         self.open_door(at.now, cues);
     }
 
     pub(super) fn wake_at(&self) -> Instant {
-        let lapse = self.turn.map(|turn| turn.since + self.turn_limit());
+        let lapse = self.turn.map(|turn| turn.since.now + self.turn_limit());
         let first = self.door.front();
-        let grace = first.and(self.open_turn()).map(|(_, turn)| turn.since + GRACE);
+        let grace = first.and(self.open_turn()).map(|(_, turn)| turn.since.now + GRACE);
         let dues = [lapse, grace, first.map(|newcomer| newcomer.since + DOOR_LIMIT)];
         dues.into_iter().flatten().min().unwrap_or(Instant::NEVER)
     }
@@ -258,7 +259,8 @@ impl Line {
         let Some((front, turn)) = self.open_turn() else { return false };
         let Newcomer { ref knock, client, .. } = *newcomer;
         if knock.read >= self.written {
-            let is_anyones = self.names_change || now >= turn.since + GRACE || !self.is_guarded();
+            let is_anyones =
+                self.names_change || now >= turn.since.now + GRACE || !self.is_guarded();
             client == front.client || is_anyones
         } else {
             let is_named = client.is_some() && knock.read > front.position;
