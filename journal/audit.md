@@ -21,6 +21,11 @@ The longest wait for health was 33 s. The longest for a region's answer was 23.5
 just after a rebuild, at the height of the overload; the same probe usually took a second or two. That
 record was not kept, so **we do not know that the machine was the cause.**
 
+Slow syncs are enough to give such waits. In 20 simulated rebuilds, with every sync slowed to anything up to
+50, 200, 400 or 800 ms for 40 s, the surviving regions' longest wait was 1.4, 1.7, 3.1 and 9.7 s. At 1,600 ms a
+probe with a timeout of one second went unanswered until the disks recovered. It still did with ten times the
+patience in a region's health, or in the merger's leader, so neither timer is to blame. We found no other cause.
+
 Two shorter runs of the rebuilding stories followed. In one, **nothing could be written for about 100 s**,
 and health took 142 s to return, after a rebuild and a crash of another region. Regional writes stopped in
 all three regions at once while reads went on, and the load was over 400, which suggests that the shared
@@ -40,7 +45,7 @@ it was merged. Only the last two of the six were held to that rule.
 - **One flipped bit could stop a node for good.** The flip tests skipped eight header bytes "that nothing
   depends on". The log engine reads them at a torn tail, and tried to allocate 2^61 bytes. They are now
   checked, and the tests skip nothing.
-- **Not fixed:** two `rebuild` commands at once. The second can order the closing of the epoch that the
+- **Two `rebuild` commands at once** ([since fixed](rebuilding-a-region.md)). The second can order the closing of the epoch that the
   first is about to open, and the regional acks of that moment are lost as if the region had been destroyed
   again. No log forks, and no global ack is lost.
 
