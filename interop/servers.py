@@ -4,6 +4,7 @@ import http.client
 import os
 import shutil
 import signal
+import ssl
 import subprocess
 import sys
 import tempfile
@@ -136,6 +137,14 @@ class S3(Process):
         pages = self.api.get_paginator("list_objects_v2")
         pages = pages.paginate(Bucket=self.BUCKET, Prefix=prefix)
         return {it["Key"]: it["ETag"] for page in pages for it in page.get("Contents", [])}
+
+
+def certified(folder):
+    """A server's side of TLS, and the file that its clients must trust."""
+    authority, serving = trustme.CA(), ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
+    authority.issue_cert("127.0.0.1").configure_cert(serving)
+    authority.cert_pem.write_to_path(folder / "authority.pem")
+    return serving, str(folder / "authority.pem")
 
 
 class Proxy(ThreadingHTTPServer):

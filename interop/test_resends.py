@@ -8,11 +8,10 @@ import ssl
 import time
 
 import pytest
-import trustme
 from meridian import AsyncClient, Client, Contended, Denied, Entry, Refused, Unknown, update
 
 from harness import a_random_moment, eventually, repeating, settled
-from servers import Proxy
+from servers import Proxy, certified
 
 
 def error(status, code):
@@ -98,15 +97,13 @@ def test_a_cancelled_write_can_be_settled(demo, own):
     assert writes(demo.client("east"), own) == [{"n": 1}]
 
 
-def test_the_token_goes_only_to_a_server_that_is_trusted(demo, own):
+def test_the_token_goes_only_to_a_server_that_is_trusted(demo, own, tmp_path):
     def guard(request, forward):
         is_known = request.headers["authorization"] == "Bearer sesame"
         return forward() if is_known else error(401, "unauthenticated")
 
-    authority, trusting = trustme.CA(), ssl.create_default_context()
-    authority.configure_trust(trusting)
-    serving = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
-    authority.issue_cert("127.0.0.1").configure_cert(serving)
+    serving, authority = certified(tmp_path)
+    trusting = ssl.create_default_context(cafile=authority)
     with Proxy(demo.url(), guard, serving) as proxy:
         assert Client(proxy.address, tls=trusting, token="sesame", timeout=30).get(own) == {}
         with pytest.raises(Denied):

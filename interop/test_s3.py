@@ -21,7 +21,7 @@ from harness import (
     repeating,
     settled,
 )
-from servers import Proxy
+from servers import Proxy, certified
 
 
 @pytest.fixture
@@ -177,8 +177,9 @@ def test_a_node_can_be_killed_at_every_request_of_a_save(s3, url, own, tmp_path)
         return answer
 
     countdown, kills = -1, 0
-    with Proxy(s3.url, kill_in_turn) as proxy:
-        env = s3.env | {"AWS_ENDPOINT": f"http://{proxy.address}"}
+    serving, authority = certified(tmp_path)
+    with Proxy(s3.url, kill_in_turn, serving) as proxy:
+        env = s3.env | {"AWS_ENDPOINT": f"https://{proxy.address}", "SSL_CERT_FILE": authority}
         with Cluster.alone(tmp_path, "--archive", url, env=env) as node:
             proxy.meddle = lambda *_: None
             node.load(2_000)
