@@ -1,7 +1,9 @@
 //! Entities as numbers, and their keys.
 
-use compact_str::ToCompactString;
-use meridian_model::Key;
+use meridian_model::{Bucket, Key};
+
+/// The longest prefix, and the digits of any number.
+const KEY_BYTES: usize = 30;
 
 /// In the order of their keys.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -35,9 +37,23 @@ pub struct Entity {
 
 impl Entity {
     pub fn key(self) -> Key {
-        let mut key = Key::const_new(self.kind.prefix());
-        key.push_str(&self.number.to_compact_string());
-        key
+        Key::from_utf8(self.spell(&mut [0; KEY_BYTES])).expect("a key is ASCII")
+    }
+
+    /// Every shard asks this of every entity, so it makes no key.
+    pub(crate) fn bucket(self) -> Bucket {
+        Bucket::of_bytes(self.spell(&mut [0; KEY_BYTES]))
+    }
+
+    #[inline]
+    fn spell(self, room: &mut [u8; KEY_BYTES]) -> &[u8] {
+        let (prefix, mut number) = (self.kind.prefix().as_bytes(), self.number);
+        let end = prefix.len() + number.checked_ilog10().unwrap_or(0) as usize + 1;
+        room[..prefix.len()].copy_from_slice(prefix);
+        for digit in room[prefix.len()..end].iter_mut().rev() {
+            (*digit, number) = (b'0' + (number % 10) as u8, number / 10);
+        }
+        &room[..end]
     }
 
     /// The inverse of [`Entity::key`]: `slot/07` is no spelling of `slot/7`.

@@ -97,8 +97,8 @@ impl Freight {
         let after = after.and_then(Entity::parse);
         Entity::in_key_order(after, |kind| self.count(kind))
             .filter(|entity| self.exists(*entity))
+            .filter(move |entity| buckets == Buckets::ALL || buckets.contains(entity.bucket()))
             .map(|entity| (entity, entity.key()))
-            .filter(move |(_, key)| buckets.holds(key))
     }
 
     /// The slot that a container starts in.
