@@ -69,11 +69,18 @@ impl Block {
     }
 
     /// The engine checksums it.
-    pub(super) fn encode(&self) -> Vec<u8> {
-        let mut bytes = Vec::with_capacity(self.bytes());
-        codec::encode_into(&(&self.buckets, &self.positions, &self.ends), &mut bytes);
-        bytes.extend_from_slice(&self.records);
-        bytes
+    pub(super) fn encode_into(&self, row: &mut Vec<u8>) {
+        codec::encode_into(&(&self.buckets, &self.positions, &self.ends), row);
+        row.extend_from_slice(&self.records);
+    }
+
+    /// Keeps its memory, unless a large entry has made that more than `most_bytes`.
+    pub(super) fn clear(&mut self, most_bytes: usize) {
+        self.buckets.clear();
+        self.positions.clear();
+        self.ends.clear();
+        self.records.clear();
+        self.records.shrink_to(most_bytes);
     }
 
     pub(super) fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {

@@ -62,6 +62,8 @@ struct Tail {
     closed: VecDeque<Arc<Block>>,
     closed_bytes: usize,
     open: Block,
+    /// Where a block is encoded. Fresh memory costs more than filling it does.
+    row: Vec<u8>,
 }
 
 impl Stream {
@@ -90,9 +92,10 @@ impl Stream {
     fn close(&self, tail: &mut Tail) {
         let Some(last) = tail.open.last() else { return };
         let block = std::mem::take(&mut tail.open);
-        let (row, mut ledger) = (block.encode(), self.ledger());
-        ledger.add(last, row.len() as u64, self.tuning.stream_bytes);
-        self.engine.put(&block_key(last), &row);
+        tail.row.clear();
+        block.encode_into(&mut tail.row);
+        self.ledger().add(last, tail.row.len() as u64, self.tuning.stream_bytes);
+        self.engine.put(&block_key(last), &tail.row);
         tail.closed_bytes += block.bytes();
         tail.closed.push_back(block.into());
         while tail.closed_bytes > self.tuning.save_bytes / 2
@@ -100,7 +103,9 @@ impl Stream {
         {
             tail.closed_bytes -= oldest.bytes();
             tail.after = oldest.last().expect("a closed block has writes");
+            tail.open = Arc::into_inner(oldest).unwrap_or_default();
         }
+        tail.open.clear(2 * BLOCK_BYTES);
     }
 
     /// Shows `visit` each block with writes after `after`, through `through`, together with the
