@@ -22,6 +22,7 @@ use meridian_protocol::records::FeedBatch;
 use meridian_stores::{Dataset, Medium, Spec, Store, Tuning, Urge};
 use rand::{RngExt, SeedableRng};
 use rand_pcg::Pcg64Mcg;
+use rustix::time::{ClockId, clock_gettime};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -117,8 +118,9 @@ fn follow(load: &Load, Data(freight, popularity): &Data, store: &dyn Store, fold
             polled = position;
         }
         if store.urge() >= Urge::Due {
-            let (before, took) = (cpu("/proc/thread-self"), timed(|| store.save().unwrap()));
-            saving_cpu += cpu("/proc/thread-self") - before;
+            let start = Instant::now();
+            saving_cpu += timed(|| store.save().unwrap());
+            let took = start.elapsed();
             (saving, longest) = (saving + took, longest.max(took));
         }
     }
@@ -165,10 +167,12 @@ fn report(store: &dyn Store, name: &str, mut query: impl FnMut(u64) -> Query) {
     println!("{name:>22}: mean {mean:.0} us, p99 {p99} us");
 }
 
+/// In CPU time, which a busy machine disturbs far less.
 fn timed(work: impl FnOnce()) -> Duration {
-    let start = Instant::now();
+    let now = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap();
+    let start = now();
     work();
-    start.elapsed()
+    now() - start
 }
 
 fn cpu(task: impl AsRef<Path>) -> Duration {
