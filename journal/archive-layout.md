@@ -73,6 +73,8 @@ the load. With its syncs a write took 4.2 µs, so one thread catches up at 11 ti
 ingest. The import took 32 s and 198 bytes a shipment. A digest reads everything: 67 s after 20
 minutes, with the whole process under 130 MB.
 
+The figures above are from before [the archive wrote its own pages](three-lean-stores.md).
+
 ## What is deleted, and when
 
 Nothing supersedes an object, so a reader of `objects/*.parquet` sees each change once. An object
@@ -80,14 +82,11 @@ goes only if its save crashed before the manifest named it (at the next start, b
 positions are written again), or if the whole copy is seeded from a sibling. Merged runs of the
 index go at the first save after their last reader has finished.
 
-`object_store` does not sync by default. With `with_fsync` it syncs the file, renames it and syncs
-the folder, as a trace of its system calls confirmed. It hides its drafts from listings, so the
-archive removes those that a crash left.
+A file is drafted under another name, synced, renamed, and then its folder is synced. The archive
+removes the drafts that a crash left.
 
 ## What is weak
 
 - Only a shard's first 126 attribute names have a bit in the postings. A `Get` that wants any other
   reads every group in which the entity wrote such a name.
-- A merge of the index runs inside a save. The longest save above took 2.5 s, and that grows with the
-  archive. Once it outlasts the memory budget, the archive lags until it ends.
 - Seeding copies every object, even those that the copy had.

@@ -48,7 +48,7 @@ In CPU time. An import includes making the data.
 | disk and peak memory at the end | 305 MB, 0.9 GB | 1.0 GB, 1.7 GB |
 | restart; digest | 1.9 s; 2.2 s | 2.1 s; 12.5 s |
 
-The second column was measured before the spool's keys were reused (below).
+The second column was measured before the spool's keys were reused (below). [Later work](three-lean-stores.md) lowered both.
 
 ## What went wrong
 - **The disk leaked.** Spool rows were keyed by position and deleted when settled, but the shard had grown to 776 MB after 900 s.
