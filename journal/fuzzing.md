@@ -35,9 +35,8 @@ passed, so the library's parser is not reached with bad bytes, and is not fuzzed
 - **An absurd stripe length** was sealed into the log, and overflowed in every judge.
 - **An append that follows "term 0"** matched a record that the replica lacked, and panicked Raft. Only
   the guided run found this one.
-- **A whole sound table from another store** gives wrong answers until the scrubber reaches it. That is
-  not fixed: it would take reading every table at every start. A flipped bit or a truncation is always
-  caught by the read that meets it.
+- **A whole sound table from another store** gave wrong answers until the scrubber reached it, and the archive's
+  files had the same hole. The manifest now has [a hash that leads to every block](own-tables.md).
 
 ## The trust boundary
 

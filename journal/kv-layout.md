@@ -5,7 +5,7 @@
 and a get must be exact at any position of the last five minutes.
 
 The figures here are from the first engine. Deltas and images stayed when it was replaced, and
-[the engine](store-engine.md) has today's figures.
+[its own tables](own-tables.md) has today's figures.
 
 **Options.** Both were built, and both pass the contract suite.
 

@@ -1,5 +1,7 @@
 # The stores' engine: hashed layers over tiered runs
 
+The tables and layers here were [later replaced](own-tables.md); the runs and their merging stayed.
+
 **The problem.** At a quarter of peak, three regions apply 216,000 writes and look up 57,000 entities a
 second. On `lsm-tree`'s own tree a write took 10 to 13 µs and a get about 50: over five cores, of
 fifteen for everything. Tuning it had gained little ([the layout](kv-layout.md)), for three reasons.
