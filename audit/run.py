@@ -74,9 +74,15 @@ def hear_everything(op):
             return through >= head
 
         op.expect(f"{region} gives the whole log", 17, hears, HEALTH_PATIENCE)
-    op.expect(
-        "the stores agree", 15, lambda: op.probe(REGIONS[0]).call("verify", {})["got"].get("agree")
-    )
+
+    def agree():
+        probe = op.probe(REGIONS[0])
+        got = probe.call("verify", {})["got"]
+        while "unfinished" in got:
+            got = probe.call("verify", {"resume": got["unfinished"]["resume"]})["got"]
+        return got.get("agree")
+
+    op.expect("the stores agree", 15, agree)
 
 
 def audit(op, stories, seconds):
