@@ -19,7 +19,7 @@ feed, about 0.3 µs a write in each store, is not counted.
 | µs a write, with saves and merges | 3.2 | 1.9 | 5.7 | 1.6 |
 | µs a search, mean | 256 | 200 | 782 | 441 |
 | the slowest batch, ms | 172 | 31 | 97 | 26 |
-| bytes written for each write | 277 | 215 | 562 | 296 |
+| bytes written for each write, the import's merges included | 276 | 215 | 555 | 289 |
 | bytes an entity after the import | 27 | 29 | 26 | 29 |
 | MB on disk, and of memory, at the end | 342, 713 | 523, 650 | 578, 725 | 605, 650 |
 | entities imported in a second | 320,000 | 430,000 | 280,000 | 330,000 |
@@ -37,12 +37,12 @@ changes to settling, a write went from 7.5 to 3.6 µs.
   entities that cache alone took a search from 390 to 230 µs.
 
 **What failed.** We dropped the test of whether a recent posting still stands, to save its cache
-misses, and searches gained nothing: a busy entity has had every term, so hundreds reached the exact
+misses, and searches gained nothing: a busy entity has had every term, so many more reach the exact
 check. It is back.
 
 At 28 µs for each million entities, 500 searches a second over 440 million take about 6 cores in the
 whole cluster (extrapolated). So a search still asks every shard at once. Asking in waves would help
-only the third of searches that fill their page, and would slow the rest.
+only the searches that fill their page, a third by our estimate, and would slow the rest.
 
 ## The archive
 
