@@ -19,7 +19,8 @@ pub(crate) const DISPATCHER: &str = "desk";
 /// Makes callers that share one recorder, and so should share one thread.
 #[derive(Clone)]
 pub(crate) struct Desk {
-    cluster: Arc<Cluster>,
+    /// For each region: one for dispatchers, and one for all others. Clones share the addresses.
+    configs: Arc<[[Config; 2]]>,
     /// The zero of the record's clock.
     epoch: Instant,
     recorder: Arc<Mutex<Recorder>>,
@@ -29,13 +30,17 @@ pub(crate) struct Desk {
 
 impl Desk {
     pub(crate) fn new(
-        cluster: &Arc<Cluster>,
+        cluster: &Cluster,
         spool: &Spool,
         epoch: Instant,
         doomed: Vec<Region>,
     ) -> Self {
+        let configs = |region| {
+            [Config::for_transactions, Config::for_cluster]
+                .map(|among| among(cluster, region).home_only().timeout(PATIENCE))
+        };
         Self {
-            cluster: Arc::clone(cluster),
+            configs: cluster.regions().map(configs).collect(),
             epoch,
             recorder: Arc::new(spool.recorder().into()),
             doomed,
@@ -45,11 +50,8 @@ impl Desk {
     /// The caller stays in its region: nothing would delay its way to another, as a real network
     /// would.
     pub(crate) async fn connect(&self, label: &str, number: u32, region: usize) -> Result<Caller> {
-        let region = Region(region as u8);
-        let among =
-            if label == DISPATCHER { Config::for_transactions } else { Config::for_cluster };
-        let config = among(&self.cluster, region).home_only();
-        let client = Client::connect(config.label(label).timeout(PATIENCE)).await;
+        let config = self.configs[region][usize::from(label != DISPATCHER)].clone();
+        let (client, region) = (Client::connect(config.label(label)).await, Region(region as u8));
         let client = client.with_context(|| format!("client {number} could not connect"))?;
         Ok(Caller { client, number, region, desk: self.clone() })
     }

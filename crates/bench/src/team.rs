@@ -116,7 +116,7 @@ impl Team {
     pub(crate) async fn start(&self, at: Option<SystemTime>) -> Result<Instant> {
         let crew = Arc::clone(&self.crew);
         let zero = spawn_blocking(move || crew.common_moment()).await??;
-        let notice = if self.crew.machines() > 1 { NOTICE } else { Duration::ZERO };
+        let notice = if self.crew.machines() > 1 { NOTICE } else { NOTICE / 10 };
         let after = self.once(async {
             let wait = at.map_or(Ok(notice), |at| at.duration_since(SystemTime::now()));
             let wait = wait.ok().filter(|wait| *wait >= notice);

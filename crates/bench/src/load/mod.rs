@@ -6,6 +6,7 @@ mod notes;
 mod operation;
 mod reassign;
 mod roster;
+mod runners;
 mod worker;
 
 use std::sync::Arc;

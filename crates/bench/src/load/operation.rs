@@ -75,6 +75,7 @@ pub(super) struct Running {
     pub(super) rng: Pcg64Mcg,
     pub(super) due: Instant,
     pub(super) deadline: Instant,
+    is_shed: bool,
     class: Class,
     pub(super) work: Work,
     /// What the last response said.
@@ -101,6 +102,7 @@ impl Running {
             rng: Pcg64Mcg::seed_from_u64(arrival.seed),
             due,
             deadline: due + patience,
+            is_shed: false,
             class,
             work: Work::default(),
             must_read_again: false,
@@ -108,16 +110,16 @@ impl Running {
         }
     }
 
-    /// An operation that is `shed` is counted as offered, and fails without being sent. If its
-    /// outcome is unknown, it leaves the work of settling that.
-    pub(super) async fn perform(mut self, shed: bool) -> Option<impl Future<Output = ()>> {
+    /// It is counted as offered, and fails without being sent.
+    pub(super) fn shed(&mut self) {
+        (self.is_shed, self.deadline) = (true, self.due);
+    }
+
+    pub(super) async fn perform(&mut self) {
         let late = self.due.elapsed();
-        if shed {
-            self.deadline = self.due;
-        }
         let result = match self.arrival.operation {
             Operation::Write => self.write().await,
-            Operation::Cold | Operation::Hot => Box::pin(self.reassign()).await,
+            Operation::Cold | Operation::Hot => self.reassign().await,
             Operation::Get | Operation::Search | Operation::History => self.query().await,
         };
         lock(&self.mix.tally).record(&Sample {
@@ -126,11 +128,15 @@ impl Running {
             due: self.arrival.due,
             late,
             ended: self.arrival.due + self.due.elapsed(),
-            failure: if shed { Some(SHED) } else { result.err() },
+            failure: if self.is_shed { Some(SHED) } else { result.err() },
             work: self.work,
         });
+    }
+
+    /// If its outcome is unknown, the work of settling that.
+    pub(super) fn into_settling(mut self) -> Option<impl Future<Output = ()>> {
         let ticket = self.unknown.take()?;
-        Some(Box::pin(async move { self.settle(*ticket).await }))
+        Some(async move { self.settle(*ticket).await })
     }
 
     pub(super) fn hot_container(&mut self) -> Entity {

@@ -11,10 +11,11 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use tokio::runtime::{Builder, Runtime};
-use tokio::task::{JoinSet, yield_now};
+use tokio::task::yield_now;
 
 use super::operation::{Member, Mix, Running};
 use super::roster::Roster;
+use super::runners::Runners;
 use crate::caller::Desk;
 use crate::schedule::{Arrival, Schedule};
 
@@ -25,10 +26,6 @@ const ROUND: Duration = Duration::from_micros(150);
 const TIMER_ERROR: Duration = Duration::from_millis(2);
 /// Operations started in one round, so that a worker that is behind still takes answers.
 const STARTS: usize = 256;
-/// Operations in progress on one worker. At its full rate, that is a deadline's worth.
-const MOST_RUNNING: usize = 100_000;
-/// Unknown outcomes on one worker, at a kilobyte or two each.
-const MOST_SETTLING: usize = 1_000_000;
 /// Connections that one worker opens at a time.
 const CONNECTING: usize = 32;
 
@@ -69,8 +66,7 @@ impl Worker {
             Some((self.members[self.roster.number(&arrival)].as_ref()?, arrival))
         };
         let mut arrivals = Schedule::new(&self.mix.plan).filter_map(own).peekable();
-        // An unknown outcome may wait out a whole fault, and must not keep new operations out.
-        let (mut running, mut settling) = (JoinSet::new(), JoinSet::new());
+        let mut runners = Runners::default();
         while let Some((_, next)) = arrivals.peek() {
             if began + next.due > Instant::now() + TIMER_ERROR {
                 tokio::time::sleep_until((began + next.due - TIMER_ERROR).into()).await;
@@ -79,25 +75,17 @@ impl Worker {
             let due = std::iter::from_fn(|| arrivals.next_if(|(_, it)| began + it.due <= round));
             let mut starts = 0;
             for (member, arrival) in due.take(STARTS) {
-                let shed = running.len() >= MOST_RUNNING || settling.len() >= MOST_SETTLING;
-                running.spawn(Running::new(&self.mix, member, arrival).perform(shed));
+                runners.start(Running::new(&self.mix, member, arrival));
                 starts += 1;
             }
             // The first yield sends those and polls the sockets; the second takes the answers.
             yield_now().await;
             yield_now().await;
-            while let Some(ended) = running.try_join_next() {
-                settling.extend(ended.expect("an operation does not panic"));
-            }
-            while let Some(ended) = settling.try_join_next() {
-                ended.expect("a resend does not panic");
-            }
             if starts < STARTS {
                 std::thread::sleep(ROUND.saturating_sub(round.elapsed()));
             }
         }
-        settling.extend(running.join_all().await.into_iter().flatten());
-        settling.join_all().await;
+        runners.finish().await;
         self.mix.hand_in_tally();
     }
 }
