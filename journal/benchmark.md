@@ -19,7 +19,7 @@ passes 5 ms. On the shared machine it said so in nearly every run.
 
 We first gave a worker 12,000 operations a second, which put `peak.toml` at scale 0.02 on one thread. When
 that thread was starved, starts were 723 ms late at p99. It now gets 10,000, up to half the cores,
-and works in [rounds](seats-and-rounds.md).
+and works in [rounds](seats-and-rounds.md). Later each worker [took over its own timekeeping](cost-of-a-call.md).
 
 ## Visibility
 - **Probes through a gateway** measure the wrong thing, since a gateway goes round a copy that lags. With one

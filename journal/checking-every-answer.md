@@ -1,5 +1,7 @@
 # Checking every answer
 
+The memory and the thinned staircase described here were later [replaced](checking-in-shares.md).
+
 ## The problem
 The benchmark must hold every answer against the promises, on the machine that ran the cluster. The
 two sizes that matter are 13 million exchanges in two minutes over 11 million imported entities, and

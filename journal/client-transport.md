@@ -32,6 +32,8 @@ HTTP/2", 8271a59). That saves about 40% of the gateway's cost for a call, and 1.
 connections. Neither side keeps a buffer between messages. What is left is mostly the kernel's, and
 only fewer packets would reduce it.
 
+The upgraded session later [left protobuf too](cost-of-a-call.md).
+
 **The cost.** A proxy between the Rust client and a gateway must pass upgrades, as for WebSockets.
 
 **At 150,000 calls a second** the cost of a call was the same (gateway 5-8 + 10-13). Of five runs, one
