@@ -38,5 +38,6 @@ in the rest is above 6%.
 
 ## The operations that got no answer
 Some 70 in every 15 s at scale 0.1. The report now names their kinds: in two runs at scale 0.07, all 23 and all 19
-were hot transactions, ending at their five-second deadline. The busiest container was then offered about as many
-moves a second as there are round trips in a second, and each can commit only after reading the last. Nothing was lost.
+were hot transactions, ending at their five-second deadline. By the workload's figures the busiest container is offered
+about 20 moves a second there, and each can commit only after reading the last, a round trip or two later. All were
+settled afterwards. This was before rejected transactions took turns.

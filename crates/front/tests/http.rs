@@ -4,6 +4,7 @@
 
 use std::time::Duration;
 
+use meridian_api::frames::{PATH, PROTOCOL};
 use meridian_front::fake::{Fake, Mood};
 use meridian_model::api::{Code, Error};
 use meridian_model::{Buckets, Position};
@@ -229,8 +230,8 @@ async fn bad_input_gets_an_error_and_harms_nothing() {
     let noise: Vec<u8> =
         (0..50_000u32).map(|n| (n.wrapping_mul(2_654_435_761) >> 13) as u8).collect();
     let session =
-        "GET /v1/session HTTP/1.1\r\nConnection: upgrade\r\nUpgrade: meridian-session/1\r\n\r\n";
-    let framed = format!("{session}\0\0\0\x40\0");
+        &format!("GET {PATH} HTTP/1.1\r\nConnection: upgrade\r\nUpgrade: {PROTOCOL}\r\n\r\n");
+    let framed = format!("{session}\0\x40\0\0");
     for opening in ["", "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n", "POST / HTTP/1.1\r\n", session, &framed]
     {
         let mut socket = TcpStream::connect(fake.address(0)).await.unwrap();
