@@ -36,6 +36,8 @@ use tasks::Sim;
 pub use trace::Detail;
 use world::World;
 
+/// From this seed on, leaders are cut off one after another, so that many a fold is replaced.
+pub const COUPS: u64 = 250_000_000;
 /// From this seed on, every cluster is so large that its paces are widened.
 pub const WIDE: u64 = 500_000_000;
 /// From this seed on, every run destroys a region and rebuilds it.
@@ -67,7 +69,8 @@ pub struct Failure {
 pub fn run(seed: u64, detail: Detail) -> Result<Report, Failure> {
     let mut dice = Dice::new(seed);
     let plan = match seed {
-        ..WIDE => Plan::draw(&mut dice),
+        ..COUPS => Plan::draw(&mut dice),
+        COUPS..WIDE => Plan::draw_coups(&mut dice),
         WIDE..DISASTERS => Plan::draw_wide(&mut dice),
         DISASTERS..CROWDS => Plan::draw_disaster(&mut dice),
         CROWDS.. => Plan::draw_crowd(&mut dice),

@@ -15,7 +15,7 @@ use meridian_stores::Tuning;
 
 use crate::clients::Habit;
 use crate::dice::Dice;
-use crate::faults::Fault;
+use crate::faults::{Fault, Scope};
 use crate::rush::Rush;
 
 #[derive(Debug)]
@@ -119,11 +119,30 @@ impl Plan {
         }
     }
 
-    /// Some plan of three regions and three lanes, with many more stripes and gateways.
-    pub(crate) fn draw_wide(dice: &mut Dice) -> Self {
+    /// Some plan of three regions and three lanes.
+    fn draw_full(dice: &mut Dice) -> Self {
         let is_full = |plan: &Self| plan.cluster.regions().len() * plan.cluster.lanes().len() == 9;
-        let plan =
-            std::iter::repeat_with(|| Self::draw(dice)).find(is_full).expect("it is endless");
+        std::iter::repeat_with(|| Self::draw(dice)).find(is_full).expect("it is endless")
+    }
+
+    /// Brisk clients whose transactions need the screens, and faults that leave a leader proposing.
+    pub(crate) fn draw_coups(dice: &mut Dice) -> Self {
+        let faults =
+            vec![Fault::Isolate(Scope::Region), Fault::OneWay(Scope::Region), Fault::Estrange];
+        let (gap, length) = (dice.millis(1_000..=2_000), Duration::from_secs(7));
+        let writes = [Ack::Regional, Ack::Global].map(Habit::Write);
+        Self {
+            scenario: Scenario::Storm { faults, gap, length },
+            habits: [writes, [Habit::ReadThenCommit, Habit::Conditional]].concat(),
+            clients_per_region: 8,
+            pace: dice.millis(5..=50),
+            ..Self::draw_full(dice)
+        }
+    }
+
+    /// With many more stripes and gateways.
+    pub(crate) fn draw_wide(dice: &mut Dice) -> Self {
+        let plan = Self::draw_full(dice);
         let mut file = plan.cluster.file().clone();
         file.stripes = dice.pick(&[4, 7, 11]);
         (file.shards, file.nodes) = (Shards::each(file.stripes), Vec::new());

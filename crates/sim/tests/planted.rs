@@ -1,7 +1,7 @@
 //! Each bug is planted in the real code, and must be caught by the check that is meant for it.
 
 use meridian_protocol::planted::{Bug, plant};
-use meridian_sim::{DISASTERS, Detail, run};
+use meridian_sim::{COUPS, DISASTERS, Detail, run};
 
 /// A small part of the sweep that every change must pass. The search stops at the first catch.
 const SEEDS: u64 = 200;
@@ -46,7 +46,7 @@ fn a_rejected_write_counted_as_a_conflict() {
 
 #[test]
 fn a_guess_from_a_fold_that_was_replaced() {
-    assert_caught(Bug::KeepWrongGuess, "a serial scan");
+    assert_caught_from(COUPS, Bug::KeepWrongGuess, "a serial scan");
 }
 
 #[test]

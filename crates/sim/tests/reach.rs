@@ -2,7 +2,7 @@
 
 use std::thread::available_parallelism;
 
-use meridian_sim::{Detail, WIDE, sweep};
+use meridian_sim::{COUPS, Detail, WIDE, sweep};
 
 #[test]
 fn a_short_sweep_passes_and_reaches_every_kind_of_recovery() {
@@ -39,5 +39,11 @@ fn a_short_sweep_passes_and_reaches_every_kind_of_recovery() {
 #[test]
 fn clusters_with_widened_paces_keep_every_promise_too() {
     let sweep = sweep(WIDE..WIDE + 6, available_parallelism().unwrap(), Detail::Quiet);
+    assert_eq!(sweep.failures, []);
+}
+
+#[test]
+fn verdicts_stay_exact_while_folds_are_being_replaced() {
+    let sweep = sweep(COUPS..COUPS + 48, available_parallelism().unwrap(), Detail::Quiet);
     assert_eq!(sweep.failures, []);
 }
