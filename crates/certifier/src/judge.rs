@@ -224,17 +224,15 @@ impl Judge {
     }
 
     fn decide(&self, hearing: Hearing<'_>, stamp: &Stamp, motion: &Motion) -> Decision {
-        // The id comes first: a resend would otherwise conflict with its own first copy.
-        match self.lasting.sessions.recall(stamp) {
-            Memory::Seen(first) => return Ok((first.result()?, Vec::new())),
-            Memory::TooOld => return Err(Denial::TooOld),
-            Memory::Full => return Err(Denial::Deferred),
-            Memory::New => {}
-        }
         match motion {
-            Motion::Transact { transaction, evidence } => {
-                self.certify(hearing, &Needs::of(transaction, evidence.as_ref()))
-            }
+            // The id comes first: a resend would otherwise conflict with its own first copy.
+            Motion::Transact { transaction, evidence } => match self.lasting.sessions.recall(stamp)
+            {
+                Memory::Seen(first) => Ok((first.result()?, Vec::new())),
+                Memory::TooOld => Err(Denial::TooOld),
+                Memory::Full => Err(Denial::Deferred),
+                Memory::New => self.certify(hearing, &Needs::of(transaction, evidence.as_ref())),
+            },
             Motion::Import { recipe }
                 if hearing.position == Position(1)
                     || self.lasting.imported.as_ref() == Some(recipe) =>
