@@ -5,11 +5,12 @@ use meridian_model::query::{Answer, Query, QueryError};
 use meridian_model::{Instant, Outcome, Position, StoreKind, codec};
 use meridian_protocol::planted::Bug;
 use meridian_protocol::records::{Evidence, Motion, Proposal, Update};
-use meridian_protocol::{Receipt, Ticket};
+use meridian_protocol::{Health, Receipt, Ticket};
 
 use crate::pages::{After, Page};
 use crate::reading::{self, Parts, Plan};
 use crate::sending::{self, Ending, Logged, Payload};
+use crate::view::refusal;
 use crate::{Asking, Freshness, Gateway, Stage, Step, Task, evidence, unavailable};
 
 impl Gateway {
@@ -31,6 +32,11 @@ impl Gateway {
             At::Exactly(position) | At::AtLeast(position) => position <= known,
             At::Latest => Bug::StaleLatest.is_planted(),
         };
+        // No store here will reach such a bookmark, and its caller had better try another region.
+        let reads_at_bookmark = !is_write && !matches!(at, At::Exactly(_));
+        if reads_at_bookmark && known > self.view.head() && self.view.health() == Health::CutOff {
+            return Err(refusal(Health::CutOff));
+        }
         // A position that the gateway has not heard of may be new, or may not exist. A barrier
         // tells which, and is also all that `latest` needs.
         let must_wait = match freshness {

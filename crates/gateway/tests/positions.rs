@@ -1,0 +1,85 @@
+//! Which position a read is answered at.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use meridian_gateway::{CallId, Gateway};
+use meridian_model::api::{At, Call, Code, Request};
+use meridian_model::cluster::ClusterFile;
+use meridian_model::{
+    BlockId, Bookmark, Cluster, ClusterId, Epoch, FoldNumber, Instant, Lane, Peer, Position,
+    Region, Selection, Shard, StoreKind,
+};
+use meridian_protocol::records::Mark;
+use meridian_protocol::{Boot, Bulletin, Effect, Health, Input, Message, Progress, Role, Room};
+
+const REGION: Region = Region(0);
+
+/// A gateway that heard of positions 10, 20 and 30 at 0, 100 and 101 ms.
+fn gateway(health: Health, applied: u64) -> Gateway {
+    let cluster = Cluster::new(ClusterFile::compact(ClusterId(1), &["east"], 1, 1)).unwrap();
+    let me = Peer::Gateway { region: REGION, number: 0 };
+    let mut gateway = Gateway::new(Arc::new(cluster), me, Boot(1), at(0));
+    let mut hear = |millis, from, message| {
+        gateway.step(at(millis), Input::Message { from, message }, &mut Vec::new());
+    };
+    let hub = Peer::Hub { region: REGION, lane: Lane(0) };
+    for (millis, fold) in [(0, 1), (100, 2), (101, 3)] {
+        let head = Mark { fold: FoldNumber(fold), position: Position(10 * fold) };
+        let progress = Progress { head, folded: vec![BlockId::default()], ..Progress::default() };
+        hear(millis, hub, Message::Progress(progress));
+    }
+    let bulletin = Bulletin {
+        edition: (Boot(0), 0),
+        round_trip: Duration::ZERO,
+        epoch: Epoch(0),
+        health,
+        sequencer: None,
+        stripes: vec![None],
+        room: Room::Ample,
+        stripe_room: Vec::new(),
+    };
+    hear(101, hub, Message::Bulletin(bulletin));
+    let store = Peer::Store { region: REGION, kind: StoreKind::Kv, shard: Shard(0), copy: 0 };
+    hear(101, store, Message::Answers { applied: Position(applied), answers: Vec::new() });
+    gateway
+}
+
+fn at(millis: u64) -> Instant {
+    Instant::from_micros(1_000 * millis)
+}
+
+fn read(mut gateway: Gateway, millis: u64, bookmark: Option<u64>) -> Result<u64, Code> {
+    let call = Call::Read { entities: vec![("slot/7".into(), Selection::All)], at: At::Recent };
+    let bookmark = bookmark.map(|position| Bookmark::at(ClusterId(1), Position(position)));
+    let mut effects = Vec::new();
+    gateway.call(
+        at(millis),
+        CallId(1),
+        Request { call, bookmark, timeout: Duration::from_secs(5) },
+    );
+    gateway.step(at(millis), Input::Tick, &mut effects);
+    let asked = effects.into_iter().find_map(|effect| match effect {
+        Effect::Send { message: Message::Queries(asked), .. } => Some(asked[0].at.0),
+        _ => None,
+    });
+    asked.ok_or_else(|| gateway.finished().next().unwrap().1.unwrap_err().code)
+}
+
+#[test]
+fn it_is_what_the_store_has_if_that_is_recent_and_covers_the_bookmark() {
+    let open = |applied| gateway(Health::Open, applied);
+    assert_eq!(read(open(20), 102, Some(5)), Ok(20));
+    assert_eq!(read(open(20), 102, Some(25)), Ok(25));
+    assert_eq!(read(open(20), 102, None), Ok(30));
+    assert_eq!(read(open(7), 102, Some(5)), Ok(10));
+    assert_eq!(read(open(7), 130, Some(5)), Ok(30));
+    assert_eq!(read(open(40), 102, Some(5)), Ok(30));
+}
+
+#[test]
+fn a_cut_off_region_refuses_at_once_a_bookmark_from_after_the_cut() {
+    assert_eq!(read(gateway(Health::CutOff, 30), 102, Some(30)), Ok(30));
+    assert_eq!(read(gateway(Health::CutOff, 30), 102, Some(31)), Err(Code::Unavailable));
+    assert_eq!(read(gateway(Health::Open, 30), 102, Some(31)), Ok(31));
+}
