@@ -61,6 +61,8 @@ enum Command {
 fn main() -> ExitCode {
     mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, MEMORY_KEPT_MS);
     let Cli { context, command } = Cli::parse();
+    // A survey has a connection to every node at once.
+    meridian_node::raise_open_file_limit();
     let result = match command {
         Command::Demo(args) => context::block_on(demo::run(&context, args)),
         Command::Start(args) => start::run(&context, args),
