@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use meridian_gateway::CallId;
 use meridian_model::api::{Call, Error, Request, Response};
-use meridian_model::{Cluster, Instant, Lookup, Peer, codec, limits};
+use meridian_model::{Bookmark, Cluster, Instant, Lookup, Peer, Position, codec, limits};
 use meridian_planner::{Costs, Load};
 use meridian_protocol::disk::SyncId;
 use meridian_protocol::status::Status;
@@ -272,7 +272,9 @@ impl Host {
                 let ((caller, call), timeout) = (*call, limits::DEFAULT_TIMEOUT);
                 self.calls += 1;
                 self.callers.insert(self.calls, caller);
-                gateway.call(now, CallId(self.calls), Request { call, bookmark: None, timeout });
+                // Every client has been answered before, though long ago.
+                let bookmark = Some(Bookmark::at(self.plan.cluster.id(), Position(1)));
+                gateway.call(now, CallId(self.calls), Request { call, bookmark, timeout });
             }
             _ => unreachable!("{} was sent what is meant for another kind of role", seat.peer),
         }
