@@ -62,7 +62,7 @@ impl Default for Costs {
 
             gateway_call_us: 20.0,
             gateway_event_us: 1.0,
-            hub_transaction_us: 10.0,
+            hub_transaction_us: 16.0,
             stripe_write_us: 3.75,
             kv_write_us: 5.8,
             kv_get_us: 27.0,

@@ -81,7 +81,7 @@ fn write(context: &Context, args: &Args) -> Result<()> {
         && let Ok(enough) = sized(&brief, &plan.cluster.file().regions, args.machines.disk_gb)
     {
         let needs = Account::of(&enough).order();
-        warnings.push(format!("to be short of nothing, each region needs {needs}"));
+        warnings.push(format!("for this load, each region should have {needs}"));
     }
     if args.machines.share_a_host() {
         warnings.push("some nodes share a machine, and will fail together".to_owned());
