@@ -18,8 +18,10 @@ const FOLD_SLOT: Duration = Duration::from_micros(120);
 const FOLD_MESSAGES_PER_STRIPE: u32 = 3;
 /// For each stripe, whose every batch is reported to a hub in every region.
 const STRIPE_SLOT: Duration = Duration::from_millis(2);
-/// For each gateway that sends a stripe writes, or is told by a hub how far the log has come.
-const GATEWAY_SLOT: Duration = Duration::from_millis(1);
+/// For each gateway that sends a stripe writes, and gets their acks.
+const WRITER_SLOT: Duration = Duration::from_micros(600);
+/// For each gateway that is told by a hub how far the log has come.
+const LISTENER_SLOT: Duration = Duration::from_millis(1);
 /// For each gateway that sends proposals.
 const PROPOSAL_SLOT: Duration = Duration::from_micros(300);
 /// A write waits for this twice, and any longer would be taken for overload.
@@ -73,13 +75,13 @@ impl Crowd {
         let transacting = if express == 0 { ordinary } else { express };
         let writing = if ordinary == 0 { express } else { ordinary };
         let many = |gateways: u32| gateways.saturating_sub(FEW_GATEWAYS);
-        let writes = (STRIPE_SLOT * stripes.saturating_sub(1)).max(GATEWAY_SLOT * many(writing));
+        let writes = (STRIPE_SLOT * stripes.saturating_sub(1)).max(WRITER_SLOT * many(writing));
         Paces {
             folds: FOLD_SLOT * (FOLD_MESSAGES_PER_STRIPE * stripes + transacting),
             writes: writes.min(LONGEST_WRITES),
             proposals: PROPOSAL_SLOT * many(transacting),
             stray_proposals: PROPOSAL_SLOT * many(express + ordinary),
-            progress: (GATEWAY_SLOT * many(express + ordinary)).min(HEARTBEAT),
+            progress: (LISTENER_SLOT * many(express + ordinary)).min(HEARTBEAT),
         }
     }
 }
