@@ -17,6 +17,8 @@ use super::court::Court;
 const LEASE: Duration = Duration::from_secs(1);
 /// The least time between reports of progress that carry no verdict.
 const QUIET_PACE: Duration = Duration::from_millis(10);
+/// How long a gateway is taken to be running transactions, after its last verdict.
+const ACTIVE_FOR: Duration = Duration::from_secs(5);
 /// So many gateways get their bulletins together, and the next as many this much earlier.
 const TOGETHER: u16 = 4;
 const STAGGER: Duration = Duration::from_millis(4);
@@ -25,6 +27,7 @@ const STAGGER: Duration = Duration::from_millis(4);
 struct Listener {
     heard: Instant,
     verdicts: Vec<(Ticket, Result<Outcome, Denial>)>,
+    last_verdict: Option<Instant>,
     told: (Mark, Instant),
     next_bulletin: Instant,
 }
@@ -60,6 +63,15 @@ impl Listeners {
 
     pub(super) fn gateways(&self) -> impl Iterator<Item = u16> {
         self.gateways.keys().copied()
+    }
+
+    /// Those that are meant for transactions, and any other that has had a verdict lately.
+    pub(super) fn transacting(&self, now: Instant) -> impl Iterator<Item = Peer> {
+        self.gateways.iter().filter_map(move |(number, listener)| {
+            let gateway = Peer::Gateway { region: self.region, number: *number };
+            let is_active = listener.last_verdict.is_some_and(|at| now - at < ACTIVE_FOR);
+            (is_active || self.transacting.contains(&gateway)).then_some(gateway)
+        })
     }
 
     pub(super) fn renew(&mut self, now: Instant, gateway: u16) {
@@ -101,6 +113,9 @@ impl Listeners {
             };
             if court.knows_head() && (is_due || now >= tell_at) {
                 listener.told = (head, now);
+                if !listener.verdicts.is_empty() {
+                    listener.last_verdict = Some(now);
+                }
                 let progress = Progress {
                     head,
                     time: court.layout().time,

@@ -31,8 +31,8 @@ impl Hub {
     pub(super) fn name_hot_fields(&mut self, now: Instant, effects: &mut Vec<Effect>) {
         let fields = self.turns.review(now);
         if self.is_usher() && !fields.is_empty() {
-            for number in self.listeners.gateways() {
-                effects.send(self.gateway(number), Message::Hot(fields.clone()));
+            for gateway in self.listeners.transacting(now) {
+                effects.send(gateway, Message::Hot(fields.clone()));
             }
         }
     }
