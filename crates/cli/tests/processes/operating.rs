@@ -39,6 +39,28 @@ async fn a_bare_start_founds_itself_serves_and_resumes() {
     assert_eq!(run(root.path(), "status").0, 1);
 }
 
+#[test]
+fn the_machines_that_init_asks_for_are_enough_and_fewer_are_not() {
+    let root = tempfile::tempdir().unwrap();
+    let root = root.path();
+    std::fs::write(root.join("peak.toml"), include_str!("../../../../workloads/peak.toml"))
+        .unwrap();
+    let load = "--workload peak.toml --scale 0.1";
+    let mut listed = Vec::new();
+    for group in succeed(root, &format!("init --size {load}"))["machines"].as_array().unwrap() {
+        for name in group["nodes"].as_array().unwrap() {
+            let [region, name] = [&group["region"], name].map(|it| it.as_str().unwrap());
+            listed.push(format!("{region}={name}.example/{}", group["cores"]));
+        }
+    }
+    let enough = succeed(root, &format!("init {} {load} --name-by-host", listed.join(" ")));
+    assert_eq!(enough["warnings"], serde_json::json!([]));
+    assert!(read_cluster(&root.join("cluster.toml")).node_named("east-1.example").is_some());
+
+    let few = succeed(root, &format!("init east=a,b,c --cores 1 {load} --cluster few.toml"));
+    assert!(few["warnings"][0].as_str().unwrap().contains("cannot keep up"), "{few}");
+}
+
 #[tokio::test]
 async fn a_cluster_from_init_serves_once_founded_and_after_its_leader_is_stopped() {
     let root = tempfile::tempdir().unwrap();
