@@ -41,6 +41,10 @@ average was near 100; so wall times mean little. The old figures are from the ea
 The spool is read backwards and cut short as it is dealt, so the last row never had more than 1.62 GB on disk.
 The whole of the long cut has not been run.
 
+On real processes, four benchmarks shared a 30 s run at scale 0.05 against nine nodes, one of which was killed from
+outside. With an eighth of the entities sampled they checked 468,391 answers, left none unchecked, and had their
+report 7 s after the load ended. All were on one machine; separate machines have not been tried.
+
 ## What it cost, and what is weak
 - The CPU time is the same for the cut, and about 40% more for the peak.
 - **Memory still grows with the busiest entity,** which cannot be split: that is the 0.5 GiB between the two cuts

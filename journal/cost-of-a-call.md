@@ -27,11 +27,18 @@ priority, on a shared machine whose load average was 40 to 50.
 | before | 43 | 52 |
 | frames, and no pacer | 34 | 38 |
 
-Starts were then 0.22 and 0.24 ms late at the median, in two runs. Their tail, 14 and 143 ms at p99, came from a
-machine with no core to spare, and must be measured again on a quiet one.
+The rest was measured at scale 0.04 (15,600 operations a second), with two builds running at once, twice each, at
+a load average of 40 to 50. Reusing tasks saved little: 49.7 and 55.8 µs against 51.6 and 57.7.
 
-Reusing tasks was measured with both builds running at once, at a load average over 100: 47 against 45 µs. In two
-other pairs, so starved that most operations were never sent, it saved 10% and 28%. That is weak evidence.
+| threads | round | µs for each operation | started late, p50 | p99 |
+|---|---|---|---|---|
+| two | **0.15 ms** | 51, 44 | 0.16, 0.19 ms | 1.0, 1.6 ms |
+| two | 0.35 ms | 46, 41 | 0.28, 0.33 ms | 1.3, 2.4 ms |
+| one | 0.15 ms | 37, 37 | 0.21, 0.17 ms | 3.5, 17 ms |
+| one | 0.25 ms | 36, 36 | 0.27, 0.24 ms | 2.8, 5.8 ms |
+
+A longer round saves a tenth at most, and a transaction pays for it three times. A busier thread is cheaper, but at
+15,600 a second it is over half busy and its tail grows. So a thread gets at most 15,000, and rounds stay short.
 
 What remains is 40 to 47% kernel: one send and one receive at each end, on a connection of its own. Nothing
 in the rest is above 6%.

@@ -6,7 +6,7 @@ use crate::schedule::Arrival;
 use crate::team::Team;
 use crate::workload::Plan;
 
-/// Operations a second that leave a worker more than half idle, so that few queue behind others.
+/// Operations a second that leave a worker about half idle, so that few queue behind others.
 const WORKER_RATE: f64 = 15_000.0;
 
 pub(crate) struct Roster {
