@@ -62,6 +62,7 @@ fn transaction() -> Call {
             Intent { target: Target::From(field()), remove: true, edits: Vec::new() },
             Intent { target: Target::Key("b".into()), remove: false, edits },
         ],
+        ..Default::default()
     };
     Call::Transact { stamp: Some(Stamp { id: id(), settled_below: 40 }), transaction }
 }
@@ -133,7 +134,7 @@ fn a_frame_hides_the_ids_that_gateways_make_up() {
 #[test]
 fn frames_change_shape_only_with_the_protocol() {
     let shape = codec::fingerprint(&framed(&plainly(transaction())));
-    assert_eq!((frames::PROTOCOL, shape), ("meridian-session/2", 4_053_999_264_697_198_378));
+    assert_eq!((frames::PROTOCOL, shape), ("meridian-session/3", 1_702_316_712_178_744_143));
 }
 
 #[test]
@@ -218,7 +219,11 @@ fn a_small_body_cannot_unpack_into_a_huge_request() {
 fn every_request_survives_protobuf_and_frames() {
     let filter =
         Filter { entity: Some("e".into()), prefix: "p".into(), buckets: Buckets::part(2, 8) };
-    let search = Search { equals: vec![("status".into(), 0.into())], text: "fish".into() };
+    let search = Search {
+        equals: vec![("status".into(), 0.into())],
+        text: "fish".into(),
+        ..Default::default()
+    };
     let (limit, page) = (7, Some(PageToken("next".into())));
     let entities = vec![("a".into(), Selection::All), ("b".into(), Selection::only(["x"]))];
     let calls = [

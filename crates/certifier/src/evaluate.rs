@@ -6,8 +6,8 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use meridian_model::{
-    Changes, Condition, Decline, Edit, Field, Intent, Key, Name, Target, Test, Transaction, Value,
-    Write, codec, limits,
+    Changes, Condition, Decline, Edit, Fence, Field, Intent, Key, Name, Target, Test, Transaction,
+    Value, Write, codec, limits,
 };
 
 /// The value of each of [`Transaction::inputs`] just before the transaction's position.
@@ -55,7 +55,7 @@ impl Inputs<'_> {
         let mut steps = Vec::with_capacity(2 * transaction.writes.len());
         let mut bytes = 0;
         for intent in &transaction.writes {
-            bytes += self.resolve(intent, &mut steps)?;
+            bytes += self.resolve(intent, &transaction.fence, &mut steps)?;
             if bytes > limits::REQUEST_BYTES {
                 return Err(Obstacle::TooLarge);
             }
@@ -114,9 +114,10 @@ impl Inputs<'_> {
     fn resolve<'t>(
         &'t self,
         intent: &'t Intent,
+        fence: &Fence,
         steps: &mut Vec<Step<'t>>,
     ) -> Result<usize, Obstacle> {
-        let Some(entity) = self.target(&intent.target)? else { return Ok(0) };
+        let Some(entity) = self.target(&intent.target, fence)? else { return Ok(0) };
         let mut bytes = entity.len();
         if intent.remove || intent.edits.is_empty() {
             steps.push(Step { entity, removes: intent.remove, change: None });
@@ -139,16 +140,15 @@ impl Inputs<'_> {
         Ok(bytes)
     }
 
-    fn target<'t>(&'t self, target: &'t Target) -> Result<Option<&'t Key>, Decline> {
+    fn target<'t>(&'t self, target: &'t Target, fence: &Fence) -> Result<Option<&'t Key>, Decline> {
         let field = match target {
             Target::Key(key) => return Ok(Some(key)),
             Target::From(field) => field,
         };
+        let is_key = |key: &Key| (1..=limits::KEY_BYTES).contains(&key.len()) && fence.admits(key);
         match self.value(field) {
             None => Ok(None),
-            Some(Value::String(key)) if (1..=limits::KEY_BYTES).contains(&key.len()) => {
-                Ok(Some(key))
-            }
+            Some(Value::String(key)) if is_key(key) => Ok(Some(key)),
             Some(other) => Err(wrong_type(field, other)),
         }
     }

@@ -11,9 +11,9 @@ use meridian_log::{Case, Docket};
 use meridian_model::api::Stamp;
 use meridian_model::cluster::ClusterFile;
 use meridian_model::{
-    Cluster, ClusterId, Condition, Conflict, Decline, Edit, Field, FoldNumber, Intent, LogTime,
-    Outcome, Position, Read, Region, RequestId, Selection, Target, Test, Transaction, Value, Write,
-    codec,
+    Cluster, ClusterId, Condition, Conflict, Decline, Edit, Fence, Field, FoldNumber, Intent,
+    LogTime, Outcome, Position, Read, Region, RequestId, Selection, Target, Test, Transaction,
+    Value, Write, codec,
 };
 use meridian_protocol::records::{Caller, Evidence, Layout, Motion, Proposal, Verdict};
 use meridian_protocol::{Denial, Ticket};
@@ -170,6 +170,7 @@ fn proposal(name: &str, clauses: &[&str]) -> Proposal {
                 let target = Target::From(field(pointer));
                 transaction.writes.push(Intent { target, ..edit(field("_.holder"), Edit::Remove) });
             }
+            ("fence", prefix) => transaction.fence = Fence::Around([prefix.into()].into()),
             ("remove", entity) => {
                 let target = Target::Key(entity.into());
                 transaction.writes.push(Intent { target, remove: true, edits: Vec::new() });

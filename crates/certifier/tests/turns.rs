@@ -76,7 +76,8 @@ impl Regions {
         }];
         let edits = vec![("slot".into(), Edit::Set("slot/1".into()))];
         let writes = vec![Intent { target: Target::Key(entity.into()), remove: false, edits }];
-        let transaction = Transaction { reads, conditions: Vec::new(), writes };
+        let transaction =
+            Transaction { reads, conditions: Vec::new(), writes, ..Default::default() };
         let proposal = Proposal {
             caller: Caller { gateway: 0, ticket: Ticket(who), bid },
             stamp: stamp(who, self.head.0),

@@ -241,6 +241,7 @@ impl Maker<'_> {
             reads: edits[..2].iter().map(read).collect(),
             conditions: Vec::new(),
             writes: edits.iter().map(intent).collect(),
+            ..Default::default()
         };
         let writes = edits.map(|(entity, name, value)| {
             (entity.clone(), [(name, value.map(|it| ValueRef::String(it)))].into_iter().collect())

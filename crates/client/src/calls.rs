@@ -80,7 +80,8 @@ impl Client {
     ) -> Result<Outcome, Error> {
         let conditions = conditions.into_iter().collect();
         let writes = updates.into_iter().map(Into::into).collect();
-        self.commit(Transaction { reads: Vec::new(), conditions, writes }).await
+        self.commit(Transaction { reads: Vec::new(), conditions, writes, ..Default::default() })
+            .await
     }
 
     /// Gets one transaction its verdict, whatever that is.

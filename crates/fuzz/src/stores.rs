@@ -163,7 +163,11 @@ fn feed() -> Vec<FeedBatch> {
 
 fn answers(store: &dyn Store) -> Vec<Result<Answer, AnswerError>> {
     let (filter, limit) = (Filter::default, 10);
-    let search = Search { equals: vec![("status".into(), "new".into())], text: "tin".into() };
+    let search = Search {
+        equals: vec![("status".into(), "new".into())],
+        text: "tin".into(),
+        ..Default::default()
+    };
     let queries = [
         Query::Get(vec![("a".into(), Selection::All), ("b".into(), Selection::only(["n"]))]),
         Query::Scan { filter: filter(), after: None, limit },

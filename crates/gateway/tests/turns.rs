@@ -44,7 +44,8 @@ impl Pair {
         let reads = vec![Read { entity: HOT.into(), attributes, position: Position::ZERO }];
         let edits = vec![(writes.into(), Edit::Remove)];
         let writes = vec![Intent { target: Target::Key(HOT.into()), remove: false, edits }];
-        let transaction = Transaction { reads, conditions: Vec::new(), writes };
+        let transaction =
+            Transaction { reads, conditions: Vec::new(), writes, ..Default::default() };
         let (call, timeout) = (Call::Transact { stamp: None, transaction }, Duration::from_secs(1));
         pair.gateway.call(Instant::ZERO, CallId(1), Request { call, bookmark: None, timeout });
         pair.hear(pair.bulletin());

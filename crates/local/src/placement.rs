@@ -68,6 +68,7 @@ fn place(machines: &[Machine], load: Load, replicas: u8, copies: u8) -> Result<C
         shards: Shards { kv, index, archive, stream },
         attributes: Attributes::freight(),
         nodes: Vec::new(),
+        secure: false,
     };
     for region in file.regions.clone() {
         let here: Vec<&Machine> = machines.iter().filter(|m| m.region == region).collect();

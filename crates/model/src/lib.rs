@@ -2,6 +2,7 @@
 //!
 //! Nothing here does IO or knows how the log is replicated.
 
+mod access;
 pub mod api;
 mod bookmark;
 pub mod cluster;
@@ -16,6 +17,7 @@ mod time;
 mod transaction;
 mod validate;
 
+pub use access::{Credentials, Fence, Token};
 pub use bookmark::{BlockId, Bookmark};
 pub use cluster::{Attributes, Cluster, ClusterId, Peer, StoreKind};
 pub use entity::{

@@ -18,6 +18,8 @@ pub const ATTRIBUTES: usize = 1_024;
 pub const CONDITION_DEPTH: usize = 8;
 /// Conditions and words in one search.
 pub const SEARCH_TERMS: usize = 32;
+/// Those that one token may read; and counted apart, write.
+pub const PREFIXES: usize = 32;
 pub const DEFAULT_PAGE: u32 = 100;
 pub const PAGE: u32 = 10_000;
 

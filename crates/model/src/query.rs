@@ -5,7 +5,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Buckets, Entry, Key, Name, Position, Selection, Value, Write};
+use crate::{Buckets, Entry, Fence, Key, Name, Position, Selection, Value, Write};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Query {
@@ -118,6 +118,8 @@ pub struct Search {
     pub equals: Vec<(Name, Value)>,
     /// Its [`words`] must each occur in some `text` attribute.
     pub text: String,
+    /// No other entity is a hit, nor has any bearing on where a page ends.
+    pub fence: Fence,
 }
 
 /// Splits text into what the index matches: runs of letters and digits, in lower case.

@@ -8,7 +8,7 @@ use std::cell::Cell;
 
 use serde::{Deserialize, Deserializer, Serialize, de};
 
-use crate::{Field, Key, Name, Position, Selection, Value, limits};
+use crate::{Fence, Field, Key, Name, Position, Selection, Value, limits};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Transaction {
@@ -16,6 +16,8 @@ pub struct Transaction {
     pub conditions: Vec<Condition>,
     /// Applied in order, so where two touch the same attribute the later one wins.
     pub writes: Vec<Intent>,
+    /// Where a [`Target::From`] may point. Any other value is not a key, to this transaction.
+    pub fence: Fence,
 }
 
 /// "I saw these attributes as they were at `position`."

@@ -3,8 +3,8 @@
 use crate::api::{Call, Error, Stamp};
 use crate::query::{Filter, Search, words};
 use crate::{
-    Attributes, Bucket, Changes, Condition, Edit, Field, Intent, RequestId, Selection, Target,
-    Test, Transaction, Value, ValueRef, limits,
+    Attributes, Bucket, Changes, Condition, Edit, Fence, Field, Intent, RequestId, Selection,
+    Target, Test, Transaction, Value, ValueRef, limits,
 };
 
 type Checked = Result<(), Error>;
@@ -136,8 +136,10 @@ impl Check<'_> {
     }
 
     fn transaction(&mut self, transaction: &Transaction) -> Checked {
-        let Transaction { reads, conditions, writes } = transaction;
-        require!(*transaction != Transaction::default(), "the transaction is empty");
+        let Transaction { reads, conditions, writes, fence } = transaction;
+        let is_empty = reads.is_empty() && conditions.is_empty() && writes.is_empty();
+        require!(!is_empty, "the transaction is empty");
+        self.fence(fence)?;
         count("reads in a transaction", reads.len(), 0, limits::ENTITIES)?;
         count("writes in a transaction", writes.len(), 0, limits::ENTITIES)?;
         reads.iter().try_for_each(|read| self.selection(&read.entity, &read.attributes))?;
@@ -193,6 +195,7 @@ impl Check<'_> {
     }
 
     fn search(&mut self, search: &Search) -> Checked {
+        self.fence(&search.fence)?;
         self.spend(search.text.len())?;
         let terms = search.equals.len() + words(&search.text).count();
         count("conditions and words in a search", terms, 1, limits::SEARCH_TERMS)?;
@@ -202,6 +205,12 @@ impl Check<'_> {
             self.value(value.as_ref())?;
         }
         Ok(())
+    }
+
+    fn fence(&mut self, fence: &Fence) -> Checked {
+        let Fence::Around(prefixes) = fence else { return Ok(()) };
+        count("prefixes in a token", prefixes.len(), 0, limits::PREFIXES)?;
+        prefixes.iter().try_for_each(|prefix| self.key(prefix))
     }
 
     fn filter(&mut self, filter: &Filter) -> Checked {

@@ -118,7 +118,8 @@ pub fn plan(id: ClusterId, brief: &Brief, machines: &[(Node, Size)]) -> Result<P
     let parts = dealt[0].iter().flat_map(|hand| &hand.roles);
     let demands = parts.map(|(_, part)| (*part, model.demand(*part))).collect();
     let Shape { stripes, shards, .. } = shape;
-    let file = ClusterFile { id, regions, replicas, stripes, shards, attributes, nodes };
+    let file =
+        ClusterFile { id, regions, replicas, stripes, shards, attributes, nodes, secure: false };
     Ok(Plan { cluster: Cluster::new(file)?, shape, demands, hands, shortages })
 }
 

@@ -245,6 +245,7 @@ impl Dispatcher {
                 set(container, "slot", Some(format!("slot/{sequence}").into())),
                 set(Target::Key(format!("slot/{sequence}").into()), SERIAL, Some(serial(sequence))),
             ],
+            ..Default::default()
         };
         let name = if self.manner == Manner::Renamed { sequence } else { self.client as u64 };
         let client = format!("r{}-desk-{name}", self.region).into();

@@ -134,6 +134,7 @@ fn transact(body: TransactBody) -> Result<Request, Error> {
         reads: objects(body.reads),
         conditions: items(body.conditions).map(|condition| condition.0).collect(),
         writes: objects(body.writes),
+        ..Default::default()
     };
     let call = Call::Transact { stamp: body.id.map(Into::into), transaction };
     request(call, body.bookmark, body.timeout_ms)
@@ -173,7 +174,7 @@ body!(SearchBody {
 fn search(body: SearchBody) -> Result<Request, Error> {
     let equals = entries(body.r#where).map(|(name, value)| (name, value.0)).collect();
     let call = Call::Search {
-        search: Search { equals, text: body.text.unwrap_or_default() },
+        search: Search { equals, text: body.text.unwrap_or_default(), ..Default::default() },
         limit: body.limit.unwrap_or(limits::DEFAULT_PAGE),
         page: body.page.map(PageToken),
         at: snapshot(body.at, body.at_least, body.latest == Some(true))?,

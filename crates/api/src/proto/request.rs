@@ -145,6 +145,7 @@ fn decode_call(wire: Wire) -> Result<Call, Error> {
                 reads: transact.reads.into_iter().map(Into::into).collect(),
                 conditions: each(transact.conditions)?,
                 writes: each(transact.writes)?,
+                ..Default::default()
             },
         },
         Wire::Read(read) => Call::Read {
@@ -154,7 +155,11 @@ fn decode_call(wire: Wire) -> Result<Call, Error> {
             at: decode_at(read.at),
         },
         Wire::Search(search) => Call::Search {
-            search: Search { equals: each(search.equals)?, text: search.text },
+            search: Search {
+                equals: each(search.equals)?,
+                text: search.text,
+                ..Default::default()
+            },
             limit: search.limit.unwrap_or(limits::DEFAULT_PAGE),
             page: search.page.map(PageToken),
             at: decode_at(search.at),

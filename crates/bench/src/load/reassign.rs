@@ -60,6 +60,7 @@ impl Move {
             reads: self.selections().map(read).collect(),
             conditions: Vec::new(),
             writes: self.writes(view.old_slot.as_ref().and_then(Value::as_str).map(update)),
+            ..Default::default()
         }
     }
 
@@ -70,6 +71,7 @@ impl Move {
             reads: Vec::new(),
             conditions: [free].into_iter().chain(self.shipments.iter().map(has_status)).collect(),
             writes: self.writes(Some(update_from(self.container.clone(), "slot"))),
+            ..Default::default()
         }
     }
 }

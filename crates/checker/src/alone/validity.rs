@@ -94,7 +94,7 @@ impl Request<'_> {
     }
 
     fn can_run(&self, transaction: &Transaction) -> bool {
-        let Transaction { reads, conditions, writes } = transaction;
+        let Transaction { reads, conditions, writes, .. } = transaction;
         let tests: Vec<_> = conditions.iter().flat_map(rules::tests).collect();
         let counts = [reads.len(), tests.len(), writes.len()];
         let fetched = tests.len() + writes.iter().flat_map(rules::sources).count();

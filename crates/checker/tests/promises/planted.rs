@@ -142,7 +142,11 @@ fn a_sound_request_is_called_invalid() {
         }
     }
     fn search(name: &str) -> Call {
-        let search = query::Search { equals: vec![(name.into(), "x".into())], text: String::new() };
+        let search = query::Search {
+            equals: vec![(name.into(), "x".into())],
+            text: String::new(),
+            ..Default::default()
+        };
         Call::Search { search, limit: 1, page: None, at: At::Recent }
     }
     let reassign = |seen| World::new().reassign(1, 4, Some(Position(seen)));

@@ -138,7 +138,10 @@ impl Run {
         });
         let (conditions, writes) =
             (self.some(1, |run| run.condition(3)), self.some(3, Self::intent));
-        Call::Transact { stamp, transaction: Transaction { reads, conditions, writes } }
+        Call::Transact {
+            stamp,
+            transaction: Transaction { reads, conditions, writes, ..Default::default() },
+        }
     }
 
     fn query(&mut self) -> Call {
@@ -158,7 +161,12 @@ impl Run {
             4..8 => {
                 let equals = self.some(1, |run| ("status".into(), run.value()));
                 let text = self.pick(&["fish", "CAFÉ", "fish frozen"]).into();
-                Call::Search { search: Search { equals, text }, limit, page: None, at }
+                Call::Search {
+                    search: Search { equals, text, ..Default::default() },
+                    limit,
+                    page: None,
+                    at,
+                }
             }
             _ => Call::Read { entities: self.some(3, |run| (run.key(), run.selection())), at },
         }

@@ -164,6 +164,7 @@ impl World {
                 intent(Target::Key((&slot).into()), "holder", Edit::Set((&*container).into())),
                 intent(Target::Key(container.into()), "slot", Edit::Set(slot.into())),
             ],
+            ..Default::default()
         };
         Call::Transact { stamp: self.stamp(), transaction }
     }
@@ -197,7 +198,11 @@ impl World {
     }
 
     pub(crate) fn search(&mut self, status: &str, text: &str, limit: u32) -> &mut Op {
-        let search = Search { equals: vec![("status".into(), status.into())], text: text.into() };
+        let search = Search {
+            equals: vec![("status".into(), status.into())],
+            text: text.into(),
+            ..Default::default()
+        };
         self.follow(1, Call::Search { search, limit, page: None, at: At::Latest }, 99)
     }
 

@@ -119,7 +119,8 @@ impl Search {
                 Term::Words(text) => words.push(text),
             }
         }
-        let pages = client.search(query::Search { equals, text: words.join(" ") });
+        let pages =
+            client.search(query::Search { equals, text: words.join(" "), ..Default::default() });
         let pages = pages.at(self.snapshot.choice(&self.connection));
         let Page { position, items, next } = self.paging.fetch(pages).await?;
         Ok(response(client, Reply::Search { position, entities: items, next_page: next }))

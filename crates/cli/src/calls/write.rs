@@ -88,7 +88,7 @@ impl Transact {
         let Some(mut body) = self.body else {
             let Parts { read, conditions, set, add, copy, remove } = self.parts;
             let writes = [remove, set, add, copy].concat();
-            let transaction = Transaction { reads: read, conditions, writes };
+            let transaction = Transaction { reads: read, conditions, writes, ..Default::default() };
             return client.call(Call::Transact { stamp: self.id, transaction }).await;
         };
         if body == "-" {

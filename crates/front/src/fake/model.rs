@@ -157,7 +157,10 @@ impl Model {
             }
             Call::Search { search, limit, page, at } => {
                 let (position, skip) = self.place(*at, page)?;
-                let hits = self.entities(position).into_iter().filter(|(_, it)| finds(search, it));
+                let hits = self
+                    .entities(position)
+                    .into_iter()
+                    .filter(|(key, it)| search.fence.admits(key) && finds(search, it));
                 let (entities, next_page) = cut(hits.map(|(key, _)| key), position, skip, *limit);
                 Reply::Search { position, entities, next_page }
             }

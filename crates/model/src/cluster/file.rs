@@ -13,6 +13,9 @@ use crate::{Lane, Name, Region, Selection, Shard, Stripe};
 #[serde(deny_unknown_fields)]
 pub struct ClusterFile {
     pub id: ClusterId,
+    /// Every connection is TLS, and every call needs a token.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub secure: bool,
     pub regions: Vec<String>,
     /// Replicas of each group in each region.
     pub replicas: u8,
@@ -212,6 +215,7 @@ impl ClusterFile {
         };
         Self {
             id,
+            secure: false,
             regions: regions.iter().map(|name| (*name).to_owned()).collect(),
             replicas,
             stripes,

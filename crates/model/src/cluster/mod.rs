@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 pub use file::{Attributes, ClusterFile, ClusterId, Node, RoleName, Shards};
 pub use peer::{Peer, StoreKind};
 
-use crate::{Bucket, Buckets, Lane, Region, Shard, Stripe, codec};
+use crate::{Bucket, Buckets, Credentials, Lane, Region, Shard, Stripe, codec};
 
 /// The merger's voters all talk to each other, so there cannot be many.
 const MAX_REGIONS: usize = 5;
@@ -33,6 +33,7 @@ pub struct Cluster {
     file: ClusterFile,
     /// The index in `file.nodes` of each role's host.
     hosts: BTreeMap<Peer, usize>,
+    credentials: Option<Credentials>,
 }
 
 impl Cluster {
@@ -42,7 +43,7 @@ impl Cluster {
 
     pub fn new(file: ClusterFile) -> Result<Self, ClusterError> {
         check_shape(&file)?;
-        let mut cluster = Self { file, hosts: BTreeMap::new() };
+        let mut cluster = Self { file, hosts: BTreeMap::new(), credentials: None };
         (0..cluster.file.nodes.len()).try_for_each(|host| cluster.place(host))?;
         cluster.regions().try_for_each(|region| cluster.check_complete(region))?;
         Ok(cluster)
@@ -60,6 +61,25 @@ impl Cluster {
         self.file.id
     }
 
+    pub fn is_secure(&self) -> bool {
+        self.file.secure
+    }
+
+    /// Whatever calls the cluster through this value shows these. They are no part of the file.
+    #[must_use]
+    pub fn with_credentials(self, credentials: Credentials) -> Self {
+        Self { credentials: Some(credentials), ..self }
+    }
+
+    pub fn credentials(&self) -> Option<&Credentials> {
+        self.credentials.as_ref()
+    }
+
+    /// Where a node serves HTTP.
+    pub fn url(&self, node: &Node) -> String {
+        format!("{}://{}", if self.is_secure() { "https" } else { "http" }, node.api)
+    }
+
     pub fn attributes(&self) -> &Attributes {
         &self.file.attributes
     }
@@ -67,7 +87,7 @@ impl Cluster {
     /// A hash of everything that verdicts, positions and stored data depend on. Nodes that differ
     /// in it refuse to talk, and a folder refuses a node whose charter differs from its own.
     pub fn charter(&self) -> u64 {
-        let ClusterFile { id, regions, replicas, stripes, shards, attributes, nodes: _ } =
+        let ClusterFile { id, regions, replicas, stripes, shards, attributes, secure: _, nodes: _ } =
             &self.file;
         codec::fingerprint(&(id, regions, replicas, stripes, shards, attributes))
     }

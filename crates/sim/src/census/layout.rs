@@ -44,6 +44,7 @@ pub fn thousand_nodes() -> Cluster {
         shards,
         attributes: Attributes::freight(),
         nodes: nodes.collect(),
+        secure: false,
     };
     Cluster::new(file).expect("it is complete")
 }

@@ -132,6 +132,7 @@ impl Traffic {
             reads: keys.iter().enumerate().map(read).collect(),
             conditions: Vec::new(),
             writes: written.map(write).collect(),
+            ..Default::default()
         };
         Call::Transact { stamp: self.stamp(self.load.transacting_clients), transaction }
     }

@@ -193,7 +193,7 @@ impl Client {
         let conditions = (0..tests).map(|_| cargo::condition(dice, 2)).collect();
         let intents = dice.within(u64::from(reads.is_empty())..=3);
         let writes = (0..intents).map(|_| cargo::intent(dice, inputs)).collect();
-        Transaction { reads, conditions, writes }
+        Transaction { reads, conditions, writes, ..Default::default() }
     }
 
     fn any_entities(&mut self) -> Vec<(Key, Selection)> {

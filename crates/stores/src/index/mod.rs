@@ -219,7 +219,7 @@ impl Schema for Index {
                 let (zones, recent) = (shape.zones(shared.entities), shared.recent.as_of(view.at));
                 let limit = (*limit).clamp(1, limits::PAGE) as usize;
                 let searcher = Searcher { engine, pages: &shared.pages, shape, zones, recent };
-                Ok(searcher.search(&terms, *after, limit)?)
+                Ok(searcher.search(&terms, &search.fence, *after, limit)?)
             }
             Query::Digest { .. } => {
                 let terms = Some(self.digest(view)?);

@@ -6,6 +6,7 @@
 
 use std::cell::OnceCell;
 
+use meridian_model::Fence;
 use meridian_model::query::{Answer, Ordinal};
 
 use super::common::CommonPages;
@@ -46,6 +47,7 @@ impl Searcher<'_> {
     pub(super) fn search(
         &self,
         terms: &[(Term, &[Column])],
+        fence: &Fence,
         after: Option<Ordinal>,
         limit: usize,
     ) -> Result<Answer, StoreError> {
@@ -54,7 +56,8 @@ impl Searcher<'_> {
         let first = self.shape.split(from).0;
         let clauses = terms.iter().map(|(term, columns)| self.clause(first, term, columns));
         let mut clauses = clauses.collect::<Result<Vec<_>, _>>()?;
-        let (mut found, mut marks) = (Vec::new(), Bitmap::new(self.shape));
+        let (mut hits, mut marks) = (Vec::new(), Bitmap::new(self.shape));
+        let mut keys = Keys::new(self.engine);
         for zone in first..self.zones {
             clauses.sort_by_key(|clause| clause.size);
             let candidates = self.candidates(zone, &mut clauses, &mut marks)?;
@@ -62,16 +65,16 @@ impl Searcher<'_> {
                 *entity >= from && clauses.iter().all(|clause| self.holds(clause, *entity))
             };
             let candidates = candidates.into_iter().map(|offset| self.shape.join(zone, offset));
-            // One more than the limit, to learn whether there is another page.
-            found.extend(candidates.filter(is_hit).take(limit + 1 - found.len()));
-            if found.len() > limit {
-                break;
+            for entity in candidates.filter(is_hit) {
+                let key = keys.get(entity)?;
+                match fence.admits(&key) {
+                    true if hits.len() == limit => return Ok(Answer::Hits { hits, more: true }),
+                    true => hits.push((Ordinal(entity.into()), key)),
+                    false => {}
+                }
             }
         }
-        let mut keys = Keys::new(self.engine);
-        let hits = found.iter().take(limit).map(|at| Ok((Ordinal((*at).into()), keys.get(*at)?)));
-        let hits = hits.collect::<Result<_, StoreError>>()?;
-        Ok(Answer::Hits { hits, more: found.len() > limit })
+        Ok(Answer::Hits { hits, more: false })
     }
 
     fn clause<'a>(

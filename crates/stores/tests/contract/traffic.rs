@@ -156,7 +156,7 @@ impl Traffic {
             true => self.pick(&["fish", "FISH frozen", "chips fish", "éclair", "b", "7", "none"]),
             false => "",
         };
-        Search { equals, text: text.into() }
+        Search { equals, text: text.into(), ..Default::default() }
     }
 
     pub(crate) fn limit(&mut self) -> u32 {

@@ -9,7 +9,9 @@ use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use meridian_model::query::{Ordinal, QueryError, Search};
-use meridian_model::{Changes, Entry, FoldNumber, Key, LogTime, Position, Region, ValueRef, Write};
+use meridian_model::{
+    Changes, Entry, Fence, FoldNumber, Key, LogTime, Position, Region, ValueRef, Write,
+};
 use meridian_protocol::records::FeedBatch;
 use meridian_stores::{IndexTuning, Medium, MemoryDisk, Store, Tuning, open};
 use rand::RngExt;
@@ -235,8 +237,11 @@ fn values_and_words_longer_than_any_row_key_are_told_apart() {
         [(0, 'a', "a"), (0, 'b', "b"), (0, 'c', ""), (1, 'a', ""), (1, 'b', "b"), (1, 'c', "a")]
     {
         let by_word = Search { text: long(last), ..Search::default() };
-        let by_value =
-            Search { equals: vec![("title".into(), long(last).into())], text: "".into() };
+        let by_value = Search {
+            equals: vec![("title".into(), long(last).into())],
+            text: "".into(),
+            ..Default::default()
+        };
         for search in [by_word, by_value] {
             let (hits, _) = page(&*store, Position(at), &search, None, 9).unwrap();
             assert_eq!(hits.iter().map(|(_, key)| key.as_str()).collect::<String>(), expected);
@@ -251,12 +256,21 @@ fn odd_queries_get_plain_answers() {
     world.feed(&*copy.store).unwrap();
     let ask = |search: &Search, after, limit| page(&*copy.store, world.end(), search, after, limit);
     let fish = Search { text: "fish".into(), ..Search::default() };
-    let unlisted = Search { equals: vec![("plain".into(), "fish".into())], text: "".into() };
+    let unlisted = Search {
+        equals: vec![("plain".into(), "fish".into())],
+        text: "".into(),
+        ..Default::default()
+    };
 
     assert_eq!(ask(&Search::default(), None, 5), Err(QueryError::Unsupported));
     assert_eq!(ask(&unlisted, None, 5), Ok((vec![], false)));
     assert_eq!(ask(&fish, None, 0), ask(&fish, None, 1));
     assert_eq!(ask(&fish, None, u32::MAX), Ok((world.twin.search(world.end(), &fish), false)));
+    let fenced = Search { fence: Fence::Around(["thing/2".into()].into()), ..fish.clone() };
+    let inside = world.twin.search(world.end(), &fenced);
+    assert!((2..world.twin.search(world.end(), &fish).len()).contains(&inside.len()));
+    assert_eq!(ask(&fenced, None, 1), Ok((inside[..1].to_vec(), true)));
+    assert_eq!(ask(&fenced, None, inside.len() as u32), Ok((inside, false)));
     for after in [1 << 20, u32::MAX.into(), 1 << 32, u64::MAX] {
         assert_eq!(ask(&fish, Some(Ordinal(after)), 5), Ok((vec![], false)));
     }

@@ -51,7 +51,8 @@ impl Twin {
             search.equals.iter().all(|(name, value)| cells.get(name) == Some(value))
                 && words(&search.text).all(|word| texts().flat_map(words).any(|has| has == word))
         };
-        let hits = self.state(at).filter(|(_, _, cells)| matches(cells));
+        let hits =
+            self.state(at).filter(|(_, key, cells)| search.fence.admits(key) && matches(cells));
         hits.map(|(ordinal, key, _)| (ordinal, key.clone())).collect()
     }
 

@@ -91,7 +91,7 @@ impl World {
         let conditions = self.rng.random_range(0..=terms);
         let names: Vec<&str> = INDEXED.sample(&mut self.rng, conditions).copied().collect();
         let equals = names.into_iter().map(|name| (name.into(), self.value(name))).collect();
-        Search { equals, text: self.phrase(terms - conditions) }
+        Search { equals, text: self.phrase(terms - conditions), ..Default::default() }
     }
 
     fn write(&mut self) -> Write {

@@ -54,8 +54,17 @@ fn cluster() -> Cluster {
     };
     let nodes = places.chain([("east", "kv/0")]).enumerate().map(node).collect();
     let (id, shards, attributes) = (ClusterId(1), Shards::each(1), Default::default());
-    Cluster::new(ClusterFile { id, regions, replicas: 3, stripes: 1, shards, attributes, nodes })
-        .unwrap()
+    Cluster::new(ClusterFile {
+        id,
+        regions,
+        replicas: 3,
+        stripes: 1,
+        shards,
+        attributes,
+        nodes,
+        secure: false,
+    })
+    .unwrap()
 }
 
 fn changes(number: i64) -> Changes {

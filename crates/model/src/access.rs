@@ -1,0 +1,62 @@
+//! What a caller shows a secured cluster, and how far a call may reach there.
+
+use std::fmt;
+use std::str::FromStr;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::Key;
+use crate::api::{Code, Error};
+
+/// A bearer token. It has no `Display`, and `Debug` leaves it out, so it is not logged by accident.
+#[derive(Clone)]
+pub struct Token(Arc<str>);
+
+impl Token {
+    /// It is always fit to be put in an HTTP header.
+    pub fn reveal(&self) -> &str {
+        &self.0
+    }
+}
+
+impl FromStr for Token {
+    type Err = Error;
+
+    fn from_str(text: &str) -> Result<Self, Error> {
+        let text = text.trim();
+        let is_fit = !text.is_empty() && text.bytes().all(|byte| byte.is_ascii_graphic());
+        let malformed = || Error::new(Code::Unauthenticated, "the token is malformed");
+        is_fit.then(|| Self(text.into())).ok_or_else(malformed)
+    }
+}
+
+impl fmt::Debug for Token {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("Token(..)")
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct Credentials {
+    /// The text of the cluster's `ca.pem`, by which its nodes are known.
+    pub roots: Arc<str>,
+    pub token: Token,
+}
+
+/// The keys that a call may come to, where it does not name them. A gateway sets it from the token.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Fence {
+    #[default]
+    Open,
+    Around(Box<[Key]>),
+}
+
+impl Fence {
+    pub fn admits(&self, key: &str) -> bool {
+        match self {
+            Self::Open => true,
+            Self::Around(prefixes) => prefixes.iter().any(|it| key.starts_with(it.as_str())),
+        }
+    }
+}
