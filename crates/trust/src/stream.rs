@@ -1,0 +1,119 @@
+//! A connection, with or without TLS.
+
+use std::io::{self, IoSlice};
+use std::os::fd::AsFd;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::task::{Context, Poll};
+
+use tokio::io::{AsyncRead, AsyncWrite, BufReader, ReadBuf};
+use tokio::net::TcpStream;
+use tokio_rustls::TlsStream;
+
+/// What is written may wait in a buffer until the stream is flushed.
+#[derive(Debug)]
+pub struct Stream(Kind);
+
+#[derive(Debug)]
+enum Kind {
+    Plain(TcpStream),
+    Tls(Box<Tls>),
+}
+
+#[derive(Debug)]
+struct Tls {
+    stream: TlsStream<BufReader<TcpStream>>,
+    /// Set once what vouched for the other end is no longer trusted.
+    is_distrusted: Option<Arc<AtomicBool>>,
+}
+
+impl From<TcpStream> for Stream {
+    fn from(socket: TcpStream) -> Self {
+        Self(Kind::Plain(socket))
+    }
+}
+
+impl Stream {
+    pub(crate) fn tls(
+        stream: impl Into<TlsStream<BufReader<TcpStream>>>,
+        is_distrusted: Option<Arc<AtomicBool>>,
+    ) -> Self {
+        Self(Kind::Tls(Box::new(Tls { stream: stream.into(), is_distrusted })))
+    }
+
+    /// From now on its socket wakes the caller's runtime, and not the one that it was made in.
+    pub fn move_here(&mut self) -> io::Result<()> {
+        let socket = match &mut self.0 {
+            Kind::Plain(socket) => socket,
+            Kind::Tls(tls) => tls.stream.get_mut().0.get_mut(),
+        };
+        *socket = TcpStream::from_std(socket.as_fd().try_clone_to_owned()?.into())?;
+        Ok(())
+    }
+}
+
+impl Tls {
+    fn trusted(&mut self) -> io::Result<Pin<&mut TlsStream<BufReader<TcpStream>>>> {
+        if self.is_distrusted.as_ref().is_some_and(|flag| flag.load(Ordering::Relaxed)) {
+            return Err(io::Error::other("an authority has been retired since it was opened"));
+        }
+        Ok(Pin::new(&mut self.stream))
+    }
+}
+
+macro_rules! either {
+    ($stream:ident.$method:ident($($argument:expr),*)) => {
+        match &mut $stream.get_mut().0 {
+            Kind::Plain(socket) => Pin::new(socket).$method($($argument),*),
+            Kind::Tls(tls) => tls.trusted()?.$method($($argument),*),
+        }
+    };
+}
+
+type Polled<T> = Poll<io::Result<T>>;
+
+impl AsyncRead for Stream {
+    #[inline]
+    fn poll_read(
+        self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        buffer: &mut ReadBuf<'_>,
+    ) -> Polled<()> {
+        match either!(self.poll_read(context, buffer)) {
+            // Every protocol above marks the ends of its own messages, so none can be cut unseen.
+            Poll::Ready(Err(error)) if error.kind() == io::ErrorKind::UnexpectedEof => {
+                Ok(()).into()
+            }
+            polled => polled,
+        }
+    }
+}
+
+impl AsyncWrite for Stream {
+    #[inline]
+    fn poll_write(self: Pin<&mut Self>, context: &mut Context<'_>, bytes: &[u8]) -> Polled<usize> {
+        either!(self.poll_write(context, bytes))
+    }
+
+    fn poll_write_vectored(
+        self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        slices: &[IoSlice<'_>],
+    ) -> Polled<usize> {
+        either!(self.poll_write_vectored(context, slices))
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        true
+    }
+
+    #[inline]
+    fn poll_flush(self: Pin<&mut Self>, context: &mut Context<'_>) -> Polled<()> {
+        either!(self.poll_flush(context))
+    }
+
+    fn poll_shutdown(self: Pin<&mut Self>, context: &mut Context<'_>) -> Polled<()> {
+        either!(self.poll_shutdown(context))
+    }
+}
