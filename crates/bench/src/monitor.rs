@@ -9,7 +9,7 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use futures_util::future::join_all;
-use meridian_local::http;
+use meridian_local::http::{self, Server};
 use meridian_model::{Cluster, Peer, Position};
 use meridian_node::{NodeStatus, STATUS_PATH, Usage};
 use meridian_protocol::status::Status;
@@ -144,7 +144,8 @@ impl Beat {
 
     async fn sweep(self: Arc<Self>, at: Duration) {
         let ask = async |node: usize| {
-            let status = http::get(&self.cluster.nodes()[node].api, STATUS_PATH, PATIENCE).await;
+            let server = Server::of(&self.cluster, &self.cluster.nodes()[node]);
+            let status = http::get(server, STATUS_PATH, PATIENCE).await;
             Some((node, Sighting::new(&status.ok()?, self.began.elapsed())))
         };
         let asks: Vec<_> = self.nodes.iter().map(|node| ask(*node)).collect();

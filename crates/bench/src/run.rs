@@ -31,6 +31,8 @@ pub struct Options {
     pub cluster: Option<Cluster>,
     /// The `meridian` binary, for that cluster's nodes.
     pub binary: PathBuf,
+    /// Give that cluster TLS and tokens.
+    pub secure: bool,
     /// Where to make the run's folder.
     pub dir: Option<PathBuf>,
     /// Leave that folder, with the record and the nodes' disks and logs.
@@ -60,7 +62,7 @@ pub async fn run(plan: Plan, options: Options) -> Result<Report> {
         Some(cluster) => (Arc::new(cluster), None),
         None => {
             Stage::announce("starting a local cluster");
-            let local = site::start(&plan, &options.binary, dir.path()).await?;
+            let local = site::start(&plan, &options.binary, dir.path(), options.secure).await?;
             (Arc::clone(local.cluster()), Some(local))
         }
     };

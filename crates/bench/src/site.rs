@@ -37,8 +37,13 @@ pub(crate) fn is_memory(_: &Path) -> bool {
     false
 }
 
-pub(crate) async fn start(plan: &Plan, binary: &Path, dir: &Path) -> Result<LocalCluster> {
-    let layout = layout(plan, crate::cores())?;
+pub(crate) async fn start(
+    plan: &Plan,
+    binary: &Path,
+    dir: &Path,
+    secure: bool,
+) -> Result<LocalCluster> {
+    let layout = ClusterFile { secure, ..layout(plan, crate::cores())? };
     let cluster = Cluster::new(layout.clone())?;
     let cuts_one_node = plan.faults().any(|fault| {
         let target = faults::aim(fault, &cluster);

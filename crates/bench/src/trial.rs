@@ -57,7 +57,11 @@ impl Trial<'_> {
         let (imported, import_s) = team.once(self.import()).await??;
 
         Stage::announce(format_args!("connecting {} clients", roster.own.len()));
-        let generator = Generator::connect(plan, roster, notes, || self.desk()).await?;
+        // A token with prefixes costs more to enforce than the operator's, and is the usual kind.
+        let kinds = ["shipment/", "container/", "slot/"].map(Into::into);
+        let confined = self.local.map(|local| local.confined_to(&kinds)).transpose()?;
+        let desk = || self.desk_at(confined.as_ref().unwrap_or(self.cluster));
+        let generator = Generator::connect(plan, roster, notes, desk).await?;
         let mut subscribers = Some(self.subscribe(plan.subscribers, imported).await?);
 
         let began = team.start(at).await?;
@@ -86,12 +90,16 @@ impl Trial<'_> {
     }
 
     fn desk(&self) -> Desk {
+        self.desk_at(self.cluster)
+    }
+
+    fn desk_at(&self, cluster: &Arc<Cluster>) -> Desk {
         let wipes = self.plan.faults().filter(|fault| fault.kind == FaultKind::Wipe);
         let doomed = wipes.filter_map(|fault| match faults::aim(fault, self.cluster) {
             Ok(Target::Region(region)) => Some(region),
             _ => None,
         });
-        Desk::new(self.cluster, self.spool, self.epoch, doomed.collect())
+        Desk::new(cluster, self.spool, self.epoch, doomed.collect())
     }
 
     /// A caller in each of this machine's regions, for the calls that are not part of the load.

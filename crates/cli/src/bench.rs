@@ -37,6 +37,9 @@ pub(crate) struct Args {
     /// Do not delete the nodes' disks and logs, or the record
     #[arg(long)]
     keep: bool,
+    /// Give the local cluster TLS and tokens
+    #[arg(long)]
+    secure: bool,
     /// Check the reads of only this share of the entities; every ack and verdict is still checked
     #[arg(long, default_value_t = 1.0, value_name = "SHARE")]
     check_share: f64,
@@ -67,6 +70,9 @@ pub(crate) fn run(context: &Context, args: Args) -> Result<Exit> {
     if context.cluster.is_none() && (region.is_some() || !matches!(muster, Muster::Alone)) {
         return Ok(context.misuse("machines can share a run only on a --cluster"));
     }
+    if context.cluster.is_some() && args.secure {
+        return Ok(context.misuse("a --cluster's own file says whether it is secured"));
+    }
     let named = || format!("the workload {}", workload.display());
     let text = fs::read_to_string(&workload).with_context(named)?;
     let scale = Scale { load: scale, data: data_scale, duration_s: duration };
@@ -74,8 +80,9 @@ pub(crate) fn run(context: &Context, args: Args) -> Result<Exit> {
     // Only a cluster that is named: the benchmark must not wander into a demo that lies nearby.
     let cluster = context.cluster.is_some().then(|| context.load_cluster()).transpose()?;
     let start_at = args.start_at.map(|at| SystemTime::UNIX_EPOCH + Duration::from_secs(at.into()));
-    let (binary, check_share) = (std::env::current_exe()?, args.check_share);
-    let options = Options { cluster, binary, dir, keep, muster, region, check_share, start_at };
+    let (binary, secure, check_share) = (std::env::current_exe()?, args.secure, args.check_share);
+    let options =
+        Options { cluster, binary, secure, dir, keep, muster, region, check_share, start_at };
     // Created now, so that a bad path does not cost a whole run.
     let create = |path| File::create(&path).with_context(|| format!("cannot write {path:?}"));
     let file = report.map(create).transpose()?;

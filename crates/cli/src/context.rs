@@ -5,7 +5,8 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::{Context as _, Result};
-use meridian_model::Cluster;
+use meridian_model::{Cluster, Token};
+use meridian_trust::Secrets;
 use serde_json::json;
 use tracing_subscriber::EnvFilter;
 
@@ -18,6 +19,12 @@ pub(crate) struct Context {
     /// The cluster file [default: cluster.toml here, or in meridian-demo or meridian-data]
     #[arg(long, global = true, env = "MERIDIAN_CLUSTER", value_name = "FILE")]
     pub(crate) cluster: Option<PathBuf>,
+    /// A secured cluster's certificates and keys [default: secrets, beside the cluster file]
+    #[arg(long, global = true, env = "MERIDIAN_SECRETS", value_name = "DIR")]
+    secrets: Option<PathBuf>,
+    /// The token to show [default: $MERIDIAN_TOKEN, or else admin.token among the secrets]
+    #[arg(long, global = true, value_name = "FILE")]
+    token_file: Option<PathBuf>,
     /// Print JSON
     #[arg(long, global = true)]
     pub(crate) json: bool,
@@ -47,8 +54,35 @@ impl Context {
             .context("no cluster here: pass --cluster FILE, or run `meridian demo` first")
     }
 
+    /// With the credentials to call it, if it is secured.
     pub(crate) fn load_cluster(&self) -> Result<Cluster> {
-        read_cluster(&self.cluster_path()?)
+        let cluster = read_cluster(&self.cluster_path()?)?;
+        if !cluster.is_secure() {
+            return Ok(cluster);
+        }
+        let credentials = self.secrets()?.credentials(self.token()?).context(
+            "this cluster is secured, so it takes its ca.pem in --secrets, and a token in \
+             --token-file or MERIDIAN_TOKEN",
+        )?;
+        Ok(cluster.with_credentials(credentials))
+    }
+
+    pub(crate) fn secrets(&self) -> Result<Secrets> {
+        Ok(self.secrets_for(&self.cluster_path()?))
+    }
+
+    pub(crate) fn secrets_for(&self, cluster_file: &Path) -> Secrets {
+        self.secrets.as_ref().map_or_else(|| Secrets::beside(cluster_file), Secrets::at)
+    }
+
+    /// Never an argument, which any user of the machine could see. Nor does an error name the
+    /// file, in case the token itself was given in its place.
+    fn token(&self) -> Result<Option<Token>> {
+        let text = match &self.token_file {
+            Some(file) => Some(std::fs::read_to_string(file).context("cannot read --token-file")?),
+            None => std::env::var("MERIDIAN_TOKEN").ok(),
+        };
+        Ok(text.map(|text| text.parse()).transpose()?)
     }
 
     /// Prints one of two spellings of the same result. A closed pipe is not an error.

@@ -9,6 +9,7 @@ mod demo;
 mod init;
 mod postgres;
 mod rebuild;
+mod secrets;
 mod start;
 mod status;
 
@@ -42,6 +43,11 @@ enum Command {
     Start(start::Args),
     /// Write a cluster file for some machines, or found the cluster that runs on them.
     Init(init::Args),
+    /// Make a token for a client of a secured cluster.
+    Token(secrets::TokenArgs),
+    /// Renew certificates, revoke tokens, or replace the keys that sign them.
+    #[command(subcommand)]
+    Secrets(secrets::Command),
     #[command(flatten)]
     Call(Box<calls::Command>),
     /// Keep a PostgreSQL table in step with the global log.
@@ -67,6 +73,8 @@ fn main() -> ExitCode {
         Command::Demo(args) => context::block_on(demo::run(&context, args)),
         Command::Start(args) => start::run(&context, args),
         Command::Init(args) => context::block_on(init::run(&context, args)),
+        Command::Token(args) => secrets::token(&context, args),
+        Command::Secrets(command) => secrets::run(&context, command),
         Command::Call(call) => context::block_on(calls::run(&context, *call)),
         Command::Postgres(args) => context::block_on(postgres::run(&context, args)),
         Command::Status => context::block_on(status::run(&context)),

@@ -9,7 +9,7 @@ use anyhow::{Context as _, Result, ensure};
 use meridian_local::{Survey, found, new_cluster_id, wait_for};
 use meridian_model::Cluster;
 use meridian_model::cluster::ClusterFile;
-use meridian_node::{Node, write_durably};
+use meridian_node::{Node, Protection, write_durably};
 use serde_json::json;
 
 use crate::context::{Context, Exit, START_DIR, read_cluster};
@@ -36,6 +36,9 @@ pub(crate) struct Args {
         conflicts_with = "node"
     )]
     listen: String,
+    /// Listen beyond this machine with no TLS and no tokens: whoever can connect may do anything
+    #[arg(long)]
+    insecure: bool,
     /// For a parent process that must not leave this one behind
     #[arg(long, hide = true, requires = "node")]
     until_stdin_closes: bool,
@@ -45,8 +48,9 @@ pub(crate) fn run(context: &Context, args: Args) -> Result<Exit> {
     context.start_logging();
     let dir = args.dir.unwrap_or_else(|| START_DIR.into());
     let archive = args.archive.as_deref();
+    let plain = if args.insecure { Protection::Nothing } else { Protection::Loopback };
     match (args.node, &context.cluster) {
-        (None, None) => alone(context, &dir, args.listen, archive)?,
+        (None, None) => alone(context, &dir, args.listen, archive, plain)?,
         (Some(name), Some(file)) => {
             if args.until_stdin_closes {
                 std::thread::spawn(|| {
@@ -54,7 +58,10 @@ pub(crate) fn run(context: &Context, args: Args) -> Result<Exit> {
                     std::process::exit(0);
                 });
             }
-            let node = Node::bind(Arc::new(read_cluster(file)?), &name, &dir, archive)?;
+            let cluster = Arc::new(read_cluster(file)?);
+            let secured =
+                cluster.is_secure().then(|| Protection::Secrets(context.secrets_for(file)));
+            let node = Node::bind(cluster, &name, &dir, archive, secured.unwrap_or(plain))?;
             node.run(std::future::pending())?;
         }
         _ => return Ok(context.misuse("--cluster FILE and --node NAME go together")),
@@ -62,7 +69,13 @@ pub(crate) fn run(context: &Context, args: Args) -> Result<Exit> {
     Ok(Exit::Success)
 }
 
-fn alone(context: &Context, dir: &Path, listen: String, archive: Option<&str>) -> Result<()> {
+fn alone(
+    context: &Context,
+    dir: &Path,
+    listen: String,
+    archive: Option<&str>,
+    protection: Protection,
+) -> Result<()> {
     let path = dir.join("cluster.toml");
     let mut file = if path.exists() {
         read_cluster(&path)?.file().clone()
@@ -71,8 +84,8 @@ fn alone(context: &Context, dir: &Path, listen: String, archive: Option<&str>) -
     };
     ensure!(file.nodes.len() == 1, "{} belongs to a cluster of several nodes", dir.display());
     (file.nodes[0].api, file.nodes[0].peer) = (listen, "127.0.0.1:0".into());
-    let node =
-        Node::bind(Arc::new(Cluster::new(file.clone())?), &file.nodes[0].name, dir, archive)?;
+    let cluster = Arc::new(Cluster::new(file.clone())?);
+    let node = Node::bind(cluster, &file.nodes[0].name, dir, archive, protection)?;
     file.nodes[0].api = node.api_address()?.to_string();
     let cluster = Arc::new(Cluster::new(file)?);
     // The disk may be full, and the node can start without writing.

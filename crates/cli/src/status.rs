@@ -37,7 +37,7 @@ pub(crate) async fn run(context: &Context) -> Result<Exit> {
     let merger = survey.merger_leader().map(|leader| survey.host_name(leader));
     let (problems, hottest) = (survey.problems(), hottest(&survey));
     let nodes = cluster.nodes().iter().zip(&survey.nodes).map(|(node, answer)| {
-        json!({"name": node.name, "region": node.region, "http": format!("http://{}", node.api),
+        json!({"name": node.name, "region": node.region, "http": cluster.url(node),
                "up": answer.is_ok(), "status": answer.as_ref().ok()})
     });
     let json = json!({
@@ -83,7 +83,7 @@ fn view(survey: &Survey, region: Region) -> RegionView<'_> {
     let lane = Lane(0);
     RegionView {
         name: cluster.region_name(region),
-        http: format!("http://{}", cluster.nodes()[gateway.expect("every region has one")].api),
+        http: cluster.url(&cluster.nodes()[gateway.expect("every region has one")]),
         health: hubs().map(|hub| hub.health).min(),
         position: hubs().map(|hub| hub.ruled.position).max(),
         backlog: hubs().map(|hub| hub.backlog).max(),

@@ -100,7 +100,7 @@ async fn serve(transport: &str) -> Fallible {
     });
     let cluster = Arc::new(Cluster::new(ClusterFile::compact(ClusterId(1), &["east"], 1, 1))?);
     let router = meridian_front::router(cluster, move |job| drop(gateway.send(job)), 256 << 20);
-    match meridian_front::serve(listener, router, usize::MAX).await {}
+    match meridian_front::serve(listener, router, meridian_front::Gate::plain(""), usize::MAX).await {}
 }
 
 async fn serve_bare(mut socket: TcpStream, gateway: mpsc::Sender<oneshot::Sender<()>>) -> Fallible {

@@ -5,10 +5,11 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use meridian_model::api::{self, Call, Request, Response};
-use meridian_model::{Bookmark, limits};
+use meridian_model::{Bookmark, Credentials, limits};
 use rand::distr::{Alphanumeric, SampleString};
 use tokio::time::timeout;
 
+use crate::link::Access;
 use crate::routes::Routes;
 use crate::ticket::Ledger;
 use crate::{Config, Error, Ticket, lock, resend};
@@ -36,7 +37,8 @@ impl Client {
     pub fn new(config: Config) -> Self {
         let mut name = config.label.to_string();
         Alphanumeric.append_string(&mut rand::rng(), &mut name, RANDOM_NAME_CHARS);
-        let (routes, ledger) = (Routes::new(config.regions), Ledger::new(name.into()));
+        let (routes, ledger) =
+            (Routes::new(config.regions, &config.access), Ledger::new(name.into()));
         let shared = Arc::new(Shared { routes, ledger, bookmark: Mutex::default() });
         Self { shared, timeout: config.timeout.min(limits::TIMEOUT), attempts: config.attempts }
     }
@@ -55,6 +57,7 @@ impl Client {
             loop {
                 match self.shared.routes.link(None, 0)?.reserve().await {
                     Ok(_) => return Ok::<_, api::Error>(()),
+                    Err(error) if resend::is_denial(&error) => return Err(error),
                     Err(error) => failure = error,
                 }
             }
@@ -66,6 +69,12 @@ impl Client {
     #[must_use]
     pub fn with_timeout(&self, timeout: Duration) -> Self {
         Self { timeout: timeout.min(limits::TIMEOUT), ..self.clone() }
+    }
+
+    /// For a new token, or a new `ca.pem`. The client and its clones keep their ids, their bookmark
+    /// and their watches, and connect afresh.
+    pub fn set_credentials(&self, credentials: &Credentials) {
+        self.shared.routes.set_access(&Access::with(credentials));
     }
 
     /// The `client` in its requests' ids.

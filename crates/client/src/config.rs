@@ -3,7 +3,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use meridian_model::{Cluster, Region, limits};
+use meridian_model::{Cluster, Credentials, Region, limits};
+
+use crate::link::Access;
 
 /// One region's gateways, each as `host:port`.
 pub(crate) type Gateways = Arc<[Arc<str>]>;
@@ -13,20 +15,23 @@ pub(crate) type Gateways = Arc<[Arc<str>]>;
 pub struct Config {
     /// In order of preference. The first is home.
     pub(crate) regions: Vec<Gateways>,
+    pub(crate) access: Access,
     pub(crate) label: Arc<str>,
     pub(crate) timeout: Duration,
     pub(crate) attempts: u32,
 }
 
 impl Config {
-    /// The gateways of the client's own region, as `host:port` or `http://host:port`. They must
+    /// The gateways of the client's own region, as `host:port` or as URLs. They must
     /// all be in one region, or a resent write could take effect twice.
     pub fn new<A: AsRef<str>>(gateways: impl IntoIterator<Item = A>) -> Self {
         let (label, timeout) = (Arc::default(), limits::DEFAULT_TIMEOUT);
-        Self { regions: Vec::new(), label, timeout, attempts: 16 }.or_region(gateways)
+        let access = Access::Plain;
+        Self { regions: Vec::new(), access, label, timeout, attempts: 16 }.or_region(gateways)
     }
 
-    /// At home in `region`, and turning to the others when it has to.
+    /// At home in `region`, and turning to the others when it has to. It has the cluster's
+    /// [credentials](Cluster::with_credentials).
     pub fn for_cluster(cluster: &Cluster, region: Region) -> Self {
         Self::among(cluster, region, false)
     }
@@ -44,17 +49,41 @@ impl Config {
         };
         let mut others: Vec<Region> = cluster.regions().filter(|other| *other != region).collect();
         others.sort_by_key(|other| other.0.abs_diff(region.0));
-        others.into_iter().map(gateways).fold(Self::new(gateways(region)), Self::or_region)
+        let config =
+            others.into_iter().map(gateways).fold(Self::new(gateways(region)), Self::or_region);
+        match cluster.credentials() {
+            Some(credentials) => config.credentials(credentials),
+            None if cluster.is_secure() => config.needing_credentials(),
+            None => config,
+        }
+    }
+
+    /// For a secured cluster. Every connection is then TLS, whatever a gateway's URL says.
+    #[must_use]
+    pub fn credentials(self, credentials: &Credentials) -> Self {
+        Self { access: Access::with(credentials), ..self }
+    }
+
+    fn needing_credentials(self) -> Self {
+        match self.access {
+            Access::Plain => Self { access: Access::lacking(), ..self },
+            _ => self,
+        }
     }
 
     /// Adds one more region's gateways, for when those before are down or refuse.
     #[must_use]
     pub fn or_region<A: AsRef<str>>(mut self, gateways: impl IntoIterator<Item = A>) -> Self {
-        let address =
-            |given: A| given.as_ref().trim_start_matches("http://").trim_end_matches('/').into();
+        let mut wants_tls = false;
+        let address = |given: A| {
+            let (scheme, address) =
+                given.as_ref().split_once("://").unwrap_or(("", given.as_ref()));
+            wants_tls |= scheme == "https";
+            address.trim_end_matches('/').into()
+        };
         let gateways: Gateways = gateways.into_iter().map(address).collect();
         self.regions.extend((!gateways.is_empty()).then_some(gateways));
-        self
+        if wants_tls { self.needing_credentials() } else { self }
     }
 
     /// Never turns to another region.

@@ -54,6 +54,11 @@ pub(crate) async fn deliver(routes: &Routes, ticket: &mut Ticket) -> Result<Resp
     })
 }
 
+/// No other gateway would say otherwise.
+pub(crate) fn is_denial(error: &Error) -> bool {
+    matches!(error.code, Code::Unauthenticated | Code::Forbidden)
+}
+
 pub(crate) fn no_answer() -> Error {
     Error::new(Code::Unavailable, "no gateway answered in time")
 }
@@ -98,6 +103,7 @@ impl Delivery<'_> {
                     self.failure = Some(error);
                 }
                 Ok(answer) => return answer,
+                Err(denial) if is_denial(&denial) => return Err(denial),
                 Err(broken) => self.failure = Some(broken),
             }
         }

@@ -11,7 +11,7 @@ use meridian_model::api::Error;
 use tokio::time::Instant;
 
 use crate::config::Gateways;
-use crate::link::{Link, Phase, Timing};
+use crate::link::{Access, Link, Phase, Timing};
 use crate::lock;
 
 /// How long a gateway has to answer a ping, at first.
@@ -32,6 +32,7 @@ pub(crate) struct Routes(Mutex<Vec<Route>>);
 
 struct Route {
     gateways: Gateways,
+    access: Access,
     home: bool,
     /// The gateway in use, or next to be dialled.
     current: usize,
@@ -43,11 +44,12 @@ struct Route {
 }
 
 impl Routes {
-    pub(crate) fn new(regions: Vec<Gateways>) -> Self {
+    pub(crate) fn new(regions: Vec<Gateways>, access: &Access) -> Self {
         let routes = regions.into_iter().enumerate().map(|(rank, gateways)| Route {
             home: rank == 0,
             current: rand::random_range(0..gateways.len()),
             gateways,
+            access: access.clone(),
             link: None,
             failures: 0,
             strikes: 0,
@@ -70,10 +72,20 @@ impl Routes {
         };
         let chosen = chosen
             .ok_or_else(|| Error::invalid("the client knows no gateway that could take this"))?;
+        if let Access::Barred(error) = &routes[chosen].access {
+            return Err((**error).clone());
+        }
         for preferred in routes[..chosen].iter_mut().filter(|route| route.is_down()) {
             preferred.dial();
         }
         Ok(routes[chosen].dial().clone())
+    }
+
+    /// Calls in progress finish on the links that they have.
+    pub(crate) fn set_access(&self, access: &Access) {
+        for route in lock(&self.0).iter_mut() {
+            (route.access, route.link, route.failures) = (access.clone(), None, 0);
+        }
     }
 
     /// Moves on from a gateway that refuses. False if its region has no other to try just now.
@@ -141,7 +153,8 @@ impl Route {
             patience: PATIENCE * (1 << (rounds + self.strikes).min(DOUBLINGS)),
             linger: (!self.home).then_some(LINGER_ABROAD),
         };
-        let open = || (Link::open(self.gateways[self.current].clone(), timing), Instant::now());
+        let address = &self.gateways[self.current];
+        let open = || (Link::open(address.clone(), self.access.clone(), timing), Instant::now());
         &self.link.get_or_insert_with(open).0
     }
 }

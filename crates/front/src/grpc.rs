@@ -32,6 +32,10 @@ struct Grpc(Arc<Front>);
 type Answered<T> = Result<Response<T>, Status>;
 
 impl Grpc {
+    fn for_caller<T>(&self, request: &Request<T>) -> Self {
+        Self(self.0.for_caller(request.extensions()))
+    }
+
     async fn call(&self, call: Call) -> Result<Reply, Status> {
         let bytes = call.encoded_len();
         let request = decode_request(Some(call)).map_err(status_from_error)?;
@@ -47,7 +51,7 @@ fn mismatch() -> Status {
 /// Makes the call of this name, and unwraps the reply of the same name.
 macro_rules! unary {
     ($grpc:ident, $name:ident, $request:ident) => {
-        match $grpc.call(Call::$name($request.into_inner())).await? {
+        match $grpc.for_caller(&$request).call(Call::$name($request.into_inner())).await? {
             Reply::$name(reply) => Ok(Response::new(reply)),
             _ => Err(mismatch()),
         }
@@ -95,8 +99,9 @@ impl Meridian for Grpc {
     type WatchStream = BoxStream<'static, Result<v1::WatchResponse, Status>>;
 
     async fn watch(&self, call: Request<v1::WatchRequest>) -> Answered<Self::WatchStream> {
+        let Self(front) = self.for_caller(&call);
         let start = decode_watch(call.into_inner()).map_err(status_from_error)?;
-        let steps = watch::open(self.0.clone(), start, limits::DEFAULT_TIMEOUT).await;
+        let steps = watch::open(front, start, limits::DEFAULT_TIMEOUT).await;
         let cluster = self.0.cluster.clone();
         let messages = steps.map_err(status_from_error)?.map(move |step| {
             let kind = match encode_response(step.map_err(status_from_error)?, &cluster) {
@@ -115,7 +120,8 @@ impl Meridian for Grpc {
         &self,
         calls: Request<Streaming<v1::SessionRequest>>,
     ) -> Answered<Self::SessionStream> {
-        let (session, incoming) = (Session::new(self.0.clone()), Some(calls.into_inner()));
+        let Self(front) = self.for_caller(&calls);
+        let (session, incoming) = (Session::new(front), Some(calls.into_inner()));
         Ok(Response::new(GrpcSession { session, incoming, waiting: Default::default() }))
     }
 }

@@ -8,15 +8,15 @@ use std::time::Duration;
 use axum::Router;
 use axum::body::Body;
 use axum::extract::rejection::QueryRejection;
-use axum::extract::{Query, State};
-use axum::http::header::{CACHE_CONTROL, CONTENT_TYPE, RETRY_AFTER};
-use axum::http::{HeaderMap, StatusCode};
+use axum::extract::{Query, Request, State};
+use axum::http::header::{CACHE_CONTROL, CONTENT_TYPE, RETRY_AFTER, WWW_AUTHENTICATE};
+use axum::http::{Extensions, HeaderMap, HeaderValue, StatusCode};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{any, get, post};
 use futures_util::StreamExt;
 use meridian_api::frames;
 use meridian_api::json::{self, BODY_BYTES, Endpoint, Event, WatchQuery};
-use meridian_model::api::Error;
+use meridian_model::api::{Code, Error};
 use serde_json::Value as Json;
 
 use crate::service::{Answer, Front};
@@ -44,7 +44,7 @@ pub(crate) fn routes(front: Arc<Front>) -> Router {
         .route(frames::PATH, get(upgrade::accept).fallback(use_get))
         .route("/v1/{*unknown}", any(no_such_call));
     for (path, endpoint) in Endpoint::PATHS {
-        let handler = move |State(front), body| call(front, endpoint, body);
+        let handler = move |State(front), request| call(front, endpoint, request);
         router = router.route(path, post(handler).fallback(use_post));
     }
     router.with_state(front)
@@ -68,6 +68,8 @@ impl IntoResponse for Failure {
         if self.0.code.is_refusal() {
             let seconds = self.0.retry_after.unwrap_or_default().as_millis().div_ceil(1_000).max(1);
             response.headers_mut().insert(RETRY_AFTER, (seconds as u64).into());
+        } else if self.0.code == Code::Unauthenticated {
+            response.headers_mut().insert(WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"));
         }
         response
     }
@@ -81,7 +83,12 @@ fn json_response(status: u16, body: &Json) -> Response {
 }
 
 /// Takes any content type, since `curl -d` calls every body a form.
-async fn call(front: Arc<Front>, endpoint: Endpoint, body: Body) -> Result<Response, Failure> {
+async fn call(
+    front: Arc<Front>,
+    endpoint: Endpoint,
+    request: Request,
+) -> Result<Response, Failure> {
+    let (front, body) = (front.for_caller(request.extensions()), request.into_body());
     let body = tokio::time::timeout(BODY_TIMEOUT, receive(&front, body)).await;
     let body = body.map_err(|_| Error::invalid("the body took too long to arrive"))??;
     let (request, bytes) = (endpoint.parse(&body)?, body.len());
@@ -112,9 +119,11 @@ async fn receive(front: &Front, body: Body) -> Result<Vec<u8>, Error> {
 
 async fn subscribe(
     State(front): State<Arc<Front>>,
+    extensions: Extensions,
     headers: HeaderMap,
     query: Result<Query<WatchQuery>, QueryRejection>,
 ) -> Result<Response, Failure> {
+    let front = front.for_caller(&extensions);
     let Query(query) = query.map_err(|rejection| Error::invalid(rejection.body_text()))?;
     let patience = query.timeout();
     let start = query.parse(headers.get("last-event-id").map(|id| id.as_bytes()))?;

@@ -1,17 +1,20 @@
 //! A gateway's front door: HTTP with JSON, and gRPC, on one port.
 //!
 //! [`router`] turns calls into [`Job`]s for a [`Service`], and [`serve`] runs any router on a
-//! listener. A call costs one hand-over to the service and one back, and none starts a task of
+//! listener, behind a [`Gate`]. A call costs one hand-over to the service and one back, and none starts a task of
 //! its own on a session. The jobs that a service holds are bounded here, so its queue need not be.
 
 #![allow(clippy::disallowed_methods, reason = "this crate does IO")]
 
+mod allowance;
 #[cfg(feature = "fake")]
 pub mod fake;
+mod gate;
 mod grpc;
 mod http;
 mod listen;
 mod outbox;
+mod pass;
 mod service;
 mod session;
 mod upgrade;
@@ -20,6 +23,7 @@ mod watch;
 use std::sync::Arc;
 
 use axum::Router;
+pub use gate::Gate;
 pub use listen::{CONNECTION_BYTES, serve};
 use meridian_model::Cluster;
 pub use service::{Job, Ping, Responder, Service};

@@ -1,22 +1,27 @@
 //! Accepts connections, and speaks HTTP/1.1 or HTTP/2 on each, as its first bytes decide.
+//!
+//! A connection is a *stranger* until the gate knows it. Strangers are given little time, and give
+//! up their places first, so that no number of them can keep out a caller who has a token.
 
+use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::pin::pin;
-use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use axum::{BoxError, Router};
 use futures_util::TryFutureExt;
+use futures_util::future::{Either, ok};
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use hyper_util::server::conn::auto::Builder;
 use hyper_util::service::TowerToHyperService;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::task::JoinSet;
+use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{sleep, timeout};
 
+use crate::gate::{Gate, Visit, turn_away};
 use crate::upgrade::Upgrade;
 
 /// About what an open connection takes, apart from its calls.
@@ -28,24 +33,34 @@ const HEADER_BYTES: u32 = 64 << 10;
 const WINDOW_BYTES: u32 = 1 << 20;
 /// For a connection's first request to arrive; and over HTTP/1.1, each later one's headers.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(75);
+/// For a connection to a secured node to show a token; and then to finish what needed none.
+const TOKEN_TIMEOUT: Duration = Duration::from_secs(10);
+const FAREWELL: Duration = Duration::from_secs(1);
 /// A silent client is probed after this long, to find out whether its machine is still there.
 const KEEP_ALIVE: Duration = Duration::from_secs(30);
 /// After a failure to accept, such as running out of file descriptors.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
 
 /// Serves `router` until the future is dropped, which closes every connection. With `most` of them
-/// open, new ones wait in the kernel's queue.
-pub async fn serve(listener: TcpListener, router: Router, most: usize) -> Infallible {
+/// open, new ones take the places of strangers, or else wait in the kernel's queue.
+pub async fn serve(listener: TcpListener, router: Router, gate: Gate, most: usize) -> Infallible {
     let builder = Arc::new(builder());
     // Builds each route's service now, and not again for every request.
     let router = router.with_state(());
-    let mut connections = JoinSet::new();
+    let (mut connections, mut strangers) = (JoinSet::new(), Strangers::default());
     loop {
+        let has_room = connections.len() < most || (connections.len() == most && strangers.any());
         tokio::select! {
             Some(_) = connections.join_next() => {}
-            accepted = listener.accept(), if connections.len() < most => match accepted {
+            accepted = listener.accept(), if has_room => match accepted {
                 Ok((socket, _)) => {
-                    connections.spawn(converse(socket, builder.clone(), router.clone()));
+                    if connections.len() >= most {
+                        strangers.close_oldest();
+                    }
+                    let visit = gate.visit(&socket);
+                    let stranger = Arc::downgrade(&visit);
+                    let task = converse(socket, visit, builder.clone(), router.clone());
+                    strangers.push(stranger, connections.spawn(task), connections.len());
                 }
                 Err(error) => {
                     tracing::warn!(%error, "cannot accept a client's connection");
@@ -54,6 +69,34 @@ pub async fn serve(listener: TcpListener, router: Router, most: usize) -> Infall
             },
         }
     }
+}
+
+/// The connections that were strangers when last looked at, oldest first.
+#[derive(Default)]
+struct Strangers(VecDeque<(Weak<Visit>, AbortHandle)>);
+
+impl Strangers {
+    fn push(&mut self, visit: Weak<Visit>, task: AbortHandle, open: usize) {
+        if self.0.len() > 2 * open {
+            self.0.retain(|(visit, _)| is_stranger(visit));
+        }
+        self.0.push_back((visit, task));
+    }
+
+    fn any(&mut self) -> bool {
+        while self.0.pop_front_if(|(visit, _)| !is_stranger(visit)).is_some() {}
+        !self.0.is_empty()
+    }
+
+    fn close_oldest(&mut self) {
+        if self.any() {
+            self.0.pop_front().into_iter().for_each(|(_, task)| task.abort());
+        }
+    }
+}
+
+fn is_stranger(visit: &Weak<Visit>) -> bool {
+    visit.upgrade().is_some_and(|visit| !visit.is_known())
 }
 
 fn builder() -> Builder<TokioExecutor> {
@@ -73,9 +116,14 @@ fn builder() -> Builder<TokioExecutor> {
     builder
 }
 
-async fn converse(socket: TcpStream, builder: Arc<Builder<TokioExecutor>>, router: Router) {
+async fn converse(
+    socket: TcpStream,
+    visit: Arc<Visit>,
+    builder: Arc<Builder<TokioExecutor>>,
+    router: Router,
+) {
     // Boxed, so that a connection that becomes a session gives back the memory of its HTTP.
-    let ended = match Box::pin(speak_http(socket, builder, router)).await {
+    let ended = match Box::pin(speak_http(socket, visit, builder, router)).await {
         Ok(Some(upgrade)) => upgrade.run().await,
         ended => ended.map(drop),
     };
@@ -86,28 +134,35 @@ async fn converse(socket: TcpStream, builder: Arc<Builder<TokioExecutor>>, route
 
 async fn speak_http(
     socket: TcpStream,
+    visit: Arc<Visit>,
     builder: Arc<Builder<TokioExecutor>>,
     router: Router,
 ) -> Result<Option<Upgrade>, BoxError> {
     socket.set_nodelay(true)?;
     SockRef::from(&socket).set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEP_ALIVE))?;
-    let (router, asked) = (TowerToHyperService::new(router), AtomicBool::new(false));
+    let (socket, router) = (visit.open(socket).await?, TowerToHyperService::new(router));
     let upgrade = Arc::new(OnceLock::new());
-    let service = service_fn(|request| {
-        asked.store(true, Ordering::Relaxed);
+    let service = service_fn(|mut request| {
+        if let Err(error) = visit.admit(&mut request) {
+            return Either::Left(ok(turn_away(&request, error)));
+        }
         let upgrade = upgrade.clone();
-        router.call(request).inspect_ok(move |response| {
+        Either::Right(router.call(request).inspect_ok(move |response| {
             if let Some(accepted) = response.extensions().get::<Upgrade>() {
                 upgrade.get_or_init(|| accepted.clone());
             }
-        })
+        }))
     });
     let mut connection =
         pin!(builder.serve_connection_with_upgrades(TokioIo::new(socket), service));
-    match timeout(IDLE_TIMEOUT, &mut connection).await {
+    let patience = if visit.is_secured() { TOKEN_TIMEOUT } else { IDLE_TIMEOUT };
+    match timeout(patience, &mut connection).await {
         Ok(ended) => ended?,
-        Err(_) if asked.load(Ordering::Relaxed) => connection.await?,
-        Err(elapsed) => return Err(elapsed.into()),
+        Err(_) if visit.is_known() => connection.await?,
+        Err(_) => {
+            connection.as_mut().graceful_shutdown();
+            timeout(FAREWELL, connection).await??;
+        }
     }
     Ok(upgrade.get().cloned())
 }

@@ -5,14 +5,14 @@
 //! piles up is charged to the gateway's allowance, since there may be thousands of such clients.
 
 use std::collections::VecDeque;
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Mutex, MutexGuard};
 use std::task::Waker;
 
 use meridian_model::api::Reply;
 use meridian_model::query::EntityState;
 use meridian_model::{Key, Value, Write};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
+use crate::allowance::{Allowance, Charge};
 use crate::service::{Answer, overloaded};
 
 /// With this much unsent, further answers to queries become refusals.
@@ -22,20 +22,20 @@ const FREE_BYTES: usize = 8 << 10;
 
 pub(crate) struct Outbox {
     state: Mutex<State>,
-    allowance: Arc<Semaphore>,
+    allowance: Allowance,
 }
 
 #[derive(Default)]
 struct State {
     /// Each with its tag, its weight, and what it was charged.
-    answers: VecDeque<(u64, usize, Option<OwnedSemaphorePermit>, Answer)>,
+    answers: VecDeque<(u64, usize, Option<Charge>, Answer)>,
     weight: usize,
     pong: bool,
     sender: Option<Waker>,
 }
 
 impl Outbox {
-    pub(crate) fn new(allowance: Arc<Semaphore>) -> Self {
+    pub(crate) fn new(allowance: Allowance) -> Self {
         Self { state: Mutex::default(), allowance }
     }
 
@@ -44,7 +44,7 @@ impl Outbox {
         self.change(|state| {
             let is_free = weight == 0 || state.weight + weight <= FREE_BYTES;
             let charge = (!is_free && state.weight < UNSENT_BYTES)
-                .then(|| self.allowance.clone().try_acquire_many_owned(weight as u32).ok())
+                .then(|| self.allowance.charge(weight))
                 .flatten();
             if is_free || charge.is_some() {
                 state.weight += weight;
@@ -128,7 +128,7 @@ mod tests {
 
     #[test]
     fn clients_that_do_not_read_share_one_allowance() {
-        let allowance = Arc::new(Semaphore::new(10 << 20));
+        let allowance = Allowance::new(10 << 20);
         let entities = vec![Key::from("k".repeat(1 << 20))];
         let reply = Reply::Search { position: Position(1), entities, next_page: None };
         let answer = Ok(Response { reply, bookmark: Bookmark::at(ClusterId(1), Position(1)) });
@@ -136,6 +136,6 @@ mod tests {
         outboxes.iter().for_each(|outbox| outbox.push(0, answer.clone()));
         let is_answered = |outbox: &&Outbox| outbox.pop(Waker::noop()).unwrap().2.is_ok();
         assert_eq!(outboxes.iter().filter(is_answered).count(), 9);
-        assert_eq!(allowance.available_permits(), 10 << 20);
+        assert!(allowance.charge(10 << 20).is_some());
     }
 }

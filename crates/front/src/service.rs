@@ -6,12 +6,15 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use axum::http::Extensions;
 use meridian_api::has_effect;
 use meridian_model::Cluster;
 use meridian_model::api::{Code, Error, Request, Response};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
+use tokio::sync::oneshot;
 
+use crate::allowance::{Allowance, Charge};
 use crate::outbox::Outbox;
+use crate::pass::Pass;
 
 /// What a call is charged on top of its size on the wire.
 const CALL_BYTES: usize = 2 << 10;
@@ -51,7 +54,8 @@ impl Ping {
 pub struct Responder {
     caller: Option<Caller>,
     has_effect: bool,
-    _charge: OwnedSemaphorePermit,
+    pass: Option<Arc<Pass>>,
+    _charge: Charge,
 }
 
 pub(crate) enum Caller {
@@ -73,7 +77,10 @@ impl Responder {
     /// Never blocks, and leaves the encoding to the connection's task.
     pub fn send(mut self, answer: Result<Response, Error>) {
         if let Some(caller) = self.caller.take() {
-            caller.answer(answer);
+            caller.answer(match &self.pass {
+                Some(pass) => answer.and_then(|response| pass.release(response)),
+                None => answer,
+            });
         }
     }
 }
@@ -87,34 +94,51 @@ impl Drop for Responder {
     }
 }
 
-/// What every connection shares.
+/// The gateway, as the callers who have one pass see it.
 pub(crate) struct Front {
     pub cluster: Arc<Cluster>,
-    pub service: Box<dyn Service>,
-    allowance: Arc<Semaphore>,
+    pub service: Arc<dyn Service>,
+    allowance: Allowance,
+    pass: Option<Arc<Pass>>,
 }
 
 impl Front {
     pub(crate) fn new(cluster: Arc<Cluster>, service: impl Service, bytes: usize) -> Arc<Self> {
-        let allowance = Arc::new(Semaphore::new(bytes));
-        Arc::new(Self { cluster, service: Box::new(service), allowance })
+        let allowance = Allowance::new(bytes);
+        Arc::new(Self { cluster, service: Arc::new(service), allowance, pass: None })
     }
 
-    pub(crate) fn charge(&self, bytes: usize) -> Result<OwnedSemaphorePermit, Error> {
-        let bytes = u32::try_from(bytes).unwrap_or(u32::MAX);
-        let charge = self.allowance.clone().try_acquire_many_owned(bytes);
-        charge.map_err(|_| overloaded("the gateway has too many calls in progress"))
+    /// For the caller whose pass the gate left in a request.
+    pub(crate) fn for_caller(self: &Arc<Self>, request: &Extensions) -> Arc<Self> {
+        let Some(pass) = request.get::<Arc<Pass>>() else { return Arc::clone(self) };
+        Arc::new(Self {
+            cluster: Arc::clone(&self.cluster),
+            service: Arc::clone(&self.service),
+            allowance: self.allowance.within(pass.share(self.allowance.bytes)),
+            pass: Some(Arc::clone(pass)),
+        })
+    }
+
+    pub(crate) fn charge(&self, bytes: usize) -> Result<Charge, Error> {
+        let charge = self.allowance.charge(bytes);
+        charge.ok_or_else(|| overloaded("the gateway has too many calls in progress"))
     }
 
     pub(crate) fn outbox(&self) -> Arc<Outbox> {
         Arc::new(Outbox::new(self.allowance.clone()))
     }
 
-    pub(crate) fn submit(&self, request: Request, wire_bytes: usize, caller: Caller) {
-        match self.charge(CALL_BYTES + wire_bytes) {
+    pub(crate) fn submit(&self, mut request: Request, wire_bytes: usize, caller: Caller) {
+        let admitted = match &self.pass {
+            Some(pass) => pass.admit(&mut request.call),
+            // Were a way round the gate ever added, it would lead nowhere.
+            None if self.cluster.is_secure() => Err(Error::new(Code::Unauthenticated, "no token")),
+            None => Ok(()),
+        };
+        match admitted.and_then(|()| self.charge(CALL_BYTES + wire_bytes)) {
             Ok(_charge) => {
-                let has_effect = has_effect(&request.call);
-                let responder = Responder { caller: Some(caller), has_effect, _charge };
+                let (has_effect, pass) = (has_effect(&request.call), self.pass.clone());
+                let responder = Responder { caller: Some(caller), has_effect, pass, _charge };
                 self.service.submit(Job::Call(request, responder));
             }
             Err(refusal) => caller.answer(Err(refusal)),

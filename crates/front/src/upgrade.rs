@@ -17,10 +17,10 @@ use hyper_util::server::conn::auto::upgrade::downcast;
 use meridian_api::frames::{self, Deframer, PING, PROTOCOL};
 use meridian_api::proto::MESSAGE_BYTES;
 use meridian_model::api::Error;
+use meridian_trust::Stream;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
-use tokio::net::TcpStream;
-use tokio::sync::OwnedSemaphorePermit;
 
+use crate::allowance::Charge;
 use crate::http::Failure;
 use crate::service::Front;
 use crate::session::Session;
@@ -44,6 +44,7 @@ pub(crate) async fn accept(
     let wanted = request.headers().get(UPGRADE).is_some_and(|protocol| protocol == PROTOCOL);
     let connection = (request.extensions_mut().remove().filter(|_| wanted))
         .ok_or_else(|| Error::invalid(format!("use HTTP/1.1, with `Upgrade: {PROTOCOL}`")))?;
+    let front = front.for_caller(request.extensions());
     let headers = [(CONNECTION, "upgrade"), (UPGRADE, PROTOCOL)];
     Ok((StatusCode::SWITCHING_PROTOCOLS, headers, Extension(Upgrade { front, connection })))
 }
@@ -51,8 +52,8 @@ pub(crate) async fn accept(
 impl Upgrade {
     pub(crate) async fn run(self) -> Result<(), BoxError> {
         let mut connection = {
-            let parts = downcast::<TokioIo<TcpStream>>(self.connection.await?);
-            let parts = parts.map_err(|_| "the connection is not plain TCP")?;
+            let parts = downcast::<TokioIo<Stream>>(self.connection.await?);
+            let parts = parts.map_err(|_| "the connection is not one of ours")?;
             let mut connection = Connection::new(self.front, parts.io.into_inner());
             connection.admit(&parts.read_buf)?;
             connection
@@ -63,10 +64,10 @@ impl Upgrade {
 
 struct Connection {
     session: Session,
-    socket: TcpStream,
+    socket: Stream,
     deframer: Deframer,
     /// For what the deframer holds, if that is much.
-    charge: Option<OwnedSemaphorePermit>,
+    charge: Option<Charge>,
     /// The deframer holds a request that there was no room for.
     is_blocked: bool,
     /// The client has closed its side.
@@ -77,7 +78,7 @@ struct Connection {
 }
 
 impl Connection {
-    fn new(front: Arc<Front>, socket: TcpStream) -> Self {
+    fn new(front: Arc<Front>, socket: Stream) -> Self {
         Self {
             session: Session::new(front),
             socket,
@@ -96,6 +97,7 @@ impl Connection {
                 let rest = &self.unsent[self.sent..];
                 self.sent += ready!(Pin::new(&mut self.socket).poll_write(context, rest))?;
             }
+            ready!(Pin::new(&mut self.socket).poll_flush(context))?;
             (self.unsent, self.sent) = (Vec::new(), 0);
             self.receive(context)?;
             let pong = self.session.take(context.waker(), |tag, answer| {

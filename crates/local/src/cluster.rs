@@ -4,12 +4,13 @@ use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::join_all;
 use meridian_model::cluster::{ClusterFile, Node};
-use meridian_model::{Cluster, Peer};
+use meridian_model::{Cluster, Credentials, Key, Peer};
+use meridian_trust::{Authority, Quota, Rights, Secrets};
 use rand::SeedableRng;
 use rand_pcg::Pcg64Mcg;
 
@@ -20,6 +21,7 @@ use crate::survey::POLL;
 use crate::{Fault, Survey, found, mirror};
 
 pub(crate) const START_PATIENCE: Duration = Duration::from_secs(120);
+const TOKEN_LIFE: Duration = Duration::from_secs(30 * 24 * 3_600);
 
 #[derive(Clone, Debug)]
 pub struct Options {
@@ -59,6 +61,7 @@ pub(crate) struct State {
 impl LocalCluster {
     /// Returns once the cluster is founded and nothing is wrong with it. It fills in the layout's
     /// addresses, keeping any that are free. Given the layout that a folder holds, it resumes.
+    /// A secured layout is given its secrets, and [`LocalCluster::cluster`] the operator's token.
     pub async fn start(layout: ClusterFile, options: Options) -> Result<Self> {
         meridian_node::raise_open_file_limit();
         let local = Self::prepare(layout, &options)?;
@@ -85,6 +88,18 @@ impl LocalCluster {
 
     pub fn cluster(&self) -> &Arc<Cluster> {
         &self.cluster
+    }
+
+    /// The cluster as an application has it: if it is secured, with a token for only these keys.
+    /// Its holder is the operator, so that both see the same request ids.
+    pub fn confined_to(&self, prefixes: &[Key]) -> Result<Arc<Cluster>> {
+        let Some(operator) = self.cluster.credentials() else { return Ok(self.cluster.clone()) };
+        let rights = Rights { read: prefixes.into(), write: prefixes.into(), ..Rights::default() };
+        let (secrets, expires) = (Secrets::beside(&self.file), SystemTime::now() + TOKEN_LIFE);
+        let authority = Authority::open(&self.cluster, &secrets)?;
+        let token = authority.token(Authority::OPERATOR, rights, Quota::default(), expires)?;
+        let credentials = Credentials { token, ..operator.clone() };
+        Ok(Arc::new((*self.cluster).clone().with_credentials(credentials)))
     }
 
     pub fn cluster_file(&self) -> &Path {
@@ -156,7 +171,7 @@ impl LocalCluster {
             relays.push(relay);
         }
 
-        let cluster = Arc::new(Cluster::new(layout)?);
+        let cluster = Arc::new(secure(Cluster::new(layout)?, &Secrets::beside(&file))?);
         meridian_node::write_durably(&file, cluster.to_toml().as_bytes())?;
         let process = |node: &Node| Process::new(&options.binary, &file, &node.name);
         let processes = cluster.nodes().iter().map(|node| Arc::new(process(node).into())).collect();
@@ -217,6 +232,15 @@ impl Drop for LocalCluster {
         // All at once; each is then waited for as it drops.
         (0..self.processes.len()).for_each(|node| self.process(node).kill());
     }
+}
+
+fn secure(cluster: Cluster, secrets: &Secrets) -> Result<Cluster> {
+    if !cluster.is_secure() {
+        return Ok(cluster);
+    } else if !secrets.roots().exists() {
+        Authority::create(&cluster, secrets)?;
+    }
+    Ok(cluster.with_credentials(secrets.credentials(None)?))
 }
 
 fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {

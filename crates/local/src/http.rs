@@ -2,45 +2,80 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail};
 use bytes::Bytes;
 use http_body_util::{BodyExt, Full, Limited};
 use hyper::{Method, Request};
 use hyper_util::rt::TokioIo;
+use meridian_model::cluster::Node;
+use meridian_model::{Cluster, Credentials};
+use meridian_trust::Dialler;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::net::TcpStream;
 
 const ANSWER_BYTES: usize = 64 << 20;
 
-pub async fn get<T: DeserializeOwned>(address: &str, path: &str, patience: Duration) -> Result<T> {
-    parse(request(address, path, None, patience).await?)
+/// A `host:port`; and if it is secured, what to show there.
+#[derive(Clone, Copy)]
+pub struct Server<'a> {
+    pub address: &'a str,
+    pub credentials: Option<&'a Credentials>,
+}
+
+impl<'a> Server<'a> {
+    pub fn of(cluster: &'a Cluster, node: &'a Node) -> Self {
+        Self { address: &node.api, credentials: cluster.credentials() }
+    }
+}
+
+impl<'a, A: AsRef<str> + ?Sized> From<&'a A> for Server<'a> {
+    fn from(address: &'a A) -> Self {
+        Self { address: address.as_ref(), credentials: None }
+    }
+}
+
+pub async fn get<T: DeserializeOwned>(
+    server: impl Into<Server<'_>>,
+    path: &str,
+    patience: Duration,
+) -> Result<T> {
+    parse(request(server, path, None, patience).await?)
 }
 
 pub async fn post<T: DeserializeOwned>(
-    address: &str,
+    server: impl Into<Server<'_>>,
     path: &str,
     body: &impl Serialize,
     patience: Duration,
 ) -> Result<T> {
-    parse(request(address, path, Some(serde_json::to_vec(body)?), patience).await?)
+    parse(request(server, path, Some(serde_json::to_vec(body)?), patience).await?)
 }
 
 /// A `POST` if there is a body, and otherwise a `GET`. Gives the status code and the answer.
 pub async fn request(
-    address: &str,
+    server: impl Into<Server<'_>>,
     path: &str,
     body: Option<Vec<u8>>,
     patience: Duration,
 ) -> Result<(u16, Bytes)> {
-    let request = Request::builder()
+    let Server { address, credentials } = server.into();
+    let mut request = Request::builder()
         .method(if body.is_some() { Method::POST } else { Method::GET })
         .uri(path)
         .header("host", address)
-        .header("content-type", "application/json")
-        .body(Full::new(Bytes::from(body.unwrap_or_default())))?;
+        .header("content-type", "application/json");
+    if let Some(Credentials { token, .. }) = credentials {
+        request = request.header("authorization", format!("Bearer {}", token.reveal()));
+    }
+    let request = request.body(Full::new(Bytes::from(body.unwrap_or_default())))?;
     let exchange = async {
-        let stream = TokioIo::new(TcpStream::connect(address).await?);
+        let socket = TcpStream::connect(address).await?;
+        socket.set_nodelay(true)?;
+        let stream = TokioIo::new(match credentials {
+            Some(it) => Dialler::new(&it.roots)?.secure(address, socket).await?,
+            None => socket.into(),
+        });
         let (mut sender, connection) = hyper::client::conn::http1::handshake(stream).await?;
         tokio::spawn(connection);
         let (head, body) = sender.send_request(request).await?.into_parts();
@@ -52,6 +87,9 @@ pub async fn request(
 }
 
 fn parse<T: DeserializeOwned>((code, body): (u16, Bytes)) -> Result<T> {
-    ensure!(code == 200, "{}", String::from_utf8_lossy(&body));
+    if code != 200 {
+        let json: serde_json::Value = serde_json::from_slice(&body).unwrap_or_default();
+        bail!("{}", json["error"]["message"].as_str().unwrap_or(&String::from_utf8_lossy(&body)));
+    }
     Ok(serde_json::from_slice(&body)?)
 }

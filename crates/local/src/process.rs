@@ -29,6 +29,7 @@ impl Process {
         let mut command = Command::new(binary);
         command.args(["start", "--until-stdin-closes", "--node", name]);
         command.arg("--cluster").arg(cluster_file).arg("--dir").arg(&dir);
+        command.env_remove("MERIDIAN_SECRETS");
         command.stdin(Stdio::piped()).stdout(Stdio::null()).process_group(0);
         Self { command, dir, log, child: None, spent_cpu_seconds: 0.0 }
     }

@@ -12,7 +12,7 @@ use meridian_protocol::rebuild::looks_destroyed;
 use meridian_protocol::status::{GroupStatus, Status};
 use meridian_protocol::{Order, Standing};
 
-use crate::http;
+use crate::http::{self, Server};
 
 const PATIENCE: Duration = Duration::from_secs(1);
 pub(crate) const POLL: Duration = Duration::from_millis(50);
@@ -110,6 +110,13 @@ impl Survey {
             format!("{name} has a full disk: {free} of {of} MiB are free")
         });
         problems.splice(..0, self.destroyed_regions().into_iter().chain(short));
+        for NodeStatus { name, secrets, .. } in self.nodes.iter().flatten() {
+            if secrets.as_ref().is_some_and(|secrets| secrets.expires_soon) {
+                problems.push(format!(
+                    "{name}'s certificate expires soon: run `meridian secrets renew`"
+                ));
+            }
+        }
         let marks = self.roles().filter_map(|(_, status)| status.mark());
         let newest = marks.map(|mark| mark.fold).max().unwrap_or_default();
         for (peer, status) in self.roles() {
@@ -174,7 +181,7 @@ impl Survey {
 }
 
 async fn ask(cluster: &Cluster, node: &Node) -> Result<NodeStatus> {
-    let status: NodeStatus = http::get(&node.api, STATUS_PATH, PATIENCE).await?;
+    let status: NodeStatus = http::get(Server::of(cluster, node), STATUS_PATH, PATIENCE).await?;
     ensure!(status.cluster == cluster.id(), "{} belongs to another cluster", node.api);
     ensure!(status.name == node.name, "{} is the node {}", node.api, status.name);
     Ok(status)
@@ -184,7 +191,7 @@ async fn ask(cluster: &Cluster, node: &Node) -> Result<NodeStatus> {
 pub async fn order(cluster: &Cluster, to: Peer, order: Order) -> Result<()> {
     let node = &cluster.nodes()[cluster.host(to).context("the cluster has no such role")?];
     let request = OrderRequest { cluster: cluster.id(), to, order };
-    let sent = http::post(&node.api, ORDER_PATH, &request, PATIENCE * 5).await;
+    let sent = http::post(Server::of(cluster, node), ORDER_PATH, &request, PATIENCE * 5).await;
     sent.with_context(|| format!("{} did not take an order", node.name))
 }
 

@@ -70,6 +70,7 @@ impl Admin {
             cluster: self.cluster.id(),
             usage: Usage::own(),
             disk: self.space.status(),
+            secrets: self.transport.keyring.as_ref().map(|keyring| keyring.status()),
             roles: self.roles().await,
         }
     }

@@ -32,7 +32,7 @@ mod usage;
 
 pub use files::{raise_open_file_limit, write_durably};
 pub use hello::{Hello, HelloError};
-pub use node::Node;
+pub use node::{Node, Protection};
 pub use pace::Pace;
 pub use report::{NodeStatus, ORDER_PATH, OrderRequest, RoleStatus, STATUS_PATH};
 pub use space::{DiskStatus, Level};

@@ -5,17 +5,19 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
+use meridian_front::Gate;
 use meridian_model::{Cluster, Peer};
 use meridian_protocol::Order;
 use meridian_protocol::timing::SILENCE;
+use meridian_trust::{Keyring, Secrets};
 use tokio::net::{TcpListener, TcpSocket};
 use tokio::runtime::{Handle, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::admin::Admin;
 use crate::allowance::{Allowance, Queues};
-use crate::failure::halt_on_panic;
+use crate::failure::{halt_on_panic, spawn_thread};
 use crate::folder::Folder;
 use crate::host::{Clock, Host};
 use crate::inbox::Mail;
@@ -32,11 +34,22 @@ const HANDOVER_POLL: Duration = Duration::from_millis(10);
 /// A node with more memory than this for each core leaves the rest to the page cache.
 const MEMORY_PER_CORE: u64 = 4 << 30;
 
+/// What stands between a node and the network.
+pub enum Protection {
+    /// TLS and tokens. It is the only kind for a secured cluster, and is for no other.
+    Secrets(Secrets),
+    /// It listens only on its own machine.
+    Loopback,
+    /// Whoever can reach it may do anything.
+    Nothing,
+}
+
 /// A node that has its ports and its folder, and is ready to run.
 pub struct Node {
     cluster: Arc<Cluster>,
     index: usize,
     cores: usize,
+    keyring: Option<Arc<Keyring>>,
     folder: Folder,
     peers: TcpListener,
     clients: TcpListener,
@@ -51,12 +64,19 @@ impl Node {
         name: &str,
         dir: &Path,
         archive: Option<&str>,
+        protection: Protection,
     ) -> Result<Self> {
         let archives = archive.map(meridian_s3::Folder::new).transpose()?;
         let index = cluster.node_named(name).with_context(|| {
             let names: Vec<&str> = cluster.nodes().iter().map(|node| node.name.as_str()).collect();
             format!("the cluster file has no node named {name:?}; it has {}", names.join(", "))
         })?;
+        let is_shy = matches!(protection, Protection::Loopback);
+        let keyring = match protection {
+            Protection::Secrets(secrets) => Some(Keyring::open(secrets, cluster.id(), name)?),
+            Protection::Loopback | Protection::Nothing => None,
+        };
+        ensure!(keyring.is_some() == cluster.is_secure(), "secrets go with `secure = true`");
         Folder::check(dir, &cluster, index)?;
         raise_open_file_limit();
         let node = &cluster.nodes()[index];
@@ -64,10 +84,10 @@ impl Node {
         let runtime = Seat::MAIN.runtime()?;
         let (peers, clients) = {
             let _inside = runtime.enter();
-            (listen(&node.peer)?, listen(&node.api)?)
+            (listen(&node.peer, is_shy)?, listen(&node.api, is_shy)?)
         };
         let folder = Folder::claim(dir, &cluster, index, archives.as_ref())?;
-        Ok(Self { cluster, index, cores, folder, peers, clients, runtime })
+        Ok(Self { cluster, index, cores, keyring, folder, peers, clients, runtime })
     }
 
     /// It differs from the cluster file's if that asks for any port.
@@ -78,12 +98,15 @@ impl Node {
     /// Serves until the process is told to stop, or `companion` ends.
     pub fn run(self, companion: impl Future<Output = Result<()>>) -> Result<()> {
         halt_on_panic();
-        let Self { cluster, index, cores, folder, peers, clients, runtime } = self;
+        let Self { cluster, index, cores, keyring, folder, peers, clients, runtime } = self;
         let chores = chores()?;
+        if let Some(keyring) = keyring.clone() {
+            spawn_thread("keyring", move || keyring.keep_fresh());
+        }
         let result = runtime.block_on(async {
             let mut terminate = signal(SignalKind::terminate())?;
             let mut interrupt = signal(SignalKind::interrupt())?;
-            let (admin, queues) = start(&cluster, index, cores, &folder, chores.handle())?;
+            let (admin, queues) = start(&cluster, index, cores, keyring, &folder, chores.handle())?;
             let (name, api) = (&cluster.nodes()[index].name, clients.local_addr()?);
             tracing::info!("{name} serves clients at {api} and nodes at {}", peers.local_addr()?);
             tokio::spawn(Arc::clone(&admin.transport).listen(peers));
@@ -113,6 +136,7 @@ fn start(
     cluster: &Arc<Cluster>,
     index: usize,
     cores: usize,
+    keyring: Option<Arc<Keyring>>,
     folder: &Folder,
     chores: &Handle,
 ) -> Result<(Arc<Admin>, Queues)> {
@@ -133,7 +157,7 @@ fn start(
         tracing::warn!("at the worst these roles take {most} MiB, and this node has {has}");
     }
     let queues = allowance.queues();
-    let transport = Transport::new(Arc::clone(cluster), index, threads, queues, &metrics);
+    let transport = Transport::new(Arc::clone(cluster), index, keyring, threads, queues, &metrics);
     let clock = Clock::start();
     for (&me, inbox) in &transport.inboxes {
         let host = Host {
@@ -164,11 +188,13 @@ fn serve_clients(
 ) -> Result<()> {
     let (listener, routes) = (listener.into_std()?, routes(admin, queues));
     let most = queues.clients / Seat::fronts(cores).count();
+    let plain = || Gate::plain(&admin.cluster.nodes()[admin.index].api);
+    let gate = admin.transport.keyring.clone().map_or_else(plain, Gate::secured);
     for seat in Seat::fronts(cores) {
         let runtime = admin.transport.threads.runtime(seat);
         let _inside = runtime.enter();
         let listener = TcpListener::from_std(listener.try_clone()?)?;
-        runtime.spawn(meridian_front::serve(listener, routes.clone(), most));
+        runtime.spawn(meridian_front::serve(listener, routes.clone(), gate.clone(), most));
     }
     Ok(())
 }
@@ -199,9 +225,14 @@ async fn resign(admin: &Admin) {
     }
 }
 
-fn listen(address: &str) -> Result<TcpListener> {
+fn listen(address: &str, only_loopback: bool) -> Result<TcpListener> {
     let bind = || {
         let address = address.to_socket_addrs()?.next().context("it names no address")?;
+        ensure!(
+            !only_loopback || address.ip().is_loopback(),
+            "other machines could reach it, and this cluster has no TLS; see docs/security.md, \
+             or pass --insecure"
+        );
         let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
         socket.set_reuseaddr(true)?;
         socket.bind(address)?;

@@ -3,6 +3,7 @@
 use meridian_model::{ClusterId, Peer};
 use meridian_protocol::Order;
 use meridian_protocol::status::Status;
+use meridian_trust::KeyringStatus;
 use serde::{Deserialize, Serialize};
 
 use crate::{DiskStatus, Usage};
@@ -19,6 +20,8 @@ pub struct NodeStatus {
     #[serde(flatten)]
     pub usage: Usage,
     pub disk: DiskStatus,
+    /// In a secured cluster.
+    pub secrets: Option<KeyringStatus>,
     pub roles: Vec<RoleStatus>,
 }
 

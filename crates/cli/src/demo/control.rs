@@ -12,6 +12,7 @@ use axum::extract::State;
 use axum::http::StatusCode;
 use axum::routing::post;
 use axum::{Json, Router};
+use meridian_front::Gate;
 use meridian_local::{Fault, FaultKind, LocalCluster, Target, http};
 use meridian_model::ClusterId;
 use serde::{Deserialize, Serialize};
@@ -21,6 +22,7 @@ use tokio::net::TcpListener;
 use crate::context::{Context, Exit};
 
 const PATH: &str = "/control";
+const CONNECTIONS: usize = 64;
 /// A disk may have to be copied.
 const PATIENCE: Duration = Duration::from_secs(300);
 
@@ -42,11 +44,10 @@ struct Request {
 
 pub(super) async fn listen(local: Arc<LocalCluster>) -> Result<()> {
     let listener = TcpListener::bind("127.0.0.1:0").await?;
-    std::fs::write(address_file(local.cluster_file()), listener.local_addr()?.to_string())?;
-    tokio::spawn(
-        axum::serve(listener, Router::new().route(PATH, post(obey)).with_state(local))
-            .into_future(),
-    );
+    let address = listener.local_addr()?.to_string();
+    std::fs::write(address_file(local.cluster_file()), &address)?;
+    let routes = Router::new().route(PATH, post(obey)).with_state(local);
+    tokio::spawn(meridian_front::serve(listener, routes, Gate::plain(&address), CONNECTIONS));
     Ok(())
 }
 

@@ -11,9 +11,11 @@ use std::time::Duration;
 
 use anyhow::{Context as _, Result, ensure};
 use meridian_local::{Survey, found, new_cluster_id, wait_for};
-use meridian_model::cluster::Node;
+use meridian_model::Cluster;
+use meridian_model::cluster::{ClusterFile, Node};
 use meridian_node::write_durably;
 use meridian_planner::{Brief, Plan, machines_for, plan};
+use meridian_trust::{Authority, Secrets};
 use serde_json::json;
 
 use self::account::Account;
@@ -34,6 +36,9 @@ pub(crate) struct Args {
     /// Say what machines the load needs in each of three regions, and write nothing
     #[arg(long, conflicts_with_all = ["regions", "found"])]
     size: bool,
+    /// Make no certificates: the cluster will speak plain HTTP, and take calls with no token
+    #[arg(long, conflicts_with_all = ["size", "found"])]
+    insecure: bool,
     #[command(flatten)]
     machines: machines::Listed,
     #[command(flatten)]
@@ -86,17 +91,28 @@ fn write(context: &Context, args: &Args) -> Result<()> {
     if args.machines.share_a_host() {
         warnings.push("some nodes share a machine, and will fail together".to_owned());
     }
-    write_durably(&path, plan.cluster.to_toml().as_bytes())
+    let cluster =
+        Cluster::new(ClusterFile { secure: !args.insecure, ..plan.cluster.file().clone() })?;
+    let secrets = cluster.is_secure().then(|| context.secrets_for(&path));
+    if let Some(secrets) = &secrets {
+        Authority::create(&cluster, secrets)?;
+    }
+    write_durably(&path, cluster.to_toml().as_bytes())
         .with_context(|| format!("cannot write {}", path.display()))?;
     let account = Account::of(&plan);
     let json = json!({
         "cluster": path, "nodes": plan.cluster.nodes(), "shape": plan.shape,
-        "machines": account, "warnings": warnings,
+        "machines": account, "warnings": warnings, "secrets": secrets.as_ref().map(Secrets::dir),
     });
+    let (copy, flag) = match secrets.as_ref().map(|secrets| secrets.dir().display()) {
+        Some(dir) => (format!(", and from {dir}: ca.pem, tokens.toml and nodes/NAME.pem"), ""),
+        None => (String::new(), " --insecure"),
+    };
     let path = path.display();
     let text = format!(
         "Wrote {path}. Check its [attributes]: they cannot be changed later.\n\n{account}\n\
-         On each machine:  meridian start --cluster {path} --node NAME --dir DIR\n\
+         Copy to each:     {path}{copy}\n\
+         On each machine:  meridian start --cluster {path} --node NAME --dir DIR{flag}\n\
          Then, once:       meridian init --found --cluster {path}\n"
     );
     context.print(&json, &warned(text, &warnings));

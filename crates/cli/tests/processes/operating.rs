@@ -65,7 +65,7 @@ fn the_machines_that_init_asks_for_are_enough_and_fewer_are_not() {
 async fn a_cluster_from_init_serves_once_founded_and_after_its_leader_is_stopped() {
     let root = tempfile::tempdir().unwrap();
     let (root, path) = (root.path(), root.path().join("cluster.toml"));
-    succeed(root, "init home=a,b,c,d --cores 1");
+    succeed(root, "init home=a,b,c,d --cores 1 --insecure");
     let mut file = read_cluster(&path).file().clone();
     let ports = [(); 8].map(|()| Port::reserve("").unwrap());
     for (node, ports) in file.nodes.iter_mut().zip(ports.chunks(2)) {

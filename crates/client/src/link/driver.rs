@@ -12,12 +12,14 @@ use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use meridian_api::frames::{self, Deframer, PATH, PING, PROTOCOL};
+use meridian_model::api::{Code, Error};
+use meridian_trust::Stream;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::task::AbortHandle;
 use tokio::time::{Instant, Sleep, sleep, timeout};
 
-use super::{Phase, Shared, Timing};
+use super::{Access, Phase, Shared, Timing};
 use crate::lock;
 
 /// Longer than a healthy cluster takes to answer, so that as a rule there are no pings.
@@ -30,7 +32,12 @@ const READ_BYTES: usize = 16 << 10;
 /// Why a link failed.
 type Failure = Box<dyn std::error::Error + Send + Sync>;
 
-pub(super) fn spawn(shared: Arc<Shared>, timing: Timing) -> AbortHandle {
+/// The gateway would not open a session.
+#[derive(Debug, thiserror::Error)]
+#[error(transparent)]
+struct TurnedAway(Error);
+
+pub(super) fn spawn(shared: Arc<Shared>, access: Access, timing: Timing) -> AbortHandle {
     /// Fails the link's requests if its runtime is shut down under it.
     struct Closing(Arc<Shared>);
 
@@ -42,15 +49,18 @@ pub(super) fn spawn(shared: Arc<Shared>, timing: Timing) -> AbortHandle {
 
     let link = Closing(shared);
     let task = tokio::spawn(async move {
-        match run(&link.0, timing).await {
+        match run(&link.0, access, timing).await {
             Ok(phase) => link.0.close(phase, "it does not answer"),
-            Err(failure) => link.0.close(Phase::Broken, &failure.to_string()),
+            Err(failure) => match failure.downcast::<TurnedAway>() {
+                Ok(refusal) => link.0.close_with(Phase::Broken, refusal.0.code, &refusal.0.message),
+                Err(failure) => link.0.close(Phase::Broken, &failure.to_string()),
+            },
         }
     });
     task.abort_handle()
 }
 
-async fn run(shared: &Shared, timing: Timing) -> Result<Phase, Failure> {
+async fn run(shared: &Shared, access: Access, timing: Timing) -> Result<Phase, Failure> {
     if !timing.delay.is_zero() {
         sleep(timing.delay).await;
     }
@@ -58,8 +68,12 @@ async fn run(shared: &Shared, timing: Timing) -> Result<Phase, Failure> {
     let dialled = timeout(timing.patience, TcpStream::connect(address)).await;
     let socket = dialled.map_err(|_| "it does not accept connections")??;
     socket.set_nodelay(true)?;
+    // Boxed, so that the task does not keep a handshake's room for life.
+    let opened = timeout(timing.patience, Box::pin(access.open(address, socket))).await;
+    let socket = opened.map_err(|_| "it does not answer")??;
     let upgrade = format!(
-        "GET {PATH} HTTP/1.1\r\nHost: {address}\r\nConnection: upgrade\r\nUpgrade: {PROTOCOL}\r\n\r\n"
+        "GET {PATH} HTTP/1.1\r\nHost: {address}\r\n{}Connection: upgrade\r\nUpgrade: {PROTOCOL}\r\n\r\n",
+        access.header()
     );
     let mut driver = Driver {
         shared,
@@ -79,7 +93,7 @@ async fn run(shared: &Shared, timing: Timing) -> Result<Phase, Failure> {
 struct Driver<'a> {
     shared: &'a Shared,
     timing: Timing,
-    socket: TcpStream,
+    socket: Stream,
     /// Bounded by the link's room for requests.
     unsent: VecDeque<u8>,
     /// The HTTP response so far, until all of it has come.
@@ -153,6 +167,7 @@ impl Driver<'_> {
             }
         }
         self.unsent = VecDeque::new();
+        let _ = Pin::new(&mut self.socket).poll_flush(context)?;
         Ok(())
     }
 
@@ -186,6 +201,11 @@ impl Driver<'_> {
                 self.head = None;
                 self.hand_out(&rest)
             }
+            Some(end) if is_refusal(head) => match refusal(&head[end + 4..]) {
+                Some(error) => Err(TurnedAway(error).into()),
+                None if head.len() < READ_BYTES => Ok(()),
+                None => Err("it refused, and did not say why".into()),
+            },
             None if head.len() < READ_BYTES => Ok(()),
             _ => Err(format!("it is not a gateway that speaks {PROTOCOL}").into()),
         }
@@ -202,4 +222,16 @@ impl Driver<'_> {
         })?;
         Ok(())
     }
+}
+
+fn is_refusal(head: &[u8]) -> bool {
+    ["401", "403", "429"].iter().any(|status| head.get(9..12) == Some(status.as_bytes()))
+}
+
+/// `None` until the whole body has come. Its ping may have been given an answer too, after that.
+fn refusal(body: &[u8]) -> Option<Error> {
+    let mut values = serde_json::Deserializer::from_slice(body).into_iter::<serde_json::Value>();
+    let error = &values.next()?.ok()?["error"];
+    let code = serde_json::from_value(error["code"].clone()).unwrap_or(Code::Overloaded);
+    Some(Error::new(code, error["message"].as_str()?))
 }

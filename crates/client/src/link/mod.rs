@@ -3,6 +3,7 @@
 //! Nothing is sent until the gateway has answered a ping. The kernel accepts connections for a
 //! paused process, and a request sent to one would be in doubt for no reason.
 
+mod access;
 mod driver;
 
 use std::collections::BTreeMap;
@@ -15,6 +16,7 @@ use meridian_api::proto::SESSION_REQUESTS;
 use meridian_model::api::{Code, Error, Request, Response};
 use tokio::sync::{Semaphore, SemaphorePermit, oneshot};
 
+pub(crate) use self::access::Access;
 use crate::lock;
 
 /// Room for most requests, so that their buffer is allocated once.
@@ -86,9 +88,9 @@ pub(crate) struct Room<'a> {
 }
 
 impl Link {
-    pub(crate) fn open(address: Arc<str>, timing: Timing) -> Self {
+    pub(crate) fn open(address: Arc<str>, access: Access, timing: Timing) -> Self {
         let shared = Arc::new(Shared { address, room: Semaphore::new(0), state: Mutex::default() });
-        let driver = driver::spawn(shared.clone(), timing);
+        let driver = driver::spawn(shared.clone(), access, timing);
         Self(Arc::new(Handle { shared, driver }))
     }
 
@@ -154,15 +156,19 @@ impl Shared {
         }
     }
 
-    /// Only the first call counts.
     fn close(&self, phase: Phase, why: &str) {
+        self.close_with(phase, Code::Unavailable, why);
+    }
+
+    /// Only the first call counts.
+    fn close_with(&self, phase: Phase, code: Code, why: &str) {
         let mut state = lock(&self.state);
         let phase = match state.phase {
             Phase::Dialling => Phase::Unreachable,
             Phase::Up => phase,
             _ => return,
         };
-        let why = Error::new(Code::Unavailable, format!("gateway {}: {why}", self.address));
+        let why = Error::new(code, format!("gateway {}: {why}", self.address));
         *state = State { phase, why_closed: Some(why), ..State::default() };
         self.room.close();
     }

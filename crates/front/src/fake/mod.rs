@@ -65,6 +65,7 @@ impl Fake {
             tokio::spawn(crate::serve(
                 listener,
                 crate::router(cluster.clone(), service, 256 << 20),
+                crate::Gate::plain(""),
                 usize::MAX,
             ))
         });

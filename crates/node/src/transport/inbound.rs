@@ -2,12 +2,14 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::convert::Infallible;
+use std::io::ErrorKind::{ConnectionReset, UnexpectedEof};
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Buf;
+use meridian_trust::Stream;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
@@ -79,18 +81,14 @@ impl Transport {
     }
 
     /// Gives the index of the node that dialled; `None` if it hung up, as a spare attempt does.
-    async fn greet(self: Arc<Self>, mut stream: TcpStream) -> Result<Option<(TcpStream, usize)>> {
-        let theirs = match Hello::read(&mut stream).await {
-            Err(crate::HelloError::Io(_)) => return Ok(None),
-            theirs => theirs?,
-        };
+    async fn greet(self: Arc<Self>, socket: TcpStream) -> Result<Option<(Stream, usize)>> {
+        let Some((mut stream, theirs)) = self.identify(socket).await? else { return Ok(None) };
         let host = self.cluster.node_named(&theirs.from);
         // It is answered even if it will be refused, so that both logs can say why.
         let ours = self.hello_to(host.map_or("", |_| &theirs.from));
         let answered = async {
-            stream.set_nodelay(true)?;
-            SockRef::from(&stream).set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE))?;
-            stream.write_all(&ours.to_bytes()).await
+            stream.write_all(&ours.to_bytes()).await?;
+            stream.flush().await
         };
         if answered.await.is_err() {
             return Ok(None);
@@ -102,7 +100,31 @@ impl Transport {
         Ok(Some((stream, host)))
     }
 
-    async fn serve(self: Arc<Self>, stream: TcpStream, host: usize) {
+    /// In a secured cluster, the hello that it gives is from the node that the certificate names.
+    async fn identify(&self, mut socket: TcpStream) -> Result<Option<(Stream, Hello)>> {
+        let keepalive = TcpKeepalive::new().with_time(KEEPALIVE);
+        if socket
+            .set_nodelay(true)
+            .and(SockRef::from(&socket).set_tcp_keepalive(&keepalive))
+            .is_err()
+        {
+            return Ok(None);
+        }
+        let Some(claim) = hello(&mut socket).await? else { return Ok(None) };
+        let Some(keyring) = &self.keyring else { return Ok(Some((socket.into(), claim))) };
+        let claimed = || format!("it says that it is {:.64?}", claim.from);
+        let mut stream = match keyring.accept_node(&claim.from, socket).await {
+            Err(error) if [UnexpectedEof, ConnectionReset].contains(&error.kind()) => {
+                return Ok(None);
+            }
+            stream => stream.with_context(claimed)?,
+        };
+        let Some(theirs) = hello(&mut stream).await? else { return Ok(None) };
+        ensure!(theirs == claim, "{}, and then that it is {:.64?}", claimed(), theirs.from);
+        Ok(Some((stream, theirs)))
+    }
+
+    async fn serve(self: Arc<Self>, stream: Stream, host: usize) {
         if let Err(error) = Arc::clone(&self).settle(stream, host).await {
             self.traffic.refused_connections.inc();
             let from = &self.cluster.nodes()[host].name;
@@ -111,14 +133,15 @@ impl Transport {
     }
 
     /// Reads a connection here until its first message shows which seat it is for, and then there.
-    async fn settle(self: Arc<Self>, mut stream: TcpStream, host: usize) -> Result<()> {
+    async fn settle(self: Arc<Self>, mut stream: Stream, host: usize) -> Result<()> {
         let mut intake = Intake::default();
         let Some(seat) = self.receive(&mut stream, &mut intake, host, false).await? else {
             return Ok(());
         };
-        let (stream, runtime) = (stream.into_std()?, self.threads.runtime(seat).clone());
+        let runtime = self.threads.runtime(seat).clone();
         let seated = async move {
-            self.receive(TcpStream::from_std(stream)?, &mut intake, host, true).await
+            stream.move_here()?;
+            self.receive(stream, &mut intake, host, true).await
         };
         let mut task = JoinSet::new();
         task.spawn_on(seated, &runtime);
@@ -144,7 +167,7 @@ impl Transport {
                 () = &mut next_receipt, if owed => {
                     owed = false;
                     next_receipt.as_mut().reset(Instant::now() + RECEIPT_INTERVAL);
-                    if stream.write_u8(0).await.is_err() {
+                    if stream.write_u8(0).await.and(stream.flush().await).is_err() {
                         return Ok(None);
                     }
                 }
@@ -174,5 +197,12 @@ impl Transport {
         let inbox = self.inboxes.get(&to);
         inbox.with_context(|| format!("{to} does not run here"))?.deliver(from, message, bytes);
         Ok(())
+    }
+}
+
+async fn hello(stream: &mut (impl AsyncRead + Unpin)) -> Result<Option<Hello>> {
+    match Hello::read(stream).await {
+        Err(crate::HelloError::Io(_)) => Ok(None),
+        hello => Ok(Some(hello?)),
     }
 }

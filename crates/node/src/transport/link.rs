@@ -14,6 +14,7 @@ use std::time::Duration;
 use anyhow::{Result, bail};
 use meridian_model::Peer;
 use meridian_protocol::Message;
+use meridian_trust::{Keyring, Stream};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::sync::Notify;
@@ -63,6 +64,7 @@ impl Backlog {
 pub(super) struct Link {
     address: String,
     hello: Hello,
+    keyring: Option<Arc<Keyring>>,
     queue: Mutex<Queue>,
     filled: Notify,
     backlog: Arc<Backlog>,
@@ -86,11 +88,12 @@ impl Link {
     pub(super) fn open(
         address: String,
         hello: Hello,
+        keyring: Option<Arc<Keyring>>,
         backlog: Arc<Backlog>,
         traffic: Traffic,
     ) -> Arc<Self> {
         let (queue, filled) = Default::default();
-        let link = Arc::new(Self { address, hello, queue, filled, backlog, traffic });
+        let link = Arc::new(Self { address, hello, keyring, queue, filled, backlog, traffic });
         tokio::spawn(Arc::clone(&link).run());
         link
     }
@@ -135,10 +138,10 @@ impl Link {
 
     async fn run(self: Arc<Self>) {
         loop {
-            let mut stream = self.dial().await;
+            let stream = self.dial().await;
             self.traffic.connections.inc();
             let opened = Instant::now();
-            let (reader, writer) = stream.split();
+            let (reader, writer) = tokio::io::split(stream);
             let waiting = Waiting::default();
             let error = tokio::select! {
                 biased;
@@ -152,7 +155,7 @@ impl Link {
         }
     }
 
-    async fn dial(self: &Arc<Self>) -> TcpStream {
+    async fn dial(self: &Arc<Self>) -> Stream {
         let mut attempts = JoinSet::new();
         let mut next_attempt = pin!(sleep(Duration::ZERO));
         let mut complaint = String::new();
@@ -181,12 +184,21 @@ impl Link {
         }
     }
 
-    async fn attempt(self: Arc<Self>) -> Result<TcpStream> {
+    async fn attempt(self: Arc<Self>) -> Result<Stream> {
         let mut stream = TcpStream::connect(&self.address).await?;
         stream.set_nodelay(true)?;
         // Once a connection is given up, the kernel must not deliver its backlog minutes later.
         socket2::SockRef::from(&stream).set_linger(Some(Duration::ZERO))?;
-        stream.write_all(&self.hello.to_bytes()).await?;
+        let hello = self.hello.to_bytes();
+        let mut stream = match &self.keyring {
+            Some(keyring) => {
+                stream.write_all(&hello).await?;
+                keyring.dial_node(&self.hello.to, stream).await?
+            }
+            None => stream.into(),
+        };
+        stream.write_all(&hello).await?;
+        stream.flush().await?;
         if let Some(why) = mismatch(&self.hello, &Hello::read(&mut stream).await?) {
             bail!(why);
         }
@@ -229,6 +241,7 @@ impl Link {
                 let bytes = frame.seal();
                 waiting.start_writing();
                 writer.write_all(&bytes).await?;
+                writer.flush().await?;
                 waiting.writing.store(false, Ordering::Relaxed);
                 self.traffic.sent_frames.inc();
                 self.traffic.sent_messages.inc_by(messages);

@@ -5,7 +5,8 @@
 //! from thread to thread, and is dialled when there is first something to say. Bulk has connections
 //! of its own, so that it never queues ahead of a verdict.
 //!
-//! After the hellos, the functions that pump bytes take any stream, so TLS can be put beneath them.
+//! In a secured cluster the dialler first says its hello in the clear, which only tells the other
+//! end whose certificate to expect. Then TLS begins, and everything is said again inside it.
 
 pub(crate) mod frame;
 mod inbound;
@@ -20,6 +21,7 @@ use std::time::Duration;
 
 use meridian_model::{Cluster, Peer};
 use meridian_protocol::Message;
+use meridian_trust::Keyring;
 
 use self::intake::Pool;
 use self::link::{Backlog, Link};
@@ -42,6 +44,7 @@ pub(crate) struct Transport {
     /// This node's index in the cluster file.
     me: usize,
     charter: u64,
+    pub(crate) keyring: Option<Arc<Keyring>>,
     pub(crate) inboxes: BTreeMap<Peer, Arc<Inbox>>,
     pub(crate) threads: Threads,
     links: RwLock<BTreeMap<Way, Arc<Link>>>,
@@ -63,6 +66,7 @@ impl Transport {
     pub(crate) fn new(
         cluster: Arc<Cluster>,
         me: usize,
+        keyring: Option<Arc<Keyring>>,
         threads: Threads,
         queues: Queues,
         metrics: &Metrics,
@@ -71,6 +75,7 @@ impl Transport {
         Arc::new(Self {
             charter: cluster.charter(),
             inboxes: cluster.hosted_by(me).map(inbox).collect(),
+            keyring,
             threads,
             links: RwLock::default(),
             sending: Arc::new(Backlog::new(queues.sending)),
@@ -116,7 +121,7 @@ impl Transport {
         let (me, node) = (&self.cluster.nodes()[self.me], &self.cluster.nodes()[way.host]);
         let address = node.via.get(&me.region).unwrap_or(&node.peer);
         let (hello, backlog) = (self.hello_to(&node.name), Arc::clone(&self.sending));
-        Link::open(address.clone(), hello, backlog, self.traffic.clone())
+        Link::open(address.clone(), hello, self.keyring.clone(), backlog, self.traffic.clone())
     }
 
     fn hello_to(&self, name: &str) -> Hello {

@@ -4,6 +4,7 @@ use bytes::Bytes;
 use meridian_model::cluster::ClusterFile;
 use meridian_model::{ClusterId, Lane, Region};
 use meridian_protocol::{Input, Seeding};
+use meridian_trust::{Authority, Secrets};
 use proptest::prelude::*;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
@@ -25,10 +26,13 @@ fn node(index: usize, id: i64, address: &str) -> Arc<Transport> {
     file.nodes[1].peer = address.to_owned();
     // Everything that one sends then waits for the test's own thread, as it would for a role's.
     file.nodes[0].cores = Some(1);
-    let cluster = Arc::new(Cluster::new(file).unwrap());
-    let threads = Threads::start(&cluster, index, 1).unwrap();
+    host(&Arc::new(Cluster::new(file).unwrap()), index, None)
+}
+
+fn host(cluster: &Arc<Cluster>, index: usize, keyring: Option<Arc<Keyring>>) -> Arc<Transport> {
+    let threads = Threads::start(cluster, index, 1).unwrap();
     let queues = Queues { inbox: 64 << 20, sending: POOL, receiving: POOL, calls: 0, clients: 0 };
-    Transport::new(cluster, index, threads, queues, &Metrics::default())
+    Transport::new(Arc::clone(cluster), index, keyring, threads, queues, &Metrics::default())
 }
 
 async fn bind() -> (TcpListener, String) {
@@ -225,4 +229,41 @@ proptest! {
         let opened = frame::open(&[header, body].concat(), &mut Vec::new());
         prop_assert_ne!(opened, Ok(None));
     }
+}
+
+#[tokio::test]
+async fn in_a_secured_cluster_a_node_speaks_only_as_its_certificate_says() {
+    let (listener, address) = bind().await;
+    let mut file = ClusterFile::compact(ClusterId(1), &["east"], 3, 1);
+    file.nodes
+        .iter_mut()
+        .for_each(|node| (node.peer, node.api) = (address.clone(), address.clone()));
+    let (cluster, dir) = (Arc::new(Cluster::new(file).unwrap()), tempfile::tempdir().unwrap());
+    let secrets = Secrets::at(dir.path());
+    Authority::create(&cluster, &secrets).unwrap();
+    let keyring = |name| Keyring::open(secrets.clone(), cluster.id(), name).unwrap();
+    let (a, b) =
+        (host(&cluster, 0, Some(keyring("east-1"))), host(&cluster, 1, Some(keyring("east-2"))));
+    tokio::spawn(Arc::clone(&b).listen(listener));
+
+    let mut frame = Frame::new();
+    frame.push(A, B, &numbered(0, 100));
+    let as_a = [a.hello_to("east-2").to_bytes(), frame.seal()].concat();
+    // C has a certificate, and poses as A from the start, or only once it is inside.
+    for (claim, certificate) in
+        [(0, None), (0, Some(keyring("east-3"))), (2, Some(keyring("east-3")))]
+    {
+        let mut socket = TcpStream::connect(&address).await.unwrap();
+        socket.write_all(&host(&cluster, claim, None).hello_to("east-2").to_bytes()).await.unwrap();
+        let mut stream = match certificate {
+            Some(keyring) => keyring.dial_node("east-2", socket).await.unwrap(),
+            None => socket.into(),
+        };
+        let _reset = stream.write_all(&as_a).await;
+        let _reset =
+            timeout(LONG, stream.read_to_end(&mut Vec::new())).await.expect("it is closed");
+    }
+    let sent: Vec<_> = (1..100).map(|n| numbered(n, if n == 99 { 20 << 20 } else { 9 })).collect();
+    sent.iter().for_each(|message| a.send(A, B, message.clone()));
+    assert!(receive(&b, sent.len()).await == sent);
 }

@@ -1,0 +1,129 @@
+//! `meridian token` and `meridian secrets`. They change files here; the operator passes those on.
+
+use std::num::NonZeroU32;
+use std::sync::Arc;
+use std::time::{Duration, Instant, SystemTime};
+
+use anyhow::{Result, ensure};
+use meridian_local::Survey;
+use meridian_model::Key;
+use meridian_trust::{Authority, Quota, Rights, Secrets};
+use serde_json::json;
+
+use crate::context::{Context, Exit, block_on, read_cluster};
+
+const LONGEST_LIFE: Duration = Duration::from_secs(3_650 * 24 * 3_600);
+/// A node looks at its files every second.
+const PATIENCE: Duration = Duration::from_secs(15);
+const POLL: Duration = Duration::from_millis(200);
+
+#[derive(clap::Args)]
+#[command(group = clap::ArgGroup::new("rights").required(true).multiple(true))]
+#[command(after_help = "Examples:
+  meridian token depot-17 --read shipment/ --read slot/ --write slot/ > depot-17.token
+  meridian token warehouse --read '' --valid 90d
+  meridian token prometheus --monitor --valid 1y")]
+pub(crate) struct TokenArgs {
+    /// Who it is for. Tokens with one holder share their request ids and their limits
+    holder: String,
+    /// It may read, search and watch the keys that start like this; '' is all of them
+    #[arg(long, value_name = "PREFIX", group = "rights")]
+    read: Vec<Key>,
+    /// It may write the keys that start like this. That does not let it read them
+    #[arg(long, value_name = "PREFIX", group = "rights")]
+    write: Vec<Key>,
+    /// It may see status and metrics, which name the hottest entities
+    #[arg(long, group = "rights")]
+    monitor: bool,
+    /// It may do anything
+    #[arg(long, group = "rights")]
+    admin: bool,
+    /// How long until it expires
+    #[arg(long, default_value = "30d", value_parser = life)]
+    valid: Duration,
+    /// The most connections that its holder may have to one node; 0 is no limit
+    #[arg(long, default_value_t = 1_000)]
+    connections: u32,
+    /// The most calls a second that its holder may make to one gateway [default: no limit]
+    #[arg(long)]
+    calls_per_s: Option<NonZeroU32>,
+}
+
+#[derive(clap::Subcommand)]
+pub(crate) enum Command {
+    /// Make the secrets for a cluster file that has none, as `init` does.
+    Create,
+    /// Give every node a new certificate, and the operator a new token.
+    Renew,
+    /// End every token that has been made for one holder.
+    Revoke { holder: String },
+    /// Start to sign with new keys, and go on trusting the old.
+    Rotate,
+    /// Stop trusting all keys but the newest.
+    Retire,
+    /// Wait until every node is working from the files as they are here.
+    Confirm,
+}
+
+pub(crate) fn token(context: &Context, args: TokenArgs) -> Result<Exit> {
+    let TokenArgs { holder, read, write, monitor, admin, valid, connections, calls_per_s } = args;
+    let (cluster, secrets) = (read_cluster(&context.cluster_path()?)?, context.secrets()?);
+    ensure!(cluster.is_secure(), "this cluster is not secured, and takes calls with no token");
+    let rights = Rights { read, write, monitor, admin };
+    let quota = Quota { connections: NonZeroU32::new(connections), calls_per_s };
+    let expires = SystemTime::now() + valid;
+    let token = Authority::open(&cluster, &secrets)?.token(&holder, rights, quota, expires)?;
+    let expires = humantime::format_rfc3339_seconds(expires).to_string();
+    let json = json!({"token": token.reveal(), "holder": holder, "expires": expires});
+    context.print(&json, token.reveal());
+    Ok(Exit::Success)
+}
+
+pub(crate) fn run(context: &Context, command: Command) -> Result<Exit> {
+    let (cluster, secrets) = (read_cluster(&context.cluster_path()?)?, context.secrets()?);
+    ensure!(cluster.is_secure(), "first put `secure = true` at the top of the cluster file");
+    let open = || Authority::open(&cluster, &secrets);
+    let next = match command {
+        Command::Confirm => return block_on(confirm(context, &secrets)),
+        Command::Create => Authority::create(&cluster, &secrets)
+            .map(|_| "Give each node ca.pem, tokens.toml and its own file from nodes/."),
+        Command::Renew => open()?.renew().map(|()| "Give each node its own file from nodes/."),
+        Command::Revoke { holder } => {
+            open()?.revoke(&holder).map(|()| "Give every node tokens.toml.")
+        }
+        Command::Rotate => open()?.rotate().map(|()| {
+            "Give every node ca.pem and tokens.toml, and every client ca.pem and then a new token. \
+             Then run `meridian secrets renew`."
+        }),
+        Command::Retire => open()?.retire().map(|()| "Give every node ca.pem and tokens.toml."),
+    }?;
+    let text = format!("Done, in {}. {next}", secrets.dir().display());
+    context.print(&json!({"secrets": secrets.dir(), "next": next}), &text);
+    Ok(Exit::Success)
+}
+
+async fn confirm(context: &Context, secrets: &Secrets) -> Result<Exit> {
+    let (cluster, started) = (Arc::new(context.load_cluster()?), Instant::now());
+    loop {
+        let mut behind = Vec::new();
+        for (node, answer) in cluster.nodes().iter().zip(Survey::take(&cluster).await.nodes) {
+            match answer.map(|status| status.secrets) {
+                Ok(Some(has)) if has.fingerprint == secrets.fingerprint(&node.name)? => {}
+                Ok(_) => behind.push(format!("{} has other files; see its log", node.name)),
+                Err(why) => behind.push(format!("{} does not answer: {why}", node.name)),
+            }
+        }
+        if behind.is_empty() {
+            context.print(&json!({"confirmed": true}), "Every node has these secrets.");
+            return Ok(Exit::Success);
+        }
+        ensure!(started.elapsed() < PATIENCE, "{}", behind.join("; "));
+        tokio::time::sleep(POLL).await;
+    }
+}
+
+fn life(text: &str) -> Result<Duration> {
+    let life = humantime::parse_duration(text)?;
+    ensure!(life <= LONGEST_LIFE, "a token may last ten years at most");
+    Ok(life)
+}

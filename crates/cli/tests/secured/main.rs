@@ -1,0 +1,105 @@
+//! A secured cluster of real processes, and everybody who should not get into it.
+
+#![allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "these tests do IO")]
+
+mod doors;
+mod rights;
+
+use std::process::Command;
+use std::time::{Duration, Instant, SystemTime};
+
+use meridian_client::{Client, Config};
+use meridian_local::http::{self, Server};
+use meridian_local::{LocalCluster, Options, new_cluster_id};
+use meridian_model::cluster::ClusterFile;
+use meridian_model::{Credentials, Region};
+use meridian_trust::{Authority, Quota, Rights, Secrets};
+use serde_json::Value;
+use tempfile::TempDir;
+
+/// Only a test that is going to fail waits this long.
+const PATIENCE: Duration = Duration::from_secs(60);
+const BINARY: &str = env!("CARGO_BIN_EXE_meridian");
+
+struct Site {
+    local: LocalCluster,
+    secrets: Secrets,
+    dir: TempDir,
+}
+
+impl Site {
+    /// Three nodes, which talk to each other over TLS.
+    async fn start() -> Self {
+        let mut layout = ClusterFile::compact(new_cluster_id(), &["east"], 3, 2);
+        layout.nodes.iter_mut().for_each(|node| node.cores = Some(1));
+        let dir = tempfile::tempdir().unwrap();
+        let options = Options {
+            binary: BINARY.into(),
+            dir: dir.path().into(),
+            round_trips: Vec::new(),
+            relay_within_regions: true,
+            seed: 0,
+        };
+        let local = LocalCluster::start(ClusterFile { secure: true, ..layout }, options).await;
+        let local = local.unwrap();
+        Self { secrets: Secrets::beside(local.cluster_file()), local, dir }
+    }
+
+    fn address(&self) -> &str {
+        &self.local.cluster().nodes()[0].api
+    }
+
+    fn operator(&self) -> &Credentials {
+        self.local.cluster().credentials().unwrap()
+    }
+
+    /// The exit code, and everything that was printed.
+    fn run(&self, arguments: &str) -> (i32, String) {
+        let mut command = Command::new(BINARY);
+        command.args(arguments.split(' ')).current_dir(&self.dir).env_clear();
+        let output = command.output().unwrap();
+        let printed = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
+        (output.status.code().unwrap(), printed)
+    }
+
+    /// From `meridian token`.
+    fn token(&self, arguments: &str) -> Credentials {
+        let (code, printed) = self.run(&format!("token {arguments}"));
+        assert_eq!(code, 0, "{printed}");
+        Credentials { token: printed.parse().unwrap(), ..self.operator().clone() }
+    }
+
+    fn admin_until(&self, secrets: &Secrets, expires: SystemTime) -> Credentials {
+        let authority = Authority::open(self.local.cluster(), secrets).unwrap();
+        let token = authority.token("admin", Rights::admin(), Quota::default(), expires).unwrap();
+        Credentials { token, ..self.operator().clone() }
+    }
+
+    fn client(&self, credentials: &Credentials) -> Client {
+        let config = Config::for_cluster(self.local.cluster(), Region(0));
+        Client::new(config.credentials(credentials).timeout(PATIENCE))
+    }
+
+    /// It is sent again while it is refused, or its outcome is unknown and it has an id.
+    async fn post(&self, credentials: &Credentials, path: &str, body: &Value) -> (u16, Value) {
+        let server = Server { address: self.address(), credentials: Some(credentials) };
+        eventually(path, async || {
+            let sent = http::request(server, path, Some(body.to_string().into()), PATIENCE).await;
+            let (code, answer) = sent.unwrap();
+            let is_final = code != 503 && (code != 504 || body["id"].is_null());
+            is_final.then(|| (code, serde_json::from_slice(&answer).unwrap_or_default()))
+        })
+        .await
+    }
+}
+
+async fn eventually<T>(what: &str, mut check: impl AsyncFnMut() -> Option<T>) -> T {
+    let started = Instant::now();
+    loop {
+        if let Some(found) = check().await {
+            return found;
+        }
+        assert!(started.elapsed() < PATIENCE, "it never came about: {what}");
+        tokio::time::sleep(Duration::from_millis(20)).await;
+    }
+}

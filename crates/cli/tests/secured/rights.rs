@@ -1,0 +1,189 @@
+//! A token for `ours/` tries to learn, or to change, something about `theirs/`.
+
+use meridian_client::{Event, Start};
+use meridian_model::api::Code;
+use meridian_model::query::Filter;
+use meridian_model::{Credentials, Position};
+use serde_json::{Value, json};
+
+use crate::Site;
+
+const SECRET: &str = "plutonium";
+
+/// Five of ours lie among fifty of theirs, and all match the same search.
+async fn stocked() -> (Site, Credentials) {
+    let site = Site::start().await;
+    let write = |n: u32| match n % 11 {
+        5 => json!({"entity": format!("ours/{n}"), "set": {"status": "loaded"}}),
+        _ => json!({"entity": format!("theirs/{n}"),
+                    "set": {"status": "loaded", "description": SECRET, "next": "ours/5"}}),
+    };
+    site.commit(site.operator(), json!({"writes": (0..55).map(write).collect::<Vec<_>>()})).await;
+    let ours = site.token("us --read ours/ --write ours/ --write inbox/");
+    (site, ours)
+}
+
+impl Site {
+    async fn transact(&self, credentials: &Credentials, mut body: Value) -> (u16, Value) {
+        if body["id"].is_null() {
+            body["id"] = json!({"client": rand::random::<u64>().to_string(), "sequence": 1});
+        }
+        self.post(credentials, "/v1/transact", &body).await
+    }
+
+    async fn commit(&self, credentials: &Credentials, body: Value) -> Value {
+        let (code, mut answer) = self.transact(credentials, body).await;
+        assert_eq!(code, 200, "{answer}");
+        answer["position"].take()
+    }
+
+    async fn value(&self, entity: &str, attribute: &str) -> Value {
+        let read = json!({"entities": [entity], "latest": true});
+        let (_, answer) = self.post(self.operator(), "/v1/read", &read).await;
+        answer["entities"][entity][attribute]["value"].clone()
+    }
+}
+
+#[tokio::test]
+async fn a_call_that_names_their_keys_anywhere_is_forbidden() {
+    let (site, ours) = stocked().await;
+    let calls = |key: &str| {
+        let field = json!({"entity": key, "attribute": "next"});
+        let test = json!({"entity": key, "attribute": "description", "equals": "x"});
+        let own = json!({"entity": "ours/5", "set": {"n": 1}});
+        let transactions = [
+            json!({"reads": [{"entity": key, "position": 0}], "writes": [own]}),
+            json!({"conditions": [test], "writes": [own]}),
+            json!({"conditions": [{"any": [{"all": [test]}]}], "writes": [own]}),
+            json!({"writes": [{"entity": "ours/5", "copy": {"loot": field}}]}),
+            json!({"writes": [{"entity": {"from": field}, "set": {"n": 1}}]}),
+            json!({"writes": [{"entity": key, "add": {"description": 1}}]}),
+        ];
+        let reads = [
+            ("read", json!({"entities": ["ours/5", key]})),
+            ("read", json!({"entities": [key], "at": 1})),
+            ("history", json!({"entity": key})),
+        ];
+        let writes = [
+            ("write", json!({"entity": key, "set": {"n": 1}})),
+            ("transact", json!({"writes": [own, {"entity": key, "remove": true}]})),
+        ];
+        (Vec::from_iter(reads.into_iter().chain(transactions.map(|it| ("transact", it)))), writes)
+    };
+    let keys = [("theirs/1", false, false), ("ours", false, false), ("inbox/1", false, true)];
+    for (key, may_read, may_write) in keys.into_iter().chain([("ours/16", true, true)]) {
+        let (reads, writes) = calls(key);
+        for (is_allowed, calls) in [(may_read, &reads[..]), (may_write, &writes[..])] {
+            for (call, body) in calls {
+                let (code, answer) = site.post(&ours, &format!("/v1/{call}"), body).await;
+                assert_eq!(code == 403, !is_allowed, "{body}: {answer}");
+                assert!(code != 400 && !answer.to_string().contains(SECRET), "{body}: {answer}");
+            }
+        }
+    }
+    for (call, body) in [("verify", json!({})), ("import", json!({"recipe": "x"}))] {
+        assert_eq!(site.post(&ours, &format!("/v1/{call}"), &body).await.0, 403);
+    }
+    assert_eq!(site.value("theirs/1", "description").await, SECRET);
+}
+
+#[tokio::test]
+async fn a_pointer_of_ours_cannot_aim_a_write_at_theirs() {
+    let (site, ours) = stocked().await;
+    let pointer = json!({"from": {"entity": "ours/5", "attribute": "next"}});
+    for (target, code, left) in [("theirs/1", 409, json!(SECRET)), ("ours/16", 200, json!("x"))] {
+        site.commit(&ours, json!({"writes": [{"entity": "ours/5", "set": {"next": target}}]}))
+            .await;
+        let body = json!({"writes": [{"entity": pointer, "set": {"description": "x"}}]});
+        assert_eq!(site.transact(&ours, body).await.0, code);
+        assert_eq!(site.value(target, "description").await, left);
+    }
+}
+
+#[tokio::test]
+async fn a_search_and_its_pages_are_as_if_theirs_did_not_exist() {
+    let (site, ours) = stocked().await;
+    let search = async |who, body: Value| site.post(who, "/v1/search", &body).await;
+    let (_, guess) = search(&ours, json!({"text": SECRET, "limit": 1, "latest": true})).await;
+    assert_eq!((&guess["entities"], &guess["next_page"]), (&json!([]), &Value::Null));
+
+    let loaded = |page: &Value| json!({"where": {"status": "loaded"}, "limit": 1, "page": page});
+    let mut page = Value::Null;
+    for left in (0..5).rev() {
+        let (_, mut answer) = search(&ours, loaded(&page)).await;
+        assert!(answer["entities"][0].as_str().unwrap().starts_with("ours/"), "{answer}");
+        page = answer["next_page"].take();
+        assert_eq!(page.is_null(), left == 0);
+    }
+    let (_, wider) = search(site.operator(), loaded(&Value::Null)).await;
+    assert_eq!(search(&ours, loaded(&wider["next_page"])).await.0, 400);
+}
+
+#[tokio::test]
+async fn a_watch_shows_only_our_part_of_a_transaction() {
+    let (site, ours) = stocked().await;
+    let client = site.client(&ours);
+    let prefix = |prefix: &str| Filter { prefix: prefix.into(), ..Filter::default() };
+    let theirs = Filter { entity: Some("theirs/1".into()), ..Filter::default() };
+    for start in [Start::Snapshot, Start::After(Position::ZERO)] {
+        for filter in [prefix(""), prefix("our"), prefix("inbox/"), theirs.clone()] {
+            let refusal = client.watch(filter, start).next().await.unwrap_err();
+            assert_eq!(refusal.code(), Some(Code::Forbidden));
+        }
+        let mut watch = client.watch(prefix("ours/"), start);
+        let seen = loop {
+            match watch.next().await.unwrap() {
+                Event::Snapshot { entities, .. } => break entities.len(),
+                Event::Entry(entry) => break entry.writes.len(),
+                Event::Progress(_) => {}
+            }
+        };
+        assert_eq!(seen, 5);
+    }
+}
+
+#[tokio::test]
+async fn request_ids_belong_to_their_holder() {
+    let (site, ours) = stocked().await;
+    let theirs = site.token("them --read= --write=");
+    let count = |sequence: u32| {
+        json!({"id": {"client": "desk", "sequence": sequence, "settled_below": sequence},
+               "writes": [{"entity": "ours/5", "add": {"n": 1}}]})
+    };
+    let first = site.commit(&ours, count(1)).await;
+    assert_ne!(site.commit(&theirs, count(1)).await, first);
+    site.commit(&theirs, count(100)).await;
+    let renewed = site.token("us --read ours/ --write ours/");
+    assert_eq!(site.commit(&renewed, count(1)).await, first);
+    assert_eq!(site.value("ours/5", "n").await, 3);
+
+    let write =
+        json!({"id": {"client": "desk", "sequence": 200}, "entity": "ours/5", "set": {"m": 1}});
+    let position = async |who| site.post(who, "/v1/write", &write).await.1["position"].take();
+    let written = position(&ours).await;
+    assert_ne!(position(&theirs).await, written);
+    assert_eq!(position(&renewed).await, written);
+
+    let filter = Filter { prefix: "ours/".into(), ..Filter::default() };
+    let after = Position(first.as_u64().unwrap() - 1);
+    let (mut watch, mut names) = (site.client(&ours).watch(filter, Start::After(after)), vec![]);
+    while names.len() < 2 {
+        if let Event::Entry(entry) = watch.next().await.unwrap() {
+            names.push(entry.id.unwrap().client);
+        }
+    }
+    assert_eq!(names, ["desk", "them:desk"]);
+}
+
+#[tokio::test]
+async fn a_weaker_token_cannot_fetch_the_values_in_a_stronger_ones_outcome() {
+    let (site, weak) = stocked().await;
+    let strong = site.token("us --read= --write=");
+    let id = json!({"client": "desk", "sequence": 1});
+    let test = json!({"entity": "theirs/1", "attribute": "description", "equals": null});
+    let (_, declined) = site.transact(&strong, json!({"id": id, "conditions": [test]})).await;
+    assert!(declined.to_string().contains(SECRET));
+    let resend = json!({"id": id, "writes": [{"entity": "ours/5", "set": {"n": 1}}]});
+    let (code, answer) = site.transact(&weak, resend).await;
+    assert!(code == 403 && !answer.to_string().contains(SECRET), "{answer}");
+}

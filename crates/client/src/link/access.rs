@@ -1,0 +1,47 @@
+//! How a link is let in: as it is, or over TLS and with a token.
+
+use meridian_model::api::{Code, Error};
+use meridian_model::{Credentials, Token};
+use meridian_trust::{Dialler, Stream};
+use tokio::net::TcpStream;
+
+#[derive(Clone, Debug)]
+pub(crate) enum Access {
+    Plain,
+    Secured(Dialler, Token),
+    /// Every call fails with this, and nothing is sent.
+    Barred(Box<Error>),
+}
+
+impl Access {
+    pub(crate) fn with(Credentials { roots, token }: &Credentials) -> Self {
+        match Dialler::new(roots) {
+            Ok(dialler) => Self::Secured(dialler, token.clone()),
+            Err(error) => Self::barred(format!("the cluster's ca.pem is of no use: {error}")),
+        }
+    }
+
+    pub(crate) fn lacking() -> Self {
+        Self::barred("the cluster is secured, and this client has no credentials".into())
+    }
+
+    fn barred(why: String) -> Self {
+        Self::Barred(Box::new(Error::new(Code::Unauthenticated, why)))
+    }
+
+    pub(super) async fn open(&self, address: &str, socket: TcpStream) -> std::io::Result<Stream> {
+        match self {
+            Self::Plain => Ok(socket.into()),
+            Self::Secured(dialler, _) => dialler.secure(address, socket).await,
+            Self::Barred(error) => Err(std::io::Error::other(error.clone())),
+        }
+    }
+
+    /// A line for the request that opens a session, or nothing.
+    pub(super) fn header(&self) -> String {
+        match self {
+            Self::Secured(_, token) => format!("Authorization: Bearer {}\r\n", token.reveal()),
+            Self::Plain | Self::Barred(_) => String::new(),
+        }
+    }
+}

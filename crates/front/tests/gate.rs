@@ -1,0 +1,197 @@
+//! Web pages at a plain gate; and strangers and greedy holders at a secured one.
+
+#![allow(clippy::disallowed_methods, reason = "these tests do IO")]
+
+use std::num::NonZeroU32;
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use meridian_front::fake::Fake;
+use meridian_front::{Gate, Job};
+use meridian_model::api::{Call, Reply, Response};
+use meridian_model::cluster::ClusterFile;
+use meridian_model::{Bookmark, Cluster, ClusterId, Position, Token};
+use meridian_trust::{Authority, Dialler, Keyring, Quota, Rights, Secrets, Stream};
+use tempfile::TempDir;
+use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::mpsc;
+use tokio::time::timeout;
+
+const LONG: Duration = Duration::from_secs(40);
+const ALLOWANCE: usize = 1 << 20;
+const READ: &str = r#"{"entities": ["a"]}"#;
+
+/// One secured gateway, which answers reads and keeps writes waiting.
+struct Secured {
+    cluster: Arc<Cluster>,
+    secrets: Secrets,
+    held: mpsc::UnboundedReceiver<Job>,
+    _dir: TempDir,
+}
+
+struct Connection(BufReader<Stream>);
+
+impl Secured {
+    async fn start(connections: usize) -> Self {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let mut file = ClusterFile::compact(ClusterId(1), &["east"], 1, 1);
+        (file.secure, file.nodes[0].api) = (true, listener.local_addr().unwrap().to_string());
+        let (cluster, _dir) = (Arc::new(Cluster::new(file).unwrap()), tempfile::tempdir().unwrap());
+        let secrets = Secrets::at(_dir.path());
+        Authority::create(&cluster, &secrets).unwrap();
+        let gate = Gate::secured(Keyring::open(secrets.clone(), cluster.id(), "east-1").unwrap());
+        let (hold, held) = mpsc::unbounded_channel();
+        let service = move |job| match job {
+            Job::Call(request, caller) if matches!(request.call, Call::Read { .. }) => {
+                let reply = Reply::Read { position: Position(1), entities: Vec::new() };
+                caller.send(Ok(Response {
+                    reply,
+                    bookmark: Bookmark::at(ClusterId(1), Position(1)),
+                }));
+            }
+            job => drop(hold.send(job)),
+        };
+        let router = meridian_front::router(Arc::clone(&cluster), service, ALLOWANCE);
+        tokio::spawn(meridian_front::serve(listener, router, gate, connections));
+        Self { cluster, secrets, held, _dir }
+    }
+
+    fn token(&self, holder: &str, quota: Quota) -> Token {
+        let rights = Rights { read: vec!["".into()], write: vec!["".into()], ..Rights::default() };
+        let authority = Authority::open(&self.cluster, &self.secrets).unwrap();
+        authority.token(holder, rights, quota, SystemTime::now() + 10 * LONG).unwrap()
+    }
+
+    async fn socket(&self) -> TcpStream {
+        TcpStream::connect(&self.cluster.nodes()[0].api).await.unwrap()
+    }
+
+    async fn connect(&self) -> Connection {
+        let dialler = Dialler::new(&self.secrets.credentials(None).unwrap().roots).unwrap();
+        Connection(BufReader::new(dialler.secure("127.0.0.1", self.socket().await).await.unwrap()))
+    }
+}
+
+impl Connection {
+    async fn send(&mut self, headers: &str, call: &str, body: &str) {
+        let length = body.len();
+        let text =
+            format!("POST /v1/{call} HTTP/1.1\r\n{headers}content-length: {length}\r\n\r\n{body}");
+        self.0.write_all(text.as_bytes()).await.unwrap();
+        self.0.flush().await.unwrap();
+    }
+
+    /// Every answer here ends with a line of JSON.
+    async fn status(&mut self) -> u16 {
+        let mut answer = String::new();
+        while !answer.ends_with("}\n") {
+            assert_ne!(timeout(LONG, self.0.read_line(&mut answer)).await.unwrap().unwrap(), 0);
+        }
+        answer[9..12].parse().unwrap()
+    }
+
+    async fn read(&mut self, token: &Token) -> u16 {
+        self.send(&bearer(token), "read", READ).await;
+        self.status().await
+    }
+}
+
+fn bearer(token: &Token) -> String {
+    format!("authorization: Bearer {}\r\n", token.reveal())
+}
+
+#[tokio::test]
+async fn a_plain_gate_keeps_out_other_sites_pages() {
+    let fake = Fake::start().await;
+    for (headers, status) in [
+        ("host: 127.0.0.1:1\r\n", 200),
+        ("host: [::1]:1\r\norigin: http://[::1]:1\r\n", 200),
+        ("host: laptop:1\r\norigin: http://laptop:1\r\n", 200),
+        ("host: 127.0.0.1:1\r\norigin: http://localhost:2\r\n", 200),
+        ("host: 127.0.0.1:1\r\norigin: https://evil.example\r\n", 403),
+        ("host: 127.0.0.1:1\r\norigin: http://127.0.0.1.evil.example\r\n", 403),
+        ("host: 127.0.0.1:1\r\norigin: null\r\n", 403),
+        ("host: evil.example:1\r\norigin: http://evil.example:1\r\n", 403),
+        ("host: evil.example:1\r\n", 403),
+    ] {
+        let socket = TcpStream::connect(fake.address(0)).await.unwrap();
+        let mut connection = Connection(BufReader::new(socket.into()));
+        connection.send(headers, "read", READ).await;
+        assert_eq!(connection.status().await, status, "{headers}");
+    }
+}
+
+#[tokio::test]
+async fn a_connection_has_no_more_right_than_each_requests_own_token() {
+    let gateway = Secured::start(10).await;
+    let (mut connection, good) = (gateway.connect().await, gateway.token("a", Quota::default()));
+    assert_eq!(connection.read(&good).await, 200);
+    connection.send("", "read", "").await;
+    assert_eq!(connection.status().await, 401);
+    connection.send(&bearer(&good.reveal()[..100].parse().unwrap()), "read", "").await;
+    assert_eq!(connection.status().await, 401);
+}
+
+#[tokio::test]
+async fn strangers_give_way_to_callers_and_are_soon_closed() {
+    let gateway = Secured::start(4).await;
+    let (mut regular, token) = (gateway.connect().await, gateway.token("a", Quota::default()));
+    assert_eq!(regular.read(&token).await, 200);
+    let mut mute = Vec::new();
+    for _ in 0..100 {
+        mute.push(gateway.socket().await);
+    }
+    // Had these to time out three at a time, they would take minutes.
+    let mut newcomer = timeout(LONG, gateway.connect()).await.unwrap();
+    assert_eq!(newcomer.read(&token).await, 200);
+
+    let mut loiterer = gateway.connect().await;
+    loiterer.send("", "read", "").await;
+    assert_eq!(loiterer.status().await, 401);
+    assert!(timeout(LONG, loiterer.0.read_u8()).await.unwrap().is_err());
+    assert!(timeout(LONG, mute[99].read_u8()).await.unwrap().is_err());
+    assert_eq!(regular.read(&token).await, 200);
+}
+
+#[tokio::test]
+async fn a_holder_keeps_to_its_connections_and_its_rate() {
+    let gateway = Secured::start(10).await;
+    let single = Quota { connections: NonZeroU32::new(1), calls_per_s: None };
+    let tokens = ["a", "a", "b"].map(|holder| gateway.token(holder, single));
+    let [mut first, mut second] = [gateway.connect().await, gateway.connect().await];
+    assert_eq!(first.read(&tokens[0]).await, 200);
+    assert_eq!(second.read(&tokens[1]).await, 429);
+    assert_eq!(gateway.connect().await.read(&tokens[2]).await, 200);
+    drop(first);
+    let freed = async { while gateway.connect().await.read(&tokens[1]).await != 200 {} };
+    timeout(LONG, freed).await.unwrap();
+
+    let slow = gateway.token("c", Quota { connections: None, calls_per_s: NonZeroU32::new(3) });
+    let (started, mut answered) = (tokio::time::Instant::now(), 0);
+    for _ in 0..100 {
+        answered += u64::from(gateway.connect().await.read(&slow).await == 200);
+    }
+    assert!((3..=3 * (started.elapsed().as_secs() + 2)).contains(&answered), "{answered}");
+}
+
+#[tokio::test]
+async fn a_greedy_holder_leaves_half_of_the_gateway_to_the_others() {
+    let mut gateway = Secured::start(100).await;
+    let write = format!(r#"{{"entity": "a", "set": {{"n": "{}"}}}}"#, "x".repeat(ALLOWANCE / 10));
+    let (mut waiting, mut taken) = (Vec::new(), Vec::new());
+    for holder in ["greedy", "modest"] {
+        let token = bearer(&gateway.token(holder, Quota::default()));
+        loop {
+            let mut connection = gateway.connect().await;
+            connection.send(&token, "write", &write).await;
+            let job = tokio::select! {
+                job = gateway.held.recv() => job,
+                status = connection.status() => break assert_eq!(status, 429),
+            };
+            waiting.push((job, connection));
+        }
+        taken.push(waiting.len());
+    }
+    assert_eq!(taken, [4, 8]);
+}
