@@ -58,10 +58,11 @@ def state(client, **filter):
 class Port(socket.socket):
     """A loopback port that stays ours while its server is down: it is bound, but not listening."""
 
-    def __init__(self):
+    def __init__(self, number=0):
         super().__init__()
+        # Bound first, so that a port which anybody else holds is refused.
+        self.bind(("127.0.0.1", number))
         self.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
-        self.bind(("127.0.0.1", 0))
         self.number = self.getsockname()[1]
 
 

@@ -27,8 +27,8 @@ def closed(schema):
 class Checked:
     """Makes calls, and checks each answer against the description."""
 
-    def __init__(self, url):
-        self.http = httpx.Client(base_url=url, timeout=PATIENCE, trust_env=False)
+    def __init__(self, url, **options):
+        self.http = httpx.Client(base_url=url, timeout=PATIENCE, trust_env=False, **options)
         self.document = yaml.safe_load(self.http.get("/v1/openapi.yaml").text)
         self.components = closed(self.document["components"])
 
@@ -51,7 +51,8 @@ class Checked:
         if "$ref" in response:
             response = self.components["responses"][response["$ref"].rsplit("/")[-1]]
         for name, header in response.get("headers", {}).items():
-            self.validator(header["schema"]).validate(json.loads(answer.headers[name]))
+            text = answer.headers[name]
+            self.validator(header["schema"]).validate(int(text) if text.isdigit() else text)
         content = response["content"][answer.headers["content-type"]]
         if "x-events" not in content:
             self.validator(content["schema"]).validate(json.loads(answer.read()))

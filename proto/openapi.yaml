@@ -33,11 +33,12 @@ paths:
           description: It is durable.
           content: {application/json: {schema: {$ref: "#/components/schemas/Written"}}}
         "400": {$ref: "#/components/responses/Invalid"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
         "410": {$ref: "#/components/responses/TooOld"}
         "429": {$ref: "#/components/responses/Refused"}
         "503": {$ref: "#/components/responses/Refused"}
         "504": {$ref: "#/components/responses/Unknown"}
-        default: {$ref: "#/components/responses/Denied"}
 
   /v1/transact:
     post:
@@ -71,11 +72,12 @@ paths:
                   - $ref: "#/components/schemas/Declined"
                   - $ref: "#/components/schemas/Expired"
         "400": {$ref: "#/components/responses/Invalid"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
         "410": {$ref: "#/components/responses/TooOld"}
         "429": {$ref: "#/components/responses/Refused"}
         "503": {$ref: "#/components/responses/Refused"}
         "504": {$ref: "#/components/responses/Unknown"}
-        default: {$ref: "#/components/responses/Denied"}
 
   /v1/read:
     post:
@@ -92,9 +94,10 @@ paths:
           description: A snapshot.
           content: {application/json: {schema: {$ref: "#/components/schemas/Snapshot"}}}
         "400": {$ref: "#/components/responses/Invalid"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
         "429": {$ref: "#/components/responses/Refused"}
         "503": {$ref: "#/components/responses/Refused"}
-        default: {$ref: "#/components/responses/Denied"}
 
   /v1/search:
     post:
@@ -111,10 +114,11 @@ paths:
           description: One page of keys.
           content: {application/json: {schema: {$ref: "#/components/schemas/Hits"}}}
         "400": {$ref: "#/components/responses/Invalid"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
         "410": {$ref: "#/components/responses/TooOld"}
         "429": {$ref: "#/components/responses/Refused"}
         "503": {$ref: "#/components/responses/Refused"}
-        default: {$ref: "#/components/responses/Denied"}
 
   /v1/history:
     post:
@@ -131,9 +135,10 @@ paths:
           description: One page of changes.
           content: {application/json: {schema: {$ref: "#/components/schemas/History"}}}
         "400": {$ref: "#/components/responses/Invalid"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
         "429": {$ref: "#/components/responses/Refused"}
         "503": {$ref: "#/components/responses/Refused"}
-        default: {$ref: "#/components/responses/Denied"}
 
   /v1/watch:
     get:
@@ -164,10 +169,11 @@ paths:
                 snapshot: {$ref: "#/components/schemas/SnapshotPage"}
                 error: {$ref: "#/components/schemas/Error"}
         "400": {$ref: "#/components/responses/Invalid"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
         "410": {$ref: "#/components/responses/TooOld"}
         "429": {$ref: "#/components/responses/Refused"}
         "503": {$ref: "#/components/responses/Refused"}
-        default: {$ref: "#/components/responses/Denied"}
 
   /v1/verify:
     post:
@@ -188,10 +194,11 @@ paths:
                   - $ref: "#/components/schemas/Verification"
                   - $ref: "#/components/schemas/Verifying"
         "400": {$ref: "#/components/responses/Invalid"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
         "410": {$ref: "#/components/responses/TooOld"}
         "429": {$ref: "#/components/responses/Refused"}
         "503": {$ref: "#/components/responses/Refused"}
-        default: {$ref: "#/components/responses/Denied"}
 
   /v1/import:
     post:
@@ -209,14 +216,24 @@ paths:
           description: It is in the log. Stores answer once they have built their shares.
           content: {application/json: {schema: {$ref: "#/components/schemas/Reached"}}}
         "400": {$ref: "#/components/responses/Invalid"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
         "429": {$ref: "#/components/responses/Refused"}
         "503": {$ref: "#/components/responses/Refused"}
         "504": {$ref: "#/components/responses/Unknown"}
-        default: {$ref: "#/components/responses/Denied"}
 
 components:
   securitySchemes:
-    token: {type: http, scheme: bearer}
+    token:
+      type: http
+      scheme: bearer
+      bearerFormat: JWT
+      description: |
+        From `meridian token`. A secured cluster wants one with every call, over TLS; a plain one wants
+        none. It may read and write only the keys that start with its prefixes. A transaction must be
+        able to read all that it tests, copies, adds to or follows; a search leaves out the other keys;
+        a watch must name an entity or a prefix inside them. `verify` and `import` are for administrators.
+        Request ids belong to the token's holder.
 
   responses:
     Invalid:
@@ -233,8 +250,13 @@ components:
     Unknown:
       description: "`unknown`: it may yet take effect. Send it again with the same id to find out."
       content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
-    Denied:
-      description: "`unauthenticated` (401) or `forbidden` (403), from a cluster that wants tokens."
+    Unauthenticated:
+      description: "`unauthenticated`: the token is missing, forged, expired or revoked."
+      headers:
+        WWW-Authenticate: {required: true, schema: {const: Bearer}}
+      content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
+    Forbidden:
+      description: "`forbidden`: the token does not allow this; or another site's page called a plain node."
       content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
 
   schemas:

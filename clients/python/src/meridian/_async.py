@@ -23,6 +23,8 @@ class AsyncClient(Core):
     A write that is cancelled may yet take effect. To find out, `prepare` and `settle` it.
     """
 
+    _http: httpx.AsyncClient
+
     def _connect(self, **options: Any) -> None:
         self._http = httpx.AsyncClient(**options)
         self._room = asyncio.Semaphore(CALLS_AT_ONCE)

@@ -1,6 +1,8 @@
 """What the two clients share: everything but IO."""
 
 import copy
+import os
+import re
 import ssl
 from collections.abc import Iterable, Sequence
 from typing import Any, Self
@@ -47,13 +49,15 @@ def page_fields(at: int | None, at_least: int | None, latest: bool, page: str | 
 
 
 class Core:
+    _http: httpx.Client | httpx.AsyncClient
+
     def __init__(
         self,
         gateways: str | Sequence[str],
         *,
         other_regions: Iterable[str | Sequence[str]] = (),
         token: str | None = None,
-        tls: ssl.SSLContext | None = None,
+        tls: ssl.SSLContext | str | os.PathLike[str] | None = None,
         timeout: float = 5.0,
         attempts: int = 16,
         label: str = "",
@@ -64,8 +68,8 @@ class Core:
             gateways: Those of the client's own region, as URLs or `host:port`. They must all be in
                 one region, or a resent write could take effect twice.
             other_regions: Each other region's gateways, for when those before are down or refuse.
-            token: A bearer token.
-            tls: Whom to trust, and any client certificate. With it, `host:port` means `https`.
+            token: From `meridian token`. It is never sent without TLS.
+            tls: The cluster's `ca.pem`, or a context. With it, `host:port` means `https`.
             timeout: In seconds, for one call with all its resends and reruns.
             attempts: How many times a transaction's function may be run.
             label: Starts the client's name, which subscribers see in ids.
@@ -77,16 +81,29 @@ class Core:
         ]
         if not all(regions):
             raise ValueError("each region needs a gateway")
-        if tls and not all(url.startswith(scheme) for region in regions for url in region):
+        self._is_private = all(url.startswith("https://") for region in regions for url in region)
+        if tls and not self._is_private:
             raise ValueError("with `tls`, every gateway must be https")
+        if tls and not isinstance(tls, ssl.SSLContext):
+            tls = ssl.create_default_context(cafile=tls)
         self._session, self._timeout, self._attempts = Session(regions, label), timeout, attempts
         self._connect(
             verify=tls or True,
-            headers={"content-type": "application/json"}
-            | given(authorization=token and f"Bearer {token}"),
+            headers={"content-type": "application/json"},
             limits=httpx.Limits(max_connections=None, max_keepalive_connections=CALLS_AT_ONCE),
             trust_env=False,
         )
+        if token:
+            self.set_token(token)
+
+    def set_token(self, token: str) -> None:
+        """For later calls. The client keeps its ids and its bookmark."""
+        if not self._is_private:
+            raise ValueError("with a token, every gateway must be https")
+        # Left to the HTTP library, a bad header would be quoted in its error.
+        if not re.fullmatch(r"[!-~]+", token := token.strip()):
+            raise ValueError("the token is malformed")
+        self._http.headers["authorization"] = f"Bearer {token}"
 
     def _connect(self, **options: Any) -> None:
         raise NotImplementedError

@@ -20,6 +20,8 @@ from ._watch import SILENCE, Cursor
 class Client(Core):
     """One identity and one bookmark, for any number of threads. Make another after a fork."""
 
+    _http: httpx.Client
+
     def _connect(self, **options: Any) -> None:
         self._http = httpx.Client(**options)
         self._room = threading.Semaphore(CALLS_AT_ONCE)
