@@ -58,7 +58,10 @@ impl<'a> Authority<'a> {
     /// Fills a new folder with all that the cluster needs.
     pub fn create(cluster: &'a Cluster, secrets: &'a Secrets) -> Result<Self> {
         let dir = secrets.dir().display();
-        ensure!(!secrets.roots().exists(), "{dir} already holds a cluster's secrets");
+        ensure!(
+            !secrets.roots().exists(),
+            "{dir} holds another cluster's secrets; remove it, or choose a new --secrets"
+        );
         let made =
             DirBuilder::new().recursive(true).mode(0o700).create(secrets.dir().join("nodes"));
         made.with_context(|| format!("cannot create {dir}"))?;

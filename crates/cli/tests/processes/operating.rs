@@ -57,7 +57,8 @@ fn the_machines_that_init_asks_for_are_enough_and_fewer_are_not() {
     assert_eq!(enough["warnings"], serde_json::json!([]));
     assert!(read_cluster(&root.join("cluster.toml")).node_named("east-1.example").is_some());
 
-    let few = succeed(root, &format!("init east=a,b,c --cores 1 {load} --cluster few.toml"));
+    let few =
+        succeed(root, &format!("init east=a,b,c --cores 1 {load} --cluster few.toml --insecure"));
     assert!(few["warnings"][0].as_str().unwrap().contains("cannot keep up"), "{few}");
 }
 
