@@ -1,13 +1,16 @@
 //! Numbers the clients, depots region by region and then dispatchers, and deals this machine's out
-//! among its workers.
+//! among its workers. Where there are enough, dispatchers have their own: no real one queues behind
+//! a depot.
 
 use crate::caller::DISPATCHER;
-use crate::schedule::Arrival;
+use crate::schedule::{Arrival, Operation};
 use crate::team::Team;
 use crate::workload::Plan;
 
-/// Operations a second that leave a worker about half idle, so that few queue behind others.
-const WORKER_RATE: f64 = 15_000.0;
+/// Calls a second that leave a worker about half idle, so that few queue behind others. A
+/// transaction waits for its worker four times, so dispatchers' workers get fewer.
+const DEPOT_CALLS: f64 = 15_000.0;
+const DISPATCHER_CALLS: f64 = 10_000.0;
 
 pub(crate) struct Roster {
     /// The number of each group's first client, and at the end the count of all.
@@ -15,6 +18,8 @@ pub(crate) struct Roster {
     /// The label, number and region of each of this machine's clients.
     pub own: Vec<(&'static str, u32, usize)>,
     pub workers: usize,
+    /// The last so many workers have the dispatchers. If it is 0, all have some.
+    dispatching: usize,
 }
 
 impl Roster {
@@ -30,8 +35,12 @@ impl Roster {
         }
         let surge = plan.workload.bursts.iter().map(|burst| burst.factor).fold(1.0, f64::max);
         let share = own.len() as f64 / firsts[firsts.len() - 1] as f64;
-        let wanted = (plan.total_rate() * share * surge / WORKER_RATE).ceil() as usize;
-        Self { firsts, own, workers: wanted.clamp(1, most_workers) }
+        let transactions = plan.rate(Operation::Cold) + plan.rate(Operation::Hot);
+        let needs = |calls: f64, each: f64| (calls * share * surge / each).ceil() as usize;
+        let dispatching = needs(2.0 * transactions, DISPATCHER_CALLS);
+        let others = needs(plan.total_rate() - transactions, DEPOT_CALLS).max(1);
+        let workers = (dispatching + others).min(most_workers);
+        Self { firsts, own, workers, dispatching: dispatching * workers / (dispatching + others) }
     }
 
     /// Of all the machines' clients.
@@ -46,6 +55,15 @@ impl Roster {
     }
 
     pub(super) fn clients(&self, worker: usize) -> impl Iterator<Item = (&str, u32, usize)> {
-        self.own.iter().copied().skip(worker).step_by(self.workers)
+        let first_dispatching = self.workers - self.dispatching;
+        let is_dispatching = worker >= first_dispatching;
+        let (nth, of) = match is_dispatching {
+            true => (worker - first_dispatching, self.dispatching),
+            false => (worker, first_dispatching),
+        };
+        let is_its_kind = move |(label, ..): &(&str, _, _)| {
+            self.dispatching == 0 || (*label == DISPATCHER) == is_dispatching
+        };
+        self.own.iter().copied().filter(is_its_kind).skip(nth).step_by(of)
     }
 }
