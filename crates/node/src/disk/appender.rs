@@ -10,8 +10,9 @@ use std::path::Path;
 
 /// Such writes must start and end on a block, both in the file and in memory.
 const BLOCK: usize = 4_096;
-/// A write this small that makes the file longer takes zeros along, for the next ones to land on.
-const SMALL_BYTES: usize = 16 << 10;
+/// While writes are about this small, one that makes the file longer takes zeros along, for the next
+/// ones to land on. With larger ones, writing everything twice would cost the disk more than it saved.
+const SMALL_BYTES: usize = 6 << 10;
 const ZEROS_BYTES: usize = 128 << 10;
 /// A buffer that one large write grew past this is given back.
 const KEPT_BYTES: usize = 4 << 20;
@@ -21,6 +22,7 @@ pub(super) struct Appender {
     /// Of the file, which may go on past `end` with zeros, or with what it held in an earlier use.
     length: usize,
     end: usize,
+    usual_bytes: usize,
     /// The last block as far as `end`. It is written again, with what follows it.
     last_block: Vec<u8>,
     buffer: Vec<u8>,
@@ -40,7 +42,14 @@ impl Appender {
         // Not every file system can.
         let file = open(uncached()).or_else(|_| open(0))?;
         let length = file.metadata()?.len() as usize;
-        Ok(Self { file, length, end: 0, last_block: Vec::new(), buffer: Vec::new() })
+        Ok(Self {
+            file,
+            length,
+            end: 0,
+            usual_bytes: 0,
+            last_block: Vec::new(),
+            buffer: Vec::new(),
+        })
     }
 
     pub(super) fn end(&self) -> usize {
@@ -52,7 +61,8 @@ impl Appender {
         let (start, filled) =
             (self.end - self.last_block.len(), self.last_block.len() + bytes.len());
         let mut size = filled.next_multiple_of(BLOCK);
-        if start + size > self.length && bytes.len() <= SMALL_BYTES {
+        self.usual_bytes = (7 * self.usual_bytes + bytes.len()) / 8;
+        if start + size > self.length && self.usual_bytes <= SMALL_BYTES {
             size += ZEROS_BYTES;
         }
         if self.buffer.len() < size + BLOCK || self.buffer.len() > KEPT_BYTES.max(2 * size) {
