@@ -4,6 +4,7 @@
 //! turn, and each region's newly folded blocks in turn; a block is its stripes' new writes, stripe
 //! by stripe, and then its proposals. Every write and every proposal takes one position.
 
+use std::cell::RefCell;
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
@@ -15,9 +16,13 @@ use meridian_model::{
 };
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use zstd::bulk::{Compressor, Decompressor};
 
 use crate::turns::Bid;
 use crate::{Denial, Ticket};
+
+/// The quickest that also codes letters by their frequency, which is half of the gain.
+const ZSTD_LEVEL: i32 = 1;
 
 /// Decodes a record's data. An empty record, which Raft added, reads as the default.
 ///
@@ -40,6 +45,9 @@ pub struct Update {
 }
 
 /// Plain writes that a stripe's leader appended together. Resends are already left out.
+///
+/// Batches are most of what goes to the disks and between regions, nine times over. So the leader
+/// [packs](Batch::pack) each one, and that is the record.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Batch {
     /// This stripe's own log time, by which it forgets old request ids.
@@ -58,8 +66,30 @@ pub struct LoggedUpdate<'a> {
 }
 
 impl Batch {
-    /// The same as [`read`], but it copies and checks nothing. Every replica in every region opens
-    /// every batch, so this is the most used decoder of all.
+    /// Its time, by which a backlog is metered, and then its whole encoding, compressed.
+    pub fn pack(&self) -> Vec<u8> {
+        thread_local!(static ZSTD: RefCell<Compressor<'static>> =
+            Compressor::new(ZSTD_LEVEL).expect("the level is a valid one").into());
+        let plain = codec::encode(self);
+        let packed =
+            ZSTD.with_borrow_mut(|zstd| zstd.compress(&plain)).expect("any bytes compress");
+        codec::encode(&(self.time, plain.len(), Raw(&packed))).into()
+    }
+
+    /// The encoding of the batch in a record. An empty record, which Raft added, stays empty.
+    pub fn unpack(record: &[u8]) -> Bytes {
+        thread_local!(static ZSTD: RefCell<Decompressor<'static>> = RefCell::default());
+        if record.is_empty() {
+            return Bytes::new();
+        }
+        let (_, length, Raw(packed)): (LogTime, _, _) =
+            codec::decode(record).expect("a tape holds records of one type");
+        let plain = ZSTD.with_borrow_mut(|zstd| zstd.decompress(packed, length));
+        plain.expect("a tape holds records of one type").into()
+    }
+
+    /// The same as [`read`] of what was unpacked, but it copies and checks nothing. Every replica in
+    /// every region opens every batch, so this is the most used decoder of all.
     pub fn open(data: &[u8]) -> (LogTime, Vec<LoggedUpdate<'_>>) {
         if data.is_empty() {
             return Default::default();
@@ -90,6 +120,7 @@ fn text(Raw(bytes): Raw<'_>) -> Key {
 pub struct Length {
     pub batches: BatchNumber,
     pub writes: StripeOffset,
+    /// Unpacked.
     pub bytes: u64,
     /// The batches that Raft added: one for each new leader, and a voucher for each restart. A
     /// replica that has counted fewer may have lost its disk since.

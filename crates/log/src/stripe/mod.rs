@@ -49,10 +49,11 @@ impl State {
     /// Takes in the next batch, whose writes `remember` notes in the sessions.
     fn apply(
         &mut self,
-        data: &Bytes,
+        record: &[u8],
         mut remember: impl FnMut(&mut Sessions<Place>, LogTime, &Stamp, Place),
     ) {
-        let (time, updates) = Batch::open(data);
+        let data = Batch::unpack(record);
+        let (time, updates) = Batch::open(&data);
         self.length.batches += 1;
         self.length.bytes += data.len() as u64;
         self.length.turnovers += u64::from(data.is_empty());
@@ -311,7 +312,7 @@ impl StripeLog {
         lead.time = lead.time.advanced(now - lead.batched_at);
         lead.batched_at = now;
         let updates = lead.queue.drain(..count).collect();
-        self.group.propose(crate::record(&Batch { time: lead.time, updates }));
+        self.group.propose(Batch { time: lead.time, updates }.pack());
     }
 }
 

@@ -7,6 +7,7 @@ mod reports;
 mod restock;
 mod screening;
 mod splice;
+mod unpacked;
 mod upkeep;
 
 use std::collections::BTreeMap;
@@ -33,6 +34,7 @@ use self::feed::Feed;
 use self::reports::Reports;
 use self::restock::Restock;
 use self::screening::Screening;
+use self::unpacked::Unpacked;
 use self::upkeep::Milestones;
 use crate::{Budget, lanes_from};
 
@@ -46,6 +48,7 @@ struct Batches {
     publisher: Publisher,
     /// One for each region; `None` for this one.
     mirrors: Vec<Option<Mirror>>,
+    unpacked: Unpacked,
 }
 
 /// Whether the batches that some runs name can be read.
@@ -94,10 +97,10 @@ impl Batches {
         runs.iter().map(stock).max().unwrap_or(Stock::Held)
     }
 
-    /// The batches of a run that is [`Stock::Held`].
+    /// The unpacked batches of a run that is [`Stock::Held`].
     fn in_run(&self, run: &Run) -> impl Iterator<Item = Bytes> + use<'_> {
         let (after, through) = (run.growth.from.batches.into(), run.growth.to.batches.into());
-        self.of(run.origin.region).between(after, through)
+        self.of(run.origin.region).between(after, through).map(|record| self.unpacked.of(record))
     }
 }
 
@@ -169,6 +172,7 @@ impl StripeReplica {
         let group = Group::open(config, &disk, now);
         let mut batches = Batches {
             publisher: Publisher::metered(tape_of(home).in_epoch(group.epoch()), home),
+            unpacked: Unpacked::default(),
             log: StripeLog::new(group, Paces::of(&cluster)),
             mirrors: cluster
                 .regions()
@@ -289,7 +293,7 @@ impl StripeReplica {
     }
 
     fn on_flow(&mut self, now: Instant, from: Peer, tape: TapeId, flow: Flow) {
-        let Batches { log, publisher, mirrors } = &mut self.batches;
+        let Batches { log, publisher, mirrors, .. } = &mut self.batches;
         let mut mirrors = mirrors.iter_mut().flatten().chain([&mut self.shares]);
         if let Some(mirror) = mirrors.find(|mirror| mirror.tape.id() == tape) {
             let head = mirror.tape.head();
@@ -319,7 +323,7 @@ impl StripeReplica {
         self.screening.answer(now, &self.batches, effects);
         self.batches.log.send_acks(effects);
 
-        let Batches { log, publisher, mirrors } = &mut self.batches;
+        let Batches { log, publisher, mirrors, .. } = &mut self.batches;
         publisher.tick(now, &mut log.group.decided(), effects);
         mirrors.iter_mut().flatten().for_each(|mirror| mirror.tick(now, effects));
         self.shares.tick_after(now, self.fed.fold.into(), effects);
@@ -429,7 +433,7 @@ impl Role for StripeReplica {
     }
 
     fn wake_at(&self) -> Instant {
-        let Batches { log, publisher, mirrors } = &self.batches;
+        let Batches { log, publisher, mirrors, .. } = &self.batches;
         if self.unfinished {
             return Instant::ZERO;
         }

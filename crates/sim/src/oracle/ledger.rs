@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use meridian_model::{Epoch, Index, Peer, Region, Stripe};
 use meridian_protocol::disk::{Change, TapeId};
-use meridian_protocol::records;
+use meridian_protocol::records::{self, Batch};
 use serde::de::DeserializeOwned;
 
 /// Names a tape in the whole cluster: each stripe has its own batches and shares.
@@ -80,7 +80,10 @@ impl Ledger {
     pub(super) fn get<T: DeserializeOwned + Default>(&self, reel: Reel, index: Index) -> Option<T> {
         let data =
             self.reels.get(&self.first_in(reel, index))?.get(index.0 as usize)?.decided.as_ref()?;
-        Some(records::read(data))
+        Some(match reel {
+            (TapeId::Batches(_), _) => records::read(&Batch::unpack(data)),
+            _ => records::read(data),
+        })
     }
 
     /// The replicas on which the final record at `index` has been durable.
