@@ -27,7 +27,7 @@ const RESEND_IF_TURNED_AWAY: Duration = Duration::from_millis(15);
 /// After a leader says that it is overloaded, it is sent nothing new for this long.
 const RESPITE: Duration = Duration::from_millis(100);
 /// The least time between messages to one stripe.
-const APPEND_PACE: Duration = Duration::from_millis(4);
+const APPEND_PACE: Duration = Duration::from_millis(2);
 
 pub(crate) enum Payload {
     Write(Stripe, Ack, Update),

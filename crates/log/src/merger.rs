@@ -22,7 +22,7 @@ use meridian_replication::{Decided, DiskQueue, Group};
 use crate::Outline;
 
 /// The least time between folds.
-const PACE: Duration = Duration::from_millis(4);
+const PACE: Duration = Duration::from_millis(3);
 /// An idle merger still folds this often, which keeps log time moving.
 const IDLE_PACE: Duration = Duration::from_millis(500);
 const UNDECIDED_FOLDS: u64 = 200;

@@ -19,9 +19,9 @@ use crate::pace::Pace;
 /// A verdict waits half a round at each busy seat that it crosses: seven times at a hub, four at a
 /// front, and once at a key-value store. It waits for no stripe.
 const HUB_ROUND: Duration = Duration::from_micros(250);
-const FRONT_ROUND: Duration = Duration::from_millis(1);
+const FRONT_ROUND: Duration = Duration::from_micros(500);
 const KV_ROUND: Duration = Duration::from_millis(1);
-const STRIPE_ROUND: Duration = Duration::from_millis(1);
+const STRIPE_ROUND: Duration = Duration::from_micros(1_500);
 const BACK_ROUND: Duration = Duration::from_millis(5);
 /// A node has a thread for client connections for every so many cores.
 const CORES_PER_FRONT: usize = 4;

@@ -25,7 +25,7 @@ use self::acks::{Acks, Waiter};
 use self::places::{Place, Places};
 
 /// The least time between batches.
-const PACE: Duration = Duration::from_millis(8);
+const PACE: Duration = Duration::from_millis(7);
 /// Sessions are forgotten by log time. So while they leave no room, it is kept going with no writes.
 const IDLE_PACE: Duration = Duration::from_secs(5);
 const UNCOMMITTED_BATCHES: u64 = 4;
