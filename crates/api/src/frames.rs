@@ -48,7 +48,7 @@ pub fn put_request(
 pub fn read_request(body: &[u8]) -> Result<Request, Error> {
     let mut reader = postcard::Deserializer::from_flavor(Rationed(Slice::new(body), STEPS));
     match (<(Call, Option<Bookmark>, u32)>::deserialize(&mut reader), reader.finalize()) {
-        (Ok((call, bookmark, millis)), Ok([])) => {
+        (Ok((call, bookmark, millis)), Ok([])) if bookmark.iter().all(Bookmark::is_plausible) => {
             Ok(Request { call, bookmark, timeout: crate::timeout(Some(millis.into())) })
         }
         _ => {

@@ -120,6 +120,17 @@ fn a_frame_cannot_unpack_into_a_huge_request() {
 }
 
 #[test]
+fn a_frame_takes_the_same_bookmarks_as_text_does() {
+    for logs in [0, 64, 65, 100_000] {
+        let unmerged = vec![BlockId::default(); logs];
+        let bookmark = Bookmark { unmerged, ..Bookmark::at(ClusterId(7), Position(1)) };
+        let is_taken = bookmark.to_string().parse::<Bookmark>().is_ok();
+        let request = Request { bookmark: Some(bookmark), ..plainly(transaction()) };
+        assert_eq!(frames::read_request(&framed(&request)).is_ok(), is_taken, "{logs} logs");
+    }
+}
+
+#[test]
 fn a_frame_hides_the_ids_that_gateways_make_up() {
     let events = |id| {
         let entry = Entry { position: Position(1), origin: Region(0), id, writes: Vec::new() };

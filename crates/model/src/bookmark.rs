@@ -8,7 +8,8 @@ use serde::{Deserialize, Serialize};
 use crate::api::Error;
 use crate::{BlockNumber, ClusterId, Origin, Position, codec};
 
-/// Far more regional logs than a bookmark can honestly name. It bounds the cost of joining.
+/// Far more regional logs than a bookmark can honestly name. It bounds the cost of joining, and of
+/// waiting for them.
 const MOST_LOGS: usize = 64;
 
 /// One block of one regional log.
@@ -32,6 +33,11 @@ pub struct Bookmark {
 impl Bookmark {
     pub fn at(cluster: ClusterId, position: Position) -> Self {
         Self { cluster, position, unmerged: Vec::new() }
+    }
+
+    /// Whether it is small enough to have come from an answer.
+    pub fn is_plausible(&self) -> bool {
+        self.unmerged.len() <= MOST_LOGS
     }
 
     /// Also covers `block`, and the blocks before it.
@@ -65,7 +71,7 @@ impl FromStr for Bookmark {
             || Error::invalid("the bookmark is malformed; send one exactly as an answer gave it");
         let mut parts = text.split(',').map(|part| {
             let part = codec::from_text::<Self>(part).ok();
-            part.filter(|part| part.unmerged.len() <= MOST_LOGS).ok_or_else(malformed)
+            part.filter(Self::is_plausible).ok_or_else(malformed)
         });
         let first = parts.next().expect("a split has a first part")?;
         parts.try_fold(first, |mut joined, part| {
@@ -74,7 +80,7 @@ impl FromStr for Bookmark {
                 return Err(Error::invalid("the bookmarks are from different clusters"));
             }
             joined.join(&part);
-            (joined.unmerged.len() <= MOST_LOGS).then_some(joined).ok_or_else(malformed)
+            joined.is_plausible().then_some(joined).ok_or_else(malformed)
         })
     }
 }
