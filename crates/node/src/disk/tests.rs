@@ -131,6 +131,74 @@ fn trimmed_files_are_used_again_and_live_records_are_never_copied() {
     assert_eq!(found[&tape].last, Some(Index(20)));
 }
 
+#[test]
+fn files_that_are_not_needed_are_deleted_once_the_disk_is_short_of_room() {
+    let (dir, space) = (tempfile::tempdir().unwrap(), space());
+    let (_, mut writer) = Tapes::open(dir.path(), &space).unwrap();
+    for index in 1..=6 {
+        writer.stage(append(TapeId::Folds, index, 1, 1, 100_000));
+        writer.commit().unwrap();
+        writer.start_file().unwrap();
+    }
+    writer.stage(Change::Trim { tape: TapeId::Folds, through: Index(4) });
+    (0..3).for_each(|_| _ = writer.commit().unwrap());
+    assert_eq!(log_files(dir.path()).len(), 7);
+    // The gauge may find the real disk ample again in between.
+    let is_shed = (0..100).any(|_| {
+        space.ran_out();
+        writer.commit().unwrap();
+        log_files(dir.path()).len() == 3
+    });
+    assert!(is_shed, "{:?}", log_files(dir.path()));
+    assert_eq!(open(dir.path()).0.found().unwrap()[&TapeId::Folds].last, Some(Index(6)));
+}
+
+/// Leaves each sector as it is or as it `was`, as a power cut may.
+fn tear(path: &Path, was: &[u8], rng: &mut Pcg64Mcg) {
+    const SECTOR: usize = 512;
+    let (mut bytes, lost) = (fs::read(path).unwrap(), rng.random_range(0.0..0.5));
+    for (at, sector) in (0..).step_by(SECTOR).zip(bytes.chunks_mut(SECTOR)) {
+        if rng.random_bool(lost) {
+            sector.copy_from_slice(was.get(at..at + SECTOR).unwrap_or(&[0; SECTOR]));
+        }
+    }
+    fs::write(path, bytes).unwrap();
+}
+
+#[test]
+fn a_power_cut_that_keeps_any_sectors_of_a_write_loses_at_most_that_write() {
+    let (dir, tape) = (tempfile::tempdir().unwrap(), TapeId::Folds);
+    let (mut rng, mut twin, mut survivors) = (Pcg64Mcg::seed_from_u64(1), Twin::default(), 0);
+    let (_, mut writer) = open(dir.path());
+    for _cut in 0..200 {
+        let (mut before, mut was) = (twin.clone(), Vec::new());
+        for _write in 0..rng.random_range(1..4) {
+            (before, was) = (twin.clone(), fs::read(log_files(dir.path()).pop().unwrap()).unwrap());
+            let last = twin.span(tape).map_or(0, |(_, last)| last);
+            // Files are soon used again, with records of the same sizes at the same places.
+            for change in [
+                append(tape, last + 1, 1, rng.random(), 700 * rng.random_range(0..4)),
+                Change::Trim { tape, through: Index(last.saturating_sub(3)) },
+            ] {
+                twin.apply(change.clone());
+                writer.stage(change);
+            }
+            writer.commit().unwrap();
+        }
+        tear(&log_files(dir.path()).pop().unwrap(), &was, &mut rng);
+        let tapes;
+        (tapes, writer) = open(dir.path());
+        if before.read_back(&tapes).is_ok_and(|read| read == before) {
+            twin = before;
+        } else {
+            assert_eq!(twin.read_back(&tapes).unwrap(), twin);
+            survivors += 1;
+        }
+    }
+    assert!((20..180).contains(&survivors), "{survivors} writes survived");
+    assert!(log_files(dir.path()).len() < 20, "files were used again");
+}
+
 /// Two files of three writes each, and the twin after each write.
 fn written(dir: &Path) -> Vec<Twin> {
     let (_tapes, mut writer) = open(dir);
