@@ -273,16 +273,23 @@ impl World {
         })
     }
 
-    /// Requires exactly these kinds of breach from one share. Several, which must believe a
-    /// subscriber about `from`, may only say instead that they could not check it.
+    /// Requires exactly these kinds of breach from one share. Several must believe a subscriber about
+    /// `from`, so without one they may say that they could not check it. They must then, with one.
     #[track_caller]
-    pub(crate) fn shows(&self, kinds: &[BreachKind]) -> Report {
-        let (report, split) = (self.report(), self.report_on(1, 5));
+    pub(crate) fn shows(&mut self, kinds: &[BreachKind]) -> Report {
+        let (report, mut split) = (self.report(), self.report_on(1, 5));
         assert_eq!(report.breach_counts.keys().copied().collect::<Vec<_>>(), kinds, "{report}");
         let is_watched = self.ops.iter().any(|op| matches!(op.call, Call::Events { .. }));
-        let could_not_tell =
-            !is_watched && split.breaches.is_empty() && split.unchecked.total() > 0;
-        assert!(could_not_tell || split.breaches.is_empty() == kinds.is_empty(), "split: {split}");
+        let was_missed = split.breaches.is_empty() && !kinds.is_empty();
+        if was_missed && !is_watched && split.unchecked.total() > 0 {
+            let bookmarks = self.bookmarks.clone();
+            self.watch();
+            split = self.report_on(1, 5);
+            self.ops.pop();
+            self.bookmarks = bookmarks;
+            assert!(kinds.iter().all(|it| split.breach_counts.contains_key(it)), "split: {split}");
+        }
+        assert_eq!(split.breaches.is_empty(), kinds.is_empty(), "split: {split}");
         report
     }
 }
