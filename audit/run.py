@@ -75,11 +75,13 @@ def hear_everything(op):
 
         op.expect(f"{region} gives the whole log", 17, hears, HEALTH_PATIENCE)
 
+    request = {}
+
     def agree():
-        probe = op.probe(REGIONS[0])
-        got = probe.call("verify", {})["got"]
-        while "unfinished" in got:
-            got = probe.call("verify", {"resume": got["unfinished"]["resume"]})["got"]
+        """One step of a verify, so that one that never finishes runs out of patience."""
+        nonlocal request
+        got = op.probe(REGIONS[0]).call("verify", request)["got"]
+        request = {"resume": got["unfinished"]["resume"]} if "unfinished" in got else {}
         return got.get("agree")
 
     op.expect("the stores agree", 15, agree)
