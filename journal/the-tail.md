@@ -47,7 +47,9 @@ of read-ahead that used to come from the page cache. A read now takes one record
 - **Screening a fold before it commits.** The judge asks as soon as the fold is on its tape, so the screens answer
   while the voters sync. In the leader's region that hides the hop altogether. A screen must then be able to take
   back a fold that loses, which its [hash chains](../crates/certifier/src/recent.rs) make a matter of popping links.
-  The simulator catches a planted screen that keeps a wrong guess.
+  The simulator catches a planted screen that keeps a wrong guess. It missed a real one, which a review found: rival
+  folds can have the same runs for a stripe and end at different positions, so a guess about the loser's *successor*
+  lay among the winner's transactions. A question now takes back any later guess that its probes could see.
 - **Reading at what the store has.** A gateway hears of a position a few hops before the key-value store has applied
   it, so a read at the very latest always waited. A caller with a bookmark now reads at the store's position, which
   is at most 25 ms older. Hot entities are still read at the latest.
