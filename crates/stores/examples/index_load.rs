@@ -95,7 +95,9 @@ fn main() {
 
     let rng = Pcg64Mcg::seed_from_u64(1);
     let mut traffic = Traffic { freight, popularity, rng, position: Position::ZERO };
+    let before = written_bytes();
     run(&store, &mut traffic, writes, searches, seconds);
+    println!("written: {} bytes a write", (written_bytes() - before) / traffic.position.0);
     println!("then: {} MB on disk, {} peak memory", disk_mb(), peak_memory());
 
     let digest = Query::digest(Position::ZERO);
@@ -157,4 +159,10 @@ fn cpu(clock: ClockId) -> Duration {
 fn peak_memory() -> String {
     let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
     status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap_or("unknown").trim().into()
+}
+
+/// By the whole process, so far.
+fn written_bytes() -> u64 {
+    let figures = std::fs::read_to_string("/proc/self/io").unwrap();
+    figures.lines().find_map(|line| line.strip_prefix("wchar: ")).unwrap().parse().unwrap()
 }

@@ -91,6 +91,7 @@ fn main() {
     );
 
     let ((batches, feed), (urges, saves)) = (sync_channel(64), sync_channel(0));
+    let written = written_bytes();
     let is_over = AtomicBool::new(false);
     let [applying, saving] = thread::scope(|threads| {
         threads.spawn(|| generate(&load, &data, batches));
@@ -114,6 +115,7 @@ fn main() {
         a + s + c
     );
 
+    println!("written: {} bytes a write", (written_bytes() - written) / u64::from(writes));
     println!("memory: {} MB", resident_bytes() / 1_000_000);
 
     let (before, at) = (cpu(THIS_THREAD), store.applied().position);
@@ -232,4 +234,10 @@ fn resident_bytes() -> u64 {
 fn disk_bytes(folder: &Path) -> u64 {
     let files = fs::read_dir(folder.join("tables")).unwrap();
     files.filter_map(|file| Some(file.ok()?.metadata().ok()?.len())).sum()
+}
+
+/// By the whole process, so far.
+fn written_bytes() -> u64 {
+    let figures = fs::read_to_string("/proc/self/io").unwrap();
+    figures.lines().find_map(|line| line.strip_prefix("wchar: ")).unwrap().parse().unwrap()
 }
