@@ -5,6 +5,7 @@ use std::time::Duration;
 use meridian_model::{Attributes, Buckets, Cluster, Shard, StoreKind};
 
 use crate::IndexTuning;
+use crate::engine::RESERVED;
 
 #[derive(Clone, Debug)]
 pub struct Spec {
@@ -42,9 +43,9 @@ pub struct Tuning {
     /// An engine's files are about this large, before they are compressed.
     pub table_bytes: usize,
     pub chunk_bytes: usize,
-    /// The store writes only keys beyond all those that it has saved, and drops them from the front.
-    /// Its engine then merges nothing.
-    pub keys_rise: bool,
+    /// The keys that start with this byte or a greater one are *rising*: each is written once, beyond
+    /// all that are saved, and they go from the front. An engine compresses them and never merges them.
+    pub rising_from: u8,
     /// Whether an engine compresses its oldest tables. A store may do better by itself.
     pub compresses: bool,
     pub index: IndexTuning,
@@ -63,7 +64,7 @@ impl Tuning {
             cache_bytes: memory / 4,
             table_bytes: (memory / 12).clamp(8 << 20, 32 << 20),
             chunk_bytes: 512 << 10,
-            keys_rise: false,
+            rising_from: RESERVED,
             compresses: true,
             index: IndexTuning::within(memory),
         }
@@ -78,6 +79,10 @@ impl Tuning {
         Self { save_bytes, save_every: self.save_every.mul_f64(share), ..self }
     }
 
+    pub(crate) fn is_rising(&self, key: &[u8]) -> bool {
+        key.first() >= Some(&self.rising_from)
+    }
+
     /// Makes everything that is rare happen often, for tests and the simulator.
     pub fn tiny() -> Self {
         Self {
@@ -90,7 +95,7 @@ impl Tuning {
             cache_bytes: 1 << 20,
             table_bytes: 4 << 10,
             chunk_bytes: 512,
-            keys_rise: false,
+            rising_from: RESERVED,
             compresses: true,
             index: IndexTuning::tiny(),
         }

@@ -251,9 +251,10 @@ impl Engine for MemoryEngine {
         platter.step()
     }
 
-    fn discard_before(&self, end: &[u8]) -> Result<(), StoreError> {
+    fn discard(&self, start: &[u8], end: &[u8]) -> Result<(), StoreError> {
         let (mut live, mut platter) = (self.live(), self.disk.platter());
-        while let Some(key) = platter.rows.keys().next().filter(|it| *it.0 < *end).cloned() {
+        let spent = platter.rows.keys().filter(|it| *start <= *it.0 && *it.0 < *end);
+        for key in Vec::from_iter(spent.cloned()) {
             platter.step()?;
             set(&mut live.rows, key.clone(), None);
             set(&mut platter.rows, key, None);

@@ -105,9 +105,10 @@ pub trait Engine: Send + Sync {
     /// and the next save that is to be trusted. `rows` may write to the engine as it goes.
     fn load(&self, rows: &mut dyn Iterator<Item = Row>) -> Result<(), StoreError>;
 
-    /// Drops saved rows before `end`, as far as that can be done without rewriting any others. It
-    /// is only for keys that are never written twice. It must not overlap a save.
-    fn discard_before(&self, end: &[u8]) -> Result<(), StoreError>;
+    /// Drops saved rows from `start` up to `end`, oldest first, as far as that can be done without
+    /// rewriting any others. It is only for the first of the [rising](crate::Tuning::rising_from)
+    /// keys, and must not overlap a save.
+    fn discard(&self, start: &[u8], end: &[u8]) -> Result<(), StoreError>;
 
     /// From now on, offers rows to `sweeper` as it rewrites them.
     fn sweep_with(&self, sweeper: Sweeper);

@@ -55,9 +55,10 @@ pub trait Schema: Sized + Send + Sync + 'static {
     /// Something to drop the rows that no answer within `horizon` needs.
     fn sweeper(&self, horizon: Horizon) -> Option<Sweeper>;
 
-    /// Called after each save, for a store that has a cheaper way to drop rows than a sweep.
-    fn forget(&self, _saved: Horizon) -> Result<(), StoreError> {
-        Ok(())
+    /// Asked after `seal`: the [rising](crate::Tuning::rising_from) keys before this one may go once
+    /// that save, and with it `horizon`, is durable.
+    fn spent_before(&self, _horizon: Horizon) -> Option<Vec<u8>> {
+        None
     }
 
     /// `view.at` was kept when the call began. Call [`View::check`] after the last read has been
@@ -113,6 +114,13 @@ impl Header {
         let oldest = self.versions.horizon().max(self.floor);
         Horizon { oldest, removals_after: self.removals.horizon().min(oldest) }
     }
+}
+
+/// What holds once a save is durable.
+struct Cut {
+    mark: Mark,
+    horizon: Horizon,
+    spent_before: Option<Vec<u8>>,
 }
 
 /// What other threads may know without waiting for the writer.
@@ -208,15 +216,16 @@ impl<S: Schema> EngineStore<S> {
         }
     }
 
-    /// Cuts the next save, and returns its header.
-    fn seal(&self) -> Result<Option<Header>, StoreError> {
+    /// Cuts the next save.
+    fn seal(&self) -> Result<Option<Cut>, StoreError> {
         let mut writer = lock(&self.writer);
         let Some(schema) = &*self.schema() else { return Ok(None) };
         schema.seal()?;
         self.engine.seal(&codec::seal(&writer.header));
         writer.sealed_at = writer.header.time;
         lock(&self.standing).urge = Urge::Content;
-        Ok(Some(writer.header.clone()))
+        let (mark, horizon) = (writer.header.mark, writer.header.horizon());
+        Ok(Some(Cut { mark, horizon, spent_before: schema.spent_before(horizon) }))
     }
 }
 
@@ -269,13 +278,13 @@ impl<S: Schema> Store for EngineStore<S> {
 
     fn save(&self) -> Result<(), StoreError> {
         let _saving = lock(&self.saving);
-        let Some(header) = self.seal()? else { return Ok(()) };
+        let Some(Cut { mark, horizon, spent_before }) = self.seal()? else { return Ok(()) };
         self.engine.save()?;
-        lock(&self.standing).saved = header.mark;
+        lock(&self.standing).saved = mark;
         let Some(schema) = &*self.schema() else { return Ok(()) };
-        let horizon = header.horizon();
         schema.sweeper(horizon).into_iter().for_each(|sweeper| self.engine.sweep_with(sweeper));
-        schema.forget(horizon)
+        spent_before
+            .map_or(Ok(()), |end| self.engine.discard(&[self.spec.tuning.rising_from], &end))
     }
 
     fn answer_under(

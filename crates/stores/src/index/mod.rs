@@ -105,8 +105,10 @@ struct Writer {
     spool: Spool,
     timeline: Timeline,
     settlement: Option<Settlement>,
-    /// The count of entities that the engine holds.
-    sealed_entities: u32,
+    /// The pages show every change through here.
+    settled: Position,
+    /// The count of entities, and `settled`, as the engine has them.
+    sealed: (u32, Position),
 }
 
 /// What queries see.
@@ -130,7 +132,8 @@ impl Schema for Index {
     fn open(engine: Arc<dyn Engine>, spec: &Spec) -> Result<Self, StoreError> {
         let (tuning, columns) = (spec.tuning.index, Columns::new(&spec.attributes));
         let saved = engine.get(&Table::Shape.key(0, 0))?;
-        let (shape, entities) = saved.map_or(Ok((tuning.shape, 0)), |row| codec::decode(&row))?;
+        let saved = saved.map(|row| codec::decode(&row)).transpose()?;
+        let (shape, (entities, settled)) = saved.unwrap_or((tuning.shape, (0, Position::ZERO)));
         if ![Shape::ROOMY, Shape::CRAMPED].contains(&shape) {
             return Err(damaged("the rows have an unknown shape"));
         }
@@ -138,7 +141,7 @@ impl Schema for Index {
         let is_known = |record: &Record<'_>| {
             record.entity < entities && (record.column as usize) < columns.len()
         };
-        let spool = Spool::open(&*engine, is_known, |records| recent.record(records, &columns))?;
+        spool::replay(&*engine, settled, is_known, |records| recent.record(records, &columns))?;
         let writer = Mutex::new(Writer {
             directory: Directory::open(
                 Arc::clone(&engine),
@@ -146,10 +149,11 @@ impl Schema for Index {
                 entities,
                 tuning.directory_bytes,
             )?,
-            spool,
+            spool: Spool::default(),
             timeline: Timeline::default(),
             settlement: None,
-            sealed_entities: entities,
+            settled,
+            sealed: (entities, settled),
         });
         let pages = CommonPages::new(shape, spec.tuning.cache_bytes);
         let shared = RwLock::new(Shared { recent, pages, entities, floor: Position::ZERO });
@@ -187,9 +191,9 @@ impl Schema for Index {
     fn seal(&self) -> Result<(), StoreError> {
         let writer = &mut *self.writer();
         writer.spool.flush(&*self.engine);
-        let entities = writer.directory.entities();
-        if std::mem::replace(&mut writer.sealed_entities, entities) != entities {
-            self.engine.put(&Table::Shape.key(0, 0), &codec::encode(&(self.shape, entities)));
+        let now = (writer.directory.entities(), writer.settled);
+        if std::mem::replace(&mut writer.sealed, now) != now {
+            self.engine.put(&Table::Shape.key(0, 0), &codec::encode(&(self.shape, now)));
         }
         Ok(())
     }
@@ -204,6 +208,10 @@ impl Schema for Index {
 
     fn sweeper(&self, _: Horizon) -> Option<Sweeper> {
         None
+    }
+
+    fn spent_before(&self, _: Horizon) -> Option<Vec<u8>> {
+        Some(spool::key_after(self.writer().settled).into())
     }
 
     fn answer(&self, view: &View<'_>, query: &Query) -> Result<Answer, AnswerError> {
@@ -231,9 +239,10 @@ impl Schema for Index {
 }
 
 impl Index {
-    /// Pages are most of its bytes, and do not compress.
+    /// Pages do not compress.
     pub(crate) fn spec(spec: &Spec) -> Spec {
-        Spec { tuning: Tuning { compresses: false, ..spec.tuning }, ..spec.clone() }
+        let tuning = Tuning { compresses: false, rising_from: Table::Spool as u8, ..spec.tuning };
+        Spec { tuning, ..spec.clone() }
     }
 
     fn writer(&self) -> MutexGuard<'_, Writer> {
@@ -300,7 +309,7 @@ impl Index {
             }
             let Some(settlement) = &mut writer.settlement else { return Ok(()) };
             if settlement.step(&*self.engine, &self.shared, self.shape, effort)? {
-                writer.spool.forget_through(&*self.engine, settlement.through);
+                writer.settled = writer.settled.max(settlement.through);
                 writer.settlement = None;
             }
             if read(&self.shared).recent.bytes() <= self.tuning.recent_bytes {

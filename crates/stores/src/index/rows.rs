@@ -60,7 +60,7 @@ pub(super) enum Table {
     Sheets,
     /// By zone, and then by the hash of the terms on the page.
     Pages,
-    /// By slot.
+    /// By the last position in the row. These keys rise, so they come last.
     Spool,
 }
 

@@ -1,115 +1,103 @@
 //! The recent changes again, on disk, so that a restart keeps every position.
 //!
-//! It is read only when the index is opened. A row is dropped once all of it is settled; one that
-//! is partly settled is read whole, which does no harm.
+//! It is read only when the index is opened. Its keys rise, so a row is written once, and goes once
+//! a save has recorded that all of it is settled. One that is partly settled is read whole, which
+//! does no harm.
 //!
-//! Rows reuse a small set of keys, their *slots*, so that each overwrites a settled one.
+//! ```text
+//! row   length   (step  entity  column)*   value*
+//! ```
+//! A step is how far a record's position is past the one before. The values lie together because
+//! they compress better so.
 
-use std::collections::{BTreeSet, VecDeque};
+use meridian_model::codec::{self, DecodeError};
+use meridian_model::{Position, ValueRef};
 
-use meridian_model::{Position, ValueRef, codec};
-use serde::{Deserialize, Serialize};
+use super::rows::{Column, Entity, Table, damaged};
+use crate::engine::{Engine, RESERVED};
+use crate::{StoreError, varint};
 
-use super::rows::{Column, Entity, Table, damaged, number_in};
-use crate::StoreError;
-use crate::engine::{Engine, Row};
-
-/// Large enough that a row costs the engine next to nothing for each change in it.
-const ROW_BYTES: usize = 64 << 10;
-/// Far more rows than a shard has memory for.
-const SLOTS: u64 = 1 << 20;
+/// Large enough that a common value is met many times in one row.
+const ROW_BYTES: usize = 256 << 10;
 
 /// One write to one column of one entity.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy)]
 pub(super) struct Record<'a> {
     pub(super) position: Position,
     pub(super) entity: Entity,
     pub(super) column: Column,
-    #[serde(borrow)]
     pub(super) value: Option<ValueRef<'a>>,
 }
 
+/// The row in hand.
 #[derive(Default)]
 pub(super) struct Spool {
-    /// The last position and the slot of each row, oldest first.
-    rows: VecDeque<(Position, u64)>,
-    /// With those of `rows`, these are all the slots from 0 up.
-    free: BTreeSet<u64>,
-    buffer: Vec<u8>,
+    heads: Vec<u8>,
+    values: Vec<u8>,
+    /// The position of the last record in it.
     last: Position,
 }
 
-impl Spool {
-    pub(super) fn open(
-        engine: &dyn Engine,
-        is_known: impl Fn(&Record<'_>) -> bool,
-        mut replay: impl FnMut(&[Record<'_>]),
-    ) -> Result<Self, StoreError> {
-        let mut spool = Self::default();
-        for row in Table::Spool.group(engine, 0) {
-            let Row { key, value: row, .. } = row?;
-            let slot = number_in(&key).ok().filter(|slot| *slot < SLOTS).ok_or_else(malformed)?;
-            spool.free.extend(spool.slots()..slot);
-            spool.rows.push_back((split(&row)?.1, slot));
-        }
-        spool.rows.make_contiguous().sort_unstable();
-        for (_, slot) in &spool.rows {
-            let row = engine.get(&Table::Spool.key(0, *slot))?.ok_or_else(malformed)?;
-            let (mut rest, mut records) = (split(&row)?.0, Vec::new());
-            while !rest.is_empty() {
-                let record;
-                (record, rest) = postcard::take_from_bytes(rest).map_err(|_| malformed())?;
-                records.push(record);
-            }
-            if !records.iter().all(&is_known) {
-                return Err(malformed());
-            }
-            replay(&records);
-        }
-        Ok(spool)
-    }
+/// Rows before this key have no record after `settled`.
+pub(super) fn key_after(settled: Position) -> [u8; 13] {
+    Table::Spool.key(0, settled.next().0)
+}
 
+/// Visits each row that has a record after `settled`, in order.
+pub(super) fn replay(
+    engine: &dyn Engine,
+    settled: Position,
+    is_known: impl Fn(&Record<'_>) -> bool,
+    mut visit: impl FnMut(&[Record<'_>]),
+) -> Result<(), StoreError> {
+    for row in engine.range(&key_after(settled), &[RESERVED]) {
+        let row = row?;
+        let records = decode(&row.value).ok().filter(|records| records.iter().all(&is_known));
+        visit(&records.ok_or_else(|| damaged("a spooled row is malformed"))?);
+    }
+    Ok(())
+}
+
+impl Spool {
     pub(super) fn push(&mut self, engine: &dyn Engine, record: Record<'_>) {
-        // No position is split, so their last positions put the rows in order.
-        if self.buffer.len() >= ROW_BYTES && record.position > self.last {
+        // No position is split, so no two rows have the same key.
+        if self.buffered_bytes() >= ROW_BYTES && record.position > self.last {
             self.flush(engine);
         }
-        codec::encode_into(&record, &mut self.buffer);
+        let step = record.position.0.wrapping_sub(self.last.0);
+        for number in [step, record.entity.into(), record.column.into()] {
+            varint::put(number, &mut self.heads);
+        }
+        codec::encode_into(&record.value, &mut self.values);
         self.last = record.position;
     }
 
     pub(super) fn flush(&mut self, engine: &dyn Engine) {
-        if !self.buffer.is_empty() {
-            let slot = self.free.pop_first().unwrap_or_else(|| self.slots());
-            self.buffer.extend(self.last.0.to_le_bytes());
-            engine.put(&Table::Spool.key(0, slot), &self.buffer);
-            self.rows.push_back((self.last, slot));
-            self.buffer.clear();
+        if !self.heads.is_empty() {
+            let mut row = Vec::with_capacity(self.buffered_bytes() + size_of::<u64>());
+            varint::put_bytes(&self.heads, &mut row);
+            row.append(&mut self.values);
+            engine.put(&Table::Spool.key(0, self.last.0), &row);
+            self.heads.clear();
+            self.last = Position::ZERO;
         }
     }
 
     pub(super) fn buffered_bytes(&self) -> usize {
-        self.buffer.len()
-    }
-
-    pub(super) fn forget_through(&mut self, engine: &dyn Engine, settled: Position) {
-        while let Some((_, slot)) = self.rows.pop_front_if(|(last, _)| *last <= settled) {
-            engine.delete(&Table::Spool.key(0, slot));
-            self.free.insert(slot);
-        }
-    }
-
-    fn slots(&self) -> u64 {
-        (self.rows.len() + self.free.len()) as u64
+        self.heads.len() + self.values.len()
     }
 }
 
-/// A row's records, and its last position.
-fn split(row: &[u8]) -> Result<(&[u8], Position), StoreError> {
-    let (records, last) = row.split_last_chunk().ok_or_else(malformed)?;
-    Ok((records, Position(u64::from_le_bytes(*last))))
-}
-
-fn malformed() -> StoreError {
-    damaged("a spooled row is malformed")
+fn decode(mut values: &[u8]) -> Result<Vec<Record<'_>>, DecodeError> {
+    let mut heads = varint::take_bytes(&mut values)?;
+    let (mut records, mut position) = (Vec::new(), Position::ZERO);
+    while !heads.is_empty() {
+        position.0 = position.0.wrapping_add(varint::take(&mut heads)?);
+        let mut narrow = || varint::take(&mut heads)?.try_into().or(Err(DecodeError::Malformed));
+        let (entity, column, value);
+        (entity, column) = (narrow()?, narrow()?);
+        (value, values) = postcard::take_from_bytes(values).or(Err(DecodeError::Malformed))?;
+        records.push(Record { position, entity, column, value });
+    }
+    Ok(records)
 }

@@ -1,10 +1,12 @@
-//! The writes of consecutive entries, packed in the same way in memory and on disk.
+//! The writes of consecutive entries, packed in much the same way in memory and on disk.
 //!
 //! Their buckets lie apart from the rest, so a subscriber passes over other people's writes at two
 //! bytes each, and decodes only its own.
 
 use meridian_model::codec::{self, DecodeError};
 use meridian_model::{Bucket, Buckets, Entry, Position, Region, RequestId, Write};
+
+use crate::varint;
 
 /// In order of position. An entry's writes are never split between two blocks.
 #[derive(Default)]
@@ -68,9 +70,11 @@ impl Block {
         })
     }
 
-    /// The engine checksums it.
+    /// The engine compresses and checksums it. Positions and ends are given as steps, which repeat.
     pub(super) fn encode_into(&self, row: &mut Vec<u8>) {
-        codec::encode_into(&(&self.buckets, &self.positions, &self.ends), row);
+        codec::encode_into(&self.buckets, row);
+        put_steps(self.positions.iter().map(|position| position.0), row);
+        put_steps(self.ends.iter().map(|end| u64::from(*end)), row);
         row.extend_from_slice(&self.records);
     }
 
@@ -84,13 +88,32 @@ impl Block {
     }
 
     pub(super) fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
-        let ((buckets, positions, ends), records) =
+        let (buckets, mut rest): (Vec<Bucket>, _) =
             postcard::take_from_bytes(bytes).map_err(|_| DecodeError::Malformed)?;
-        let block = Self { buckets, positions, ends, records: records.into() };
-        let sound = [block.buckets.len(), block.positions.len()] == [block.ends.len(); 2]
-            && block.positions.is_sorted()
-            && block.ends.is_sorted()
-            && block.ends.last().is_some_and(|end| *end as usize == block.records.len());
-        sound.then_some(block).ok_or(DecodeError::Malformed)
+        let positions = take_steps(buckets.len(), &mut rest, |sum| Some(Position(sum)))?;
+        let ends: Vec<u32> = take_steps(buckets.len(), &mut rest, |sum| sum.try_into().ok())?;
+        if ends.last().is_none_or(|end| *end as usize != rest.len()) {
+            return Err(DecodeError::Malformed);
+        }
+        Ok(Self { buckets, positions, ends, records: rest.into() })
     }
+}
+
+/// `numbers` never fall.
+fn put_steps(numbers: impl Iterator<Item = u64>, row: &mut Vec<u8>) {
+    let mut last = 0;
+    numbers.for_each(|number| varint::put(number - std::mem::replace(&mut last, number), row));
+}
+
+fn take_steps<T>(
+    count: usize,
+    rest: &mut &[u8],
+    convert: impl Fn(u64) -> Option<T>,
+) -> Result<Vec<T>, DecodeError> {
+    let (mut numbers, mut sum) = (Vec::with_capacity(count), 0_u64);
+    for _ in 0..count {
+        sum = sum.checked_add(varint::take(rest)?).ok_or(DecodeError::Malformed)?;
+        numbers.push(convert(sum).ok_or(DecodeError::Malformed)?);
+    }
+    Ok(numbers)
 }

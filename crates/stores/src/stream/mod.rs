@@ -71,8 +71,7 @@ impl Stream {
     pub(crate) fn spec(spec: &Spec) -> Spec {
         let retention = spec.tuning.stream_retention;
         let save_bytes = spec.tuning.save_bytes.min(SAVE_BYTES);
-        let tuning =
-            Tuning { retention, save_bytes, keys_rise: true, compresses: false, ..spec.tuning };
+        let tuning = Tuning { retention, save_bytes, rising_from: BLOCK_TAG, ..spec.tuning };
         Spec { tuning, ..spec.clone() }
     }
 
@@ -220,8 +219,8 @@ impl Schema for Stream {
         None
     }
 
-    fn forget(&self, horizon: Horizon) -> Result<(), StoreError> {
-        self.engine.discard_before(&block_key(horizon.oldest.next()))
+    fn spent_before(&self, horizon: Horizon) -> Option<Vec<u8>> {
+        Some(block_key(horizon.oldest.next()).into())
     }
 
     fn answer(&self, view: &View<'_>, query: &Query) -> Result<Answer, AnswerError> {

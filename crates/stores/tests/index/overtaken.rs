@@ -63,7 +63,7 @@ impl Engine for Ambush {
         recovered_note() -> Option<Vec<u8>>;
         clear(note: &[u8]) -> Result<(), StoreError>;
         load(rows: &mut dyn Iterator<Item = Row>) -> Result<(), StoreError>;
-        discard_before(end: &[u8]) -> Result<(), StoreError>;
+        discard(start: &[u8], end: &[u8]) -> Result<(), StoreError>;
         sweep_with(sweeper: Sweeper);
     }
 }

@@ -12,7 +12,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::{Condvar, Mutex};
 
 use super::block::Change;
-use super::manifest::Runs;
+use super::manifest::{Runs, mergeable};
 use super::merged::Merged;
 use super::run::Run;
 use super::scribe::{Age, Scribe};
@@ -101,7 +101,7 @@ impl Compactor {
 
 /// Whether there is room for another run.
 pub(super) fn keeps_up(engine: &Shared) -> bool {
-    let runs = &engine.shape().runs;
+    let runs = mergeable(&engine.shape().runs, &engine.shelf.tuning);
     let mut sizes = runs.values().map(Run::bytes);
     let least = LEAST_OLDEST_TABLES * engine.shelf.tuning.table_bytes as u64;
     let oldest = sizes.next().unwrap_or(0).max(least);
@@ -110,10 +110,6 @@ pub(super) fn keeps_up(engine: &Shared) -> bool {
 
 /// Whether there was anything to do.
 fn step(engine: &Shared, merges: &mut Vec<Merge>) -> Result<bool, StoreError> {
-    // Saves extend the one run there, and a run must not grow while it is being merged.
-    if engine.shelf.tuning.keys_rise {
-        return Ok(false);
-    }
     let free_from = merges.last().map_or(0, |merge| merge.runs[0] + 1);
     merges.extend(Merge::begin(engine, free_from));
     let Some(mut merge) = merges.pop() else { return Ok(false) };
@@ -155,7 +151,7 @@ struct Merge {
 impl Merge {
     fn begin(engine: &Shared, free_from: u64) -> Option<Self> {
         let saved = lock(&engine.saved);
-        let all = &saved.manifest.runs;
+        let all = &mergeable(&saved.manifest.runs, &engine.shelf.tuning);
         let runs = choose(all, free_from, engine.shelf.tuning.table_bytes as u64);
         let reach = if runs.last()? == all.keys().next()? { Reach::Oldest } else { Reach::Some };
         let streams = Vec::from_iter(runs.iter().map(|number| all[number].stream(&all_keys())));

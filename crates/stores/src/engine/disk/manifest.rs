@@ -13,13 +13,20 @@ use meridian_model::codec;
 
 use super::run::{Piece, Run};
 use super::table::{Label, Shelf, Table};
-use crate::StoreError;
 use crate::volume::Volume;
+use crate::{StoreError, Tuning};
 
 const MANIFEST_FILE: &str = "manifest";
 
 /// By number, and so oldest first.
 pub(super) type Runs = BTreeMap<u64, Run>;
+
+/// All but those of rising keys.
+pub(super) fn mergeable(runs: &Runs, tuning: &Tuning) -> Runs {
+    let mut runs = runs.clone();
+    runs.retain(|_, run| !run.is_rising(tuning));
+    runs
+}
 
 #[derive(Clone, Default)]
 pub(super) struct Manifest {
@@ -73,6 +80,20 @@ impl Manifest {
 
     pub(super) fn table_numbers(&self) -> BTreeSet<u64> {
         self.tables().map(|table| table.label.number).collect()
+    }
+
+    /// Takes in `tables`, which are in order. Those of rising keys go on from the last such; the
+    /// others go on the end of `run`, or else make a new one.
+    pub(super) fn add(&mut self, shelf: &Shelf, mut tables: Vec<Table>, run: Option<u64>) {
+        let tuning = &shelf.tuning;
+        let rising =
+            tables.split_off(tables.partition_point(|it| !tuning.is_rising(it.first_key())));
+        let last = self.runs.iter().rfind(|(_, run)| run.is_rising(tuning));
+        let last = last.filter(|(_, run)| rising.first().map(Table::first_key) > run.last_key());
+        for (run, tables) in [(last.map(|(number, _)| *number), rising), (run, tables)] {
+            let number = run.unwrap_or_else(|| shelf.take_number());
+            self.runs.entry(number).or_default().append(tables);
+        }
     }
 
     /// Makes `next` durable in its place. After a failure either may be found, so the tables of

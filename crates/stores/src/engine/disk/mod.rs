@@ -2,7 +2,8 @@
 //!
 //! Writes go to the newest [`layer`]. A seal starts another, and a save writes the sealed ones out
 //! as one [`run`] and names it, with the note, in the [`manifest`]. A read asks the layers and then
-//! the runs, newest first, and stops as soon as it has enough.
+//! the runs, newest first, and stops as soon as it has enough. Rising keys lie in a run of their own,
+//! which each save extends and no merge touches.
 //!
 //! Readers use a [`Shape`], which is replaced and never changed. A point read takes no lock, and is
 //! not left to free a layer or delete a table.
@@ -38,7 +39,7 @@ use crate::{Pace, StoreError, Tuning};
 use block::Change;
 use compactor::Compactor;
 use layer::Layer;
-use manifest::{Manifest, Runs};
+use manifest::{Manifest, Runs, mergeable};
 use merged::{Merged, Streams};
 use run::Run;
 use scribe::{Age, Scribe};
@@ -188,11 +189,7 @@ impl DiskEngine {
         let (tables, saved) = (scribe.finish()?, lock(saved));
         let mut manifest = saved.manifest.clone();
         manifest.note = note.or(manifest.note);
-        let follows = |run: &Run| tables.iter().all(|it| Some(it.first_key()) > run.last_key());
-        let newest = manifest.runs.last_key_value();
-        let extended = newest.filter(|(_, run)| shelf.tuning.keys_rise && follows(run));
-        let number = extended.map_or_else(|| shelf.take_number(), |(number, _)| *number);
-        manifest.runs.entry(number).or_default().append(tables);
+        manifest.add(shelf, tables, None);
         self.shared.commit(saved, manifest, layers)?;
         compactor.wake();
         // One that grew while saves were behind would keep its memory for good.
@@ -205,7 +202,7 @@ impl DiskEngine {
 
     /// The newest run's number, if `row` comes after all that it holds.
     fn run_before(&self, row: &Row) -> Result<Option<u64>, StoreError> {
-        let runs = Arc::clone(&self.shared.shape().runs);
+        let runs = mergeable(&self.shared.shape().runs, &self.shared.shelf.tuning);
         let Some((number, run)) = runs.last_key_value() else { return Ok(None) };
         let is_last_key = run.last_key() <= Some(&*row.key);
         let mut stop = |_, _: &[u8]| Ok(ControlFlow::Break(()));
@@ -313,19 +310,21 @@ impl Engine for DiskEngine {
         }
         let (tables, saved) = (scribe.finish()?, lock(saved));
         let mut manifest = saved.manifest.clone();
-        manifest.runs.entry(run.unwrap_or_else(|| shelf.take_number())).or_default().append(tables);
+        manifest.add(shelf, tables, run);
         self.shared.commit(saved, manifest, 0)?;
         compactor.wake();
         Ok(())
     }
 
-    fn discard_before(&self, end: &[u8]) -> Result<(), StoreError> {
+    fn discard(&self, start: &[u8], end: &[u8]) -> Result<(), StoreError> {
         let saved = lock(&self.shared.saved);
-        if !saved.manifest.runs.values().any(|run| run.has_table_before(end)) {
+        let is_due = |run: &Run| run.first_key() >= Some(start) && run.has_table_before(end);
+        if !saved.manifest.runs.values().any(is_due) {
             return Ok(());
         }
         let mut manifest = saved.manifest.clone();
-        manifest.runs.values_mut().for_each(|run| run.drop_tables_before(end));
+        let due = manifest.runs.values_mut().filter(|run| is_due(run));
+        due.for_each(|run| run.drop_tables_before(end));
         self.shared.commit(saved, manifest, 0)
     }
 

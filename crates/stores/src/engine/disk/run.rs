@@ -6,8 +6,8 @@ use std::sync::Arc;
 use super::merged::Blocks;
 use super::table::{Scan, Table};
 use super::{Flow, Search};
-use crate::StoreError;
 use crate::engine::Slice;
+use crate::{StoreError, Tuning};
 
 #[derive(Clone, Default)]
 pub(super) struct Run(pub(super) Vec<Piece>);
@@ -28,6 +28,14 @@ impl From<Table> for Piece {
 impl Run {
     pub(super) fn bytes(&self) -> u64 {
         self.0.iter().map(|piece| piece.table.label.bytes).sum()
+    }
+
+    pub(super) fn first_key(&self) -> Option<&[u8]> {
+        self.0.first().map(|piece| &*piece.start)
+    }
+
+    pub(super) fn is_rising(&self, tuning: &Tuning) -> bool {
+        self.first_key().is_some_and(|key| tuning.is_rising(key))
     }
 
     pub(super) fn last_key(&self) -> Option<&[u8]> {

@@ -1,9 +1,11 @@
-//! Writes changes, which come in order, into tables. It never splits a key between two.
+//! Writes changes, which come in order, into tables. It never splits a key between two,
+//! and never puts rising keys in one with others.
 
 use std::io::Write;
 use std::sync::Arc;
 
 use meridian_model::{Position, codec};
+use zstd::bulk::Compressor;
 
 use super::block::{Builder, Change};
 use super::summary::{Site, Summarizer};
@@ -14,6 +16,9 @@ use crate::volume::{GentleWriter, Haste};
 /// A point read copies and checks a whole block, and each has some twenty bytes in memory.
 const BLOCK_BYTES: usize = 2 << 10;
 const COMPRESSED_BLOCK_BYTES: usize = 4 << 10;
+
+/// The fastest level that still shortens what it finds no match for.
+const ZSTD_LEVEL: i32 = 1;
 
 /// How long a table is expected to last.
 #[derive(Clone, Copy, PartialEq)]
@@ -26,7 +31,9 @@ pub(super) enum Age {
 pub(super) struct Scribe<'a> {
     shelf: &'a Arc<Shelf>,
     haste: Haste,
-    compresses: bool,
+    is_rising: bool,
+    compressor: Option<Compressor<'static>>,
+    compressed: Vec<u8>,
     tables: Vec<Table>,
     /// The table in hand, once any of it has been written; and its number.
     file: Option<(GentleWriter, u64)>,
@@ -39,12 +46,18 @@ pub(super) struct Scribe<'a> {
     version: Position,
 }
 
+fn compressor() -> Compressor<'static> {
+    Compressor::new(ZSTD_LEVEL).expect("the level is valid")
+}
+
 impl<'a> Scribe<'a> {
     pub(super) fn new(shelf: &'a Arc<Shelf>, age: Age, haste: Haste) -> Self {
         Self {
             shelf,
             haste,
-            compresses: age == Age::Old && shelf.tuning.compresses,
+            is_rising: false,
+            compressor: (age == Age::Old && shelf.tuning.compresses).then(compressor),
+            compressed: Vec::new(),
             tables: Vec::new(),
             file: None,
             summarizer: Summarizer::default(),
@@ -59,8 +72,11 @@ impl<'a> Scribe<'a> {
     #[inline]
     pub(super) fn write(&mut self, change: Change<'_>) -> Result<(), StoreError> {
         let table_bytes = self.shelf.tuning.table_bytes;
-        let most = if self.compresses { COMPRESSED_BLOCK_BYTES } else { BLOCK_BYTES };
-        if self.plain_bytes >= table_bytes && change.key != self.builder.key {
+        let most = if self.compressor.is_some() { COMPRESSED_BLOCK_BYTES } else { BLOCK_BYTES };
+        if !self.is_rising && self.shelf.tuning.is_rising(change.key) {
+            self.close_table()?;
+            (self.is_rising, self.compressor) = (true, Some(compressor()));
+        } else if self.plain_bytes >= table_bytes && change.key != self.builder.key {
             self.close_table()?;
         } else if self.block.len() + change.value.map_or(0, <[u8]>::len) > most.min(table_bytes / 8)
         {
@@ -86,13 +102,15 @@ impl<'a> Scribe<'a> {
         if self.block.is_empty() {
             return Ok(());
         }
-        let compressed = self.compresses.then(|| lz4_flex::block::compress(&self.block));
-        let (stored, plain_bytes) = match &compressed {
-            Some(smaller) if smaller.len() < self.block.len() / 8 * 7 => {
-                (smaller, self.block.len())
-            }
-            _ => (&self.block, 0),
-        };
+        let (plain, compressed) = (&self.block, &mut self.compressed);
+        let is_smaller = self.compressor.as_mut().is_some_and(|compressor| {
+            compressed.clear();
+            compressed.reserve(plain.len());
+            let bytes = compressor.compress_to_buffer(plain, compressed);
+            bytes.is_ok_and(|bytes| bytes < plain.len() / 8 * 7)
+        });
+        let (stored, plain_bytes) =
+            if is_smaller { (&*compressed, plain.len()) } else { (plain, 0) };
         let site = Site::of(stored, self.written, plain_bytes);
         self.summarizer.add_block(&self.builder.key, self.version, site);
         let (file, _) = match &mut self.file {

@@ -142,7 +142,7 @@ impl Table {
             return Ok(stored);
         }
         buffer.resize(site.plain_bytes, 0);
-        lz4_flex::block::decompress_into(stored, buffer).map_err(|_| damaged())?;
+        zstd::bulk::decompress_to_buffer(stored, &mut buffer[..]).map_err(|_| damaged())?;
         Ok(buffer)
     }
 

@@ -11,12 +11,17 @@ use rand::{RngExt, SeedableRng};
 use rand_pcg::Pcg64Mcg;
 
 use super::{DiskEngine, all};
-use crate::engine::{Engine, MemoryDisk, MemoryEngine, Row};
+use crate::engine::{Engine, MemoryDisk, MemoryEngine, RESERVED, Row};
 use crate::volume::platter::{Platter, State};
 use crate::{StoreError, Tuning};
 
 const ROUNDS: u8 = 14;
 const RELOAD: u8 = 9;
+
+/// With these, no key rises, every key does, and some do.
+const RISING_FROM: [u8; 3] = [RESERVED, 0, KEYS];
+/// Keys that do not rise are below this.
+const KEYS: u8 = 40;
 
 /// What was promised with one note.
 struct Promise {
@@ -31,7 +36,7 @@ struct Promise {
 struct Story {
     tuning: Tuning,
     promises: Vec<Promise>,
-    /// The rows before this key may have been discarded.
+    /// The rising rows before this key may have been discarded.
     start: Vec<u8>,
 }
 
@@ -41,8 +46,8 @@ fn open(platter: &Platter, tuning: &Tuning) -> Result<DiskEngine, StoreError> {
 
 impl Story {
     /// Saves, merges, clears, loads and discards, until it is done or something fails.
-    fn tell(platter: &Platter, keys_rise: bool) -> (Self, Result<(), StoreError>) {
-        let tuning = Tuning { keys_rise, table_bytes: 1 << 10, ..Tuning::tiny() };
+    fn tell(platter: &Platter, rising_from: u8) -> (Self, Result<(), StoreError>) {
+        let tuning = Tuning { rising_from, table_bytes: 1 << 10, ..Tuning::tiny() };
         let promises = vec![Promise { note: None, rows: Some(Vec::new()), asked: 0, kept: 0 }];
         let mut story = Self { tuning, promises, start: Vec::new() };
         let ending = open(platter, &tuning).and_then(|disk| {
@@ -65,10 +70,11 @@ impl Story {
         }
         let dice = &mut Pcg64Mcg::seed_from_u64(round.into());
         for nth in 0..12 {
-            let (key, value) = (dice.random_range(0..40), dice.random::<[u8; 100]>());
+            let (key, value) = (dice.random_range(0..KEYS), dice.random::<[u8; 100]>());
+            let rises = self.tuning.is_rising(&[KEYS * (nth % 2)]);
             for engine in [disk as &dyn Engine, twin] {
                 match key % 3 {
-                    _ if self.tuning.keys_rise => engine.put(&[round, nth], &value),
+                    _ if rises => engine.put(&[KEYS, round, nth], &value),
                     0 => engine.put_version(&[key], Position(round.into()), &value),
                     _ if nth % 4 == 0 => engine.delete(&[key]),
                     _ => engine.put(&[key], &value),
@@ -77,9 +83,9 @@ impl Story {
         }
         disk.seal(&[round]);
         self.promise(platter, &[round], Some(all(twin.snapshot())), || disk.save())?;
-        if self.tuning.keys_rise {
-            self.start = vec![round / 2];
-            disk.discard_before(&self.start)?;
+        if self.tuning.is_rising(&[KEYS]) {
+            self.start = vec![KEYS, round / 2];
+            disk.discard(&[self.tuning.rising_from], &self.start)?;
         }
         // The merges of the other rounds overlap the next save.
         if round.is_multiple_of(2) { disk.shared.compactor.wait_until(|| false) } else { Ok(()) }
@@ -107,8 +113,9 @@ impl Story {
         let promise = allowed.find(|promise| promise.note == disk.recovered_note());
         let promise = promise.unwrap_or_else(|| panic!("step {steps}: a save was lost"));
         if let Some(rows) = &promise.rows {
-            let expected = rows.iter().filter(|row| *row.key >= *self.start);
-            assert!(all(disk.range(&self.start, &[0xff])).iter().eq(expected), "step {steps}");
+            let is_kept = |row: &&Row| !self.tuning.is_rising(&row.key) || *row.key >= *self.start;
+            let found = all(disk.snapshot());
+            assert!(found.iter().filter(is_kept).eq(rows.iter().filter(is_kept)), "step {steps}");
         }
         disk.scrub(&mut |_| true).unwrap();
         platter.states()
@@ -127,9 +134,9 @@ impl Story {
 
 #[test]
 fn it_may_be_killed_or_lose_power_at_any_step() {
-    for keys_rise in [false, true] {
+    for rising_from in RISING_FROM {
         let platter = Platter::new(State::default(), None);
-        let (story, ending) = Story::tell(&platter, keys_rise);
+        let (story, ending) = Story::tell(&platter, rising_from);
         assert_eq!(ending, Ok(()));
         assert!(platter.steps() > 12 * usize::from(ROUNDS));
         for (steps, state) in platter.states().iter().enumerate() {
@@ -140,10 +147,10 @@ fn it_may_be_killed_or_lose_power_at_any_step() {
 
 #[test]
 fn any_step_may_fail() {
-    for keys_rise in [false, true] {
+    for rising_from in RISING_FROM {
         for failing in 0.. {
             let platter = Platter::new(State::default(), Some(failing));
-            let (story, ending) = Story::tell(&platter, keys_rise);
+            let (story, ending) = Story::tell(&platter, rising_from);
             assert!(matches!(ending, Ok(()) | Err(StoreError::Disk(_))), "{ending:?}");
             story.check_every_crash(&platter.states().pop().unwrap(), platter.steps());
             if platter.steps() <= failing {

@@ -154,6 +154,30 @@ fn runs_stay_few_and_dead_rows_and_files_go() {
 }
 
 #[test]
+fn rising_rows_are_compressed_and_stay_where_they_are_while_others_merge() {
+    let (folder, tuning) =
+        (tempfile::tempdir().unwrap(), Tuning { rising_from: 9, ..Tuning::tiny() });
+    let disk = DiskEngine::open(folder.path(), &tuning).unwrap();
+    let rising = || {
+        let runs = Arc::clone(&disk.shared.shape().runs);
+        let pieces = runs.values().filter(|run| run.is_rising(&tuning)).flat_map(|run| &run.0);
+        Vec::from_iter(pieces.map(|piece| (piece.table.label.number, piece.table.label.bytes)))
+    };
+    for round in 0..50 {
+        let before = rising();
+        disk.put(&[round % 9], &[round; 1_000]);
+        disk.put(&[9, round], &[round; 1_000]);
+        disk.seal(&[]);
+        disk.save().unwrap();
+        disk.shared.compactor.wait_until(|| false).unwrap();
+        assert!(matches!(rising().strip_prefix(&*before), Some([(_, ..200)])));
+        assert!(disk.shared.shape().runs.len() <= 9);
+    }
+    disk.discard(&[9], &[9, 30]).unwrap();
+    assert_eq!((rising().len(), all(disk.snapshot()).len()), (20, 9 + 20));
+}
+
+#[test]
 fn a_sound_table_of_the_same_number_and_size_from_another_store_is_refused() {
     let open = |folder: &tempfile::TempDir| DiskEngine::open(folder.path(), &Tuning::tiny());
     let [(mine, table), (_other, stranger)] = [b"mine", b"else"].map(|value| {
