@@ -134,6 +134,11 @@ pub enum Reach {
 /// Drops old versions. It is shown rows in order, and is only for those that are written once.
 pub trait Sweep: Send {
     fn fate(&mut self, key: &[u8], version: Position, value: &[u8]) -> Fate;
+
+    /// It keeps every version after this one, so there is no gain yet in rewriting those.
+    fn keeps_after(&self) -> Position {
+        Position(u64::MAX)
+    }
 }
 
 #[derive(Debug, PartialEq, Eq)]

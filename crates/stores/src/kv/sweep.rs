@@ -81,4 +81,8 @@ impl Sweep for OldVersions {
         // A row that makes no sense is left for a reader to report.
         self.judge(key, position, value).unwrap_or(Fate::Keep)
     }
+
+    fn keeps_after(&self) -> Position {
+        self.horizon.oldest
+    }
 }

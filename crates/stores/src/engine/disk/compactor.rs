@@ -1,8 +1,6 @@
 //! Merges runs, so that there are few of them and old versions go.
 //!
-//! Runs of like size are merged with each other, never into a much larger one, so a byte is
-//! rewritten about once each time its run grows fourfold. A read can afford the runs that this
-//! leaves, since their filters turn it away.
+//! Which runs to merge is for the [`census`](super::census) to say.
 //!
 //! A merge goes through the keys in steps. Each step is committed, and frees the tables that it
 //! has passed. So a merge needs little spare disk, a crash wastes one step, and newer runs can be
@@ -12,34 +10,16 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::{Condvar, Mutex};
 
 use super::block::Change;
-use super::manifest::{Runs, mergeable};
+use super::census::Census;
 use super::merged::Merged;
-use super::run::Run;
 use super::scribe::{Age, Scribe};
 use super::{Shared, all_keys, lock};
 use crate::StoreError;
 use crate::engine::{Fate, Reach, Slice, Sweep};
 use crate::volume::Haste;
 
-/// A run is merged with the newer ones when they are this many times its size.
-const GROWTH: u64 = 3;
-
-/// A smaller run counts as this fraction of a table, so that tiny saves do not make many tiers.
-const LEAST_RUN_SHARE: u64 = 8;
-
-/// Up to this many tables of newer runs, it is the writing that is worth sparing and not the disk.
-const SLACK_TABLES: u64 = 32;
-
 /// A step reads about this many tables' worth.
 const STEP_TABLES: usize = 4;
-
-/// Every read asks each run's filter, so a save waits while there are this many.
-const MAX_RUNS: usize = 24;
-
-/// A save also waits while the other runs are this many times the oldest, which counts as at least
-/// so many tables. Otherwise merges of new runs could put off that of the oldest for ever.
-const MAX_DEBT: u64 = 2;
-const LEAST_OLDEST_TABLES: u64 = 8;
 
 /// What the compactor's thread and the engine tell each other.
 #[derive(Default)]
@@ -99,15 +79,6 @@ impl Compactor {
     }
 }
 
-/// Whether there is room for another run.
-pub(super) fn keeps_up(engine: &Shared) -> bool {
-    let runs = mergeable(&engine.shape().runs, &engine.shelf.tuning);
-    let mut sizes = runs.values().map(Run::bytes);
-    let least = LEAST_OLDEST_TABLES * engine.shelf.tuning.table_bytes as u64;
-    let oldest = sizes.next().unwrap_or(0).max(least);
-    runs.len() < MAX_RUNS && sizes.sum::<u64>() <= MAX_DEBT * oldest
-}
-
 /// Whether there was anything to do.
 fn step(engine: &Shared, merges: &mut Vec<Merge>) -> Result<bool, StoreError> {
     let free_from = merges.last().map_or(0, |merge| merge.runs[0] + 1);
@@ -117,23 +88,6 @@ fn step(engine: &Shared, merges: &mut Vec<Merge>) -> Result<bool, StoreError> {
         merges.push(merge);
     }
     Ok(true)
-}
-
-/// The runs to merge now, newest first, among those numbered `free_from` and up.
-///
-/// The oldest is merged as soon as the others outweigh it, or half of it if it is large. That
-/// bounds the dead rows on disk.
-fn choose(runs: &Runs, free_from: u64, table_bytes: u64) -> Vec<u64> {
-    let (mut newer, mut count, oldest) = (0, 0, runs.keys().next());
-    for (nth, (number, run)) in runs.range(free_from..).rev().enumerate() {
-        let bytes = run.bytes().max(table_bytes / LEAST_RUN_SHARE);
-        let slack = bytes.min(SLACK_TABLES * table_bytes).max(bytes / 2);
-        if newer >= if Some(number) == oldest { slack } else { bytes * GROWTH } {
-            count = nth + 1;
-        }
-        newer += bytes;
-    }
-    runs.keys().rev().take(count).copied().collect()
 }
 
 struct Merge {
@@ -151,9 +105,8 @@ struct Merge {
 impl Merge {
     fn begin(engine: &Shared, free_from: u64) -> Option<Self> {
         let saved = lock(&engine.saved);
-        let all = &mergeable(&saved.manifest.runs, &engine.shelf.tuning);
-        let runs = choose(all, free_from, engine.shelf.tuning.table_bytes as u64);
-        let reach = if runs.last()? == all.keys().next()? { Reach::Oldest } else { Reach::Some };
+        let (runs, reach) = Census::of(&saved, &engine.shelf.tuning).choose(free_from)?;
+        let all = &saved.manifest.runs;
         let streams = Vec::from_iter(runs.iter().map(|number| all[number].stream(&all_keys())));
         Some(Self {
             changes: Merged::new(streams.into_iter()),

@@ -13,20 +13,13 @@ use meridian_model::codec;
 
 use super::run::{Piece, Run};
 use super::table::{Label, Shelf, Table};
+use crate::StoreError;
 use crate::volume::Volume;
-use crate::{StoreError, Tuning};
 
 const MANIFEST_FILE: &str = "manifest";
 
 /// By number, and so oldest first.
 pub(super) type Runs = BTreeMap<u64, Run>;
-
-/// All but those of rising keys.
-pub(super) fn mergeable(runs: &Runs, tuning: &Tuning) -> Runs {
-    let mut runs = runs.clone();
-    runs.retain(|_, run| !run.is_rising(tuning));
-    runs
-}
 
 #[derive(Clone, Default)]
 pub(super) struct Manifest {

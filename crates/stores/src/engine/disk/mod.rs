@@ -12,6 +12,7 @@
 
 mod arena;
 mod block;
+mod census;
 mod compactor;
 mod layer;
 mod manifest;
@@ -37,9 +38,10 @@ use super::{Engine, RESERVED, Row, Rows, Slice, Sweeper, Visit};
 use crate::volume::{FileSystem, Haste, Volume};
 use crate::{Pace, StoreError, Tuning};
 use block::Change;
+use census::Census;
 use compactor::Compactor;
 use layer::Layer;
-use manifest::{Manifest, Runs, mergeable};
+use manifest::{Manifest, Runs};
 use merged::{Merged, Streams};
 use run::Run;
 use scribe::{Age, Scribe};
@@ -202,8 +204,9 @@ impl DiskEngine {
 
     /// The newest run's number, if `row` comes after all that it holds.
     fn run_before(&self, row: &Row) -> Result<Option<u64>, StoreError> {
-        let runs = mergeable(&self.shared.shape().runs, &self.shared.shelf.tuning);
-        let Some((number, run)) = runs.last_key_value() else { return Ok(None) };
+        let (runs, tuning) = (Arc::clone(&self.shared.shape().runs), &self.shared.shelf.tuning);
+        let newest = runs.iter().rfind(|(_, run)| !run.is_rising(tuning));
+        let Some((number, run)) = newest else { return Ok(None) };
         let is_last_key = run.last_key() <= Some(&*row.key);
         let mut stop = |_, _: &[u8]| Ok(ControlFlow::Break(()));
         let mut search = Search::new(&row.key, row.version, &mut stop);
@@ -269,7 +272,7 @@ impl Engine for DiskEngine {
     }
 
     fn save(&self) -> Result<(), StoreError> {
-        self.shared.compactor.wait_until(|| compactor::keeps_up(&self.shared))?;
+        self.shared.compactor.wait_until(|| self.shared.census().has_room())?;
         let mut sealed = lock(&self.sealed);
         let Some(note) = sealed.take() else { return Ok(()) };
         let layers = self.shared.shape().sealed.len();
@@ -358,6 +361,10 @@ impl Drop for DiskEngine {
 impl Shared {
     fn shape(&self) -> Guard<Arc<Shape>> {
         self.shape.load()
+    }
+
+    fn census(&self) -> Census {
+        Census::of(&lock(&self.saved), &self.shelf.tuning)
     }
 
     /// Returns the old shape. If another change gets in first, this one is made again.

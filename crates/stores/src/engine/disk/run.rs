@@ -3,6 +3,8 @@
 use std::ops::{ControlFlow, Range};
 use std::sync::Arc;
 
+use meridian_model::Position;
+
 use super::merged::Blocks;
 use super::table::{Scan, Table};
 use super::{Flow, Search};
@@ -28,6 +30,11 @@ impl From<Table> for Piece {
 impl Run {
     pub(super) fn bytes(&self) -> u64 {
         self.0.iter().map(|piece| piece.table.label.bytes).sum()
+    }
+
+    /// The latest version that it may hold.
+    pub(super) fn newest(&self) -> Position {
+        self.0.iter().map(|piece| piece.table.summary.newest).max().unwrap_or_default()
     }
 
     pub(super) fn first_key(&self) -> Option<&[u8]> {

@@ -84,7 +84,7 @@ impl<'a> Scribe<'a> {
         }
         let order = self.builder.push(change, &mut self.block);
         assert!(order.then(self.version.cmp(&change.version)).is_gt(), "rows must be in order");
-        self.summarizer.add_row(change.key, order.is_gt());
+        self.summarizer.add_row(change.key, change.version, order.is_gt());
         self.version = change.version;
         Ok(())
     }

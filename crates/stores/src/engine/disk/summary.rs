@@ -26,6 +26,7 @@ pub(super) struct Summary {
     pub(super) first_key: Bytes,
     pub(super) last_key: Bytes,
     pub(super) rows: u64,
+    pub(super) newest: Position,
     filter: Bytes,
     index: Bytes,
     /// The places in `index` that a reader can start at.
@@ -113,6 +114,7 @@ pub(super) fn ends_early(last: &Sighting<'_>, below: Position) -> bool {
 pub(super) struct Summarizer {
     first_key: Bytes,
     rows: u64,
+    newest: Position,
     keys: Vec<Print>,
     builder: Builder,
     index: Vec<u8>,
@@ -122,11 +124,12 @@ pub(super) struct Summarizer {
 
 impl Summarizer {
     #[inline]
-    pub(super) fn add_row(&mut self, key: &[u8], is_new_key: bool) {
+    pub(super) fn add_row(&mut self, key: &[u8], version: Position, is_new_key: bool) {
         if self.rows == 0 {
             self.first_key = Bytes::copy_from_slice(key);
         }
         self.rows += 1;
+        self.newest = self.newest.max(version);
         self.keys.extend(is_new_key.then(|| Print::of(key)));
     }
 
@@ -152,6 +155,7 @@ impl Summarizer {
             first_key: self.first_key,
             last_key: self.builder.key.into(),
             rows: self.rows,
+            newest: self.newest,
             filter: filter.into_iter().flat_map(u64::to_le_bytes).collect(),
             index: self.index.into_boxed_slice().into(),
             restarts: self.restarts,
