@@ -3,6 +3,7 @@
 #![allow(clippy::disallowed_types, clippy::disallowed_methods, reason = "a store meets the disk")]
 
 mod gentle;
+mod janitor;
 #[cfg(test)]
 pub(crate) mod platter;
 
@@ -12,6 +13,7 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 pub use gentle::{GentleWriter, Haste};
+pub use janitor::Janitor;
 
 /// A change to a folder's names is durable only once that folder has been synced.
 pub trait Volume: Send + Sync {
@@ -24,6 +26,11 @@ pub trait Volume: Send + Sync {
     fn open(&self, path: &Path) -> Result<Box<dyn Handle>>;
     fn rename(&self, from: &Path, to: &Path) -> Result<()>;
     fn remove(&self, path: &Path) -> Result<()>;
+
+    /// For a large file that nobody has open. Its space may come back a little later.
+    fn remove_gently(&self, path: &Path, _: &Janitor) -> Result<()> {
+        self.remove(path)
+    }
 }
 
 pub trait Handle: Send + Sync {
@@ -64,6 +71,10 @@ impl Volume for FileSystem {
 
     fn remove(&self, path: &Path) -> Result<()> {
         fs::remove_file(path)
+    }
+
+    fn remove_gently(&self, path: &Path, janitor: &Janitor) -> Result<()> {
+        janitor.remove(path)
     }
 }
 

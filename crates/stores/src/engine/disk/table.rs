@@ -19,7 +19,7 @@ use super::block::Probe;
 use super::summary::{Site, Summary, ends_early};
 use super::{Flow, Search};
 use crate::store::SCRUB_BYTES;
-use crate::volume::{Handle, Volume};
+use crate::volume::{Handle, Janitor, Volume};
 use crate::{Pace, StoreError, Tuning};
 
 /// Further tables open their files for each read.
@@ -34,6 +34,7 @@ pub(super) struct Shelf {
     pub(super) folder: PathBuf,
     pub(super) tuning: Tuning,
     open_files: AtomicUsize,
+    janitor: Janitor,
     /// Higher than that of any table or run.
     pub(super) next_number: AtomicU64,
     /// The folder may have another owner now, so a late reader must delete nothing in it.
@@ -42,8 +43,8 @@ pub(super) struct Shelf {
 
 impl Shelf {
     pub(super) fn new(volume: Arc<dyn Volume>, folder: PathBuf, tuning: Tuning) -> Self {
-        let (open_files, next_number, is_closed) = Default::default();
-        Self { volume, folder, tuning, open_files, next_number, is_closed }
+        let (open_files, janitor, next_number, is_closed) = Default::default();
+        Self { volume, folder, tuning, open_files, janitor, next_number, is_closed }
     }
 
     pub(super) fn take_number(&self) -> u64 {
@@ -199,7 +200,7 @@ impl Drop for Table {
         shelf.open_files.fetch_sub(self.file.is_some().into(), SeqCst);
         if !self.is_listed.load(SeqCst) && !shelf.is_closed.load(SeqCst) {
             // If this fails, the next opening clears the file away.
-            shelf.volume.remove(&shelf.path(self.label.number)).ok();
+            shelf.volume.remove_gently(&shelf.path(self.label.number), &shelf.janitor).ok();
         }
     }
 }
