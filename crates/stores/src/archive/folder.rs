@@ -7,6 +7,8 @@ use std::collections::BTreeMap;
 use std::io::{self, Write};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use bytes::Bytes;
 
@@ -18,16 +20,19 @@ use crate::volume::{FileSystem, GentleWriter, Haste, Volume};
 /// It ends a draft's name, so that no outside reader takes one for an object.
 const DRAFT: &str = "#draft";
 
-pub(super) struct Folder(PathBuf);
+pub(super) struct Folder {
+    root: PathBuf,
+    keeps_up: Arc<AtomicBool>,
+}
 
 impl Folder {
-    pub(super) fn open(root: &Path) -> Result<Self, StoreError> {
+    pub(super) fn open(root: &Path, keeps_up: Arc<AtomicBool>) -> Result<Self, StoreError> {
         for folder in FOLDERS {
             FileSystem.create_folder(&root.join(folder))?;
         }
         FileSystem.sync_folder(root)?;
         FileSystem.sync_folder(&root.join(".."))?;
-        let shelf = Self(root.into());
+        let shelf = Self { root: root.into(), keeps_up };
         for draft in shelf.names("")?.iter().filter(|name| name.ends_with(DRAFT)) {
             shelf.delete(draft)?;
         }
@@ -37,8 +42,9 @@ impl Folder {
     /// Of files and drafts.
     fn names(&self, folder: &str) -> io::Result<Vec<String>> {
         let mut names = Vec::new();
-        for path in FileSystem.list(&self.0.join(folder))? {
-            let name = path.strip_prefix(&self.0).expect("it was listed there").to_string_lossy();
+        for path in FileSystem.list(&self.root.join(folder))? {
+            let name =
+                path.strip_prefix(&self.root).expect("it was listed there").to_string_lossy();
             if FOLDERS.contains(&&*name) {
                 names.extend(self.names(&name)?);
             } else {
@@ -65,15 +71,17 @@ impl Shelf for Folder {
     }
 
     fn upload(&self, path: &str) -> Result<Box<dyn Upload>, StoreError> {
-        let draft = self.0.join([path, DRAFT].concat());
-        // Even an import is made more slowly than this writes.
-        let file = GentleWriter::new(FileSystem.create(&draft)?, Haste::Leisurely);
-        Ok(Box::new(Draft { file, draft: Some(draft), path: self.0.join(path) }))
+        let draft = self.root.join([path, DRAFT].concat());
+        // Even an import is made more slowly than a brisk writer takes it.
+        let keeps_up = Arc::clone(&self.keeps_up);
+        let haste = move || Haste::brisk_if(!keeps_up.load(Relaxed));
+        let file = GentleWriter::new(FileSystem.create(&draft)?, haste);
+        Ok(Box::new(Draft { file, draft: Some(draft), path: self.root.join(path) }))
     }
 
     fn read(&self, path: &str, range: Range<u64>) -> Result<Bytes, StoreError> {
         let read = || {
-            let file = FileSystem.open(&self.0.join(path))?;
+            let file = FileSystem.open(&self.root.join(path))?;
             if range.start > range.end || range.end > file.bytes()? {
                 return Err(io::ErrorKind::UnexpectedEof.into());
             }
@@ -84,24 +92,24 @@ impl Shelf for Folder {
     }
 
     fn list(&self, folder: &str) -> Result<BTreeMap<String, u64>, StoreError> {
-        let size = |name: &str| FileSystem.open(&self.0.join(name))?.bytes();
+        let size = |name: &str| FileSystem.open(&self.root.join(name))?.bytes();
         let files = self.names(folder)?.into_iter().filter(|name| !name.ends_with(DRAFT));
         files.map(|name| Ok((name.clone(), size(&name)?))).collect()
     }
 
     fn delete(&self, path: &str) -> Result<(), StoreError> {
-        Ok(FileSystem.remove(&self.0.join(path))?)
+        Ok(FileSystem.remove(&self.root.join(path))?)
     }
 }
 
-struct Draft {
-    file: GentleWriter,
+struct Draft<H> {
+    file: GentleWriter<H>,
     /// `None` once it has been renamed.
     draft: Option<PathBuf>,
     path: PathBuf,
 }
 
-impl Upload for Draft {
+impl<H: Fn() -> Haste + Send> Upload for Draft<H> {
     fn write(&mut self, bytes: &[u8]) -> Result<(), StoreError> {
         Ok(self.file.write_all(bytes)?)
     }
@@ -114,7 +122,7 @@ impl Upload for Draft {
     }
 }
 
-impl Drop for Draft {
+impl<H> Drop for Draft<H> {
     fn drop(&mut self) {
         // If this fails, the next opening clears it away.
         self.draft.take().map(|draft| FileSystem.remove(&draft));

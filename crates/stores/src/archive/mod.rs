@@ -32,7 +32,7 @@ mod transfer;
 mod unsaved;
 
 use std::collections::BTreeMap;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
 
 use meridian_model::query::{Answer, Query, QueryError};
@@ -65,6 +65,8 @@ pub(crate) struct Archive {
     keeper: Mutex<Keeper>,
     /// Never held during IO.
     live: Mutex<Live>,
+    /// It is following the log, and the next save is far from due. A folder then takes its time.
+    keeps_up: Arc<AtomicBool>,
 }
 
 /// Held by whoever changes the shelf.
@@ -136,7 +138,11 @@ fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 impl Archive {
     pub(crate) fn open(spec: &Spec, medium: Medium<'_>) -> Result<Self, StoreError> {
         match medium {
-            Medium::Folder(folder) => Self::on(Arc::new(Folder::open(folder)?), spec),
+            Medium::Folder(folder) => {
+                let keeps_up = Arc::default();
+                let folder = Folder::open(folder, Arc::clone(&keeps_up))?;
+                Ok(Self { keeps_up, ..Self::on(Arc::new(folder), spec)? })
+            }
             Medium::Memory(disk) => Self::on(Arc::new(disk.clone()), spec),
         }
     }
@@ -153,7 +159,8 @@ impl Archive {
         }
         let live = Live::new(keeper.publish(Catalog::load(&*shelf, &files)?), true);
         keeper.tidy_all(&*shelf)?;
-        Ok(Self { shelf, spec: spec.clone(), sizes, keeper: keeper.into(), live: live.into() })
+        let (keeper, live, keeps_up) = (keeper.into(), live.into(), Arc::default());
+        Ok(Self { shelf, spec: spec.clone(), sizes, keeper, live, keeps_up })
     }
 
     /// Saves `catalog` in place of everything that the archive had.
@@ -164,6 +171,7 @@ impl Archive {
         serving: bool,
     ) -> Result<(), StoreError> {
         keeper.merges.clear();
+        self.keeps_up.store(false, Ordering::Relaxed);
         catalog.commit(&*self.shelf, self.sizes)?;
         *lock(&self.live) = Live::new(keeper.publish(catalog), serving);
         keeper.tidy_all(&*self.shelf)
@@ -205,6 +213,8 @@ impl Store for Archive {
             let writes = (batch.entries.iter())
                 .flat_map(|entry| entry.writes.iter().map(|write| (entry.position, write)));
             live.uncut_bytes += live.unsaved.extend(writes, &mut live.spares);
+            self.keeps_up
+                .store(live.uncut_bytes < self.spec.tuning.save_bytes / 2, Ordering::Relaxed);
         }
         Ok(())
     }
@@ -236,6 +246,7 @@ impl Store for Archive {
         let Some(mut catalog) = live.current.as_deref().cloned() else { return Ok(()) };
         (catalog.mark, catalog.time) = (live.applied, live.time);
         (live.cut_at, live.uncut_bytes, live.imported) = (live.time, 0, false);
+        self.keeps_up.store(true, Ordering::Relaxed);
         let cut = live.unsaved.cut();
         drop(live);
 

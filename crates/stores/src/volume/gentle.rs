@@ -10,31 +10,47 @@ use super::Handle;
 
 const PIECE_BYTES: usize = 512 << 10;
 
-/// From the start of one piece to the start of the next, which makes about 100 MB a second.
-const PIECE_EVERY: Duration = Duration::from_millis(5);
-
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Haste {
+    /// About 20 MB a second. Stores write at once often, and faster ones would fill the disk then.
     Leisurely,
+    /// About 100 MB a second, for a writer that is falling behind or is waited for.
+    Brisk,
     /// No pauses, for an import or a seeding.
     Hurried,
 }
 
+impl Haste {
+    pub fn brisk_if(is_behind: bool) -> Self {
+        if is_behind { Self::Brisk } else { Self::Leisurely }
+    }
+
+    /// From the start of one piece to the start of the next.
+    fn piece_every(self) -> Duration {
+        match self {
+            Self::Leisurely => Duration::from_millis(25),
+            Self::Brisk => Duration::from_millis(5),
+            Self::Hurried => Duration::ZERO,
+        }
+    }
+}
+
 /// What it is given is durable after a `flush`, and may be lost without one.
-pub struct GentleWriter {
+pub struct GentleWriter<H> {
     file: Box<dyn Handle>,
-    haste: Haste,
+    /// It is asked before each pause.
+    haste: H,
     piece: Vec<u8>,
     last_piece_at: Option<Instant>,
 }
 
-impl GentleWriter {
-    pub fn new(file: Box<dyn Handle>, haste: Haste) -> Self {
+impl<H: Fn() -> Haste> GentleWriter<H> {
+    pub fn new(file: Box<dyn Handle>, haste: H) -> Self {
         Self { file, haste, piece: Vec::new(), last_piece_at: None }
     }
 }
 
-impl Write for GentleWriter {
+impl<H: Fn() -> Haste> Write for GentleWriter<H> {
     fn write(&mut self, bytes: &[u8]) -> Result<usize> {
         if self.piece.len() == PIECE_BYTES {
             self.flush()?;
@@ -45,8 +61,8 @@ impl Write for GentleWriter {
     }
 
     fn flush(&mut self) -> Result<()> {
-        if let (Haste::Leisurely, Some(last)) = (self.haste, self.last_piece_at) {
-            std::thread::sleep(PIECE_EVERY.saturating_sub(last.elapsed()));
+        if let Some(last) = self.last_piece_at {
+            std::thread::sleep((self.haste)().piece_every().saturating_sub(last.elapsed()));
         }
         self.last_piece_at = Some(Instant::now());
         self.file.append(&self.piece)?;

@@ -56,9 +56,28 @@ impl Census {
 
     /// Whether another run may be saved.
     pub(super) fn has_room(&self) -> bool {
-        let mut sizes = self.runs.iter().take(self.ripe).map(|(_, bytes)| *bytes);
-        let oldest = sizes.next().unwrap_or(0).max(LEAST_OLDEST_TABLES * self.table_bytes);
-        self.runs.len() < MAX_RUNS && sizes.sum::<u64>() <= MAX_DEBT * oldest
+        let oldest = self.oldest().max(LEAST_OLDEST_TABLES * self.table_bytes);
+        self.runs.len() < MAX_RUNS && self.debt() <= MAX_DEBT * oldest
+    }
+
+    /// Whether merges should hurry, before saves have to wait for them.
+    pub(super) fn is_behind(&self) -> bool {
+        let slack = self.slack(self.oldest().max(LEAST_OLDEST_TABLES * self.table_bytes));
+        self.runs.len() >= MAX_RUNS / 4 * 3 || self.debt() >= slack / 2 * 3
+    }
+
+    fn oldest(&self) -> u64 {
+        self.runs.first().map_or(0, |(_, bytes)| *bytes)
+    }
+
+    /// The bytes that are ready to be merged into the oldest.
+    fn debt(&self) -> u64 {
+        self.runs.iter().take(self.ripe).skip(1).map(|(_, bytes)| bytes).sum()
+    }
+
+    /// The debt that is worth rewriting the `oldest` for.
+    fn slack(&self, oldest: u64) -> u64 {
+        oldest.min(SLACK_TABLES * self.table_bytes).max(oldest / 2)
     }
 
     /// The runs to merge now, newest first, among those numbered `free_from` and up.
@@ -67,8 +86,7 @@ impl Census {
         let sizes = Vec::from_iter(self.runs.iter().map(|(_, bytes)| least.max(*bytes)));
         let numbers = |runs: &[(u64, u64)]| runs.iter().rev().map(|(number, _)| *number).collect();
         let busy = self.runs.partition_point(|(number, _)| *number < free_from);
-        let oldest = *sizes.first()?;
-        let slack = oldest.min(SLACK_TABLES * self.table_bytes).max(oldest / 2);
+        let slack = self.slack(*sizes.first()?);
         if busy == 0 && sizes[1..self.ripe].iter().sum::<u64>() >= slack {
             return Some((numbers(&self.runs[..self.ripe]), Reach::Oldest));
         }

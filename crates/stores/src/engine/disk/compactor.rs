@@ -33,6 +33,7 @@ struct State {
     wanted: bool,
     running: bool,
     closing: bool,
+    waiters: usize,
     failure: Option<StoreError>,
 }
 
@@ -51,8 +52,16 @@ impl Compactor {
     pub(super) fn wait_until(&self, ready: impl Fn() -> bool) -> Result<(), StoreError> {
         let waits =
             |now: &mut State| now.failure.is_none() && (now.wanted || now.running) && !ready();
-        let state = self.changed.wait_while(lock(&self.state), waits);
-        state.expect("no holder panics").failure.clone().map_or(Ok(()), Err)
+        let mut state = lock(&self.state);
+        state.waiters += 1;
+        let mut state = self.changed.wait_while(state, waits).expect("no holder panics");
+        state.waiters -= 1;
+        state.failure.clone().map_or(Ok(()), Err)
+    }
+
+    fn is_awaited(&self) -> bool {
+        let state = lock(&self.state);
+        state.closing || state.waiters > 0
     }
 
     pub(super) fn run_until_closed(&self, engine: &Shared) {
@@ -121,7 +130,9 @@ impl Merge {
     /// Whether there is more to do.
     fn step(&mut self, engine: &Shared) -> Result<bool, StoreError> {
         let age = if self.reach == Reach::Oldest { Age::Old } else { Age::Young };
-        let mut scribe = Scribe::new(&engine.shelf, age, Haste::Leisurely);
+        let haste =
+            || Haste::brisk_if(engine.compactor.is_awaited() || engine.census().is_behind());
+        let mut scribe = Scribe::new(&engine.shelf, age, &haste);
         let next = self.copy(STEP_TABLES * engine.shelf.tuning.table_bytes, &mut scribe)?;
         let done = self.from.clone()..next.clone().unwrap_or(all_keys().end);
         let tables = scribe.finish()?;

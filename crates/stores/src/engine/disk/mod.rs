@@ -182,7 +182,10 @@ impl DiskEngine {
     fn write_out(&self, layers: usize, note: Option<Vec<u8>>) -> Result<(), StoreError> {
         let Shared { shelf, saved, compactor, .. } = &*self.shared;
         let mut sealed = self.shared.shape().sealed[..layers].to_vec();
-        let mut scribe = Scribe::new(shelf, Age::Young, Haste::Leisurely);
+        // A load waits for a save that has no note.
+        let is_behind = || note.is_none() || self.unsealed_bytes() >= shelf.tuning.save_bytes / 2;
+        let haste = || Haste::brisk_if(is_behind());
+        let mut scribe = Scribe::new(shelf, Age::Young, &haste);
         let mut changes = Merged::new(streams_of(sealed.iter().rev(), &Slice::default()));
         while let Some(change) = changes.advance()? {
             scribe.write(change)?;
@@ -307,7 +310,7 @@ impl Engine for DiskEngine {
         let mut rows = rows.peekable();
         let Some(first) = rows.peek() else { return Ok(()) };
         let (run, mut scribe) =
-            (self.run_before(first)?, Scribe::new(shelf, Age::Old, Haste::Hurried));
+            (self.run_before(first)?, Scribe::new(shelf, Age::Old, &|| Haste::Hurried));
         for Row { key, version, value } in rows {
             scribe.write(Change { key: &key, version, value: Some(&value) })?;
         }

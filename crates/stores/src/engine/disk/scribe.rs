@@ -28,15 +28,17 @@ pub(super) enum Age {
     Old,
 }
 
+type Urgency<'a> = &'a dyn Fn() -> Haste;
+
 pub(super) struct Scribe<'a> {
     shelf: &'a Arc<Shelf>,
-    haste: Haste,
+    haste: Urgency<'a>,
     is_rising: bool,
     compressor: Option<Compressor<'static>>,
     compressed: Vec<u8>,
     tables: Vec<Table>,
     /// The table in hand, once any of it has been written; and its number.
-    file: Option<(GentleWriter, u64)>,
+    file: Option<(GentleWriter<Urgency<'a>>, u64)>,
     summarizer: Summarizer,
     /// The size of its blocks, after and before compression.
     written: u64,
@@ -51,7 +53,7 @@ fn compressor() -> Compressor<'static> {
 }
 
 impl<'a> Scribe<'a> {
-    pub(super) fn new(shelf: &'a Arc<Shelf>, age: Age, haste: Haste) -> Self {
+    pub(super) fn new(shelf: &'a Arc<Shelf>, age: Age, haste: Urgency<'a>) -> Self {
         Self {
             shelf,
             haste,
