@@ -25,7 +25,7 @@ pub(crate) struct Context {
     /// The token to show [default: $MERIDIAN_TOKEN, or else admin.token among the secrets]
     #[arg(long, global = true, value_name = "FILE")]
     token_file: Option<PathBuf>,
-    /// Print JSON
+    /// Print JSON, and log it
     #[arg(long, global = true)]
     pub(crate) json: bool,
 }
@@ -110,14 +110,13 @@ impl Context {
 
     /// Sends log lines to standard error. `RUST_LOG` overrides the filter.
     pub(crate) fn start_logging(&self) {
-        // The log's engine warns of corruption after every stop, on meeting its own preallocation.
         let filter = EnvFilter::try_from_default_env()
             .unwrap_or_else(|_| EnvFilter::new("warn,meridian=info"));
         let logs = tracing_subscriber::fmt().with_env_filter(filter).with_writer(io::stderr);
         // Complaining on stderr that stderr is full would be a panic.
         let logs = logs.log_internal_errors(false);
         if self.json {
-            logs.json().init();
+            logs.json().flatten_event(true).init();
         } else {
             logs.with_ansi(io::stderr().is_terminal()).init();
         }

@@ -1,19 +1,18 @@
-//! `meridian status`: what is wrong, who leads, and how far each part has come.
+//! `meridian status`: what is wrong and what to do, who leads, and how far each part has come.
 
 use std::sync::Arc;
 
 use anyhow::Result;
-use meridian_local::Survey;
+use meridian_local::{Finding, Survey, diagnose};
 use meridian_model::{Lane, Peer, Position, Region, StoreKind};
 use meridian_protocol::Health;
-use meridian_protocol::status::{Hotspot, Status};
+use meridian_protocol::status::Hotspot;
 use serde::Serialize;
 use serde_json::json;
 
 use crate::context::{Context, Exit};
 
-const LISTED_PROBLEMS: usize = 20;
-const LISTED_HOTSPOTS: usize = 10;
+const LISTED_DETAILS: usize = 3;
 
 #[derive(Serialize)]
 struct RegionView<'a> {
@@ -35,7 +34,8 @@ pub(crate) async fn run(context: &Context) -> Result<Exit> {
     let cluster = &survey.cluster;
     let regions: Vec<_> = cluster.regions().map(|region| view(&survey, region)).collect();
     let merger = survey.merger_leader().map(|leader| survey.host_name(leader));
-    let (problems, hottest) = (survey.problems(), hottest(&survey));
+    let (problems, hottest) = (survey.problems(), survey.hottest());
+    let findings = diagnose(cluster, survey.symptoms());
     let nodes = cluster.nodes().iter().zip(&survey.nodes).map(|(node, answer)| {
         json!({"name": node.name, "region": node.region, "http": cluster.url(node),
                "up": answer.is_ok(), "status": answer.as_ref().ok()})
@@ -43,9 +43,9 @@ pub(crate) async fn run(context: &Context) -> Result<Exit> {
     let json = json!({
         "healthy": problems.is_empty(), "problems": problems, "position": survey.head(),
         "merger_leader": merger, "regions": regions, "nodes": nodes.collect::<Vec<_>>(),
-        "hottest": hottest,
+        "findings": findings, "hottest": hottest,
     });
-    let headline = match problems.len() {
+    let headline = match findings.len() {
         0 => "Healthy".to_owned(),
         1 => "1 problem".to_owned(),
         count => format!("{count} problems"),
@@ -53,10 +53,7 @@ pub(crate) async fn run(context: &Context) -> Result<Exit> {
     let (head, merger) = (survey.head(), merger.unwrap_or("nobody"));
     let mut text =
         format!("{headline}. The log is at position {head}; {merger} leads the merger.\n");
-    problems.iter().take(LISTED_PROBLEMS).for_each(|problem| text += &format!("  ! {problem}\n"));
-    if problems.len() > LISTED_PROBLEMS {
-        text += "  ! and more, which --json lists\n";
-    }
+    text.extend(findings.iter().map(paragraph));
     text += &format!("\n{}\n{}", region_table(&regions), node_table(&survey));
     if !hottest.is_empty() {
         text += &format!("\n{}", hot_table(&hottest));
@@ -65,13 +62,19 @@ pub(crate) async fn run(context: &Context) -> Result<Exit> {
     Ok(if survey.nodes.iter().any(Result::is_ok) { Exit::Success } else { Exit::Error })
 }
 
+fn paragraph(Finding { headline, advice, runbook, details, count, .. }: &Finding) -> String {
+    let mut text = format!("\n! {headline}.\n");
+    text.extend(details.iter().take(LISTED_DETAILS).map(|detail| format!("    {detail}\n")));
+    if *count > LISTED_DETAILS {
+        text += &format!("    and {} more, which --json lists\n", count - LISTED_DETAILS);
+    }
+    text + &format!("  {advice}\n  See {runbook}\n")
+}
+
 fn view(survey: &Survey, region: Region) -> RegionView<'_> {
     let cluster = &survey.cluster;
     let here = || survey.roles().filter(move |(peer, _)| peer.region() == region);
-    let hubs = || {
-        here()
-            .filter_map(|(_, status)| if let Status::Hub(hub) = status { Some(hub) } else { None })
-    };
+    let hubs = || survey.hubs(region);
     let leader = |replica| survey.leader_beside(replica).map(|leader| survey.host_name(leader));
     let lag = |wanted| {
         let copies =
@@ -94,26 +97,6 @@ fn view(survey: &Survey, region: Region) -> RegionView<'_> {
             .collect(),
         lag: StoreKind::ALL.map(lag).into(),
     }
-}
-
-/// Every hub sees all the conflicts, and only the refusals that it gave itself.
-fn hottest(survey: &Survey) -> Vec<Hotspot> {
-    let mut spots: Vec<Hotspot> = Vec::new();
-    for (_, status) in survey.roles() {
-        let Status::Hub(hub) = status else { continue };
-        for spot in &hub.hottest {
-            let is_same =
-                |it: &&mut Hotspot| it.entity == spot.entity && it.attribute == spot.attribute;
-            match spots.iter_mut().find(is_same) {
-                Some(known) => known.refusals_per_s += spot.refusals_per_s,
-                None => spots.push(spot.clone()),
-            }
-        }
-    }
-    let pressure = |spot: &Hotspot| spot.conflicts_per_s + spot.refusals_per_s;
-    spots.sort_by(|a, b| pressure(b).total_cmp(&pressure(a)));
-    spots.truncate(LISTED_HOTSPOTS);
-    spots
 }
 
 fn hot_table(spots: &[Hotspot]) -> String {

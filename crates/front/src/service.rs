@@ -9,7 +9,7 @@ use std::time::Duration;
 use axum::http::Extensions;
 use meridian_api::has_effect;
 use meridian_model::Cluster;
-use meridian_model::api::{Code, Error, Request, Response};
+use meridian_model::api::{Call, Code, Error, Request, Response};
 use tokio::sync::oneshot;
 
 use crate::allowance::{Allowance, Charge};
@@ -25,6 +25,9 @@ pub(crate) type Answer = Result<Response, Error>;
 pub trait Service: Send + Sync + 'static {
     /// Passes the job to the gateway's task. It must not block.
     fn submit(&self, job: Job);
+
+    /// Hears of a call that was answered with an error, and never became a job.
+    fn turned_away(&self, _call: &Call, _code: Code) {}
 }
 
 impl<F: Fn(Job) + Send + Sync + 'static> Service for F {
@@ -141,7 +144,10 @@ impl Front {
                 let responder = Responder { caller: Some(caller), has_effect, pass, _charge };
                 self.service.submit(Job::Call(request, responder));
             }
-            Err(refusal) => caller.answer(Err(refusal)),
+            Err(refusal) => {
+                self.service.turned_away(&request.call, refusal.code);
+                caller.answer(Err(refusal));
+            }
         }
     }
 

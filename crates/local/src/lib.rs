@@ -8,6 +8,7 @@
 #![allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "this crate does IO")]
 
 mod cluster;
+mod diagnosis;
 mod fault;
 pub mod http;
 mod mirror;
@@ -20,6 +21,7 @@ mod survey;
 mod target;
 
 pub use cluster::{LocalCluster, Options};
+pub use diagnosis::{Finding, Symptom, diagnose};
 pub use fault::{Fault, FaultKind};
 pub use placement::{Load, new_cluster_id, place_locally};
 pub use port::Port;

@@ -6,18 +6,21 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use futures_util::future::{join_all, try_join_all};
 use meridian_model::cluster::{Node, RoleName};
-use meridian_model::{Cluster, Peer, Position};
-use meridian_node::{Level, NodeStatus, ORDER_PATH, OrderRequest, STATUS_PATH};
+use meridian_model::{Cluster, Credentials, Peer, Position, Region};
+use meridian_node::{Level, NodeStatus, ORDER_PATH, OrderRequest, STATUS_PATH, TALLIED_PATH};
 use meridian_protocol::rebuild::looks_destroyed;
-use meridian_protocol::status::{GroupStatus, Status};
-use meridian_protocol::{Order, Standing};
+use meridian_protocol::records::Mark;
+use meridian_protocol::status::{GroupStatus, Hotspot, HubStatus, Status};
+use meridian_protocol::{Order, Standing, Trouble};
 
+use crate::diagnosis::{Ailment, Symptom};
 use crate::http::{self, Server};
 
 const PATIENCE: Duration = Duration::from_secs(1);
 pub(crate) const POLL: Duration = Duration::from_millis(50);
 /// A role this many folds behind the foremost judge is some seconds behind.
 const LAGGING_FOLDS: u64 = 1_000;
+const LISTED_HOTSPOTS: usize = 10;
 
 /// What every node said at about one time.
 #[derive(Clone, Debug)]
@@ -25,6 +28,8 @@ pub struct Survey {
     pub cluster: Arc<Cluster>,
     /// In the order of the cluster file: each node's answer, or why there was none.
     pub nodes: Vec<Result<NodeStatus, String>>,
+    /// For each node, how far the log had come when it was asked.
+    fronts: Vec<Mark>,
 }
 
 impl Survey {
@@ -34,23 +39,76 @@ impl Survey {
 
     /// Asks only the nodes whose index is `wanted`, so as not to wait for one known to be paused.
     pub async fn take_of(cluster: &Arc<Cluster>, wanted: impl Fn(usize) -> bool) -> Self {
-        let asks = cluster.nodes().iter().enumerate().map(|(index, node)| {
-            let wanted = wanted(index);
-            async move {
-                if !wanted {
-                    return Err("it was not asked".to_owned());
-                }
-                ask(cluster, node).await.map_err(|error| format!("{error:#}"))
-            }
-        });
-        let asks: Vec<_> = asks.collect();
-        Self { cluster: Arc::clone(cluster), nodes: join_all(asks).await }
+        let wanted: Vec<usize> = (0..cluster.nodes().len()).filter(|at| wanted(*at)).collect();
+        let mut survey = Self::unasked(cluster);
+        survey.ask(&wanted, STATUS_PATH, cluster.credentials()).await;
+        survey
+    }
+
+    pub fn unasked(cluster: &Arc<Cluster>) -> Self {
+        let count = cluster.nodes().len();
+        let nodes = vec![Err("it was not asked".to_owned()); count];
+        Self { cluster: Arc::clone(cluster), nodes, fronts: vec![Mark::default(); count] }
+    }
+
+    /// Asks these nodes again, for their tallies too, and keeps what the others last said. Include
+    /// the hubs, since lag is measured from them.
+    pub async fn renew(&mut self, nodes: &[usize], credentials: Option<&Credentials>) {
+        self.ask(nodes, TALLIED_PATH, credentials).await;
+    }
+
+    async fn ask(&mut self, nodes: &[usize], path: &str, credentials: Option<&Credentials>) {
+        let cluster = &*self.cluster;
+        let asks = nodes.iter().map(|at| ask(cluster, &cluster.nodes()[*at], path, credentials));
+        for (at, answer) in nodes.iter().zip(join_all(asks.collect::<Vec<_>>()).await) {
+            self.nodes[*at] = answer.map_err(|error| format!("{error:#}"));
+        }
+        let fold = self.roles().filter_map(|(_, status)| Some(status.mark()?.fold)).max();
+        let front = Mark { fold: fold.unwrap_or_default(), position: self.head() };
+        nodes.iter().for_each(|at| self.fronts[*at] = front);
     }
 
     /// Every role that answered.
     pub fn roles(&self) -> impl Iterator<Item = (Peer, &Status)> {
         let roles = self.nodes.iter().flatten().flat_map(|node| &node.roles);
         roles.filter_map(|role| Some((role.peer, role.status.as_ref()?)))
+    }
+
+    /// Those of a region that answered.
+    pub fn hubs(&self, region: Region) -> impl Iterator<Item = &HubStatus> {
+        self.roles().filter_map(move |(peer, status)| match status {
+            Status::Hub(hub) if peer.region() == region => Some(hub),
+            _ => None,
+        })
+    }
+
+    /// Every hub sees all the conflicts, and only the refusals that it gave itself.
+    pub fn hottest(&self) -> Vec<Hotspot> {
+        let mut spots: Vec<Hotspot> = Vec::new();
+        let hubs = self.cluster.regions().flat_map(|region| self.hubs(region));
+        for spot in hubs.flat_map(|hub| &hub.hottest) {
+            let is_same =
+                |it: &&mut Hotspot| it.entity == spot.entity && it.attribute == spot.attribute;
+            match spots.iter_mut().find(is_same) {
+                Some(known) => known.refusals_per_s += spot.refusals_per_s,
+                None => spots.push(spot.clone()),
+            }
+        }
+        let pressure = |spot: &Hotspot| spot.conflicts_per_s + spot.refusals_per_s;
+        spots.sort_by(|a, b| pressure(b).total_cmp(&pressure(a)));
+        spots.truncate(LISTED_HOTSPOTS);
+        spots
+    }
+
+    /// How many positions a role on this node was behind, when it answered.
+    pub fn lag(&self, node: usize, status: &Status) -> u64 {
+        self.fronts[node].position - status.position()
+    }
+
+    /// What a role on this node says of itself, or else whether it is far behind.
+    pub fn trouble(&self, node: usize, status: &Status) -> Option<Trouble> {
+        let is_far = |mark: Mark| self.fronts[node].fold - mark.fold > LAGGING_FOLDS;
+        status.trouble().or(status.mark().is_some_and(is_far).then_some(Trouble::Lagging))
     }
 
     /// The furthest position that any judge has ruled on.
@@ -99,33 +157,52 @@ impl Survey {
 
     /// Everything that is wrong, as sentences. A healthy cluster has none.
     pub fn problems(&self) -> Vec<String> {
-        let mut problems = self.absentees();
+        self.symptoms().into_iter().map(|symptom| symptom.text).collect()
+    }
+
+    pub fn symptoms(&self) -> Vec<Symptom> {
         let mut groups = self.roles().flat_map(|(_, status)| status.groups());
-        if problems.is_empty() && groups.all(|group| group.standing == Standing::Blank) {
-            return vec!["the cluster has not been founded: run `meridian init --found`".into()];
+        if self.is_complete() && groups.all(|group| group.standing == Standing::Blank) {
+            let text = "the cluster has not been founded: run `meridian init --found`".into();
+            return vec![Symptom { ailment: Ailment::Unfounded, region: None, node: None, text }];
         }
-        let short = self.nodes.iter().flatten().filter(|node| node.disk.level > Level::Ample);
-        let short = short.map(|NodeStatus { name, disk, .. }| {
-            let (free, of) = (disk.free_bytes >> 20, disk.bytes >> 20);
-            format!("{name} has a full disk: {free} of {of} MiB are free")
-        });
-        problems.splice(..0, self.destroyed_regions().into_iter().chain(short));
-        for NodeStatus { name, secrets, .. } in self.nodes.iter().flatten() {
-            if secrets.as_ref().is_some_and(|secrets| secrets.expires_soon) {
-                problems.push(format!(
-                    "{name}'s certificate expires soon: run `meridian secrets renew`"
-                ));
+        let mut symptoms = self.destroyed_regions();
+        symptoms.extend((0..self.nodes.len()).flat_map(|node| self.symptoms_of(node)));
+        symptoms.sort_by_key(|symptom| symptom.ailment);
+        symptoms
+    }
+
+    fn symptoms_of(&self, node: usize) -> Vec<Symptom> {
+        let Node { name, region, .. } = &self.cluster.nodes()[node];
+        let region = self.cluster.region_named(region);
+        let symptom = |ailment, text| Symptom { ailment, region, node: Some(node), text };
+        let NodeStatus { disk, secrets, roles, .. } = match &self.nodes[node] {
+            Ok(answer) => answer,
+            Err(why) => {
+                return vec![symptom(Ailment::Silent, format!("{name} does not answer: {why}"))];
             }
+        };
+        let mut symptoms = Vec::new();
+        if disk.level > Level::Ample {
+            let (free, of) = (disk.free_bytes >> 20, disk.bytes >> 20);
+            let text = format!("{name} has a full disk: {free} of {of} MiB are free");
+            symptoms.push(symptom(Ailment::FullDisk, text));
         }
-        let marks = self.roles().filter_map(|(_, status)| status.mark());
-        let newest = marks.map(|mark| mark.fold).max().unwrap_or_default();
-        for (peer, status) in self.roles() {
-            let lagging = status.mark().filter(|mark| newest - mark.fold > LAGGING_FOLDS);
-            let lag = || lagging.map(|at| format!("is {} behind", self.head() - at.position));
-            let trouble = status.trouble().map(str::to_owned).or_else(lag);
-            problems.extend(trouble.map(|trouble| format!("{} {trouble}", self.describe(peer))));
+        if secrets.as_ref().is_some_and(|secrets| secrets.expires_soon) {
+            let text = format!("{name}'s certificate expires soon: run `meridian secrets renew`");
+            symptoms.push(symptom(Ailment::Certificate, text));
         }
-        problems
+        for role in roles {
+            let status = role.status.as_ref();
+            let trouble = status.map_or(role.trouble(), |status| self.trouble(node, status));
+            let Some(trouble) = trouble else { continue };
+            let mut text = format!("{} {trouble}", self.describe(role.peer));
+            if let (Trouble::Lagging | Trouble::Held, Some(status)) = (trouble, status) {
+                text += &format!(", with {} positions to go", self.lag(node, status));
+            }
+            symptoms.push(symptom(trouble.into(), text));
+        }
+        symptoms
     }
 
     /// Whether every role answered.
@@ -145,29 +222,23 @@ impl Survey {
         format!("{} on {}", RoleName::from(peer), self.host_name(peer))
     }
 
-    fn destroyed_regions(&self) -> Vec<String> {
+    fn destroyed_regions(&self) -> Vec<Symptom> {
         let (cluster, roll) = (&self.cluster, self.roles().collect());
         let destroyed = cluster.regions().filter(|region| looks_destroyed(cluster, &roll, *region));
-        let advice = |name| {
-            format!(
+        let symptom = |region| {
+            let name = cluster.region_name(region);
+            let text = format!(
                 "{name} looks destroyed: no hub there holds its log; run `meridian rebuild {name}`"
-            )
+            );
+            Symptom { ailment: Ailment::Destroyed, region: Some(region), node: None, text }
         };
-        destroyed.map(|region| advice(cluster.region_name(region))).collect()
+        destroyed.map(symptom).collect()
     }
 
     fn absentees(&self) -> Vec<String> {
-        let mut absent = Vec::new();
-        for (node, answer) in self.cluster.nodes().iter().zip(&self.nodes) {
-            match answer {
-                Err(why) => absent.push(format!("{} does not answer: {why}", node.name)),
-                Ok(answer) => absent.extend(
-                    (answer.roles.iter().filter(|role| role.status.is_none()))
-                        .map(|role| format!("{} is starting or stuck", self.describe(role.peer))),
-                ),
-            }
-        }
-        absent
+        let symptoms = (0..self.nodes.len()).flat_map(|node| self.symptoms_of(node));
+        let absent = symptoms.filter(|it| matches!(it.ailment, Ailment::Silent | Ailment::Stuck));
+        absent.map(|symptom| symptom.text).collect()
     }
 
     pub(crate) fn give_up_after(&self, started: Instant, patience: Duration) -> Result<()> {
@@ -180,8 +251,14 @@ impl Survey {
     }
 }
 
-async fn ask(cluster: &Cluster, node: &Node) -> Result<NodeStatus> {
-    let status: NodeStatus = http::get(Server::of(cluster, node), STATUS_PATH, PATIENCE).await?;
+async fn ask(
+    cluster: &Cluster,
+    node: &Node,
+    path: &str,
+    credentials: Option<&Credentials>,
+) -> Result<NodeStatus> {
+    let server = Server { address: &node.api, credentials };
+    let status: NodeStatus = http::get(server, path, PATIENCE).await?;
     ensure!(status.cluster == cluster.id(), "{} belongs to another cluster", node.api);
     ensure!(status.name == node.name, "{} is the node {}", node.api, status.name);
     Ok(status)

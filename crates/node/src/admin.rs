@@ -1,9 +1,10 @@
 //! What every node serves to its operator: probes, metrics, its status, and orders for its roles.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use axum::extract::State;
+use axum::extract::{RawQuery, State};
 use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
@@ -32,6 +33,7 @@ pub(crate) struct Admin {
     pub(crate) transport: Arc<Transport>,
     pub(crate) metrics: Metrics,
     pub(crate) space: Arc<Space>,
+    pub(crate) is_stopping: AtomicBool,
 }
 
 impl Admin {
@@ -40,7 +42,7 @@ impl Admin {
             .route("/livez", get("ok\n"))
             .route("/readyz", get(ready))
             .route("/metrics", get(metrics))
-            .route(STATUS_PATH, get(async |admin: State<Arc<Self>>| Json(admin.status().await)))
+            .route(STATUS_PATH, get(status))
             .route(ORDER_PATH, post(order))
             .with_state(Arc::clone(self))
     }
@@ -72,6 +74,7 @@ impl Admin {
             disk: self.space.status(),
             secrets: self.transport.keyring.as_ref().map(|keyring| keyring.status()),
             roles: self.roles().await,
+            tallies: None,
         }
     }
 }
@@ -79,10 +82,12 @@ impl Admin {
 /// A node with a gateway is ready if that can serve, even only what a cut-off region can: a load
 /// balancer must not drop it over a lagging store beside it. Any other is ready if all is well.
 async fn ready(admin: State<Arc<Admin>>) -> (StatusCode, String) {
+    if admin.is_stopping.load(Ordering::Relaxed) {
+        return (StatusCode::SERVICE_UNAVAILABLE, "stopping\n".into());
+    }
     let roles = admin.roles().await;
     let trouble = |role: &RoleStatus| {
-        let trouble = role.status.as_ref().map_or(Some("is starting or stuck"), Status::trouble);
-        trouble.map(|trouble| format!("{} {trouble}\n", RoleName::from(role.peer)))
+        role.trouble().map(|trouble| format!("{} {trouble}\n", RoleName::from(role.peer)))
     };
     let troubles: String = roles.iter().filter_map(trouble).collect();
     let serves = roles.iter().any(|role| {
@@ -96,7 +101,13 @@ async fn ready(admin: State<Arc<Admin>>) -> (StatusCode, String) {
 }
 
 async fn metrics(admin: State<Arc<Admin>>) -> impl IntoResponse {
-    ([(CONTENT_TYPE, OPEN_METRICS)], admin.metrics.render(&admin.status().await, &admin.transport))
+    let (region, status) = (&admin.cluster.nodes()[admin.index].region, admin.status().await);
+    ([(CONTENT_TYPE, OPEN_METRICS)], admin.metrics.render(region, &status, &admin.transport))
+}
+
+async fn status(admin: State<Arc<Admin>>, RawQuery(query): RawQuery) -> Json<NodeStatus> {
+    let tallies = (query.as_deref() == Some("tallies")).then(|| admin.metrics.tallies());
+    Json(NodeStatus { tallies, ..admin.status().await })
 }
 
 async fn order(
@@ -106,7 +117,7 @@ async fn order(
     if cluster != admin.cluster.id() || admin.cluster.host(to) != Some(admin.index) {
         return Err((StatusCode::BAD_REQUEST, format!("{to} of that cluster does not run here")));
     }
-    tracing::info!("{to} is ordered: {order:?}");
+    tracing::info!(role = %RoleName::from(to), ?order, "a role is given an order");
     let taken = admin.order(to, order).then_some(Json(()));
     taken.ok_or_else(|| (StatusCode::SERVICE_UNAVAILABLE, format!("{to} is overloaded")))
 }

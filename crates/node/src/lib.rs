@@ -13,6 +13,7 @@
 mod admin;
 mod allowance;
 mod archives;
+mod chronicle;
 mod disk;
 mod failure;
 mod files;
@@ -32,9 +33,13 @@ mod usage;
 
 pub use files::{raise_open_file_limit, write_durably};
 pub use hello::{Hello, HelloError};
+pub use metrics::Spread;
 pub use node::{Node, Protection};
 pub use pace::Pace;
-pub use report::{NodeStatus, ORDER_PATH, OrderRequest, RoleStatus, STATUS_PATH};
+pub use report::{
+    NodeStatus, ORDER_PATH, OrderRequest, RoleStatus, STATUS_PATH, TALLIED_PATH, Tallies,
+};
+pub use seats::give_way;
 pub use space::{DiskStatus, Level};
 pub use transport::frame::{Envelope, open as open_frame};
 pub use usage::Usage;

@@ -3,10 +3,13 @@
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use meridian_front::Gate;
+use axum::Router;
+use meridian_front::{Gate, Job, Service};
+use meridian_model::api::{Call, Code};
 use meridian_model::{Cluster, Peer};
 use meridian_protocol::Order;
 use meridian_protocol::timing::SILENCE;
@@ -20,11 +23,11 @@ use crate::allowance::{Allowance, Queues};
 use crate::failure::{halt_on_panic, spawn_thread};
 use crate::folder::Folder;
 use crate::host::{Clock, Host};
-use crate::inbox::Mail;
-use crate::metrics::Metrics;
-use crate::raise_open_file_limit;
+use crate::inbox::{Inbox, Mail};
+use crate::metrics::{CallMetrics, Metrics};
 use crate::seats::{Seat, Threads, chores};
 use crate::transport::{Transport, most_connections};
+use crate::{chronicle, raise_open_file_limit};
 
 /// Connections waiting to be accepted. Thousands of clients may move to a gateway at once.
 const BACKLOG: u32 = 8_192;
@@ -90,6 +93,11 @@ impl Node {
         Ok(Self { cluster, index, cores, keyring, folder, peers, clients, runtime })
     }
 
+    /// In the cluster file.
+    pub fn index(&self) -> usize {
+        self.index
+    }
+
     /// It differs from the cluster file's if that asks for any port.
     pub fn api_address(&self) -> Result<SocketAddr> {
         Ok(self.clients.local_addr()?)
@@ -107,8 +115,10 @@ impl Node {
             let mut terminate = signal(SignalKind::terminate())?;
             let mut interrupt = signal(SignalKind::interrupt())?;
             let (admin, queues) = start(&cluster, index, cores, keyring, &folder, chores.handle())?;
-            let (name, api) = (&cluster.nodes()[index].name, clients.local_addr()?);
-            tracing::info!("{name} serves clients at {api} and nodes at {}", peers.local_addr()?);
+            let (node, version) = (&cluster.nodes()[index].name, env!("CARGO_PKG_VERSION"));
+            let (api, peer) = (clients.local_addr()?, peers.local_addr()?);
+            tracing::info!(node, version, %api, %peer, "this node serves clients");
+            tokio::spawn(chronicle::keep(Arc::clone(&admin)));
             tokio::spawn(Arc::clone(&admin.transport).listen(peers));
             serve_clients(&admin, clients, cores, queues)?;
             tokio::select! {
@@ -116,11 +126,12 @@ impl Node {
                 _ = interrupt.recv() => {}
                 result = companion => return result,
             }
+            admin.is_stopping.store(true, Ordering::Relaxed);
             // A group of one has nobody to hand over to.
             if cluster.lanes().len() * cluster.regions().len() > 1 {
-                let _ = tokio::time::timeout(HANDOVER_PATIENCE, resign(&admin)).await;
+                hand_over(&admin).await;
             }
-            tracing::info!("{name} has stopped");
+            tracing::info!(node, "this node has stopped");
             Ok(())
         });
         // Nothing needs saving: whatever was acked is synced, and stores replay from the log.
@@ -176,7 +187,8 @@ fn start(
         };
         host.spawn();
     }
-    Ok((Arc::new(Admin { cluster: Arc::clone(cluster), index, transport, metrics, space }), queues))
+    let (cluster, is_stopping) = (Arc::clone(cluster), false.into());
+    Ok((Arc::new(Admin { cluster, index, transport, metrics, space, is_stopping }), queues))
 }
 
 /// A connection stays with the front that accepted it, which is the first to have time.
@@ -199,30 +211,52 @@ fn serve_clients(
     Ok(())
 }
 
-fn routes(admin: &Arc<Admin>, queues: Queues) -> axum::Router {
+fn routes(admin: &Arc<Admin>, queues: Queues) -> Router {
     let mut inboxes = admin.transport.inboxes.iter();
     let Some((_, gateway)) = inboxes.find(|(peer, _)| matches!(peer, Peer::Gateway { .. })) else {
         return admin.routes();
     };
-    let gateway = Arc::clone(gateway);
-    let service = move |job| gateway.put(Mail::Call(Box::new(job)));
-    admin.routes().merge(meridian_front::router(Arc::clone(&admin.cluster), service, queues.calls))
+    let service = Desk { gateway: Arc::clone(gateway), calls: admin.metrics.calls.clone() };
+    let api = meridian_front::router(Arc::clone(&admin.cluster), service, queues.calls);
+    admin.routes().merge(api)
 }
 
-/// Returns once this node leads nothing.
-async fn resign(admin: &Admin) {
+/// Where the front leaves calls for the gateway.
+struct Desk {
+    gateway: Arc<Inbox>,
+    calls: CallMetrics,
+}
+
+impl Service for Desk {
+    fn submit(&self, job: Job) {
+        self.gateway.put(Mail::Call(Box::new(job)));
+    }
+
+    fn turned_away(&self, call: &Call, code: Code) {
+        self.calls.turned_away(call, code);
+    }
+}
+
+async fn hand_over(admin: &Admin) {
+    let groups = groups_led(admin).await;
     for peer in admin.transport.inboxes.keys() {
         admin.order(*peer, Order::Resign);
     }
-    loop {
-        let roles = admin.roles().await;
-        let mut statuses = roles.iter().filter_map(|role| Some((role.peer, role.status.as_ref()?)));
-        if statuses.all(|(me, status)| status.groups().all(|group| group.leader != Some(me))) {
-            // Those who follow its tapes need a few heartbeats to move to the new leaders.
-            return tokio::time::sleep(SILENCE).await;
+    let relieved = async {
+        while groups_led(admin).await > 0 {
+            tokio::time::sleep(HANDOVER_POLL).await;
         }
-        tokio::time::sleep(HANDOVER_POLL).await;
+    };
+    if tokio::time::timeout(HANDOVER_PATIENCE, relieved).await.is_err() {
+        return tracing::warn!(groups, "nobody has taken over all that this node leads");
     }
+    tracing::info!(groups, "handed over all that this node led");
+    // Those who follow its tapes need a few heartbeats to move to the new leaders.
+    tokio::time::sleep(SILENCE).await;
+}
+
+async fn groups_led(admin: &Admin) -> usize {
+    admin.roles().await.iter().map(|role| role.leads().count()).sum()
 }
 
 fn listen(address: &str, only_loopback: bool) -> Result<TcpListener> {

@@ -124,8 +124,8 @@ pub(crate) fn chores() -> io::Result<Runtime> {
     Builder::new_current_thread().thread_name("chore").on_thread_start(give_way).build()
 }
 
-/// Only Linux has a priority for each thread.
-fn give_way() {
+/// Has this thread yield to those of the roles. Only Linux has a priority for each thread.
+pub fn give_way() {
     /// A third of the usual share of a busy core. Any less, and a busy machine would starve stores.
     const NICENESS: i32 = 5;
     if cfg!(target_os = "linux") {

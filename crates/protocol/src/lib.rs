@@ -13,6 +13,7 @@ pub mod records;
 mod role;
 pub mod status;
 pub mod timing;
+mod trouble;
 pub mod turns;
 
 pub use message::{
@@ -22,3 +23,4 @@ pub use message::{
 };
 pub use paces::{Crowd, Paces};
 pub use role::{Boot, Effect, Input, Order, Role, SendTo};
+pub use trouble::Trouble;

@@ -6,7 +6,7 @@ use meridian_model::{BlockId, Epoch, Index, Key, Name, Peer, Position};
 use serde::{Deserialize, Serialize};
 
 use crate::records::Mark;
-use crate::{Boot, Health, Room, Standing};
+use crate::{Boot, Health, Room, Standing, Trouble};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(tag = "role", rename_all = "snake_case")]
@@ -149,45 +149,40 @@ impl Status {
         }
     }
 
-    /// What keeps the role from its full duties, as the end of a sentence about it.
-    pub fn trouble(&self) -> Option<&'static str> {
+    pub fn trouble(&self) -> Option<Trouble> {
         let in_group = |group: &GroupStatus| match (group.standing, group.leader) {
-            (Standing::Unvouched, None) if group.outrun => Some(
-                "has less of its region's log than another region has; if its whole group stays \
-                 so, their disks are old copies: empty the region's folders, and rebuild it",
-            ),
-            (Standing::Blank, _) => Some("has an empty disk, and no vote until it has caught up"),
-            (Standing::Unvouched, _) => Some("has restarted, and is not yet vouched for"),
-            (Standing::Vouched, None) => Some("knows of no leader"),
+            (Standing::Unvouched, None) if group.outrun => Some(Trouble::OldCopies),
+            (Standing::Blank, _) => Some(Trouble::Blank),
+            (Standing::Unvouched, _) => Some(Trouble::Unvouched),
+            (Standing::Vouched, None) => Some(Trouble::Leaderless),
             (Standing::Vouched, Some(_)) => None,
         };
         let in_region = |health| match health {
             Health::Open => None,
-            Health::Behind => Some("is in a region that is catching up"),
-            Health::CutOff => Some("is cut off from the other regions"),
-            Health::Starting => Some("has not caught up since it started"),
+            Health::Behind => Some(Trouble::Behind),
+            Health::CutOff => Some(Trouble::CutOff),
+            Health::Starting => Some(Trouble::Starting),
         };
         let on_disk = |room| match room {
             Room::Ample => None,
-            Room::OverBudget => Some("has a log as large as its budget, so writes are refused"),
-            Room::Cramped => Some("is short of disk space"),
+            Room::OverBudget => Some(Trouble::OverBudget),
+            Room::Cramped => Some(Trouble::Cramped),
         };
         match self {
             Self::Hub(hub) if hub.room != Room::Ample => on_disk(hub.room),
             Self::Hub(hub) if hub.health == Health::CutOff => in_region(hub.health),
             Self::Hub(hub) => self.groups().find_map(in_group).or(in_region(hub.health)),
             Self::Stripe(stripe) => {
-                let restocking = "has restarted, and may still lack other regions' writes";
-                let in_cluster = (!stripe.restocked).then_some(restocking);
+                let in_cluster = (!stripe.restocked).then_some(Trouble::Restocking);
                 on_disk(stripe.room).or(in_group(&stripe.group)).or(in_cluster)
             }
             Self::Gateway(gateway) => in_region(gateway.health),
             Self::Store(store) => match store.activity {
                 Activity::Following => None,
-                Activity::Importing { .. } => Some("is building its share of the import"),
-                Activity::Seeding => Some("is being re-seeded from another copy"),
-                Activity::Held => Some("has been told to stop applying"),
-                Activity::Cramped => Some("has stopped applying until its disk has room"),
+                Activity::Importing { .. } => Some(Trouble::Importing),
+                Activity::Seeding => Some(Trouble::Seeding),
+                Activity::Held => Some(Trouble::Held),
+                Activity::Cramped => Some(Trouble::Halted),
             },
         }
     }

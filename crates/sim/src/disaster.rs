@@ -11,6 +11,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use meridian_model::{Lane, Peer, Region, Stripe};
+use meridian_protocol::Trouble;
 use meridian_protocol::rebuild::{Rebuild, Roll, Step};
 use meridian_protocol::status::Status;
 
@@ -149,7 +150,7 @@ pub(crate) async fn restoration(sim: &Sim) -> Vec<Handle> {
     sim.sleep(RESTORING).await;
     for peer in replicas {
         let trouble = sim.world().status(peer).and_then(Status::trouble);
-        assert!(trouble.is_some_and(|it| it.contains("rebuild")), "{peer} is old, and {trouble:?}");
+        assert_eq!(trouble, Some(Trouble::OldCopies), "{peer} is old");
     }
     sim.world().tally.note("rebuild: old disks stood still");
     disaster.destroy(victim, region).await;

@@ -2,8 +2,8 @@
 
 use meridian_local::{Port, Survey, http, wait_for};
 use meridian_model::Cluster;
-use rustix::process::Signal;
-use serde_json::json;
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::{Value, json};
 
 use crate::harness::{Gateway, PATIENCE, Running, meridian, read_cluster, run, succeed};
 
@@ -75,8 +75,11 @@ async fn a_cluster_from_init_serves_once_founded_and_after_its_leader_is_stopped
     std::fs::write(&path, Cluster::new(file).unwrap().to_toml()).unwrap();
     let cluster = read_cluster(&path);
     let start = |name| format!("start --cluster cluster.toml --node {name} --dir {name}");
-    let nodes = cluster.nodes().iter().map(|node| meridian(root, &start(&node.name)).spawn());
-    let mut nodes: Vec<Running> = nodes.map(|node| Running(node.unwrap())).collect();
+    let nodes = cluster.nodes().iter().map(|node| {
+        let log = std::fs::File::create(root.join(format!("{}.log", node.name))).unwrap();
+        Running(meridian(root, &start(&node.name)).arg("--json").stderr(log).spawn().unwrap())
+    });
+    let mut nodes: Vec<Running> = nodes.collect();
 
     wait_for(&cluster, PATIENCE, Survey::is_complete).await.unwrap();
     assert!(run(root, "status").1.contains("has not been founded"));
@@ -84,9 +87,24 @@ async fn a_cluster_from_init_serves_once_founded_and_after_its_leader_is_stopped
     succeed(root, "init --found");
 
     let leader = Survey::take(&cluster).await.merger_leader().unwrap();
-    assert!(nodes[cluster.host(leader).unwrap()].stop(Signal::TERM));
+    let host = cluster.host(leader).unwrap();
+    let logged = |message: &str| {
+        let log = std::fs::read_to_string(root.join(format!("{}.log", cluster.nodes()[host].name)));
+        let whole = log.unwrap().rsplit_once('\n').unwrap().0.to_owned();
+        let lines = whole.lines().map(|line| serde_json::from_str::<Value>(line).unwrap());
+        lines.filter(|line| line["message"] == message).collect::<Vec<_>>()
+    };
+    let says_it_leads = |_: &Survey| logged("leading").iter().any(|line| line["group"] == "merger");
+    wait_for(&cluster, PATIENCE, says_it_leads).await.unwrap();
+
+    kill_process(Pid::from_child(&nodes[host].0), Signal::TERM).unwrap();
+    while get(&cluster.nodes()[host].api, "/readyz").await != (503, "stopping\n".into()) {}
+    assert!(nodes[host].0.wait().unwrap().success());
+    assert!(logged("handed over all that this node led")[0]["groups"].as_u64() > Some(0));
+    assert!(Survey::take(&cluster).await.merger_leader().is_some(), "nobody waits for an election");
     let status = succeed(root, "status");
     assert!(status["problems"][0].as_str().unwrap().contains("does not answer"), "{status}");
+    assert_eq!(status["findings"][0]["runbook"], "docs/runbook.md#a-node-is-down", "{status}");
     Gateway(status["regions"][0]["http"].as_str().unwrap().replace("http://", ""))
         .commit_something()
         .await;

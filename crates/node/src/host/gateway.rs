@@ -5,19 +5,22 @@ use std::sync::Arc;
 use meridian_freight::Freight;
 use meridian_front::{Job, Responder};
 use meridian_gateway::CallId;
-use meridian_model::api::{Call, Error};
+use meridian_model::api::{Call, Code, Error};
 use meridian_model::{Instant, Lookup};
 use meridian_protocol::{Boot, Role};
 
-use super::{Host, Tenant};
+use super::{Clock, Host, Tenant};
 use crate::failure::Failure;
 use crate::inbox::Mail;
+use crate::metrics::{CallKind, CallMetrics};
 
 pub(super) struct Gateway {
     role: meridian_gateway::Gateway,
     /// The front bounds these, and the role finishes each by its timeout.
-    callers: Lookup<u64, Responder>,
+    callers: Lookup<u64, (Responder, CallKind, Instant)>,
     calls: u64,
+    clock: Clock,
+    metrics: CallMetrics,
 }
 
 impl Tenant for Gateway {
@@ -25,7 +28,8 @@ impl Tenant for Gateway {
         let cluster = Arc::clone(&host.cluster);
         let role = meridian_gateway::Gateway::new(cluster, host.me, boot, host.clock.now());
         let role = role.within(host.allowance.queues().calls);
-        Ok(Self { role, callers: Lookup::default(), calls: 0 })
+        let (clock, metrics) = (host.clock, host.turns.calls.clone());
+        Ok(Self { role, callers: Lookup::default(), calls: 0, clock, metrics })
     }
 
     fn role(&mut self) -> &mut dyn Role {
@@ -41,18 +45,22 @@ impl Tenant for Gateway {
                 if let Call::Import { recipe } = &request.call
                     && let Err(error) = Freight::parse(recipe)
                 {
+                    self.metrics.turned_away(&request.call, Code::Invalid);
                     return caller.send(Err(Error::invalid(error.to_string())));
                 }
                 self.calls += 1;
-                self.callers.insert(self.calls, caller);
+                self.callers.insert(self.calls, (caller, CallKind::of(&request.call), now));
                 self.role.call(now, CallId(self.calls), request);
             }
         }
     }
 
     fn dispatch(&mut self) {
+        let now = self.clock.now();
         for (CallId(call), answer) in self.role.finished() {
-            self.callers.remove(&call).expect("a call finishes once").send(answer);
+            let (caller, kind, taken) = self.callers.remove(&call).expect("a call finishes once");
+            self.metrics.finished(kind, &answer, now - taken);
+            caller.send(answer);
         }
     }
 }

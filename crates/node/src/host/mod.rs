@@ -202,7 +202,7 @@ impl Host {
             for effect in effects.drain(..) {
                 match effect {
                     Effect::Send { to, message } => self.transport.send(self.me, to, message),
-                    Effect::Took(hop, time) => self.turns.hop(hop).observe(time.as_secs_f64()),
+                    Effect::Took(hop, time) => self.turns.hop(hop).observe(time),
                     Effect::Write { .. } => unreachable!("they were taken out"),
                 }
             }

@@ -1,0 +1,75 @@
+//! What can keep a role from its full duties.
+
+use std::fmt;
+
+use serde::Serialize;
+
+/// It is shown as the end of a sentence about the role.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(into = "&str")]
+pub enum Trouble {
+    /// Only its host can say this of a role.
+    Stuck,
+    OldCopies,
+    OverBudget,
+    Cramped,
+    Halted,
+    CutOff,
+    Leaderless,
+    Blank,
+    Unvouched,
+    Restocking,
+    Starting,
+    Behind,
+    Held,
+    Seeding,
+    Importing,
+    /// Only one who compares roles can say this.
+    Lagging,
+}
+
+impl Trouble {
+    /// Its label in metrics, logs and JSON.
+    pub fn name(self) -> &'static str {
+        self.words().0
+    }
+
+    fn words(self) -> (&'static str, &'static str) {
+        match self {
+            Self::Stuck => ("stuck", "is starting or stuck"),
+            Self::OldCopies => {
+                ("old_copies", "has less of its region's log than another region has")
+            }
+            Self::OverBudget => {
+                ("over_budget", "has a log as large as its budget, so writes are refused")
+            }
+            Self::Cramped => ("cramped", "is short of disk space"),
+            Self::Halted => ("halted", "has stopped applying until its disk has room"),
+            Self::CutOff => ("cut_off", "is cut off from the other regions"),
+            Self::Leaderless => ("leaderless", "knows of no leader"),
+            Self::Blank => ("blank", "has an empty disk, and no vote until it has caught up"),
+            Self::Unvouched => ("unvouched", "has restarted, and is not yet vouched for"),
+            Self::Restocking => {
+                ("restocking", "has restarted, and may still lack other regions' writes")
+            }
+            Self::Starting => ("starting", "has not caught up since it started"),
+            Self::Behind => ("behind", "is in a region that is catching up"),
+            Self::Held => ("held", "has been told to stop applying"),
+            Self::Seeding => ("seeding", "is being re-seeded from another copy"),
+            Self::Importing => ("importing", "is building its share of the import"),
+            Self::Lagging => ("lagging", "is behind the log"),
+        }
+    }
+}
+
+impl From<Trouble> for &'static str {
+    fn from(trouble: Trouble) -> Self {
+        trouble.name()
+    }
+}
+
+impl fmt::Display for Trouble {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(self.words().1)
+    }
+}
