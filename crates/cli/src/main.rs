@@ -15,9 +15,9 @@ mod status;
 
 use std::process::ExitCode;
 
-use clap::{Parser, Subcommand};
+use clap::{CommandFactory, Parser, Subcommand};
 
-use crate::context::Context;
+use crate::context::{Context, Exit};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -52,7 +52,7 @@ enum Command {
     Call(Box<calls::Command>),
     /// Keep a PostgreSQL table in step with the global log.
     Postgres(postgres::Args),
-    /// Show health, leaders, positions and lag.
+    /// Show what is wrong and what to do; and leaders, positions and lag.
     Status,
     /// Start a destroyed region again, from the other two.
     Rebuild(rebuild::Args),
@@ -62,6 +62,8 @@ enum Command {
     Heal,
     /// Offer a workload to a cluster, measure every wait, and check every answer.
     Bench(bench::Args),
+    /// Print a script that completes these commands in a shell.
+    Completions { shell: clap_complete::Shell },
 }
 
 fn main() -> ExitCode {
@@ -82,6 +84,15 @@ fn main() -> ExitCode {
         Command::Fault(args) => context::block_on(demo::control::run(&context, Some(args))),
         Command::Heal => context::block_on(demo::control::run(&context, None)),
         Command::Bench(args) => bench::run(&context, args),
+        Command::Completions { shell } => completions(shell),
     };
     result.unwrap_or_else(|error| context.fail(&error)).into()
+}
+
+fn completions(shell: clap_complete::Shell) -> anyhow::Result<Exit> {
+    // The generator panics if it cannot write.
+    let mut script = Vec::new();
+    clap_complete::generate(shell, &mut Cli::command(), "meridian", &mut script);
+    std::io::Write::write_all(&mut std::io::stdout(), &script)?;
+    Ok(Exit::Success)
 }

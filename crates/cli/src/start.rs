@@ -6,6 +6,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context as _, Result, ensure};
+use meridian_console::Vantage;
+use meridian_local::control::Control;
 use meridian_local::{Survey, found, new_cluster_id, wait_for};
 use meridian_model::Cluster;
 use meridian_model::cluster::ClusterFile;
@@ -59,10 +61,12 @@ pub(crate) fn run(context: &Context, args: Args) -> Result<Exit> {
                 });
             }
             let cluster = Arc::new(read_cluster(file)?);
-            let secured =
-                cluster.is_secure().then(|| Protection::Secrets(context.secrets_for(file)));
-            let node = Node::bind(cluster, &name, &dir, archive, secured.unwrap_or(plain))?;
-            node.run(std::future::pending())?;
+            let secrets = cluster.is_secure().then(|| context.secrets_for(file));
+            let protection = secrets.clone().map_or(plain, Protection::Secrets);
+            let node = Node::bind(Arc::clone(&cluster), &name, &dir, archive, protection)?;
+            let demo = args.until_stdin_closes.then(|| Control::beside(file, cluster.id()));
+            let vantage = Vantage { cluster, node: node.index(), secrets, demo };
+            node.run(meridian_console::routes(vantage), std::future::pending())?;
         }
         _ => return Ok(context.misuse("--cluster FILE and --node NAME go together")),
     }
@@ -93,7 +97,8 @@ fn alone(
         write_durably(&path, cluster.to_toml().as_bytes())?;
     }
 
-    node.run(async {
+    let vantage = Vantage { cluster: Arc::clone(&cluster), node: 0, secrets: None, demo: None };
+    node.run(meridian_console::routes(vantage), async {
         let survey = wait_for(&cluster, PATIENCE, Survey::is_complete).await?;
         if !survey.has_history() {
             found(&survey).await.context("cannot found the cluster")?;

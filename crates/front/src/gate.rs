@@ -44,7 +44,9 @@ impl Need {
     fn of(path: &str) -> Self {
         match path.trim_start_matches('/').split_once('/') {
             _ if matches!(path, "/livez" | "/readyz" | "/v1/openapi.yaml") => Self::Nothing,
-            _ if matches!(path, "/metrics" | "/admin/status") => Self::Monitor,
+            _ if matches!(path, "/metrics" | "/admin/status" | "/admin/overview") => Self::Monitor,
+            // The console's files, so that it can ask for a token.
+            _ if path == "/" || path.starts_with("/console/") => Self::Nothing,
             Some(("v1" | SERVICE_NAME, _)) => Self::Token,
             _ => Self::Admin,
         }

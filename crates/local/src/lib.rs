@@ -8,6 +8,7 @@
 #![allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "this crate does IO")]
 
 mod cluster;
+pub mod control;
 mod diagnosis;
 mod fault;
 pub mod http;

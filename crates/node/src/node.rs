@@ -103,8 +103,8 @@ impl Node {
         Ok(self.clients.local_addr()?)
     }
 
-    /// Serves until the process is told to stop, or `companion` ends.
-    pub fn run(self, companion: impl Future<Output = Result<()>>) -> Result<()> {
+    /// Serves until the process is told to stop, or `companion` ends. A gateway serves `console` too.
+    pub fn run(self, console: Router, companion: impl Future<Output = Result<()>>) -> Result<()> {
         halt_on_panic();
         let Self { cluster, index, cores, keyring, folder, peers, clients, runtime } = self;
         let chores = chores()?;
@@ -120,7 +120,7 @@ impl Node {
             tracing::info!(node, version, %api, %peer, "this node serves clients");
             tokio::spawn(chronicle::keep(Arc::clone(&admin)));
             tokio::spawn(Arc::clone(&admin.transport).listen(peers));
-            serve_clients(&admin, clients, cores, queues)?;
+            serve_clients(&admin, clients, console, cores, queues)?;
             tokio::select! {
                 _ = terminate.recv() => {}
                 _ = interrupt.recv() => {}
@@ -195,10 +195,11 @@ fn start(
 fn serve_clients(
     admin: &Arc<Admin>,
     listener: TcpListener,
+    console: Router,
     cores: usize,
     queues: Queues,
 ) -> Result<()> {
-    let (listener, routes) = (listener.into_std()?, routes(admin, queues));
+    let (listener, routes) = (listener.into_std()?, routes(admin, console, queues));
     let most = queues.clients / Seat::fronts(cores).count();
     let plain = || Gate::plain(&admin.cluster.nodes()[admin.index].api);
     let gate = admin.transport.keyring.clone().map_or_else(plain, Gate::secured);
@@ -211,14 +212,14 @@ fn serve_clients(
     Ok(())
 }
 
-fn routes(admin: &Arc<Admin>, queues: Queues) -> Router {
+fn routes(admin: &Arc<Admin>, console: Router, queues: Queues) -> Router {
     let mut inboxes = admin.transport.inboxes.iter();
     let Some((_, gateway)) = inboxes.find(|(peer, _)| matches!(peer, Peer::Gateway { .. })) else {
         return admin.routes();
     };
     let service = Desk { gateway: Arc::clone(gateway), calls: admin.metrics.calls.clone() };
     let api = meridian_front::router(Arc::clone(&admin.cluster), service, queues.calls);
-    admin.routes().merge(api)
+    admin.routes().merge(api).merge(console)
 }
 
 /// Where the front leaves calls for the gateway.

@@ -12,6 +12,7 @@ use std::time::Duration;
 use anyhow::{Context as _, Result};
 use meridian_client::{Client, Config, Error};
 use meridian_freight::{Freight, Recipe};
+use meridian_local::control::Control;
 use meridian_local::{LocalCluster, Options, Survey, new_cluster_id};
 use meridian_model::api::Code;
 use meridian_model::cluster::ClusterFile;
@@ -63,7 +64,7 @@ async fn serve(context: &Context, args: Args) -> Result<Infallible> {
     let local = Arc::new(LocalCluster::start(layout(&args.dir)?, options).await?);
     let freight = Arc::new(Freight::new(Recipe::new(1, SHIPMENTS, CONTAINERS))?);
     load(&local, &freight).await.context("cannot load the freight data")?;
-    control::listen(Arc::clone(&local)).await?;
+    Control::listen(Arc::clone(&local)).await?;
     if !args.idle {
         traffic::start(local.cluster(), &freight);
     }
@@ -142,7 +143,7 @@ fn announce(context: &Context, local: &LocalCluster, args: &Args) {
   central  {central}    40 ms from east
   west     {west}    120 ms from east, 80 from central
 
-Try these in another terminal:
+Open any of them in a browser for the console. Or try these in another terminal:
 
   export MERIDIAN_CLUSTER={file}; alias meridian={binary}
   meridian status

@@ -1,0 +1,67 @@
+// Calls to the node that served the page. It talks to no other.
+
+const TOKEN = 'meridian-token';
+const PATIENCE_MS = 8_000;
+
+/** The node answered, and said no. Any other error means that it did not answer. */
+export class Refusal extends Error {
+  constructor(status, message) {
+    super(message);
+    this.isDenial = status === 401 || status === 403;
+  }
+}
+
+export const hasToken = () => sessionStorage.getItem(TOKEN) !== null;
+export const keepToken = (token) => sessionStorage.setItem(TOKEN, token.replace(/[^!-~]/g, ''));
+export const forgetToken = () => sessionStorage.removeItem(TOKEN);
+
+/** A `POST` if there is a body, and otherwise a `GET`. */
+export async function call(path, body) {
+  return parse(await (await send(path, body)).text());
+}
+
+/** The first entry that a watch gives, or `null` if it has passed `through` without one. */
+export async function firstEntry(query, through) {
+  const response = await send(`v1/watch?${new URLSearchParams(query)}`);
+  const reader = response.body.pipeThrough(new TextDecoderStream()).getReader();
+  try {
+    for (let unread = ''; ;) {
+      const { value, done } = await reader.read();
+      if (done) throw new Error('the stream ended early');
+      const lines = (unread + value).split('\n');
+      unread = lines.pop();
+      for (const line of lines.filter((line) => line.startsWith('data: '))) {
+        const event = parse(line.slice('data: '.length));
+        if (event.error) throw new Error(event.error.message);
+        if (event.writes && event.position <= through) return event;
+        if (event.position >= through) return null;
+      }
+    }
+  } finally {
+    reader.cancel().catch(() => {});
+  }
+}
+
+async function send(path, body) {
+  const headers = { 'content-type': 'application/json' };
+  if (hasToken()) headers.authorization = `Bearer ${sessionStorage.getItem(TOKEN)}`;
+  const response = await fetch(path, {
+    method: body ? 'POST' : 'GET',
+    headers,
+    body: body && JSON.stringify(body),
+    signal: AbortSignal.timeout(PATIENCE_MS),
+  });
+  if (response.ok) return response;
+  const text = await response.text();
+  throw new Refusal(response.status, text.startsWith('{') ? parse(text).error.message : text);
+}
+
+/** An attribute may be a 64-bit integer, or a float such as `1.0`. Those keep their spelling. */
+function parse(text) {
+  return JSON.parse(text, function (name, value, context) {
+    const isAttribute = name === 'value' && 'version' in this;
+    const isRounded = Number.isInteger(value) && !Number.isSafeInteger(value);
+    const isKept = typeof value === 'number' && (isAttribute || isRounded) && context?.source;
+    return isKept ? JSON.rawJSON(context.source) : value;
+  });
+}

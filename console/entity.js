@@ -1,0 +1,133 @@
+// One entity as each of the four stores has it, by the calls that any client would make.
+//
+// The key-value store picks the position. Each other store's answer is then checked against it.
+
+import { call, firstEntry } from './api.js';
+import { counted, exactly, h, show } from './dom.js';
+
+const PAGE = 2_000;
+const MOST_PAGES = 5;
+const SHOWN_CHANGES = 6;
+/** A search may have 32 terms, and these are enough to find few others. */
+const [MOST_CONDITIONS, MOST_WORDS] = [8, 4];
+
+const STORES = [['index', 'Index', index], ['archive', 'Archive', archive], ['stream', 'Stream', stream]];
+
+/** Counts look-ups, so that a slow answer cannot replace a later one's. */
+let lookups = 0;
+
+export async function inspect(entity, at, attributes) {
+  const lookup = ++lookups;
+  const display = (...children) => lookup === lookups && show('entity', children);
+  display(h('p.empty', 'Asking…'));
+  let subject;
+  try {
+    const { position, entities } = await call('v1/read', { entities: [entity], at });
+    subject = { entity, at: position, state: entities[entity], attributes };
+  } catch (error) {
+    return display(h('p.empty.bad', error.message));
+  }
+
+  const answers = STORES.map(() => ({ tone: '', verdict: 'asking' }));
+  const draw = () => display(h('div.views',
+    view('kv', 'Key-value', keyValue(subject)),
+    STORES.map(([kind, name], nth) => view(kind, name, answers[nth]))));
+  draw();
+  await Promise.all(STORES.map(async ([, , ask], nth) => {
+    const failure = (error) => ({ tone: 'warn', verdict: 'no answer', body: h('p.note', error.message) });
+    answers[nth] = await ask(subject).catch(failure);
+    draw();
+  }));
+}
+
+function view(kind, name, { tone, verdict, body }) {
+  return h('div.view', { 'data-view': kind }, h('h3', name, h(`span.pill.${tone}`, verdict)), body);
+}
+
+function keyValue({ entity, at, state }) {
+  const values = Object.entries(state).map(([name, { value }]) => [name, value]);
+  return {
+    tone: '',
+    verdict: `at ${exactly(at)}`,
+    body: values.length > 0
+      ? [h('p.note', `${entity} has ${counted(values.length, 'attribute')}`), list(values)]
+      : h('p.note', `${entity} does not exist at this position.`),
+  };
+}
+
+async function index({ entity, at, state, attributes }) {
+  const present = (names) => names.filter((name) => Object.hasOwn(state, name));
+  const where = present(attributes.indexed).slice(0, MOST_CONDITIONS).map((name) => [name, state[name].value]);
+  const prose = present(attributes.text).map((name) => state[name].value).filter((it) => typeof it === 'string');
+  const text = (prose.join(' ').match(/[\p{L}\p{N}]+/gu) ?? []).slice(0, MOST_WORDS).join(' ');
+  if (where.length === 0 && !text) return unasked('It has no searchable attribute.');
+
+  const { items, isWhole } = await pages('v1/search', { where: Object.fromEntries(where), text, at }, 'entities');
+  const isFound = items.includes(entity);
+  if (!isFound && !isWhole) return unasked(`More than ${exactly(items.length)} entities match it.`);
+  const others = `${isWhole ? '' : 'at least '}${counted(items.length - 1, 'other')}`;
+  return checked(isFound,
+    h('p.note', isFound ? `This search finds it${items.length > 1 ? `, and ${others}` : ''}` : 'This search misses it'),
+    list(text ? [...where, ['with the words', text]] : where));
+}
+
+async function archive({ entity, at, state }) {
+  const { items, isWhole } = await pages('v1/history', { entity, at }, 'changes');
+  if (items.length === 0) return unasked('It has never been written.');
+  const changes = h('ol.changes', items.slice(-SHOWN_CHANGES).reverse().map(({ position, set, remove }) =>
+    h('li',
+      h('button.link', { 'data-entity': entity, 'data-at': position, title: 'See it as it was then' },
+        exactly(position)),
+      h('span', [position === 0 && 'imported', remove && 'removed', ...Object.keys(set ?? {})].filter(Boolean).join(', ')))));
+  if (!isWhole) return unasked(`Only its first ${counted(items.length, 'change')} were fetched`, changes);
+
+  const replayed = new Map();
+  for (const { set, remove } of items) {
+    if (remove) replayed.clear();
+    Object.entries(set ?? {}).forEach(([name, value]) => replayed.set(name, value));
+  }
+  const names = new Set([...replayed.keys(), ...Object.keys(state)]);
+  const agrees = [...names].every((name) => holds(state, name, replayed.get(name) ?? null));
+  return checked(agrees, h('p.note', `${counted(items.length, 'change')}, newest first`), changes);
+}
+
+async function stream({ entity, state }) {
+  const newest = Math.max(0, ...Object.values(state).map(({ version }) => version));
+  if (newest === 0) return unasked('It has not been set since the log began.');
+  const event = await firstEntry({ entity, after: newest - 1 }, newest);
+  if (!event) return checked(false, h('p.note', `There is no event at ${exactly(newest)}.`));
+  const set = event.writes.flatMap((write) => Object.entries(write.set ?? {}));
+  // A later event may have removed some of them, which leaves no version to tell by.
+  const agrees = set.every(([name, value]) => !Object.hasOwn(state, name) || holds(state, name, value));
+  return checked(agrees,
+    h('p.note', `It was last set at ${exactly(newest)}, from ${event.origin}`),
+    list(set));
+}
+
+async function pages(path, request, field) {
+  const items = [];
+  let page;
+  for (let count = 0; count < MOST_PAGES && page !== null; count += 1) {
+    const answer = await call(path, { ...request, limit: PAGE, page });
+    items.push(...answer[field]);
+    page = answer.next_page;
+  }
+  return { items, isWhole: page === null };
+}
+
+function holds(state, name, value) {
+  const plain = (it) => JSON.stringify(it?.rawJSON ? Number(it.rawJSON) : it);
+  return plain(Object.hasOwn(state, name) ? state[name].value : null) === plain(value);
+}
+
+const unasked = (why, more) => ({ tone: '', verdict: 'nothing to compare', body: [h('p.note', why), more] });
+
+const checked = (agrees, ...body) =>
+  ({ tone: agrees ? 'good' : 'bad', verdict: agrees ? 'agrees' : 'differs', body });
+
+function list(pairs) {
+  return h('dl', pairs.map(([name, value]) => {
+    const text = typeof value === 'string' ? value : JSON.stringify(value);
+    return [h('dt', name), h('dd', { title: text }, text)];
+  }));
+}

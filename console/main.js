@@ -1,0 +1,125 @@
+// Asks for an overview each second while the page can be seen, and acts on what the reader does.
+
+import { Refusal, call, forgetToken, hasToken, keepToken } from './api.js';
+import { followPointer, record } from './charts.js';
+import { counted, h, show, sum } from './dom.js';
+import { inspect } from './entity.js';
+import { showFindings, showHops, showHottest } from './panels.js';
+import { showDemo, showPath } from './path.js';
+
+const POLL_MS = 1_000;
+/** The demo's traffic keeps changing this one. */
+const DEMO_ENTITY = 'shipment/10000';
+
+const element = (id) => document.getElementById(id);
+const main = document.querySelector('main');
+const lookup = element('lookup');
+
+let overview = null;
+/** A fault is being made or healed; and what went wrong with the last one. */
+const lever = { isBusy: false, complaint: null };
+
+async function refresh() {
+  let fresh;
+  try {
+    fresh = await call('admin/overview');
+  } catch (error) {
+    return error instanceof Refusal && error.isDenial ? askForToken(error) : loseContact(error);
+  }
+  const isFirst = overview === null;
+  overview = fresh;
+  main.hidden = false;
+  main.classList.remove('stale');
+  element('lost').hidden = true;
+  for (const showPart of [showVantage, showFindings, showHops, showHottest, record]) showPart(overview);
+  showLevers();
+  if (isFirst && overview.faults) lookUp(DEMO_ENTITY);
+}
+
+function showLevers() {
+  showPath(overview, lever.isBusy);
+  showDemo(overview, lever.isBusy, lever.complaint);
+}
+
+function showVantage({ regions, served_by, sweep_s }) {
+  const nodes = counted(sum(regions, (region) => region.nodes.length), 'node');
+  show('vantage',
+    `${nodes}, seen from ${served_by}`,
+    sweep_s > 1 && `. Hubs are asked every second, the rest every ${sweep_s} s`,
+    hasToken() && h('button', { 'data-sign-out': true }, 'Sign out'));
+}
+
+function askForToken(error) {
+  main.hidden = element('lost').hidden = true;
+  element('sign-in').hidden = false;
+  show('verdict', h('span.pill', 'Signed out'));
+  show('vantage');
+  show('denial', hasToken() && error.message);
+  forgetToken();
+}
+
+/** What was last seen stays, faded, with the way to other nodes that can show more. */
+function loseContact(error) {
+  const others = (overview?.regions ?? []).flatMap((region) => region.gateways)
+    .filter(({ name }) => name !== overview.served_by);
+  main.classList.add('stale');
+  element('lost').hidden = false;
+  show('verdict', h('span.pill.bad', 'No contact'));
+  show('lost',
+    h('b', `${overview?.served_by ?? 'This node'} does not answer`), ` (${error.message}). Still trying.`,
+    others.length > 0 && [' The console is also at', others.map(({ name, url }) => h('a', { href: url }, name))]);
+}
+
+async function pull(order) {
+  Object.assign(lever, { isBusy: true, complaint: null });
+  showLevers();
+  try {
+    overview.faults = await call('admin/faults', order);
+  } catch (error) {
+    lever.complaint = error.message;
+  }
+  lever.isBusy = false;
+  showLevers();
+}
+
+function lookUp(entity, at = '') {
+  lookup.elements.entity.value = entity;
+  lookup.elements.at.value = at;
+  const digits = at.replaceAll(',', '');
+  inspect(entity, digits ? Number(digits) : undefined, overview.attributes);
+}
+
+document.addEventListener('click', ({ target }) => {
+  const { fault, target: aim, heal, entity, at, signOut } = target.closest('button')?.dataset ?? {};
+  if (fault !== undefined) pull({ fault: { kind: fault, target: aim } });
+  if (heal !== undefined) pull({ fault: null });
+  if (entity !== undefined) {
+    lookUp(entity, at);
+    element('inspector').scrollIntoView({ block: 'nearest' });
+  }
+  if (signOut !== undefined) {
+    forgetToken();
+    location.reload();
+  }
+});
+
+lookup.addEventListener('submit', (event) => {
+  event.preventDefault();
+  lookUp(lookup.elements.entity.value, lookup.elements.at.value);
+});
+
+element('sign-in').addEventListener('submit', (event) => {
+  event.preventDefault();
+  keepToken(event.target.elements.token.value);
+  event.target.reset();
+  event.target.hidden = true;
+});
+
+element('charts').addEventListener('pointermove', followPointer);
+element('charts').addEventListener('pointerleave', followPointer);
+
+for (;;) {
+  const pause = new Promise((resolve) => setTimeout(resolve, POLL_MS));
+  if (!document.hidden && element('sign-in').hidden) await refresh();
+  await pause;
+}

@@ -1,0 +1,68 @@
+// What is wrong, where time goes, and what is hot.
+
+import { counted, exactly, h, roughly, show, sum, tint } from './dom.js';
+
+/** In the order that a transaction meets them. */
+const HOPS = {
+  read: ['Read', 'from the key-value store'],
+  seal: ['Seal', 'into a block'],
+  replicate: ['Replicate', "to the region's disks"],
+  batches: ['Batches', "sync other regions' writes"],
+  fold: ['Fold', 'into the global log'],
+  gate: ['Gate', 'a voter waits for the data'],
+  vote: ['Vote', 'a second region holds it'],
+  screen: ['Screen', 'look for overtaken reads'],
+  wire: ['Travel', 'the rest, between regions'],
+  verdict: ['Verdict', 'all of it, from Seal on'],
+};
+
+export function showFindings({ findings }) {
+  const [first] = findings;
+  show('verdict', first
+    ? [h(`span.pill.${first.is_grave ? 'bad' : 'warn'}`, counted(findings.length, 'problem')), first.headline]
+    : h('span.pill.good', 'Healthy'));
+  show('findings', findings.map(({ headline, advice, runbook, is_grave, details, count }) =>
+    h(`details.finding.${is_grave ? 'bad' : 'warn'}`,
+      h('summary', h('b', `${headline}.`), ' ', withCode(advice)),
+      h('ul',
+        details.map((detail) => h('li', detail)),
+        count > details.length && h('li', `and ${exactly(count - details.length)} more`),
+        h('li', 'More in ', h('code', runbook))))));
+}
+
+function withCode(text) {
+  return text.split('`').map((part, at) => (at % 2 === 1 ? h('code', part) : part));
+}
+
+/** No role can time the wire. `batches` is left out, since `fold` or `gate` covers the same wait. */
+function withWire(hops) {
+  const timed = sum(['seal', 'replicate', 'fold', 'gate', 'vote', 'screen'], (hop) => hops[hop]?.p50_ms);
+  return { ...hops, wire: hops.verdict && { p50_ms: Math.max(0, hops.verdict.p50_ms - timed) } };
+}
+
+export function showHops({ regions }) {
+  const waits = regions.flatMap((region) => Object.values(region.hops));
+  // One slow tail must not flatten every median.
+  const longest = 1.3 * Math.max(1, ...waits.map((wait) => wait.p50_ms));
+  const share = (ms) => `${Math.min(100, (100 * ms) / longest).toFixed(1)}%`;
+  const cell = (wait, index) => h('td', { style: tint(index) }, h('div.wait',
+    h('span', wait?.p50_ms < 0.1 ? '<0.1' : roughly(wait?.p50_ms)),
+    wait && h('div.bar', { title: `median ${roughly(wait.p50_ms)} ms, p99 ${roughly(wait.p99_ms)} ms` },
+      h('i.median', { style: `width: ${share(wait.p50_ms)}` }),
+      wait.p99_ms && h('i.tail', { style: `left: ${share(wait.p99_ms)}` }))));
+  show('hops', h('table',
+    h('tr', h('th', 'Hop'), regions.map(({ name }) => h('th', name))),
+    Object.entries(HOPS).map(([hop, [name, meaning]]) => h('tr', { 'data-hop': hop },
+      h('td', h('b', name), h('span.note', meaning)),
+      regions.map((region, index) => cell(withWire(region.hops)[hop], index))))));
+}
+
+export function showHottest({ hottest }) {
+  if (hottest.length === 0) return show('hottest', h('p.empty', 'No transactions are colliding.'));
+  show('hottest', h('table',
+    h('tr', h('th', 'Entity'), ['Conflicts/s', 'Commits/s', 'Refused/s', 'In line'].map((it) => h('th.figure', it))),
+    hottest.map((spot) => h('tr',
+      h('td', h('button.link', { 'data-entity': spot.entity }, spot.entity), h('span.note', spot.attribute)),
+      [spot.conflicts_per_s, spot.commits_per_s, spot.refusals_per_s, spot.waiting]
+        .map((figure) => h('td.figure', roughly(figure)))))));
+}
