@@ -1,0 +1,25 @@
+# From the repository's root:
+#
+#   docker build -f deploy/Dockerfile -t meridian .
+#   docker run --network host -v /etc/meridian:/etc/meridian:ro -v meridian:/data meridian \
+#     start --json --cluster /etc/meridian/cluster.toml --node east-1 --dir /data
+#
+# A node listens on the addresses in the cluster file, so it needs the host's network. It runs as
+# user 10001, who must be able to read its secrets.
+
+FROM rust:1.95-bookworm AS build
+WORKDIR /src
+COPY . .
+RUN cargo build --release --locked && strip --strip-debug target/release/meridian
+
+FROM debian:bookworm-slim
+# The roots are for an archive on S3.
+RUN apt-get update && apt-get install --yes --no-install-recommends ca-certificates \
+ && rm -r /var/lib/apt/lists/* \
+ && install -d -o 10001 -g 10001 /data
+COPY --from=build /src/target/release/meridian /usr/local/bin/
+USER 10001:10001
+WORKDIR /data
+VOLUME /data
+ENTRYPOINT ["meridian"]
+CMD ["--help"]

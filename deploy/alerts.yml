@@ -1,0 +1,156 @@
+# Prometheus rules for the job `meridian`. `critical` means that calls are failing now.
+# Test them with: promtool test rules alerts.test.yml
+groups:
+  - name: meridian
+    rules:
+      - alert: MeridianNodeDown
+        expr: up{job="meridian"} == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer."
+          runbook: docs/runbook.md#a-node-is-down
+
+      - alert: MeridianNodeRestarting
+        expr: changes(process_start_time_seconds{job="meridian"}[30m]) > 3
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has restarted {{ $value }} times in half an hour."
+          runbook: docs/runbook.md#a-node-is-down
+
+      # One hub that has lost its own network is not a region that is cut off.
+      - alert: MeridianRegionCutOff
+        expr: |
+          count by (region) (meridian_node_info and on (instance) meridian_role_trouble{role="hub", trouble="cut_off"})
+            == count by (region) (meridian_node_info and on (instance) meridian_role_well{role="hub"})
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.region }} is cut off, and refuses transactions and global writes."
+          runbook: docs/runbook.md#a-region-is-cut-off
+
+      - alert: MeridianBacklogGrowing
+        expr: |
+          max by (region) (
+            (meridian_backlog_entries > 100000 and meridian_backlog_entries > meridian_backlog_entries offset 5m)
+              * on (instance) group_left (region) meridian_node_info)
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.region }} has {{ $value | humanize }} entries that no other region is sure to have."
+          runbook: docs/runbook.md#a-region-is-cut-off
+
+      - alert: MeridianNoLeader
+        expr: meridian_role_trouble{trouble="leaderless"}
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.role }} on {{ $labels.instance }} knows of no leader."
+          runbook: docs/runbook.md#a-group-has-no-leader
+
+      - alert: MeridianOldDisks
+        expr: meridian_role_trouble{trouble="old_copies"}
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.role }} on {{ $labels.instance }} has less of its log than another region has."
+          runbook: docs/runbook.md#a-disk-is-damaged-lost-or-restored-from-a-backup
+
+      - alert: MeridianRoleStuck
+        expr: meridian_role_trouble{trouble="stuck"}
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.role }} on {{ $labels.instance }} does not say how it is."
+          runbook: docs/runbook.md#a-node-is-slow-or-stuck
+
+      - alert: MeridianStillCatchingUp
+        expr: max without (trouble) (meridian_role_trouble{trouble=~"blank|unvouched|restocking|starting|seeding"})
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.role }} on {{ $labels.instance }} has been catching up for half an hour."
+          runbook: docs/runbook.md#a-node-is-catching-up
+
+      # Measured in time, so that it means the same at any load.
+      - alert: MeridianStoreBehind
+        expr: |
+          meridian_position{role=~"(kv|index|archive|stream)/.*"}
+            < on (job) group_left max by (job) (meridian_position{role="hub"} offset 5m)
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.role }} on {{ $labels.instance }} is more than five minutes behind the log."
+          runbook: docs/runbook.md#a-store-is-behind
+
+      - alert: MeridianDiskFilling
+        expr: meridian_disk_free_bytes / meridian_disk_size_bytes < 0.12
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has {{ $value | humanizePercentage }} of its disk left."
+          runbook: docs/runbook.md#a-disk-is-full
+
+      - alert: MeridianDiskFull
+        expr: count by (instance) (meridian_role_trouble{trouble=~"cramped|halted|over_budget"})
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Roles on {{ $labels.instance }} have stopped for lack of disk space."
+          runbook: docs/runbook.md#a-disk-is-full
+
+      - alert: MeridianDiskDamaged
+        expr: increase(meridian_damaged_disks_total[1h]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.role }} on {{ $labels.instance }} found its files damaged, and started empty."
+          runbook: docs/runbook.md#a-disk-is-damaged-lost-or-restored-from-a-backup
+
+      - alert: MeridianSlowDisk
+        expr: histogram_quantile(0.99, sum by (instance, le) (rate(meridian_log_sync_seconds_bucket[5m]))) > 0.1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "One in a hundred syncs on {{ $labels.instance }} takes {{ $value | humanizeDuration }}."
+          runbook: docs/runbook.md#a-node-is-slow-or-stuck
+
+      # A rejection is a right answer, and is not counted.
+      - alert: MeridianCallsFailing
+        expr: |
+          sum by (region, call) (
+            rate(meridian_calls_total{outcome=~"overloaded|unavailable|unknown|expired"}[5m])
+              * on (instance) group_left (region) meridian_node_info)
+          / sum by (region, call) (rate(meridian_calls_total[5m]) * on (instance) group_left (region) meridian_node_info)
+            > 0.05
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of {{ $labels.call }} calls in {{ $labels.region }} fail."
+          runbook: docs/runbook.md#calls-are-refused-or-slow
+
+      # Set it to a few times the round trip to the nearest other region.
+      - alert: MeridianSlowVerdicts
+        expr: |
+          histogram_quantile(0.99, sum by (region, le) (
+            rate(meridian_hop_seconds_bucket{hop="verdict"}[5m]) * on (instance) group_left (region) meridian_node_info))
+            > 0.4
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "One in a hundred verdicts in {{ $labels.region }} takes {{ $value | humanizeDuration }}."
+          runbook: docs/runbook.md#calls-are-refused-or-slow
+
+      - alert: MeridianHotEntity
+        expr: sum by (entity, attribute) (meridian_hot_refusals_per_second) > 1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "More callers want {{ $labels.attribute }} of {{ $labels.entity }} than can take turns."
+          runbook: docs/runbook.md#transactions-on-some-entity-are-slow-or-refused
+
+      - alert: MeridianCertificateExpiring
+        expr: meridian_certificate_expires_soon == 1
+        labels: {severity: warning}
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} has under 30 days left."
+          runbook: docs/runbook.md#replacing-secrets
