@@ -4,6 +4,7 @@ import pytest
 
 from harness import Cluster, eventually
 from servers import S3, Postgres
+from tools import browser_page
 
 
 @pytest.fixture(scope="session")
@@ -23,6 +24,13 @@ def demo(shared_demo):
 def own():
     """A prefix for keys that no other test uses."""
     return f"test/{secrets.token_hex(4)}/"
+
+
+@pytest.fixture
+def page():
+    """A tab in a real browser. A script's error, or a fetch that is forbidden, is a failure."""
+    with browser_page() as page:
+        yield page
 
 
 @pytest.fixture(scope="session")

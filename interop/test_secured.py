@@ -11,6 +11,7 @@ from contextlib import ExitStack, suppress
 import httpx
 import pytest
 from meridian import AsyncClient, Client, Denied, Refused, update
+from playwright.sync_api import expect
 
 from harness import BINARY, PATIENCE, ROOT, Port, Process, eventually, repeating, settled
 from test_openapi import Checked
@@ -101,6 +102,28 @@ def test_denials_are_as_the_description_says(operator):
         for call in ["write", "transact", "read", "search", "history", "verify", "import"]:
             api.expect(status, call, **api.request(call).get("example", {}))
         assert list(api.watch()) == [status]
+
+
+def test_the_console_shows_only_what_its_token_allows(operator, page):
+    def sign_in(token):
+        page.get_by_label("Token").fill(token)
+        page.get_by_role("button", name="Sign in").click()
+
+    operator.run("meridian token viewer --monitor --read shipment/ > viewer.token")
+    page.goto(f"https://{operator.gateways()[0]}/")
+    sign_in(operator.read("depot-17.token"))
+    expect(page.locator("#denial")).to_contain_text("may not see status")
+    sign_in(operator.read("viewer.token"))
+    expect(page.locator(".node.well")).to_have_count(9)
+    expect(page.locator("[data-fault], [data-heal]")).to_have_count(0)
+    for entity, shown in [("shipment/1", "loaded"), ("slot/1", "may not read")]:
+        page.get_by_label("Entity").fill(entity)
+        page.get_by_role("button", name="Look up").click()
+        expect(page.locator("#entity")).to_contain_text(shown)
+    # What the node has just gathered for this reader is not given to one with no token.
+    assert page.request.get(f"{page.url}admin/overview").status == 401
+    page.get_by_role("button", name="Sign out").click()
+    expect(page.locator("#sign-in")).to_be_visible()
 
 
 def test_the_replica_follows_with_a_token_that_only_reads(operator, postgres):

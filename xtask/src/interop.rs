@@ -1,7 +1,7 @@
-//! The checks in `interop/`, which need Python, PostgreSQL and an S3 server.
+//! The checks in `interop/`, which need Python, PostgreSQL, an S3 server, Chromium and promtool.
 //!
 //! The Python packages go in a virtual environment under the target folder. The tests themselves
-//! find or install PostgreSQL, and start both servers. Whatever is missing is a failure.
+//! find or install the rest, and start the servers. Whatever is missing is a failure.
 
 use std::env;
 use std::path::{Path, PathBuf};

@@ -1,0 +1,189 @@
+"""The console, in a real browser, as a visitor to the demo would use it."""
+
+import re
+import threading
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+
+import httpx
+import pytest
+from meridian import update
+from playwright.sync_api import expect
+
+from harness import Cluster, eventually, settled
+
+SOME = re.compile(r"^[1-9]")
+DOZENS = re.compile(r"^([2-9]\d|\d{3})$")
+FEW = re.compile(r"^\d$")
+
+
+@pytest.fixture(scope="module")
+def busy(tmp_path_factory):
+    with Cluster(tmp_path_factory.mktemp("busy"), "demo") as demo:
+        yield demo
+
+
+def visit(page, url):
+    page.goto(url)
+    expect(page.locator("#verdict")).to_have_text("Healthy")
+
+
+def stage(page, region, name):
+    return page.locator(f"[data-region={region}] [data-stage={name}]")
+
+
+def pull(page, region, label):
+    page.locator(f"[data-region={region}]").get_by_role("button", name=label).click()
+
+
+def heal(page):
+    page.get_by_role("button", name="Heal").click()
+    expect(page.locator("#verdict")).to_have_text("Healthy")
+
+
+def look_up(page, entity, at=""):
+    page.get_by_label("Entity").fill(entity)
+    page.get_by_label("Position").fill(str(at))
+    page.get_by_role("button", name="Look up").click()
+
+
+def test_it_shows_the_traffic_and_asks_nobody_but_its_own_node(busy, page):
+    asked = []
+    page.on("request", lambda request: asked.append(request.url))
+    visit(page, busy.url("east-1"))
+    expect(page.locator(".node.well")).to_have_count(9)
+    for region in ["east", "central", "west"]:
+        for name in ["gateway", "stripe", "judge", "kv", "index", "archive", "stream"]:
+            expect(stage(page, region, name).locator("b")).to_have_text(SOME)
+    expect(page.locator(".chart").first.locator(".trace").first).to_have_attribute(
+        "d", re.compile("L")
+    )
+    verdicts = page.locator("[data-hop=verdict] .wait span")
+    expect(verdicts).to_have_text([SOME] * 3)
+    for shown, round_trip in zip(verdicts.all_inner_texts(), [40, 40, 80], strict=True):
+        assert shown.endswith("K") or float(shown) >= round_trip
+
+    page.locator("#hottest button").first.click()
+    expect(page.locator("[data-view=kv]")).to_contain_text("container/50")
+    expect(page.locator("[data-view=archive] .pill")).to_have_text("agrees")
+    assert all(url.startswith(busy.url("east-1")) for url in asked)
+
+
+def test_a_region_is_cut_off_from_its_own_console_and_its_backlog_builds_and_merges(busy, page):
+    visit(page, busy.url("west-1"))
+    pull(page, "west", "Cut off")
+    expect(page.locator("#verdict")).to_contain_text("west is cut off")
+    backlog = stage(page, "west", "sequencer").locator("b")
+    expect(backlog).to_have_text(DOZENS)
+    expect(page.locator("[data-region=west] .wire.broken")).to_have_count(2)
+    expect(page.locator("[data-region=east] .pill")).to_have_text("Open")
+    look_up(page, "shipment/7")
+    expect(page.locator("[data-view=index] .pill")).to_have_text("agrees")
+    heal(page)
+    expect(backlog).to_have_text(FEW)
+
+
+def test_a_node_is_killed_and_an_archive_held_back(busy, page):
+    visit(page, busy.url("east-3"))
+    pull(page, "east", "Kill a node")
+    pull(page, "central", "Hold archive")
+    expect(page.locator("#findings")).to_contain_text("No answer from east-2")
+    expect(stage(page, "east", "gateway")).to_contain_text("1 of 3 silent")
+    expect(stage(page, "central", "archive")).to_contain_text(
+        re.compile(r"held back, \d\d+ behind")
+    )
+    heal(page)
+
+
+def test_a_page_that_loses_its_node_offers_others_and_comes_back(busy, page):
+    visit(page, busy.url("central-2"))
+    with busy.fault("kill", "central-2"):
+        expect(page.locator("#lost")).to_contain_text("central-2 does not answer")
+        other = page.locator("#lost").get_by_role("link", name="central-1")
+        expect(other).to_have_attribute("href", busy.url("central-1"))
+    expect(page.locator("#verdict")).to_have_text("Healthy")
+
+
+def test_an_entity_is_shown_exactly_by_all_four_stores_now_and_as_it_was(busy, page):
+    client, key, markup = busy.client("east"), "<b>odd</b>", "<img src=x onerror=alert(1)>"
+    first = settled(client, lambda: client.write(update(key).set(status=markup, n=2**63 - 1)))
+    last = settled(client, lambda: client.write(update(key).set(status="loaded", carrier=1.0)))
+    visit(page, busy.url("east-1"))
+    look_up(page, key, last)
+    expect(page.locator(".view .pill")).to_have_text([f"at {last:,}", *["agrees"] * 3])
+    expect(page.locator("[data-view=kv] dd")).to_have_text(["1.0", str(2**63 - 1), "loaded"])
+    page.get_by_role("button", name=f"{first:,}", exact=True).click()
+    expect(page.locator(".view .pill")).to_have_text([f"at {first:,}", *["agrees"] * 3])
+    expect(page.locator("[data-view=stream] dd")).to_have_text([markup, str(2**63 - 1)])
+
+    wrong = {"changes": [{"position": first, "set": {"status": "lost"}}], "next_page": None}
+    page.route("**/v1/history", lambda route: route.fulfill(json=wrong))
+    look_up(page, key, last)
+    expect(page.locator("[data-view=archive] .pill")).to_have_text("differs")
+
+
+def test_a_thousand_nodes_fit_and_regions_out_of_sight_are_said_to_be(busy, page):
+    def enlarge(route):
+        overview = route.fetch().json() | {"faults": None, "sweep_s": 27}
+        for region in overview["regions"]:
+            region["nodes"] *= 111
+            region |= {"position": 123_456_789_012, "backlog": 48_123_456}
+        for region in overview["regions"][1:]:
+            region |= {"health": None, "position": None, "behind": None, "backlog": None}
+            for it in region["stages"].values():
+                it |= {"silent": it["roles"], "position": None, "behind": None}
+        route.fulfill(json=overview)
+
+    page.route("**/admin/overview", enlarge)
+    page.goto(busy.url("east-1"))
+    expect(page.locator(".node")).to_have_count(999)
+    expect(page.locator(".region .pill")).to_have_text(["Open", "Out of sight", "Out of sight"])
+    assert page.locator("#path").bounding_box()["height"] < 600
+    overflowing = "boxes => boxes.filter((it) => it.scrollWidth > it.clientWidth).length"
+    assert page.locator("html, .scroll, .stage, .stores").evaluate_all(overflowing) == 0
+    page.unroute_all(behavior="ignoreErrors")
+
+
+class Stranger(BaseHTTPRequestHandler):
+    def do_GET(self):
+        self.send_response(200)
+        self.send_header("content-type", "text/html")
+        self.end_headers()
+
+    def log_message(self, *_):
+        pass
+
+
+ATTACK = """async ([url, body]) => {
+  const json = {'content-type': 'application/json'};
+  await Promise.allSettled([
+    fetch(url, {method: 'POST', body, headers: json}),
+    fetch(url, {method: 'POST', body, headers: json, mode: 'no-cors'}),
+    fetch(url, {method: 'POST', body: new Blob([body]), mode: 'no-cors'}),
+  ]);
+}"""
+
+
+def test_a_page_from_another_origin_cannot_make_a_fault(busy, page):
+    url, body = f"{busy.url()}/admin/faults", '{"fault": {"kind": "lag", "target": "west/index"}}'
+    with ThreadingHTTPServer(("127.0.0.1", 0), Stranger) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        page.goto(f"http://127.0.0.1:{server.server_port}/")
+        page.evaluate(ATTACK, [url, body])
+        server.shutdown()
+    assert busy.run("heal")["faults"] == []
+
+    page.goto(busy.url())
+    page.evaluate(ATTACK, [url, body])
+    assert len(busy.run("heal")["faults"]) == 1, (
+        "the same script works from the console's own origin"
+    )
+    eventually("the demo is healthy", busy.is_healthy)
+    assert "frame-ancestors 'none'" in httpx.get(busy.url()).headers["content-security-policy"]
+
+
+def test_a_cluster_that_is_no_demo_has_a_console_and_no_faults(tmp_path, page):
+    with Cluster.alone(tmp_path) as alone:
+        visit(page, alone.url())
+        expect(page.locator(".region")).to_have_count(1)
+        expect(page.locator("[data-fault], [data-heal]")).to_have_count(0)
+        assert httpx.post(f"{alone.url()}/admin/faults", json={"fault": None}).status_code == 404
