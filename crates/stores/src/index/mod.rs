@@ -38,7 +38,7 @@ use columns::Columns;
 use common::CommonPages;
 use directory::Directory;
 use import::Importer;
-use recent::Recent;
+use recent::{Amendment, Recent};
 use rows::{Shape, Table, Zone, damaged};
 use search::Searcher;
 use settle::{Amended, Settlement};
@@ -88,6 +88,9 @@ impl IndexTuning {
 
 /// Every batch counts as this many changes more, so that a settlement ends on a quiet shard too.
 const IDLE_PACE: usize = 64;
+
+/// A digest holds up the writer for as long as settling would for this many changes.
+const DIGEST_PACE: usize = 64;
 
 /// The index as a [`Schema`], for an [`EngineStore`](crate::EngineStore) to run.
 pub struct Index {
@@ -337,8 +340,7 @@ impl Index {
         let entities = self.kept(view)?.entities;
         let (count, mut zones, mut sum) = (self.shape.zones(entities), Vec::new(), 0u64);
         for zone in 0..count {
-            let amendment = self.kept(view)?.recent.as_of(view.at).amendment(self.shape, zone);
-            zones.push(Amended::new(&*self.engine, zone, amendment));
+            zones.push(Amended::new(&*self.engine, zone, self.amendment(view, zone)?));
         }
         drop(self.kept(view)?);
         for (zone, pages) in (0..count).zip(zones) {
@@ -346,6 +348,17 @@ impl Index {
             view.gauge.show(u64::from(zone) + 1, count.into())?;
         }
         Ok(sum)
+    }
+
+    /// It lets go of the lock between steps, since the writer waits for that.
+    fn amendment(&self, view: &View<'_>, zone: Zone) -> Result<Amendment, QueryError> {
+        let mut amendment = Amendment::default();
+        loop {
+            let (shared, mut effort) = (self.kept(view)?, DIGEST_PACE * self.tuning.settle_pace);
+            if shared.recent.as_of(view.at).gather(&mut amendment, self.shape, zone, &mut effort) {
+                return Ok(amendment);
+            }
+        }
     }
 
     fn digest_zone(

@@ -44,6 +44,8 @@ pub(super) struct Recent {
     /// By column: the end of each entity's chain.
     latest: Vec<Lookup<Entity, Number>>,
     lexicon: Lexicon,
+    /// How often changes or terms have lost their places.
+    forgettings: u64,
 }
 
 impl Recent {
@@ -113,6 +115,7 @@ impl Recent {
                 self.latest[column as usize].remove(&entity);
             }
         }
+        self.forgettings += 1;
         self.len -= count;
         self.skipped += count;
         while self.skipped >= RUN {
@@ -123,6 +126,7 @@ impl Recent {
     }
 
     pub(super) fn tidy(&mut self) {
+        self.forgettings += 1;
         let first = self.first();
         self.lexicon.tidy(|posting| rank(posting.change, first) < 0);
     }
@@ -158,6 +162,8 @@ pub(super) struct Amendment {
     /// How many changes, and how many terms, it takes account of so far.
     changes: usize,
     terms: usize,
+    /// As it was when this was begun.
+    forgettings: Option<u64>,
 }
 
 impl<'a> AsOf<'a> {
@@ -197,14 +203,8 @@ impl<'a> AsOf<'a> {
         Some(postings.binary_search_by_key(&(nth as isize), |p| rank(p.change, first)).is_ok())
     }
 
-    pub(super) fn amendment(self, shape: Shape, zone: Zone) -> Amendment {
-        let mut amendment = Amendment::default();
-        self.gather(&mut amendment, shape, zone, &mut { usize::MAX });
-        amendment
-    }
-
-    /// Spends some `effort` on an amendment, and returns whether it is complete. Nothing may be
-    /// forgotten between the calls for one.
+    /// Spends some `effort` on an amendment, and returns whether it is complete. If anything was
+    /// forgotten since the last call, it is made afresh and at one go, so that it cannot be put off.
     pub(super) fn gather(
         self,
         amendment: &mut Amendment,
@@ -212,7 +212,12 @@ impl<'a> AsOf<'a> {
         zone: Zone,
         effort: &mut usize,
     ) -> bool {
-        let Amendment { superseded, added, changes, terms } = amendment;
+        if *amendment.forgettings.get_or_insert(self.recent.forgettings) != self.recent.forgettings
+        {
+            *amendment = Amendment::default();
+            return self.gather(amendment, shape, zone, &mut { usize::MAX });
+        }
+        let Amendment { superseded, added, changes, terms, .. } = amendment;
         let offset_of = |entity| Some(shape.split(entity)).filter(|at| at.0 == zone).map(|at| at.1);
         while *changes < self.len && *effort > 0 {
             let (change, mut cost) = (self.recent.change(*changes), 1);
@@ -249,6 +254,30 @@ mod tests {
     use meridian_model::{Attributes, ValueRef};
 
     use super::*;
+
+    #[test]
+    fn an_amendment_made_in_steps_is_the_same_whenever_changes_are_forgotten() {
+        let attributes = Attributes { text: ["notes".into()].into(), ..Attributes::default() };
+        let words = Vec::from_iter((0..20).map(|nth| format!("word{nth}")));
+        let records = Vec::from_iter((0..).zip(&words).map(|(entity, word)| {
+            let (position, value) = (Position(u64::from(entity) + 1), Some(ValueRef::String(word)));
+            Record { position, entity, column: 0, value }
+        }));
+        let gather = |recent: &Recent, amendment: &mut Amendment, mut effort| {
+            recent.as_of(Position(15)).gather(amendment, Shape::CRAMPED, 0, &mut effort)
+        };
+        for steps in 0..35 {
+            let (mut recent, mut stepped, mut whole) = <(Recent, _, _)>::default();
+            recent.record(&records, &Columns::new(&attributes));
+            assert!((0..steps).all(|_| !gather(&recent, &mut stepped, 1)));
+            recent.forget(5);
+            recent.tidy();
+            while !gather(&recent, &mut stepped, 1) {}
+            assert!(gather(&recent, &mut whole, usize::MAX));
+            assert_eq!(stepped.added, whole.added);
+            assert!((0..20).all(|at| stepped.superseded[&0].contains(at) == (5..15).contains(&at)));
+        }
+    }
 
     #[test]
     fn numbers_may_wrap() {
