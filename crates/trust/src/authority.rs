@@ -17,7 +17,7 @@ use meridian_model::cluster::Node;
 use meridian_model::{Cluster, Token, limits};
 use rcgen::{
     BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
-    KeyUsagePurpose, PKCS_ED25519, SigningKey,
+    KeyUsagePurpose, PKCS_ECDSA_P256_SHA256, PKCS_ED25519, SigningKey,
 };
 use rustls::pki_types::PrivatePkcs8KeyDer;
 use rustls::pki_types::pem::PemObject;
@@ -121,7 +121,7 @@ impl<'a> Authority<'a> {
         let issuer = Issuer::new(self.root(), &self.certificate_key);
         for node in self.cluster.nodes() {
             ensure!(!node.name.contains('/'), "{:?} cannot name a file", node.name);
-            let key = KeyPair::generate()?;
+            let key = certificate_key()?;
             let certificate = leaf(node)?.signed_by(&key, &issuer)?;
             let pem = key.serialize_pem() + &certificate.pem();
             replace(&self.secrets.node(&node.name), &pem, PRIVATE)?;
@@ -205,7 +205,12 @@ fn dated(mut certificate: CertificateParams, name: &str, life: Duration) -> Cert
 }
 
 fn new_keys() -> Result<[KeyPair; 2]> {
-    Ok([KeyPair::generate()?, KeyPair::generate_for(&PKCS_ED25519)?])
+    Ok([certificate_key()?, KeyPair::generate_for(&PKCS_ED25519)?])
+}
+
+/// The library's default is P-384, whose every handshake holds up a gateway for milliseconds.
+fn certificate_key() -> Result<KeyPair> {
+    Ok(KeyPair::generate_for(&PKCS_ECDSA_P256_SHA256)?)
 }
 
 fn check_holder(holder: &str) -> Result<()> {
