@@ -43,7 +43,8 @@ function withWire(hops) {
 export function showHops({ regions }) {
   const waits = regions.flatMap((region) => Object.values(region.hops));
   // One slow tail must not flatten every median.
-  const longest = 1.3 * Math.max(1, ...waits.map((wait) => wait.p50_ms));
+  const most = (quantile) => Math.max(1, ...waits.map((wait) => wait[quantile]));
+  const longest = Math.min(most('p99_ms'), 4 * most('p50_ms'));
   const share = (ms) => `${Math.min(100, (100 * ms) / longest).toFixed(1)}%`;
   const cell = (wait, index) => h('td', { style: tint(index) }, h('div.wait',
     h('span', wait?.p50_ms < 0.1 ? '<0.1' : roughly(wait?.p50_ms)),

@@ -138,8 +138,9 @@ def test_a_thousand_nodes_fit_and_regions_out_of_sight_are_said_to_be(busy, page
     expect(page.locator(".node")).to_have_count(999)
     expect(page.locator(".region .pill")).to_have_text(["Open", "Out of sight", "Out of sight"])
     assert page.locator("#path").bounding_box()["height"] < 600
-    overflowing = "boxes => boxes.filter((it) => it.scrollWidth > it.clientWidth).length"
-    assert page.locator("html, .scroll, .stage, .stores").evaluate_all(overflowing) == 0
+    overflowing = "boxes => boxes.filter((it) => it.scrollWidth > it.clientWidth)"
+    overflowing += ".map((it) => it.className + it.textContent)"
+    assert page.locator("html, .scroll, .stage, .stores").evaluate_all(overflowing) == []
     page.unroute_all(behavior="ignoreErrors")
 
 

@@ -47,7 +47,7 @@ def promtool():
 
 
 @contextmanager
-def browser_page():
+def browser_page(**screen):
     complaints = []
 
     def hear(message):
@@ -57,7 +57,7 @@ def browser_page():
     expect.set_options(timeout=PATIENCE * 1_000)
     with sync_playwright() as playwright:
         browser = playwright.chromium.launch(executable_path=chromium())
-        page = browser.new_page(ignore_https_errors=True, viewport={"width": 1280, "height": 900})
+        page = browser.new_page(ignore_https_errors=True, **screen)
         page.set_default_timeout(PATIENCE * 1_000)
         page.on("pageerror", complaints.append)
         page.on("console", hear)
