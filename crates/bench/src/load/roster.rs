@@ -7,10 +7,9 @@ use crate::schedule::{Arrival, Operation};
 use crate::team::Team;
 use crate::workload::Plan;
 
-/// Calls a second that leave a worker about half idle, so that few queue behind others. A
-/// transaction waits for its worker four times, so dispatchers' workers get fewer.
-const DEPOT_CALLS: f64 = 15_000.0;
-const DISPATCHER_CALLS: f64 = 10_000.0;
+/// Calls a second that leave a worker more than half idle. At 15,000 they queued for tens of
+/// milliseconds whenever its core was slowed by a neighbour.
+const WORKER_CALLS: f64 = 9_000.0;
 
 pub(crate) struct Roster {
     /// The number of each group's first client, and at the end the count of all.
@@ -36,9 +35,9 @@ impl Roster {
         let surge = plan.workload.bursts.iter().map(|burst| burst.factor).fold(1.0, f64::max);
         let share = own.len() as f64 / firsts[firsts.len() - 1] as f64;
         let transactions = plan.rate(Operation::Cold) + plan.rate(Operation::Hot);
-        let needs = |calls: f64, each: f64| (calls * share * surge / each).ceil() as usize;
-        let dispatching = needs(2.0 * transactions, DISPATCHER_CALLS);
-        let others = needs(plan.total_rate() - transactions, DEPOT_CALLS).max(1);
+        let needs = |calls: f64| (calls * share * surge / WORKER_CALLS).ceil() as usize;
+        let dispatching = needs(2.0 * transactions);
+        let others = needs(plan.total_rate() - transactions).max(1);
         let workers = (dispatching + others).min(most_workers);
         Self { firsts, own, workers, dispatching: dispatching * workers / (dispatching + others) }
     }
@@ -52,6 +51,10 @@ impl Roster {
         let (kind, regions) =
             (usize::from(arrival.operation.is_transaction()), self.firsts.len() / 2);
         self.firsts[kind * regions + arrival.region] + arrival.client as usize
+    }
+
+    pub(super) fn has_dispatchers(&self, worker: usize) -> bool {
+        self.dispatching == 0 || worker + self.dispatching >= self.workers
     }
 
     pub(super) fn clients(&self, worker: usize) -> impl Iterator<Item = (&str, u32, usize)> {

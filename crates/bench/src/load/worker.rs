@@ -22,6 +22,8 @@ use crate::schedule::{Arrival, Schedule};
 /// With the kernel's slack of 50 µs, the most that a worker with time to spare is late in starting
 /// an operation, or in seeing an answer. Both count in the wait.
 const ROUND: Duration = Duration::from_micros(150);
+/// For a worker that has only depots, whose calls are many and wait for it only twice.
+const DEPOTS_ROUND: Duration = Duration::from_micros(500);
 /// A start that is further off than this is waited for on the async timer, and answers wake it.
 const TIMER_ERROR: Duration = Duration::from_millis(2);
 /// Operations started in one round, so that a worker that is behind still takes answers.
@@ -37,6 +39,7 @@ pub(super) fn runtime() -> io::Result<Runtime> {
 pub(super) struct Worker {
     roster: Arc<Roster>,
     mix: Arc<Mix>,
+    round: Duration,
     /// By number; `None` for the clients of other workers.
     members: Vec<Option<Arc<Member>>>,
 }
@@ -56,7 +59,8 @@ impl Worker {
             let number = caller.number() as usize;
             members[number] = Some(Arc::new(Member::new(caller)));
         }
-        Ok(Self { roster, mix: Arc::new(mix), members })
+        let round = if roster.has_dispatchers(number) { ROUND } else { DEPOTS_ROUND };
+        Ok(Self { roster, mix: Arc::new(mix), round, members })
     }
 
     /// Every worker draws the whole schedule and keeps its own part, so the load is the same
@@ -82,7 +86,7 @@ impl Worker {
             yield_now().await;
             yield_now().await;
             if starts < STARTS {
-                std::thread::sleep(ROUND.saturating_sub(round.elapsed()));
+                std::thread::sleep(self.round.saturating_sub(round.elapsed()));
             }
         }
         runners.finish().await;
