@@ -23,6 +23,11 @@ use crate::Outline;
 
 /// The least time between folds.
 const PACE: Duration = Duration::from_millis(3);
+/// The same when only plain writes wait. A fold is four dozen messages, which under a light load are
+/// most of what small machines do, and the transactions would queue behind them.
+const QUIET_PACE: Duration = Duration::from_millis(15);
+/// More blocks than this from one region are a backlog.
+const QUIET_BLOCKS: u64 = 3;
 /// An idle merger still folds this often, which keeps log time moving.
 const IDLE_PACE: Duration = Duration::from_millis(500);
 const UNDECIDED_FOLDS: u64 = 200;
@@ -69,7 +74,8 @@ struct Lead {
     /// The last fold proposed, and when.
     fold: Fold,
     at: Instant,
-    has_more: bool,
+    /// How long after that the next is due.
+    pace: Duration,
     /// A regional log that the next fold is to close.
     closing: Option<Origin>,
 }
@@ -105,10 +111,10 @@ impl Merger {
         let term = self.group.leading();
         if term != self.lead.as_ref().map(|lead| lead.term) {
             let (fold, at) = self.last.clone();
-            self.lead = term.map(|term| Lead { term, fold, at, has_more: false, closing: None });
+            self.lead = term.map(|term| Lead { term, fold, at, pace: IDLE_PACE, closing: None });
         }
         if let Some(lead) = &mut self.lead {
-            lead.has_more = has_more(&lead.fold, supplies);
+            lead.pace = pace_after(&lead.fold, supplies).max(self.pace);
         }
         if now >= self.next_fold() {
             self.fold(now, supplies);
@@ -151,9 +157,7 @@ impl Merger {
 
     fn next_fold(&self) -> Instant {
         match &self.lead {
-            Some(lead) if self.group.has_room(UNDECIDED_FOLDS) => {
-                lead.at + if lead.has_more { self.pace } else { IDLE_PACE }
-            }
+            Some(lead) if self.group.has_room(UNDECIDED_FOLDS) => lead.at + lead.pace,
             _ => Instant::NEVER,
         }
     }
@@ -171,7 +175,7 @@ impl Merger {
                 through.number = helping(through.number, supply, self.pace);
             }
         }
-        lead.has_more = has_more(&lead.fold, supplies);
+        lead.pace = pace_after(&lead.fold, supplies).max(self.pace);
         self.group.propose(crate::record(&lead.fold));
     }
 }
@@ -180,8 +184,16 @@ fn is_ready_for(fold: &Fold, supplies: &[Supply<'_>]) -> bool {
     fold.through.iter().zip(supplies).all(|(through, supply)| supply.covers(*through, &fold.closed))
 }
 
-fn has_more(fold: &Fold, supplies: &[Supply<'_>]) -> bool {
-    fold.through.iter().zip(supplies).any(|(through, supply)| supply.goes_past(*through))
+fn pace_after(fold: &Fold, supplies: &[Supply<'_>]) -> Duration {
+    let pace = |(through, supply): (&BlockId, &Supply<'_>)| {
+        let waiting = through.number.next().0..=supply.foldable().0;
+        let mut blocks = waiting.filter_map(|number| supply.blocks.get(Index(number)));
+        let is_backlog = supply.foldable() - through.number > QUIET_BLOCKS;
+        let is_urgent = is_backlog || blocks.any(|block| Outline::of(&block).proposals > 0);
+        if is_urgent { PACE } else { QUIET_PACE }
+    };
+    let grown = fold.through.iter().zip(supplies).filter(|(last, supply)| supply.goes_past(**last));
+    grown.map(pace).min().unwrap_or(IDLE_PACE)
 }
 
 /// How far the next fold goes in a regional log that is folded through `folded`.

@@ -19,7 +19,7 @@ use crate::Outline;
 
 /// The least time between blocks when somebody waits on a proposal, and when only stripes grew.
 const PACE: Duration = Duration::from_millis(3);
-const QUIET_PACE: Duration = Duration::from_millis(8);
+const QUIET_PACE: Duration = Duration::from_millis(12);
 /// It covers all but the slowest of the stripes' hops and syncs abroad.
 const HEAD_START: Duration = Duration::from_millis(6);
 /// Batches are given it for this long after the last proposal.
