@@ -44,12 +44,23 @@ impl Stream {
 
     /// From now on its socket wakes the caller's runtime, and not the one that it was made in.
     pub fn move_here(&mut self) -> io::Result<()> {
-        let socket = match &mut self.0 {
-            Kind::Plain(socket) => socket,
-            Kind::Tls(tls) => tls.stream.get_mut().0.get_mut(),
-        };
+        let socket = self.socket();
         *socket = TcpStream::from_std(socket.as_fd().try_clone_to_owned()?.into())?;
         Ok(())
+    }
+
+    /// Call it after reading from a connection that carries data one way. The kernel would answer
+    /// every message with a packet of its own, and those cost as much as the messages.
+    pub fn delay_acks(&mut self) {
+        #[cfg(target_os = "linux")]
+        let _ = self.socket().set_quickack(false);
+    }
+
+    fn socket(&mut self) -> &mut TcpStream {
+        match &mut self.0 {
+            Kind::Plain(socket) => socket,
+            Kind::Tls(tls) => tls.stream.get_mut().0.get_mut(),
+        }
     }
 }
 

@@ -11,7 +11,7 @@ use anyhow::{Context, Result, bail, ensure};
 use bytes::Buf;
 use meridian_trust::Stream;
 use socket2::{SockRef, TcpKeepalive};
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{Instant, sleep, timeout};
@@ -141,7 +141,7 @@ impl Transport {
         let runtime = self.threads.runtime(seat).clone();
         let seated = async move {
             stream.move_here()?;
-            self.receive(stream, &mut intake, host, true).await
+            self.receive(&mut stream, &mut intake, host, true).await
         };
         let mut task = JoinSet::new();
         task.spawn_on(seated, &runtime);
@@ -152,7 +152,7 @@ impl Transport {
     /// not an error: its dialler will say so, and dial again.
     async fn receive(
         &self,
-        mut stream: impl AsyncRead + AsyncWrite + Unpin,
+        stream: &mut Stream,
         intake: &mut Intake,
         host: usize,
         is_seated: bool,
@@ -174,6 +174,7 @@ impl Transport {
                 read = stream.read_buf(buffer) => {
                     let Ok(count @ 1..) = read else { return Ok(None) };
                     owed = true;
+                    stream.delay_acks();
                     self.traffic.received_bytes.inc_by(count as u64);
                     while let Some(size) = frame::open(buffer, &mut envelopes)? {
                         buffer.advance(size);
