@@ -4,6 +4,9 @@
 //! extra load is in proportion to what the cluster was already taking, and a cut of any length is
 //! made up in a fixed fraction of it. The merger folds what has arrived, so this paces the
 //! judges and the stores as well.
+//!
+//! Records that are folded already go to a region that is catching up, and cannot swamp the merger.
+//! That region can merge nothing until it has them all, so a thin tape of those goes much faster.
 
 use std::time::Duration;
 
@@ -16,6 +19,7 @@ const SPEED: f64 = 3.5;
 const BURST: Duration = Duration::from_millis(500);
 /// A thin stretch of the tape goes at least this fast, however long it took to write.
 const LEAST_BYTES_PER_S: f64 = 256e3;
+const LEAST_FOLDED_BYTES_PER_S: f64 = 4e6;
 /// The least time between messages of a backlog.
 const STEP: Duration = Duration::from_millis(10);
 
@@ -42,13 +46,14 @@ impl Meter {
     }
 
     /// Each record starts with its log time, unless it is empty.
-    pub(crate) fn charge(&mut self, records: &[Bytes]) {
+    pub(crate) fn charge(&mut self, records: &[Bytes], are_folded: bool) {
+        let least = if are_folded { LEAST_FOLDED_BYTES_PER_S } else { LEAST_BYTES_PER_S };
         let (mut seconds, mut bytes) = (0.0, 0.0);
         for record in records {
             let Ok(time) = codec::decode_prefix::<LogTime>(record) else { continue };
             let gap = time - self.time.replace(time).unwrap_or(time);
             let size = record.len() as f64;
-            seconds += (gap.min(BURST).as_secs_f64() / SPEED).min(size / LEAST_BYTES_PER_S);
+            seconds += (gap.min(BURST).as_secs_f64() / SPEED).min(size / least);
             bytes += size;
         }
         if seconds > 0.0 {
@@ -63,7 +68,7 @@ mod tests {
     use super::*;
 
     /// How long a minute of records takes to send, with one of this size every 5 ms.
-    fn replay(record_bytes: usize) -> f64 {
+    fn replay(record_bytes: usize, is_folded: bool) -> f64 {
         let record = |nth: u64| {
             codec::encode(&(LogTime::from_micros(nth * 5_000), Bytes::from(vec![0; record_bytes])))
         };
@@ -72,7 +77,7 @@ mod tests {
         while sent < 12_000 {
             now = now.max(meter.opens_at());
             let count = (meter.allowance(now) / record_bytes).max(1) as u64;
-            meter.charge(&(sent..sent + count).map(record).collect::<Vec<_>>());
+            meter.charge(&(sent..sent + count).map(record).collect::<Vec<_>>(), is_folded);
             sent += count;
         }
         (now - start).as_secs_f64()
@@ -81,8 +86,9 @@ mod tests {
     #[test]
     fn a_busy_tape_goes_at_a_multiple_of_its_own_speed_and_a_thin_one_faster() {
         for record_bytes in [2_000, 50_000] {
-            assert!((16.5..17.5).contains(&replay(record_bytes)));
+            assert!((16.5..17.5).contains(&replay(record_bytes, false)));
         }
-        assert!(replay(40) < 2.5);
+        assert!(replay(40, false) < 2.5);
+        assert!(replay(2_000, true) < 6.5 && replay(50_000, true) > 16.5);
     }
 }

@@ -67,7 +67,13 @@ impl Cursor {
     }
 
     /// The next thing to send, if there is one.
-    fn advance(&mut self, now: Instant, reader: Peer, reel: &mut impl Reel) -> Option<Flow> {
+    fn advance(
+        &mut self,
+        now: Instant,
+        reader: Peer,
+        folded: Index,
+        reel: &mut impl Reel,
+    ) -> Option<Flow> {
         let (base, head) = reel.extent();
         let first = self.sent.next();
         if self.sent < base {
@@ -80,7 +86,7 @@ impl Cursor {
         if now >= self.due(reel) {
             let allowed = self.meter.as_mut().map_or(usize::MAX, |meter| meter.allowance(now));
             let records = reel.read_for(reader, first, allowed.min(CHUNK_BYTES));
-            self.meter.iter_mut().for_each(|meter| meter.charge(&records));
+            self.meter.iter_mut().for_each(|meter| meter.charge(&records, first <= folded));
             let bytes = records.iter().map(|record| record.len() + RECORD_BYTES).sum();
             self.sent += records.len() as u64;
             if self.sent == head {
@@ -102,12 +108,20 @@ pub struct Publisher {
     cursors: BTreeMap<Peer, Cursor>,
     /// Followers outside this region are metered.
     home: Option<Region>,
+    /// How far the tape is known to be in the global log. Its owner keeps this up, for the meter.
+    pub folded: Index,
     wake_at: Instant,
 }
 
 impl Publisher {
     pub fn new(tape: TapeId) -> Self {
-        Self { tape, cursors: BTreeMap::new(), home: None, wake_at: Instant::NEVER }
+        Self {
+            tape,
+            cursors: BTreeMap::new(),
+            home: None,
+            folded: Index::ZERO,
+            wake_at: Instant::NEVER,
+        }
     }
 
     /// For a tape whose records start with their log time, and whose backlog must not swamp the
@@ -147,7 +161,7 @@ impl Publisher {
         self.cursors.retain(|_, cursor| now - cursor.heard < LEASE);
         self.wake_at = Instant::NEVER;
         for (reader, cursor) in &mut self.cursors {
-            if let Some(flow) = cursor.advance(now, *reader, reel) {
+            if let Some(flow) = cursor.advance(now, *reader, self.folded, reel) {
                 cursor.spoke = now;
                 effects.send(*reader, Message::Flow(self.tape, flow));
             }

@@ -282,6 +282,7 @@ impl Hub {
         self.learn_own_closings(now);
         let logs = &mut self.logs;
         logs.sequencer.tick(now, &mut self.disk, effects);
+        logs.publisher.folded = self.court.layout().folded[self.me.region().index()].number.into();
         logs.publisher.tick(now, &mut logs.sequencer.group.decided(), effects);
         logs.mirrors.iter_mut().flatten().for_each(|mirror| mirror.tick(now, effects));
         self.unfinished = self.find_ready();

@@ -324,6 +324,7 @@ impl StripeReplica {
         self.batches.log.send_acks(effects);
 
         let Batches { log, publisher, mirrors, .. } = &mut self.batches;
+        publisher.folded = log.placed().batches.into();
         publisher.tick(now, &mut log.group.decided(), effects);
         mirrors.iter_mut().flatten().for_each(|mirror| mirror.tick(now, effects));
         self.shares.tick_after(now, self.fed.fold.into(), effects);
