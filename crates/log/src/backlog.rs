@@ -4,11 +4,14 @@
 //! second late. Were the leader to fold all that it has, every fold would wait that second at the
 //! gate. So a region that is not level is folded only as far as the healthy voters say that they
 //! are ready, and nobody waits for it but itself.
+//!
+//! They say so once a heartbeat. Folded at once, that much would bury the key-value store that
+//! transactions read, so the limit glides to each new value over the next heartbeat.
 
 use std::collections::BTreeMap;
 
 use meridian_model::{BlockNumber, Instant, Peer, Region};
-use meridian_protocol::timing::SILENCE;
+use meridian_protocol::timing::{HEARTBEAT, SILENCE};
 use meridian_protocol::{Health, Readiness};
 
 #[derive(Debug)]
@@ -16,7 +19,21 @@ pub struct Backlogs {
     voters: usize,
     reports: BTreeMap<Peer, (Readiness, Instant)>,
     /// For each region.
-    limits: Vec<Option<BlockNumber>>,
+    limits: Vec<Option<Glide>>,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Glide {
+    from: BlockNumber,
+    to: BlockNumber,
+    since: Instant,
+}
+
+impl Glide {
+    fn at(self, now: Instant) -> BlockNumber {
+        let share = (now - self.since).div_duration_f64(HEARTBEAT).min(1.0);
+        self.to.min(self.from + ((self.to - self.from) as f64 * share) as u64)
+    }
 }
 
 impl Backlogs {
@@ -39,13 +56,17 @@ impl Backlogs {
             let mut ready: Vec<BlockNumber> = ready.copied().collect();
             ready.sort_unstable();
             // One stuck voter must not starve the region, if there is a majority without it.
-            *limit = ready.get(usize::from(ready.len() > self.voters / 2 + 1)).copied();
+            let to = ready.get(usize::from(ready.len() > self.voters / 2 + 1)).copied();
+            if to != limit.map(|glide| glide.to) {
+                let from = limit.map(|glide| glide.at(now));
+                *limit = to.map(|to| Glide { from: from.unwrap_or(to), to, since: now });
+            }
         }
     }
 
     /// How far the leader may fold this region, if not as far as it can.
-    pub fn limit(&self, region: Region) -> Option<BlockNumber> {
-        self.limits[region.index()]
+    pub fn limit(&self, now: Instant, region: Region) -> Option<BlockNumber> {
+        self.limits[region.index()].map(|glide| glide.at(now))
     }
 }
 
@@ -62,7 +83,9 @@ mod tests {
             let from = Peer::Hub { region: Region(voter / 3), lane: Lane(voter % 3) };
             let ready = [7, 7, west].map(BlockNumber).into();
             backlogs.on_readiness(Instant::ZERO, from, Readiness { health, ready });
-            [0, 1, 2].map(|region| backlogs.limit(Region(region)).map(|limit| limit.0))
+            [0, 1, 2].map(|region| {
+                backlogs.limit(Instant::ZERO + HEARTBEAT, Region(region)).map(|limit| limit.0)
+            })
         };
         report(6, Health::Behind, 9_000);
         for (voter, west) in (0..).zip([500, 90, 400, 300]) {
@@ -71,5 +94,14 @@ mod tests {
         assert_eq!(report(4, Health::Open, 200), [None, None, Some(90)]);
         assert_eq!(report(5, Health::Open, 600), [None, None, Some(200)]);
         assert_eq!(report(6, Health::Open, 9_000), [None; 3]);
+    }
+
+    #[test]
+    fn a_limit_rises_gradually_and_falls_at_once() {
+        let glide =
+            |from, to| Glide { from: BlockNumber(from), to: BlockNumber(to), since: Instant::ZERO };
+        let times = [0, 1, 4, 9].map(|quarters| Instant::ZERO + HEARTBEAT / 4 * quarters);
+        assert_eq!(times.map(|now| glide(100, 200).at(now).0), [100, 125, 200, 200]);
+        assert_eq!(times.map(|now| glide(200, 100).at(now).0), [100; 4]);
     }
 }

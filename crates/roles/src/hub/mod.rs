@@ -290,7 +290,7 @@ impl Hub {
         let supply = |(region, blocks): (Region, _)| Supply {
             blocks,
             ready: self.logs.ready[region.index()],
-            limit: self.backlogs.limit(region),
+            limit: self.backlogs.limit(now, region),
         };
         let supplies: Vec<Supply<'_>> =
             self.cluster.regions().zip(self.logs.all()).map(supply).collect();
