@@ -9,8 +9,10 @@ use meridian_model::api::{At, Call, Error, Reply};
 use meridian_model::query::Filter;
 use meridian_model::{Bucket, Buckets, Key, Position};
 
-/// The entries or entities asked for in one call.
+/// The entities asked for in one call.
 pub const PAGE: u32 = 1_000;
+/// A subscriber must be able to outrun a backlog that is being merged.
+const EVENTS: u32 = 4 * PAGE;
 /// A subscriber that is keeping up asks this often, so that one call carries many entries.
 pub const PACE: Duration = Duration::from_millis(50);
 /// How often an idle subscriber is told how far the log has come.
@@ -52,7 +54,7 @@ impl Cursor {
         let filter = self.filter.clone();
         match self.place.clone() {
             Place::Scanning { at, after } => Call::Scan { filter, after, limit: PAGE, at },
-            Place::Following { after } => Call::Events { filter, after, limit: PAGE },
+            Place::Following { after } => Call::Events { filter, after, limit: EVENTS },
         }
     }
 

@@ -64,8 +64,10 @@ pub(crate) async fn start(
 /// gets nodes of its own, so that the fault hits that role and nothing else.
 pub(crate) fn layout(plan: &Plan, cores: usize) -> Result<ClusterFile> {
     let regions: Vec<&str> = plan.regions().iter().map(String::as_str).collect();
+    // Half of what a write of six attributes costs is the same for a write of one.
+    let attributes = plan.workload.updates.attributes_per_s * plan.scale;
     let load = Load {
-        attributes: plan.workload.updates.attributes_per_s * plan.scale,
+        attributes: attributes / 2.0 + 3.0 * plan.rate(Operation::Write),
         transactions: plan.rate(Operation::Cold) + plan.rate(Operation::Hot),
         gets: plan.rate(Operation::Get),
     };

@@ -100,7 +100,6 @@ impl Subscriber {
                 Err(Error { code: Code::TooOld, kept: Some((oldest, _)), .. }) => {
                     self.notes.mishap("subscriber fell out of the stream");
                     cursor = Cursor::new(self.filter.clone(), Start::After(oldest));
-                    sleep(RETRY_WAIT).await;
                 }
                 Err(error) => return Err(error).context("a subscriber could not go on"),
             }
