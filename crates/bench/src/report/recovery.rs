@@ -30,6 +30,9 @@ pub struct Recovery {
     /// The same, of those that were never rejected. Now and then a cold transaction draws one of
     /// the busiest shipments, and loses race after race whether or not there is a fault.
     pub longest_unrejected_ms: f64,
+    /// In the regions that it spared: before the first fault, and from its end until all had caught up.
+    pub cold_p99_before_ms: f64,
+    pub cold_p99_catching_up_ms: f64,
     /// How many cold transactions got no final answer.
     pub cold_failed: u64,
     /// When it ended: what a cut-off region had yet to merge, or else `entries_behind`.
@@ -64,6 +67,15 @@ pub(super) fn assess(episodes: &[Episode], sweeps: &[Sweep], tally: &Tally) -> V
             .filter(|(at, ((class, region), _))| *class == Class::Cold && !is_out(*region, *at))
             .map(|(_, (_, waits))| waits)
             .collect();
+        let spared_p99 = |span: Range<Duration>| {
+            let (first, end) = (span.start.as_secs() as usize, span.end.as_secs() as usize);
+            let waits = tally.seconds.iter().take(end).skip(first).flat_map(|second| &second.waits);
+            let is_spared = |region: usize| !episode.regions.contains(&Region(region as u8));
+            let cold =
+                waits.filter(|((class, region), _)| *class == Class::Cold && is_spared(*region));
+            cold.map(|(_, waits)| waits).collect::<Waits>().quantile_ms(0.99)
+        };
+        let first_fault = episodes.iter().map(|it| it.span.start).min().unwrap_or_default();
         let (unmerged, entries_behind) = arrears(episode, sweeps);
         let cut_off = episode.kind == FaultKind::Cut && !episode.regions.is_empty();
         Recovery {
@@ -74,6 +86,8 @@ pub(super) fn assess(episodes: &[Episode], sweeps: &[Sweep], tally: &Tally) -> V
             for_s: (episode.span.end - episode.span.start).as_secs_f64(),
             longest_stall_ms: stalls.quantile_ms(1.0),
             longest_unrejected_ms: unrejected,
+            cold_p99_before_ms: spared_p99(Duration::ZERO..first_fault.saturating_sub(CURRENT)),
+            cold_p99_catching_up_ms: spared_p99(episode.span.end..over.saturating_add(CURRENT)),
             cold_failed: stalls.failed(),
             backlog_entries: if cut_off { unmerged } else { entries_behind },
             entries_behind,
