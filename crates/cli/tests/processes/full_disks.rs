@@ -101,8 +101,11 @@ async fn is_refused(gateway: &Gateway, call: &str, mut body: Value) {
     assert!(started.elapsed() < timeout / 10);
 }
 
+/// It takes 256 KiB even when it is compressed, since each character has six random bits.
 fn bulky(entity: &str, ack: &str) -> Value {
-    json!({"entity": entity, "set": {"cargo": "x".repeat(256 << 10)}, "ack": ack})
+    let letters = rand::random_iter::<u8>().map(|byte| char::from(b'0' + byte % 64));
+    let cargo: String = letters.take((256 << 10) * 8 / 6).collect();
+    json!({"entity": entity, "set": {"cargo": cargo}, "ack": ack})
 }
 
 /// More than the log has set aside in advance, so that its writes really fail.
@@ -188,6 +191,7 @@ async fn a_backlog_that_reaches_its_budget_is_refused_and_then_merged_and_trimme
         if answer["error"]["message"].as_str().is_some_and(|why| why.contains("no room")) {
             break;
         }
+        assert!(last_acked < 1_024, "more was acked than the disks can hold");
     }
     assert!(last_acked > 80, "only {last_acked} writes fitted");
     is_refused(&west, "write", write.clone()).await;
