@@ -5,7 +5,6 @@ use std::io::Write;
 use std::net::{TcpListener, TcpStream};
 use std::path::{Path, PathBuf};
 
-use meridian_local::Survey;
 use meridian_model::cluster::ClusterFile;
 use meridian_model::{Cluster, ClusterId, limits};
 use meridian_node::Hello;
@@ -71,7 +70,7 @@ async fn garbage_on_every_port_harms_nothing() {
     for gateway in demo.gateways() {
         gateway.commit_something().await;
     }
-    assert_eq!(Survey::take(&demo.cluster).await.problems(), [] as [String; 0]);
+    demo.is_unharmed().await;
 }
 
 fn contents(dir: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
@@ -134,8 +133,8 @@ async fn a_node_refuses_a_wrong_file_folder_or_port_and_changes_nothing() {
     demo.heal().await;
 }
 
-#[test]
-fn commands_say_what_is_wrong_with_their_arguments() {
+#[tokio::test]
+async fn commands_say_what_is_wrong_with_their_arguments() {
     let demo = Demo::start();
     for (arguments, exit, complaint) in [
         ("fault melt west", 2, "old_disk"),
@@ -151,5 +150,7 @@ fn commands_say_what_is_wrong_with_their_arguments() {
         let (code, printed) = run(demo.root.path(), arguments);
         assert!(code == exit && printed.contains(complaint), "{arguments}: {code}, {printed}");
     }
-    assert_eq!(demo.command("status")["healthy"], true);
+    demo.is_unharmed().await;
+    let is_healthy = async || (demo.command("status")["healthy"] == true).then_some(());
+    eventually("the status says that it is healthy", is_healthy).await;
 }

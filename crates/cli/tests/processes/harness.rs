@@ -110,6 +110,14 @@ impl Demo {
         wait_for(&self.cluster, PATIENCE, Survey::is_healthy).await.unwrap();
     }
 
+    /// Nothing is healed or restarted. A busy machine may only keep a node from answering at once.
+    pub(crate) async fn is_unharmed(&self) {
+        wait_for(&self.cluster, PATIENCE, Survey::is_healthy).await.unwrap();
+        for words in ["this node is stopping", "starts empty"] {
+            assert_eq!(self.logged(words), [] as [String; 0]);
+        }
+    }
+
     pub(crate) fn gateway(&self, node: &str) -> Gateway {
         Gateway(self.cluster.nodes()[self.cluster.node_named(node).unwrap()].api.clone())
     }
