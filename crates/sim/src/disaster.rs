@@ -3,8 +3,8 @@
 //! Each hazard comes in some of the runs: a node elsewhere that alone copied the region's last
 //! writes, and is down until the new log has grown; parts of the region that were not destroyed;
 //! an old disk that turns up later; an operator who is interrupted; a second operator, whose orders
-//! are late; and a second disaster. In an [`erosion`], the disks elsewhere that hold the region's log
-//! are wiped first, as fast as is allowed.
+//! are late; a [`latecomer`], whose orders come at the worst moment; and a second disaster. In an
+//! [`erosion`], the disks elsewhere that hold the region's log are wiped first, as fast as is allowed.
 
 use std::cell::Cell;
 use std::rc::Rc;
@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use meridian_model::{Lane, Peer, Region, Stripe};
 use meridian_protocol::Trouble;
-use meridian_protocol::rebuild::{Rebuild, Roll, Step};
+use meridian_protocol::rebuild::{Awaited, Rebuild, Roll, Step};
 use meridian_protocol::status::Status;
 
 use crate::clients::{self, probe};
@@ -31,6 +31,8 @@ const OPERATOR_STEPS: u64 = 100;
 const TEMPTATION: Duration = Duration::from_millis(1_500);
 /// How long a region is down while it is restored, and then how long it is left to run.
 const RESTORING: Duration = Duration::from_secs(3);
+/// How long a latecomer's orders wait for the new region to give an ack that they could lose.
+const AMBUSH: Duration = Duration::from_secs(2);
 
 struct Disaster {
     sim: Sim,
@@ -247,6 +249,8 @@ impl Disaster {
                 command(&sim, region, OPERATOR_STEPS, lag).await;
             })
         });
+        let is_late = rival.is_none() && self.dice.chance(0.5);
+        let rival = rival.or(is_late.then(|| self.sim.spawn(latecomer(self.sim.clone(), region))));
         loop {
             let is_interrupted = self.dice.chance(0.3);
             let steps = if is_interrupted { self.dice.within(1..=30) } else { OPERATOR_STEPS };
@@ -288,6 +292,29 @@ async fn command(sim: &Sim, region: Region, steps: u64, lag: Duration) -> bool {
         sim.sleep(OPERATOR_PACE).await;
     }
     false
+}
+
+/// A second command that begins as late as one can, just before the first founds the sequencer. Its
+/// first orders are held up until the region has given an ack that is not yet merged.
+async fn latecomer(sim: Sim, region: Region) {
+    let mut held = Vec::new();
+    loop {
+        match Rebuild::of(region).next(&sim.plan.cluster, &roll(&sim, &sim.world())) {
+            Step::Wait(Awaited::Opening, _) | Step::Done(_) | Step::Refuse(_) => break,
+            Step::Wait(_, orders) if !orders.is_empty() => held = orders,
+            Step::Wait(..) => {}
+        }
+        sim.sleep(OPERATOR_PACE / 2).await;
+    }
+    let end = sim.now() + AMBUSH;
+    while sim.now() < end && !sim.world().oracle.is_merging(region) {
+        sim.sleep(Duration::from_millis(2)).await;
+    }
+    let mut world = sim.world();
+    if world.oracle.is_merging(region) {
+        world.tally.note("rebuild: late orders met an unmerged ack");
+    }
+    held.into_iter().for_each(|(peer, order)| world.order(peer, order));
 }
 
 fn roll<'a>(sim: &Sim, world: &'a World) -> Roll<'a> {

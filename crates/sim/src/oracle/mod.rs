@@ -132,6 +132,12 @@ impl Oracle {
         self.regional_acks.iter().flatten().flatten().find(|tag| self.position_of(tag).is_none())
     }
 
+    /// Whether the last write that the region gave a regional ack has no position yet.
+    pub(crate) fn is_merging(&self, region: Region) -> bool {
+        let last = self.regional_acks[region.index()].last().and_then(Option::as_ref);
+        last.is_some_and(|tag| self.position_of(tag).is_none())
+    }
+
     /// `holder` has written this to its disk.
     pub(crate) fn written(&mut self, holder: Peer, change: &Change) {
         let Change::Append { tape, first, records } = change else { return };
