@@ -152,6 +152,8 @@ impl Gateway {
     /// reads something hot, for which a few milliseconds are likely to make it stale.
     fn without_waiting(&self, now: Instant, task: &Task, parts: &Parts) -> Option<Position> {
         let least = match &task.call {
+            // The store has just said that an earlier position is gone.
+            _ if matches!(task.stage, Stage::Asking(_)) => return None,
             Call::Read { entities, .. } if entities.iter().any(|it| self.turns.is_hot(&it.0)) => {
                 return None;
             }

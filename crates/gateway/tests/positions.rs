@@ -6,14 +6,18 @@ use std::time::Duration;
 use meridian_gateway::{CallId, Gateway};
 use meridian_model::api::{At, Call, Code, Request};
 use meridian_model::cluster::ClusterFile;
+use meridian_model::query::QueryError;
 use meridian_model::{
     BlockId, Bookmark, Cluster, ClusterId, Epoch, FoldNumber, Instant, Lane, Peer, Position,
     Region, Selection, Shard, StoreKind,
 };
 use meridian_protocol::records::Mark;
-use meridian_protocol::{Boot, Bulletin, Effect, Health, Input, Message, Progress, Role, Room};
+use meridian_protocol::{
+    Asked, Boot, Bulletin, Effect, Health, Input, Message, Progress, Role, Room,
+};
 
 const REGION: Region = Region(0);
+const STORE: Peer = Peer::Store { region: REGION, kind: StoreKind::Kv, shard: Shard(0), copy: 0 };
 
 /// A gateway that heard of positions 10, 20 and 30 at 0, 100 and 101 ms.
 fn gateway(health: Health, applied: u64) -> Gateway {
@@ -40,8 +44,7 @@ fn gateway(health: Health, applied: u64) -> Gateway {
         stripe_room: Vec::new(),
     };
     hear(101, hub, Message::Bulletin(bulletin));
-    let store = Peer::Store { region: REGION, kind: StoreKind::Kv, shard: Shard(0), copy: 0 };
-    hear(101, store, Message::Answers { applied: Position(applied), answers: Vec::new() });
+    hear(101, STORE, Message::Answers { applied: Position(applied), answers: Vec::new() });
     gateway
 }
 
@@ -50,20 +53,40 @@ fn at(millis: u64) -> Instant {
 }
 
 fn read(mut gateway: Gateway, millis: u64, bookmark: Option<u64>) -> Result<u64, Code> {
+    let asked = start_read(&mut gateway, millis, bookmark).map(|asked| asked.at.0);
+    asked.ok_or_else(|| gateway.finished().next().unwrap().1.unwrap_err().code)
+}
+
+fn start_read(gateway: &mut Gateway, millis: u64, bookmark: Option<u64>) -> Option<Asked> {
     let call = Call::Read { entities: vec![("slot/7".into(), Selection::All)], at: At::Recent };
     let bookmark = bookmark.map(|position| Bookmark::at(ClusterId(1), Position(position)));
-    let mut effects = Vec::new();
     gateway.call(
         at(millis),
         CallId(1),
         Request { call, bookmark, timeout: Duration::from_secs(5) },
     );
+    next_query(gateway, millis)
+}
+
+fn next_query(gateway: &mut Gateway, millis: u64) -> Option<Asked> {
+    let mut effects = Vec::new();
     gateway.step(at(millis), Input::Tick, &mut effects);
-    let asked = effects.into_iter().find_map(|effect| match effect {
-        Effect::Send { message: Message::Queries(asked), .. } => Some(asked[0].at.0),
+    effects.into_iter().find_map(|effect| match effect {
+        Effect::Send { message: Message::Queries(mut asked), .. } => asked.pop(),
         _ => None,
-    });
-    asked.ok_or_else(|| gateway.finished().next().unwrap().1.unwrap_err().code)
+    })
+}
+
+#[test]
+fn once_a_position_is_gone_it_is_the_newest_that_the_store_has() {
+    let mut gateway = gateway(Health::Open, 20);
+    let Asked { ticket, at: first, .. } = start_read(&mut gateway, 102, Some(5)).unwrap();
+    assert_eq!(first, Position(20));
+    let gone = QueryError::TooOld { oldest: Position(25), newest: Position(30) };
+    // What the gateway has heard of one copy or shard may be behind what another keeps.
+    let message = Message::Answers { applied: Position(20), answers: vec![(ticket, Err(gone))] };
+    gateway.step(at(103), Input::Message { from: STORE, message }, &mut Vec::new());
+    assert_eq!(next_query(&mut gateway, 105).unwrap().at, Position(30));
 }
 
 #[test]
