@@ -94,6 +94,7 @@ fn write(
         last_sync.into_iter().map(Ok).for_each(&report);
         metrics.sync_seconds.observe(started.elapsed().as_secs_f64());
         metrics.written_bytes.inc_by(bytes as u64);
+        writer.make_room()?;
         if writer.is_full() {
             let started = Instant::now();
             writer.start_file()?;

@@ -153,6 +153,28 @@ fn files_that_are_not_needed_are_deleted_once_the_disk_is_short_of_room() {
     assert_eq!(open(dir.path()).0.found().unwrap()[&TapeId::Folds].last, Some(Index(6)));
 }
 
+#[test]
+fn a_trim_on_a_full_disk_frees_its_files_with_no_further_write() {
+    let dir = tempfile::tempdir().unwrap();
+    let small = tempfile::tempdir().unwrap();
+    fs::File::create(small.path().join("filler")).unwrap().set_len(1 << 30).unwrap();
+    let space = Space::watch(small.path(), Some(std::num::NonZeroU32::MIN)).unwrap();
+    let (_, mut writer) = Tapes::open(dir.path(), &space).unwrap();
+    writer.stage(Change::Put { tape: TapeId::Shares, note: Note::Ballot, value: "once".into() });
+    for index in 1..=6 {
+        writer.stage(append(TapeId::Folds, index, 1, 1, 100));
+        writer.commit().unwrap();
+        writer.start_file().unwrap();
+    }
+    writer.stage(Change::Trim { tape: TapeId::Folds, through: Index(4) });
+    writer.commit().unwrap();
+    writer.make_room().unwrap();
+    assert_eq!(log_files(dir.path()).len(), 3);
+    let found = open(dir.path()).0.found().unwrap();
+    assert_eq!(found[&TapeId::Shares].notes[&Note::Ballot], "once");
+    assert_eq!(found[&TapeId::Folds].last, Some(Index(6)));
+}
+
 /// Leaves each sector as it is or as it `was`, as a power cut may.
 fn tear(path: &Path, was: &[u8], rng: &mut Pcg64Mcg) {
     const SECTOR: usize = 512;

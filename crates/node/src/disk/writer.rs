@@ -148,6 +148,21 @@ impl Writer {
         Ok(())
     }
 
+    /// Deletes what a trim has left dead, if the disk is short of room. That takes up to two more
+    /// commits, which an idle log might not otherwise make. Call it straight after a commit.
+    pub(super) fn make_room(&mut self) -> io::Result<()> {
+        if self.space.level() == Level::Ample {
+            return Ok(());
+        }
+        let kept = self.tapes.catalog().oldest_record().unwrap_or(self.current.number);
+        // A damaged note is reported before the next write.
+        while self.oldest < kept && self.rescue_notes().is_ok() {
+            self.commit()?;
+        }
+        self.spares.delete_all(&self.tapes);
+        Ok(())
+    }
+
     /// By what is durable already, so that a torn write cannot have given away what it replaces.
     fn oldest_needed(&self) -> u64 {
         let catalog = self.tapes.catalog();
@@ -189,11 +204,15 @@ impl Current {
 }
 
 impl Spares {
+    fn delete_all(&mut self, tapes: &Tapes) {
+        self.files.drain(..).for_each(|(file, _)| drop(fs::remove_file(path_of(&tapes.dir, file))));
+    }
+
     /// Deletes one that has not been wanted; or all of them, if the disk is short of room.
     fn shed(&mut self, tapes: &Tapes, space: &Space) {
         let path = |(file, _)| path_of(&tapes.dir, file);
         if space.level() > Level::Ample {
-            self.files.drain(..).for_each(|spare| drop(fs::remove_file(path(spare))));
+            self.delete_all(tapes);
         }
         let is_surplus = |(_, since): &mut (u64, Instant)| {
             since.elapsed() >= SPARE_FOR && self.freed_at.elapsed() >= FREEING_PAUSE
