@@ -217,7 +217,14 @@ impl Nemesis {
         let [forgetful, absent] = self.fellows(witness)[..] else { return };
         let backups = self.copy_disks(forgetful, dice.chance(0.7));
         let alone = Fault::Isolate(Scope::Node);
-        self.cut(&self.links(alone, absent, dice), dice.millis(200..=1_200)).await;
+        let mut links = self.links(alone, absent, dice);
+        // Otherwise a copy abroad would mostly give the loss away.
+        if dice.chance(0.6) {
+            links.extend(self.links(Fault::Isolate(Scope::Region), witness, dice));
+            links.sort_unstable();
+            links.dedup();
+        }
+        self.cut(&links, dice.millis(200..=1_200)).await;
         let silence = self.strike(alone, witness, dice.millis(800..=3_500));
         self.spoil(backups, dice.millis(0..=100)).await;
         self.sim.join(&[silence]).await;
