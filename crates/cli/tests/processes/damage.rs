@@ -8,9 +8,10 @@ use std::path::{Path, PathBuf};
 use meridian_local::Survey;
 use meridian_model::Peer;
 use meridian_protocol::status::Status;
+use serde_json::json;
 
 use crate::faults::{Load, others_commit};
-use crate::harness::{Demo, eventually};
+use crate::harness::{Demo, eventually, noise};
 
 const ROLES: [&str; 6] = ["hub", "stripe/0", "kv/0", "index/0", "archive/0", "stream/0"];
 
@@ -52,6 +53,15 @@ fn spoil(dir: &Path, harm: Harm, while_running: bool) {
     }
 }
 
+/// On a slow machine the load alone leaves each save almost nothing, once it is compressed.
+async fn add_ballast(demo: &Demo) {
+    let write = |_| json!({"entity": noise(48), "set": {"carrier": noise(48)}});
+    for _ in 0..12 {
+        let writes: Vec<_> = (0..64).map(write).collect();
+        demo.gateway("east-1").ok("transact", json!({"writes": writes})).await;
+    }
+}
+
 /// Every kind of store has data in its files, and not only in memory. A file that a save has not
 /// finished with does not count: a restart rightly throws it away, damaged or not.
 async fn saved(demo: &Demo, region: &str) {
@@ -79,6 +89,7 @@ async fn survive(harm: Harm, while_running: bool) {
     let victims = ROLES.map(|role| find(&demo, "west", role));
     let nodes: BTreeSet<&String> = victims.iter().map(|(node, _)| node).collect();
     let story = async {
+        add_ballast(&demo).await;
         saved(&demo, "west").await;
         if while_running {
             // The logs are now kept for this node, so the damage is not simply trimmed away.

@@ -12,7 +12,7 @@ use meridian_model::Cluster;
 use serde_json::{Value, json};
 
 use crate::faults::{Load, others_commit};
-use crate::harness::{Demo, Gateway, PATIENCE, eventually};
+use crate::harness::{Demo, Gateway, PATIENCE, eventually, noise};
 
 const WEST: [&str; 3] = ["west-1", "west-2", "west-3"];
 
@@ -101,11 +101,8 @@ async fn is_refused(gateway: &Gateway, call: &str, mut body: Value) {
     assert!(started.elapsed() < timeout / 10);
 }
 
-/// It takes 256 KiB even when it is compressed, since each character has six random bits.
 fn bulky(entity: &str, ack: &str) -> Value {
-    let letters = rand::random_iter::<u8>().map(|byte| char::from(b'0' + byte % 64));
-    let cargo: String = letters.take((256 << 10) * 8 / 6).collect();
-    json!({"entity": entity, "set": {"cargo": cargo}, "ack": ack})
+    json!({"entity": entity, "set": {"cargo": noise(256 << 10)}, "ack": ack})
 }
 
 /// More than the log has set aside in advance, so that its writes really fail.

@@ -216,6 +216,12 @@ pub(crate) fn swap(entity: &str, attribute: &str, position: &Value, value: &str)
            "writes": [{"entity": entity, "set": {attribute: value}}]})
 }
 
+/// Text that takes about `bytes` even when it is compressed. Each character has six random bits.
+pub(crate) fn noise(bytes: usize) -> String {
+    let letters = rand::random_iter::<u8>().map(|byte| char::from(b'0' + byte % 64));
+    letters.take(bytes * 8 / 6).collect()
+}
+
 pub(crate) async fn eventually<T>(what: &str, mut check: impl AsyncFnMut() -> Option<T>) -> T {
     let started = Instant::now();
     loop {
