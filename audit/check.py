@@ -1,5 +1,6 @@
 """Holds a record against the promises: python3 audit/check.py RECORD"""
 
+import gc
 import json
 import sys
 from collections import Counter
@@ -38,6 +39,10 @@ def describe(replay):
     print(
         f"writes resent to a rebuilt region: {sum(map(straddles(replay), replay.sends.values()))}"
     )
+    verdicts = [row["got"] for row in replay.of("transact")]
+    print(f"rejections held until stale: {sum('read_again' in got for got in verdicts)}")
+    errors = [got["error"]["message"] for got in verdicts if "error" in got]
+    print(f"refusals at the door of a line: {sum('waiting to write' in it for it in errors)}")
     print(f"faults: {dict(Counter(row['fault'] for row in replay.of('fault')))}")
 
 
@@ -62,5 +67,6 @@ def catches_plants(replay):
 
 
 if __name__ == "__main__":
+    gc.disable()
     with open(sys.argv[1]) as lines:
         sys.exit(0 if judge([json.loads(line) for line in lines]) else 1)

@@ -1,6 +1,7 @@
 """The promises. Each check yields what is wrong, and the row or entry that shows it."""
 
 from bisect import bisect_left, bisect_right
+from collections import defaultdict
 from itertools import accumulate
 
 from clients import FINAL
@@ -54,7 +55,7 @@ def resends_run_once(r):
             yield f"it also ran at {r.logged[id_of(entry)]}", entry
     for sends in r.sends.values():
         answers = [row for row in sends if row["status"] in FINAL]
-        outcomes = [{**row["got"], "bookmark": None} for row in answers]
+        outcomes = [{**row["got"], "bookmark": None, "read_again": None} for row in answers]
         if any(outcome != outcomes[0] for outcome in outcomes):
             yield "one request had two outcomes", answers
         if any(row["status"] == 410 for row in sends):
@@ -112,6 +113,20 @@ def rejections_are_needed(r):
             yield "it was told a value that the attribute did not have", row
 
 
+def rejections_tell_all(r):
+    """A caller retries from the values in a rejection, so it must have every one that changed."""
+    for row in r.answered("transact"):
+        if row["got"]["outcome"] == "rejected":
+            told = {
+                (it["entity"], it["attribute"]): it["overtaken_at"]
+                for it in row["got"]["conflicts"]
+            }
+            for entity, name, at in overtakers(r, row["sent"]["reads"], row["got"]["position"]):
+                if max(told.get((entity, name), 0), told.get((entity, None), 0)) < at:
+                    yield f"it leaves out {entity}.{name}, written at {at}", row
+                    break
+
+
 def reads_are_snapshots(r):
     for row in r.answered("read"):
         expected = {key: r.state(key, row["got"]["position"]) for key in row["sent"]["entities"]}
@@ -141,10 +156,13 @@ def matches(state, search):
 
 
 def searches_are_snapshots(r):
+    indexed = [
+        key for key in r.changed if any({"status", "carrier"} & {*it} for it in r.states[key])
+    ]
     for row in r.answered("search"):
         found, positions = with_earlier_pages(r, row, "entities")
         expected = {
-            key for key in r.changed if matches(r.state(key, row["got"]["position"]), row["sent"])
+            key for key in indexed if matches(r.state(key, row["got"]["position"]), row["sent"])
         }
         missing = set() if row["got"]["next_page"] else expected - set(found)
         if len(positions) > 1 or len(found) > len(set(found)) or missing or set(found) - expected:
@@ -169,7 +187,7 @@ def watches_are_complete(r):
             row["sent"].get("after"),
             {**row, "entries": "..."},
         )
-        if row["through"] is None:
+        if row["through"] is None or "share" in row["sent"]:
             continue
         if row["snapshot"]:
             after = row["snapshot"][0]["position"]
@@ -189,6 +207,23 @@ def watches_are_complete(r):
                 expected.append({**r.log[at], "writes": writes})
         if row["entries"] != expected:
             yield f"its {len(row['entries'])} entries are not the log's {len(expected)}", where
+
+
+def shares_divide_the_log(r):
+    """Each entity is in one share, which has all of its changes in order."""
+    owners, heard, reached = {}, defaultdict(list), {}
+    for row in r.of("watch"):
+        if share := row["sent"].get("share"):
+            reached[share] = row["through"]
+            for entry in row["entries"]:
+                for entity, change in net(entry["writes"]).items():
+                    heard[entity].append((entry["position"], *change))
+                    if owners.setdefault(entity, share) != share:
+                        yield f"it is in {share} and in {owners[entity]}", entity
+    through = min(reached.values(), default=0)
+    for entity in {*r.changed, *heard}:
+        if [it for it in heard[entity] if it[0] <= through] != r.between(entity, 0, through):
+            yield "its share's changes are not the log's", entity
 
 
 def positions_are_unique(r):
@@ -277,10 +312,12 @@ CHECKS = [
     doubts_are_settled,
     commits_are_fresh,
     rejections_are_needed,
+    rejections_tell_all,
     reads_are_snapshots,
     searches_are_snapshots,
     histories_are_prefixes,
     watches_are_complete,
+    shares_divide_the_log,
     positions_are_unique,
     order_follows_real_time,
     bookmarks_are_honoured,

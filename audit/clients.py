@@ -41,11 +41,11 @@ class Client:
             self.mark = row if row["status"] in FINAL else None
         return row
 
-    def submit(self, kind, sent):
+    def submit(self, kind, sent, **notes):
         """Sends a new request. Some race a copy of themselves, and some are sent again later."""
         sent = {**sent, "id": {"client": self.name, "sequence": next(self.sequences)}}
         twin = self.random.random() < 0.05 and self.race(kind, sent)
-        row = self.call(kind, sent)
+        row = self.call(kind, sent, **notes)
         self.first_sends.append({**row, "sent": sent})
         if twin:
             twin.join()
@@ -65,7 +65,8 @@ class Client:
 
     def resend(self, first):
         region = self.resend_region(first["kind"])
-        return self.call(first["kind"], first["sent"], region, bookmarked=False)["status"] in FINAL
+        sent = {name: part for name, part in first["sent"].items() if name != "timeout_ms"}
+        return self.call(first["kind"], sent, region, bookmarked=False)["status"] in FINAL
 
     def settle_one(self):
         if self.in_doubt and self.resend(self.in_doubt[-1]):
@@ -200,7 +201,7 @@ class Client:
         self.call(*self.random.choice(wrong), bookmarked=False, bad=True)
 
     def work(self, trade):
-        jobs, weights = zip(*{**TRADES[trade], **CHORES}.items())
+        jobs, weights = zip(*trade.items())
         while not self.town.closed.wait(0.02):
             self.random.choices(jobs, weights)[0](self)
 
@@ -222,6 +223,7 @@ class Town:
 
     def __init__(self):
         self.board, self.position, self.closed = {}, 1, threading.Event()
+        self.served_at = dict.fromkeys(REGIONS, 0)
 
 
 CHORES = {

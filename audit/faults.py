@@ -16,7 +16,7 @@ REFUSED = (429, 503)
 class Operator:
     def __init__(self, demo, record, seed):
         self.demo, self.record, self.seed, self.random = demo, record, seed, random.Random(seed)
-        self.probes = []
+        self.probes, self.town = [], Town()
 
     def note(self, text, kind="note", **fields):
         print(f"{self.record.now():7.1f}  {text}", flush=True)

@@ -4,9 +4,14 @@ A plant returns the rows that it has altered, or nothing if the record has no pl
 """
 
 import copy
+import multiprocessing
 
 import checks
 from replay import Replay, id_of
+
+WORKERS = 4
+# The workers inherit these when they fork, since the record is too large to send to them.
+TRIALS = []
 
 
 def altered(rows, wanted, alter):
@@ -145,6 +150,25 @@ def plants(r):
         ),
     )
     yield (
+        "a rejection that leaves out a write",
+        checks.rejections_tell_all,
+        answer(
+            r,
+            "transact",
+            lambda row: len(row["got"].get("conflicts", [])) > 1,
+            lambda got: got["conflicts"].pop(),
+        ),
+    )
+    yield (
+        "a share that skips",
+        checks.shares_divide_the_log,
+        altered(
+            r.of("watch"),
+            lambda row: has_entries(row) and "share" in row["sent"],
+            lambda row: row["entries"].pop(0),
+        ),
+    )
+    yield (
         "a needless decline",
         checks.rejections_are_needed,
         altered(
@@ -237,6 +261,13 @@ def plants(r):
 
 def try_all(r):
     """Each plant's name, and whether it was caught: None if it had no place."""
-    for name, check, rows in plants(r):
-        planted = {**r.rows, **{row["n"]: row for row in rows}}
-        yield name, any(check(Replay(planted.values()))) if rows else None
+    TRIALS[:] = [(r, *plant) for plant in plants(r)]
+    with multiprocessing.get_context("fork").Pool(WORKERS) as pool:
+        return pool.map(try_one, range(len(TRIALS)), chunksize=1)
+
+
+def try_one(number):
+    r, name, check, rows = TRIALS[number]
+    planted = {**r.rows, **{row["n"]: row for row in rows}}
+    caught = any(check(Replay(planted.values()))) if rows else None
+    return name, caught

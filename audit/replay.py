@@ -28,7 +28,7 @@ class Replay:
         self.rows = {row["n"]: row for row in sorted(rows, key=lambda row: row["n"])}
         self.log, self.sends = {}, defaultdict(list)
         for watch in self.of("watch"):
-            if watch["sent"]["prefix"] == PREFIX:
+            if watch["sent"]["prefix"] == PREFIX and "share" not in watch["sent"]:
                 for entry in watch["entries"]:
                     self.log.setdefault(entry["position"], entry)
         self.positions = sorted(self.log)

@@ -11,23 +11,27 @@ import threading
 from pathlib import Path
 
 from check import judge
-from clients import PREFIX, TRADES, Client, Town
+from clients import CHORES, PREFIX, TRADES, Client
 from demo import REGIONS, Demo
 from faults import HEALTH_PATIENCE, STORIES, Operator
+from hunts import HUNTS
+from rivals import RIVALS, Rival
 from wire import Record
 
-CLIENTS_PER_TRADE = 3
+CLIENTS_PER_TRADE = 2
+SHARES = len(REGIONS)
 
 
-def open_town(op, town):
+def open_town(op):
     """Starts the clients, each in a thread."""
     clients, threads = [], []
     for region in REGIONS:
-        jobs = [(Client.work, trade) for trade in TRADES] * CLIENTS_PER_TRADE
+        jobs = [(Client.work, {**trade, **CHORES}) for trade in TRADES.values()] * CLIENTS_PER_TRADE
+        jobs += [(Client.work, trade) for count, trade in RIVALS for _ in range(count)]
         jobs += [(Client.subscribe, PREFIX), (Client.subscribe, f"{PREFIX}slot/")]
         for job, argument in jobs:
             clients.append(
-                Client(f"{region}-{len(clients)}", region, op.demo, op.record, town, op.seed)
+                Rival(f"{region}-{len(clients)}", region, op.demo, op.record, op.town, op.seed)
             )
             threads.append(threading.Thread(target=job, args=(clients[-1], argument), daemon=True))
             threads[-1].start()
@@ -61,19 +65,22 @@ def settle(op, clients):
 
 
 def hear_everything(op):
-    """A last global write in each region follows its regional acks. Each then gives the whole log."""
+    """A last global write in each region follows its regional acks. Each gives the log, and a share."""
     op.expect_answers(*REGIONS)
     head = max(row["got"].get("position") or 0 for row in op.record.rows if "got" in row)
-    for region in REGIONS:
+    shares = [{"share": f"{n}/{SHARES}"} for n in range(SHARES)]
+    for region, part in zip(REGIONS * 2, [{}] * len(REGIONS) + shares):
         probe, through = op.probe(region), 1
 
         def hears():
             nonlocal through
-            sent = {"after": through, "prefix": PREFIX}
+            sent = {"after": through, "prefix": PREFIX, **part}
             through = probe.line.watch(op.node(region), sent, lambda at: at >= head)["through"]
             return through >= head
 
-        op.expect(f"{region} gives the whole log", 17, hears, HEALTH_PATIENCE)
+        op.expect(
+            f"{region} gives {part.get('share', 'all')} of the log", 17, hears, HEALTH_PATIENCE
+        )
 
     request = {}
 
@@ -88,13 +95,12 @@ def hear_everything(op):
 
 
 def audit(op, stories, seconds):
-    town = Town()
-    clients, threads = open_town(op, town)
+    clients, threads = open_town(op)
     try:
         tell_stories(op, stories, seconds)
     except RuntimeError as error:
         op.note(str(error), "crash")
-    town.closed.set()
+    op.town.closed.set()
     for thread in threads:
         thread.join()
     settle(op, clients + op.probes)
@@ -110,7 +116,7 @@ def main():
     parser.add_argument(
         "--duration", type=float, default=300, help="begin stories for this many seconds"
     )
-    names = {story.__name__: story for story in STORIES}
+    names = {story.__name__: story for story in STORIES + HUNTS}
     parser.add_argument(
         "--story", action="append", choices=names, metavar="NAME", help="only these"
     )

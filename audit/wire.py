@@ -42,7 +42,7 @@ class Line:
         try:
             connection = self.connections.pop(node, None) or self._connect(node)
             status = None
-            body = json.dumps({**sent, "timeout_ms": TIMEOUT_MS})
+            body = json.dumps({"timeout_ms": TIMEOUT_MS, **sent})
             connection.request("POST", f"/v1/{kind}", body, {"Content-Type": "application/json"})
             answer = connection.getresponse()
             got, status = json.loads(answer.read()), answer.status
