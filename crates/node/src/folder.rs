@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 
 use anyhow::{Context, Result, bail, ensure};
+use meridian_model::codec::DecodeError;
 use meridian_model::{Cluster, ClusterId, Peer, StoreKind, codec};
 use serde::{Deserialize, Serialize};
 
@@ -42,6 +43,9 @@ impl Folder {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return check_is_unused(path),
             bytes => bytes.with_context(|| format!("cannot read the folder {dir}"))?,
         };
+        if is_damaged(&bytes) {
+            return Ok(());
+        }
         let found: Stamp = codec::unseal(&bytes).with_context(|| {
             format!(
                 "cannot tell whose folder {dir} is; empty it, and the node's peers will refill it"
@@ -74,7 +78,16 @@ impl Folder {
         ensure!(lock.try_lock().is_ok(), "{dir} is in use by another running node");
         Self::check(path, cluster, node)?;
         let space = Space::watch(path, cluster.nodes()[node].disk_gb)?;
-        if !path.join(STAMP).exists() {
+        let is_lost = fs::read(path.join(STAMP)).is_ok_and(|bytes| is_damaged(&bytes));
+        if is_lost {
+            // Nothing shows whose they are. The stamp is replaced last, so a crash trusts none.
+            tracing::error!("{dir}/{STAMP} is damaged, so every role starts empty");
+            let roles = cluster.hosted_by(node).map(|peer| path.join(folder_name(peer)));
+            for role in roles.filter(|role| role.exists()) {
+                set_aside(&role, &space)?;
+            }
+        }
+        if is_lost || !path.join(STAMP).exists() {
             // Each try writes and syncs a new file.
             let stamp = codec::seal(&Stamp::of(cluster, node));
             space.insist(|| write_durably(&path.join(STAMP), &stamp))?;
@@ -123,6 +136,11 @@ pub(crate) fn discard_damaged(node: &Path) {
     for path in paths.filter(|path| path.extension().is_some_and(|it| it == DAMAGED)) {
         let _ = fs::remove_dir_all(path);
     }
+}
+
+/// A sound stamp of another format is not damaged: an upgrade must never empty every node.
+fn is_damaged(stamp: &[u8]) -> bool {
+    stamp.len() <= size_of::<u32>() || codec::unseal::<Stamp>(stamp) == Err(DecodeError::Checksum)
 }
 
 /// Other files may lie beside a node's, but role folders with no stamp could be anyone's.

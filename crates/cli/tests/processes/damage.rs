@@ -137,3 +137,28 @@ async fn every_role_repairs_a_bit_that_flips_under_it() {
 async fn every_role_repairs_a_file_that_is_truncated_under_it() {
     survive(Harm::Truncate, true).await;
 }
+
+#[tokio::test]
+async fn a_node_whose_stamp_is_damaged_trusts_none_of_its_folders() {
+    let demo = Demo::start();
+    let load = Load::new(&demo);
+    let story = async {
+        for (node, harm) in [("west-1", Harm::FlipBit), ("east-1", Harm::Truncate)] {
+            demo.fault(&format!("kill {node}"));
+            let (stamp, witness) =
+                (demo.path(node).join("node.stamp"), demo.path(node).join("hub/old"));
+            let mut bytes = fs::read(&stamp).unwrap();
+            match harm {
+                Harm::FlipBit => bytes[0] ^= 1,
+                Harm::Truncate => bytes.clear(),
+            }
+            fs::write(&stamp, bytes).unwrap();
+            fs::write(&witness, "").unwrap();
+            demo.heal().await;
+            assert!(!witness.exists(), "{node} kept a folder that may be another's");
+        }
+    };
+    load.during(story).await;
+    load.check(&demo).await;
+    demo.command("verify");
+}
