@@ -122,7 +122,9 @@ def rejections_tell_all(r):
                 for it in row["got"]["conflicts"]
             }
             for entity, name, at in overtakers(r, row["sent"]["reads"], row["got"]["position"]):
-                if max(told.get((entity, name), 0), told.get((entity, None), 0)) < at:
+                is_absent = name not in r.state(entity, row["got"]["position"])
+                is_removed = is_absent and told.get((entity, None), 0) >= at
+                if told.get((entity, name), 0) < at and not is_removed:
                     yield f"it leaves out {entity}.{name}, written at {at}", row
                     break
 
