@@ -58,6 +58,17 @@ They are in the real code, behind a feature that only the simulator's tests turn
 ([`planted.rs`](../crates/protocol/src/planted.rs)). Each must be caught by the check that is meant
 for it, on a seed that passes without it. When they were planted, none took more than seven seeds.
 
+That does not last. Every change to a role deals the seeds anew, and a new defence can hide an old bug: one
+day none of 200 seeds caught a rebuild that closes what another has founded. So we counted the catches of all
+sixteen, and forced the two rarest races instead of looking for luckier seeds.
+
+| bug | before | what now forces it | after |
+|---|---|---|---|
+| a rebuild closes a founded epoch | none in 200 | a second command's orders wait for the new region's first ack | 8 in the first 53 |
+| a restarted replica is trusted at once | first at seed 111 | its region is cut off, so no copy abroad stops the fork | 6 in 200 |
+
+The next rarest are a kept tail (5 in about 120) and a kept guess (3 in about 60).
+
 ## Bugs in the system
 
 | what went wrong | fixed in |
