@@ -11,8 +11,8 @@ use std::sync::Arc;
 use meridian_model::Index;
 use meridian_protocol::disk::{Record, Shelf, TapeId};
 
-/// One for each reader that may be behind.
-const PIECES: usize = 8;
+/// Two for each reader that may be behind: the other regions, the screen, and every store's feed.
+const PIECES: usize = 24;
 
 #[derive(Clone)]
 pub(crate) struct ReadAhead {

@@ -59,7 +59,7 @@ impl Tape {
         let head = found.last.unwrap_or_default().max(base.index);
         let mut tape = Self {
             id,
-            shelf: ReadAhead::new(disk.shelf.clone(), id, tail_limit / 4),
+            shelf: ReadAhead::new(disk.shelf.clone(), id, tail_limit / 12),
             head,
             tail: VecDeque::new(),
             tail_bytes: 0,
