@@ -36,6 +36,36 @@ rightly differ between watches. And at first it excused any missing regional ack
 later destroyed; a plant that had no place showed that. Now an ack is excused only if nothing sent after
 it was merged. Only the last two of the six were held to that rule.
 
+## The second audit
+
+Turns, screening ahead of the commit, reads at the store's position, a new log engine, new tables and restocking all came after
+those runs, and the old clients hardly touched them. They paused 20 ms between calls, about as long as a store lags. Few of their
+verdicts hung on one plain write. No story damaged a file. So another reader added [clients](../audit/rivals.py) and
+[stories](../audit/hunts.py) for each, and [Porcupine](../audit/README.md#porcupine). The last runs' counts are in
+[promises.md](../docs/promises.md#the-last-audit). Two just before, on 78c419f, had 519,482 calls, 218 faults and no breach.
+
+**One breach, of recovery and not of an answer.** A flipped bit in `node.stamp` stopped its node until somebody emptied the folder,
+though the runbook says that damage mends itself. The damage tests had spoiled only roles' files. Such a node now starts every role
+empty. A sound stamp of another format still stops it, or an upgrade could empty a whole cluster.
+
+**One run failed promise 19.** With seed 5, a region gave no final answer for over 30 s, twice. It ran at idle priority while other work
+took every core: its nodes' threads had run for 21 s, and waited 2,030 s for a core. None of its 67,929 calls got a wrong answer.
+With no limit changed, that seed's longest wait was under 5 s on a quieter machine.
+
+**Would it see a real bug?** Plants in a record test only the checks. So we also built the system with six of the simulator's planted bugs,
+one at a time, and hunted the merger's leader: for 100 s for the first, and through one story for the rest.
+
+| bug | the audit | Porcupine |
+|---|---|---|
+| a screen keeps a wrong guess | 59 stale commits, and much else | passed: little plain writing touches its pairs |
+| `latest` is stale | 267 answers out of real-time order | refused |
+| a bookmark is not waited for | 651 bookmarks not honoured | refused |
+| a second read is ignored | 29 stale commits | passed: its transactions have one read |
+| a rejected write conflicts | 701 needless rejections | refused |
+| ids are forgotten | 1,466 breaches of "once" | refused |
+
+A plant also found a hole in a new check, which let a rejection leave out what was set along with a removal. It is closed.
+
 ## Found by reading
 
 - **An epoch could be founded twice.** `meridian rebuild` took any hub's word that it led the merger. If
@@ -59,5 +89,5 @@ We found no way to run a resend twice: a testament speaks only for what was fold
 - **The inside.** A replica that voted too early, or an archive object that was rewritten with the same
   content, shows only if an answer goes wrong.
 - **Whether `expired` or `refused` was needed.** It shows only that they had no effect.
-- **What it does not try:** gRPC, imported entities, `share` watches, `settled_below`, damaged or full disks,
-  wrong clocks, one-way links, and overload.
+- **What it does not try:** gRPC, TLS and tokens, imported entities, `settled_below`, full or slow disks, wrong
+  clocks, one-way links, overload, and separate machines. Its logs are too short to be trimmed much, and its tables are small.
