@@ -112,7 +112,8 @@ impl Demo {
 
     /// Nothing is healed or restarted. A busy machine may only keep a node from answering at once.
     pub(crate) async fn is_unharmed(&self) {
-        wait_for(&self.cluster, PATIENCE, Survey::is_healthy).await.unwrap();
+        let survey = wait_for(&self.cluster, PATIENCE, Survey::is_complete).await.unwrap();
+        assert_eq!(survey.problems(), [] as [String; 0]);
         for words in ["this node is stopping", "starts empty"] {
             assert_eq!(self.logged(words), [] as [String; 0]);
         }
