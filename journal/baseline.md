@@ -11,6 +11,39 @@ meridian bench workloads/peak.toml --scale 0.1 --data-scale 0.01 --duration 15
 Each version brings its own load generator and layout. Triples are east / central / west, in ms, and the floor is
 40 / 40 / 80. Every run is listed. None had a breach, and `verify` agreed after each.
 
+## Now (ee1b80d)
+
+| | cold p50 | cold p99 | update p99 | get p99 | search p99 | server cores |
+|---|---|---|---|---|---|---|
+| baseline | 59 / 58 / 100 | 101 / 107 / 145 | 112 / 112 / 161 | 26.0 | 28 | 16.3 |
+| | 52 / 51 / 93 | 72 / 66 / 114 | 78 / 72 / 123 | 8.1 | 9 | 16.8 |
+| | 55 / 54 / 95 | 93 / 81 / 136 | 104 / 93 / 146 | 10.8 | 11 | 16.0 |
+| now | 51 / 50 / 90 | 54 / 54 / 94 | 73 / 72 / 112 | 4.6 | 36 | 8.9 |
+| | 51 / 50 / 91 | 55 / 54 / 95 | 72 / 72 / 112 | 4.7 | 35 | 9.0 |
+| | 51 / 50 / 91 | 55 / 54 / 95 | 73 / 72 / 112 | 4.7 | 35 | 9.3 |
+
+The host kept the baseline's runs waiting for a core more than ours (9 to 34 s against 1 to 11), so take its middle
+row as the fair one. The gains are in [the-tail.md](the-tail.md) and [disk-bytes.md](disk-bytes.md). Searches and the
+relaxed stores' lag (about 50 ms, from 30) have paid for some of it.
+
+| scale, one run of 20 s each | cold p99 | update p99 | get p99 | server cores | updates a core |
+|---|---|---|---|---|---|
+| 0.15 | 56 / 55 / 96 | 74 / 73 / 114 | 5.3 | 11.0 | 20,500 |
+| **0.2** | 61 / 59 / 100 | 78 / 76 / 117 | 6.7 | 13.7 | 22,000 |
+| 0.25 | 108 / 96 / 160 | 139 / 137 / 188 | 11.8 | 16.0 | 23,400 |
+
+**A fifth of peak is the most at which that machine keeps within the floor + 25 ms.** At a quarter, the nodes and the
+generator take 22 of its 32 threads, and its one disk makes 18 logs' syncs wait for each other. Four earlier runs at a
+quarter, on nearly this code, gave 77, 89, 105 and 106 ms in east. On another machine, with a faster disk and a
+quarter of the data, it gave 62 / 60 / 102 on 12.4 cores.
+
+Other triangles, at a quarter and on 70a5b3f, while the host was taking about a core away: 80 / 80 / 80 gave a p50 of
+105 / 104 / 102 and a p99 of 146 / 140 / 136. With 30 / 60 / 70 the first six seconds were at 58 to 72 ms in east; then
+it was overloaded, and refused a fifth of the updates. With TLS the p50 was 10 ms longer and the p99 3 to 14, on the
+same cores, but that pair was as disturbed.
+
+# Earlier (d34f8c7)
+
 ## A tenth of peak: 150,000 attribute updates and 4,000 transactions a second
 
 | | cold p50 | cold p99 | update p99 | get p99 | server cores |

@@ -38,4 +38,37 @@ The one step in memory came with the stall at minute 22.
   never gave up a bookmark for a lost ack. They do now, but no call in the second run was refused for one, so that
   path is still untried here.
 
-**Not run yet:** `cut-one-machine.toml`, whose 50 million entries need about 40 GB of disk.
+## Again, with our own log and tables
+
+No breach in any. "Shared" is as above.
+
+| run | where; commit | result |
+|---|---|---|
+| [`cut.toml`](reports/cut-again.json) | shared; 70a5b3f | 1.01 million entries merged in 244 s. The other regions' longest wait was 1.4 s. Their cold p99 was 84 ms before the cut, and 86 during the merge. |
+| `failures.toml`, scale 0.1 | a quiet machine; 70a5b3f | The longest cold wait after one machine's failure was 726 ms; after a broken link 816, and after a region's cut 1,443. |
+| [an hour](reports/hour.json) | shared; 6a350b6, before TLS was merged | 31 million answers checked, and `verify` agreed. From minute 10 to 60 the nine nodes' memory went from 1,937 to 2,147 MB, and was level after minute 30. One region's logs stayed at 250 to 290 MB, and its other stores at 1.4 to 1.8 GB, but for the archive. |
+| [power loss](reports/power-loss-own-log.json) of one node, one region, and all | nine VMs; df2b388 | No global ack was lost. The log's direct writes survive this kind of power loss even unsynced, so it says little about a missing sync. |
+
+### `cut-one-machine.toml`, unscaled
+
+| | merged | caught up in | the other regions meanwhile |
+|---|---|---|---|
+| [first](reports/cut-one-machine-first.json) | 51.1 million | 398 s | p99 about doubled for 190 s, and then no commits for over 90 |
+| [second](reports/cut-one-machine-second.json), 70a5b3f | 51.1 million | 271 s | almost no commits; the generator itself ran up to 21 s late |
+| [**third**](reports/cut-one-machine.json), ee1b80d | 50.8 million | 248 s | commits went on, and one transaction failed; but p99 was 1,091 ms against 55 before |
+
+In the third, 99.3% of the writes were checked, no node passed 1.8 GB, and the machine's load was about 35. The
+first two shared it with a load of 270 to 400, and in both the subscribers fell out of the stream, so a third or
+more of the writes could be checked only by the final state.
+
+The first showed that the rejoined region could rule on nothing new until it had the others' ten minutes, and those
+crossed at 3.5 times their own thin speed: 175 s, after which it rushed. What is folded already now goes at 4 MB/s or
+more. A backlog also became foldable in one lump each heartbeat, and now glides. With those, a cut of 100 s merged 8.4
+million entries in 42 s, with every write checked.
+
+Between the second and the third, the read-ahead went from 8 pieces to 24 smaller ones, on the guess that readers at
+many places were evicting each other. The machine was quieter too, so the guess is unconfirmed.
+
+**The p99 during a large merge is still far from 1.5 times.** For about two minutes of the third run, one of east's lanes
+was seconds behind on west's batches, a fold took 84 ms from east's tape to its commit, and two nodes sent 70 to 80 MB/s,
+several times what the backlog needs. We suspect records being sent again and again, and have not traced it.

@@ -88,6 +88,9 @@ Ten runs are left out. In eight the machine's load was over 70 and most of them 
 among them. One was of the first version, with the generator 90 ms late: 70.5% at 1.30. And a second of `hot-conditions`
 committed everything within a second, with both p99s between 650 and 730 ms.
 
+On a quiet machine (70a5b3f, one run of 20 s each) the shares and attempts were the same to within a point. The cold p99
+was 53.8 / 53.2 / 93.7 in `hot` and 53.8 / 53.3 / 93.9 in `hot-none`; as conditions, hot and cold were both 55.4 / 54.2 / 95.6.
+
 ## Wrong guesses
 
 - **A refusal that comes at once is a storm of its own.** Callers who ignore hints drew 76,000 a second. The gateway now waits

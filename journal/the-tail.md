@@ -47,7 +47,9 @@ of read-ahead that used to come from the page cache. A read now takes one record
 - **Screening a fold before it commits.** The judge asks as soon as the fold is on its tape, so the screens answer
   while the voters sync. In the leader's region that hides the hop altogether. A screen must then be able to take
   back a fold that loses, which its [hash chains](../crates/certifier/src/recent.rs) make a matter of popping links.
-  The simulator catches a planted screen that keeps a wrong guess. It missed a real one, which a review found: rival
+  The simulator catches a planted screen that keeps a wrong guess. It did not catch a real one, which an independent
+  review found: two rival folds can have the same runs for a stripe and end at different positions, so a guess about the
+  loser's *successor* lay among the winner's transactions. A unit test holds that now, and no scenario yet. It missed a real one, which a review found: rival
   folds can have the same runs for a stripe and end at different positions, so a guess about the loser's *successor*
   lay among the winner's transactions. A question now takes back any later guess that its probes could see.
 - **Reading at what the store has.** A gateway hears of a position a few hops before the key-value store has applied
@@ -55,6 +57,18 @@ of read-ahead that used to come from the page cache. A read now takes one record
   is at most 25 ms older. Hot entities are still read at the latest.
 - **A shorter round for hubs.** A verdict crosses a hub's thread seven times. Its round is now 0.25 ms and not 1,
   which is most of the gain in `replicate` and `vote`, and costs about 0.6 cores among nine hubs.
+
+## Paces and rounds
+
+One run each at a quarter of peak, in east, on the shared machine.
+
+| | cold p50 | cold p99 | cores |
+|---|---|---|---|
+| folds 4 ms, blocks 3, every other seat's round 1 | 54.6 | 64.4 | 12.9 |
+| the shortest scheduler slices for hubs, writers and relays | 54.6 | 64.4 | 13.3 |
+| rounds of 0.5 ms for gateways and key-value stores | 53.5 | 64.5 | 12.7 |
+| folds 3 ms, blocks 2 | 55.2 | 66.4 | 13.3 |
+| **folds 3 ms, gateways 0.5, stripes 2** (we kept 1.5) | 52.4 | 61.9 | 12.4 |
 
 ## Considered, and not built
 
