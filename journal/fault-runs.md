@@ -48,6 +48,10 @@ No breach in any. "Shared" is as above.
 | `failures.toml`, scale 0.1 | a quiet machine; 70a5b3f | The longest cold wait after one machine's failure was 726 ms; after a broken link 816, and after a region's cut 1,443. |
 | [an hour](reports/hour.json) | shared; 6a350b6, before TLS was merged | 31 million answers checked, and `verify` agreed. From minute 10 to 60 the nine nodes' memory went from 1,937 to 2,147 MB, and was level after minute 30. One region's logs stayed at 250 to 290 MB, and its other stores at 1.4 to 1.8 GB, but for the archive. |
 | [power loss](reports/power-loss-own-log.json) of one node, one region, and all | nine VMs; df2b388 | No global ack was lost. The log's direct writes survive this kind of power loss even unsynced, so it says little about a missing sync. |
+| [`overload.toml`](reports/overload-again.json), scale 0.05 | held to 8 hardware threads; ee1b80d | Commits were 1,870 a second before the burst and about 5,000 or more during it. Waits were normal within 6 s. |
+| simulator | ee1b80d | Seeds 0 to 20,000 pass, 600 with a destroyed region, and 400 with leaders cut off in turn. |
+
+`lagging-archive.toml` has not been run again since the stores were rewritten.
 
 ### `cut-one-machine.toml`, unscaled
 
