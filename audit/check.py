@@ -1,6 +1,7 @@
 """Holds a record against the promises: python3 audit/check.py RECORD"""
 
 import gc
+import gzip
 import json
 import sys
 from collections import Counter
@@ -30,6 +31,8 @@ def describe(replay):
     for kind in checks.CALLS:
         endings = Counter(row["got"].get("outcome") or row["status"] for row in replay.of(kind))
         print(f"{kind}: {dict(endings.most_common())}")
+    acks = Counter(row["sent"].get("ack", "global") for row in replay.answered("write"))
+    print(f"acks of plain writes: {dict(acks)}")
     lost = [row for row in replay.answered("write") if replay.loss_of(row)]
     print(f"entries: {len(replay.log)}, in {len(list(replay.of('watch')))} watches")
     print(f"requests sent more than once: {sum(len(sends) > 1 for sends in replay.sends.values())}")
@@ -43,7 +46,8 @@ def describe(replay):
     print(f"rejections held until stale: {sum('read_again' in got for got in verdicts)}")
     errors = [got["error"]["message"] for got in verdicts if "error" in got]
     print(f"refusals at the door of a line: {sum('waiting to write' in it for it in errors)}")
-    print(f"faults: {dict(Counter(row['fault'] for row in replay.of('fault')))}")
+    if faults := Counter(row["fault"] for row in replay.of("fault")):
+        print(f"faults: {dict(faults)}")
 
 
 def straddles(replay):
@@ -68,5 +72,5 @@ def catches_plants(replay):
 
 if __name__ == "__main__":
     gc.disable()
-    with open(sys.argv[1]) as lines:
+    with gzip.open(sys.argv[1]) as lines:
         sys.exit(0 if judge([json.loads(line) for line in lines]) else 1)

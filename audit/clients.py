@@ -5,7 +5,6 @@ import random
 import threading
 import time
 
-from demo import REGIONS
 from wire import Line
 
 PREFIX = "audit/"
@@ -23,9 +22,9 @@ FINAL = (200, 409)
 class Client:
     """Its bookmark is that of the answer `mark`, which the record names so that it can be traced."""
 
-    def __init__(self, name, home, demo, record, town, seed):
-        self.name, self.home, self.demo, self.town = name, home, demo, town
-        self.line, self.random = Line(demo, record), random.Random(f"{seed}/{name}")
+    def __init__(self, name, home, cluster, record, town, seed):
+        self.name, self.home, self.cluster, self.town = f"audit-{name}", home, cluster, town
+        self.line, self.random = Line(cluster, record), random.Random(f"{seed}/{name}")
         self.sequences, self.values = itertools.count(1), itertools.count()
         self.mark, self.last_written, self.first_sends, self.in_doubt = None, HOT[0], [], []
 
@@ -33,7 +32,7 @@ class Client:
         mark = self.mark if bookmarked else None
         if mark:
             sent = {**sent, "bookmark": mark["got"]["bookmark"]}
-        node = self.random.choice(self.demo.answering(region or self.home))
+        node = self.random.choice(self.cluster.answering(region or self.home))
         row = self.line.call(node, kind, sent, mark=mark and mark["n"], **notes)
         if row["status"] not in FINAL:
             time.sleep(0.05)
@@ -54,14 +53,14 @@ class Client:
         return row
 
     def race(self, kind, sent):
-        node = self.random.choice(self.demo.nodes(self.resend_region(kind)))
-        line = Line(self.demo, self.line.record)
+        node = self.random.choice(self.cluster.nodes(self.resend_region(kind)))
+        line = Line(self.cluster, self.line.record)
         twin = threading.Thread(target=line.call, args=(node, kind, sent), kwargs={"mark": None})
         twin.start()
         return twin
 
     def resend_region(self, kind):
-        return self.random.choice(REGIONS) if kind == "transact" else self.home
+        return self.random.choice(self.cluster.regions) if kind == "transact" else self.home
 
     def resend(self, first):
         region = self.resend_region(first["kind"])
@@ -150,11 +149,11 @@ class Client:
     def snapshot(self):
         """Where to ask, and for which position."""
         known = self.town.position
-        past = max(1, known - int(self.random.expovariate(1 / self.random.choice([20, 5000]))))
+        past = max(0, known - int(self.random.expovariate(1 / self.random.choice([20, 5000]))))
         which = self.random.choice(
             [{}, {}, {}, {"latest": True}, {"at": past}, {"at_least": known}]
         )
-        return self.random.choice([self.home] * 4 + REGIONS), which
+        return self.random.choice([self.home] * 4 + self.cluster.regions), which
 
     def read(self):
         region, which = self.snapshot()
@@ -183,7 +182,9 @@ class Client:
             if not row["got"].get("next_page"):
                 return
             again = {**sent, **which, "page": row["got"]["next_page"]}
-            row = self.call(kind, again, self.random.choice(REGIONS), False, after_page=row["n"])
+            row = self.call(
+                kind, again, self.random.choice(self.cluster.regions), False, after_page=row["n"]
+            )
 
     def trade_bookmarks(self):
         if self.mark:
@@ -207,10 +208,10 @@ class Client:
 
     def subscribe(self, prefix):
         """Hangs up every few seconds, and resumes anywhere. Sometimes it begins from a snapshot."""
-        after, record = 1, self.line.record
+        after, record = self.town.opened_at, self.line.record
         while not self.town.closed.wait(0.05):
             node, until = (
-                self.random.choice(self.demo.nodes()),
+                self.random.choice(self.cluster.nodes()),
                 record.now() + self.random.uniform(0, 4),
             )
             begin = {"snapshot": "true"} if self.random.random() < 0.1 else {"after": after}
@@ -221,9 +222,9 @@ class Client:
 class Town:
     """What the clients tell each other outside Meridian."""
 
-    def __init__(self):
-        self.board, self.position, self.closed = {}, 1, threading.Event()
-        self.served_at = dict.fromkeys(REGIONS, 0)
+    def __init__(self, regions, opened_at):
+        self.opened_at = self.position = opened_at
+        self.board, self.closed, self.served_at = {}, threading.Event(), dict.fromkeys(regions, 0)
 
 
 CHORES = {

@@ -1,21 +1,19 @@
 """A running `meridian demo --idle`, and the operator's commands that break and mend it."""
 
-import json
 import subprocess
 import time
-import tomllib
 from pathlib import Path
+
+from cluster import Cluster
 
 REGIONS = ["east", "central", "west"]
 START_PATIENCE = 180
-SHUN_SECONDS = 5
 
 
-class Demo:
+class Demo(Cluster):
     def __init__(self, binary, folder):
-        self.binary, self.folder = str(Path(binary).resolve()), Path(folder)
-        self.file = self.folder / "cluster.toml"
-        self.process, self.revived, self.gateways, self.failed_at = None, {}, {}, {}
+        super().__init__(binary, Path(folder) / "cluster.toml")
+        self.folder, self.process, self.revived = Path(folder), None, {}
 
     def start(self):
         """Starts the demo, or resumes it from what its folder holds."""
@@ -29,8 +27,7 @@ class Demo:
             if self.process.poll() is not None or time.monotonic() > deadline:
                 raise RuntimeError(f"the demo did not start; see {self.folder}/demo.log")
             time.sleep(0.1)
-        nodes = tomllib.loads(self.file.read_text())["nodes"]
-        self.gateways = {node["name"]: node["api"] for node in nodes}
+        self.load()
 
     def kill(self):
         """SIGKILL for the demo itself, which takes every link and node with it."""
@@ -38,28 +35,6 @@ class Demo:
         if self.process:
             self.process.kill()
             self.process.wait()
-
-    def nodes(self, *regions):
-        return [name for name in self.gateways if not regions or region_of(name) in regions]
-
-    def answering(self, region):
-        """As a load balancer would, it leaves out gateways that have just failed to answer."""
-        nodes, since = self.nodes(region), time.monotonic() - SHUN_SECONDS
-        return [node for node in nodes if self.failed_at.get(node, since) <= since] or nodes
-
-    def command(self, *words):
-        return [self.binary, "--cluster", self.file, "--json", *words]
-
-    def ask(self, *words):
-        done = subprocess.run(self.command(*words), capture_output=True, text=True)
-        if done.returncode != 0:
-            raise RuntimeError(f"`meridian {' '.join(words)}` failed: {done.stdout}{done.stderr}")
-        return json.loads(done.stdout)
-
-    def status(self):
-        """Unlike other commands, `status` may exit with an error and still have its answer."""
-        done = subprocess.run(self.command("status"), capture_output=True, text=True)
-        return json.loads(done.stdout or "{}")
 
     def heal(self):
         self._kill_revived()
@@ -85,7 +60,3 @@ class Demo:
             _, process = self.revived.popitem()
             process.kill()
             process.wait()
-
-
-def region_of(node):
-    return node.rsplit("-", 1)[0]

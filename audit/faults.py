@@ -1,26 +1,21 @@
 """Stories of overlapping faults. Each begins with a healthy cluster, and stays within the promises."""
 
-import random
 import shutil
 import subprocess
 import time
 
-from clients import FINAL, Client, Town
-from demo import REGIONS, region_of
+from auditor import Auditor
+from demo import REGIONS
 
-ANSWER_PATIENCE = 30
-HEALTH_PATIENCE = 180
 REFUSED = (429, 503)
 
 
-class Operator:
-    def __init__(self, demo, record, seed):
-        self.demo, self.record, self.seed, self.random = demo, record, seed, random.Random(seed)
-        self.probes, self.town = [], Town()
+class Operator(Auditor):
+    """An auditor who makes the faults, and so knows what to expect of each."""
 
-    def note(self, text, kind="note", **fields):
-        print(f"{self.record.now():7.1f}  {text}", flush=True)
-        return self.record.add(kind, text=text, **fields)
+    def __init__(self, demo, record, seed):
+        super().__init__(demo, record, seed)
+        self.demo = demo
 
     def fault(self, kind, target):
         nodes = self.demo.ask("fault", kind, target)["faults"][0]["nodes"]
@@ -42,31 +37,6 @@ class Operator:
     def regions(self):
         return self.random.sample(REGIONS, 3)
 
-    def node(self, *regions):
-        return self.random.choice(self.demo.nodes(*regions))
-
-    def probe(self, region):
-        name = f"probe-{len(self.probes)}"
-        self.probes.append(Client(name, region, self.demo, self.record, Town(), self.seed))
-        return self.probes[-1]
-
-    def expect(self, what, promise, attempt, patience=ANSWER_PATIENCE):
-        """Keeps the faults as they are until `attempt` succeeds, and records how long that took."""
-        start = self.record.now()
-        while not (met := attempt()) and self.record.now() < start + patience:
-            time.sleep(0.1)
-        text = f"{'' if met else 'NOT '}{what} after {self.record.now() - start:.1f} s"
-        self.note(text, "expectation", what=what, start=start, met=bool(met), promise=promise)
-        return met
-
-    def expect_answers(self, *regions):
-        for region in regions:
-            probe = self.probe(region)
-            jobs = (probe.copy_if, probe.write_globally)
-            self.expect(
-                f"{region} answers", 19, lambda: all(job()["status"] in FINAL for job in jobs)
-            )
-
     def expect_cut_off(self, region, serves_reads=True):
         def copes():
             probe = self.probe(region)
@@ -84,12 +54,6 @@ class Operator:
     def recover(self):
         self.heal()
         self.expect_health()
-
-    def expect_health(self):
-        if not self.expect(
-            "healthy", 22, lambda: self.demo.status().get("healthy"), HEALTH_PATIENCE
-        ):
-            raise RuntimeError(f"the cluster did not recover: {self.demo.status().get('problems')}")
 
     def destroy(self, region):
         self.fault("wipe", region)
@@ -245,7 +209,7 @@ def a_rebuild_is_missed(op):
         op.expect_health()
     op.recover()
     op.fault("wipe", old)
-    op.note(f"{old} gets its disk from before {region_of(old)} was destroyed")
+    op.note(f"{old} gets its disk from before {a} was destroyed")
     attic.rename(op.demo.folder / old)
 
 

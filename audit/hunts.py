@@ -1,7 +1,7 @@
 """Stories that strike one weak place again and again: leaders, restocking, and the files on a disk."""
 
-from demo import REGIONS, region_of
-from faults import HEALTH_PATIENCE
+from auditor import HEALTH_PATIENCE
+from demo import REGIONS
 
 BLOWS = ["cut", "pause", "kill"]
 
@@ -29,7 +29,7 @@ def the_mergers_leader_is_hunted(op):
 def the_leaders_region_flaps(op):
     """Three hubs hold the losing folds, and their region is back before it has given up on them."""
     for _ in range(8):
-        op.fault("cut", region_of(merger_leader(op)))
+        op.fault("cut", op.demo.homes[merger_leader(op)])
         op.wait(0.2, 1.5)
         op.heal()
         op.wait(0.3, 1.2)

@@ -5,11 +5,12 @@ A plant returns the rows that it has altered, or nothing if the record has no pl
 
 import copy
 import multiprocessing
+import os
 
 import checks
 from replay import Replay, id_of
 
-WORKERS = 4
+WORKERS = min(4, os.cpu_count())
 # The workers inherit these when they fork, since the record is too large to send to them.
 TRIALS = []
 

@@ -6,7 +6,6 @@ They do not pause between the calls of one job, because the gaps that they look 
 import time
 
 from clients import CHORES, PREFIX, STATUSES, Client
-from demo import REGIONS
 
 # About half of the transactions that read one of these fields are overtaken, mostly by a single
 # write. So a screen that misses one write, or invents one, changes a verdict.
@@ -61,7 +60,7 @@ class Rival(Client):
     def chase_a_write(self):
         """Takes a bookmark to other gateways and regions faster than the log gets there."""
         self.write(self.random.choice(["global", "regional"]))
-        for region in self.random.choices([self.home, *REGIONS], k=3):
+        for region in self.random.choices([self.home, *self.cluster.regions], k=3):
             self.call("read", {"entities": [self.last_written, self.random.choice(YARDS)]}, region)
 
     def commit_at_the_limit(self):
@@ -83,7 +82,11 @@ class Rival(Client):
             time.sleep(self.random.uniform(0, 0.5))
             again = {**sent, "page": last["got"]["next_page"]}
             row = self.call(
-                "search", again, self.random.choice(REGIONS), False, after_page=last["n"]
+                "search",
+                again,
+                self.random.choice(self.cluster.regions),
+                False,
+                after_page=last["n"],
             )
             last = row if row["status"] == 200 else last
 

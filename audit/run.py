@@ -1,41 +1,17 @@
 """Breaks a demo cluster under load, and checks what its clients saw. See README.md."""
 
 import argparse
-import gc
 import itertools
-import json
 import shutil
 import sys
 import tempfile
-import threading
 from pathlib import Path
 
 from check import judge
-from clients import CHORES, PREFIX, TRADES, Client
-from demo import REGIONS, Demo
-from faults import HEALTH_PATIENCE, STORIES, Operator
+from demo import Demo
+from faults import STORIES, Operator
 from hunts import HUNTS
-from rivals import RIVALS, Rival
 from wire import Record
-
-CLIENTS_PER_TRADE = 2
-SHARES = len(REGIONS)
-
-
-def open_town(op):
-    """Starts the clients, each in a thread."""
-    clients, threads = [], []
-    for region in REGIONS:
-        jobs = [(Client.work, {**trade, **CHORES}) for trade in TRADES.values()] * CLIENTS_PER_TRADE
-        jobs += [(Client.work, trade) for count, trade in RIVALS for _ in range(count)]
-        jobs += [(Client.subscribe, PREFIX), (Client.subscribe, f"{PREFIX}slot/")]
-        for job, argument in jobs:
-            clients.append(
-                Rival(f"{region}-{len(clients)}", region, op.demo, op.record, op.town, op.seed)
-            )
-            threads.append(threading.Thread(target=job, args=(clients[-1], argument), daemon=True))
-            threads[-1].start()
-    return clients, threads
 
 
 def tell_stories(op, stories, seconds):
@@ -49,62 +25,14 @@ def tell_stories(op, stories, seconds):
         op.recover()
 
 
-def settle(op, clients):
-    """Resends whatever is still in doubt."""
-
-    def settles(client):
-        until = op.record.now() + HEALTH_PATIENCE
-        while client.in_doubt and op.record.now() < until:
-            client.settle_one()
-
-    threads = [threading.Thread(target=settles, args=(client,)) for client in clients]
-    for thread in threads:
-        thread.start()
-    for thread in threads:
-        thread.join()
-
-
-def hear_everything(op):
-    """A last global write in each region follows its regional acks. Each gives the log, and a share."""
-    op.expect_answers(*REGIONS)
-    head = max(row["got"].get("position") or 0 for row in op.record.rows if "got" in row)
-    shares = [{"share": f"{n}/{SHARES}"} for n in range(SHARES)]
-    for region, part in zip(REGIONS * 2, [{}] * len(REGIONS) + shares):
-        probe, through = op.probe(region), 1
-
-        def hears():
-            nonlocal through
-            sent = {"after": through, "prefix": PREFIX, **part}
-            through = probe.line.watch(op.node(region), sent, lambda at: at >= head)["through"]
-            return through >= head
-
-        op.expect(
-            f"{region} gives {part.get('share', 'all')} of the log", 17, hears, HEALTH_PATIENCE
-        )
-
-    request = {}
-
-    def agree():
-        """One step of a verify, so that one that never finishes runs out of patience."""
-        nonlocal request
-        got = op.probe(REGIONS[0]).call("verify", request)["got"]
-        request = {"resume": got["unfinished"]["resume"]} if "unfinished" in got else {}
-        return got.get("agree")
-
-    op.expect("the stores agree", 15, agree)
-
-
 def audit(op, stories, seconds):
-    clients, threads = open_town(op)
+    op.open_town()
     try:
         tell_stories(op, stories, seconds)
     except RuntimeError as error:
         op.note(str(error), "crash")
-    op.town.closed.set()
-    for thread in threads:
-        thread.join()
-    settle(op, clients + op.probes)
-    hear_everything(op)
+    op.close_town()
+    op.finish()
     for line in op.demo.crashes():
         op.note(line, "crash")
 
@@ -125,14 +53,9 @@ def main():
     )
     args = parser.parse_args()
 
-    # The record only grows, and a collection over it would pause every client at once.
-    gc.disable()
     folder = Path(tempfile.mkdtemp(prefix="meridian-audit-"))
     print(f"The cluster and the record are in {folder}")
     demo, record = Demo(args.binary, folder), Record()
-    threading.excepthook = lambda failure: record.add(
-        "crash", text=f"a client: {failure.exc_value!r}"
-    )
     try:
         demo.start()
         audit(
@@ -142,8 +65,8 @@ def main():
         )
     finally:
         demo.kill()
-        with open(folder / "record.jsonl", "w") as file:
-            file.writelines(json.dumps(row) + "\n" for row in list(record.rows))
+        record.save(folder / "record.jsonl.gz")
+        record.save_pairs(folder / "pairs.jsonl")
     passed = judge(record.rows)
     if passed and not args.keep:
         shutil.rmtree(folder)

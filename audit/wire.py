@@ -2,24 +2,29 @@
 
 A row of the record is a call, a watch, or a note of what the operator did. Times come from one
 monotonic clock: `start` is taken before the first byte is sent, and `end` after the last is read.
+
+Every key, client and searchable value has the word `audit` in it. On the wire, and not in the record,
+that word has a suffix of this run's own. So a cluster may hold other data, or earlier audits'.
 """
 
+import gzip
 import http.client
 import itertools
 import json
+import random
+import string
 import time
 from urllib.parse import urlencode
 
-from demo import region_of
-
 TIMEOUT_MS = 2000
-SOCKET_TIMEOUT = 4
 NETWORK_ERRORS = (OSError, http.client.HTTPException)
 
 
 class Record:
     def __init__(self):
         self.rows, self.numbers, self.began = [], itertools.count(), time.monotonic()
+        self.word = "audit" + "".join(random.SystemRandom().choices(string.ascii_lowercase, k=6))
+        self.entries = {}
 
     def now(self):
         return time.monotonic() - self.began
@@ -29,27 +34,48 @@ class Record:
         self.rows.append(row)
         return row
 
+    def encode(self, sent):
+        return json.dumps(sent).replace("audit", self.word)
+
+    def decode(self, got):
+        return json.loads(got.decode().replace(self.word, "audit"))
+
+    def shared(self, entry):
+        """One copy of an entry for all the watches that heard it alike."""
+        first = self.entries.setdefault((entry["position"], len(entry["writes"])), entry)
+        return first if first == entry else entry
+
+    def save(self, path):
+        with gzip.open(path, "wt", compresslevel=1) as file:
+            file.writelines(json.dumps(row) + "\n" for row in list(self.rows))
+
+    def save_pairs(self, path):
+        """The calls that Porcupine wants."""
+        lines = (json.dumps(row) for row in self.rows if "got" in row)
+        with open(path, "w") as file:
+            file.writelines(line + "\n" for line in lines if "audit/pair/" in line)
+
 
 class Line:
     """One client's connections."""
 
-    def __init__(self, demo, record):
-        self.demo, self.record, self.connections = demo, record, {}
+    def __init__(self, cluster, record):
+        self.cluster, self.record, self.connections = cluster, record, {}
 
     def call(self, node, kind, sent, **notes):
         """The status is 0 if the request never left, and None if it left and no answer came."""
         start, status, got = self.record.now(), 0, {}
         try:
-            connection = self.connections.pop(node, None) or self._connect(node)
+            connection = self.connections.pop(node, None) or self.cluster.connect(node)
             status = None
-            body = json.dumps({"timeout_ms": TIMEOUT_MS, **sent})
-            connection.request("POST", f"/v1/{kind}", body, {"Content-Type": "application/json"})
+            body = self.record.encode({"timeout_ms": TIMEOUT_MS, **sent})
+            connection.request("POST", f"/v1/{kind}", body, self._headers())
             answer = connection.getresponse()
-            got, status = json.loads(answer.read()), answer.status
+            got, status = self.record.decode(answer.read()), answer.status
             self.connections[node] = connection
         except NETWORK_ERRORS:
-            self.demo.failed_at[node] = time.monotonic()
-        where = {"node": node, "region": region_of(node)}
+            self.cluster.failed_at[node] = time.monotonic()
+        where = {"node": node, "region": self.cluster.homes[node]}
         return self.record.add(
             kind, start=start, sent=sent, status=status, got=got, **where, **notes
         )
@@ -58,10 +84,13 @@ class Line:
         """Listens until `is_done(through)`. `through` is where the server said to resume."""
         start, through, entries, snapshot, errors = self.record.now(), sent.get("after"), [], [], []
         try:
-            connection = self._connect(node)
-            connection.request("GET", f"/v1/watch?{urlencode(sent)}")
+            connection = self.cluster.connect(node)
+            query = urlencode(json.loads(self.record.encode(sent)))
+            connection.request("GET", f"/v1/watch?{query}", headers=self._headers())
             for name, number, data in events(connection.getresponse()):
+                data = self.record.decode(data)
                 data.pop("bookmark", None)
+                data = data if name else self.record.shared(data)
                 {"": entries, "snapshot": snapshot, "error": errors}.get(name, []).append(data)
                 through = through if number is None else int(number)
                 if is_done(through):
@@ -72,16 +101,15 @@ class Line:
         heard = {"through": through, "entries": entries, "snapshot": snapshot, "errors": errors}
         return self.record.add("watch", start=start, node=node, sent=sent, **heard)
 
-    def _connect(self, node):
-        connection = http.client.HTTPConnection(self.demo.gateways[node], timeout=SOCKET_TIMEOUT)
-        connection.connect()
-        return connection
+    def _headers(self):
+        token = self.cluster.token
+        return {"Authorization": f"Bearer {token}"} if token else {}
 
 
 def events(answer):
     """The name, id and data of each whole server-sent event."""
     if answer.status != 200:
-        yield "error", None, json.loads(answer.read())
+        yield "error", None, answer.read()
         return
     fields = {}
     for line in answer:
@@ -89,5 +117,5 @@ def events(answer):
             name, _, value = line.partition(b":")
             fields[name] = value.strip()
         elif b"data" in fields:
-            yield fields.get(b"event", b"").decode(), fields.get(b"id"), json.loads(fields[b"data"])
+            yield fields.get(b"event", b"").decode(), fields.get(b"id"), fields[b"data"]
             fields = {}

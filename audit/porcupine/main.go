@@ -1,6 +1,6 @@
 // Asks Porcupine whether the calls on the audit's pairs are linearizable:
 //
-//	go run . RECORD
+//	go run . FOLDER/pairs.jsonl
 //
 // It goes by the times of calls and the values in them, and uses neither positions nor the log.
 // Then it plants wrong answers in that history, each of which Porcupine must refuse.
@@ -142,7 +142,7 @@ func (p plant) try(history []porcupine.Operation) porcupine.CheckResult {
 
 func main() {
 	if len(os.Args) != 2 {
-		log.Fatal("give the path of an audit's record.jsonl")
+		log.Fatal("give the path of an audit's pairs.jsonl")
 	}
 	history, err := load(os.Args[1])
 	if err != nil {

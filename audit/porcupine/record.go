@@ -1,11 +1,10 @@
-// Turns the audit's record into a history. All the sends of one request are one operation, from the
+// Turns the audit's calls on its pairs into a history. All the sends of one request are one operation, from the
 // start of the first that may have run to the end of the first final answer.
 
 package main
 
 import (
 	"bufio"
-	"bytes"
 	"cmp"
 	"encoding/json"
 	"fmt"
@@ -93,12 +92,8 @@ func sendsByRequest(path string) (map[id][]row, error) {
 	requests, lines := map[id][]row{}, bufio.NewScanner(file)
 	lines.Buffer(nil, longestRow)
 	for lines.Scan() {
-		line := lines.Bytes()
-		if !bytes.Contains(line, []byte(prefix)) || bytes.Contains(line, []byte(`"kind": "watch"`)) {
-			continue
-		}
 		var it row
-		if err := json.Unmarshal(line, &it); err != nil {
+		if err := json.Unmarshal(lines.Bytes(), &it); err != nil {
 			return nil, err
 		}
 		if it.Kind == "read" && it.Sent.Latest {

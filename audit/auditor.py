@@ -1,0 +1,124 @@
+"""What every audit does, whoever makes the faults: start the clients, and hear the end of it all."""
+
+import gc
+import random
+import threading
+import time
+
+from clients import CHORES, FINAL, PREFIX, TRADES, Client, Town
+from rivals import RIVALS, Rival
+
+ANSWER_PATIENCE = 30
+HEALTH_PATIENCE = 180
+CLIENTS_PER_TRADE = 2
+
+
+class Auditor:
+    def __init__(self, cluster, record, seed):
+        self.cluster, self.record = cluster, record
+        self.seed, self.random = seed, random.Random(seed)
+        self.clients, self.threads, self.probes, self.town = [], [], [], None
+        # The record only grows, and a collection over it would pause every client at once.
+        gc.disable()
+        threading.excepthook = lambda it: self.note(f"a client: {it.exc_value!r}", "crash")
+
+    def note(self, text, kind="note", **fields):
+        print(f"{self.record.now():7.1f}  {text}", flush=True)
+        return self.record.add(kind, text=text, **fields)
+
+    def node(self, *regions):
+        return self.random.choice(self.cluster.nodes(*regions))
+
+    def probe(self, region):
+        name, alone = f"probe-{len(self.probes)}", Town([region], 0)
+        self.probes.append(Client(name, region, self.cluster, self.record, alone, self.seed))
+        return self.probes[-1]
+
+    def expect(self, what, promise, attempt, patience=ANSWER_PATIENCE):
+        """Keeps the faults as they are until `attempt` succeeds, and records how long that took."""
+        start = self.record.now()
+        while not (met := attempt()) and self.record.now() < start + patience:
+            time.sleep(0.1)
+        text = f"{'' if met else 'NOT '}{what} after {self.record.now() - start:.1f} s"
+        self.note(text, "expectation", what=what, start=start, met=bool(met), promise=promise)
+        return met
+
+    def expect_answers(self, *regions):
+        for region in regions:
+            probe = self.probe(region)
+            jobs = (probe.copy_if, probe.write_globally)
+            self.expect(
+                f"{region} answers", 19, lambda: all(job()["status"] in FINAL for job in jobs)
+            )
+
+    def expect_health(self, patience=HEALTH_PATIENCE):
+        if not self.expect("healthy", 22, lambda: self.cluster.status().get("healthy"), patience):
+            raise RuntimeError(f"the cluster is not well: {self.cluster.status().get('problems')}")
+
+    def open_town(self):
+        """Starts the clients, each in a thread."""
+        self.town = Town(self.cluster.regions, self.cluster.status()["position"])
+        jobs = [(Client.work, {**trade, **CHORES}) for trade in TRADES.values()] * CLIENTS_PER_TRADE
+        jobs += [(Client.work, trade) for count, trade in RIVALS for _ in range(count)]
+        jobs += [(Client.subscribe, PREFIX), (Client.subscribe, f"{PREFIX}slot/")]
+        for region in self.cluster.regions:
+            for job, argument in jobs:
+                name = f"{region}-{len(self.clients)}"
+                client = Rival(name, region, self.cluster, self.record, self.town, self.seed)
+                self.clients.append(client)
+                self.threads.append(started(job, client, argument))
+
+    def close_town(self):
+        self.town.closed.set()
+        for thread in self.threads:
+            thread.join()
+
+    def finish(self):
+        """A last global write in each region follows its regional acks, so the log then has them."""
+        for thread in [started(self.settle, client) for client in self.clients + self.probes]:
+            thread.join()
+        regions = self.cluster.regions
+        self.expect_answers(*regions)
+        self.settle(*self.probes)
+        head = max(row["got"].get("position") or 0 for row in self.record.rows if "got" in row)
+        for number, region in enumerate(regions):
+            self.hear(region, head, {})
+            self.hear(region, head, {"share": f"{number}/{len(regions)}"})
+        self.verify()
+
+    def settle(self, *clients):
+        """Resends whatever is still in doubt."""
+        until = self.record.now() + HEALTH_PATIENCE
+        for client in clients:
+            while client.in_doubt and self.record.now() < until:
+                client.settle_one()
+
+    def hear(self, region, head, part):
+        probe, through = self.probe(region), self.town.opened_at
+
+        def hears():
+            nonlocal through
+            sent = {"after": through, "prefix": PREFIX, **part}
+            through = probe.line.watch(self.node(region), sent, lambda at: at >= head)["through"]
+            return through >= head
+
+        what = f"{region} gives {part.get('share', 'all')} of the log"
+        self.expect(what, 17, hears, HEALTH_PATIENCE)
+
+    def verify(self):
+        probe, request = self.probe(self.cluster.regions[0]), {}
+
+        def agree():
+            """One step of a verify, so that one that never finishes runs out of patience."""
+            nonlocal request
+            got = probe.call("verify", request, bookmarked=False)["got"]
+            request = {"resume": got["unfinished"]["resume"]} if "unfinished" in got else {}
+            return got.get("agree")
+
+        self.expect("the stores agree", 15, agree)
+
+
+def started(job, *arguments):
+    thread = threading.Thread(target=job, args=arguments, daemon=True)
+    thread.start()
+    return thread

@@ -1,0 +1,69 @@
+"""A running cluster, as its file describes it: where its gateways are, and the operator's commands."""
+
+import http.client
+import json
+import ssl
+import subprocess
+import time
+import tomllib
+from pathlib import Path
+
+SHUN_SECONDS = 5
+SOCKET_TIMEOUT = 4
+ATTRIBUTES = {
+    "indexed": {"status", "carrier"},
+    "text": {"description"},
+    "transactional": {"slot", "truck", "holder"},
+}
+
+
+class Cluster:
+    def __init__(self, binary, file):
+        self.binary, self.file = str(Path(binary).resolve()), Path(file)
+        self.secrets = self.file.with_name("secrets")
+        self.regions, self.homes, self.gateways, self.failed_at = [], {}, {}, {}
+        self.tls = self.token = None
+
+    def load(self):
+        file = tomllib.loads(self.file.read_text())
+        for kind, names in ATTRIBUTES.items():
+            if not names <= set(file.get("attributes", {}).get(kind, [])):
+                raise RuntimeError(f"the audit needs {sorted(names)} to be {kind}")
+        self.regions = file["regions"]
+        self.homes = {node["name"]: node["region"] for node in file["nodes"]}
+        self.gateways = {it["name"]: it["api"] for it in file["nodes"] if "gateway" in it["roles"]}
+        if file.get("secure"):
+            self.tls = ssl.create_default_context(cafile=self.secrets / "ca.pem")
+            self.token = (self.secrets / "admin.token").read_text().strip()
+
+    def nodes(self, *regions):
+        """Those that have a gateway."""
+        return [name for name in self.gateways if not regions or self.homes[name] in regions]
+
+    def answering(self, region):
+        """As a load balancer would, it leaves out gateways that have just failed to answer."""
+        nodes, since = self.nodes(region), time.monotonic() - SHUN_SECONDS
+        return [node for node in nodes if self.failed_at.get(node, since) <= since] or nodes
+
+    def connect(self, node):
+        address = self.gateways[node]
+        if self.tls:
+            line = http.client.HTTPSConnection(address, timeout=SOCKET_TIMEOUT, context=self.tls)
+        else:
+            line = http.client.HTTPConnection(address, timeout=SOCKET_TIMEOUT)
+        line.connect()
+        return line
+
+    def command(self, *words):
+        return [self.binary, "--cluster", self.file, "--json", *words]
+
+    def ask(self, *words):
+        done = subprocess.run(self.command(*words), capture_output=True, text=True)
+        if done.returncode != 0:
+            raise RuntimeError(f"`meridian {' '.join(words)}` failed: {done.stdout}{done.stderr}")
+        return json.loads(done.stdout)
+
+    def status(self):
+        """Unlike other commands, `status` may exit with an error and still have its answer."""
+        done = subprocess.run(self.command("status"), capture_output=True, text=True)
+        return json.loads(done.stdout or "{}")
