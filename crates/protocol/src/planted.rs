@@ -37,6 +37,8 @@ pub enum Bug {
     IgnoreCopies,
     /// A screen keeps what it guessed from a fold that was never committed.
     KeepWrongGuess,
+    /// A screen answers for one fold from what it guessed about the successor of its rival.
+    KeepLaterGuess,
 }
 
 #[cfg(feature = "planted-bugs")]

@@ -13,6 +13,7 @@ use meridian_model::{Cluster, Peer, Region, Shard, StoreKind, Stripe};
 use meridian_protocol::status::{Activity, Status};
 use meridian_protocol::{Order, Standing};
 
+use crate::coup;
 use crate::dice::Dice;
 use crate::tasks::{Handle, Sim};
 use crate::world::{Backup, Node, World, regions_of_nodes};
@@ -37,6 +38,8 @@ pub(crate) enum Fault {
     Estrange,
     /// The nodes fall at random into two sides.
     Split,
+    /// See [`crate::coup`].
+    Coup,
     ClockLeap,
     EmptyDisk,
     OldDisk,
@@ -175,6 +178,7 @@ impl Nemesis {
             | Fault::Split => {
                 self.cut(&self.links(fault, victim, &mut dice), span).await;
             }
+            Fault::Coup => coup::tell(&self.sim, &self).await,
             Fault::ClockLeap => {
                 let leap = dice.up_to(Duration::from_secs(60));
                 own.iter().for_each(|peer| self.sim.world().leap_clock(*peer, leap));
@@ -256,7 +260,7 @@ impl Nemesis {
     }
 
     /// The links that a fault in the network takes down, each from one node to another.
-    fn links(&self, fault: Fault, victim: Node, dice: &mut Dice) -> Vec<(Node, Node)> {
+    pub(crate) fn links(&self, fault: Fault, victim: Node, dice: &mut Dice) -> Vec<(Node, Node)> {
         let all = self.nodes(Scope::Everything, victim);
         let rest = |side: &[Node]| all.iter().copied().filter(|n| !side.contains(n)).collect();
         let (near, far): (Vec<Node>, Vec<Node>) = match fault {

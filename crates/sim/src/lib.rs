@@ -8,6 +8,7 @@
 
 pub mod census;
 mod clients;
+mod coup;
 mod dice;
 mod disaster;
 mod faults;

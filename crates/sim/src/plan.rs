@@ -126,10 +126,18 @@ impl Plan {
     }
 
     /// Brisk clients whose transactions need the screens, and faults that leave a leader proposing.
+    /// In half of them the only plain writes are those that a [`Fault::Coup`] sends.
     pub(crate) fn draw_coups(dice: &mut Dice) -> Self {
+        let (gap, length) = (dice.millis(1_000..=2_000), Duration::from_secs(7));
+        if dice.chance(0.5) {
+            return Self {
+                scenario: Scenario::Storm { faults: vec![Fault::Coup], gap, length },
+                habits: vec![Habit::ReadThenCommit, Habit::Conditional],
+                ..Self::draw_full(dice)
+            };
+        }
         let faults =
             vec![Fault::Isolate(Scope::Region), Fault::OneWay(Scope::Region), Fault::Estrange];
-        let (gap, length) = (dice.millis(1_000..=2_000), Duration::from_secs(7));
         let writes = [Ack::Regional, Ack::Global].map(Habit::Write);
         Self {
             scenario: Scenario::Storm { faults, gap, length },

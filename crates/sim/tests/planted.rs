@@ -50,6 +50,11 @@ fn a_guess_from_a_fold_that_was_replaced() {
 }
 
 #[test]
+fn a_guess_about_the_successor_of_a_fold_that_was_replaced() {
+    assert_caught_from(COUPS, Bug::KeepLaterGuess, "wrong verdict");
+}
+
+#[test]
 fn a_batch_applied_twice() {
     assert_caught(Bug::ApplyTwice, "wrong history");
 }

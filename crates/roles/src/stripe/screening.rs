@@ -112,7 +112,9 @@ fn guess_through(
     // A later guess may follow a rival of this fold that ended sooner, and so lie among its positions.
     let reach = ask.probes.iter().map(|probe| probe.before).max().unwrap_or_default();
     let intrudes = |runs: &Vec<Run>| runs.first().is_some_and(|run| run.first < reach);
-    if let Some(at) = guesses.iter().skip(unshared).position(intrudes) {
+    if let Some(at) = guesses.iter().skip(unshared).position(intrudes)
+        && !Bug::KeepLaterGuess.is_planted()
+    {
         take_back(screen, guesses, unshared + at);
     }
     is_through

@@ -7,6 +7,7 @@ use meridian_model::{
     Condition, Field, Key, Name, Outcome, Position, Read, Selection, Target, Test, Transaction,
     Value, ValueRef,
 };
+use meridian_protocol::status::Status;
 
 use super::{Client, Session, cargo};
 use crate::dice::Dice;
@@ -99,7 +100,8 @@ impl Client {
             Habit::Resend if self.finished.is_empty() => {}
             Habit::Resend => {
                 let errand = self.dice.pick(&self.finished);
-                self.echo(&errand, Duration::ZERO);
+                let region = self.resend_region(&errand);
+                self.echo(&errand, region, Duration::ZERO);
             }
             Habit::SwapBookmark => self.session = self.noticeboard.replace(self.session.clone()),
             Habit::Travel => self.region = self.any_region(),
@@ -128,11 +130,32 @@ impl Client {
     fn burst(&mut self) {
         let span = self.dice.millis(0..=30);
         for _ in 0..self.dice.within(2..=12) {
-            let (serial, ack) = (self.serial(), self.dice.pick(&[Ack::Global, Ack::Regional]));
-            let entity = cargo::entity(&mut self.dice);
-            let changes = cargo::changes(&mut self.dice, Some(serial));
-            self.echo(&self.errand(Call::Write { stamp: None, entity, changes, ack }), span);
+            self.fire_write(span);
         }
+    }
+
+    /// Sends a plain write within `delay`, and does not wait.
+    pub(crate) fn fire_write(&mut self, delay: Duration) {
+        let (serial, ack) = (self.serial(), self.dice.pick(&[Ack::Global, Ack::Regional]));
+        let entity = cargo::entity(&mut self.dice);
+        let changes = cargo::changes(&mut self.dice, Some(serial));
+        self.echo(
+            &self.errand(Call::Write { stamp: None, entity, changes, ack }),
+            self.region,
+            delay,
+        );
+    }
+
+    /// Claims to have read whatever its gateway knows of, and does not wait for the verdict.
+    pub(crate) fn fire_transaction(&mut self) {
+        let gateway = self.gateway(self.region);
+        let Some(known) = self.sim.world().status(gateway).map(Status::position) else { return };
+        let ((name, value), entities) = (self.serial(), self.any_entities());
+        let writes = vec![cargo::set(Target::Key("coup".into()), &name, Some(value))];
+        let transaction =
+            Transaction { reads: reads_at(&entities, known), writes, ..Default::default() };
+        let errand = self.errand(Call::Transact { stamp: None, transaction });
+        self.echo(&errand, self.region, Duration::ZERO);
     }
 
     async fn transact(&mut self, mut transaction: Transaction) -> Option<Outcome> {

@@ -157,7 +157,8 @@ impl Client {
             return self.send(&mut errand).await.ok();
         };
         if self.dice.chance(ECHOES) {
-            self.echo(&errand, Duration::from_secs(4));
+            let region = self.resend_region(&errand);
+            self.echo(&errand, region, Duration::from_secs(4));
         }
         let mut reply = None;
         for _ in 0..self.dice.within(1..=PERSISTENCE) {
@@ -192,9 +193,8 @@ impl Client {
     }
 
     /// Sends an errand once more, within `delay`, and does not wait.
-    fn echo(&mut self, errand: &Errand, delay: Duration) {
+    fn echo(&mut self, errand: &Errand, region: Region, delay: Duration) {
         let (request, context) = self.request(errand.call.clone(), &errand.session);
-        let region = self.resend_region(errand);
         let (sim, gateway, delay) =
             (self.sim.clone(), self.gateway(region), self.dice.up_to(delay));
         self.sim.spawn(async move {
