@@ -136,8 +136,11 @@ fn take_in(screen: &mut Screen, runs: &[Run], batches: &Batches) -> bool {
         let writes = |batch: Bytes| -> Vec<Write> {
             Batch::open(&batch).1.iter().map(|update| update.write(&batch)).collect()
         };
-        let placed =
-            |run: &Run| (run.first.0..).map(Position).zip(batches.in_run(run).flat_map(writes));
+        // A fold that lost to a closing may name batches that the next epoch has made longer.
+        let placed = |run: &Run| {
+            let positions = (run.first.0..).map(Position).take(run.growth.writes() as usize);
+            positions.zip(batches.in_run(run).flat_map(writes))
+        };
         screen.advance(runs.iter().flat_map(placed));
     }
     is_held
@@ -166,8 +169,8 @@ mod tests {
         }
     }
 
-    /// A stripe that holds one write to `e`, and the run that would put it at `first`.
-    fn one_write(first: u64) -> (Batches, Run) {
+    /// A stripe that holds a batch of writes to `e`, and a run that puts one of them at `first`.
+    fn one_batch(writes: usize, first: u64) -> (Batches, Run) {
         let (stripe, origin) = (Stripe(0), Origin::first(Region(1)));
         let (own, other) = (TapeId::Batches(Origin::default()), TapeId::Batches(origin));
         let me = Peer::Stripe { region: Region(0), stripe, lane: Lane(0) };
@@ -185,7 +188,7 @@ mod tests {
 
         let stamp = Stamp { id: RequestId { client: "c".into(), sequence: 1 }, settled_below: 0 };
         let changes = [("n", Some(ValueRef::Integer(1)))].into_iter().collect();
-        let updates = vec![Update { stamp, entity: "e".into(), changes }];
+        let updates = vec![Update { stamp, entity: "e".into(), changes }; writes];
         let mut tape = Tape::open(other, &empty, 1 << 20);
         let batch = Batch { updates, ..Batch::default() }.pack();
         tape.extend([batch.into()], &mut DiskQueue::default());
@@ -218,7 +221,7 @@ mod tests {
     fn a_guess_about_a_later_fold_has_no_part_in_an_answer() {
         for is_shared in [false, true] {
             let (mut screening, (batches, run)) =
-                (Screening::after(FoldNumber::ZERO), one_write(1));
+                (Screening::after(FoldNumber::ZERO), one_batch(1, 1));
             assert_eq!(ask(&mut screening, &batches, vec![vec![], vec![run]], 2), [1]);
             if is_shared {
                 let share = Share { through: Position(2), ..Share::default() };
@@ -228,5 +231,15 @@ mod tests {
             let run = Run { first: Position(3), ..run };
             assert_eq!(ask(&mut screening, &batches, vec![vec![], vec![run]], 4), [3]);
         }
+    }
+
+    /// The question is late. Its fold named a region's log past where that was then closed, and the
+    /// rebuilt region's batch of the same number has three writes and not one.
+    #[test]
+    fn a_guess_from_before_a_closing_stays_within_its_positions() {
+        let (mut screening, (batches, run)) = (Screening::after(FoldNumber::ZERO), one_batch(3, 1));
+        let next = Run { first: Position(2), ..run };
+        assert_eq!(ask(&mut screening, &batches, vec![vec![run, next]], 5), [2]);
+        assert_eq!(ask(&mut screening, &batches, vec![vec![]], 5), []);
     }
 }
