@@ -22,6 +22,7 @@ const HEALTH = {
 };
 
 const TROUBLES = {
+  forked: 'forked log',
   old_copies: 'old disks',
   blank: 'refilling',
   unvouched: 'restarting',

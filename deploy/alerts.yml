@@ -49,11 +49,11 @@ groups:
           runbook: docs/runbook.md#a-group-has-no-leader
 
       - alert: MeridianOldDisks
-        expr: meridian_role_trouble{trouble="old_copies"}
+        expr: meridian_role_trouble{trouble=~"old_copies|forked"}
         for: 2m
         labels: {severity: critical}
         annotations:
-          summary: "{{ $labels.role }} on {{ $labels.instance }} has less of its log than another region has."
+          summary: "{{ $labels.role }} on {{ $labels.instance }} lacks some of its log that another region has."
           runbook: docs/runbook.md#a-disk-is-damaged-lost-or-restored-from-a-backup
 
       - alert: MeridianRoleStuck

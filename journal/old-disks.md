@@ -41,9 +41,9 @@ seconds without a leader, so that two bad disks at once do no harm while the res
 
 **A whole group of old disks** is outside the promises, and looks like a power loss. It elected a leader and
 forked its region's log, until a judge panicked. But other regions offer their copies at every heartbeat, and
-copy only what is committed. So a replica that has less than such a copy does not stand, and its hub does not
-vote in the merger until it has caught up. `status` says to rebuild the region. Recovering by itself would mean
-giving up regional acks with nobody's consent. A region that is cut off as it starts still cannot tell.
+copy only what is committed. So a replica that has less than such a copy does not stand. `status` says to rebuild the region. Recovering by itself would mean
+giving up regional acks with nobody's consent. A region that is cut off as it starts cannot tell, and
+[its fork is kept at home](forked-logs.md).
 
 **Checked exhaustively,** on the model that [merger.md](merger.md) describes. Each row is searched to
 the end with no breach. Then each safeguard in it is removed alone, and the search must find one.

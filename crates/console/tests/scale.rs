@@ -16,7 +16,7 @@ use meridian_model::{Cluster, ClusterId, Epoch, FoldNumber, Index, Peer, Positio
 use meridian_node::{DiskStatus, Level, NodeStatus, RoleStatus, STATUS_PATH, Tallies};
 use meridian_protocol::records::Mark;
 use meridian_protocol::status::*;
-use meridian_protocol::{Boot, Health, Room, Standing};
+use meridian_protocol::{Boot, Health, Lineage, Room, Standing};
 use serde_json::{Value, json};
 use tokio::net::TcpListener;
 
@@ -89,6 +89,7 @@ fn status(cluster: &Cluster, index: usize, count: u64) -> NodeStatus {
         standing: Standing::Vouched,
         abandoned: false,
         outrun: false,
+        lineage: Lineage::Checked,
         term: 9,
         leader: Some(peer),
         base: Index(0),

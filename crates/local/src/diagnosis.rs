@@ -16,6 +16,7 @@ const LISTED_DETAILS: usize = 8;
 pub(crate) enum Ailment {
     Unfounded,
     Destroyed,
+    Forked,
     OldCopies,
     CutOff,
     Silent,
@@ -99,6 +100,7 @@ impl From<Trouble> for Ailment {
     fn from(trouble: Trouble) -> Self {
         match trouble {
             Trouble::Stuck => Self::Stuck,
+            Trouble::Forked => Self::Forked,
             Trouble::OldCopies => Self::OldCopies,
             Trouble::OverBudget => Self::OverBudget,
             Trouble::Cramped | Trouble::Halted => Self::FullDisk,
@@ -121,9 +123,14 @@ impl Ailment {
     /// Beside any of these in the same region, it needs no remedy of its own.
     fn causes(self) -> &'static [Self] {
         match self {
-            Self::Lagging => &[Self::Destroyed, Self::CutOff, Self::Backlog, Self::Recovering],
-            Self::Leaderless | Self::Backlog => &[Self::Destroyed, Self::OldCopies, Self::CutOff],
-            Self::Recovering => &[Self::Destroyed, Self::OldCopies],
+            Self::Lagging => {
+                &[Self::Destroyed, Self::Forked, Self::CutOff, Self::Backlog, Self::Recovering]
+            }
+            Self::Leaderless | Self::Backlog => {
+                &[Self::Destroyed, Self::Forked, Self::OldCopies, Self::CutOff]
+            }
+            Self::Recovering => &[Self::Destroyed, Self::Forked, Self::OldCopies],
+            Self::OldCopies => &[Self::Forked],
             Self::CutOff => &[Self::Destroyed],
             _ => &[],
         }
@@ -142,10 +149,17 @@ impl Ailment {
                 "Make sure that its disks are really gone, then run `meridian rebuild {region}`.",
                 "a-region-is-destroyed",
             ),
+            Self::Forked => remedy(
+                "{region} went on from old disks, and its log has been stopped",
+                "Nothing from it has reached the other regions. Stop {region}, empty its folders, \
+                 start it, and run `meridian rebuild {region}`. The regional acks that it gave \
+                 meanwhile are lost.",
+                "a-disk-is-damaged-lost-or-restored-from-a-backup",
+            ),
             Self::OldCopies => remedy(
                 "Old disks on {who}",
                 "If a whole group stays so, its disks are old copies: stop {region}, empty its \
-                 folders, and rebuild it.",
+                 folders, start it, and run `meridian rebuild {region}`.",
                 "a-disk-is-damaged-lost-or-restored-from-a-backup",
             ),
             Self::CutOff => remedy(
@@ -240,9 +254,9 @@ mod tests {
         let headings = headings.filter_map(|line| line.strip_prefix("## "));
         let anchor = |it: &str| it.to_lowercase().replace(',', "").replace(' ', "-");
         let anchors: Vec<String> = headings.map(anchor).collect();
-        let grave = [Unfounded, Destroyed, OldCopies, CutOff, Silent, FullDisk, OverBudget];
+        let grave = [Unfounded, Destroyed, Forked, OldCopies, CutOff, Silent, FullDisk, OverBudget];
         let others = [Leaderless, Stuck, Backlog, Held, Recovering, Lagging, Certificate];
-        for ailment in [grave, others].concat() {
+        for ailment in grave.into_iter().chain(others) {
             assert!(anchors.iter().any(|it| it == ailment.remedy().anchor), "{ailment:?}");
         }
     }

@@ -91,9 +91,19 @@ pub enum Message {
     /// A replica asks for a testament of its own region's log: of a closed one, to start from; or
     /// of the open one, for positions that it missed.
     Claim(Origin),
+
+    /// A replica that has started asks the holders of its group's tape in other regions what they
+    /// have, every heartbeat until its [`Lineage`] is known.
+    Compare(TapeId, Boot),
+    Likeness(Likeness),
 }
 
 impl Message {
+    /// Whether it carries records of a tape, or a say in them.
+    pub fn moves_a_tape(&self) -> bool {
+        matches!(self, Self::Raft(..) | Self::Holding(..) | Self::Flow(..))
+    }
+
     /// Whether it may be large or plentiful, and so must not queue ahead of a verdict.
     pub fn is_bulk(&self) -> bool {
         match self {
@@ -133,6 +143,7 @@ pub enum Denial {
 pub struct Raft {
     pub boot: Boot,
     pub standing: Standing,
+    pub lineage: Lineage,
     /// The sender's disk is nearly full, so it should not lead.
     pub cramped: bool,
     /// The boot of the receiver that the sender last heard from.
@@ -150,6 +161,28 @@ pub enum Standing {
     /// It restarted, and its disk may be an old copy. A quorum that counts it needs one more.
     Unvouched,
     Vouched,
+}
+
+/// Whether a replica's log is the one that the other regions have been copying. Each outranks those
+/// before it, and passes from neighbour to neighbour.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Lineage {
+    /// It has not compared them since it started, and takes no part in the global log.
+    Unchecked,
+    Checked,
+    /// Its group went on from old disks. It will never lead, and its region must be rebuilt.
+    Forked,
+}
+
+/// How a copy of a tape ends, for the boot that asked.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Likeness {
+    pub tape: TapeId,
+    pub boot: Boot,
+    pub head: Index,
+    /// `None` if the holder skipped the record that would give it.
+    pub fingerprint: Option<u64>,
 }
 
 /// The sender can serve the records after `base`, through `head`.
@@ -207,6 +240,8 @@ pub struct Report {
     pub awaits_seal: bool,
     /// For each region, the batches that this replica has synced.
     pub held: Vec<(Epoch, BatchNumber)>,
+    /// See [`Lineage`].
+    pub is_checked: bool,
     pub room: Room,
 }
 

@@ -35,6 +35,10 @@ pub enum Bug {
     CloseUnabandoned,
     /// A group of old disks elects a leader, though other regions have more of its log.
     IgnoreCopies,
+    /// A group that has forked its log while cut off rejoins without comparing it.
+    SkipComparison,
+    /// A hub whose own log matches rejoins, though a stripe's that its blocks name may not.
+    IgnoreForkedStripe,
     /// A screen keeps what it guessed from a fold that was never committed.
     KeepWrongGuess,
     /// A screen answers for one fold from what it guessed about the successor of its rival.

@@ -6,7 +6,7 @@ use meridian_model::{BlockId, Epoch, Index, Key, Name, Peer, Position};
 use serde::{Deserialize, Serialize};
 
 use crate::records::Mark;
-use crate::{Boot, Health, Room, Standing, Trouble};
+use crate::{Boot, Health, Lineage, Room, Standing, Trouble};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(tag = "role", rename_all = "snake_case")]
@@ -25,8 +25,9 @@ pub struct GroupStatus {
     pub standing: Standing,
     /// It has obeyed [`crate::Order::Abandon`] for this epoch.
     pub abandoned: bool,
-    /// Another region has copied records of this group that this replica lacks.
+    /// It lacks records of its group that another region has copied, or that a block names.
     pub outrun: bool,
+    pub lineage: Lineage,
     pub term: u64,
     pub leader: Option<Peer>,
     /// The records through here have been trimmed.
@@ -151,8 +152,10 @@ impl Status {
 
     pub fn trouble(&self) -> Option<Trouble> {
         let in_group = |group: &GroupStatus| match (group.standing, group.leader) {
-            (Standing::Unvouched, None) if group.outrun => Some(Trouble::OldCopies),
             (Standing::Blank, _) => Some(Trouble::Blank),
+            (_, None) if group.outrun && group.lineage == Lineage::Unchecked => {
+                Some(Trouble::OldCopies)
+            }
             (Standing::Unvouched, _) => Some(Trouble::Unvouched),
             (Standing::Vouched, None) => Some(Trouble::Leaderless),
             (Standing::Vouched, Some(_)) => None,
@@ -169,6 +172,7 @@ impl Status {
             Room::Cramped => Some(Trouble::Cramped),
         };
         match self {
+            _ if self.groups().any(|it| it.lineage == Lineage::Forked) => Some(Trouble::Forked),
             Self::Hub(hub) if hub.room != Room::Ample => on_disk(hub.room),
             Self::Hub(hub) if hub.health == Health::CutOff => in_region(hub.health),
             Self::Hub(hub) => self.groups().find_map(in_group).or(in_region(hub.health)),

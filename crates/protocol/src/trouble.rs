@@ -10,6 +10,7 @@ use serde::Serialize;
 pub enum Trouble {
     /// Only its host can say this of a role.
     Stuck,
+    Forked,
     OldCopies,
     OverBudget,
     Cramped,
@@ -37,6 +38,9 @@ impl Trouble {
     fn words(self) -> (&'static str, &'static str) {
         match self {
             Self::Stuck => ("stuck", "is starting or stuck"),
+            Self::Forked => {
+                ("forked", "has gone on from an old disk, and its log has been stopped")
+            }
             Self::OldCopies => {
                 ("old_copies", "has less of its region's log than another region has")
             }

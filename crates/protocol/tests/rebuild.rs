@@ -7,7 +7,7 @@ use meridian_model::{
 use meridian_protocol::rebuild::{Awaited, Rebuild, Step};
 use meridian_protocol::records::Mark;
 use meridian_protocol::status::{GroupStatus, HubStatus, Status, StripeStatus};
-use meridian_protocol::{Boot, Health, Order, Room, Standing};
+use meridian_protocol::{Boot, Health, Lineage, Order, Room, Standing};
 
 const WEST: Region = Region(2);
 
@@ -25,6 +25,7 @@ fn status(peer: Peer, epoch: Epoch, leader: Peer) -> Option<(Peer, Status)> {
         standing,
         abandoned: true,
         outrun: false,
+        lineage: Lineage::Checked,
         term: 0,
         leader,
         base,

@@ -1,7 +1,7 @@
 //! A stored copy of a tape that is decided elsewhere, and which others may copy in turn.
 
 use meridian_model::{Epoch, Index, Instant, Peer};
-use meridian_protocol::{Effect, Flow};
+use meridian_protocol::{Boot, Effect, Flow, Likeness, Message};
 
 use crate::{DiskQueue, Follower, Publisher, Source, Tape};
 
@@ -36,6 +36,12 @@ impl Mirror {
             }
             Flow::Follow { .. } | Flow::Unfollow => self.publisher.requested(now, from, &flow),
         }
+    }
+
+    /// The answer to a [`Message::Compare`].
+    pub fn likeness(&self, boot: Boot) -> Message {
+        let (tape, head) = (self.tape.id(), self.tape.head());
+        Message::Likeness(Likeness { tape, boot, head, fingerprint: self.tape.fingerprint(head) })
     }
 
     /// Goes on in a later epoch, which has the same records through `shared`.

@@ -6,6 +6,7 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
+use meridian_model::codec::Raw;
 use meridian_model::{Epoch, Index, Peer, codec};
 use meridian_protocol::Offer;
 use meridian_protocol::disk::{Change, Note, Record, Recovered, SyncId, TapeId};
@@ -26,6 +27,8 @@ struct Base {
     epoch: Epoch,
     index: Index,
     term: u64,
+    /// See [`Tape::fingerprint`].
+    fingerprint: Option<u64>,
     /// The last index and the size of each stretch of the tape, for the disk budget.
     stretches: VecDeque<(Index, u64)>,
 }
@@ -137,6 +140,7 @@ impl Tape {
             return;
         }
         self.base.term = self.term(through);
+        self.base.fingerprint = self.fingerprint(through);
         self.base.index = through;
         self.shelf.forget();
         self.base.stretches.retain(|(last, _)| *last > through);
@@ -162,7 +166,7 @@ impl Tape {
         self.truncate(base.min(self.head));
         self.tail.clear();
         (self.tail_bytes, self.closed_bytes, self.open_bytes) = (0, 0, 0);
-        self.base = Base { epoch: self.id.epoch(), index: base, term, stretches: VecDeque::new() };
+        self.base = Base { epoch: self.id.epoch(), index: base, term, ..Base::default() };
         self.head = base;
         disk.push(Change::Clear { tape: self.id });
         let sync = self.put(Note::Base, &self.base, disk);
@@ -242,6 +246,20 @@ impl Tape {
 
     pub(crate) fn term(&self, index: Index) -> u64 {
         if index == self.base() { self.base.term } else { self.with(index, |record| record.term) }
+    }
+
+    /// Tells the tape through `index` from a fork of it, by the last record with anything in it: each
+    /// has its log time, and Raft's own are all alike. `None` if it does not know that record.
+    pub(crate) fn fingerprint(&self, index: Index) -> Option<u64> {
+        if !(self.base()..=self.head).contains(&index) {
+            return None;
+        }
+        let of = |at| {
+            let data = self.with(Index(at), |record| record.data.clone());
+            (!data.is_empty()).then(|| codec::fingerprint(&(at, Raw(&data))))
+        };
+        let at_base = if self.base() == Index::ZERO { Some(0) } else { self.base.fingerprint };
+        (self.base().next().0..=index.0).rev().find_map(of).or(at_base)
     }
 
     pub(crate) fn put(&self, note: Note, value: &impl Serialize, disk: &mut DiskQueue) -> SyncId {

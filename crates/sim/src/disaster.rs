@@ -23,7 +23,7 @@ use crate::tasks::{Handle, Sim};
 use crate::world::{Backup, Node, World, regions_of_nodes};
 
 /// How long the clients work for each disaster, which is longer than most take.
-const LOAD: Duration = Duration::from_secs(9);
+pub(crate) const LOAD: Duration = Duration::from_secs(9);
 const OPERATOR_PACE: Duration = Duration::from_millis(50);
 /// The operator gives up after this many steps, and runs the command again.
 const OPERATOR_STEPS: u64 = 100;
@@ -127,11 +127,10 @@ pub(crate) async fn erosion(sim: &Sim) -> Vec<Handle> {
 /// A region comes back from backups that are older than what the others have of its log. It must do
 /// no harm, and say what is wrong. The operator then does as it says.
 pub(crate) async fn restoration(sim: &Sim) -> Vec<Handle> {
-    let (nemesis, mut dice, cluster) = (Nemesis::new(sim), sim.dice(), &sim.plan.cluster);
+    let (nemesis, mut dice) = (Nemesis::new(sim), sim.dice());
     let tasks = clients::start(sim, sim.now() + LOAD);
     sim.world().await_within("a region to be rebuilt", LOAD * 2 + CONVERGENCE);
     let victim = nemesis.choose_victim();
-    let region = regions_of_nodes(cluster)[victim];
     let peers = nemesis.peers(Scope::Region, victim);
     let replicas: Vec<Peer> = peers.iter().copied().filter(|peer| peer.lane().is_some()).collect();
     sim.sleep(dice.millis(300..=2_000)).await;
@@ -141,7 +140,7 @@ pub(crate) async fn restoration(sim: &Sim) -> Vec<Handle> {
         sim.world().crash(*peer);
         sim.world().restart(*peer);
     }
-    let mut disaster = Disaster { sim: sim.clone(), nemesis, dice, absent: Rc::default() };
+    let disaster = Disaster { sim: sim.clone(), nemesis, dice, absent: Rc::default() };
     disaster.await_recovery().await;
     for (peer, backup) in backups {
         sim.world().crash(peer);
@@ -155,11 +154,19 @@ pub(crate) async fn restoration(sim: &Sim) -> Vec<Handle> {
         assert_eq!(trouble, Some(Trouble::OldCopies), "{peer} is old");
     }
     sim.world().tally.note("rebuild: old disks stood still");
+    start_over(sim, victim).await;
+    tasks
+}
+
+/// What `status` advises for a region of old disks: empty them, and rebuild it.
+pub(crate) async fn start_over(sim: &Sim, victim: Node) {
+    let (nemesis, dice) = (Nemesis::new(sim), sim.dice());
+    let region = regions_of_nodes(&sim.plan.cluster)[victim];
+    let mut disaster = Disaster { sim: sim.clone(), nemesis, dice, absent: Rc::default() };
     disaster.destroy(victim, region).await;
     disaster.rebuild(region).await;
     disaster.await_recovery().await;
     sim.world().await_within("the clients to finish", LOAD + CONVERGENCE);
-    tasks
 }
 
 /// Nothing is promised to a group with one member down and another restarted, so when the other

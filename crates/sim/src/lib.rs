@@ -12,6 +12,7 @@ mod coup;
 mod dice;
 mod disaster;
 mod faults;
+mod fork;
 mod oracle;
 mod plan;
 mod rush;

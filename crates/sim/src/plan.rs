@@ -68,6 +68,8 @@ pub(crate) enum Scenario {
     Erosion,
     /// The same, after all its disks were restored from backups, which no promise covers.
     Restoration,
+    /// The same, after it has also run from those backups while it was cut off.
+    Fork,
 }
 
 impl Plan {
@@ -186,6 +188,7 @@ impl Plan {
         let scenario = match dice.below(10) {
             0..=2 if is_plain => Scenario::Erosion,
             3 if is_plain => Scenario::Restoration,
+            4..=6 if is_plain => Scenario::Fork,
             _ => Scenario::Disaster { faults },
         };
         Self { scenario, ..plan }

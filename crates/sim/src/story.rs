@@ -10,13 +10,13 @@ use meridian_protocol::status::Status;
 use meridian_protocol::{Health, Order};
 
 use crate::clients::{self, probe};
-use crate::disaster;
 use crate::faults::{Fault, Nemesis, Scope};
 use crate::oracle::Context;
 use crate::plan::{Scenario, Weather};
 use crate::rush::{self, Figures};
 use crate::tasks::{Handle, Sim};
 use crate::world::{World, regions_of_nodes};
+use crate::{disaster, fork};
 
 /// What a cluster with nothing broken is given to settle down, however badly it was broken before.
 pub(crate) const CONVERGENCE: Duration = Duration::from_secs(30);
@@ -37,6 +37,7 @@ pub(crate) async fn tell(sim: Sim, figures: Rc<RefCell<Figures>>) {
         Scenario::Disaster { faults } => disaster::tell(&sim, &faults).await,
         Scenario::Erosion => disaster::erosion(&sim).await,
         Scenario::Restoration => disaster::restoration(&sim).await,
+        Scenario::Fork => fork::tell(&sim).await,
     };
     sim.join(&tasks).await;
     sim.world().network.weather = Weather::default();

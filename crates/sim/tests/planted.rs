@@ -103,3 +103,13 @@ fn a_rebuild_that_closes_what_another_has_founded() {
 fn a_region_of_old_disks_that_goes_on() {
     assert_caught_from(DISASTERS, Bug::IgnoreCopies, "one order");
 }
+
+#[test]
+fn a_forked_region_that_rejoins() {
+    assert_caught_from(DISASTERS, Bug::SkipComparison, "before it was final");
+}
+
+#[test]
+fn good_hubs_that_rejoin_with_a_forked_stripe() {
+    assert_caught_from(DISASTERS, Bug::IgnoreForkedStripe, "a block miscounts");
+}

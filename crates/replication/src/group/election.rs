@@ -7,9 +7,8 @@ use std::cmp::Reverse;
 use std::time::Duration;
 
 use meridian_model::Instant;
-use meridian_protocol::planted::Bug;
 use meridian_protocol::timing::HEARTBEAT;
-use meridian_protocol::{Boot, Offer, Standing};
+use meridian_protocol::{Boot, Standing};
 use raft::eraftpb::Message as RaftMessage;
 use raft::{INVALID_ID, StateRole};
 use rand::{RngExt, SeedableRng};
@@ -70,22 +69,8 @@ impl Timer {
 }
 
 impl Group {
-    /// Takes in what a holder in another region offers.
-    pub fn on_offers_from_abroad(&mut self, offers: &[Offer]) {
-        if let Some(copy) = offers.iter().find(|offer| offer.tape == self.tape().id()) {
-            self.copied = self.copied.max(copy.head);
-        }
-    }
-
-    /// Whether it lacks records that are known to be committed.
-    pub fn is_outrun(&self) -> bool {
-        self.node.raft.raft_log.last_index() < self.copied.0 && !Bug::IgnoreCopies.is_planted()
-    }
-
-    /// Such a replica can win an election only if all its group's disks are old copies. It would
-    /// then fork the log, so the group had better stay without a leader.
-    pub(super) fn stand_down_if_outrun(&mut self) {
-        if self.is_outrun() && self.node.raft.state != StateRole::Follower {
+    pub(super) fn stand_down_if_unfit(&mut self) {
+        if self.node.raft.state != StateRole::Follower && !self.may_lead() {
             let term = self.term();
             self.node.raft.become_follower(term, INVALID_ID);
         }
@@ -102,7 +87,7 @@ impl Group {
         {
             return;
         }
-        if self.members.len() == 1 && leader.is_none() && !self.is_outrun() {
+        if self.members.len() == 1 && leader.is_none() && self.may_lead() {
             let _ = self.node.campaign();
             return;
         }

@@ -20,6 +20,9 @@ impl Group {
         let Some(sender) = sender.filter(|sender| *sender != self.me) else { return };
         self.meet(now, sender, &raft);
         let for_this_boot = raft.to_boot == Some(self.boot);
+        if for_this_boot {
+            self.lineage = self.lineage.max(raft.lineage);
+        }
         if raft.body.is_empty() {
             // A group has one bad disk at a time. If it is the sender's, it is not this one.
             let stuck = self.timer.leaderless_for(now) >= LAST_RESORT;
@@ -72,6 +75,19 @@ impl Group {
             MessageType::MsgAppend if self.tape().is_clogged() => {}
             MessageType::MsgAppend if self.wide_area => self.hold_at_gate(message),
             _ => self.step(message),
+        }
+    }
+
+    /// For a replica that must keep out of its group for now. If it is blank it still tells
+    /// candidates so, since that may be what lets the others vouch for themselves.
+    pub fn abstain(&mut self, now: Instant, from: Peer, raft: Raft, effects: &mut Vec<Effect>) {
+        use MessageType::{MsgRequestPreVote, MsgRequestVote};
+        let is_canvass =
+            |it: RaftMessage| matches!(it.msg_type, MsgRequestVote | MsgRequestPreVote);
+        if self.standing == Standing::Blank
+            && RaftMessage::parse_from_carllerche_bytes(&raft.body).is_ok_and(is_canvass)
+        {
+            self.receive(now, from, raft, effects);
         }
     }
 

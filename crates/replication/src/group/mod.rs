@@ -10,6 +10,7 @@ mod epoch;
 mod holdings;
 mod inbound;
 mod lead;
+mod lineage;
 mod quorum;
 mod store;
 
@@ -20,12 +21,15 @@ use meridian_model::{Epoch, Index, Instant, Peer};
 use meridian_protocol::disk::{Note, Recovered, SyncId, TapeId};
 use meridian_protocol::planted::Bug;
 use meridian_protocol::status::GroupStatus;
-use meridian_protocol::{Boot, Effect, Holding, Message, Order, Raft, SendTo, Standing, records};
+use meridian_protocol::{
+    Boot, Effect, Holding, Lineage, Message, Order, Raft, SendTo, Standing, records,
+};
 use protobuf::Message as _;
 use raft::eraftpb::{Message as RaftMessage, MessageType};
 use raft::{RawNode, StateRole};
 
 use self::election::Timer;
+use self::lineage::Comparison;
 pub use self::quorum::is_quorum;
 use self::store::{Ballot, Store};
 use crate::{Decided, DiskQueue, Tape};
@@ -94,8 +98,10 @@ pub struct Group {
     /// It will not found this epoch. Nor will a later boot, since an order to found one names a
     /// boot from before the epoch began.
     abandoned: bool,
-    /// The furthest that a copy of the tape in another region is known to go.
+    /// The furthest that others, outside the group, know the tape to go.
     copied: Index,
+    lineage: Lineage,
+    comparison: Comparison,
     lead: Option<lead::Lead>,
     announced: Option<Holding>,
 }
@@ -153,6 +159,9 @@ impl Group {
             enrolling: None,
             abandoned: false,
             copied: Index::ZERO,
+            // Nobody outside a wide-area group has a copy of its tape.
+            lineage: if wide_area { Lineage::Checked } else { Lineage::Unchecked },
+            comparison: Comparison::default(),
             lead: None,
             announced: None,
         }
@@ -220,6 +229,7 @@ impl Group {
             standing: self.standing,
             abandoned: self.abandoned,
             outrun: self.is_outrun(),
+            lineage: self.lineage,
             term: self.term(),
             leader: self.leader(),
             base: self.tape().base(),
@@ -279,7 +289,7 @@ impl Group {
     ) {
         self.admit(gate);
         self.keep_time(now);
-        self.stand_down_if_outrun();
+        self.stand_down_if_unfit();
         self.oversee(now);
         self.flush(disk, effects);
         self.oversee(now);
@@ -364,7 +374,8 @@ impl Group {
 
     fn envelope(&self, to: usize, body: Bytes) -> Raft {
         let (cramped, to_boot) = (self.members[self.me].cramped, self.members[to].boot);
-        Raft { boot: self.boot, standing: self.standing, cramped, to_boot, body }
+        let Self { boot, standing, lineage, .. } = *self;
+        Raft { boot, standing, lineage, cramped, to_boot, body }
     }
 
     fn claim_voucher(&mut self, disk: &mut DiskQueue) {

@@ -14,6 +14,7 @@ struct Replica {
     held: Vec<(Epoch, BatchNumber)>,
     /// The stripe's, as it had counted them when it said so.
     turnovers: u64,
+    is_checked: bool,
     room: Room,
 }
 
@@ -50,9 +51,9 @@ impl LaneView {
     pub(super) fn on_report(&mut self, now: Instant, stripe: Stripe, lane: Lane, report: Report) {
         let leader = &mut self.leaders[stripe.index()];
         *leader = report.leads.map(|term| Leader { term, lane }).max(*leader);
-        let Report { held, length: Length { turnovers, .. }, room, .. } = report;
+        let Report { held, length: Length { turnovers, .. }, is_checked, room, .. } = report;
         self.replicas[stripe.index()][lane.index()] =
-            Replica { heard: Some(now), held, turnovers, room };
+            Replica { heard: Some(now), held, turnovers, is_checked, room };
     }
 
     /// Takes in how far each stripe is sealed. Returns whether a replica may have restarted, which
@@ -68,7 +69,14 @@ impl LaneView {
 
     /// The region's log has been cut back, so the turnovers in old reports mean nothing.
     pub(super) fn forget_holdings(&mut self) {
-        self.replicas.iter_mut().flatten().for_each(|replica| replica.held.clear());
+        for replica in self.replicas.iter_mut().flatten() {
+            (replica.held, replica.is_checked) = (Vec::new(), false);
+        }
+    }
+
+    /// Whether every stripe's log is known to be the one that the other regions have.
+    pub(super) fn are_checked(&self) -> bool {
+        self.replicas.iter().all(|stripe| stripe.iter().any(|replica| replica.is_checked))
     }
 
     pub(super) fn leaders(&self) -> &[Option<Leader>] {
@@ -125,6 +133,7 @@ mod tests {
             length: after(turnovers),
             awaits_seal: false,
             held: vec![(Epoch(0), BatchNumber(7)); 3],
+            is_checked: true,
             room: Room::Ample,
         };
         let to = Length { batches: BatchNumber(7), ..Length::default() };

@@ -9,6 +9,7 @@ mod court;
 mod health;
 mod hops;
 mod lane;
+mod lineage;
 mod listeners;
 mod relief;
 mod shares;
@@ -186,10 +187,10 @@ impl Hub {
         let is_local = from.region() == self.me.region();
         let own_epoch = self.logs.sequencer.group.epoch();
         match (from, message) {
-            // If all of a region's disks are old, their votes could lose a committed fold.
-            (_, Message::Raft(TapeId::Folds, _))
-                if self.merger.group.standing() == Standing::Unvouched
-                    && self.logs.sequencer.group.is_outrun() => {}
+            (_, Message::Raft(TapeId::Folds, raft)) if !self.deals_with(from) => {
+                self.merger.group.abstain(now, from, raft, effects);
+            }
+            (_, message) if message.moves_a_tape() && !self.deals_with(from) => {}
             (_, Message::Raft(TapeId::Folds, raft)) => {
                 self.merger.group.receive(now, from, raft, effects);
             }
@@ -210,6 +211,15 @@ impl Hub {
                 self.on_offers(now, from, leads, &tapes);
             }
             (Peer::Hub { .. }, Message::Flow(tape, flow)) => self.on_flow(now, from, tape, flow),
+            (Peer::Hub { .. }, Message::Compare(tape, boot)) => {
+                self.logs
+                    .mirror(tape)
+                    .into_iter()
+                    .for_each(|it| effects.send(from, it.likeness(boot)));
+            }
+            (Peer::Hub { .. }, Message::Likeness(likeness)) => {
+                self.logs.sequencer.group.on_likeness(from, likeness);
+            }
             (Peer::Hub { .. }, Message::Closings(closings)) => self.learn_closings(now, closings),
             (Peer::Stripe { .. }, Message::Flow(TapeId::Shares, flow)) => {
                 self.shares.requested(now, from, &flow);
@@ -243,11 +253,14 @@ impl Hub {
     }
 
     fn on_offers(&mut self, now: Instant, from: Peer, leads: bool, offers: &[Offer]) {
+        if from.region() != self.me.region() {
+            self.logs.sequencer.group.on_offers(from, offers);
+        }
+        if !self.deals_with(from) {
+            return;
+        }
         for mirror in self.logs.mirrors.iter_mut().flatten() {
             mirror.follower.offered(now, from, leads, offers);
-        }
-        if from.region() != self.me.region() {
-            self.logs.sequencer.group.on_offers_from_abroad(offers);
         }
         self.court.offered(now, from, offers);
         let mine = self.logs.sequencer.group.decided().offer();
@@ -361,19 +374,21 @@ impl Hub {
         if let Some(heir) = self.placement.advise(now).or(relief) {
             self.merger.group.hand_over(|voter| voter == heir);
         }
+        self.compare(now, effects);
         self.tell_closings(effects);
         self.name_hot_fields(now, effects);
         let leads = self.logs.sequencer.group.leading().is_some();
         let rulings = self.court.rulings().offer();
         let tapes: Vec<Offer> = self.logs.all().map(Decided::offer).chain([rulings]).collect();
         let readiness = Readiness { health: self.vitals.health(), ready: self.logs.ready.clone() };
-        for hub in hubs(&self.cluster).filter(|hub| *hub != self.me) {
+        for hub in hubs(&self.cluster).filter(|hub| *hub != self.me && self.deals_with(*hub)) {
             effects.send(hub, Message::Offers { leads, tapes: tapes.clone() });
             effects.send(hub, Message::Readiness(readiness.clone()));
         }
         self.backlogs.on_readiness(now, self.me, readiness);
         for replica in stripe_replicas(&self.cluster, self.me.region()) {
-            let tapes = vec![Offer { tape: TapeId::Shares, ..rulings }];
+            let mut tapes = vec![Offer { tape: TapeId::Shares, ..rulings }];
+            tapes.extend(self.sealed_of(replica).filter(|_| leads));
             effects.send(replica, Message::Offers { leads, tapes });
         }
     }

@@ -67,7 +67,7 @@ impl StripeReplica {
     pub(super) fn bequeath(&self, testament: &Bytes, effects: &mut Vec<Effect>) {
         if self.batches.log.group.leading().is_some() && testament.len() <= TESTAMENT_BYTES {
             let log = self.batches.origin(self.me.region());
-            for peer in self.abroad() {
+            for peer in self.abroad().filter(|peer| self.deals_with(*peer)) {
                 effects.send(peer, Message::Testament(log, testament.clone()));
             }
         }
@@ -165,7 +165,7 @@ impl StripeReplica {
         closing.filter(|_| self.batches.log.group.awaits_inheritance())
     }
 
-    fn abroad(&self) -> impl Iterator<Item = Peer> + use<> {
+    pub(super) fn abroad(&self) -> impl Iterator<Item = Peer> + use<> {
         let (home, lane) = (self.me.region(), self.me.lane().unwrap_or(Lane(0)));
         replicas(&self.cluster, self.stripe, lane).filter(move |peer| peer.region() != home)
     }

@@ -3,6 +3,7 @@
 
 mod closing;
 mod feed;
+mod lineage;
 mod reports;
 mod restock;
 mod screening;
@@ -169,7 +170,8 @@ impl StripeReplica {
                 peers.iter().map(|peer| batch_source(*peer, home, origin)),
             )
         };
-        let group = Group::open(config, &disk, now);
+        let mut group = Group::open(config, &disk, now);
+        group.await_sequencer();
         let mut batches = Batches {
             publisher: Publisher::metered(tape_of(home).in_epoch(group.epoch()), home),
             unpacked: Unpacked::default(),
@@ -225,6 +227,7 @@ impl StripeReplica {
         };
         match (from, message) {
             _ if !is_concerned => {}
+            (_, message) if message.moves_a_tape() && !self.deals_with(from) => {}
             (_, Message::Raft(tape, raft)) if tape == self.batches.own_tape() => {
                 self.batches.log.group.receive(now, from, raft, effects);
             }
@@ -254,6 +257,12 @@ impl StripeReplica {
                 self.on_testament(now, log, testament);
             }
             (Peer::Stripe { .. }, Message::Claim(log)) => self.on_claim(from, log, effects),
+            (Peer::Stripe { .. }, Message::Compare(tape, boot)) => {
+                self.on_compare(from, tape, boot, effects);
+            }
+            (Peer::Stripe { .. }, Message::Likeness(likeness)) => {
+                self.batches.log.group.on_likeness(from, likeness);
+            }
             (Peer::Store { .. }, Message::Saved(mark)) => {
                 self.saved.insert(from, mark.fold);
                 self.retention.heard(now, from, mark.fold);
@@ -263,6 +272,12 @@ impl StripeReplica {
     }
 
     fn on_offers(&mut self, now: Instant, from: Peer, leads: bool, offers: &[Offer]) {
+        if from.region() != self.me.region() || matches!(from, Peer::Hub { .. }) {
+            self.batches.log.group.on_offers(from, offers);
+        }
+        if !self.deals_with(from) {
+            return;
+        }
         // Only another replica can say what was in the shares that a rebase skips.
         let skips = |offer: &Offer| offer.base > self.shares.tape.head();
         if matches!(from, Peer::Stripe { .. }) || !offers.iter().any(skips) {
@@ -270,9 +285,6 @@ impl StripeReplica {
         }
         for mirror in self.batches.mirrors.iter_mut().flatten() {
             mirror.follower.offered(now, from, leads, offers);
-        }
-        if from.region() != self.me.region() {
-            self.batches.log.group.on_offers_from_abroad(offers);
         }
         self.reports.heard(now, from, leads);
         if let Some(feed) = offers.iter().find(|offer| offer.tape == TapeId::Feed) {
@@ -398,6 +410,7 @@ impl StripeReplica {
             length: log.length(),
             awaits_seal: log.awaits_seal(),
             held: self.batches.mirrors.iter().map(held).collect(),
+            is_checked: log.group.is_checked(),
             room: self.room(),
         }
     }
@@ -405,12 +418,14 @@ impl StripeReplica {
     fn heartbeat(&mut self, now: Instant, effects: &mut Vec<Effect>) {
         self.next_heartbeat = now.next_beat(HEARTBEAT);
         self.claim(now, effects);
+        self.compare(now, effects);
         let leads = self.batches.log.group.leading().is_some();
         let shares = self.shares.tape.decided().offer();
         let feed = Offer { tape: TapeId::Feed, base: shares.base, head: self.fed.fold.into() };
         let tapes: Vec<Offer> =
             self.batches.all().map(Decided::offer).chain([shares, feed]).collect();
-        for peer in replicas(&self.cluster, self.stripe, Lane(0)).filter(|peer| *peer != self.me) {
+        let peers = replicas(&self.cluster, self.stripe, Lane(0));
+        for peer in peers.filter(|peer| *peer != self.me && self.deals_with(*peer)) {
             effects.send(peer, Message::Offers { leads, tapes: tapes.clone() });
         }
         for store in self.retention.readers().filter(|peer| matches!(peer, Peer::Store { .. })) {

@@ -6,7 +6,7 @@
 use meridian_gateway::CallId;
 use meridian_model::api::{Ack, At, Call, Code, CopyDigest, Error, Reply, Response};
 use meridian_model::query::{Cell, Digest, EntityState, Filter, Search};
-use meridian_model::{Entry, Key, Outcome, Position, Selection, StoreKind, Write};
+use meridian_model::{Entry, Key, Origin, Outcome, Position, Selection, StoreKind, Write};
 
 use super::{Asked, Oracle, Pages, Tag};
 
@@ -19,8 +19,10 @@ impl Oracle {
         let answer = answer.clone().map(|response| response.reply);
         match (call, &answer) {
             (Call::Write { ack: Ack::Regional, .. }, Ok(Reply::Write { position: None })) => {
-                // Unless it was on its way while its region was destroyed and closed.
-                if !is_lost || asked.epoch == self.log.origin(asked.region).epoch {
+                // Unless its log is doomed, or it was on its way while that was being closed.
+                if self.forks.logs.contains(&Origin { region: asked.region, epoch: asked.epoch }) {
+                    self.forks.doomed.extend(Tag::of_call(call));
+                } else if !is_lost || asked.epoch == self.log.origin(asked.region).epoch {
                     self.check_regional_ack(&asked);
                 }
                 return;

@@ -66,6 +66,10 @@ impl Ledger {
         false
     }
 
+    pub(super) fn has_another(&mut self, reel: Reel, at: Index, data: &Bytes) -> bool {
+        self.slot(reel, at).decided.as_ref().is_some_and(|decided| decided != data)
+    }
+
     pub(super) fn synced(&mut self, holder: Peer, change: &Change) {
         if let Change::Append { tape, first, records } = change
             && !matches!(tape, TapeId::Rulings | TapeId::Shares)

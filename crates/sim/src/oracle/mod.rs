@@ -6,6 +6,7 @@
 
 mod answers;
 mod errand;
+mod fork;
 mod ledger;
 mod log;
 mod loss;
@@ -20,6 +21,7 @@ pub(crate) use answers::position_in;
 use bytes::Bytes;
 pub(crate) use errand::{Cover, SERIAL, Tag};
 use errand::{Errand, Send};
+use fork::Forks;
 use ledger::Ledger;
 pub(crate) use ledger::decides;
 use log::Log;
@@ -89,6 +91,7 @@ pub(crate) struct Oracle {
     /// for one that was lost with the region.
     regional_acks: Vec<Vec<Option<Tag>>>,
     destroyed: BTreeSet<Origin>,
+    forks: Forks,
 }
 
 impl Oracle {
@@ -109,6 +112,7 @@ impl Oracle {
             acked: Position::ZERO,
             regional_acks: vec![Vec::new(); regions],
             destroyed: BTreeSet::new(),
+            forks: Forks::default(),
         }
     }
 
@@ -158,7 +162,9 @@ impl Oracle {
     /// `holder` says that its group has committed this record. Acks follow from that, so this is
     /// the moment by which it must be durable.
     pub(crate) fn committed(&mut self, holder: Peer, tape: TapeId, index: Index, data: &Bytes) {
-        if !self.ledger.decided(holder, tape, index, data) {
+        if self.is_on_a_fork(holder, tape, index, data)
+            || !self.ledger.decided(holder, tape, index, data)
+        {
             return;
         }
         let reel = ledger::reel(holder, tape);
@@ -191,8 +197,9 @@ impl Oracle {
         id: CallId,
         region: Region,
         request: &Request,
-        context: Context,
+        mut context: Context,
     ) {
+        context.cover.writes.retain(|write| !self.forks.doomed.contains(write));
         let (call, acked) = (request.call.clone(), self.acked);
         let mut send = 0;
         if let Some(tag) = Tag::of_call(&call) {

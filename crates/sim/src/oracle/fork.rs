@@ -1,0 +1,49 @@
+//! What a region may do once all its disks are old copies and it is cut off, and nothing more: commit
+//! other records under old numbers, and give regional acks that will be lost.
+//!
+//! The ledger never hears of those records. So if one is copied, folded, ruled on or fed to a store,
+//! the usual checks fail.
+
+use std::collections::BTreeSet;
+
+use bytes::Bytes;
+use meridian_model::{Index, Origin, Peer, Region};
+use meridian_protocol::disk::TapeId;
+
+use super::ledger::{self, Reel};
+use super::{Oracle, Tag};
+
+#[derive(Debug, Default)]
+pub(super) struct Forks {
+    /// Those that may fork.
+    pub(super) logs: BTreeSet<Origin>,
+    /// Those that have.
+    reels: BTreeSet<Reel>,
+    /// The writes that were given a regional ack meanwhile.
+    pub(super) doomed: BTreeSet<Tag>,
+}
+
+impl Oracle {
+    pub(crate) fn allow_fork(&mut self, region: Region) {
+        self.forks.logs.insert(self.log.origin(region));
+    }
+
+    pub(crate) fn has_forked(&self) -> bool {
+        !self.forks.reels.is_empty()
+    }
+
+    pub(super) fn is_on_a_fork(
+        &mut self,
+        holder: Peer,
+        tape: TapeId,
+        at: Index,
+        data: &Bytes,
+    ) -> bool {
+        let (TapeId::Batches(log) | TapeId::Blocks(log)) = tape else { return false };
+        let reel = ledger::reel(holder, tape);
+        if self.forks.logs.contains(&log) && self.ledger.has_another(reel, at, data) {
+            self.forks.reels.insert(reel);
+        }
+        self.forks.reels.contains(&reel)
+    }
+}
