@@ -1,34 +1,138 @@
 //! The memory that a gateway has for calls in progress, and for answers that wait to be sent.
+//!
+//! A small call can have a large answer, and its client may never read it. So such an answer is
+//! charged for until the socket has taken it. Answers may not take all of the allowance, which
+//! leaves room for writes; and when they have no more, the clients that have stalled are hung up on.
 
-use std::sync::Arc;
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
+use std::time::{Duration, Instant};
 
+use bytes::Bytes;
+use meridian_model::limits;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::task::AbortHandle;
 
+/// A client that has left an answer unread for this long gives way to those that read theirs.
+const STALL: Duration = Duration::from_secs(3);
+
+/// The gateway's, as one connection sees it.
 #[derive(Clone)]
 pub(crate) struct Allowance {
     pub bytes: usize,
-    whole: Arc<Semaphore>,
-    /// What is left of the part that one token's holder may take.
-    share: Option<Arc<Semaphore>>,
+    whole: Purse,
+    share: Option<Share>,
+    unsent: Arc<Mutex<Register>>,
+    hook: Hook,
+}
+
+/// What is left of the half that one token's holder may take.
+#[derive(Clone)]
+pub(crate) struct Share {
+    purse: Purse,
+    calls: Arc<Semaphore>,
+}
+
+#[derive(Clone)]
+struct Purse {
+    bytes: Arc<Semaphore>,
+    /// The part of those that answers may take.
+    for_answers: Arc<Semaphore>,
+}
+
+/// Hangs up one connection.
+#[derive(Clone, Default)]
+pub(crate) struct Hook(Arc<OnceLock<AbortHandle>>);
+
+/// The answers that are charged for, oldest first.
+#[derive(Default)]
+struct Register {
+    answers: BTreeMap<u64, (Instant, Hook)>,
+    entered: u64,
 }
 
 /// Given back when it is dropped.
 pub(crate) struct Charge(OwnedSemaphorePermit, Option<OwnedSemaphorePermit>);
 
+/// For a call, until it is answered.
+pub(crate) struct Fee {
+    _bytes: Charge,
+    _place: Option<OwnedSemaphorePermit>,
+}
+
+/// For an answer, until it has been sent.
+pub(crate) struct Postage {
+    _charges: [Charge; 2],
+    register: Arc<Mutex<Register>>,
+    number: u64,
+}
+
 impl Allowance {
     pub(crate) fn new(bytes: usize) -> Self {
-        Self { bytes, whole: Arc::new(Semaphore::new(bytes)), share: None }
+        let (share, unsent, hook) = Default::default();
+        Self { bytes, whole: Purse::new(bytes), share, unsent, hook }
     }
 
-    pub(crate) fn within(&self, share: Option<Arc<Semaphore>>) -> Self {
-        Self { share, ..self.clone() }
+    pub(crate) fn of(&self, share: Option<Share>, hook: Hook) -> Self {
+        Self { share, hook, ..self.clone() }
     }
 
     pub(crate) fn charge(&self, bytes: usize) -> Option<Charge> {
+        self.take(|purse| &purse.bytes, bytes)
+    }
+
+    pub(crate) fn fee(&self, bytes: usize) -> Option<Fee> {
+        let place = self.share.as_ref().map(|share| Arc::clone(&share.calls).try_acquire_owned());
+        Some(Fee { _place: place.transpose().ok()?, _bytes: self.charge(bytes)? })
+    }
+
+    /// However small the gateway, it has room for one answer of any size.
+    pub(crate) fn postage(&self, bytes: usize) -> Option<Postage> {
+        let bytes = bytes.min(self.bytes / 4);
+        let charges = self.take(|purse| &purse.for_answers, bytes).zip(self.charge(bytes));
+        let (mut register, now) = (lock(&self.unsent), Instant::now());
+        let Some(charges) = charges else {
+            while let Some(oldest) = register.answers.first_entry()
+                && now - oldest.get().0 >= STALL
+            {
+                oldest.remove().1.hang_up();
+            }
+            return None;
+        };
+        register.entered += 1;
+        let number = register.entered;
+        register.answers.insert(number, (now, self.hook.clone()));
+        Some(Postage { _charges: charges.into(), register: Arc::clone(&self.unsent), number })
+    }
+
+    fn take(&self, part: fn(&Purse) -> &Arc<Semaphore>, bytes: usize) -> Option<Charge> {
         let bytes = u32::try_from(bytes).unwrap_or(u32::MAX);
-        let take = |from: &Arc<Semaphore>| Arc::clone(from).try_acquire_many_owned(bytes);
-        let share = self.share.as_ref().map(take).transpose().ok()?;
+        let take = |from: &Purse| Arc::clone(part(from)).try_acquire_many_owned(bytes);
+        let share = self.share.as_ref().map(|share| take(&share.purse)).transpose().ok()?;
         Some(Charge(take(&self.whole).ok()?, share))
+    }
+}
+
+impl Share {
+    pub(crate) fn half_of(bytes: usize) -> Self {
+        Self { purse: Purse::new(bytes / 2), calls: Semaphore::new(limits::CALLS / 2).into() }
+    }
+}
+
+impl Purse {
+    fn new(bytes: usize) -> Self {
+        let [bytes, for_answers] = [bytes, bytes / 4 * 3].map(|it| Semaphore::new(it).into());
+        Self { bytes, for_answers }
+    }
+}
+
+impl Hook {
+    pub(crate) fn attach(&self, connection: AbortHandle) {
+        self.0.get_or_init(|| connection);
+    }
+
+    pub(crate) fn hang_up(&self) {
+        self.0.get().into_iter().for_each(AbortHandle::abort);
     }
 }
 
@@ -39,4 +143,25 @@ impl Charge {
             own.merge(share);
         }
     }
+}
+
+impl Drop for Postage {
+    fn drop(&mut self) {
+        lock(&self.register).answers.remove(&self.number);
+    }
+}
+
+/// Keeps `postage` for as long as the server keeps the bytes.
+pub(crate) fn stamped(bytes: impl Into<Bytes>, postage: impl Send + 'static) -> Bytes {
+    struct Stamped<P>(Bytes, P);
+    impl<P> AsRef<[u8]> for Stamped<P> {
+        fn as_ref(&self) -> &[u8] {
+            &self.0
+        }
+    }
+    Bytes::from_owner(Stamped(bytes.into(), postage))
+}
+
+fn lock(register: &Mutex<Register>) -> MutexGuard<'_, Register> {
+    register.lock().expect("nothing panics while it holds the register")
 }

@@ -5,7 +5,7 @@
 
 use std::net::IpAddr;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use axum::http::header::{AUTHORIZATION, CONTENT_TYPE, HOST, ORIGIN};
@@ -18,6 +18,7 @@ use meridian_trust::{Keyring, Stream, host_of};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
 
+use crate::allowance::Hook;
 use crate::http::Failure;
 use crate::pass::{Accounts, Pass};
 
@@ -63,30 +64,46 @@ impl Gate {
         Self(Arc::new(Policy::Secured { keyring, accounts: Accounts::default() }))
     }
 
+    pub(crate) fn is_secured(&self) -> bool {
+        matches!(*self.0, Policy::Secured { .. })
+    }
+
     pub(crate) fn visit(&self, socket: &TcpStream) -> Arc<Visit> {
         let is_local = socket.local_addr().is_ok_and(|it| it.ip().to_canonical().is_loopback());
-        let (is_known, pass) = Default::default();
-        Arc::new(Visit { gate: self.clone(), is_local, is_known, pass })
+        let (hook, is_known, has_lapsed, pass) = Default::default();
+        Arc::new(Visit { gate: self.clone(), hook, is_local, is_known, has_lapsed, pass })
     }
 }
 
 /// One connection's dealings with the gate.
 pub(crate) struct Visit {
     gate: Gate,
+    pub hook: Hook,
     is_local: bool,
     /// It has shown a good token; or where none is wanted, made a request.
     is_known: AtomicBool,
-    /// For the last token that it showed, whose signature need not be checked again.
+    /// When it was last reviewed.
+    has_lapsed: AtomicBool,
+    /// For the last good token that it showed, whose signature need not be checked again. It is
+    /// kept until another replaces it, so that a known connection always counts against a holder.
     pass: Mutex<Option<Arc<Pass>>>,
 }
 
 impl Visit {
     pub(crate) fn is_secured(&self) -> bool {
-        matches!(*self.gate.0, Policy::Secured { .. })
+        self.gate.is_secured()
     }
 
     pub(crate) fn is_known(&self) -> bool {
         self.is_known.load(Ordering::Relaxed)
+    }
+
+    /// Hangs up if its token has lapsed, and had at the last review too. By then it has been told.
+    pub(crate) fn review(&self) {
+        let has_lapsed = self.last_pass().as_ref().is_some_and(|pass| pass.confirm().is_err());
+        if self.has_lapsed.swap(has_lapsed, Ordering::Relaxed) && has_lapsed {
+            self.hook.hang_up();
+        }
     }
 
     pub(crate) async fn open(&self, socket: TcpStream) -> std::io::Result<Stream> {
@@ -98,7 +115,7 @@ impl Visit {
         }
     }
 
-    /// Leaves the caller's [`Pass`] in the request, if it needs one.
+    /// Leaves the connection's [`Hook`] in the request; and the caller's [`Pass`], if it needs one.
     pub(crate) fn admit<B>(&self, request: &mut Request<B>) -> Result<(), Error> {
         match &*self.gate.0 {
             Policy::Plain { host } => self.keep_out_pages(host, request)?,
@@ -116,6 +133,7 @@ impl Visit {
                 request.extensions_mut().insert(pass);
             }
         }
+        request.extensions_mut().insert(self.hook.clone());
         self.is_known.store(true, Ordering::Relaxed);
         Ok(())
     }
@@ -126,13 +144,19 @@ impl Visit {
         accounts: &Accounts,
         token: &str,
     ) -> Result<Arc<Pass>, Error> {
-        let mut last = self.pass.lock().expect("nothing panics while it holds a pass");
-        last.take_if(|pass| !pass.is_for(token));
-        let pass = match &*last {
-            Some(pass) => pass,
-            None => last.insert(accounts.pass(keyring, token.parse()?)?),
+        let mut last = self.last_pass();
+        let pass = match last.as_ref().filter(|pass| pass.is_for(token)) {
+            Some(pass) => Arc::clone(pass),
+            None => {
+                let pass = accounts.pass(keyring, token.parse()?, last.as_deref())?;
+                Arc::clone(last.insert(pass))
+            }
         };
-        pass.confirm().map(|()| Arc::clone(pass))
+        pass.confirm().map(|()| pass)
+    }
+
+    fn last_pass(&self) -> MutexGuard<'_, Option<Arc<Pass>>> {
+        self.pass.lock().expect("nothing panics while it holds a pass")
     }
 
     /// A browser says which site's page is calling. A site may also point a name of its own at

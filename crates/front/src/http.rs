@@ -13,13 +13,15 @@ use axum::http::header::{CACHE_CONTROL, CONTENT_TYPE, RETRY_AFTER, WWW_AUTHENTIC
 use axum::http::{Extensions, HeaderMap, HeaderValue, StatusCode};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{any, get, post};
+use bytes::Bytes;
 use futures_util::StreamExt;
 use meridian_api::frames;
 use meridian_api::json::{self, BODY_BYTES, Endpoint, Event, WatchQuery};
 use meridian_model::api::{Code, Error};
 use serde_json::Value as Json;
 
-use crate::service::{Answer, Front};
+use crate::allowance::{Postage, stamped};
+use crate::service::{Front, Parcel};
 use crate::{upgrade, watch};
 
 /// A body must arrive within this long.
@@ -30,7 +32,7 @@ const DRAIN_BYTES: usize = 8 * BODY_BYTES;
 
 pub(crate) fn routes(front: Arc<Front>) -> Router {
     let misdirected = |status: StatusCode, advice: &'static str| {
-        async move || json_response(status.as_u16(), &json::error(&Error::invalid(advice)))
+        async move || json_response(status.as_u16(), &json::error(&Error::invalid(advice)), None)
     };
     let use_get = misdirected(StatusCode::METHOD_NOT_ALLOWED, "use GET");
     let use_post = misdirected(StatusCode::METHOD_NOT_ALLOWED, "use POST, with a JSON body");
@@ -64,7 +66,7 @@ impl From<Error> for Failure {
 
 impl IntoResponse for Failure {
     fn into_response(self) -> Response {
-        let mut response = json_response(json::error_status(&self.0), &json::error(&self.0));
+        let mut response = json_response(json::error_status(&self.0), &json::error(&self.0), None);
         if self.0.code.is_refusal() {
             let seconds = self.0.retry_after.unwrap_or_default().as_millis().div_ceil(1_000).max(1);
             response.headers_mut().insert(RETRY_AFTER, (seconds as u64).into());
@@ -75,11 +77,12 @@ impl IntoResponse for Failure {
     }
 }
 
-fn json_response(status: u16, body: &Json) -> Response {
+fn json_response(status: u16, body: &Json, postage: Option<Postage>) -> Response {
     let status = StatusCode::from_u16(status).expect("every status in the API is a valid one");
     let mut body = serde_json::to_vec(body).expect("a JSON value can be written");
     body.push(b'\n');
-    (status, [(CONTENT_TYPE, "application/json")], body).into_response()
+    body.shrink_to_fit();
+    (status, [(CONTENT_TYPE, "application/json")], stamped(body, postage)).into_response()
 }
 
 /// Takes any content type, since `curl -d` calls every body a form.
@@ -93,8 +96,12 @@ async fn call(
     let body = body.map_err(|_| Error::invalid("the body took too long to arrive"))??;
     let (request, bytes) = (endpoint.parse(&body)?, body.len());
     drop(body);
-    let response = front.call(request, bytes).await?;
-    Ok(json_response(json::response_status(&response), &json::response(&response, &front.cluster)))
+    let (response, postage) = front.call(request, bytes).await?;
+    Ok(json_response(
+        json::response_status(&response),
+        &json::response(&response, &front.cluster),
+        postage,
+    ))
 }
 
 /// Charges for the body as it arrives, so that many slow uploads cannot fill the memory.
@@ -134,10 +141,11 @@ async fn subscribe(
 }
 
 /// One chunk for a whole step, so that its events cost one write.
-fn event_text(front: &Front, step: Answer) -> String {
-    let events = match step {
-        Ok(response) => json::events(&response, &front.cluster),
-        Err(error) => vec![Event { name: Some("error"), id: None, data: json::error(&error) }],
+fn event_text(front: &Front, step: Parcel) -> Bytes {
+    let failure = |error| Event { name: Some("error"), id: None, data: json::error(&error) };
+    let (events, postage) = match step {
+        Ok((response, postage)) => (json::events(&response, &front.cluster), postage),
+        Err(error) => (vec![failure(error)], None),
     };
     let mut text = String::new();
     let written = events.iter().try_for_each(|Event { name, id, data }| {
@@ -146,5 +154,6 @@ fn event_text(front: &Front, step: Answer) -> String {
         writeln!(text, "data: {data}\n")
     });
     written.expect("writing to a String cannot fail");
-    text
+    text.shrink_to_fit();
+    stamped(text, postage)
 }

@@ -1,9 +1,10 @@
 //! Accepts connections, and speaks HTTP/1.1 or HTTP/2 on each, as its first bytes decide.
 //!
 //! A connection is a *stranger* until the gate knows it. Strangers are given little time, and give
-//! up their places first, so that no number of them can keep out a caller who has a token.
+//! up their places first, so that no number of them can keep out a caller who has a token. One
+//! whose token has lapsed is closed, or a thief could keep all of its holder's places.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::convert::Infallible;
 use std::pin::pin;
 use std::sync::{Arc, OnceLock, Weak};
@@ -18,8 +19,8 @@ use hyper_util::server::conn::auto::Builder;
 use hyper_util::service::TowerToHyperService;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::task::{AbortHandle, JoinSet};
-use tokio::time::{sleep, timeout};
+use tokio::task::{Id, JoinSet};
+use tokio::time::{MissedTickBehavior, interval, sleep, timeout};
 
 use crate::gate::{Gate, Visit, turn_away};
 use crate::upgrade::Upgrade;
@@ -35,6 +36,8 @@ const WINDOW_BYTES: u32 = 1 << 20;
 const IDLE_TIMEOUT: Duration = Duration::from_secs(75);
 /// For a connection to a secured node to show a token; and then to finish what needed none.
 const TOKEN_TIMEOUT: Duration = Duration::from_secs(10);
+/// A connection whose token has lapsed is closed after one or two of these.
+const REVIEW_EVERY: Duration = Duration::from_secs(5);
 const FAREWELL: Duration = Duration::from_secs(1);
 /// A silent client is probed after this long, to find out whether its machine is still there.
 const KEEP_ALIVE: Duration = Duration::from_secs(30);
@@ -48,19 +51,29 @@ pub async fn serve(listener: TcpListener, router: Router, gate: Gate, most: usiz
     // Builds each route's service now, and not again for every request.
     let router = router.with_state(());
     let (mut connections, mut strangers) = (JoinSet::new(), Strangers::default());
+    let mut visits = BTreeMap::<Id, Weak<Visit>>::new();
+    let mut reviews = interval(REVIEW_EVERY);
+    reviews.set_missed_tick_behavior(MissedTickBehavior::Delay);
     loop {
         let has_room = connections.len() < most || (connections.len() == most && strangers.any());
         tokio::select! {
-            Some(_) = connections.join_next() => {}
+            Some(ended) = connections.join_next_with_id() => {
+                visits.remove(&ended.map_or_else(|error| error.id(), |(id, ())| id));
+            }
+            _ = reviews.tick(), if gate.is_secured() => {
+                visits.values().filter_map(Weak::upgrade).for_each(|visit| visit.review());
+            }
             accepted = listener.accept(), if has_room => match accepted {
                 Ok((socket, _)) => {
                     if connections.len() >= most {
                         strangers.close_oldest();
                     }
                     let visit = gate.visit(&socket);
-                    let stranger = Arc::downgrade(&visit);
-                    let task = converse(socket, visit, builder.clone(), router.clone());
-                    strangers.push(stranger, connections.spawn(task), connections.len());
+                    let task = converse(socket, visit.clone(), builder.clone(), router.clone());
+                    let task = connections.spawn(task);
+                    visits.insert(task.id(), Arc::downgrade(&visit));
+                    visit.hook.attach(task);
+                    strangers.push(Arc::downgrade(&visit), connections.len());
                 }
                 Err(error) => {
                     tracing::warn!(%error, "cannot accept a client's connection");
@@ -73,24 +86,24 @@ pub async fn serve(listener: TcpListener, router: Router, gate: Gate, most: usiz
 
 /// The connections that were strangers when last looked at, oldest first.
 #[derive(Default)]
-struct Strangers(VecDeque<(Weak<Visit>, AbortHandle)>);
+struct Strangers(VecDeque<Weak<Visit>>);
 
 impl Strangers {
-    fn push(&mut self, visit: Weak<Visit>, task: AbortHandle, open: usize) {
+    fn push(&mut self, visit: Weak<Visit>, open: usize) {
         if self.0.len() > 2 * open {
-            self.0.retain(|(visit, _)| is_stranger(visit));
+            self.0.retain(is_stranger);
         }
-        self.0.push_back((visit, task));
+        self.0.push_back(visit);
     }
 
     fn any(&mut self) -> bool {
-        while self.0.pop_front_if(|(visit, _)| !is_stranger(visit)).is_some() {}
+        while self.0.pop_front_if(|visit| !is_stranger(visit)).is_some() {}
         !self.0.is_empty()
     }
 
     fn close_oldest(&mut self) {
         if self.any() {
-            self.0.pop_front().into_iter().for_each(|(_, task)| task.abort());
+            self.0.pop_front().iter().filter_map(Weak::upgrade).for_each(|it| it.hook.hang_up());
         }
     }
 }
@@ -123,7 +136,7 @@ async fn converse(
     router: Router,
 ) {
     // Boxed, so that a connection that becomes a session gives back the memory of its HTTP.
-    let ended = match Box::pin(speak_http(socket, visit, builder, router)).await {
+    let ended = match Box::pin(speak_http(socket, &visit, builder, router)).await {
         Ok(Some(upgrade)) => upgrade.run().await,
         ended => ended.map(drop),
     };
@@ -134,7 +147,7 @@ async fn converse(
 
 async fn speak_http(
     socket: TcpStream,
-    visit: Arc<Visit>,
+    visit: &Visit,
     builder: Arc<Builder<TokioExecutor>>,
     router: Router,
 ) -> Result<Option<Upgrade>, BoxError> {

@@ -8,27 +8,36 @@ use std::collections::VecDeque;
 use std::sync::{Mutex, MutexGuard};
 use std::task::Waker;
 
-use meridian_model::api::Reply;
+use meridian_model::api::{Code, Error, Reply};
 use meridian_model::query::EntityState;
-use meridian_model::{Key, Value, Write};
+use meridian_model::{Key, Outcome, Value, Write, codec};
 
-use crate::allowance::{Allowance, Charge};
+use crate::allowance::{Allowance, Postage};
 use crate::service::{Answer, overloaded};
 
 /// With this much unsent, further answers to queries become refusals.
 const UNSENT_BYTES: usize = 16 << 20;
 /// This much comes with the connection.
 const FREE_BYTES: usize = 8 << 10;
+/// The outcome of a transaction is always given, unless it quotes more than this.
+const OUTCOME_BYTES: usize = 1 << 10;
 
 pub(crate) struct Outbox {
     state: Mutex<State>,
     allowance: Allowance,
 }
 
+pub(crate) struct Letter {
+    pub tag: u64,
+    pub weight: usize,
+    pub postage: Option<Postage>,
+    pub answer: Answer,
+}
+
 #[derive(Default)]
 struct State {
-    /// Each with its tag, its weight, and what it was charged.
-    answers: VecDeque<(u64, usize, Option<Charge>, Answer)>,
+    answers: VecDeque<Letter>,
+    is_closed: bool,
     weight: usize,
     pong: bool,
     sender: Option<Waker>,
@@ -40,33 +49,38 @@ impl Outbox {
     }
 
     pub(crate) fn push(&self, tag: u64, answer: Answer) {
-        let weight = answer.as_ref().map_or(0, |response| query_weight(&response.reply));
+        let weight = answer.as_ref().map_or(0, |response| weight(&response.reply));
         self.change(|state| {
-            let is_free = weight == 0 || state.weight + weight <= FREE_BYTES;
-            let charge = (!is_free && state.weight < UNSENT_BYTES)
-                .then(|| self.allowance.charge(weight))
-                .flatten();
-            if is_free || charge.is_some() {
-                state.weight += weight;
-                state.answers.push_back((tag, weight, charge, answer));
-            } else {
-                let refusal = overloaded("too many earlier answers have not been read");
-                state.answers.push_back((tag, 0, None, Err(refusal)));
+            if state.is_closed {
+                return;
             }
+            let is_free = weight == 0 || state.weight + weight <= FREE_BYTES;
+            let postage = (!is_free && state.weight < UNSENT_BYTES)
+                .then(|| self.allowance.postage(weight))
+                .flatten();
+            let (weight, answer) = match answer {
+                Ok(response) if !is_free && postage.is_none() => (0, Err(no_room(&response.reply))),
+                answer => (weight, answer),
+            };
+            state.weight += weight;
+            state.answers.push_back(Letter { tag, weight, postage, answer });
         });
+    }
+
+    pub(crate) fn close(&self) {
+        *self.state() = State { is_closed: true, ..State::default() };
     }
 
     pub(crate) fn pong(&self) {
         self.change(|state| state.pong = true);
     }
 
-    /// The next answer, with its tag and weight. If there is none, `sender` is woken at the next
-    /// change.
-    pub(crate) fn pop(&self, sender: &Waker) -> Option<(u64, usize, Answer)> {
+    /// If there is none, `sender` is woken at the next change.
+    pub(crate) fn pop(&self, sender: &Waker) -> Option<Letter> {
         let mut state = self.state();
-        let next = state.answers.pop_front().map(|(tag, weight, _, answer)| (tag, weight, answer));
+        let next = state.answers.pop_front();
         match (&next, &state.sender) {
-            (Some((_, weight, _)), _) => state.weight -= weight,
+            (Some(letter), _) => state.weight -= letter.weight,
             (None, Some(known)) if known.will_wake(sender) => {}
             (None, _) => state.sender = Some(sender.clone()),
         }
@@ -92,8 +106,14 @@ impl Outbox {
     }
 }
 
+/// What is sent in place of `reply`. A transaction has been judged, so it cannot be called refused.
+pub(crate) fn no_room(reply: &Reply) -> Error {
+    let why = "too many earlier answers have not been read";
+    if let Reply::Transact(_) = reply { Error::new(Code::Unknown, why) } else { overloaded(why) }
+}
+
 /// Roughly the memory of an answer that may be dropped and asked for again; 0 for any other.
-fn query_weight(reply: &Reply) -> usize {
+pub(crate) fn weight(reply: &Reply) -> usize {
     let entity = |(key, state): &(Key, EntityState)| {
         let cells = state.cells.iter().map(|cell| {
             size_of_val(cell) + cell.attribute.len() + cell.value.as_ref().map_or(0, Value::size)
@@ -110,6 +130,9 @@ fn query_weight(reply: &Reply) -> usize {
         Reply::History { changes, .. } => changes.iter().map(|(_, write)| write.weight()).sum(),
         Reply::Events { entries, .. } => {
             entries.iter().flat_map(|entry| &entry.writes).map(Write::weight).sum()
+        }
+        Reply::Transact(outcome @ (Outcome::Rejected { .. } | Outcome::Declined { .. })) => {
+            codec::encoded_len(outcome).saturating_sub(OUTCOME_BYTES)
         }
         Reply::Write { .. }
         | Reply::Transact(_)
@@ -134,8 +157,8 @@ mod tests {
         let answer = Ok(Response { reply, bookmark: Bookmark::at(ClusterId(1), Position(1)) });
         let outboxes: Vec<_> = (0..100).map(|_| Outbox::new(allowance.clone())).collect();
         outboxes.iter().for_each(|outbox| outbox.push(0, answer.clone()));
-        let is_answered = |outbox: &&Outbox| outbox.pop(Waker::noop()).unwrap().2.is_ok();
-        assert_eq!(outboxes.iter().filter(is_answered).count(), 9);
+        let is_answered = |outbox: &&Outbox| outbox.pop(Waker::noop()).unwrap().answer.is_ok();
+        assert_eq!(outboxes.iter().filter(is_answered).count(), 7);
         assert!(allowance.charge(10 << 20).is_some());
     }
 }

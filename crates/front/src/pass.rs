@@ -8,8 +8,8 @@ use std::time::{Duration, Instant};
 use meridian_model::api::{Call, Code, Error, Reply, Response};
 use meridian_model::{Key, Token};
 use meridian_trust::{Keyring, Proof, Rights};
-use tokio::sync::Semaphore;
 
+use crate::allowance::Share;
 use crate::service::{Answer, overloaded};
 
 /// A holder that has been quiet may make this much of its calls at once.
@@ -27,7 +27,7 @@ struct Account {
     /// When its calls so far would have ended, had they come at exactly its rate.
     paid_until: Mutex<Option<Instant>>,
     /// Its part of the gateway's allowance.
-    share: OnceLock<Arc<Semaphore>>,
+    share: OnceLock<Share>,
 }
 
 /// It counts as one of its holder's connections for as long as it lives.
@@ -38,10 +38,17 @@ pub(crate) struct Pass {
 }
 
 impl Accounts {
-    pub(crate) fn pass(&self, keyring: &Arc<Keyring>, token: Token) -> Result<Arc<Pass>, Error> {
+    /// For a connection that is to give up its `last` pass for this one.
+    pub(crate) fn pass(
+        &self,
+        keyring: &Arc<Keyring>,
+        token: Token,
+        last: Option<&Pass>,
+    ) -> Result<Arc<Pass>, Error> {
         let proof = keyring.check(token)?;
         let (account, most) = (self.of(&proof.grant.holder), proof.grant.quota.connections);
-        let others = account.connections.fetch_add(1, Ordering::Relaxed);
+        let is_renewal = last.is_some_and(|last| Arc::ptr_eq(&last.account, &account));
+        let others = account.connections.fetch_add(1, Ordering::Relaxed) - u32::from(is_renewal);
         let pass = Pass { keyring: Arc::clone(keyring), proof, account };
         match most.filter(|most| others >= most.get()) {
             Some(most) => Err(overloaded(&format!("this token may have {most} connections here"))),
@@ -76,9 +83,9 @@ impl Pass {
     }
 
     /// Only an administrator may take more than half of a gateway's `bytes`.
-    pub(crate) fn share(&self, bytes: usize) -> Option<Arc<Semaphore>> {
-        let half = || Arc::new(Semaphore::new(bytes / 2));
-        (!self.rights().admin).then(|| Arc::clone(self.account.share.get_or_init(half)))
+    pub(crate) fn share(&self, bytes: usize) -> Option<Share> {
+        let half = || Share::half_of(bytes);
+        (!self.rights().admin).then(|| self.account.share.get_or_init(half).clone())
     }
 
     pub(crate) fn admit(&self, call: &mut Call) -> Result<(), Error> {
@@ -88,8 +95,11 @@ impl Pass {
     }
 
     pub(crate) fn release(&self, mut response: Response) -> Answer {
-        // It may have waited for minutes, and hold what was written after the token lapsed.
-        if let Reply::Events { .. } = response.reply {
+        // A query may have waited for minutes, and hold what was written after the token lapsed.
+        if !matches!(
+            response.reply,
+            Reply::Write { .. } | Reply::Transact(_) | Reply::Import { .. }
+        ) {
             self.confirm()?;
         }
         self.proof.grant.release(&mut response.reply).map(|()| response)

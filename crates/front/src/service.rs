@@ -12,14 +12,16 @@ use meridian_model::Cluster;
 use meridian_model::api::{Call, Code, Error, Request, Response};
 use tokio::sync::oneshot;
 
-use crate::allowance::{Allowance, Charge};
-use crate::outbox::Outbox;
+use crate::allowance::{Allowance, Charge, Fee, Postage};
+use crate::outbox::{self, Outbox};
 use crate::pass::Pass;
 
 /// What a call is charged on top of its size on the wire.
 const CALL_BYTES: usize = 2 << 10;
 
 pub(crate) type Answer = Result<Response, Error>;
+/// An answer, with what must be kept until it has been sent.
+pub(crate) type Parcel = Result<(Response, Option<Postage>), Error>;
 
 /// What the API is served from.
 pub trait Service: Send + Sync + 'static {
@@ -58,11 +60,11 @@ pub struct Responder {
     caller: Option<Caller>,
     has_effect: bool,
     pass: Option<Arc<Pass>>,
-    _charge: Charge,
+    _fee: Fee,
 }
 
 pub(crate) enum Caller {
-    Waiting(oneshot::Sender<Answer>),
+    Waiting(oneshot::Sender<Parcel>, Arc<Front>),
     Session { outbox: Arc<Outbox>, tag: u64 },
 }
 
@@ -70,7 +72,7 @@ impl Caller {
     fn answer(self, answer: Answer) {
         match self {
             // A caller that has hung up needs no answer.
-            Self::Waiting(sender) => drop(sender.send(answer)),
+            Self::Waiting(sender, front) => drop(sender.send(answer.and_then(|it| front.pack(it)))),
             Self::Session { outbox, tag } => outbox.push(tag, answer),
         }
     }
@@ -97,7 +99,7 @@ impl Drop for Responder {
     }
 }
 
-/// The gateway, as the callers who have one pass see it.
+/// The gateway, as one connection sees it, with one pass.
 pub(crate) struct Front {
     pub cluster: Arc<Cluster>,
     pub service: Arc<dyn Service>,
@@ -111,20 +113,30 @@ impl Front {
         Arc::new(Self { cluster, service: Arc::new(service), allowance, pass: None })
     }
 
-    /// For the caller whose pass the gate left in a request.
-    pub(crate) fn for_caller(self: &Arc<Self>, request: &Extensions) -> Arc<Self> {
-        let Some(pass) = request.get::<Arc<Pass>>() else { return Arc::clone(self) };
+    /// For the caller whose pass and hook the gate left in a request.
+    pub(crate) fn for_caller(&self, request: &Extensions) -> Arc<Self> {
+        let pass = request.get::<Arc<Pass>>().cloned();
+        let share = pass.as_ref().and_then(|pass| pass.share(self.allowance.bytes));
         Arc::new(Self {
             cluster: Arc::clone(&self.cluster),
             service: Arc::clone(&self.service),
-            allowance: self.allowance.within(pass.share(self.allowance.bytes)),
-            pass: Some(Arc::clone(pass)),
+            allowance: self.allowance.of(share, request.get().cloned().unwrap_or_default()),
+            pass,
         })
     }
 
     pub(crate) fn charge(&self, bytes: usize) -> Result<Charge, Error> {
-        let charge = self.allowance.charge(bytes);
-        charge.ok_or_else(|| overloaded("the gateway has too many calls in progress"))
+        self.allowance.charge(bytes).ok_or_else(too_many_calls)
+    }
+
+    fn pack(&self, response: Response) -> Parcel {
+        let weight = outbox::weight(&response.reply);
+        if weight <= CALL_BYTES {
+            return Ok((response, None));
+        }
+        let postage = self.allowance.postage(weight);
+        let postage = postage.ok_or_else(|| outbox::no_room(&response.reply))?;
+        Ok((response, Some(postage)))
     }
 
     pub(crate) fn outbox(&self) -> Arc<Outbox> {
@@ -138,10 +150,11 @@ impl Front {
             None if self.cluster.is_secure() => Err(Error::new(Code::Unauthenticated, "no token")),
             None => Ok(()),
         };
-        match admitted.and_then(|()| self.charge(CALL_BYTES + wire_bytes)) {
-            Ok(_charge) => {
+        let fee = || self.allowance.fee(CALL_BYTES + wire_bytes).ok_or_else(too_many_calls);
+        match admitted.and_then(|()| fee()) {
+            Ok(_fee) => {
                 let (has_effect, pass) = (has_effect(&request.call), self.pass.clone());
-                let responder = Responder { caller: Some(caller), has_effect, pass, _charge };
+                let responder = Responder { caller: Some(caller), has_effect, pass, _fee };
                 self.service.submit(Job::Call(request, responder));
             }
             Err(refusal) => {
@@ -151,11 +164,15 @@ impl Front {
         }
     }
 
-    pub(crate) async fn call(&self, request: Request, wire_bytes: usize) -> Answer {
+    pub(crate) async fn call(self: &Arc<Self>, request: Request, wire_bytes: usize) -> Parcel {
         let (sender, answer) = oneshot::channel();
-        self.submit(request, wire_bytes, Caller::Waiting(sender));
+        self.submit(request, wire_bytes, Caller::Waiting(sender, Arc::clone(self)));
         answer.await.unwrap_or_else(|_| Err(Error::new(Code::Unknown, "the call was lost")))
     }
+}
+
+fn too_many_calls() -> Error {
+    overloaded("the gateway has too many calls in progress")
 }
 
 pub(crate) fn overloaded(why: &str) -> Error {

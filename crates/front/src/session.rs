@@ -9,6 +9,7 @@ use std::task::Waker;
 use meridian_api::proto::SESSION_REQUESTS;
 use meridian_model::api::{Error, Request};
 
+use crate::allowance::Postage;
 use crate::outbox::Outbox;
 use crate::service::{Answer, Caller, Front, Job, Ping};
 
@@ -54,19 +55,31 @@ impl Session {
         }
     }
 
-    /// Gives `send` one message's worth of answers, and returns whether a pong goes with them.
-    /// If that leaves nothing to send, `sender` is woken when there is.
-    pub(crate) fn take(&mut self, sender: &Waker, mut send: impl FnMut(u64, Answer)) -> bool {
-        let mut taken = 0;
+    /// Gives `send` one message's worth of answers, and returns whether a pong goes with them,
+    /// and their postage. If that leaves nothing to send, `sender` is woken when there is.
+    pub(crate) fn take(
+        &mut self,
+        sender: &Waker,
+        mut send: impl FnMut(u64, Answer),
+    ) -> (bool, Vec<Postage>) {
+        let (mut taken, mut postage) = (0, Vec::new());
         while taken < MESSAGE_BYTES
-            && let Some((tag, weight, answer)) = self.outbox.pop(sender)
+            && let Some(letter) = self.outbox.pop(sender)
         {
-            taken += weight;
+            taken += letter.weight;
             self.unanswered -= 1;
-            send(tag, answer);
+            postage.extend(letter.postage);
+            send(letter.tag, letter.answer);
         }
         let pong = self.pinged && self.outbox.take_pong();
         self.pinged &= !pong;
-        pong
+        (pong, postage)
+    }
+}
+
+impl Drop for Session {
+    /// Calls in progress may keep the outbox for minutes.
+    fn drop(&mut self) {
+        self.outbox.close();
     }
 }

@@ -20,7 +20,7 @@ use meridian_model::api::Error;
 use meridian_trust::Stream;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
-use crate::allowance::Charge;
+use crate::allowance::{Charge, Postage};
 use crate::http::Failure;
 use crate::service::Front;
 use crate::session::Session;
@@ -75,6 +75,7 @@ struct Connection {
     /// One message's worth of answers, and how much of it the socket has taken.
     unsent: Vec<u8>,
     sent: usize,
+    postage: Vec<Postage>,
 }
 
 impl Connection {
@@ -88,6 +89,7 @@ impl Connection {
             is_closed: false,
             unsent: Vec::new(),
             sent: 0,
+            postage: Vec::new(),
         }
     }
 
@@ -98,9 +100,10 @@ impl Connection {
                 self.sent += ready!(Pin::new(&mut self.socket).poll_write(context, rest))?;
             }
             ready!(Pin::new(&mut self.socket).poll_flush(context))?;
-            (self.unsent, self.sent) = (Vec::new(), 0);
+            (self.unsent, self.sent, self.postage) = Default::default();
             self.receive(context)?;
-            let pong = self.session.take(context.waker(), |tag, answer| {
+            let pong;
+            (pong, self.postage) = self.session.take(context.waker(), |tag, answer| {
                 self.unsent.reserve(ANSWER_BYTES);
                 frames::put_answer(tag, answer, &mut self.unsent);
             });

@@ -1,5 +1,5 @@
 //! Serves a watch by pulling. A step is fetched only when the subscriber has taken the one before,
-//! so a slow subscriber holds one page, and holds nobody up.
+//! so a slow subscriber holds a page or two, and holds nobody up.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,7 +10,7 @@ use meridian_model::Bookmark;
 use meridian_model::api::{Error, Reply, Request};
 use tokio::time::{Instant, sleep, sleep_until};
 
-use crate::service::{Answer, Front};
+use crate::service::{Front, Parcel};
 
 /// The first call waits only this long for entries, since the subscriber has no headers yet.
 const OPENING_WAIT: Duration = Duration::from_millis(200);
@@ -24,7 +24,7 @@ pub(crate) async fn open(
     front: Arc<Front>,
     (cursor, bookmark): (Cursor, Option<Bookmark>),
     patience: Duration,
-) -> Result<impl Stream<Item = Answer> + Send, Error> {
+) -> Result<impl Stream<Item = Parcel> + Send, Error> {
     let now = Instant::now();
     let mut watch = Watch { front, cursor, bookmark, patience, next_call: now, next_mark: now };
     let first = watch.step(OPENING_WAIT).await?;
@@ -48,13 +48,13 @@ struct Watch {
 }
 
 impl Watch {
-    async fn step(&mut self, wait: Duration) -> Answer {
+    async fn step(&mut self, wait: Duration) -> Parcel {
         loop {
             if Instant::now() < self.next_call {
                 sleep_until(self.next_call).await;
             }
             let asked = Instant::now();
-            let mut response = self.fetch(wait).await?;
+            let (mut response, postage) = self.fetch(wait).await?;
             self.next_call = asked + self.cursor.advance(&response.reply)?;
             self.bookmark = Some(response.bookmark.clone());
             if let Reply::Events { entries, through } = &mut response.reply {
@@ -64,11 +64,11 @@ impl Watch {
                 }
             }
             self.next_mark = asked + PROGRESS;
-            return Ok(response);
+            return Ok((response, postage));
         }
     }
 
-    async fn fetch(&self, wait: Duration) -> Answer {
+    async fn fetch(&self, wait: Duration) -> Parcel {
         let give_up = Instant::now() + self.patience;
         let mut timeout = if self.cursor.is_scanning() { self.patience } else { wait };
         loop {

@@ -6,11 +6,13 @@ use std::num::NonZeroU32;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
+use meridian_api::frames;
 use meridian_front::fake::Fake;
 use meridian_front::{Gate, Job};
-use meridian_model::api::{Call, Reply, Response};
+use meridian_model::api::{Call, Reply, Request, Response};
 use meridian_model::cluster::ClusterFile;
-use meridian_model::{Bookmark, Cluster, ClusterId, Position, Token};
+use meridian_model::query::Filter;
+use meridian_model::{Bookmark, Cluster, ClusterId, Position, Token, limits};
 use meridian_trust::{Authority, Dialler, Keyring, Quota, Rights, Secrets, Stream};
 use tempfile::TempDir;
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
@@ -26,6 +28,7 @@ const READ: &str = r#"{"entities": ["a"]}"#;
 struct Secured {
     cluster: Arc<Cluster>,
     secrets: Secrets,
+    keyring: Arc<Keyring>,
     held: mpsc::UnboundedReceiver<Job>,
     _dir: TempDir,
 }
@@ -34,13 +37,18 @@ struct Connection(BufReader<Stream>);
 
 impl Secured {
     async fn start(connections: usize) -> Self {
+        Self::with(connections, ALLOWANCE).await
+    }
+
+    async fn with(connections: usize, allowance: usize) -> Self {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let mut file = ClusterFile::compact(ClusterId(1), &["east"], 1, 1);
         (file.secure, file.nodes[0].api) = (true, listener.local_addr().unwrap().to_string());
         let (cluster, _dir) = (Arc::new(Cluster::new(file).unwrap()), tempfile::tempdir().unwrap());
         let secrets = Secrets::at(_dir.path());
         Authority::create(&cluster, &secrets).unwrap();
-        let gate = Gate::secured(Keyring::open(secrets.clone(), cluster.id(), "east-1").unwrap());
+        let keyring = Keyring::open(secrets.clone(), cluster.id(), "east-1").unwrap();
+        let gate = Gate::secured(Arc::clone(&keyring));
         let (hold, held) = mpsc::unbounded_channel();
         let service = move |job| match job {
             Job::Call(request, caller) if matches!(request.call, Call::Read { .. }) => {
@@ -52,15 +60,20 @@ impl Secured {
             }
             job => drop(hold.send(job)),
         };
-        let router = meridian_front::router(Arc::clone(&cluster), service, ALLOWANCE);
+        let router = meridian_front::router(Arc::clone(&cluster), service, allowance);
         tokio::spawn(meridian_front::serve(listener, router, gate, connections));
-        Self { cluster, secrets, held, _dir }
+        Self { cluster, secrets, keyring, held, _dir }
     }
 
     fn token(&self, holder: &str, quota: Quota) -> Token {
         let rights = Rights { read: vec!["".into()], write: vec!["".into()], ..Rights::default() };
         let authority = Authority::open(&self.cluster, &self.secrets).unwrap();
         authority.token(holder, rights, quota, SystemTime::now() + 10 * LONG).unwrap()
+    }
+
+    fn revoke(&self, holder: &str) {
+        Authority::open(&self.cluster, &self.secrets).unwrap().revoke(holder).unwrap();
+        assert!(self.keyring.reload().unwrap());
     }
 
     async fn socket(&self) -> TcpStream {
@@ -89,6 +102,17 @@ impl Connection {
             assert_ne!(timeout(LONG, self.0.read_line(&mut answer)).await.unwrap().unwrap(), 0);
         }
         answer[9..12].parse().unwrap()
+    }
+
+    async fn become_session(&mut self, token: &Token) {
+        let upgrade = format!("connection: upgrade\r\nupgrade: {}\r\n", frames::PROTOCOL);
+        let text = format!("GET {} HTTP/1.1\r\n{upgrade}{}\r\n", frames::PATH, bearer(token));
+        self.0.write_all(text.as_bytes()).await.and(self.0.flush().await).unwrap();
+        let mut answer = String::new();
+        while !answer.ends_with("\r\n\r\n") {
+            assert_ne!(self.0.read_line(&mut answer).await.unwrap(), 0);
+        }
+        assert_eq!(&answer[9..12], "101");
     }
 
     async fn read(&mut self, token: &Token) -> u16 {
@@ -173,6 +197,68 @@ async fn a_holder_keeps_to_its_connections_and_its_rate() {
         answered += u64::from(gateway.connect().await.read(&slow).await == 200);
     }
     assert!((3..=3 * (started.elapsed().as_secs() + 2)).contains(&answered), "{answered}");
+}
+
+#[tokio::test]
+async fn a_connection_still_counts_after_it_has_shown_a_bad_token() {
+    let gateway = Secured::start(10).await;
+    let single = Quota { connections: NonZeroU32::new(1), calls_per_s: None };
+    let (mut first, token) = (gateway.connect().await, gateway.token("a", single));
+    assert_eq!(first.read(&token).await, 200);
+    assert_eq!(first.read(&"open.sesame".parse().unwrap()).await, 401);
+    assert_eq!(gateway.connect().await.read(&token).await, 429);
+
+    let renewed = gateway.token("a", Quota { calls_per_s: NonZeroU32::new(100), ..single });
+    assert_eq!(first.read(&renewed).await, 200);
+    assert_eq!(gateway.connect().await.read(&token).await, 429);
+}
+
+#[tokio::test]
+async fn a_revoked_token_cannot_keep_its_holders_connections() {
+    let gateway = Secured::start(10).await;
+    let single = Quota { connections: NonZeroU32::new(1), calls_per_s: None };
+    let mut thief = gateway.connect().await;
+    thief.become_session(&gateway.token("a", single)).await;
+    gateway.revoke("a");
+    assert!(timeout(LONG, thief.0.read_u8()).await.expect("it is closed").is_err());
+    let renewed = gateway.token("a", single);
+    let freed = async { while gateway.connect().await.read(&renewed).await != 200 {} };
+    timeout(LONG, freed).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_query_that_outwaits_its_token_is_not_answered() {
+    let mut gateway = Secured::start(10).await;
+    let (mut thief, token) = (gateway.connect().await, gateway.token("a", Quota::default()));
+    thief.send(&bearer(&token), "search", r#"{"text": "later"}"#).await;
+    let Some(Job::Call(_, caller)) = gateway.held.recv().await else { panic!("it is a call") };
+    gateway.revoke("a");
+    let (position, entities) = (Position(2), vec!["later".into()]);
+    let reply = Reply::Search { position, entities, next_page: None };
+    caller.send(Ok(Response { reply, bookmark: Bookmark::at(ClusterId(1), position) }));
+    assert_eq!(thief.status().await, 401);
+}
+
+#[tokio::test]
+async fn a_holder_leaves_half_of_a_large_gateways_calls_to_the_others() {
+    let mut gateway = Secured::with(100, 1 << 30).await;
+    let call = Call::Events { filter: Filter::default(), after: None, limit: 1 };
+    let (watch, mut sent) = (Request { call, bookmark: None, timeout: LONG }, Vec::new());
+    (1..=1_000).for_each(|tag| frames::put_request(tag, &watch, LONG, &mut sent).unwrap());
+    let [greedy, modest] = ["greedy", "modest"].map(|it| gateway.token(it, Quota::default()));
+    let mut waiting = Vec::new();
+    for _ in 0..limits::CALLS / 2 / 1_000 {
+        let mut session = gateway.connect().await;
+        session.become_session(&greedy).await;
+        session.0.write_all(&sent).await.and(session.0.flush().await).unwrap();
+        for _ in 0..1_000 {
+            waiting.push(gateway.held.recv().await);
+        }
+    }
+    assert_eq!(gateway.connect().await.read(&greedy).await, 429);
+    assert_eq!(gateway.connect().await.read(&modest).await, 200);
+    waiting.pop();
+    assert_eq!(gateway.connect().await.read(&greedy).await, 200);
 }
 
 #[tokio::test]

@@ -7,6 +7,7 @@
 use std::time::Duration;
 
 use meridian_model::api::{Call, Error};
+use meridian_model::limits;
 
 use crate::overloaded;
 
@@ -18,7 +19,7 @@ const LATE_REVIEWS: u32 = 2;
 /// Fewer late calls than this in a review say nothing.
 const LATE_CALLS: u32 = 4;
 const FEWEST: usize = 16;
-const MOST: usize = 50_000;
+const MOST: usize = limits::CALLS;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Class {

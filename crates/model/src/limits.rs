@@ -20,6 +20,8 @@ pub const CONDITION_DEPTH: usize = 8;
 pub const SEARCH_TERMS: usize = 32;
 /// Those that one token may read; and counted apart, write.
 pub const PREFIXES: usize = 32;
+/// Those of one kind in progress at one gateway.
+pub const CALLS: usize = 50_000;
 pub const DEFAULT_PAGE: u32 = 100;
 pub const PAGE: u32 = 10_000;
 

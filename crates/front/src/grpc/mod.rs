@@ -1,11 +1,13 @@
 //! The gRPC service.
 
+mod bodies;
+
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll};
 
 use axum::Router;
-use futures_util::stream::BoxStream;
+use axum::middleware::from_fn_with_state;
 use futures_util::{Stream, StreamExt};
 use meridian_api::proto::v1::meridian_server::{Meridian, MeridianServer, SERVICE_NAME};
 use meridian_api::proto::v1::request::Call;
@@ -18,30 +20,32 @@ use meridian_model::limits;
 use prost::Message;
 use tonic::{Request, Response, Status, Streaming};
 
+use crate::allowance::Postage;
 use crate::service::Front;
 use crate::session::Session;
 use crate::watch;
+use bodies::Elsewhere;
 
 pub(crate) fn routes(front: Arc<Front>) -> Router {
-    let server = MeridianServer::new(Grpc(front)).max_decoding_message_size(MESSAGE_BYTES);
-    Router::new().route_service(&format!("/{SERVICE_NAME}/{{method}}"), server)
+    let server = MeridianServer::new(Grpc).max_decoding_message_size(MESSAGE_BYTES);
+    let routes = Router::new().route_service(&format!("/{SERVICE_NAME}/{{method}}"), server);
+    routes.route_layer(from_fn_with_state(front, bodies::meter))
 }
 
-struct Grpc(Arc<Front>);
+struct Grpc;
 
 type Answered<T> = Result<Response<T>, Status>;
 
-impl Grpc {
-    fn for_caller<T>(&self, request: &Request<T>) -> Self {
-        Self(self.0.for_caller(request.extensions()))
-    }
+fn open<T>(request: Request<T>) -> (Arc<Front>, T) {
+    let (_, mut extensions, message) = request.into_parts();
+    (extensions.remove().expect("every call has been metered"), message)
+}
 
-    async fn call(&self, call: Call) -> Result<Reply, Status> {
-        let bytes = call.encoded_len();
-        let request = decode_request(Some(call)).map_err(status_from_error)?;
-        let response = self.0.call(request, bytes).await.map_err(status_from_error)?;
-        Ok(encode_response(response, &self.0.cluster))
-    }
+async fn make(front: &Arc<Front>, call: Call) -> Result<(Reply, Option<Postage>), Status> {
+    let bytes = call.encoded_len();
+    let request = decode_request(Some(call)).map_err(status_from_error)?;
+    let (response, postage) = front.call(request, bytes).await.map_err(status_from_error)?;
+    Ok((encode_response(response, &front.cluster), postage))
 }
 
 fn mismatch() -> Status {
@@ -50,79 +54,81 @@ fn mismatch() -> Status {
 
 /// Makes the call of this name, and unwraps the reply of the same name.
 macro_rules! unary {
-    ($grpc:ident, $name:ident, $request:ident) => {
-        match $grpc.for_caller(&$request).call(Call::$name($request.into_inner())).await? {
-            Reply::$name(reply) => Ok(Response::new(reply)),
+    ($name:ident, $request:ident) => {{
+        let (front, message) = open($request);
+        match make(&front, Call::$name(message)).await? {
+            (Reply::$name(reply), postage) => Ok(bodies::single(reply, postage)),
             _ => Err(mismatch()),
         }
-    };
+    }};
 }
 
 #[tonic::async_trait]
 impl Meridian for Grpc {
     async fn write(&self, call: Request<v1::WriteRequest>) -> Answered<v1::WriteResponse> {
-        unary!(self, Write, call)
+        unary!(Write, call)
     }
 
     async fn transact(&self, call: Request<v1::TransactRequest>) -> Answered<v1::TransactResponse> {
-        unary!(self, Transact, call)
+        unary!(Transact, call)
     }
 
     async fn read(&self, call: Request<v1::ReadRequest>) -> Answered<v1::ReadResponse> {
-        unary!(self, Read, call)
+        unary!(Read, call)
     }
 
     async fn search(&self, call: Request<v1::SearchRequest>) -> Answered<v1::SearchResponse> {
-        unary!(self, Search, call)
+        unary!(Search, call)
     }
 
     async fn history(&self, call: Request<v1::HistoryRequest>) -> Answered<v1::HistoryResponse> {
-        unary!(self, History, call)
+        unary!(History, call)
     }
 
     async fn scan(&self, call: Request<v1::ScanRequest>) -> Answered<v1::ScanResponse> {
-        unary!(self, Scan, call)
+        unary!(Scan, call)
     }
 
     async fn events(&self, call: Request<v1::EventsRequest>) -> Answered<v1::EventsResponse> {
-        unary!(self, Events, call)
+        unary!(Events, call)
     }
 
     async fn verify(&self, call: Request<v1::VerifyRequest>) -> Answered<v1::VerifyResponse> {
-        unary!(self, Verify, call)
+        unary!(Verify, call)
     }
 
     async fn import(&self, call: Request<v1::ImportRequest>) -> Answered<v1::ImportResponse> {
-        unary!(self, Import, call)
+        unary!(Import, call)
     }
 
-    type WatchStream = BoxStream<'static, Result<v1::WatchResponse, Status>>;
+    type WatchStream = Elsewhere<v1::WatchResponse>;
 
     async fn watch(&self, call: Request<v1::WatchRequest>) -> Answered<Self::WatchStream> {
-        let Self(front) = self.for_caller(&call);
-        let start = decode_watch(call.into_inner()).map_err(status_from_error)?;
-        let steps = watch::open(front, start, limits::DEFAULT_TIMEOUT).await;
-        let cluster = self.0.cluster.clone();
+        let (front, start) = open(call);
+        let (cluster, start) = (front.cluster.clone(), decode_watch(start));
+        let steps =
+            watch::open(front, start.map_err(status_from_error)?, limits::DEFAULT_TIMEOUT).await;
         let messages = steps.map_err(status_from_error)?.map(move |step| {
-            let kind = match encode_response(step.map_err(status_from_error)?, &cluster) {
+            let (response, postage) = step.map_err(status_from_error)?;
+            let kind = match encode_response(response, &cluster) {
                 Reply::Scan(page) => Kind::Snapshot(page),
                 Reply::Events(events) => Kind::Events(events),
                 _ => return Err(mismatch()),
             };
-            Ok(v1::WatchResponse { kind: Some(kind) })
+            Ok((v1::WatchResponse { kind: Some(kind) }, postage))
         });
-        Ok(Response::new(messages.boxed()))
+        Ok(bodies::streamed(messages))
     }
 
-    type SessionStream = GrpcSession;
+    type SessionStream = Elsewhere<v1::SessionResponse>;
 
     async fn session(
         &self,
         calls: Request<Streaming<v1::SessionRequest>>,
     ) -> Answered<Self::SessionStream> {
-        let Self(front) = self.for_caller(&calls);
-        let (session, incoming) = (Session::new(front), Some(calls.into_inner()));
-        Ok(Response::new(GrpcSession { session, incoming, waiting: Default::default() }))
+        let (front, calls) = open(calls);
+        let (session, incoming) = (Session::new(front), Some(calls));
+        Ok(bodies::streamed(GrpcSession { session, incoming, waiting: Default::default() }))
     }
 }
 
@@ -164,12 +170,12 @@ impl GrpcSession {
 }
 
 impl Stream for GrpcSession {
-    type Item = Result<v1::SessionResponse, Status>;
+    type Item = Result<(v1::SessionResponse, Vec<Postage>), Status>;
 
     fn poll_next(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Option<Self::Item>> {
         self.admit(context)?;
         let (cluster, mut responses) = (self.session.front.cluster.clone(), Vec::new());
-        let pong = self.session.take(context.waker(), |tag, answer| {
+        let (pong, postage) = self.session.take(context.waker(), |tag, answer| {
             let reply = match answer {
                 Ok(response) => encode_response(response, &cluster),
                 Err(error) => Reply::Error(error.into()),
@@ -177,7 +183,7 @@ impl Stream for GrpcSession {
             responses.push(v1::Response { tag, reply: Some(reply) });
         });
         if pong || !responses.is_empty() {
-            Poll::Ready(Some(Ok(v1::SessionResponse { responses, pong })))
+            Poll::Ready(Some(Ok((v1::SessionResponse { responses, pong }, postage))))
         } else if self.incoming.is_none() && self.session.owes_nothing() {
             Poll::Ready(None)
         } else {
