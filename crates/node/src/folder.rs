@@ -2,6 +2,7 @@
 
 use std::fs::{self, File};
 use std::io;
+use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 
@@ -73,7 +74,13 @@ impl Folder {
         archives: Option<&meridian_s3::Folder>,
     ) -> Result<Self> {
         let dir = path.display();
-        fs::create_dir_all(path).with_context(|| format!("cannot create the folder {dir}"))?;
+        // Its files hold every key's values, whatever a token may read.
+        let mut private = fs::DirBuilder::new();
+        private
+            .recursive(true)
+            .mode(0o700)
+            .create(path)
+            .with_context(|| format!("cannot create the folder {dir}"))?;
         let lock = File::open(path)?;
         ensure!(lock.try_lock().is_ok(), "{dir} is in use by another running node");
         Self::check(path, cluster, node)?;

@@ -1,6 +1,7 @@
 //! Every way in, tried with no credentials, wrong ones, expired ones and weak ones.
 
 use std::fs;
+use std::os::unix::fs::MetadataExt;
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
@@ -208,6 +209,16 @@ async fn a_token_that_lapses_ends_the_watches_and_sessions_that_it_opened() {
         timeout(PATIENCE, async { while watch.next().await.is_ok() {} }).await.unwrap();
         let refused = async || client.get("a").await.err();
         assert!(crate::eventually(why, refused).await.to_string().contains(why));
+    }
+}
+
+#[tokio::test]
+async fn no_other_user_of_the_machine_can_read_a_key_or_a_nodes_data() {
+    let site = Site::start().await;
+    let Site { secrets, dir, .. } = &site;
+    let keys = [secrets.authority(), secrets.admin_token(), secrets.node("east-1")];
+    for path in keys.into_iter().chain([dir.path().join("east-1")]) {
+        assert_eq!(fs::metadata(&path).unwrap().mode() & 0o077, 0, "{}", path.display());
     }
 }
 
