@@ -32,6 +32,10 @@ const INBOX_BYTES: (usize, usize) = (8 << 20, 64 << 20);
 const CLIENTS: [u64; 2] = [1, 8];
 /// A node with no gateway is only asked for its status and metrics.
 const OPERATORS: usize = 256;
+/// Those who have dialled the port for nodes, and have yet to say who they are.
+const HANDSHAKES: usize = 1_024;
+/// What a role may have open on its disk.
+const ROLE_FILES: usize = 600;
 /// Sixteenths for the stores: at least, and at most.
 const STORES: (u64, u64) = (2, 8);
 /// Sixteenths for the program, its threads, and the page cache.
@@ -49,12 +53,16 @@ pub(crate) struct Queues {
     pub(crate) calls: usize,
     /// Connections to the port for clients.
     pub(crate) clients: usize,
+    /// And to the port for nodes, from strangers.
+    pub(crate) handshakes: usize,
 }
 
 #[derive(Clone, Debug)]
 pub(crate) struct Allowance {
     pub(crate) disk: u64,
     pub(crate) memory: u64,
+    /// How many it may have open, sockets included.
+    pub(crate) files: usize,
     /// In the whole cluster.
     pub(crate) stripes: u64,
     pub(crate) regions: usize,
@@ -81,16 +89,25 @@ impl Allowance {
     pub(crate) fn queues(&self) -> Queues {
         let part = (self.memory / QUEUE_PARTS) as usize;
         let for_clients = self.memory / 16 * CLIENTS[usize::from(self.roles.len() == 1)];
+        let clients = match self.count(is_gateway) {
+            0 => OPERATORS,
+            _ => for_clients as usize / meridian_front::CONNECTION_BYTES,
+        };
+        let handshakes = HANDSHAKES.min(self.files_for_callers() / 4);
         Queues {
             inbox: (part / self.roles.len().max(1)).clamp(INBOX_BYTES.0, INBOX_BYTES.1),
             sending: part,
             receiving: part,
             calls: part,
-            clients: match self.count(is_gateway) {
-                0 => OPERATORS,
-                _ => for_clients as usize / meridian_front::CONNECTION_BYTES,
-            },
+            clients: clients.min(self.files_for_callers() - handshakes),
+            handshakes,
         }
+    }
+
+    /// A file that cannot be opened stops the node, so no number of callers may take them all.
+    fn files_for_callers(&self) -> usize {
+        let own = self.roles.len() * ROLE_FILES + 2 * self.connections;
+        self.files - own.min(self.files / 2)
     }
 
     /// What the node takes with every queue and table at its limit. It is more than the node has
@@ -100,7 +117,7 @@ impl Allowance {
     }
 
     fn besides_stores(&self) -> u64 {
-        let Queues { inbox, sending, receiving, calls, clients } = self.queues();
+        let Queues { inbox, sending, receiving, calls, clients, .. } = self.queues();
         let of_role = |role: &Peer| match role {
             Peer::Hub { .. } => self.budget(*role).hub_memory(self.regions),
             Peer::Stripe { .. } => self.budget(*role).stripe_memory(self.regions),
@@ -165,6 +182,7 @@ mod tests {
         Allowance {
             disk,
             memory: 4 * GIB,
+            files: 1 << 20,
             stripes: stripes.into(),
             regions: 3,
             connections: 32,

@@ -21,6 +21,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use crate::admin::Admin;
 use crate::allowance::{Allowance, Queues};
 use crate::failure::{halt_on_panic, spawn_thread};
+use crate::files::open_file_limit;
 use crate::folder::Folder;
 use crate::host::{Clock, Host};
 use crate::inbox::{Inbox, Mail};
@@ -117,7 +118,7 @@ impl Node {
             let (admin, queues) = start(&cluster, index, cores, keyring, &folder, chores.handle())?;
             let (node, version) = (&cluster.nodes()[index].name, env!("CARGO_PKG_VERSION"));
             let (api, peer) = (clients.local_addr()?, peers.local_addr()?);
-            tracing::info!(node, version, %api, %peer, "this node serves clients");
+            tracing::info!(node, version, %api, %peer, most_clients = queues.clients, "this node serves clients");
             tokio::spawn(chronicle::keep(Arc::clone(&admin)));
             tokio::spawn(Arc::clone(&admin.transport).listen(peers));
             serve_clients(&admin, clients, console, cores, queues)?;
@@ -158,6 +159,7 @@ fn start(
     let allowance = Allowance {
         disk: space.bytes(),
         memory: memory_share(cores),
+        files: open_file_limit(),
         stripes: cluster.stripes().len() as u64,
         regions: cluster.regions().len(),
         connections: others.map(|host| most_connections(cluster, &threads, index, host)).sum(),

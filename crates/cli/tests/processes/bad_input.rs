@@ -4,14 +4,20 @@ use std::collections::BTreeMap;
 use std::io::Write;
 use std::net::{TcpListener, TcpStream};
 use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::time::Duration;
 
+use meridian_client::{Client, Config};
+use meridian_local::http;
 use meridian_model::cluster::ClusterFile;
 use meridian_model::{Cluster, ClusterId, limits};
 use meridian_node::Hello;
 use rand::RngExt;
 use serde_json::json;
 
-use crate::harness::{Demo, Running, eventually, meridian, run, swap};
+use crate::harness::{Demo, Gateway, PATIENCE, Running, eventually, meridian, run, swap};
+
+const SECOND: Duration = Duration::from_secs(1);
 
 #[tokio::test]
 async fn bad_requests_are_invalid_and_large_ones_within_the_limits_commit() {
@@ -71,6 +77,36 @@ async fn garbage_on_every_port_harms_nothing() {
         gateway.commit_something().await;
     }
     demo.is_unharmed().await;
+}
+
+#[tokio::test]
+async fn idle_connections_cannot_take_the_files_that_a_node_needs_for_its_disk() {
+    const FILES: usize = 1_024;
+    meridian_node::raise_open_file_limit();
+    let root = tempfile::tempdir().unwrap();
+    let mut command = Command::new("sh");
+    let script = format!("ulimit -n {FILES} && exec \"$0\" start --listen 127.0.0.1:0 --json");
+    command.args(["-c", &script, env!("CARGO_BIN_EXE_meridian")]).current_dir(&root);
+    let (mut node, said) = Running::when_ready(command);
+    let gateway = Gateway(said["http"].as_str().unwrap().replace("http://", ""));
+    let client = Client::new(Config::new([&gateway.0]).timeout(PATIENCE));
+    client.get("a").await.unwrap();
+
+    let _idle: Vec<_> = (0..2 * FILES).map(|_| TcpStream::connect(&gateway.0).unwrap()).collect();
+    // Every store saves an import at once, and so needs new files.
+    client
+        .import("freight:seed=1,shipments=100,containers=5,attributes=6,value_bytes=8-40")
+        .await
+        .unwrap();
+    let is_saved = async || {
+        assert_eq!(node.0.try_wait().unwrap(), None, "the node has stopped");
+        let (_, metrics) = http::request(&gateway.0, "/metrics", None, SECOND).await.ok()?;
+        let lines = str::from_utf8(&metrics).unwrap().lines();
+        let saved =
+            lines.filter(|it| it.starts_with("meridian_saved_position") && it.ends_with(" 1.0"));
+        (saved.count() == 4).then_some(())
+    };
+    eventually("every store has saved", is_saved).await;
 }
 
 fn contents(dir: &Path) -> BTreeMap<PathBuf, Vec<u8>> {

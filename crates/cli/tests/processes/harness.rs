@@ -42,7 +42,10 @@ pub(crate) struct Running(pub(crate) Child);
 impl Running {
     /// Gives the line in which it says that it is ready.
     pub(crate) fn until_ready(dir: &Path, arguments: &str) -> (Self, Value) {
-        let mut command = meridian(dir, &format!("{arguments} --json"));
+        Self::when_ready(meridian(dir, &format!("{arguments} --json")))
+    }
+
+    pub(crate) fn when_ready(mut command: Command) -> (Self, Value) {
         let mut running = Self(command.stdout(Stdio::piped()).spawn().unwrap());
         let mut line = String::new();
         BufReader::new(running.0.stdout.take().unwrap()).read_line(&mut line).unwrap();

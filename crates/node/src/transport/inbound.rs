@@ -22,8 +22,6 @@ use super::{HANDSHAKE_PATIENCE, RECEIPT_INTERVAL, Transport, mismatch, most_conn
 use crate::Hello;
 use crate::seats::Seat;
 
-/// With this many strangers yet to say hello, others wait in the kernel's queue.
-const HANDSHAKES: usize = 1_024;
 /// A connection that stops in the middle of a frame for this long is closed, to free its buffer.
 const STALL: Duration = Duration::from_secs(3);
 /// The kernel probes a connection that has been idle this long, in case its dialler has gone.
@@ -39,7 +37,7 @@ impl Transport {
         let mut quiet_until = Instant::now();
         loop {
             tokio::select! {
-                accepted = listener.accept(), if handshakes.len() < HANDSHAKES => match accepted {
+                accepted = listener.accept(), if handshakes.len() < self.handshakes => match accepted {
                     Ok((stream, address)) => {
                         let greeting = timeout(HANDSHAKE_PATIENCE, Arc::clone(&self).greet(stream));
                         handshakes.spawn(async move { (address, greeting.await) });

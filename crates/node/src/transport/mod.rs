@@ -50,6 +50,8 @@ pub(crate) struct Transport {
     links: RwLock<BTreeMap<Way, Arc<Link>>>,
     sending: Arc<Backlog>,
     receiving: Pool,
+    /// With this many strangers yet to say hello, others wait in the kernel's queue.
+    handshakes: usize,
     traffic: Traffic,
 }
 
@@ -80,6 +82,7 @@ impl Transport {
             links: RwLock::default(),
             sending: Arc::new(Backlog::new(queues.sending)),
             receiving: Pool::new(queues.receiving),
+            handshakes: queues.handshakes,
             traffic: metrics.traffic.clone(),
             cluster,
             me,

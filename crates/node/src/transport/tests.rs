@@ -31,7 +31,14 @@ fn node(index: usize, id: i64, address: &str) -> Arc<Transport> {
 
 fn host(cluster: &Arc<Cluster>, index: usize, keyring: Option<Arc<Keyring>>) -> Arc<Transport> {
     let threads = Threads::start(cluster, index, 1).unwrap();
-    let queues = Queues { inbox: 64 << 20, sending: POOL, receiving: POOL, calls: 0, clients: 0 };
+    let queues = Queues {
+        inbox: 64 << 20,
+        sending: POOL,
+        receiving: POOL,
+        calls: 0,
+        clients: 0,
+        handshakes: 1_024,
+    };
     Transport::new(Arc::clone(cluster), index, keyring, threads, queues, &Metrics::default())
 }
 
