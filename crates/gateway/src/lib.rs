@@ -275,7 +275,8 @@ impl Gateway {
             (Peer::Store { .. }, Message::Answers { applied, answers }) => {
                 self.queries.heard(from, applied);
                 for (ticket, answer) in answers {
-                    if let Some((task, answer)) = self.queries.answered(now, from, ticket, answer) {
+                    let ending = self.queries.answered(now, self.view.head(), from, ticket, answer);
+                    if let Some((task, answer)) = ending {
                         self.resume(now, task, |gateway, task| {
                             gateway.on_answer(now, task, ticket, answer)
                         });
@@ -382,7 +383,7 @@ impl Gateway {
         for ending in self.sendings.sweep(now, &self.view) {
             self.on_logged(now, Some(ending));
         }
-        self.queries.sweep(now, self.view.health());
+        self.queries.sweep(now, self.view.head(), self.view.health());
     }
 }
 

@@ -2,6 +2,7 @@
 //!
 //! Every copy gives the same answer at a position, so a slow one is simply passed over: first for
 //! another in the region, and then for one abroad. It gets its traffic back once it has caught up.
+//! A bookmark may name any position, so a copy is not blamed for lacking one past the region's head.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -133,6 +134,7 @@ impl Queries {
     pub(crate) fn answered(
         &mut self,
         now: Instant,
+        head: Position,
         from: Peer,
         ticket: Ticket,
         answer: Result<Answer, QueryError>,
@@ -140,19 +142,24 @@ impl Queries {
         if answer != Err(QueryError::Unavailable) {
             return Some((self.pending.remove(&ticket)?.task, answer));
         }
-        self.slow.entry(from).or_insert(now);
-        let pending = self.pending.get_mut(&ticket).filter(|pending| pending.last.0 == from)?;
+        let pending = self.pending.get_mut(&ticket);
+        if pending.as_ref().is_none_or(|pending| pending.asked.at <= head) {
+            self.slow.entry(from).or_insert(now);
+        }
+        let pending = pending.filter(|pending| pending.last.0 == from)?;
         pending.ask_again_at = now;
         None
     }
 
-    pub(crate) fn sweep(&mut self, now: Instant, health: Health) {
+    pub(crate) fn sweep(&mut self, now: Instant, head: Position, health: Health) {
         for pending in self.pending.values_mut().filter(|pending| now >= pending.ask_again_at) {
             let (last, _) = pending.last;
             let copy = match pending.address {
                 Address::Exactly(copy) => copy,
                 Address::AnyCopy(kind, shard) => {
-                    self.slow.entry(last).or_insert(Instant::ZERO);
+                    if pending.asked.at <= head {
+                        self.slow.entry(last).or_insert(Instant::ZERO);
+                    }
                     let reachable =
                         |copy: &&Peer| health != Health::CutOff || copy.region() == self.home;
                     let copies = &self.copies[&(kind, shard)];

@@ -21,7 +21,8 @@ const STORE: Peer = Peer::Store { region: REGION, kind: StoreKind::Kv, shard: Sh
 
 /// A gateway that heard of positions 10, 20 and 30 at 0, 100 and 101 ms.
 fn gateway(health: Health, applied: u64) -> Gateway {
-    let cluster = Cluster::new(ClusterFile::compact(ClusterId(1), &["east"], 1, 1)).unwrap();
+    let file = ClusterFile::compact(ClusterId(1), &["east", "central", "west"], 1, 1);
+    let cluster = Cluster::new(file).unwrap();
     let me = Peer::Gateway { region: REGION, number: 0 };
     let mut gateway = Gateway::new(Arc::new(cluster), me, Boot(1), at(0));
     let mut hear = |millis, from, message| {
@@ -105,4 +106,27 @@ fn a_cut_off_region_refuses_at_once_a_bookmark_from_after_the_cut() {
     assert_eq!(read(gateway(Health::CutOff, 30), 102, Some(30)), Ok(30));
     assert_eq!(read(gateway(Health::CutOff, 30), 102, Some(31)), Err(Code::Unavailable));
     assert_eq!(read(gateway(Health::Open, 30), 102, Some(31)), Ok(31));
+}
+
+#[test]
+fn a_bookmark_from_the_future_sends_nobody_elses_read_abroad() {
+    for (bookmark, refuses) in [(30, false), (30, true), (1 << 40, false), (1 << 40, true)] {
+        let mut gateway = gateway(Health::Open, 30);
+        let Asked { ticket, .. } = start_read(&mut gateway, 102, Some(bookmark)).unwrap();
+        if refuses {
+            let answers = vec![(ticket, Err(QueryError::Unavailable))];
+            let message = Message::Answers { applied: Position(30), answers };
+            gateway.step(at(103), Input::Message { from: STORE, message }, &mut Vec::new());
+        }
+        assert!(next_query(&mut gateway, 200).is_some(), "another copy is asked");
+
+        let call = Call::Read { entities: vec![("slot/8".into(), Selection::All)], at: At::Recent };
+        let (timeout, mut effects) = (Duration::from_secs(5), Vec::new());
+        gateway.call(at(201), CallId(2), Request { call, bookmark: None, timeout });
+        gateway.step(at(201), Input::Tick, &mut effects);
+        let goes_abroad = effects.iter().any(|effect| {
+            matches!(effect, Effect::Send { to, message: Message::Queries(_) } if *to != STORE)
+        });
+        assert_eq!(goes_abroad, bookmark == 30, "after a read at {bookmark}");
+    }
 }

@@ -1,7 +1,8 @@
 //! Queries that wait: first for their position, and then for a place at their desk.
 //!
 //! Each of those queues has its own limit. So a flood of searches, or of reads that are ahead of
-//! the store, cannot crowd out a get that could be answered now.
+//! the store, cannot crowd out a get that could be answered now. Anyone can ask for a position
+//! that will never come, so when too many wait, the one that is furthest ahead is refused.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -60,12 +61,16 @@ impl Queries {
             let waiting = Waiting { question, until: now + patience.min(limits::TIMEOUT), weight };
             if once.max(at) <= applied {
                 self.line_up(now, waiting);
-            } else if self.parked_bytes < QUEUE_BYTES {
-                self.parked_bytes += weight;
-                self.arrivals += 1;
-                self.parked.insert((once.max(at), self.arrivals), waiting);
-            } else {
-                self.refuse(&waiting);
+                continue;
+            }
+            self.parked_bytes += weight;
+            self.arrivals += 1;
+            self.parked.insert((once.max(at), self.arrivals), waiting);
+            while self.parked_bytes > QUEUE_BYTES
+                && let Some((_, furthest)) = self.parked.pop_last()
+            {
+                self.parked_bytes -= furthest.weight;
+                self.refuse(&furthest);
             }
         }
     }

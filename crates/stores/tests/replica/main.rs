@@ -93,6 +93,17 @@ fn a_flood_of_slow_or_early_queries_is_refused_and_holds_up_no_get() {
 }
 
 #[test]
+fn queries_for_a_far_position_give_way_to_one_for_the_next() {
+    let mut world = following(3);
+    world.ask(100_000..200_000, 1 << 40, &get("a"));
+    world.ask([1], 4, &get("entity/4"));
+    world.write(1);
+    world.run_for(10);
+    assert_eq!(found(&world, 1), Some(Value::Integer(4)));
+    assert_eq!(world.answers()[&199_999], &Err(QueryError::Unavailable));
+}
+
+#[test]
 fn a_digest_outlasts_its_queries_and_is_given_only_to_its_own_verify() {
     let mut world = following(3);
     let audit = |id| Query::Digest { audit: AuditId(id), changes_after: Position(3) };
