@@ -18,7 +18,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use meridian_stores::{Shelf, StoreError};
-use object_store::aws::{AmazonS3, AmazonS3Builder};
+use object_store::aws::AmazonS3Builder;
 use object_store::path::Path;
 use object_store::{ObjectStore, ObjectStoreExt, PutPayload, RetryConfig};
 use tokio::runtime::{Builder, Runtime};
@@ -39,7 +39,7 @@ static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
 /// A place on an S3 server. Making one sends no request.
 #[derive(Clone)]
 pub struct Folder {
-    server: Arc<AmazonS3>,
+    server: Arc<dyn ObjectStore>,
     bucket: String,
     path: Path,
 }
@@ -58,7 +58,7 @@ impl Folder {
             RetryConfig { max_retries: RETRIES, retry_timeout: RETRY_FOR, ..Default::default() };
         let server = AmazonS3Builder::from_env().with_bucket_name(bucket).with_retry(retry).build();
         let server = server.context("the AWS_* variables do not describe an S3 server")?;
-        Ok(Self { server: server.into(), bucket: bucket.into(), path: Path::parse(prefix)? })
+        Ok(Self { server: Arc::new(server), bucket: bucket.into(), path: Path::parse(prefix)? })
     }
 
     #[must_use]
@@ -66,7 +66,7 @@ impl Folder {
         Self { path: self.path.clone().join(name), ..self.clone() }
     }
 
-    /// The files of the copy that is kept here. Whoever opened it before can no longer save.
+    /// The files of the copy that is kept here. Whoever opened it before can no longer save, or tidy.
     pub fn open(&self) -> Result<Arc<dyn Shelf>, StoreError> {
         Ok(Arc::new(Generation::claim(self.join(&self.generation()?.to_string()))?))
     }

@@ -3,6 +3,8 @@
 //! A request can land long after its sender has given up or been killed. A late manifest would name
 //! files that the next boot has tidied away. So each manifest is written on condition that it
 //! replaces the one last written here, and each boot begins by rewriting the one that it finds.
+//! A boot that was only paused would take its successor's files for orphans, so a listing is given
+//! only if the manifest is still this boot's afterwards.
 
 use std::collections::BTreeMap;
 use std::mem;
@@ -13,7 +15,7 @@ use bytes::Bytes;
 use futures_executor::block_on_stream;
 use meridian_stores::{MANIFEST, Shelf, StoreError, Upload};
 use object_store::path::Path;
-use object_store::{Error, MultipartUpload, ObjectStore, ObjectStoreExt, PutMode};
+use object_store::{Error, GetOptions, MultipartUpload, ObjectStore, ObjectStoreExt, PutMode};
 
 use crate::{Folder, RUNTIME, unreachable, wait};
 
@@ -49,6 +51,23 @@ impl Generation {
         let put = self.folder.server.put_opts(&path, salted.into(), condition.clone().into());
         *condition = PutMode::Update(wait(put).map_err(unreachable)?.into());
         Ok(())
+    }
+
+    fn require_own_manifest(&self) -> Result<(), StoreError> {
+        let if_match = match &*self.condition.lock().expect("no holder panics") {
+            PutMode::Update(own) => own.e_tag.clone(),
+            PutMode::Create | PutMode::Overwrite => None,
+        };
+        let (has_written, path) = (if_match.is_some(), self.path(MANIFEST));
+        let options = GetOptions { if_match, head: true, ..GetOptions::default() };
+        match wait(self.folder.server.get_opts(&path, options)) {
+            Ok(_) if has_written => Ok(()),
+            Err(Error::NotFound { .. }) if !has_written => Ok(()),
+            Ok(_) | Err(Error::Precondition { .. }) => {
+                Err(StoreError::Unreachable(format!("{} has been opened by another", self.folder)))
+            }
+            Err(error) => Err(unreachable(error)),
+        }
     }
 
     fn path(&self, inside: &str) -> Path {
@@ -92,7 +111,7 @@ impl Shelf for Generation {
             let inside = file.location.prefix_match(&self.folder.path).map(Path::from_iter);
             sizes.extend(inside.map(|path| (path.into(), file.size)));
         }
-        Ok(sizes)
+        self.require_own_manifest().map(|()| sizes)
     }
 
     fn delete(&self, path: &str) -> Result<(), StoreError> {
@@ -150,6 +169,34 @@ impl Drop for Draft {
     fn drop(&mut self) {
         if let Some(mut parts) = self.parts.take() {
             RUNTIME.spawn(async move { parts.abort().await });
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use object_store::memory::InMemory;
+
+    use super::*;
+
+    #[test]
+    fn a_boot_that_has_been_replaced_is_shown_no_file_to_take_for_an_orphan() {
+        for had_saved in [false, true] {
+            let (server, bucket) = (Arc::new(InMemory::new()), "archives".into());
+            let folder = Folder { server, bucket, path: "copy".into() };
+            let paused = folder.open().unwrap();
+            if had_saved {
+                paused.put(MANIFEST, "{}".into()).unwrap();
+            }
+            assert_eq!(paused.list("objects"), Ok(BTreeMap::new()));
+
+            let next = folder.open().unwrap();
+            next.put(MANIFEST, "{}".into()).unwrap();
+            next.put("objects/new", "rows".into()).unwrap();
+            assert_eq!(next.list("objects"), Ok([("objects/new".into(), 4)].into()));
+            assert!(matches!(paused.list("objects"), Err(StoreError::Unreachable(_))));
         }
     }
 }
