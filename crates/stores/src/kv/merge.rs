@@ -1,11 +1,13 @@
 //! Puts an entity together from its rows, newest first.
+//!
+//! Nothing limits an entity's size, so a merge gives up once it has more than any answer may.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-use meridian_model::Position;
 use meridian_model::codec::DecodeError;
 use meridian_model::query::{self, EntityState};
+use meridian_model::{Position, limits};
 
 use super::columns::{COLUMNS, Columns};
 use super::row::{Attribute, Cell, Version};
@@ -42,9 +44,10 @@ pub(super) struct Merge {
     winners: Vec<(Position, Range<usize>)>,
     cells: Vec<u8>,
     buffer: Vec<u8>,
+    most_bytes: usize,
     pub(super) removed_at: Option<Position>,
     /// An image has been seen, so older rows do not matter.
-    pub(super) is_whole: bool,
+    is_whole: bool,
 }
 
 impl Merge {
@@ -55,9 +58,24 @@ impl Merge {
             winners: Vec::with_capacity(16),
             cells: Vec::with_capacity(512),
             buffer: Vec::new(),
+            most_bytes: limits::ANSWER_BYTES,
             removed_at: None,
             is_whole: false,
         }
+    }
+
+    /// For a digest, which must have every cell.
+    pub(super) fn of_any_size() -> Self {
+        Self { most_bytes: usize::MAX, ..Self::new() }
+    }
+
+    /// A cell takes less here than in an answer, so what it has by then is too large for one.
+    pub(super) fn has_given_up(&self) -> bool {
+        self.cells.len() > self.most_bytes
+    }
+
+    pub(super) fn wants_more(&self) -> bool {
+        !self.is_whole && !self.has_given_up()
     }
 
     /// Takes in the next older row, for the attributes that are `wanted`.

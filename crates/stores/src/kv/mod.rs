@@ -110,8 +110,12 @@ impl Kv {
             merge.clear();
             merge.add(at, value, |_| true)?;
             self.merge(merge, &write.entity, at, |_| true)?;
-            row::write_image(at, merge.removed_at, merge.cells(), value);
-            heat.imaged(&write.entity, value.len());
+            if merge.has_given_up() {
+                heat.imaged(&write.entity, usize::MAX);
+            } else {
+                row::write_image(at, merge.removed_at, merge.cells(), value);
+                heat.imaged(&write.entity, value.len());
+            }
         }
         self.engine.put_version(key, at, value);
         Ok(())

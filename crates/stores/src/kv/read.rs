@@ -33,7 +33,7 @@ impl Kv {
     ) -> Result<(), StoreError> {
         self.engine.versions(&row::key(entity), at, &mut |position, value| {
             merge.add(position, value, &wanted)?;
-            Ok(if merge.is_whole { ControlFlow::Break(()) } else { ControlFlow::Continue(()) })
+            Ok(if merge.wants_more() { ControlFlow::Continue(()) } else { ControlFlow::Break(()) })
         })
     }
 
@@ -72,11 +72,11 @@ impl Kv {
         after: Option<&Key>,
         limit: u32,
     ) -> Result<Answer, AnswerError> {
-        let mut walk = Walk::new(self.rows_for(filter, after), view)?;
+        let mut walk = Walk::new(self.rows_for(filter, after), view, Merge::new())?;
         let (mut entities, mut bytes) = (Vec::new(), 0);
         while let Some(entity) = walk.next_entity(|entity| filter.matches(entity))? {
             let state = walk.merge.state(&self.columns)?;
-            if state.cells.iter().all(|cell| cell.value.is_none()) {
+            if !walk.merge.has_given_up() && state.cells.iter().all(|cell| cell.value.is_none()) {
                 continue;
             }
             let is_full = entities.len() >= limit as usize || bytes >= PAGE_BYTES;
@@ -105,7 +105,8 @@ impl Kv {
     }
 
     pub(super) fn digest(&self, view: &View<'_>) -> Result<Answer, AnswerError> {
-        let mut walk = Walk::new(self.rows_for(&Filter::default(), None), view)?;
+        let mut walk =
+            Walk::new(self.rows_for(&Filter::default(), None), view, Merge::of_any_size())?;
         let (mut state, mut terms, rows) = (0u64, 0u64, self.engine.approximate_rows());
         while let Some(entity) = walk.next_entity(|_| true)? {
             view.gauge.show(walk.passed, rows)?;
@@ -138,9 +139,9 @@ struct Walk {
 
 impl Walk {
     /// `rows` cannot change now, so the walk may last longer than its position is kept.
-    fn new(rows: Rows, view: &View<'_>) -> Result<Self, QueryError> {
+    fn new(rows: Rows, view: &View<'_>, merge: Merge) -> Result<Self, QueryError> {
         view.check(view.at)?;
-        Ok(Self { rows: rows.peekable(), at: view.at, merge: Merge::new(), passed: 0 })
+        Ok(Self { rows: rows.peekable(), at: view.at, merge, passed: 0 })
     }
 
     /// An entity that is not `wanted` comes out empty.
@@ -153,7 +154,7 @@ impl Walk {
         while let Some(row) = self.rows.next_if(|row| !row.as_ref().is_ok_and(|it| it.key != key)) {
             let row = row?;
             self.passed += 1;
-            if is_wanted && row.version <= self.at && !self.merge.is_whole {
+            if is_wanted && row.version <= self.at && self.merge.wants_more() {
                 self.merge.add(row.version, &row.value, |_| true)?;
             }
         }
