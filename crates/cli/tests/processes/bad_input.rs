@@ -186,7 +186,6 @@ async fn commands_say_what_is_wrong_with_their_arguments() {
         let (code, printed) = run(demo.root.path(), arguments);
         assert!(code == exit && printed.contains(complaint), "{arguments}: {code}, {printed}");
     }
+    assert_eq!(demo.command("status")["healthy"], true);
     demo.is_unharmed().await;
-    let is_healthy = async || (demo.command("status")["healthy"] == true).then_some(());
-    eventually("the status says that it is healthy", is_healthy).await;
 }

@@ -166,12 +166,11 @@ async fn a_lagging_store_stops_no_commit_and_catches_up_through_a_crash() {
     let lag = || demo.command("status")["regions"][0]["lag"][StoreKind::Archive.name()].as_u64();
     let hit = demo.fault("lag east/archive");
     others_commit(&demo, &[]).await;
-    eventually("the status shows the lag", async || (lag() > Some(0)).then_some(())).await;
-    let both_shards_are_held = |now: &Survey| {
-        let problems = now.problems();
-        problems.len() == 2 && problems.iter().all(|problem| problem.starts_with("archive"))
-    };
-    let survey = wait_for(&demo.cluster, PATIENCE, both_shards_are_held).await.unwrap();
+    assert!(lag() > Some(0));
+    let survey = Survey::take(&demo.cluster).await;
+    let problems = survey.problems();
+    assert_eq!(problems.len(), 2, "both shards are held: {problems:?}");
+    assert!(problems.iter().all(|problem| problem.starts_with("archive")), "{problems:?}");
 
     demo.fault(&format!("kill {}", hit[0]));
     demo.heal().await;

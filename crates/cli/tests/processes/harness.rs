@@ -113,10 +113,9 @@ impl Demo {
         wait_for(&self.cluster, PATIENCE, Survey::is_healthy).await.unwrap();
     }
 
-    /// Nothing is healed or restarted. A busy machine may only keep a node from answering at once.
+    /// Nothing is healed or waited for, since a node that has stalled has been harmed.
     pub(crate) async fn is_unharmed(&self) {
-        let survey = wait_for(&self.cluster, PATIENCE, Survey::is_complete).await.unwrap();
-        assert_eq!(survey.problems(), [] as [String; 0]);
+        assert_eq!(Survey::take(&self.cluster).await.problems(), [] as [String; 0]);
         for words in ["this node is stopping", "starts empty"] {
             assert_eq!(self.logged(words), [] as [String; 0]);
         }
