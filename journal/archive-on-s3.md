@@ -15,6 +15,9 @@ bytes, so the rewrite changed nothing. Each manifest now ends in random white sp
 a proxy; without the white space it gets through. Numbered manifests would also do, but outside readers would have
 to list them.
 
+A boot that was paused, and has been replaced meanwhile, would take its successor's files for orphans. So after each
+listing it asks whether the manifest is still its own, which costs one more request for each save.
+
 A late *delete* is not fenced. It would have to hit an orphan that the next boot has written again byte for byte, and
 the copy would then be found damaged, and seeded afresh.
 
