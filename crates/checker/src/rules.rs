@@ -9,8 +9,8 @@ use std::cmp::Ordering;
 use std::collections::{BTreeMap, BTreeSet};
 
 use meridian_model::{
-    Condition, Decline, Edit, Field, Intent, Key, Name, Target, Test, Transaction, Value, Write,
-    limits,
+    Condition, Decline, Edit, Fence, Field, Intent, Key, Name, Target, Test, Transaction, Value,
+    Write, limits,
 };
 
 /// A field's value, and whether no write in doubt could have changed it.
@@ -31,6 +31,12 @@ pub(crate) fn sources(intent: &Intent) -> impl Iterator<Item = Field> {
         _ => None,
     });
     target.into_iter().chain(edits)
+}
+
+/// Whether the caller's token lets a pointer or a search come to this entity.
+pub(crate) fn is_inside(fence: &Fence, key: &str) -> bool {
+    let Fence::Around(prefixes) = fence else { return true };
+    prefixes.iter().any(|prefix| key.starts_with(prefix.as_str()))
 }
 
 pub(crate) fn writes_depend_on_state(transaction: &Transaction) -> bool {
@@ -116,7 +122,8 @@ impl<'a> Before<'a> {
 
     /// What the transaction writes if it commits, in order of entity.
     pub(crate) fn writes(&self, transaction: &Transaction) -> Result<Vec<Write>, Decline> {
-        let resolved = transaction.writes.iter().map(|intent| self.resolve(intent));
+        let resolved =
+            transaction.writes.iter().map(|intent| self.resolve(intent, &transaction.fence));
         let resolved: Vec<_> = resolved.collect::<Result<_, _>>()?;
         // Going backwards, the first word on an attribute stands, and a removal ends the search.
         let mut entities = BTreeMap::<Key, (bool, BTreeMap<&Name, Option<Value>>)>::new();
@@ -139,12 +146,17 @@ impl<'a> Before<'a> {
 
     /// The entity and a value for each edit; `None` if the write is skipped.
     #[expect(clippy::type_complexity, reason = "it has one caller")]
-    fn resolve(&self, intent: &Intent) -> Result<Option<(Key, Vec<Option<Value>>)>, Decline> {
+    fn resolve(
+        &self,
+        intent: &Intent,
+        fence: &Fence,
+    ) -> Result<Option<(Key, Vec<Option<Value>>)>, Decline> {
         let key = match &intent.target {
             Target::Key(key) => key.clone(),
             Target::From(field) => {
                 let Some(found) = self.get(field) else { return Ok(None) };
                 let key = found.as_str().filter(|key| (1..=limits::KEY_BYTES).contains(&key.len()));
+                let key = key.filter(|key| is_inside(fence, key));
                 key.map(Key::from).ok_or_else(|| wrong_type(field, Some(found)))?
             }
         };

@@ -15,6 +15,7 @@ use crate::findings::{Findings, breach};
 use crate::rebuild::log::{Entity, Log};
 use crate::rebuild::timeline::WHOLE;
 use crate::record::{Frame, Page, Spot};
+use crate::rules;
 
 /// The hash of a word, or of an attribute with its value. It finds candidates, and decides nothing.
 type Term = u64;
@@ -77,6 +78,9 @@ impl<'r> Chain<'r> {
 
     /// `None`, and the search is marked, if that depends on a write in doubt.
     fn matches(&self, entity: &Entity<'_>, attributes: &Attributes) -> Option<bool> {
+        if !rules::is_inside(&self.search.fence, entity.key) {
+            return Some(false);
+        }
         let mut sure = true;
         for (name, wanted) in &self.search.equals {
             if !entity.is_sure(name, self.at) {

@@ -343,6 +343,17 @@ fn a_stale_read_or_a_false_condition_commits() {
 }
 
 #[test]
+fn a_pointer_or_a_search_goes_past_the_callers_fence() {
+    let fence = |world: &mut World| match &mut world.last().call {
+        Call::Transact { transaction, .. } => transaction.fence = Fence::Around([].into()),
+        Call::Search { search, .. } => search.fence = Fence::Around([].into()),
+        _ => unreachable!(),
+    };
+    planted(FalseCommit, |world| _ = world.transact(0, 4, None), fence);
+    planted(StaleHit, |world| _ = world.search("loaded", "fish", 100), fence);
+}
+
+#[test]
 fn two_containers_end_in_one_slot() {
     // As far as positions can tell, the read was fresh.
     planted(DoubleBooking, |it| _ = it.transact(1, 3, Some(Position(5))), World::close);

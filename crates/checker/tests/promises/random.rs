@@ -54,6 +54,11 @@ impl Run {
         format!("{kind}/{}", self.rng.random_range(0..7)).into()
     }
 
+    fn fence(&mut self) -> Fence {
+        let around = |prefix: &str| Fence::Around([prefix.into()].into());
+        self.pick(&[Fence::Open, Fence::Open, around("s"), around("shipment/")])
+    }
+
     fn name(&mut self) -> Name {
         self.pick(&["status", "status", "description", "count", "slot"]).into()
     }
@@ -140,7 +145,7 @@ impl Run {
             (self.some(1, |run| run.condition(3)), self.some(3, Self::intent));
         Call::Transact {
             stamp,
-            transaction: Transaction { reads, conditions, writes, ..Default::default() },
+            transaction: Transaction { reads, conditions, writes, fence: self.fence() },
         }
     }
 
@@ -162,7 +167,7 @@ impl Run {
                 let equals = self.some(1, |run| ("status".into(), run.value()));
                 let text = self.pick(&["fish", "CAFÉ", "fish frozen"]).into();
                 Call::Search {
-                    search: Search { equals, text, ..Default::default() },
+                    search: Search { equals, text, fence: self.fence() },
                     limit,
                     page: None,
                     at,

@@ -173,7 +173,11 @@ impl Reference {
             };
             last.extend(rest.into_iter().filter_map(|name| Some((name, state.removed_at?, None))));
             for (attribute, overtaken_at, value) in last.into_iter().filter(|it| it.1 > *read_at) {
-                conflicts.push(Conflict { entity: entity.clone(), attribute, overtaken_at, value });
+                let conflict = Conflict { entity: entity.clone(), attribute, overtaken_at, value };
+                // A field that is read twice is named once.
+                if !conflicts.contains(&conflict) {
+                    conflicts.push(conflict);
+                }
             }
         }
         if !conflicts.is_empty() {
@@ -235,7 +239,7 @@ impl Reference {
                 Target::Key(key) => key.clone(),
                 Target::From(field) => match self.value(field) {
                     None => continue,
-                    Some(Value::String(key)) => key,
+                    Some(Value::String(key)) if transaction.fence.admits(&key) => key,
                     Some(found) => return Err(Decline::WrongType { field: field.clone(), found }),
                 },
             };
@@ -307,7 +311,8 @@ impl Reference {
                 let (position, skip) = resume(token, at);
                 // Backwards, since nothing promises that hits come in key order.
                 let all = self.states[position.0 as usize].iter().rev();
-                let hits = all.filter(|(_, it)| finds(search, it)).map(|(key, _)| key.clone());
+                let hits = all.filter(|(key, it)| search.fence.admits(key) && finds(search, it));
+                let hits = hits.map(|(key, _)| key.clone());
                 let (entities, next_page) = page(hits, position, skip, *limit);
                 Reply::Search { position, entities, next_page }
             }
