@@ -9,6 +9,7 @@ use meridian_model::{
     Changes, Condition, Decline, Edit, Fence, Field, Intent, Key, Name, Target, Test, Transaction,
     Value, Write, codec, limits,
 };
+use meridian_protocol::planted::Bug;
 
 /// The value of each of [`Transaction::inputs`] just before the transaction's position.
 pub(crate) struct Inputs<'a> {
@@ -145,7 +146,8 @@ impl Inputs<'_> {
             Target::Key(key) => return Ok(Some(key)),
             Target::From(field) => field,
         };
-        let is_key = |key: &Key| (1..=limits::KEY_BYTES).contains(&key.len()) && fence.admits(key);
+        let is_inside = |key: &Key| fence.admits(key) || Bug::WritePastFence.is_planted();
+        let is_key = |key: &Key| (1..=limits::KEY_BYTES).contains(&key.len()) && is_inside(key);
         match self.value(field) {
             None => Ok(None),
             Some(Value::String(key)) if is_key(key) => Ok(Some(key)),

@@ -43,6 +43,10 @@ pub enum Bug {
     KeepWrongGuess,
     /// A screen answers for one fold from what it guessed about the successor of its rival.
     KeepLaterGuess,
+    /// The judge follows a pointer to an entity that the token may not write.
+    WritePastFence,
+    /// The index finds entities that the token may not read.
+    SearchPastFence,
 }
 
 #[cfg(feature = "planted-bugs")]

@@ -33,6 +33,8 @@ pub(crate) struct Plan {
     /// The most that a clock gains or loses, in parts per thousand.
     pub(crate) drift: u64,
     pub(crate) import: bool,
+    /// Most clients hold tokens with prefixes.
+    pub(crate) tokens: bool,
     /// Clients draw evenly from these, so a repeat is a weight.
     pub(crate) habits: Vec<Habit>,
     pub(crate) clients_per_region: usize,
@@ -96,6 +98,7 @@ impl Plan {
             sync: dice.micros(200..=8_000),
             drift: dice.pick(&[0, 1, 10, 100]),
             import: dice.chance(0.25),
+            tokens: dice.chance(0.25),
             habits: Habit::draw_mix(dice),
             clients_per_region: dice.within(2..=5) as usize,
             pace: if dice.chance(0.15) { dice.millis(5..=100) } else { dice.millis(100..=800) },
@@ -114,6 +117,7 @@ impl Plan {
             sync: Duration::ZERO,
             drift: 0,
             import: false,
+            tokens: false,
             habits: Vec::new(),
             clients_per_region: 0,
             pace: Duration::ZERO,
@@ -227,6 +231,7 @@ impl Plan {
             sync: Duration::from_millis(3),
             drift: 1,
             import: false,
+            tokens: false,
             habits: Vec::new(),
             clients_per_region: 0,
             pace: Duration::ZERO,
@@ -305,13 +310,17 @@ fn spread(file: &ClusterFile, region: &str, dice: &mut Dice) -> Vec<Node> {
 
 impl fmt::Display for Plan {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { cluster, round_trips, weather, sync, drift, import, habits, .. } = self;
+        let Self { cluster, round_trips, weather, sync, drift, import, tokens, habits, .. } = self;
         for (node, host) in cluster.nodes().iter().zip(0..) {
             let peers: Vec<String> = cluster.hosted_by(host).map(|p| p.to_string()).collect();
             writeln!(f, "node {host} ({}): {}", node.name, peers.join(" "))?;
         }
         writeln!(f, "round trips {round_trips:?}, {weather:?}")?;
-        writeln!(f, "{:?}, sync {sync:?}, drift {drift}, import {import}", self.budget())?;
+        writeln!(
+            f,
+            "{:?}, sync {sync:?}, drift {drift}, import {import}, tokens {tokens}",
+            self.budget()
+        )?;
         writeln!(
             f,
             "{} clients a region, at {:?}: {habits:?}",

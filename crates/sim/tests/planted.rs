@@ -113,3 +113,13 @@ fn a_forked_region_that_rejoins() {
 fn good_hubs_that_rejoin_with_a_forked_stripe() {
     assert_caught_from(DISASTERS, Bug::IgnoreForkedStripe, "a block miscounts");
 }
+
+#[test]
+fn a_pointer_followed_past_a_tokens_fence() {
+    assert_caught(Bug::WritePastFence, "and a serial scan Ok(Declined");
+}
+
+#[test]
+fn a_search_that_sees_past_a_tokens_fence() {
+    assert_caught(Bug::SearchPastFence, "wrong hits");
+}

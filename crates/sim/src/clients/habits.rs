@@ -139,11 +139,7 @@ impl Client {
         let (serial, ack) = (self.serial(), self.dice.pick(&[Ack::Global, Ack::Regional]));
         let entity = cargo::entity(&mut self.dice);
         let changes = cargo::changes(&mut self.dice, Some(serial));
-        self.echo(
-            &self.errand(Call::Write { stamp: None, entity, changes, ack }),
-            self.region,
-            delay,
-        );
+        self.fire(Call::Write { stamp: None, entity, changes, ack }, delay);
     }
 
     /// Claims to have read whatever its gateway knows of, and does not wait for the verdict.
@@ -154,8 +150,13 @@ impl Client {
         let writes = vec![cargo::set(Target::Key("coup".into()), &name, Some(value))];
         let transaction =
             Transaction { reads: reads_at(&entities, known), writes, ..Default::default() };
-        let errand = self.errand(Call::Transact { stamp: None, transaction });
-        self.echo(&errand, self.region, Duration::ZERO);
+        self.fire(Call::Transact { stamp: None, transaction }, Duration::ZERO);
+    }
+
+    fn fire(&mut self, call: Call, delay: Duration) {
+        if let Some(errand) = self.errand(call) {
+            self.echo(&errand, self.region, delay);
+        }
     }
 
     async fn transact(&mut self, mut transaction: Transaction) -> Option<Outcome> {
@@ -282,10 +283,12 @@ impl Client {
             Call::Transact { stamp, transaction: self.any_transaction(reads, false) }
         };
         let sequence = self.identity.borrow().last;
-        let (request, mut context) = self.request(call, &Session::default());
-        context.invalid = true;
-        let gateway = self.gateway(self.region);
-        let _ = self.sim.call(gateway, request, context).await;
+        if let Some(call) = self.admit(call) {
+            let (request, mut context) = self.request(call, &Session::default());
+            context.invalid = true;
+            let gateway = self.gateway(self.region);
+            let _ = self.sim.call(gateway, request, context).await;
+        }
         self.identity.borrow_mut().unsettled.remove(&sequence);
     }
 }

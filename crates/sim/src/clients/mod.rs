@@ -6,6 +6,7 @@
 mod cargo;
 mod habits;
 pub(crate) mod probe;
+mod token;
 
 use std::cell::RefCell;
 use std::collections::BTreeSet;
@@ -17,9 +18,10 @@ pub(crate) use habits::Habit;
 use meridian_gateway::CallId;
 use meridian_model::api::{Call, Code, Error, Reply, Request, Response, Stamp};
 use meridian_model::{Bookmark, Peer, Position, Region, RequestId};
+pub(crate) use token::Token;
 
 use crate::dice::Dice;
-use crate::oracle::{Context, Cover, Tag, position_in};
+use crate::oracle::{Context, Cover, Tag, position_in, stamp_of};
 use crate::tasks::{Handle, Sim};
 
 /// Sends of one request before a client puts it aside until the faults are over.
@@ -43,6 +45,7 @@ struct Identity {
     unsettled: BTreeSet<u64>,
     /// Whether it tells the cluster what it will never resend.
     settles: bool,
+    token: Option<Token>,
 }
 
 /// A write or a transaction, ready to be sent any number of times.
@@ -54,15 +57,6 @@ struct Errand {
     home: Region,
     /// Some send may yet take effect.
     in_doubt: bool,
-}
-
-impl Errand {
-    fn stamp(&self) -> Option<&Stamp> {
-        match &self.call {
-            Call::Write { stamp, .. } | Call::Transact { stamp, .. } => stamp.as_ref(),
-            _ => None,
-        }
-    }
 }
 
 pub(crate) struct Client {
@@ -92,6 +86,11 @@ pub(crate) fn start(sim: &Sim, end: Duration) -> Vec<Handle> {
             client.noticeboard = noticeboard.clone();
             if let Some(twin) = clients.last().filter(|_| client.dice.chance(0.3)) {
                 client.identity = twin.identity.clone();
+            } else if sim.plan.tokens && client.dice.chance(0.7) {
+                // They all go by one name, and count from 1. Only their holders keep them apart.
+                let identity = &mut *client.identity.borrow_mut();
+                let holder = std::mem::replace(&mut identity.name, "desk".into());
+                identity.token = Some(Token::draw(&mut client.dice, &holder));
             }
             clients.push(client);
         }
@@ -105,7 +104,7 @@ impl Client {
         let (name, settles) = (format!("r{region}-{name}"), dice.chance(0.6));
         Self {
             identity: Rc::new(
-                Identity { name, last: 0, unsettled: BTreeSet::new(), settles }.into(),
+                Identity { name, last: 0, unsettled: BTreeSet::new(), settles, token: None }.into(),
             ),
             sim: sim.clone(),
             dice,
@@ -146,14 +145,28 @@ impl Client {
         Stamp { id, settled_below: oldest.copied().unwrap_or(0) }
     }
 
-    fn errand(&self, call: Call) -> Errand {
-        Errand { call, session: self.session.clone(), home: self.region, in_doubt: false }
+    /// `None` if its token forbids the call.
+    fn admit(&self, call: Call) -> Option<Call> {
+        match &self.identity.borrow().token {
+            Some(token) => token.admit(call),
+            None => Some(call),
+        }
+    }
+
+    fn errand(&self, call: Call) -> Option<Errand> {
+        let call = self.admit(call)?;
+        Some(Errand { call, session: self.session.clone(), home: self.region, in_doubt: false })
     }
 
     /// Sends a write or a transaction, and resends it a few times if that is safe.
     async fn submit(&mut self, call: Call) -> Option<Reply> {
-        let mut errand = self.errand(call);
-        let Some(sequence) = errand.stamp().map(|stamp| stamp.id.sequence) else {
+        let sequence = stamp_of(&call).map(|stamp| stamp.id.sequence);
+        let Some(mut errand) = self.errand(call) else {
+            let identity = &mut *self.identity.borrow_mut();
+            identity.unsettled.remove(&sequence?);
+            return None;
+        };
+        let Some(sequence) = sequence else {
             return self.send(&mut errand).await.ok();
         };
         if self.dice.chance(ECHOES) {
@@ -210,6 +223,7 @@ impl Client {
 
     /// Makes a call that changes nothing.
     async fn ask(&mut self, call: Call, continues: Option<CallId>) -> Option<(CallId, Reply)> {
+        let call = self.admit(call)?;
         let (request, context) = self.request(call.clone(), &self.session.clone());
         let gateway = self.gateway(self.region);
         let (id, answer) = self.sim.call(gateway, request, Context { continues, ..context }).await;
@@ -233,7 +247,8 @@ impl Client {
 
     fn request(&mut self, call: Call, session: &Session) -> (Request, Context) {
         let timeout = Duration::from_millis(self.dice.pick(&[80, 400, 1_000, 1_000, 1_000, 2_500]));
-        let context = Context { cover: session.cover.clone(), ..Context::default() };
+        let token = self.identity.borrow().token.clone();
+        let context = Context { cover: session.cover.clone(), token, ..Context::default() };
         (Request { call, bookmark: session.bookmark.clone(), timeout }, context)
     }
 

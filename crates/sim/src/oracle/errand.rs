@@ -6,6 +6,8 @@ use meridian_model::{
     ValueRef,
 };
 
+use crate::clients::Token;
+
 /// A request with no id sets this attribute to a number of its own, so that it can be recognised.
 pub(crate) const SERIAL: &str = "serial";
 
@@ -47,6 +49,13 @@ impl Tag {
     }
 }
 
+pub(crate) fn stamp_of(call: &Call) -> Option<&Stamp> {
+    match call {
+        Call::Write { stamp, .. } | Call::Transact { stamp, .. } => stamp.as_ref(),
+        _ => None,
+    }
+}
+
 /// What a bookmark ought to stand for, worked out from the answers that went into it.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Cover {
@@ -59,6 +68,7 @@ pub(crate) struct Cover {
 pub(super) struct Errand {
     pub(super) call: Call,
     pub(super) cover: Cover,
+    pub(super) token: Option<Token>,
     pub(super) sends: Vec<Send>,
     /// Where a plain write lies in its region's log, once that is final.
     pub(super) batch: Option<(Region, Stripe, BatchNumber)>,

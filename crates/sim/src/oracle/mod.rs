@@ -10,6 +10,7 @@ mod fork;
 mod ledger;
 mod log;
 mod loss;
+mod rights;
 mod scan;
 mod serial;
 mod state;
@@ -19,7 +20,7 @@ use std::sync::Arc;
 
 pub(crate) use answers::position_in;
 use bytes::Bytes;
-pub(crate) use errand::{Cover, SERIAL, Tag};
+pub(crate) use errand::{Cover, SERIAL, Tag, stamp_of};
 use errand::{Errand, Send};
 use fork::Forks;
 use ledger::Ledger;
@@ -36,12 +37,14 @@ use meridian_protocol::records::{Batch, Block};
 use scan::Scan;
 use state::State;
 
+use crate::clients::Token;
 use crate::plan::Plan;
 
 /// What the oracle must know of a call, besides the request.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Context {
     pub(crate) cover: Cover,
+    pub(crate) token: Option<Token>,
     /// The call whose page token this one carries.
     pub(crate) continues: Option<CallId>,
     /// The client knows that the request is bad.
@@ -84,6 +87,8 @@ pub(crate) struct Oracle {
     pages: BTreeMap<u64, Pages>,
     /// The highest `settled_below` that each client has sent.
     settled: BTreeMap<Key, u64>,
+    /// The holder, if any, whose ids go under each name.
+    owners: BTreeMap<Key, Option<Key>>,
     /// The batches that final blocks cover.
     sealed: BTreeMap<(Region, Stripe), BatchNumber>,
     acked: Position,
@@ -108,6 +113,7 @@ impl Oracle {
             held: VecDeque::new(),
             pages: BTreeMap::new(),
             settled: BTreeMap::new(),
+            owners: BTreeMap::new(),
             sealed: BTreeMap::new(),
             acked: Position::ZERO,
             regional_acks: vec![Vec::new(); regions],
@@ -200,12 +206,14 @@ impl Oracle {
         mut context: Context,
     ) {
         context.cover.writes.retain(|write| !self.forks.doomed.contains(write));
-        let (call, acked) = (request.call.clone(), self.acked);
+        let call = self.as_allowed(request.call.clone(), context.token.as_ref());
+        let acked = self.acked;
         let mut send = 0;
         if let Some(tag) = Tag::of_call(&call) {
             let errand = self.errands.entry(tag).or_insert_with(|| Errand {
                 call: call.clone(),
                 cover: context.cover.clone(),
+                token: context.token.clone(),
                 sends: Vec::new(),
                 batch: None,
                 outcome: None,
@@ -217,9 +225,7 @@ impl Oracle {
             let regional_acks = self.regional_acks[region.index()].len();
             errand.sends.push(Send { region, acked, regional_acks, refused: false });
         }
-        if let Call::Write { stamp: Some(stamp), .. } | Call::Transact { stamp: Some(stamp), .. } =
-            &call
-        {
+        if let Some(stamp) = stamp_of(&call) {
             self.note_settled(stamp);
         }
         let (bookmark, head) = (request.bookmark.clone(), self.head());

@@ -165,6 +165,7 @@ impl Oracle {
 
     /// Gives a request its first position, which must come after all that preceded it.
     fn place(&mut self, tag: Tag, origin: Region, outcome: Outcome, writes: Vec<Write>) {
+        self.check_right_to(&tag, &writes);
         let (errand, position) = (&self.errands[&tag], outcome.position());
         let send = errand.cause(&tag, origin);
         let floor = send.acked.max(errand.cover.position);

@@ -9,10 +9,11 @@ use std::cmp::Ordering;
 use std::collections::BTreeSet;
 
 use meridian_model::{
-    Condition, Conflict, Decline, Edit, Field, Intent, Key, Name, Outcome, Position, Read,
+    Condition, Conflict, Decline, Edit, Fence, Field, Intent, Key, Name, Outcome, Position, Read,
     Selection, Target, Test, Transaction, Value, Write, limits,
 };
 
+use super::rights::is_inside;
 use super::state::State;
 
 /// Whether a condition holds; or why that cannot be said.
@@ -127,7 +128,7 @@ impl Before<'_> {
     fn writes(&self, transaction: &Transaction) -> Result<Vec<Write>, Decline> {
         let mut steps = Vec::new();
         for intent in &transaction.writes {
-            steps.extend(self.steps(intent)?);
+            steps.extend(self.steps(intent, &transaction.fence)?);
         }
         let write = |entity: &Key| {
             let newest_first = steps.iter().rev().filter(|(key, _)| key == entity);
@@ -142,12 +143,20 @@ impl Before<'_> {
         Ok(entities.into_iter().map(write).collect())
     }
 
-    fn steps(&self, Intent { target, remove, edits }: &Intent) -> Result<Vec<Step>, Decline> {
+    fn steps(
+        &self,
+        Intent { target, remove, edits }: &Intent,
+        fence: &Fence,
+    ) -> Result<Vec<Step>, Decline> {
         let entity = match target {
             Target::Key(key) => key.clone(),
             Target::From(field) => match self.value(field) {
                 None => return Ok(Vec::new()),
-                Some(Value::String(key)) if !key.is_empty() && key.len() <= limits::KEY_BYTES => {
+                Some(Value::String(key))
+                    if !key.is_empty()
+                        && key.len() <= limits::KEY_BYTES
+                        && is_inside(fence, &key) =>
+                {
                     key
                 }
                 Some(found) => return Err(Decline::WrongType { field: field.clone(), found }),

@@ -7,6 +7,8 @@ use std::collections::BTreeMap;
 use meridian_model::query::{Cell, EntityState, Filter, Search};
 use meridian_model::{Attributes, Entry, Field, Key, Position, Selection, Value, ValueRef, Write};
 
+use super::rights::is_inside;
+
 #[derive(Debug, Default)]
 pub(super) struct State {
     histories: BTreeMap<Key, Vec<(Position, Write)>>,
@@ -69,7 +71,8 @@ impl State {
             search.equals.iter().all(|(name, value)| state.value(name) == Some(value))
                 && words(&search.text).all(|word| found.contains(&word))
         };
-        self.entities(at).filter(|(_, state)| matches(state)).map(|(key, _)| key.clone()).collect()
+        let visible = self.entities(at).filter(|(key, _)| is_inside(&search.fence, key));
+        visible.filter(|(_, state)| matches(state)).map(|(key, _)| key.clone()).collect()
     }
 
     pub(super) fn events(&self, filter: &Filter, after: Position, through: Position) -> Vec<Entry> {

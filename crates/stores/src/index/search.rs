@@ -8,6 +8,7 @@ use std::cell::OnceCell;
 
 use meridian_model::Fence;
 use meridian_model::query::{Answer, Ordinal};
+use meridian_protocol::planted::Bug;
 
 use super::common::CommonPages;
 use super::lexicon::{Posting, Postings};
@@ -67,7 +68,7 @@ impl Searcher<'_> {
             let candidates = candidates.into_iter().map(|offset| self.shape.join(zone, offset));
             for entity in candidates.filter(is_hit) {
                 let key = keys.get(entity)?;
-                match fence.admits(&key) {
+                match fence.admits(&key) || Bug::SearchPastFence.is_planted() {
                     true if hits.len() == limit => return Ok(Answer::Hits { hits, more: true }),
                     true => hits.push((Ordinal(entity.into()), key)),
                     false => {}
