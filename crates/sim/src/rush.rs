@@ -41,6 +41,8 @@ pub struct Rush {
     pub moves_every: Duration,
     /// Plain writes to the same containers' other attributes, for each transaction.
     pub reports: usize,
+    /// The share of the transactions that write the container's slot without reading it.
+    pub blind: f64,
     /// It comes a third of the way through, and lasts two seconds.
     pub mishap: Option<Mishap>,
 }
@@ -59,6 +61,7 @@ impl Default for Rush {
             gateways_per_region: 3,
             moves_every: Duration::MAX,
             reports: 0,
+            blind: 0.0,
             mishap: None,
         }
     }
@@ -100,6 +103,8 @@ pub struct Figures {
     pub busiest_commits: [u64; 3],
     /// For each second of the run, the commits on the ten busiest.
     pub busiest_by_second: Vec<u64>,
+    /// How long each blind write to the ten busiest took. No other figure counts blind writes.
+    pub blind_waits: Vec<Duration>,
 }
 
 impl Figures {
@@ -162,7 +167,11 @@ pub(crate) async fn tell(sim: &Sim, rush: Rush, figures: Rc<RefCell<Figures>>) -
             sequence: Rc::clone(&sequence),
         };
         (0..rush.reports).for_each(|_| dispatcher.report_position());
-        tasks.push(sim.spawn(dispatcher.run(start, rank < BUSIEST)));
+        tasks.push(if rush.blind > 0.0 && dice.chance(rush.blind) {
+            sim.spawn(dispatcher.write_blindly(rank < BUSIEST))
+        } else {
+            sim.spawn(dispatcher.run(start, rank < BUSIEST))
+        });
         sim.sleep(Duration::from_secs_f64(-(1.0 - dice.fraction()).ln() / rush.per_s)).await;
     }
     tasks
@@ -192,6 +201,21 @@ impl Dispatcher {
             figures.busiest_commits[region] += 1;
             figures.busiest_by_second[(self.sim.now() - start).as_secs() as usize] += 1;
         }
+    }
+
+    async fn write_blindly(mut self, is_busiest: bool) {
+        let (start, sequence) = (self.sim.now(), self.next());
+        self.call(Call::Transact { stamp: None, transaction: self.move_to(sequence) }).await;
+        self.figures.borrow_mut().blind_waits.extend(is_busiest.then(|| self.sim.now() - start));
+    }
+
+    fn move_to(&self, sequence: u64) -> Transaction {
+        let (container, slot) = (self.container.clone(), Key::from(format!("slot/{sequence}")));
+        let writes = vec![
+            set(Target::Key(container), "slot", Some(slot.clone().into())),
+            set(Target::Key(slot), SERIAL, Some(serial(sequence))),
+        ];
+        Transaction { writes, ..Default::default() }
     }
 
     /// Its slot is its own, and so is always free.
@@ -237,16 +261,8 @@ impl Dispatcher {
     /// Here and below, `None` if its time is up.
     async fn attempt(&mut self, position: Position) -> Option<Result<Response, Error>> {
         let (entity, attributes) = (self.container.clone(), Selection::only(["slot"]));
-        let (sequence, container) = (self.next(), Target::Key(entity.clone()));
-        let transaction = Transaction {
-            reads: vec![Read { entity, attributes, position }],
-            conditions: Vec::new(),
-            writes: vec![
-                set(container, "slot", Some(format!("slot/{sequence}").into())),
-                set(Target::Key(format!("slot/{sequence}").into()), SERIAL, Some(serial(sequence))),
-            ],
-            ..Default::default()
-        };
+        let (sequence, reads) = (self.next(), vec![Read { entity, attributes, position }]);
+        let transaction = Transaction { reads, ..self.move_to(sequence) };
         let name = if self.manner == Manner::Renamed { sequence } else { self.client as u64 };
         let client = format!("r{}-desk-{name}", self.region).into();
         let stamp = Stamp { id: RequestId { client, sequence }, settled_below: 0 };
