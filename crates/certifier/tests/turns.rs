@@ -114,7 +114,7 @@ impl Regions {
 
     fn knock_as(&mut self, caller: u64, stamp: Stamp, patience: Duration) -> Option<Cue> {
         let (ticket, line) = (Ticket(caller), LineId::of(&slot(HOT)));
-        let knock = Knock { ticket, line, read: Some(self.head), stamp: Some(stamp), patience };
+        let knock = Knock { ticket, line, read: self.head, stamp: Some(stamp), patience };
         self.turns[caller as usize % 3].knock(Instant::ZERO + self.elapsed, 0, knock, &self.judge);
         self.listen();
         self.cues.pop_if(|(to, _)| *to == caller).map(|(_, cue)| cue)
@@ -145,11 +145,7 @@ impl Regions {
     }
 
     fn hot_fields(&mut self) -> Vec<Field> {
-        self.turns[0]
-            .review(Instant::ZERO + self.elapsed)
-            .into_iter()
-            .map(|hot| hot.field)
-            .collect()
+        self.turns[0].review(Instant::ZERO + self.elapsed)
     }
 }
 

@@ -9,9 +9,9 @@ use std::time::Duration;
 
 use meridian_model::api::{Call, Code, Error, Reply};
 use meridian_model::{
-    Field, Instant, Intent, Key, Lookup, Name, Outcome, Peer, Position, Read, Target, Transaction,
+    Field, Instant, Intent, Key, Lookup, Name, Outcome, Peer, Position, Target, Transaction,
 };
-use meridian_protocol::turns::{Bid, Cue, Hot, Knock, LineId};
+use meridian_protocol::turns::{Bid, Cue, Knock, LineId};
 use meridian_protocol::{Effect, Leader, Message, SendTo, Ticket};
 
 use crate::view::BULLETIN_LIFE;
@@ -55,8 +55,6 @@ pub(crate) struct Pause {
 pub(crate) struct Turns {
     /// The hot attributes of each entity that has any, and when the leader last named them.
     hot: Lookup<Key, Vec<Name>>,
-    /// Of those, the ones that have a line.
-    lined: Lookup<Key, Vec<Name>>,
     heard: Instant,
     /// The tasks that have knocked or bid.
     expecting: BTreeMap<Ticket, TaskId>,
@@ -64,14 +62,10 @@ pub(crate) struct Turns {
 }
 
 impl Turns {
-    pub(crate) fn on_hot(&mut self, now: Instant, fields: Vec<Hot>) {
+    pub(crate) fn on_hot(&mut self, now: Instant, fields: Vec<Field>) {
         self.hot.clear();
-        self.lined.clear();
         self.heard = now;
-        for Hot { field: Field { entity, attribute }, has_line } in fields {
-            if has_line {
-                self.lined.entry(entity.clone()).or_default().push(attribute.clone());
-            }
+        for Field { entity, attribute } in fields {
             self.hot.entry(entity).or_default().push(attribute);
         }
     }
@@ -97,11 +91,7 @@ impl Turns {
 
     /// The first hot field, by name, that the transaction both reads and writes, and where it read it. Those
     /// that only read a field, or only write it, do not reject each other.
-    fn contested(
-        &self,
-        now: Instant,
-        transaction: &Transaction,
-    ) -> Option<(Field, Option<Position>)> {
+    fn contested(&self, now: Instant, transaction: &Transaction) -> Option<(Field, Position)> {
         if now - self.heard >= BULLETIN_LIFE {
             return None;
         }
@@ -112,19 +102,7 @@ impl Turns {
         let contested = read.filter(|(read, name)| {
             transaction.writes.iter().any(|intent| writes(intent, &read.entity, name))
         });
-        let field = |(read, name): (&Read, &Name)| {
-            (Field::new(&*read.entity, &**name), Some(read.position))
-        };
-        contested.map(field).min().or_else(|| Some((self.in_the_way(transaction)?, None)))
-    }
-
-    /// A field that it writes, and that others are waiting in line for.
-    fn in_the_way(&self, transaction: &Transaction) -> Option<Field> {
-        transaction.writes.iter().find_map(|intent| {
-            let Target::Key(entity) = &intent.target else { return None };
-            let name = self.lined.get(entity)?.iter().find(|name| writes(intent, entity, name))?;
-            Some(Field::new(&**entity, &**name))
-        })
+        contested.map(|(read, name)| (Field::new(&*read.entity, &**name), read.position)).min()
     }
 }
 

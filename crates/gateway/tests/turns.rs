@@ -11,7 +11,7 @@ use meridian_model::{
     Position, Read, Region, Selection, Target, Transaction,
 };
 use meridian_protocol::records::Caller;
-use meridian_protocol::turns::{Bid, Cue, Hot, Knock};
+use meridian_protocol::turns::{Bid, Cue, Knock};
 use meridian_protocol::{
     Boot, Bulletin, Effect, Health, Input, Leader, Message, Progress, Role, Room, Submission,
     Ticket,
@@ -38,7 +38,7 @@ impl Pair {
         let gateway = Gateway::new(Arc::new(cluster), me, Boot(1), Instant::ZERO);
         let mut pair = Self { gateway, ms: 0, term: 1, knocks: Vec::new(), logged: Vec::new() };
         pair.hear(Message::Progress(progress()));
-        pair.hear(Message::Hot(vec![Hot { field: Field::new(HOT, "slot"), has_line: false }]));
+        pair.hear(Message::Hot(vec![Field::new(HOT, "slot")]));
         pair.hear(pair.bulletin());
         let attributes = Selection::only([reads]);
         let reads = vec![Read { entity: HOT.into(), attributes, position: Position::ZERO }];

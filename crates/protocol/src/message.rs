@@ -6,15 +6,15 @@ use bytes::Bytes;
 use meridian_model::api::Ack;
 use meridian_model::query::{Answer, Query, QueryError};
 use meridian_model::{
-    BatchNumber, BlockId, BlockNumber, Epoch, FoldNumber, Index, Instant, Key, Lane, LogTime, Name,
-    Origin, Outcome, Position, Selection, Value,
+    BatchNumber, BlockId, BlockNumber, Epoch, Field, FoldNumber, Index, Instant, Key, Lane,
+    LogTime, Name, Origin, Outcome, Position, Selection, Value,
 };
 use serde::{Deserialize, Serialize};
 
 use crate::Boot;
 use crate::disk::TapeId;
 use crate::records::{Closing, Length, Mark, Proposal, Run, Update};
-use crate::turns::{Cue, Hot, Knock};
+use crate::turns::{Cue, Knock};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Message {
@@ -55,7 +55,7 @@ pub enum Message {
     Progress(Progress),
 
     /// The sequencer's leader to gateways, every heartbeat while any field is hot.
-    Hot(Vec<Hot>),
+    Hot(Vec<Field>),
     /// Gateway to the sequencer's leader.
     Knocks(Vec<Knock>),
     Cues(Vec<(Ticket, Cue)>),

@@ -22,21 +22,13 @@ impl LineId {
     }
 }
 
-/// A field that transactions have fought over lately.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Hot {
-    pub field: Field,
-    /// Somebody is waiting for a turn, so even those who only write it must knock.
-    pub has_line: bool,
-}
-
-/// A gateway's question, before it logs a transaction that writes a hot field.
+/// A gateway's question, before it logs a transaction that reads and writes a hot field.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Knock {
     pub ticket: Ticket,
     pub line: LineId,
-    /// Where the transaction read the field. Without a read it cannot lose, but can beat a turn.
-    pub read: Option<Position>,
+    /// Where the transaction read the field.
+    pub read: Position,
     pub stamp: Option<Stamp>,
     /// How long its caller can wait.
     pub patience: Duration,

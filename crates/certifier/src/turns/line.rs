@@ -5,8 +5,7 @@
 //! again, and commits with nobody in its way.
 //!
 //! In front of the line each region has a *door*. It refuses those whose turn would come too late,
-//! and delays a newcomer that could still commit until it can only take a place. Those who write the
-//! field without reading it wait *aside* while a turn is being tried, and all go when it ends.
+//! and delays a newcomer that could still commit until it can only take a place.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -18,7 +17,6 @@ use meridian_protocol::records::Verdict;
 use meridian_protocol::turns::{Bid, Cue, Knock};
 
 use super::Cues;
-use super::aside::Aside;
 
 /// A line may be as long as its callers' patience, so a burst or a fixed crowd is served in order.
 /// But once it has overflowed, length commits no more and makes everyone late. It is then kept this
@@ -69,7 +67,6 @@ struct Turn {
 struct Newcomer {
     gateway: u16,
     knock: Knock,
-    read: Position,
     client: Option<u64>,
     since: Instant,
 }
@@ -93,7 +90,6 @@ pub(super) struct Line {
     /// When each newcomer was let through that has no verdict yet.
     entering: VecDeque<Instant>,
     swamped_until: Instant,
-    aside: Aside,
 }
 
 impl Line {
@@ -110,7 +106,6 @@ impl Line {
             door: VecDeque::new(),
             entering: VecDeque::new(),
             swamped_until: Instant::ZERO,
-            aside: Aside::default(),
         }
     }
 
@@ -119,7 +114,7 @@ impl Line {
     }
 
     pub(super) fn is_idle(&self) -> bool {
-        self.places.is_empty() && self.door.is_empty() && self.aside.is_empty()
+        self.places.is_empty() && self.door.is_empty()
     }
 
     pub(super) fn on_written(&mut self, position: Position) {
@@ -174,13 +169,8 @@ impl Line {
         knock: Knock,
         cues: &mut Cues,
     ) -> bool {
-        let Some(read) = knock.read else {
-            self.aside.join(at.now, gateway, &knock);
-            self.open_door(at.now, cues);
-            return true;
-        };
         let client = knock.stamp.as_ref().and_then(client_of);
-        let newcomer = Newcomer { gateway, knock, read, client, since: at.now };
+        let newcomer = Newcomer { gateway, knock, client, since: at.now };
         self.names_change &= self.places.front().is_none_or(|front| front.client != client);
         if self.may_take_turn(at.now, &newcomer) {
             self.take_turn(at.now, &newcomer, cues);
@@ -219,7 +209,7 @@ impl Line {
         let first = self.door.front();
         let grace = first.and(self.open_turn()).map(|(_, turn)| turn.since.now + GRACE);
         let dues = [lapse, grace, first.map(|newcomer| newcomer.since + DOOR_LIMIT)];
-        dues.into_iter().flatten().fold(self.aside.due(), Instant::min)
+        dues.into_iter().flatten().min().unwrap_or(Instant::NEVER)
     }
 
     /// Lets everyone go, for a line that is being forgotten.
@@ -267,14 +257,14 @@ impl Line {
     /// one, or by its having read at the position of its rejection.
     fn may_take_turn(&self, now: Instant, newcomer: &Newcomer) -> bool {
         let Some((front, turn)) = self.open_turn() else { return false };
-        let Newcomer { read, client, .. } = *newcomer;
-        if read >= self.written {
+        let Newcomer { ref knock, client, .. } = *newcomer;
+        if knock.read >= self.written {
             let is_anyones =
                 self.names_change || now >= turn.since.now + GRACE || !self.is_guarded();
             client == front.client || is_anyones
         } else {
-            let is_named = client.is_some() && read > front.position;
-            client == front.client && (is_named || read == front.position)
+            let is_named = client.is_some() && knock.read > front.position;
+            client == front.client && (is_named || knock.read == front.position)
         }
     }
 
@@ -294,11 +284,8 @@ impl Line {
     }
 
     fn open_door(&mut self, now: Instant, cues: &mut Cues) {
-        if self.beaten == 0 || now >= self.aside.due() {
-            self.aside.let_in(cues);
-        }
         for newcomer in std::mem::take(&mut self.door) {
-            let could_commit = newcomer.read >= self.written;
+            let could_commit = newcomer.knock.read >= self.written;
             if self.may_take_turn(now, &newcomer) {
                 self.take_turn(now, &newcomer, cues);
             } else if could_commit && self.is_guarded() && now < newcomer.since + DOOR_LIMIT {

@@ -7,7 +7,6 @@
 //!
 //! This is only scheduling. Every verdict is still the judge's, and nothing here is saved.
 
-mod aside;
 mod heat;
 mod line;
 
@@ -18,7 +17,7 @@ use meridian_model::{Conflict, Field, Instant, LogTime, Outcome, Region};
 use meridian_protocol::Ticket;
 use meridian_protocol::records::{Ruling, Verdict};
 use meridian_protocol::status::Hotspot;
-use meridian_protocol::turns::{Cue, Hot, Knock, LineId};
+use meridian_protocol::turns::{Cue, Knock, LineId};
 
 use self::heat::Heat;
 use self::line::{Line, Moment};
@@ -158,7 +157,7 @@ impl Turns {
     }
 
     /// Call it every heartbeat. Returns the hot fields.
-    pub fn review(&mut self, now: Instant) -> Vec<Hot> {
+    pub fn review(&mut self, now: Instant) -> Vec<Field> {
         let elapsed = self.logged - std::mem::replace(&mut self.reviewed, self.logged);
         for spot in self.spots.values_mut() {
             let bar = if spot.is_hot { COOL_BELOW } else { HOT_ABOVE };
@@ -174,9 +173,7 @@ impl Turns {
         let notable = kept.clone().take_while(|spot| spot.pressure() > HOT_ABOVE);
         self.hottest = notable.take(REPORTED).map(Spot::hotspot).collect();
         let hot = kept.filter(|spot| spot.is_hot).take(HOT_FIELDS);
-        let hot =
-            hot.map(|spot| Hot { field: spot.field.clone(), has_line: spot.line.waiting() > 0 });
-        let hot = hot.collect();
+        let hot = hot.map(|spot| spot.field.clone()).collect();
         for id in forgotten.iter().map(|(id, _)| **id).collect::<Vec<_>>() {
             self.spots.remove(&id).expect("it was ranked").line.close(now, &mut self.cues);
         }
