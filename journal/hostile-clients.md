@@ -14,6 +14,7 @@ write outside a token's prefixes, to use another holder's ids, or to pose as a n
 | a thief, once revoked | kept its sessions open | the holder's new token found no free connection |
 | a reader | sent a bookmark from the far future | others' reads were sent abroad, and refused by stores whose queues it had filled |
 | a writer | gave one entity 200 attributes of 1 MiB | the key-value store gathered all of it, to read it or to make one row of it |
+| a writer | gave one entity a million attributes | it kept all their names in memory, to read one of them or to sweep |
 
 ## Unread answers
 

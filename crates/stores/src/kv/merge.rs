@@ -12,6 +12,9 @@ use meridian_model::{Position, limits};
 use super::columns::{COLUMNS, Columns};
 use super::row::{Attribute, Cell, Version};
 
+/// What a cell counts for in an answer, besides its name and value. It is stored in less.
+pub(super) const CELL_OVERHEAD: usize = 20;
+
 /// The attributes that newer rows have already settled.
 pub(super) struct Settled {
     columns: [bool; COLUMNS],
@@ -21,6 +24,12 @@ pub(super) struct Settled {
 impl Settled {
     pub(super) fn new() -> Self {
         Self { columns: [false; COLUMNS], spelled: BTreeSet::new() }
+    }
+
+    /// Whether `attribute` is new, and would be one more than `most` that are spelled out.
+    pub(super) fn would_pass(&self, most: usize, attribute: Attribute<'_>) -> bool {
+        self.spelled.len() >= most
+            && matches!(attribute, Attribute::Spelled(name) if !self.spelled.contains(name))
     }
 
     /// Whether `attribute` is new.
@@ -69,9 +78,9 @@ impl Merge {
         Self { most_bytes: usize::MAX, ..Self::new() }
     }
 
-    /// A cell takes less here than in an answer, so what it has by then is too large for one.
+    /// What it has by then is too large for an answer.
     pub(super) fn has_given_up(&self) -> bool {
-        self.cells.len() > self.most_bytes
+        self.cells.len().max(CELL_OVERHEAD * self.winners.len()) > self.most_bytes
     }
 
     pub(super) fn wants_more(&self) -> bool {
@@ -88,7 +97,12 @@ impl Merge {
         let mut row = Version::parse(position, value)?;
         (self.is_whole, self.removed_at) = (row.is_image(), row.removed_at);
         while let Some(Cell { attribute, version, whole, .. }) = row.next_cell()? {
-            if self.settled.insert(attribute) && wanted(attribute) {
+            let wins = match attribute {
+                Attribute::Column(_) => self.settled.insert(attribute) && wanted(attribute),
+                // There may be millions of these, so only those that are wanted are remembered.
+                Attribute::Spelled(_) => wanted(attribute) && self.settled.insert(attribute),
+            };
+            if wins {
                 self.winners.push((version, self.cells.len()..self.cells.len() + whole.len()));
                 self.cells.extend_from_slice(whole);
             }

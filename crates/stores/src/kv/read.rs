@@ -7,7 +7,7 @@ use meridian_model::query::{Answer, Digest, EntityState, Filter, QueryError};
 use meridian_model::{Key, Position, Selection, limits};
 
 use super::Kv;
-use super::merge::Merge;
+use super::merge::{CELL_OVERHEAD, Merge};
 use super::row::{self, Attribute};
 use crate::engine::{Rows, prefix_end};
 use crate::{AnswerError, StoreError, Term, View, digest};
@@ -19,7 +19,7 @@ const PAGE_BYTES: usize = limits::ANSWER_BYTES / 4;
 fn weight(state: &EntityState) -> usize {
     let cells = state.cells.iter();
     let value = |value: &Option<meridian_model::Value>| value.as_ref().map_or(0, |it| it.size());
-    16 + cells.map(|cell| 20 + cell.attribute.len() + value(&cell.value)).sum::<usize>()
+    16 + cells.map(|cell| CELL_OVERHEAD + cell.attribute.len() + value(&cell.value)).sum::<usize>()
 }
 
 impl Kv {

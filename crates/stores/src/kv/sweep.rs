@@ -15,6 +15,9 @@ use super::row::{self, Form, Version};
 use crate::Horizon;
 use crate::engine::{Fate, Reach, Sweep};
 
+/// A sweep remembers this many of one entity's names. It keeps every cell of any others.
+const NAMES: usize = 1 << 16;
+
 pub(super) struct OldVersions {
     horizon: Horizon,
     reach: Reach,
@@ -52,7 +55,8 @@ impl OldVersions {
         while let Some(cell) = version.next_cell()? {
             let is_spent =
                 (self.is_whole || sees_all) && cell.form == Form::Removal && is_old(cell.version);
-            if self.settled.insert(cell.attribute) && !is_spent {
+            let is_untracked = self.settled.would_pass(NAMES, cell.attribute);
+            if is_untracked || (self.settled.insert(cell.attribute) && !is_spent) {
                 kept.push((cell.version, cell.whole));
             }
             all += 1;
