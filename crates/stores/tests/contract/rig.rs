@@ -4,28 +4,13 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 
 use meridian_model::{FoldNumber, Position, StoreKind};
-use meridian_stores::{Chunk, Medium, MemoryDisk, Spec, Store, StoreError, Tuning, Urge};
+use meridian_stores::{Chunk, Spec, Store, StoreError, Tuning, Urge};
 use rand::RngExt;
-use tempfile::TempDir;
 
+use crate::disk::Disk;
 use crate::exam::{Exam, oldest};
 use crate::model::{Model, attributes};
 use crate::traffic::{BUCKETS, Traffic};
-
-pub(crate) enum Disk {
-    Memory(MemoryDisk),
-    Folder(TempDir),
-}
-
-impl Disk {
-    pub(crate) fn memory() -> Self {
-        Self::Memory(MemoryDisk::default())
-    }
-
-    pub(crate) fn folder() -> Self {
-        Self::Folder(TempDir::new().expect("a temporary folder"))
-    }
-}
 
 pub(crate) struct Rig {
     pub(crate) kind: StoreKind,
@@ -49,11 +34,7 @@ impl Rig {
     /// Dropping the store is a crash.
     pub(crate) fn try_open(&self, disk: &Disk) -> Result<Arc<dyn Store>, StoreError> {
         let (kind, attributes, tuning) = (self.kind, attributes(), Tuning::tiny());
-        let medium = match disk {
-            Disk::Memory(disk) => Medium::Memory(disk),
-            Disk::Folder(folder) => Medium::Folder(folder.path()),
-        };
-        meridian_stores::open(&Spec { kind, buckets: BUCKETS, attributes, tuning }, medium)
+        disk.open(&Spec { kind, buckets: BUCKETS, attributes, tuning })
     }
 
     pub(crate) fn open(&self, disk: &Disk) -> Arc<dyn Store> {
