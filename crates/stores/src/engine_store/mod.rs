@@ -18,10 +18,11 @@ use serde::{Deserialize, Serialize};
 
 use crate::engine::{Engine, Sweeper};
 use crate::{
-    AnswerError, Checkpoint, Chunk, Dataset, Gauge, Pace, Spec, Store, StoreError, Timeline, Urge,
-    assert_follows,
+    AnswerError, Checkpoint, Chunk, Dataset, Gauge, Pace, Spec, Store, StoreError, Timeline,
+    Tuning, Urge, assert_follows,
 };
-use transfer::{Incoming, Outgoing};
+use transfer::Incoming;
+pub(crate) use transfer::Outgoing;
 
 /// How one kind of store lays itself out in rows.
 ///
@@ -97,9 +98,9 @@ impl View<'_> {
     }
 }
 
-/// The engine's note.
+/// Where a store stands, and what it may forget. It is saved with the rows, as the engine's note.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-struct Header {
+pub struct Header {
     /// False from the start of an import or a restore until the first save after it.
     whole: bool,
     mark: Mark,
@@ -110,7 +111,19 @@ struct Header {
 }
 
 impl Header {
-    fn horizon(&self) -> Horizon {
+    /// Panics if `batch` is not the next.
+    pub fn advance(&mut self, fold: FoldNumber, batch: &FeedBatch, tuning: &Tuning) {
+        self.mark = assert_follows(self.mark, fold, batch);
+        self.time = self.time.max(batch.time);
+        self.versions.advance(self.time, batch.through, tuning.retention);
+        self.removals.advance(self.time, batch.through, tuning.removals);
+    }
+
+    pub fn mark(&self) -> Mark {
+        self.mark
+    }
+
+    pub fn horizon(&self) -> Horizon {
         let oldest = self.versions.horizon().max(self.floor);
         Horizon { oldest, removals_after: self.removals.horizon().min(oldest) }
     }
@@ -171,6 +184,10 @@ impl<S: Schema> EngineStore<S> {
         };
         store.resume(&mut lock(&store.writer), header)?;
         Ok(store)
+    }
+
+    pub(crate) fn header(&self) -> Header {
+        lock(&self.writer).header.clone()
     }
 
     fn schema(&self) -> RwLockReadGuard<'_, Option<S>> {
@@ -246,12 +263,8 @@ impl<S: Schema> Store for EngineStore<S> {
         let schema = schema.as_ref().expect("nothing is applied half way through a restore");
         let (tuning, horizon) = (&self.spec.tuning, writer.header.horizon());
         for (batch, nth) in batches.iter().zip(0..) {
-            let header = &mut writer.header;
-            header.mark = assert_follows(header.mark, first + nth, batch);
+            writer.header.advance(first + nth, batch, tuning);
             schema.apply(batch, horizon)?;
-            header.time = header.time.max(batch.time);
-            header.versions.advance(header.time, batch.through, tuning.retention);
-            header.removals.advance(header.time, batch.through, tuning.removals);
         }
         writer.header.floor = writer.header.floor.max(schema.floor());
         // An import is too costly to risk doing twice.

@@ -27,7 +27,7 @@ impl Serialize for Raw<'_> {
     }
 }
 
-pub(super) struct Outgoing {
+pub(crate) struct Outgoing {
     header: Header,
     rows: Rows,
     chunk_bytes: usize,
@@ -35,8 +35,8 @@ pub(super) struct Outgoing {
 }
 
 impl Outgoing {
-    pub(super) fn new(header: Header, rows: Rows, chunk_bytes: usize) -> Self {
-        Self { header, rows, chunk_bytes, sent: 0 }
+    pub(crate) fn new(header: Header, rows: Rows, chunk_bytes: usize) -> Self {
+        Self { header: Header { whole: true, ..header }, rows, chunk_bytes, sent: 0 }
     }
 }
 

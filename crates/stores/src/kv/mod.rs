@@ -9,7 +9,9 @@
 //! A row is written once, and only [`sweep`] changes it. That alters no answer at a kept position,
 //! except by forgetting a removal from before the horizon for those.
 
+pub mod answers;
 mod columns;
+pub mod exchange;
 mod heat;
 mod merge;
 mod read;

@@ -3,24 +3,15 @@
 use std::iter::Peekable;
 use std::ops::ControlFlow;
 
-use meridian_model::query::{Answer, Digest, EntityState, Filter, QueryError};
+use meridian_model::query::{Answer, Filter, QueryError};
 use meridian_model::{Key, Position, Selection, limits};
 
 use super::Kv;
-use super::merge::{CELL_OVERHEAD, Merge};
+use super::answers::{self, Sums};
+use super::merge::Merge;
 use super::row::{self, Attribute};
 use crate::engine::{Rows, prefix_end};
-use crate::{AnswerError, StoreError, Term, View, digest};
-
-/// A page of a scan ends at this size, which leaves room for one more large entity.
-const PAGE_BYTES: usize = limits::ANSWER_BYTES / 4;
-
-/// No less than an entity takes in an answer.
-fn weight(state: &EntityState) -> usize {
-    let cells = state.cells.iter();
-    let value = |value: &Option<meridian_model::Value>| value.as_ref().map_or(0, |it| it.size());
-    16 + cells.map(|cell| CELL_OVERHEAD + cell.attribute.len() + value(&cell.value)).sum::<usize>()
-}
+use crate::{AnswerError, StoreError, View};
 
 impl Kv {
     /// Adds to `merge` an entity's rows from `at` back to its last image.
@@ -56,7 +47,7 @@ impl Kv {
                 self.merge(&mut merge, entity, view.at, is_selected)?;
             }
             let state = merge.state(&self.columns)?;
-            bytes += weight(&state);
+            bytes += answers::weight(&state);
             if bytes > limits::ANSWER_BYTES {
                 return Err(QueryError::TooLarge.into());
             }
@@ -73,22 +64,15 @@ impl Kv {
         limit: u32,
     ) -> Result<Answer, AnswerError> {
         let mut walk = Walk::new(self.rows_for(filter, after), view, Merge::new())?;
-        let (mut entities, mut bytes) = (Vec::new(), 0);
-        while let Some(entity) = walk.next_entity(|entity| filter.matches(entity))? {
-            let state = walk.merge.state(&self.columns)?;
-            if !walk.merge.has_given_up() && state.cells.iter().all(|cell| cell.value.is_none()) {
-                continue;
+        answers::page(limit, || {
+            while let Some(entity) = walk.next_entity(|entity| filter.matches(entity))? {
+                let state = walk.merge.state(&self.columns)?;
+                if walk.merge.has_given_up() || state.cells.iter().any(|it| it.value.is_some()) {
+                    return Ok(Some((entity, state)));
+                }
             }
-            let is_full = entities.len() >= limit as usize || bytes >= PAGE_BYTES;
-            bytes += entity.len() + weight(&state);
-            if !entities.is_empty() && (is_full || bytes > limits::ANSWER_BYTES) {
-                return Ok(Answer::Scanned { entities, more: true });
-            } else if bytes > limits::ANSWER_BYTES {
-                return Err(QueryError::TooLarge.into());
-            }
-            entities.push((entity, state));
-        }
-        Ok(Answer::Scanned { entities, more: false })
+            Ok(None)
+        })
     }
 
     fn rows_for(&self, filter: &Filter, after: Option<&Key>) -> Rows {
@@ -107,23 +91,12 @@ impl Kv {
     pub(super) fn digest(&self, view: &View<'_>) -> Result<Answer, AnswerError> {
         let mut walk =
             Walk::new(self.rows_for(&Filter::default(), None), view, Merge::of_any_size())?;
-        let (mut state, mut terms, rows) = (0u64, 0u64, self.engine.approximate_rows());
+        let (mut sums, rows) = (Sums::default(), self.engine.approximate_rows());
         while let Some(entity) = walk.next_entity(|_| true)? {
             view.gauge.show(walk.passed, rows)?;
-            let cells = walk.merge.state(&self.columns)?.cells;
-            let mut present = Vec::with_capacity(cells.len());
-            for cell in &cells {
-                if let (name, Some(value)) = (cell.attribute.as_str(), &cell.value) {
-                    let value = value.as_ref();
-                    state = state.wrapping_add(digest::cell(&entity, name, value, cell.version));
-                    present.push((name, value));
-                }
-            }
-            for term in Term::of_entity(&self.attributes, present) {
-                terms = terms.wrapping_add(digest::term(&entity, &term));
-            }
+            sums.add(&self.attributes, &entity, &walk.merge.state(&self.columns)?);
         }
-        Ok(Answer::Digest(Digest { state: Some(state), terms: Some(terms), changes: None }))
+        Ok(sums.into())
     }
 }
 
