@@ -12,6 +12,7 @@ mod closing;
 mod faults;
 mod load;
 mod monitor;
+mod onlookers;
 mod progress;
 pub mod report;
 mod run;

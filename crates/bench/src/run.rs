@@ -33,6 +33,8 @@ pub struct Options {
     pub binary: PathBuf,
     /// Give that cluster TLS and tokens.
     pub secure: bool,
+    /// Scrape every node's metrics, and keep a console open.
+    pub watched: bool,
     /// Where to make the run's folder.
     pub dir: Option<PathBuf>,
     /// Leave that folder, with the record and the nodes' disks and logs.
@@ -81,6 +83,7 @@ pub async fn run(plan: Plan, options: Options) -> Result<Report> {
         team: &team,
         spool: &spool,
         sample,
+        watched: options.watched,
         epoch: Instant::now(),
         notes: Arc::new(Notes::new(plan.freight.count(Kind::Shipment))),
     };

@@ -22,7 +22,7 @@ use crate::subscribers::Subscribers;
 use crate::tally::Tally;
 use crate::team::Team;
 use crate::workload::Plan;
-use crate::{closing, faults};
+use crate::{closing, faults, onlookers};
 
 /// How long a healthy cluster gets to settle the outcomes that are still unknown.
 const SETTLING: Duration = Duration::from_secs(30);
@@ -35,6 +35,7 @@ pub(crate) struct Trial<'a> {
     pub team: &'a Team,
     pub spool: &'a Spool,
     pub sample: Sample,
+    pub watched: bool,
     pub epoch: Instant,
     pub notes: Arc<Notes>,
 }
@@ -70,9 +71,17 @@ impl Trial<'_> {
         generator.start(began);
         let (duration, monitor) = (plan.duration, Monitor::start(cluster, team, began));
         let stage = format!("offering the load for {duration:?}, from Unix time {began_unix_s:.3}");
-        let (generator_cores, episodes) = tokio::try_join!(
+        let watching = async {
+            if self.watched {
+                onlookers::watch(cluster, began, began + duration).await
+            } else {
+                Ok(())
+            }
+        };
+        let (generator_cores, episodes, ()) = tokio::try_join!(
             watch_load(Stage::announce(stage), began, duration),
-            faults::run(plan, cluster, self.local, began)
+            faults::run(plan, cluster, self.local, began),
+            watching
         )?;
 
         let mut outcome = self.settle(generator).await?;

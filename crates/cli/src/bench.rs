@@ -40,6 +40,9 @@ pub(crate) struct Args {
     /// Give the local cluster TLS and tokens
     #[arg(long)]
     secure: bool,
+    /// Scrape every node's metrics each second, and keep a console open
+    #[arg(long)]
+    watched: bool,
     /// Check the reads of only this share of the entities; every ack and verdict is still checked
     #[arg(long, default_value_t = 1.0, value_name = "SHARE")]
     check_share: f64,
@@ -81,8 +84,19 @@ pub(crate) fn run(context: &Context, args: Args) -> Result<Exit> {
     let cluster = context.cluster.is_some().then(|| context.load_cluster()).transpose()?;
     let start_at = args.start_at.map(|at| SystemTime::UNIX_EPOCH + Duration::from_secs(at.into()));
     let (binary, secure, check_share) = (std::env::current_exe()?, args.secure, args.check_share);
-    let options =
-        Options { cluster, binary, secure, dir, keep, muster, region, check_share, start_at };
+    let watched = args.watched;
+    let options = Options {
+        cluster,
+        binary,
+        secure,
+        watched,
+        dir,
+        keep,
+        muster,
+        region,
+        check_share,
+        start_at,
+    };
     // Created now, so that a bad path does not cost a whole run.
     let create = |path| File::create(&path).with_context(|| format!("cannot write {path:?}"));
     let file = report.map(create).transpose()?;

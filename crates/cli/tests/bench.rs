@@ -70,9 +70,10 @@ fn regional_acks_in_other_regions_are_checked_even_with_no_subscribers() {
 }
 
 #[test]
-fn a_secured_local_cluster_passes_every_check() {
+fn a_secured_and_watched_local_cluster_passes_every_check() {
     let dir = folder();
-    let (code, report) = finish(dir.path(), bench(dir.path(), WORKLOAD, &["--secure"]));
+    let (code, report) =
+        finish(dir.path(), bench(dir.path(), WORKLOAD, &["--secure", "--watched"]));
     assert_eq!(code, Some(0));
     for (kind, count) in report["checker"]["checked"].as_object().unwrap() {
         assert!(count.as_u64() > Some(0) && report["checker"]["unchecked"][kind] == 0, "{kind}");
