@@ -120,8 +120,8 @@ class Cluster(Process):
         super().__init__(command, folder / "meridian.log", env=env)
 
     @classmethod
-    def demo(cls, folder, env=None):
-        return cls(folder, "demo", "--idle", env=env)
+    def demo(cls, folder, *arguments, env=None):
+        return cls(folder, "demo", "--idle", *arguments, env=env)
 
     @classmethod
     def alone(cls, folder, *arguments, env=None):

@@ -2,6 +2,7 @@
 
 import http.client
 import os
+import secrets
 import shutil
 import signal
 import ssl
@@ -23,17 +24,10 @@ from harness import Port, Process, eventually
 
 
 def postgres_programs():
-    """Debian keeps them off the path. As root, it installs them if need be."""
-
-    def find():
-        found = [shutil.which("initdb"), *Path("/usr/lib/postgresql").glob("*/bin/initdb")]
-        return next((Path(path).resolve().parent for path in found if path), None)
-
-    if not find() and os.geteuid() == 0 and shutil.which("apt-get"):
-        install = "apt-get update && DEBIAN_FRONTEND=noninteractive apt-get install -y postgresql"
-        subprocess.run(install, shell=True, check=True)
-    assert find(), "install PostgreSQL 15 or later, and put its initdb on the path"
-    return find()
+    """Debian keeps them off the path."""
+    found = [shutil.which("initdb"), *Path("/usr/lib/postgresql").glob("*/bin/initdb")]
+    assert any(found), "`cargo xtask test interop` installs PostgreSQL"
+    return Path(next(filter(None, found))).resolve().parent
 
 
 class Postgres(Process):
@@ -77,8 +71,14 @@ class Postgres(Process):
                 os.kill(int(pid), signal.SIGKILL)
         super().kill()
 
-    def connect(self):
-        return psycopg.connect(self.url, autocommit=True)
+    def connect(self, url=None):
+        return psycopg.connect(url or self.url, autocommit=True)
+
+    def new_database(self):
+        name = f"d{secrets.token_hex(4)}"
+        with self.connect() as connection:
+            connection.execute(f"CREATE DATABASE {name}")
+        return self.url.replace("/postgres", f"/{name}")
 
     def __exit__(self, *error):
         # Only a server that is asked to stop frees its shared memory.

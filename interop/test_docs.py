@@ -1,14 +1,27 @@
-"""Runs the examples in docs/. The one in Rust is a doctest of `meridian-stores`."""
+"""Runs the examples in the README and in docs/. Those in Rust are run by `cargo test`."""
 
+import json
 import os
 import re
 import sqlite3
+import subprocess
 import sys
 from contextlib import ExitStack, closing, suppress
 
+import httpx
 from meridian import remove, update
 
-from harness import BINARY, ROOT, Cluster, Process, a_random_moment, eventually, repeating, state
+from harness import (
+    BINARY,
+    PATIENCE,
+    ROOT,
+    Cluster,
+    Process,
+    a_random_moment,
+    eventually,
+    repeating,
+    state,
+)
 
 
 def examples(page, language):
@@ -24,21 +37,48 @@ def test_python(demo, monkeypatch):
     exec("".join(examples("python.md", "python")), {})
 
 
-def test_postgres_and_s3(demo, postgres, s3, tmp_path):
-    env = s3.env | {"DATABASE": postgres.url, "MERIDIAN_CLUSTER": str(demo.file)}
+def test_the_readme_from_what_the_demo_prints(tmp_path):
+    with Process([BINARY, "demo"], tmp_path / "demo.log", cwd=tmp_path) as demo:
+        demo.until_logged("Ctrl-C")
+        [export], (_, race, find) = demo.logged("export"), examples("../README.md", "sh")
+        script = f"{export}\n{race}{find}"
+        with Process(["sh", "-ec", script], tmp_path / "shell.log") as shell:
+            shell.until_logged("data: ")
+        # Each comment shows an answer, with its own positions and with `...` for the rest.
+        shown = re.findall(r"^# (.*)", race + find, re.MULTILINE)
+        assert len(shown) == 5
+        for answer in shown:
+            pattern = re.sub(r"\b8\d\d\b", r"\\d+", re.escape(answer)).replace(r"\.\.\.", ".*")
+            assert re.search(pattern, shell.log.read_text()), answer
+        [python] = examples("../README.md", "python")
+        script = f'{export}\nmeridian status && "$0" -c "$1"'
+        subprocess.run(["sh", "-ec", script, sys.executable, python], check=True, timeout=PATIENCE)
+
+
+def test_api(demo):
+    calls = re.findall(
+        r"^(/v1/\w+) +(.*(?:\n {10,}\".*)*)", "".join(examples("api.md", "text")), re.M
+    )
+    assert len(calls) == 5
+    for path, body in calls:
+        now = demo.client("east").read("slot/7", latest=True).position
+        body = json.loads(body.replace("812", str(now)))
+        answer = httpx.post(demo.url() + path, json=body, timeout=PATIENCE)
+        assert answer.status_code == 200 or answer.json().get("outcome") == "declined", answer.text
+
+
+def test_postgres_and_s3(postgres, s3, tmp_path):
+    env = s3.env | {"DATABASE": postgres.new_database()}
     env["PATH"] = f"{BINARY.parent}{os.pathsep}{os.environ['PATH']}"
     following, archiving = (
         ["sh", "-c", f"{it}wait"] for it in examples("postgres-and-s3.md", "sh")
     )
-    [query] = examples("postgres-and-s3.md", "sql")
-    with Process(following, tmp_path / "replica.log", env=env) as replica:
-        replica.until_logged("following the log")
-        with postgres.connect() as connection:
+    with Process(following, tmp_path / "demo.log", env=env, cwd=tmp_path) as demo:
+        demo.until_logged("Ctrl-C")
+        index, query = examples("postgres-and-s3.md", "sql")
+        with postgres.connect(env["DATABASE"]) as connection:
+            connection.execute(index)
             assert sum(count for *_, count in connection.execute(query)) >= 20_000
-            connection.execute("UPDATE meridian.progress SET position = NULL, step = step + 1")
-            demo.client("east").write(update("elsewhere").set(n=0))
-            replica.until_logged("following the log", times=2)
-    del env["MERIDIAN_CLUSTER"]
     with Process(archiving, tmp_path / "node.log", env=env, cwd=tmp_path):
         layout = re.compile(r"meridian/\w+/local-1/archive-0/1/manifest.json")
         eventually("it has a manifest", lambda: any(map(layout.match, s3.list("meridian/"))))

@@ -4,7 +4,6 @@ import asyncio
 import os
 import re
 import ssl
-import subprocess
 import tomllib
 from contextlib import ExitStack, suppress
 
@@ -13,7 +12,7 @@ import pytest
 from meridian import AsyncClient, Client, Denied, Refused, update
 from playwright.sync_api import expect
 
-from harness import BINARY, PATIENCE, ROOT, Port, Process, eventually, repeating, settled
+from harness import BINARY, ROOT, Port, Process, eventually, repeating, settled
 from test_openapi import Checked
 
 SSH = '#!/bin/sh\nmkdir -p "$MACHINES/$1" && cd "$MACHINES/$1" && shift && exec sh -c "$*"\n'
@@ -124,20 +123,6 @@ def test_the_console_shows_only_what_its_token_allows(operator, page):
     assert page.request.get(f"{page.url}admin/overview").status == 401
     page.get_by_role("button", name="Sign out").click()
     expect(page.locator("#sign-in")).to_be_visible()
-
-
-def test_the_replica_follows_with_a_token_that_only_reads(operator, postgres):
-    operator.run("meridian token replica --read shipment/ > replica.token")
-    env = {"MERIDIAN_TOKEN": operator.read("replica.token")}
-    command = [BINARY, "postgres", postgres.url]
-    options = {"cwd": operator.dir, "env": os.environ | env, "timeout": PATIENCE, "text": True}
-    greedy = subprocess.run([*command, "--schema", "greedy"], capture_output=True, **options)
-    assert "may not" in greedy.stderr
-    command += ["--prefix", "shipment/", "--schema", "secured"]
-    with Process(command, operator.dir / "replica.log", env=env, cwd=operator.dir) as replica:
-        replica.until_logged("following the log")
-        with postgres.connect() as connection:
-            assert ("shipment/1",) in connection.execute("SELECT key FROM secured.entities")
 
 
 def test_revoking_and_rotating_end_old_secrets_and_lose_no_write(operator):

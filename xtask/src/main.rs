@@ -48,11 +48,25 @@ fn passes(name: &str, arguments: &str) -> bool {
     eprintln!("== {name}: cargo {arguments}");
     let started = Instant::now();
     let mut cargo = Command::new(env::var_os("CARGO").unwrap_or_else(|| "cargo".into()));
-    let passed = succeeds(cargo.args(arguments.split_whitespace()))
+    let passed = (!["tests", "interop"].contains(&name) || has_postgres())
+        && succeeds(cargo.args(arguments.split_whitespace()))
         && (name != "interop" || interop::passes());
     let verdict = if passed { "passed" } else { "FAILED" };
     eprintln!("== {name} {verdict} in {:.0?}", started.elapsed());
     passed
+}
+
+/// Debian keeps its programs off the path.
+fn has_postgres() -> bool {
+    let find = "command -v initdb || ls /usr/lib/postgresql/*/bin/initdb";
+    let install = "[ $(id -u) = 0 ] && apt-get update && apt-get install --yes postgresql";
+    let mut shell = Command::new("sh");
+    shell.args(["-c", &format!("({find}) >/dev/null 2>&1 || ({install})")]);
+    let has = succeeds(shell.env("DEBIAN_FRONTEND", "noninteractive"));
+    if !has {
+        eprintln!("install PostgreSQL 15 or later, and put its initdb on the path");
+    }
+    has
 }
 
 fn root() -> PathBuf {

@@ -7,7 +7,6 @@ mod calls;
 mod context;
 mod demo;
 mod init;
-mod postgres;
 mod rebuild;
 mod secrets;
 mod start;
@@ -50,8 +49,6 @@ enum Command {
     Secrets(secrets::Command),
     #[command(flatten)]
     Call(Box<calls::Command>),
-    /// Keep a PostgreSQL table in step with the global log.
-    Postgres(postgres::Args),
     /// Show what is wrong and what to do; and leaders, positions and lag.
     Status,
     /// Start a destroyed region again, from the other two.
@@ -78,7 +75,6 @@ fn main() -> ExitCode {
         Command::Token(args) => secrets::token(&context, args),
         Command::Secrets(command) => secrets::run(&context, command),
         Command::Call(call) => context::block_on(calls::run(&context, *call)),
-        Command::Postgres(args) => context::block_on(postgres::run(&context, args)),
         Command::Status => context::block_on(status::run(&context)),
         Command::Rebuild(args) => context::block_on(rebuild::run(&context, args)),
         Command::Fault(args) => context::block_on(demo::control::run(&context, Some(args))),

@@ -3,6 +3,7 @@
 //! Every copy gives the same answer at a position, so a slow one is simply passed over: first for
 //! another in the region, and then for one abroad. It gets its traffic back once it has caught up.
 //! A bookmark may name any position, so a copy is not blamed for lacking one past the region's head.
+//! A copy in PostgreSQL is there for SQL, and is asked only when no other has answered.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -41,6 +42,8 @@ pub(crate) struct Queries {
     home: Region,
     /// Each shard's copies, the region's own first.
     copies: BTreeMap<(StoreKind, Shard), Vec<Peer>>,
+    /// The key-value copies that are in PostgreSQL.
+    spares: BTreeMap<Shard, Vec<Peer>>,
     /// The copies being passed over, and when each was last probed.
     slow: BTreeMap<Peer, Instant>,
     /// How far each of the region's key-value copies had come when it last answered.
@@ -58,13 +61,16 @@ impl Queries {
         regions.sort_by_key(|region| region.0.abs_diff(home.0));
         let shards =
             StoreKind::ALL.map(|kind| cluster.shards(kind).map(move |shard| (kind, shard)));
-        let with_copies = |(kind, shard)| {
+        let copies = |kind, shard, are_spare| {
             let copies = regions.iter().flat_map(|region| cluster.copies(*region, kind, shard));
-            ((kind, shard), copies.collect())
+            copies.filter(|copy| cluster.postgres(*copy).is_some() == are_spare).collect()
         };
+        let with_copies = |(kind, shard)| ((kind, shard), copies(kind, shard, false));
+        let with_spares = |shard| (shard, copies(StoreKind::Kv, shard, true));
         Self {
             home,
             copies: shards.into_iter().flatten().map(with_copies).collect(),
+            spares: cluster.shards(StoreKind::Kv).map(with_spares).collect(),
             slow: BTreeMap::new(),
             applied: Lookup::default(),
             heads: [Position::ZERO; 2],
@@ -162,8 +168,10 @@ impl Queries {
                     }
                     let reachable =
                         |copy: &&Peer| health != Health::CutOff || copy.region() == self.home;
-                    let copies = &self.copies[&(kind, shard)];
-                    let later = copies.iter().skip_while(|copy| **copy != last).skip(1);
+                    let spares = self.spares.get(&shard).filter(|_| kind == StoreKind::Kv);
+                    let copies =
+                        self.copies[&(kind, shard)].iter().chain(spares.into_iter().flatten());
+                    let later = copies.clone().skip_while(|copy| **copy != last).skip(1);
                     let next = *later.chain(copies).find(reachable).expect("a region has a copy");
                     // When every copy is slow, asking twice only adds to the cause.
                     if self.slow.contains_key(&next) && now - pending.asked_at < BUSY_PATIENCE {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use meridian_gateway::{CallId, Gateway};
 use meridian_model::api::{At, Call, Code, Request};
-use meridian_model::cluster::ClusterFile;
+use meridian_model::cluster::{ClusterFile, Node};
 use meridian_model::query::QueryError;
 use meridian_model::{
     BlockId, Bookmark, Cluster, ClusterId, Epoch, FoldNumber, Instant, Lane, Peer, Position,
@@ -22,6 +22,10 @@ const STORE: Peer = Peer::Store { region: REGION, kind: StoreKind::Kv, shard: Sh
 /// A gateway that heard of positions 10, 20 and 30 at 0, 100 and 101 ms.
 fn gateway(health: Health, applied: u64) -> Gateway {
     let file = ClusterFile::compact(ClusterId(1), &["east", "central", "west"], 1, 1);
+    gateway_of(file, health, applied)
+}
+
+fn gateway_of(file: ClusterFile, health: Health, applied: u64) -> Gateway {
     let cluster = Cluster::new(file).unwrap();
     let me = Peer::Gateway { region: REGION, number: 0 };
     let mut gateway = Gateway::new(Arc::new(cluster), me, Boot(1), at(0));
@@ -99,6 +103,32 @@ fn it_is_what_the_store_has_if_that_is_recent_and_covers_the_bookmark() {
     assert_eq!(read(open(7), 102, Some(5)), Ok(10));
     assert_eq!(read(open(7), 130, Some(5)), Ok(30));
     assert_eq!(read(open(40), 102, Some(5)), Ok(30));
+}
+
+#[test]
+fn a_copy_in_postgresql_holds_no_read_back_and_is_asked_last() {
+    let mut file = ClusterFile::compact(ClusterId(1), &["east"], 1, 1);
+    let (name, region, postgres) = ("sql".into(), "east".into(), Some(String::new()));
+    file.nodes.push(Node { name, region, roles: vec![STORE.into()], postgres, ..Node::default() });
+    let mut gateway = gateway_of(file, Health::Open, 20);
+    let mut asked = |millis, call: Option<u64>| {
+        if let Some(id) = call {
+            let call = Call::Read { entities: vec![("a".into(), Selection::All)], at: At::Recent };
+            let bookmark = Some(Bookmark::at(ClusterId(1), Position(5)));
+            let request = Request { call, bookmark, timeout: Duration::from_secs(5) };
+            gateway.call(at(millis), CallId(id), request);
+        }
+        let mut effects = Vec::new();
+        gateway.step(at(millis), Input::Tick, &mut effects);
+        effects.into_iter().find_map(|effect| match effect {
+            Effect::Send { to: Peer::Store { copy, .. }, message: Message::Queries(asked) } => {
+                Some((copy, asked[0].at.0))
+            }
+            _ => None,
+        })
+    };
+    assert_eq!([asked(102, Some(1)), asked(103, Some(2))], [Some((0, 20)); 2]);
+    assert_eq!(asked(170, None), Some((1, 20)));
 }
 
 #[test]

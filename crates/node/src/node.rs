@@ -178,6 +178,7 @@ fn start(
             me,
             dir: folder.of(me),
             archive: folder.on_server(me),
+            postgres: meridian_postgres::Place::of(cluster, me)?,
             allowance: allowance.clone(),
             space: Arc::clone(&space),
             clock,

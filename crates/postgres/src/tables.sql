@@ -1,19 +1,54 @@
-CREATE TABLE entities (
-    key        text COLLATE "C" PRIMARY KEY,
-    attributes jsonb NOT NULL
-) WITH (fillfactor = 80);  -- Room to update a row in its own page, which spares the index.
-
-CREATE TABLE staging (LIKE entities INCLUDING INDEXES);
-
-CREATE TABLE progress (
-    position bigint,
-    copy     text,
-    step     bigint NOT NULL DEFAULT 0,
+CREATE TABLE shards (
+    shard    smallint PRIMARY KEY,
+    of       smallint NOT NULL,
     cluster  bigint NOT NULL,
-    prefix   text NOT NULL
+    node     text NOT NULL,
+    boot     bigint NOT NULL,
+    position bigint NOT NULL DEFAULT 0,
+    oldest   bigint NOT NULL DEFAULT 0,
+    header   bytea
 );
 
-COMMENT ON TABLE entities IS 'Every entity, as of progress.position. Only the replica may write here.';
-COMMENT ON TABLE staging IS 'The replica''s own: a copy that is under way.';
-COMMENT ON COLUMN progress.position IS 'In the global log. Null until the first copy is whole.';
-COMMENT ON COLUMN progress.copy IS 'How far a copy has come. Null if none is under way.';
+CREATE TABLE versions (
+    since      bigint NOT NULL,
+    until      bigint NOT NULL,
+    bucket     smallint NOT NULL,
+    key        text COLLATE "C" NOT NULL,
+    attributes jsonb,
+    state      bytea NOT NULL,
+    PRIMARY KEY (key, until)
+) WITH (toast_tuple_target = 8160, autovacuum_vacuum_scale_factor = 0.02);
+
+CREATE INDEX overtaken ON versions (until) WHERE until < 9223372036854775807;
+CREATE INDEX removed ON versions (since) WHERE until = 9223372036854775807 AND attributes IS NULL;
+
+-- Position 0 is left out, since one shard may have its part of an import before another.
+CREATE VIEW progress AS
+    SELECT CASE WHEN count(*) = max(of) AND min(position) >= greatest(max(oldest), 1)
+                THEN min(position) END AS position
+    FROM shards;
+
+-- Being STABLE, it sees the snapshot of the query that calls it.
+CREATE FUNCTION whole_position() RETURNS bigint
+LANGUAGE plpgsql STABLE PARALLEL SAFE SECURITY DEFINER SET search_path FROM CURRENT AS $$
+DECLARE
+    whole bigint := (SELECT position FROM progress);
+BEGIN
+    IF whole IS NULL THEN
+        RAISE object_not_in_prerequisite_state
+            USING MESSAGE = 'the shards have no position in common yet',
+                  HINT = 'The log is empty, or a shard is being filled or is far behind. See meridian status.';
+    END IF;
+    RETURN whole;
+END $$;
+
+-- The last condition is tested once, before any row, so that it refuses even if there is none.
+CREATE VIEW entities AS
+    SELECT key, attributes FROM versions
+    WHERE since <= (SELECT whole_position()) AND (SELECT whole_position()) < until
+      AND attributes IS NOT NULL AND (SELECT whole_position()) > 0;
+
+COMMENT ON VIEW entities IS 'Every entity, as of progress.position.';
+COMMENT ON VIEW progress IS 'The latest position in the global log that every shard holds, or null.';
+COMMENT ON TABLE versions IS 'Each entity from one write until its next. Only Meridian may write here.';
+COMMENT ON TABLE shards IS 'How far each shard has come. Only Meridian may write here.';

@@ -5,7 +5,7 @@ mod traffic;
 
 use std::collections::BTreeSet;
 use std::convert::Infallible;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -15,8 +15,8 @@ use meridian_freight::{Freight, Recipe};
 use meridian_local::control::Control;
 use meridian_local::{LocalCluster, Options, Survey, new_cluster_id};
 use meridian_model::api::Code;
-use meridian_model::cluster::ClusterFile;
-use meridian_model::{Position, Region};
+use meridian_model::cluster::{ClusterFile, Node, RoleName};
+use meridian_model::{Position, Region, Shard, StoreKind};
 use serde_json::json;
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -38,6 +38,9 @@ pub(crate) struct Args {
     /// Send no traffic
     #[arg(long)]
     idle: bool,
+    /// Add a node, east-sql, that keeps every entity in this PostgreSQL database
+    #[arg(long, value_name = "URL")]
+    postgres: Option<String>,
 }
 
 pub(crate) async fn run(context: &Context, args: Args) -> Result<Exit> {
@@ -53,7 +56,8 @@ pub(crate) async fn run(context: &Context, args: Args) -> Result<Exit> {
 }
 
 async fn serve(context: &Context, args: Args) -> Result<Infallible> {
-    eprintln!("Starting nine nodes in {}", args.dir.display());
+    let layout = layout(&args)?;
+    eprintln!("Starting {} nodes in {}", layout.nodes.len(), args.dir.display());
     let options = Options {
         binary: std::env::current_exe()?,
         dir: args.dir.clone(),
@@ -61,7 +65,7 @@ async fn serve(context: &Context, args: Args) -> Result<Infallible> {
         relay_within_regions: true,
         seed: rand::random(),
     };
-    let local = Arc::new(LocalCluster::start(layout(&args.dir)?, options).await?);
+    let local = Arc::new(LocalCluster::start(layout, options).await?);
     let freight = Arc::new(Freight::new(Recipe::new(1, SHIPMENTS, CONTAINERS))?);
     load(&local, &freight).await.context("cannot load the freight data")?;
     Control::listen(Arc::clone(&local)).await?;
@@ -81,10 +85,17 @@ async fn serve(context: &Context, args: Args) -> Result<Infallible> {
     }
 }
 
-fn layout(dir: &Path) -> Result<ClusterFile> {
+fn layout(args: &Args) -> Result<ClusterFile> {
     let mut layout = ClusterFile::compact(new_cluster_id(), &REGIONS, 3, 2);
+    layout.nodes.extend(args.postgres.clone().map(|url| Node {
+        name: "east-sql".into(),
+        region: REGIONS[0].into(),
+        roles: (0..layout.shards.kv).map(|it| RoleName::Store(StoreKind::Kv, Shard(it))).collect(),
+        postgres: Some(url),
+        ..Node::default()
+    }));
     layout.nodes.iter_mut().for_each(|node| node.cores = Some(1));
-    let path = dir.join("cluster.toml");
+    let path = args.dir.join("cluster.toml");
     if path.exists() {
         let before = read_cluster(&path)?;
         layout.id = before.id();
@@ -133,8 +144,8 @@ fn announce(context: &Context, local: &LocalCluster, args: &Args) {
 
     let [east, central, west] = [0, 1, 2].map(|region| http(Region(region)));
     let file = std::path::absolute(file).unwrap_or_else(|_| file.to_owned());
-    let binary = std::env::current_exe().unwrap_or_else(|_| "meridian".into());
-    let (file, binary) = (file.display(), binary.display());
+    let programs = std::env::current_exe().unwrap_or_default().with_file_name("");
+    let (file, programs) = (file.display(), programs.display());
     let traffic = if args.idle { "no traffic" } else { "light traffic" };
     let text = format!(
         r#"Meridian is ready: {SHIPMENTS} shipments, {CONTAINERS} containers, and {traffic}.
@@ -145,10 +156,10 @@ fn announce(context: &Context, local: &LocalCluster, args: &Args) {
 
 Open any of them in a browser for the console. Or try these in another terminal:
 
-  export MERIDIAN_CLUSTER={file}; alias meridian={binary}
+  export EAST={east} WEST={west} MERIDIAN_CLUSTER='{file}' PATH='{programs}':"$PATH"
   meridian status
-  curl {east}/v1/write -d '{{"entity": "shipment/1", "set": {{"status": "loaded"}}}}'
-  curl {west}/v1/read -d '{{"entities": ["shipment/1"], "latest": true}}'
+  curl $EAST/v1/write -d '{{"entity": "shipment/1", "set": {{"status": "loaded"}}}}'
+  curl $WEST/v1/read -d '{{"entities": ["shipment/1"], "latest": true}}'
   meridian fault cut west     # or: kill merger, pause east/log, wipe any, lag west/archive
   meridian heal
 

@@ -120,6 +120,9 @@ pub struct Node {
     /// Its gateway is kept for clients that run transactions. It still takes any call.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub express: bool,
+    /// The URL of a PostgreSQL database, in which it keeps its copies of key-value shards.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub postgres: Option<String>,
     /// For nodes in the regions named here, the address to dial instead of `peer`.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub via: BTreeMap<String, String>,

@@ -159,6 +159,12 @@ impl Cluster {
             && self.host(peer).is_some_and(|host| self.nodes()[host].express)
     }
 
+    /// The database that holds this role's data, if it is a key-value copy that is kept in one.
+    pub fn postgres(&self, peer: Peer) -> Option<&str> {
+        let is_kv = matches!(peer, Peer::Store { kind: StoreKind::Kv, .. });
+        self.nodes()[self.host(peer).filter(|_| is_kv)?].postgres.as_deref()
+    }
+
     /// The gateways for clients that run transactions, or for all the others. Where a region has
     /// only one kind, that serves both.
     pub fn gateways_for(&self, region: Region, transactions: bool) -> Vec<Peer> {
@@ -196,6 +202,8 @@ impl Cluster {
         let region = self.region_named(&node.region).expect("checked above");
         let has_gateway = node.roles.contains(&RoleName::Gateway);
         require!(has_gateway || !node.express, "{name} is marked express, but runs no gateway");
+        let has_kv = node.roles.iter().any(|it| matches!(it, RoleName::Store(StoreKind::Kv, _)));
+        require!(has_kv || node.postgres.is_none(), "{name} has a database, but runs no kv shard");
         for (at, role) in node.roles.iter().enumerate() {
             require!(!node.roles[..at].contains(role), "{name} lists {role} twice");
             let (exists, most) = match *role {
@@ -223,6 +231,12 @@ impl Cluster {
         for (role, count) in needs {
             let name = self.region_name(region);
             require!(self.has(role.nth(region, count - 1)), "{name} needs {count} of {role}");
+        }
+        for shard in self.shards(StoreKind::Kv) {
+            let (name, copies) =
+                (self.region_name(region), self.copies(region, StoreKind::Kv, shard));
+            let has_own = copies.iter().any(|copy| self.postgres(*copy).is_none());
+            require!(has_own, "{name} needs a copy of kv/{shard} that is not in PostgreSQL");
         }
         Ok(())
     }

@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use meridian_model::{Cluster, Instant, Peer};
 use meridian_protocol::{Boot, Effect, Input, Role};
+use meridian_stores::StoreError;
 use rustix::time::{ClockId, clock_gettime};
 use tokio::runtime::Handle;
 use tokio::task::yield_now;
@@ -91,6 +92,8 @@ pub(crate) struct Host {
     pub(crate) dir: PathBuf,
     /// Takes the place of `dir`, for an archive that is kept on a server.
     pub(crate) archive: Option<meridian_s3::Folder>,
+    /// The same, for a key-value copy.
+    pub(crate) postgres: Option<meridian_postgres::Place>,
     pub(crate) allowance: Allowance,
     pub(crate) space: Arc<Space>,
     pub(crate) clock: Clock,
@@ -149,9 +152,15 @@ impl Host {
 
     async fn start_empty(&self, failure: &Failure) {
         let (me, dir, space) = (self.me, self.dir.clone(), Arc::clone(&self.space));
-        let fate = match &self.archive {
-            Some(folder) => format!("is left in {}", self.set_aside_on_server(folder).await),
-            None => match blocking(&self.chores, move || set_aside(&dir, &space)).await {
+        let fate = match (self.archive.clone(), self.postgres.clone()) {
+            (Some(folder), _) => {
+                format!("is left in {}", self.insist(move || folder.set_aside()).await)
+            }
+            (None, Some(place)) => {
+                self.insist(move || place.discard()).await;
+                "is dropped".to_owned()
+            }
+            (None, None) => match blocking(&self.chores, move || set_aside(&dir, &space)).await {
                 Ok(Some(aside)) => format!("is now in {}", aside.display()),
                 Ok(None) => "was too large to keep".to_owned(),
                 Err(error) => halt(format!("{me}: {failure}, and then: {error}")),
@@ -161,11 +170,14 @@ impl Host {
         self.turns.damaged_disks.inc();
     }
 
-    async fn set_aside_on_server(&self, folder: &meridian_s3::Folder) -> meridian_s3::Folder {
+    /// Asks a server until it answers.
+    async fn insist<T: Send + 'static>(
+        &self,
+        request: impl FnOnce() -> Result<T, StoreError> + Clone + Send + 'static,
+    ) -> T {
         loop {
-            let folder = folder.clone();
-            match blocking(&self.chores, move || folder.set_aside()).await {
-                Ok(aside) => return aside,
+            match blocking(&self.chores, request.clone()).await {
+                Ok(answer) => return answer,
                 Err(error) => tracing::warn!("{}: {error}; trying again", self.me),
             }
             tokio::time::sleep(REOPEN_PAUSE).await;

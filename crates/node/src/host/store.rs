@@ -51,9 +51,10 @@ impl Tenant for Store {
     fn open(host: &Arc<Host>, boot: Boot) -> Result<Self, Failure> {
         let Peer::Store { kind, shard, .. } = host.me else { unreachable!("it was matched on") };
         let spec = Spec::new(&host.cluster, kind, shard, host.allowance.tuning().scattered(boot.0));
-        let store = match &host.archive {
-            Some(folder) => meridian_stores::open_archive(&spec, folder.open()?)?,
-            None => meridian_stores::open(&spec, Medium::Folder(&host.dir))?,
+        let store = match (&host.archive, &host.postgres) {
+            (Some(folder), _) => meridian_stores::open_archive(&spec, folder.open()?)?,
+            (None, Some(place)) => place.open(&spec, boot, &host.dir.with_extension("landing"))?,
+            (None, None) => meridian_stores::open(&spec, Medium::Folder(&host.dir))?,
         };
         let recipes = Recipes::new(|recipe| Freight::parse(recipe).ok().map(Import));
         let role = Replica::new(&host.cluster, host.me, boot, &*store, recipes, host.clock.now());
@@ -86,10 +87,12 @@ impl Tenant for Store {
     fn dispatch(&mut self) {
         let Workshop { store, host, .. } = &*self.workshop;
         let is_kv = matches!(host.me, Peer::Store { kind: StoreKind::Kv, .. });
+        let is_at_hand = is_kv && host.postgres.is_none();
         for job in self.role.jobs() {
             let started = host.clock.now();
             // Until a store has passed the first position, the smallest record may be an import.
-            let is_brief = is_kv && job.is_small() && store.applied().position > Position::ZERO;
+            let is_brief =
+                is_at_hand && job.is_small() && store.applied().position > Position::ZERO;
             if is_brief && self.repaid_at <= started + OWN_THREAD_BURST {
                 self.workshop.run(job);
                 let cost = (host.clock.now() - started).div_f64(OWN_THREAD_SHARE);

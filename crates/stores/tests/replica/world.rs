@@ -49,6 +49,7 @@ fn cluster() -> Cluster {
         cores: None,
         disk_gb: None,
         express: false,
+        postgres: None,
         roles: roles.split(' ').map(|role| role.to_owned().try_into().unwrap()).collect(),
         via: BTreeMap::new(),
     };
