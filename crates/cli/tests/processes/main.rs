@@ -9,5 +9,6 @@ mod full_disks;
 mod harness;
 mod hot;
 mod operating;
+mod readme;
 mod rebuilding;
 mod verdicts;
