@@ -1,29 +1,45 @@
-# The PostgreSQL replica follows the gateway, not a stripe
+# PostgreSQL is a store, and no longer a follower
 
-**The problem.** Any SQL query must see whole transactions at one position. The plan was a fifth
-implementation of the store trait. But a store is one shard of one stripe, and a transaction spans stripes:
-the shards would have had to meet in one SQL transaction, which is the merge that a gateway's watch already
-does. So the replica is a client. It holds back no log, and the cluster does not know of it. The price is that
-it proves the stream and not the trait, and that it is one connection. We did not build the other way.
+**The problem.** Any SQL query must see whole transactions at one position, and the replica is there to prove the store
+trait. But a store is one shard of one stripe, and a transaction spans stripes.
 
-**An import is in no entry.** It changes `S(0)`, so a follower that copied an empty log and then watched would
-miss all of it. The replica takes no copy at position 0. Any subscriber can fall into this.
+**First we built a follower** ("Keep a PostgreSQL table in step with the global log", 98a80cb). It was a client: it let a gateway merge the shards, and changed one
+row for each entity. We had reasoned that the shards of a store would have to meet in one SQL transaction. That was wrong.
+They can commit by themselves if they keep old versions, since a view can then show them all at the lowest of their positions.
 
-**A snapshot lasts five minutes,** which at the rate below is under 7 million entities. So a copy reads each page
-at a new position, and replays the log up to it before the next. That converges because entries hold values and
-never sums. It also makes a copy resumable. Its rows are then merged into the real table in one SQL transaction.
-Renaming the staging table would write each row once and not twice, but a query that had already begun would see
-an empty table, and users' indexes and views would go with the old one.
+**Both, measured** in turn, twice, on a very busy shared machine: release builds, one region of two shards, PostgreSQL 15 at
+its defaults, files in memory.
 
-**Measured,** on a busy shared machine, with an unoptimised build, PostgreSQL 15 at its defaults, and files in memory:
+| | follower | store |
+|---|---|---|
+| first copy, 300,000 shipments of 12 attributes | 13.4 and 22.5 s | 4.3 and 10.7 s |
+| catching up on 200,000 writes of 6 attributes | 6.6 and 6.7 s | 7.2 and 11.3 s |
+| from an ack until SQL shows it: median; p99 | 46 and 47 ms; 63 and 66 | 2 and 5 ms; 18 and 34 |
+| the database after those writes | 215 MiB | 600 MiB |
+| counting by one attribute, with no index | 97 and 140 ms | 227 and 198 ms |
+| can use more connections | no | one for each shard |
+| checked by `verify` and the contract suite | no | yes |
+| can be added without touching the cluster file | yes | no |
 
-| | |
-|---|---|
-| first copy, 300,000 shipments of 12 attributes | 13.8 s |
-| catching up on 200,000 writes of 6 attributes, 500 to a transaction | 7.4 s: 27,000 a second |
-| from an ack until SQL shows it, one write at a time | 21 ms; p99 50 ms |
+**We kept only the store.** It is the one that proves the trait, it is fresher, and the cluster itself notices if it is
+wrong or behind. The follower was smaller on disk and easier to attach, but that did not pay for a second way to do one thing:
+whoever wants those can start from [the short follower](../docs/your-own-store.md#a-follower). Either takes about a tenth of the
+cluster's peak here. Whether more shards raise that in proportion has not been measured.
 
-That is about a tenth of the cluster's peak, and a real disk will lower it. Fetching and applying do not overlap yet.
+**What it showed about the trait.** Applying, saving and answering needed no change. Three things around them did.
 
-**Can the tests fail?** Committing the position before the rows, and leaving out the replay between pages, were
-each planted, and each caught.
+- *A checkpoint was private to the usual copy,* so another kind could be neither seeded nor a donor, though the log is
+  trimmed on its word. A common format would have slowed every seeding. So the usual rows stay the format, and
+  [`exchange`](../crates/stores/src/kv/exchange.rs) translates.
+- *Gateways took all copies to be equally quick.* They spread gets over them, and chose a position that the slowest had.
+  A copy in PostgreSQL is now asked last.
+- *The host ran small key-value jobs on the role's own thread,* which suits only a store that never waits for a server.
+
+**An import is in no entry.** One shard can have its part of `S(0)` while another is at position 0 without it, so the view
+shows nothing before position 1. A follower that copies an empty log and then watches misses the import in the same way.
+
+**When the shards have no position in common, a query fails.** An empty answer would look like a right one. Holding old
+versions for a shard that is behind would keep the view open, but lets one dead node fill the database.
+
+**Can the tests fail?** Three bugs were planted, and each was caught: a view at the highest position, a position
+committed before its rows, and a view that showed one shard's import.

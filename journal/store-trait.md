@@ -24,6 +24,8 @@ a copy is re-seeded only when its data is useless. A transfer that loses its don
 of its own, so a get never waits behind a search, a digest or a save. A get is handed off once, from
 the role to a reader, and the reader sends the answer.
 
+[A copy in PostgreSQL](postgres-replica.md) was later written against the trait, from another crate.
+
 **What testing found.** Flipping bits in each of a store's files showed that `lsm-tree` 3.1 does not
 check its manifest's checksum, and it starts afresh if the manifest is missing. The engine now has
 a manifest of its own ([the engine](store-engine.md)). Of four bugs planted to try the tests, three got through at first: chunks of two
