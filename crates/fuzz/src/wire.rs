@@ -13,7 +13,8 @@ use crate::{Target, seal};
 pub(crate) const HELLO: Target = Target {
     name: "hello",
     seeds: || {
-        let hello = Hello { charter: 7, from: "east-1".into(), to: "west-2".into() };
+        let hello =
+            Hello { charter: 7, from: "east-1".into(), to: "west-2".into(), ..Hello::default() };
         vec![codec::encode(&hello).into(), hello.to_bytes()]
     },
     run: |input| {

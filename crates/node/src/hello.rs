@@ -6,15 +6,34 @@ use meridian_model::codec::{self, DecodeError};
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncReadExt};
 
+use crate::seats::Seat;
+
 const MAGIC: &[u8; 8] = b"meridian";
 const HEADER_BYTES: usize = MAGIC.len() + 2;
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Hello {
     pub charter: u64,
     /// The names of the sender, and of the node that it means to be talking to.
     pub from: String,
     pub to: String,
+    /// Drawn when the sender started. It tells two processes with one name apart.
+    pub process: u64,
+    pub channel: Channel,
+}
+
+/// Which of the messages between two nodes a connection is for.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Channel {
+    pub(crate) from: Seat,
+    pub(crate) to: Seat,
+    pub(crate) is_bulk: bool,
+}
+
+impl Channel {
+    pub(crate) fn reversed(self) -> Self {
+        Self { from: self.to, to: self.from, ..self }
+    }
 }
 
 #[derive(Debug, thiserror::Error)]

@@ -32,7 +32,7 @@ mod transport;
 mod usage;
 
 pub use files::{raise_open_file_limit, write_durably};
-pub use hello::{Hello, HelloError};
+pub use hello::{Channel, Hello, HelloError};
 pub use metrics::Spread;
 pub use node::{Node, Protection};
 pub use pace::Pace;

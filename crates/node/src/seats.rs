@@ -11,6 +11,7 @@ use std::io;
 use std::time::Duration;
 
 use meridian_model::{Cluster, Peer, StoreKind};
+use serde::{Deserialize, Serialize};
 use tokio::runtime::{Builder, Handle, Runtime};
 
 use crate::failure::spawn_thread;
@@ -26,7 +27,7 @@ const BACK_ROUND: Duration = Duration::from_millis(5);
 /// A node has a thread for client connections for every so many cores.
 const CORES_PER_FRONT: usize = 4;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum Seat {
     /// Client connections. The first also has the gateway; and on a node of one core, every role.
     Front(usize),
@@ -35,6 +36,12 @@ pub(crate) enum Seat {
     Kv(usize),
     /// The stores that no transaction waits for.
     Back,
+}
+
+impl Default for Seat {
+    fn default() -> Self {
+        Self::MAIN
+    }
 }
 
 impl Seat {

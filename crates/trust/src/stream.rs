@@ -13,7 +13,10 @@ use tokio_rustls::TlsStream;
 
 /// What is written may wait in a buffer until the stream is flushed.
 #[derive(Debug)]
-pub struct Stream(Kind);
+pub struct Stream {
+    kind: Kind,
+    delays_acks: bool,
+}
 
 #[derive(Debug)]
 enum Kind {
@@ -30,7 +33,7 @@ struct Tls {
 
 impl From<TcpStream> for Stream {
     fn from(socket: TcpStream) -> Self {
-        Self(Kind::Plain(socket))
+        Self { kind: Kind::Plain(socket), delays_acks: false }
     }
 }
 
@@ -39,7 +42,8 @@ impl Stream {
         stream: impl Into<TlsStream<BufReader<TcpStream>>>,
         is_distrusted: Option<Arc<AtomicBool>>,
     ) -> Self {
-        Self(Kind::Tls(Box::new(Tls { stream: stream.into(), is_distrusted })))
+        let tls = Box::new(Tls { stream: stream.into(), is_distrusted });
+        Self { kind: Kind::Tls(tls), delays_acks: false }
     }
 
     /// From now on its socket wakes the caller's runtime, and not the one that it was made in.
@@ -49,15 +53,22 @@ impl Stream {
         Ok(())
     }
 
-    /// Call it after reading from a connection that carries data one way. The kernel would answer
-    /// every message with a packet of its own, and those cost as much as the messages.
+    /// For a connection that may carry data one way for a time. The kernel would answer every
+    /// message with a packet of its own, and those cost as much as the messages.
     pub fn delay_acks(&mut self) {
+        self.delays_acks = true;
+    }
+
+    /// The kernel keeps forgetting, so it is told after every read.
+    fn after_reading(&mut self) {
         #[cfg(target_os = "linux")]
-        let _ = self.socket().set_quickack(false);
+        if self.delays_acks {
+            let _ = self.socket().set_quickack(false);
+        }
     }
 
     fn socket(&mut self) -> &mut TcpStream {
-        match &mut self.0 {
+        match &mut self.kind {
             Kind::Plain(socket) => socket,
             Kind::Tls(tls) => tls.stream.get_mut().0.get_mut(),
         }
@@ -75,7 +86,7 @@ impl Tls {
 
 macro_rules! either {
     ($stream:ident.$method:ident($($argument:expr),*)) => {
-        match &mut $stream.get_mut().0 {
+        match &mut $stream.get_mut().kind {
             Kind::Plain(socket) => Pin::new(socket).$method($($argument),*),
             Kind::Tls(tls) => tls.trusted()?.$method($($argument),*),
         }
@@ -87,11 +98,16 @@ type Polled<T> = Poll<io::Result<T>>;
 impl AsyncRead for Stream {
     #[inline]
     fn poll_read(
-        self: Pin<&mut Self>,
+        mut self: Pin<&mut Self>,
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Polled<()> {
-        match either!(self.poll_read(context, buffer)) {
+        let stream = self.as_mut();
+        match either!(stream.poll_read(context, buffer)) {
+            Poll::Ready(Ok(())) => {
+                self.after_reading();
+                Ok(()).into()
+            }
             // Every protocol above marks the ends of its own messages, so none can be cut unseen.
             Poll::Ready(Err(error)) if error.kind() == io::ErrorKind::UnexpectedEof => {
                 Ok(()).into()

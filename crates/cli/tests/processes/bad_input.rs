@@ -63,7 +63,7 @@ async fn garbage_on_every_port_harms_nothing() {
     let mut noise = vec![0; 1 << 16];
     for node in demo.cluster.nodes() {
         let (charter, to) = (demo.cluster.charter(), node.name.clone());
-        let hello = Hello { charter, from: "east-1".into(), to }.to_bytes();
+        let hello = Hello { charter, from: "east-1".into(), to, ..Hello::default() }.to_bytes();
         let openings: [&[u8]; 4] = [b"", b"meridian", b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n", &hello];
         for address in [&node.api, &node.peer, &node.via["east"]] {
             for opening in openings {

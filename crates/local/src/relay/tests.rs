@@ -24,7 +24,7 @@ fn relay_to_echo() -> Relay {
 fn dial(relay: &Relay, from: &str) -> io::Result<TcpStream> {
     let mut stream = TcpStream::connect(relay.address)?;
     stream.set_nodelay(true)?;
-    echo(&mut stream, &Hello { charter: 0, from: from.into(), to: String::new() }.to_bytes())?;
+    echo(&mut stream, &Hello { from: from.into(), ..Hello::default() }.to_bytes())?;
     Ok(stream)
 }
 

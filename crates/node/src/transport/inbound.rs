@@ -1,31 +1,22 @@
-//! The receiving end of a connection. Whatever is wrong with one closes it, and nothing else.
+//! Takes the connections that other nodes dial, learns whose they are, and hands each to its seat.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::convert::Infallible;
 use std::io::ErrorKind::{ConnectionReset, UnexpectedEof};
-use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use bytes::Buf;
 use meridian_trust::Stream;
-use socket2::{SockRef, TcpKeepalive};
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
+use tokio::io::{AsyncRead, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::frame::{self, Envelope};
-use super::intake::Intake;
-use super::{HANDSHAKE_PATIENCE, RECEIPT_INTERVAL, Transport, mismatch, most_connections};
+use super::line::Ending;
+use super::{HANDSHAKE_PATIENCE, Transport, Way, mismatch, most_connections, seats};
 use crate::Hello;
-use crate::seats::Seat;
 
-/// A connection that stops in the middle of a frame for this long is closed, to free its buffer.
-const STALL: Duration = Duration::from_secs(3);
-/// The kernel probes a connection that has been idle this long, in case its dialler has gone.
-const KEEPALIVE: Duration = Duration::from_secs(10);
 const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
 /// A stranger is retrying several times a second, and must not fill the log.
 const COMPLAINT_INTERVAL: Duration = Duration::from_secs(10);
@@ -48,9 +39,10 @@ impl Transport {
                     }
                 },
                 Some(Ok((address, greeted))) = handshakes.join_next() => match greeted {
-                    Ok(Ok(Some((stream, host)))) => {
-                        let newest = connections.spawn(Arc::clone(&self).serve(stream, host));
-                        self.make_way(open.entry(host).or_default(), newest, host);
+                    Ok(Ok(Some((stream, way, process)))) => {
+                        let serving = Arc::clone(&self).serve(stream, way, process);
+                        let newest = connections.spawn_on(serving, self.threads.runtime(way.channel.from));
+                        self.make_way(open.entry(way.host).or_default(), newest, way.host);
                     }
                     Ok(Ok(None)) | Err(_) => {}
                     Ok(Err(error)) => {
@@ -78,12 +70,12 @@ impl Transport {
         }
     }
 
-    /// Gives the index of the node that dialled; `None` if it hung up, as a spare attempt does.
-    async fn greet(self: Arc<Self>, socket: TcpStream) -> Result<Option<(Stream, usize)>> {
+    /// Gives the way back, and the process that dialled; `None` if it hung up, as a spare attempt does.
+    async fn greet(self: Arc<Self>, socket: TcpStream) -> Result<Option<(Stream, Way, u64)>> {
         let Some((mut stream, theirs)) = self.identify(socket).await? else { return Ok(None) };
         let host = self.cluster.node_named(&theirs.from);
         // It is answered even if it will be refused, so that both logs can say why.
-        let ours = self.hello_to(host.map_or("", |_| &theirs.from));
+        let ours = self.hello_to(host.map_or("", |_| &theirs.from), theirs.channel.reversed());
         let answered = async {
             stream.write_all(&ours.to_bytes()).await?;
             stream.flush().await
@@ -95,17 +87,15 @@ impl Transport {
         if let Some(why) = mismatch(&ours, &theirs) {
             bail!(why);
         }
-        Ok(Some((stream, host)))
+        let has = |node, seat| seats(&self.cluster, &self.threads, node).contains(&seat);
+        let channel = ours.channel;
+        ensure!(has(self.me, channel.from) && has(host, channel.to), "no roles sit at {channel:?}");
+        Ok(Some((stream, Way { host, channel }, theirs.process)))
     }
 
     /// In a secured cluster, the hello that it gives is from the node that the certificate names.
     async fn identify(&self, mut socket: TcpStream) -> Result<Option<(Stream, Hello)>> {
-        let keepalive = TcpKeepalive::new().with_time(KEEPALIVE);
-        if socket
-            .set_nodelay(true)
-            .and(SockRef::from(&socket).set_tcp_keepalive(&keepalive))
-            .is_err()
-        {
+        if super::tune(&socket).is_err() {
             return Ok(None);
         }
         let Some(claim) = hello(&mut socket).await? else { return Ok(None) };
@@ -122,80 +112,14 @@ impl Transport {
         Ok(Some((stream, theirs)))
     }
 
-    async fn serve(self: Arc<Self>, stream: Stream, host: usize) {
-        if let Err(error) = Arc::clone(&self).settle(stream, host).await {
-            self.traffic.refused_connections.inc();
-            let from = &self.cluster.nodes()[host].name;
-            tracing::warn!("closed a connection from {from}: {error:#}");
+    /// Runs on the seat that the connection is for.
+    async fn serve(self: Arc<Self>, mut stream: Stream, way: Way, process: u64) {
+        // A connection that only breaks is its dialler's to report.
+        if stream.move_here().is_ok()
+            && let ending @ Ending::Refused(_) = self.link(way).accept(stream, process, &self).await
+        {
+            self.mourn(way.host, ending);
         }
-    }
-
-    /// Reads a connection here until its first message shows which seat it is for, and then there.
-    async fn settle(self: Arc<Self>, mut stream: Stream, host: usize) -> Result<()> {
-        let mut intake = Intake::default();
-        let Some(seat) = self.receive(&mut stream, &mut intake, host, false).await? else {
-            return Ok(());
-        };
-        let runtime = self.threads.runtime(seat).clone();
-        let seated = async move {
-            stream.move_here()?;
-            self.receive(&mut stream, &mut intake, host, true).await
-        };
-        let mut task = JoinSet::new();
-        task.spawn_on(seated, &runtime);
-        task.join_all().await.into_iter().try_for_each(|ended| ended.map(drop))
-    }
-
-    /// Unless it `is_seated`, it returns as soon as it knows the seat. A connection that breaks is
-    /// not an error: its dialler will say so, and dial again.
-    async fn receive(
-        &self,
-        stream: &mut Stream,
-        intake: &mut Intake,
-        host: usize,
-        is_seated: bool,
-    ) -> Result<Option<Seat>> {
-        let (mut envelopes, mut seat) = (Vec::new(), None);
-        let (mut next_receipt, mut owed) = (pin!(sleep(Duration::ZERO)), is_seated);
-        while is_seated || seat.is_none() {
-            intake.make_room(&self.receiving).await;
-            let (is_midway, buffer) = (!intake.buffer.is_empty(), &mut intake.buffer);
-            tokio::select! {
-                biased;
-                () = &mut next_receipt, if owed => {
-                    owed = false;
-                    next_receipt.as_mut().reset(Instant::now() + RECEIPT_INTERVAL);
-                    if stream.write_u8(0).await.and(stream.flush().await).is_err() {
-                        return Ok(None);
-                    }
-                }
-                read = stream.read_buf(buffer) => {
-                    let Ok(count @ 1..) = read else { return Ok(None) };
-                    owed = true;
-                    stream.delay_acks();
-                    self.traffic.received_bytes.inc_by(count as u64);
-                    while let Some(size) = frame::open(buffer, &mut envelopes)? {
-                        buffer.advance(size);
-                        self.traffic.received_messages.inc_by(envelopes.len() as u64);
-                        let first = envelopes.first().map(|envelope| envelope.to);
-                        envelopes.drain(..).try_for_each(|envelope| self.admit(envelope, host))?;
-                        seat = seat.or_else(|| first.map(|to| self.threads.seat(to)));
-                    }
-                }
-                () = async { sleep(STALL).await }, if is_midway => return Ok(None),
-            }
-        }
-        Ok(seat)
-    }
-
-    fn admit(&self, Envelope { from, to, message, bytes }: Envelope, host: usize) -> Result<()> {
-        ensure!(
-            self.cluster.host(from) == Some(host),
-            "it spoke for {from}, which it does not run"
-        );
-        let inbox = self.inboxes.get(&to);
-        inbox.with_context(|| format!("{to} does not run here"))?.deliver(from, message, bytes);
-        Ok(())
     }
 }
 

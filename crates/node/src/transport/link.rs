@@ -1,28 +1,32 @@
-//! The sending end of a connection: a queue of frames, and a task that dials and writes.
+//! What one seat has to say to another: a queue of frames, and a task that dials.
 //!
-//! TCP backs off for minutes during a long cut, and a new connection's first packet for seconds.
-//! So a link gives up on a connection that brings no receipts, and then starts a fresh attempt
-//! several times a second without waiting for the earlier ones to fail.
+//! A new connection's first packet may be retried for seconds. So a link that has lost its
+//! connection starts a fresh attempt several times a second, without waiting for the earlier ones.
+//!
+//! When two nodes have dialled each other, the later in the cluster file answers on the other's
+//! connection. TCP's acknowledgements then ride on messages, and are no longer half of all packets.
+//! It still dials first, and answers only the process that it reached: a machine that has been
+//! replaced, and has lost its address, must never be asked for a vote.
 
 use std::collections::VecDeque;
-use std::io;
 use std::pin::pin;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use anyhow::{Result, bail};
 use meridian_model::Peer;
 use meridian_protocol::Message;
-use meridian_trust::{Keyring, Stream};
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use meridian_trust::Stream;
+use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
 use tokio::sync::Notify;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::frame::Frame;
-use super::{HANDSHAKE_PATIENCE, PATIENCE, mismatch};
+use super::line::{Ending, Line};
+use super::{HANDSHAKE_PATIENCE, Transport, Way, mismatch};
 use crate::Hello;
 use crate::metrics::Traffic;
 
@@ -62,11 +66,12 @@ impl Backlog {
 }
 
 pub(super) struct Link {
-    address: String,
-    hello: Hello,
-    keyring: Option<Arc<Keyring>>,
+    pub(super) way: Way,
+    /// It answers on the other node's connection.
+    defers: bool,
     queue: Mutex<Queue>,
-    filled: Notify,
+    /// There is something to send, and no connection.
+    wanted: Notify,
     backlog: Arc<Backlog>,
     traffic: Traffic,
 }
@@ -75,6 +80,26 @@ pub(super) struct Link {
 struct Queue {
     frames: VecDeque<Queued>,
     bytes: usize,
+    dialled: Option<Dialled>,
+    /// The newest connection that the other node has dialled, if this link defers.
+    accepted: Option<Arc<Line>>,
+}
+
+struct Dialled {
+    line: Arc<Line>,
+    hang_up: Arc<Notify>,
+}
+
+impl Queue {
+    /// The connection that frames leave by.
+    fn carrier(&self) -> Option<&Line> {
+        let dialled = &self.dialled.as_ref()?.line;
+        Some(self.accepted.as_ref().filter(|it| it.process == dialled.process).unwrap_or(dialled))
+    }
+
+    fn is_carried_by(&self, line: &Line) -> bool {
+        self.carrier().is_some_and(|carrier| std::ptr::eq(carrier, line))
+    }
 }
 
 struct Queued {
@@ -85,22 +110,23 @@ struct Queued {
 }
 
 impl Link {
-    pub(super) fn open(
-        address: String,
-        hello: Hello,
-        keyring: Option<Arc<Keyring>>,
-        backlog: Arc<Backlog>,
-        traffic: Traffic,
-    ) -> Arc<Self> {
-        let (queue, filled) = Default::default();
-        let link = Arc::new(Self { address, hello, keyring, queue, filled, backlog, traffic });
-        tokio::spawn(Arc::clone(&link).run());
+    /// Call it inside the runtime of the seat that sends.
+    pub(super) fn open(way: Way, node: Arc<Transport>) -> Arc<Self> {
+        let link = Arc::new(Self {
+            way,
+            defers: way.host < node.me,
+            queue: Mutex::default(),
+            wanted: Notify::new(),
+            backlog: Arc::clone(&node.sending),
+            traffic: node.traffic.clone(),
+        });
+        tokio::spawn(Arc::clone(&link).run(node));
         link
     }
 
     pub(super) fn push(&self, from: Peer, to: Peer, message: &Message) {
         let mut queue = self.queue();
-        let Queue { frames, bytes } = &mut *queue;
+        let Queue { frames, bytes, .. } = &mut *queue;
         let before = *bytes;
         if !self.backlog.has_room(before) {
             self.traffic.dropped_messages.inc();
@@ -122,9 +148,8 @@ impl Link {
         }
         *bytes += last.frame.len();
         self.backlog.note(before, *bytes);
-        drop(queue);
         if was_empty {
-            self.filled.notify_one();
+            queue.carrier().map_or(&self.wanted, |line| &line.filled).notify_one();
         }
     }
 
@@ -136,73 +161,79 @@ impl Link {
         self.queue.lock().expect("a panic stops the process")
     }
 
-    async fn run(self: Arc<Self>) {
+    /// Serves a connection that the other node has dialled.
+    pub(super) async fn accept(&self, stream: Stream, process: u64, node: &Transport) -> Ending {
+        let line = Arc::new(Line::to(process));
+        let offer = async {
+            // Until then it may be a spare attempt, which its dialler is about to drop.
+            line.first_message.notified().await;
+            let _offer = Offer::of(self, &line);
+            std::future::pending().await
+        };
+        tokio::select! {
+            biased;
+            ending = line.serve(stream, self, node) => ending,
+            never = offer, if self.defers => never,
+        }
+    }
+
+    async fn run(self: Arc<Self>, node: Arc<Transport>) {
         loop {
-            let stream = self.dial().await;
+            let (stream, process) = self.dial(&node).await;
             self.traffic.connections.inc();
             let opened = Instant::now();
-            let (reader, writer) = tokio::io::split(stream);
-            let waiting = Waiting::default();
-            let error = tokio::select! {
+            let (line, hang_up) = (Arc::new(Line::to(process)), Arc::new(Notify::new()));
+            self.rewire(|queue| {
+                queue.dialled = Some(Dialled { line: line.clone(), hang_up: hang_up.clone() });
+            });
+            let ending = tokio::select! {
                 biased;
-                Err(error) = self.write(writer, &waiting) => error,
-                error = watch(reader, &waiting) => error,
+                () = hang_up.notified() => Ending::lost("the one that it shared has ended"),
+                ending = line.serve(stream, &self, &node) => ending,
             };
-            tracing::info!(to = self.hello.to, "connection lost: {error}");
+            node.mourn(self.way.host, ending);
+            self.queue().dialled = None;
             self.drop_while(|_| true);
             // A peer that hangs up at once must not be dialled in a tight loop.
             tokio::time::sleep_until(opened + DIAL_INTERVAL).await;
         }
     }
 
-    async fn dial(self: &Arc<Self>) -> Stream {
+    /// Whichever connection is then the carrier must look at the queue.
+    fn rewire(&self, change: impl FnOnce(&mut Queue)) {
+        let mut queue = self.queue();
+        change(&mut queue);
+        queue.carrier().inspect(|line| line.filled.notify_one());
+    }
+
+    /// Gives the connection, and the process that it reached.
+    async fn dial(&self, node: &Arc<Transport>) -> (Stream, u64) {
         let mut attempts = JoinSet::new();
         let mut next_attempt = pin!(sleep(Duration::ZERO));
         let mut complaint = String::new();
         loop {
             let is_wanted = self.queued_bytes() > 0;
             tokio::select! {
-                () = self.filled.notified(), if !is_wanted => {}
+                () = self.wanted.notified(), if !is_wanted => {}
                 () = &mut next_attempt, if is_wanted => {
                     self.drop_stale();
-                    attempts.spawn(timeout(HANDSHAKE_PATIENCE, Arc::clone(self).attempt()));
+                    attempts.spawn(timeout(HANDSHAKE_PATIENCE, attempt(self.way, node.clone())));
                     next_attempt.as_mut().reset(Instant::now() + DIAL_INTERVAL);
                 }
                 Some(Ok(Ok(attempt))) = attempts.join_next() => match attempt {
-                    Ok(stream) => {
+                    Ok(reached) => {
                         self.drop_stale();
-                        return stream;
+                        return reached;
                     }
                     Err(error) if error.to_string() == complaint => {}
                     Err(error) => {
                         complaint = error.to_string();
-                        let (to, address) = (&self.hello.to, &self.address);
+                        let (to, address) = (node.name(self.way.host), node.address(self.way.host));
                         tracing::warn!("cannot talk to {to} at {address}: {complaint}");
                     }
                 },
             }
         }
-    }
-
-    async fn attempt(self: Arc<Self>) -> Result<Stream> {
-        let mut stream = TcpStream::connect(&self.address).await?;
-        stream.set_nodelay(true)?;
-        // Once a connection is given up, the kernel must not deliver its backlog minutes later.
-        socket2::SockRef::from(&stream).set_linger(Some(Duration::ZERO))?;
-        let hello = self.hello.to_bytes();
-        let mut stream = match &self.keyring {
-            Some(keyring) => {
-                stream.write_all(&hello).await?;
-                keyring.dial_node(&self.hello.to, stream).await?
-            }
-            None => stream.into(),
-        };
-        stream.write_all(&hello).await?;
-        stream.flush().await?;
-        if let Some(why) = mismatch(&self.hello, &Hello::read(&mut stream).await?) {
-            bail!(why);
-        }
-        Ok(stream)
     }
 
     fn drop_stale(&self) {
@@ -221,74 +252,59 @@ impl Link {
         }
     }
 
-    fn pop(&self) -> Option<Queued> {
+    /// The next frame and its count of messages, if `line` is the carrier.
+    pub(super) fn pop(&self, line: &Line) -> Option<(Frame, u64)> {
         let mut queue = self.queue();
-        queue.frames.pop_front().inspect(|queued| self.release(&mut queue, queued))
+        let is_carrier = queue.is_carried_by(line);
+        let queued = queue.frames.pop_front_if(|_| is_carrier)?;
+        self.release(&mut queue, &queued);
+        Some((queued.frame, queued.messages))
     }
 
     fn release(&self, queue: &mut Queue, queued: &Queued) {
         self.backlog.note(queue.bytes, queue.bytes - queued.frame.len());
         queue.bytes -= queued.frame.len();
     }
+}
 
-    async fn write(
-        &self,
-        mut writer: impl AsyncWrite + Unpin,
-        waiting: &Waiting,
-    ) -> io::Result<()> {
-        loop {
-            while let Some(Queued { frame, messages, .. }) = self.pop() {
-                let bytes = frame.seal();
-                waiting.start_writing();
-                writer.write_all(&bytes).await?;
-                writer.flush().await?;
-                waiting.writing.store(false, Ordering::Relaxed);
-                self.traffic.sent_frames.inc();
-                self.traffic.sent_messages.inc_by(messages);
-                self.traffic.sent_bytes.inc_by(bytes.len() as u64);
-            }
-            self.filled.notified().await;
-        }
+/// Lets a link answer on an accepted connection, for as long as that is being served.
+struct Offer<'a>(&'a Link, &'a Arc<Line>);
+
+impl<'a> Offer<'a> {
+    fn of(link: &'a Link, line: &'a Arc<Line>) -> Self {
+        link.rewire(|queue| queue.accepted = Some(Arc::clone(line)));
+        Self(link, line)
     }
 }
 
-/// What the two halves of a connection tell each other about receipts.
-#[derive(Default)]
-struct Waiting {
-    /// Something has been written since the last receipt.
-    owed: AtomicBool,
-    newly_owed: Notify,
-    writing: AtomicBool,
-}
-
-impl Waiting {
-    fn start_writing(&self) {
-        self.writing.store(true, Ordering::Relaxed);
-        if !self.owed.swap(true, Ordering::Relaxed) {
-            self.newly_owed.notify_one();
+impl Drop for Offer<'_> {
+    /// The link's own connection has been idle, and has most likely died of the same cause.
+    fn drop(&mut self) {
+        let Self(link, line) = *self;
+        let mut queue = link.queue();
+        if queue.is_carried_by(line) {
+            queue.dialled.take().inspect(|dialled| dialled.hang_up.notify_one());
         }
+        queue.accepted.take_if(|accepted| Arc::ptr_eq(accepted, line));
     }
 }
 
-/// Returns when the connection has closed, or has owed a receipt for too long.
-async fn watch(mut reader: impl AsyncRead + Unpin, waiting: &Waiting) -> io::Error {
-    let mut receipts = [0; 64];
-    loop {
-        let overdue = async {
-            while !waiting.owed.load(Ordering::Relaxed) {
-                waiting.newly_owed.notified().await;
-            }
-            sleep(PATIENCE).await;
-        };
-        tokio::select! {
-            // If this process was paused, the receipt and the deadline are both waiting.
-            biased;
-            read = reader.read(&mut receipts) => match read {
-                Ok(0) => return io::Error::other("the other end closed it"),
-                Ok(_) => waiting.owed.store(waiting.writing.load(Ordering::Relaxed), Ordering::Relaxed),
-                Err(error) => return error,
-            },
-            () = overdue => return io::Error::other("it has gone silent"),
+async fn attempt(way: Way, node: Arc<Transport>) -> Result<(Stream, u64)> {
+    let mut stream = TcpStream::connect(node.address(way.host)).await?;
+    super::tune(&stream)?;
+    let ours = node.hello_to(node.name(way.host), way.channel);
+    let mut stream = match &node.keyring {
+        Some(keyring) => {
+            stream.write_all(&ours.to_bytes()).await?;
+            keyring.dial_node(&ours.to, stream).await?
         }
+        None => stream.into(),
+    };
+    stream.write_all(&ours.to_bytes()).await?;
+    stream.flush().await?;
+    let theirs = Hello::read(&mut stream).await?;
+    if let Some(why) = mismatch(&ours, &theirs) {
+        bail!(why);
     }
+    Ok((stream, theirs.process))
 }

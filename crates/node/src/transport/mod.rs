@@ -1,9 +1,9 @@
 //! Carries messages between roles: by hand within a node, and over framed TCP between nodes.
 //!
-//! A message may be lost, so every queue here drops when it is full and nothing ever waits. Each
-//! connection carries messages one way. It joins one seat to another, so that no message is handed
-//! from thread to thread, and is dialled when there is first something to say. Bulk has connections
-//! of its own, so that it never queues ahead of a verdict.
+//! A message may be lost, so every queue here drops when it is full and nothing ever waits. A
+//! connection joins one seat to another, so that no message is handed from thread to thread, and is
+//! dialled when there is first something to say. Bulk has connections of its own, so that it never
+//! queues ahead of a verdict.
 //!
 //! In a secured cluster the dialler first says its hello in the clear, which only tells the other
 //! end whose certificate to expect. Then TLS begins, and everything is said again inside it.
@@ -11,39 +11,43 @@
 pub(crate) mod frame;
 mod inbound;
 mod intake;
+mod line;
 mod link;
 #[cfg(test)]
 mod tests;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::io;
 use std::sync::{Arc, RwLock, RwLockReadGuard};
 use std::time::Duration;
 
 use meridian_model::{Cluster, Peer};
 use meridian_protocol::Message;
 use meridian_trust::Keyring;
+use socket2::{SockRef, TcpKeepalive};
+use tokio::net::TcpStream;
 
 use self::intake::Pool;
+use self::line::Ending;
 use self::link::{Backlog, Link};
-use crate::Hello;
 use crate::allowance::Queues;
 use crate::inbox::Inbox;
 use crate::metrics::{Metrics, Traffic};
 use crate::seats::{Seat, Threads};
+use crate::{Channel, Hello};
 
-/// A receiver that has been sent anything says so, with one byte, this often.
-const RECEIPT_INTERVAL: Duration = Duration::from_millis(400);
-/// A connection that has been written to and brings no receipt for this long is given up.
-const PATIENCE: Duration = Duration::from_secs(1);
+/// The kernel probes a connection that has been idle this long, in case the other end has gone.
+const KEEPALIVE: Duration = Duration::from_secs(10);
 const HANDSHAKE_PATIENCE: Duration = Duration::from_secs(2);
-/// What a connection and a link may hold without drawing on what the node's others share.
-pub(crate) const CONNECTION_BYTES: usize = 2 * intake::FREE_BYTES + link::FREE_BYTES;
+/// What a connection each way and a link may hold without drawing on what the node's others share.
+pub(crate) const CONNECTION_BYTES: usize = 3 * intake::FREE_BYTES + link::FREE_BYTES;
 
 pub(crate) struct Transport {
     cluster: Arc<Cluster>,
     /// This node's index in the cluster file.
     me: usize,
     charter: u64,
+    process: u64,
     pub(crate) keyring: Option<Arc<Keyring>>,
     pub(crate) inboxes: BTreeMap<Peer, Arc<Inbox>>,
     pub(crate) threads: Threads,
@@ -59,9 +63,7 @@ pub(crate) struct Transport {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct Way {
     host: usize,
-    from: Seat,
-    to: Seat,
-    is_bulk: bool,
+    channel: Channel,
 }
 
 impl Transport {
@@ -76,6 +78,7 @@ impl Transport {
         let inbox = |peer| (peer, Arc::new(Inbox::new(queues.inbox)));
         Arc::new(Self {
             charter: cluster.charter(),
+            process: rand::random(),
             inboxes: cluster.hosted_by(me).map(inbox).collect(),
             keyring,
             threads,
@@ -89,7 +92,7 @@ impl Transport {
         })
     }
 
-    pub(crate) fn send(&self, from: Peer, to: Peer, message: Message) {
+    pub(crate) fn send(self: &Arc<Self>, from: Peer, to: Peer, message: Message) {
         // An address may have come from the network, so one that names nobody is not a bug.
         let Some(host) = self.cluster.host(to) else { return };
         if host == self.me {
@@ -97,8 +100,8 @@ impl Transport {
             self.inboxes[&to].deliver(from, message, 0);
         } else {
             let seat = |peer| self.threads.seat(peer);
-            let way = Way { host, from: seat(from), to: seat(to), is_bulk: message.is_bulk() };
-            self.link(way).push(from, to, &message);
+            let channel = Channel { from: seat(from), to: seat(to), is_bulk: message.is_bulk() };
+            self.link(Way { host, channel }).push(from, to, &message);
         }
     }
 
@@ -111,26 +114,51 @@ impl Transport {
         self.links.read().expect("a panic stops the process")
     }
 
-    fn link(&self, way: Way) -> Arc<Link> {
+    fn link(self: &Arc<Self>, way: Way) -> Arc<Link> {
         let known = self.links().get(&way).cloned();
         known.unwrap_or_else(|| {
             let mut links = self.links.write().expect("a panic stops the process");
-            Arc::clone(links.entry(way).or_insert_with(|| self.open(way)))
+            let _inside = self.threads.runtime(way.channel.from).enter();
+            Arc::clone(links.entry(way).or_insert_with(|| Link::open(way, Arc::clone(self))))
         })
     }
 
-    fn open(&self, way: Way) -> Arc<Link> {
-        let _inside = self.threads.runtime(way.from).enter();
-        let (me, node) = (&self.cluster.nodes()[self.me], &self.cluster.nodes()[way.host]);
-        let address = node.via.get(&me.region).unwrap_or(&node.peer);
-        let (hello, backlog) = (self.hello_to(&node.name), Arc::clone(&self.sending));
-        Link::open(address.clone(), hello, self.keyring.clone(), backlog, self.traffic.clone())
+    fn name(&self, host: usize) -> &str {
+        &self.cluster.nodes()[host].name
     }
 
-    fn hello_to(&self, name: &str) -> Hello {
-        let from = self.cluster.nodes()[self.me].name.clone();
-        Hello { charter: self.charter, from, to: name.to_owned() }
+    fn address(&self, host: usize) -> &str {
+        let (me, node) = (&self.cluster.nodes()[self.me], &self.cluster.nodes()[host]);
+        node.via.get(&me.region).unwrap_or(&node.peer)
     }
+
+    fn hello_to(&self, name: &str, channel: Channel) -> Hello {
+        let (from, to) = (self.name(self.me).to_owned(), name.to_owned());
+        Hello { charter: self.charter, from, to, process: self.process, channel }
+    }
+
+    fn mourn(&self, host: usize, ending: Ending) {
+        match ending {
+            Ending::Lost(error) => tracing::info!(to = self.name(host), "connection lost: {error}"),
+            Ending::Refused(error) => {
+                self.traffic.refused_connections.inc();
+                tracing::warn!("closed a connection with {}: {error:#}", self.name(host));
+            }
+        }
+    }
+}
+
+/// For either end of a connection.
+fn tune(socket: &TcpStream) -> io::Result<()> {
+    socket.set_nodelay(true)?;
+    let socket = SockRef::from(socket);
+    socket.set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE))?;
+    // Once a connection is given up, the kernel must not deliver its backlog minutes later.
+    socket.set_linger(Some(Duration::ZERO))
+}
+
+fn seats(cluster: &Cluster, threads: &Threads, node: usize) -> BTreeSet<Seat> {
+    cluster.hosted_by(node).map(|peer| threads.seat(peer)).collect()
 }
 
 /// How many connections `host` may have open to `me`: one for each [`Way`], and as many again that
@@ -141,10 +169,7 @@ pub(crate) fn most_connections(
     me: usize,
     host: usize,
 ) -> usize {
-    let seats = |node| {
-        cluster.hosted_by(node).map(|peer| threads.seat(peer)).collect::<BTreeSet<_>>().len()
-    };
-    2 * 2 * seats(host) * seats(me)
+    2 * 2 * seats(cluster, threads, host).len() * seats(cluster, threads, me).len()
 }
 
 /// Why a node that said `theirs` is not the one that `ours` was meant for.

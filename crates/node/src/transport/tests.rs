@@ -135,7 +135,7 @@ async fn a_connection_that_goes_silent_is_replaced() {
     silenced.notify_one();
     let chatter = async {
         loop {
-            sleep(RECEIPT_INTERVAL / 10).await;
+            sleep(line::RECEIPT_INTERVAL / 10).await;
             a.send(A, B, Message::Listen);
         }
     };
@@ -145,11 +145,70 @@ async fn a_connection_that_goes_silent_is_replaced() {
     }
 }
 
+/// A and B, each listening at its own address.
+async fn neighbours() -> [Arc<Transport>; 2] {
+    let mut file = ClusterFile::compact(ClusterId(1), &["east"], 3, 1);
+    let listeners = [bind().await, bind().await];
+    for (node, (_, address)) in file.nodes.iter_mut().zip(&listeners) {
+        (node.peer, node.cores) = (address.clone(), Some(1));
+    }
+    let (cluster, mut indexes) = (Arc::new(Cluster::new(file).unwrap()), 0..);
+    listeners.map(|(listener, _)| {
+        let node = host(&cluster, indexes.next().unwrap(), None);
+        tokio::spawn(Arc::clone(&node).listen(listener));
+        node
+    })
+}
+
+async fn next_for(peer: Peer, node: &Transport) {
+    timeout(LONG, node.inboxes[&peer].arrival()).await.expect("a message arrives");
+    node.inboxes[&peer].take(&mut Vec::new());
+}
+
+#[tokio::test]
+async fn a_node_answers_on_the_connection_that_asked_and_never_on_a_namesakes() {
+    let [a, b] = neighbours().await;
+    let ask_as = async |process| {
+        let mut stream = TcpStream::connect(b.address(1)).await.unwrap();
+        let (hello, mut frame) = (a.hello_to("east-2", Channel::default()), Frame::new());
+        frame.push(A, B, &Message::Listen);
+        let opening = [Hello { process, ..hello }.to_bytes(), frame.seal()].concat();
+        stream.write_all(&opening).await.unwrap();
+        Hello::read(&mut stream).await.unwrap();
+        next_for(B, &b).await;
+        b.send(B, A, Message::Listen);
+        stream
+    };
+    // A receipt is an empty frame, and the last thing that the namesake is sent.
+    let mut namesake = ask_as(a.process + 1).await;
+    next_for(A, &a).await;
+    let mut heard = vec![0; Frame::new().len()];
+    namesake.read_exact(&mut heard).await.unwrap();
+    assert_eq!(heard, Frame::new().seal());
+
+    let mut asker = ask_as(a.process).await;
+    asker.read_exact(&mut heard).await.unwrap();
+    assert_ne!(heard, Frame::new().seal());
+    assert_eq!(a.inboxes[&A].depth(), 0);
+
+    // That connection now goes silent, so B must dial again.
+    let chatter = async {
+        loop {
+            b.send(B, A, Message::Listen);
+            sleep(line::RECEIPT_INTERVAL / 10).await;
+        }
+    };
+    tokio::select! {
+        () = chatter => {}
+        () = next_for(A, &a) => assert_eq!(b.traffic.connections.get(), 2),
+    }
+}
+
 #[tokio::test]
 async fn strangers_liars_and_garbage_lose_their_connection_and_nothing_else() {
     let (b, address) = start_b().await;
     let a = node(0, 1, &address);
-    let hello = a.hello_to("east-2");
+    let hello = a.hello_to("east-2", Channel::default());
     let frame = |from, to| {
         let mut frame = Frame::new();
         frame.push(from, to, &numbered(0, 100));
@@ -159,8 +218,8 @@ async fn strangers_liars_and_garbage_lose_their_connection_and_nothing_else() {
     flipped[50] ^= 1;
     let attacks = [
         [b"GET / HTTP/1.1\r\n\r\n".to_vec(), vec![]],
-        [node(0, 2, &address).hello_to("east-2").to_bytes(), frame(A, B)],
-        [a.hello_to("east-3").to_bytes(), frame(A, B)],
+        [node(0, 2, &address).hello_to("east-2", Channel::default()).to_bytes(), frame(A, B)],
+        [a.hello_to("east-3", Channel::default()).to_bytes(), frame(A, B)],
         [Hello { from: "west-1".into(), ..hello.clone() }.to_bytes(), frame(A, B)],
         [hello.to_bytes(), frame(C, B)],
         [hello.to_bytes(), frame(A, C)],
@@ -193,7 +252,7 @@ async fn all_links_together_are_bounded_and_each_still_takes_a_heartbeat() {
 #[tokio::test]
 async fn a_node_that_dials_too_often_loses_its_oldest_connections() {
     let (b, address) = start_b().await;
-    let hello = node(0, 1, &address).hello_to("east-2").to_bytes();
+    let hello = node(0, 1, &address).hello_to("east-2", Channel::default()).to_bytes();
     let mut streams = Vec::new();
     for _ in 0..=most_connections(&b.cluster, &b.threads, 1, 0) {
         let mut stream = TcpStream::connect(&address).await.unwrap();
@@ -255,13 +314,18 @@ async fn in_a_secured_cluster_a_node_speaks_only_as_its_certificate_says() {
 
     let mut frame = Frame::new();
     frame.push(A, B, &numbered(0, 100));
-    let as_a = [a.hello_to("east-2").to_bytes(), frame.seal()].concat();
+    let as_a = [a.hello_to("east-2", Channel::default()).to_bytes(), frame.seal()].concat();
     // C has a certificate, and poses as A from the start, or only once it is inside.
     for (claim, certificate) in
         [(0, None), (0, Some(keyring("east-3"))), (2, Some(keyring("east-3")))]
     {
         let mut socket = TcpStream::connect(&address).await.unwrap();
-        socket.write_all(&host(&cluster, claim, None).hello_to("east-2").to_bytes()).await.unwrap();
+        socket
+            .write_all(
+                &host(&cluster, claim, None).hello_to("east-2", Channel::default()).to_bytes(),
+            )
+            .await
+            .unwrap();
         let mut stream = match certificate {
             Some(keyring) => keyring.dial_node("east-2", socket).await.unwrap(),
             None => socket.into(),

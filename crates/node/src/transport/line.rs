@@ -1,0 +1,205 @@
+//! One connection, from either end: frames come in, and go out if its link has chosen it.
+//!
+//! TCP backs off for minutes during a long cut. So an end that has been sent messages always
+//! answers, with an empty frame if it has nothing to say, and one that hears nothing hangs up.
+//! Whatever is wrong with a connection closes it, and nothing else.
+
+use std::convert::Infallible;
+use std::io;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Mutex, MutexGuard};
+use std::time::Duration;
+
+use anyhow::{Context, Error, Result, anyhow, ensure};
+use bytes::Buf;
+use meridian_trust::Stream;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::sync::Notify;
+use tokio::time::{Instant, sleep, sleep_until};
+
+use super::Transport;
+use super::frame::{self, Envelope, Frame};
+use super::intake::Intake;
+use super::link::Link;
+
+/// The longest that messages go unanswered.
+pub(super) const RECEIPT_INTERVAL: Duration = Duration::from_millis(400);
+/// A connection that has been written to and brings nothing for this long is given up.
+const PATIENCE: Duration = Duration::from_secs(1);
+/// A connection that stops in the middle of a frame for this long is closed, to free its buffer.
+const STALL: Duration = Duration::from_secs(3);
+
+/// Why a connection is over.
+pub(super) enum Ending {
+    Lost(io::Error),
+    /// The other end said what no node may.
+    Refused(Error),
+}
+
+impl From<io::Error> for Ending {
+    fn from(error: io::Error) -> Self {
+        Self::Lost(error)
+    }
+}
+
+impl Ending {
+    pub(super) fn lost(why: &'static str) -> Self {
+        Self::Lost(io::Error::other(why))
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Line {
+    /// Of the other end. See [`crate::Hello::process`].
+    pub(super) process: u64,
+    /// There may be something to write.
+    pub(super) filled: Notify,
+    pub(super) first_message: Notify,
+    /// An answer, to this end and by it.
+    owed: Debt,
+    owing: Debt,
+    writing: AtomicBool,
+}
+
+impl Line {
+    pub(super) fn to(process: u64) -> Self {
+        Self { process, ..Self::default() }
+    }
+
+    pub(super) async fn serve(&self, mut stream: Stream, link: &Link, node: &Transport) -> Ending {
+        stream.delay_acks();
+        let (reader, writer) = tokio::io::split(stream);
+        tokio::select! {
+            // If this process was paused, an answer and its deadline are both waiting.
+            biased;
+            Err(error) = self.write(writer, link, node) => error.into(),
+            Err(ending) = self.read(reader, link.way.host, node) => ending,
+            () = self.owed.overdue(PATIENCE) => Ending::lost("it has gone silent"),
+            never = self.remind() => match never {},
+        }
+    }
+
+    async fn write(
+        &self,
+        mut writer: impl AsyncWrite + Unpin,
+        link: &Link,
+        node: &Transport,
+    ) -> io::Result<Infallible> {
+        loop {
+            let (frame, messages) = match link.pop(self) {
+                Some(queued) => queued,
+                None if self.owing.is_overdue(RECEIPT_INTERVAL) => (Frame::new(), 0),
+                None => {
+                    self.filled.notified().await;
+                    continue;
+                }
+            };
+            let bytes = frame.seal();
+            self.owing.settle();
+            if messages > 0 {
+                self.owed.incur();
+            }
+            self.writing.store(true, Ordering::Relaxed);
+            writer.write_all(&bytes).await?;
+            writer.flush().await?;
+            self.writing.store(false, Ordering::Relaxed);
+            node.traffic.sent_frames.inc();
+            node.traffic.sent_messages.inc_by(messages);
+            node.traffic.sent_bytes.inc_by(bytes.len() as u64);
+        }
+    }
+
+    async fn remind(&self) -> Infallible {
+        loop {
+            self.owing.overdue(RECEIPT_INTERVAL).await;
+            self.filled.notify_one();
+            sleep(RECEIPT_INTERVAL).await;
+        }
+    }
+
+    async fn read(
+        &self,
+        mut reader: impl AsyncRead + Unpin,
+        host: usize,
+        node: &Transport,
+    ) -> Result<Infallible, Ending> {
+        let (mut intake, mut envelopes, mut is_new) = (Intake::default(), Vec::new(), true);
+        loop {
+            intake.make_room(&node.receiving).await;
+            let (is_midway, buffer) = (!intake.buffer.is_empty(), &mut intake.buffer);
+            let count = tokio::select! {
+                biased;
+                count = reader.read_buf(buffer) => count?,
+                () = async { sleep(STALL).await }, if is_midway => {
+                    return Err(Ending::lost("it stopped in the middle of a frame"));
+                }
+            };
+            if count == 0 {
+                return Err(Ending::lost("the other end closed it"));
+            }
+            node.traffic.received_bytes.inc_by(count as u64);
+            self.owed.settle();
+            if self.writing.load(Ordering::Relaxed) {
+                self.owed.incur();
+            }
+            let malformed = |error| Ending::Refused(anyhow!("{error}"));
+            while let Some(size) = frame::open(buffer, &mut envelopes).map_err(malformed)? {
+                buffer.advance(size);
+            }
+            if !(envelopes.is_empty() && buffer.is_empty()) {
+                self.owing.incur();
+            }
+            node.traffic.received_messages.inc_by(envelopes.len() as u64);
+            for envelope in envelopes.drain(..) {
+                admit(envelope, host, node).map_err(Ending::Refused)?;
+                if std::mem::take(&mut is_new) {
+                    self.first_message.notify_one();
+                }
+            }
+        }
+    }
+}
+
+fn admit(envelope: Envelope, host: usize, node: &Transport) -> Result<()> {
+    let Envelope { from, to, message, bytes } = envelope;
+    ensure!(node.cluster.host(from) == Some(host), "it spoke for {from}, which it does not run");
+    let inbox = node.inboxes.get(&to);
+    inbox.with_context(|| format!("{to} does not run here"))?.deliver(from, message, bytes);
+    Ok(())
+}
+
+/// Since when an answer has been due. Incurring and settling one touch no timer.
+#[derive(Default)]
+struct Debt {
+    since: Mutex<Option<Instant>>,
+    incurred: Notify,
+}
+
+impl Debt {
+    fn since(&self) -> MutexGuard<'_, Option<Instant>> {
+        self.since.lock().expect("a panic stops the process")
+    }
+
+    fn incur(&self) {
+        self.since().get_or_insert_with(Instant::now);
+        self.incurred.notify_one();
+    }
+
+    fn settle(&self) {
+        *self.since() = None;
+    }
+
+    fn is_overdue(&self, grace: Duration) -> bool {
+        self.since().is_some_and(|since| since.elapsed() >= grace)
+    }
+
+    async fn overdue(&self, grace: Duration) {
+        while !self.is_overdue(grace) {
+            let since = *self.since();
+            match since {
+                Some(since) => sleep_until(since + grace).await,
+                None => self.incurred.notified().await,
+            }
+        }
+    }
+}
