@@ -330,10 +330,12 @@ pub struct Progress {
 }
 
 /// "I am vouched for, and in `term` I have synced the tape through `index`, which is of that term."
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Holding {
     pub term: u64,
     pub index: Index,
+    /// How far the sender knows most of its region's replicas to have done the same.
+    pub region: Index,
     /// What the sender knows to be committed.
     pub committed: Index,
 }

@@ -9,7 +9,7 @@ use protobuf::Message as _;
 use raft::StateRole;
 use raft::eraftpb::{EntryType, Message as RaftMessage, MessageType};
 
-use super::{Group, IN_FLIGHT, is_quorum, raft_id, store};
+use super::{Group, IN_FLIGHT, raft_id, store};
 
 /// Only a group that has been leaderless for this long takes a blank replica's word.
 const LAST_RESORT: Duration = Duration::from_secs(2);
@@ -137,9 +137,12 @@ impl Group {
         for member in &mut self.members {
             member.grant.take_if(|(grant, _)| (grant.msg_type, grant.term) != wanted);
         }
-        let grants = self.members.iter().filter_map(|member| member.grant.as_ref());
-        let standings = grants.map(|(_, standing)| *standing).chain([self.standing]);
-        if is_quorum(self.members.len(), standings) {
+        let vote = |at: usize| match &self.members[at].grant {
+            _ if at == self.me => self.standing,
+            Some((_, standing)) => *standing,
+            None => Standing::Blank,
+        };
+        if self.regions.elect(vote) {
             let grants = self.members.iter_mut().filter_map(|member| member.grant.take());
             grants.collect::<Vec<_>>().into_iter().for_each(|(grant, _)| self.step(grant));
         }

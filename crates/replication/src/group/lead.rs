@@ -53,6 +53,11 @@ impl Led {
         Claim { after, through: self.acked, standing }
     }
 
+    /// What it has acknowledged as a vouched replica.
+    pub(super) fn vouched_through(&self) -> Index {
+        if self.acked_as == Some(Standing::Vouched) { self.acked } else { Index::ZERO }
+    }
+
     pub(super) fn sent_snapshot(&mut self) {
         self.snapshot = Snapshotting::JustSent;
     }
@@ -141,6 +146,11 @@ impl Group {
             self.members[member].led = Led { met_after: Index(last), ..Led::default() };
             *self.progress(member) = Progress::new(last + 1, IN_FLIGHT);
         }
+    }
+
+    /// Whether each member's [`Led`] is of the present term.
+    pub(super) fn is_led_by_me(&self) -> bool {
+        self.is_leader() && self.lead.as_ref().is_some_and(|lead| lead.term == self.term())
     }
 
     /// Starts afresh in each term. Returns whether this replica leads.

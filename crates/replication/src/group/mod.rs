@@ -30,6 +30,7 @@ use raft::{RawNode, StateRole};
 
 use self::election::Timer;
 use self::lineage::Comparison;
+use self::quorum::Regions;
 pub use self::quorum::is_quorum;
 use self::store::{Ballot, Store};
 use crate::{Decided, DiskQueue, Tape};
@@ -79,6 +80,7 @@ pub struct Group {
     config: GroupConfig,
     node: RawNode<Store>,
     members: Vec<Member>,
+    regions: Regions,
     me: usize,
     boot: Boot,
     standing: Standing,
@@ -145,6 +147,7 @@ impl Group {
                 (true, _) if Bug::IgnoreVouching.is_planted() => Standing::Vouched,
                 (true, _) => Standing::Unvouched,
             },
+            regions: Regions::of(members.iter().copied()),
             members: members.into_iter().map(unheard).collect(),
             me,
             boot,

@@ -44,15 +44,17 @@ pub(crate) struct Bench {
     boots: u64,
 }
 
-fn peer(member: usize) -> Peer {
-    Peer::Hub { region: Region(0), lane: Lane(member as u8) }
+/// Nine are three regions of three, as the merger's voters are. Fewer are in one region.
+fn peer(size: usize, member: usize) -> Peer {
+    let lanes = if size == 9 { 3 } else { size };
+    Peer::Hub { region: Region((member / lanes) as u8), lane: Lane((member % lanes) as u8) }
 }
 
 fn boot(size: usize, member: usize, boot: Boot, image: Image) -> Replica {
     let config = GroupConfig {
         tape: TAPE,
-        members: (0..size).map(peer).collect(),
-        me: peer(member),
+        members: (0..size).map(|member| peer(size, member)).collect(),
+        me: peer(size, member),
         boot,
         tail_bytes: 0,
         message_bytes: 1 << 10,
@@ -87,7 +89,7 @@ impl Bench {
     }
 
     pub(crate) fn leads(&self, member: usize) -> bool {
-        self.replicas[member].group.leader() == Some(peer(member))
+        self.replicas[member].group.leader() == Some(peer(self.replicas.len(), member))
     }
 
     /// The decided records that a replica still keeps, without Raft's own.
@@ -169,7 +171,8 @@ impl Bench {
             let Effect::Send { to, message: Message::Raft(_, raft) } = effect else { continue };
             let body = RaftMessage::parse_from_bytes(&raft.body).unwrap();
             let kind = (!raft.body.is_empty()).then_some(body.msg_type);
-            let letter = Letter { from, to: to.lane().unwrap().index(), kind, raft };
+            let to = 3 * to.region().index() + to.lane().unwrap().index();
+            let letter = Letter { from, to, kind, raft };
             self.sent.push(letter.clone());
             let is_rival = kind == Some(MessageType::MsgRequestPreVote) && from != self.favourite;
             if among.contains(&letter.to) && !is_rival && !(self.loses)(&letter) {
@@ -179,9 +182,10 @@ impl Bench {
     }
 
     fn deliver(&mut self, Letter { from, to, raft, .. }: Letter, among: &[usize]) {
+        let from = peer(self.replicas.len(), from);
         let Replica { group, now, .. } = &mut self.replicas[to];
         let mut effects = Vec::new();
-        group.receive(*now, peer(from), raft, &mut effects);
+        group.receive(*now, from, raft, &mut effects);
         self.post(to, effects, among);
     }
 }

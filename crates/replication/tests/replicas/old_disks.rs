@@ -32,6 +32,20 @@ fn an_old_disk_cannot_help_to_forget_a_record() {
 }
 
 #[test]
+fn two_and_two_of_nine_commit_and_so_the_other_five_cannot_elect() {
+    let mut bench = led_by_the_first(9);
+    let old = bench.backup(1);
+    bench.propose(0, "acked", &[0, 1, 3, 4]);
+    assert_eq!(bench.records(0), ["acked"]);
+    assert!(!bench.elects(6, &[2, 5, 6, 7, 8]));
+
+    bench.restore(1, old);
+    assert!(!bench.elects(6, &[1, 2, 5, 6, 7, 8]));
+    assert!(bench.elects(4, &[4, 5, 6, 7, 8]));
+    assert_eq!(bench.records(4), ["acked"]);
+}
+
+#[test]
 fn an_empty_disk_has_no_say_until_it_has_caught_up_from_a_snapshot() {
     let mut bench = led_by_the_first(3);
     bench.propose(0, "trimmed", ALL);
