@@ -182,7 +182,7 @@ impl<'a> Model<'a> {
         let asks = paced(load.transactions / self.stripes(), 1.0 / folds);
         let stripes = self.stripes() * (folds + 2.0 * asks + self.regions * self.batches());
         let gateways = f64::from(self.shape.express + self.shape.ordinary);
-        let quiet = (gateways - transacting) * self.quiet_news();
+        let quiet = (gateways - transacting) * self.quiet_news() / self.lanes;
         let callers = transacting * (self.proposals() + self.verdicts()) + quiet;
         let beats = heartbeats() * 2.0 * (voters + gateways + self.lanes * self.stripes());
         Work {
@@ -248,8 +248,8 @@ impl<'a> Model<'a> {
         }
         let asking = |kind| self.exchanges(self.queries(part, kind), self.stores(kind));
         work.for_calls += StoreKind::ALL.map(asking).iter().sum::<f64>() * self.scattered;
-        let news = if transacts { self.verdicts() } else { self.quiet_news() };
-        work.for_rounds += self.lanes * (news + 2.0 * heartbeats());
+        let news = if transacts { self.lanes * self.verdicts() } else { self.quiet_news() };
+        work.for_rounds += news + self.lanes * 2.0 * heartbeats();
         work.for_rounds += if transacts { self.proposals() } else { 0.0 };
         work.for_rounds *= self.scattered;
         work

@@ -173,7 +173,7 @@ impl Hub {
             court,
             shares: Shares::new(cluster.clone()),
             turns: Turns::new(home),
-            listeners: Listeners::new(&cluster, home, boot),
+            listeners: Listeners::new(&cluster, me, boot),
             vitals: Vitals::new(now),
             hops: Hops::new(cluster.regions().len()),
             next_heartbeat: now,
