@@ -23,7 +23,7 @@ use crate::Outline;
 
 /// The least time between folds.
 const PACE: Duration = Duration::from_millis(3);
-/// The same when only plain writes wait. A fold is four dozen messages, which under a light load are
+/// The same when only plain writes wait. A fold is three dozen messages, which under a light load are
 /// most of what small machines do, and the transactions would queue behind them.
 const QUIET_PACE: Duration = Duration::from_millis(15);
 /// More blocks than this from one region are a backlog.

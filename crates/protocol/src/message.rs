@@ -334,7 +334,7 @@ pub struct Progress {
 pub struct Holding {
     pub term: u64,
     pub index: Index,
-    /// How far the sender knows most of its region's replicas to have done the same.
+    /// From a leader: how far a quorum of its own region has done the same.
     pub region: Index,
     /// What the sender knows to be committed.
     pub committed: Index,

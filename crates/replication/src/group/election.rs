@@ -101,6 +101,7 @@ impl Group {
         }
         // The library would draw its own, from a source that the simulator cannot seed.
         self.node.raft.set_randomized_election_timeout(self.timer.patience);
+        self.answer_roll_call();
         self.node.tick();
     }
 

@@ -4,10 +4,11 @@
 //! leader tells the other regions when its own has, and the replicas there tell each other. In a
 //! group of three the leader's word and a follower's own disk are enough.
 
-use meridian_model::{Index, Peer, Region};
+use meridian_model::Peer;
 use meridian_protocol::{Effect, Holding, Message, SendTo, Standing};
 
 use super::Group;
+use super::quorum::Claim;
 
 impl Group {
     pub fn on_holding(&mut self, from: Peer, holding: Holding) {
@@ -19,9 +20,18 @@ impl Group {
     /// Commits what a quorum holds, and took in the record's own term. Returns whether that is news.
     pub(super) fn count_holdings(&mut self) -> bool {
         self.members[self.me].holding = self.holding();
-        let told = self.holdings().map(|(_, holding)| holding.committed).max().unwrap_or_default();
-        let held = self.regions.held(|region| self.held_in(region)).max(told);
-        let (held, term) = (held.min(self.tape().head()), self.term());
+        let term = self.term();
+        let said = |at: usize| self.members[at].holding.filter(|holding| holding.term == term);
+        let told = (0..self.members.len()).filter_map(said).map(|holding| holding.committed).max();
+        let leader = self.leader_index();
+        let claim = |at: usize| {
+            let region = |at: usize| self.members[at].peer.region();
+            let spokesman = leader.filter(|leader| region(*leader) == region(at)).and_then(said);
+            let through = said(at).map(|own| own.index).max(spokesman.map(|its| its.region));
+            Claim::vouched(through.unwrap_or_default())
+        };
+        let held = self.electorate.held(claim).max(told.unwrap_or_default());
+        let held = held.min(self.tape().head());
         self.node.raft.raft_log.maybe_commit(held.0, term)
     }
 
@@ -48,33 +58,12 @@ impl Group {
         }
     }
 
-    /// Those of this term, and the region that each is from.
-    fn holdings(&self) -> impl Iterator<Item = (Region, Holding)> {
-        let all = self.members.iter().filter_map(|it| Some((it.peer.region(), it.holding?)));
-        all.filter(|(_, holding)| holding.term == self.term())
-    }
-
-    fn held_in(&self, region: Region) -> Index {
-        let told = self.holdings().filter(|(from, _)| *from == region);
-        told.map(|(_, holding)| holding.region).fold(self.counted_in(region), Index::max)
-    }
-
-    /// By its members' own words.
-    fn counted_in(&self, region: Region) -> Index {
-        self.regions.held_in(region, |at| {
-            let member = &self.members[at];
-            let said = member.holding.filter(|holding| holding.term == self.term());
-            let acked = self.is_led_by_me().then(|| member.led.vouched_through());
-            said.map(|holding| holding.index).max(acked).unwrap_or_default()
-        })
-    }
-
     /// Only a leader knows whose boot is older than which record, so only a leader can count a
-    /// replica that is not vouched for, and it does that elsewhere.
+    /// replica that is not vouched for.
     fn holding(&self) -> Option<Holding> {
         let (term, index) = (self.term(), self.tape().synced());
         let current = index >= self.tape().base() && self.tape().term(index) == term;
-        let region = self.counted_in(self.members[self.me].peer.region());
+        let region = self.held_at_home();
         let holding = Holding { term, index, region, committed: self.committed };
         (current && self.standing == Standing::Vouched).then_some(holding)
     }

@@ -6,8 +6,8 @@ use bytes::Bytes;
 use meridian_model::{Index, Instant, Peer};
 use meridian_protocol::{Effect, Message, Raft, SendTo, Standing};
 use protobuf::Message as _;
-use raft::StateRole;
 use raft::eraftpb::{EntryType, Message as RaftMessage, MessageType};
+use raft::{CAMPAIGN_ELECTION, StateRole};
 
 use super::{Group, IN_FLIGHT, raft_id, store};
 
@@ -142,9 +142,20 @@ impl Group {
             Some((_, standing)) => *standing,
             None => Standing::Blank,
         };
-        if self.regions.elect(vote) {
-            let grants = self.members.iter_mut().filter_map(|member| member.grant.take());
-            grants.collect::<Vec<_>>().into_iter().for_each(|(grant, _)| self.step(grant));
+        if self.electorate.is_quorum(vote) {
+            self.members.iter_mut().for_each(|member| member.grant = None);
+            self.win();
+        }
+    }
+
+    /// The library is never shown a vote, since it would count to a bare majority.
+    fn win(&mut self) {
+        let raft = &mut self.node.raft;
+        if raft.state == StateRole::PreCandidate {
+            raft.campaign(CAMPAIGN_ELECTION);
+        } else {
+            raft.become_leader();
+            raft.bcast_append();
         }
     }
 

@@ -7,7 +7,7 @@ use meridian_protocol::Standing;
 use raft::eraftpb::{Message as RaftMessage, MessageType};
 use raft::{INVALID_ID, Progress, SnapshotStatus};
 
-use super::quorum::{self, Claim};
+use super::quorum::Claim;
 use super::{Group, IN_FLIGHT, Member, raft_id};
 
 /// How long a voucher or a snapshot is given to arrive before another is sent.
@@ -51,11 +51,6 @@ impl Led {
         let standing = self.acked_as.unwrap_or(Standing::Blank);
         let after = if standing == Standing::Vouched { Index::ZERO } else { self.met_after };
         Claim { after, through: self.acked, standing }
-    }
-
-    /// What it has acknowledged as a vouched replica.
-    pub(super) fn vouched_through(&self) -> Index {
-        if self.acked_as == Some(Standing::Vouched) { self.acked } else { Index::ZERO }
     }
 
     pub(super) fn sent_snapshot(&mut self) {
@@ -118,8 +113,8 @@ impl Group {
             self.watch_snapshot(now, member);
         }
         // With one member blank and one unvouched, only an election can make a quorum again.
-        let standings = self.members.iter().map(|member| member.standing);
-        let may_be_stuck = self.wide_area || !quorum::is_quorum(self.members.len(), standings);
+        let standing = |member: usize| self.members[member].standing;
+        let may_be_stuck = self.wide_area || !self.electorate.is_quorum(standing);
         if self.is_stalled(now) && may_be_stuck {
             let term = self.term();
             self.node.raft.become_follower(term, INVALID_ID);
@@ -148,9 +143,28 @@ impl Group {
         }
     }
 
-    /// Whether each member's [`Led`] is of the present term.
-    pub(super) fn is_led_by_me(&self) -> bool {
-        self.is_leader() && self.lead.as_ref().is_some_and(|lead| lead.term == self.term())
+    /// What a quorum of the leader's own region has acknowledged, as vouched replicas.
+    pub(super) fn held_at_home(&self) -> Index {
+        if self.lead.as_ref().is_none_or(|lead| lead.term != self.term()) {
+            return Index::ZERO;
+        }
+        self.neighbours.held(|member| match self.members[member].led.claim() {
+            claim if claim.standing == Standing::Vouched => claim,
+            _ => Claim::vouched(Index::ZERO),
+        })
+    }
+
+    /// Call it before the library's tick. That deposes a leader which has not heard lately from a
+    /// bare majority, and a quorum may be fewer.
+    pub(super) fn answer_roll_call(&mut self) {
+        let is_due = self.node.raft.election_elapsed + 1 >= self.node.raft.election_timeout();
+        let heard =
+            |at: usize| self.node.raft.prs().get(raft_id(at)).is_some_and(|it| it.recent_active);
+        let standing =
+            |at| if at == self.me || heard(at) { Standing::Vouched } else { Standing::Blank };
+        if is_due && self.is_leader() && self.electorate.is_quorum(standing) {
+            (0..self.members.len()).for_each(|member| self.progress(member).recent_active = true);
+        }
     }
 
     /// Starts afresh in each term. Returns whether this replica leads.
@@ -165,25 +179,24 @@ impl Group {
         self.lead.is_some()
     }
 
-    /// The library commits whatever a bare majority has acknowledged. That is right among vouched
-    /// replicas; any other acknowledgement is passed on only as far as a true quorum has come.
+    /// The library would commit whatever a bare majority has acknowledged, so it is told of each
+    /// acknowledgement only as far as a true quorum has come.
     fn pass_on_acks(&mut self) {
         let log = &self.node.raft.raft_log;
         let me = &mut self.members[self.me];
         (me.standing, me.boot) = (self.standing, Some(self.boot));
         (me.led.acked, me.led.acked_as) = (Index(log.persisted), Some(self.standing));
-        let claims = self.members.iter().map(|member| member.led.claim());
-        let safe = quorum::held_by_quorum(self.members.len(), claims).max(Index(log.committed));
+        let safe = self.electorate.held(|member| self.members[member].led.claim());
+        let (safe, term) = (safe.max(Index(log.committed)), self.term());
+        self.node.raft.raft_log.maybe_commit(safe.0, term);
         for at in (0..self.members.len()).filter(|at| *at != self.me).collect::<Vec<_>>() {
-            let member = &self.members[at];
-            let trusted = [self.standing, member.led.claim().standing] == [Standing::Vouched; 2];
-            let index = if trusted { member.led.acked } else { member.led.acked.min(safe) };
+            let index = self.members[at].led.acked.min(safe);
             if index.0 > self.progress(at).matched {
                 self.step(RaftMessage {
                     msg_type: MessageType::MsgAppendResponse,
                     from: raft_id(at),
                     to: raft_id(self.me),
-                    term: self.term(),
+                    term,
                     index: index.0,
                     ..RaftMessage::default()
                 });

@@ -1,8 +1,8 @@
 //! One replica of a Raft group. This module alone knows which library that is.
 //!
 //! The library assumes that disks never forget. To survive old and empty ones, this module stands
-//! between it and the network, and lets it hear only the votes and acknowledgements that
-//! [`quorum`] accepts. A restarted replica is vouched for again once it holds a committed record
+//! between it and the network, and counts votes and acknowledgements itself, by the rule in
+//! [`quorum`]. A restarted replica is vouched for again once it holds a committed record
 //! that names its current boot: such a record is newer than anything it can have forgotten.
 
 mod election;
@@ -30,7 +30,7 @@ use raft::{RawNode, StateRole};
 
 use self::election::Timer;
 use self::lineage::Comparison;
-use self::quorum::Regions;
+use self::quorum::Electorate;
 pub use self::quorum::is_quorum;
 use self::store::{Ballot, Store};
 use crate::{Decided, DiskQueue, Tape};
@@ -62,7 +62,7 @@ struct Member {
     cramped: bool,
     /// What it has said that it holds, in whichever term it said so.
     holding: Option<Holding>,
-    /// A vote for this replica that the library has not been told of, and its standing when it
+    /// A vote for this replica, and its standing when it
     /// cast it. Being vouched for later does not make it any less likely to be a second vote.
     grant: Option<(RaftMessage, Standing)>,
     led: lead::Led,
@@ -80,7 +80,9 @@ pub struct Group {
     config: GroupConfig,
     node: RawNode<Store>,
     members: Vec<Member>,
-    regions: Regions,
+    electorate: Electorate,
+    /// The members in this replica's own region.
+    neighbours: Electorate,
     me: usize,
     boot: Boot,
     standing: Standing,
@@ -129,6 +131,7 @@ impl Group {
         };
         let store = Store { tape, ballot, size: members.len() as u64 };
         let quiet = slog::Logger::root(slog::Discard, slog::o!());
+        let all = members.iter().copied().enumerate();
         let unheard = |peer| Member {
             peer,
             boot: None,
@@ -147,7 +150,10 @@ impl Group {
                 (true, _) if Bug::IgnoreVouching.is_planted() => Standing::Vouched,
                 (true, _) => Standing::Unvouched,
             },
-            regions: Regions::of(members.iter().copied()),
+            electorate: Electorate::of(all.clone()),
+            neighbours: Electorate::of(
+                all.filter(|(_, peer)| peer.region() == members[me].region()),
+            ),
             members: members.into_iter().map(unheard).collect(),
             me,
             boot,

@@ -7,9 +7,8 @@
 //! That needs its unvouched members to have been so at one moment, or each could have been the bad
 //! disk in its turn. So they speak only for a campaign or a record that is newer than their boot.
 //!
-//! A group that spans regions has a second kind of quorum: a quorum of each of most regions. Of nine
-//! that is four, and it can do without the slowest of each three. Either kind commits a record, so an
-//! election needs both.
+//! A group that spans regions needs such a quorum in each of most regions. Of nine that is four. It
+//! can do without the slowest of each three, and any two of its quorums still meet in some region.
 
 use std::collections::BTreeMap;
 
@@ -38,54 +37,50 @@ pub(super) struct Claim {
     pub standing: Standing,
 }
 
-/// The highest index that a quorum holds.
-pub(super) fn held_by_quorum(size: usize, claims: impl Iterator<Item = Claim> + Clone) -> Index {
-    let covering = |index| claims.clone().filter(move |c| c.after < index && index <= c.through);
-    let mut best = Index::ZERO;
-    for Claim { through, .. } in claims.clone() {
-        if through > best && is_quorum(size, covering(through).map(|claim| claim.standing)) {
-            best = through;
-        }
+impl Claim {
+    pub(super) fn vouched(through: Index) -> Self {
+        Self { after: Index::ZERO, through, standing: Standing::Vouched }
     }
-    best
+
+    fn standing_at(self, index: Index) -> Standing {
+        if self.after < index && index <= self.through { self.standing } else { Standing::Blank }
+    }
 }
 
-/// A group's members, by region.
+/// Some of a group's members, by region.
 #[derive(Debug)]
-pub(super) struct Regions(BTreeMap<Region, Vec<usize>>);
+pub(super) struct Electorate(Vec<Vec<usize>>);
 
-impl Regions {
-    pub(super) fn of(members: impl IntoIterator<Item = Peer>) -> Self {
-        let mut regions: BTreeMap<_, Vec<_>> = BTreeMap::new();
-        for (member, peer) in members.into_iter().enumerate() {
+impl Electorate {
+    pub(super) fn of(members: impl IntoIterator<Item = (usize, Peer)>) -> Self {
+        let mut regions: BTreeMap<Region, Vec<usize>> = BTreeMap::new();
+        for (member, peer) in members {
             regions.entry(peer.region()).or_default().push(member);
         }
-        Self(regions)
+        let regions: Vec<_> = regions.into_values().collect();
+        // Fewer than three cannot outvote a bad disk by themselves, and so all vote together.
+        let are_small = regions.iter().any(|members| members.len() < 3);
+        Self(if are_small { vec![regions.concat()] } else { regions })
     }
 
-    /// Whether these votes meet every quorum that can commit. One that was not cast is blank.
-    pub(super) fn elect(&self, vote: impl Fn(usize) -> Standing) -> bool {
-        let votes = |members: &Vec<usize>| members.iter().map(|it| vote(*it)).collect::<Vec<_>>();
-        let assents = |members: &&Vec<usize>| is_quorum(members.len(), votes(members));
-        let all: Vec<Standing> = self.0.values().flat_map(votes).collect();
-        is_quorum(all.len(), all) && self.0.values().filter(assents).count() > self.0.len() / 2
+    /// A member that has not spoken is given as blank.
+    pub(super) fn is_quorum(&self, standing: impl Fn(usize) -> Standing) -> bool {
+        let assents = |members: &&Vec<usize>| {
+            is_quorum(members.len(), members.iter().map(|member| standing(*member)))
+        };
+        self.0.iter().filter(assents).count() > self.0.len() / 2
     }
 
-    /// The highest index that most of a region's members have synced, as vouched replicas.
-    pub(super) fn held_in(&self, region: Region, synced: impl Fn(usize) -> Index) -> Index {
-        held_by_most(self.0[&region].iter().map(|member| synced(*member)))
+    /// The highest index that a quorum holds.
+    pub(super) fn held(&self, claim: impl Fn(usize) -> Claim) -> Index {
+        let mut best = Index::ZERO;
+        for index in self.0.iter().flatten().map(|member| claim(*member).through) {
+            if index > best && self.is_quorum(|member| claim(member).standing_at(index)) {
+                best = index;
+            }
+        }
+        best
     }
-
-    /// The highest index that most regions hold.
-    pub(super) fn held(&self, held_in: impl Fn(Region) -> Index) -> Index {
-        held_by_most(self.0.keys().map(|region| held_in(*region)))
-    }
-}
-
-fn held_by_most(indexes: impl ExactSizeIterator<Item = Index> + Clone) -> Index {
-    let is_held =
-        |index: &Index| indexes.clone().filter(|it| it >= index).count() > indexes.len() / 2;
-    indexes.clone().filter(is_held).max().unwrap_or_default()
 }
 
 #[cfg(test)]
@@ -94,31 +89,25 @@ mod tests {
 
     use super::*;
 
-    /// Every set of nine that may commit, against every set that may vote, with any one disk bad.
+    /// Every quorum of nine against every later one, with any one disk gone bad in between.
     #[test]
-    fn every_election_hears_from_a_good_disk_of_every_commit() {
-        let hub = |member: u8| Peer::Hub { region: Region(member / 3), lane: Lane(member % 3) };
-        let regions = Regions::of((0..9).map(hub));
-        let has = |set: u32, member: usize| set & (1 << member) != 0;
-        let commits = |set: &u32| {
-            let synced = |member| Index(has(*set, member).into());
-            let by_regions = regions.held(|region| regions.held_in(region, synced)) == Index(1);
-            by_regions || set.count_ones() >= 5
-        };
-        let commits: Vec<u32> = (0..1 << 9).filter(commits).collect();
-        assert_eq!(commits.iter().filter(|set| set.count_ones() == 4).count(), 27);
-
-        let mut missed_by_a_head_count = 0;
-        for (voters, bad) in (0..1 << 9).flat_map(|voters| (0..=9).map(move |bad| (voters, bad))) {
-            let vote = |member| match has(voters, member) {
-                true if member == bad => Standing::Unvouched,
-                true => Standing::Vouched,
-                false => Standing::Blank,
+    fn any_two_quorums_share_a_good_disk() {
+        let hub = |at: usize| Peer::Hub { region: Region(at as u8 / 3), lane: Lane(at as u8 % 3) };
+        let nine = Electorate::of((0..9).map(|at| (at, hub(at))));
+        let quorums = |bad: usize| -> Vec<u32> {
+            let standing = |set: u32, member: usize| match set & (1u32 << member) {
+                0 => Standing::Blank,
+                _ if member == bad => Standing::Unvouched,
+                _ => Standing::Vouched,
             };
-            let meets_all = commits.iter().all(|holders| holders & voters & !(1 << bad) != 0);
-            assert!(meets_all || !regions.elect(vote), "{voters:09b} elect, with {bad} bad");
-            missed_by_a_head_count += u32::from(!meets_all && is_quorum(9, (0..9).map(vote)));
+            (0..1 << 9).filter(|set| nine.is_quorum(|member| standing(*set, member))).collect()
+        };
+        let earlier = quorums(9);
+        assert_eq!(earlier.iter().filter(|set| set.count_ones() == 4).count(), 27);
+        for bad in 0..=9 {
+            for later in quorums(bad) {
+                assert!(earlier.iter().all(|set| set & later & !(1 << bad) != 0), "{later:09b}");
+            }
         }
-        assert!(missed_by_a_head_count > 0);
     }
 }

@@ -41,8 +41,16 @@ fn two_and_two_of_nine_commit_and_so_the_other_five_cannot_elect() {
 
     bench.restore(1, old);
     assert!(!bench.elects(6, &[1, 2, 5, 6, 7, 8]));
-    assert!(bench.elects(4, &[4, 5, 6, 7, 8]));
+    assert!(bench.elects(4, &[4, 5, 7, 8]));
+    assert!(!bench.reaches(&[4, 5, 7, 8], |bench| !bench.leads(4)));
     assert_eq!(bench.records(4), ["acked"]);
+}
+
+#[test]
+fn five_of_nine_commit_nothing_unless_two_regions_have_two_each() {
+    let mut bench = led_by_the_first(9);
+    bench.propose(0, "doubtful", &[0, 1, 2, 3, 6]);
+    assert!(bench.records(0).is_empty());
 }
 
 #[test]

@@ -175,10 +175,13 @@ impl Oracle {
         }
         let reel = ledger::reel(holder, tape);
         let regions = if tape == TapeId::Folds { self.cluster().regions().len() } else { 1 };
-        let (voters, holders) =
-            (regions * self.cluster().lanes().len(), self.ledger.holders(reel, index));
+        let holders = self.ledger.holders(reel, index);
+        let has_most = |region: &Region| {
+            let there = holders.iter().filter(|holder| holder.region() == *region);
+            there.count() > self.cluster().lanes().len() / 2
+        };
         assert!(
-            holders.len() > voters / 2,
+            self.cluster().regions().filter(has_most).count() > regions / 2,
             "not durable: {holder} calls {index} of {tape:?} committed, but only {holders:?} have synced it"
         );
         match reel {
