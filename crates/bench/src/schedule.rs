@@ -1,6 +1,12 @@
 //! When each operation is due. The schedule depends on the plan alone, and never on how the
 //! cluster answers: that is what makes the load open loop.
+//!
+//! Each client has a Poisson process and dice of its own. So a thread draws only its own clients'
+//! operations, and the load is the same however many threads and machines share it.
 
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+use std::collections::binary_heap::PeekMut;
 use std::time::Duration;
 
 use rand::distr::weighted::WeightedIndex;
@@ -35,44 +41,82 @@ pub struct Arrival {
     pub due: Duration,
     pub operation: Operation,
     pub region: usize,
-    /// Among the region's depots or, for a transaction, its dispatchers.
-    pub client: u64,
+    /// Depots are numbered region by region, and then dispatchers.
+    pub client: u32,
     /// Decides everything else about the operation.
     pub seed: u64,
 }
 
-/// A Poisson process, whose rate steps at the edges of the bursts.
+/// The operations of some clients, in order. Their rates step at the edges of the bursts.
 pub struct Schedule<'a> {
     plan: &'a Plan,
+    groups: Vec<Group>,
+    clients: Vec<Source>,
+    /// When each of `clients` is next due, in nanoseconds.
+    next: BinaryHeap<Reverse<(u64, u32)>>,
+}
+
+/// The depots, or the dispatchers, of one region.
+struct Group {
+    region: usize,
+    /// Of each of its clients.
+    rate: f64,
+    operations: WeightedIndex<f64>,
+}
+
+struct Source {
     rng: Pcg64Mcg,
     now_s: f64,
-    /// `None` if every rate is 0.
-    operations: Option<WeightedIndex<f64>>,
-    regions: WeightedIndex<f64>,
+    number: u32,
+    group: u32,
 }
 
 impl<'a> Schedule<'a> {
     pub fn new(plan: &'a Plan) -> Self {
-        Self {
-            plan,
-            rng: Pcg64Mcg::seed_from_u64(plan.workload.seed),
-            now_s: 0.0,
-            operations: WeightedIndex::new(Operation::ALL.map(|kind| plan.rate(kind))).ok(),
-            regions: WeightedIndex::new(&plan.shares).expect("the shares add up to 1"),
-        }
+        Self::of(plan, |_| true)
     }
 
-    /// Moves to the next arrival. A gap that crosses an edge is drawn afresh from that edge,
-    /// which is exact because a Poisson process has no memory.
-    fn advance(&mut self) -> Option<Duration> {
-        let end_s = self.plan.duration.as_secs_f64();
+    /// Only of the clients whose numbers are `wanted`.
+    pub fn of(plan: &'a Plan, wanted: impl Fn(u32) -> bool) -> Self {
+        let salt = Pcg64Mcg::seed_from_u64(plan.workload.seed).next_u64();
+        let (mut groups, mut clients, mut numbers) = (Vec::new(), Vec::new(), 0..0);
+        for (transacts, counts) in [(false, &plan.depots), (true, &plan.dispatchers)] {
+            let rates = Operation::ALL
+                .map(|it| if it.is_transaction() == transacts { plan.rate(it) } else { 0.0 });
+            for (region, count) in counts.iter().enumerate() {
+                numbers = numbers.end..numbers.end + *count as u32;
+                // It fails if every rate is 0.
+                let Ok(operations) = WeightedIndex::new(rates) else { continue };
+                clients.extend(numbers.clone().filter(|it| wanted(*it)).map(|number| Source {
+                    rng: Pcg64Mcg::seed_from_u64(salt ^ u64::from(number)),
+                    now_s: 0.0,
+                    number,
+                    group: groups.len() as u32,
+                }));
+                let rate = operations.total_weight() * plan.shares[region] / *count as f64;
+                groups.push(Group { region, rate, operations });
+            }
+        }
+        let first = |(nth, client): (u32, &mut Source)| {
+            Some(Reverse((client.advance(plan, groups[client.group as usize].rate)?, nth)))
+        };
+        let next = (0..).zip(&mut clients).filter_map(first).collect();
+        Self { plan, groups, clients, next }
+    }
+}
+
+impl Source {
+    /// Moves to its next operation, and gives the time in nanoseconds. A gap that crosses an edge
+    /// is drawn afresh from that edge, which is exact because a Poisson process has no memory.
+    fn advance(&mut self, plan: &Plan, rate: f64) -> Option<u64> {
+        let end_s = plan.duration.as_secs_f64();
         while self.now_s < end_s {
-            let (factor, edge_s) = factor_at(&self.plan.workload.bursts, self.now_s);
-            let gap_s = self.rng.sample::<f64, _>(Exp1) / (self.plan.total_rate() * factor);
+            let (factor, edge_s) = factor_at(&plan.workload.bursts, self.now_s);
+            let gap_s = self.rng.sample::<f64, _>(Exp1) / (rate * factor);
             let limit_s = edge_s.min(end_s);
             self.now_s = limit_s.min(self.now_s + gap_s);
             if self.now_s < limit_s {
-                return Some(Duration::from_secs_f64(self.now_s));
+                return Some((self.now_s * 1e9) as u64);
             }
         }
         None
@@ -83,13 +127,22 @@ impl Iterator for Schedule<'_> {
     type Item = Arrival;
 
     fn next(&mut self) -> Option<Arrival> {
-        let due = self.advance()?;
-        let operation = Operation::ALL[self.rng.sample(self.operations.as_ref()?)];
-        let region = self.rng.sample(&self.regions);
-        let clients =
-            if operation.is_transaction() { &self.plan.dispatchers } else { &self.plan.depots };
-        let client = self.rng.random_range(0..clients[region]);
-        Some(Arrival { due, operation, region, client, seed: self.rng.next_u64() })
+        let mut first = self.next.peek_mut()?;
+        let Reverse((due, nth)) = *first;
+        let client = &mut self.clients[nth as usize];
+        let Group { region, rate, operations } = &self.groups[client.group as usize];
+        let arrival = Arrival {
+            due: Duration::from_nanos(due),
+            operation: Operation::ALL[client.rng.sample(operations)],
+            region: *region,
+            client: client.number,
+            seed: client.rng.next_u64(),
+        };
+        match client.advance(self.plan, *rate) {
+            Some(due) => *first = Reverse((due, nth)),
+            None => drop(PeekMut::pop(first)),
+        }
+        Some(arrival)
     }
 }
 

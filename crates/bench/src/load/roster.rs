@@ -3,7 +3,7 @@
 //! a depot.
 
 use crate::caller::DISPATCHER;
-use crate::schedule::{Arrival, Operation};
+use crate::schedule::Operation;
 use crate::team::Team;
 use crate::workload::Plan;
 
@@ -12,8 +12,8 @@ use crate::workload::Plan;
 const WORKER_CALLS: f64 = 9_000.0;
 
 pub(crate) struct Roster {
-    /// The number of each group's first client, and at the end the count of all.
-    firsts: Vec<usize>,
+    /// Of all the machines' clients.
+    pub count: usize,
     /// The label, number and region of each of this machine's clients.
     pub own: Vec<(&'static str, u32, usize)>,
     pub workers: usize,
@@ -23,34 +23,23 @@ pub(crate) struct Roster {
 
 impl Roster {
     pub(crate) fn new(plan: &Plan, team: &Team, most_workers: usize) -> Self {
-        let (mut firsts, mut own) = (vec![0], Vec::new());
+        let (mut total, mut own) = (0, Vec::new());
         for (label, counts) in [("depot", &plan.depots), (DISPATCHER, &plan.dispatchers)] {
             for (region, count) in counts.iter().enumerate() {
-                let first = firsts[firsts.len() - 1];
                 let ours = (0..*count as usize).filter(|nth| team.has(region, *nth));
-                own.extend(ours.map(|nth| (label, (first + nth) as u32, region)));
-                firsts.push(first + *count as usize);
+                own.extend(ours.map(|nth| (label, (total + nth) as u32, region)));
+                total += *count as usize;
             }
         }
         let surge = plan.workload.bursts.iter().map(|burst| burst.factor).fold(1.0, f64::max);
-        let share = own.len() as f64 / firsts[firsts.len() - 1] as f64;
+        let share = own.len() as f64 / total as f64;
         let transactions = plan.rate(Operation::Cold) + plan.rate(Operation::Hot);
         let needs = |calls: f64| (calls * share * surge / WORKER_CALLS).ceil() as usize;
         let dispatching = needs(2.0 * transactions);
         let others = needs(plan.total_rate() - transactions).max(1);
         let workers = (dispatching + others).min(most_workers);
-        Self { firsts, own, workers, dispatching: dispatching * workers / (dispatching + others) }
-    }
-
-    /// Of all the machines' clients.
-    pub(super) fn count(&self) -> usize {
-        self.firsts[self.firsts.len() - 1]
-    }
-
-    pub(super) fn number(&self, arrival: &Arrival) -> usize {
-        let (kind, regions) =
-            (usize::from(arrival.operation.is_transaction()), self.firsts.len() / 2);
-        self.firsts[kind * regions + arrival.region] + arrival.client as usize
+        let dispatching = dispatching * workers / (dispatching + others);
+        Self { count: total, own, workers, dispatching }
     }
 
     pub(super) fn has_dispatchers(&self, worker: usize) -> bool {

@@ -17,7 +17,7 @@ use super::operation::{Member, Mix, Running};
 use super::roster::Roster;
 use super::runners::Runners;
 use crate::caller::Desk;
-use crate::schedule::{Arrival, Schedule};
+use crate::schedule::Schedule;
 
 /// With the kernel's slack of 50 µs, the most that a worker with time to spare is late in starting
 /// an operation, or in seeing an answer. Both count in the wait.
@@ -37,7 +37,6 @@ pub(super) fn runtime() -> io::Result<Runtime> {
 }
 
 pub(super) struct Worker {
-    roster: Arc<Roster>,
     mix: Arc<Mix>,
     round: Duration,
     /// By number; `None` for the clients of other workers.
@@ -51,7 +50,7 @@ impl Worker {
         mix: Mix,
         desk: Desk,
     ) -> Result<Self> {
-        let mut members = vec![None; roster.count()];
+        let mut members = vec![None; roster.count];
         let connecting = stream::iter(roster.clients(number))
             .map(|(label, number, region)| desk.connect(label, number, region))
             .buffer_unordered(CONNECTING);
@@ -60,25 +59,23 @@ impl Worker {
             members[number] = Some(Arc::new(Member::new(caller)));
         }
         let round = if roster.has_dispatchers(number) { ROUND } else { DEPOTS_ROUND };
-        Ok(Self { roster, mix: Arc::new(mix), round, members })
+        Ok(Self { mix: Arc::new(mix), round, members })
     }
 
-    /// Every worker draws the whole schedule and keeps its own part, so the load is the same
-    /// however many workers and machines there are. Returns once every operation has ended and been settled.
+    /// Returns once every operation has ended and been settled.
     pub(super) async fn offer(self, began: Instant) {
-        let own = |arrival: Arrival| {
-            Some((self.members[self.roster.number(&arrival)].as_ref()?, arrival))
-        };
-        let mut arrivals = Schedule::new(&self.mix.plan).filter_map(own).peekable();
+        let member = |number: u32| self.members[number as usize].as_ref();
+        let mut arrivals = Schedule::of(&self.mix.plan, |it| member(it).is_some()).peekable();
         let mut runners = Runners::default();
-        while let Some((_, next)) = arrivals.peek() {
+        while let Some(next) = arrivals.peek() {
             if began + next.due > Instant::now() + TIMER_ERROR {
                 tokio::time::sleep_until((began + next.due - TIMER_ERROR).into()).await;
             }
             let round = Instant::now();
-            let due = std::iter::from_fn(|| arrivals.next_if(|(_, it)| began + it.due <= round));
+            let due = std::iter::from_fn(|| arrivals.next_if(|it| began + it.due <= round));
             let mut starts = 0;
-            for (member, arrival) in due.take(STARTS) {
+            for arrival in due.take(STARTS) {
+                let member = member(arrival.client).expect("only its own are scheduled");
                 runners.start(Running::new(&self.mix, member, arrival));
                 starts += 1;
             }
