@@ -3,9 +3,10 @@
 //! A task for each operation is built in memory that has gone cold, and linked to others that have
 //! too. The runner that has just finished is still in the cache, so it gets the next.
 
+use std::future::poll_fn;
 use std::sync::{Arc, Mutex};
+use std::task::{Poll, Waker};
 
-use tokio::sync::oneshot;
 use tokio::task::JoinSet;
 
 use super::operation::Running;
@@ -25,10 +26,17 @@ pub(super) struct Runners {
 #[derive(Default)]
 struct Board {
     /// The last is the one that finished last.
-    idle: Vec<oneshot::Sender<Running>>,
+    idle: Vec<usize>,
+    trays: Vec<Tray>,
     /// An unknown outcome may wait out a whole fault, and must not keep new operations out.
     settling: JoinSet<()>,
     is_closed: bool,
+}
+
+/// Where one runner is given its next operation.
+struct Tray {
+    next: Option<Running>,
+    runner: Option<Waker>,
 }
 
 impl Runners {
@@ -41,35 +49,46 @@ impl Runners {
         if running >= MOST_RUNNING || board.settling.len() >= MOST_SETTLING {
             operation.shed();
         }
-        match board.idle.pop() {
-            Some(runner) => assert!(runner.send(operation).is_ok(), "an idle runner is listening"),
-            None => drop(self.tasks.spawn(run(operation, Arc::clone(&self.board)))),
-        }
+        let Some(number) = board.idle.pop() else {
+            self.tasks.spawn(run(board.trays.len(), Arc::clone(&self.board)));
+            return board.trays.push(Tray { next: Some(operation), runner: None });
+        };
+        board.trays[number].next = Some(operation);
+        board.trays[number].wake();
     }
 
     /// Waits until every operation has ended and been settled.
     pub(super) async fn finish(self) {
         lock(&self.board).is_closed = true;
-        lock(&self.board).idle.clear();
+        lock(&self.board).trays.iter_mut().for_each(Tray::wake);
         self.tasks.join_all().await;
         let settling = std::mem::take(&mut lock(&self.board).settling);
         settling.join_all().await;
     }
 }
 
-async fn run(mut operation: Running, board: Arc<Mutex<Board>>) {
-    loop {
+async fn run(number: usize, board: Arc<Mutex<Board>>) {
+    while let Some(mut operation) = poll_fn(|it| lock(&board).next(number, it.waker())).await {
         operation.perform().await;
-        let (sender, next) = oneshot::channel();
-        {
-            let mut board = lock(&board);
-            board.settling.extend(operation.into_settling());
-            if board.is_closed {
-                return;
-            }
-            board.idle.push(sender);
+        let mut board = lock(&board);
+        board.settling.extend(operation.into_settling());
+        board.idle.push(number);
+    }
+}
+
+impl Board {
+    fn next(&mut self, number: usize, runner: &Waker) -> Poll<Option<Running>> {
+        let tray = &mut self.trays[number];
+        if tray.next.is_none() && !self.is_closed {
+            tray.runner = Some(runner.clone());
+            return Poll::Pending;
         }
-        let Ok(next) = next.await else { return };
-        operation = next;
+        Poll::Ready(tray.next.take())
+    }
+}
+
+impl Tray {
+    fn wake(&mut self) {
+        self.runner.take().into_iter().for_each(Waker::wake);
     }
 }
