@@ -10,6 +10,7 @@ mod piles;
 mod rebuild;
 mod record;
 mod report;
+mod roll;
 mod rules;
 mod setup;
 mod share;

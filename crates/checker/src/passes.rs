@@ -14,6 +14,7 @@ use crate::alone::{Dealer, Overview, Sketch};
 use crate::facts::{Facts, Slicing};
 use crate::piles::Piles;
 use crate::record::{Record, Reel};
+use crate::roll::Roll;
 use crate::share::{self, Gleanings, Share};
 use crate::slices::{self, Edges};
 use crate::{Crew, Report, Room, Setup, lock};
@@ -103,21 +104,40 @@ impl Checker<'_> {
         Ok(report)
     }
 
+    fn call_rolls(&self, shares: u16) -> io::Result<Vec<Roll>> {
+        let is_own =
+            Vec::from_iter((0..shares).map(|it| self.crew.owner(it) == self.crew.number()));
+        let count = self.setup.imported.count();
+        let each = count.div_ceil(self.room.threads.max(1) as u64);
+        let starts = Mutex::new((0..).map(|nth| nth * each));
+        let parts = self.on_every_thread(|| {
+            let start = next(&starts).expect("they never end");
+            Ok(Roll::call(self.setup, start..count.min(start + each), &is_own))
+        });
+        let mut rolls = Vec::from_iter((0..shares).map(|_| Roll::default()));
+        for part in parts? {
+            rolls.iter_mut().zip(part).for_each(|(roll, more)| roll.add(more));
+        }
+        Ok(rolls)
+    }
+
     fn check_shares(
         &self,
         overview: &Overview,
         [shares, slices]: [&Piles<'_>; 2],
         slicing: Slicing,
     ) -> io::Result<(Report, Gleanings)> {
-        let numbers = Mutex::new(shares.own_by_size().into_iter());
+        let mut rolls = self.call_rolls(slicing.count)?;
+        let with_roll = |number: u16| (number, std::mem::take(&mut rolls[usize::from(number)]));
+        let numbers = Mutex::new(shares.own_by_size().into_iter().map(with_roll));
         let sum = Mutex::new((Report::default(), Gleanings::default()));
         self.on_every_thread(|| {
             let mut facts = Facts::new(slices, slicing);
-            while let Some(number) = next(&numbers) {
+            while let Some((number, roll)) = next(&numbers) {
                 let share = Share { number, of: slicing.count };
                 let record = Record::unpack(shares.take(number)?)?;
                 let (report, gleanings) =
-                    share::check(record, share, self.setup, overview, &mut facts);
+                    share::check(record, share, roll, self.setup, overview, &mut facts);
                 let mut sum = lock(&sum);
                 sum.0.add(report);
                 sum.1.add(gleanings);

@@ -1,6 +1,5 @@
 //! The third pass: everything about the entities in one range of buckets, in memory.
 
-use std::cell::OnceCell;
 use std::collections::{BTreeMap, BTreeSet};
 
 use meridian_model::{BlockId, Bucket, Buckets, Origin, Position, RequestId};
@@ -19,6 +18,7 @@ use crate::rebuild::survey::Survey;
 use crate::rebuild::timeline::Timeline;
 use crate::rebuild::transactions::{Transactions, check_sighting};
 use crate::record::Record;
+use crate::roll::Roll;
 use crate::staircase::Staircase;
 use crate::{Report, Setup};
 
@@ -71,6 +71,7 @@ impl Gleanings {
 pub(crate) fn check(
     record: Record,
     share: Share,
+    imported: Roll,
     setup: &Setup<'_>,
     overview: &Overview,
     facts: &mut Facts<'_>,
@@ -110,7 +111,7 @@ pub(crate) fn check(
     let Placings { facts, mut blocks, of_transactions: mut shown } = placings;
     blocks.values_mut().for_each(Staircase::settle);
     shown.sort_unstable_by_key(|(position, sighting)| (*position, sighting.write));
-    let mut log = Log { record, setup, coverage, timelines, imported: OnceCell::new() };
+    let mut log = Log { record, setup, coverage, timelines, imported };
     transactions.replay(&mut log, &shown, facts);
     for (position, sighting) in shown {
         let attempt = transactions.at(position).expect("it was set aside for this transaction");

@@ -9,7 +9,7 @@ use std::hash::BuildHasher;
 use foldhash::HashMap;
 use foldhash::fast::FixedState;
 use meridian_model::query::Search;
-use meridian_model::{Attributes, Position, ValueRef};
+use meridian_model::{Attributes, Changes, Position, ValueRef};
 
 use crate::findings::{Findings, breach};
 use crate::rebuild::log::{Entity, Log};
@@ -41,7 +41,8 @@ pub(crate) fn check(log: &Log<'_>, spots: &[Spot], findings: &Findings) {
     chains.iter().for_each(|chain| chain.check_hits(log, attributes, findings));
     let index = Index::of(&chains, attributes, log);
     if !index.positions.is_empty() {
-        log.for_each_entity(|entity| index.show(entity, findings));
+        let mut terms = Vec::new();
+        log.for_each_entity(|entity| index.show(entity, &mut terms, findings));
     }
     for chain in &chains {
         findings.judged(!chain.in_doubt.get(), |tally| &mut tally.searches);
@@ -52,7 +53,7 @@ impl<'r> Chain<'r> {
     fn of(frame: &Frame<'r>) -> Self {
         let (page, search, hits): (Page<'_>, Search, _) = { frame.body }.take();
         let mut words = Vec::new();
-        for_each_word(&search.text, |word| words.push(word));
+        for_each_word(&search.text, |word| words.push(word.to_owned()));
         let values = search.equals.iter().map(|(name, value)| value_term(name, value.as_ref()));
         let terms = values.chain(words.iter().map(|word| word_term(word))).collect();
         let start_is_known = page.token.is_none();
@@ -94,7 +95,7 @@ impl<'r> Chain<'r> {
             if !entity.is_sure(name, self.at) {
                 text_is_sure = false;
             } else if let Some(ValueRef::String(text)) = entity.cell(name, self.at).1 {
-                for_each_word(text, |word| missing.retain(|wanted| **wanted != word));
+                for_each_word(text, |word| missing.retain(|wanted| *wanted != word));
             }
         }
         match missing.is_empty() {
@@ -111,18 +112,40 @@ impl<'r> Chain<'r> {
 /// The searches that were followed to their ends.
 struct Index<'a> {
     /// Each search is under the term that the fewest others share, which is likely to be rare.
-    by_term: HashMap<Term, Vec<&'a Chain<'a>>>,
+    by_term: HashMap<Term, Vec<Filed<'a>>>,
     /// Sorted.
     positions: Vec<Position>,
     attributes: &'a Attributes,
     /// The attributes whose writes can change what matches.
-    names: Vec<&'a str>,
+    searchable: Vec<Searchable<'a>>,
+}
+
+/// With enough of its search that most entities are turned away without going there.
+struct Filed<'a> {
+    at: Position,
+    signature: u64,
+    chain: &'a Chain<'a>,
+}
+
+struct Searchable<'a> {
+    name: &'a str,
+    by_value: bool,
+    by_words: bool,
+}
+
+/// A bit for each term. Whatever has all of a search's terms has all the bits of its signature.
+fn signature(terms: &[Term]) -> u64 {
+    terms.iter().fold(0, |bits, term| bits | 1 << (term % 64))
 }
 
 impl<'a> Index<'a> {
     fn of(chains: &'a [Chain<'a>], attributes: &'a Attributes, log: &Log<'_>) -> Self {
         let names = attributes.indexed.union(&attributes.text).map(|name| name.as_str());
-        let names: Vec<&str> = names.chain([WHOLE]).collect();
+        let searchable = Vec::from_iter(names.chain([WHOLE]).map(|name| Searchable {
+            name,
+            by_value: attributes.indexed.contains(name),
+            by_words: attributes.text.contains(name),
+        }));
         let whole = || chains.iter().filter(|chain| chain.whole);
         let mut uses = HashMap::<Term, usize>::default();
         whole()
@@ -130,48 +153,62 @@ impl<'a> Index<'a> {
             .for_each(|term| *uses.entry(*term).or_default() += 1);
         let mut by_term = HashMap::<Term, Vec<_>>::default();
         // A write with no known target could make any entity match, even one that is in no list.
-        let wild = names.iter().filter_map(|name| log.timelines.anywhere.doubt(name));
+        let wild = searchable.iter().filter_map(|it| log.timelines.anywhere.doubt(it.name));
         let wild = wild.map(|doubt| log.coverage.reach_everywhere(doubt.after)).min();
         for chain in whole() {
             let rarest = chain.terms.iter().min_by_key(|term| uses[term]);
-            rarest.into_iter().for_each(|term| by_term.entry(*term).or_default().push(chain));
+            if let Some(term) = rarest {
+                let filed = Filed { at: chain.at, signature: signature(&chain.terms), chain };
+                by_term.entry(*term).or_default().push(filed);
+            }
             chain.in_doubt.update(|it| it || wild.is_some_and(|after| after < chain.at));
         }
-        by_term.values_mut().for_each(|chains| chains.sort_by_key(|chain| chain.at));
+        by_term.values_mut().for_each(|list| list.sort_by_key(|filed| filed.at));
         let mut positions: Vec<Position> = whole().map(|chain| chain.at).collect();
         positions.sort_unstable();
-        Self { by_term, positions, attributes, names }
+        Self { by_term, positions, attributes, searchable }
     }
 
-    /// Reports each search that lacks the entity although it matched.
-    fn show(&self, entity: &Entity<'_>, findings: &Findings) {
+    /// Reports each search that lacks the entity although it matched. `terms` is only room to work.
+    fn show(&self, entity: &Entity<'_>, terms: &mut Vec<Term>, findings: &Findings) {
         let doubtful = self.terms_in_doubt(entity);
         let mut later = &self.positions[..];
         while let Some(&from) = later.first() {
             // The entity looks the same to all searches from here until its next version.
-            let until = self.names.iter().filter_map(|name| {
-                let versions = entity.versions(name);
+            let until = self.searchable.iter().filter_map(|attribute| {
+                let versions = entity.versions(attribute.name);
                 versions.get(versions.partition_point(|version| *version <= from)).copied()
             });
             let until = until.min().unwrap_or(Position(u64::MAX)).max(from.next());
             later = &later[later.partition_point(|at| *at < until).max(1)..];
-            let mut terms = doubtful.clone().unwrap_or_default();
-            for name in self.names.iter().filter(|name| **name != WHOLE) {
-                self.add_terms(name, entity.cell(name, from).1, &mut terms);
-            }
+            let Some(doubtful) = &doubtful else {
+                (self.by_term.values().flat_map(|list| between(list, from, until)))
+                    .for_each(|filed| self.check_candidate(filed.chain, entity, findings));
+                continue;
+            };
+            terms.clone_from(doubtful);
+            self.add_terms_at(entity, from, terms);
             terms.sort_unstable();
             terms.dedup();
-            let possible = |term: &Term| doubtful.is_none() || terms.binary_search(term).is_ok();
-            let lists: Vec<_> = match doubtful {
-                Some(_) => terms.iter().filter_map(|term| self.by_term.get(term)).collect(),
-                None => self.by_term.values().collect(),
-            };
-            for chains in lists {
-                let chains = chains[chains.partition_point(|chain| chain.at < from)..].iter();
-                let chains = chains.take_while(|chain| chain.at < until);
-                chains
-                    .filter(|chain| chain.terms.iter().all(possible))
-                    .for_each(|chain| self.check_candidate(chain, entity, findings));
+            let (lacking, has) = (!signature(terms), |term| terms.binary_search(term).is_ok());
+            for list in terms.iter().filter_map(|term| self.by_term.get(term)) {
+                (between(list, from, until).filter(|filed| filed.signature & lacking == 0))
+                    .filter(|filed| filed.chain.terms.iter().all(has))
+                    .for_each(|filed| self.check_candidate(filed.chain, entity, findings));
+            }
+        }
+    }
+
+    fn add_terms_at(&self, entity: &Entity<'_>, at: Position, terms: &mut Vec<Term>) {
+        // Most entities are as they were imported, and then one pass finds every attribute.
+        if entity.changes().first().is_none_or(|first| first.position > at) {
+            for (name, value) in entity.imported().into_iter().flat_map(Changes::iter) {
+                let attribute = self.searchable.iter().find(|it| it.name == name);
+                attribute.into_iter().for_each(|it| it.add_terms(value, terms));
+            }
+        } else {
+            for attribute in self.searchable.iter().filter(|it| it.name != WHOLE) {
+                attribute.add_terms(entity.cell(attribute.name, at).1, terms);
             }
         }
     }
@@ -188,39 +225,52 @@ impl<'a> Index<'a> {
     fn terms_in_doubt(&self, entity: &Entity<'_>) -> Option<Vec<Term>> {
         let mut terms = Vec::new();
         let end = self.positions[self.positions.len() - 1];
-        for name in &self.names {
-            for doubt in entity.doubts_in(name, Position::ZERO, end) {
-                doubt.values()?.for_each(|value| self.add_terms(name, Some(value), &mut terms));
+        for attribute in &self.searchable {
+            for doubt in entity.doubts_in(attribute.name, Position::ZERO, end) {
+                doubt.values()?.for_each(|value| attribute.add_terms(Some(value), &mut terms));
             }
         }
-        terms.sort_unstable();
-        terms.dedup();
         Some(terms)
     }
+}
 
-    fn add_terms(&self, name: &str, value: Option<ValueRef<'_>>, terms: &mut Vec<Term>) {
+fn between<'l, 'a>(
+    list: &'l [Filed<'a>],
+    from: Position,
+    until: Position,
+) -> impl Iterator<Item = &'l Filed<'a>> {
+    let later = &list[list.partition_point(|filed| filed.at < from)..];
+    later.iter().take_while(move |filed| filed.at < until)
+}
+
+impl Searchable<'_> {
+    fn add_terms(&self, value: Option<ValueRef<'_>>, terms: &mut Vec<Term>) {
         let Some(value) = value else { return };
-        if self.attributes.indexed.contains(name) {
-            terms.push(value_term(name, value));
+        if self.by_value {
+            terms.push(value_term(self.name, value));
         }
         if let ValueRef::String(text) = value
-            && self.attributes.text.contains(name)
+            && self.by_words
         {
-            for_each_word(text, |word| terms.push(word_term(&word)));
+            for_each_word(text, |word| terms.push(word_term(word)));
         }
     }
 }
 
 /// A word is a longest run of letters and digits, in lower case.
-pub(crate) fn for_each_word(text: &str, mut visit: impl FnMut(String)) {
-    let mut start = 0;
+pub(crate) fn for_each_word(text: &str, mut visit: impl FnMut(&str)) {
+    let (mut start, mut is_lower) = (0, true);
     for (offset, character) in text.char_indices().chain([(text.len(), ' ')]) {
-        if !character.is_alphanumeric() {
-            if start < offset {
-                visit(text[start..offset].to_lowercase());
-            }
-            start = offset + character.len_utf8();
+        if character.is_alphanumeric() {
+            is_lower &= character.is_ascii() && !character.is_ascii_uppercase();
+            continue;
         }
+        match &text[start..offset] {
+            "" => {}
+            word if is_lower => visit(word),
+            word => visit(&word.to_lowercase()),
+        }
+        (start, is_lower) = (offset + character.len_utf8(), true);
     }
 }
 

@@ -6,12 +6,13 @@
 use std::cell::OnceCell;
 
 use foldhash::HashMap;
-use meridian_model::{Bucket, Changes, Field, Key, Position, Target, Transaction, ValueRef};
+use meridian_model::{Changes, Field, Key, Position, Target, Transaction, ValueRef};
 
 use super::coverage::Coverage;
 use super::timeline::{Change, Doubt, Left, Timeline, WHOLE};
 use crate::Setup;
 use crate::record::{Record, Spot, Written};
+use crate::roll::Roll;
 use crate::rules::Found;
 use crate::share::Share;
 
@@ -20,8 +21,7 @@ pub(crate) struct Log<'a> {
     pub setup: &'a Setup<'a>,
     pub coverage: Coverage,
     pub timelines: Timelines,
-    /// The numbers of the share's sampled entities in `S(0)`. Finding them takes a walk over all.
-    pub imported: OnceCell<Vec<u64>>,
+    pub imported: Roll,
 }
 
 pub(crate) struct Timelines {
@@ -76,13 +76,8 @@ impl Log<'_> {
         let Setup { imported, sample, .. } = self.setup;
         let written = self.timelines.entities.keys().filter(|key| sample.holds(key));
         written.for_each(|key| visit(&self.entity(key)));
-        let buckets = self.timelines.share.buckets();
-        let is_own = |number: &u64| {
-            let bucket = Bucket::of(&imported.key(*number));
-            buckets.contains(bucket) && sample.contains(bucket)
-        };
-        for number in self.imported.get_or_init(|| (0..imported.count()).filter(is_own).collect()) {
-            let key = imported.key(*number);
+        for number in self.imported.numbers() {
+            let key = imported.key(number);
             let entity = self.entity(&key);
             if entity.timeline.is_none() {
                 visit(&entity);
