@@ -176,12 +176,16 @@ fn a_sound_file_of_the_same_size_from_another_archive_is_never_served() {
         disk
     };
     let (mine, query) = (filled("b", 1), history("a", None, 1));
-    for (folder, other) in [(object::FOLDER, filled("b", 2)), (postings::FOLDER, filled("c", 1))] {
-        let [(path, own), (_, stranger)] = [&mine, &other].map(|disk| {
+    let objects = Vec::from_iter((2..10).map(|value| filled("b", value)));
+    let lists = Vec::from_iter(["c", "d", "e", "f", "g", "h"].map(|entity| filled(entity, 1)));
+    for (folder, others) in [(object::FOLDER, objects), (postings::FOLDER, lists)] {
+        let file = |disk: &MemoryDisk| {
             let files = BTreeMap::clone(&disk.files());
             files.into_iter().find(|(path, _)| path.starts_with(folder)).unwrap()
-        });
-        assert_eq!(own.len(), stranger.len());
+        };
+        // A checksum's encoding is now and then a byte shorter.
+        let ((path, own), mut strangers) = (file(&mine), others.iter().map(|it| file(it).1));
+        let stranger = strangers.find(|it| it.len() == own.len()).unwrap();
         let disk = mine.copy();
         let running = open(&disk).unwrap();
         disk.put(&path, stranger).unwrap();
