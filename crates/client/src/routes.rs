@@ -8,6 +8,7 @@ use std::sync::Mutex;
 use std::time::Duration;
 
 use meridian_model::api::Error;
+use smallvec::SmallVec;
 use tokio::time::Instant;
 
 use crate::config::Gateways;
@@ -28,7 +29,8 @@ const SETTLE: Duration = Duration::from_secs(1);
 /// An unused link to another region is closed after this long.
 const LINGER_ABROAD: Duration = Duration::from_secs(5);
 
-pub(crate) struct Routes(Mutex<Vec<Route>>);
+/// They lie in the client itself, so that a call has one place less to fetch from memory.
+pub(crate) struct Routes(Mutex<SmallVec<[Route; 3]>>);
 
 struct Route {
     gateways: Gateways,

@@ -1,11 +1,11 @@
 //! A request, with all that must be remembered to resend it safely.
 
-use std::collections::BTreeSet;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use meridian_model::api::{Call, Request, Stamp};
 use meridian_model::{Bookmark, Key, RequestId};
+use smallvec::SmallVec;
 
 use crate::lock;
 
@@ -80,7 +80,8 @@ pub(crate) struct Ledger {
 #[derive(Debug, Default)]
 struct Sequences {
     last: u64,
-    claimed: BTreeSet<u64>,
+    /// In order.
+    claimed: SmallVec<[u64; 4]>,
 }
 
 /// Keeps `settled_below` at or below one sequence, for as long as it lives.
@@ -100,7 +101,7 @@ impl Ledger {
         sequences.last += 1;
         let sequence = sequences.last;
         let settled_below = sequences.claimed.first().copied().unwrap_or(sequence);
-        sequences.claimed.insert(sequence);
+        sequences.claimed.push(sequence);
         let id = RequestId { client: self.client.clone(), sequence };
         (Stamp { id, settled_below }, Claim { ledger: self.clone(), sequence })
     }
@@ -108,6 +109,7 @@ impl Ledger {
 
 impl Drop for Claim {
     fn drop(&mut self) {
-        lock(&self.ledger.sequences).claimed.remove(&self.sequence);
+        let claimed = &mut lock(&self.ledger.sequences).claimed;
+        claimed.remove(claimed.binary_search(&self.sequence).expect("it is claimed until now"));
     }
 }

@@ -180,7 +180,7 @@ impl Driver<'_> {
             }
             self.take_in(piece.filled())?;
             if self.up {
-                let idle = lock(&self.shared.state).unanswered.is_empty();
+                let idle = lock(&self.shared.state).places.is_idle();
                 self.wait = if idle { Wait::Request } else { Wait::Answer }(Instant::now());
             }
         }

@@ -5,18 +5,22 @@
 
 mod access;
 mod driver;
+mod places;
 
-use std::collections::BTreeMap;
-use std::sync::{Arc, Mutex};
-use std::task::Waker;
+use std::pin::Pin;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, Mutex, OnceLock};
+use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
-use meridian_api::frames::{self, PING};
+use meridian_api::frames;
 use meridian_api::proto::SESSION_REQUESTS;
-use meridian_model::api::{Code, Error, Request, Response};
-use tokio::sync::{Semaphore, SemaphorePermit, oneshot};
+use meridian_model::api::{Code, Error, Request};
+use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::task::AbortHandle;
 
 pub(crate) use self::access::Access;
+use self::places::{Answer, Places};
 use crate::lock;
 
 /// Room for most requests, so that their buffer is allocated once.
@@ -48,24 +52,29 @@ pub(crate) enum Phase {
 }
 
 /// The connection is closed when the last clone is dropped.
-#[derive(Clone)]
-pub(crate) struct Link(Arc<Handle>);
+pub(crate) struct Link(Arc<Shared>);
 
-struct Handle {
-    shared: Arc<Shared>,
-    driver: tokio::task::AbortHandle,
+impl Clone for Link {
+    fn clone(&self) -> Self {
+        self.0.clones.fetch_add(1, Ordering::Relaxed);
+        Self(Arc::clone(&self.0))
+    }
 }
 
-impl Drop for Handle {
+impl Drop for Link {
     fn drop(&mut self) {
-        self.driver.abort();
+        if self.0.clones.fetch_sub(1, Ordering::AcqRel) == 1 {
+            self.0.task.get().into_iter().for_each(AbortHandle::abort);
+        }
     }
 }
 
 /// What callers and the driver's task both use.
 struct Shared {
     address: Arc<str>,
-    /// Places for unanswered requests: none until the link is up, and closed with it.
+    clones: AtomicUsize,
+    task: OnceLock<AbortHandle>,
+    /// For unanswered requests: none until the link is up, and closed with it.
     room: Semaphore,
     state: Mutex<State>,
 }
@@ -73,11 +82,10 @@ struct Shared {
 #[derive(Default)]
 struct State {
     phase: Phase,
-    why_closed: Option<Error>,
+    why_closed: Option<Box<Error>>,
     /// Whole frames, for the driver to take.
     outgoing: Vec<u8>,
-    sent: u64,
-    unanswered: BTreeMap<u64, oneshot::Sender<Result<Response, Error>>>,
+    places: Places,
     driver: Option<Waker>,
 }
 
@@ -87,19 +95,27 @@ pub(crate) struct Room<'a> {
     permit: SemaphorePermit<'a>,
 }
 
+/// Fails if the link closes before the answer has come.
+pub(crate) struct Awaited<'a> {
+    shared: &'a Shared,
+    /// `None` once the answer has been taken.
+    tag: Option<u64>,
+}
+
 impl Link {
     pub(crate) fn open(address: Arc<str>, access: Access, timing: Timing) -> Self {
-        let shared = Arc::new(Shared { address, room: Semaphore::new(0), state: Mutex::default() });
-        let driver = driver::spawn(shared.clone(), access, timing);
-        Self(Arc::new(Handle { shared, driver }))
+        let (room, state, task) = (Semaphore::new(0), Mutex::default(), OnceLock::new());
+        let shared = Arc::new(Shared { address, clones: 1.into(), task, room, state });
+        shared.task.get_or_init(|| driver::spawn(shared.clone(), access, timing));
+        Self(shared)
     }
 
     pub(crate) fn address(&self) -> &Arc<str> {
-        &self.0.shared.address
+        &self.0.address
     }
 
     pub(crate) fn phase(&self) -> Phase {
-        lock(&self.0.shared.state).phase
+        lock(&self.0.state).phase
     }
 
     pub(crate) fn is(&self, other: &Self) -> bool {
@@ -108,36 +124,54 @@ impl Link {
 
     /// Waits until the link is up and the gateway would read one more request.
     pub(crate) async fn reserve(&self) -> Result<Room<'_>, Error> {
-        let shared = &*self.0.shared;
+        let shared = &*self.0;
         let permit = shared.room.acquire().await.map_err(|_| shared.why_closed())?;
         Ok(Room { shared, permit })
     }
 }
 
 impl<'a> Room<'a> {
-    /// If this fails, nothing was sent. The future fails if the link closes before an answer.
-    pub(crate) fn send(
-        self,
-        request: &Request,
-        timeout: Duration,
-    ) -> Result<impl Future<Output = Result<Result<Response, Error>, Error>> + use<'a>, Error> {
+    /// If this fails, nothing was sent.
+    pub(crate) fn send(self, request: &Request, timeout: Duration) -> Result<Awaited<'a>, Error> {
         let Self { shared, permit } = self;
-        let (sender, answer) = oneshot::channel();
         let mut state = lock(&shared.state);
         if let Some(error) = &state.why_closed {
-            return Err(error.clone());
+            return Err((**error).clone());
         }
-        state.sent += 1;
-        let tag = PING + state.sent;
+        let tag = state.places.next_tag();
         state.outgoing.reserve(REQUEST_BYTES);
         frames::put_request(tag, request, timeout, &mut state.outgoing)?;
-        state.unanswered.insert(tag, sender);
+        state.places.wait();
         let driver = state.driver.take();
         drop(state);
         driver.into_iter().for_each(Waker::wake);
-        // The place is taken until the gateway answers, even if the caller stops waiting.
+        // The room is taken until the gateway answers, even if the caller stops waiting.
         permit.forget();
-        Ok(async { answer.await.map_err(|_| shared.why_closed()) })
+        Ok(Awaited { shared, tag: Some(tag) })
+    }
+}
+
+impl Future for Awaited<'_> {
+    type Output = Result<Answer, Error>;
+
+    fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
+        let (mut state, tag) = (lock(&self.shared.state), self.tag.expect("it has not finished"));
+        match (state.places.take(tag, context.waker()), &state.why_closed) {
+            (Poll::Ready(answer), _) => {
+                self.tag = None;
+                Poll::Ready(Ok(answer))
+            }
+            (Poll::Pending, Some(error)) => Poll::Ready(Err((**error).clone())),
+            (Poll::Pending, None) => Poll::Pending,
+        }
+    }
+}
+
+impl Drop for Awaited<'_> {
+    fn drop(&mut self) {
+        if let Some(tag) = self.tag {
+            lock(&self.shared.state).places.abandon(tag);
+        }
     }
 }
 
@@ -148,11 +182,11 @@ impl Shared {
     }
 
     fn answer(&self, tag: u64, body: &[u8]) {
-        let caller = lock(&self.state).unanswered.remove(&tag);
+        let answer = frames::read_answer(body);
+        let caller = lock(&self.state).places.answer(tag, answer);
         if let Some(caller) = caller {
             self.room.add_permits(1);
-            // A caller that has stopped waiting needs no answer.
-            drop(caller.send(frames::read_answer(body)));
+            caller.into_iter().for_each(Waker::wake);
         }
     }
 
@@ -169,11 +203,15 @@ impl Shared {
             _ => return,
         };
         let why = Error::new(code, format!("gateway {}: {why}", self.address));
-        *state = State { phase, why_closed: Some(why), ..State::default() };
+        (state.phase, state.why_closed) = (phase, Some(Box::new(why)));
+        (state.outgoing, state.driver) = (Vec::new(), None);
+        let callers = state.places.callers();
+        drop(state);
         self.room.close();
+        callers.into_iter().for_each(Waker::wake);
     }
 
     fn why_closed(&self) -> Error {
-        lock(&self.state).why_closed.clone().expect("a link says why before it fails anyone")
+        *lock(&self.state).why_closed.clone().expect("a link says why before it fails anyone")
     }
 }
