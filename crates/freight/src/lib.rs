@@ -20,6 +20,7 @@ use meridian_model::query::Search;
 use meridian_model::{Buckets, Changes, Key, Value, ValueRef};
 use rand::{Rng, RngExt, SeedableRng};
 use rand_pcg::Pcg64Mcg;
+use smallvec::SmallVec;
 
 pub use entity::{Entity, Kind};
 pub use popularity::Popularity;
@@ -117,7 +118,7 @@ impl Freight {
     pub fn update(&self, kind: Kind, count: usize, rng: &mut impl Rng) -> Changes {
         let columns = self.columns(kind);
         let mut wanted = count;
-        let mut picked = Vec::with_capacity(count.min(columns.len()));
+        let mut picked = SmallVec::<[_; 16]>::new();
         for (seen, column) in columns.iter().enumerate() {
             if rng.random_range(0..columns.len() - seen) < wanted {
                 picked.push(column);
@@ -179,7 +180,7 @@ impl Freight {
         rng: &mut impl Rng,
     ) -> Changes {
         let mut text = Vec::with_capacity(512);
-        let mut spans = Vec::with_capacity(16);
+        let mut spans = SmallVec::<[_; 16]>::new();
         for column in columns {
             let start = text.len();
             self.values.draw(column.style, rng, &mut text);

@@ -1,5 +1,7 @@
 //! Checks a call against the limits and the cluster's attribute lists, before anything is logged.
 
+use smallvec::SmallVec;
+
 use crate::api::{Call, Error, Stamp};
 use crate::query::{Filter, Search, words};
 use crate::{
@@ -57,7 +59,7 @@ fn page(limit: u32) -> Checked {
 }
 
 fn distinct<'a>(names: impl Iterator<Item = &'a str>, least: usize) -> Checked {
-    let mut names: Vec<&str> = names.collect();
+    let mut names: SmallVec<[&str; 16]> = names.collect();
     count("attributes of one entity", names.len(), least, limits::ATTRIBUTES)?;
     names.sort_unstable();
     for pair in names.windows(2) {
@@ -118,8 +120,9 @@ impl Check<'_> {
     }
 
     fn plain_changes(&mut self, changes: &Changes) -> Checked {
-        distinct(changes.iter().map(|(name, _)| name), 1)?;
-        for (name, value) in changes.iter() {
+        let changes = changes.iter();
+        distinct(changes.clone().map(|(name, _)| name), 1)?;
+        for (name, value) in changes {
             self.name(name)?;
             let transactional = self.attributes.is_transactional(name);
             require!(!transactional, "attribute {name:?} is transactional; use a transaction");
