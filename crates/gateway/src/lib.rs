@@ -8,6 +8,7 @@ mod admission;
 mod evidence;
 mod pages;
 mod queries;
+mod rack;
 mod reading;
 mod room;
 mod sending;
@@ -15,7 +16,7 @@ mod steps;
 mod turns;
 mod view;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -27,9 +28,11 @@ use meridian_protocol::status::{GatewayStatus, Status};
 use meridian_protocol::timing::HEARTBEAT;
 use meridian_protocol::{Appended, Boot, Effect, Input, Leader, Message, Role, SendTo, Ticket};
 use serde::Serialize;
+use smallvec::SmallVec;
 
 use self::admission::{Admission, Class};
 use self::queries::Queries;
+use self::rack::Rack;
 use self::room::Rooms;
 use self::sending::{Logged, Sendings};
 use self::turns::{Pause, Standing, Turns};
@@ -89,7 +92,7 @@ struct Asking {
     at: Position,
     plan: reading::Plan,
     /// One for each part of the plan.
-    tickets: Vec<Ticket>,
+    tickets: SmallVec<[Ticket; 2]>,
     answers: Vec<Option<Answer>>,
 }
 
@@ -102,7 +105,9 @@ pub struct Gateway {
     sendings: Sendings,
     queries: Queries,
     turns: Turns,
-    tasks: BTreeMap<TaskId, Task>,
+    tasks: Rack<TaskId, Task>,
+    /// No task's deadline is sooner, so until then a sweep need not look at them.
+    first_deadline: Instant,
     task_bytes: usize,
     most_task_bytes: usize,
     next_task: TaskId,
@@ -131,7 +136,8 @@ impl Gateway {
             sendings: Sendings::new(&cluster, region, number, first_ticket),
             queries: Queries::new(&cluster, region, first_ticket),
             turns: Turns::default(),
-            tasks: BTreeMap::new(),
+            tasks: Rack::new(),
+            first_deadline: Instant::NEVER,
             task_bytes: 0,
             most_task_bytes: TASK_BYTES,
             next_task: TaskId(0),
@@ -223,6 +229,7 @@ impl Gateway {
             self.waiting.remove(&task.id);
         }
         let Some(ending) = ending else {
+            self.first_deadline = self.first_deadline.min(task.deadline);
             self.tasks.insert(task.id, task);
             return;
         };
@@ -247,7 +254,7 @@ impl Gateway {
         id: TaskId,
         step: impl FnOnce(&mut Self, &mut Task) -> Step,
     ) {
-        if let Some(task) = self.tasks.remove(&id) {
+        if let Some(task) = self.tasks.remove(id) {
             self.drive(now, task, step);
         }
     }
@@ -290,6 +297,7 @@ impl Gateway {
                 let has_new_leader = self.view.on_bulletin(now, lane, bulletin);
                 if has_new_leader {
                     self.next_sweep = now;
+                    self.sendings.look_again(now);
                 }
             }
             (Peer::Hub { .. }, Message::Progress(mut progress)) => {
@@ -333,7 +341,7 @@ impl Gateway {
     fn enter(&mut self, now: Instant, epoch: Epoch) {
         if self.view.enter(epoch) {
             self.sendings.drop_unsent();
-            for id in self.tasks.keys().copied().collect::<Vec<_>>() {
+            for id in self.tasks.keys().collect::<Vec<_>>() {
                 self.resume(now, id, |gateway, task| gateway.time_out(task));
             }
         }
@@ -373,11 +381,15 @@ impl Gateway {
     fn sweep(&mut self, now: Instant) {
         self.next_sweep = now.next_beat(SWEEP);
         let is_isolated = now - self.heard >= ISOLATED_AFTER;
-        let overdue = self.tasks.values().filter(|task| {
-            task.deadline <= now || is_isolated && now - task.started >= PATIENCE_IF_ISOLATED
-        });
-        for id in overdue.map(|task| task.id).collect::<Vec<_>>() {
-            self.resume(now, id, |gateway, task| gateway.time_out(task));
+        if is_isolated || now >= self.first_deadline {
+            let overdue = self.tasks.values().filter(|task| {
+                task.deadline <= now || is_isolated && now - task.started >= PATIENCE_IF_ISOLATED
+            });
+            for id in overdue.map(|task| task.id).collect::<Vec<_>>() {
+                self.resume(now, id, |gateway, task| gateway.time_out(task));
+            }
+            let deadlines = self.tasks.values().map(|task| task.deadline);
+            self.first_deadline = deadlines.min().unwrap_or(Instant::NEVER);
         }
         self.sweep_pauses(now);
         for ending in self.sendings.sweep(now, &self.view) {

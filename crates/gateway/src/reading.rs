@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use meridian_model::api::{CopyDigest, Error, Reply};
 use meridian_model::query::{Answer, AuditId, Digest, EntityState, Filter, Query, Search};
 use meridian_model::{Cluster, Entry, Key, Peer, Position, Selection, Shard, StoreKind};
+use smallvec::{SmallVec, smallvec};
 
 use crate::pages::{After, Page};
 use crate::queries::Address;
@@ -15,7 +16,7 @@ pub(crate) enum Plan {
     /// For each entity asked for, the part that has it.
     Get {
         kind: StoreKind,
-        parts: Vec<usize>,
+        parts: SmallVec<[u16; 8]>,
     },
     Search {
         first: Shard,
@@ -29,23 +30,23 @@ pub(crate) enum Plan {
     },
 }
 
-pub(crate) type Parts = Vec<(Address, Query)>;
+pub(crate) type Parts = SmallVec<[(Address, Query); 1]>;
 
 pub(crate) fn plan_get(
     cluster: &Cluster,
     kind: StoreKind,
-    entities: Vec<(Key, Selection)>,
+    entities: &[(Key, Selection)],
 ) -> (Plan, Parts) {
-    let mut shards: Vec<(Shard, Vec<(Key, Selection)>)> = Vec::new();
-    let mut parts = Vec::with_capacity(entities.len());
+    let mut shards = SmallVec::<[(Shard, Vec<(Key, Selection)>); 4]>::new();
+    let mut parts = SmallVec::with_capacity(entities.len());
     for entity in entities {
         let shard = cluster.shard_of(kind, &entity.0);
         let part = shards.iter().position(|(known, _)| *known == shard).unwrap_or_else(|| {
             shards.push((shard, Vec::new()));
             shards.len() - 1
         });
-        shards[part].1.push(entity);
-        parts.push(part);
+        shards[part].1.push(entity.clone());
+        parts.push(part as u16);
     }
     let part = |(shard, entities)| (Address::AnyCopy(kind, shard), Query::Get(entities));
     (Plan::Get { kind, parts }, shards.into_iter().map(part).collect())
@@ -83,7 +84,7 @@ pub(crate) fn plan_history(
     };
     let address =
         Address::AnyCopy(StoreKind::Archive, cluster.shard_of(StoreKind::Archive, entity));
-    (Plan::Whole, vec![(address, Query::History { entity: entity.clone(), after, limit })])
+    (Plan::Whole, smallvec![(address, Query::History { entity: entity.clone(), after, limit })])
 }
 
 /// The same query for every shard that may hold something that passes `filter`.
@@ -120,16 +121,16 @@ fn mismatch() -> Error {
 
 /// The entities in the order asked, and the position after which all their removals are known.
 pub(crate) fn entities(
-    parts: &[usize],
+    parts: &[u16],
     answers: Vec<Answer>,
 ) -> Result<(Vec<EntityState>, Position), Error> {
-    let (mut shards, mut known_after) = (Vec::new(), Position::ZERO);
+    let (mut shards, mut known_after) = (SmallVec::<[_; 4]>::new(), Position::ZERO);
     for answer in answers {
         let Answer::Entities { entities, removals_after } = answer else { return Err(mismatch()) };
         shards.push(entities.into_iter());
         known_after = known_after.max(removals_after);
     }
-    let states = parts.iter().map(|part| shards[*part].next()).collect::<Option<_>>();
+    let states = parts.iter().map(|part| shards[usize::from(*part)].next()).collect::<Option<_>>();
     Ok((states.ok_or_else(mismatch)?, known_after))
 }
 

@@ -17,6 +17,7 @@ use meridian_protocol::{
     Denial, Effect, Health, Leader, Message, Paces, Receipt, SendTo, Submission, Ticket,
 };
 
+use crate::rack::Rack;
 use crate::view::{View, refusal};
 use crate::{TaskId, overloaded};
 
@@ -90,7 +91,9 @@ pub(crate) struct Sendings {
     /// The client name for requests that came without an id.
     alias: Key,
     next_ticket: Ticket,
-    pending: BTreeMap<Ticket, Sending>,
+    pending: Rack<Ticket, Sending>,
+    /// Nothing is due to be resent sooner.
+    first_resend: Instant,
     outbox: Outbox,
     /// For each stripe.
     appended_at: Vec<Instant>,
@@ -110,7 +113,8 @@ impl Sendings {
             gateway,
             alias: format!("{}{:x}", RequestId::GATEWAY_PREFIX, first.0).into(),
             next_ticket: first,
-            pending: BTreeMap::new(),
+            pending: Rack::new(),
+            first_resend: Instant::NEVER,
             outbox: Outbox::default(),
             appended_at: vec![Instant::ZERO; cluster.stripes().len()],
             append_pace: APPEND_PACE.max(paces.writes),
@@ -133,7 +137,7 @@ impl Sendings {
 
     /// For the next payload, if its client gave no id.
     pub(crate) fn stamp(&self) -> Stamp {
-        let oldest = self.pending.keys().next().unwrap_or(&self.next_ticket);
+        let oldest = self.pending.keys().next().unwrap_or(self.next_ticket);
         let id = RequestId { client: self.alias.clone(), sequence: self.next_ticket.0 };
         Stamp { id, settled_below: oldest.0 }
     }
@@ -155,17 +159,18 @@ impl Sendings {
         let mut sending =
             Sending { task, payload, was_sent: false, unanswered: 0, leader: None, resend_at: now };
         self.outbox.send(now, self.region, ticket, &mut sending, view);
+        self.first_resend = self.first_resend.min(sending.resend_at);
         self.pending.insert(ticket, sending);
         ticket
     }
 
     pub(crate) fn cancel(&mut self, ticket: Ticket) {
-        self.pending.remove(&ticket);
+        self.pending.remove(ticket);
     }
 
     /// What to tell a caller whose time has run out.
     pub(crate) fn overdue(&self, ticket: Ticket, health: Health) -> Error {
-        self.pending[&ticket].giving_up(refusal(health))
+        self.pending.get(ticket).expect("its task is logging").giving_up(refusal(health))
     }
 
     /// A leader's answer to one copy, or a judge's verdict on one. Every judge sends it.
@@ -175,7 +180,7 @@ impl Sendings {
         ticket: Ticket,
         result: Result<Logged, Denial>,
     ) -> Option<(TaskId, Ending)> {
-        let sending = self.pending.get_mut(&ticket)?;
+        let sending = self.pending.get_mut(ticket)?;
         let wait = match result {
             Ok(logged) => return Some((sending.task, Ok(logged))),
             Err(Denial::NotLeader) => RESEND_IF_TURNED_AWAY,
@@ -188,21 +193,32 @@ impl Sendings {
         };
         sending.unanswered = 0;
         sending.resend_at = sending.resend_at.min(now + wait);
+        self.first_resend = self.first_resend.min(sending.resend_at);
         None
+    }
+
+    /// Has the next sweep look at everything, because a leader has changed.
+    pub(crate) fn look_again(&mut self, now: Instant) {
+        self.first_resend = now;
     }
 
     /// Resends what is due, and gives up on what a cut-off region cannot finish, so that its
     /// caller can try another.
     pub(crate) fn sweep(&mut self, now: Instant, view: &View) -> Vec<(TaskId, Ending)> {
         let mut endings = Vec::new();
-        for (ticket, sending) in &mut self.pending {
+        if now < self.first_resend && view.health() != Health::CutOff {
+            return endings;
+        }
+        self.first_resend = Instant::NEVER;
+        self.pending.for_each_mut(|ticket, sending| {
             let is_regional = matches!(sending.payload, Payload::Write(_, Ack::Regional, _));
             if view.health() == Health::CutOff && !is_regional {
                 endings.push((sending.task, Err(sending.giving_up(refusal(Health::CutOff)))));
             } else if now >= sending.resend_at || sending.leader != view.leader(sending.stripe()) {
-                self.outbox.send(now, self.region, *ticket, sending, view);
+                self.outbox.send(now, self.region, ticket, sending, view);
             }
-        }
+            self.first_resend = self.first_resend.min(sending.resend_at);
+        });
         endings
     }
 

@@ -6,6 +6,7 @@ use meridian_model::{Instant, Outcome, Position, StoreKind, codec};
 use meridian_protocol::planted::Bug;
 use meridian_protocol::records::{Evidence, Motion, Proposal, Update};
 use meridian_protocol::{Health, Receipt, Ticket};
+use smallvec::SmallVec;
 
 use crate::pages::{After, Page};
 use crate::reading::{self, Parts, Plan};
@@ -113,13 +114,11 @@ impl Gateway {
                 let recheck = evidence::has_stale_read(transaction, self.view.fresh_from());
                 match evidence::lookups(transaction, recheck) {
                     lookups if lookups.is_empty() => return self.propose(now, task, None),
-                    lookups => reading::plan_get(cluster, StoreKind::Kv, lookups),
+                    lookups => reading::plan_get(cluster, StoreKind::Kv, &lookups),
                 }
             }
             Call::Import { .. } => return self.propose(now, task, None),
-            Call::Read { entities, .. } => {
-                reading::plan_get(cluster, StoreKind::Kv, entities.clone())
-            }
+            Call::Read { entities, .. } => reading::plan_get(cluster, StoreKind::Kv, entities),
             Call::Search { search, limit, .. } => {
                 reading::plan_search(cluster, search, *limit, self.page(&task.call)?)
             }
@@ -182,7 +181,7 @@ impl Gateway {
         let once = at.max(self.view.head().min(Position(1)));
         let owner = (task.id, task.deadline);
         let start = |(address, query)| self.queries.start(now, owner, address, (at, once), query);
-        let tickets: Vec<Ticket> = parts.into_iter().map(start).collect();
+        let tickets: SmallVec<_> = parts.into_iter().map(start).collect();
         task.stage =
             Stage::Asking(Asking { at, plan, answers: vec![None; tickets.len()], tickets });
         Ok(None)
@@ -228,7 +227,7 @@ impl Gateway {
         match (&task.call, plan) {
             // The archive keeps every position.
             (Call::Read { entities, .. }, Plan::Get { kind: StoreKind::Kv, .. }) if is_fixed => {
-                let plan = reading::plan_get(&self.cluster, StoreKind::Archive, entities.clone());
+                let plan = reading::plan_get(&self.cluster, StoreKind::Archive, entities);
                 self.ask(now, task, at, plan)
             }
             // The stream has dropped its oldest events, and will drop more while this runs.

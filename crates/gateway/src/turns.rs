@@ -175,7 +175,8 @@ impl Gateway {
     pub(crate) fn sweep_pauses(&mut self, now: Instant) {
         let usher = self.view.leader(None);
         let is_over = |id: &TaskId| {
-            let Task { stage: Stage::Paused(pause), deadline, .. } = &self.tasks[id] else {
+            let Some(Task { stage: Stage::Paused(pause), deadline, .. }) = self.tasks.get(*id)
+            else {
                 return false;
             };
             let is_last_call = pause.answer.is_some() && now + 2 * SWEEP >= *deadline;
