@@ -145,7 +145,7 @@ fn a_frame_hides_the_ids_that_gateways_make_up() {
 #[test]
 fn frames_change_shape_only_with_the_protocol() {
     let shape = codec::fingerprint(&framed(&plainly(transaction())));
-    assert_eq!((frames::PROTOCOL, shape), ("meridian-session/3", 1_702_316_712_178_744_143));
+    assert_eq!((frames::PROTOCOL, shape), ("meridian-session/4", 1_702_316_712_178_744_143));
 }
 
 #[test]
@@ -264,7 +264,8 @@ fn every_response_survives_protobuf_and_frames() {
     let (position, field, found) = (Position(9), Field::new("a", "x"), Value::from(1));
     let cell = |value| Cell { attribute: "x".into(), version: Position(2), value };
     let cells = vec![cell(None), cell(Some(false.into()))];
-    let entities = vec![("a".into(), EntityState { cells, removed_at: Some(Position(1)) })];
+    let entities =
+        vec![("a".into(), EntityState { cells: cells.into(), removed_at: Some(Position(1)) })];
     let write = Write { entity: "a".into(), removed: true, changes: changes() };
     let entry = Entry { position, origin: Region(2), id: Some(id()), writes: vec![write.clone()] };
     let conflict =

@@ -209,7 +209,7 @@ impl Known {
     fn correct(&mut self, conflict: &Conflict) {
         let Conflict { attribute, overtaken_at: version, value, .. } = conflict.clone();
         match attribute {
-            None => self.state = EntityState { cells: Vec::new(), removed_at: Some(version) },
+            None => self.state = EntityState::removed(version),
             Some(attribute) if self.selection.contains(&attribute) => {
                 let cells = &mut self.state.cells;
                 match cells.binary_search_by(|cell| cell.attribute.cmp(&attribute)) {

@@ -10,7 +10,7 @@ use std::task::Waker;
 
 use meridian_model::api::{Code, Error, Reply};
 use meridian_model::query::EntityState;
-use meridian_model::{Key, Outcome, Value, Write, codec};
+use meridian_model::{Key, Outcome, Write, codec};
 
 use crate::allowance::{Allowance, Postage};
 use crate::service::{Answer, overloaded};
@@ -114,12 +114,8 @@ pub(crate) fn no_room(reply: &Reply) -> Error {
 
 /// Roughly the memory of an answer that may be dropped and asked for again; 0 for any other.
 pub(crate) fn weight(reply: &Reply) -> usize {
-    let entity = |(key, state): &(Key, EntityState)| {
-        let cells = state.cells.iter().map(|cell| {
-            size_of_val(cell) + cell.attribute.len() + cell.value.as_ref().map_or(0, Value::size)
-        });
-        size_of_val(state) + key.len() + cells.sum::<usize>()
-    };
+    let entity =
+        |(key, state): &(Key, EntityState)| size_of_val(state) + key.len() + state.cells.weight();
     match reply {
         Reply::Read { entities, .. } | Reply::Scan { entities, .. } => {
             entities.iter().map(entity).sum()

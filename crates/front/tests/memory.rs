@@ -58,7 +58,7 @@ fn alone(test: impl Future) {
 fn reply(call: &Call) -> Reply {
     let (position, value) = (Position(1), Some(Value::Bytes(vec![7; ANSWER_BYTES].into())));
     let cells = vec![Cell { attribute: "n".into(), version: position, value: value.clone() }];
-    let entities = vec![("a".into(), EntityState { cells, removed_at: None })];
+    let entities = vec![("a".into(), EntityState { cells: cells.into(), removed_at: None })];
     let conflict = Conflict { entity: "a".into(), attribute: None, overtaken_at: position, value };
     match call {
         Call::Read { .. } => Reply::Read { position, entities },

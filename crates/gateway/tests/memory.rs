@@ -50,7 +50,7 @@ fn ended(call: &Call, code: Code) -> usize {
 
     let value = Some(Value::Bytes(vec![0; 1 << 20].into()));
     let cells = vec![Cell { attribute: "image".into(), version: Position::ZERO, value }];
-    let state = EntityState { cells, removed_at: None };
+    let state = EntityState { cells: cells.into(), removed_at: None };
     let answer = |asked: &Asked| {
         let Query::Get(wanted) = &asked.query else { panic!("it was asked {asked:?}") };
         let entities = vec![state.clone(); wanted.len()];

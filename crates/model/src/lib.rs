@@ -5,6 +5,7 @@
 mod access;
 pub mod api;
 mod bookmark;
+mod cells;
 pub mod cluster;
 pub mod codec;
 mod entity;

@@ -5,6 +5,7 @@
 
 use serde::{Deserialize, Serialize};
 
+pub use crate::cells::{Cell, CellPacker, CellRef, Cells};
 use crate::{Buckets, Entry, Fence, Key, Name, Position, Selection, Value, Write};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -87,21 +88,17 @@ pub enum QueryError {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct EntityState {
     /// Attributes written since the entity was last removed (or by that same write), by name.
-    pub cells: Vec<Cell>,
+    pub cells: Cells,
     /// When the whole entity was last removed, which is the version of every other attribute.
     pub removed_at: Option<Position>,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Cell {
-    pub attribute: Name,
-    /// The position of the last write to it.
-    pub version: Position,
-    /// `None` if that write removed it.
-    pub value: Option<Value>,
-}
-
 impl EntityState {
+    /// Just after its removal.
+    pub fn removed(at: Position) -> Self {
+        Self { cells: Cells::default(), removed_at: Some(at) }
+    }
+
     pub fn cell(&self, attribute: &str) -> Option<&Cell> {
         self.cells.iter().find(|cell| cell.attribute == attribute)
     }

@@ -48,7 +48,7 @@ pub(crate) fn advance(version: &mut Version, at: Position, write: &Write, due: P
     let (since, state) = (&mut version.since, &mut version.state);
     *since = at;
     if write.removed {
-        *state = EntityState { cells: Vec::new(), removed_at: Some(at) };
+        *state = EntityState::removed(at);
     }
     state.cells.retain(|cell| cell.value.is_some() || cell.version > due);
     for (name, value) in write.changes.iter() {

@@ -105,7 +105,7 @@ impl TryFrom<v1::Entity> for (Key, EntityState) {
 
     fn try_from(entity: v1::Entity) -> Result<Self, Error> {
         let removed_at = entity.removed_at.map(Position);
-        Ok((entity.key.into(), EntityState { cells: each(entity.cells)?, removed_at }))
+        Ok((entity.key.into(), EntityState { cells: each(entity.cells)?.into(), removed_at }))
     }
 }
 

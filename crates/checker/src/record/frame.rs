@@ -19,7 +19,7 @@ use std::fmt;
 
 use meridian_model::api::{Ack, At, Call, Code, PageToken, Reply, Stamp};
 use meridian_model::codec::encode_into as put;
-use meridian_model::query::Filter;
+use meridian_model::query::{CellRef, Filter};
 use meridian_model::{
     BlockId, Bookmark, Condition, Entry, Instant, Position, Region, RequestId, Transaction,
     ValueRef, Write, limits,
@@ -118,15 +118,27 @@ impl Id<'_> {
 /// An `EntityState`, borrowed. The two have the same encoding.
 #[derive(Deserialize)]
 pub(crate) struct StateRef<'a> {
-    #[serde(borrow)]
-    pub cells: Vec<(&'a str, Position, Option<ValueRef<'a>>)>,
+    cells: &'a [u8],
     _removed_at: Option<Position>,
 }
 
-impl StateRef<'_> {
-    pub(crate) fn exists(&self) -> bool {
-        self.cells.iter().any(|(.., value)| value.is_some())
+impl<'a> StateRef<'a> {
+    pub(crate) fn cells(&self) -> impl Iterator<Item = CellRef<'a>> + use<'a> {
+        each(self.cells)
     }
+
+    pub(crate) fn exists(&self) -> bool {
+        self.cells().any(|(.., value)| value.is_some())
+    }
+}
+
+/// Values whose encodings lie end to end.
+fn each<'a, T: Deserialize<'a>>(mut rest: &'a [u8]) -> impl Iterator<Item = T> {
+    std::iter::from_fn(move || {
+        let value;
+        (value, rest) = postcard::take_from_bytes(rest).ok()?;
+        Some(value)
+    })
 }
 
 /// A [`Write`], borrowed. The two have the same encoding.
@@ -152,12 +164,7 @@ impl<'a> Written<'a> {
     }
 
     pub(crate) fn changes(self) -> impl Iterator<Item = (&'a str, Option<ValueRef<'a>>)> {
-        let mut rest = self.changes;
-        std::iter::from_fn(move || {
-            let change;
-            (change, rest) = postcard::take_from_bytes(rest).ok()?;
-            Some(change)
-        })
+        each(self.changes)
     }
 
     /// Equal for writes that differ only in the order of their attributes.

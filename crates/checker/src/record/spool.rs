@@ -15,7 +15,7 @@ use std::thread::{self, JoinHandle};
 use super::{BLOCK_BYTES, Delivery, Exchange, Packed, frame};
 use crate::{Sample, lock};
 
-const MAGIC: &[u8; 8] = b"mrdnrec2";
+const MAGIC: &[u8; 8] = b"mrdnrec3";
 /// Blocks that may wait for the disk. Past this, recording waits too: it never drops anything.
 const QUEUED_BLOCKS: usize = 1_024;
 const SPARE_BLOCKS: usize = 16;

@@ -54,7 +54,7 @@ impl Reference {
         for write in &writes {
             let entity = state.entry(write.entity.clone()).or_default();
             if write.removed {
-                *entity = EntityState { cells: Vec::new(), removed_at: Some(position) };
+                *entity = EntityState::removed(position);
             }
             for (name, value) in write.changes.iter() {
                 entity.cells.retain(|cell| cell.attribute != name);

@@ -95,7 +95,7 @@ impl Model {
             for write in writes {
                 let state = entities.entry(write.entity.clone()).or_default();
                 if write.removed {
-                    *state = EntityState { cells: Vec::new(), removed_at: Some(*position) };
+                    *state = EntityState::removed(*position);
                 }
                 for (name, value) in write.changes.iter() {
                     let value = value.map(ValueRef::to_owned);

@@ -1,8 +1,9 @@
 //! The limits and sums that every key-value copy must agree on, whatever it is made of.
 
-use meridian_model::query::{Answer, Digest, EntityState, QueryError};
-use meridian_model::{Attributes, Key, Value, limits};
+use meridian_model::query::{Answer, CellRef, Digest, EntityState, QueryError};
+use meridian_model::{Attributes, Key, ValueRef, limits};
 
+use super::Few;
 use super::merge::CELL_OVERHEAD;
 use crate::{AnswerError, StoreError, Term, digest};
 
@@ -11,9 +12,8 @@ const PAGE_BYTES: usize = limits::ANSWER_BYTES / 4;
 
 /// No less than an entity takes in an answer.
 pub fn weight(state: &EntityState) -> usize {
-    let cells = state.cells.iter();
-    let value = |value: &Option<Value>| value.as_ref().map_or(0, |it| it.size());
-    16 + cells.map(|cell| CELL_OVERHEAD + cell.attribute.len() + value(&cell.value)).sum::<usize>()
+    let cell = |(name, _, value): CellRef| name.len() + value.map_or(0, ValueRef::size);
+    16 + state.cells.borrowed().map(|it| CELL_OVERHEAD + cell(it)).sum::<usize>()
 }
 
 /// One page of a scan, from the entities that exist, in order of key.
@@ -44,12 +44,11 @@ pub struct Sums {
 
 impl Sums {
     pub fn add(&mut self, attributes: &Attributes, entity: &str, state: &EntityState) {
-        let mut present = Vec::with_capacity(state.cells.len());
-        for cell in &state.cells {
-            if let (name, Some(value)) = (cell.attribute.as_str(), &cell.value) {
-                let hash = digest::cell(entity, name, value.as_ref(), cell.version);
-                self.state = self.state.wrapping_add(hash);
-                present.push((name, value.as_ref()));
+        let mut present = Few::new();
+        for (name, version, value) in state.cells.borrowed() {
+            if let Some(value) = value {
+                self.state = self.state.wrapping_add(digest::cell(entity, name, value, version));
+                present.push((name, value));
             }
         }
         for term in Term::of_entity(attributes, present) {

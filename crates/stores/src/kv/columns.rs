@@ -9,8 +9,9 @@ use std::sync::OnceLock;
 
 use indexmap::IndexMap;
 use meridian_model::codec::{self, DecodeError};
-use meridian_model::{Changes, Name, Value, ValueRef};
+use meridian_model::{Changes, Name, ValueRef};
 
+use super::Few;
 use super::row::{self, Attribute, Cell, Form};
 use super::symbols::{Packer, Symbols};
 use crate::engine::Engine;
@@ -76,18 +77,18 @@ impl Columns {
         }
     }
 
-    pub(super) fn value(
+    pub(super) fn value<'a>(
         &self,
-        cell: &Cell<'_>,
-        buffer: &mut Vec<u8>,
-    ) -> Result<Option<Value>, DecodeError> {
+        cell: &Cell<'a>,
+        buffer: &'a mut Vec<u8>,
+    ) -> Result<Option<ValueRef<'a>>, DecodeError> {
         match (cell.form, cell.attribute) {
             (Form::Removal, _) => Ok(None),
-            (Form::Plain, _) => Ok(Some(codec::decode::<ValueRef>(cell.value)?.to_owned())),
+            (Form::Plain, _) => codec::decode(cell.value).map(Some),
             (Form::Packed, Attribute::Column(number)) => {
                 let symbols = self.column(number)?.symbols.get().ok_or(DecodeError::Malformed)?;
                 let text = str::from_utf8(symbols.unpack(cell.value, buffer)?);
-                Ok(Some(text.map_err(|_| DecodeError::Malformed)?.into()))
+                Ok(Some(ValueRef::String(text.map_err(|_| DecodeError::Malformed)?)))
             }
             (Form::Packed, Attribute::Spelled(_)) => Err(DecodeError::Malformed),
         }
@@ -103,7 +104,7 @@ impl Learner {
         into: &mut Vec<u8>,
     ) {
         let mut buffer = std::mem::take(&mut self.buffer);
-        let (mut packer, mut packed) = (Packer::new(&mut buffer), Vec::with_capacity(16));
+        let (mut packer, mut packed) = (Packer::new(&mut buffer), Few::new());
         for (name, value) in changes.iter() {
             let Some(number) = self.number(engine, columns, name) else {
                 row::put_cell(Attribute::Spelled(name.as_bytes()), value, into);
@@ -120,13 +121,15 @@ impl Learner {
             }
             row::put_cell(Attribute::Column(number), value, into);
         }
-        for ((number, text), codes) in packed.into_iter().zip(packer.finish()) {
+        packer.pack();
+        for (&(number, text), codes) in packed.iter().zip(packer.codes()) {
             if codes.len() <= text.len() {
                 row::put_packed_cell(number, codes, into);
             } else {
                 row::put_cell(Attribute::Column(number), Some(ValueRef::String(text)), into);
             }
         }
+        drop(packer);
         self.buffer = buffer;
     }
 

@@ -6,9 +6,10 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 
 use meridian_model::codec::DecodeError;
-use meridian_model::query::{self, EntityState};
+use meridian_model::query::{CellPacker, EntityState};
 use meridian_model::{Position, limits};
 
+use super::Few;
 use super::columns::{COLUMNS, Columns};
 use super::row::{Attribute, Cell, Version};
 
@@ -53,6 +54,7 @@ pub(super) struct Merge {
     winners: Vec<(Position, Range<usize>)>,
     cells: Vec<u8>,
     buffer: Vec<u8>,
+    packer: CellPacker,
     most_bytes: usize,
     pub(super) removed_at: Option<Position>,
     /// An image has been seen, so older rows do not matter.
@@ -67,6 +69,7 @@ impl Merge {
             winners: Vec::with_capacity(16),
             cells: Vec::with_capacity(512),
             buffer: Vec::new(),
+            packer: CellPacker::default(),
             most_bytes: limits::ANSWER_BYTES,
             removed_at: None,
             is_whole: false,
@@ -116,15 +119,17 @@ impl Merge {
     }
 
     pub(super) fn state(&mut self, columns: &Columns) -> Result<EntityState, DecodeError> {
-        let mut cells = Vec::with_capacity(self.winners.len());
+        let mut named = Few::new();
         for (version, place) in &self.winners {
             let cell = Cell::take(*version, &mut &self.cells[place.clone()])?;
-            let (attribute, version) = (columns.name(cell.attribute)?.into(), cell.version);
-            let value = columns.value(&cell, &mut self.buffer)?;
-            cells.push(query::Cell { attribute, version, value });
+            named.push((columns.name(cell.attribute)?, cell));
         }
-        cells.sort_unstable_by(|one, other| one.attribute.bytes().cmp(other.attribute.bytes()));
-        Ok(EntityState { cells, removed_at: self.removed_at })
+        named.sort_unstable_by(|(one, _), (other, _)| one.bytes().cmp(other.bytes()));
+        for (name, cell) in &named {
+            let value = columns.value(cell, &mut self.buffer)?;
+            self.packer.push((name, cell.version, value));
+        }
+        Ok(EntityState { cells: self.packer.take(), removed_at: self.removed_at })
     }
 
     pub(super) fn clear(&mut self) {

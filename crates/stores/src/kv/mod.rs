@@ -32,6 +32,9 @@ use columns::{Columns, Learner};
 use heat::Heat;
 use merge::Merge;
 
+/// One for each attribute of an entity or a write, which as a rule fit on the stack.
+type Few<T> = smallvec::SmallVec<[T; 16]>;
+
 pub(crate) struct Kv {
     engine: Arc<dyn Engine>,
     buckets: Buckets,

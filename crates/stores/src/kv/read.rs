@@ -67,7 +67,8 @@ impl Kv {
         answers::page(limit, || {
             while let Some(entity) = walk.next_entity(|entity| filter.matches(entity))? {
                 let state = walk.merge.state(&self.columns)?;
-                if walk.merge.has_given_up() || state.cells.iter().any(|it| it.value.is_some()) {
+                if walk.merge.has_given_up() || state.cells.borrowed().any(|(.., it)| it.is_some())
+                {
                     return Ok(Some((entity, state)));
                 }
             }

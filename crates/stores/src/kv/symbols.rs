@@ -8,6 +8,8 @@ use std::ops::Range;
 
 use meridian_model::codec::DecodeError;
 
+use super::Few;
+
 const ESCAPE: u8 = u8::MAX;
 const SLOTS: usize = 2_048;
 
@@ -108,8 +110,8 @@ pub(super) struct Packer<'a> {
     /// none can reach past the text.
     buffer: &'a mut Vec<u8>,
     used: usize,
-    unfinished: Vec<Lane<'a>>,
-    codes: Vec<Range<usize>>,
+    unfinished: Few<Lane<'a>>,
+    codes: Few<Range<usize>>,
 }
 
 #[derive(Clone, Copy)]
@@ -123,7 +125,7 @@ struct Lane<'a> {
 
 impl<'a> Packer<'a> {
     pub(super) fn new(buffer: &'a mut Vec<u8>) -> Self {
-        Self { buffer, used: 0, unfinished: Vec::with_capacity(16), codes: Vec::with_capacity(16) }
+        Self { buffer, used: 0, unfinished: Few::new(), codes: Few::new() }
     }
 
     #[inline]
@@ -141,9 +143,9 @@ impl<'a> Packer<'a> {
         self.codes.push(written..written);
     }
 
-    /// Each string's codes, in the order that they were added.
-    pub(super) fn finish(mut self) -> impl Iterator<Item = &'a [u8]> {
-        let (buffer, lanes) = (&mut self.buffer[..], &mut self.unfinished);
+    pub(super) fn pack(&mut self) {
+        let (buffer, codes) = (&mut self.buffer[..], &mut self.codes[..]);
+        let mut lanes = &mut self.unfinished[..];
         while !lanes.is_empty() {
             let mut nth = 0;
             while let Some(lane) = lanes.get_mut(nth) {
@@ -155,13 +157,18 @@ impl<'a> Packer<'a> {
                 if lane.read < lane.end {
                     nth += 1;
                 } else {
-                    self.codes[lane.nth].end = lane.written;
-                    lanes.swap_remove(nth);
+                    codes[lane.nth].end = lane.written;
+                    lanes[nth] = lanes[lanes.len() - 1];
+                    lanes.split_off_last_mut();
                 }
             }
         }
-        let buffer: &'a [u8] = self.buffer;
-        self.codes.into_iter().map(|codes| &buffer[codes])
+        self.unfinished.clear();
+    }
+
+    /// Each packed string's codes, in the order that they were added.
+    pub(super) fn codes(&self) -> impl Iterator<Item = &[u8]> {
+        self.codes.iter().map(|codes| &self.buffer[codes.clone()])
     }
 }
 
@@ -176,7 +183,8 @@ mod tests {
         let (texts, buffer) = ([&text[..text.len() / 2], text], &mut vec![7; 50]);
         let mut packer = Packer::new(buffer);
         texts.iter().for_each(|text| packer.add(symbols, text));
-        let codes = Vec::from_iter(packer.finish());
+        packer.pack();
+        let codes = Vec::from_iter(packer.codes());
         for (codes, text) in codes.iter().zip(texts) {
             assert_eq!(symbols.unpack(codes, &mut Vec::new()), Ok(text));
         }

@@ -62,7 +62,7 @@ impl Model {
         for (version, write) in self.writes(at) {
             let entity = state.entry(write.entity.clone()).or_default();
             if write.removed {
-                *entity = EntityState { cells: Vec::new(), removed_at: Some(version) };
+                *entity = EntityState::removed(version);
             }
             for (name, value) in write.changes.iter() {
                 entity.cells.retain(|cell| cell.attribute != name);
