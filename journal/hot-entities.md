@@ -102,5 +102,25 @@ was 53.8 / 53.2 / 93.7 in `hot` and 53.8 / 53.3 / 93.9 in `hot-none`; as conditi
 - **Timing turns by the hub's clock.** A region catching up after a cut saw turns take no time, and let in far too many.
   Commits on the busiest ten fell from 150 a second to 105. By the log's clock they fall to 138.
 
-**Not done.** A transaction on several hot fields waits in one line only, and can be beaten on the others. Conditions and
-blind writes take no turns, so a stream of them can starve those who read and then commit the same field.
+## Should conditions and blind writes wait for the line?
+
+They take no turns, so a stream of them can starve those who read and then commit the same field. We built the remedy
+("Try making blind writes and conditions wait while a beaten turn is tried again", 617bfbf). While a field has a line, whoever writes it
+without reading it knocks too, waits aside for up to 300 ms, and is never refused. With no line nothing changes.
+
+Simulated, with a share of the usual storm written blindly. Each cell is for the ten busiest containers: the commits a second by
+those who read first, and then the blind writes' p50 / p99 in ms.
+
+| blind writes wait | a tenth are blind | half | nine tenths |
+|---|---|---|---|
+| **never** | 112; 49 / 92 | 48; 49 / 92 | 16; 49 / 92 |
+| for a turn's last try | 113; 51 / 127 | 50; 53 / 163 | 17; 53 / 180 |
+| once a turn has been beaten | 115; 86 / 227 | 57; 89 / 242 | 28; 88 / 248 |
+| during every turn | 125; 348 / 392 | 93; 243 / 392 | 40; 144 / 389 |
+
+It cannot be cheap. A turn needs the field left alone in all three regions for a whole round trip, and what is already on its way
+beats the first try. So every commit won for a reader costs all the blind writers two or three round trips. We took it out again:
+conditions are what we tell a starved caller to use, their p99 would be up to four times worse, and any caller could bring that about by
+losing twice a second. A pointer's target and a plain write could not have been held back anyway.
+
+**Not done.** A transaction on several hot fields waits in one line only, and can be beaten on the others.
