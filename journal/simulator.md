@@ -69,6 +69,16 @@ sixteen, and forced the two rarest races instead of looking for luckier seeds.
 
 The next rarest are a kept tail (5 in about 120) and a kept guess (3 in about 60).
 
+**One bug was found by reading, and the simulator could not find it.** A screen answered for one fold from what it had guessed
+about a rival's successor (e882a9c). Cutting leaders off was not enough. The rival folds must have the same runs, which brisk writers
+never leave, and the cut must end before the region starts copying rulings. A [coup](../crates/sim/src/coup.rs) sends plain writes
+only to the losing side, and ends as the successor is elected. With the fix planted out, 32 of the first 60 seeds from 250000000 fail.
+Reading for its siblings found one: a late question from before a closing could make a replica panic. A unit test holds that.
+
+**In a quarter of the runs, clients hold tokens** ([`token.rs`](../crates/sim/src/clients/token.rs)). Their calls go through the real
+door, and they all use one name, so only their holders keep their ids apart. The oracle takes each fence from the token and not
+from the call. A judge that ignores a fence is caught by 10 of 200 seeds, and an index by 23.
+
 ## Bugs in the system
 
 | what went wrong | fixed in |
@@ -93,6 +103,7 @@ The third was at first only narrowed; [request-ids.md](request-ids.md) says how 
 ## What it does not cover
 
 - Sockets, TLS, the real disk engines and the node's own loop. Stores run on their memory engines.
+- What a token's holder is shown of a resend's outcome, or of others' ids.
 - A flipped bit, faults during founding, and an operator's `Vouch`.
 - Load. A run logs a few hundred entries, so limits counted in megabytes, the metering of a large
   backlog, and promise 21 are left to the benchmark.

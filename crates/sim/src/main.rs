@@ -14,9 +14,9 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 /// Runs Meridian's real roles in a fake world, and checks every promise.
 #[derive(Parser)]
 struct Arguments {
-    /// One seed, or a range such as 0..2000. From 500000000 on, each has a large cluster; from
-    /// 1000000000 on, each destroys a region; from 2000000000 on, each has a crowd on two hot
-    /// containers.
+    /// One seed, or a range such as 0..2000. From 250000000 on, each deposes leaders; from
+    /// 500000000 on, each has a large cluster; from 1000000000 on, each destroys a region; from
+    /// 2000000000 on, each has a crowd on two hot containers.
     #[arg(value_parser = parse_seeds, default_value = "0..2000")]
     seeds: Range<u64>,
     /// Print what happens. The seeds then run one after another.
