@@ -7,7 +7,8 @@ at exactly the same point, or they will expire different transactions.
 anything from 60 bytes to 2 MiB, so it bounds no memory; and on a quiet cluster it is days of log that
 can never be trimmed. A window in wall-clock time is not the same on two machines.
 
-**Chosen.** The horizon is the last fold that is more than 5 s of *log time* or 384 MiB behind. Both
+**Chosen.** The horizon is the last fold that is more than 5 s of *log time* or 384 MiB behind (128 MiB
+for each stripe, if there are fewer than three: [memory.md](memory.md)). Both
 are read from the folds. Log time is the sum of intervals measured by the merger's leaders on their
 monotonic clocks, capped at 10 s a fold. Setting a machine's date changes nothing, and log time can
 only run slow, which keeps request ids for longer, never shorter.

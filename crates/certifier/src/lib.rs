@@ -17,7 +17,7 @@ mod turns;
 mod window;
 
 pub use judge::{JUDGE_BYTES, Judge};
-pub use screen::Screen;
+pub use screen::{FINDINGS_BYTES, Screen};
 pub use trial::Trial;
-pub use turns::{Cues, Turns};
+pub use turns::{Cues, TURNS_BYTES, Turns};
 pub use window::{Reach, Window};

@@ -6,6 +6,9 @@ use meridian_protocol::{Findings, Probe};
 use crate::allowance::{Allowance, Spent};
 use crate::recent::Recent;
 
+/// The most that one screen finds for one fold.
+pub const FINDINGS_BYTES: usize = Allowance::SCREEN.bytes();
+
 #[derive(Debug, Default)]
 pub struct Screen {
     recent: Recent,

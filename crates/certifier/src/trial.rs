@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use meridian_log::Docket;
-use meridian_model::{Cluster, Field, Key, Position, Read, Selection, Stripe, Transaction};
+use meridian_model::{Cluster, Field, Key, Position, Read, Selection, Stripe, Transaction, Value};
 use meridian_protocol::planted::Bug;
 use meridian_protocol::records::{Evidence, Layout, Mark, Motion};
 use meridian_protocol::{Findings, Probe, Touch};
@@ -31,6 +31,7 @@ pub struct Trial {
     inquiries: Vec<Inquiry>,
     unanswered: Vec<Stripe>,
     pub(crate) touches: Vec<(usize, Need, Touch)>,
+    found_bytes: usize,
     /// The cases that a screen could not afford to answer for.
     pub(crate) withheld: BTreeSet<usize>,
 }
@@ -64,6 +65,7 @@ impl Trial {
             inquiries,
             unanswered,
             touches: Vec::new(),
+            found_bytes: 0,
             withheld: BTreeSet::new(),
         }
     }
@@ -81,6 +83,11 @@ impl Trial {
         &self.unanswered
     }
 
+    /// Roughly the memory that the screens' answers take.
+    pub fn found_bytes(&self) -> usize {
+        self.found_bytes
+    }
+
     pub fn probes(&self, stripe: Stripe) -> &[Probe] {
         &self.inquiries[stripe.index()].probes
     }
@@ -93,6 +100,8 @@ impl Trial {
         let withheld = withheld.into_iter().filter_map(|probe| owners.get(probe as usize));
         self.withheld.extend(withheld.map(|(case, _)| *case));
         for (probe, touch) in touches {
+            let value = touch.value.as_ref().map_or(0, Value::size);
+            self.found_bytes += size_of::<Touch>() + touch.attribute.len() + value;
             self.touches
                 .extend(owners.get(probe as usize).map(|(case, need)| (*case, *need, touch)));
         }

@@ -9,6 +9,9 @@ use std::time::Duration;
 use meridian_model::{FoldNumber, LogTime, Position};
 use meridian_protocol::records::{Layout, Mark};
 
+/// About half a million writes.
+const WEIGHT_PER_STRIPE: u64 = 128 << 20;
+
 /// The size of the window. Every judge in a cluster must use the same one.
 #[derive(Clone, Copy, Debug)]
 pub struct Reach {
@@ -19,6 +22,14 @@ pub struct Reach {
 impl Default for Reach {
     fn default() -> Self {
         Self { time: Duration::from_secs(5), weight: 384 << 20 }
+    }
+}
+
+impl Reach {
+    /// One or two stripes cannot fill the whole, and their screens may be on small machines.
+    pub fn for_stripes(stripes: u64) -> Self {
+        let whole = Self::default();
+        Self { weight: whole.weight.min(stripes * WEIGHT_PER_STRIPE), ..whole }
     }
 }
 

@@ -18,7 +18,7 @@ pub use layout::{Case, Docket, Outline, lay_out};
 pub use merger::{Merger, Supply};
 pub use placement::Placement;
 pub use sequencer::{PROPOSALS_BYTES, Sequencer};
-pub use stripe::{StripeLog, WRITES_BYTES, testament};
+pub use stripe::{LEADER_BYTES, StripeLog, testament};
 
 /// Encodes a record for a group to propose.
 fn record(value: &impl serde::Serialize) -> Vec<u8> {

@@ -7,10 +7,10 @@
 //! the whole, and then to the stores. [`Allowance::most_memory`] adds it all up.
 
 use meridian_model::{Peer, StoreKind};
-use meridian_roles::Budget;
-use meridian_stores::{REPLICA_BYTES, Tuning};
+use meridian_roles::{Budget, Reach};
+use meridian_stores::{REPLICA_BYTES, SEEDING_CHUNKS, Tuning};
 
-use crate::transport;
+use crate::{disk, transport};
 
 /// Sixteenths of the disk for logs: beside stores, and alone.
 const LOGS: [u64; 2] = [9, 14];
@@ -20,8 +20,10 @@ const STREAMS: [u64; 2] = [1, 7];
 const STREAMS_BESIDE_OTHERS: u64 = 1 << 30;
 /// All the stripes together hold about this many times what the hub does.
 const STRIPES_PER_HUB: u64 = 3;
-/// A log's index is in memory, and takes up to a third of what small records do on disk.
-const RETAINED_PER_MEMORY: u64 = 2;
+/// Thirty-seconds of the memory for the indexes of logs: beside stores, and alone.
+const LOG_INDEXES: [u64; 2] = [1, 4];
+/// At the quickest paces that is half an hour of a stripe's log for a store that is behind.
+const FEWEST_RECORDS: u64 = 2 << 20;
 /// Besides what any store takes, an index keeps its recent changes and its directory in memory.
 const INDEX_EXTRA_SHARES: u64 = 3;
 /// Each kind of queue has one in this many parts of the memory.
@@ -80,10 +82,13 @@ impl Allowance {
             Peer::Store { .. } | Peer::Gateway { .. } => 0,
         };
         let mine = |all: u64| all / self.roles.iter().map(weight).sum::<u64>() * weight(&me);
-        let sixteenths = LOGS[usize::from(self.count(is_store) == 0)];
-        let budget = Budget::within(mine(self.disk / 16 * sixteenths));
-        let retain_bytes = budget.retain_bytes.min(mine(self.memory * RETAINED_PER_MEMORY));
-        Budget { retain_bytes, ..budget }
+        let alone = usize::from(self.count(is_store) == 0);
+        let index = self.memory / 32 * LOG_INDEXES[alone] / self.count(|role| weight(role) > 0);
+        Budget {
+            most_records: (index / disk::INDEX_BYTES).max(FEWEST_RECORDS),
+            reach: Reach::for_stripes(self.stripes),
+            ..Budget::within(mine(self.disk / 16 * LOGS[alone]))
+        }
     }
 
     pub(crate) fn queues(&self) -> Queues {
@@ -118,10 +123,16 @@ impl Allowance {
 
     fn besides_stores(&self) -> u64 {
         let Queues { inbox, sending, receiving, calls, clients, .. } = self.queues();
-        let of_role = |role: &Peer| match role {
-            Peer::Hub { .. } => self.budget(*role).hub_memory(self.regions),
-            Peer::Stripe { .. } => self.budget(*role).stripe_memory(self.regions),
-            Peer::Store { .. } => REPLICA_BYTES as u64,
+        let of_log =
+            |role| self.budget(role).most_records * disk::INDEX_BYTES + disk::WRITER_BYTES as u64;
+        let of_role = |&role: &Peer| match role {
+            Peer::Hub { .. } => {
+                self.budget(role).hub_memory(self.regions, self.stripes as usize) + of_log(role)
+            }
+            Peer::Stripe { .. } => self.budget(role).stripe_memory(self.regions) + of_log(role),
+            Peer::Store { .. } => {
+                (REPLICA_BYTES + SEEDING_CHUNKS * Tuning::default().chunk_bytes) as u64
+            }
             Peer::Gateway { .. } => 2 * calls as u64,
         };
         let roles: u64 = self.roles.iter().map(|role| of_role(role) + 2 * inbox as u64).sum();
@@ -224,7 +235,8 @@ mod tests {
     fn any_role_fits_a_small_machine_that_a_thousand_others_dial() {
         let all = crowded(1, 8 * GIB);
         for role in &all.roles {
-            let node = Allowance { roles: vec![*role], connections: 4_000, ..all.clone() };
+            let node =
+                Allowance { roles: vec![*role], stripes: 64, connections: 4_000, ..all.clone() };
             assert!(node.most_memory() <= node.memory, "{role} does not");
             assert_eq!(node.for_stores(), if is_store(role) { 2 * GIB } else { 0 });
             assert!(!is_gateway(role) || node.queues().clients > 30_000);

@@ -22,7 +22,7 @@ const DEAF_AFTER: Duration = Duration::from_millis(500);
 const DEAF_FOR: Duration = Duration::from_secs(2);
 
 /// Records that overtook others are kept, up to this much. The rest are asked for again.
-const EARLY_BYTES: usize = 1 << 20;
+pub const EARLY_BYTES: usize = 1 << 20;
 
 /// Acknowledge early after this much, so that a catch-up does not wait for heartbeats.
 const ACK_BYTES: usize = 256 << 10;

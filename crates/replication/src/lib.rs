@@ -16,10 +16,10 @@ mod sessions;
 mod tape;
 
 pub use disk_queue::DiskQueue;
-pub use follower::{Follower, Source};
-pub use group::{Group, GroupConfig, is_quorum};
+pub use follower::{EARLY_BYTES, Follower, Source};
+pub use group::{GATED_APPENDS, Group, GroupConfig, is_quorum};
 pub use mirror::Mirror;
 pub use publisher::{Publisher, Reel};
 pub use retention::Retention;
 pub use sessions::{Memory, SESSIONS_BYTES, Sessions, Weighed};
-pub use tape::{Decided, Tape, UNSYNCED_BYTES};
+pub use tape::{Decided, Tape};

@@ -12,15 +12,28 @@ use meridian_model::Index;
 use meridian_protocol::disk::{Record, Shelf, TapeId};
 
 /// Two for each reader that may be behind: the other regions, the screen, and every store's feed.
-const PIECES: usize = 24;
+pub(crate) const PIECES: usize = 24;
+
+#[derive(Clone)]
+struct Piece {
+    first: Index,
+    records: Vec<Record>,
+    bytes: usize,
+}
+
+impl Piece {
+    fn end(&self) -> Index {
+        self.first + self.records.len() as u64
+    }
+}
 
 #[derive(Clone)]
 pub(crate) struct ReadAhead {
     shelf: Arc<dyn Shelf>,
     tape: TapeId,
     piece_bytes: usize,
-    /// Each with its first index; the last used is at the back.
-    pieces: RefCell<VecDeque<(Index, Vec<Record>)>>,
+    /// The last used is at the back.
+    pieces: RefCell<VecDeque<Piece>>,
 }
 
 impl ReadAhead {
@@ -35,17 +48,23 @@ impl ReadAhead {
         look: impl FnOnce(&[Record]) -> T,
     ) -> T {
         let (first, mut pieces) = (*range.start(), self.pieces.borrow_mut());
-        let end = |(start, records): &(Index, Vec<Record>)| *start + records.len() as u64;
-        let holds = |piece: &(Index, Vec<Record>)| (piece.0..end(piece)).contains(&first);
+        let holds = |piece: &Piece| (piece.first..piece.end()).contains(&first);
         let found = pieces.iter().rposition(holds).and_then(|at| pieces.remove(at));
         let piece = found.unwrap_or_else(|| {
-            let goes_on = pieces.iter().any(|piece| end(piece) == first);
-            (first, self.shelf.read(self.tape, range, if goes_on { self.piece_bytes } else { 0 }))
+            let goes_on = pieces.iter().any(|piece| piece.end() == first);
+            let records =
+                self.shelf.read(self.tape, range, if goes_on { self.piece_bytes } else { 0 });
+            let bytes = records.iter().map(|record| record.data.len()).sum();
+            // One record may be larger than all the pieces together ought to be.
+            let mut kept = bytes + pieces.iter().map(|piece| piece.bytes).sum::<usize>();
+            while (pieces.len() == PIECES || kept > PIECES * self.piece_bytes)
+                && let Some(oldest) = pieces.pop_front()
+            {
+                kept -= oldest.bytes;
+            }
+            Piece { first, records, bytes }
         });
-        let seen = look(&piece.1[(first - piece.0) as usize..]);
-        if pieces.len() == PIECES {
-            pieces.pop_front();
-        }
+        let seen = look(&piece.records[(first - piece.first) as usize..]);
         pieces.push_back(piece);
         seen
     }
@@ -53,5 +72,29 @@ impl ReadAhead {
     /// For when records have been replaced, or are not likely to be wanted again.
     pub(crate) fn forget(&mut self) {
         self.pieces.get_mut().clear();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Each record has as many bytes as its index.
+    struct Growing;
+
+    impl Shelf for Growing {
+        fn read(&self, _: TapeId, range: RangeInclusive<Index>, _: usize) -> Vec<Record> {
+            vec![Record { data: vec![0; range.start().0 as usize].into(), ..Record::default() }]
+        }
+    }
+
+    #[test]
+    fn large_records_are_kept_only_as_far_as_there_is_room() {
+        let shelf = ReadAhead::new(Arc::new(Growing), TapeId::Rulings, 100);
+        let kept_after = |indexes: RangeInclusive<u64>| {
+            indexes.map(Index).for_each(|index| shelf.read(index..=index, |_| ()));
+            shelf.pieces.borrow().len()
+        };
+        assert_eq!([1..=50, 1_000..=1_050, 5_000..=5_050].map(kept_after), [PIECES, 2, 1]);
     }
 }

@@ -14,13 +14,15 @@ use meridian_protocol::planted::Bug;
 use meridian_protocol::records;
 use serde::{Deserialize, Serialize};
 
-use crate::read_ahead::ReadAhead;
+use crate::read_ahead::{PIECES, ReadAhead};
 use crate::{DiskQueue, Reel};
 
 /// What a record costs beyond its data, in memory or on disk.
 const RECORD_OVERHEAD: usize = 96;
 /// With this much waiting for the disk, records from others are dropped, to be sent again.
-pub const UNSYNCED_BYTES: usize = 32 << 20;
+const UNSYNCED_BYTES: usize = 32 << 20;
+/// A piece that is read ahead is the tail's size over this.
+const PIECES_PER_TAIL: usize = 12;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 struct Base {
@@ -62,7 +64,7 @@ impl Tape {
         let head = found.last.unwrap_or_default().max(base.index);
         let mut tape = Self {
             id,
-            shelf: ReadAhead::new(disk.shelf.clone(), id, tail_limit / 12),
+            shelf: ReadAhead::new(disk.shelf.clone(), id, tail_limit / PIECES_PER_TAIL),
             head,
             tail: VecDeque::new(),
             tail_bytes: 0,
@@ -79,6 +81,11 @@ impl Tape {
             tape.tail_bytes = tape.tail.iter().map(weight).sum();
         }
         tape
+    }
+
+    /// Its tail, what it reads ahead, and what waits for the disk.
+    pub fn most_memory(tail_limit: usize) -> usize {
+        tail_limit + tail_limit / PIECES_PER_TAIL * PIECES + UNSYNCED_BYTES
     }
 
     pub fn id(&self) -> TapeId {
@@ -103,7 +110,7 @@ impl Tape {
     }
 
     /// Whether its disk is so far behind that it should take nothing more.
-    pub(crate) fn is_clogged(&self) -> bool {
+    pub fn is_clogged(&self) -> bool {
         self.synced < self.head && self.tail_bytes > self.tail_limit + UNSYNCED_BYTES
     }
 
@@ -341,6 +348,11 @@ impl<'a> Decided<'a> {
 
     pub fn head(self) -> Index {
         self.head
+    }
+
+    /// How many records are held.
+    pub fn count(self) -> u64 {
+        self.head - self.base()
     }
 
     /// `None` if the record has been trimmed, or is yet to come.

@@ -10,10 +10,13 @@ mod stripe;
 use std::time::Duration;
 
 pub use hub::Hub;
-use meridian_certifier::Reach;
+pub use meridian_certifier::Reach;
 use meridian_model::{Cluster, Lane};
 use meridian_protocol::Room;
 pub use stripe::StripeReplica;
+
+/// Unless the host says otherwise.
+const MOST_RECORDS: u64 = 16 << 20;
 
 /// What one role may use.
 #[derive(Clone, Copy, Debug)]
@@ -22,13 +25,15 @@ pub struct Budget {
     pub retain_bytes: u64,
     /// With more than this on disk, new writes are refused.
     pub refuse_bytes: u64,
+    /// Its host keeps an index of the records on disk. This many count as `refuse_bytes`, however small.
+    pub most_records: u64,
     /// Of each tape, in memory.
     pub tail_bytes: usize,
     /// How often state is written down, and the log trimmed.
     pub checkpoint_every: Duration,
     /// Of each region's runs, how many a stripe replica keeps for those that skip their shares.
     pub last_runs: usize,
-    /// Verdicts depend on it, so it is the same for every role, and only the simulator changes it.
+    /// Verdicts depend on it, so it is the same for every role of a cluster.
     pub reach: Reach,
 }
 
@@ -37,6 +42,7 @@ impl Default for Budget {
         Self {
             retain_bytes: 5 << 30,
             refuse_bytes: 6 << 30,
+            most_records: MOST_RECORDS,
             tail_bytes: 4 << 20,
             checkpoint_every: Duration::from_secs(10),
             // About a second's at peak: more than can be on their way when a region fails.
@@ -60,6 +66,11 @@ impl Budget {
         Self { retain_bytes: disk / 20 * 8, refuse_bytes: disk / 20 * 11, ..Self::default() }
     }
 
+    /// What a log counts for against the budget.
+    fn weigh(&self, bytes: u64, records: u64) -> u64 {
+        bytes.max(records.saturating_mul(self.refuse_bytes.div_ceil(self.most_records)))
+    }
+
     fn room(&self, log_bytes: u64, cramped: bool) -> Room {
         match (cramped, log_bytes > self.refuse_bytes) {
             (true, _) => Room::Cramped,
@@ -74,6 +85,7 @@ impl Budget {
         Self {
             retain_bytes: 32 << 10,
             refuse_bytes: 16 << 20,
+            most_records: MOST_RECORDS,
             tail_bytes: 1 << 10,
             checkpoint_every: Duration::from_millis(400),
             last_runs: 1,
@@ -85,4 +97,16 @@ impl Budget {
 /// Every lane, starting from `first`, so that replicas spread themselves over their sources.
 fn lanes_from(cluster: &Cluster, first: Lane) -> impl Iterator<Item = Lane> + Clone + use<> {
     cluster.lanes().cycle().skip(first.index()).take(cluster.lanes().len())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_log_of_tiny_records_is_full_when_its_index_is() {
+        let budget = Budget { most_records: 1_000, ..Budget::default() };
+        let room = |records| budget.room(budget.weigh(100 * records, records), false);
+        assert_eq!([999, 1_001].map(room), [Room::Ample, Room::OverBudget]);
+    }
 }

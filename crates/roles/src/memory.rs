@@ -3,38 +3,43 @@
 //! Most of it cannot follow the size of the machine: what judges, screens and sessions remember
 //! decides answers, and so is the same everywhere.
 
-use meridian_certifier::JUDGE_BYTES;
-use meridian_log::{PROPOSALS_BYTES, WRITES_BYTES};
-use meridian_replication::{SESSIONS_BYTES, UNSYNCED_BYTES};
+use meridian_certifier::{FINDINGS_BYTES, JUDGE_BYTES, TURNS_BYTES};
+use meridian_log::{LEADER_BYTES, PROPOSALS_BYTES};
+use meridian_replication::{EARLY_BYTES, GATED_APPENDS, SESSIONS_BYTES, Tape};
 
 use crate::Budget;
-use crate::hub::COPIES_BYTES;
+use crate::hub::court::{COPIES_BYTES, FOUND_BYTES, TRIALS_WEIGHT};
+use crate::hub::{FOLDS_MESSAGE_BYTES, shares};
+use crate::stripe::{feed, screening, unpacked};
 
 /// A table of sessions as a checkpoint, which has no pointers and short numbers.
 const CHECKPOINT_BYTES: usize = SESSIONS_BYTES / 2;
 
 impl Budget {
-    pub fn hub_memory(&self, regions: usize) -> u64 {
+    pub fn hub_memory(&self, regions: usize, stripes: usize) -> u64 {
         // Each region's blocks, the folds and the rulings.
         let tapes = self.tape_memory() * (regions + 2);
+        let gate = GATED_APPENDS * FOLDS_MESSAGE_BYTES as usize;
+        let trials = TRIALS_WEIGHT as usize + FOUND_BYTES + stripes * FINDINGS_BYTES;
         let judge = JUDGE_BYTES + SESSIONS_BYTES + CHECKPOINT_BYTES + COPIES_BYTES;
-        (tapes + judge + PROPOSALS_BYTES) as u64
+        (tapes + PROPOSALS_BYTES + gate + trials + judge + shares::SPLIT_BYTES + TURNS_BYTES) as u64
     }
 
     /// Without its screen.
     pub fn stripe_memory(&self, regions: usize) -> u64 {
         // Each region's batches with their checkpoint or testament, and the shares.
         let tapes = self.tape_memory() * (regions + 1) + CHECKPOINT_BYTES * regions;
-        (tapes + SESSIONS_BYTES + WRITES_BYTES) as u64
+        // A batch that is kept unpacked keeps its record too.
+        let caches = 2 * unpacked::BYTES + feed::CACHED_BYTES;
+        (tapes + SESSIONS_BYTES + LEADER_BYTES + screening::PARKED_BYTES + caches) as u64
     }
 
-    /// Of any number of screens together, since they split the same two windows.
+    /// Of any number of screens together, since they split the same two windows and the same guesses.
     pub fn screens_memory(&self) -> u64 {
-        2 * self.reach.weight
+        2 * self.reach.weight + TRIALS_WEIGHT
     }
 
-    /// Its tail, what it reads ahead, and what waits for the disk.
     fn tape_memory(&self) -> usize {
-        self.tail_bytes + self.tail_bytes / 4 + UNSYNCED_BYTES
+        Tape::most_memory(self.tail_bytes) + EARLY_BYTES
     }
 }

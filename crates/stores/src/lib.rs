@@ -30,7 +30,7 @@ pub use engine_store::{EngineStore, Header, Horizon, Schema, View};
 pub use gauge::Gauge;
 pub use index::{Index, IndexTuning};
 pub use kv::{answers, exchange};
-pub use replica::{Desk, Done, Job, REPLICA_BYTES, Replica, decode_feed};
+pub use replica::{Desk, Done, Job, REPLICA_BYTES, Replica, SEEDING_CHUNKS, decode_feed};
 pub use spec::{Spec, Tuning};
 pub use store::{AnswerError, Checkpoint, Chunk, Pace, Store, StoreError, Urge, assert_follows};
 pub use terms::Term;

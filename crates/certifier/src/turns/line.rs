@@ -39,6 +39,9 @@ const LAPSES: u8 = 2;
 const DOOR_LIMIT: Duration = Duration::from_millis(300);
 const LEAST_HINT: Duration = Duration::from_millis(150);
 
+/// Of one line's places and its door.
+pub(super) const BYTES: usize = MOST_PLACES * (size_of::<Place>() + size_of::<Newcomer>());
+
 /// The time, by the hub's clock and by the last ruling's.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Moment {

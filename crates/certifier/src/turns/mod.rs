@@ -26,6 +26,7 @@ use crate::Judge;
 /// The fields that are watched. Past half of this, each review forgets the coolest; past all of it,
 /// a new field waits for the next review.
 const WATCHED: usize = 2_048;
+pub const TURNS_BYTES: usize = WATCHED * line::BYTES;
 /// The fields that are named to gateways as hot.
 const HOT_FIELDS: usize = 512;
 /// The conflicts of one rejection that are counted.

@@ -11,6 +11,8 @@ use super::places::position_in;
 
 /// Writes and resends are turned away while this many wait for the same kind of ack.
 const WAITERS: usize = 200_000;
+/// Of both lines, whose nodes may be half empty.
+pub(super) const BYTES: usize = 4 * WAITERS * size_of::<(StripeOffset, Waiter)>();
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Waiter {

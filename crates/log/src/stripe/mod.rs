@@ -35,9 +35,11 @@ const IDLE_PACE: Duration = Duration::from_secs(5);
 const UNCOMMITTED_BATCHES: u64 = 4;
 const BATCH_BYTES: usize = 1 << 20;
 /// Writes beyond this, waiting for a batch, are refused.
-pub const WRITES_BYTES: usize = 16 << 20;
+const WRITES_BYTES: usize = 16 << 20;
 /// So are writes beyond this that wait for a block. A block takes all of them, and so does one fold.
 const UNSEALED_BYTES: u64 = 32 << 20;
+/// The most that a leader holds of writes, of their ids, and of those who wait for acks.
+pub const LEADER_BYTES: usize = 2 * WRITES_BYTES + acks::BYTES;
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 struct State {

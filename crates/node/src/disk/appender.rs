@@ -15,7 +15,7 @@ const BLOCK: usize = 4_096;
 const SMALL_BYTES: usize = 6 << 10;
 const ZEROS_BYTES: usize = 128 << 10;
 /// A buffer that one large write grew past this is given back.
-const KEPT_BYTES: usize = 4 << 20;
+pub(super) const KEPT_BYTES: usize = 4 << 20;
 
 pub(super) struct Appender {
     file: File,

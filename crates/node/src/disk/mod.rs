@@ -32,6 +32,10 @@ use crate::space::Space;
 const QUEUED_WRITES: usize = 1_024;
 /// A batch this large takes no more writes.
 const BATCH_BYTES: usize = 8 << 20;
+/// The writer's buffers. What waits for it is its role's, and is counted there.
+pub(crate) const WRITER_BYTES: usize = 2 * BATCH_BYTES + appender::KEPT_BYTES;
+/// What the index takes for each record, in a table that may be half empty.
+pub(crate) const INDEX_BYTES: u64 = 2 * size_of::<item::Place>() as u64;
 
 pub(crate) struct Disk {
     tapes: Arc<Tapes>,

@@ -9,7 +9,7 @@ use protobuf::Message as _;
 use raft::eraftpb::{EntryType, Message as RaftMessage, MessageType};
 use raft::{CAMPAIGN_ELECTION, StateRole};
 
-use super::{Group, IN_FLIGHT, raft_id, store};
+use super::{GATED_APPENDS, Group, raft_id, store};
 
 /// Only a group that has been leaderless for this long takes a blank replica's word.
 const LAST_RESORT: Duration = Duration::from_secs(2);
@@ -107,7 +107,7 @@ impl Group {
     fn hold_at_gate(&mut self, append: RaftMessage) {
         // A deposed leader's data may never come, and must not block its successor's.
         self.gated.retain(|waiting| waiting.term >= append.term);
-        if self.gated.len() < 2 * IN_FLIGHT {
+        if self.gated.len() < GATED_APPENDS {
             self.gated.push_back(append);
         }
     }

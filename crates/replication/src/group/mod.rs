@@ -37,6 +37,8 @@ use crate::{Decided, DiskQueue, Tape};
 
 /// Appends that may be unacknowledged by one follower.
 const IN_FLIGHT: usize = 256;
+/// Appends that may wait at the gate. The rest are sent again.
+pub const GATED_APPENDS: usize = 2 * IN_FLIGHT;
 
 #[derive(Clone, Debug)]
 pub struct GroupConfig {

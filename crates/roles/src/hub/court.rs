@@ -25,7 +25,9 @@ use crate::Budget;
 
 /// Folds that may be on trial at once, and what they may weigh. It takes a round trip's worth.
 const TRIALS: usize = 64;
-const TRIALS_WEIGHT: u64 = 64 << 20;
+pub(crate) const TRIALS_WEIGHT: u64 = 64 << 20;
+/// With this much found, only the next trial takes a screen's findings. The others ask again.
+pub(crate) const FOUND_BYTES: usize = 16 << 20;
 /// Copied rulings taken in on one tick.
 const COPIES: usize = 64;
 /// Each new source sends a window of its own. Past this, they are dropped, to be sent again.
@@ -168,6 +170,9 @@ impl Court {
     pub(super) fn on_screened(&mut self, stripe: Stripe, screened: Screened) {
         let Screened { fold, term, findings } = screened;
         let at = (fold - self.head().fold).checked_sub(1);
+        let found = || self.trials.iter().map(|it| it.trial.found_bytes()).sum::<usize>();
+        let is_empty = findings.as_ref().is_none_or(|findings| findings.touches.is_empty());
+        let at = at.filter(|at| *at == 0 || is_empty || found() < FOUND_BYTES);
         let pending = at.and_then(|at| self.trials.get_mut(at as usize));
         if let Some((pending, findings)) = pending.filter(|it| it.term == term).zip(findings) {
             pending.trial.answer(stripe, findings);
@@ -217,6 +222,10 @@ impl Court {
         lane: &LaneView,
         disk: &mut DiskQueue,
     ) -> Option<(FoldNumber, Ruling)> {
+        if self.tape.is_clogged() {
+            disk.hurry();
+            return None;
+        }
         let (ruling, record) = self.rule(disk).or_else(|| self.copy(lane))?;
         self.copies.pop_front();
         self.window.settle(ruling.horizon);
@@ -227,7 +236,8 @@ impl Court {
 
     pub(super) fn tick(&mut self, now: Instant, lane: &LaneView, effects: &mut Vec<Effect>) {
         let can_rule = self.trials.front().is_some_and(|next| self.can_rule(next));
-        self.is_busy = std::mem::take(&mut self.copied_this_tick) == COPIES || can_rule;
+        let has_more = std::mem::take(&mut self.copied_this_tick) == COPIES || can_rule;
+        self.is_busy = has_more && !self.tape.is_clogged();
         self.ask_screens(now, lane, effects);
         let head = self.tape.head();
         if self.is_behind() {

@@ -5,14 +5,14 @@
 //! blocks that it names.
 
 mod closing;
-mod court;
+pub(crate) mod court;
 mod health;
 mod hops;
 mod lane;
 mod lineage;
 mod listeners;
 mod relief;
-mod shares;
+pub(crate) mod shares;
 mod upkeep;
 mod usher;
 
@@ -34,7 +34,6 @@ use meridian_replication::{
     Decided, DiskQueue, Group, GroupConfig, Mirror, Publisher, Retention, Source, Tape,
 };
 
-pub(crate) use self::court::COPIES_BYTES;
 use self::court::Court;
 use self::health::{Signs, Vitals};
 use self::hops::Hops;
@@ -46,6 +45,7 @@ use crate::{Budget, lanes_from};
 
 /// Blocks looked at in one tick, when catching up.
 const READY_BLOCKS: u64 = 1_024;
+pub(crate) const FOLDS_MESSAGE_BYTES: u64 = 16 << 10;
 
 /// Every region's log, as this hub holds it.
 struct Logs {
@@ -124,7 +124,7 @@ impl Hub {
         let Peer::Hub { region: home, lane } = me else { panic!("{me} is not a hub") };
         let open = |tape, members: Vec<Peer>| {
             let (wide_area, tail_bytes) = (tape == TapeId::Folds, budget.tail_bytes);
-            let message_bytes = if wide_area { 16 << 10 } else { 256 << 10 };
+            let message_bytes = if wide_area { FOLDS_MESSAGE_BYTES } else { 256 << 10 };
             let config =
                 GroupConfig { tape, members, me, boot, tail_bytes, message_bytes, wide_area };
             Group::open(config, &disk, now)

@@ -12,16 +12,23 @@ use meridian_replication::{Decided, Publisher, Reel};
 
 /// The latest rulings are kept split, since every stripe is about to want them.
 const SPLIT_RULINGS: usize = 16;
+pub(crate) const SPLIT_BYTES: usize = 8 << 20;
 
 pub(super) struct Shares {
     cluster: Arc<Cluster>,
     publisher: Publisher,
     split: VecDeque<(FoldNumber, Vec<Bytes>)>,
+    split_bytes: usize,
 }
 
 impl Shares {
     pub(super) fn new(cluster: Arc<Cluster>) -> Self {
-        Self { cluster, publisher: Publisher::new(TapeId::Shares), split: VecDeque::new() }
+        Self {
+            cluster,
+            publisher: Publisher::new(TapeId::Shares),
+            split: VecDeque::new(),
+            split_bytes: 0,
+        }
     }
 
     pub(super) fn requested(&mut self, now: Instant, from: Peer, flow: &Flow) {
@@ -29,11 +36,15 @@ impl Shares {
     }
 
     pub(super) fn learn(&mut self, fold: FoldNumber, ruling: &Ruling) {
-        if self.split.len() == SPLIT_RULINGS {
-            self.split.pop_front();
+        let weight = |shares: &[Bytes]| shares.iter().map(Bytes::len).sum::<usize>();
+        let shares: Vec<Bytes> = split(&self.cluster, ruling).iter().map(codec::encode).collect();
+        self.split_bytes += weight(&shares);
+        while (self.split.len() == SPLIT_RULINGS || self.split_bytes > SPLIT_BYTES)
+            && let Some((_, oldest)) = self.split.pop_front()
+        {
+            self.split_bytes -= weight(&oldest);
         }
-        self.split
-            .push_back((fold, split(&self.cluster, ruling).iter().map(codec::encode).collect()));
+        self.split.push_back((fold, shares));
     }
 
     pub(super) fn tick(&mut self, now: Instant, rulings: Decided<'_>, effects: &mut Vec<Effect>) {

@@ -3,6 +3,7 @@
 use meridian_model::{FoldNumber, Instant, Peer};
 use meridian_protocol::Room;
 use meridian_protocol::records::{self, Ruling};
+use meridian_replication::Decided;
 
 use super::{Hub, hubs};
 
@@ -15,7 +16,8 @@ impl Hub {
         let mirrors = self.logs.mirrors.iter().flatten().map(|mirror| mirror.tape.bytes());
         let own =
             [self.logs.sequencer.group.bytes(), self.merger.group.bytes(), self.court.bytes()];
-        mirrors.chain(own).sum()
+        let tapes = self.logs.all().chain([self.merger.group.decided(), self.court.rulings()]);
+        self.budget.weigh(mirrors.chain(own).sum(), tapes.map(Decided::count).sum())
     }
 
     pub(super) fn upkeep(&mut self, now: Instant) {

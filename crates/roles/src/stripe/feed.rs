@@ -18,6 +18,7 @@ use super::splice::splice;
 
 /// The latest records are kept, since shards of different kinds often cover the same buckets.
 const CACHED: usize = 32;
+pub(crate) const CACHED_BYTES: usize = 8 << 20;
 /// What an empty record counts for against the size of one read.
 const RECORD_BYTES: usize = 512;
 /// Transactions read the key-value store. The others are fed less often, and so more cheaply.
@@ -100,8 +101,11 @@ impl FeedReel<'_> {
         }
         let share = self.shares.get(fold).expect("the feed lies within the shares");
         let record = splice(&share, |run| self.batches.in_run(run).collect(), buckets);
-        if self.cache.len() == CACHED {
-            self.cache.pop_front();
+        let mut bytes = record.len() + self.cache.iter().map(|(_, it)| it.len()).sum::<usize>();
+        while (self.cache.len() == CACHED || bytes > CACHED_BYTES)
+            && let Some((_, oldest)) = self.cache.pop_front()
+        {
+            bytes -= oldest.len();
         }
         self.cache.push_back(((fold, buckets), record.clone()));
         record

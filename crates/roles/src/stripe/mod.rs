@@ -2,13 +2,13 @@
 //! follows from putting them in the global order, which is a screen and a feed.
 
 mod closing;
-mod feed;
+pub(crate) mod feed;
 mod lineage;
 mod reports;
 mod restock;
-mod screening;
+pub(crate) mod screening;
 mod splice;
-mod unpacked;
+pub(crate) mod unpacked;
 mod upkeep;
 
 use std::collections::BTreeMap;

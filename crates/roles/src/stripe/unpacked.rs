@@ -8,7 +8,7 @@ use meridian_protocol::records::Batch;
 
 /// Enough to last from a fold's proposal until the slowest feed has taken it.
 const BATCHES: usize = 96;
-const BYTES: usize = 8 << 20;
+pub(crate) const BYTES: usize = 8 << 20;
 
 #[derive(Default)]
 pub(super) struct Unpacked(RefCell<VecDeque<(Bytes, Bytes)>>);

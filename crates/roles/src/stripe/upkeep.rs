@@ -114,7 +114,10 @@ impl StripeReplica {
 
     fn disk_bytes(&self) -> u64 {
         let mirrors = self.batches.mirrors.iter().flatten().chain([&self.shares]);
-        mirrors.map(|mirror| mirror.tape.bytes()).sum::<u64>() + self.batches.log.group.bytes()
+        let bytes =
+            mirrors.map(|mirror| mirror.tape.bytes()).chain([self.batches.log.group.bytes()]);
+        let tapes = self.batches.all().chain([self.shares.tape.decided()]);
+        self.budget.weigh(bytes.sum(), tapes.map(Decided::count).sum())
     }
 
     pub(super) fn upkeep(&mut self, now: Instant, effects: &mut Vec<Effect>) {

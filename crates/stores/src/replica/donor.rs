@@ -15,7 +15,7 @@ use super::seeker::WINDOW;
 use crate::{Checkpoint, Chunk, Store, StoreError};
 
 /// Each holds a window of chunks, and keeps old files from being deleted.
-const MAX_TRANSFERS: usize = 3;
+pub(super) const MAX_TRANSFERS: usize = 3;
 
 /// A transfer that is not pulled for this long is forgotten.
 const LEASE: Duration = Duration::from_secs(30);

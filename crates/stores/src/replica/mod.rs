@@ -28,7 +28,7 @@ use meridian_protocol::records::Mark;
 use meridian_protocol::status::{Activity, Status, StoreStatus};
 use meridian_protocol::timing::{HEARTBEAT, SILENCE};
 use meridian_protocol::{Boot, Effect, Flow, Input, Message, Order, Role, Seeding, SendTo};
-use meridian_replication::{Follower, Source};
+use meridian_replication::{EARLY_BYTES, Follower, Source};
 
 use crate::{Recipes, Store, Urge};
 use donor::Donor;
@@ -48,7 +48,9 @@ const APPLY_RECORDS: usize = 1_024;
 /// The publisher's window keeps the backlog well below this. Records past it are asked for again.
 const BACKLOG_BYTES: usize = 32 << 20;
 /// The most that waits in a replica: its feed, its parked queries, and a line at each of three desks.
-pub const REPLICA_BYTES: usize = BACKLOG_BYTES + 4 * queries::QUEUE_BYTES;
+pub const REPLICA_BYTES: usize = BACKLOG_BYTES + EARLY_BYTES + 4 * queries::QUEUE_BYTES;
+/// The most chunks of checkpoints that it holds. It either seeds others or is seeded, and then has fewer.
+pub const SEEDING_CHUNKS: usize = donor::MAX_TRANSFERS * seeker::WINDOW as usize;
 
 pub struct Replica {
     /// The replicas in every region: none trims what is not saved in two.

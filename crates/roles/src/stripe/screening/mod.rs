@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use meridian_certifier::Screen;
-use meridian_model::{FoldNumber, Instant, Peer, Position, Write};
+use meridian_model::{FoldNumber, Instant, Peer, Position, Write, codec};
 use meridian_protocol::planted::Bug;
 use meridian_protocol::records::{Batch, Mark, Run, Share};
 use meridian_protocol::{Ask, Effect, Message, Screened, SendTo};
@@ -19,6 +19,7 @@ use super::{Batches, Stock};
 
 /// Questions that wait for batches. A judge asks again, so the rest can be dropped.
 const PARKED: usize = 192;
+pub(crate) const PARKED_BYTES: usize = 8 << 20;
 const PARKED_FOR: Duration = Duration::from_millis(500);
 
 pub(super) struct Screening {
@@ -29,7 +30,13 @@ pub(super) struct Screening {
     /// The horizon of each fold in the window.
     horizons: VecDeque<(FoldNumber, Mark)>,
     keeps_after: FoldNumber,
-    parked: BTreeMap<(FoldNumber, Peer), (Ask, Instant)>,
+    parked: BTreeMap<(FoldNumber, Peer), Parked>,
+}
+
+struct Parked {
+    ask: Ask,
+    since: Instant,
+    bytes: usize,
 }
 
 impl Screening {
@@ -52,9 +59,12 @@ impl Screening {
     }
 
     pub(super) fn on_ask(&mut self, now: Instant, from: Peer, ask: Ask) {
-        self.parked.insert((ask.fold, from), (ask, now));
-        if self.parked.len() > PARKED {
-            self.parked.pop_last();
+        let bytes = size_of_val(&ask.probes[..]) + codec::encoded_len(&ask.probes);
+        self.parked.insert((ask.fold, from), Parked { ask, since: now, bytes });
+        let mut bytes: usize = self.parked.values().map(|parked| parked.bytes).sum();
+        // The earliest is kept whatever its size, or its fold would never be ruled on.
+        while self.parked.len() > PARKED || (bytes > PARKED_BYTES && self.parked.len() > 1) {
+            bytes -= self.parked.pop_last().map_or(0, |(_, latest)| latest.bytes);
         }
     }
 
@@ -78,9 +88,9 @@ impl Screening {
 
     pub(super) fn answer(&mut self, now: Instant, batches: &Batches, effects: &mut Vec<Effect>) {
         let Some(screen) = &mut self.screen else { return };
-        self.parked.retain(|(fold, judge), (ask, asked_at)| {
+        self.parked.retain(|(fold, judge), Parked { ask, since, .. }| {
             if !guess_through(screen, &mut self.guesses, ask, batches) {
-                return now - *asked_at < PARKED_FOR;
+                return now - *since < PARKED_FOR;
             }
             let (fold, term, findings) = (*fold, ask.term, screen.answer(&ask.probes));
             effects.send(*judge, Message::Screened(Screened { fold, term, findings }));
@@ -147,99 +157,4 @@ fn take_in(screen: &mut Screen, runs: &[Run], batches: &Batches) -> bool {
 }
 
 #[cfg(test)]
-mod tests {
-    use std::ops::RangeInclusive;
-    use std::sync::Arc;
-
-    use meridian_log::StripeLog;
-    use meridian_model::api::Stamp;
-    use meridian_model::*;
-    use meridian_protocol::disk::{Record, Recovered, Shelf, TapeId};
-    use meridian_protocol::records::{Growth, Length, Update};
-    use meridian_protocol::{Boot, Paces, Probe};
-    use meridian_replication::{DiskQueue, Group, GroupConfig, Mirror, Publisher, Tape};
-
-    use super::*;
-
-    struct NoShelf;
-
-    impl Shelf for NoShelf {
-        fn read(&self, _: TapeId, range: RangeInclusive<Index>, _: usize) -> Vec<Record> {
-            panic!("{range:?} was read from the disk")
-        }
-    }
-
-    /// A stripe that holds a batch of writes to `e`, and a run that puts one of them at `first`.
-    fn one_batch(writes: usize, first: u64) -> (Batches, Run) {
-        let (stripe, origin) = (Stripe(0), Origin::first(Region(1)));
-        let (own, other) = (TapeId::Batches(Origin::default()), TapeId::Batches(origin));
-        let me = Peer::Stripe { region: Region(0), stripe, lane: Lane(0) };
-        let config = GroupConfig {
-            tape: own,
-            members: vec![me],
-            me,
-            boot: Boot(1),
-            tail_bytes: 1 << 20,
-            message_bytes: 1 << 20,
-            wide_area: false,
-        };
-        let empty = Recovered { tapes: BTreeMap::new(), shelf: Arc::new(NoShelf) };
-        let log = StripeLog::new(Group::open(config, &empty, Instant::ZERO), Paces::default());
-
-        let stamp = Stamp { id: RequestId { client: "c".into(), sequence: 1 }, settled_below: 0 };
-        let changes = [("n", Some(ValueRef::Integer(1)))].into_iter().collect();
-        let updates = vec![Update { stamp, entity: "e".into(), changes }; writes];
-        let mut tape = Tape::open(other, &empty, 1 << 20);
-        let batch = Batch { updates, ..Batch::default() }.pack();
-        tape.extend([batch.into()], &mut DiskQueue::default());
-        let mirrors = vec![None, Some(Mirror::new(tape, Publisher::new(other), []))];
-
-        let to = Length { batches: BatchNumber(1), writes: StripeOffset(1), ..Length::default() };
-        let growth = Growth { stripe, from: Length::default(), to };
-        let run = Run { origin, growth, first: Position(first) };
-        let (publisher, unpacked) = (Publisher::new(own), Default::default());
-        (Batches { log, publisher, mirrors, unpacked }, run)
-    }
-
-    /// Where `e` was written before `before`, given the runs of every fold from the first.
-    fn ask(it: &mut Screening, batches: &Batches, runs: Vec<Vec<Run>>, before: u64) -> Vec<u64> {
-        let (after, before) = (Position::ZERO, Position(before));
-        let probes = vec![Probe { entity: "e".into(), attributes: Selection::All, after, before }];
-        let ask = Ask { fold: FoldNumber(runs.len() as u64), term: 1, runs, probes };
-        it.on_ask(Instant::ZERO, Peer::Hub { region: Region(0), lane: Lane(0) }, ask);
-        let mut effects = Vec::new();
-        it.answer(Instant::ZERO, batches, &mut effects);
-        let [Effect::Send { message: Message::Screened(screened), .. }] = &effects[..] else {
-            panic!("{effects:?}")
-        };
-        screened.findings.as_ref().unwrap().touches.iter().map(|(_, it)| it.position.0).collect()
-    }
-
-    /// Two rival first folds have nothing for this stripe. The loser is empty, and the fold after it
-    /// has a write at 1. The winner has transactions at 1 and 2.
-    #[test]
-    fn a_guess_about_a_later_fold_has_no_part_in_an_answer() {
-        for is_shared in [false, true] {
-            let (mut screening, (batches, run)) =
-                (Screening::after(FoldNumber::ZERO), one_batch(1, 1));
-            assert_eq!(ask(&mut screening, &batches, vec![vec![], vec![run]], 2), [1]);
-            if is_shared {
-                let share = Share { through: Position(2), ..Share::default() };
-                screening.on_share(FoldNumber(1), &share, &batches);
-            }
-            assert_eq!(ask(&mut screening, &batches, vec![vec![]], 2), []);
-            let run = Run { first: Position(3), ..run };
-            assert_eq!(ask(&mut screening, &batches, vec![vec![], vec![run]], 4), [3]);
-        }
-    }
-
-    /// The question is late. Its fold named a region's log past where that was then closed, and the
-    /// rebuilt region's batch of the same number has three writes and not one.
-    #[test]
-    fn a_guess_from_before_a_closing_stays_within_its_positions() {
-        let (mut screening, (batches, run)) = (Screening::after(FoldNumber::ZERO), one_batch(3, 1));
-        let next = Run { first: Position(2), ..run };
-        assert_eq!(ask(&mut screening, &batches, vec![vec![run, next]], 5), [2]);
-        assert_eq!(ask(&mut screening, &batches, vec![vec![]], 5), []);
-    }
-}
+mod tests;
