@@ -50,5 +50,6 @@ any that is copied, folded or fed fails the usual checks.
 - **If every copy that goes further than the backups is unreachable at the rejoin,** the region is believed. A fold that only it and
   those copies had voted for is then lost, global acks and all. This too cannot be told from a power loss with one region down,
   after which we promise to go on. It takes a restored region and a second failure elsewhere at once.
+- A region that sealed nothing after its backups has no fork to find. Its three old votes in the merger are then trusted as after a power loss.
 - The regional acks given on the fork are lost. A bookmark for one is refused only if its block's number is past the closing.
 - A region that restarts whole stays out of the merger until each of its stripes has a replica that is checked.
