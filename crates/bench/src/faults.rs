@@ -33,8 +33,8 @@ pub(crate) fn aim(fault: &Fault, cluster: &Cluster) -> Result<Target> {
     let Fault { kind, target: name, .. } = fault;
     let target = Target::parse(cluster, name)?;
     let fits = match (kind, target) {
-        (FaultKind::Cut | FaultKind::CutLink, Target::Link(..)) => true,
-        (FaultKind::CutLink, _) | (_, Target::Link(..)) => false,
+        (_, Target::Link(..)) => kind.cuts(),
+        (FaultKind::CutLink, _) => false,
         (FaultKind::Lag, Target::One(_, part)) => matches!(part, Part::Any | Part::Store(_)),
         _ => true,
     };

@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use meridian_local::{FaultKind, Load, LocalCluster, Options, Part, Target, place_locally};
+use meridian_local::{Load, LocalCluster, Options, Part, Target, place_locally};
 use meridian_model::Cluster;
 use meridian_model::cluster::{ClusterFile, Node, RoleName};
 use tempfile::TempDir;
@@ -47,7 +47,7 @@ pub(crate) async fn start(
     let cluster = Cluster::new(layout.clone())?;
     let cuts_one_node = plan.faults().any(|fault| {
         let target = faults::aim(fault, &cluster);
-        fault.kind == FaultKind::Cut && matches!(target, Ok(Target::Node(_) | Target::One(..)))
+        fault.kind.cuts() && matches!(target, Ok(Target::Node(_) | Target::One(..)))
     });
     let round_trips = plan.workload.regions.round_trip_ms.iter();
     let options = Options {

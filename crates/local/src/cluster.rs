@@ -219,9 +219,9 @@ impl LocalCluster {
         join_all(jobs).await.into_iter().try_for_each(|job| job?)
     }
 
-    /// The routes, both ways, between each of these pairs of nodes.
+    /// The routes, from the first of each pair of nodes to the second.
     pub(crate) fn routes(&self, pairs: &[(usize, usize)]) -> impl Iterator<Item = &Route> {
-        let ways = pairs.iter().flat_map(|&(a, b)| [(a, b), (b, a)]);
+        let ways = pairs.iter().copied();
         ways.filter_map(|(from, to)| self.relays[to].routes.get(&self.cluster.nodes()[from].name))
             .map(Arc::as_ref)
     }

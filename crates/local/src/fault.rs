@@ -23,6 +23,10 @@ pub enum FaultKind {
     /// The nodes hit hear only each other. Their clients still reach them.
     Cut,
     CutLink,
+    /// Half a cut: nobody outside hears the nodes hit. On a link, the first region is not heard.
+    Mute,
+    /// The other half: they hear nobody outside.
+    Deafen,
     Kill,
     Pause,
     /// On one machine this is only a kill: what was written but not synced survives.
@@ -33,6 +37,22 @@ pub enum FaultKind {
     OldDisk,
     /// Every shard of a store, in the target's region, stops applying.
     Lag,
+}
+
+impl FaultKind {
+    /// Whether it loses messages, one way or both, and leaves the nodes alone.
+    pub fn cuts(self) -> bool {
+        matches!(self, Self::Cut | Self::CutLink | Self::Mute | Self::Deafen)
+    }
+
+    /// The senders and receivers that it parts, when it comes between these nodes and those.
+    fn severs(self, these: &[usize], those: &[usize]) -> Vec<(usize, usize)> {
+        match self {
+            Self::Mute => pairs(these, those),
+            Self::Deafen => pairs(those, these),
+            _ => [pairs(these, those), pairs(those, these)].concat(),
+        }
+    }
 }
 
 impl fmt::Display for FaultKind {
@@ -59,7 +79,7 @@ pub struct Fault {
     pub nodes: Vec<usize>,
     /// The regions that it takes down or cuts off whole.
     pub regions: Vec<Region>,
-    /// Pairs of nodes that cannot hear each other.
+    /// Each sender, with a node that cannot hear it.
     severed: Vec<(usize, usize)>,
     held: Vec<Peer>,
 }
@@ -83,7 +103,7 @@ impl LocalCluster {
         self.state().faults.push(fault.clone());
         self.routes(&fault.severed).for_each(|route| route.cut());
         match kind {
-            FaultKind::Cut | FaultKind::CutLink => {}
+            FaultKind::Cut | FaultKind::CutLink | FaultKind::Mute | FaultKind::Deafen => {}
             FaultKind::Kill | FaultKind::PowerLoss => self.kill(&fault.nodes).await?,
             FaultKind::Pause => fault.nodes.iter().for_each(|node| self.process(*node).pause()),
             FaultKind::Wipe => {
@@ -157,16 +177,16 @@ impl LocalCluster {
         let resolve = || target.resolve(&survey, &mut self.state().rng);
         let (mut severed, mut held) = (Vec::new(), Vec::new());
         let mut nodes = match (kind, target) {
-            (FaultKind::Cut | FaultKind::CutLink, Target::Link(a, b)) => {
+            (_, Target::Link(a, b)) if kind.cuts() => {
                 let (a, b) = (nodes_of(cluster, a), nodes_of(cluster, b));
-                severed = pairs(&a, &b);
+                severed = kind.severs(&a, &b);
                 [a, b].concat()
             }
             (FaultKind::CutLink, _) => bail!("cut_link needs a link, such as east-west"),
-            (FaultKind::Cut, _) => {
+            _ if kind.cuts() => {
                 let inside = resolve()?;
                 let outside = (0..cluster.nodes().len()).filter(|node| !inside.contains(node));
-                severed = pairs(&inside, &outside.collect::<Vec<_>>());
+                severed = kind.severs(&inside, &outside.collect::<Vec<_>>());
                 inside
             }
             (FaultKind::Lag, _) => {
@@ -179,7 +199,7 @@ impl LocalCluster {
         nodes.sort_unstable();
         nodes.dedup();
         ensure!(
-            self.routes(&severed).count() == 2 * severed.len(),
+            self.routes(&severed).count() == severed.len(),
             "this cluster has no relays inside a region, so it cannot cut off one node"
         );
         let regions = match (kind, target) {

@@ -77,7 +77,7 @@ pub(super) fn assess(episodes: &[Episode], sweeps: &[Sweep], tally: &Tally) -> V
         };
         let first_fault = episodes.iter().map(|it| it.span.start).min().unwrap_or_default();
         let (unmerged, entries_behind) = arrears(episode, sweeps);
-        let cut_off = episode.kind == FaultKind::Cut && !episode.regions.is_empty();
+        let cut_off = episode.kind.cuts() && !episode.regions.is_empty();
         Recovery {
             kind: episode.kind,
             target: episode.target.clone(),

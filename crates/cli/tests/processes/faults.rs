@@ -130,6 +130,18 @@ async fn with_any_one_link_cut_everyone_commits() {
 }
 
 #[tokio::test]
+async fn a_region_that_is_cut_off_one_way_stops_only_itself() {
+    let demo = Demo::start();
+    let [.., west] = demo.gateways();
+    for fault in ["mute west", "deafen west"] {
+        others_commit(&demo, &demo.fault(fault)).await;
+        let global = json!({"entity": "probe", "set": {"n": 1}, "timeout_ms": 500});
+        assert_ne!(west.call("write", &global).await.0, 200, "{fault}");
+        demo.heal().await;
+    }
+}
+
+#[tokio::test]
 async fn leaders_may_be_paused_or_cut_off() {
     let faults =
         ["pause merger", "pause east/log", "cut west/stripe", "power_loss central/certifier"];
