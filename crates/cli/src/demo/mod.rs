@@ -41,6 +41,9 @@ pub(crate) struct Args {
     /// Add a node, east-sql, that keeps every entity in this PostgreSQL database
     #[arg(long, value_name = "URL")]
     postgres: Option<String>,
+    /// Use TLS, and take no call without a token. The secrets go beside the cluster file
+    #[arg(long)]
+    secure: bool,
 }
 
 pub(crate) async fn run(context: &Context, args: Args) -> Result<Exit> {
@@ -65,6 +68,7 @@ async fn serve(context: &Context, args: Args) -> Result<Infallible> {
         relay_within_regions: true,
         seed: rand::random(),
     };
+    let layout = ClusterFile { secure: args.secure, ..layout };
     let local = Arc::new(LocalCluster::start(layout, options).await?);
     let freight = Arc::new(Freight::new(Recipe::new(1, SHIPMENTS, CONTAINERS))?);
     load(&local, &freight).await.context("cannot load the freight data")?;
@@ -136,7 +140,7 @@ fn announce(context: &Context, local: &LocalCluster, args: &Args) {
     let (cluster, file) = (local.cluster(), local.cluster_file());
     let http = |region| {
         let host = cluster.host(cluster.gateways(region)[0]).expect("a gateway has a host");
-        format!("http://{}", cluster.nodes()[host].api)
+        cluster.url(&cluster.nodes()[host])
     };
     let regions =
         cluster.regions().map(|at| json!({"name": cluster.region_name(at), "http": http(at)}));
@@ -144,6 +148,15 @@ fn announce(context: &Context, local: &LocalCluster, args: &Args) {
 
     let [east, central, west] = [0, 1, 2].map(|region| http(Region(region)));
     let file = std::path::absolute(file).unwrap_or_else(|_| file.to_owned());
+    let curl = if args.secure {
+        let secrets = file.with_file_name("secrets");
+        format!(
+            r#"curl --cacert {0}/ca.pem --oauth2-bearer "$(cat {0}/admin.token)""#,
+            secrets.display()
+        )
+    } else {
+        "curl".to_owned()
+    };
     let programs = std::env::current_exe().unwrap_or_default().with_file_name("");
     let (file, programs) = (file.display(), programs.display());
     let traffic = if args.idle { "no traffic" } else { "light traffic" };
@@ -158,8 +171,8 @@ Open any of them in a browser for the console. Or try these in another terminal:
 
   export EAST={east} WEST={west} MERIDIAN_CLUSTER='{file}' PATH='{programs}':"$PATH"
   meridian status
-  curl $EAST/v1/write -d '{{"entity": "shipment/1", "set": {{"status": "loaded"}}}}'
-  curl $WEST/v1/read -d '{{"entities": ["shipment/1"], "latest": true}}'
+  {curl} $EAST/v1/write -d '{{"entity": "shipment/1", "set": {{"status": "loaded"}}}}'
+  {curl} $WEST/v1/read -d '{{"entities": ["shipment/1"], "latest": true}}'
   meridian fault cut west     # or: kill merger, pause east/log, wipe any, lag west/archive
   meridian heal
 
