@@ -24,6 +24,8 @@ const TURN_TICKS: usize = 3;
 const MOST_TICKS: usize = 40;
 /// How long a leader that resigned leaves the field to the others.
 const SIT_OUT: Duration = Duration::from_millis(1_500);
+/// Timeouts allow for slow syncs, of up to this many ticks.
+const SLOWEST_SYNC: u32 = 60;
 
 #[derive(Debug)]
 pub(super) struct Timer {
@@ -35,6 +37,10 @@ pub(super) struct Timer {
     leader: Option<usize>,
     led_at: Instant,
     sits_out_until: Instant,
+    /// How long its own syncs have taken lately, beyond a tick. The others' may be as slow.
+    sync_time: Duration,
+    /// It has voted, or stood, and leaves that campaign until then to finish.
+    awaits_votes_until: Instant,
 }
 
 impl Timer {
@@ -52,11 +58,24 @@ impl Timer {
     pub(super) fn new(boot: Boot, now: Instant) -> Self {
         let mut random = Pcg32::seed_from_u64(boot.0);
         let patience = LOYALTY_TICKS + random.random_range(0..4 * TURN_TICKS);
-        Self { due: now, random, patience, leader: None, led_at: now, sits_out_until: now }
+        Self {
+            due: now,
+            random,
+            patience,
+            leader: None,
+            led_at: now,
+            sits_out_until: now,
+            sync_time: Duration::ZERO,
+            awaits_votes_until: now,
+        }
     }
 
     pub(super) fn due(&self) -> Instant {
         self.due
+    }
+
+    pub(super) fn sync_time(&self) -> Duration {
+        self.sync_time
     }
 
     pub(super) fn leaderless_for(&self, now: Instant) -> Duration {
@@ -83,8 +102,9 @@ impl Group {
         // After a pause the missed ticks stay missed: the leader's messages are probably waiting.
         self.timer.due = now.next_beat(TICK);
         let leader = self.leader_index();
-        if self.standing == Standing::Blank || (now < self.timer.sits_out_until && leader.is_none())
-        {
+        self.time_syncs(now);
+        let holds_back = now < self.timer.sits_out_until.max(self.timer.awaits_votes_until);
+        if self.standing == Standing::Blank || (holds_back && leader.is_none()) {
             return;
         }
         if self.members.len() == 1 && leader.is_none() && self.may_lead() {
@@ -103,6 +123,21 @@ impl Group {
         self.node.raft.set_randomized_election_timeout(self.timer.patience);
         self.answer_roll_call();
         self.node.tick();
+    }
+
+    /// A vote is sent only once it is synced. With slow disks and fixed timeouts, each campaign
+    /// would be overtaken by the next.
+    fn time_syncs(&mut self, now: Instant) {
+        let waited = self.unsynced.front().map_or(0, |round| round.ticks.min(SLOWEST_SYNC));
+        self.unsynced.iter_mut().for_each(|round| round.ticks += 1);
+        let is_leaderless = self.leader_index().is_none();
+        let timer = &mut self.timer;
+        timer.sync_time = timer.sync_time.saturating_sub(TICK / 10).max(TICK * waited);
+        if !is_leaderless {
+            timer.awaits_votes_until = now;
+        } else if waited > 0 {
+            timer.awaits_votes_until = now + 2 * timer.sync_time;
+        }
     }
 
     /// Two that stand within a round trip of each other would both pass the pre-vote, and then

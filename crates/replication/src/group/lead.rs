@@ -15,6 +15,11 @@ const RESEND: Duration = Duration::from_secs(1);
 /// A wide-area leader that commits nothing for this long resigns. Its heartbeats pass every gate,
 /// so nobody else would notice that its records do not.
 const STALL: Duration = Duration::from_secs(1);
+/// On slow disks it waits for this many syncs as well: of what the gate wants, and of its record.
+const STALL_SYNCS: u32 = 4;
+/// A leader hands over once its own disk has trailed the others' for this long. It proposes only as
+/// fast as that disk syncs, and its heartbeats would keep anybody else from standing.
+const TRAIL: Duration = Duration::from_secs(1);
 /// A successor may lack this many records, which are on their way to it.
 const NEARLY_LEVEL: u64 = 200;
 
@@ -23,6 +28,8 @@ pub(super) struct Lead {
     term: u64,
     /// The last commit index, and since when it has been waiting to move.
     waiting: (u64, Instant),
+    /// A commit index that its own disk had not reached, and since when.
+    trailing: (u64, Instant),
 }
 
 /// What the leader keeps for each member, for one term and one boot.
@@ -105,7 +112,7 @@ impl Group {
             return;
         }
         self.pass_on_acks();
-        if self.members[self.me].cramped {
+        if self.is_trailing(now) || self.members[self.me].cramped {
             self.hand_over(|_| true);
         }
         for member in 0..self.members.len() {
@@ -173,7 +180,7 @@ impl Group {
         if !self.is_leader() {
             self.lead = None;
         } else if self.lead.as_ref().is_none_or(|lead| lead.term != term) {
-            self.lead = Some(Lead { term, waiting: (0, now) });
+            self.lead = Some(Lead { term, waiting: (0, now), trailing: (0, now) });
             self.members.iter_mut().for_each(|member| member.led = Led::default());
         }
         self.lead.is_some()
@@ -238,7 +245,17 @@ impl Group {
         if log.committed != lead.waiting.0 || log.committed == log.last_index() {
             lead.waiting = (log.committed, now);
         }
-        now - lead.waiting.1 >= STALL && self.members.len() > 1
+        now - lead.waiting.1 >= STALL + STALL_SYNCS * self.timer.sync_time()
+            && self.members.len() > 1
+    }
+
+    fn is_trailing(&mut self, now: Instant) -> bool {
+        let log = &self.node.raft.raft_log;
+        let lead = self.lead.as_mut().expect("only a leader trails");
+        if log.persisted >= lead.trailing.0 {
+            lead.trailing = (log.committed, now);
+        }
+        now - lead.trailing.1 >= TRAIL
     }
 
     fn progress(&mut self, member: usize) -> &mut Progress {

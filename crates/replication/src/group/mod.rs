@@ -75,6 +75,8 @@ struct Member {
 struct Unsynced {
     sync: SyncId,
     ready: u64,
+    /// The ticks that it has waited.
+    ticks: u32,
     messages: Vec<(Peer, Raft)>,
 }
 
@@ -316,11 +318,16 @@ impl Group {
         while self.node.has_ready() {
             let mut ready = self.node.ready();
             let tape = self.tape().id();
-            for (to, raft) in self.address(ready.take_messages()) {
+            // Saying that it is alive promises nothing. Were that to wait for a slow disk, the
+            // leader would take it for silence and step down.
+            let (mut prompt, held): (Vec<_>, _) = (ready.take_persisted_messages().into_iter())
+                .partition(|message| message.msg_type == MessageType::MsgHeartbeatResponse);
+            prompt.extend(ready.take_messages());
+            for (to, raft) in self.address(prompt) {
                 effects.send(to, Message::Raft(tape, raft));
             }
             self.store(&mut ready, disk);
-            let messages = self.address(ready.take_persisted_messages());
+            let messages = self.address(held);
             let ready_number = ready.number();
             self.node.advance_append_async(ready);
             // Roles read the tape, so nothing waits to be applied. The library's own way of
@@ -329,6 +336,7 @@ impl Group {
             self.unsynced.push_back(Unsynced {
                 sync: self.last_sync,
                 ready: ready_number,
+                ticks: 0,
                 messages,
             });
             self.release(effects);

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use meridian_model::{Index, Instant, Lane, Peer, Region};
+use meridian_protocol::disk::SyncId;
 use meridian_protocol::{Boot, Effect, Message, Order, Raft, Standing};
 use meridian_replication::{Group, GroupConfig};
 use protobuf::Message as _;
@@ -18,9 +19,15 @@ const STEP: Duration = Duration::from_millis(10);
 /// Time for several elections, and for the last resort.
 const LONG: Duration = Duration::from_secs(10);
 
+/// A group of this size spans the regions.
+pub(crate) const MERGER: usize = 9;
+
 pub(crate) struct Replica {
     pub group: Group,
     pub disk: Disk,
+    /// How long each sync takes. The replica goes on talking meanwhile.
+    pub sync_time: Duration,
+    syncing: Option<(SyncId, Instant)>,
     now: Instant,
 }
 
@@ -35,7 +42,7 @@ pub(crate) struct Letter {
 
 pub(crate) struct Bench {
     pub replicas: Vec<Replica>,
-    /// Only this replica's calls for an election arrive.
+    /// Only this replica's calls for an election arrive; or if it is none of them, everybody's.
     pub favourite: usize,
     pub loses: fn(&Letter) -> bool,
     /// Everything ever sent, whether or not it arrived.
@@ -58,10 +65,11 @@ fn boot(size: usize, member: usize, boot: Boot, image: Image) -> Replica {
         boot,
         tail_bytes: 0,
         message_bytes: 1 << 10,
-        wide_area: false,
+        wide_area: size == MERGER,
     };
     let (disk, now) = (Disk::holding(image), Instant::ZERO);
-    Replica { group: Group::open(config, &disk.recover(), now), disk, now }
+    let group = Group::open(config, &disk.recover(), now);
+    Replica { group, disk, sync_time: Duration::ZERO, syncing: None, now }
 }
 
 impl Bench {
@@ -151,10 +159,13 @@ impl Bench {
 
     fn step(&mut self, among: &[usize]) {
         for &member in among {
-            let Replica { group, disk, now } = &mut self.replicas[member];
+            let Replica { group, disk, sync_time, syncing, now } = &mut self.replicas[member];
             let mut effects = Vec::new();
             *now = *now + STEP;
-            disk.sync().into_iter().for_each(|sync| group.on_synced(sync, &mut effects));
+            *syncing = syncing.or_else(|| Some((disk.sync()?, *now)));
+            if let Some((sync, _)) = syncing.take_if(|(_, began)| *now - *began >= *sync_time) {
+                group.on_synced(sync, &mut effects);
+            }
             group.tick(*now, |_| true, &mut disk.queue, &mut effects);
             let decided = group.decided();
             for index in (decided.base().0 + 1..=decided.head().0).map(Index) {
@@ -174,7 +185,8 @@ impl Bench {
             let to = 3 * to.region().index() + to.lane().unwrap().index();
             let letter = Letter { from, to, kind, raft };
             self.sent.push(letter.clone());
-            let is_rival = kind == Some(MessageType::MsgRequestPreVote) && from != self.favourite;
+            let is_shunned = from != self.favourite && self.favourite < self.replicas.len();
+            let is_rival = kind == Some(MessageType::MsgRequestPreVote) && is_shunned;
             if among.contains(&letter.to) && !is_rival && !(self.loses)(&letter) {
                 self.deliver(letter, among);
             }

@@ -4,4 +4,5 @@ mod bench;
 mod disk;
 mod following;
 mod old_disks;
+mod slow_disks;
 mod tape;

@@ -1,0 +1,62 @@
+//! A group goes at the pace of its faster replicas, whichever of them leads, and however slow that is.
+
+use std::time::Duration;
+
+use crate::bench::{Bench, MERGER};
+
+const ALL: [usize; 3] = [0, 1, 2];
+const FOR_EVER: Duration = Duration::MAX;
+
+fn led_by_the_first() -> Bench {
+    let mut bench = Bench::founded(3);
+    assert!(bench.elects(0, &ALL));
+    bench
+}
+
+#[test]
+fn a_leader_whose_disk_hangs_hands_over() {
+    let mut bench = led_by_the_first();
+    bench.replicas[0].sync_time = FOR_EVER;
+    bench.propose(0, "a", &ALL);
+    assert!(!bench.replicas[0].group.has_room(1));
+
+    let has_room = |bench: &Bench| bench.replicas.iter().any(|it| it.group.has_room(1));
+    assert!(bench.reaches(&ALL, has_room));
+    assert_eq!(bench.records(1), ["a"]);
+}
+
+#[test]
+fn a_leader_whose_disk_is_only_a_little_slower_stays() {
+    let mut bench = led_by_the_first();
+    bench.replicas[0].sync_time = Duration::from_millis(300);
+    (0..20).for_each(|_| bench.propose(0, "a", &ALL));
+    assert!(!bench.reaches(&ALL, |bench| !bench.leads(0)));
+}
+
+#[test]
+fn a_leader_does_not_take_slow_disks_for_silence() {
+    let mut bench = led_by_the_first();
+    bench.replicas.iter_mut().for_each(|replica| replica.sync_time = FOR_EVER);
+    bench.propose(0, "a", &ALL);
+    assert!(!bench.reaches(&ALL, |bench| !bench.leads(0)));
+}
+
+#[test]
+fn slow_disks_elect_a_leader_and_keep_it() {
+    for size in [3, MERGER] {
+        for millis in [200, 500, 900, 1_500] {
+            let (mut bench, all) = (Bench::founded(size), Vec::from_iter(0..size));
+            bench.favourite = size;
+            bench.replicas.iter_mut().for_each(|it| it.sync_time = Duration::from_millis(millis));
+            let leader = |bench: &Bench| {
+                bench.replicas.iter().position(|replica| replica.group.leading().is_some())
+            };
+            assert!(bench.reaches(&all, |bench| leader(bench).is_some()), "{size}, {millis} ms");
+
+            let first = leader(&bench).unwrap();
+            (0..20).for_each(|_| bench.propose(first, "a", &all));
+            assert!(!bench.reaches(&all, |bench| !bench.leads(first)), "{size}, {millis} ms");
+            assert_eq!(bench.records(first).len(), 20);
+        }
+    }
+}
