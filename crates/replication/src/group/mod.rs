@@ -410,7 +410,11 @@ impl Group {
         }
     }
 
+    /// Asked again, it must not wait for a later sync: on a slow disk it would never be done.
     fn enrol(&mut self, disk: &mut DiskQueue) {
+        if self.enrolling.is_some() {
+            return;
+        }
         let store = self.node.mut_store();
         store.ballot.enrolled = true;
         self.enrolling = Some(store.save_ballot(disk));

@@ -92,6 +92,11 @@ impl Bench {
         }
     }
 
+    pub(crate) fn order(&mut self, member: usize, order: impl Fn(Boot) -> Order) {
+        let Replica { group, disk, .. } = &mut self.replicas[member];
+        group.order(order(group.status().boot), &mut disk.queue);
+    }
+
     pub(crate) fn standing(&self, member: usize) -> Standing {
         self.replicas[member].group.standing()
     }
@@ -157,7 +162,7 @@ impl Bench {
         self.step(&[from]);
     }
 
-    fn step(&mut self, among: &[usize]) {
+    pub(crate) fn step(&mut self, among: &[usize]) {
         for &member in among {
             let Replica { group, disk, sync_time, syncing, now } = &mut self.replicas[member];
             let mut effects = Vec::new();

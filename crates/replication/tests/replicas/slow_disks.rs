@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use meridian_protocol::{Order, Standing};
+
 use crate::bench::{Bench, MERGER};
 
 const ALL: [usize; 3] = [0, 1, 2];
@@ -59,4 +61,16 @@ fn slow_disks_elect_a_leader_and_keep_it() {
             assert_eq!(bench.records(first).len(), 20);
         }
     }
+}
+
+#[test]
+fn an_order_that_is_repeated_faster_than_the_disk_syncs_is_carried_out() {
+    let mut bench = Bench::founded(3);
+    bench.wipe(0);
+    bench.replicas[0].sync_time = Duration::from_millis(100);
+    for _ in 0..30 {
+        bench.order(0, Order::Found);
+        bench.step(&[0]);
+    }
+    assert_eq!(bench.standing(0), Standing::Vouched);
 }
