@@ -93,7 +93,9 @@ async fn call(
 ) -> Result<Response, Failure> {
     let (front, body) = (front.for_caller(request.extensions()), request.into_body());
     let body = tokio::time::timeout(BODY_TIMEOUT, receive(&front, body)).await;
-    let body = body.map_err(|_| Error::invalid("the body took too long to arrive"))??;
+    // It may be this node that was paused, or whose clock leapt, so the request is not to blame.
+    let late = || Error::new(Code::Unavailable, "the body took too long to arrive");
+    let body = body.map_err(|_| late().retry_after(Duration::ZERO))??;
     let (request, bytes) = (endpoint.parse(&body)?, body.len());
     drop(body);
     let (response, postage) = front.call(request, bytes).await?;

@@ -296,3 +296,22 @@ async fn a_watch_fails_rather_than_jumps() {
     assert_eq!(stream.body.read(&mut [0]).await.unwrap(), 0);
     assert_eq!(watch(fake, "after=0", "").await.json().await.0, 410);
 }
+
+#[tokio::test]
+async fn a_body_that_seems_late_because_the_clock_leapt_may_be_sent_again() {
+    let fake = Fake::start().await;
+    let mut socket = BufReader::new(TcpStream::connect(fake.address(0)).await.unwrap());
+    let head = "POST /v1/read HTTP/1.1\r\nContent-Length: 2\r\nExpect: 100-continue\r\n\r\n";
+    socket.write_all(head.as_bytes()).await.unwrap();
+    let mut heard = String::new();
+    while !heard.ends_with("\r\n\r\n") {
+        assert_ne!(socket.read_line(&mut heard).await.unwrap(), 0);
+    }
+    assert!(heard.starts_with("HTTP/1.1 100"), "{heard}");
+
+    tokio::time::pause();
+    tokio::time::advance(Duration::from_secs(31)).await;
+    tokio::time::resume();
+    socket.read_to_string(&mut heard).await.unwrap();
+    assert!(heard.contains("HTTP/1.1 503") && heard.contains("retry_after_ms"), "{heard}");
+}
