@@ -6,11 +6,15 @@ import threading
 import time
 
 from clients import CHORES, FINAL, PREFIX, TRADES, Client, Town
+from lodgers import LODGING, Lodger
 from rivals import RIVALS, Rival
+from sticklers import STICKLERS, Stickler
 
 ANSWER_PATIENCE = 30
 HEALTH_PATIENCE = 180
 CLIENTS_PER_TRADE = 2
+# The number of a client that both writes and transacts.
+DISPATCHER = CLIENTS_PER_TRADE * list(TRADES).index("dispatcher")
 
 
 class Auditor:
@@ -29,9 +33,9 @@ class Auditor:
     def node(self, *regions):
         return self.random.choice(self.cluster.nodes(*regions))
 
-    def probe(self, region):
+    def probe(self, region, kind=Client):
         name, alone = f"probe-{len(self.probes)}", Town([region], 0)
-        self.probes.append(Client(name, region, self.cluster, self.record, alone, self.seed))
+        self.probes.append(kind(name, region, self.cluster, self.record, alone, self.seed))
         return self.probes[-1]
 
     def expect(self, what, promise, attempt, patience=ANSWER_PATIENCE):
@@ -43,6 +47,10 @@ class Auditor:
         self.note(text, "expectation", what=what, start=start, met=bool(met), promise=promise)
         return met
 
+    def insist(self, what, promise, met):
+        what = what if met else f"NOT {what}"
+        self.note(what, "expectation", what=what, start=self.record.now(), met=met, promise=promise)
+
     def expect_answers(self, *regions):
         for region in regions:
             probe = self.probe(region)
@@ -51,6 +59,10 @@ class Auditor:
                 f"{region} answers", 19, lambda: all(job()["status"] in FINAL for job in jobs)
             )
 
+    def expect_regional_acks(self, region):
+        probe = self.probe(region)
+        self.expect(f"{region} acks", 5, lambda: probe.write_regionally()["status"] == 200)
+
     def expect_health(self, patience=HEALTH_PATIENCE):
         if not self.expect("healthy", 22, lambda: self.cluster.status().get("healthy"), patience):
             raise RuntimeError(f"the cluster is not well: {self.cluster.status().get('problems')}")
@@ -58,15 +70,20 @@ class Auditor:
     def open_town(self):
         """Starts the clients, each in a thread."""
         self.town = Town(self.cluster.regions, self.cluster.status()["position"])
-        jobs = [(Client.work, {**trade, **CHORES}) for trade in TRADES.values()] * CLIENTS_PER_TRADE
-        jobs += [(Client.work, trade) for count, trade in RIVALS for _ in range(count)]
-        jobs += [(Client.subscribe, PREFIX), (Client.subscribe, f"{PREFIX}slot/")]
+        trades = [(CLIENTS_PER_TRADE, {**trade, **CHORES}) for trade in TRADES.values()]
         for region in self.cluster.regions:
-            for job, argument in jobs:
-                name = f"{region}-{len(self.clients)}"
-                client = Rival(name, region, self.cluster, self.record, self.town, self.seed)
-                self.clients.append(client)
-                self.threads.append(started(job, client, argument))
+            for kind, crowd in ((Client, trades), (Rival, RIVALS), (Stickler, STICKLERS)):
+                for trade in (trade for count, trade in crowd for _ in range(count)):
+                    self.hire(kind, region, Client.work, trade)
+            for prefix in (PREFIX, f"{PREFIX}slot/"):
+                self.hire(Client, region, Client.subscribe, prefix)
+            if "lodger" in self.cluster.tokens:
+                self.hire(Lodger, region, Client.work, LODGING, namesake=f"{region}-{DISPATCHER}")
+
+    def hire(self, kind, region, job, argument, namesake=None):
+        name = namesake or f"{region}-{sum(it.home == region for it in self.clients)}"
+        self.clients.append(kind(name, region, self.cluster, self.record, self.town, self.seed))
+        self.threads.append(started(job, self.clients[-1], argument))
 
     def close_town(self):
         self.town.closed.set()
@@ -75,6 +92,8 @@ class Auditor:
 
     def finish(self):
         """A last global write in each region follows its regional acks, so the log then has them."""
+        for client in self.clients + self.probes:
+            client.in_doubt += client.oldest()
         for thread in [started(self.settle, client) for client in self.clients + self.probes]:
             thread.join()
         regions = self.cluster.regions
@@ -111,8 +130,7 @@ class Auditor:
         def agree():
             """One step of a verify, so that one that never finishes runs out of patience."""
             nonlocal request
-            got = probe.call("verify", request, bookmarked=False)["got"]
-            request = {"resume": got["unfinished"]["resume"]} if "unfinished" in got else {}
+            got, request = probe.verify(request)
             return got.get("agree")
 
         self.expect("the stores agree", 15, agree)

@@ -8,6 +8,7 @@ from collections import Counter
 
 import checks
 import plants
+import terms
 from replay import Replay
 
 SHOWN = 3
@@ -18,7 +19,7 @@ def judge(rows):
     replay = Replay(rows)
     describe(replay)
     passed = True
-    for check in checks.CHECKS:
+    for check in checks.CHECKS + terms.TERMS:
         breaches = list(check(replay))
         print(f"{check.__name__}: {len(breaches) or 'no'} breaches")
         for what, evidence in breaches[:SHOWN]:
@@ -46,6 +47,7 @@ def describe(replay):
     print(f"rejections held until stale: {sum('read_again' in got for got in verdicts)}")
     errors = [got["error"]["message"] for got in verdicts if "error" in got]
     print(f"refusals at the door of a line: {sum('waiting to write' in it for it in errors)}")
+    print(f"verifies: {sum('agree' in row['got'] for row in replay.of('verify'))}")
     if faults := Counter(row["fault"] for row in replay.of("fault")):
         print(f"faults: {dict(faults)}")
 

@@ -5,11 +5,13 @@ from collections import defaultdict
 from itertools import accumulate
 
 from clients import FINAL
+from lodgers import HOLDERS
+from meaning import effects, objections
 from replay import id_of, net
 
 QUERIES = ("read", "search", "history")
 CALLS = ("write", "transact", *QUERIES)
-NO_EFFECT = (0, 400, 410, 429, 503)
+NO_EFFECT = (0, 400, 401, 403, 410, 429, 503)
 
 
 def acks_are_durable(r):
@@ -20,20 +22,6 @@ def acks_are_durable(r):
                 yield f"acked, but the log has it at {logged}", row
             if row["got"]["position"] is None and row["sent"].get("ack") != "regional":
                 yield "a global ack has no position", row
-
-
-def effects(r, request, before):
-    """The writes that a request should make, given the state at `before`."""
-    for write in request.get("writes", [request]):
-        entity = write["entity"]
-        entity = entity if isinstance(entity, str) else r.value(entity["from"], before)
-        values = dict(write.get("set", {}))
-        for name, amount in write.get("add", {}).items():
-            values[name] = (r.value({"entity": entity, "attribute": name}, before) or 0) + amount
-        for name, source in write.get("copy", {}).items():
-            values[name] = r.value(source, before)
-        if entity is not None:
-            yield {"entity": entity, "set": values, "remove": write.get("remove")}
 
 
 def entries_are_whole(r):
@@ -58,8 +46,15 @@ def resends_run_once(r):
         outcomes = [{**row["got"], "bookmark": None, "read_again": None} for row in answers]
         if any(outcome != outcomes[0] for outcome in outcomes):
             yield "one request had two outcomes", answers
-        if any(row["status"] == 410 for row in sends):
-            yield "an id was forgotten, though no client says what is settled", sends
+    claims = defaultdict(list)
+    for (client, _), sends in r.sends.items():
+        if floor := sends[0]["sent"]["id"].get("settled_below"):
+            claims[client].append((min(row["start"] for row in sends), floor))
+    settled = {client: newest_before(floors) for client, floors in claims.items()}
+    for (client, sequence), sends in r.sends.items():
+        for row in (row for row in sends if row["status"] == 410):
+            if client not in settled or settled[client](row["end"]) <= sequence:
+                yield "its id was forgotten, though its client had not settled it", row
 
 
 def doubts_are_settled(r):
@@ -79,20 +74,13 @@ def overtakers(r, reads, position):
             yield from ((read["entity"], name, at) for name in names)
 
 
-def holds(r, condition, position):
-    value = r.value(condition, position)
-    return (
-        value == condition["equals"] if "equals" in condition else value != condition["not_equals"]
-    )
-
-
 def commits_are_fresh(r):
     for position, entry in r.log.items():
         for row in r.sends.get(id_of(entry), [])[:1]:
             if stale := list(overtakers(r, row["sent"].get("reads", []), position)):
                 yield f"it committed at {position}, after {stale[0]}", row
-            if not all(holds(r, test, position - 1) for test in row["sent"].get("conditions", [])):
-                yield f"it committed at {position} on a false condition", row
+            if reasons := objections(r, row, position - 1):
+                yield f"it committed at {position}, in spite of {reasons}", row
 
 
 def rejections_are_needed(r):
@@ -102,11 +90,9 @@ def rejections_are_needed(r):
             named = {(it["entity"], it["attribute"], it["overtaken_at"]) for it in got["conflicts"]}
             if not named or not named <= set(overtakers(r, sent.get("reads", []), before + 1)):
                 yield "it names no write that overtook it", row
-        if got["outcome"] == "declined":
-            if got["reason"] != "condition" or holds(
-                r, sent["conditions"][got["condition"]], before
-            ):
-                yield "its condition was true", row
+        reason = (got.get("reason"), got.get("condition"))
+        if got["outcome"] == "declined" and reason not in objections(r, row, before):
+            yield f"it could be declined only for {objections(r, row, before)}", row
         if any(
             it["value"] != r.value(it, before) for it in got.get("conflicts", got.get("found", []))
         ):
@@ -131,8 +117,7 @@ def rejections_tell_all(r):
 
 def reads_are_snapshots(r):
     for row in r.answered("read"):
-        expected = {key: r.state(key, row["got"]["position"]) for key in row["sent"]["entities"]}
-        if row["got"]["entities"] != expected:
+        if row["got"]["entities"] != (expected := r.read(row)):
             yield f"expected {expected}", row
     for row in r.of(*QUERIES):
         position, at = row["got"].get("position"), row["sent"].get("at")
@@ -154,17 +139,20 @@ def with_earlier_pages(r, row, part):
 def matches(state, search):
     values = {name: field["value"] for name, field in state.items()}
     has_words = set(search.get("text", "").split()) <= set(values.get("description", "").split())
-    return has_words and search["where"].items() <= values.items()
+    return has_words and search.get("where", {}).items() <= values.items()
 
 
 def searches_are_snapshots(r):
     indexed = [
-        key for key in r.changed if any({"status", "carrier"} & {*it} for it in r.states[key])
+        key
+        for key in r.changed
+        if any({"status", "carrier", "description"} & {*it} for it in r.states[key])
     ]
     for row in r.answered("search"):
         found, positions = with_earlier_pages(r, row, "entities")
+        visible = (key for key in indexed if key.startswith(tuple(HOLDERS[row["holder"]]["read"])))
         expected = {
-            key for key in indexed if matches(r.state(key, row["got"]["position"]), row["sent"])
+            key for key in visible if matches(r.state(key, row["got"]["position"]), row["sent"])
         }
         missing = set() if row["got"]["next_page"] else expected - set(found)
         if len(positions) > 1 or len(found) > len(set(found)) or missing or set(found) - expected:
@@ -182,21 +170,26 @@ def histories_are_prefixes(r):
             yield f"{len(changes)} changes are not the log's {len(expected)}", row
 
 
+def is_watched(key, watch):
+    return key.startswith(watch.get("prefix", "")) and key == watch.get("entity", key)
+
+
+def begins_with_an_entry(watch):
+    return any(entry["position"] == watch["first"] for entry in watch["entries"][:1])
+
+
 def watches_are_complete(r):
     for row in r.of("watch"):
-        prefix, after, where = (
-            row["sent"]["prefix"],
-            row["sent"].get("after"),
-            {**row, "entries": "..."},
-        )
-        if row["through"] is None or "share" in row["sent"]:
+        sent, where = row["sent"], {**row, "entries": "..."}
+        if row["through"] is None or "share" in sent:
             continue
+        after = sent["after"] if "after" in sent else row["first"] - begins_with_an_entry(row)
         if row["snapshot"]:
             after = row["snapshot"][0]["position"]
             given = {
                 key: state for part in row["snapshot"] for key, state in part["entities"].items()
             }
-            states = {key: r.state(key, after) for key in r.changed if key.startswith(prefix)}
+            states = {key: r.state(key, after) for key in r.changed if is_watched(key, sent)}
             if given != {key: state for key, state in states.items() if state}:
                 yield f"the snapshot is not the state at {after}", where
         expected = []
@@ -204,7 +197,7 @@ def watches_are_complete(r):
             bisect_right(r.positions, after) : bisect_right(r.positions, row["through"])
         ]:
             if writes := [
-                write for write in r.log[at]["writes"] if write["entity"].startswith(prefix)
+                write for write in r.log[at]["writes"] if is_watched(write["entity"], sent)
             ]:
                 expected.append({**r.log[at], "writes": writes})
         if row["entries"] != expected:
@@ -270,7 +263,10 @@ def order_follows_real_time(r):
 def bookmarks_are_honoured(r):
     """Each answer's bookmark covers a position, and perhaps acks that may be, or are, lost."""
     covers = {None: (0, False, False)}
-    for row in r.of(*CALLS):
+    for row in r.of(*CALLS, "join"):
+        if row["kind"] == "join":
+            covers[row["n"]] = tuple(map(max, *(covers[part] for part in row["parts"])))
+            continue
         floor, at_risk, lost = covers[row["mark"]]
         if row["status"] == 400 and not at_risk and not row.get("bad"):
             yield "a good request was called invalid", row
@@ -289,6 +285,10 @@ def bookmarks_are_honoured(r):
             yield f"it is at {position}, but its bookmark covers {floor}", row
         if lost:
             yield "its bookmark covers a write that was lost", row
+    for row in r.of("watch"):
+        floor, _, lost = covers[row.get("mark")]
+        if row["snapshot"] and (lost or row["snapshot"][0]["position"] < floor):
+            yield f"its bookmark covers {floor}, or a lost write", {**row, "entries": "..."}
 
 
 def bad_input_is_turned_away(r):

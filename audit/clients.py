@@ -17,6 +17,8 @@ STATUSES, CARRIERS = ["audit-a", "audit-b", "audit-c"], ["audit-x", "audit-y"]
 WORDS = ["auditone", "audittwo", "auditthree", "auditfour"]
 FOREIGN_BOOKMARK = "0192f3cca9b6adfb1502004160866c"
 FINAL = (200, 409)
+# Of the 30 minutes that are promised, this leaves some for a resend that is refused at first.
+RESEND_SECONDS = 25 * 60
 
 
 class Client:
@@ -40,9 +42,12 @@ class Client:
             self.mark = row if row["status"] in FINAL else None
         return row
 
+    def stamp(self):
+        return {"client": self.name, "sequence": next(self.sequences)}
+
     def submit(self, kind, sent, **notes):
         """Sends a new request. Some race a copy of themselves, and some are sent again later."""
-        sent = {**sent, "id": {"client": self.name, "sequence": next(self.sequences)}}
+        sent = {**sent, "id": self.stamp()}
         twin = self.random.random() < 0.05 and self.race(kind, sent)
         row = self.call(kind, sent, **notes)
         self.first_sends.append({**row, "sent": sent})
@@ -65,7 +70,7 @@ class Client:
     def resend(self, first):
         region = self.resend_region(first["kind"])
         sent = {name: part for name, part in first["sent"].items() if name != "timeout_ms"}
-        return self.call(first["kind"], sent, region, bookmarked=False)["status"] in FINAL
+        return self.call(first["kind"], sent, region, bookmarked=False)["status"] in (*FINAL, 410)
 
     def settle_one(self):
         if self.in_doubt and self.resend(self.in_doubt[-1]):
@@ -75,8 +80,19 @@ class Client:
         """Any earlier request that was sent in earnest, mostly a recent one."""
         if self.first_sends:
             first = self.random.choice(self.first_sends[-self.random.choice([5, 200, 10**9]) :])
-            if first["status"] in FINAL and not self.resend(first):
+            if self.may_repeat(first) and not self.resend(first):
                 self.in_doubt.append(first)
+
+    def may_repeat(self, first):
+        return first["status"] in FINAL and self.line.record.now() < first["start"] + RESEND_SECONDS
+
+    def oldest(self):
+        return list(itertools.islice(filter(self.may_repeat, self.first_sends), 2))
+
+    def verify(self, request):
+        """One step of it. Gives the answer, and the next step's request if there is one."""
+        got = self.call("verify", request, bookmarked=False, holder="admin")["got"]
+        return got, {"resume": got["unfinished"]["resume"]} if "unfinished" in got else {}
 
     def fresh(self):
         return f"{self.name}:{next(self.values)}"
@@ -187,7 +203,7 @@ class Client:
             )
 
     def trade_bookmarks(self):
-        if self.mark:
+        if self.mark and self.mark["kind"] != "join":
             self.town.board[self.name] = self.mark
             self.town.position = max(self.town.position, self.mark["got"].get("position") or 0)
         self.mark = self.random.choice([*self.town.board.values(), None])

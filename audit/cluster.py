@@ -22,7 +22,7 @@ class Cluster:
         self.binary, self.file = str(Path(binary).resolve()), Path(file)
         self.secrets = self.file.with_name("secrets")
         self.regions, self.homes, self.gateways, self.failed_at = [], {}, {}, {}
-        self.tls = self.token = None
+        self.tls, self.tokens = None, {}
 
     def load(self):
         file = tomllib.loads(self.file.read_text())
@@ -33,8 +33,12 @@ class Cluster:
         self.homes = {node["name"]: node["region"] for node in file["nodes"]}
         self.gateways = {it["name"]: it["api"] for it in file["nodes"] if "gateway" in it["roles"]}
         if file.get("secure"):
-            self.tls = ssl.create_default_context(cafile=self.secrets / "ca.pem")
-            self.token = (self.secrets / "admin.token").read_text().strip()
+            self.trust()
+            self.tokens.setdefault("town", self.tokens["admin"])
+
+    def trust(self):
+        self.tls = ssl.create_default_context(cafile=self.secrets / "ca.pem")
+        self.tokens["admin"] = (self.secrets / "admin.token").read_text().strip()
 
     def nodes(self, *regions):
         """Those that have a gateway."""

@@ -1,27 +1,33 @@
 """A running `meridian demo --idle`, and the operator's commands that break and mend it."""
 
+import contextlib
+import hashlib
 import subprocess
 import time
 from pathlib import Path
 
 from cluster import Cluster
+from quirks import Quirks
 
 REGIONS = ["east", "central", "west"]
+NODES = [f"{region}-{number}" for region in REGIONS for number in (1, 2, 3)]
 START_PATIENCE = 180
 
 
 class Demo(Cluster):
-    def __init__(self, binary, folder):
+    def __init__(self, binary, folder, is_secure):
         super().__init__(binary, Path(folder) / "cluster.toml")
         self.folder, self.process, self.revived = Path(folder), None, {}
+        self.quirks, self.flags = Quirks(self.folder / "quirks", NODES), ["--secure"] * is_secure
 
     def start(self):
         """Starts the demo, or resumes it from what its folder holds."""
-        self.folder.mkdir(parents=True, exist_ok=True)
         said = self.folder / "demo.out"
         with open(said, "w") as out, open(self.folder / "demo.log", "a") as log:
-            words = [self.binary, "demo", "--idle", "--dir", self.folder]
-            self.process = subprocess.Popen(words, stdout=out, stderr=log)
+            words = [self.binary, "demo", "--idle", "--dir", self.folder, *self.flags]
+            self.process = subprocess.Popen(
+                words, stdout=out, stderr=log, env=self.quirks.environment
+            )
         deadline = time.monotonic() + START_PATIENCE
         while "ready" not in said.read_text():
             if self.process.poll() is not None or time.monotonic() > deadline:
@@ -37,6 +43,7 @@ class Demo(Cluster):
             self.process.wait()
 
     def heal(self):
+        self.quirks.mend()
         self._kill_revived()
         self.ask("heal")
 
@@ -46,8 +53,29 @@ class Demo(Cluster):
         words += ["--cluster", self.file, "--dir", self.folder / node]
         with open(self.folder / f"{node}.log", "a") as log:
             self.revived[node] = subprocess.Popen(
-                words, stdin=subprocess.PIPE, stdout=log, stderr=log
+                words, stdin=subprocess.PIPE, stdout=log, stderr=log, env=self.quirks.environment
             )
+
+    def terminate(self, node, seconds):
+        """Whether a node that was started by hand stops in time when asked to, and says all is well."""
+        self.revived[node].terminate()
+        try:
+            return self.revived[node].wait(seconds) == 0
+        except subprocess.TimeoutExpired:
+            return False
+
+    def objects(self):
+        """A digest of each whole object of each archive."""
+        digests = {}
+        for node in NODES:
+            for path in (self.folder / node).glob("archive-*/objects/*.parquet"):
+                with contextlib.suppress(FileNotFoundError):
+                    if (data := path.read_bytes())[4:].endswith(b"PAR1"):
+                        digests[self.name_of(path)] = hashlib.sha1(data).hexdigest()
+        return digests
+
+    def name_of(self, path):
+        return str(path.relative_to(self.folder))
 
     def crashes(self):
         """What the logs say of nodes that stopped though no fault killed them."""

@@ -1,13 +1,19 @@
 """Stories of overlapping faults. Each begins with a healthy cluster, and stays within the promises."""
 
+import contextlib
 import shutil
 import subprocess
+import threading
 import time
 
-from auditor import Auditor
+from auditor import ANSWER_PATIENCE, Auditor, started
 from demo import REGIONS
+from lodgers import HOLDERS
 
 REFUSED = (429, 503)
+# Half of a call's timeout.
+PROMPT_SECONDS = 1
+FOR_EVER = 10**6
 
 
 class Operator(Auditor):
@@ -23,8 +29,70 @@ class Operator(Auditor):
         return nodes
 
     def heal(self):
-        self.note("heal")
+        self.note("heal", "heal")
         self.demo.heal()
+
+    def strain(self, fault, how, nodes, **fields):
+        self.note(
+            f"{fault} {how}on {', '.join(nodes)}", "fault", fault=fault, nodes=nodes, **fields
+        )
+
+    def slow_disks(self, seconds, node):
+        self.demo.quirks.slow_syncs(node, seconds)
+        self.strain("slow disk", f"by {seconds:.3f} s ", [node])
+
+    def hang_disks(self, *nodes):
+        for node in nodes:
+            self.demo.quirks.slow_syncs(node, FOR_EVER)
+        spared = {region: len({*self.demo.nodes(region)} - {*nodes}) for region in REGIONS}
+        self.strain("hung disk", "", nodes, spared=spared)
+
+    def shift_date(self, seconds, node):
+        self.strain("wrong date", f"by {seconds} s ", [node])
+        self.demo.quirks.shift_date(node, seconds)
+
+    def leap(self, seconds, *nodes):
+        self.strain("leap", f"of {seconds} s ", nodes)
+        for node in nodes:
+            self.demo.quirks.leap(node, seconds)
+
+    @contextlib.contextmanager
+    def racing_clock(self, node):
+        """Ten times too fast."""
+
+        def race():
+            while not is_over.wait(0.01):
+                self.demo.quirks.leap(node, 0.09)
+
+        self.strain("racing clock", "", [node])
+        is_over = threading.Event()
+        started(race)
+        yield
+        is_over.set()
+
+    def mint(self, holder, rights=None, valid="1d"):
+        words = [
+            word
+            for right, prefixes in HOLDERS[rights or holder].items()
+            for prefix in prefixes
+            for word in (f"--{right}", prefix.replace("audit", self.record.word))
+        ]
+        self.demo.tokens[holder] = self.demo.ask("token", holder, "--valid", valid, *words)["token"]
+
+    def mint_all(self):
+        for holder in HOLDERS:
+            self.mint(holder)
+
+    def mint_bad_tokens(self):
+        tokens = self.demo.tokens
+        grant, signature = tokens["admin"].rsplit(".", 1)[0], tokens["lodger"].rsplit(".", 1)[1]
+        tokens["none"], tokens["forged"] = None, f"{grant}.{signature}"
+        self.mint("expired", rights="town", valid="1s")
+        time.sleep(1)
+
+    def change_secrets(self, *words):
+        self.note(f"secrets {' '.join(words)}", "fault", fault="new secrets", nodes=[])
+        self.demo.ask("secrets", *words)
 
     def revive(self, *nodes):
         self.note(f"start {', '.join(nodes)}")
@@ -40,8 +108,10 @@ class Operator(Auditor):
     def expect_cut_off(self, region, serves_reads=True):
         def copes():
             probe = self.probe(region)
+            rows = (job() for job in (probe.reassign, probe.write_globally))
             refuses = all(
-                job()["status"] in REFUSED for job in (probe.reassign, probe.write_globally)
+                row["status"] in REFUSED and row["end"] - row["start"] < PROMPT_SECONDS
+                for row in rows
             )
             reads = (
                 not serves_reads
@@ -54,6 +124,7 @@ class Operator(Auditor):
     def recover(self):
         self.heal()
         self.expect_health()
+        self.record.add("objects", digests=self.demo.objects())
 
     def destroy(self, region):
         self.fault("wipe", region)
@@ -78,7 +149,10 @@ class Operator(Auditor):
             self.wait(0.1, 1)
             first.kill()
             first.wait()
+        start = self.record.now()
         self.demo.ask("rebuild", region)
+        took = self.record.now() - start
+        self.insist(f"{region} opened soon, in {took:.1f} s", 22, took < ANSWER_PATIENCE)
 
 
 def crashes_during_a_cut(op):

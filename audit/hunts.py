@@ -87,14 +87,16 @@ def files_rot(op):
     a, b, _ = op.regions()
     (node,) = op.fault("kill", op.node(a))
     files = sorted(path for path in (op.demo.folder / node).rglob("*") if path.is_file())
-    for path in op.random.sample(files, len(files) // 2):
+    files = op.random.sample(files, len(files) // 2)
+    for path in files:
         data = bytearray(path.read_bytes())
         # A log ends in zeros that nothing has been written to.
         if used := len(data.rstrip(b"\0")):
             at = op.random.randrange(used)
             data[at] ^= 1 << op.random.randrange(8)
             path.write_bytes(data[:at] if op.random.random() < 0.3 else data)
-    op.note(f"damage {len(files) // 2} files", "fault", fault="damage", nodes=[node])
+    names = [op.demo.name_of(path) for path in files]
+    op.note(f"damage {len(files)} files", "fault", fault="damage", nodes=[node], files=names)
     op.heal()
     op.wait(0, 2)
     op.fault(op.random.choice(BLOWS), op.node(b))

@@ -103,6 +103,9 @@ def main():
         help="it will be destroyed and rebuilt, and may lose its unmerged regional acks; once for each time",
     )
     parser.add_argument(
+        "--wrong-dates", action="store_true", help="nodes may think that a good token has expired"
+    )
+    parser.add_argument(
         "--patience", type=float, default=300, help="seconds to wait for health, before and after"
     )
     parser.add_argument("--record", type=Path, help="keep the whole record here, not in the folder")
@@ -112,6 +115,8 @@ def main():
     cluster.load()
     if unknown := set(args.destroyed) - set(cluster.regions):
         parser.error(f"the cluster has no region called {min(unknown)}")
+    if args.wrong_dates:
+        record.add("fault", fault="wrong date", nodes=cluster.nodes())
     args.out.mkdir(parents=True, exist_ok=True)
     try:
         Observer(cluster, record, args.seed, args.destroyed).observe(args.duration, args.patience)

@@ -8,7 +8,9 @@ import multiprocessing
 import os
 
 import checks
-from replay import Replay, id_of
+import terms
+from replay import id_of
+from sticklers import LEDGER
 
 WORKERS = min(4, os.cpu_count())
 # The workers inherit these when they fork, since the record is too large to send to them.
@@ -69,7 +71,10 @@ def plants(r):
     is_late = lambda row: (row["got"]["position"] or 0) > late
     is_alone = lambda row: len(r.sends[id_of(row["sent"])]) == 1
     has_mark = lambda row: (
-        row["mark"] and r.position_of(r.rows[row["mark"]]) and "at" not in row["sent"]
+        row["mark"]
+        and "sent" in r.rows[row["mark"]]
+        and r.position_of(r.rows[row["mark"]])
+        and "at" not in row["sent"]
     )
     go_back = lambda got: got.update(position=1)
     has_entries = lambda row: len(row["entries"]) > 1
@@ -136,7 +141,7 @@ def plants(r):
         checks.commits_are_fresh,
         request(
             r,
-            lambda sent: "conditions" in sent,
+            lambda sent: "equals" in sent.get("conditions", [{}])[-1],
             lambda sent: sent["conditions"][-1].update(equals="never"),
         ),
     )
@@ -260,15 +265,164 @@ def plants(r):
     )
 
 
+def more_plants(r):
+    """For the finer points of the documents."""
+    is_ledger = lambda row: row["sent"]["entities"][0].startswith(LEDGER)
+    is_join = lambda row: r.rows.get(row["mark"], {}).get("kind") == "join"
+    declined = lambda reason: lambda row: row["got"].get("reason") == reason
+    is_first_page = lambda row: "at" in row["sent"] and "page" not in row["sent"]
+    is_recent = lambda row: row["sent"].get("at", 0) > r.positions[0] and row["end"] < 60
+    too_old = lambda row: row.update(
+        status=410, got={"error": {"kept": {"oldest": 10**15, "newest": 10**15}}}
+    )
+
+    def integers(row):
+        cells = (cell for state in row["got"]["entities"].values() for cell in state.values())
+        return [it for it in cells if type(it["value"]) is int and abs(it["value"]) < 3]
+
+    def blur(row):
+        cell = integers(row)[0]
+        cell["value"] = float(cell["value"])
+
+    yield (
+        "an integer that became a float",
+        terms.values_keep_their_types,
+        altered(r.answered("read"), lambda row: is_ledger(row) and integers(row), blur),
+    )
+    yield (
+        "a decline for the wrong reason",
+        checks.rejections_are_needed,
+        answer(r, "transact", declined("wrong_type"), lambda got: got.update(reason="overflow")),
+    )
+    yield (
+        "a commit that overflowed",
+        checks.commits_are_fresh,
+        request(
+            r,
+            lambda sent: "add" in sent["writes"][0],
+            lambda sent: sent["writes"][0].update(add={"unseen": 2**63}),
+        ),
+    )
+    yield (
+        "an id forgotten before it was settled",
+        checks.resends_run_once,
+        altered(
+            r.answered("transact"),
+            lambda row: row["sent"]["id"].get("settled_below"),
+            lambda row: row.update(status=410),
+        ),
+    )
+    yield (
+        "a joined bookmark ignored",
+        checks.bookmarks_are_honoured,
+        answer(
+            r,
+            "read",
+            lambda row: is_join(row) and "at" not in row["sent"],
+            lambda got: got.update(position=0),
+        ),
+    )
+    yield (
+        "a watch's bookmark ignored",
+        checks.bookmarks_are_honoured,
+        altered(
+            r.of("watch"),
+            lambda row: row.get("mark") and row["snapshot"],
+            lambda row: row["snapshot"][0].update(position=0),
+        ),
+    )
+    yield (
+        "a watch of the present that skips",
+        checks.watches_are_complete,
+        altered(
+            r.of("watch"),
+            lambda row: list(row["sent"]) == ["prefix"] and len(row["entries"]) > 2,
+            lambda row: row["entries"].pop(1),
+        ),
+    )
+    yield (
+        "a false origin",
+        terms.origins_are_true,
+        in_every_watch(r, bool, lambda entry: [{**entry, "origin": "elsewhere"}]),
+    )
+    yield (
+        "a refusal with no hint",
+        terms.errors_are_typed,
+        altered(
+            r.of("transact"),
+            lambda row: row["status"] in (429, 503),
+            lambda row: row["got"]["error"].pop("retry_after_ms"),
+        ),
+    )
+    yield (
+        "a page past its limit",
+        terms.pages_keep_to_their_limits,
+        answer(r, "search", bool, lambda got: got["entities"].extend(range(101))),
+    )
+    yield (
+        "a past read refused",
+        terms.the_past_is_kept,
+        altered(r.answered("read"), is_first_page, too_old),
+    )
+    yield (
+        "a recent search refused",
+        terms.the_past_is_kept,
+        altered(r.answered("search"), is_recent, too_old),
+    )
+    yield (
+        "stores that differed for a while",
+        terms.stores_agree,
+        answer(r, "verify", lambda row: "agree" in row["got"], lambda got: got.update(agree=False)),
+    )
+    yield (
+        "an object rewritten",
+        terms.objects_never_change,
+        altered(
+            list(r.of("objects"))[1:],
+            bool,
+            lambda row: row.update(digests=dict.fromkeys(next(r.of("objects"))["digests"], "")),
+        ),
+    )
+    yield (
+        "an ack before any sync",
+        terms.acks_wait_for_disks,
+        altered(
+            r.faults("hung disk"),
+            bool,
+            lambda row: row.update(spared=dict.fromkeys(row["spared"], 1), end=0),
+        ),
+    )
+    for status, name in ((401, "a bad token let in"), (403, "a token past its rights")):
+        wanted = lambda row, status=status: (
+            row.get("denied") == status and row["holder"] != "expired"
+        )
+        yield (
+            name,
+            terms.tokens_are_obeyed,
+            altered(r.of("read"), wanted, lambda row: row.update(status=200)),
+        )
+    yield (
+        "a search past its token's prefixes",
+        checks.searches_are_snapshots,
+        altered(
+            r.answered("search"),
+            lambda row: (
+                row["holder"] == "town" and any("/2" in it for it in row["got"]["entities"])
+            ),
+            lambda row: row.update(holder="lodger"),
+        )
+        if any(row["holder"] == "lodger" for row in r.of("search"))
+        else [],
+    )
+
+
 def try_all(r):
     """Each plant's name, and whether it was caught: None if it had no place."""
-    TRIALS[:] = [(r, *plant) for plant in plants(r)]
+    TRIALS[:] = [(r, *plant) for plant in (*plants(r), *more_plants(r))]
     with multiprocessing.get_context("fork").Pool(WORKERS) as pool:
         return pool.map(try_one, range(len(TRIALS)), chunksize=1)
 
 
 def try_one(number):
     r, name, check, rows = TRIALS[number]
-    planted = {**r.rows, **{row["n"]: row for row in rows}}
-    caught = any(check(Replay(planted.values()))) if rows else None
-    return name, caught
+    return name, any(check(r.altered(rows))) if rows else None

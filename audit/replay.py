@@ -1,5 +1,6 @@
 """The log as subscribers heard it, the states that it implies, and the record indexed by request."""
 
+import copy
 from bisect import bisect_right
 from collections import defaultdict
 
@@ -26,20 +27,34 @@ def net(writes):
 class Replay:
     def __init__(self, rows):
         self.rows = {row["n"]: row for row in sorted(rows, key=lambda row: row["n"])}
-        self.log, self.sends = {}, defaultdict(list)
+        self.log = {}
         for watch in self.of("watch"):
-            if watch["sent"]["prefix"] == PREFIX and "share" not in watch["sent"]:
+            if watch["sent"].get("prefix") == PREFIX and "share" not in watch["sent"]:
                 for entry in watch["entries"]:
                     self.log.setdefault(entry["position"], entry)
         self.positions = sorted(self.log)
         self.logged = {id_of(self.log[position]): position for position in reversed(self.positions)}
+        self._index()
+        self._apply()
+
+    def altered(self, rows):
+        """The replay of a record with these rows in place of its own."""
+        merged = {**self.rows, **{row["n"]: row for row in rows}}
+        if any(row["kind"] == "watch" for row in rows):
+            return Replay(merged.values())
+        twin = copy.copy(self)
+        twin.rows = merged
+        twin._index()
+        return twin
+
+    def _index(self):
+        self.sends = defaultdict(list)
         for row in self.of("write", "transact"):
             if "id" in row["sent"]:
                 self.sends[id_of(row["sent"])].append(row)
         self.destructions = [
             {**it, "since": self._last_merged(it)} for it in self.of("destruction")
         ]
-        self._apply()
 
     def _last_merged(self, loss):
         """When the region's last merged request was first sent. Every earlier ack is ahead of it."""
@@ -66,6 +81,19 @@ class Replay:
 
     def answered(self, *kinds):
         return (row for row in self.of(*kinds) if row["status"] in FINAL)
+
+    def faults(self, *kinds):
+        return (row for row in self.of("fault") if row["fault"] in kinds)
+
+    def healing_of(self, fault):
+        return next((it["end"] for it in self.of("heal") if it["n"] > fault["n"]), float("inf"))
+
+    def read(self, row):
+        """What a read should have found, at the position that it names."""
+        states = {key: self.state(key, row["got"]["position"]) for key in row["sent"]["entities"]}
+        if names := row["sent"].get("attributes"):
+            return {key: {k: it[k] for k in names if k in it} for key, it in states.items()}
+        return states
 
     def state(self, entity, position):
         count = bisect_right(self.changed.get(entity, []), position)

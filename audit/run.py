@@ -1,34 +1,37 @@
 """Breaks a demo cluster under load, and checks what its clients saw. See README.md."""
 
 import argparse
-import itertools
+import random
 import shutil
 import sys
 import tempfile
 from pathlib import Path
 
 from check import judge
-from demo import Demo
+from demo import NODES, Demo
 from faults import STORIES, Operator
 from hunts import HUNTS
+from strains import SECURED, STRAINS
 from wire import Record
 
+NAMES = {story.__name__: story for story in STORIES + HUNTS + STRAINS + SECURED}
 
-def tell_stories(op, stories, seconds):
-    until = op.record.now() + seconds
-    for story in itertools.cycle(op.random.sample(stories, len(stories))):
+
+def tell_stories(op, stories):
+    for story in stories:
         op.wait(1, 3)
-        if op.record.now() > until:
-            return
         op.note(f"== {story.__name__}")
         story(op)
         op.recover()
 
 
-def audit(op, stories, seconds):
+def audit(op, stories):
+    if op.demo.tls:
+        op.mint_all()
+        op.mint_bad_tokens()
     op.open_town()
     try:
-        tell_stories(op, stories, seconds)
+        tell_stories(op, stories)
     except RuntimeError as error:
         op.note(str(error), "crash")
     op.close_town()
@@ -37,39 +40,42 @@ def audit(op, stories, seconds):
         op.note(line, "crash")
 
 
+def chosen_stories(args):
+    if args.story:
+        return [NAMES[name] for name in args.story]
+    stories = STORIES + HUNTS + STRAINS + SECURED * args.secure
+    part, parts = map(int, args.part.split("/"))
+    return random.Random(args.seed).sample(stories, len(stories))[part::parts]
+
+
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("binary", help="the `meridian` to audit")
     parser.add_argument("--seed", type=int, default=1, help="picks the faults and the requests")
+    parser.add_argument("--secure", action="store_true", help="with TLS and tokens")
+    parser.add_argument("--part", default="0/1", metavar="I/N", help="tell one Nth of the stories")
     parser.add_argument(
-        "--duration", type=float, default=300, help="begin stories for this many seconds"
-    )
-    names = {story.__name__: story for story in STORIES + HUNTS}
-    parser.add_argument(
-        "--story", action="append", choices=names, metavar="NAME", help="only these"
+        "--story", action="append", choices=NAMES, metavar="NAME", help="tell only these"
     )
     parser.add_argument(
-        "--keep", action="store_true", help="keep the record and the disks of a run that passes"
+        "--keep", type=Path, metavar="FOLDER", help="work here, and keep the record"
     )
     args = parser.parse_args()
 
-    folder = Path(tempfile.mkdtemp(prefix="meridian-audit-"))
+    folder = args.keep or Path(tempfile.mkdtemp(prefix="meridian-audit-"))
     print(f"The cluster and the record are in {folder}")
-    demo, record = Demo(args.binary, folder), Record()
+    demo, record = Demo(args.binary, folder, args.secure), Record()
     try:
         demo.start()
-        audit(
-            Operator(demo, record, args.seed),
-            [names[name] for name in args.story or names],
-            args.duration,
-        )
+        audit(Operator(demo, record, args.seed), chosen_stories(args))
     finally:
         demo.kill()
         record.save(folder / "record.jsonl.gz")
         record.save_pairs(folder / "pairs.jsonl")
     passed = judge(record.rows)
-    if passed and not args.keep:
-        shutil.rmtree(folder)
+    if passed:
+        for spent in [folder / node for node in NODES] if args.keep else [folder]:
+            shutil.rmtree(spent)
     print("PASSED" if passed else f"FAILED; see {folder}")
     return 0 if passed else 1
 

@@ -51,25 +51,26 @@ class Record:
 
     def save_pairs(self, path):
         """The calls that Porcupine wants."""
-        lines = (json.dumps(row) for row in self.rows if "got" in row)
+        lines = (json.dumps(row) for row in self.rows if "status" in row)
         with open(path, "w") as file:
             file.writelines(line + "\n" for line in lines if "audit/pair/" in line)
 
 
 class Line:
-    """One client's connections."""
+    """One client's connections. The record spells its ids as the town's subscribers see them."""
 
     def __init__(self, cluster, record):
-        self.cluster, self.record, self.connections = cluster, record, {}
+        self.cluster, self.record, self.connections, self.holder = cluster, record, {}, "town"
 
     def call(self, node, kind, sent, **notes):
         """The status is 0 if the request never left, and None if it left and no answer came."""
-        start, status, got = self.record.now(), 0, {}
+        start, status, got, notes = self.record.now(), 0, {}, {"holder": self.holder, **notes}
         try:
             connection = self.connections.pop(node, None) or self.cluster.connect(node)
             status = None
             body = self.record.encode({"timeout_ms": TIMEOUT_MS, **sent})
-            connection.request("POST", f"/v1/{kind}", body, self._headers())
+            body = body.replace(f'"client": "{self.holder}:', '"client": "')
+            connection.request("POST", f"/v1/{kind}", body, self._headers(notes["holder"]))
             answer = connection.getresponse()
             got, status = self.record.decode(answer.read()), answer.status
             self.connections[node] = connection
@@ -80,29 +81,35 @@ class Line:
             kind, start=start, sent=sent, status=status, got=got, **where, **notes
         )
 
-    def watch(self, node, sent, is_done):
+    def watch(self, node, sent, is_done, by_header=False, **notes):
         """Listens until `is_done(through)`. `through` is where the server said to resume."""
         start, through, entries, snapshot, errors = self.record.now(), sent.get("after"), [], [], []
+        query, first = json.loads(self.record.encode(sent)), None
+        headers = self._headers(notes.get("holder", self.holder))
+        if by_header:
+            headers["Last-Event-ID"], query["after"] = query["after"], 0
         try:
             connection = self.cluster.connect(node)
-            query = urlencode(json.loads(self.record.encode(sent)))
-            connection.request("GET", f"/v1/watch?{query}", headers=self._headers())
+            connection.request("GET", f"/v1/watch?{urlencode(query)}", headers=headers)
             for name, number, data in events(connection.getresponse()):
                 data = self.record.decode(data)
                 data.pop("bookmark", None)
                 data = data if name else self.record.shared(data)
                 {"": entries, "snapshot": snapshot, "error": errors}.get(name, []).append(data)
                 through = through if number is None else int(number)
+                first = through if first is None else first
                 if is_done(through):
                     break
             connection.close()
         except NETWORK_ERRORS:
             pass
         heard = {"through": through, "entries": entries, "snapshot": snapshot, "errors": errors}
-        return self.record.add("watch", start=start, node=node, sent=sent, **heard)
+        return self.record.add(
+            "watch", start=start, node=node, sent=sent, first=first, **heard, **notes
+        )
 
-    def _headers(self):
-        token = self.cluster.token
+    def _headers(self, holder):
+        token = self.cluster.tokens.get(holder)
         return {"Authorization": f"Bearer {token}"} if token else {}
 
 

@@ -21,7 +21,7 @@ const (
 	longestRow = 1 << 30
 )
 
-var noEffect = []int{0, 400, 410, 429, 503}
+var noEffect = []int{0, 400, 401, 403, 410, 429, 503}
 
 type id struct {
 	Client   string
