@@ -270,6 +270,9 @@ def test_it_checks_the_servers_certificate_and_whose_tables_they_are(tables, sta
     Small(tmp_path / "other", stack, url, trust).found().grow().sql[0].until_logged(
         "another cluster"
     )
+    command = [BINARY, "demo", "--postgres", tables.url, "--dir", tmp_path / "demo"]
+    demo = stack.enter_context(Process(command, tmp_path / "demo.log"))
+    assert demo.child.wait(60) == 1 and demo.logged("another cluster")
     twin = first.add("twin", roles=["kv/0"], postgres=url)
     careless = first.add("careless", roles=["kv/0"], postgres=url.replace("@", ":hunter2@"))
     first.describe(first.nodes)

@@ -70,6 +70,11 @@ impl Place {
         Ok(Arc::new(store::Postgres::open(Claim { place: self.clone(), boot }, spec, landing)?))
     }
 
+    /// Whether the copy could be opened now. It changes nothing.
+    pub fn check(&self) -> Result<(), StoreError> {
+        write::begin_claim(&Claim { place: self.clone(), boot: Boot(0) }).map(drop)
+    }
+
     /// Makes the copy empty.
     pub fn discard(&self) -> Result<(), StoreError> {
         let forget = "DELETE FROM shards WHERE shard = $1 AND cluster = $2 AND node = $3";

@@ -62,12 +62,7 @@ pub(crate) struct Writer {
 
 impl Writer {
     pub(crate) fn open(claim: Arc<Claim>, spec: &Spec) -> Result<Self, StoreError> {
-        let mut connection = Connection::open(&claim.place.database)?;
-        connection.run(IMPATIENT)?;
-        connection
-            .run("BEGIN; SELECT pg_advisory_xact_lock(hashtext(current_setting('search_path')))")?;
-        create_tables(&mut connection)?;
-        let header = take_over(&mut connection, &claim)?;
+        let (connection, header) = begin_claim(&claim)?;
         connection.run("COMMIT")?;
         let (spec, swept) = (spec.clone(), Horizon::default());
         let mut writer = Self { claim, spec, connection, header, swept };
@@ -196,6 +191,17 @@ impl Writer {
     fn buckets(&self) -> (i16, i16) {
         (self.spec.buckets.start as i16, self.spec.buckets.end as i16)
     }
+}
+
+/// Nothing has changed until the connection commits.
+pub(crate) fn begin_claim(claim: &Claim) -> Result<(Connection, Header), StoreError> {
+    let mut connection = Connection::open(&claim.place.database)?;
+    connection.run(IMPATIENT)?;
+    connection
+        .run("BEGIN; SELECT pg_advisory_xact_lock(hashtext(current_setting('search_path')))")?;
+    create_tables(&mut connection)?;
+    let header = take_over(&mut connection, claim)?;
+    Ok((connection, header))
 }
 
 fn absent(entity: &Key) -> Version {

@@ -16,7 +16,7 @@ use meridian_local::control::Control;
 use meridian_local::{LocalCluster, Options, Survey, new_cluster_id};
 use meridian_model::api::Code;
 use meridian_model::cluster::{ClusterFile, Node, RoleName};
-use meridian_model::{Position, Region, Shard, StoreKind};
+use meridian_model::{Cluster, Position, Region, Shard, StoreKind};
 use serde_json::json;
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -60,6 +60,7 @@ pub(crate) async fn run(context: &Context, args: Args) -> Result<Exit> {
 
 async fn serve(context: &Context, args: Args) -> Result<Infallible> {
     let layout = layout(&args)?;
+    check_database(&layout).await?;
     eprintln!("Starting {} nodes in {}", layout.nodes.len(), args.dir.display());
     let options = Options {
         binary: std::env::current_exe()?,
@@ -108,6 +109,18 @@ fn layout(args: &Args) -> Result<ClusterFile> {
         }
     }
     Ok(layout)
+}
+
+/// A node would keep trying, and say why only in its log.
+async fn check_database(layout: &ClusterFile) -> Result<()> {
+    let cluster = Cluster::new(layout.clone())?;
+    for peer in cluster.peers() {
+        if let Some(place) = meridian_postgres::Place::of(&cluster, peer)? {
+            let checked = tokio::task::spawn_blocking(move || place.check()).await?;
+            checked.context("cannot use that database")?;
+        }
+    }
+    Ok(())
 }
 
 async fn load(local: &LocalCluster, freight: &Freight) -> Result<()> {
