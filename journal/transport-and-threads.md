@@ -61,6 +61,19 @@ Of the 0.19, a third is the relays and under a quarter is the roles. What is lef
 by sending fewer heartbeats. Held to two cores, the demo was ready in 2.3 s, and the median write
 took 50, 56 and 100 ms in its three regions, against a floor of 40, 40 and 80.
 
+Later, two cheaper ways were tried, in four demos side by side on a very busy machine, for two spells of 10 s. Neither was kept.
+
+| | cores | context switches a second |
+|---|---|---|
+| as it is | 0.165, 0.168 | 3,000 |
+| no relay inside a region, so that one node cannot be cut off | 0.152, 0.155 | 2,600 |
+| the relays deliver on a grid of 2 ms | 0.168, 0.171 | 3,000 |
+| both | 0.153, 0.155 | 2,600 |
+
+Half of the time is the kernel's, and no function of ours has over 2%. **Beating more slowly when idle was not built.** A
+leader that died, or a region that was cut off, late in a lull would not have been noticed yet, and the first transaction
+afterwards would wait out the election. That is the number that matters most, and the saving is a fiftieth of a core for each node.
+
 ## Stopping
 
 On SIGTERM a node first resigned and left as soon as it led nothing. That gained nothing: the longest
