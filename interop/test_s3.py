@@ -77,7 +77,7 @@ def test_archives_resume_exactly_whatever_is_killed(s3, url, own, tmp_path):
 
     with Proxy(s3.url) as proxy:
         env = s3.env | {"AWS_ENDPOINT": f"http://{proxy.address}", "MERIDIAN_ARCHIVE": url}
-        with Cluster.demo(tmp_path, env) as demo:
+        with Cluster.demo(tmp_path, env=env) as demo:
             proxy.meddle, client = watch_for_saves, demo.client("central")
             # Enough for an object that is uploaded in parts.
             for _ in range(20):
