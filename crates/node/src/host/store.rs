@@ -91,9 +91,8 @@ impl Tenant for Store {
         for job in self.role.jobs() {
             let started = host.clock.now();
             // Until a store has passed the first position, the smallest record may be an import.
-            let is_brief =
-                is_at_hand && job.is_small() && store.applied().position > Position::ZERO;
-            if is_brief && self.repaid_at <= started + OWN_THREAD_BURST {
+            let is_read = is_at_hand && store.applied().position > Position::ZERO;
+            if is_read && job.is_small() && self.repaid_at <= started + OWN_THREAD_BURST {
                 self.workshop.run(job);
                 let cost = (host.clock.now() - started).div_f64(OWN_THREAD_SHARE);
                 self.repaid_at = self.repaid_at.max(started) + cost;
@@ -101,7 +100,8 @@ impl Tenant for Store {
             }
             let is_awaited = match job.desk() {
                 Desk::Urgent | Desk::Query => true,
-                Desk::Apply => is_brief,
+                // If large applies gave way, a store that fell behind on a busy machine would stay so.
+                Desk::Apply => is_read,
                 Desk::Save | Desk::Digest | Desk::Checkpoint => false,
             };
             let pool = if is_awaited { Handle::current() } else { host.chores.clone() };
