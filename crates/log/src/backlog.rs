@@ -1,107 +1,201 @@
-//! Keeps a backlog from holding up the folds that it shares with other regions' traffic.
+//! Keeps a backlog from holding up the folds and the verdicts that it shares with other traffic.
 //!
-//! Voters fetch a backlog separately and at one pace, so one that starts a second late stays a
-//! second late. Were the leader to fold all that it has, every fold would wait that second at the
-//! gate. So a region that is not level is folded only as far as the healthy voters say that they
-//! are ready, and nobody waits for it but itself.
+//! A region with no voter that is level has a backlog, and three rules hold for it.
 //!
-//! They say so once a heartbeat. Folded at once, that much would bury the key-value store that
-//! transactions read, so the limit glides to each new value over the next heartbeat.
+//! - **It is folded only as far as the others have said that they are ready,** so no fold waits at
+//!   a gate for it. A voter that falls silent or behind is still waited for. Were it left behind,
+//!   it would have to make up a tape that already goes as fast as it may.
+//! - **It is folded evenly,** by its blocks' own clock. Whatever has piled up would otherwise bury
+//!   the key-value stores that transactions read.
+//! - **It slows down while the others are strained,** though never so far as to stop.
+//!
+//! So the backlog pays for whatever is slow. Only a lone straggler, or a voter that stays behind
+//! even with the backlog held for it, is passed over in the end.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
-use meridian_model::{BlockNumber, Instant, Peer, Region};
-use meridian_protocol::timing::{HEARTBEAT, SILENCE};
+use meridian_model::{BlockNumber, Instant, LogTime, Peer, Region};
+use meridian_protocol::records::Growth;
+use meridian_protocol::timing::SILENCE;
 use meridian_protocol::{Health, Readiness};
+use meridian_replication::{Decided, Throttle};
+
+use crate::Outline;
+
+/// How long a voter is waited for. A region that was level this recently has had only a hiccup, and
+/// is not made to wait as long again for anyone.
+const PATIENCE: Duration = Duration::from_secs(10);
+/// A little faster than a backlog crosses, so that a wait is made up.
+const SPEED: f64 = 4.0;
+/// A thin stretch of the log goes at least this fast, however long it took to write.
+const LEAST_BYTES_PER_S: f64 = 1e6;
+/// The limit runs this far ahead of its pace, so that a late tick loses no time.
+const HEAD_START: Duration = Duration::from_millis(10);
 
 #[derive(Debug)]
 pub struct Backlogs {
-    voters: usize,
-    reports: BTreeMap<Peer, (Readiness, Instant)>,
+    majority: usize,
+    voters: BTreeMap<Peer, Voter>,
     /// For each region.
-    limits: Vec<Option<Glide>>,
+    backlogs: Vec<Option<Backlog>>,
 }
 
-#[derive(Clone, Copy, Debug)]
-struct Glide {
-    from: BlockNumber,
-    to: BlockNumber,
-    since: Instant,
+#[derive(Debug)]
+struct Voter {
+    report: Readiness,
+    heard: Instant,
+    /// When it last said that it was level.
+    level_at: Option<Instant>,
+    strained_since: Option<Instant>,
 }
 
-impl Glide {
-    fn at(self, now: Instant) -> BlockNumber {
-        let share = (now - self.since).div_duration_f64(HEARTBEAT).min(1.0);
-        self.to.min(self.from + ((self.to - self.from) as f64 * share) as u64)
+impl Voter {
+    fn is_level(&self, now: Instant) -> bool {
+        self.report.health == Health::Open && now - self.heard < SILENCE
     }
+
+    /// Whether it was level long after a region last was, and so has a claim on that one's pace.
+    fn has_outlasted(&self, region_level_at: Option<Instant>) -> bool {
+        let is_later = self.level_at > region_level_at.map(|at| at + PATIENCE);
+        is_later && self.report.health != Health::CutOff
+    }
+
+    fn is_awaited(&self, now: Instant, region_level_at: Option<Instant>) -> bool {
+        self.is_level(now) || (is_recent(now, self.level_at) && self.has_outlasted(region_level_at))
+    }
+}
+
+#[derive(Debug)]
+struct Backlog {
+    /// How far the voters that are waited for are ready; `None` if there are none.
+    ready: Option<BlockNumber>,
+    /// How far all but one of them were at the last two samples, older first.
+    bars: [BlockNumber; 2],
+    sampled: Instant,
+    throttle: Throttle,
+    /// The last block that the pace has let through, its log time, and when it is paid for.
+    paced: BlockNumber,
+    time: Option<LogTime>,
+    paid_until: Instant,
+    wake_at: Instant,
 }
 
 impl Backlogs {
     pub fn new(regions: usize, voters: usize) -> Self {
-        Self { voters, reports: BTreeMap::new(), limits: vec![None; regions] }
+        let backlogs = (0..regions).map(|_| None).collect();
+        Self { majority: voters / 2 + 1, voters: BTreeMap::new(), backlogs }
     }
 
     /// Takes in any voter's report, this one's too.
-    pub fn on_readiness(&mut self, now: Instant, from: Peer, readiness: Readiness) {
-        self.reports.insert(from, (readiness, now));
-        let healthy = self.reports.iter().filter_map(|(voter, (report, heard))| {
-            (report.health == Health::Open && now - *heard < SILENCE).then_some((voter, report))
-        });
-        for (region, limit) in (0..).map(Region).zip(&mut self.limits) {
-            if healthy.clone().any(|(voter, _)| voter.region() == region) {
-                *limit = None;
-                continue;
-            }
-            let ready = healthy.clone().filter_map(|(_, report)| report.ready.get(region.index()));
-            let mut ready: Vec<BlockNumber> = ready.copied().collect();
-            ready.sort_unstable();
-            // One stuck voter must not starve the region, if there is a majority without it.
-            let to = ready.get(usize::from(ready.len() > self.voters / 2 + 1)).copied();
-            if to != limit.map(|glide| glide.to) {
-                let from = limit.map(|glide| glide.at(now));
-                *limit = to.map(|to| Glide { from: from.unwrap_or(to), to, since: now });
-            }
+    pub fn on_readiness(&mut self, now: Instant, from: Peer, report: Readiness) {
+        let last = self.voters.get(&from);
+        let level_at = (report.health == Health::Open).then_some(now);
+        let level_at = level_at.or(last.and_then(|voter| voter.level_at));
+        let strained_since = (report.is_strained || report.health == Health::Behind)
+            .then(|| last.and_then(|voter| voter.strained_since).unwrap_or(now));
+        self.voters.insert(from, Voter { report, heard: now, level_at, strained_since });
+        for region in (0..self.backlogs.len() as u8).map(Region) {
+            self.review(now, region);
         }
     }
 
-    /// How far the leader may fold this region, if not as far as it can.
-    pub fn limit(&self, now: Instant, region: Region) -> Option<BlockNumber> {
-        self.limits[region.index()].map(|glide| glide.at(now))
+    /// How far this voter may now fold a region, if not as far as it can. Call it on every tick,
+    /// with how far it has `folded` the region if it leads.
+    pub fn limit(
+        &mut self,
+        now: Instant,
+        region: Region,
+        folded: Option<BlockNumber>,
+        blocks: Decided<'_>,
+    ) -> Option<BlockNumber> {
+        let backlog = self.backlogs[region.index()].as_mut()?;
+        backlog.wake_at = Instant::NEVER;
+        folded.into_iter().for_each(|folded| backlog.pace(now, folded, blocks));
+        Some(backlog.paced)
+    }
+
+    pub fn wake_at(&self) -> Instant {
+        self.backlogs.iter().flatten().map(|it| it.wake_at).min().unwrap_or(Instant::NEVER)
+    }
+
+    fn review(&mut self, now: Instant, region: Region) {
+        let own = self.voters.iter().filter(|(peer, _)| peer.region() == region);
+        if own.clone().any(|(_, voter)| voter.is_level(now)) {
+            self.backlogs[region.index()] = None;
+            return;
+        }
+        let is_away = own.clone().all(|(_, voter)| now - voter.heard >= PATIENCE / 2);
+        let level_at = own.filter_map(|(_, voter)| voter.level_at).max();
+        let awaited = self.voters.values().filter(|voter| voter.is_awaited(now, level_at));
+        let mut ready: Vec<BlockNumber> =
+            awaited.filter_map(|voter| voter.report.ready.get(region.index()).copied()).collect();
+        ready.sort_unstable();
+        let is_strained = self.is_strained(now, level_at);
+
+        let backlog = self.backlogs[region.index()].get_or_insert_with(Backlog::new);
+        backlog.throttle.adjust(now, is_strained);
+        if is_away && !is_recent(now, level_at) {
+            backlog.throttle.close();
+        }
+        let all_but_one = ready.get(1).copied().filter(|_| ready.len() > self.majority);
+        if now - backlog.sampled >= PATIENCE / 2 {
+            backlog.bars = [backlog.bars[1], all_but_one.unwrap_or_default()];
+            backlog.sampled = now;
+        }
+        let all = ready.first().copied();
+        let skips_one = is_recent(now, level_at) || all < Some(backlog.bars[0]);
+        backlog.ready = all_but_one.filter(|_| skips_one).or(all);
+    }
+
+    /// One voter that has been strained for long has some other trouble, and reads go round it.
+    fn is_strained(&self, now: Instant, region_level_at: Option<Instant>) -> bool {
+        let counts = |it: &&Voter| now - it.heard < SILENCE && it.has_outlasted(region_level_at);
+        let mut strained = self.voters.values().filter(counts).filter_map(|it| it.strained_since);
+        strained.next().is_some_and(|since| now - since < PATIENCE || strained.next().is_some())
     }
 }
 
-#[cfg(test)]
-mod tests {
-    use meridian_model::Lane;
-
-    use super::*;
-
-    #[test]
-    fn a_rejoining_region_is_folded_as_far_as_a_healthy_majority_is_ready() {
-        let mut backlogs = Backlogs::new(3, 9);
-        let mut report = |voter: u8, health, west| {
-            let from = Peer::Hub { region: Region(voter / 3), lane: Lane(voter % 3) };
-            let ready = [7, 7, west].map(BlockNumber).into();
-            backlogs.on_readiness(Instant::ZERO, from, Readiness { health, ready });
-            [0, 1, 2].map(|region| {
-                backlogs.limit(Instant::ZERO + HEARTBEAT, Region(region)).map(|limit| limit.0)
-            })
-        };
-        report(6, Health::Behind, 9_000);
-        for (voter, west) in (0..).zip([500, 90, 400, 300]) {
-            report(voter, Health::Open, west);
+impl Backlog {
+    fn new() -> Self {
+        Self {
+            ready: None,
+            bars: [BlockNumber::ZERO; 2],
+            sampled: Instant::ZERO,
+            throttle: Throttle::open(SPEED),
+            paced: BlockNumber::ZERO,
+            time: None,
+            paid_until: Instant::ZERO,
+            wake_at: Instant::NEVER,
         }
-        assert_eq!(report(4, Health::Open, 200), [None, None, Some(90)]);
-        assert_eq!(report(5, Health::Open, 600), [None, None, Some(200)]);
-        assert_eq!(report(6, Health::Open, 9_000), [None; 3]);
     }
 
-    #[test]
-    fn a_limit_rises_gradually_and_falls_at_once() {
-        let glide =
-            |from, to| Glide { from: BlockNumber(from), to: BlockNumber(to), since: Instant::ZERO };
-        let times = [0, 1, 4, 9].map(|quarters| Instant::ZERO + HEARTBEAT / 4 * quarters);
-        assert_eq!(times.map(|now| glide(100, 200).at(now).0), [100, 125, 200, 200]);
-        assert_eq!(times.map(|now| glide(200, 100).at(now).0), [100; 4]);
+    fn pace(&mut self, now: Instant, folded: BlockNumber, blocks: Decided<'_>) {
+        let most = self.ready.unwrap_or(blocks.head().into());
+        self.paced = self.paced.min(most).max(folded);
+        while self.paced < most {
+            if self.paid_until > now + HEAD_START {
+                self.wake_at = self.paid_until;
+                return;
+            }
+            let Some(block) = blocks.get(self.paced.next()) else { return };
+            self.paid_until = self.paid_until.max(now) + self.price(&block);
+            self.paced += 1;
+        }
     }
+
+    fn price(&mut self, block: &[u8]) -> Duration {
+        // Raft's own records are empty, and have no time.
+        if block.is_empty() {
+            return Duration::ZERO;
+        }
+        let Outline { time, growth, .. } = Outline::of(block);
+        let gap = time - self.time.replace(time).unwrap_or(time);
+        let bytes = block.len() as u64 + growth.iter().map(Growth::bytes).sum::<u64>();
+        self.throttle.time_for(gap).min(Duration::from_secs_f64(bytes as f64 / LEAST_BYTES_PER_S))
+    }
+}
+
+fn is_recent(now: Instant, at: Option<Instant>) -> bool {
+    at.is_some_and(|at| now - at < PATIENCE)
 }

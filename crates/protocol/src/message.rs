@@ -201,6 +201,8 @@ pub enum Flow {
         after: Index,
         done: Index,
         rewind: bool,
+        /// Records come faster than I can finish with them.
+        is_strained: bool,
     },
     Unfollow,
     /// With no records, it only says how far the source has sent.
@@ -242,6 +244,8 @@ pub struct Report {
     pub held: Vec<(Epoch, BatchNumber)>,
     /// See [`Lineage`].
     pub is_checked: bool,
+    /// A key-value store that it feeds has more than it can do.
+    pub is_strained: bool,
     pub room: Room,
 }
 
@@ -355,6 +359,8 @@ pub struct Readiness {
     pub health: Health,
     /// For each region, the blocks that the sender would take a fold for at once.
     pub ready: Vec<BlockNumber>,
+    /// A stripe replica in its lane, or a key-value store that one feeds, has more than it can do.
+    pub is_strained: bool,
 }
 
 /// Which plain writes touched what the transactions of `fold` depend on? A judge asks as soon as it

@@ -3,6 +3,9 @@
 //! Records are final before anyone offers them, so the choice of source is never a matter of
 //! safety. The follower takes the best-ranked source that is alive and keeping up, which is also
 //! how a tape finds its way round a dead node or a broken link.
+//!
+//! Nobody but its origin keeps up with a backlog. A leader that is passing one on is followed all
+//! the same, so that it crosses to a region once, and the lanes there get it together.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -13,13 +16,21 @@ use meridian_protocol::disk::TapeId;
 use meridian_protocol::timing::{HEARTBEAT, SILENCE};
 use meridian_protocol::{Effect, Flow, Message, Offer, SendTo};
 
+use crate::BACKLOG_RECORDS;
+use crate::strain::Strain;
+
 /// A source that lacks what another offered between one and two of these ago is not keeping up.
 const GRACE: Duration = Duration::from_millis(200);
+/// One that catches up in fits, as a judge does that only copies, would otherwise keep its followers.
+const DOUBTED_FOR: Duration = Duration::from_secs(2);
 
 /// A source that offers the next record and for this long does not send it may not be hearing us.
 /// It is then passed over for a while, and so is its region, which is often deaf as a whole.
 const DEAF_AFTER: Duration = Duration::from_millis(500);
 const DEAF_FOR: Duration = Duration::from_secs(2);
+
+/// A leader whose tape has not grown for this long is not passing anything on.
+const STUCK_AFTER: Duration = Duration::from_secs(1);
 
 /// Records that overtook others are kept, up to this much. The rest are asked for again.
 pub const EARLY_BYTES: usize = 1 << 20;
@@ -49,11 +60,30 @@ struct Known {
     leads: bool,
     base: Index,
     head: Index,
+    grew: Instant,
+    /// As of the last tick, it was not keeping up.
+    lags: bool,
+    /// It has lagged, and is not relied on again before then.
+    doubted_until: Instant,
 }
 
 impl Known {
     fn is_alive(&self, now: Instant) -> bool {
         self.heard.is_some_and(|heard| now - heard < SILENCE)
+    }
+
+    fn reach(&mut self, now: Instant, head: Index) {
+        if head > self.head {
+            self.grew = now;
+        }
+        (self.heard, self.head) = (Some(now), head);
+    }
+
+    /// Whether it is preferred for leading, and has or will soon have the records after `head`.
+    fn is_relay(&self, now: Instant, head: Index) -> bool {
+        self.rank() < self.source.rank
+            && now - self.grew < STUCK_AFTER
+            && head - self.head <= BACKLOG_RECORDS
     }
 
     fn rank(&self) -> u8 {
@@ -69,6 +99,8 @@ pub struct Follower {
     /// The best head on offer at the last two samples, older first.
     bars: [Index; 2],
     sampled: Instant,
+    /// It has been far short of the bar, and has yet to reach it.
+    is_backlog: bool,
     acked: (Instant, Index),
     unacked_bytes: usize,
     saw_gap: bool,
@@ -80,18 +112,29 @@ pub struct Follower {
     /// Since when the current source has owed the record after this one.
     owed: Option<(Instant, Index)>,
     deaf: Option<(Instant, Peer)>,
+    strain: Strain,
+    said_strained: bool,
 }
 
 impl Follower {
     pub fn new(tape: TapeId, sources: impl IntoIterator<Item = Source>) -> Self {
-        let unheard =
-            |source| Known { source, heard: None, leads: false, base: Index(0), head: Index(0) };
+        let unheard = |source| Known {
+            source,
+            heard: None,
+            leads: false,
+            base: Index::ZERO,
+            head: Index::ZERO,
+            grew: Instant::ZERO,
+            lags: false,
+            doubted_until: Instant::ZERO,
+        };
         Self {
             tape,
             sources: sources.into_iter().map(unheard).collect(),
             current: None,
             bars: [Index::ZERO; 2],
             sampled: Instant::ZERO,
+            is_backlog: false,
             acked: (Instant::ZERO, Index::ZERO),
             unacked_bytes: 0,
             saw_gap: false,
@@ -100,6 +143,8 @@ impl Follower {
             rewound: None,
             owed: None,
             deaf: None,
+            strain: Strain::default(),
+            said_strained: false,
         }
     }
 
@@ -112,8 +157,8 @@ impl Follower {
     pub fn offered(&mut self, now: Instant, from: Peer, leads: bool, offers: &[Offer]) {
         let offer = offers.iter().find(|offer| offer.tape == self.tape);
         if let (Some(offer), Some(known)) = (offer, self.known(from)) {
-            *known =
-                Known { heard: Some(now), leads, base: offer.base, head: offer.head, ..*known };
+            (known.leads, known.base) = (leads, offer.base);
+            known.reach(now, offer.head);
         }
     }
 
@@ -127,8 +172,7 @@ impl Follower {
         mut records: Vec<Bytes>,
     ) -> Vec<Bytes> {
         let Some(known) = self.known(from) else { return Vec::new() };
-        known.heard = Some(now);
-        known.head = known.head.max((first + records.len() as u64).previous());
+        known.reach(now, known.head.max((first + records.len() as u64).previous()));
         if first > head.next() {
             self.saw_gap |= self.current == Some(from);
             self.keep_early(first, records);
@@ -153,6 +197,7 @@ impl Follower {
     pub fn tick(&mut self, now: Instant, head: Index, done: Index, effects: &mut Vec<Effect>) {
         self.sample(now);
         self.watch_delivery(now, head, done);
+        self.watch_lags(now, head);
         let best = self.best(now, head);
         let switched = best != self.current;
         if switched {
@@ -163,9 +208,11 @@ impl Follower {
         let asked_lately = self.rewound.is_some_and(|(at, from)| from == head && now - at < GRACE);
         let rewind = switched || (std::mem::take(&mut self.saw_gap) && !asked_lately);
         let worth_an_ack = self.unacked_bytes >= ACK_BYTES || done - self.acked.1 >= ACK_RECORDS;
-        let is_due = now >= self.acked.0.next_beat(HEARTBEAT);
+        let is_strained = self.strain.watch(now, head, done);
+        let is_news = std::mem::replace(&mut self.said_strained, is_strained) != is_strained;
+        let is_due = is_news || now >= self.acked.0.next_beat(HEARTBEAT);
         if rewind || (worth_an_ack && done > self.acked.1) || is_due {
-            let follow = Flow::Follow { after: head, done, rewind };
+            let follow = Flow::Follow { after: head, done, rewind, is_strained };
             effects.send(source, Message::Flow(self.tape, follow));
             self.acked = (now, done);
             self.unacked_bytes = 0;
@@ -239,13 +286,24 @@ impl Follower {
         }
     }
 
+    fn watch_lags(&mut self, now: Instant, head: Index) {
+        let bar = self.bar();
+        self.is_backlog = bar - head > if self.is_backlog { 0 } else { BACKLOG_RECORDS };
+        for known in &mut self.sources {
+            known.lags = known.head < bar && !(self.is_backlog && known.is_relay(now, head));
+            if known.lags {
+                known.doubted_until = now + DOUBTED_FOR;
+            }
+        }
+    }
+
     fn best(&self, now: Instant, head: Index) -> Option<Peer> {
         let merit = |known: &&Known| {
-            let useless = known.head <= head && known.head < self.bar();
+            let useless = known.head <= head && known.lags;
             let peer = known.source.peer;
             let deaf = self.deaf.map(|(_, deaf)| (deaf == peer, deaf.region() == peer.region()));
             // Among sources that have trimmed too far, the one that skips the least.
-            (useless, known.base - head, deaf, known.head < self.bar(), known.rank())
+            (useless, known.base - head, deaf, known.lags, now < known.doubted_until, known.rank())
         };
         self.alive(now).min_by_key(merit).map(|known| known.source.peer)
     }

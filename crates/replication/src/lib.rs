@@ -13,7 +13,9 @@ mod publisher;
 mod read_ahead;
 mod retention;
 mod sessions;
+mod strain;
 mod tape;
+mod throttle;
 
 pub use disk_queue::DiskQueue;
 pub use follower::{EARLY_BYTES, Follower, Source};
@@ -23,3 +25,7 @@ pub use publisher::{Publisher, Reel};
 pub use retention::Retention;
 pub use sessions::{Memory, SESSIONS_BYTES, Sessions, Weighed};
 pub use tape::{Decided, Tape};
+pub use throttle::Throttle;
+
+/// A follower that lacks more of a regional log than this is seconds behind, and has a backlog.
+const BACKLOG_RECORDS: u64 = 500;

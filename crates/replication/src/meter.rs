@@ -2,8 +2,8 @@
 //!
 //! A tape may cross at a few times the speed at which it was written. That needs no setting: the
 //! extra load is in proportion to what the cluster was already taking, and a cut of any length is
-//! made up in a fixed fraction of it. The merger folds what has arrived, so this paces the
-//! judges and the stores as well.
+//! made up in a fixed fraction of it. It goes slower while the disk that it lands on is strained,
+//! since that disk has its own region's writes to sync.
 //!
 //! Records that are folded already go to a region that is catching up, and cannot swamp the merger.
 //! That region can merge nothing until it has them all, so a thin tape of those goes much faster.
@@ -12,6 +12,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use meridian_model::{Instant, LogTime, codec};
+
+use crate::{BACKLOG_RECORDS, Throttle};
 
 /// A cut is made up in two fifths of its length.
 const SPEED: f64 = 3.5;
@@ -23,7 +25,7 @@ const LEAST_FOLDED_BYTES_PER_S: f64 = 4e6;
 /// The least time between messages of a backlog.
 const STEP: Duration = Duration::from_millis(10);
 
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub(crate) struct Meter {
     /// When everything sent so far would have been sent, at exactly the allowed speed.
     paid_until: Instant,
@@ -31,9 +33,38 @@ pub(crate) struct Meter {
     time: Option<LogTime>,
     /// The allowed speed over the last message.
     bytes_per_s: f64,
+    throttle: Throttle,
+    /// The follower has been far behind, and has yet to draw level. Anything less is made up at
+    /// full speed, since transactions are waiting for it.
+    is_backlog: bool,
 }
 
 impl Meter {
+    pub(crate) fn new() -> Self {
+        let throttle = Throttle::open(SPEED);
+        Self {
+            paid_until: Instant::ZERO,
+            time: None,
+            bytes_per_s: 0.0,
+            throttle,
+            is_backlog: false,
+        }
+    }
+
+    /// `unfolded` records are left to send.
+    pub(crate) fn on_sent(&mut self, unfolded: u64) {
+        if unfolded == 0 {
+            (self.throttle, self.is_backlog) = (Throttle::open(SPEED), false);
+        } else if unfolded > BACKLOG_RECORDS && !self.is_backlog {
+            self.throttle.close();
+            self.is_backlog = true;
+        }
+    }
+
+    pub(crate) fn on_heard(&mut self, now: Instant, is_strained: bool) {
+        self.throttle.adjust(now, is_strained && self.is_backlog);
+    }
+
     pub(crate) fn opens_at(&self) -> Instant {
         self.paid_until + STEP
     }
@@ -53,7 +84,7 @@ impl Meter {
             let Ok(time) = codec::decode_prefix::<LogTime>(record) else { continue };
             let gap = time - self.time.replace(time).unwrap_or(time);
             let size = record.len() as f64;
-            seconds += (gap.min(BURST).as_secs_f64() / SPEED).min(size / least);
+            seconds += self.throttle.time_for(gap).as_secs_f64().min(size / least);
             bytes += size;
         }
         if seconds > 0.0 {
@@ -73,7 +104,7 @@ mod tests {
             codec::encode(&(LogTime::from_micros(nth * 5_000), Bytes::from(vec![0; record_bytes])))
         };
         let start = Instant::from_micros(1 << 40);
-        let (mut meter, mut now, mut sent) = (Meter::default(), start, 0);
+        let (mut meter, mut now, mut sent) = (Meter::new(), start, 0);
         while sent < 12_000 {
             now = now.max(meter.opens_at());
             let count = (meter.allowance(now) / record_bytes).max(1) as u64;

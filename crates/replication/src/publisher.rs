@@ -51,6 +51,7 @@ struct Cursor {
     spoke: Instant,
     /// The follower has said that it lacks something that was sent.
     lacking: bool,
+    is_strained: bool,
     rebased: Option<Instant>,
     meter: Option<Meter>,
     rests_until: Instant,
@@ -89,6 +90,9 @@ impl Cursor {
             self.meter.iter_mut().for_each(|meter| meter.charge(&records, first <= folded));
             let bytes = records.iter().map(|record| record.len() + RECORD_BYTES).sum();
             self.sent += records.len() as u64;
+            if let Some(meter) = &mut self.meter {
+                meter.on_sent(if first <= folded { 0 } else { head - self.sent });
+            }
             if self.sent == head {
                 self.rests_until = now + reel.pace(reader);
             }
@@ -138,10 +142,10 @@ impl Publisher {
     /// Takes in a [`Flow::Follow`] or a [`Flow::Unfollow`].
     pub fn requested(&mut self, now: Instant, from: Peer, flow: &Flow) {
         match *flow {
-            Flow::Follow { after, done, rewind } => {
+            Flow::Follow { after, done, rewind, is_strained } => {
                 let cursor = self.cursors.entry(from).or_insert_with(|| {
                     let is_abroad = self.home.is_some_and(|home| home != from.region());
-                    Cursor { meter: is_abroad.then(Meter::default), ..Cursor::default() }
+                    Cursor { meter: is_abroad.then(Meter::new), ..Cursor::default() }
                 });
                 if rewind || after > cursor.sent {
                     cursor.sent = after;
@@ -150,7 +154,8 @@ impl Publisher {
                 cursor.in_flight.retain(|(last, _)| *last > done);
                 cursor.in_flight_bytes = cursor.in_flight.iter().map(|(_, bytes)| bytes).sum();
                 cursor.lacking = after < cursor.sent;
-                cursor.heard = now;
+                (cursor.heard, cursor.is_strained) = (now, is_strained);
+                cursor.meter.iter_mut().for_each(|meter| meter.on_heard(now, is_strained));
             }
             Flow::Unfollow => drop(self.cursors.remove(&from)),
             Flow::Records { .. } | Flow::Rebase { .. } => {}
@@ -167,6 +172,11 @@ impl Publisher {
             }
             self.wake_at = self.wake_at.min(cursor.due(reel));
         }
+    }
+
+    /// The followers that say that they are.
+    pub fn strained(&self) -> impl Iterator<Item = Peer> {
+        self.cursors.iter().filter(|(_, cursor)| cursor.is_strained).map(|(reader, _)| *reader)
     }
 
     pub fn wake_at(&self) -> Instant {

@@ -172,7 +172,8 @@ fn a_follower_that_finishes_nothing_is_sent_one_window() {
     let (source, disk) = &mut chain.holders[0];
     let mut effects = Vec::new();
     for _ in 0..200 {
-        let follow = Flow::Follow { after: Index::ZERO, done: Index::ZERO, rewind: false };
+        let (after, done) = (Index::ZERO, Index::ZERO);
+        let follow = Flow::Follow { after, done, rewind: false, is_strained: false };
         source.receive(chain.now, peer(1), follow, &mut disk.queue);
         source.tick(chain.now, &mut effects);
     }

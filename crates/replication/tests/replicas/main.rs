@@ -1,6 +1,7 @@
 //! Tapes, groups and followers, on disks and links that the tests control.
 
 mod bench;
+mod choosing;
 mod disk;
 mod following;
 mod old_disks;

@@ -15,6 +15,7 @@ struct Replica {
     /// The stripe's, as it had counted them when it said so.
     turnovers: u64,
     is_checked: bool,
+    is_strained: bool,
     room: Room,
 }
 
@@ -51,9 +52,11 @@ impl LaneView {
     pub(super) fn on_report(&mut self, now: Instant, stripe: Stripe, lane: Lane, report: Report) {
         let leader = &mut self.leaders[stripe.index()];
         *leader = report.leads.map(|term| Leader { term, lane }).max(*leader);
-        let Report { held, length: Length { turnovers, .. }, is_checked, room, .. } = report;
+        let Report {
+            held, length: Length { turnovers, .. }, is_checked, is_strained, room, ..
+        } = report;
         self.replicas[stripe.index()][lane.index()] =
-            Replica { heard: Some(now), held, turnovers, is_checked, room };
+            Replica { heard: Some(now), held, turnovers, is_checked, is_strained, room };
     }
 
     /// Takes in how far each stripe is sealed. Returns whether a replica may have restarted, which
@@ -81,6 +84,12 @@ impl LaneView {
 
     pub(super) fn leaders(&self) -> &[Option<Leader>] {
         &self.leaders
+    }
+
+    /// Whether any replica in this hub's own lane says so.
+    pub(super) fn is_strained(&self, now: Instant) -> bool {
+        let mut own = self.replicas.iter().map(|stripe| &stripe[self.lanes[0].index()]);
+        own.any(|replica| replica.is_strained && replica.is_alive(now))
     }
 
     /// For each stripe.
@@ -134,6 +143,7 @@ mod tests {
             awaits_seal: false,
             held: vec![(Epoch(0), BatchNumber(7)); 3],
             is_checked: true,
+            is_strained: false,
             room: Room::Ample,
         };
         let to = Length { batches: BatchNumber(7), ..Length::default() };

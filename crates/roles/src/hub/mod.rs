@@ -300,10 +300,10 @@ impl Hub {
         logs.mirrors.iter_mut().flatten().for_each(|mirror| mirror.tick(now, effects));
         self.unfinished = self.find_ready();
 
-        let supply = |(region, blocks): (Region, _)| Supply {
-            blocks,
-            ready: self.logs.ready[region.index()],
-            limit: self.backlogs.limit(now, region),
+        let supply = |(region, blocks): (Region, _)| {
+            let limit =
+                self.backlogs.limit(now, region, self.merger.proposed(region.index()), blocks);
+            Supply { blocks, ready: self.logs.ready[region.index()], limit }
         };
         let supplies: Vec<Supply<'_>> =
             self.cluster.regions().zip(self.logs.all()).map(supply).collect();
@@ -380,7 +380,11 @@ impl Hub {
         let leads = self.logs.sequencer.group.leading().is_some();
         let rulings = self.court.rulings().offer();
         let tapes: Vec<Offer> = self.logs.all().map(Decided::offer).chain([rulings]).collect();
-        let readiness = Readiness { health: self.vitals.health(), ready: self.logs.ready.clone() };
+        let readiness = Readiness {
+            health: self.vitals.health(),
+            ready: self.logs.ready.clone(),
+            is_strained: self.shares.is_strained() || self.lane.is_strained(now),
+        };
         for hub in hubs(&self.cluster).filter(|hub| *hub != self.me && self.deals_with(*hub)) {
             effects.send(hub, Message::Offers { leads, tapes: tapes.clone() });
             effects.send(hub, Message::Readiness(readiness.clone()));
@@ -457,6 +461,7 @@ impl Role for Hub {
             sequencer.wake_at(),
             publisher.wake_at(),
             self.merger.wake_at(),
+            self.backlogs.wake_at(),
             self.court.wake_at(),
             self.shares.wake_at(),
             self.listeners.wake_at(),

@@ -52,6 +52,10 @@ impl Shares {
         self.publisher.tick(now, &mut reel, effects);
     }
 
+    pub(super) fn is_strained(&self) -> bool {
+        self.publisher.strained().next().is_some()
+    }
+
     pub(super) fn wake_at(&self) -> Instant {
         self.publisher.wake_at()
     }

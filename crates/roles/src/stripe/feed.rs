@@ -53,9 +53,17 @@ impl Feed {
         self.publisher.tick(now, &mut FeedReel { cluster, cache, shares, fed, batches }, effects);
     }
 
+    pub(super) fn is_strained(&self) -> bool {
+        self.publisher.strained().any(is_urgent)
+    }
+
     pub(super) fn wake_at(&self) -> Instant {
         self.publisher.wake_at()
     }
+}
+
+fn is_urgent(reader: Peer) -> bool {
+    matches!(reader, Peer::Store { kind: StoreKind::Kv, .. })
 }
 
 struct FeedReel<'a> {
@@ -72,8 +80,7 @@ impl Reel for FeedReel<'_> {
     }
 
     fn pace(&self, reader: Peer) -> Duration {
-        let is_urgent = matches!(reader, Peer::Store { kind: StoreKind::Kv, .. });
-        if is_urgent { Duration::ZERO } else { RELAXED_PACE }
+        if is_urgent(reader) { Duration::ZERO } else { RELAXED_PACE }
     }
 
     fn read_for(&mut self, reader: Peer, first: Index, max_bytes: usize) -> Vec<Bytes> {

@@ -411,6 +411,7 @@ impl StripeReplica {
             awaits_seal: log.awaits_seal(),
             held: self.batches.mirrors.iter().map(held).collect(),
             is_checked: log.group.is_checked(),
+            is_strained: self.feed.is_strained(),
             room: self.room(),
         }
     }

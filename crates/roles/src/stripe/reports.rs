@@ -43,7 +43,9 @@ impl Reports {
         effects: &mut Vec<Effect>,
     ) {
         let last = self.last.as_ref().unwrap_or(&report);
-        let state = |report: &Report| (report.leads, report.room, report.length.turnovers);
+        let state = |report: &Report| {
+            (report.leads, report.room, report.is_strained, report.length.turnovers)
+        };
         let for_all = is_heartbeat || state(last) != state(&report);
         let has_grown = last.length != report.length || (report.awaits_seal && !last.awaits_seal);
         let for_sequencer = report.leads.is_some() && has_grown;

@@ -1,0 +1,154 @@
+//! How far, and how fast, the merger's leader may fold a region that is not level.
+
+use std::ops::{Range, RangeInclusive};
+use std::sync::Arc;
+use std::time::Duration;
+
+use meridian_log::Backlogs;
+use meridian_model::{BlockNumber, Index, Instant, Lane, LogTime, Peer, Region, Stripe, codec};
+use meridian_protocol::disk::{Record, Recovered, Shelf, TapeId};
+use meridian_protocol::records::{Block, Growth, Length};
+use meridian_protocol::timing::HEARTBEAT;
+use meridian_protocol::{Health, Readiness};
+use meridian_replication::{DiskQueue, Tape};
+
+const BLOCKS: u64 = 30_000;
+const BLOCKS_PER_S: u64 = 100;
+const TICK: Duration = Duration::from_millis(5);
+const EAST: Range<usize> = 0..3;
+const WEST: Range<usize> = 6..9;
+
+struct NoShelf;
+
+impl Shelf for NoShelf {
+    fn read(&self, _: TapeId, _: RangeInclusive<Index>, _: usize) -> Vec<Record> {
+        unreachable!("nothing is synced")
+    }
+}
+
+/// It folds all that it may. Every region's log has the same blocks.
+struct Leader {
+    backlogs: Backlogs,
+    blocks: Tape,
+    /// What each voter says every heartbeat, unless it is silent.
+    reports: [Option<Readiness>; 9],
+    folded: [BlockNumber; 3],
+    now: Instant,
+}
+
+impl Leader {
+    /// The west has just come back, and the others are ready for this much of every log.
+    fn after_cut(seconds: u64, ready: u64) -> Self {
+        let block = |nth| {
+            let to = Length { bytes: 100_000, ..Length::default() };
+            let growth = vec![Growth { stripe: Stripe(0), from: Length::default(), to }];
+            let time = LogTime::from_micros(nth * 1_000_000 / BLOCKS_PER_S);
+            codec::encode(&Block { time, growth, ..Block::default() })
+        };
+        let empty = Recovered { tapes: Default::default(), shelf: Arc::new(NoShelf) };
+        let mut blocks = Tape::open(TapeId::Folds, &empty, 0);
+        blocks.extend((0..BLOCKS).map(block), &mut DiskQueue::default());
+        let report =
+            Readiness { health: Health::Open, ready: vec![BlockNumber(0); 3], is_strained: false };
+        let reports = std::array::from_fn(|_| Some(report.clone()));
+        let (backlogs, (folded, now)) = (Backlogs::new(3, 9), Default::default());
+        let mut leader = Self { backlogs, blocks, reports, folded, now };
+        leader.run(1);
+        leader.reports[WEST].fill(None);
+        leader.run(seconds);
+        leader.tell(0..WEST.start, |report| report.ready.fill(BlockNumber(ready)));
+        leader.reports[WEST].fill(Some(Readiness { health: Health::Behind, ..report }));
+        leader
+    }
+
+    fn tell(&mut self, voters: Range<usize>, change: impl Fn(&mut Readiness)) {
+        self.reports[voters].iter_mut().flatten().for_each(change);
+    }
+
+    /// Returns how far the west is folded.
+    fn run(&mut self, seconds: u64) -> u64 {
+        let end = self.now + Duration::from_secs(seconds);
+        while self.now < end {
+            if self.now.as_micros().is_multiple_of(HEARTBEAT.as_micros() as u64) {
+                for (voter, report) in (0..).zip(self.reports.clone()) {
+                    let from = Peer::Hub { region: Region(voter / 3), lane: Lane(voter % 3) };
+                    report
+                        .into_iter()
+                        .for_each(|it| self.backlogs.on_readiness(self.now, from, it));
+                }
+            }
+            for (region, folded) in (0..).map(Region).zip(&mut self.folded) {
+                let limit =
+                    self.backlogs.limit(self.now, region, Some(*folded), self.blocks.decided());
+                *folded = limit.unwrap_or(*folded);
+            }
+            self.now = self.now + TICK;
+        }
+        self.folded[2].0
+    }
+
+    /// Over one second, after some more have passed.
+    fn speed_after(&mut self, seconds: u64) -> f64 {
+        let before = self.run(seconds);
+        (4.0 * (self.run(1) - before) as f64 / BLOCKS_PER_S as f64).round() / 4.0
+    }
+}
+
+#[test]
+fn a_voter_that_falls_silent_or_behind_is_waited_for_but_not_for_ever() {
+    let mishaps: [fn(&mut Leader); 2] = [
+        |leader| leader.reports[EAST].fill(None),
+        |leader| leader.tell(EAST, |report| report.health = Health::Behind),
+    ];
+    for mishap in mishaps {
+        let mut leader = Leader::after_cut(60, 100);
+        assert_eq!(leader.run(2), 100);
+        mishap(&mut leader);
+        leader.tell(3..6, |report| report.ready.fill(BlockNumber(200)));
+        assert_eq!(leader.run(9), 100);
+        assert_eq!(leader.run(3), 200);
+    }
+}
+
+#[test]
+fn one_straggler_is_passed_over_in_the_end_and_two_are_not() {
+    for (stragglers, in_the_end) in [(1, 200), (2, 100)] {
+        let mut leader = Leader::after_cut(60, 100);
+        leader.tell(stragglers..6, |report| report.ready.fill(BlockNumber(200)));
+        assert_eq!(leader.run(4), 100);
+        assert_eq!(leader.run(12), in_the_end);
+    }
+}
+
+#[test]
+fn a_region_with_a_hiccup_waits_neither_for_a_straggler_nor_for_the_one_that_was_away() {
+    let mut leader = Leader::after_cut(2, 100);
+    leader.tell(0..1, |report| report.ready.fill(BlockNumber(50)));
+    assert_eq!(leader.run(1), 100);
+
+    let mut leader = Leader::after_cut(60, 100);
+    leader.tell(EAST, |report| report.health = Health::Behind);
+    leader.run(1);
+    assert_eq!(leader.folded[0], BlockNumber(100));
+}
+
+#[test]
+fn what_has_piled_up_is_folded_evenly_and_more_slowly_under_strain() {
+    let mut leader = Leader::after_cut(60, BLOCKS);
+    assert!(leader.speed_after(0) < 2.0, "it starts slowly");
+    assert_eq!(leader.speed_after(2), 4.0);
+    leader.tell(0..2, |report| report.is_strained = true);
+    assert_eq!(leader.speed_after(20), 1.25);
+    leader.tell(0..1, |report| report.is_strained = false);
+    assert_eq!(leader.speed_after(6), 4.0, "one that is strained for long is passed over");
+    leader.tell(3..4, |report| report.is_strained = true);
+    assert_eq!(leader.speed_after(1), 1.25);
+}
+
+#[test]
+fn the_limit_goes_once_the_region_is_level() {
+    let mut leader = Leader::after_cut(60, 100);
+    leader.tell(8..9, |report| report.health = Health::Open);
+    leader.run(1);
+    assert_eq!(leader.backlogs.limit(leader.now, Region(2), None, leader.blocks.decided()), None);
+}

@@ -1,0 +1,52 @@
+//! Which source a follower takes, of a far origin and a near one that it would rather have.
+
+use std::collections::BTreeSet;
+
+use meridian_model::{Index, Instant, Lane, Peer, Region};
+use meridian_protocol::timing::HEARTBEAT;
+use meridian_protocol::{Effect, Flow, Message, Offer};
+use meridian_replication::{Follower, Source};
+
+use crate::disk::TAPE;
+
+const NEAR: Peer = Peer::Hub { region: Region(0), lane: Lane(1) };
+const ORIGIN: Peer = Peer::Hub { region: Region(1), lane: Lane(0) };
+
+/// Those that it follows between the second and the fifth second. At each heartbeat, `heads` gives
+/// the origin's, the near source's and its own. Both sources lead.
+fn followed(heads: impl Fn(u64) -> [u64; 3]) -> Vec<Peer> {
+    let near = Source { peer: NEAR, rank: 4, rank_as_leader: 0 };
+    let mut follower = Follower::new(TAPE, [near, Source::ranked(ORIGIN, 1)]);
+    let mut followed = BTreeSet::new();
+    for beat in 1..50 {
+        let (now, mut effects) = (Instant::ZERO + HEARTBEAT * beat as u32, Vec::new());
+        let [origin, near, own] = heads(beat).map(Index);
+        for (from, head) in [(ORIGIN, origin), (NEAR, near)] {
+            follower.offered(now, from, true, &[Offer { tape: TAPE, base: Index::ZERO, head }]);
+        }
+        follower.tick(now, own, own, &mut effects);
+        for effect in effects.into_iter().filter(|_| beat >= 20) {
+            if let Effect::Send { to, message: Message::Flow(_, Flow::Follow { .. }) } = effect {
+                followed.insert(to);
+            }
+        }
+    }
+    followed.into_iter().collect()
+}
+
+#[test]
+fn a_backlog_is_taken_to_its_end_from_the_leader_that_passes_it_on() {
+    assert_eq!(followed(|beat| [1_200 + 10 * beat, 35 * beat, 35 * beat]), [NEAR]);
+}
+
+#[test]
+fn a_leader_that_is_stuck_or_far_behind_is_passed_over() {
+    assert_eq!(followed(|beat| [9_000 + 10 * beat, 100, 100 + beat]), [ORIGIN]);
+    assert_eq!(followed(|beat| [9_000 + 10 * beat, 35 * beat, 2_000 + 35 * beat]), [ORIGIN]);
+}
+
+#[test]
+fn a_source_that_catches_up_in_fits_is_not_gone_back_to() {
+    assert_eq!(followed(|beat| [10 * beat, 60 * (beat / 6), 10 * beat]), [ORIGIN]);
+    assert_eq!(followed(|beat| [10 * beat; 3]), [NEAR]);
+}
