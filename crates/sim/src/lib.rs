@@ -15,6 +15,7 @@ mod faults;
 mod fork;
 mod oracle;
 mod plan;
+mod rejoin;
 mod rush;
 mod story;
 mod sweep;
@@ -23,15 +24,16 @@ mod tasks;
 mod trace;
 mod world;
 
-use std::cell::{Cell, RefCell};
+use std::cell::Cell;
 use std::panic::{self, AssertUnwindSafe};
-use std::rc::Rc;
 use std::sync::{Arc, Once};
 use std::time::Duration;
 
 use dice::Dice;
 use plan::Plan;
+pub use rejoin::{Hindrance, Toll};
 pub use rush::{Figures, Manner, Mishap, Rush};
+use story::Findings;
 pub use sweep::{Sweep, sweep};
 pub use tally::Tally;
 use tasks::Sim;
@@ -77,14 +79,21 @@ pub fn run(seed: u64, detail: Detail) -> Result<Report, Failure> {
         DISASTERS..CROWDS => Plan::draw_disaster(&mut dice),
         CROWDS.. => Plan::draw_crowd(&mut dice),
     };
-    play(seed, plan, dice, detail, Rc::default())
+    play(seed, plan, dice, detail, Findings::default())
 }
 
 /// Runs a storm on hot containers, on this thread.
 pub fn rush(seed: u64, rush: Rush) -> Result<Figures, Failure> {
-    let figures = Rc::default();
-    play(seed, Plan::for_rush(rush), Dice::new(seed), Detail::Quiet, Rc::clone(&figures))?;
-    Ok(figures.take())
+    let findings = Findings::default();
+    play(seed, Plan::for_rush(rush), Dice::new(seed), Detail::Quiet, findings.clone())?;
+    Ok(findings.figures.take())
+}
+
+/// Runs a long cut and the merge of its backlog, on this thread.
+pub fn rejoin(seed: u64, hindrance: Hindrance) -> Result<Toll, Failure> {
+    let findings = Findings::default();
+    play(seed, Plan::for_rejoin(hindrance), Dice::new(seed), Detail::Quiet, findings.clone())?;
+    Ok(findings.toll.take())
 }
 
 fn play(
@@ -92,11 +101,11 @@ fn play(
     plan: Plan,
     dice: Dice,
     detail: Detail,
-    figures: Rc<RefCell<Figures>>,
+    findings: Findings,
 ) -> Result<Report, Failure> {
     let plan = Arc::new(plan);
     let sim = Sim::new(plan.clone(), World::new(plan, dice, detail));
-    let ending = catch(detail, || sim.run(story::tell(sim.clone(), figures)));
+    let ending = catch(detail, || sim.run(story::tell(sim.clone(), findings)));
     let mut world = sim.world();
     if let Err(message) = ending {
         world.roll_call();

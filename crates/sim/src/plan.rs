@@ -16,6 +16,7 @@ use meridian_stores::Tuning;
 use crate::clients::Habit;
 use crate::dice::Dice;
 use crate::faults::{Fault, Scope};
+use crate::rejoin::Hindrance;
 use crate::rush::Rush;
 
 #[derive(Debug)]
@@ -64,6 +65,8 @@ pub(crate) enum Scenario {
     Storm { faults: Vec<Fault>, gap: Duration, length: Duration },
     /// Thousands of transactions a second on hot containers, to measure what commits.
     Rush(Rush),
+    /// A busy region returns from a long cut, to measure what its backlog costs the others.
+    Rejoin(Hindrance),
     /// A region is destroyed and rebuilt. With no other faults, the other regions may not stall.
     Disaster { faults: Vec<Fault> },
     /// The same, just after the only other copies of its log have been wiped in turn.
@@ -237,6 +240,11 @@ impl Plan {
             pace: Duration::ZERO,
             scenario: Scenario::Rush(rush),
         }
+    }
+
+    /// The same regions and network as for a rush.
+    pub(crate) fn for_rejoin(hindrance: Hindrance) -> Self {
+        Self { scenario: Scenario::Rejoin(hindrance), ..Self::for_rush(Rush::default()) }
     }
 
     pub(crate) fn round_trip(&self, from: Region, to: Region) -> Duration {

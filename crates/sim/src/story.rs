@@ -13,6 +13,7 @@ use crate::clients::{self, probe};
 use crate::faults::{Fault, Nemesis, Scope};
 use crate::oracle::Context;
 use crate::plan::{Scenario, Weather};
+use crate::rejoin::{self, Toll};
 use crate::rush::{self, Figures};
 use crate::tasks::{Handle, Sim};
 use crate::world::{World, regions_of_nodes};
@@ -26,14 +27,22 @@ const LONG_FAULT: Duration = Duration::from_secs(5);
 /// How long the probes go on after that, to see that the return stalls nobody either.
 const RETURN: Duration = Duration::from_secs(2);
 
-pub(crate) async fn tell(sim: Sim, figures: Rc<RefCell<Figures>>) {
+/// What the scenarios that measure something have found.
+#[derive(Clone, Default)]
+pub(crate) struct Findings {
+    pub(crate) figures: Rc<RefCell<Figures>>,
+    pub(crate) toll: Rc<RefCell<Toll>>,
+}
+
+pub(crate) async fn tell(sim: Sim, findings: Findings) {
     sim.world().await_within("the cluster to be founded", CONVERGENCE);
     found(&sim).await;
     let tasks = match sim.plan.scenario.clone() {
         Scenario::Calm => calm(&sim),
         Scenario::Single(fault) => single(&sim, fault).await,
         Scenario::Storm { faults, gap, length } => storm(&sim, &faults, gap, length).await,
-        Scenario::Rush(rush) => rush::tell(&sim, rush, figures).await,
+        Scenario::Rush(rush) => rush::tell(&sim, rush, findings.figures).await,
+        Scenario::Rejoin(hindrance) => rejoin::tell(&sim, hindrance, &findings.toll).await,
         Scenario::Disaster { faults } => disaster::tell(&sim, &faults).await,
         Scenario::Erosion => disaster::erosion(&sim).await,
         Scenario::Restoration => disaster::restoration(&sim).await,

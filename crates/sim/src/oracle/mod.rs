@@ -148,6 +148,12 @@ impl Oracle {
         last.is_some_and(|tag| self.position_of(tag).is_none())
     }
 
+    /// How many of the region's latest regional acks have no position yet.
+    pub(crate) fn unfolded(&self, region: Region) -> usize {
+        let acks = self.regional_acks[region.index()].iter().rev().flatten();
+        acks.take_while(|tag| self.position_of(tag).is_none()).count()
+    }
+
     /// `holder` has written this to its disk.
     pub(crate) fn written(&mut self, holder: Peer, change: &Change) {
         let Change::Append { tape, first, records } = change else { return };

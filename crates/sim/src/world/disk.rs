@@ -176,6 +176,14 @@ impl Disk {
         self.unsynced.len()
     }
 
+    pub(super) fn unsynced_bytes(&self) -> u64 {
+        let bytes = |change: &Change| match change {
+            Change::Append { records, .. } => records.iter().map(|it| it.data.len() as u64).sum(),
+            _ => 0,
+        };
+        self.unsynced.iter().flat_map(|(changes, _)| changes).map(bytes).sum()
+    }
+
     /// Keeps the first `kept` unsynced writes, whose changes it returns, and loses the others.
     pub(super) fn crash(&mut self, kept: usize) -> Vec<Change> {
         let landed = self.land(kept);

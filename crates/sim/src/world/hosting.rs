@@ -190,7 +190,9 @@ impl World {
         if let Some(sync) = wanted.filter(|_| !self.life(pid).syncing) {
             self.life(pid).syncing = true;
             let (delay, boot) = (self.disk_delay(pid), self.life(pid).boot);
-            self.agenda.after(delay, Event::Synced(pid, boot, sync));
+            let process = &self.processes[pid];
+            let toil = process.toil(process.tapes.unsynced_bytes());
+            self.agenda.after(delay + toil, Event::Synced(pid, boot, sync));
         }
     }
 
@@ -273,10 +275,13 @@ impl World {
         else {
             return;
         };
+        let (before, is_apply) = (store.applied().position, job.desk() == Desk::Apply);
         match job.run(&**store) {
             Ok(done) => {
+                let applied = if is_apply { store.applied().position - before } else { 0 };
+                let delay = self.dice.up_to(SCHEDULING) + self.processes[pid].toil(applied);
                 let done = Arrival::Done(boot, Box::new(done));
-                self.agenda.after(self.dice.up_to(SCHEDULING), Event::Arrive(pid, done));
+                self.agenda.after(delay, Event::Arrive(pid, done));
             }
             Err(error) => self.store_failed(pid, &error),
         }

@@ -51,6 +51,12 @@ impl World {
         self.processes[pid].slowed -= 1;
     }
 
+    /// See [`super::Process::speed`].
+    pub(crate) fn limit_speed(&mut self, peer: Peer, speed: Option<u32>) {
+        let pid = self.pid(peer);
+        self.processes[pid].speed = speed;
+    }
+
     pub(crate) fn fill_disk(&mut self, peer: Peer) {
         self.slow_disk(peer);
         self.arrive(self.pid(peer), Arrival::Input(Input::Cramped(true)));

@@ -54,6 +54,8 @@ pub(crate) struct Process {
     pub(super) slowed: u8,
     /// It is sent none of this region's log, as if the link for bulk data were very slow.
     pub(super) starved_of: Option<Region>,
+    /// The most that it can do in a second: positions for a store, and bytes for a tape's disk.
+    pub(super) speed: Option<u32>,
     pub(super) life: Option<Life>,
 }
 
@@ -89,6 +91,7 @@ impl Process {
             paused: 0,
             slowed: 0,
             starved_of: None,
+            speed: None,
             life: None,
         }
     }
@@ -116,6 +119,11 @@ impl Process {
             calls: BTreeMap::new(),
         });
         Ok(())
+    }
+
+    /// What this much work takes, on top of the usual delays.
+    pub(super) fn toil(&self, work: u64) -> Duration {
+        self.speed.map_or(Duration::ZERO, |speed| Duration::from_secs(work) / speed)
     }
 
     /// Its present life, if that is still the one that `boot` began.
