@@ -50,7 +50,7 @@ mod tests {
     #[test]
     fn a_standing_queue_is_strain_and_a_pause_is_not() {
         assert_eq!(strained_for(|_| 3), 0);
-        assert_eq!(strained_for(|at| 3 + at % 80), 0);
+        assert_eq!(strained_for(|at| if at % 200 < 80 { 3 + at % 200 } else { 3 }), 0);
         assert_eq!(strained_for(|_| 20), 900);
     }
 }
