@@ -28,6 +28,8 @@ const TRIALS: usize = 64;
 pub(crate) const TRIALS_WEIGHT: u64 = 64 << 20;
 /// With this much found, only the next trial takes a screen's findings. The others ask again.
 pub(crate) const FOUND_BYTES: usize = 16 << 20;
+/// With more at its gate, a judge copies at once. Its lane's stores would wait for it meanwhile.
+const GATED_FOLDS: u64 = 8;
 /// Copied rulings taken in on one tick.
 const COPIES: usize = 64;
 /// Each new source sends a window of its own. Past this, they are dropped, to be sent again.
@@ -234,13 +236,19 @@ impl Court {
         Some((self.head().fold, ruling))
     }
 
-    pub(super) fn tick(&mut self, now: Instant, lane: &LaneView, effects: &mut Vec<Effect>) {
+    pub(super) fn tick(
+        &mut self,
+        now: Instant,
+        folds: &Group,
+        lane: &LaneView,
+        effects: &mut Vec<Effect>,
+    ) {
         let can_rule = self.trials.front().is_some_and(|next| self.can_rule(next));
         let has_more = std::mem::take(&mut self.copied_this_tick) == COPIES || can_rule;
         self.is_busy = has_more && !self.tape.is_clogged();
         self.ask_screens(now, lane, effects);
         let head = self.tape.head();
-        if self.is_behind() {
+        if self.is_behind() || folds.arrived() - folds.taken() > GATED_FOLDS {
             self.follower.tick(now, head + self.copies.len() as u64, head, effects);
         } else {
             self.follower.rest(now, effects);

@@ -317,7 +317,7 @@ impl Hub {
             self.listeners.learn(ruling.verdicts);
         }
         self.court.open_trials(&self.merger.group, &blocks);
-        self.court.tick(now, &self.lane, effects);
+        self.court.tick(now, &self.merger.group, &self.lane, effects);
         self.shares.tick(now, self.court.rulings(), effects);
         // Before anything goes by the judge's block numbers, which may now be of a later epoch.
         self.learn_own_closings(now);
