@@ -99,8 +99,8 @@ pub struct Follower {
     /// The best head on offer at the last two samples, older first.
     bars: [Index; 2],
     sampled: Instant,
-    /// It has been far short of the bar, and has yet to reach it.
-    is_backlog: bool,
+    /// It has been far short of the bar. That ends only once it has stayed level for a while.
+    backlog_until: Instant,
     acked: (Instant, Index),
     unacked_bytes: usize,
     saw_gap: bool,
@@ -134,7 +134,7 @@ impl Follower {
             current: None,
             bars: [Index::ZERO; 2],
             sampled: Instant::ZERO,
-            is_backlog: false,
+            backlog_until: Instant::ZERO,
             acked: (Instant::ZERO, Index::ZERO),
             unacked_bytes: 0,
             saw_gap: false,
@@ -288,9 +288,12 @@ impl Follower {
 
     fn watch_lags(&mut self, now: Instant, head: Index) {
         let bar = self.bar();
-        self.is_backlog = bar - head > if self.is_backlog { 0 } else { BACKLOG_RECORDS };
+        if bar - head > if now < self.backlog_until { 0 } else { BACKLOG_RECORDS } {
+            self.backlog_until = now + DOUBTED_FOR;
+        }
+        let is_backlog = now < self.backlog_until;
         for known in &mut self.sources {
-            known.lags = known.head < bar && !(self.is_backlog && known.is_relay(now, head));
+            known.lags = known.head < bar && !(is_backlog && known.is_relay(now, head));
             if known.lags {
                 known.doubted_until = now + DOUBTED_FOR;
             }

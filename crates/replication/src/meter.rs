@@ -52,12 +52,12 @@ impl Meter {
     }
 
     /// `unfolded` records are left to send.
-    pub(crate) fn on_sent(&mut self, unfolded: u64) {
+    pub(crate) fn on_sent(&mut self, now: Instant, unfolded: u64) {
         if unfolded == 0 {
             (self.throttle, self.is_backlog) = (Throttle::open(SPEED), false);
         } else if unfolded > BACKLOG_RECORDS && !self.is_backlog {
             self.throttle.close();
-            self.is_backlog = true;
+            (self.is_backlog, self.paid_until) = (true, self.paid_until.max(now));
         }
     }
 

@@ -91,7 +91,7 @@ impl Cursor {
             let bytes = records.iter().map(|record| record.len() + RECORD_BYTES).sum();
             self.sent += records.len() as u64;
             if let Some(meter) = &mut self.meter {
-                meter.on_sent(if first <= folded { 0 } else { head - self.sent });
+                meter.on_sent(now, if first <= folded { 0 } else { head - self.sent });
             }
             if self.sent == head {
                 self.rests_until = now + reel.pace(reader);

@@ -1,15 +1,15 @@
 //! Tells a reader that has more than it can do from one that has only been held up.
 //!
-//! After a pause, a reader with time to spare is soon prompt again. One that is not prompt even
-//! once in a whole heartbeat has a standing queue, and is **strained**.
+//! After a pause, a reader with time to spare is soon prompt again. One that goes for long without
+//! being prompt even once has a standing queue, and is **strained**.
 
 use std::time::Duration;
 
 use meridian_model::{Index, Instant};
-use meridian_protocol::timing::HEARTBEAT;
 
 /// From receiving a record to being done with it.
 const PROMPT: Duration = Duration::from_millis(10);
+const STANDING: Duration = Duration::from_millis(70);
 
 #[derive(Debug, Default)]
 pub(crate) struct Strain {
@@ -30,7 +30,7 @@ impl Strain {
             self.timed.get_or_insert((head, now));
             self.slow_since.get_or_insert(now);
         }
-        self.slow_since.is_some_and(|since| now - since >= HEARTBEAT)
+        self.slow_since.is_some_and(|since| now - since >= STANDING)
     }
 }
 
@@ -50,7 +50,7 @@ mod tests {
     #[test]
     fn a_standing_queue_is_strain_and_a_pause_is_not() {
         assert_eq!(strained_for(|_| 3), 0);
-        assert_eq!(strained_for(|at| if at % 200 < 80 { 3 + at % 200 } else { 3 }), 0);
-        assert_eq!(strained_for(|_| 20), 900);
+        assert_eq!(strained_for(|at| if at % 200 < 50 { 3 + at % 200 } else { 3 }), 0);
+        assert_eq!(strained_for(|_| 20), 930);
     }
 }
