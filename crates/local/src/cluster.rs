@@ -16,7 +16,7 @@ use rand_pcg::Pcg64Mcg;
 
 use crate::port::Port;
 use crate::process::Process;
-use crate::relay::{Relay, Route};
+use crate::relay::{Relay, Route, Way};
 use crate::survey::POLL;
 use crate::{Fault, Survey, found, mirror};
 
@@ -219,11 +219,14 @@ impl LocalCluster {
         join_all(jobs).await.into_iter().try_for_each(|job| job?)
     }
 
-    /// The routes, from the first of each pair of nodes to the second.
-    pub(crate) fn routes(&self, pairs: &[(usize, usize)]) -> impl Iterator<Item = &Route> {
-        let ways = pairs.iter().copied();
-        ways.filter_map(|(from, to)| self.relays[to].routes.get(&self.cluster.nodes()[from].name))
-            .map(Arc::as_ref)
+    /// The ways from the first of each pair of nodes to the second: one for each that may dial.
+    pub(crate) fn routes(&self, pairs: &[(usize, usize)]) -> impl Iterator<Item = (&Route, Way)> {
+        let ways = pairs
+            .iter()
+            .flat_map(|&(from, to)| [(from, to, Way::FromDialler), (to, from, Way::ToDialler)]);
+        ways.filter_map(|(dialler, host, way)| {
+            Some((&**self.relays[host].routes.get(&self.cluster.nodes()[dialler].name)?, way))
+        })
     }
 }
 

@@ -101,7 +101,7 @@ impl LocalCluster {
         let _turn = self.turn.lock().await;
         let fault = self.aim(kind, target).await?;
         self.state().faults.push(fault.clone());
-        self.routes(&fault.severed).for_each(|route| route.cut());
+        self.routes(&fault.severed).for_each(|(route, way)| route.cut(way));
         match kind {
             FaultKind::Cut | FaultKind::CutLink | FaultKind::Mute | FaultKind::Deafen => {}
             FaultKind::Kill | FaultKind::PowerLoss => self.kill(&fault.nodes).await?,
@@ -130,7 +130,7 @@ impl LocalCluster {
         if self.state().faults.extract_if(.., |active| active.id == fault.id).count() == 0 {
             return Ok(());
         }
-        self.routes(&fault.severed).for_each(|route| route.mend());
+        self.routes(&fault.severed).for_each(|(route, way)| route.mend(way));
         if fault.kind == FaultKind::OldDisk {
             let id = fault.id;
             self.kill(&fault.nodes).await?;
@@ -199,7 +199,7 @@ impl LocalCluster {
         nodes.sort_unstable();
         nodes.dedup();
         ensure!(
-            self.routes(&severed).count() == severed.len(),
+            self.routes(&severed).count() == 2 * severed.len(),
             "this cluster has no relays inside a region, so it cannot cut off one node"
         );
         let regions = match (kind, target) {

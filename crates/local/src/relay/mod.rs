@@ -35,25 +35,33 @@ const ROUND: Duration = Duration::from_micros(300);
 pub(crate) struct Route {
     /// Each way.
     delay: Duration,
-    /// How many faults are cutting it now.
-    cuts: AtomicU32,
+    /// How many faults are cutting each [`Way`] now.
+    cuts: [AtomicU32; 2],
+}
+
+/// Nodes send both ways on a connection, whichever of them dialled.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Way {
+    FromDialler,
+    ToDialler,
 }
 
 impl Route {
     pub(crate) fn new(round_trip: Duration) -> Arc<Self> {
-        Arc::new(Self { delay: round_trip / 2, cuts: AtomicU32::new(0) })
+        Arc::new(Self { delay: round_trip / 2, cuts: Default::default() })
     }
 
-    pub(crate) fn cut(&self) {
-        self.cuts.fetch_add(1, Ordering::Relaxed);
+    pub(crate) fn cut(&self, way: Way) {
+        self.cuts[way as usize].fetch_add(1, Ordering::Relaxed);
     }
 
-    pub(crate) fn mend(&self) {
-        self.cuts.fetch_sub(1, Ordering::Relaxed);
+    pub(crate) fn mend(&self, way: Way) {
+        self.cuts[way as usize].fetch_sub(1, Ordering::Relaxed);
     }
 
-    fn is_cut(&self) -> bool {
-        self.cuts.load(Ordering::Relaxed) > 0
+    /// For what is sent from this side of a pipe.
+    fn is_cut(&self, side: usize) -> bool {
+        self.cuts[side].load(Ordering::Relaxed) > 0
     }
 }
 

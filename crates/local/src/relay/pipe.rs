@@ -25,8 +25,8 @@ pub(super) struct Pipe {
     /// Unknown until the dialler's hello has arrived.
     route: Option<Arc<Route>>,
     hello: Vec<u8>,
-    /// It lost bytes to a cut, so nothing more may pass.
-    broken: bool,
+    /// Which sides have lost bytes to a cut. Nothing more may pass from those.
+    broken: [bool; 2],
 }
 
 struct End {
@@ -53,7 +53,7 @@ impl Pipe {
             flight_bytes: 0,
             drained: false,
         });
-        Self { ends, route: None, hello: Vec::new(), broken: false }
+        Self { ends, route: None, hello: Vec::new(), broken: [false; 2] }
     }
 
     pub(super) fn notice(&mut self, side: usize, event: &Event) {
@@ -74,12 +74,13 @@ impl Pipe {
             self.take(side, routes, scratch)?;
         }
         // A dialler that has been cut off does not even learn that the other end has died.
-        let silent = self.broken || self.route.as_ref().is_some_and(|route| route.is_cut());
+        let silent =
+            self.broken.contains(&true) || self.route.as_ref().is_some_and(|route| route.is_cut(1));
         let finished = |end: &End| end.drained && end.flight.is_empty();
         if finished(&self.ends[DIALLER]) || (finished(&self.ends[1]) && !silent) {
             return Err(Closed);
         }
-        self.broken |= finished(&self.ends[1]);
+        self.broken = self.broken.map(|broken| broken || finished(&self.ends[1]));
         let sides = (0..2).filter(|side| self.ends[1 - side].writable);
         Ok(sides.filter_map(|side| Some(self.ends[side].flight.front()?.0)).min())
     }
@@ -113,8 +114,10 @@ impl Pipe {
             let bytes = std::mem::take(&mut self.hello);
             return self.launch(side, &bytes, routes);
         };
-        self.broken |= route.is_cut();
-        if !self.broken {
+        // The open way of a half cut works for as long as that lasts, and no longer.
+        self.broken[side] |=
+            route.is_cut(side) || (self.broken[1 - side] && !route.is_cut(1 - side));
+        if !self.broken[side] {
             let end = &mut self.ends[side];
             end.flight.push_back((Instant::now() + route.delay, Bytes::copy_from_slice(bytes)));
             end.flight_bytes += bytes.len();

@@ -5,6 +5,7 @@ use meridian_node::Hello;
 
 use super::*;
 
+const BOTH: [Way; 2] = [Way::FromDialler, Way::ToDialler];
 const ROUND_TRIP: Duration = Duration::from_millis(20);
 
 /// A relay in front of a node that sends back whatever it is sent.
@@ -69,12 +70,12 @@ fn a_cut_is_silence_for_one_dialler_until_it_dials_again() {
     let silent = |result: io::Result<()>| result.unwrap_err().kind() == ErrorKind::WouldBlock;
     let (mut east, mut west) = (dial(&relay, "east").unwrap(), dial(&relay, "west").unwrap());
 
-    relay.routes["east"].cut();
+    BOTH.into_iter().for_each(|way| relay.routes["east"].cut(way));
     assert!(silent(echo(&mut east, b"lost")));
     assert!(silent(dial(&relay, "east").map(drop)));
     echo(&mut west, b"heard").unwrap();
 
-    relay.routes["east"].mend();
+    BOTH.into_iter().for_each(|way| relay.routes["east"].mend(way));
     assert!(silent(echo(&mut east, b"after a gap")));
     dial(&relay, "east").unwrap();
 }
