@@ -103,7 +103,7 @@ proptest! {
     #![proptest_config(ProptestConfig::with_cases(4_000))]
 
     #[test]
-    fn changes_are_read_as_the_codec_would_even_when_damaged(
+    fn changes_are_written_and_read_as_the_codec_would_even_when_damaged(
         pairs in prop::collection::vec(("[aé]{0,3}", 0..6u8, "[a€\\x00\\x01]{0,3}|a{126,130}"), 0..5),
         damage in prop::option::of((any::<prop::sample::Index>(), 0..5u8)),
     ) {
@@ -113,7 +113,11 @@ proptest! {
             _ => Some(ValueRef::String(text)),
         };
         let changes: Changes = pairs.iter().map(|(name, kind, text)| (name, value(*kind, text))).collect();
-        let mut bytes = changes.as_bytes().to_vec();
+        let mut bytes = Vec::new();
+        for (name, kind, text) in &pairs {
+            meridian_model::codec::encode_into(&(name, value(*kind, text)), &mut bytes);
+        }
+        prop_assert_eq!(changes.as_bytes(), &bytes);
         if let Some((at, byte)) = damage.filter(|_| !bytes.is_empty()) {
             *at.get_mut(&mut bytes) = byte;
         }
