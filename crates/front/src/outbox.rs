@@ -36,7 +36,9 @@ pub(crate) struct Letter {
 
 #[derive(Default)]
 struct State {
-    answers: VecDeque<Letter>,
+    /// The oldest lies here, since a quiet connection's own buffer would have left the cache.
+    first: Option<Letter>,
+    later: VecDeque<Letter>,
     is_closed: bool,
     weight: usize,
     pong: bool,
@@ -63,7 +65,11 @@ impl Outbox {
                 answer => (weight, answer),
             };
             state.weight += weight;
-            state.answers.push_back(Letter { tag, weight, postage, answer });
+            let letter = Letter { tag, weight, postage, answer };
+            match state.first {
+                None if state.later.is_empty() => state.first = Some(letter),
+                _ => state.later.push_back(letter),
+            }
         });
     }
 
@@ -78,7 +84,7 @@ impl Outbox {
     /// If there is none, `sender` is woken at the next change.
     pub(crate) fn pop(&self, sender: &Waker) -> Option<Letter> {
         let mut state = self.state();
-        let next = state.answers.pop_front();
+        let next = state.first.take().or_else(|| state.later.pop_front());
         match (&next, &state.sender) {
             (Some(letter), _) => state.weight -= letter.weight,
             (None, Some(known)) if known.will_wake(sender) => {}
