@@ -109,8 +109,13 @@ impl Notes {
         }
     }
 
-    pub(super) fn touch(&self, shipment: u64) {
-        self.touched[(shipment / 64) as usize].fetch_or(1 << (shipment % 64), Ordering::Relaxed);
+    /// Empties `shipments`. All their bits are read before any is set, since only reads overlap.
+    pub(super) fn touch(&self, shipments: &mut Vec<u64>) {
+        let bit = |shipment: u64| (&self.touched[(shipment / 64) as usize], 1 << (shipment % 64));
+        shipments.retain(|it| bit(*it).0.load(Ordering::Relaxed) & bit(*it).1 == 0);
+        for (word, bit) in shipments.drain(..).map(bit) {
+            word.fetch_or(bit, Ordering::Relaxed);
+        }
     }
 
     pub(crate) fn touched(&self) -> impl Iterator<Item = u64> {

@@ -22,6 +22,8 @@ const OWN_WRITE_SHARE: f64 = 0.1;
 /// The hot containers whose commits are also counted apart.
 const BUSIEST: u64 = 10;
 const PAGE: u32 = 100;
+/// Operations that are tallied together. That takes far less than a round.
+const JOTTED: usize = 32;
 /// The pause before each resend of a request whose outcome is unknown.
 const RESEND_PAUSE: std::ops::Range<Duration> = Duration::from_secs(1)..Duration::from_secs(3);
 
@@ -36,7 +38,22 @@ pub(super) struct Mix {
     pub(super) notes: Arc<Notes>,
     shipments: Popularity,
     hot_containers: Popularity,
-    tally: Mutex<Tally>,
+    jottings: Mutex<Jottings>,
+}
+
+/// Noting one of these at a time waits for memory. Noting many lets those waits overlap.
+#[derive(Default)]
+struct Jottings {
+    samples: Vec<Sample>,
+    touched: Vec<u64>,
+    tally: Tally,
+}
+
+impl Jottings {
+    fn write_up(&mut self, notes: &Notes) {
+        self.samples.drain(..).for_each(|sample| self.tally.record(&sample));
+        notes.touch(&mut self.touched);
+    }
 }
 
 impl Mix {
@@ -47,12 +64,26 @@ impl Mix {
             notes: Arc::clone(notes),
             shipments: popularity(plan.freight.count(Kind::Shipment), plan.workload.updates.zipf),
             hot_containers: popularity(plan.hot_containers, plan.workload.transactions.hot_zipf),
-            tally: Mutex::default(),
+            jottings: Mutex::default(),
+        }
+    }
+
+    pub(super) fn touch(&self, shipment: u64) {
+        lock(&self.jottings).touched.push(shipment);
+    }
+
+    fn record(&self, sample: Sample) {
+        let mut jottings = lock(&self.jottings);
+        jottings.samples.push(sample);
+        if jottings.samples.len() >= JOTTED {
+            jottings.write_up(&self.notes);
         }
     }
 
     pub(super) fn hand_in_tally(&self) {
-        self.notes.add(&lock(&self.tally));
+        let mut jottings = lock(&self.jottings);
+        jottings.write_up(&self.notes);
+        self.notes.add(&jottings.tally);
     }
 }
 
@@ -122,7 +153,7 @@ impl Running {
             Operation::Cold | Operation::Hot => self.reassign().await,
             Operation::Get | Operation::Search | Operation::History => self.query().await,
         };
-        lock(&self.mix.tally).record(&Sample {
+        self.mix.record(Sample {
             class: self.class,
             region: self.arrival.region,
             due: self.arrival.due,
@@ -191,7 +222,7 @@ impl Running {
         let on_container = self.rng.random_bool(updates.on_hot_containers);
         let entity = if on_container { self.hot_container() } else { self.popular_shipment() };
         if !on_container {
-            self.mix.notes.touch(entity.number);
+            self.mix.touch(entity.number);
         }
         let freight = &self.mix.plan.freight;
         let (least, most) = updates.attributes_per_write;

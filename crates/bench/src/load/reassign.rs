@@ -118,7 +118,7 @@ impl Running {
         let mut shipments: Vec<u64> = (0..count).map(|_| self.any(Kind::Shipment).number).collect();
         shipments.sort_unstable();
         shipments.dedup();
-        shipments.iter().for_each(|shipment| self.mix.notes.touch(*shipment));
+        shipments.iter().for_each(|shipment| self.mix.touch(*shipment));
         Move {
             container: container.key(),
             is_busiest: self.is_busiest(container),
