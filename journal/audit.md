@@ -70,8 +70,8 @@ A plant also found a hole in a new check, which let a rejection leave out what w
 
 - **An epoch could be founded twice.** `meridian rebuild` took any hub's word that it led the merger. If
   the only outside hub to answer had slept through an earlier rebuild, the command set out to close an
-  epoch that was closed already, and took the next for its own. It now needs a leader that a majority
-  follow ([the test](../crates/protocol/tests/rebuild.rs)).
+  epoch that was closed already, and took the next for its own. It now needs a leader that a quorum
+  follows ([the test](../crates/protocol/tests/rebuild.rs)).
 - **One flipped bit could stop a node for good.** The flip tests skipped eight header bytes "that nothing
   depends on". The log engine reads them at a torn tail, and tried to allocate 2^61 bytes. They are now
   checked, and the tests skip nothing.

@@ -190,13 +190,17 @@ fn latest_log(roll: &Roll<'_>, region: Region) -> Origin {
     known.map(|block| block.origin).max().unwrap_or(Origin::first(region))
 }
 
-/// The hub that a majority follow. One that merely says it leads may have slept through a closing,
+/// The hub that a quorum follows. One that merely says it leads may have slept through a closing,
 /// and an attempt that began from its word would take that epoch for its own.
 fn merger_leader(cluster: &Cluster, roll: &Roll<'_>) -> Option<Peer> {
-    let voters = cluster.regions().len() * cluster.lanes().len();
     let votes = || hubs(roll).filter(|(_, hub)| hub.merger.standing != Standing::Blank);
-    let followers = |peer| votes().filter(|(_, hub)| hub.merger.leader == Some(peer)).count();
-    votes().map(|(peer, _)| peer).find(|peer| 2 * followers(*peer) > voters)
+    let follows = |region, leader| {
+        let there = votes().filter(|(peer, _)| peer.region() == region);
+        there.filter(|(_, hub)| hub.merger.leader == Some(leader)).count()
+            > cluster.lanes().len() / 2
+    };
+    let regions = |leader| cluster.regions().filter(|region| follows(*region, leader)).count();
+    votes().map(|(peer, _)| peer).find(|peer| regions(*peer) > cluster.regions().len() / 2)
 }
 
 fn hubs<'a>(roll: &'a Roll<'_>) -> impl Iterator<Item = (Peer, &'a HubStatus)> + 'a {

@@ -79,3 +79,29 @@ fn a_leader_that_nobody_follows_cannot_say_which_epoch_is_open() {
     let step = next(&|peer| peer != sleeper, Epoch(1), leader);
     assert_eq!(step, Step::Wait(Awaited::Closing, vec![(leader, close)]));
 }
+
+/// Whether the command sets out, when only these hubs have a say in the merger and follow the first.
+fn finds_a_merger(followers: &[(u8, u8)]) -> bool {
+    let file = ClusterFile::compact(ClusterId(1), &["east", "central", "west"], 3, 1);
+    let cluster = Cluster::new(file).unwrap();
+    let hubs: Vec<Peer> = followers.iter().map(|(region, lane)| hub(*region, *lane)).collect();
+    let peers = cluster.peers().filter(|peer| peer.region() == WEST || hubs.contains(peer));
+    let mut all: Vec<_> = peers.filter_map(|peer| status(peer, Epoch(0), hubs[0])).collect();
+    for (_, status) in all.iter_mut().filter(|(peer, _)| hubs.contains(peer)) {
+        let Status::Hub(follower) = status else { unreachable!() };
+        follower.merger.standing = Standing::Vouched;
+    }
+    let roll = all.iter().map(|(peer, status)| (*peer, status)).collect();
+    Rebuild::of(WEST).next(&cluster, &roll) != Step::Wait(Awaited::Merger, Vec::new())
+}
+
+#[test]
+fn two_hubs_in_each_of_two_regions_are_a_merger() {
+    assert!(finds_a_merger(&[(0, 0), (0, 1), (1, 0), (1, 1)]));
+}
+
+/// The other four may have closed an epoch without them.
+#[test]
+fn five_hubs_are_no_merger_unless_two_regions_have_two_each() {
+    assert!(!finds_a_merger(&[(0, 0), (1, 0), (2, 0), (2, 1), (2, 2)]));
+}
