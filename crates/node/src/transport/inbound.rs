@@ -15,7 +15,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::line::Ending;
 use super::{HANDSHAKE_PATIENCE, Transport, Way, mismatch, most_connections, seats};
-use crate::Hello;
+use crate::{Channel, Hello};
 
 const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
 /// A stranger is retrying several times a second, and must not fill the log.
@@ -87,9 +87,13 @@ impl Transport {
         if let Some(why) = mismatch(&ours, &theirs) {
             bail!(why);
         }
-        let has = |node, seat| seats(&self.cluster, &self.threads, node).contains(&seat);
-        let channel = ours.channel;
-        ensure!(has(self.me, channel.from) && has(host, channel.to), "no roles sit at {channel:?}");
+        // Its cluster file may give a node other cores, and so other seats. Any will do for those.
+        let known = |node, seat| {
+            let seats = seats(&self.cluster, &self.threads, node);
+            seats.get(&seat).or(seats.first()).copied().context("a node with no roles")
+        };
+        let (from, to) = (known(self.me, ours.channel.from)?, known(host, ours.channel.to)?);
+        let channel = Channel { from, to, ..ours.channel };
         Ok(Some((stream, Way { host, channel }, theirs.process)))
     }
 

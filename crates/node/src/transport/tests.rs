@@ -204,6 +204,19 @@ async fn a_node_answers_on_the_connection_that_asked_and_never_on_a_namesakes() 
     }
 }
 
+/// Machines are resized one at a time, and each reads the cluster file only when it starts.
+#[tokio::test]
+async fn nodes_that_disagree_about_their_cores_still_talk() {
+    for cores in [[None, None], [Some(1), Some(1)]] {
+        let (b, address) = start_b().await;
+        let mut file = ClusterFile::compact(ClusterId(1), &["east"], 3, 1);
+        file.nodes[1].peer = address;
+        [file.nodes[0].cores, file.nodes[1].cores] = cores;
+        host(&Arc::new(Cluster::new(file).unwrap()), 0, None).send(A, B, Message::Listen);
+        next_for(B, &b).await;
+    }
+}
+
 #[tokio::test]
 async fn strangers_liars_and_garbage_lose_their_connection_and_nothing_else() {
     let (b, address) = start_b().await;
