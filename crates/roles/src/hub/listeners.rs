@@ -2,7 +2,7 @@
 //!
 //! Only a gateway that is meant for transactions hears of its verdicts at every fold. All other
 //! news is paced by the number of gateways, and spread over the heartbeat. Between heartbeats, each
-//! gateway is told it by one hub alone: the one on its own machine, if there is one.
+//! gateway is told it by [one hub alone](Wards).
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -13,6 +13,7 @@ use meridian_protocol::timing::HEARTBEAT;
 use meridian_protocol::{Boot, Bulletin, Denial, Effect, Message, Paces, Progress, SendTo, Ticket};
 
 use super::court::Court;
+use super::wards::Wards;
 
 /// A gateway not heard from for this long is forgotten.
 const LEASE: Duration = Duration::from_secs(1);
@@ -39,8 +40,7 @@ pub(super) struct Listeners {
     gateways: BTreeMap<u16, Listener>,
     /// Those that are meant for transactions.
     transacting: BTreeSet<Peer>,
-    /// Those that this hub keeps up to date.
-    wards: BTreeSet<Peer>,
+    pub(super) wards: Wards,
     paces: Paces,
     bulletin: Option<Bulletin>,
     edition: (Boot, u64),
@@ -50,17 +50,11 @@ pub(super) struct Listeners {
 impl Listeners {
     pub(super) fn new(cluster: &Cluster, me: Peer, boot: Boot) -> Self {
         let region = me.region();
-        let hubs: Vec<Peer> = cluster.lanes().map(|lane| Peer::Hub { region, lane }).collect();
-        let is_ward = |(turn, gateway): &(usize, Peer)| {
-            let beside = hubs.iter().find(|hub| cluster.host(**hub) == cluster.host(*gateway));
-            *beside.unwrap_or(&hubs[turn % hubs.len()]) == me
-        };
-        let wards = cluster.gateways(region).into_iter().enumerate().filter(is_ward);
         Self {
             region,
             gateways: BTreeMap::new(),
             transacting: cluster.gateways_for(region, true).into_iter().collect(),
-            wards: wards.map(|(_, gateway)| gateway).collect(),
+            wards: Wards::new(cluster, me),
             paces: Paces::of(cluster),
             bulletin: None,
             edition: (boot, 0),
@@ -117,7 +111,7 @@ impl Listeners {
             let is_due = is_news || now >= listener.next_bulletin;
             let (told, told_at) = listener.told;
             let tell_at = match listener.verdicts.is_empty() {
-                true if told == head || !self.wards.contains(&gateway) => Instant::NEVER,
+                true if told == head || !self.wards.includes(now, gateway) => Instant::NEVER,
                 true => told_at + QUIET_PACE.max(self.paces.progress),
                 false if self.transacting.contains(&gateway) => now,
                 false => told_at + self.paces.stray_proposals,

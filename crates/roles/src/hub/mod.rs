@@ -15,6 +15,7 @@ mod relief;
 pub(crate) mod shares;
 mod upkeep;
 mod usher;
+mod wards;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -204,6 +205,7 @@ impl Hub {
                 self.logs.sequencer.group.on_holding(from, holding)
             }
             (Peer::Hub { .. }, Message::Readiness(readiness)) => {
+                self.listeners.wards.on_health(now, from, readiness.health);
                 self.backlogs.on_readiness(now, from, readiness)
             }
             (_, Message::Ping(ping)) => self.placement.on_ping(now, from, ping),
