@@ -139,6 +139,21 @@ fn a_stripe_grows_only_so_far_while_nothing_is_sealed() {
 }
 
 #[test]
+fn a_batch_waits_longer_only_for_a_few_small_writes_that_can_wait() {
+    let is_batched_soon = |ack, writes, bytes| {
+        let mut leader = Leader::elected();
+        let taken = leader.log.group.taken();
+        (0..writes).for_each(|_| leader.write(ack, bytes));
+        leader.log.tick(leader.now + Duration::from_millis(10), &mut leader.disk, &mut Vec::new());
+        leader.log.group.taken() > taken
+    };
+    assert!(!is_batched_soon(Ack::Global, 3, 10));
+    assert!(is_batched_soon(Ack::Regional, 3, 10));
+    assert!(is_batched_soon(Ack::Global, 100, 10));
+    assert!(is_batched_soon(Ack::Global, 3, 500_000));
+}
+
+#[test]
 fn resends_cannot_fill_the_memory_with_callers() {
     let mut leader = Leader::elected();
     for _ in 0..200_100 {

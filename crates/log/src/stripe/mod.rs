@@ -26,10 +26,11 @@ use self::places::{Place, Places};
 
 /// The least time between batches.
 const PACE: Duration = Duration::from_millis(7);
-/// The same while only a few writes wait, and none for a regional ack. However small, a batch costs
-/// two dozen messages and eighteen syncs, with its block.
+/// The same while only a few small writes wait, and none for a regional ack. However small, a batch
+/// costs two dozen messages and eighteen syncs, with its block.
 const SPARSE_PACE: Duration = Duration::from_millis(20);
 const SPARSE_WRITES: usize = 16;
+const SPARSE_BYTES: usize = BATCH_BYTES / 4;
 /// Sessions are forgotten by log time. So while they leave no room, it is kept going with no writes.
 const IDLE_PACE: Duration = Duration::from_secs(5);
 const UNCOMMITTED_BATCHES: u64 = 4;
@@ -300,7 +301,8 @@ impl StripeLog {
         match &self.lead {
             _ if !self.group.has_room(UNCOMMITTED_BATCHES) => Instant::NEVER,
             Some(lead) if !lead.queue.is_empty() => {
-                let is_sparse = lead.queue.len() < SPARSE_WRITES && !self.acks.awaits_seal();
+                let is_little = lead.queue.len() < SPARSE_WRITES && lead.queue_bytes < SPARSE_BYTES;
+                let is_sparse = is_little && !self.acks.awaits_seal();
                 lead.batched_at + if is_sparse { SPARSE_PACE.max(self.pace) } else { self.pace }
             }
             Some(lead) if self.state.sessions.is_tight() => lead.batched_at + IDLE_PACE,
