@@ -6,14 +6,17 @@ survive a disk that comes back empty or as an old copy, and an old copy looks li
 **The rule.** A replica that restarts is *unvouched*, and a quorum that counts it needs one more than
 a majority. One from an empty disk is *blank*, and does not count. Either is vouched for again once it
 holds a committed record with its new boot's random number in it.
+The merger applies the rule inside each region, and needs the assent of two regions: from each, two
+vouched hubs, or all three. Any two of its quorums meet in a region, and there on a good disk.
 
 **How to make the library obey it.**
 
 - *Make restarted replicas learners.* A change of membership needs a quorum, which is what may be
   missing, and the leader only finds out after the replica has spoken.
 - *Keep our own commit index beside the library's.* Followers would still be sent the library's.
-- *Chosen: withhold.* The library is told of votes only once a true quorum has granted them, and of a
-  doubtful acknowledgement only as far as a true quorum has come. It needs no change.
+- *Chosen: withhold.* The library is told of an acknowledgement only as far as a true quorum has come,
+  and is never shown a vote in favour. Four of nine can be a true quorum, so we also tell it when it has won, what is
+  committed, and that enough have answered its roll call. It needs no change.
 
 **Holes that we found by reasoning, after thinking that the rule was enough.**
 
@@ -38,6 +41,8 @@ a second round of messages for a doubtful quorum, and the pre-vote and the vouch
 **After a total power loss** a group of three needs all three, or two and a blank one: with one bad
 disk at a time, a blank neighbour proves the other two good. A replica takes that proof only after two
 seconds without a leader, so that two bad disks at once do no harm while the rest can manage alone.
+The merger needs as much from each of two regions. So with a hub still down in two regions it waits, where
+any six of nine once did.
 
 **A whole group of old disks** is outside the promises, and looks like a power loss. It elected a leader and
 forked its region's log, until a judge panicked. But other regions offer their copies at every heartbeat, and
@@ -54,5 +59,7 @@ the end with no breach. Then each safeguard in it is removed alone, and the sear
 | 3 | 1 | 2 | 2 | 1 | 2 | 288,538 | a voucher is new; it is committed; a blank's word names its boot; enrolment is synced |
 | 5 | 1 | 2 | 2 | 0 | 2 | 276,259 | an acknowledgement keeps its standing; its record is newer than the boot |
 | 5 | 2 | 2 | 2 | 0 | 2 | 2,450,120 | a vote keeps its standing; its campaign is newer than the boot |
+| 3 in each of 3 regions | 1 | 2 | 1 | 0 | 1 | 1,086,829 | votes are counted by region; so are acknowledgements; one more than a majority |
+| 3 in each of 3 regions | 1 | 2 | 1 | 0 | a region emptied | 201,690 | both counts by region; a blank has no say; a voucher is committed |
 
 [Stories](../crates/replication/tests/replicas/old_disks.rs) put the real group through most of these.

@@ -9,6 +9,8 @@ pub enum Bug {
     AckBeforeSync,
     /// A restarted replica is trusted at once, though its disk may be an old copy.
     IgnoreVouching,
+    /// Any five of the merger's nine voters are a quorum, wherever they are.
+    CountHeads,
     /// A voter takes a fold before its region holds the data.
     IgnoreGate,
     /// The certifier never looks at a transaction's second read.

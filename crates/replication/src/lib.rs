@@ -19,7 +19,7 @@ mod throttle;
 
 pub use disk_queue::DiskQueue;
 pub use follower::{EARLY_BYTES, Follower, Source};
-pub use group::{GATED_APPENDS, Group, GroupConfig, is_quorum};
+pub use group::{Electorate, GATED_APPENDS, Group, GroupConfig};
 pub use mirror::Mirror;
 pub use publisher::{Publisher, Reel};
 pub use retention::Retention;

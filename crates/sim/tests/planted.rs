@@ -30,6 +30,11 @@ fn a_restarted_replica_trusted_at_once() {
 }
 
 #[test]
+fn voters_counted_by_heads_and_not_by_regions() {
+    assert_caught(Bug::CountHeads, "not durable");
+}
+
+#[test]
 fn a_fold_taken_without_its_data() {
     assert_caught(Bug::IgnoreGate, "is synced only in");
 }

@@ -30,8 +30,7 @@ use raft::{RawNode, StateRole};
 
 use self::election::Timer;
 use self::lineage::Comparison;
-use self::quorum::Electorate;
-pub use self::quorum::is_quorum;
+pub use self::quorum::Electorate;
 use self::store::{Ballot, Store};
 use crate::{Decided, DiskQueue, Tape};
 
@@ -64,8 +63,8 @@ struct Member {
     cramped: bool,
     /// What it has said that it holds, in whichever term it said so.
     holding: Option<Holding>,
-    /// A vote for this replica, and its standing when it
-    /// cast it. Being vouched for later does not make it any less likely to be a second vote.
+    /// A vote for this replica, and its standing when it cast it. Being vouched for later does not
+    /// make it any less likely to be a second vote.
     grant: Option<(RaftMessage, Standing)>,
     led: lead::Led,
 }

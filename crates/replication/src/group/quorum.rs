@@ -14,9 +14,10 @@ use std::collections::BTreeMap;
 
 use meridian_model::{Index, Peer, Region};
 use meridian_protocol::Standing;
+use meridian_protocol::planted::Bug;
 
 /// Whether replicas with these standings make a quorum of a group of `size`.
-pub fn is_quorum(size: usize, standings: impl IntoIterator<Item = Standing>) -> bool {
+fn is_quorum(size: usize, standings: impl IntoIterator<Item = Standing>) -> bool {
     let (mut vouched, mut unvouched) = (0, 0);
     for standing in standings {
         match standing {
@@ -49,10 +50,10 @@ impl Claim {
 
 /// Some of a group's members, by region.
 #[derive(Debug)]
-pub(super) struct Electorate(Vec<Vec<usize>>);
+pub struct Electorate(Vec<Vec<usize>>);
 
 impl Electorate {
-    pub(super) fn of(members: impl IntoIterator<Item = (usize, Peer)>) -> Self {
+    pub fn of(members: impl IntoIterator<Item = (usize, Peer)>) -> Self {
         let mut regions: BTreeMap<Region, Vec<usize>> = BTreeMap::new();
         for (member, peer) in members {
             regions.entry(peer.region()).or_default().push(member);
@@ -60,11 +61,15 @@ impl Electorate {
         let regions: Vec<_> = regions.into_values().collect();
         // Fewer than three cannot outvote a bad disk by themselves, and so all vote together.
         let are_small = regions.iter().any(|members| members.len() < 3);
-        Self(if are_small { vec![regions.concat()] } else { regions })
+        Self(if are_small || Bug::CountHeads.is_planted() {
+            vec![regions.concat()]
+        } else {
+            regions
+        })
     }
 
     /// A member that has not spoken is given as blank.
-    pub(super) fn is_quorum(&self, standing: impl Fn(usize) -> Standing) -> bool {
+    pub fn is_quorum(&self, standing: impl Fn(usize) -> Standing) -> bool {
         let assents = |members: &&Vec<usize>| {
             is_quorum(members.len(), members.iter().map(|member| standing(*member)))
         };

@@ -3,15 +3,17 @@
 //! With every safeguard there must be no breach. Without any one of them there must be one, which
 //! shows both that the safeguard is needed and that the search can see what it prevents.
 
+mod vocabulary;
 mod world;
 
 use std::hash::BuildHasher;
 
 use foldhash::quality::FixedState;
 use meridian_model::Lookup;
-use world::Breach::{Exposed, Forked, Lost};
-use world::Safeguard::*;
-use world::{Bounds, Breach, Rules, Safeguard, State, Step};
+use vocabulary::Breach::{Exposed, Forked, Lost};
+use vocabulary::Safeguard::*;
+use vocabulary::{Bounds, Breach, Safeguard, Step};
+use world::{Rules, State};
 
 /// Who did what.
 type History = Vec<(usize, Step)>;
@@ -26,8 +28,7 @@ struct Search<'a> {
 
 impl Search<'_> {
     fn visit(&mut self, state: State) -> Result<(), Breach> {
-        let replicas = self.rules.bounds.replicas;
-        let hash = FixedState::default().hash_one(state.canonical(replicas));
+        let hash = FixedState::default().hash_one({ state }.canonical(self.rules.bounds));
         if self.seen.insert(hash, ()).is_some() {
             return Ok(());
         }
@@ -45,27 +46,43 @@ impl Search<'_> {
     }
 }
 
-fn search(rules: Rules, sought: &[Breach]) -> Option<(Breach, History)> {
+fn search(
+    bounds: Bounds,
+    without: Option<Safeguard>,
+    sought: &[Breach],
+) -> Option<(Breach, History)> {
+    let rules = Rules::new(bounds, without);
     let mut search = Search { rules, sought, seen: Lookup::default(), history: Vec::new() };
     let found = search.visit(State::founded()).err();
-    println!("{rules:?}: {} states, {found:?} {:?}", search.seen.len(), search.history);
+    let states = search.seen.len();
+    println!("{bounds:?} without {without:?}: {states} states, {found:?} {:?}", search.history);
     found.map(|breach| (breach, search.history))
 }
 
 /// Within `bounds` there is no breach; and without each of these safeguards, there is that one.
 fn check(bounds: Bounds, needed: &[(Safeguard, Breach)]) {
-    let found = search(Rules { bounds, without: None }, &[Forked, Lost, Exposed]);
+    let found = search(bounds, None, &[Forked, Lost, Exposed]);
     assert!(found.is_none(), "{found:?}");
     for (safeguard, breach) in needed {
-        let found = search(Rules { bounds, without: Some(*safeguard) }, &[*breach]);
+        let found = search(bounds, Some(*safeguard), &[*breach]);
         assert!(found.is_some(), "nothing is {breach:?} without {safeguard:?}");
     }
 }
 
-const THREE: Bounds =
-    Bounds { replicas: 3, elections: 2, terms: 3, records: 2, restarts: 0, bad_disks: 1 };
+const THREE: Bounds = Bounds {
+    regions: 1,
+    lanes: 3,
+    elections: 2,
+    terms: 3,
+    records: 2,
+    restarts: 0,
+    bad_disks: 1,
+    disasters: 0,
+};
 /// Among three, a voucher needs everybody else. Among five, a stale leader can go unaware of one.
-const FIVE: Bounds = Bounds { replicas: 5, ..THREE };
+const FIVE: Bounds = Bounds { lanes: 5, ..THREE };
+/// With fewer regions, any two quorums would meet even if one of them were counted by heads.
+const NINE: Bounds = Bounds { regions: 3, elections: 1, terms: 2, records: 1, ..THREE };
 
 #[test]
 fn three_through_three_elections() {
@@ -107,5 +124,19 @@ fn five_with_a_stale_candidate() {
     check(
         Bounds { terms: 2, bad_disks: 2, ..FIVE },
         &[(VoteKeepsStanding, Forked), (FreshVote, Forked)],
+    );
+}
+
+#[test]
+fn nine_with_a_bad_disk() {
+    check(NINE, &[(VotesByRegion, Lost), (AcksByRegion, Exposed), (OneMore, Lost)]);
+}
+
+#[test]
+fn nine_with_a_destroyed_region() {
+    let needed = [VotesByRegion, AcksByRegion, BlankHasNoSay, CommittedVoucher];
+    check(
+        Bounds { bad_disks: 0, disasters: 1, ..NINE },
+        &needed.map(|safeguard| (safeguard, Lost)),
     );
 }

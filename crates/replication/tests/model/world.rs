@@ -6,99 +6,18 @@
 //! luckiest listener could think so, whether or not that is the leader. A replica syncs before it
 //! speaks, so its lost writes are messages that never came; only a leader sends ahead of its disk.
 
-use meridian_protocol::Standing::{self, Blank, Unvouched, Vouched};
-use meridian_replication::is_quorum;
+use std::hash::Hash;
 
-const MOST_REPLICAS: usize = 5;
+use meridian_model::{Lane, Peer, Region};
+use meridian_protocol::Standing::{self, Blank, Unvouched, Vouched};
+use meridian_replication::Electorate;
+
+use crate::vocabulary::{Bounds, Breach, Safeguard, Step};
+
+const MOST_REPLICAS: usize = 9;
 const MOST_RECORDS: usize = 4;
 /// And so the most terms.
 const MOST_CAMPAIGNS: usize = 4;
-
-/// How much may happen, starting from a founded group whose first replica leads term 1.
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct Bounds {
-    pub replicas: usize,
-    pub elections: u8,
-    pub terms: u8,
-    pub records: u8,
-    /// Restarts that keep the disk.
-    pub restarts: u8,
-    /// Restarts from an old or an empty disk, each after the last has been vouched for.
-    pub bad_disks: u8,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Safeguard {
-    /// A voter takes a fold only with its data.
-    Gate,
-    /// A record is acknowledged only once it is synced.
-    SyncFirst,
-    /// An acknowledgement counts only for a record of the term that it is given in.
-    OwnTerm,
-    /// A quorum that counts an unvouched replica needs one more.
-    OneMore,
-    BlankHasNoSay,
-    /// A voucher is newer than the boot that it vouches for.
-    FreshVoucher,
-    CommittedVoucher,
-    /// A candidate that asks twice for one term is ignored.
-    NoRepeatVote,
-    VoteNamesBoot,
-    /// Being vouched for adds no weight to an earlier vote.
-    VoteKeepsStanding,
-    /// Nor to an earlier acknowledgement.
-    AckKeepsStanding,
-    /// An unvouched replica votes only in a campaign that is newer than its boot.
-    FreshVote,
-    /// And its acknowledgement counts only for a record that is.
-    FreshAck,
-    /// A blank replica's word is good only for a boot that it has heard from.
-    LastResortNamesBoot,
-    /// A blank replica syncs that it has caught up, before it acts on that.
-    EnrolFirst,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Breach {
-    /// Two records are committed at one index.
-    Forked,
-    /// The leader of the last term lacks a record that was committed in an earlier one.
-    Lost,
-    /// The disks with a committed record and its data are not a majority, even with the bad one.
-    /// Of nine voters that leaves fewer than four, which could all be in one region.
-    Exposed,
-}
-
-#[derive(Clone, Copy, Debug)]
-pub(crate) enum Step {
-    Stand {
-        term: u8,
-    },
-    Vote {
-        campaign: usize,
-    },
-    Win,
-    Propose,
-    /// Takes an append, however old, that ends at `index`.
-    Take {
-        campaign: usize,
-        index: u8,
-    },
-    TakeWithoutData {
-        campaign: usize,
-        index: u8,
-    },
-    AckUnsynced {
-        campaign: usize,
-        index: u8,
-    },
-    ClaimVoucher,
-    TakeBlanksWord,
-    Restart,
-    Wipe,
-    /// The oldest copy there is. Old appends can then make it any later one.
-    Restore,
-}
 
 /// A record is its term, and then its place in the order of all proposals. Zero is no record.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -211,7 +130,7 @@ struct Campaign {
     won: bool,
 }
 
-#[derive(Clone, Copy, Default, Hash)]
+#[derive(Clone, Copy, Default)]
 pub(crate) struct State {
     replicas: [Replica; MOST_REPLICAS],
     campaigns: [Campaign; MOST_CAMPAIGNS],
@@ -221,6 +140,7 @@ pub(crate) struct State {
     records: u8,
     restarts: u8,
     bad_disks: u8,
+    disasters: u8,
     was_wiped: bool,
 }
 
@@ -233,10 +153,14 @@ impl State {
         state
     }
 
-    /// The same for states that differ only in which replica is which.
-    pub(crate) fn canonical(mut self, replicas: usize) -> Self {
-        self.replicas[..replicas].sort_unstable();
-        self
+    /// The same for states that differ only in which region, or which of its replicas, is which.
+    pub(crate) fn canonical(&mut self, bounds: Bounds) -> impl Hash {
+        let mut regions: Vec<_> =
+            self.replicas[..bounds.replicas()].chunks_mut(bounds.lanes).collect();
+        regions.iter_mut().for_each(|region| region.sort_unstable());
+        regions.sort_unstable();
+        let counts = [self.elections, self.records, self.restarts, self.bad_disks, self.disasters];
+        (regions, self.campaigns, self.decided, counts, self.was_wiped)
     }
 
     fn reigns(&self) -> impl Iterator<Item = (usize, &Campaign)> + Clone {
@@ -257,15 +181,29 @@ impl State {
     }
 }
 
-#[derive(Clone, Copy, Debug)]
 pub(crate) struct Rules {
     pub bounds: Bounds,
-    pub without: Option<Safeguard>,
+    without: Option<Safeguard>,
+    voters: Electorate,
+    holders: Electorate,
 }
 
 impl Rules {
+    pub(crate) fn new(bounds: Bounds, without: Option<Safeguard>) -> Self {
+        let electorate = |by_region| {
+            let lanes = if without == Some(by_region) { bounds.replicas() } else { bounds.lanes };
+            let hub = |at| Peer::Hub {
+                region: Region((at / lanes) as u8),
+                lane: Lane((at % lanes) as u8),
+            };
+            Electorate::of((0..bounds.replicas()).map(|at| (at, hub(at))))
+        };
+        let [voters, holders] = [Safeguard::VotesByRegion, Safeguard::AcksByRegion].map(electorate);
+        Self { bounds, without, voters, holders }
+    }
+
     pub(crate) fn breaks(&self, state: &State, breach: Breach) -> bool {
-        let size = self.bounds.replicas;
+        let Bounds { regions, lanes, .. } = self.bounds;
         state.committed().any(|(term, log)| match breach {
             Breach::Forked => state
                 .committed()
@@ -276,7 +214,10 @@ impl Rules {
             }
             Breach::Exposed => {
                 let counts = |r: &&Replica| r.is_bad || (r.log.starts_with(log) && !r.lacks_data);
-                log.len() > 0 && state.replicas[..size].iter().filter(counts).count() <= size / 2
+                let has_most =
+                    |region: &&[Replica]| region.iter().filter(counts).count() > lanes / 2;
+                let safe = state.replicas.chunks(lanes).take(regions).filter(has_most);
+                log.len() > 0 && safe.count() <= regions / 2
             }
         })
     }
@@ -284,11 +225,11 @@ impl Rules {
     /// Who can do what next. Winning, or being vouched for, rules nothing out, so neither waits.
     pub(crate) fn steps(&self, state: &State) -> Vec<(usize, Step)> {
         let (mut all, mut steps) = (Vec::new(), Vec::new());
-        for (who, me) in state.replicas[..self.bounds.replicas].iter().enumerate() {
-            self.elections(state, me, &mut steps);
+        for (who, me) in state.replicas[..self.bounds.replicas()].iter().enumerate() {
+            self.elections(state, who, &mut steps);
             self.appends(state, me, &mut steps);
             self.recoveries(state, me, &mut steps);
-            self.faults(state, me, &mut steps);
+            self.faults(state, who, &mut steps);
             for step in steps.drain(..) {
                 if let (Step::Win, _) | (Step::ClaimVoucher, Unvouched) = (step, me.standing()) {
                     return vec![(who, step)];
@@ -299,7 +240,8 @@ impl Rules {
         all
     }
 
-    fn elections(&self, state: &State, me: &Replica, steps: &mut Vec<Step>) {
+    fn elections(&self, state: &State, who: usize, steps: &mut Vec<Step>) {
+        let me = &state.replicas[who];
         if self.weight(me) == Blank {
             return;
         }
@@ -321,10 +263,11 @@ impl Rules {
             if is_free && is_fresh && me.runs != Some(at as u8) && log.rank() >= me.log.rank() {
                 steps.push(Step::Vote { campaign: at });
             }
-            let votes = state.replicas.iter().map(|voter| voter.votes[at].weight(0));
-            if me.runs == Some(at as u8)
-                && is_quorum(self.bounds.replicas, votes.chain([self.weight(me)]))
-            {
+            let vote = |voter: usize| match state.replicas[voter].votes[at].weight(0) {
+                _ if voter == who => self.weight(me),
+                weight => weight,
+            };
+            if me.runs == Some(at as u8) && self.voters.is_quorum(vote) {
                 steps.push(Step::Win);
             }
         }
@@ -365,13 +308,17 @@ impl Rules {
         }
     }
 
-    fn faults(&self, state: &State, me: &Replica, steps: &mut Vec<Step>) {
+    fn faults(&self, state: &State, who: usize, steps: &mut Vec<Step>) {
         if state.restarts < self.bounds.restarts {
             steps.push(Step::Restart);
         }
-        let is_alone = me.is_bad || state.replicas.iter().all(|replica| !replica.is_bad);
+        let is_alone =
+            (0..MOST_REPLICAS).all(|other| other == who || !state.replicas[other].is_bad);
         if state.bad_disks < self.bounds.bad_disks && is_alone {
             steps.extend([Step::Wipe, Step::Restore]);
+        }
+        if state.disasters < self.bounds.disasters && is_alone {
+            steps.push(Step::Destroy);
         }
     }
 
@@ -403,6 +350,10 @@ impl Rules {
             }
             Step::ClaimVoucher | Step::TakeBlanksWord => self.vouch(&mut me),
             Step::Restart | Step::Wipe | Step::Restore => self.reboot(&mut state, &mut me, step),
+            Step::Destroy => {
+                self.destroy(&mut state, who / self.bounds.lanes);
+                me = state.replicas[who];
+            }
         }
         if matches!(step, Step::Take { .. }) && me == state.replicas[who] {
             return None;
@@ -411,6 +362,16 @@ impl Rules {
         self.count(&mut state);
         self.forget(&mut state);
         Some(state)
+    }
+
+    fn destroy(&self, state: &mut State, region: usize) {
+        let bad_disks = state.bad_disks;
+        for at in (0..self.bounds.lanes).map(|lane| region * self.bounds.lanes + lane) {
+            let mut replica = state.replicas[at];
+            self.reboot(state, &mut replica, Step::Wipe);
+            state.replicas[at] = replica;
+        }
+        (state.bad_disks, state.disasters) = (bad_disks, state.disasters + 1);
     }
 
     fn reboot(&self, state: &mut State, me: &mut Replica, fault: Step) {
@@ -466,8 +427,8 @@ impl Rules {
 
     fn count(&self, state: &mut State) {
         for (term, decided) in state.decided.iter_mut().enumerate() {
-            let acks = |index| state.replicas.iter().map(move |r| r.acks[term].weight(index));
-            let is_held = |index: &u8| is_quorum(self.bounds.replicas, acks(*index));
+            let ack = |holder: usize, index| state.replicas[holder].acks[term].weight(index);
+            let is_held = |index: &u8| self.holders.is_quorum(|holder| ack(holder, *index));
             *decided = (*decided + 1..=state.records).rfind(is_held).unwrap_or(*decided);
         }
     }
@@ -477,7 +438,7 @@ impl Rules {
         let is_open: [bool; MOST_CAMPAIGNS] = std::array::from_fn(|at| state.is_open(at));
         let needs_past =
             self.lacks(Safeguard::VoteNamesBoot) || self.lacks(Safeguard::NoRepeatVote);
-        for replica in &mut state.replicas {
+        for replica in &mut state.replicas[..self.bounds.replicas()] {
             for (at, decided) in state.decided.iter().enumerate() {
                 let (Word(vouched, any), undecided) = (replica.acks[at], !1 << decided);
                 replica.acks[at] = Word(vouched & undecided, any & undecided);

@@ -1,0 +1,103 @@
+//! What a search is told, and what it reports.
+
+/// How much may happen, starting from a founded group whose first replica leads term 1.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Bounds {
+    pub regions: usize,
+    /// Replicas in each region.
+    pub lanes: usize,
+    pub elections: u8,
+    pub terms: u8,
+    pub records: u8,
+    /// Restarts that keep the disk.
+    pub restarts: u8,
+    /// Restarts from an old or an empty disk, each after the last has been vouched for.
+    pub bad_disks: u8,
+    /// Times that all of a region's disks are emptied, likewise.
+    pub disasters: u8,
+}
+
+impl Bounds {
+    pub(crate) fn replicas(self) -> usize {
+        self.regions * self.lanes
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Safeguard {
+    /// A voter takes a fold only with its data.
+    Gate,
+    /// A record is acknowledged only once it is synced.
+    SyncFirst,
+    /// An acknowledgement counts only for a record of the term that it is given in.
+    OwnTerm,
+    /// A quorum that counts an unvouched replica needs one more.
+    OneMore,
+    /// Votes are counted region by region, and not as so many heads.
+    VotesByRegion,
+    /// So are acknowledgements.
+    AcksByRegion,
+    BlankHasNoSay,
+    /// A voucher is newer than the boot that it vouches for.
+    FreshVoucher,
+    CommittedVoucher,
+    /// A candidate that asks twice for one term is ignored.
+    NoRepeatVote,
+    VoteNamesBoot,
+    /// Being vouched for adds no weight to an earlier vote.
+    VoteKeepsStanding,
+    /// Nor to an earlier acknowledgement.
+    AckKeepsStanding,
+    /// An unvouched replica votes only in a campaign that is newer than its boot.
+    FreshVote,
+    /// And its acknowledgement counts only for a record that is.
+    FreshAck,
+    /// A blank replica's word is good only for a boot that it has heard from.
+    LastResortNamesBoot,
+    /// A blank replica syncs that it has caught up, before it acts on that.
+    EnrolFirst,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Breach {
+    /// Two records are committed at one index.
+    Forked,
+    /// The leader of the last term lacks a record that was committed in an earlier one.
+    Lost,
+    /// The disks with a committed record and its data are not most of those in most regions, even
+    /// with the bad ones.
+    Exposed,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Step {
+    Stand {
+        term: u8,
+    },
+    Vote {
+        campaign: usize,
+    },
+    Win,
+    Propose,
+    /// Takes an append, however old, that ends at `index`.
+    Take {
+        campaign: usize,
+        index: u8,
+    },
+    TakeWithoutData {
+        campaign: usize,
+        index: u8,
+    },
+    AckUnsynced {
+        campaign: usize,
+        index: u8,
+    },
+    ClaimVoucher,
+    TakeBlanksWord,
+    Restart,
+    Wipe,
+    /// The oldest copy there is. Old appends can then make it any later one.
+    Restore,
+    /// Wipes its whole region.
+    Destroy,
+}
