@@ -33,6 +33,8 @@ moves to the region that reaches both others, and tapes find their own way round
 
 **Elections.** Eight candidates with random timeouts, up to 120 ms apart, would often split the vote.
 The old leader's two neighbours stand first, 150 ms apart, and the other regions only after them.
+A split is easier than it was, since candidates vote for themselves, and two in each of two regions can leave nobody a quorum. With syncs of
+1.6 s, nine replicas in a story split the vote for a minute. Now one that grants a pre-vote waits two of its own syncs for that candidate, and they elect in the second term.
 
 **Checked exhaustively.** This is not plain Raft, so [a model](../crates/replication/tests/model) tries
 every history of a small group. Whatever was said can be heard at any later time, and a record is

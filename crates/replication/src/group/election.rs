@@ -9,7 +9,7 @@ use std::time::Duration;
 use meridian_model::Instant;
 use meridian_protocol::timing::HEARTBEAT;
 use meridian_protocol::{Boot, Standing};
-use raft::eraftpb::Message as RaftMessage;
+use raft::eraftpb::{Message as RaftMessage, MessageType};
 use raft::{INVALID_ID, StateRole};
 use rand::{RngExt, SeedableRng};
 use rand_pcg::Pcg32;
@@ -39,7 +39,7 @@ pub(super) struct Timer {
     sits_out_until: Instant,
     /// How long its own syncs have taken lately, beyond a tick. The others' may be as slow.
     sync_time: Duration,
-    /// It has voted, or stood, and leaves that campaign until then to finish.
+    /// It has voted, pre-voted or stood, and leaves that campaign until then to finish.
     awaits_votes_until: Instant,
 }
 
@@ -137,6 +137,17 @@ impl Group {
             timer.awaits_votes_until = now;
         } else if waited > 0 {
             timer.awaits_votes_until = now + 2 * timer.sync_time;
+        }
+    }
+
+    /// If it has just granted a pre-vote. The candidate is silent until its own vote is synced, and
+    /// all who stood meanwhile would vote for themselves, which soon leaves no two regions to win.
+    pub(super) fn await_candidate(&mut self, now: Instant) {
+        let is_grant = |answer: &RaftMessage| {
+            answer.msg_type == MessageType::MsgRequestPreVoteResponse && !answer.reject
+        };
+        if self.node.raft.msgs.last().is_some_and(is_grant) {
+            self.timer.awaits_votes_until = now + 2 * self.timer.sync_time;
         }
     }
 

@@ -45,6 +45,7 @@ impl Group {
             MessageType::MsgRequestPreVote => {
                 self.give_way(sender, &message);
                 self.step(message);
+                self.await_candidate(now);
             }
             // The campaign may be older than this boot: see `quorum`.
             MessageType::MsgRequestVote
