@@ -55,8 +55,10 @@ were run once, on a shared machine, and found nothing:
 | 3 in each of 2 regions | 2 | 2 | 2 | 0 | 1 | 11,703,073 | 135 s |
 | 3 in each of 3 | 1 | 2 | 2 | 0 | 0 | 1,268,428 | 44 s |
 | 3 in each of 3 | 1 | 2 | 1 | 1 | 1 | 25,953,567 | 405 s |
+| 3 in each of 3 | 1 | 2 | 2 | 0 | a region emptied | 28,824,294 | 775 s |
 
-Five with a restart added had not finished after 700 s. With one record a search can find it lost, but
+Five with a restart added had not finished after 700 s, nor nine with two records and a bad disk after 1,200.
+With one record a search can find it lost, but
 cannot find two at one index. The model keeps a fold's data on the voter's own disk, has no leader that speaks for
 its region (it lets everybody hear every voter), and shares only the `Electorate` with the real group. States are
 told apart by a 64-bit hash.
