@@ -111,7 +111,8 @@ pub struct Follower {
     rewound: Option<(Instant, Index)>,
     /// Since when the current source has owed the record after this one.
     owed: Option<(Instant, Index)>,
-    deaf: Option<(Instant, Peer)>,
+    /// Each source that is being passed over, and since when. Two regions may be deaf at once.
+    deaf: Vec<(Instant, Peer)>,
     strain: Strain,
     said_strained: bool,
 }
@@ -142,7 +143,7 @@ impl Follower {
             early_bytes: 0,
             rewound: None,
             owed: None,
-            deaf: None,
+            deaf: Vec::new(),
             strain: Strain::default(),
             said_strained: false,
         }
@@ -274,14 +275,15 @@ impl Follower {
     }
 
     fn watch_delivery(&mut self, now: Instant, head: Index, done: Index) {
-        self.deaf.take_if(|(since, _)| now - *since >= DEAF_FOR);
+        self.deaf.retain(|(since, _)| now - *since < DEAF_FOR);
         let current = self.current.and_then(|source| self.known(source));
         let owes = current.is_some_and(|known| (known.base..known.head).contains(&head));
         self.owed.take_if(|(_, after)| *after != head || !owes);
         if owes && done == head {
             let (since, _) = *self.owed.get_or_insert((now, head));
             if now - since >= DEAF_AFTER {
-                (self.deaf, self.owed) = (self.current.map(|source| (now, source)), None);
+                self.deaf.extend(self.current.map(|source| (now, source)));
+                self.owed = None;
             }
         }
     }
@@ -304,7 +306,8 @@ impl Follower {
         let merit = |known: &&Known| {
             let useless = known.head <= head && known.lags;
             let peer = known.source.peer;
-            let deaf = self.deaf.map(|(_, deaf)| (deaf == peer, deaf.region() == peer.region()));
+            let near = self.deaf.iter().filter(|(_, deaf)| deaf.region() == peer.region());
+            let deaf = near.map(|(_, deaf)| *deaf == peer).max();
             // Among sources that have trimmed too far, the one that skips the least.
             (useless, known.base - head, deaf, known.lags, now < known.doubted_until, known.rank())
         };

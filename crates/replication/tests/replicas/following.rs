@@ -5,8 +5,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use meridian_model::{Index, Instant, Lane, Peer, Region};
 use meridian_protocol::timing::HEARTBEAT;
-use meridian_protocol::{Effect, Flow, Message};
-use meridian_replication::{Mirror, Publisher, Source, Tape};
+use meridian_protocol::{Effect, Flow, Message, Offer};
+use meridian_replication::{Follower, Mirror, Publisher, Source, Tape};
 use rand::{RngExt, SeedableRng};
 use rand_pcg::Pcg32;
 
@@ -184,4 +184,20 @@ fn a_follower_that_finishes_nothing_is_sent_one_window() {
         _ => 0,
     };
     assert_eq!(effects.iter().map(bytes).sum::<usize>().div_ceil(1 << 19) / 2, 4, "MiB of 23");
+}
+
+#[test]
+fn a_follower_that_no_other_region_hears_turns_to_its_neighbour() {
+    let neighbour = Peer::Hub { region: Region(2), lane: Lane(1) };
+    let sources = [peer(0), peer(1), neighbour];
+    let ranked = (0..).zip(sources).map(|(rank, peer)| Source::ranked(peer, rank));
+    let mut follower = Follower::new(TAPE, ranked);
+    let offers = [Offer { tape: TAPE, base: Index::ZERO, head: Index(5) }];
+    let mut asked = Vec::new();
+    for step in 0..200 {
+        let now = Instant::ZERO + step * STEP;
+        sources.iter().for_each(|from| follower.offered(now, *from, false, &offers));
+        follower.tick(now, Index::ZERO, Index::ZERO, &mut asked);
+    }
+    assert!(asked.iter().any(|it| matches!(it, Effect::Send { to, .. } if *to == neighbour)));
 }
