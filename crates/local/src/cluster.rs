@@ -102,6 +102,11 @@ impl LocalCluster {
         Ok(Arc::new((*self.cluster).clone().with_credentials(credentials)))
     }
 
+    /// With the secrets as they are now, since they may have been replaced while it ran.
+    pub(crate) fn as_operator(&self) -> Result<Arc<Cluster>> {
+        Ok(Arc::new(secure((*self.cluster).clone(), &Secrets::beside(&self.file))?))
+    }
+
     pub fn cluster_file(&self) -> &Path {
         &self.file
     }

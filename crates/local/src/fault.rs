@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use crate::cluster::{LocalCluster, START_PATIENCE};
 use crate::survey::POLL;
 use crate::target::{Part, Target, nodes_of};
-use crate::{mirror, order};
+use crate::{Survey, mirror, order};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -173,7 +173,7 @@ impl LocalCluster {
     async fn aim(&self, kind: FaultKind, text: &str) -> Result<Fault> {
         let cluster = self.cluster();
         let target = Target::parse(cluster, text)?;
-        let survey = self.survey().await;
+        let survey = Survey::take_of(&self.as_operator()?, |node| self.is_running(node)).await;
         let resolve = || target.resolve(&survey, &mut self.state().rng);
         let (mut severed, mut held) = (Vec::new(), Vec::new());
         let mut nodes = match (kind, target) {
@@ -266,7 +266,7 @@ impl LocalCluster {
 
     async fn hold(&self, store: Peer, hold: bool) -> Result<()> {
         let started = Instant::now();
-        while let Err(error) = order(self.cluster(), store, Order::Hold(hold)).await {
+        while let Err(error) = order(&*self.as_operator()?, store, Order::Hold(hold)).await {
             if started.elapsed() > START_PATIENCE {
                 return Err(error).context("a store could not be held or released");
             }
