@@ -41,6 +41,8 @@ pub(super) struct Timer {
     sync_time: Duration,
     /// It has voted, pre-voted or stood, and leaves that campaign until then to finish.
     awaits_votes_until: Instant,
+    /// The last term for which it left the field to another candidate.
+    yielded: u64,
 }
 
 impl Timer {
@@ -67,6 +69,7 @@ impl Timer {
             sits_out_until: now,
             sync_time: Duration::ZERO,
             awaits_votes_until: now,
+            yielded: 0,
         }
     }
 
@@ -153,7 +156,7 @@ impl Group {
 
     /// Two that stand within a round trip of each other would both pass the pre-vote, and then
     /// split the vote. So the one with the worse log, or else the later place, withdraws.
-    pub(super) fn give_way(&mut self, rival: usize, request: &RaftMessage) {
+    pub(super) fn give_way(&mut self, now: Instant, rival: usize, request: &RaftMessage) {
         let raft = &mut self.node.raft;
         let mine = (raft.raft_log.last_term(), raft.raft_log.last_index(), Reverse(self.me));
         if raft.state == StateRole::PreCandidate
@@ -161,6 +164,13 @@ impl Group {
             && (request.log_term, request.index, Reverse(rival)) > mine
         {
             raft.become_follower(raft.term, INVALID_ID);
+        }
+        // The rival asks for votes only once it has synced its own. It is waited for once a term,
+        // since one that cannot win would otherwise keep everybody else from standing.
+        let timer = &mut self.timer;
+        if raft.leader_id == INVALID_ID && request.term > raft.term.max(timer.yielded) {
+            timer.yielded = request.term;
+            timer.awaits_votes_until = timer.awaits_votes_until.max(now + 2 * timer.sync_time);
         }
     }
 

@@ -43,7 +43,7 @@ impl Group {
             }
             MessageType::MsgTimeoutNow if blank => {}
             MessageType::MsgRequestPreVote => {
-                self.give_way(sender, &message);
+                self.give_way(now, sender, &message);
                 self.step(message);
                 self.await_candidate(now);
             }
