@@ -111,7 +111,7 @@ pub struct Follower {
     rewound: Option<(Instant, Index)>,
     /// Since when the current source has owed the record after this one.
     owed: Option<(Instant, Index)>,
-    /// Each source that is being passed over, and since when. Two regions may be deaf at once.
+    /// The sources that are being passed over, with when each was given up, the latest last.
     deaf: Vec<(Instant, Peer)>,
     strain: Strain,
     said_strained: bool,
@@ -275,13 +275,19 @@ impl Follower {
     }
 
     fn watch_delivery(&mut self, now: Instant, head: Index, done: Index) {
-        self.deaf.retain(|(since, _)| now - *since < DEAF_FOR);
+        // They are forgiven together, and later the more there are. Otherwise the first would be
+        // tried again before the one source that hears us had had its turn.
+        let passed_over_for = DEAF_FOR * self.deaf.len() as u32;
+        if self.deaf.last().is_some_and(|(since, _)| now - *since >= passed_over_for) {
+            self.deaf.clear();
+        }
         let current = self.current.and_then(|source| self.known(source));
         let owes = current.is_some_and(|known| (known.base..known.head).contains(&head));
         self.owed.take_if(|(_, after)| *after != head || !owes);
         if owes && done == head {
             let (since, _) = *self.owed.get_or_insert((now, head));
             if now - since >= DEAF_AFTER {
+                self.deaf.retain(|(_, deaf)| Some(*deaf) != self.current);
                 self.deaf.extend(self.current.map(|source| (now, source)));
                 self.owed = None;
             }
@@ -307,7 +313,7 @@ impl Follower {
             let useless = known.head <= head && known.lags;
             let peer = known.source.peer;
             let near = self.deaf.iter().filter(|(_, deaf)| deaf.region() == peer.region());
-            let deaf = near.map(|(_, deaf)| *deaf == peer).max();
+            let deaf = (self.deaf.iter().position(|(_, deaf)| *deaf == peer), near.count());
             // Among sources that have trimmed too far, the one that skips the least.
             (useless, known.base - head, deaf, known.lags, now < known.doubted_until, known.rank())
         };

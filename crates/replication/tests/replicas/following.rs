@@ -187,17 +187,20 @@ fn a_follower_that_finishes_nothing_is_sent_one_window() {
 }
 
 #[test]
-fn a_follower_that_no_other_region_hears_turns_to_its_neighbour() {
-    let neighbour = Peer::Hub { region: Region(2), lane: Lane(1) };
-    let sources = [peer(0), peer(1), neighbour];
-    let ranked = (0..).zip(sources).map(|(rank, peer)| Source::ranked(peer, rank));
-    let mut follower = Follower::new(TAPE, ranked);
-    let offers = [Offer { tape: TAPE, base: Index::ZERO, head: Index(5) }];
-    let mut asked = Vec::new();
-    for step in 0..200 {
-        let now = Instant::ZERO + step * STEP;
+fn a_follower_that_only_its_last_choice_hears_is_mostly_served() {
+    let hub = |nth: u8| Peer::Hub { region: Region(nth / 3), lane: Lane(nth % 3) };
+    let sources: Vec<Peer> = (0..8).map(hub).collect();
+    let mut follower = Follower::new(TAPE, (0..8).map(|nth| Source::ranked(hub(nth), nth)));
+    let offers = [Offer { tape: TAPE, base: Index::ZERO, head: Index(1 << 20) }];
+    let (mut head, mut is_served) = (Index::ZERO, false);
+    for step in 0..6_000 {
+        let (now, mut effects) = (Instant::ZERO + step * STEP, Vec::new());
         sources.iter().for_each(|from| follower.offered(now, *from, false, &offers));
-        follower.tick(now, Index::ZERO, Index::ZERO, &mut asked);
+        follower.tick(now, head, head, &mut effects);
+        if let Some(Effect::Send { to, .. }) = effects.last() {
+            is_served = *to == hub(7);
+        }
+        head += u64::from(is_served);
     }
-    assert!(asked.iter().any(|it| matches!(it, Effect::Send { to, .. } if *to == neighbour)));
+    assert!(head > Index(4_000), "it was served for {head} steps of 6,000");
 }
