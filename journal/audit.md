@@ -66,6 +66,52 @@ one at a time, and hunted the merger's leader: for 100 s for the first, and thro
 
 A plant also found a hole in a new check, which let a rejection leave out what was set along with a removal. It is closed.
 
+## The third audit
+
+A third reader listed the promises again, from every document. The audit had never tried a half cut, a slow disk, a wrong clock or a
+token. It used one type of value and two kinds of condition, and it repeated a `verify` until that agreed. So it gained
+[twelve stories](../audit/strains.py), [nine checks](../audit/terms.py), and a way to [observe separate machines](../audit/README.md#on-separate-machines).
+
+Disks and clocks are bent by [a preloaded library](../audit/quirks.c), since capping a device or setting the date takes privileges, and would
+hit every node of the machine alike. No hook was added to a node. The machine was shared, with a load of 60 to 240 on 32 threads.
+
+**No answer was wrong, and no ack was lost. Five faults cost far more than they should have.** Each has a test that failed before its fix.
+
+| seen | cause | now |
+|---|---|---|
+| One node's syncs hung, and its region gave no answer for over 30 s. Once, another region did too. | A leader proposes only as fast as its own disk syncs, and its heartbeats kept it in the lead. | It hands over after trailing for a second. That story's longest wait became 0.8 s. |
+| With every disk slow, groups went through 160 to 180 terms in three minutes. | Answers to heartbeats waited for syncs, and campaigns timed out before their votes were synced. In a test, syncs of 500 ms elected nobody. | Heartbeats are answered at once, and timeouts allow for a replica's own syncs. At 1.5 s a leader is elected, and stays. |
+| A rebuild took 91 s, and 115, on disks that synced in 100 to 200 ms. | Each repeat of an order to found a replica made it wait for a later sync. | 4 s; and 10 on a busier machine |
+| A stripe's leader heard everybody, and only one neighbour heard it. Its region gave no `global` ack for 30 s. | It remembered one deaf source, so it asked the two other regions in turn for ever. | It tries every source before it forgives any. |
+| After a clock leapt, three good requests were `invalid`. | Their bodies seemed to have taken 30 s. A pause would do the same. | They are `refused`. |
+
+The second is very likely what the first audit's long waits were.
+
+**What we got wrong.** The first fix for slow elections passed its test by luck of timing, and failed it once the merger's quorum changed:
+rivals still stood while a candidate synced. The first fix for deaf sources passed a test with three sources, and changed nothing on real
+processes, which have eight. The library first counted its naps and not the time, so on a starved machine "200 ms" was much longer; the
+second row was seen that way. And the fourth was found only because, for a while, a half cut lost just the connections that one side had
+dialled. It now loses one way of every connection, so only that row's own test still makes that shape.
+
+The audit's own first trials also failed. It sent `add` through a pointer, which the API refuses and did not say so. And a node whose date
+was hours behind took an expired token, which no node can help.
+
+**Would it see a real bug?** We built the system with four more of the simulator's, and told one story for each.
+
+| bug | the audit |
+|---|---|
+| an ack before the sync | 392 acks while disks hung |
+| a write past a token's prefixes | 9 commits that should have been declined |
+| a search past them | 52 wrong pages |
+| a fold is taken before its batches | **passed**: a hung disk holds up the fold as well |
+
+### A limit that stays
+
+Ids are forgotten by log time, which is the sum of the intervals that leaders measure. One leap adds at most 10 s to it, and leaps of a day did no
+harm. But a clock that keeps running fast is believed. With one region's clocks at ten times their speed for 235 s, a write that had been given position 2
+was resent, and ran again at 1,104. The margin is 35 minutes for a promise of 30, so it takes a clock that is a sixth too fast; NTP moves one by a
+twentieth of a percent. Having followers cap a leader's time with their own would cover one bad clock in a group. That is not built.
+
 ## Found by reading
 
 - **An epoch could be founded twice.** `meridian rebuild` took any hub's word that it led the merger. If
@@ -83,11 +129,11 @@ We found no way to run a resend twice: a testament speaks only for what was fold
 
 ## What a record cannot show
 
-- **Syncs.** A kill leaves the page cache whole, so a missing `fsync` passes. So does an ack that came
-  before a second region had the data, unless a wipe falls in that instant. The simulator checks both.
+- **Syncs.** A kill leaves the page cache whole, so on one machine only an ack that comes while syncs hang is seen. One that
+  syncs the wrong file passes, and so does one that came before a second region had the batches. The simulator checks both.
 - **Long times.** Nothing here waits 30 minutes to resend, outlasts a log's retention, or builds a large backlog.
 - **The inside.** A replica that voted too early, or an archive object that was rewritten with the same
   content, shows only if an answer goes wrong.
 - **Whether `expired` or `refused` was needed.** It shows only that they had no effect.
-- **What it does not try:** gRPC, TLS and tokens, imported entities, `settled_below`, full or slow disks, wrong
-  clocks, one-way links, overload, and separate machines. Its logs are too short to be trimmed much, and its tables are small.
+- **What it does not try:** gRPC, the client libraries, PostgreSQL and S3, imported entities, quotas, full disks, and overload beyond one
+  hot attribute. It does not time a held rejection. Its logs are too short to be trimmed much, and its tables are small.
