@@ -10,10 +10,15 @@ use crate::{AnswerError, StoreError, Term, digest};
 /// A page of a scan ends at this size, which leaves room for one more large entity.
 const PAGE_BYTES: usize = limits::ANSWER_BYTES / 4;
 
+pub(super) const STATE_OVERHEAD: usize = 16;
+
 /// No less than an entity takes in an answer.
 pub fn weight(state: &EntityState) -> usize {
-    let cell = |(name, _, value): CellRef| name.len() + value.map_or(0, ValueRef::size);
-    16 + state.cells.borrowed().map(|it| CELL_OVERHEAD + cell(it)).sum::<usize>()
+    STATE_OVERHEAD + state.cells.borrowed().map(cell_weight).sum::<usize>()
+}
+
+pub(super) fn cell_weight((name, _, value): CellRef<'_>) -> usize {
+    CELL_OVERHEAD + name.len() + value.map_or(0, ValueRef::size)
 }
 
 /// One page of a scan, from the entities that exist, in order of key.

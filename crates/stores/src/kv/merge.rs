@@ -10,6 +10,7 @@ use meridian_model::query::{CellPacker, EntityState};
 use meridian_model::{Position, limits};
 
 use super::Few;
+use super::answers::{STATE_OVERHEAD, cell_weight};
 use super::columns::{COLUMNS, Columns};
 use super::row::{Attribute, Cell, Version};
 
@@ -55,6 +56,8 @@ pub(super) struct Merge {
     cells: Vec<u8>,
     buffer: Vec<u8>,
     packer: CellPacker,
+    /// Of the last [`Merge::state`], counted while its cells were at hand.
+    pub(super) weight: usize,
     most_bytes: usize,
     pub(super) removed_at: Option<Position>,
     /// An image has been seen, so older rows do not matter.
@@ -70,6 +73,7 @@ impl Merge {
             cells: Vec::with_capacity(512),
             buffer: Vec::new(),
             packer: CellPacker::default(),
+            weight: 0,
             most_bytes: limits::ANSWER_BYTES,
             removed_at: None,
             is_whole: false,
@@ -125,9 +129,11 @@ impl Merge {
             named.push((columns.name(cell.attribute)?, cell));
         }
         named.sort_unstable_by(|(one, _), (other, _)| one.bytes().cmp(other.bytes()));
+        self.weight = STATE_OVERHEAD;
         for (name, cell) in &named {
-            let value = columns.value(cell, &mut self.buffer)?;
-            self.packer.push((name, cell.version, value));
+            let cell = (*name, cell.version, columns.value(cell, &mut self.buffer)?);
+            self.weight += cell_weight(cell);
+            self.packer.push(cell);
         }
         Ok(EntityState { cells: self.packer.take(), removed_at: self.removed_at })
     }

@@ -47,7 +47,7 @@ impl Kv {
                 self.merge(&mut merge, entity, view.at, is_selected)?;
             }
             let state = merge.state(&self.columns)?;
-            bytes += answers::weight(&state);
+            bytes += merge.weight;
             if bytes > limits::ANSWER_BYTES {
                 return Err(QueryError::TooLarge.into());
             }
