@@ -53,5 +53,6 @@ report 7 s after the load ended. All were on one machine; separate machines have
   it place a transaction that was never answered and that wrote nothing to it. The benchmark always has
   subscribers, and resends until it is answered. One share does neither, and is the twin in the tests.
 - A breach of order now names the position that was overtaken, and not that position's exchange.
-- Finding what a search missed walks every imported key once for each share. That is what `--check-share` is for.
+- Finding what a search missed makes every imported entity. That is what `--check-share` is for. (Each share also
+  walked every key, [at first](cold-misses.md).)
   We first made the sample one range of buckets, which would have left most shards' reads unchecked.

@@ -15,7 +15,7 @@ has left the cache since the last. So what counts is how many places it touches,
   codec for every message; it was not built.
 - **Each load thread keeps its own time,** in rounds of 0.15 ms, with its own tally. A pacer thread used to wake
   them through channels, every 0.2 ms, into rounds of 0.4. Each draws the whole schedule and keeps its part, so a
-  seed means the same load on any number of threads or machines.
+  seed means the same load on any number of threads or machines. (Later each drew [only its own](cold-misses.md).)
 - **An operation goes to the task that has just finished one,** and not to a new task.
 
 ## Measured
