@@ -217,3 +217,17 @@ fn a_stripe_filled_by_clients_that_each_came_once_has_room_again_when_they_are_f
         assert_eq!(newcomer_is_turned_away(&mut leader), is_turned_away);
     }
 }
+
+#[test]
+fn a_testament_is_brought_up_to_date_a_little_at_a_time() {
+    let mut leader = Leader::elected();
+    for _ in 0..20 {
+        leader.write(Ack::Regional, 1_000);
+        leader.commit();
+    }
+    let (batches, through) = (leader.log.group.decided(), leader.log.length().batches);
+    let mut draft = testament::Draft::open(&[], through).unwrap();
+    let steps = (1..).find(|_| draft.advance(batches, 2_000).unwrap());
+    assert_eq!(steps, Some(10));
+    assert_eq!(Some(draft.finish([].iter())), testament::extend(&[], through, batches, [].iter()));
+}

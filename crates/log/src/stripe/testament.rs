@@ -25,21 +25,48 @@ pub fn extend<'a>(
     batches: Decided<'_>,
     runs: impl Iterator<Item = &'a Run>,
 ) -> Option<Bytes> {
-    let (after, through) = (reach(testament).into(), through.into());
-    let is_held = batches.base() <= after && through <= batches.head();
-    let mut state = is_held.then(|| open(testament))??;
-    for batch in batches.between(after, through) {
-        state.apply(&batch, |sessions, time, stamp, place| {
-            if !matches!(sessions.recall(stamp), Memory::Seen(_)) {
-                sessions.remember(time, stamp, place);
-            }
-        });
+    let mut draft = Draft::open(testament, through)?;
+    draft.advance(batches, u64::MAX)?;
+    Some(draft.finish(runs))
+}
+
+/// The same a little at a time. Seconds of a busy log take too long to go through in one tick.
+pub struct Draft {
+    state: State,
+    through: BatchNumber,
+}
+
+impl Draft {
+    pub fn open(testament: &[u8], through: BatchNumber) -> Option<Self> {
+        Some(Self { state: open(testament)?, through })
     }
-    let mut places = Places::default();
-    runs.for_each(|run| places.learn(run));
-    state.settle(&places);
-    state.settled = state.length;
-    Some(codec::encode(&state))
+
+    pub fn through(&self) -> BatchNumber {
+        self.through
+    }
+
+    /// Takes in batches until they come to `bytes`, and says whether that was the last of them.
+    /// `None` if some of them are not held.
+    pub fn advance(&mut self, batches: Decided<'_>, bytes: u64) -> Option<bool> {
+        let enough = self.state.length.bytes.saturating_add(bytes);
+        while self.state.length.batches < self.through && self.state.length.bytes < enough {
+            let batch = batches.get(self.state.length.batches.next())?;
+            self.state.apply(&batch, |sessions, time, stamp, place| {
+                if !matches!(sessions.recall(stamp), Memory::Seen(_)) {
+                    sessions.remember(time, stamp, place);
+                }
+            });
+        }
+        Some(self.state.length.batches >= self.through)
+    }
+
+    pub fn finish<'a>(mut self, runs: impl Iterator<Item = &'a Run>) -> Bytes {
+        let mut places = Places::default();
+        runs.for_each(|run| places.learn(run));
+        self.state.settle(&places);
+        self.state.settled = self.state.length;
+        codec::encode(&self.state)
+    }
 }
 
 /// The state at the testament's reach, without the writes that were not yet folded.

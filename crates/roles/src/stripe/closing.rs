@@ -5,10 +5,11 @@
 //! **A copy's testament is never older than its first batch,** so it can always be brought up to a
 //! closing. Usually its origin has sent a newer one by the time that the batches are trimmed.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
-use meridian_log::testament;
+use meridian_log::testament::{self, Draft};
 use meridian_model::{BatchNumber, Instant, Lane, Origin, Peer, Region};
 use meridian_protocol::records::Closing;
 use meridian_protocol::{Effect, Message, SendTo};
@@ -18,15 +19,19 @@ use super::{StripeReplica, replicas};
 
 /// A larger testament is not sent unasked: the other regions work it out from the batches.
 const TESTAMENT_BYTES: usize = 8 << 20;
+/// One tick takes this fraction of a tape's tail into a testament, which is about a millisecond's work.
+const DRAFT_SHARE: u64 = 32;
 /// How long one replica is given to answer a claim, before the next is asked.
 const CLAIM_PATIENCE: Duration = Duration::from_millis(300);
 
-#[derive(Debug, Default)]
+#[derive(Default)]
 pub(super) struct Succession {
     /// All that it has heard of since it started, oldest first.
     closings: Vec<Closing>,
     claims: usize,
     next_claim: Instant,
+    /// The testaments that are being brought up to date.
+    drafts: BTreeMap<Region, Draft>,
 }
 
 impl Succession {
@@ -102,6 +107,33 @@ impl StripeReplica {
         {
             mirror.tape.set_checkpoint(through.into(), new, &mut self.disk);
         }
+    }
+
+    /// Like [`Self::extend_testament`], over the ticks to come. A rejoining region cannot send its
+    /// own, and a backlog's worth at once would stop the screens of all three lanes together.
+    pub(super) fn draft_testament(&mut self, region: Region, through: BatchNumber) {
+        let Some(mirror) = &self.batches.mirrors[region.index()] else { return };
+        let (old, drafts) = (testament_in(&mirror.tape), &mut self.succession.drafts);
+        if testament::reach(old) < through && !drafts.contains_key(&region) {
+            drafts.extend(Draft::open(old, through).map(|draft| (region, draft)));
+        }
+    }
+
+    /// Does one tick's work on the drafts. Returns whether there is more.
+    pub(super) fn advance_drafts(&mut self) -> bool {
+        let Some((region, mut draft)) = self.succession.drafts.pop_first() else { return false };
+        let mirror = self.batches.mirrors[region.index()].as_mut().expect("it is another region");
+        let (through, bytes) = (draft.through(), self.budget.tail_bytes as u64 / DRAFT_SHARE);
+        let is_wanted = testament::reach(testament_in(&mirror.tape)) < through;
+        match is_wanted.then(|| draft.advance(mirror.tape.decided(), bytes)).flatten() {
+            Some(true) => {
+                let new = draft.finish(self.milestones.runs_through(self.fed.fold, region));
+                mirror.tape.set_checkpoint(through.into(), new, &mut self.disk);
+            }
+            Some(false) => drop(self.succession.drafts.insert(region, draft)),
+            None => {}
+        }
+        !self.succession.drafts.is_empty()
     }
 
     pub(super) fn claim(&mut self, now: Instant, effects: &mut Vec<Effect>) {

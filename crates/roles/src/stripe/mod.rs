@@ -347,9 +347,7 @@ impl StripeReplica {
         if is_heartbeat {
             self.heartbeat(now, effects);
         }
-        if now >= self.next_upkeep {
-            self.upkeep(now, effects);
-        }
+        self.unfinished |= self.upkeep(now, effects);
         self.disk.flush(now, effects);
     }
 

@@ -34,6 +34,8 @@ pub(super) struct Milestones {
     /// For each region, the batches that have been fed.
     batches: Vec<BatchNumber>,
     last_runs: BTreeMap<Region, LastRuns>,
+    /// Where the tapes are to be cut, once the testaments reach that far.
+    trimming: Option<Milestone>,
 }
 
 impl Milestones {
@@ -42,7 +44,7 @@ impl Milestones {
             shares.checkpoint().map(|(_, state)| records::read(state)).unwrap_or_default();
         let batches = passed.last().map(|last| last.batches.clone());
         let batches = batches.unwrap_or_else(|| vec![BatchNumber::ZERO; regions]);
-        Self { passed, batches, last_runs }
+        Self { passed, batches, last_runs, trimming: None }
     }
 
     /// Takes the last runs from the checkpoint that came with a rebase.
@@ -120,7 +122,19 @@ impl StripeReplica {
         self.budget.weigh(bytes.sum(), tapes.map(Decided::count).sum())
     }
 
-    pub(super) fn upkeep(&mut self, now: Instant, effects: &mut Vec<Effect>) {
+    /// Call it on every tick. Returns whether it has left work for the next.
+    pub(super) fn upkeep(&mut self, now: Instant, effects: &mut Vec<Effect>) -> bool {
+        if now >= self.next_upkeep && self.milestones.trimming.is_none() {
+            self.checkpoint(now, effects);
+        }
+        let is_drafting = self.advance_drafts();
+        if let Some(milestone) = self.milestones.trimming.take_if(|_| !is_drafting) {
+            self.trim(milestone);
+        }
+        is_drafting
+    }
+
+    fn checkpoint(&mut self, now: Instant, effects: &mut Vec<Effect>) {
         self.shed_runs();
         self.milestones.add(self.fed.fold, &mut self.shares.tape, &mut self.disk);
         let testament = self.batches.log.checkpoint(&mut self.disk);
@@ -142,7 +156,10 @@ impl StripeReplica {
         };
         let limit = wanted.min(self.screening.keeps_after()).min(self.stored_twice());
         if let Some(milestone) = ahead.rfind(|milestone| milestone.fold <= limit).cloned() {
-            self.trim(milestone);
+            for (region, through) in self.cluster.regions().zip(&milestone.batches) {
+                self.draft_testament(region, *through);
+            }
+            self.milestones.trimming = Some(milestone);
         }
     }
 
@@ -150,7 +167,7 @@ impl StripeReplica {
         for region in self.cluster.regions() {
             let fed = self.milestones.batches[region.index()];
             if self.milestones.runs_through(self.fed.fold, region).count() > UNTESTIFIED_RUNS {
-                self.extend_testament(region, fed);
+                self.draft_testament(region, fed);
             }
             let base = self.batches.of(region).base().into();
             // Runs whose batches are gone are of no use to a testament.
