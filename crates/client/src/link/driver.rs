@@ -5,7 +5,7 @@
 
 use std::collections::VecDeque;
 use std::future::poll_fn;
-use std::mem::MaybeUninit;
+use std::mem::{MaybeUninit, take};
 use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
@@ -83,6 +83,7 @@ async fn run(shared: &Shared, access: Access, timing: Timing) -> Result<Phase, F
         head: Some(Vec::new()),
         deframer: Deframer::default(),
         up: false,
+        sent_at: Instant::now(),
         wait: Wait::Request(Instant::now()),
     };
     driver.ping();
@@ -100,6 +101,7 @@ struct Driver<'a> {
     head: Option<Vec<u8>>,
     deframer: Deframer,
     up: bool,
+    sent_at: Instant,
     wait: Wait,
 }
 
@@ -120,17 +122,19 @@ impl Driver<'_> {
     ) -> Poll<Result<Phase, Failure>> {
         loop {
             self.receive(context)?;
-            self.send(context)?;
+            let next_round = self.send(context)?;
             let due = match (self.wait, self.timing.linger) {
                 (Wait::Request(since), linger) => since + linger.unwrap_or(A_DAY),
                 (Wait::Answer(since), _) => since + QUIET,
                 (Wait::Pong(since), _) => since + self.timing.patience,
             };
-            if alarm.deadline() != due {
-                alarm.as_mut().reset(due);
+            let soonest = next_round.map_or(due, |round| round.min(due));
+            if alarm.deadline() != soonest {
+                alarm.as_mut().reset(soonest);
             }
             ready!(alarm.as_mut().poll(context));
             match self.wait {
+                _ if soonest < due => {}
                 Wait::Request(_) => return Poll::Ready(Ok(Phase::Unused)),
                 Wait::Answer(_) => self.ping(),
                 Wait::Pong(_) => return Poll::Ready(Ok(Phase::Silent)),
@@ -145,30 +149,34 @@ impl Driver<'_> {
         self.unsent.extend(ping);
     }
 
-    /// Sends whatever callers have queued, in as few writes as the socket allows.
-    fn send(&mut self, context: &mut Context<'_>) -> Result<(), Failure> {
+    /// Sends whatever callers have queued, in as few writes as the socket allows. If it is left for
+    /// the next round, says when that is.
+    fn send(&mut self, context: &mut Context<'_>) -> Result<Option<Instant>, Failure> {
         let mut state = lock(&self.shared.state);
         state.driver.get_or_insert_with(|| context.waker().clone());
-        let outgoing = std::mem::take(&mut state.outgoing);
+        let next_round = Some(self.sent_at + state.round)
+            .filter(|round| !state.outgoing.is_empty() && Instant::now() < *round);
+        let outgoing = if next_round.is_some() { Vec::new() } else { take(&mut state.outgoing) };
         drop(state);
         if !outgoing.is_empty() {
             match outgoing {
                 framed if self.unsent.is_empty() => self.unsent = framed.into(),
                 framed => self.unsent.extend(framed),
             }
+            self.sent_at = Instant::now();
             if let Wait::Request(_) = self.wait {
-                self.wait = Wait::Answer(Instant::now());
+                self.wait = Wait::Answer(self.sent_at);
             }
         }
         while !self.unsent.is_empty() {
             match Pin::new(&mut self.socket).poll_write(context, self.unsent.as_slices().0)? {
                 Poll::Ready(written) => drop(self.unsent.drain(..written)),
-                Poll::Pending => return Ok(()),
+                Poll::Pending => return Ok(next_round),
             }
         }
         self.unsent = VecDeque::new();
         let _ = Pin::new(&mut self.socket).poll_flush(context)?;
-        Ok(())
+        Ok(next_round)
     }
 
     fn receive(&mut self, context: &mut Context<'_>) -> Result<(), Failure> {

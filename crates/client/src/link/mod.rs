@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use meridian_api::frames;
 use meridian_api::proto::SESSION_REQUESTS;
-use meridian_model::api::{Code, Error, Request};
+use meridian_model::api::{Call, Code, Error, Request};
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::task::AbortHandle;
 
@@ -25,6 +25,11 @@ use crate::lock;
 
 /// Room for most requests, so that their buffer is allocated once.
 const REQUEST_BYTES: usize = 1 << 10;
+/// A link with this many requests unanswered sends them in rounds, since a packet costs a gateway
+/// more than a call does. A plain write waits longer for its batch than for either.
+const CROWD: usize = 48;
+const WRITE_ROUND: Duration = Duration::from_millis(4);
+const ROUND: Duration = Duration::from_millis(1);
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Timing {
@@ -85,6 +90,8 @@ struct State {
     why_closed: Option<Box<Error>>,
     /// Whole frames, for the driver to take.
     outgoing: Vec<u8>,
+    /// How long after its last send it must take them.
+    round: Duration,
     places: Places,
     driver: Option<Waker>,
 }
@@ -139,10 +146,17 @@ impl<'a> Room<'a> {
             return Err((**error).clone());
         }
         let tag = state.places.next_tag();
+        let round = match request.call {
+            _ if SESSION_REQUESTS - shared.room.available_permits() < CROWD => Duration::ZERO,
+            Call::Write { .. } => WRITE_ROUND,
+            _ => ROUND,
+        };
+        let is_sooner = state.outgoing.is_empty() || round < state.round;
         state.outgoing.reserve(REQUEST_BYTES);
         frames::put_request(tag, request, timeout, &mut state.outgoing)?;
         state.places.wait();
-        let driver = state.driver.take();
+        state.round = if is_sooner { round } else { state.round };
+        let driver = state.driver.take_if(|_| is_sooner);
         drop(state);
         driver.into_iter().for_each(Waker::wake);
         // The room is taken until the gateway answers, even if the caller stops waiting.
