@@ -17,6 +17,7 @@ use meridian_protocol::timing::{HEARTBEAT, SILENCE};
 use meridian_protocol::{Effect, Flow, Message, Offer, SendTo};
 
 use crate::BACKLOG_RECORDS;
+use crate::race::Race;
 use crate::strain::Strain;
 
 /// A source that lacks what another offered between one and two of these ago is not keeping up.
@@ -65,6 +66,8 @@ struct Known {
     lags: bool,
     /// It has lagged, and is not relied on again before then.
     doubted_until: Instant,
+    /// It has made an offer since the last tick.
+    has_offered: bool,
 }
 
 impl Known {
@@ -115,6 +118,7 @@ pub struct Follower {
     deaf: Vec<(Instant, Peer)>,
     strain: Strain,
     said_strained: bool,
+    race: Race,
 }
 
 impl Follower {
@@ -128,6 +132,7 @@ impl Follower {
             grew: Instant::ZERO,
             lags: false,
             doubted_until: Instant::ZERO,
+            has_offered: false,
         };
         Self {
             tape,
@@ -146,6 +151,7 @@ impl Follower {
             deaf: Vec::new(),
             strain: Strain::default(),
             said_strained: false,
+            race: Race::default(),
         }
     }
 
@@ -160,6 +166,7 @@ impl Follower {
         if let (Some(offer), Some(known)) = (offer, self.known(from)) {
             (known.leads, known.base) = (leads, offer.base);
             known.reach(now, offer.head);
+            known.has_offered = true;
         }
     }
 
@@ -199,6 +206,7 @@ impl Follower {
         self.sample(now);
         self.watch_delivery(now, head, done);
         self.watch_lags(now, head);
+        self.watch_race(now, head);
         let best = self.best(now, head);
         let switched = best != self.current;
         if switched {
@@ -308,20 +316,36 @@ impl Follower {
         }
     }
 
+    /// Offers are weighed only after all the mail, since records may be just behind them in it.
+    fn watch_race(&mut self, now: Instant, head: Index) {
+        for known in &mut self.sources {
+            match (std::mem::take(&mut known.has_offered), known.source.peer) {
+                (false, _) => {}
+                _ if now < self.backlog_until => {}
+                (true, peer) if self.current == Some(peer) => {
+                    self.race.on_own_offer(known.head - head)
+                }
+                (true, rival) => self.race.on_rival_offer(now, rival, known.head - head),
+            }
+        }
+    }
+
     fn best(&self, now: Instant, head: Index) -> Option<Peer> {
         let merit = |known: &&Known| {
             let useless = known.head <= head && known.lags;
             let peer = known.source.peer;
             let near = self.deaf.iter().filter(|(_, deaf)| deaf.region() == peer.region());
             let deaf = (self.deaf.iter().position(|(_, deaf)| *deaf == peer), near.count());
+            let rank = (self.race.favourite(now) != Some(peer), known.rank());
             // Among sources that have trimmed too far, the one that skips the least.
-            (useless, known.base - head, deaf, known.lags, now < known.doubted_until, known.rank())
+            (useless, known.base - head, deaf, known.lags, now < known.doubted_until, rank)
         };
         self.alive(now).min_by_key(merit).map(|known| known.source.peer)
     }
 
     fn stop(&mut self, effects: &mut Vec<Effect>) {
         self.owed = None;
+        self.race.restart();
         if let Some(source) = self.current.take() {
             effects.send(source, Message::Flow(self.tape, Flow::Unfollow));
         }

@@ -10,6 +10,7 @@ mod group;
 mod meter;
 mod mirror;
 mod publisher;
+mod race;
 mod read_ahead;
 mod retention;
 mod sessions;
