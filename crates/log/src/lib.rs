@@ -6,6 +6,7 @@
 
 mod backlog;
 mod closings;
+mod head_start;
 mod layout;
 mod merger;
 mod placement;
@@ -14,6 +15,7 @@ mod stripe;
 
 pub use backlog::Backlogs;
 pub use closings::Closings;
+pub use head_start::{BatchWait, HeadStart};
 pub use layout::{Case, Docket, Outline, lay_out};
 pub use merger::{Merger, Supply};
 pub use placement::Placement;

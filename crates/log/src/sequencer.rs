@@ -3,8 +3,7 @@
 //! A block names only what its stripes have committed, so a sealed block is a durable prefix of
 //! the regional log. A stripe that is silent simply does not grow, and holds nobody up.
 //!
-//! A block cannot be folded until its batches are synced abroad, and every transaction in that fold
-//! waits with it. So while there are transactions, batches are given a head start on their block.
+//! While there are transactions, batches are given a [`HeadStart`] on their block.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -15,14 +14,12 @@ use meridian_protocol::{Denial, Effect, Message, Report, SendTo, Submission, Tic
 use meridian_replication::{DiskQueue, Group};
 use serde::{Deserialize, Serialize};
 
-use crate::Outline;
+use crate::{HeadStart, Outline};
 
 /// The least time between blocks when somebody waits on a proposal, and when only stripes grew.
 const PACE: Duration = Duration::from_millis(3);
 const QUIET_PACE: Duration = Duration::from_millis(12);
-/// It covers all but the slowest of the stripes' hops and syncs abroad.
-const HEAD_START: Duration = Duration::from_millis(6);
-/// Batches are given it for this long after the last proposal.
+/// Batches are given their head start for this long after the last proposal.
 const BUSY_FOR: Duration = Duration::from_secs(1);
 const UNSEALED_BLOCKS: u64 = 4;
 const BLOCK_BYTES: usize = 1 << 20;
@@ -67,6 +64,7 @@ struct StripeNews {
 
 pub struct Sequencer {
     pub group: Group,
+    pub head_start: HeadStart,
     region: Region,
     applied: Index,
     sum: Sum,
@@ -79,6 +77,7 @@ impl Sequencer {
     pub fn new(group: Group, region: Region, stripes: usize) -> Self {
         let mut sequencer = Self {
             group,
+            head_start: HeadStart::default(),
             region,
             applied: Index::ZERO,
             sum: Sum { lengths: vec![Length::default(); stripes], ..Sum::default() },
@@ -131,7 +130,8 @@ impl Sequencer {
             && writes.0 <= bytes
             && turnovers <= batches.0;
         if batches > last.batches && is_possible {
-            let head_start = if now < self.busy_until { HEAD_START } else { Duration::ZERO };
+            let head_start =
+                if now < self.busy_until { self.head_start.length() } else { Duration::ZERO };
             news.ahead.push_back((now + head_start, report.length));
         }
         if report.leads.is_some() {

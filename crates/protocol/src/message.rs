@@ -64,6 +64,8 @@ pub enum Message {
     Ping(Ping),
     /// Between all the merger's voters, every heartbeat.
     Readiness(Readiness),
+    /// To a region's hubs, from one abroad: lately a block of yours waited this long for its batches.
+    BatchesLate(Duration),
 
     /// Judge to screen.
     Ask(Ask),

@@ -21,15 +21,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use meridian_certifier::Turns;
-use meridian_log::{Backlogs, Merger, Outline, Placement, Sequencer, Supply};
+use meridian_log::{Backlogs, BatchWait, Merger, Outline, Placement, Sequencer, Supply};
 use meridian_model::{BlockId, BlockNumber, Cluster, Instant, Lane, Origin, Peer, Region};
 use meridian_protocol::disk::{Recovered, SyncId, TapeId};
 use meridian_protocol::records::Closing;
 use meridian_protocol::status::{HubStatus, Status};
 use meridian_protocol::timing::HEARTBEAT;
 use meridian_protocol::{
-    Boot, Bulletin, Effect, Flow, Input, Leader, Message, Offer, Order, Paces, Readiness, Role,
-    Room, SendTo, Standing,
+    Boot, Bulletin, Effect, Flow, Health, Input, Leader, Message, Offer, Order, Paces, Readiness,
+    Role, Room, SendTo, Standing,
 };
 use meridian_replication::{
     Decided, DiskQueue, Group, GroupConfig, Mirror, Publisher, Retention, Source, Tape,
@@ -56,6 +56,7 @@ struct Logs {
     mirrors: Vec<Option<Mirror>>,
     /// For each region, see [`Supply::ready`].
     ready: Vec<BlockNumber>,
+    batch_waits: Vec<BatchWait>,
 }
 
 impl Logs {
@@ -150,6 +151,7 @@ impl Hub {
                 .map(|region| (region != home).then(|| mirror(region)))
                 .collect(),
             ready: vec![BlockNumber::ZERO; cluster.regions().len()],
+            batch_waits: vec![BatchWait::default(); cluster.regions().len()],
         };
         let first = |region| BlockId { origin: Origin::first(region), number: BlockNumber::ZERO };
         let start: Vec<BlockId> = cluster.regions().map(first).collect();
@@ -207,6 +209,9 @@ impl Hub {
             (Peer::Hub { .. }, Message::Readiness(readiness)) => {
                 self.listeners.wards.on_health(now, from, readiness.health);
                 self.backlogs.on_readiness(now, from, readiness)
+            }
+            (Peer::Hub { .. }, Message::BatchesLate(wait)) => {
+                self.logs.sequencer.head_start.on_wait(from, wait);
             }
             (_, Message::Ping(ping)) => self.placement.on_ping(now, from, ping),
             (Peer::Hub { .. }, Message::Offers { leads, tapes }) => {
@@ -300,7 +305,7 @@ impl Hub {
         logs.publisher.folded = self.court.layout().folded[self.me.region().index()].number.into();
         logs.publisher.tick(now, &mut logs.sequencer.group.decided(), effects);
         logs.mirrors.iter_mut().flatten().for_each(|mirror| mirror.tick(now, effects));
-        self.unfinished = self.find_ready();
+        self.unfinished = self.find_ready(now);
 
         let supply = |(region, blocks): (Region, _)| {
             let limit =
@@ -339,7 +344,7 @@ impl Hub {
 
     /// Moves each region's `ready` past the blocks whose batches this lane holds. Returns whether
     /// it stopped early. It starts again from the last ruling when a replica may have lost its disk.
-    fn find_ready(&mut self) -> bool {
+    fn find_ready(&mut self, now: Instant) -> bool {
         if self.lane.on_sealed(self.logs.sequencer.lengths()) {
             let abroad = self.logs.mirrors.iter().zip(&mut self.logs.ready);
             abroad
@@ -360,6 +365,8 @@ impl Hub {
                 ready += 1;
             }
             unfinished |= ready == most;
+            let head = blocks.head().into();
+            self.logs.batch_waits[region.index()].watch(now, ready, head);
             self.logs.ready[region.index()] = ready;
         }
         unfinished
@@ -378,6 +385,7 @@ impl Hub {
         }
         self.compare(now, effects);
         self.tell_closings(effects);
+        self.tell_of_late_batches(effects);
         self.name_hot_fields(now, effects);
         let leads = self.logs.sequencer.group.leading().is_some();
         let rulings = self.court.rulings().offer();
@@ -396,6 +404,18 @@ impl Hub {
             let mut tapes = vec![Offer { tape: TapeId::Shares, ..rulings }];
             tapes.extend(self.sealed_of(replica).filter(|_| leads));
             effects.send(replica, Message::Offers { leads, tapes });
+        }
+    }
+
+    fn tell_of_late_batches(&mut self, effects: &mut Vec<Effect>) {
+        self.logs.sequencer.head_start.heartbeat(self.merger.group.leader());
+        for (region, wait) in self.cluster.regions().zip(&mut self.logs.batch_waits) {
+            let wait = wait.take();
+            // One that is catching up waits for everything.
+            if !wait.is_zero() && self.vitals.health() == Health::Open {
+                let theirs = self.cluster.lanes().map(|lane| Peer::Hub { region, lane });
+                theirs.for_each(|hub| effects.send(hub, Message::BatchesLate(wait)));
+            }
         }
     }
 
