@@ -148,6 +148,8 @@ pub struct Raft {
     pub lineage: Lineage,
     /// The sender's disk is nearly full, so it should not lead.
     pub cramped: bool,
+    /// The hundredths of its recent timers that the sender has been late for.
+    pub lateness: u8,
     /// The boot of the receiver that the sender last heard from.
     pub to_boot: Option<Boot>,
     /// The library's own message. Empty when a blank replica declines to vote.

@@ -102,6 +102,7 @@ impl Group {
         if now < self.timer.due {
             return;
         }
+        self.mind_punctuality(now, self.timer.due);
         // After a pause the missed ticks stay missed: the leader's messages are probably waiting.
         self.timer.due = now.next_beat(TICK);
         let leader = self.leader_index();

@@ -116,7 +116,12 @@ impl Group {
     /// Forgets all that was known of a member if it has restarted.
     fn meet(&mut self, now: Instant, sender: usize, raft: &Raft) {
         let member = &mut self.members[sender];
-        (member.standing, member.cramped) = (raft.standing, raft.cramped);
+        Raft {
+            standing: member.standing,
+            cramped: member.cramped,
+            lateness: member.lateness,
+            ..
+        } = *raft;
         let known = member.boot.replace(raft.boot);
         if known.is_some_and(|known| known != raft.boot) {
             member.grant = None;

@@ -11,6 +11,7 @@ mod holdings;
 mod inbound;
 mod lead;
 mod lineage;
+mod punctuality;
 mod quorum;
 mod store;
 
@@ -30,6 +31,7 @@ use raft::{RawNode, StateRole};
 
 use self::election::Timer;
 use self::lineage::Comparison;
+use self::punctuality::Punctuality;
 pub use self::quorum::Electorate;
 use self::store::{Ballot, Store};
 use crate::{Decided, DiskQueue, Tape};
@@ -61,6 +63,8 @@ struct Member {
     boot: Option<Boot>,
     standing: Standing,
     cramped: bool,
+    /// See [`Raft::lateness`].
+    lateness: u8,
     /// What it has said that it holds, in whichever term it said so.
     holding: Option<Holding>,
     /// A vote for this replica, and its standing when it cast it. Being vouched for later does not
@@ -91,6 +95,7 @@ pub struct Group {
     standing: Standing,
     wide_area: bool,
     timer: Timer,
+    punctuality: Punctuality,
     /// As of the last tick, when the tape was brought level with the library.
     committed: Index,
     /// Appends whose records the gate has yet to admit.
@@ -140,6 +145,7 @@ impl Group {
             boot: None,
             standing: Standing::Blank,
             cramped: false,
+            lateness: 0,
             holding: None,
             grant: None,
             led: lead::Led::default(),
@@ -162,6 +168,7 @@ impl Group {
             boot,
             wide_area,
             timer: Timer::new(boot, now),
+            punctuality: Punctuality::default(),
             committed: ballot.commit,
             gated: VecDeque::new(),
             unsynced: VecDeque::new(),
@@ -391,9 +398,10 @@ impl Group {
     }
 
     fn envelope(&self, to: usize, body: Bytes) -> Raft {
-        let (cramped, to_boot) = (self.members[self.me].cramped, self.members[to].boot);
+        let (Member { cramped, lateness, .. }, to_boot) =
+            (&self.members[self.me], self.members[to].boot);
         let Self { boot, standing, lineage, .. } = *self;
-        Raft { boot, standing, lineage, cramped, to_boot, body }
+        Raft { boot, standing, lineage, cramped: *cramped, lateness: *lateness, to_boot, body }
     }
 
     fn claim_voucher(&mut self, disk: &mut DiskQueue) {

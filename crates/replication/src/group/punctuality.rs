@@ -1,0 +1,54 @@
+//! Moves the lead off a machine that keeps stalling.
+//!
+//! A quorum goes round a slow follower, but everything waits for a slow leader. So each replica
+//! counts how often its own timer is late, and a leader that is far worse than a neighbour hands over.
+
+use std::time::Duration;
+
+use meridian_model::Instant;
+
+use super::Group;
+
+/// A tick that is later than this was held up by more than the thread's own rounds.
+const LATE: Duration = Duration::from_millis(5);
+/// About how many ticks are averaged: ten seconds' worth.
+const TICKS: f32 = 200.0;
+/// In hundredths of the ticks. A leader that is late less often has nothing to gain.
+const TOLERATED: u8 = 3;
+const TIMES_BETTER: u8 = 4;
+/// Leading may itself be what makes a replica late. One that has handed over keeps its record for
+/// this long, so that the lead does not go round and round.
+const REMEMBERED: Duration = Duration::from_secs(120);
+
+#[derive(Debug, Default)]
+pub(super) struct Punctuality {
+    share_late: f32,
+    record: Option<(u8, Instant)>,
+}
+
+impl Punctuality {
+    /// Gives the hundredths of its ticks that have been late.
+    fn on_tick(&mut self, now: Instant, due: Instant) -> u8 {
+        self.share_late += (f32::from(now - due > LATE) - self.share_late) / TICKS;
+        self.record.take_if(|(_, at)| now - *at >= REMEMBERED);
+        ((100.0 * self.share_late) as u8).max(self.record.map_or(0, |(lateness, _)| lateness))
+    }
+}
+
+impl Group {
+    pub(super) fn mind_punctuality(&mut self, now: Instant, due: Instant) {
+        let mine = self.punctuality.on_tick(now, due);
+        self.members[self.me].lateness = mine;
+        if !self.is_leader() || mine < TOLERATED || self.punctuality.record.is_some() {
+            return;
+        }
+        let home = self.config.me.region();
+        let neighbours = self.members.iter().filter(|member| member.peer.region() == home);
+        let best = neighbours.min_by_key(|member| member.lateness).expect("it is one of them");
+        let heir = best.peer;
+        if best.lateness <= mine / TIMES_BETTER {
+            self.punctuality.record = Some((mine, now));
+            self.hand_over(|peer| peer == heir);
+        }
+    }
+}
