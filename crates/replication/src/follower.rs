@@ -119,6 +119,7 @@ pub struct Follower {
     strain: Strain,
     said_strained: bool,
     race: Race,
+    races: bool,
 }
 
 impl Follower {
@@ -152,12 +153,20 @@ impl Follower {
             strain: Strain::default(),
             said_strained: false,
             race: Race::default(),
+            races: false,
         }
+    }
+
+    /// Has it leave a source that often stalls for a moment. That is for a tape that transactions
+    /// wait for, and that any source can afford to send.
+    pub fn race_sources(&mut self, races: bool) {
+        self.races = races;
     }
 
     /// Follows another tape from the same sources, knowing nothing of what they hold.
     pub(crate) fn retarget(&mut self, tape: TapeId) {
-        *self = Self::new(tape, self.sources.iter().map(|known| known.source));
+        let sources = self.sources.iter().map(|known| known.source);
+        *self = Self { races: self.races, ..Self::new(tape, sources) };
     }
 
     /// Takes in a [`Message::Offers`]. Other tapes and other senders are ignored.
@@ -321,7 +330,7 @@ impl Follower {
         for known in &mut self.sources {
             match (std::mem::take(&mut known.has_offered), known.source.peer) {
                 (false, _) => {}
-                _ if now < self.backlog_until => {}
+                _ if !self.races || now < self.backlog_until => {}
                 (true, peer) if self.current == Some(peer) => {
                     self.race.on_own_offer(known.head - head)
                 }

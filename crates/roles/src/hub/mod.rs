@@ -134,11 +134,10 @@ impl Hub {
         let blocks = |region| TapeId::Blocks(Origin::first(region));
         let mirror = |region| {
             let tape = Tape::open(blocks(region), &disk, budget.tail_bytes);
-            Mirror::new(
-                tape,
-                Publisher::metered(blocks(region), home),
-                block_sources(&cluster, me, lane, region),
-            )
+            let sources = block_sources(&cluster, me, lane, region);
+            let mut mirror = Mirror::new(tape, Publisher::metered(blocks(region), home), sources);
+            mirror.follower.race_sources(true);
+            mirror
         };
         let sequencers =
             open(blocks(home), hubs(&cluster).filter(|h| h.region() == home).collect());

@@ -181,11 +181,12 @@ impl StripeReplica {
                 .map(|region| (region != home).then(|| mirror(region)))
                 .collect(),
         };
-        let shares = Mirror::new(
+        let mut shares = Mirror::new(
             open(TapeId::Shares),
             Publisher::new(TapeId::Shares),
             share_sources(&cluster, home, lane, &peers),
         );
+        shares.follower.race_sources(true);
         let milestones = Milestones::recover(&shares.tape, cluster.regions().len());
         let start = milestones.restart_after(shares.tape.decided());
         milestones.runs_through(start, home).for_each(|run| batches.log.on_placed(run));

@@ -22,7 +22,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use meridian_model::{Cluster, FoldNumber, Index, Instant, Lane, Peer};
+use meridian_model::{Cluster, FoldNumber, Index, Instant, Lane, Peer, StoreKind};
 use meridian_protocol::disk::TapeId;
 use meridian_protocol::records::Mark;
 use meridian_protocol::status::{Activity, Status, StoreStatus};
@@ -144,6 +144,10 @@ impl Replica {
                 if spread.is_multiple_of(2) { lane.index() } else { lanes - 1 - lane.index() };
             Source { peer, rank: 1 + turn as u8, rank_as_leader: u8::MAX }
         };
+        let mut follower = Follower::new(TapeId::Feed, cluster.lanes().map(source));
+        // A replica on this machine stalls when the store does.
+        let is_apart = cluster.lanes().all(|lane| source(lane).rank > 0);
+        follower.race_sources(kind == StoreKind::Kv && is_apart);
         let copies = cluster.regions().flat_map(|region| cluster.copies(region, kind, shard));
         let mut siblings: Vec<Peer> = copies.filter(|copy| *copy != me).collect();
         siblings.sort_by_key(|sibling| sibling.region() != region);
@@ -153,7 +157,7 @@ impl Replica {
                 .collect(),
             siblings,
             importer: Arc::new(Importer::new(recipes, cluster.shard_buckets(kind, shard))),
-            follower: Follower::new(TapeId::Feed, cluster.lanes().map(source)),
+            follower,
             backlog: Backlog::after(store.applied()),
             applied: store.applied(),
             saved: store.saved(),
