@@ -75,4 +75,5 @@ many places were evicting each other. The machine was quieter too, so the guess 
 
 **The p99 during a large merge is still far from 1.5 times.** For about two minutes of the third run, one of east's lanes
 was seconds behind on west's batches, a fold took 84 ms from east's tape to its commit, and two nodes sent 70 to 80 MB/s,
-several times what the backlog needs. We suspect records being sent again and again, and have not traced it.
+several times what the backlog needs. We suspected records being sent again and again. [The real causes](a-backlog-pays.md)
+were others, and later runs are recorded there.

@@ -34,3 +34,6 @@ gates. The backlog was merged in 249 s with no breach, while the healthy regions
 second to none. Cuts of 70 and 100 s had not shown it. Voters now tell each other how far they are ready, and
 a region that is not level is folded only that far ([`log/backlog.rs`](../crates/log/src/backlog.rs)). That is
 the slow rule that [the merger](merger.md) avoids, used for the one region that can afford it.
+
+**A third.** Waiting for the healthy voters alone left behind any that stalled, and we needed feedback after all:
+[a backlog pays for whatever is slow](a-backlog-pays.md).
