@@ -46,7 +46,8 @@ use crate::{Budget, lanes_from};
 
 /// Blocks looked at in one tick, when catching up.
 const READY_BLOCKS: u64 = 1_024;
-pub(crate) const FOLDS_MESSAGE_BYTES: u64 = 16 << 10;
+/// A voter that is back from a cut is sent a whole window of these in one turn, and folds are tiny.
+pub(crate) const FOLDS_MESSAGE_BYTES: u64 = 512;
 
 /// Every region's log, as this hub holds it.
 struct Logs {
