@@ -13,6 +13,8 @@ use crate::overloaded;
 
 /// A call is late if it takes this much longer than the longest round trip between regions.
 const QUEUEING: Duration = Duration::from_millis(100);
+/// A plain write is also held on purpose: for its batch, and for that batch's head start.
+const WRITE_HELD: Duration = Duration::from_millis(100);
 const LEAST_ROUND_TRIP: Duration = Duration::from_millis(100);
 /// The calls that were held up by a change of leader all finish late, but in a single review.
 const LATE_REVIEWS: u32 = 2;
@@ -124,7 +126,8 @@ impl Admission {
     pub(crate) fn leave(&mut self, class: Class, served_in: Option<Duration>) {
         let line = &mut self.lines[class as usize];
         line.running -= 1;
-        if let Some(took) = served_in {
+        let held = if class == Class::Update { WRITE_HELD } else { Duration::ZERO };
+        if let Some(took) = served_in.map(|took| took.saturating_sub(held)) {
             line.late.count(took > self.late_after);
             line.very_late.count(took > 2 * self.late_after);
         }
