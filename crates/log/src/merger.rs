@@ -86,6 +86,8 @@ pub struct Merger {
     /// The last committed fold, and when this voter learned of it.
     last: (Fold, Instant),
     lead: Option<Lead>,
+    paces: Paces,
+    /// The least time between folds, as of the last tick.
     pace: Duration,
 }
 
@@ -93,7 +95,7 @@ impl Merger {
     /// `start` has each region's log before its first block.
     pub fn new(group: Group, start: Vec<BlockId>, paces: Paces, now: Instant) -> Self {
         let last = (Fold { through: start, ..Fold::default() }, now);
-        Self { group, applied: Index::ZERO, last, lead: None, pace: PACE.max(paces.folds) }
+        Self { group, applied: Index::ZERO, last, lead: None, paces, pace: PACE }
     }
 
     pub fn tick(
@@ -114,6 +116,7 @@ impl Merger {
             self.lead = term.map(|term| Lead { term, fold, at, pace: IDLE_PACE, closing: None });
         }
         if let Some(lead) = &mut self.lead {
+            self.pace = self.group.stretched(PACE).max(self.paces.folds);
             lead.pace = pace_after(&lead.fold, supplies).max(self.pace);
         }
         if now >= self.next_fold() {

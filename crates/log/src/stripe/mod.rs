@@ -112,15 +112,22 @@ pub struct StripeLog {
     sealed_bytes: u64,
     has_gaps: bool,
     lead: Option<Lead>,
-    pace: Duration,
+    paces: Paces,
 }
 
 impl StripeLog {
     pub fn new(group: Group, paces: Paces) -> Self {
         let (state, places, acks) = Default::default();
-        let pace = PACE.max(paces.writes);
-        let mut log =
-            Self { group, state, places, acks, sealed_bytes: 0, has_gaps: false, lead: None, pace };
+        let mut log = Self {
+            group,
+            state,
+            places,
+            acks,
+            sealed_bytes: 0,
+            has_gaps: false,
+            lead: None,
+            paces,
+        };
         log.apply();
         log
     }
@@ -303,7 +310,8 @@ impl StripeLog {
             Some(lead) if !lead.queue.is_empty() => {
                 let is_little = lead.queue.len() < SPARSE_WRITES && lead.queue_bytes < SPARSE_BYTES;
                 let is_sparse = is_little && !self.acks.awaits_seal();
-                lead.batched_at + if is_sparse { SPARSE_PACE.max(self.pace) } else { self.pace }
+                let pace = if is_sparse { SPARSE_PACE } else { self.group.stretched(PACE) };
+                lead.batched_at + pace.max(self.paces.writes)
             }
             Some(lead) if self.state.sessions.is_tight() => lead.batched_at + IDLE_PACE,
             _ => Instant::NEVER,

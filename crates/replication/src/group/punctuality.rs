@@ -2,6 +2,7 @@
 //!
 //! A quorum goes round a slow follower, but everything waits for a slow leader. So each replica
 //! counts how often its own timer is late, and a leader that is far worse than a neighbour hands over.
+//! If most are late, their machines are overworked, and records are spaced further apart.
 
 use std::time::Duration;
 
@@ -19,6 +20,9 @@ const TIMES_BETTER: u8 = 4;
 /// Leading may itself be what makes a replica late. One that has handed over keeps its record for
 /// this long, so that the lead does not go round and round.
 const REMEMBERED: Duration = Duration::from_secs(120);
+/// For every so many hundredths, a pace is longer by its own length, up to the most.
+const OVERWORKED: u32 = 6;
+const MOST_STRETCH: u32 = 4;
 
 #[derive(Debug, Default)]
 pub(super) struct Punctuality {
@@ -36,6 +40,16 @@ impl Punctuality {
 }
 
 impl Group {
+    /// The least time between records, given what it is while the replicas have time to spare.
+    pub fn stretched(&self, pace: Duration) -> Duration {
+        let late = |least: &u32| {
+            let members =
+                self.members.iter().filter(|it| u32::from(it.lateness) >= least * OVERWORKED);
+            members.count() > self.members.len() / 2
+        };
+        pace * (1 + (1..MOST_STRETCH).take_while(late).count() as u32)
+    }
+
     pub(super) fn mind_punctuality(&mut self, now: Instant, due: Instant) {
         let mine = self.punctuality.on_tick(now, due);
         self.members[self.me].lateness = mine;
