@@ -7,10 +7,12 @@
 mod closing;
 pub(crate) mod court;
 mod health;
+mod heartbeat;
 mod hops;
 mod lane;
 mod lineage;
 mod listeners;
+mod logs;
 mod relief;
 pub(crate) mod shares;
 mod upkeep;
@@ -21,70 +23,30 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use meridian_certifier::Turns;
-use meridian_log::{Backlogs, BatchWait, Merger, Outline, Placement, Sequencer, Supply};
-use meridian_model::{BlockId, BlockNumber, Cluster, Instant, Lane, Origin, Peer, Region};
+use meridian_log::{Backlogs, Merger, Outline, Placement, Supply};
+use meridian_model::{BlockId, BlockNumber, Cluster, Instant, Origin, Peer, Region};
 use meridian_protocol::disk::{Recovered, SyncId, TapeId};
 use meridian_protocol::records::Closing;
 use meridian_protocol::status::{HubStatus, Status};
-use meridian_protocol::timing::HEARTBEAT;
 use meridian_protocol::{
-    Boot, Bulletin, Effect, Flow, Health, Input, Leader, Message, Offer, Order, Paces, Readiness,
-    Role, Room, SendTo, Standing,
+    Boot, Effect, Flow, Input, Message, Offer, Order, Paces, Role, Room, SendTo,
 };
-use meridian_replication::{
-    Decided, DiskQueue, Group, GroupConfig, Mirror, Publisher, Retention, Source, Tape,
-};
+use meridian_replication::{Decided, DiskQueue, Group, GroupConfig, Mirror, Retention};
 
 use self::court::Court;
-use self::health::{Signs, Vitals};
+use self::health::Vitals;
 use self::hops::Hops;
 use self::lane::LaneView;
 use self::listeners::Listeners;
+use self::logs::Logs;
 use self::relief::Relief;
 use self::shares::Shares;
-use crate::{Budget, lanes_from};
+use crate::Budget;
 
 /// Blocks looked at in one tick, when catching up.
 const READY_BLOCKS: u64 = 1_024;
 /// A voter that is back from a cut is sent a whole window of these in one turn, and folds are tiny.
 pub(crate) const FOLDS_MESSAGE_BYTES: u64 = 512;
-
-/// Every region's log, as this hub holds it.
-struct Logs {
-    sequencer: Sequencer,
-    publisher: Publisher,
-    /// One for each region; `None` for this one.
-    mirrors: Vec<Option<Mirror>>,
-    /// For each region, see [`Supply::ready`].
-    ready: Vec<BlockNumber>,
-    batch_waits: Vec<BatchWait>,
-}
-
-impl Logs {
-    fn of(&self, region: usize) -> Decided<'_> {
-        match &self.mirrors[region] {
-            Some(mirror) => mirror.tape.decided(),
-            None => self.sequencer.group.decided(),
-        }
-    }
-
-    fn all(&self) -> impl Iterator<Item = Decided<'_>> {
-        (0..self.mirrors.len()).map(|region| self.of(region))
-    }
-
-    /// The region's log, in the epoch that this hub holds it.
-    fn origin(&self, region: Region) -> Origin {
-        Origin { region, epoch: self.of(region.index()).epoch() }
-    }
-
-    fn own_tape(&self) -> TapeId {
-        TapeId::Blocks(self.sequencer.origin())
-    }
-
-    fn mirror(&mut self, tape: TapeId) -> Option<&mut Mirror> {
-        self.mirrors.iter_mut().flatten().find(|mirror| mirror.tape.id() == tape)
-    }
-}
 
 pub struct Hub {
     cluster: Arc<Cluster>,
@@ -132,27 +94,9 @@ impl Hub {
                 GroupConfig { tape, members, me, boot, tail_bytes, message_bytes, wide_area };
             Group::open(config, &disk, now)
         };
-        let blocks = |region| TapeId::Blocks(Origin::first(region));
-        let mirror = |region| {
-            let tape = Tape::open(blocks(region), &disk, budget.tail_bytes);
-            let sources = block_sources(&cluster, me, lane, region);
-            let mut mirror = Mirror::new(tape, Publisher::metered(blocks(region), home), sources);
-            mirror.follower.race_sources(true);
-            mirror
-        };
-        let sequencers =
-            open(blocks(home), hubs(&cluster).filter(|h| h.region() == home).collect());
-        let sequencer = Sequencer::new(sequencers, home, cluster.stripes().len());
-        let logs = Logs {
-            publisher: Publisher::metered(TapeId::Blocks(sequencer.origin()), home),
-            sequencer,
-            mirrors: cluster
-                .regions()
-                .map(|region| (region != home).then(|| mirror(region)))
-                .collect(),
-            ready: vec![BlockNumber::ZERO; cluster.regions().len()],
-            batch_waits: vec![BatchWait::default(); cluster.regions().len()],
-        };
+        let neighbours = hubs(&cluster).filter(|hub| hub.region() == home).collect();
+        let sequencers = open(TapeId::Blocks(Origin::first(home)), neighbours);
+        let logs = Logs::open(&cluster, home, lane, sequencers, &disk, budget);
         let first = |region| BlockId { origin: Origin::first(region), number: BlockNumber::ZERO };
         let start: Vec<BlockId> = cluster.regions().map(first).collect();
         let others = hubs(&cluster).filter(|hub| *hub != me);
@@ -371,84 +315,6 @@ impl Hub {
         }
         unfinished
     }
-
-    fn heartbeat(&mut self, now: Instant, effects: &mut Vec<Effect>) {
-        self.next_heartbeat = now.next_beat(HEARTBEAT);
-        let relief = self.relief.heir(now, self.logs.sequencer.group.decided().head());
-        let signs = self.signs(now, relief.is_some());
-        self.vitals.check(now, signs);
-        self.round_trip =
-            self.placement.round_trips(now).into_iter().flatten().max().unwrap_or_default();
-        self.placement.heartbeat(now, self.vitals.health(), effects);
-        if let Some(heir) = self.placement.advise(now).or(relief) {
-            self.merger.group.hand_over(|voter| voter == heir);
-        }
-        self.compare(now, effects);
-        self.tell_closings(effects);
-        self.tell_of_late_batches(effects);
-        self.name_hot_fields(now, effects);
-        let leads = self.logs.sequencer.group.leading().is_some();
-        let rulings = self.court.rulings().offer();
-        let tapes: Vec<Offer> = self.logs.all().map(Decided::offer).chain([rulings]).collect();
-        let readiness = Readiness {
-            health: self.vitals.health(),
-            ready: self.logs.ready.clone(),
-            is_strained: self.shares.is_strained() || self.lane.is_strained(now),
-        };
-        for hub in hubs(&self.cluster).filter(|hub| *hub != self.me && self.deals_with(*hub)) {
-            effects.send(hub, Message::Offers { leads, tapes: tapes.clone() });
-            effects.send(hub, Message::Readiness(readiness.clone()));
-        }
-        self.backlogs.on_readiness(now, self.me, readiness);
-        for replica in stripe_replicas(&self.cluster, self.me.region()) {
-            let mut tapes = vec![Offer { tape: TapeId::Shares, ..rulings }];
-            tapes.extend(self.sealed_of(replica).filter(|_| leads));
-            effects.send(replica, Message::Offers { leads, tapes });
-        }
-    }
-
-    fn tell_of_late_batches(&mut self, effects: &mut Vec<Effect>) {
-        self.logs.sequencer.head_start.heartbeat(self.merger.group.leader());
-        for (region, wait) in self.cluster.regions().zip(&mut self.logs.batch_waits) {
-            let wait = wait.take();
-            // One that is catching up waits for everything.
-            if !wait.is_zero() && self.vitals.health() == Health::Open {
-                let theirs = self.cluster.lanes().map(|lane| Peer::Hub { region, lane });
-                theirs.for_each(|hub| effects.send(hub, Message::BatchesLate(wait)));
-            }
-        }
-    }
-
-    fn signs(&self, now: Instant, is_starved: bool) -> Signs {
-        let reachable = self.placement.round_trips(now).iter().flatten().count();
-        let offered = self.court.offered_head(now);
-        Signs {
-            has_majority: 2 * reachable > self.cluster.regions().len(),
-            is_starved,
-            is_enrolled: self.logs.sequencer.group.standing() != Standing::Blank,
-            is_vouched: self.merger.group.standing() == Standing::Vouched,
-            sealed: self.logs.sequencer.group.decided().head().into(),
-            folded: self.court.layout().folded[self.me.region().index()].number,
-            known: self.merger.group.decided().head().max(offered).into(),
-            offered: offered.into(),
-            ruled: self.court.head().fold,
-        }
-    }
-
-    fn bulletin(&self, now: Instant) -> Bulletin {
-        let group = &self.logs.sequencer.group;
-        let leader = group.leader().and_then(Peer::lane);
-        Bulletin {
-            edition: self.listeners.edition(),
-            epoch: group.epoch(),
-            health: self.vitals.health(),
-            round_trip: self.round_trip,
-            sequencer: leader.map(|lane| Leader { term: group.term(), lane }),
-            stripes: self.lane.leaders().to_vec(),
-            room: self.room(),
-            stripe_room: self.lane.room(now),
-        }
-    }
 }
 
 impl Role for Hub {
@@ -525,16 +391,4 @@ fn stripe_replicas(cluster: &Cluster, region: Region) -> impl Iterator<Item = Pe
     let replicas =
         move |stripe| lanes.clone().map(move |lane| Peer::Stripe { region, stripe, lane });
     cluster.stripes().flat_map(replicas)
-}
-
-/// A hub takes a foreign log from the hub in its own lane there. Failing that: its origin's other
-/// hubs, a third region, and its own neighbours.
-fn block_sources(cluster: &Cluster, me: Peer, lane: Lane, origin: Region) -> Vec<Source> {
-    let source = |peer: Peer| match peer.region() {
-        region if region == origin => Source::ranked(peer, 1),
-        region if region != me.region() => Source::ranked(peer, 2),
-        _ => Source::ranked(peer, 3),
-    };
-    let in_lane = |lane| cluster.regions().map(move |region| Peer::Hub { region, lane });
-    lanes_from(cluster, lane).flat_map(in_lane).filter(|hub| *hub != me).map(source).collect()
 }

@@ -1,9 +1,11 @@
 //! One replica of one stripe: its region's plain writes, a copy of the other regions', and what
 //! follows from putting them in the global order, which is a screen and a feed.
 
+mod batches;
 mod closing;
 pub(crate) mod feed;
 mod lineage;
+mod peers;
 mod reports;
 mod restock;
 pub(crate) mod screening;
@@ -14,96 +16,31 @@ mod upkeep;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use bytes::Bytes;
-use meridian_log::StripeLog;
 use meridian_model::{
-    BatchNumber, Cluster, FoldNumber, Index, Instant, Lane, Origin, Peer, Position, Region, Stripe,
+    BatchNumber, Cluster, FoldNumber, Index, Instant, Lane, Origin, Peer, Position, Stripe,
 };
 use meridian_protocol::disk::{Recovered, SyncId, TapeId};
-use meridian_protocol::records::{Mark, Run, Share};
+use meridian_protocol::records::{Mark, Share};
 use meridian_protocol::status::{Status, StripeStatus};
 use meridian_protocol::timing::HEARTBEAT;
-use meridian_protocol::{
-    Boot, Effect, Flow, Input, Message, Offer, Paces, Report, Role, Room, SendTo,
-};
+use meridian_protocol::{Boot, Effect, Flow, Input, Message, Offer, Report, Role, Room, SendTo};
 use meridian_replication::{
-    Decided, DiskQueue, Group, GroupConfig, Mirror, Publisher, Retention, Source, Tape,
+    Decided, DiskQueue, Group, GroupConfig, Mirror, Publisher, Retention, Tape,
 };
 
+use self::batches::{Batches, Stock};
 use self::closing::Succession;
 use self::feed::Feed;
+use self::peers::{replicas, share_sources, stores};
 use self::reports::Reports;
 use self::restock::Restock;
 use self::screening::Screening;
-use self::unpacked::Unpacked;
 use self::upkeep::Milestones;
-use crate::{Budget, lanes_from};
+use crate::Budget;
 
 /// What one tick may put in order, when catching up.
 const ADVANCE_BYTES: u64 = 1 << 20;
 const SHARE_BYTES: u64 = 1 << 10;
-
-/// Every region's batches, as this replica holds them.
-struct Batches {
-    log: StripeLog,
-    publisher: Publisher,
-    /// One for each region; `None` for this one.
-    mirrors: Vec<Option<Mirror>>,
-    unpacked: Unpacked,
-}
-
-/// Whether the batches that some runs name can be read.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Stock {
-    Held,
-    /// They were trimmed before this replica could copy them.
-    Gone,
-    Awaited,
-}
-
-impl Batches {
-    fn of(&self, region: Region) -> Decided<'_> {
-        match &self.mirrors[region.index()] {
-            Some(mirror) => mirror.tape.decided(),
-            None => self.log.group.decided(),
-        }
-    }
-
-    fn all(&self) -> impl Iterator<Item = Decided<'_>> {
-        (0..self.mirrors.len() as u8).map(|region| self.of(Region(region)))
-    }
-
-    /// The region's log, in the epoch that this replica holds it.
-    fn origin(&self, region: Region) -> Origin {
-        Origin { region, epoch: self.of(region).epoch() }
-    }
-
-    fn own_tape(&self) -> TapeId {
-        self.log.group.decided().offer().tape
-    }
-
-    fn stock(&self, runs: &[Run]) -> Stock {
-        let stock = |Run { origin, growth, .. }: &Run| {
-            if origin.region.index() >= self.mirrors.len() {
-                return Stock::Gone;
-            }
-            match self.of(origin.region) {
-                // It may hold other batches under the same numbers.
-                held if origin.epoch > held.epoch() => Stock::Awaited,
-                held if Index::from(growth.to.batches) > held.head() => Stock::Awaited,
-                held if Index::from(growth.from.batches) < held.base() => Stock::Gone,
-                _ => Stock::Held,
-            }
-        };
-        runs.iter().map(stock).max().unwrap_or(Stock::Held)
-    }
-
-    /// The unpacked batches of a run that is [`Stock::Held`].
-    fn in_run(&self, run: &Run) -> impl Iterator<Item = Bytes> + use<'_> {
-        let (after, through) = (run.growth.from.batches.into(), run.growth.to.batches.into());
-        self.of(run.origin.region).between(after, through).map(|record| self.unpacked.of(record))
-    }
-}
 
 pub struct StripeReplica {
     cluster: Arc<Cluster>,
@@ -147,10 +84,8 @@ impl StripeReplica {
         let Peer::Stripe { region: home, stripe, lane } = me else {
             panic!("{me} is not a stripe")
         };
-        let tape_of = |region| TapeId::Batches(Origin::first(region));
-        let open = |tape| Tape::open(tape, &disk, budget.tail_bytes);
         let config = GroupConfig {
-            tape: tape_of(home),
+            tape: TapeId::Batches(Origin::first(home)),
             members: cluster
                 .lanes()
                 .map(|lane| Peer::Stripe { region: home, stripe, lane })
@@ -163,26 +98,10 @@ impl StripeReplica {
         };
         let peers: Vec<Peer> =
             replicas(&cluster, stripe, lane).filter(|peer| *peer != me).collect();
-        let mirror = |origin| {
-            Mirror::new(
-                open(tape_of(origin)),
-                Publisher::metered(tape_of(origin), home),
-                peers.iter().map(|peer| batch_source(*peer, home, origin)),
-            )
-        };
-        let mut group = Group::open(config, &disk, now);
-        group.await_sequencer();
-        let mut batches = Batches {
-            publisher: Publisher::metered(tape_of(home).in_epoch(group.epoch()), home),
-            unpacked: Unpacked::default(),
-            log: StripeLog::new(group, Paces::of(&cluster)),
-            mirrors: cluster
-                .regions()
-                .map(|region| (region != home).then(|| mirror(region)))
-                .collect(),
-        };
+        let group = Group::open(config, &disk, now);
+        let mut batches = Batches::open(&cluster, home, group, &peers, &disk, budget);
         let mut shares = Mirror::new(
-            open(TapeId::Shares),
+            Tape::open(TapeId::Shares, &disk, budget.tail_bytes),
             Publisher::new(TapeId::Shares),
             share_sources(&cluster, home, lane, &peers),
         );
@@ -468,37 +387,4 @@ impl Role for StripeReplica {
             room: self.room(),
         })
     }
-}
-
-/// A stripe's replicas in every region, those in `lane` first.
-fn replicas(cluster: &Cluster, stripe: Stripe, lane: Lane) -> impl Iterator<Item = Peer> + use<> {
-    let regions = cluster.regions();
-    let in_lane =
-        move |lane| regions.clone().map(move |region| Peer::Stripe { region, stripe, lane });
-    lanes_from(cluster, lane).flat_map(in_lane)
-}
-
-/// The copies, in every region, of the shards that lie inside a stripe.
-fn stores(cluster: &Cluster, stripe: Stripe) -> impl Iterator<Item = Peer> {
-    cluster.peers().filter(move |peer| match *peer {
-        Peer::Store { kind, shard, .. } => cluster.shard_stripe(kind, shard) == stripe,
-        _ => false,
-    })
-}
-
-/// Foreign batches cross to a region once, from leader to leader, and spread from there.
-fn batch_source(peer: Peer, home: Region, origin: Region) -> Source {
-    match peer.region() {
-        region if region == home => Source { peer, rank: 4, rank_as_leader: 0 },
-        region if region == origin => Source { peer, rank: 2, rank_as_leader: 1 },
-        _ => Source::ranked(peer, 3),
-    }
-}
-
-/// Shares come from the nearest judge. Other replicas keep them for longer than judges do.
-fn share_sources(cluster: &Cluster, home: Region, lane: Lane, peers: &[Peer]) -> Vec<Source> {
-    let hubs =
-        lanes_from(cluster, lane).map(|lane| Source::ranked(Peer::Hub { region: home, lane }, 0));
-    let replica = |peer: &Peer| Source::ranked(*peer, if peer.region() == home { 1 } else { 2 });
-    hubs.chain(peers.iter().map(replica)).collect()
 }

@@ -1,0 +1,93 @@
+//! What a hub tells others of itself: its offers and readiness to its peers, once a heartbeat, and
+//! its bulletin to the gateways.
+
+use meridian_model::{Instant, Peer};
+use meridian_protocol::disk::TapeId;
+use meridian_protocol::timing::HEARTBEAT;
+use meridian_protocol::{
+    Bulletin, Effect, Health, Leader, Message, Offer, Readiness, SendTo, Standing,
+};
+use meridian_replication::Decided;
+
+use super::health::Signs;
+use super::{Hub, hubs, stripe_replicas};
+
+impl Hub {
+    pub(super) fn heartbeat(&mut self, now: Instant, effects: &mut Vec<Effect>) {
+        self.next_heartbeat = now.next_beat(HEARTBEAT);
+        let relief = self.relief.heir(now, self.logs.sequencer.group.decided().head());
+        let signs = self.signs(now, relief.is_some());
+        self.vitals.check(now, signs);
+        self.round_trip =
+            self.placement.round_trips(now).into_iter().flatten().max().unwrap_or_default();
+        self.placement.heartbeat(now, self.vitals.health(), effects);
+        if let Some(heir) = self.placement.advise(now).or(relief) {
+            self.merger.group.hand_over(|voter| voter == heir);
+        }
+        self.compare(now, effects);
+        self.tell_closings(effects);
+        self.tell_of_late_batches(effects);
+        self.name_hot_fields(now, effects);
+        let leads = self.logs.sequencer.group.leading().is_some();
+        let rulings = self.court.rulings().offer();
+        let tapes: Vec<Offer> = self.logs.all().map(Decided::offer).chain([rulings]).collect();
+        let readiness = Readiness {
+            health: self.vitals.health(),
+            ready: self.logs.ready.clone(),
+            is_strained: self.shares.is_strained() || self.lane.is_strained(now),
+        };
+        for hub in hubs(&self.cluster).filter(|hub| *hub != self.me && self.deals_with(*hub)) {
+            effects.send(hub, Message::Offers { leads, tapes: tapes.clone() });
+            effects.send(hub, Message::Readiness(readiness.clone()));
+        }
+        self.backlogs.on_readiness(now, self.me, readiness);
+        for replica in stripe_replicas(&self.cluster, self.me.region()) {
+            let mut tapes = vec![Offer { tape: TapeId::Shares, ..rulings }];
+            tapes.extend(self.sealed_of(replica).filter(|_| leads));
+            effects.send(replica, Message::Offers { leads, tapes });
+        }
+    }
+
+    fn tell_of_late_batches(&mut self, effects: &mut Vec<Effect>) {
+        self.logs.sequencer.head_start.heartbeat(self.merger.group.leader());
+        for (region, wait) in self.cluster.regions().zip(&mut self.logs.batch_waits) {
+            let wait = wait.take();
+            // One that is catching up waits for everything.
+            if !wait.is_zero() && self.vitals.health() == Health::Open {
+                let theirs = self.cluster.lanes().map(|lane| Peer::Hub { region, lane });
+                theirs.for_each(|hub| effects.send(hub, Message::BatchesLate(wait)));
+            }
+        }
+    }
+
+    fn signs(&self, now: Instant, is_starved: bool) -> Signs {
+        let reachable = self.placement.round_trips(now).iter().flatten().count();
+        let offered = self.court.offered_head(now);
+        Signs {
+            has_majority: 2 * reachable > self.cluster.regions().len(),
+            is_starved,
+            is_enrolled: self.logs.sequencer.group.standing() != Standing::Blank,
+            is_vouched: self.merger.group.standing() == Standing::Vouched,
+            sealed: self.logs.sequencer.group.decided().head().into(),
+            folded: self.court.layout().folded[self.me.region().index()].number,
+            known: self.merger.group.decided().head().max(offered).into(),
+            offered: offered.into(),
+            ruled: self.court.head().fold,
+        }
+    }
+
+    pub(super) fn bulletin(&self, now: Instant) -> Bulletin {
+        let group = &self.logs.sequencer.group;
+        let leader = group.leader().and_then(Peer::lane);
+        Bulletin {
+            edition: self.listeners.edition(),
+            epoch: group.epoch(),
+            health: self.vitals.health(),
+            round_trip: self.round_trip,
+            sequencer: leader.map(|lane| Leader { term: group.term(), lane }),
+            stripes: self.lane.leaders().to_vec(),
+            room: self.room(),
+            stripe_room: self.lane.room(now),
+        }
+    }
+}

@@ -1,0 +1,87 @@
+//! The blocks that a hub holds: its own region's as a sequencer replica, and the others' as mirrors.
+
+use meridian_log::{BatchWait, Sequencer};
+use meridian_model::{BlockNumber, Cluster, Lane, Origin, Peer, Region};
+use meridian_protocol::disk::{Recovered, TapeId};
+use meridian_replication::{Decided, Group, Mirror, Publisher, Source, Tape};
+
+use crate::{Budget, lanes_from};
+
+/// Every region's log, as this hub holds it.
+pub(super) struct Logs {
+    pub(super) sequencer: Sequencer,
+    pub(super) publisher: Publisher,
+    /// One for each region; `None` for this one.
+    pub(super) mirrors: Vec<Option<Mirror>>,
+    /// For each region, see [`meridian_log::Supply::ready`].
+    pub(super) ready: Vec<BlockNumber>,
+    pub(super) batch_waits: Vec<BatchWait>,
+}
+
+impl Logs {
+    pub(super) fn open(
+        cluster: &Cluster,
+        home: Region,
+        lane: Lane,
+        sequencers: Group,
+        disk: &Recovered,
+        budget: Budget,
+    ) -> Self {
+        let mirror = |region| {
+            let blocks = TapeId::Blocks(Origin::first(region));
+            let tape = Tape::open(blocks, disk, budget.tail_bytes);
+            let sources = block_sources(cluster, home, lane, region);
+            let mut mirror = Mirror::new(tape, Publisher::metered(blocks, home), sources);
+            mirror.follower.race_sources(true);
+            mirror
+        };
+        let sequencer = Sequencer::new(sequencers, home, cluster.stripes().len());
+        Self {
+            publisher: Publisher::metered(TapeId::Blocks(sequencer.origin()), home),
+            sequencer,
+            mirrors: cluster
+                .regions()
+                .map(|region| (region != home).then(|| mirror(region)))
+                .collect(),
+            ready: vec![BlockNumber::ZERO; cluster.regions().len()],
+            batch_waits: vec![BatchWait::default(); cluster.regions().len()],
+        }
+    }
+
+    pub(super) fn of(&self, region: usize) -> Decided<'_> {
+        match &self.mirrors[region] {
+            Some(mirror) => mirror.tape.decided(),
+            None => self.sequencer.group.decided(),
+        }
+    }
+
+    pub(super) fn all(&self) -> impl Iterator<Item = Decided<'_>> {
+        (0..self.mirrors.len()).map(|region| self.of(region))
+    }
+
+    /// The region's log, in the epoch that this hub holds it.
+    pub(super) fn origin(&self, region: Region) -> Origin {
+        Origin { region, epoch: self.of(region.index()).epoch() }
+    }
+
+    pub(super) fn own_tape(&self) -> TapeId {
+        TapeId::Blocks(self.sequencer.origin())
+    }
+
+    pub(super) fn mirror(&mut self, tape: TapeId) -> Option<&mut Mirror> {
+        self.mirrors.iter_mut().flatten().find(|mirror| mirror.tape.id() == tape)
+    }
+}
+
+/// A hub takes a foreign log from the hub in its own lane there. Failing that: its origin's other
+/// hubs, a third region, and its own neighbours.
+fn block_sources(cluster: &Cluster, home: Region, lane: Lane, origin: Region) -> Vec<Source> {
+    let me = Peer::Hub { region: home, lane };
+    let source = |peer: Peer| match peer.region() {
+        region if region == origin => Source::ranked(peer, 1),
+        region if region != home => Source::ranked(peer, 2),
+        _ => Source::ranked(peer, 3),
+    };
+    let in_lane = |lane| cluster.regions().map(move |region| Peer::Hub { region, lane });
+    lanes_from(cluster, lane).flat_map(in_lane).filter(|hub| *hub != me).map(source).collect()
+}

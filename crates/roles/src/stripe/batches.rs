@@ -1,0 +1,104 @@
+//! The batches that a stripe replica holds: its own region's as a member of the stripe's group, and
+//! the others' as mirrors.
+
+use bytes::Bytes;
+use meridian_log::StripeLog;
+use meridian_model::{Cluster, Index, Origin, Peer, Region};
+use meridian_protocol::Paces;
+use meridian_protocol::disk::{Recovered, TapeId};
+use meridian_protocol::records::Run;
+use meridian_replication::{Decided, Group, Mirror, Publisher, Tape};
+
+use super::peers::batch_source;
+use super::unpacked::Unpacked;
+use crate::Budget;
+
+/// Every region's batches, as this replica holds them.
+pub(super) struct Batches {
+    pub(super) log: StripeLog,
+    pub(super) publisher: Publisher,
+    /// One for each region; `None` for this one.
+    pub(super) mirrors: Vec<Option<Mirror>>,
+    pub(super) unpacked: Unpacked,
+}
+
+/// Whether the batches that some runs name can be read.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Stock {
+    Held,
+    /// They were trimmed before this replica could copy them.
+    Gone,
+    Awaited,
+}
+
+impl Batches {
+    pub(super) fn open(
+        cluster: &Cluster,
+        home: Region,
+        mut group: Group,
+        peers: &[Peer],
+        disk: &Recovered,
+        budget: Budget,
+    ) -> Self {
+        let tape_of = |region| TapeId::Batches(Origin::first(region));
+        let mirror = |origin| {
+            Mirror::new(
+                Tape::open(tape_of(origin), disk, budget.tail_bytes),
+                Publisher::metered(tape_of(origin), home),
+                peers.iter().map(|peer| batch_source(*peer, home, origin)),
+            )
+        };
+        group.await_sequencer();
+        Self {
+            publisher: Publisher::metered(tape_of(home).in_epoch(group.epoch()), home),
+            unpacked: Unpacked::default(),
+            log: StripeLog::new(group, Paces::of(cluster)),
+            mirrors: cluster
+                .regions()
+                .map(|region| (region != home).then(|| mirror(region)))
+                .collect(),
+        }
+    }
+
+    pub(super) fn of(&self, region: Region) -> Decided<'_> {
+        match &self.mirrors[region.index()] {
+            Some(mirror) => mirror.tape.decided(),
+            None => self.log.group.decided(),
+        }
+    }
+
+    pub(super) fn all(&self) -> impl Iterator<Item = Decided<'_>> {
+        (0..self.mirrors.len() as u8).map(|region| self.of(Region(region)))
+    }
+
+    /// The region's log, in the epoch that this replica holds it.
+    pub(super) fn origin(&self, region: Region) -> Origin {
+        Origin { region, epoch: self.of(region).epoch() }
+    }
+
+    pub(super) fn own_tape(&self) -> TapeId {
+        self.log.group.decided().offer().tape
+    }
+
+    pub(super) fn stock(&self, runs: &[Run]) -> Stock {
+        let stock = |Run { origin, growth, .. }: &Run| {
+            if origin.region.index() >= self.mirrors.len() {
+                return Stock::Gone;
+            }
+            match self.of(origin.region) {
+                // It may hold other batches under the same numbers.
+                held if origin.epoch > held.epoch() => Stock::Awaited,
+                held if Index::from(growth.to.batches) > held.head() => Stock::Awaited,
+                held if Index::from(growth.from.batches) < held.base() => Stock::Gone,
+                _ => Stock::Held,
+            }
+        };
+        runs.iter().map(stock).max().unwrap_or(Stock::Held)
+    }
+
+    /// The unpacked batches of a run that is [`Stock::Held`].
+    pub(super) fn in_run(&self, run: &Run) -> impl Iterator<Item = Bytes> + use<'_> {
+        let (after, through) = (run.growth.from.batches.into(), run.growth.to.batches.into());
+        self.of(run.origin.region).between(after, through).map(|record| self.unpacked.of(record))
+    }
+}
