@@ -1,0 +1,77 @@
+# The journal
+
+One entry for each decision: the problem, the options with their numbers, and the wrong guesses. An entry
+describes the code as it was then. [ARCHITECTURE.md](../ARCHITECTURE.md) describes it as it is.
+
+## Results
+- [baseline](baseline.md): the first whole version, and later ones measured against it.
+- [small-machines](small-machines.md): the smallest cluster, on nine crowded VMs.
+- [at-scale](at-scale.md): runs on separate machines, at growing sizes.
+- [fault-runs](fault-runs.md): cuts, kills, power loss and overload on real processes, with their [reports](reports/).
+
+## The log
+- [reading](reading.md): what we took from the literature, and what we left.
+- [raft-not-a-broker](raft-not-a-broker.md): why a Raft library, and not Kafka or NATS.
+- [tapes-and-lanes](tapes-and-lanes.md): agree once, and copy everywhere else.
+- [merger](merger.md): a commit in one round trip. *Its first quorum, any five of nine, is superseded within it.*
+- [log-engine](log-engine.md): tapes on disk, in a log of our own. *It superseded raft-engine.*
+- [disk-bytes](disk-bytes.md): a batch is compressed once, by its leader.
+
+## Transactions
+- [certifier-window](certifier-window.md): what the judges remember, and how they forget together.
+- [hot-entities](hot-entities.md): rivals take turns, and the log is their line.
+- [request-ids](request-ids.md): keeping a resend safe when memory is short, or a replica was away.
+
+## Failures
+- [old-disks](old-disks.md): surviving old and empty disks with a library that cannot.
+- [restocking](restocking.md): when a wiped stripe replica has really caught up.
+- [forked-logs](forked-logs.md): a region that goes on from backups keeps its fork at home.
+- [rebuilding-a-region](rebuilding-a-region.md): close its log, and start from a testament.
+- [metering-a-backlog](metering-a-backlog.md): a backlog crosses at 3.5 times its own speed. *Doing without feedback is superseded by the next.*
+- [a-backlog-pays](a-backlog-pays.md): the backlog, and not the other regions, waits for whatever is slow.
+- [stalling-machines](stalling-machines.md): going round a machine that stalls for milliseconds.
+- [overload](overload.md): refuse bulk updates first.
+- [full-disks](full-disks.md): budgets come from the real disk, and a full one is waited out.
+- [memory](memory.md): adding up a node's limits.
+
+## Stores
+- [store-trait](store-trait.md): one trait, and no second log.
+- [kv-layout](kv-layout.md): versions as deltas and images. *The layout stays; its engine is superseded by the next.*
+- [store-engine](store-engine.md): hashed layers over tiered runs. *The runs stay; its tables and layers are superseded by the next.*
+- [own-tables](own-tables.md): the engine's own tables, and strings shortened one at a time.
+- [index-layout](index-layout.md): how postings are laid out.
+- [archive-layout](archive-layout.md): each change written once, in Parquet.
+- [stream-blocks](stream-blocks.md): blocks, and a tail served by scanning. *Leaving them uncompressed is superseded by fewer-bytes.*
+- [three-lean-stores](three-lean-stores.md): less CPU in the index, the archive and the stream. *It supersedes those entries' figures.*
+- [fewer-bytes](fewer-bytes.md): the stores write less, and more evenly.
+- [long-verify](long-verify.md): a `verify` that outlasts its calls.
+- [postgres-replica](postgres-replica.md): PostgreSQL as a store. *It superseded a follower of the stream.*
+- [archive-on-s3](archive-on-s3.md): how a bucket differs from a disk.
+
+## Waits and cores
+- [transport-and-threads](transport-and-threads.md): a task for each role and link. *Beyond one core, superseded by seats-and-rounds.*
+- [wake-ups](wake-ups.md): half as many messages for each fold, block and batch. *Its paces were set again in the-tail.*
+- [seats-and-rounds](seats-and-rounds.md): a role keeps to one thread, and a busy thread works in rounds.
+- [the-tail](the-tail.md): what made the slowest transactions slow.
+- [cost-of-a-call](cost-of-a-call.md): a call costs the cold memory that it touches.
+- [cold-misses](cold-misses.md): what was left of that, and how little it gave.
+- [fewer-packets](fewer-packets.md): what packets cost between machines, and sending fewer.
+- [a-thousand-nodes](a-thousand-nodes.md): wider paces and express gateways, counted in the simulator.
+- [planner](planner.md): sizing by messages and disks, and not only by work.
+
+## Clients and operators
+- [client-transport](client-transport.md): a session on an upgraded connection. *Protobuf on it is superseded by cost-of-a-call.*
+- [client-resends](client-resends.md): telling a slow gateway from a stopped one.
+- [python-client](python-client.md): HTTP, and one set of rules for blocking and asyncio.
+- [security](security.md): TLS, tokens and prefixes.
+- [hostile-clients](hostile-clients.md): the holes that a second reading found.
+- [console](console.md): one node surveys the cluster, on a budget.
+
+## How we know
+- [simulator](simulator.md): the real roles in a fake world, and the bugs that it found.
+- [fuzzing](fuzzing.md): every decoder, and how far a peer is trusted.
+- [relays](relays.md): latency and cuts, applied from outside the nodes.
+- [benchmark](benchmark.md): where the obvious way to measure gives a wrong figure.
+- [checking-every-answer](checking-every-answer.md): the checker. *Holding the record in memory is superseded by the next.*
+- [checking-in-shares](checking-in-shares.md): checking in bounded memory, on many machines.
+- [audit](audit.md): the promises, checked from outside.
