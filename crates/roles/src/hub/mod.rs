@@ -24,7 +24,7 @@ use std::time::Duration;
 
 use meridian_certifier::Turns;
 use meridian_log::{Backlogs, Merger, Outline, Placement, Supply};
-use meridian_model::{BlockId, BlockNumber, Cluster, Instant, Origin, Peer, Region};
+use meridian_model::{BlockId, BlockNumber, Cluster, Instant, Lane, Origin, Peer, Region, Stripe};
 use meridian_protocol::disk::{Recovered, SyncId, TapeId};
 use meridian_protocol::records::Closing;
 use meridian_protocol::status::{HubStatus, Status};
@@ -131,8 +131,6 @@ impl Hub {
     }
 
     fn receive(&mut self, now: Instant, from: Peer, message: Message, effects: &mut Vec<Effect>) {
-        let is_local = from.region() == self.me.region();
-        let own_epoch = self.logs.sequencer.group.epoch();
         match (from, message) {
             (_, Message::Raft(TapeId::Folds, raft)) if !self.deals_with(from) => {
                 self.merger.group.abstain(now, from, raft, effects);
@@ -163,39 +161,59 @@ impl Hub {
             }
             (Peer::Hub { .. }, Message::Flow(tape, flow)) => self.on_flow(now, from, tape, flow),
             (Peer::Hub { .. }, Message::Compare(tape, boot)) => {
-                self.logs
-                    .mirror(tape)
-                    .into_iter()
-                    .for_each(|it| effects.send(from, it.likeness(boot)));
+                if let Some(mirror) = self.logs.mirror(tape) {
+                    effects.send(from, mirror.likeness(boot));
+                }
             }
             (Peer::Hub { .. }, Message::Likeness(likeness)) => {
                 self.logs.sequencer.group.on_likeness(from, likeness);
             }
             (Peer::Hub { .. }, Message::Closings(closings)) => self.learn_closings(now, closings),
-            (Peer::Stripe { .. }, Message::Flow(TapeId::Shares, flow)) => {
-                self.shares.requested(now, from, &flow);
+            (Peer::Stripe { stripe, lane, .. }, message) => {
+                self.hear_stripe(now, from, stripe, lane, message);
             }
-            (Peer::Stripe { stripe, lane, .. }, Message::Report(report))
-                if is_local && report.epoch == own_epoch =>
+            (Peer::Gateway { number, .. }, message) if from.region() == self.me.region() => {
+                self.hear_gateway(now, from, number, message, effects);
+            }
+            _ => {}
+        }
+    }
+
+    fn hear_stripe(
+        &mut self,
+        now: Instant,
+        from: Peer,
+        stripe: Stripe,
+        lane: Lane,
+        message: Message,
+    ) {
+        let is_local = from.region() == self.me.region();
+        match message {
+            Message::Flow(TapeId::Shares, flow) => self.shares.requested(now, from, &flow),
+            Message::Report(report)
+                if is_local && report.epoch == self.logs.sequencer.group.epoch() =>
             {
                 self.logs.sequencer.on_report(now, from, stripe, &report);
                 self.lane.on_report(now, stripe, lane, report);
             }
-            (Peer::Stripe { stripe, .. }, Message::Screened(screened)) => {
-                self.court.on_screened(stripe, screened);
-            }
-            (Peer::Stripe { .. }, Message::Saved(mark)) => {
-                self.retention.heard(now, from, mark.fold)
-            }
-            (Peer::Gateway { number, .. }, Message::Listen) if is_local => {
-                self.listeners.renew(now, number);
-            }
-            (Peer::Gateway { number, .. }, Message::Knocks(knocks)) if is_local => {
-                self.on_knocks(now, number, knocks);
-            }
-            (Peer::Gateway { .. }, Message::Submit(epoch, submissions))
-                if is_local && epoch == own_epoch =>
-            {
+            Message::Screened(screened) => self.court.on_screened(stripe, screened),
+            Message::Saved(mark) => self.retention.heard(now, from, mark.fold),
+            _ => {}
+        }
+    }
+
+    fn hear_gateway(
+        &mut self,
+        now: Instant,
+        from: Peer,
+        number: u16,
+        message: Message,
+        effects: &mut Vec<Effect>,
+    ) {
+        match message {
+            Message::Listen => self.listeners.renew(now, number),
+            Message::Knocks(knocks) => self.on_knocks(now, number, knocks),
+            Message::Submit(epoch, submissions) if epoch == self.logs.sequencer.group.epoch() => {
                 let full = self.room() != Room::Ample;
                 self.logs.sequencer.submit(from, submissions, full, effects);
             }
