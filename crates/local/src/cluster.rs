@@ -141,10 +141,6 @@ impl LocalCluster {
         self.turn.try_lock().map(|_turn| crashes.collect()).unwrap_or_default()
     }
 
-    pub fn process_id(&self, node: usize) -> Option<u32> {
-        self.process(node).id()
-    }
-
     fn prepare(mut layout: ClusterFile, options: &Options) -> Result<Self> {
         let dir = &options.dir;
         fs::create_dir_all(dir).with_context(|| format!("cannot create {}", dir.display()))?;

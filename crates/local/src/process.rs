@@ -67,7 +67,7 @@ impl Process {
         self.signal(Signal::CONT);
     }
 
-    pub(crate) fn id(&self) -> Option<u32> {
+    fn id(&self) -> Option<u32> {
         self.child.as_ref().map(Child::id)
     }
 

@@ -3,7 +3,7 @@
 
 use std::collections::BTreeSet;
 
-use meridian_model::query::{Search, words};
+use meridian_model::query::words;
 use meridian_model::{Attributes, ValueRef, codec};
 
 /// An exact value of an `indexed` attribute, or a word of any `text` attribute.
@@ -82,12 +82,6 @@ impl Term {
             term.visit_attribute(attributes, name, value, |term| _ = terms.insert(term.clone()));
         }
         terms
-    }
-
-    /// The terms that an entity needs, all of them, to match.
-    pub fn of_search(search: &Search) -> BTreeSet<Self> {
-        let exact = search.equals.iter().map(|(name, value)| Self::exact(name, value.as_ref()));
-        exact.chain(words(&search.text).map(|word| Self::word(&word))).collect()
     }
 
     pub fn as_bytes(&self) -> &[u8] {
