@@ -1,7 +1,7 @@
 //! The faults. Each is a short story: break something, wait, and mend it.
 //!
-//! They stay within what PROMISES.md allows. That limits only bad disks: a replica group has one
-//! at a time, until that replica says that it has caught up.
+//! They stay within what `docs/promises.md` allows. That limits only bad disks: a replica group has
+//! one at a time, until that replica says that it has caught up.
 
 use std::cell::RefCell;
 use std::collections::BTreeSet;

@@ -1,7 +1,7 @@
 //! A deterministic simulator: the real hubs, stripes, stores and gateways, in a fake world.
 //!
 //! One seed decides everything: the shape of the cluster, what its clients do, and what breaks
-//! when. An oracle checks every record and every answer against PROMISES.md, and every run must
+//! when. An oracle checks every record and every answer against the promises, and every run must
 //! converge once its faults are mended. The same seed gives the same run.
 //!
 //! Read `story.rs` first, then `plan.rs`, `faults.rs` and `oracle/`.

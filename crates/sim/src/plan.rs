@@ -89,8 +89,8 @@ impl Plan {
                 length: dice.millis(2_000..=7_000),
             },
         };
-        let brief = [80, 120, 40].map(Duration::from_millis);
-        let far = if dice.chance(0.5) { brief } else { brief.map(|_| dice.millis(2..=150)) };
+        let usual = [80, 120, 40].map(Duration::from_millis);
+        let far = if dice.chance(0.5) { usual } else { usual.map(|_| dice.millis(2..=150)) };
         let stormy = matches!(scenario, Scenario::Storm { .. });
         Self {
             cluster,
@@ -109,7 +109,7 @@ impl Plan {
         }
     }
 
-    /// The brief's distances and a small machine's network, with no clients and nothing wrong.
+    /// The demo's distances and a small machine's network, with no clients and nothing wrong.
     pub(crate) fn calm(cluster: Arc<Cluster>) -> Self {
         Self {
             cluster,
@@ -213,7 +213,7 @@ impl Plan {
         }
     }
 
-    /// The brief's regions, on a good network.
+    /// The demo's regions, on a good network.
     pub(crate) fn for_rush(rush: Rush) -> Self {
         let mut file = ClusterFile::compact(ClusterId(1), &["east", "central", "west"], 3, 1);
         for region in file.regions.clone() {
