@@ -17,6 +17,8 @@ macro_rules! part {
     }};
 }
 
+mod reads;
+
 /// Writes at positions 2, 3 and 4, and a transaction at 5 that puts container 0 in slot 3.
 fn busy() -> World {
     let mut world = World::new();
@@ -175,23 +177,6 @@ fn a_sound_request_is_called_invalid() {
 }
 
 #[test]
-fn a_read_is_wrong() {
-    let plants: [fn(&mut query::EntityState); 5] = [
-        |state| state.cells[1].value = Some("loaded".into()),
-        |state| state.cells[1].version = Position(2),
-        |state| state.cells[1].attribute = "colour".into(),
-        |state| _ = state.cells.remove(0),
-        |state| state.removed_at = Some(Position(3)),
-    ];
-    for plant in plants {
-        caught(WrongRead, |world| {
-            let op = world.read(0, "shipment/0", At::Recent);
-            plant(part!(op, Reply::Read { entities, .. } => &mut entities[0].1));
-        });
-    }
-}
-
-#[test]
 fn a_transaction_is_half_applied() {
     // The slot that `from` named was not freed.
     caught(WrongRead, |world| {
@@ -229,105 +214,6 @@ fn a_write_in_doubt_is_counted_and_excuses_only_its_own_value() {
         assert_eq!((report.unsettled, report.unchecked.total()), (0, 0));
         world.ops.truncate(length);
     }
-}
-
-#[test]
-fn a_scan_omits_an_entity() {
-    caught(WrongScan, |world| {
-        let (filter, at) = (Filter::default(), At::Latest);
-        let op = world.send(0, Call::Scan { filter, after: None, limit: 99, at });
-        part!(op, Reply::Scan { entities, .. } => _ = entities.remove(7));
-    });
-}
-
-fn last_hits(world: &mut World) -> &mut Vec<Key> {
-    part!(world.last(), Reply::Search { entities, .. } => entities)
-}
-
-#[test]
-fn a_search_is_wrong() {
-    // Shipments 2 to 5 are still new, and the last page has one of them.
-    let search = |world: &mut World| _ = world.search("new", "fish", 3);
-    planted(StaleHit, search, |world| last_hits(world).push("shipment/0".into()));
-    planted(RepeatedHit, search, |world| last_hits(world).push("shipment/5".into()));
-    planted(MissingHit, search, |world| last_hits(world).clear());
-    // This one matches only since it was written.
-    let search = |world: &mut World| _ = world.search("loaded", "CAFÉ", 3);
-    planted(MissingHit, search, |world| last_hits(world).clear());
-}
-
-#[test]
-fn a_page_is_short_or_moves() {
-    let search = |world: &mut World| _ = world.search("new", "fish", 3);
-    planted(WrongPage, search, |world| {
-        let first = world.ops.len() - 2;
-        let hit = part!(world.ops[first], Reply::Search { entities, .. } => entities.remove(0));
-        last_hits(world).push(hit);
-    });
-    planted(WrongPage, search, |world| {
-        part!(world.last(), Reply::Search { position, .. } => *position = Position(4));
-    });
-}
-
-/// Reads at position 4, and records that `at` was asked for.
-fn read_at_4(world: &mut World, client: u8, asked: At) {
-    let op = world.read(client, "shipment/0", At::Exactly(Position(4)));
-    let Call::Read { at, .. } = &mut op.call else { unreachable!() };
-    *at = asked;
-}
-
-#[test]
-fn a_read_is_at_the_wrong_position() {
-    caught(WrongSnapshot, |world| read_at_4(world, 3, At::Exactly(Position(3))));
-    caught(WrongSnapshot, |world| read_at_4(world, 3, At::AtLeast(Position(5))));
-    planted(StaleLatest, |it| read_at_4(it, 3, At::Recent), |it| read_at_4(it, 3, At::Latest));
-    planted(WentBack, |it| read_at_4(it, 3, At::Recent), |it| read_at_4(it, 0, At::Recent));
-}
-
-#[test]
-fn too_old_names_a_range_that_has_the_position() {
-    let refuse = |oldest| {
-        move |world: &mut World| {
-            let call = Call::Read { entities: Vec::new(), at: At::Exactly(Position(3)) };
-            let error = world.fail(0, call, Code::TooOld).result.as_mut().unwrap_err();
-            error.kept = Some((Position(oldest), Position(5)));
-        }
-    };
-    planted(WrongSnapshot, refuse(4), refuse(3));
-}
-
-#[test]
-fn a_bookmark_with_a_regional_ack_is_ignored() {
-    let story = |call: fn(&mut World)| {
-        move |world: &mut World| {
-            world.write(1, 2, "held", Regional);
-            call(world);
-            world.merge();
-            world.watch();
-        }
-    };
-    // Client 3 is in another region, and was handed the bookmark.
-    let hand_over = |world: &mut World| {
-        let ack = world.ops.len() - 3;
-        let bookmark = world.ops[ack].response().bookmark.clone();
-        world.ops[ack + 1].response().bookmark.join(&bookmark);
-        world.ops[ack + 1].bookmark = bookmark;
-    };
-    planted(MissedOwnWrite, story(|it| _ = it.read(3, "shipment/2", At::Recent)), hand_over);
-    planted(BeforeBookmark, story(|it| _ = it.write(3, 3, "held", Global)), hand_over);
-}
-
-#[test]
-fn a_bookmark_covers_too_little() {
-    caught(WrongBookmark, |it| it.write(0, 2, "held", Global).response().bookmark = blank());
-    caught(WrongBookmark, |it| {
-        it.write(0, 2, "held", Regional).response().bookmark.unmerged.clear()
-    });
-    caught(WrongBookmark, |it| it.read(0, "slot/0", At::Recent).bookmark.cluster = ClusterId(8));
-    caught(WrongBookmark, |world| {
-        world.write(0, 2, "held", Regional);
-        world.read(0, "shipment/3", At::Exactly(Position(5))).response().bookmark.position.0 = 5;
-    });
 }
 
 #[test]
@@ -478,40 +364,6 @@ fn digests_differ() {
         }
     };
     planted(StoresDisagree, verify([1, 1]), verify([1, 2]));
-}
-
-#[test]
-fn the_stream_is_wrong() {
-    caught(MissingEvent, |world| _ = world.watch().remove(1));
-    caught(SplitEvent, |world| _ = world.watch()[3].writes.pop());
-    caught(WrongEvent, |world| world.watch().swap(0, 1));
-    caught(WrongEvent, |world| world.watch().extend_from_within(3..));
-    caught(WrongEvent, |world| world.watch()[0].origin = Region(2));
-    caught(WrongEvent, |world| world.watch()[3].id = None);
-    caught(WrongEvent, |world| {
-        world.watch();
-        let Call::Events { filter, .. } = &mut world.last().call else { unreachable!() };
-        filter.prefix = "shipment/".into();
-    });
-}
-
-#[test]
-fn a_history_is_wrong() {
-    let plants: [fn(&mut Vec<_>); 4] = [
-        |changes| _ = changes.remove(0),
-        |changes| _ = changes.remove(1),
-        |changes| _ = changes.pop(),
-        |changes| changes.extend_from_within(2..),
-    ];
-    for plant in plants {
-        caught(WrongHistory, |world| {
-            plant(part!(world.history("shipment/0", 9), Reply::History { changes, .. } => changes));
-        });
-    }
-    // The entry that the second page should begin with.
-    caught(WrongHistory, |world| {
-        part!(world.history("shipment/0", 2), Reply::History { changes, .. } => changes.clear());
-    });
 }
 
 #[test]
