@@ -121,11 +121,6 @@ impl LocalCluster {
         self.wait_for(Survey::is_healthy).await
     }
 
-    /// The CPU time that all nodes have used, the dead included and the relays not.
-    pub fn cpu_seconds(&self) -> f64 {
-        (0..self.processes.len()).map(|node| self.process(node).cpu_seconds()).sum()
-    }
-
     /// A sentence for each node that has ended though no fault killed it. That is always a bug.
     pub fn crashes(&self) -> Vec<String> {
         let nodes = self.cluster.nodes().iter().enumerate();

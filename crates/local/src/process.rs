@@ -10,7 +10,6 @@ use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 
 use anyhow::{Context, Result};
-use meridian_node::Usage;
 use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
 
 pub(crate) struct Process {
@@ -18,8 +17,6 @@ pub(crate) struct Process {
     pub(crate) dir: PathBuf,
     pub(crate) log: PathBuf,
     child: Option<Child>,
-    /// What its earlier lives used.
-    spent_cpu_seconds: f64,
 }
 
 impl Process {
@@ -31,7 +28,7 @@ impl Process {
         command.arg("--cluster").arg(cluster_file).arg("--dir").arg(&dir);
         command.env_remove("MERIDIAN_SECRETS");
         command.stdin(Stdio::piped()).stdout(Stdio::null()).process_group(0);
-        Self { command, dir, log, child: None, spent_cpu_seconds: 0.0 }
+        Self { command, dir, log, child: None }
     }
 
     pub(crate) fn start(&mut self) -> Result<()> {
@@ -51,7 +48,6 @@ impl Process {
 
     pub(crate) fn reap(&mut self) {
         self.kill();
-        self.spent_cpu_seconds = self.cpu_seconds();
         if let Some(mut child) = self.child.take() {
             let _ = child.wait();
         }
@@ -65,14 +61,6 @@ impl Process {
 
     pub(crate) fn resume(&self) {
         self.signal(Signal::CONT);
-    }
-
-    fn id(&self) -> Option<u32> {
-        self.child.as_ref().map(Child::id)
-    }
-
-    pub(crate) fn cpu_seconds(&self) -> f64 {
-        self.spent_cpu_seconds + self.id().and_then(Usage::of).unwrap_or_default().cpu_seconds
     }
 
     /// If it ended without being asked to: the end of its log.
@@ -91,7 +79,7 @@ impl Process {
         }
     }
 
-    /// Leaves a dead child unreaped, so that its CPU time can still be read.
+    /// Leaves a dead child unreaped, so that its id stays its own until `reap`.
     fn has_become(&self, state: WaitIdOptions) -> bool {
         self.child.as_ref().is_some_and(|child| {
             let id = WaitId::Pid(Pid::from_child(child));
