@@ -122,6 +122,7 @@ impl Group {
             lateness: member.lateness,
             ..
         } = *raft;
+        member.heard_at = now;
         let known = member.boot.replace(raft.boot);
         if known.is_some_and(|known| known != raft.boot) {
             member.grant = None;

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use meridian_model::{Index, Instant, Peer};
 use meridian_protocol::Standing;
+use meridian_protocol::timing::SILENCE;
 use raft::eraftpb::{Message as RaftMessage, MessageType};
 use raft::{INVALID_ID, Progress, SnapshotStatus};
 
@@ -90,6 +91,7 @@ impl Group {
     }
 
     /// Passes the lead to the most advanced member that `suits`, if one is fit to take it.
+    /// Nothing is proposed meanwhile, so one that has died would never be seen to fall behind.
     pub fn hand_over(&mut self, suits: impl Fn(Peer) -> bool) {
         if !self.is_leader() || self.node.raft.lead_transferee.is_some() {
             return;
@@ -99,6 +101,7 @@ impl Group {
                 && suits(member.peer)
                 && member.standing == Standing::Vouched
                 && !member.cramped
+                && self.timer.due() - member.heard_at <= SILENCE
                 && self.committed - member.led.acked <= NEARLY_LEVEL
         };
         let heirs = self.members.iter().enumerate().filter(fit);

@@ -65,6 +65,7 @@ struct Member {
     cramped: bool,
     /// See [`Raft::lateness`].
     lateness: u8,
+    heard_at: Instant,
     /// What it has said that it holds, in whichever term it said so.
     holding: Option<Holding>,
     /// A vote for this replica, and its standing when it cast it. Being vouched for later does not
@@ -146,6 +147,7 @@ impl Group {
             standing: Standing::Blank,
             cramped: false,
             lateness: 0,
+            heard_at: Instant::ZERO,
             holding: None,
             grant: None,
             led: lead::Led::default(),

@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use meridian_model::Instant;
+use meridian_model::{Instant, Peer};
 
 use super::Group;
 
@@ -57,12 +57,11 @@ impl Group {
             return;
         }
         let home = self.config.me.region();
-        let neighbours = self.members.iter().filter(|member| member.peer.region() == home);
-        let best = neighbours.min_by_key(|member| member.lateness).expect("it is one of them");
-        let heir = best.peer;
-        if best.lateness <= mine / TIMES_BETTER {
+        let better = self.members.iter().filter(|member| member.lateness <= mine / TIMES_BETTER);
+        let heirs: Vec<Peer> = better.map(|member| member.peer).collect();
+        self.hand_over(|peer| peer.region() == home && heirs.contains(&peer));
+        if self.node.raft.lead_transferee.is_some() {
             self.punctuality.record = Some((mine, now));
-            self.hand_over(|peer| peer == heir);
         }
     }
 }

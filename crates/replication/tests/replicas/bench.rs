@@ -27,6 +27,8 @@ pub(crate) struct Replica {
     pub disk: Disk,
     /// How long each sync takes. The replica goes on talking meanwhile.
     pub sync_time: Duration,
+    /// Its machine stands still for the first 30 ms of every 200.
+    pub stalls: bool,
     syncing: Option<(SyncId, Instant)>,
     now: Instant,
 }
@@ -69,7 +71,7 @@ fn boot(size: usize, member: usize, boot: Boot, image: Image) -> Replica {
     };
     let (disk, now) = (Disk::holding(image), Instant::ZERO);
     let group = Group::open(config, &disk.recover(), now);
-    Replica { group, disk, sync_time: Duration::ZERO, syncing: None, now }
+    Replica { group, disk, sync_time: Duration::ZERO, stalls: false, syncing: None, now }
 }
 
 impl Bench {
@@ -164,9 +166,13 @@ impl Bench {
 
     pub(crate) fn step(&mut self, among: &[usize]) {
         for &member in among {
-            let Replica { group, disk, sync_time, syncing, now } = &mut self.replicas[member];
+            let Replica { group, disk, sync_time, stalls, syncing, now } =
+                &mut self.replicas[member];
             let mut effects = Vec::new();
             *now = *now + STEP;
+            if *stalls && (*now - Instant::ZERO).as_millis() % 200 < 30 {
+                continue;
+            }
             *syncing = syncing.or_else(|| Some((disk.sync()?, *now)));
             if let Some((sync, _)) = syncing.take_if(|(_, began)| *now - *began >= *sync_time) {
                 group.on_synced(sync, &mut effects);

@@ -6,4 +6,5 @@ mod disk;
 mod following;
 mod old_disks;
 mod slow_disks;
+mod stalls;
 mod tape;

@@ -1,0 +1,84 @@
+//! The lead leaves a machine that keeps stalling, for a neighbour that is better and can take it.
+
+use crate::bench::{Bench, MERGER};
+
+const ALL: [usize; 3] = [0, 1, 2];
+
+fn led_by_the_first(size: usize) -> Bench {
+    let mut bench = Bench::founded(size);
+    assert!(bench.elects(0, &Vec::from_iter(0..size)));
+    bench
+}
+
+fn stall(bench: &mut Bench, members: &[usize]) {
+    members.iter().for_each(|member| bench.replicas[*member].stalls = true);
+}
+
+/// Whether the first would have taken a proposal at every moment.
+fn keeps_working(bench: &mut Bench, among: &[usize]) -> bool {
+    !bench.reaches(among, |bench| !bench.replicas[0].group.has_room(1))
+}
+
+#[test]
+fn a_leader_that_stalls_hands_over_to_the_neighbour_that_does_not() {
+    for (bad, good) in [(1, 2), (2, 1)] {
+        let mut bench = led_by_the_first(3);
+        bench.propose(0, "a", &ALL);
+        stall(&mut bench, &[0, bad]);
+        assert!(bench.reaches(&ALL, |bench| bench.leads(good)));
+        assert!(!bench.reaches(&ALL, |bench| !bench.leads(good)));
+        assert_eq!(bench.records(good), ["a"]);
+    }
+}
+
+#[test]
+fn it_stays_if_its_region_has_no_better_machine() {
+    for size in [3, MERGER] {
+        let mut bench = led_by_the_first(size);
+        stall(&mut bench, &ALL);
+        assert!(keeps_working(&mut bench, &Vec::from_iter(0..size)), "{size}");
+    }
+}
+
+#[test]
+fn the_lead_goes_round_only_once_when_it_is_leading_that_stalls() {
+    let mut bench = led_by_the_first(3);
+    let first_term = bench.replicas[0].group.term();
+    for _ in 0..10_000 {
+        ALL.into_iter().for_each(|member| bench.replicas[member].stalls = bench.leads(member));
+        bench.step(&ALL);
+    }
+    assert_eq!(bench.replicas[0].group.term() - first_term, 3);
+}
+
+#[test]
+fn a_punctual_neighbour_that_cannot_lead_is_passed_over() {
+    let (mut dead, mut cramped) = (led_by_the_first(3), led_by_the_first(3));
+    stall(&mut dead, &[0]);
+    assert!(dead.reaches(&[0, 2], |bench| bench.leads(2)));
+
+    cramped.replicas[1].group.set_cramped(true);
+    stall(&mut cramped, &[0]);
+    assert!(cramped.reaches(&ALL, |bench| bench.leads(2)));
+}
+
+#[test]
+fn it_hands_over_as_soon_as_a_neighbour_is_fit() {
+    let mut bench = led_by_the_first(3);
+    [1, 2].into_iter().for_each(|member| bench.replicas[member].group.set_cramped(true));
+    stall(&mut bench, &[0]);
+    assert!(keeps_working(&mut bench, &ALL));
+    bench.replicas[2].group.set_cramped(false);
+    assert!(bench.reaches(&ALL, |bench| bench.leads(2)));
+}
+
+/// A leader proposes nothing while it hands over, so the dead one would never fall behind.
+#[test]
+fn a_cramped_leader_does_not_wait_for_an_heir_that_has_died() {
+    let mut bench = led_by_the_first(3);
+    bench.replicas[1].group.set_cramped(true);
+    bench.propose(0, "a", &ALL);
+    bench.replicas[0].group.set_cramped(true);
+    (0..100).for_each(|_| bench.step(&[0, 1]));
+    assert!(keeps_working(&mut bench, &[0, 1]));
+}
