@@ -6,6 +6,8 @@
 mod access;
 mod driver;
 mod places;
+#[cfg(test)]
+mod tests;
 
 use std::pin::Pin;
 use std::sync::atomic::{AtomicUsize, Ordering};

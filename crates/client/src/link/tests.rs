@@ -1,0 +1,123 @@
+//! When a link's requests reach the wire. The clock moves only when a test moves it.
+
+#![allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "it plays a gateway")]
+
+use std::io::{Read, Write};
+use std::net::{TcpListener, TcpStream};
+
+use meridian_api::frames::{Deframer, PING};
+use meridian_model::api::Ack;
+use tokio::task::yield_now;
+use tokio::time::advance;
+
+use super::*;
+
+/// Timers are rounded up by as much.
+const MILLISECOND: Duration = Duration::from_millis(1);
+
+/// A link, and a gateway that answers nothing but its first ping.
+struct Session {
+    link: Link,
+    gateway: TcpStream,
+    deframer: Deframer,
+}
+
+impl Session {
+    /// With this many requests sent just now, and unanswered.
+    async fn owed(requests: usize) -> Self {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let address = listener.local_addr().unwrap().to_string();
+        let timing =
+            Timing { delay: Duration::ZERO, patience: Duration::from_secs(60), linger: None };
+        let link = Link::open(address.into(), Access::Plain, timing);
+        let greet = move || {
+            let (mut gateway, _) = listener.accept().unwrap();
+            let (mut heard, mut ping) = (Vec::new(), Vec::new());
+            frames::put_ping(&mut ping);
+            while !heard.ends_with(&ping) {
+                let mut byte = [0];
+                gateway.read_exact(&mut byte).unwrap();
+                heard.extend(byte);
+            }
+            gateway.write_all(&[b"HTTP/1.1 101\r\n\r\n", &ping[..]].concat()).unwrap();
+            gateway.set_nonblocking(true).unwrap();
+            gateway
+        };
+        let gateway = tokio::task::spawn_blocking(greet).await.unwrap();
+        drop(link.reserve().await.unwrap());
+        tokio::time::pause();
+        let mut session = Self { link, gateway, deframer: Deframer::default() };
+        advance(WRITE_ROUND).await;
+        for _ in 0..requests {
+            session.queue(write()).await;
+        }
+        assert_eq!(session.arrivals().await, requests);
+        session
+    }
+
+    async fn queue(&self, call: Call) {
+        let request = Request { call, bookmark: None, timeout: Duration::from_secs(1) };
+        drop(self.link.reserve().await.unwrap().send(&request, request.timeout).unwrap());
+    }
+
+    /// Lets the driver run, and counts the requests that it has sent since the last call.
+    async fn arrivals(&mut self) -> usize {
+        for _ in 0..10 {
+            yield_now().await;
+        }
+        let (mut count, mut bytes) = (0, Vec::new());
+        let _would_block = self.gateway.read_to_end(&mut bytes);
+        let tally = |tag, _: &[u8]| {
+            count += usize::from(tag != PING);
+            true
+        };
+        self.deframer.feed(&bytes, usize::MAX, tally).unwrap();
+        count
+    }
+
+    async fn arrivals_within(&mut self, time: Duration) -> usize {
+        advance(time).await;
+        self.arrivals().await
+    }
+}
+
+fn write() -> Call {
+    Call::Write { stamp: None, entity: "e".into(), changes: Default::default(), ack: Ack::Global }
+}
+
+fn other() -> Call {
+    Call::Verify { resume: None }
+}
+
+#[tokio::test]
+async fn short_of_a_crowd_a_call_waits_for_nothing() {
+    let mut session = Session::owed(0).await;
+    for call in [write(), other()].into_iter().cycle().take(CROWD - 1) {
+        session.queue(call).await;
+        assert_eq!(session.arrivals().await, 1);
+    }
+}
+
+#[tokio::test]
+async fn a_crowd_of_writes_goes_in_few_packets_and_none_is_left_behind() {
+    let (mut session, mut packets) = (Session::owed(CROWD).await, Vec::new());
+    for _ in 0..100 {
+        session.queue(write()).await;
+        packets.push(session.arrivals_within(WRITE_ROUND / 10).await);
+    }
+    packets.push(session.arrivals_within(WRITE_ROUND + MILLISECOND).await);
+    packets.retain(|requests| *requests > 0);
+    assert!((8..=11).contains(&packets.len()), "{packets:?}");
+    assert_eq!(packets.iter().sum::<usize>(), 100);
+}
+
+#[tokio::test]
+async fn another_call_cuts_the_writes_round_short_and_they_do_not_prolong_its() {
+    let mut session = Session::owed(CROWD).await;
+    for call in [write(), other(), write()] {
+        session.queue(call).await;
+        assert_eq!(session.arrivals().await, 0);
+    }
+    assert_eq!(session.arrivals_within(ROUND + MILLISECOND).await, 3);
+    assert_eq!(session.link.phase(), Phase::Up);
+}
