@@ -15,7 +15,7 @@ const CHECKS: &[(&str, &str)] = &[
     ("lint", "clippy --workspace --all-targets --locked -- -D warnings"),
     ("tests", "test --workspace --locked"),
     ("simulator", "run --release --locked -p meridian-sim -- 0..2000"),
-    ("disasters", "run --release --locked -p meridian-sim -- 1000000000..1000000200"),
+    ("disasters", "run --release --locked -p meridian-sim -- 1000000000..1000000400"),
     ("crowds", "run --release --locked -p meridian-sim -- 2000000000..2000000200"),
     ("interop", "build --locked"),
     ("bench", "run --locked -- bench workloads/ci.toml"),

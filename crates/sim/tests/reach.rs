@@ -44,6 +44,7 @@ fn clusters_with_widened_paces_keep_every_promise_too() {
 
 #[test]
 fn verdicts_stay_exact_while_folds_are_being_replaced() {
-    let sweep = sweep(COUPS..COUPS + 48, available_parallelism().unwrap(), Detail::Quiet);
+    // Half of them are coups, and half are cuts under plain writes.
+    let sweep = sweep(COUPS..COUPS + 96, available_parallelism().unwrap(), Detail::Quiet);
     assert_eq!(sweep.failures, []);
 }
