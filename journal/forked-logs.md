@@ -51,5 +51,9 @@ any that is copied, folded or fed fails the usual checks.
   those copies had voted for is then lost, global acks and all. This too cannot be told from a power loss with one region down,
   after which we promise to go on. It takes a restored region and a second failure elsewhere at once.
 - A region that sealed nothing after its backups has no fork to find. Its three old votes in the merger are then trusted as after a power loss.
+  A fold that only it and a second region held is lost, if the third still lacks that fold and stands for election before the second does.
+  That takes all three restored hubs and two of the third's, which is one fewer than when votes were counted by heads. The third must have been
+  behind since before the restoration, but the second need not be down: nine bare replicas, told that story, decided another record either way.
+  Rebuilding a region, in place of restoring it, avoids this.
 - The regional acks given on the fork are lost. A bookmark for one is refused only if its block's number is past the closing.
 - A region that restarts whole stays out of the merger until each of its stripes has a replica that is checked.
