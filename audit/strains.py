@@ -10,6 +10,7 @@ from lodgers import LETTERBOX
 from rivals import GATE, Rival
 
 HALVES = ["mute", "deafen"]
+BARS = ["bar_out", "bar_in"]
 MINUTE, HOUR, DAY, YEAR = 60, 3600, 86_400, 365 * 86_400
 CROWD = 20
 STOP_SECONDS = 2
@@ -27,7 +28,7 @@ def others(region):
 
 
 def leaders_are_half_cut(op):
-    for kind in HALVES:
+    for kind in HALVES + BARS:
         for leader in leaders(op):
             op.fault(kind, leader)
             op.wait(0.5, 2)
@@ -37,7 +38,7 @@ def leaders_are_half_cut(op):
 
 
 def regions_are_half_cut(op):
-    for kind in op.random.sample(HALVES, 2):
+    for kind in op.random.sample(HALVES, 2) + op.random.sample(BARS, 2):
         region = op.demo.homes[merger_leader(op)]
         op.fault(kind, region)
         op.wait(1, 3)

@@ -91,7 +91,7 @@ The second is very likely what the first audit's long waits were.
 rivals still stood while a candidate synced. The first fix for deaf sources passed a test with three sources, and changed nothing on real
 processes, which have eight. The library first counted its naps and not the time, so on a starved machine "200 ms" was much longer; the
 second row was seen that way. And the fourth was found only because, for a while, a half cut lost just the connections that one side had
-dialled. It now loses one way of every connection, so only that row's own test still makes that shape.
+dialled. It now loses one way of every connection, and the old shape is a fault of its own: `bar_out`, and `bar_in`.
 
 The audit's own first trials also failed. It sent `add` through a pointer, which the API refuses and did not say so. And a node whose date
 was hours behind took an expired token, which no node can help.

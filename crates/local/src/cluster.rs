@@ -18,7 +18,7 @@ use crate::port::Port;
 use crate::process::Process;
 use crate::relay::{Relay, Route, Way};
 use crate::survey::POLL;
-use crate::{Fault, Survey, found, mirror};
+use crate::{Fault, FaultKind, Survey, found, mirror};
 
 pub(crate) const START_PATIENCE: Duration = Duration::from_secs(120);
 const TOKEN_LIFE: Duration = Duration::from_secs(30 * 24 * 3_600);
@@ -216,10 +216,16 @@ impl LocalCluster {
     }
 
     /// The ways from the first of each pair of nodes to the second: one for each that may dial.
-    pub(crate) fn routes(&self, pairs: &[(usize, usize)]) -> impl Iterator<Item = (&Route, Way)> {
-        let ways = pairs
-            .iter()
-            .flat_map(|&(from, to)| [(from, to, Way::FromDialler), (to, from, Way::ToDialler)]);
+    /// For a bar, they are the two ways of what the first has dialled.
+    pub(crate) fn routes(
+        &self,
+        kind: FaultKind,
+        pairs: &[(usize, usize)],
+    ) -> impl Iterator<Item = (&Route, Way)> {
+        let ways = pairs.iter().flat_map(move |&(from, to)| {
+            let (dialler, host) = if kind.bars() { (from, to) } else { (to, from) };
+            [(from, to, Way::FromDialler), (dialler, host, Way::ToDialler)]
+        });
         ways.filter_map(|(dialler, host, way)| {
             Some((&**self.relays[host].routes.get(&self.cluster.nodes()[dialler].name)?, way))
         })

@@ -27,6 +27,10 @@ pub enum FaultKind {
     Mute,
     /// The other half: they hear nobody outside.
     Deafen,
+    /// As by a firewall: the connections that they dial are lost, and those dialled to them work.
+    BarOut,
+    /// The reverse.
+    BarIn,
     Kill,
     Pause,
     /// On one machine this is only a kill: what was written but not synced survives.
@@ -42,14 +46,19 @@ pub enum FaultKind {
 impl FaultKind {
     /// Whether it loses messages, one way or both, and leaves the nodes alone.
     pub fn cuts(self) -> bool {
-        matches!(self, Self::Cut | Self::CutLink | Self::Mute | Self::Deafen)
+        matches!(self, Self::Cut | Self::CutLink | Self::Mute | Self::Deafen) || self.bars()
+    }
+
+    /// Whether it goes by who dialled, and not by who sends.
+    pub(crate) fn bars(self) -> bool {
+        matches!(self, Self::BarOut | Self::BarIn)
     }
 
     /// The senders and receivers that it parts, when it comes between these nodes and those.
     fn severs(self, these: &[usize], those: &[usize]) -> Vec<(usize, usize)> {
         match self {
-            Self::Mute => pairs(these, those),
-            Self::Deafen => pairs(those, these),
+            Self::Mute | Self::BarOut => pairs(these, those),
+            Self::Deafen | Self::BarIn => pairs(those, these),
             _ => [pairs(these, those), pairs(those, these)].concat(),
         }
     }
@@ -79,7 +88,7 @@ pub struct Fault {
     pub nodes: Vec<usize>,
     /// The regions that it takes down or cuts off whole.
     pub regions: Vec<Region>,
-    /// Each sender, with a node that cannot hear it.
+    /// Each sender, or dialler, with a node that it cannot reach.
     severed: Vec<(usize, usize)>,
     held: Vec<Peer>,
 }
@@ -101,9 +110,10 @@ impl LocalCluster {
         let _turn = self.turn.lock().await;
         let fault = self.aim(kind, target).await?;
         self.state().faults.push(fault.clone());
-        self.routes(&fault.severed).for_each(|(route, way)| route.cut(way));
+        self.routes(fault.kind, &fault.severed).for_each(|(route, way)| route.cut(way));
         match kind {
             FaultKind::Cut | FaultKind::CutLink | FaultKind::Mute | FaultKind::Deafen => {}
+            FaultKind::BarOut | FaultKind::BarIn => {}
             FaultKind::Kill | FaultKind::PowerLoss => self.kill(&fault.nodes).await?,
             FaultKind::Pause => fault.nodes.iter().for_each(|node| self.process(*node).pause()),
             FaultKind::Wipe => {
@@ -130,7 +140,7 @@ impl LocalCluster {
         if self.state().faults.extract_if(.., |active| active.id == fault.id).count() == 0 {
             return Ok(());
         }
-        self.routes(&fault.severed).for_each(|(route, way)| route.mend(way));
+        self.routes(fault.kind, &fault.severed).for_each(|(route, way)| route.mend(way));
         if fault.kind == FaultKind::OldDisk {
             let id = fault.id;
             self.kill(&fault.nodes).await?;
@@ -199,7 +209,7 @@ impl LocalCluster {
         nodes.sort_unstable();
         nodes.dedup();
         ensure!(
-            self.routes(&severed).count() == 2 * severed.len(),
+            self.routes(kind, &severed).count() == 2 * severed.len(),
             "this cluster has no relays inside a region, so it cannot cut off one node"
         );
         let regions = match (kind, target) {

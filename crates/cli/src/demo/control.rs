@@ -9,7 +9,7 @@ use crate::context::{Context, Exit};
 
 #[derive(clap::Args)]
 pub(crate) struct FaultArgs {
-    /// cut, cut_link, mute, deafen, kill, pause, power_loss, wipe, old_disk or lag
+    /// cut, cut_link, mute, deafen, bar_out, bar_in, kill, pause, power_loss, wipe, old_disk or lag
     kind: FaultKind,
     /// A region, a link (east-west), a node, all; or one of any, log, stripe, merger, certifier,
     /// kv, index, archive, stream and gateway, optionally in one region (west/kv)
