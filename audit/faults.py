@@ -48,7 +48,7 @@ class Operator(Auditor):
         self.strain("hung disk", "", nodes, spared=spared)
 
     def shift_date(self, seconds, node):
-        self.strain("wrong date", f"by {seconds} s ", [node])
+        self.strain("wrong date", f"by {seconds} s ", [node], is_ahead=seconds > 0)
         self.demo.quirks.shift_date(node, seconds)
 
     def leap(self, seconds, *nodes):

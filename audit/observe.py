@@ -116,7 +116,8 @@ def main():
     if unknown := set(args.destroyed) - set(cluster.regions):
         parser.error(f"the cluster has no region called {min(unknown)}")
     if args.wrong_dates:
-        record.add("fault", fault="wrong date", nodes=cluster.nodes())
+        for is_ahead in (False, True):
+            record.add("fault", fault="wrong date", nodes=cluster.nodes(), is_ahead=is_ahead)
     args.out.mkdir(parents=True, exist_ok=True)
     try:
         Observer(cluster, record, args.seed, args.destroyed).observe(args.duration, args.patience)

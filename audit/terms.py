@@ -116,17 +116,18 @@ def acks_wait_for_disks(r):
 
 
 def tokens_are_obeyed(r):
-    """Only a node with the wrong date may misjudge whether a token has expired."""
-    dates = [(it["nodes"], it["end"], r.healing_of(it)) for it in r.faults("wrong date")]
+    """Only a node with the wrong date may misjudge a token's expiry, and only the way it errs."""
+    dates = [(it, it["end"], r.healing_of(it)) for it in r.faults("wrong date")]
     for row in r.of(*CALLS, "verify"):
         if row["status"] in (*FINAL, 401, 403) and row.get("denied") != (
             None if row["status"] in FINAL else row["status"]
         ):
-            is_misdated = any(
-                row["node"] in nodes and start - 1 < row["end"] and row["start"] < end + 1
-                for nodes, start, end in dates
-            )
-            if not (is_misdated and (row["status"] == 401 or row["holder"] == "expired")):
+            if not any(
+                row["status"] == 401 if date["is_ahead"] else row["holder"] == "expired"
+                for date, start, end in dates
+                if row["node"] in date["nodes"]
+                if start - 1 < row["end"] and row["start"] < end + 1
+            ):
                 yield f"it should have got {row.get('denied', 'in')}", row
     for row in r.of("watch"):
         if row.get("denied") and (row["through"] is not None or row["snapshot"]):
