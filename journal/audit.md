@@ -93,6 +93,10 @@ processes, which have eight. The library first counted its naps and not the time
 second row was seen that way. And the fourth was found only because, for a while, a half cut lost just the connections that one side had
 dialled. It now loses one way of every connection, and the old shape is a fault of its own: `bar_out`, and `bar_in`.
 
+Once that fault was back, its first run failed. A node that could not dial still answered on connections that a neighbour had dialled, which are one for each
+pair of threads. So its stripes kept their lead, other roles did not hear them, and their region acked no plain write for 30 s.
+A link now [probes its own connection](../crates/node/src/transport/link.rs) every two seconds, so that such a node falls silent altogether.
+
 The audit's own first trials also failed. It sent `add` through a pointer, which the API refuses and did not say so. And a node whose date
 was hours behind took an expired token, which no node can help.
 

@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! frame    = length:u32 checksum:u32 version:u8 envelope*     length and checksum cover the rest
-//! envelope = length:u32 (from, to, message)
+//! envelope = length:u32 (from, to, message)?
 //! ```
 
 use meridian_model::Peer;
@@ -12,6 +12,8 @@ use meridian_protocol::Message;
 /// A checkpoint travels as one message, so this is generous.
 pub(super) const MAX_BYTES: usize = 256 << 20;
 const HEADER_BYTES: usize = 8;
+/// Of a frame with no envelope, which is the only kind that needs no answer.
+pub(super) const RECEIPT_BYTES: usize = HEADER_BYTES + 1;
 
 /// A frame that is being filled.
 pub(super) struct Frame(Vec<u8>);
@@ -22,6 +24,13 @@ impl Frame {
         bytes.extend([0; HEADER_BYTES]);
         bytes.push(FORMAT_VERSION);
         Self(bytes)
+    }
+
+    /// One empty envelope, which only asks for an answer.
+    pub(super) fn probe() -> Self {
+        let mut frame = Self::new();
+        frame.0.extend([0; 4]);
+        frame
     }
 
     pub(super) fn len(&self) -> usize {
@@ -85,8 +94,10 @@ pub fn open(bytes: &[u8], envelopes: &mut Vec<Envelope>) -> Result<Option<usize>
         let split =
             take_u32(rest).and_then(|(length, rest)| rest.split_at_checked(length as usize));
         let (envelope, after) = split.ok_or(DecodeError::Malformed)?;
-        let (from, to, message) = codec::decode(envelope)?;
-        envelopes.push(Envelope { from, to, message, bytes: envelope.len() });
+        if !envelope.is_empty() {
+            let (from, to, message) = codec::decode(envelope)?;
+            envelopes.push(Envelope { from, to, message, bytes: envelope.len() });
+        }
         rest = after;
     }
     Ok(Some(HEADER_BYTES + body.len()))

@@ -59,11 +59,18 @@ pub(super) struct Line {
     owed: Debt,
     owing: Debt,
     writing: AtomicBool,
+    must_probe: AtomicBool,
 }
 
 impl Line {
     pub(super) fn to(process: u64) -> Self {
         Self { process, ..Self::default() }
+    }
+
+    /// Has it ask for an answer, and so end if none comes.
+    pub(super) fn probe(&self) {
+        self.must_probe.store(true, Ordering::Relaxed);
+        self.filled.notify_one();
     }
 
     pub(super) async fn serve(&self, mut stream: Stream, link: &Link, node: &Transport) -> Ending {
@@ -88,6 +95,7 @@ impl Line {
         loop {
             let (frame, messages) = match link.pop(self) {
                 Some(queued) => queued,
+                None if self.must_probe.swap(false, Ordering::Relaxed) => (Frame::probe(), 0),
                 None if self.owing.is_overdue(RECEIPT_INTERVAL) => (Frame::new(), 0),
                 None => {
                     self.filled.notified().await;
@@ -96,7 +104,7 @@ impl Line {
             };
             let bytes = frame.seal();
             self.owing.settle();
-            if messages > 0 {
+            if bytes.len() > frame::RECEIPT_BYTES {
                 self.owed.incur();
             }
             self.writing.store(true, Ordering::Relaxed);
@@ -143,10 +151,12 @@ impl Line {
                 self.owed.incur();
             }
             let malformed = |error| Ending::Refused(anyhow!("{error}"));
+            let mut is_asked = false;
             while let Some(size) = frame::open(buffer, &mut envelopes).map_err(malformed)? {
                 buffer.advance(size);
+                is_asked |= size > frame::RECEIPT_BYTES;
             }
-            if !(envelopes.is_empty() && buffer.is_empty()) {
+            if is_asked || !buffer.is_empty() {
                 self.owing.incur();
             }
             node.traffic.received_messages.inc_by(envelopes.len() as u64);

@@ -6,9 +6,11 @@
 //! When two nodes have dialled each other, the later in the cluster file answers on the other's
 //! connection. TCP's acknowledgements then ride on messages, and are no longer half of all packets.
 //! It still dials first, and answers only the process that it reached: a machine that has been
-//! replaced, and has lost its address, must never be asked for a vote.
+//! replaced, and has lost its address, must never be asked for a vote. And it keeps probing
+//! its own: a node that cannot dial would else be heard by some roles only, and lead to no purpose.
 
 use std::collections::VecDeque;
+use std::convert::Infallible;
 use std::pin::pin;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -37,6 +39,7 @@ pub(super) const FREE_BYTES: usize = 64 << 10;
 /// A frame this large takes no more messages.
 const FRAME_BYTES: usize = 256 << 10;
 const DIAL_INTERVAL: Duration = Duration::from_millis(150);
+const PROBE_INTERVAL: Duration = Duration::from_secs(2);
 /// While there is no connection, messages older than this are dropped.
 pub(super) const STALE: Duration = Duration::from_millis(500);
 
@@ -190,12 +193,22 @@ impl Link {
                 biased;
                 () = hang_up.notified() => Ending::lost("the one that it shared has ended"),
                 ending = line.serve(stream, &self, &node) => ending,
+                never = self.probe_while_spare(&line), if self.defers => match never {},
             };
             node.mourn(self.way.host, ending);
             self.queue().dialled = None;
             self.drop_while(|_| true);
             // A peer that hangs up at once must not be dialled in a tight loop.
             tokio::time::sleep_until(opened + DIAL_INTERVAL).await;
+        }
+    }
+
+    async fn probe_while_spare(&self, line: &Line) -> Infallible {
+        loop {
+            sleep(PROBE_INTERVAL).await;
+            if !self.queue().is_carried_by(line) {
+                line.probe();
+            }
         }
     }
 

@@ -204,6 +204,50 @@ async fn a_node_answers_on_the_connection_that_asked_and_never_on_a_namesakes() 
     }
 }
 
+/// Or a node that cannot dial would be heard by some roles and not by others, and go on leading.
+#[tokio::test]
+async fn a_node_that_answers_on_anothers_connection_still_needs_its_own() {
+    let ((for_a, a_address), (for_b, b_address)) = (bind().await, bind().await);
+    let mut file = ClusterFile::compact(ClusterId(1), &["east"], 3, 1);
+    for (node, address) in file.nodes.iter_mut().zip([a_address, b_address]) {
+        (node.peer, node.cores) = (address, Some(1));
+    }
+    let cluster = Arc::new(Cluster::new(file).unwrap());
+    let [a, b] = [0, 1].map(|index| host(&cluster, index, None));
+    tokio::spawn(Arc::clone(&b).listen(for_b));
+    a.send(A, B, Message::Listen);
+    next_for(B, &b).await;
+
+    let chatter = async {
+        loop {
+            b.send(B, A, Message::Listen);
+            sleep(line::RECEIPT_INTERVAL / 10).await;
+        }
+    };
+    let greet_and_fall_silent = async {
+        let (mut stream, _) = for_a.accept().await.unwrap();
+        stream.write_all(&a.hello_to("east-2", Channel::default()).to_bytes()).await.unwrap();
+        next_for(A, &a).await;
+        let _reset = stream.read_to_end(&mut Vec::new()).await;
+    };
+    tokio::select! {
+        () = chatter => {}
+        hung_up = timeout(LONG, greet_and_fall_silent) => hung_up.unwrap(),
+    }
+}
+
+#[tokio::test]
+async fn a_probe_is_answered_and_delivers_nothing() {
+    let (b, address) = start_b().await;
+    let mut stream = TcpStream::connect(&address).await.unwrap();
+    let hello = node(0, 1, &address).hello_to("east-2", Channel::default());
+    stream.write_all(&[hello.to_bytes(), Frame::probe().seal()].concat()).await.unwrap();
+    Hello::read(&mut stream).await.unwrap();
+    let mut heard = vec![0; frame::RECEIPT_BYTES];
+    timeout(LONG, stream.read_exact(&mut heard)).await.unwrap().unwrap();
+    assert_eq!((heard, b.inboxes[&B].depth()), (Frame::new().seal(), 0));
+}
+
 /// Machines are resized one at a time, and each reads the cluster file only when it starts.
 #[tokio::test]
 async fn nodes_that_disagree_about_their_cores_still_talk() {
