@@ -12,6 +12,7 @@ mod merger;
 mod placement;
 mod sequencer;
 mod stripe;
+mod witnesses;
 
 pub use backlog::Backlogs;
 pub use closings::Closings;
@@ -21,6 +22,7 @@ pub use merger::{Merger, Supply};
 pub use placement::Placement;
 pub use sequencer::{PROPOSALS_BYTES, Sequencer};
 pub use stripe::{LEADER_BYTES, StripeLog, testament};
+pub use witnesses::Witnesses;
 
 /// Encodes a record for a group to propose.
 fn record(value: &impl serde::Serialize) -> Vec<u8> {

@@ -16,10 +16,11 @@ use std::time::Duration;
 use meridian_model::{BlockId, BlockNumber, Index, Instant, Origin, codec};
 use meridian_protocol::planted::Bug;
 use meridian_protocol::records::{self, Fold, Growth};
-use meridian_protocol::{Effect, Paces};
+use meridian_protocol::timing::HEARTBEAT;
+use meridian_protocol::{Effect, Paces, TimeCheck};
 use meridian_replication::{Decided, DiskQueue, Group};
 
-use crate::Outline;
+use crate::{Outline, Witnesses};
 
 /// The least time between folds.
 const PACE: Duration = Duration::from_millis(3);
@@ -82,6 +83,7 @@ struct Lead {
 
 pub struct Merger {
     pub group: Group,
+    pub witnesses: Witnesses,
     applied: Index,
     /// The last committed fold, and when this voter learned of it.
     last: (Fold, Instant),
@@ -93,9 +95,15 @@ pub struct Merger {
 
 impl Merger {
     /// `start` has each region's log before its first block.
-    pub fn new(group: Group, start: Vec<BlockId>, paces: Paces, now: Instant) -> Self {
+    pub fn new(
+        group: Group,
+        witnesses: Witnesses,
+        start: Vec<BlockId>,
+        paces: Paces,
+        now: Instant,
+    ) -> Self {
         let last = (Fold { through: start, ..Fold::default() }, now);
-        Self { group, applied: Index::ZERO, last, lead: None, paces, pace: PACE }
+        Self { group, witnesses, applied: Index::ZERO, last, lead: None, paces, pace: PACE }
     }
 
     pub fn tick(
@@ -118,6 +126,8 @@ impl Merger {
         if let Some(lead) = &mut self.lead {
             self.pace = self.group.stretched(PACE).max(self.paces.folds);
             lead.pace = pace_after(&lead.fold, supplies).max(self.pace);
+            let check = TimeCheck { term: lead.term, time: lead.fold.time };
+            self.witnesses.check(now, check, HEARTBEAT, effects);
         }
         if now >= self.next_fold() {
             self.fold(now, supplies);
@@ -167,7 +177,7 @@ impl Merger {
 
     fn fold(&mut self, now: Instant, supplies: &[Supply<'_>]) {
         let lead = self.lead.as_mut().expect("only a leader folds");
-        lead.fold.time = lead.fold.time.advanced(now - lead.at);
+        lead.fold.time = self.witnesses.advance(lead.fold.time, now - lead.at);
         lead.at = now;
         let closing = lead.closing.take();
         for (through, supply) in lead.fold.through.iter_mut().zip(supplies) {

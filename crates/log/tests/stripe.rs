@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
-use meridian_log::{StripeLog, testament};
+use meridian_log::{StripeLog, Witnesses, testament};
 use meridian_model::api::{Ack, Stamp};
 use meridian_model::{
     BatchNumber, BlockId, Index, Instant, Lane, Origin, Peer, Position, Region, RequestId, Stripe,
@@ -47,7 +47,11 @@ impl Leader {
             wide_area: false,
         };
         let empty = Recovered { tapes: Default::default(), shelf: Arc::new(NoShelf) };
-        let log = StripeLog::new(Group::open(config, &empty, Instant::ZERO), Paces::default());
+        let log = StripeLog::new(
+            Group::open(config, &empty, Instant::ZERO),
+            Witnesses::default(),
+            Paces::default(),
+        );
         let mut leader = Self {
             log,
             disk: DiskQueue::default(),

@@ -59,7 +59,7 @@ impl Instant {
 
 impl LogTime {
     /// The time for a record that comes `elapsed` after the one at this time. A clock that jumps
-    /// can add only so much, and so cannot make a log forget request ids early.
+    /// can add only so much.
     #[must_use]
     pub fn advanced(self, elapsed: Duration) -> Self {
         self + elapsed.min(Duration::from_secs(10))
@@ -68,6 +68,6 @@ impl LogTime {
 
 clock! {
     /// Time as a log records it: the sum of the intervals that its leaders measured between
-    /// records. It never goes back, and never runs ahead of real time.
+    /// records. It never goes back. Where request ids depend on it, other clocks hold it to real time.
     LogTime
 }

@@ -19,7 +19,7 @@ pub mod turns;
 pub use message::{
     Appended, Ask, Asked, Bulletin, Denial, Findings, Flow, Health, Holding, Leader, Likeness,
     Lineage, Message, Offer, Ping, Probe, Progress, Raft, Readiness, Receipt, Report, Room,
-    Screened, Seeding, Standing, Submission, Ticket, Touch,
+    Screened, Seeding, Standing, Submission, Ticket, TimeCheck, Touch,
 };
 pub use paces::{Crowd, Paces};
 pub use role::{Boot, Effect, Input, Order, Role, SendTo};

@@ -98,6 +98,14 @@ pub enum Message {
     /// have, every heartbeat until its [`Lineage`] is known.
     Compare(TapeId, Boot),
     Likeness(Likeness),
+
+    /// A stripe's leader, or the merger's, to its witnesses: what do your clocks read?
+    CheckTime(TimeCheck),
+    Clock {
+        check: TimeCheck,
+        boot: Boot,
+        reading: Instant,
+    },
 }
 
 impl Message {
@@ -187,6 +195,13 @@ pub struct Likeness {
     pub head: Index,
     /// `None` if the holder skipped the record that would give it.
     pub fingerprint: Option<u64>,
+}
+
+/// How far a leader's log had come when it asked for the time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TimeCheck {
+    pub term: u64,
+    pub time: LogTime,
 }
 
 /// The sender can serve the records after `base`, through `head`.

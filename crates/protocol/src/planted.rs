@@ -49,6 +49,8 @@ pub enum Bug {
     WritePastFence,
     /// The index finds entities that the token may not read.
     SearchPastFence,
+    /// A leader lets request ids grow old by its own clock, whatever its witnesses say.
+    BelieveOwnClock,
 }
 
 #[cfg(feature = "planted-bugs")]

@@ -50,7 +50,7 @@ pub struct Update {
 /// [packs](Batch::pack) each one, and that is the record.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Batch {
-    /// This stripe's own log time, by which it forgets old request ids.
+    /// This stripe's own log time, as far as witnesses confirm it. By this it forgets request ids.
     pub time: LogTime,
     pub updates: Vec<Update>,
 }
@@ -66,14 +66,15 @@ pub struct LoggedUpdate<'a> {
 }
 
 impl Batch {
-    /// Its time, by which a backlog is metered, and then its whole encoding, compressed.
-    pub fn pack(&self) -> Vec<u8> {
+    /// The time as its leaders alone `measured` it, and then its whole encoding, compressed. A
+    /// backlog is metered by that time, which goes on while the region is cut off.
+    pub fn pack(&self, measured: LogTime) -> Vec<u8> {
         thread_local!(static ZSTD: RefCell<Compressor<'static>> =
             Compressor::new(ZSTD_LEVEL).expect("the level is a valid one").into());
         let plain = codec::encode(self);
         let packed =
             ZSTD.with_borrow_mut(|zstd| zstd.compress(&plain)).expect("any bytes compress");
-        codec::encode(&(self.time, plain.len(), Raw(&packed))).into()
+        codec::encode(&(measured, plain.len(), Raw(&packed))).into()
     }
 
     /// The encoding of the batch in a record. An empty record, which Raft added, stays empty.
@@ -199,6 +200,7 @@ pub struct Evidence {
 /// "Each region through this block": the merger's whole contribution.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Fold {
+    /// As far as witnesses confirm it, since the judges forget request ids by it.
     pub time: LogTime,
     /// One for each region.
     pub through: Vec<BlockId>,

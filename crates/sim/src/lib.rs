@@ -13,6 +13,7 @@ mod dice;
 mod disaster;
 mod faults;
 mod fork;
+mod haste;
 mod oracle;
 mod plan;
 mod rejoin;
@@ -48,6 +49,8 @@ pub const WIDE: u64 = 500_000_000;
 pub const DISASTERS: u64 = 1_000_000_000;
 /// From this one on, every run instead has a crowd that fights over two containers.
 pub const CROWDS: u64 = 2_000_000_000;
+/// From this one on, some clocks race for minutes, and old requests are then resent.
+pub const HASTES: u64 = 3_000_000_000;
 
 /// A run that kept every promise.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -77,7 +80,8 @@ pub fn run(seed: u64, detail: Detail) -> Result<Report, Failure> {
         COUPS..WIDE => Plan::draw_coups(&mut dice),
         WIDE..DISASTERS => Plan::draw_wide(&mut dice),
         DISASTERS..CROWDS => Plan::draw_disaster(&mut dice),
-        CROWDS.. => Plan::draw_crowd(&mut dice),
+        CROWDS..HASTES => Plan::draw_crowd(&mut dice),
+        HASTES.. => Plan::draw_haste(&mut dice),
     };
     play(seed, plan, dice, detail, Findings::default())
 }

@@ -16,7 +16,8 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 struct Arguments {
     /// One seed, or a range such as 0..2000. From 250000000 on, each deposes leaders; from
     /// 500000000 on, each has a large cluster; from 1000000000 on, each destroys a region; from
-    /// 2000000000 on, each has a crowd on two hot containers.
+    /// 2000000000 on, each has a crowd on two hot containers; from 3000000000 on, each
+    /// has clocks that race.
     #[arg(value_parser = parse_seeds, default_value = "0..2000")]
     seeds: Range<u64>,
     /// Print what happens. The seeds then run one after another.

@@ -75,6 +75,8 @@ pub(crate) enum Scenario {
     Restoration,
     /// The same, after it has also run from those backups while it was cut off.
     Fork,
+    /// Some clocks race for minutes, and old requests are then resent.
+    Haste,
 }
 
 impl Plan {
@@ -211,6 +213,14 @@ impl Plan {
             pace: dice.millis(5..=100),
             ..plan
         }
+    }
+
+    /// Some plan of one stripe and more than one clock, on a fair network.
+    pub(crate) fn draw_haste(dice: &mut Dice) -> Self {
+        let suits = |it: &Self| it.cluster.stripes().len() == 1 && it.cluster.lanes().len() > 1;
+        let plan = std::iter::repeat_with(|| Self::draw(dice)).find(suits).expect("it is endless");
+        let weather = draw_weather(dice, false);
+        Self { scenario: Scenario::Haste, weather, tiny: false, cramped: false, ..plan }
     }
 
     /// The demo's regions, on a good network.

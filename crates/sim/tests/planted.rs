@@ -1,7 +1,7 @@
 //! Each bug is planted in the real code, and must be caught by the check that is meant for it.
 
 use meridian_protocol::planted::{Bug, plant};
-use meridian_sim::{COUPS, DISASTERS, Detail, run};
+use meridian_sim::{COUPS, DISASTERS, Detail, HASTES, run};
 
 /// A small part of the sweep that every change must pass. The search stops at the first catch.
 const SEEDS: u64 = 200;
@@ -67,6 +67,16 @@ fn a_batch_applied_twice() {
 #[test]
 fn a_resend_that_runs_again() {
     assert_caught(Bug::ForgetIds, "a resend took effect");
+}
+
+#[test]
+fn a_stripe_that_believes_a_racing_clock() {
+    assert_caught_from(HASTES, Bug::BelieveOwnClock, "a resend took effect");
+}
+
+#[test]
+fn a_merger_that_believes_a_racing_clock() {
+    assert_caught_from(HASTES, Bug::BelieveOwnClock, "the judge says Ok(Committed");
 }
 
 #[test]

@@ -17,12 +17,13 @@ use meridian_model::{
 };
 use meridian_protocol::planted::Bug;
 use meridian_protocol::records::{self, Batch, Length, Run, Update};
-use meridian_protocol::{Denial, Effect, Paces, Receipt, Ticket};
+use meridian_protocol::{Denial, Effect, Paces, Receipt, Ticket, TimeCheck};
 use meridian_replication::{DiskQueue, Group, Memory, Sessions};
 use serde::{Deserialize, Serialize};
 
 use self::acks::{Acks, Waiter};
 use self::places::{Place, Places};
+use crate::Witnesses;
 
 /// The least time between batches.
 const PACE: Duration = Duration::from_millis(7);
@@ -33,6 +34,8 @@ const SPARSE_WRITES: usize = 16;
 const SPARSE_BYTES: usize = BATCH_BYTES / 4;
 /// Sessions are forgotten by log time. So while they leave no room, it is kept going with no writes.
 const IDLE_PACE: Duration = Duration::from_secs(5);
+/// How often a leader asks its witnesses for the time.
+const CHECK_PACE: Duration = Duration::from_secs(1);
 const UNCOMMITTED_BATCHES: u64 = 4;
 const BATCH_BYTES: usize = 1 << 20;
 /// Writes beyond this, waiting for a batch, are refused.
@@ -49,6 +52,8 @@ struct State {
     settled: Length,
     length: Length,
     time: LogTime,
+    /// See [`Batch::pack`].
+    measured: LogTime,
     sessions: Sessions<Place>,
 }
 
@@ -65,6 +70,7 @@ impl State {
         self.length.bytes += data.len() as u64;
         self.length.turnovers += u64::from(data.is_empty());
         self.time = time.max(self.time);
+        self.measured = self.measured.max(codec::decode_prefix(record).unwrap_or_default());
         self.sessions.sweep(self.time);
         for update in updates {
             self.length.writes += 1;
@@ -100,11 +106,13 @@ struct Lead {
     queue: Vec<Update>,
     queue_bytes: usize,
     time: LogTime,
+    measured: LogTime,
     batched_at: Instant,
 }
 
 pub struct StripeLog {
     pub group: Group,
+    pub witnesses: Witnesses,
     state: State,
     places: Places,
     acks: Acks,
@@ -116,10 +124,11 @@ pub struct StripeLog {
 }
 
 impl StripeLog {
-    pub fn new(group: Group, paces: Paces) -> Self {
+    pub fn new(group: Group, witnesses: Witnesses, paces: Paces) -> Self {
         let (state, places, acks) = Default::default();
         let mut log = Self {
             group,
+            witnesses,
             state,
             places,
             acks,
@@ -199,10 +208,19 @@ impl StripeLog {
             // Offsets that were never committed may now go to other writes. Nobody is told:
             // gateways resend when the leader changes.
             self.acks.forget_waiters();
-            let State { length, time, .. } = self.state;
+            let State { length, time, measured, .. } = self.state;
             let taken = length.writes;
-            self.lead =
-                term.map(|term| Lead { term, taken, time, batched_at: now, ..Lead::default() });
+            self.lead = term.map(|term| Lead {
+                term,
+                taken,
+                time,
+                measured,
+                batched_at: now,
+                ..Lead::default()
+            });
+        }
+        if let Some(Lead { term, time, .. }) = self.lead {
+            self.witnesses.check(now, TimeCheck { term, time }, CHECK_PACE, effects);
         }
         if now >= self.next_batch() {
             self.batch(now);
@@ -250,6 +268,7 @@ impl StripeLog {
     pub fn succeed(&mut self, epoch: Epoch, now: Instant, disk: &mut DiskQueue) {
         self.group.succeed(epoch, now, disk);
         (self.state, self.places, self.acks, self.lead, self.sealed_bytes) = Default::default();
+        self.witnesses.start(0);
     }
 
     /// Takes up where the last epoch's log ended, if `testament` goes exactly that far.
@@ -328,10 +347,11 @@ impl StripeLog {
         };
         let count = lead.queue.iter().take_while(fits).count();
         lead.queue_bytes -= bytes;
-        lead.time = lead.time.advanced(now - lead.batched_at);
+        lead.time = self.witnesses.advance(lead.time, now - lead.batched_at);
+        lead.measured = lead.measured.advanced(now - lead.batched_at);
         lead.batched_at = now;
         let updates = lead.queue.drain(..count).collect();
-        self.group.propose(Batch { time: lead.time, updates }.pack());
+        self.group.propose(Batch { time: lead.time, updates }.pack(lead.measured));
     }
 }
 

@@ -23,7 +23,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use meridian_certifier::Turns;
-use meridian_log::{Backlogs, Merger, Outline, Placement, Supply};
+use meridian_log::{Backlogs, Merger, Outline, Placement, Supply, Witnesses};
 use meridian_model::{BlockId, BlockNumber, Cluster, Instant, Lane, Origin, Peer, Region, Stripe};
 use meridian_protocol::disk::{Recovered, SyncId, TapeId};
 use meridian_protocol::records::Closing;
@@ -101,6 +101,7 @@ impl Hub {
         let start: Vec<BlockId> = cluster.regions().map(first).collect();
         let others = hubs(&cluster).filter(|hub| *hub != me);
         let voters = open(TapeId::Folds, hubs(&cluster).collect());
+        let witnesses = Witnesses::among(hubs(&cluster), me);
         let court = Court::open(cluster.clone(), me, start.clone(), &disk, budget);
         let readers = others.clone().chain(stripe_replicas(&cluster, home));
         Self {
@@ -110,7 +111,7 @@ impl Hub {
             disk: DiskQueue::default(),
             logs,
             closings: Vec::new(),
-            merger: Merger::new(voters, start, Paces::of(&cluster), now),
+            merger: Merger::new(voters, witnesses, start, Paces::of(&cluster), now),
             backlogs: Backlogs::new(cluster.regions().len(), hubs(&cluster).count()),
             placement: Placement::new(home, cluster.regions().len(), others),
             round_trip: Duration::ZERO,
@@ -154,6 +155,13 @@ impl Hub {
             }
             (Peer::Hub { .. }, Message::BatchesLate(wait)) => {
                 self.logs.sequencer.head_start.on_wait(from, wait);
+            }
+            (Peer::Hub { .. }, Message::CheckTime(check)) => {
+                let boot = self.merger.group.status().boot;
+                effects.send(from, Message::Clock { check, boot, reading: now });
+            }
+            (Peer::Hub { .. }, Message::Clock { check, boot, reading }) => {
+                self.merger.witnesses.on_clock(from, check, boot, reading);
             }
             (_, Message::Ping(ping)) => self.placement.on_ping(now, from, ping),
             (Peer::Hub { .. }, Message::Offers { leads, tapes }) => {

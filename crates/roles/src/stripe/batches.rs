@@ -2,7 +2,7 @@
 //! the others' as mirrors.
 
 use bytes::Bytes;
-use meridian_log::StripeLog;
+use meridian_log::{StripeLog, Witnesses};
 use meridian_model::{Cluster, Index, Origin, Peer, Region};
 use meridian_protocol::Paces;
 use meridian_protocol::disk::{Recovered, TapeId};
@@ -34,12 +34,13 @@ pub(super) enum Stock {
 impl Batches {
     pub(super) fn open(
         cluster: &Cluster,
-        home: Region,
+        me: Peer,
         mut group: Group,
         peers: &[Peer],
         disk: &Recovered,
         budget: Budget,
     ) -> Self {
+        let (home, witnesses) = (me.region(), Witnesses::among(peers.iter().copied(), me));
         let tape_of = |region| TapeId::Batches(Origin::first(region));
         let mirror = |origin| {
             Mirror::new(
@@ -52,7 +53,7 @@ impl Batches {
         Self {
             publisher: Publisher::metered(tape_of(home).in_epoch(group.epoch()), home),
             unpacked: Unpacked::default(),
-            log: StripeLog::new(group, Paces::of(cluster)),
+            log: StripeLog::new(group, witnesses, Paces::of(cluster)),
             mirrors: cluster
                 .regions()
                 .map(|region| (region != home).then(|| mirror(region)))

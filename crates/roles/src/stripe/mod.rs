@@ -99,7 +99,7 @@ impl StripeReplica {
         let peers: Vec<Peer> =
             replicas(&cluster, stripe, lane).filter(|peer| *peer != me).collect();
         let group = Group::open(config, &disk, now);
-        let mut batches = Batches::open(&cluster, home, group, &peers, &disk, budget);
+        let mut batches = Batches::open(&cluster, me, group, &peers, &disk, budget);
         let mut shares = Mirror::new(
             Tape::open(TapeId::Shares, &disk, budget.tail_bytes),
             Publisher::new(TapeId::Shares),
@@ -182,6 +182,13 @@ impl StripeReplica {
             }
             (Peer::Stripe { .. }, Message::Likeness(likeness)) => {
                 self.batches.log.group.on_likeness(from, likeness);
+            }
+            (Peer::Stripe { .. }, Message::CheckTime(check)) => {
+                let boot = self.batches.log.group.status().boot;
+                effects.send(from, Message::Clock { check, boot, reading: now });
+            }
+            (Peer::Stripe { .. }, Message::Clock { check, boot, reading }) => {
+                self.batches.log.witnesses.on_clock(from, check, boot, reading);
             }
             (Peer::Store { .. }, Message::Saved(mark)) => {
                 self.saved.insert(from, mark.fold);

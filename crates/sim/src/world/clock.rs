@@ -1,4 +1,4 @@
-//! One process's monotonic clock. It starts anywhere, runs at its own rate, and may leap ahead.
+//! One process's monotonic clock. It starts anywhere, runs at its own rate, and may leap or race.
 
 use std::time::Duration;
 
@@ -11,10 +11,12 @@ const PER_MILLE: u64 = 1_000;
 #[derive(Debug)]
 pub(super) struct Clock {
     started: Duration,
-    /// What it read when it started, plus every leap since.
+    /// What it read at `started`, plus every leap since.
     origin: Instant,
     /// Its microseconds in a true millisecond.
     rate: u64,
+    /// The same while it is not racing.
+    usual_rate: u64,
 }
 
 impl Clock {
@@ -23,7 +25,7 @@ impl Clock {
         // A real process starts near zero, where "never" and "just now" are easily confused.
         let origin = if dice.chance(0.5) { 0 } else { dice.within(0..=1 << 40) };
         let rate = dice.within(PER_MILLE - drift..=PER_MILLE + drift);
-        Self { started: now, origin: Instant::from_micros(origin), rate }
+        Self { started: now, origin: Instant::from_micros(origin), rate, usual_rate: rate }
     }
 
     pub(super) fn read(&self, now: Duration) -> Instant {
@@ -36,6 +38,12 @@ impl Clock {
         let ticks = (instant - self.origin).as_micros() as u64;
         let elapsed = ticks.saturating_mul(PER_MILLE).div_ceil(self.rate);
         (self.started + Duration::from_micros(elapsed)).saturating_sub(now)
+    }
+
+    /// From `now` on it runs at this many times its usual rate.
+    pub(super) fn race(&mut self, now: Duration, times: u32) {
+        (self.origin, self.started) = (self.read(now), now);
+        self.rate = self.usual_rate * u64::from(times);
     }
 
     pub(super) fn leap(&mut self, span: Duration) {

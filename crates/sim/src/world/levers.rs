@@ -88,6 +88,13 @@ impl World {
         self.make_runnable(pid);
     }
 
+    pub(crate) fn race_clock(&mut self, peer: Peer, times: u32) {
+        self.tell(format_args!("{peer}'s clock runs at {times} times its rate"));
+        let (pid, now) = (self.pid(peer), self.now());
+        self.processes[pid].life.iter_mut().for_each(|life| life.clock.race(now, times));
+        self.make_runnable(pid);
+    }
+
     pub(crate) fn back_up(&self, peer: Peer) -> Backup {
         let process = &self.processes[self.pid(peer)];
         Backup(process.tapes.image(), process.rows.copy())

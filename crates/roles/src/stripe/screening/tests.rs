@@ -1,7 +1,7 @@
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use meridian_log::StripeLog;
+use meridian_log::{StripeLog, Witnesses};
 use meridian_model::api::Stamp;
 use meridian_model::*;
 use meridian_protocol::disk::{Record, Recovered, Shelf, TapeId};
@@ -34,13 +34,17 @@ fn one_batch(writes: usize, first: u64) -> (Batches, Run) {
         wide_area: false,
     };
     let empty = Recovered { tapes: BTreeMap::new(), shelf: Arc::new(NoShelf) };
-    let log = StripeLog::new(Group::open(config, &empty, Instant::ZERO), Paces::default());
+    let log = StripeLog::new(
+        Group::open(config, &empty, Instant::ZERO),
+        Witnesses::default(),
+        Paces::default(),
+    );
 
     let stamp = Stamp { id: RequestId { client: "c".into(), sequence: 1 }, settled_below: 0 };
     let changes = [("n", Some(ValueRef::Integer(1)))].into_iter().collect();
     let updates = vec![Update { stamp, entity: "e".into(), changes }; writes];
     let mut tape = Tape::open(other, &empty, 1 << 20);
-    let batch = Batch { updates, ..Batch::default() }.pack();
+    let batch = Batch { updates, ..Batch::default() }.pack(Default::default());
     tape.extend([batch.into()], &mut DiskQueue::default());
     let mirrors = vec![None, Some(Mirror::new(tape, Publisher::new(other), []))];
 

@@ -1,0 +1,94 @@
+//! Keeps a leader's clock from hurrying the time by which request ids are forgotten.
+//!
+//! A leader asks its *witnesses* what their clocks read, and its log's time goes no faster than both
+//! its own clock and the fastest of theirs. **If either its own clock is good or all of theirs are,
+//! then over any span that time gains on true time by at most one [`LEEWAY`] for each witness, and
+//! one more.** That holds however messages are lost, delayed or repeated, and however often the lead
+//! changes. While no witness answers, the time stands still: forgetting late is safe.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use meridian_model::{Instant, LogTime, Peer};
+use meridian_protocol::planted::Bug;
+use meridian_protocol::{Boot, Effect, Message, SendTo, TimeCheck};
+
+/// How far an answer may let the time go past what it was at the question. So the time that passed
+/// while a witness was not heard is not made up later, at the cost of ids that are still young.
+const LEEWAY: Duration = Duration::from_secs(10);
+
+/// What one witness has said in this term.
+#[derive(Debug)]
+struct Word {
+    boot: Boot,
+    reading: Instant,
+    allows: LogTime,
+}
+
+/// The default is nobody, as on a single machine, whose clock has to be believed.
+#[derive(Debug, Default)]
+pub struct Witnesses {
+    peers: Vec<Peer>,
+    term: u64,
+    words: BTreeMap<Peer, Word>,
+    next_check: Instant,
+}
+
+impl Witnesses {
+    /// Those of `peers` in other regions. In a cluster of one region, all the others.
+    pub fn among(peers: impl Iterator<Item = Peer>, me: Peer) -> Self {
+        let (neighbours, abroad): (Vec<Peer>, Vec<Peer>) =
+            peers.filter(|peer| *peer != me).partition(|peer| peer.region() == me.region());
+        Self { peers: if abroad.is_empty() { neighbours } else { abroad }, ..Self::default() }
+    }
+
+    /// Forgets all that was said, and hears only answers to this term's questions.
+    pub(crate) fn start(&mut self, term: u64) {
+        (self.term, self.words, self.next_check) = (term, BTreeMap::new(), Instant::ZERO);
+    }
+
+    /// For a leader to call on every tick. It asks once a `pace`.
+    pub(crate) fn check(
+        &mut self,
+        now: Instant,
+        check: TimeCheck,
+        pace: Duration,
+        effects: &mut Vec<Effect>,
+    ) {
+        if check.term != self.term {
+            self.start(check.term);
+        }
+        if now >= self.next_check {
+            self.peers.iter().for_each(|peer| effects.send(*peer, Message::CheckTime(check)));
+            self.next_check = now.next_beat(pace);
+        }
+    }
+
+    /// Takes in a [`Message::Clock`].
+    pub fn on_clock(&mut self, from: Peer, check: TimeCheck, boot: Boot, reading: Instant) {
+        if check.term != self.term || !self.peers.contains(&from) {
+            return;
+        }
+        let first = || Word { boot, reading, allows: check.time };
+        let word = self.words.entry(from).or_insert_with(first);
+        if word.boot != boot {
+            *word = first();
+        } else if reading > word.reading {
+            // The clock was read after the question was asked, so that much time had passed.
+            let allows = word.allows + (reading - word.reading);
+            (word.reading, word.allows) = (reading, allows.clamp(check.time, check.time + LEEWAY));
+        }
+    }
+
+    /// The time for a record that comes `elapsed`, by the leader's clock, after the one at `time`.
+    pub(crate) fn advance(&self, time: LogTime, elapsed: Duration) -> LogTime {
+        let claimed = time.advanced(elapsed);
+        if self.peers.is_empty() || Bug::BelieveOwnClock.is_planted() {
+            return claimed;
+        }
+        claimed.min(self.words.values().map(|word| word.allows).fold(time, LogTime::max))
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,91 @@
+//! Some clocks race until they have counted more than request ids are kept for. Then requests from
+//! before, only minutes old, are resent, and the oracle sees whether any runs again.
+//!
+//! The clocks are a whole region's, which may also be cut off. If there is only one region, they are
+//! one machine's.
+
+use std::time::Duration;
+
+use meridian_model::api::{Ack, Call, Request, Stamp};
+use meridian_model::{Peer, Region, RequestId, Target, Transaction, Value, ValueRef, limits};
+use meridian_protocol::status::Status;
+
+use crate::clients::set;
+use crate::faults::{Fault, Nemesis, Scope};
+use crate::oracle::{Context, SERIAL};
+use crate::story::CONVERGENCE;
+use crate::tasks::{Handle, Sim};
+use crate::world::regions_of_nodes;
+
+const RATE: u32 = 10;
+/// Silent clients are looked for once a minute.
+const SWEEPS: Duration = Duration::from_secs(3 * 60);
+/// Between the writes that keep the stripes' time moving.
+const PACE: Duration = Duration::from_millis(100);
+const SILENT_CLIENTS: i64 = 8;
+
+pub(crate) async fn tell(sim: &Sim) -> Vec<Handle> {
+    let (nemesis, mut dice, cluster) = (Nemesis::new(sim), sim.dice(), &sim.plan.cluster);
+    let span = (limits::RESEND_HORIZON + SWEEPS) / RATE;
+    sim.world().await_within("old requests to be resent", span + 2 * CONVERGENCE);
+    let is_alone = cluster.regions().len() == 1;
+    let victim = if is_alone { merger_leader(sim) } else { nemesis.choose_victim() };
+    let region = regions_of_nodes(cluster)[victim];
+    let peers = nemesis.peers(if is_alone { Scope::Node } else { Scope::Region }, victim);
+    send_all(sim, region).await;
+
+    let is_cut_off = !is_alone && dice.chance(0.3);
+    let cut = is_cut_off.then(|| nemesis.strike(Fault::Isolate(Scope::Region), victim, span));
+    peers.iter().for_each(|peer| sim.world().race_clock(*peer, RATE));
+    let (end, mut serial) = (sim.now() + span, SILENT_CLIENTS);
+    while sim.now() < end {
+        serial += 1;
+        let (gateway, call) = (dice.pick(&cluster.gateways(region)), write(None, serial));
+        sim.world().call(gateway, request(call), Context::default(), None);
+        sim.sleep(PACE).await;
+    }
+    peers.iter().for_each(|peer| sim.world().race_clock(*peer, 1));
+    sim.join(cut.as_slice()).await;
+    send_all(sim, region).await;
+    Vec::new()
+}
+
+/// The node of the merger's leader.
+fn merger_leader(sim: &Sim) -> usize {
+    let leader = |peer: Peer| match sim.world().status(peer)? {
+        Status::Hub(hub) => hub.merger.leader,
+        _ => None,
+    };
+    let cluster = &sim.plan.cluster;
+    let host = cluster.peers().find_map(leader).and_then(|leader| cluster.host(leader));
+    host.expect("a founded cluster has a merger")
+}
+
+/// The same requests each time, each until it is answered.
+async fn send_all(sim: &Sim, region: Region) {
+    let gateway = sim.plan.cluster.gateways(region)[0];
+    for client in 0..SILENT_CLIENTS {
+        let id = RequestId { client: format!("silent-{client}").into(), sequence: 1 };
+        let stamp = Some(Stamp { id, settled_below: 0 });
+        let call = if client % 2 == 0 { write(stamp, client) } else { transact(stamp, client) };
+        while sim.call(gateway, request(call.clone()), Context::default()).await.1.is_err() {
+            sim.sleep(PACE).await;
+        }
+    }
+}
+
+fn write(stamp: Option<Stamp>, serial: i64) -> Call {
+    let changes = [(SERIAL, Some(ValueRef::Integer(serial)))].into_iter().collect();
+    let entity = format!("shipment/{}", serial % SILENT_CLIENTS).into();
+    Call::Write { stamp, entity, changes, ack: Ack::Regional }
+}
+
+fn transact(stamp: Option<Stamp>, serial: i64) -> Call {
+    let target = Target::Key(format!("shipment/{serial}").into());
+    let writes = vec![set(target, SERIAL, Some(Value::Integer(serial)))];
+    Call::Transact { stamp, transaction: Transaction { writes, ..Transaction::default() } }
+}
+
+fn request(call: Call) -> Request {
+    Request { call, bookmark: None, timeout: Duration::from_secs(2) }
+}
