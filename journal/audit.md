@@ -109,12 +109,12 @@ was hours behind took an expired token, which no node can help.
 | a search past them | 52 wrong pages |
 | a fold is taken before its batches | **passed**: a hung disk holds up the fold as well |
 
-### A limit that stays
+### A wrong answer, from a racing clock
 
-Ids are forgotten by log time, which is the sum of the intervals that leaders measure. One leap adds at most 10 s to it, and leaps of a day did no
-harm. But a clock that keeps running fast is believed. With one region's clocks at ten times their speed for 235 s, a write that had been given position 2
-was resent, and ran again at 1,104. The margin is 35 minutes for a promise of 30, so it takes a clock that is a sixth too fast; NTP moves one by a
-twentieth of a percent. Having followers cap a leader's time with their own would cover one bad clock in a group. That is not built.
+Ids are forgotten by log time, which was just the sum of the intervals that leaders measured. One leap adds at most 10 s to it, and leaps of a day did no
+harm. But a clock that keeps running fast was believed. With one region's clocks at ten times their speed for 235 s, a write that had been given position 2
+was resent, and ran again at 1,104. The margin is 35 minutes for a promise of 30, so it took a clock that is a sixth too fast; NTP moves one by a
+twentieth of a percent. [Other regions' clocks now hold a leader's back](request-ids.md#a-clock-that-races).
 
 ## Found by reading
 

@@ -1,7 +1,8 @@
 # Keeping request ids when memory is short, or a replica was away
 
 A resend must get its first answer for 30 minutes, unless its client has moved far on. We knew of two ways
-in which it got `too_old` sooner, and found a third fault while closing them. Nothing ever ran twice.
+in which it got `too_old` sooner, and found a third fault while closing them. None of them ran anything twice.
+[A racing clock](#a-clock-that-races) did.
 
 ## A replica that skipped the shares
 
@@ -41,3 +42,26 @@ One client's waiting used to make its gateway refuse everybody for 100 ms. It no
 Silent clients were dropped only when a request was remembered. A table full of clients that each came once
 refused everything, and so never dropped any. It is now swept at every step of the log, and a stripe whose
 table is tight writes an empty batch every five seconds to keep its time moving.
+
+## A clock that races
+
+[The audit](audit.md#a-wrong-answer-from-a-racing-clock) ran one region's clocks at ten times their speed, and after four minutes a resend ran twice.
+
+- *Have followers cap the leader's time.* A stripe's followers are in its own region, and share its fault.
+- *Forget by the global log's time.* The merger's leader has only one clock too.
+- *Chosen: [witnesses](../crates/log/src/witnesses/mod.rs).* A leader asks its peers in other regions what their clocks read, a stripe's every
+  second and the merger's every heartbeat. Its time goes at the slower of its own clock and the fastest of theirs. No record waits for an answer.
+
+Each question carries the log's time, and its answer allows at most ten seconds more. Otherwise the answers that follow a long cut would let
+a racing leader make up the whole of it, and forget what it took a minute ago. Six witnesses can so cost 70 s of the five minutes' margin.
+A new leader is allowed nothing until a witness has answered twice, so elections add no time.
+
+**A region that is cut off** cannot tell whether its clocks are good, so its ids do not age. It gives regional acks as before, until its
+table is full. Its batches carry a second time, the leaders' own, since its backlog must be metered by one that went on.
+
+The other users of log time risk no answer. The certifier's window, deadlines and the stores' old versions go by the folds' time, which is now
+confirmed as well, and late at worst. A racing region's backlog seems longer than it was, and is metered out more slowly.
+
+Simulator seeds from 3000000000 race a region's clocks for 228 s, cut off or not, or one machine's if there is one region. With the leader's clock
+believed, six of the first twelve ran a write twice. None caught the merger, since a racing machine finds itself late and hands the lead over.
+The story now hands it back, and two of the six with one region ran a transaction twice.

@@ -17,6 +17,7 @@ const CHECKS: &[(&str, &str)] = &[
     ("simulator", "run --release --locked -p meridian-sim -- 0..2000"),
     ("disasters", "run --release --locked -p meridian-sim -- 1000000000..1000000400"),
     ("crowds", "run --release --locked -p meridian-sim -- 2000000000..2000000200"),
+    ("clocks", "run --release --locked -p meridian-sim -- 3000000000..3000000016"),
     ("interop", "build --locked"),
     ("bench", "run --locked -- bench workloads/ci.toml"),
 ];

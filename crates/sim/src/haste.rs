@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use meridian_model::api::{Ack, Call, Request, Stamp};
 use meridian_model::{Peer, Region, RequestId, Target, Transaction, Value, ValueRef, limits};
+use meridian_protocol::Order;
 use meridian_protocol::status::Status;
 
 use crate::clients::set;
@@ -29,7 +30,8 @@ pub(crate) async fn tell(sim: &Sim) -> Vec<Handle> {
     let span = (limits::RESEND_HORIZON + SWEEPS) / RATE;
     sim.world().await_within("old requests to be resent", span + 2 * CONVERGENCE);
     let is_alone = cluster.regions().len() == 1;
-    let victim = if is_alone { merger_leader(sim) } else { nemesis.choose_victim() };
+    let leaders_node = merger_leader(sim).and_then(|leader| cluster.host(leader));
+    let victim = leaders_node.filter(|_| is_alone).unwrap_or_else(|| nemesis.choose_victim());
     let region = regions_of_nodes(cluster)[victim];
     let peers = nemesis.peers(if is_alone { Scope::Node } else { Scope::Region }, victim);
     send_all(sim, region).await;
@@ -42,6 +44,10 @@ pub(crate) async fn tell(sim: &Sim) -> Vec<Handle> {
         serial += 1;
         let (gateway, call) = (dice.pick(&cluster.gateways(region)), write(None, serial));
         sim.world().call(gateway, request(call), Context::default(), None);
+        // A racing machine finds itself late, and hands the lead over. It is given it back.
+        if let Some(other) = merger_leader(sim).filter(|it| is_alone && !peers.contains(it)) {
+            sim.world().order(other, Order::Resign);
+        }
         sim.sleep(PACE).await;
     }
     peers.iter().for_each(|peer| sim.world().race_clock(*peer, 1));
@@ -50,15 +56,12 @@ pub(crate) async fn tell(sim: &Sim) -> Vec<Handle> {
     Vec::new()
 }
 
-/// The node of the merger's leader.
-fn merger_leader(sim: &Sim) -> usize {
+fn merger_leader(sim: &Sim) -> Option<Peer> {
     let leader = |peer: Peer| match sim.world().status(peer)? {
         Status::Hub(hub) => hub.merger.leader,
         _ => None,
     };
-    let cluster = &sim.plan.cluster;
-    let host = cluster.peers().find_map(leader).and_then(|leader| cluster.host(leader));
-    host.expect("a founded cluster has a merger")
+    sim.plan.cluster.peers().find_map(leader)
 }
 
 /// The same requests each time, each until it is answered.
@@ -67,7 +70,7 @@ async fn send_all(sim: &Sim, region: Region) {
     for client in 0..SILENT_CLIENTS {
         let id = RequestId { client: format!("silent-{client}").into(), sequence: 1 };
         let stamp = Some(Stamp { id, settled_below: 0 });
-        let call = if client % 2 == 0 { write(stamp, client) } else { transact(stamp, client) };
+        let call = if client % 2 == 0 { transact(stamp, client) } else { write(stamp, client) };
         while sim.call(gateway, request(call.clone()), Context::default()).await.1.is_err() {
             sim.sleep(PACE).await;
         }

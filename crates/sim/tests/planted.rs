@@ -69,14 +69,15 @@ fn a_resend_that_runs_again() {
     assert_caught(Bug::ForgetIds, "a resend took effect");
 }
 
+/// These runs are long, so each search starts at a seed of the shape that it needs.
 #[test]
 fn a_stripe_that_believes_a_racing_clock() {
-    assert_caught_from(HASTES, Bug::BelieveOwnClock, "a resend took effect");
+    assert_caught_from(HASTES + 1, Bug::BelieveOwnClock, "a resend took effect");
 }
 
 #[test]
 fn a_merger_that_believes_a_racing_clock() {
-    assert_caught_from(HASTES, Bug::BelieveOwnClock, "the judge says Ok(Committed");
+    assert_caught_from(HASTES + 2, Bug::BelieveOwnClock, "the judge says Ok(Committed");
 }
 
 #[test]
