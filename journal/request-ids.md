@@ -65,3 +65,5 @@ confirmed as well, and late at worst. A racing region's backlog seems longer tha
 Simulator seeds from 3000000000 race a region's clocks for 228 s, cut off or not, or one machine's if there is one region. With the leader's clock
 believed, six of the first twelve ran a write twice. None caught the merger, since a racing machine finds itself late and hands the lead over.
 The story now hands it back, and two of the six with one region ran a transaction twice.
+With the witnesses, 24 such seeds passed. So did nine real processes, on a shared machine: after 245 s of the east at ten times its speed,
+four writes and a transaction were resent, and each got its first position.
