@@ -28,6 +28,7 @@ pub(super) const RECEIPT_INTERVAL: Duration = Duration::from_millis(400);
 const PATIENCE: Duration = Duration::from_secs(1);
 /// A connection that stops in the middle of a frame for this long is closed, to free its buffer.
 const STALL: Duration = Duration::from_secs(3);
+const LONG_TURN_BYTES: usize = 64 << 10;
 
 /// Why a connection is over.
 pub(super) enum Ending {
@@ -114,6 +115,7 @@ impl Line {
             node.traffic.sent_frames.inc();
             node.traffic.sent_messages.inc_by(messages);
             node.traffic.sent_bytes.inc_by(bytes.len() as u64);
+            share_the_seat(bytes.len()).await;
         }
     }
 
@@ -166,7 +168,15 @@ impl Line {
                     self.first_message.notify_one();
                 }
             }
+            share_the_seat(count).await;
         }
+    }
+}
+
+/// A socket that is always ready would otherwise keep its thread for a hundred turns.
+async fn share_the_seat(bytes: usize) {
+    if bytes >= LONG_TURN_BYTES {
+        tokio::task::yield_now().await;
     }
 }
 
