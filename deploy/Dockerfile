@@ -10,14 +10,14 @@
 FROM rust:1.95-bookworm AS build
 WORKDIR /src
 COPY . .
-RUN cargo build --release --locked && strip --strip-debug target/release/meridian
+RUN cargo build --profile dist --locked && strip --strip-debug target/dist/meridian
 
 FROM debian:bookworm-slim
 # The roots are for an archive on S3.
 RUN apt-get update && apt-get install --yes --no-install-recommends ca-certificates \
  && rm -r /var/lib/apt/lists/* \
  && install -d -o 10001 -g 10001 /data
-COPY --from=build /src/target/release/meridian /usr/local/bin/
+COPY --from=build /src/target/dist/meridian /usr/local/bin/
 USER 10001:10001
 WORKDIR /data
 VOLUME /data
