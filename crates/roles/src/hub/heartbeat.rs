@@ -15,14 +15,14 @@ use super::{Hub, hubs, stripe_replicas};
 impl Hub {
     pub(super) fn heartbeat(&mut self, now: Instant, effects: &mut Vec<Effect>) {
         self.next_heartbeat = now.next_beat(HEARTBEAT);
-        let relief = self.relief.heir(now, self.logs.sequencer.group.decided().head());
+        let relief = self.relief.heirs(now, self.logs.sequencer.group.decided().head());
         let signs = self.signs(now, relief.is_some());
         self.vitals.check(now, signs);
         self.round_trip =
             self.placement.round_trips(now).into_iter().flatten().max().unwrap_or_default();
         self.placement.heartbeat(now, self.vitals.health(), effects);
-        if let Some(heir) = self.placement.advise(now).or(relief) {
-            self.merger.group.hand_over(|voter| voter == heir);
+        if let Some(heirs) = self.placement.advise(now).map(|heir| [heir].into()).or(relief) {
+            self.merger.group.hand_over(|voter| heirs.contains(&voter));
         }
         self.compare(now, effects);
         self.tell_closings(effects);

@@ -3,6 +3,7 @@
 //! A hub that cannot reach the sequencer's leader may still reach a quorum of the voters. If it
 //! leads the merger it then keeps the lead, and never folds its region's log.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use meridian_model::{Index, Instant, Peer};
@@ -13,8 +14,8 @@ const PATIENCE: Duration = Duration::from_millis(600);
 struct Lack {
     block: Index,
     since: Instant,
-    /// The last hub to offer more than this one has.
-    holder: Peer,
+    /// The hubs that have offered more than this one has. Not all of them may hear it.
+    holders: BTreeSet<Peer>,
 }
 
 #[derive(Debug, Default)]
@@ -24,13 +25,14 @@ impl Relief {
     pub(super) fn offered(&mut self, now: Instant, holder: Peer, theirs: Index, mine: Index) {
         self.0.take_if(|lack| lack.block <= mine);
         if theirs > mine {
-            self.0.get_or_insert(Lack { block: theirs, since: now, holder }).holder = holder;
+            let lack = Lack { block: theirs, since: now, holders: BTreeSet::new() };
+            self.0.get_or_insert(lack).holders.insert(holder);
         }
     }
 
-    /// A hub that would lead better, if this one is starved.
-    pub(super) fn heir(&self, now: Instant, mine: Index) -> Option<Peer> {
+    /// The hubs that would lead better, if this one is starved.
+    pub(super) fn heirs(&self, now: Instant, mine: Index) -> Option<BTreeSet<Peer>> {
         let lack = self.0.as_ref()?;
-        (lack.block > mine && now - lack.since >= PATIENCE).then_some(lack.holder)
+        (lack.block > mine && now - lack.since >= PATIENCE).then(|| lack.holders.clone())
     }
 }
