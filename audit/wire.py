@@ -65,8 +65,9 @@ class Line:
     def call(self, node, kind, sent, **notes):
         """The status is 0 if the request never left, and None if it left and no answer came."""
         start, status, got, notes = self.record.now(), 0, {}, {"holder": self.holder, **notes}
+        kept = self.connections.pop(node, None)
         try:
-            connection = self.connections.pop(node, None) or self.cluster.connect(node)
+            connection = kept or self.cluster.connect(node)
             status = None
             body = self.record.encode({"timeout_ms": TIMEOUT_MS, **sent})
             body = body.replace(f'"client": "{self.holder}:', '"client": "')
@@ -74,8 +75,10 @@ class Line:
             answer = connection.getresponse()
             got, status = self.record.decode(answer.read()), answer.status
             self.connections[node] = connection
-        except NETWORK_ERRORS:
-            self.cluster.failed_at[node] = time.monotonic()
+        except NETWORK_ERRORS as error:
+            # A connection from before a restart says nothing against the node as it is now.
+            if not (kept and isinstance(error, ConnectionError)):
+                self.cluster.failed_at[node] = time.monotonic()
         where = {"node": node, "region": self.cluster.homes[node]}
         return self.record.add(
             kind, start=start, sent=sent, status=status, got=got, **where, **notes
