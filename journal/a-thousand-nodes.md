@@ -53,7 +53,7 @@ less than the express gateways do. A hub still has some 20 peers in a fold, not 
   bare acknowledgements for each message, at 30 to 400 a second. The 80 µs were measured with requests and replies,
   so the true cost may be up to twice that; the census then gives a p99 of 66 to 81 ms over the floor, and writes fall
   behind. Turning off `TCP_QUICKACK` after each read halved the acknowledgements, but we did not measure what it does to
-  waits, and have not kept it. Answering on the connection that asked would remove most of them.
+  waits, and have not kept it. Answering on the connection that asked would remove most of them, and [now does](fewer-packets.md).
 - An idle cluster still beats ten times a second. Slowing that means slowing the first failover after a lull.
 
 **On real processes.** The peak's 450 nodes ran on one shared machine, at the lowest priority. They were founded in

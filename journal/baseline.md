@@ -11,7 +11,28 @@ meridian bench workloads/peak.toml --scale 0.1 --data-scale 0.01 --duration 15
 Each version brings its own load generator and layout. Triples are east / central / west, in ms, and the floor is
 40 / 40 / 80. Every run is listed. None had a breach, and `verify` agreed after each.
 
-## Now (ee1b80d)
+## Now (4c186a8)
+
+The host was busy. The last column is how long it kept the run waiting for a core, and only the second pair's later run was undisturbed.
+
+| | cold p50 | cold p99 | update p99 | get p99 | server cores | waited, s |
+|---|---|---|---|---|---|---|
+| baseline | 547 / 465 / 572 | 1,397 / 1,135 / 1,546 | 1,170 / 1,236 / 1,429 | 678 | 11.3 | 428 |
+| | 61 / 58 / 101 | 97 / 85 / 141 | 104 / 94 / 150 | 13.8 | 15.1 | 65 |
+| | 56 / 55 / 96 | 116 / 113 / 161 | 132 / 120 / 172 | 14.0 | 15.9 | 43 |
+| now | 132 / 127 / 171 | 300 / 310 / 417 | 413 / 401 / 1,423 | 151 | 8.6 | 306 |
+| | 51 / 51 / 91 | 56 / 55 / 95 | 72 / 72 / 112 | 4.8 | 9.0 | 2 |
+| | 54 / 54 / 94 | 72 / 69 / 111 | 89 / 88 / 130 | 8.5 | 9.8 | 69 |
+
+Undisturbed, that is the same as ee1b80d: the work between them was for [small machines](fewer-packets.md) and
+[stalling ones](stalling-machines.md). [Higher scales](../docs/performance.md) are with the documents. Other triangles, at a quarter of
+the peak, one run each: 30 / 60 / 70 gave a p99 of 63 / 60 / 96 over a floor of 30 / 30 / 60. With 80 / 80 / 80, on a disturbed host,
+the p50 was 106 / 105 / 101, the p99 498 / 400 / 442, and 1% of updates were refused.
+
+Whole-program optimisation saves about 4% of the cores, and had the lower p99 in east and west in all three pairs. It takes the build from
+103 s to 393, so it is the profile `dist`, and not the first thing that a visitor waits for.
+
+## Before that (ee1b80d)
 
 | | cold p50 | cold p99 | update p99 | get p99 | search p99 | server cores |
 |---|---|---|---|---|---|---|

@@ -1,4 +1,4 @@
-# The brief's failures, on real processes
+# Failures, on real processes
 
 One run each, at `--scale 0.02 --data-scale 0.002` unless stated. **None had a breach.** The
 [reports](reports/) keep part of each time series. "Shared" is a 32-thread machine that was running several times
@@ -51,8 +51,6 @@ No breach in any. "Shared" is as above.
 | [`overload.toml`](reports/overload-again.json), scale 0.05 | held to 8 hardware threads; ee1b80d | Commits were 1,870 a second before the burst and about 5,000 or more during it. Waits were normal within 6 s. |
 | simulator | ee1b80d | Seeds 0 to 20,000 pass, 600 with a destroyed region, and 400 with leaders cut off in turn. |
 
-`lagging-archive.toml` has not been run again since the stores were rewritten.
-
 ### `cut-one-machine.toml`, unscaled
 
 | | merged | caught up in | the other regions meanwhile |
@@ -77,3 +75,23 @@ many places were evicting each other. The machine was quieter too, so the guess 
 was seconds behind on west's batches, a fold took 84 ms from east's tape to its commit, and two nodes sent 70 to 80 MB/s,
 several times what the backlog needs. We suspected records being sent again and again. [The real causes](a-backlog-pays.md)
 were others, and later runs are recorded there.
+
+## A third time, with the present quorum
+
+No breach in any. The VMs' hosts were noisy.
+
+| run | where; commit | result |
+|---|---|---|
+| [`cut.toml`](reports/cut-third.json) | 8-core VM; 1dc3221 | 1.01 million entries merged in 250 s. The other regions' longest wait was 233 ms. Their cold p99 was 67 ms before the cut, and 91 during the merge. |
+| [`cut-one-machine.toml`](reports/cut-one-machine-again.json), unscaled | shared, at a high priority; 03615c4 | **51.0 million merged in 265 s**, with no node over 1.5 GB. The others committed throughout, but their p99 went from 62 ms to **162**, and one second's was 688. The median second's was 66. |
+| [`lagging-archive.toml`](reports/lagging-archive-again.json) | 8-core VM; 2a37650 | 6.9 million positions behind, and current in 24 s, which was before the crash came. Every update was acked. |
+| [the same, with the crash 8 s into the catch-up](reports/lagging-archive-crashed-again.json) | 8-core VM; just before aa569d4 | Current in 30 s, through the crash. Commits stayed at 750 a second. The median second's p99 was 57 ms while it lagged, and 81 while it caught up, on the same cores. For 15 s, long before that, the whole VM was starved and refused updates. |
+| [`overload.toml`](reports/overload-third.json), scale 0.05 | 8-core VM; 1dc3221 | Commits were 1,870 a second before the burst, and over 3,300 in each second that we sampled during it. Waits were normal within 4 s. |
+| [power loss, with regional acks](reports/power-loss-regional-again.json) | nine VMs; 2a37650 | One node, one region, all nine, and then a destroyed and rebuilt region. No covered ack was lost. |
+| the same faults and more, under [the audit](../docs/promises.md#on-separate-machines) | nine VMs; 4c186a8 | The same, for both kinds of ack. |
+| `failures.toml`, scale 0.1 | a quiet machine; 4c186a8 | The longest cold wait after one machine's failure was 726 ms; after a broken link 1,058, and after a region's cut 1,574. |
+| simulator | 4c186a8 | Two of 20,000 seeds stalled: a leader of the merger that its neighbours could not hear kept choosing one of them as its heir. Fixed in 0fad7df. |
+
+In six of the long runs, here and [on many machines](at-scale.md), a cold transaction or two in hundreds of thousands ran out of their 5 s. Each had been rejected, and no
+unrejected one waited long. We take them for those that happened to read the status of the most written shipment, which changes
+some 80 times a second; the expected number is about right. Turns do not help there, since the rival is a plain write.

@@ -20,6 +20,6 @@ The [census](a-thousand-nodes.md) is the formulas' twin, and a test holds them w
 - Asked only for the fewest cores, it chose 18 stripes and 25 express gateways of one core each. Folds were then 12 ms
   apart, and the census's p99 was 13 ms worse than with fewer and larger ones. The spacing of folds is now a limit too.
 
-**What is weak.** No plan has met separate machines. Every hub and stripe replica is costed as a leader, which is too
-gloomy for three machines to a region: it says that 12 cores cannot hold `small.toml`, and wants 75. Keys are taken to
+**What is weak.** On separate machines it [splits a load too finely](at-scale.md). Every hub and stripe replica is costed as a leader, which is too
+gloomy for three machines to a region: it says that 12 cores cannot hold `small.toml`, which they do. Keys are taken to
 spread evenly, and gets to find their rows in the page cache.

@@ -41,6 +41,18 @@ p99 by 6 to 11%, while two plain runs differed from each other by 6% in cores an
 Nor do the starved runs rule out that a secured cluster fares worse when it is short of CPU: a client that leaves a
 silent gateway now costs the next one a handshake.
 
+Later, on a quiet machine and on 4c186a8, with `--secure --watched`, which also scrapes every node and makes the console's call each second:
+
+| run, of 20 s with a fiftieth of its data | server cores | cold p50 | cold p99 |
+|---|---|---|---|
+| plain | 8.6 | 50.5 / 50.4 / 90.2 | 56.6 / 56.4 / 103.6 |
+| secured and watched | 10.0 | 50.9 / 50.7 / 90.8 | 56.3 / 55.2 / 101.2 |
+| plain | 9.3 | 50.8 / 50.6 / 90.7 | 55.5 / 55.0 / 101.0 |
+| secured and watched, with the host taking some time | 10.9 | 51.9 / 51.5 / 91.8 | 59.6 / 58.7 / 106.8 |
+
+The median is 1 to 2% longer. The p99 is no longer in one pair, and 6 to 7% in the other. **The cores are 16 to 18% more.** Some of that is
+the benchmark's own monitor, which makes 90 handshakes a second; we have not found how much.
+
 `bench workloads/ci.toml --secure`, with its eight faults, checked 24,117 answers and found no breach.
 
 ## What went wrong

@@ -18,5 +18,5 @@ process took as much CPU as the node. The merger was folding 200 times a second,
   leader's frames. Updates wait a few milliseconds longer, and only when no transaction comes to hurry them.
 - A one-way connection now delays its TCP acknowledgements. We did not measure that by itself.
 
-We beat the peers' median in east and west, and not their p99. The unscaled load has not been tried. Next: a fold is
-still four dozen messages. A quorum of two lanes in each of two regions would need about 36, and bear a slow hub in each.
+We beat the peers' median in east and west, and not their p99. [Fewer packets](fewer-packets.md) is what came next, and
+[the present figures](../docs/performance.md#beside-the-peers) have the peers beside them.

@@ -27,7 +27,7 @@ not nearly enough, and the rest had to come from the host and the stores
 **What failed.** One thread for each node avoids every wake-up between threads. At that load the thread was full:
 15.2 cores, but a third of the updates refused.
 
-**Not tried yet.** A block names batches as soon as they commit, so a transaction in it also waits for those to
+**Not tried then** (the head start [has been since](stalling-machines.md))**.** A block names batches as soon as they commit, so a transaction in it also waits for those to
 be synced abroad. Naming them a few milliseconds later would give them a head start, and take the stripes' slowest
 syncs off a transaction's path. A transaction also waits for a block and then for a fold; sealing blocks just in
 time for the leader's next fold would make that one wait.
