@@ -141,3 +141,11 @@ We found no way to run a resend twice: a testament speaks only for what was fold
 - **Whether `expired` or `refused` was needed.** It shows only that they had no effect.
 - **What it does not try:** gRPC, the client libraries, PostgreSQL and S3, imported entities, quotas, full disks, and overload beyond one
   hot attribute. It does not time a held rejection. Its logs are too short to be trimmed much, and its tables are small.
+
+## A breach that was the audit's own
+
+On 4c186a8, seed 41, the audit reported that west gave no answer for 30 s while one of its nodes was muted. The other two were answering
+all along. The audit shunned a gateway for 5 s whenever a call to it failed, and each client still held a connection from before those two had
+restarted. One such call failed each time the shun lapsed, so every probe went to the muted node, which rightly refused. A stale connection no
+longer counts against a gateway (91e01bc), and an independent review found the test as strict. Earlier audits must have given restarted gateways
+less load than we meant.

@@ -92,6 +92,6 @@ No breach in any. The VMs' hosts were noisy.
 | `failures.toml`, scale 0.1 | a quiet machine; 4c186a8 | The longest cold wait after one machine's failure was 726 ms; after a broken link 1,058, and after a region's cut 1,574. |
 | simulator | 4c186a8 | Two of 20,000 seeds stalled: a leader of the merger that its neighbours could not hear kept choosing one of them as its heir. Fixed in 0fad7df. |
 
-In six of the long runs, here and [on many machines](at-scale.md), a cold transaction or two in hundreds of thousands ran out of their 5 s. Each had been rejected, and no
+In six of the long runs, here and [on many machines](at-scale.md), one to three cold transactions in hundreds of thousands ran out of their 5 s. Each had been rejected, and no
 unrejected one waited long. We take them for those that happened to read the status of the most written shipment, which changes
 some 80 times a second; the expected number is about right. Turns do not help there, since the rival is a plain write.
