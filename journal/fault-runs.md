@@ -90,7 +90,7 @@ No breach in any. The VMs' hosts were noisy.
 | [power loss, with regional acks](reports/power-loss-regional-again.json) | nine VMs; 2a37650 | One node, one region, all nine, and then a destroyed and rebuilt region. No covered ack was lost. |
 | the same faults and more, under [the audit](../docs/promises.md#on-separate-machines) | nine VMs; 4c186a8 | The same, for both kinds of ack. |
 | `failures.toml`, scale 0.1 | a quiet machine; 4c186a8 | The longest cold wait after one machine's failure was 726 ms; after a broken link 1,058, and after a region's cut 1,574. |
-| simulator | 4c186a8 | Two of 20,000 seeds stalled: a leader of the merger that its neighbours could not hear kept choosing one of them as its heir. Fixed in 0fad7df. |
+| simulator | 4c186a8 | Two of 20,000 seeds stalled: a leader of the merger that its neighbours could not hear kept choosing one of them as its heir. Fixed in 0fad7df, on which all 20,000 pass, and reach each of the seven ways to recover. |
 
 In six of the long runs, here and [on many machines](at-scale.md), one to three cold transactions in hundreds of thousands ran out of their 5 s. Each had been rejected, and no
 unrejected one waited long. We take them for those that happened to read the status of the most written shipment, which changes
