@@ -20,6 +20,11 @@ The [census](a-thousand-nodes.md) is the formulas' twin, and a test holds them w
 - Asked only for the fewest cores, it chose 18 stripes and 25 express gateways of one core each. Folds were then 12 ms
   apart, and the census's p99 was 13 ms worse than with fewer and larger ones. The spacing of folds is now a limit too.
 
+**The benchmark and the demo use it too.** They had a planner of their own, with its own costs. What they need beyond `init` is to
+use every node whatever the load, and the greedy dealer cannot promise that: it leaves a machine idle if the load is light, and has
+no reason to give each a key-value shard. So `--spread` deals the same roles round a ring, and splits them by the same costs. On three
+nodes at a tenth of the peak that is the layout that the benchmark had before.
+
 **What is weak.** On separate machines it [splits a load too finely](at-scale.md). Every hub and stripe replica is costed as a leader, which is too
 gloomy for three machines to a region: it says that 12 cores cannot hold `small.toml`, which they do. Keys are taken to
 spread evenly, and gets to find their rows in the page cache.

@@ -3,10 +3,11 @@
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use meridian_checker::{Exchange, Recorder, Spool};
 use meridian_client::{Client, Config, Ticket};
 use meridian_model::api::{Call, Code, Error, Reply, Response};
+use meridian_model::cluster::{Node, RoleName};
 use meridian_model::{Cluster, Region};
 
 use crate::lock;
@@ -15,6 +16,29 @@ use crate::lock;
 pub(crate) const PATIENCE: Duration = Duration::from_secs(60);
 /// The label of the clients that run transactions.
 pub(crate) const DISPATCHER: &str = "desk";
+
+/// The gateway that this machine's clients in one region try first.
+pub(crate) struct Nearest {
+    region: Region,
+    address: String,
+}
+
+impl Nearest {
+    /// An address that the cluster file does not list, such as a loopback one, is taken to be in
+    /// the one region that this machine loads.
+    pub(crate) fn find(address: String, loaded: Option<&str>, cluster: &Cluster) -> Result<Self> {
+        let listed = cluster.nodes().iter().find(|node| node.api == address);
+        if let Some(Node { name, region, roles, .. }) = listed {
+            ensure!(roles.contains(&RoleName::Gateway), "{name}, at {address}, runs no gateway");
+            ensure!(loaded.is_none_or(|it| it == region), "{name}, at {address}, is in {region}");
+        }
+        let region = listed.map(|node| node.region.as_str()).or(loaded);
+        let region = region.and_then(|name| cluster.region_named(name)).with_context(|| {
+            format!("the cluster file lists no node at {address}; give its region as --region")
+        })?;
+        Ok(Self { region, address })
+    }
+}
 
 /// Makes callers that share one recorder, and so should share one thread.
 #[derive(Clone)]
@@ -31,13 +55,19 @@ pub(crate) struct Desk {
 impl Desk {
     pub(crate) fn new(
         cluster: &Cluster,
+        nearest: Option<&Nearest>,
         spool: &Spool,
         epoch: Instant,
         doomed: Vec<Region>,
     ) -> Self {
         let configs = |region| {
-            [Config::for_transactions, Config::for_cluster]
-                .map(|among| among(cluster, region).home_only().timeout(PATIENCE))
+            [Config::for_transactions, Config::for_cluster].map(|among| {
+                let config = among(cluster, region).home_only().timeout(PATIENCE);
+                match nearest {
+                    Some(nearest) if nearest.region == region => config.prefer(&nearest.address),
+                    _ => config,
+                }
+            })
         };
         Self {
             configs: cluster.regions().map(configs).collect(),

@@ -10,6 +10,7 @@ use meridian_freight::{Freight, Kind};
 use meridian_local::{FaultKind, LocalCluster};
 use meridian_model::{Attributes, Changes, Cluster, Key, Region, limits};
 
+use crate::caller::Nearest;
 use crate::load::{Notes, Roster};
 use crate::progress::Stage;
 use crate::report::{Measured, Report};
@@ -31,6 +32,8 @@ pub struct Options {
     pub cluster: Option<Cluster>,
     /// The `meridian` binary, for that cluster's nodes.
     pub binary: PathBuf,
+    /// How many of those each region has.
+    pub nodes: Option<u16>,
     /// Give that cluster TLS and tokens.
     pub secure: bool,
     /// Scrape every node's metrics, and keep a console open.
@@ -42,6 +45,8 @@ pub struct Options {
     pub muster: Muster,
     /// The only region that this machine loads.
     pub region: Option<String>,
+    /// The `host:port` of the gateway that this machine's clients try first.
+    pub gateway: Option<String>,
     /// The share of the entities whose reads are checked.
     pub check_share: f64,
     /// When the load begins, if not as soon as it can.
@@ -64,11 +69,15 @@ pub async fn run(plan: Plan, options: Options) -> Result<Report> {
         Some(cluster) => (Arc::new(cluster), None),
         None => {
             Stage::announce("starting a local cluster");
-            let local = site::start(&plan, &options.binary, dir.path(), options.secure).await?;
+            let local =
+                site::start(&plan, &options.binary, dir.path(), options.nodes, options.secure)
+                    .await?;
             (Arc::clone(local.cluster()), Some(local))
         }
     };
     let plan = Arc::new(fit(plan, &cluster)?);
+    let near = |address| Nearest::find(address, region.as_deref(), &cluster);
+    let nearest = options.gateway.map(near).transpose()?;
     let team = Team::form(muster, region.as_deref(), &plan, &cluster, sample).await?;
     let most_workers = if local.is_some() { crate::cores().div_ceil(2) } else { crate::cores() };
     let roster = Roster::new(&plan, &team, most_workers);
@@ -82,6 +91,7 @@ pub async fn run(plan: Plan, options: Options) -> Result<Report> {
         local: local.as_ref(),
         team: &team,
         spool: &spool,
+        nearest: nearest.as_ref(),
         sample,
         watched: options.watched,
         epoch: Instant::now(),

@@ -4,13 +4,12 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use meridian_local::{Load, LocalCluster, Options, Part, Target, place_locally};
+use meridian_local::{FEWEST_NODES, Layout, LocalCluster, Options, Part, Target};
 use meridian_model::Cluster;
 use meridian_model::cluster::{ClusterFile, Node, RoleName};
 use tempfile::TempDir;
 
 use crate::faults;
-use crate::schedule::Operation;
 use crate::workload::Plan;
 
 /// A new folder, which is deleted when dropped. Unless `parent` says where, it is on a real disk.
@@ -41,9 +40,10 @@ pub(crate) async fn start(
     plan: &Plan,
     binary: &Path,
     dir: &Path,
+    nodes: Option<u16>,
     secure: bool,
 ) -> Result<LocalCluster> {
-    let layout = ClusterFile { secure, ..layout(plan, crate::cores())? };
+    let layout = ClusterFile { secure, ..layout(plan, nodes, crate::cores())? };
     let cluster = Cluster::new(layout.clone())?;
     let cuts_one_node = plan.faults().any(|fault| {
         let target = faults::aim(fault, &cluster);
@@ -60,21 +60,17 @@ pub(crate) async fn start(
     LocalCluster::start(layout, options).await.context("the local cluster did not start")
 }
 
-/// Three nodes to a region, split as finely as the load needs. A role that a fault is aimed at
-/// gets nodes of its own, so that the fault hits that role and nothing else.
-pub(crate) fn layout(plan: &Plan, cores: usize) -> Result<ClusterFile> {
+/// With no count of `nodes`, a region has three; and a role that a fault is aimed at gets more, of
+/// its own, so that the fault hits that role and nothing else.
+pub(crate) fn layout(plan: &Plan, nodes: Option<u16>, cores: usize) -> Result<ClusterFile> {
     let regions: Vec<&str> = plan.regions().iter().map(String::as_str).collect();
-    // Half of what a write of six attributes costs is the same for a write of one.
-    let attributes = plan.workload.updates.attributes_per_s * plan.scale;
-    let load = Load {
-        attributes: attributes / 2.0 + 3.0 * plan.rate(Operation::Write),
-        transactions: plan.rate(Operation::Cold) + plan.rate(Operation::Hot),
-        gets: plan.rate(Operation::Get),
-    };
-    let mut file = place_locally(&regions, load, cores)?;
+    let light = Layout::light(&regions, nodes.unwrap_or(FEWEST_NODES));
+    let mut file = Layout { load: plan.load(), cores, ..light }.plan()?;
     let compact = Cluster::new(file.clone())?;
     for fault in &plan.workload.faults {
-        if let Target::One(region, part) = faults::aim(fault, &compact)? {
+        if let Target::One(region, part) = faults::aim(fault, &compact)?
+            && nodes.is_none()
+        {
             let only = region.map(|region| compact.region_name(region));
             let split = |node: Node| {
                 let aimed_at = only.is_none_or(|only| only == node.region);
@@ -112,14 +108,14 @@ mod tests {
 
     const FAILURES: &str = include_str!("../../../workloads/failures.toml");
 
-    fn lay_out(toml: &str) -> Result<Cluster> {
+    fn lay_out(toml: &str, nodes: Option<u16>) -> Result<Cluster> {
         let scale = Scale { load: 0.25, data: None, duration_s: None };
-        Ok(Cluster::new(layout(&Plan::new(Workload::parse(toml)?, scale)?, 32)?)?)
+        Ok(Cluster::new(layout(&Plan::new(Workload::parse(toml)?, scale)?, nodes, 32)?)?)
     }
 
     #[test]
     fn a_role_that_a_fault_is_aimed_at_has_its_nodes_to_itself() {
-        let cluster = lay_out(FAILURES).unwrap();
+        let cluster = lay_out(FAILURES, None).unwrap();
         assert_eq!(cluster.file().replicas, 3);
         for (region, aimed) in [("west", "hub"), ("central", "stripe"), ("east", "kv")] {
             let is_aimed = |role: &RoleName| role.to_string().starts_with(aimed);
@@ -130,10 +126,15 @@ mod tests {
     }
 
     #[test]
+    fn a_stated_count_of_nodes_is_kept_to() {
+        assert_eq!(lay_out(FAILURES, Some(11)).unwrap().nodes().len(), 33);
+    }
+
+    #[test]
     fn a_fault_that_cannot_be_applied_is_refused_before_anything_starts() {
         let spoiled = [("central-west", "central"), ("east/kv", "east-west"), ("east/", "north/")];
         for (good, bad) in spoiled.into_iter().chain([("\"pause\"", "\"lag\"")]) {
-            assert!(lay_out(&FAILURES.replace(good, bad)).is_err(), "{bad}");
+            assert!(lay_out(&FAILURES.replace(good, bad), None).is_err(), "{bad}");
         }
     }
 }

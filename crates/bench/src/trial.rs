@@ -13,7 +13,7 @@ use meridian_model::{Cluster, Position, codec};
 use meridian_node::Usage;
 use serde::{Deserialize, Serialize};
 
-use crate::caller::{Caller, Desk};
+use crate::caller::{Caller, Desk, Nearest};
 use crate::load::{Generator, Notes, Roster};
 use crate::monitor::{self, Glimpse, Monitor};
 use crate::progress::Stage;
@@ -34,6 +34,7 @@ pub(crate) struct Trial<'a> {
     pub local: Option<&'a LocalCluster>,
     pub team: &'a Team,
     pub spool: &'a Spool,
+    pub nearest: Option<&'a Nearest>,
     pub sample: Sample,
     pub watched: bool,
     pub epoch: Instant,
@@ -108,7 +109,7 @@ impl Trial<'_> {
             Ok(Target::Region(region)) => Some(region),
             _ => None,
         });
-        Desk::new(cluster, self.spool, self.epoch, doomed.collect())
+        Desk::new(cluster, self.nearest, self.spool, self.epoch, doomed.collect())
     }
 
     /// A caller in each of this machine's regions, for the calls that are not part of the load.

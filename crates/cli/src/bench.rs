@@ -11,6 +11,7 @@ use meridian_bench::{Muster, Options};
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::context::{Context, Exit};
+use crate::demo::nodes_in_a_region;
 
 /// For the subscribers and the monitor. The load has threads of its own.
 const THREADS: usize = 3;
@@ -37,6 +38,10 @@ pub(crate) struct Args {
     /// Do not delete the nodes' disks and logs, or the record
     #[arg(long)]
     keep: bool,
+    /// Give the local cluster this many nodes in each region, and use them all. Of six or more,
+    /// three are only hubs [default: 3, and more for the roles that faults are aimed at]
+    #[arg(long, value_name = "N", value_parser = nodes_in_a_region())]
+    nodes: Option<u16>,
     /// Give the local cluster TLS and tokens
     #[arg(long)]
     secure: bool,
@@ -61,6 +66,9 @@ pub(crate) struct Args {
     /// Load only this region from this machine
     #[arg(long, value_name = "NAME")]
     region: Option<String>,
+    /// Have this machine's clients try this gateway first, and its region's others when it fails
+    #[arg(long, value_name = "HOST:PORT")]
+    gateway: Option<String>,
 }
 
 pub(crate) fn run(context: &Context, args: Args) -> Result<Exit> {
@@ -76,6 +84,12 @@ pub(crate) fn run(context: &Context, args: Args) -> Result<Exit> {
     if context.cluster.is_some() && args.secure {
         return Ok(context.misuse("a --cluster's own file says whether it is secured"));
     }
+    if context.cluster.is_some() && args.nodes.is_some() {
+        return Ok(context.misuse("a --cluster's own file says what nodes it has"));
+    }
+    if context.cluster.is_none() && args.gateway.is_some() {
+        return Ok(context.misuse("only a --cluster has gateways whose addresses are known"));
+    }
     let named = || format!("the workload {}", workload.display());
     let text = fs::read_to_string(&workload).with_context(named)?;
     let scale = Scale { load: scale, data: data_scale, duration_s: duration };
@@ -88,12 +102,14 @@ pub(crate) fn run(context: &Context, args: Args) -> Result<Exit> {
     let options = Options {
         cluster,
         binary,
+        nodes: args.nodes,
         secure,
         watched,
         dir,
         keep,
         muster,
         region,
+        gateway: args.gateway,
         check_share,
         start_at,
     };

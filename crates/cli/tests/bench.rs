@@ -16,7 +16,7 @@ use std::time::Duration;
 use meridian_bench::schedule::{Operation, Schedule};
 use meridian_bench::workload::{Plan, Scale, Workload};
 use meridian_client::{Client, Config, update};
-use meridian_local::{Load, LocalCluster, Options, place_locally};
+use meridian_local::{Layout, LocalCluster, Options};
 use meridian_model::{Position, Region};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
@@ -80,8 +80,16 @@ fn a_secured_and_watched_local_cluster_passes_every_check() {
     }
 }
 
+#[test]
+fn a_local_cluster_with_hubs_on_nodes_of_their_own_passes_every_check() {
+    let dir = folder();
+    let (code, report) = finish(dir.path(), bench(dir.path(), WORKLOAD, &["--nodes", "6"]));
+    assert_eq!(code, Some(0));
+    assert_eq!(report["nodes"].as_array().unwrap().len(), 18);
+}
+
 async fn cluster(dir: &Path) -> LocalCluster {
-    let layout = place_locally(&["west", "east", "central"], Load::default(), 2).unwrap();
+    let layout = Layout::light(&["west", "east", "central"], 3).plan().unwrap();
     let options = Options {
         binary: BINARY.into(),
         dir: dir.join("cluster"),

@@ -37,8 +37,10 @@ impl Client {
     pub fn new(config: Config) -> Self {
         let mut name = config.label.to_string();
         Alphanumeric.append_string(&mut rand::rng(), &mut name, RANDOM_NAME_CHARS);
-        let (routes, ledger) =
-            (Routes::new(config.regions, &config.access), Ledger::new(name.into()));
+        let (routes, ledger) = (
+            Routes::new(config.regions, config.prefers_first, &config.access),
+            Ledger::new(name.into()),
+        );
         let shared = Arc::new(Shared { routes, ledger, bookmark: Mutex::default() });
         Self { shared, timeout: config.timeout.min(limits::TIMEOUT), attempts: config.attempts }
     }

@@ -15,6 +15,8 @@ pub(crate) type Gateways = Arc<[Arc<str>]>;
 pub struct Config {
     /// In order of preference. The first is home.
     pub(crate) regions: Vec<Gateways>,
+    /// Whether the first gateway at home is to be used whenever it answers.
+    pub(crate) prefers_first: bool,
     pub(crate) access: Access,
     pub(crate) label: Arc<str>,
     pub(crate) timeout: Duration,
@@ -27,7 +29,8 @@ impl Config {
     pub fn new<A: AsRef<str>>(gateways: impl IntoIterator<Item = A>) -> Self {
         let (label, timeout) = (Arc::default(), limits::DEFAULT_TIMEOUT);
         let access = Access::Plain;
-        Self { regions: Vec::new(), access, label, timeout, attempts: 16 }.or_region(gateways)
+        Self { regions: Vec::new(), prefers_first: false, access, label, timeout, attempts: 16 }
+            .or_region(gateways)
     }
 
     /// At home in `region`, and turning to the others when it has to. It has the cluster's
@@ -84,6 +87,17 @@ impl Config {
         let gateways: Gateways = gateways.into_iter().map(address).collect();
         self.regions.extend((!gateways.is_empty()).then_some(gateways));
         if wants_tls { self.needing_credentials() } else { self }
+    }
+
+    /// Uses this gateway, at `host:port`, whenever it answers: one on the client's own machine, say.
+    /// It must be in the home region, but need not be among the gateways already given.
+    #[must_use]
+    pub fn prefer(mut self, gateway: &str) -> Self {
+        let at_home = self.regions.first().into_iter().flat_map(|home| home.iter());
+        let others = at_home.filter(|other| ***other != *gateway).cloned();
+        let home = std::iter::once(gateway.into()).chain(others).collect();
+        self.regions.splice(..self.regions.len().min(1), [home]);
+        Self { prefers_first: true, ..self }
     }
 
     /// Never turns to another region.

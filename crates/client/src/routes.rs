@@ -2,7 +2,8 @@
 //!
 //! A client has at most one link to each region, and as a rule only the one at home. It stays with
 //! a gateway until that fails, then takes the next. A region is *down* once all its gateways have
-//! failed in a row; it is still dialled, and used again as soon as a gateway answers.
+//! failed in a row; it is still dialled, and used again as soon as a gateway answers. So is a
+//! gateway that the client prefers.
 
 use std::sync::Mutex;
 use std::time::Duration;
@@ -26,6 +27,8 @@ const STEADY: Duration = Duration::from_secs(10);
 /// A link is not left for a refusal until it is this old, or a refusing region would have all
 /// its clients reconnecting without pause.
 const SETTLE: Duration = Duration::from_secs(1);
+/// The pause before a preferred gateway is tried again. It may have been left for refusing.
+const RETURN: Duration = Duration::from_secs(3);
 /// An unused link to another region is closed after this long.
 const LINGER_ABROAD: Duration = Duration::from_secs(5);
 
@@ -39,6 +42,9 @@ struct Route {
     /// The gateway in use, or next to be dialled.
     current: usize,
     link: Option<(Link, Instant)>,
+    /// Whether the first gateway is preferred; and while another is in use, a link that tries it.
+    prefers_first: bool,
+    trial: Option<Link>,
     /// Links in a row that never came up.
     failures: u32,
     /// Links in a row that came up and soon fell silent. That looks like overload, not a fault.
@@ -46,10 +52,16 @@ struct Route {
 }
 
 impl Routes {
-    pub(crate) fn new(regions: Vec<Gateways>, access: &Access) -> Self {
+    pub(crate) fn new(regions: Vec<Gateways>, prefers_first: bool, access: &Access) -> Self {
         let routes = regions.into_iter().enumerate().map(|(rank, gateways)| Route {
             home: rank == 0,
-            current: rand::random_range(0..gateways.len()),
+            current: if prefers_first && rank == 0 {
+                0
+            } else {
+                rand::random_range(0..gateways.len())
+            },
+            prefers_first: prefers_first && rank == 0,
+            trial: None,
             gateways,
             access: access.clone(),
             link: None,
@@ -87,6 +99,7 @@ impl Routes {
     pub(crate) fn set_access(&self, access: &Access) {
         for route in lock(&self.0).iter_mut() {
             (route.access, route.link, route.failures) = (access.clone(), None, 0);
+            route.trial = None;
         }
     }
 
@@ -128,7 +141,12 @@ impl Route {
         let Some((link, opened)) = &self.link else { return };
         match link.phase() {
             Phase::Dialling => {}
-            Phase::Up => self.failures = 0,
+            Phase::Up => {
+                self.failures = 0;
+                if self.prefers_first && self.current != 0 {
+                    self.try_first();
+                }
+            }
             Phase::Unused => (self.link, self.failures) = (None, 0),
             Phase::Unreachable => {
                 self.failures = self.failures.saturating_add(1);
@@ -139,6 +157,21 @@ impl Route {
                 self.strikes = if opened.elapsed() < STEADY { strikes.min(DOUBLINGS) } else { 0 };
                 self.failures = 1;
                 self.move_on();
+            }
+        }
+    }
+
+    /// Goes back to the preferred gateway once it answers. No call waits to find that out.
+    fn try_first(&mut self) {
+        match self.trial.take().map(|trial| (trial.phase(), trial)) {
+            Some((Phase::Dialling, trial)) => self.trial = Some(trial),
+            Some((Phase::Up, trial)) => {
+                (self.current, self.link) = (0, Some((trial, Instant::now())))
+            }
+            _ => {
+                let timing = Timing { delay: RETURN, patience: PATIENCE, linger: None };
+                let address = self.gateways[0].clone();
+                self.trial = Some(Link::open(address, self.access.clone(), timing));
             }
         }
     }

@@ -55,6 +55,25 @@ async fn a_write_to_a_gateway_that_pauses_takes_effect_once() {
 }
 
 #[tokio::test]
+async fn a_preferred_gateway_is_used_whenever_it_answers() {
+    let fake = Fake::start().await;
+    for preferred in EAST {
+        let config = Config::for_cluster(&fake.cluster, Region(0)).prefer(fake.address(preferred));
+        assert_eq!(current(&fake, &Client::new(config.timeout(LONG))).await, preferred);
+    }
+    let config = Config::for_cluster(&fake.cluster, Region(0)).prefer(fake.address(1));
+    let client = Client::connect(config.timeout(LONG)).await.unwrap();
+    fake.set([1], Mood::Paused);
+    assert!([0, 2].contains(&current(&fake, &client).await));
+    fake.set([1], Mood::Healthy);
+    let began = Instant::now();
+    while current(&fake, &client).await != 1 {
+        assert!(began.elapsed() < LONG, "it never went back");
+        tokio::time::sleep(Duration::from_millis(50)).await;
+    }
+}
+
+#[tokio::test]
 async fn a_killed_gateway_is_passed_over() {
     let (fake, client) = start().await;
     let killed = current(&fake, &client).await;

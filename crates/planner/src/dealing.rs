@@ -37,6 +37,11 @@ impl Hand {
         matches!(self.roles[..], [(_, Part::Hub)])
     }
 
+    pub(crate) fn add(&mut self, role: RoleName, part: Part, demand: Demand) {
+        self.roles.push((role, part));
+        self.demand = self.demand + demand;
+    }
+
     fn has(&self, role: RoleName) -> bool {
         self.roles.iter().any(|(held, _)| *held == role)
     }
@@ -66,8 +71,7 @@ pub(crate) fn deal(brief: &Brief, shape: Shape, regions: usize, machines: &[Size
             let priced = free.map(|hand| ((is_roomy && hand.is_lone_hub(), cost(hand)), hand));
             let cheapest = priced.min_by(|a, b| a.0.partial_cmp(&b.0).expect("costs are numbers"));
             let (_, hand) = cheapest.expect("the machines were counted");
-            hand.roles.push((role, part));
-            hand.demand = hand.demand + demand;
+            hand.add(role, part, demand);
         }
     }
     hands

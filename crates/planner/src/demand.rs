@@ -39,6 +39,14 @@ pub struct Shape {
     pub ordinary: u16,
 }
 
+impl Shape {
+    /// One more in each stripe.
+    pub(crate) fn add_shards(&mut self, kind: StoreKind) {
+        let Shards { kv, index, archive, stream } = &mut self.shards;
+        *[kv, index, archive, stream][kind as usize] += self.stripes;
+    }
+}
+
 /// Roles of one part cost the same. Those that transactions wait for come first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Part {
@@ -60,6 +68,8 @@ pub struct Demand {
     pub thread: f64,
     pub applying: f64,
     pub elastic: f64,
+    /// Of `thread`: what the calls and writes themselves take, with no messages.
+    pub work: f64,
     /// In bytes: for data, and for the log that an outage leaves waiting.
     pub disk: f64,
     pub backlog: f64,
@@ -82,6 +92,7 @@ impl Add for Demand {
             thread: self.thread.max(other.thread),
             applying: self.applying + other.applying,
             elastic: self.elastic + other.elastic,
+            work: self.work + other.work,
             disk: self.disk + other.disk,
             backlog: self.backlog + other.backlog,
             memory: self.memory + other.memory,
@@ -151,6 +162,7 @@ impl<'a> Model<'a> {
             thread: (own_us + messages * costs.message_thread_us) * MICROS,
             applying: if applying_us > 0.0 { (applying_us + bytes_us) * MICROS } else { 0.0 },
             elastic: elastic_us * MICROS,
+            work: own_us * MICROS,
             disk: self.disk(part),
             backlog: if part == Part::Stripe { self.backlog() } else { 0.0 },
             memory: self.memory(part),

@@ -2,7 +2,8 @@
 //!
 //! Every region stores and applies the writes of all regions, so each is planned for all the data.
 //! [`Costs`] has the measurements, `demand` what follows from them for each role, `shaping` how
-//! many of each there are, and `dealing` where they run. The same input gives the same plan.
+//! many of each there are, and `dealing` where they run; or `spreading` does both, for a plan that
+//! is to use every machine. The same input gives the same plan.
 
 mod costs;
 mod dealing;
@@ -11,6 +12,7 @@ mod load;
 mod shaping;
 mod shortage;
 mod sizing;
+mod spreading;
 mod strain;
 
 use std::collections::BTreeMap;
@@ -37,6 +39,15 @@ pub struct Brief {
     /// Of each group, and of each key-value shard, in each region.
     pub replicas: u8,
     pub copies: u8,
+    pub strategy: Strategy,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Strategy {
+    /// Split the load no further than the machines call for. Some may be left idle.
+    Fit,
+    /// Use every machine whatever the load, and take all but the hubs' to be alike.
+    Spread { fewest_stripes: u16 },
 }
 
 /// A machine is taken to have 4 GiB of memory for each core.
@@ -72,7 +83,7 @@ pub enum PlanError {
 impl Brief {
     /// With three replicas, one copy, and the costs as measured.
     pub fn new(load: Load) -> Self {
-        Self { load, costs: Costs::default(), replicas: 3, copies: 1 }
+        Self { load, costs: Costs::default(), replicas: 3, copies: 1, strategy: Strategy::Fit }
     }
 
     /// With no other region to turn to, a lone copy would stop reads whenever its machine did.
@@ -133,6 +144,11 @@ fn furnish(node: &Node, hand: &Hand) -> Node {
 /// The best shape for some of `regions` regions, and each one's hands.
 fn arrange(brief: &Brief, regions: usize, machines: &[Vec<Size>]) -> (Shape, Vec<Vec<Hand>>) {
     let smallest = machines.iter().min_by_key(|region| region.len()).expect("there is a region");
+    if let Strategy::Spread { fewest_stripes } = brief.strategy {
+        let shape = spreading::shape(brief, fewest_stripes, regions, smallest.len());
+        let hands = machines.iter().map(|region| spreading::deal(brief, shape, regions, region));
+        return (shape, hands.collect());
+    }
     let deal = |shape| {
         let hands = machines.iter().map(|region| dealing::deal(brief, shape, regions, region));
         (shape, hands.collect::<Vec<_>>())

@@ -13,8 +13,8 @@ use crate::{Brief, Part, Shape, Size, strain};
 const GRAINS: [f64; 5] = [1.0, 0.85, 0.7, 0.55, 0.4];
 /// Shards come in multiples of the stripes, so a few more stripes may waste less.
 const SPARE_STRIPES: u16 = 2;
-const MOST_STRIPES: u16 = 256;
-const MOST_GATEWAYS: usize = 1_000;
+pub(crate) const MOST_STRIPES: u16 = 256;
+pub(crate) const MOST_GATEWAYS: usize = 1_000;
 /// Of each kind, so that one can fail.
 const FEWEST_GATEWAYS: u16 = 2;
 /// With fewer machines, a gateway on each serves all calls.
@@ -74,8 +74,7 @@ impl<'a> Shaper<'a> {
             while !self.fits(shape, Part::Store(kind), grain)
                 && shape.shards.of(kind) + shape.stripes <= most
             {
-                let Shards { kv, index, archive, stream } = &mut shape.shards;
-                *[kv, index, archive, stream][kind as usize] += shape.stripes;
+                shape.add_shards(kind);
             }
         }
         shape

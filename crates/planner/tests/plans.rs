@@ -2,7 +2,9 @@ use std::time::Duration;
 
 use meridian_model::cluster::{Node, RoleName};
 use meridian_model::{ClusterId, StoreKind};
-use meridian_planner::{Brief, Hand, Limit, Load, Part, Plan, PlanError, Size, machines_for, plan};
+use meridian_planner::{
+    Brief, Hand, Limit, Load, Part, Plan, PlanError, Size, Strategy, machines_for, plan,
+};
 use proptest::prelude::*;
 
 const REGIONS: [&str; 3] = ["east", "central", "west"];
@@ -114,8 +116,46 @@ fn a_load_that_only_writes_is_given_room_to_catch_up() {
     assert!(f64::from(cores) / 3.0 >= 3.0 * index);
 }
 
+fn spread(load: Load) -> Brief {
+    Brief { strategy: Strategy::Spread { fewest_stripes: 1 }, ..Brief::new(load) }
+}
+
+#[test]
+fn eleven_machines_spread_are_three_hubs_and_eight_like_workers_whatever_the_load() {
+    for scale in [0.0, 0.1, 1.0] {
+        let machines = vec![sized(&[4; 11]); 3];
+        let plan = plan_regions(&spread(Load::PEAK.scaled(scale)), &machines).unwrap();
+        assert!(plan.shape.stripes >= 8);
+        let (hubs, workers) = plan.cluster.nodes()[..11].split_at(3);
+        assert!(hubs.iter().all(|node| node.roles == [RoleName::Hub]));
+        for node in workers {
+            assert_eq!(node.roles.len(), workers[0].roles.len());
+            assert!(node.roles.contains(&RoleName::Gateway));
+            let feeds = node.roles.iter().filter_map(|role| match *role {
+                RoleName::Store(kind, shard) => Some(plan.cluster.shard_stripe(kind, shard)),
+                _ => None,
+            });
+            assert!(feeds.clone().count() >= StoreKind::ALL.len());
+            assert!(feeds.map(RoleName::Stripe).all(|feed| node.roles.contains(&feed)));
+        }
+    }
+}
+
 proptest! {
     #![proptest_config(ProptestConfig::with_cases(48))]
+
+    #[test]
+    fn a_spread_plan_leaves_no_machine_idle(
+        regions in prop::collection::vec(3..24usize, 3),
+        scale in prop_oneof![Just(0.0), 0.0..3.0],
+        replicas in prop_oneof![Just(1u8), Just(3)],
+        copies in 1..=3u8,
+    ) {
+        let regions: Vec<_> = regions.iter().map(|count| sized(&vec![2; *count])).collect();
+        let brief = Brief { replicas, copies, ..spread(Load::PEAK.scaled(scale)) };
+        let plan = plan_regions(&brief, &regions).unwrap();
+        prop_assert!(plan.cluster.nodes().iter().all(|node| !node.roles.is_empty()));
+    }
 
     /// A cluster file that lists a role twice on one node, or lacks one, is refused.
     #[test]

@@ -31,7 +31,7 @@ impl Roster {
                 total += *count as usize;
             }
         }
-        let surge = plan.workload.bursts.iter().map(|burst| burst.factor).fold(1.0, f64::max);
+        let surge = plan.workload.highest_burst();
         let share = own.len() as f64 / total as f64;
         let transactions = plan.rate(Operation::Cold) + plan.rate(Operation::Hot);
         let needs = |calls: f64| (calls * share * surge / WORKER_CALLS).ceil() as usize;

@@ -9,6 +9,7 @@ use meridian_freight::Recipe;
 use meridian_local::FaultKind;
 use meridian_model::api::Ack;
 use meridian_model::limits;
+use meridian_planner::Load;
 use serde::Deserialize;
 
 pub use plan::{Plan, Scale};
@@ -123,6 +124,34 @@ impl Workload {
         Ok(workload)
     }
 
+    /// The most that a burst multiplies the rates by.
+    pub fn highest_burst(&self) -> f64 {
+        self.bursts.iter().map(|burst| burst.factor).fold(1.0, f64::max)
+    }
+
+    /// For the planner, with every rate multiplied by `burst`.
+    pub fn load(&self, burst: f64) -> Load {
+        let Self { data, regions, updates, transactions, reads, .. } = self;
+        let mean = |(least, most): (usize, usize)| (least + most) as f64 / 2.0;
+        Load {
+            attributes: updates.attributes_per_s * burst,
+            attributes_per_write: mean(updates.attributes_per_write),
+            transactions: transactions.per_s * burst,
+            entities_per_transaction: mean(transactions.entities),
+            gets: reads.gets_per_s * burst,
+            searches: reads.searches_per_s * burst,
+            histories: reads.histories_per_s * burst,
+            subscribers: reads.subscribers as f64,
+            transacting_clients: transactions.clients as f64,
+            other_clients: updates.clients as f64,
+            busiest_share: regions.share.iter().copied().fold(0.0, f64::max),
+            entities: (data.shipments + data.containers) as f64,
+            attributes_per_entity: data.attributes.into(),
+            value_bytes: f64::from(data.value_bytes.0 + data.value_bytes.1) / 2.0,
+            ..Load::PEAK
+        }
+    }
+
     fn check_numbers(&self) -> Result<()> {
         let Self { updates, transactions, reads, regions, .. } = self;
         let mut numbers = vec![
@@ -182,5 +211,16 @@ impl Workload {
     fn recipe(&self, shipments: u64, containers: u64) -> Recipe {
         let Data { attributes, value_bytes, .. } = self.data;
         Recipe { seed: self.seed, shipments, containers, attributes, value_bytes }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_planners_peak_is_the_workload_files() {
+        let peak = Workload::parse(include_str!("../../../../workloads/peak.toml")).unwrap();
+        assert_eq!(Load { busiest_share: 0.0, ..peak.load(1.0) }, Load::PEAK);
     }
 }

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use meridian_freight::{Freight, Kind};
+use meridian_planner::Load;
 
 use super::{Fault, MOST_SECONDS, Workload};
 use crate::schedule::Operation;
@@ -87,6 +88,16 @@ impl Plan {
     /// Operations a second over all regions, outside any burst.
     pub fn rate(&self, operation: Operation) -> f64 {
         self.rates[operation as usize]
+    }
+
+    /// For the planner, outside any burst.
+    pub fn load(&self) -> Load {
+        let whole = self.workload.load(1.0);
+        Load {
+            transactions: self.rate(Operation::Cold) + self.rate(Operation::Hot),
+            entities: whole.entities * self.data_scale,
+            ..whole.scaled(self.scale)
+        }
     }
 
     pub fn total_rate(&self) -> f64 {

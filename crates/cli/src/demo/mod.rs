@@ -9,11 +9,12 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context as _, Result};
+use anyhow::{Context as _, Result, ensure};
+use clap::builder::RangedI64ValueParser;
 use meridian_client::{Client, Config, Error};
 use meridian_freight::{Freight, Recipe};
 use meridian_local::control::Control;
-use meridian_local::{LocalCluster, Options, Survey, new_cluster_id};
+use meridian_local::{FEWEST_NODES, Layout, LocalCluster, Options, Survey};
 use meridian_model::api::Code;
 use meridian_model::cluster::{ClusterFile, Node, RoleName};
 use meridian_model::{Cluster, Position, Region, Shard, StoreKind};
@@ -24,6 +25,8 @@ use crate::context::{Context, DEMO_DIR, Exit, read_cluster};
 
 const REGIONS: [&str; 3] = ["east", "central", "west"];
 const ROUND_TRIPS_MS: [u64; 3] = [40, 120, 80];
+/// More than one, so that its calls cross stripes and shards as a large cluster's do.
+const STRIPES: u16 = 2;
 const SHIPMENTS: u64 = 20_000;
 const CONTAINERS: u64 = 1_000;
 const IMPORT_PATIENCE: Duration = Duration::from_secs(60);
@@ -38,12 +41,20 @@ pub(crate) struct Args {
     /// Send no traffic
     #[arg(long)]
     idle: bool,
+    /// Nodes in each region. Of six or more, the first three are only hubs [default: 3, or as before]
+    #[arg(long, value_name = "N", value_parser = nodes_in_a_region())]
+    nodes: Option<u16>,
     /// Add a node, east-sql, that keeps every entity in this PostgreSQL database
     #[arg(long, value_name = "URL")]
     postgres: Option<String>,
     /// Use TLS, and take no call without a token. The secrets go beside the cluster file
     #[arg(long)]
     secure: bool,
+}
+
+/// Every node is a process, with a connection to most of the others.
+pub(crate) fn nodes_in_a_region() -> RangedI64ValueParser<u16> {
+    clap::value_parser!(u16).range(i64::from(FEWEST_NODES)..=64)
 }
 
 pub(crate) async fn run(context: &Context, args: Args) -> Result<Exit> {
@@ -91,18 +102,27 @@ async fn serve(context: &Context, args: Args) -> Result<Infallible> {
 }
 
 fn layout(args: &Args) -> Result<ClusterFile> {
-    let mut layout = ClusterFile::compact(new_cluster_id(), &REGIONS, 3, 2);
+    let path = args.dir.join("cluster.toml");
+    let before = path.exists().then(|| read_cluster(&path)).transpose()?;
+    // Counted in the last region, which has no node for PostgreSQL.
+    let had = |it: &Cluster| it.nodes().iter().filter(|node| node.region == REGIONS[2]).count();
+    let had = before.as_ref().map(|before| had(before) as u16);
+    let nodes = args.nodes.or(had).unwrap_or(FEWEST_NODES);
+    ensure!(
+        had.is_none_or(|had| had == nodes),
+        "the demo in {} has another number of nodes; use an empty folder",
+        args.dir.display()
+    );
+    let mut layout = Layout { fewest_stripes: STRIPES, ..Layout::light(&REGIONS, nodes) }.plan()?;
     layout.nodes.extend(args.postgres.clone().map(|url| Node {
         name: "east-sql".into(),
         region: REGIONS[0].into(),
         roles: (0..layout.shards.kv).map(|it| RoleName::Store(StoreKind::Kv, Shard(it))).collect(),
         postgres: Some(url),
+        cores: Some(1),
         ..Node::default()
     }));
-    layout.nodes.iter_mut().for_each(|node| node.cores = Some(1));
-    let path = args.dir.join("cluster.toml");
-    if path.exists() {
-        let before = read_cluster(&path)?;
+    if let Some(before) = before {
         layout.id = before.id();
         for (node, before) in layout.nodes.iter_mut().zip(before.nodes()) {
             node.api.clone_from(&before.api);

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use meridian_bench::workload::Workload;
-use meridian_planner::{Brief, Costs, Load};
+use meridian_planner::{Brief, Costs, Load, Strategy};
 
 /// The share of the peak that is assumed for any figure that is not stated.
 const UNSTATED_LOAD: f64 = 0.01;
@@ -49,6 +49,9 @@ pub(super) struct Stated {
     /// Copies of each key-value shard in each region
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u8).range(1..=8))]
     copies: u8,
+    /// Use every machine, whatever the load. Of six or more, a region's first three are only hubs
+    #[arg(long, conflicts_with = "size")]
+    spread: bool,
     /// Your own measurements, in TOML, such as `message_us = 15`. See docs/sizing.md
     #[arg(long, value_name = "FILE")]
     costs: Option<PathBuf>,
@@ -60,7 +63,7 @@ impl Stated {
         let (mut load, regions) = match &self.workload {
             Some(path) => {
                 let workload = read(path, Workload::parse)?;
-                (self.scaled(&load_of(&workload))?, workload.regions.names)
+                (self.scaled(&workload.load(workload.highest_burst()))?, workload.regions.names)
             }
             None => {
                 let load = Load { entities: UNSTATED_ENTITIES, ..Load::PEAK.scaled(UNSTATED_LOAD) };
@@ -75,7 +78,9 @@ impl Stated {
             [self.outage, self.span].map(|it| Duration::from_mins(it.into()));
         let costs = self.costs.as_ref().map(|path| read(path, parse_costs)).transpose()?;
         let (costs, replicas, copies) = (costs.unwrap_or_default(), self.replicas, self.copies);
-        Ok((Brief { load, costs, replicas, copies }, regions))
+        let strategy =
+            if self.spread { Strategy::Spread { fewest_stripes: 1 } } else { Strategy::Fit };
+        Ok((Brief { load, costs, replicas, copies, strategy }, regions))
     }
 
     fn scaled(&self, load: &Load) -> Result<Load> {
@@ -99,39 +104,4 @@ fn parse_costs(text: &str) -> Result<Costs> {
     let table: toml::Table = toml::from_str(text)?;
     ensure!(table.values().all(is_cost), "every cost must be a number above 0");
     Ok(table.try_into()?)
-}
-
-/// With every rate as it is in the highest burst.
-fn load_of(workload: &Workload) -> Load {
-    let Workload { data, regions, updates, transactions, reads, bursts, .. } = workload;
-    let burst = bursts.iter().map(|burst| burst.factor).fold(1.0, f64::max);
-    let mean = |(least, most): (usize, usize)| (least + most) as f64 / 2.0;
-    Load {
-        attributes: updates.attributes_per_s * burst,
-        attributes_per_write: mean(updates.attributes_per_write),
-        transactions: transactions.per_s * burst,
-        entities_per_transaction: mean(transactions.entities),
-        gets: reads.gets_per_s * burst,
-        searches: reads.searches_per_s * burst,
-        histories: reads.histories_per_s * burst,
-        subscribers: reads.subscribers as f64,
-        transacting_clients: transactions.clients as f64,
-        other_clients: updates.clients as f64,
-        busiest_share: regions.share.iter().copied().fold(0.0, f64::max),
-        entities: (data.shipments + data.containers) as f64,
-        attributes_per_entity: data.attributes.into(),
-        value_bytes: f64::from(data.value_bytes.0 + data.value_bytes.1) / 2.0,
-        ..Load::PEAK
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn the_planners_peak_is_the_workload_files() {
-        let peak = Workload::parse(include_str!("../../../../workloads/peak.toml")).unwrap();
-        assert_eq!(Load { busiest_share: 0.0, ..load_of(&peak) }, Load::PEAK);
-    }
 }

@@ -14,7 +14,7 @@ use meridian_local::{Survey, found, new_cluster_id, wait_for};
 use meridian_model::Cluster;
 use meridian_model::cluster::{ClusterFile, Node};
 use meridian_node::write_durably;
-use meridian_planner::{Brief, Plan, machines_for, plan};
+use meridian_planner::{Brief, Plan, Strategy, machines_for, plan};
 use meridian_trust::{Authority, Secrets};
 use serde_json::json;
 
@@ -66,6 +66,7 @@ pub(crate) async fn run(context: &Context, args: Args) -> Result<Exit> {
 
 /// The plan for the machines that the load needs.
 fn sized(brief: &Brief, regions: &[String], disk_gb: u32) -> Result<Plan> {
+    let brief = &Brief { strategy: Strategy::Fit, ..*brief };
     let sizes = machines_for(brief, regions.len(), disk_gb)?;
     let machines = regions.iter().flat_map(|region| {
         (1..).zip(&sizes).map(move |(number, size)| {
