@@ -326,7 +326,7 @@ components:
       allOf: [{$ref: "#/components/schemas/Query"}]
       properties:
         limit: {type: integer, minimum: 1, maximum: 10000, default: 100}
-        page: {type: string, description: The last answer's `next_page`. All pages are from one position.}
+        page: {type: string, description: The last answer's `next_page`. All pages are from one position. It is `invalid` with another question or another snapshot.}
 
     WriteRequest:
       type: object

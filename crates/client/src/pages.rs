@@ -81,9 +81,7 @@ impl<T> Pages<T> {
         if self.finished {
             return Ok(None);
         }
-        // The token holds the position.
-        let at = if self.page.is_some() { At::Recent } else { self.at };
-        let (limit, page) = (self.limit, self.page.clone());
+        let (limit, page, at) = (self.limit, self.page.clone(), self.at);
         let call = match self.subject.clone() {
             Subject::Search(search) => Call::Search { search, limit, page, at },
             Subject::History(entity) => Call::History { entity, limit, page, at },

@@ -1,15 +1,21 @@
 //! Page tokens. One fixes the position of the later pages, and says where the next one starts.
+//!
+//! A token is good only with the question that it came from, and with a choice of snapshot that its
+//! position meets. Anything else is refused: to ignore either half of the request would be to
+//! answer a question that was not asked.
 
-use meridian_model::api::{Error, PageToken};
-use meridian_model::query::{AuditId, Ordinal};
+use meridian_model::api::{At, Call, Error, PageToken};
+use meridian_model::query::{AuditId, Ordinal, Search};
 use meridian_model::{ClusterId, Position, Shard, codec};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Page {
-    pub cluster: ClusterId,
-    /// Of the question, so that a token cannot be used to continue another.
-    pub fingerprint: u64,
+    cluster: ClusterId,
+    /// A hash, so that a token cannot be used to continue another question.
+    question: u64,
+    /// The first page was asked for with `latest`, so later ones may repeat that.
+    was_latest: bool,
     pub at: Position,
     pub after: After,
 }
@@ -23,19 +29,70 @@ pub(crate) enum After {
 }
 
 impl Page {
+    /// The page that `call` asks for, unless that is the first.
+    pub(crate) fn asked_for(call: &Call, cluster: ClusterId) -> Result<Option<Self>, Error> {
+        let Some(token) = token_of(call) else { return Ok(None) };
+        let page = codec::from_text(&token.0).ok();
+        let page = page.filter(|it: &Self| (it.cluster, it.question) == (cluster, question(call)));
+        let page = page.ok_or_else(|| {
+            Error::invalid("the page token is malformed, or is for another question")
+        })?;
+        if !page.meets(snapshot_of(call)) {
+            return Err(Error::invalid(format!(
+                "the page token is for position {}, and the request asks for another snapshot",
+                page.at
+            )));
+        }
+        Ok(Some(page))
+    }
+
+    /// For the pages that follow the answer to `call`, which is at `at`. They start at `after`.
+    pub(crate) fn following(call: &Call, cluster: ClusterId, at: Position, after: After) -> Self {
+        let was_latest = match Self::asked_for(call, cluster) {
+            Ok(Some(page)) => page.was_latest,
+            _ => snapshot_of(call) == At::Latest,
+        };
+        Self { cluster, question: question(call), was_latest, at, after }
+    }
+
     pub(crate) fn token(self) -> PageToken {
         PageToken(codec::to_text(&self))
     }
 
-    pub(crate) fn parse(
-        token: &PageToken,
-        cluster: ClusterId,
-        fingerprint: u64,
-    ) -> Result<Self, Error> {
-        let page = codec::from_text(&token.0).ok();
-        page.filter(|page: &Self| (page.cluster, page.fingerprint) == (cluster, fingerprint))
-            .ok_or_else(|| {
-                Error::invalid("the page token is malformed, or is for another question")
-            })
+    fn meets(&self, wanted: At) -> bool {
+        match wanted {
+            At::Recent => true,
+            At::Exactly(position) => self.at == position,
+            At::AtLeast(position) => self.at >= position,
+            At::Latest => self.was_latest,
+        }
+    }
+}
+
+fn token_of(call: &Call) -> Option<&PageToken> {
+    match call {
+        Call::Search { page, .. } | Call::History { page, .. } => page.as_ref(),
+        Call::Verify { resume } => resume.as_ref(),
+        _ => None,
+    }
+}
+
+fn snapshot_of(call: &Call) -> At {
+    match call {
+        Call::Search { at, .. } | Call::History { at, .. } => *at,
+        _ => At::Recent,
+    }
+}
+
+/// The size of a page is no part of the question, and nor is the order of a search's conditions.
+fn question(call: &Call) -> u64 {
+    match call {
+        Call::Search { search: Search { equals, text, fence }, .. } => {
+            let mut equals: Vec<u64> = equals.iter().map(codec::fingerprint).collect();
+            equals.sort_unstable();
+            codec::fingerprint(&("search", equals, text, fence))
+        }
+        Call::History { entity, .. } => codec::fingerprint(&("history", entity)),
+        _ => codec::fingerprint("verify"),
     }
 }

@@ -157,13 +157,17 @@ pub(crate) fn hits(
     Ok((keys, None))
 }
 
-pub(crate) fn history(page: Page, answers: Vec<Answer>) -> Result<Reply, Error> {
+pub(crate) fn history(
+    position: Position,
+    answers: Vec<Answer>,
+    page: impl Fn(After) -> Page,
+) -> Result<Reply, Error> {
     let Some(Answer::History { changes, more }) = answers.into_iter().next() else {
         return Err(mismatch());
     };
     let last = changes.last().filter(|_| more).map(|(position, _)| After::Change(*position));
-    let next_page = last.map(|after| Page { after, ..page }.token());
-    Ok(Reply::History { position: page.at, changes, next_page })
+    let next_page = last.map(|after| page(after).token());
+    Ok(Reply::History { position, changes, next_page })
 }
 
 /// The keys are complete only up to the first one at which some shard stopped short.

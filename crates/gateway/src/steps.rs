@@ -2,7 +2,7 @@
 
 use meridian_model::api::{Ack, At, Call, Code, Error, Reply};
 use meridian_model::query::{Answer, Query, QueryError};
-use meridian_model::{Instant, Outcome, Position, StoreKind, codec};
+use meridian_model::{Instant, Outcome, Position, StoreKind};
 use meridian_protocol::planted::Bug;
 use meridian_protocol::records::{Evidence, Motion, Proposal, Update};
 use meridian_protocol::{Health, Receipt, Ticket};
@@ -84,13 +84,7 @@ impl Gateway {
     }
 
     fn page(&self, call: &Call) -> Result<Option<Page>, Error> {
-        let (Call::Search { page: Some(token), .. }
-        | Call::History { page: Some(token), .. }
-        | Call::Verify { resume: Some(token) }) = call
-        else {
-            return Ok(None);
-        };
-        Page::parse(token, self.cluster.id(), fingerprint(call)).map(Some)
+        Page::asked_for(call, self.cluster.id())
     }
 
     /// Asks the stores at `at`, or goes straight to the log.
@@ -258,9 +252,7 @@ impl Gateway {
         plan: Plan,
         answers: Vec<Answer>,
     ) -> Step {
-        let after = After::Change(at);
-        let page =
-            |call| Page { cluster: self.cluster.id(), fingerprint: fingerprint(call), at, after };
+        let page = |call, after| Page::following(call, self.cluster.id(), at, after);
         let reply = match (&mut task.call, plan) {
             (Call::Transact { transaction, .. }, Plan::Get { parts, .. }) => {
                 let (found, removals_after) = reading::entities(&parts, answers)?;
@@ -274,10 +266,12 @@ impl Gateway {
             }
             (Call::Search { limit, .. }, Plan::Search { first }) => {
                 let (entities, last) = reading::hits(first, *limit, answers)?;
-                let next_page = last.map(|after| Page { after, ..page(&task.call) }.token());
+                let next_page = last.map(|after| page(&task.call, after).token());
                 Reply::Search { position: at, entities, next_page }
             }
-            (Call::History { .. }, _) => reading::history(page(&task.call), answers)?,
+            (Call::History { .. }, _) => {
+                reading::history(at, answers, |after| page(&task.call, after))?
+            }
             (Call::Scan { limit, .. }, _) => reading::scan(at, *limit, answers)?,
             (Call::Events { limit, .. }, _) => {
                 let (entries, through) = reading::events(*limit, answers)?;
@@ -288,7 +282,7 @@ impl Gateway {
                 match reading::still_digesting(&answers) {
                     Some(percent) => {
                         let after = After::Audit(audit, changes_after);
-                        let resume = Page { after, ..page(&task.call) }.token();
+                        let resume = page(&task.call, after).token();
                         Reply::Verifying { position: at, percent, resume }
                     }
                     None => {
@@ -387,13 +381,4 @@ impl Gateway {
 fn no_events(task: &mut Task, through: Position) -> Reply {
     task.bookmark.position = task.bookmark.position.max(through);
     Reply::Events { entries: Vec::new(), through }
-}
-
-/// Tells one paged question from another.
-fn fingerprint(call: &Call) -> u64 {
-    match call {
-        Call::Search { search, .. } => codec::fingerprint(search),
-        Call::History { entity, .. } => codec::fingerprint(entity),
-        _ => 0,
-    }
 }

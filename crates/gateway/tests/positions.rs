@@ -4,12 +4,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use meridian_gateway::{CallId, Gateway};
-use meridian_model::api::{At, Call, Code, Request};
+use meridian_model::api::{At, Call, Code, PageToken, Reply, Request};
 use meridian_model::cluster::{ClusterFile, Node};
-use meridian_model::query::QueryError;
+use meridian_model::query::{Answer, Ordinal, QueryError, Search};
 use meridian_model::{
-    BlockId, Bookmark, Cluster, ClusterId, Epoch, FoldNumber, Instant, Lane, Peer, Position,
-    Region, Selection, Shard, StoreKind,
+    BlockId, Bookmark, Changes, Cluster, ClusterId, Epoch, FoldNumber, Instant, Lane, Peer,
+    Position, Region, Selection, Shard, StoreKind, Write,
 };
 use meridian_protocol::records::Mark;
 use meridian_protocol::{
@@ -159,4 +159,74 @@ fn a_bookmark_from_the_future_sends_nobody_elses_read_abroad() {
         });
         assert_eq!(goes_abroad, bookmark == 30, "after a read at {bookmark}");
     }
+}
+
+/// Makes a paged call of a store that always has more. Gives the position and the next page's token.
+fn turn_page(call: Call) -> Result<(u64, PageToken), Code> {
+    let mut gateway = gateway(Health::Open, 30);
+    let answer = match call {
+        Call::Search { .. } => Answer::Hits { hits: vec![(Ordinal(1), "a".into())], more: true },
+        _ => {
+            let write = Write { entity: "a".into(), removed: true, changes: Changes::default() };
+            Answer::History { changes: vec![(Position(1), write)], more: true }
+        }
+    };
+    let request = Request { call, bookmark: None, timeout: Duration::from_secs(5) };
+    gateway.call(at(102), CallId(1), request);
+    if let Some(Asked { ticket, .. }) = next_query(&mut gateway, 102) {
+        let message =
+            Message::Answers { applied: Position(30), answers: vec![(ticket, Ok(answer))] };
+        gateway.step(at(103), Input::Message { from: STORE, message }, &mut Vec::new());
+    }
+    match gateway.finished().next().unwrap().1.map_err(|error| error.code)?.reply {
+        Reply::Search { position, next_page, .. } | Reply::History { position, next_page, .. } => {
+            Ok((position.0, next_page.unwrap()))
+        }
+        other => panic!("{other:?} is not a page"),
+    }
+}
+
+fn history(entity: &str, page: Option<PageToken>, at: At) -> Call {
+    Call::History { entity: entity.into(), limit: 1, page, at }
+}
+
+fn search(equals: [(&str, &str); 2], page: Option<PageToken>, at: At) -> Call {
+    let equals = equals.map(|(name, value)| (name.into(), value.into())).into();
+    Call::Search { search: Search { equals, ..Search::default() }, limit: 1, page, at }
+}
+
+const HELD: [(&str, &str); 2] = [("status", "held"), ("carrier", "x")];
+
+#[test]
+fn a_later_page_is_refused_if_its_request_asks_for_another_snapshot() {
+    let calls: [fn(_, _) -> _; 2] =
+        [|page, at| history("a", page, at), |page, at| search(HELD, page, at)];
+    for call in calls {
+        let (_, token) = turn_page(call(None, At::Exactly(Position(20)))).unwrap();
+        let next = |at| turn_page(call(Some(token.clone()), at)).map(|(position, _)| position);
+        for fitting in [At::Recent, At::Exactly(Position(20)), At::AtLeast(Position(20))] {
+            assert_eq!(next(fitting), Ok(20), "{fitting:?}");
+        }
+        let others = [At::Exactly(Position(19)), At::Exactly(Position(21))];
+        for other in others.into_iter().chain([At::AtLeast(Position(21)), At::Latest]) {
+            assert_eq!(next(other), Err(Code::Invalid), "{other:?}");
+        }
+    }
+}
+
+#[test]
+fn a_page_token_continues_only_its_own_question_however_that_is_spelled() {
+    let token = |call| Some(turn_page(call).unwrap().1);
+    let (of_history, of_search) =
+        (token(history("a", None, At::Recent)), token(search(HELD, None, At::Recent)));
+    for other in [
+        history("b", of_history.clone(), At::Recent),
+        history("a", of_search.clone(), At::Recent),
+        search(HELD, of_history.clone(), At::Recent),
+        search([HELD[0], ("carrier", "y")], of_search.clone(), At::Recent),
+        Call::Verify { resume: of_history },
+    ] {
+        assert_eq!(turn_page(other.clone()), Err(Code::Invalid), "{other:?}");
+    }
+    assert!(turn_page(search([HELD[1], HELD[0]], of_search, At::Recent)).is_ok());
 }

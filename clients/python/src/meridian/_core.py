@@ -44,8 +44,8 @@ def given(**fields: Any) -> Json:
 
 
 def page_fields(at: int | None, at_least: int | None, latest: bool, page: str | None) -> Json:
-    """A page's token holds its position."""
-    return {"page": page} if page else given(at=at, at_least=at_least, latest=latest or None)
+    """The cluster refuses a page's token with a snapshot that it does not meet."""
+    return given(at=at, at_least=at_least, latest=latest or None, page=page or None)
 
 
 class Core:
