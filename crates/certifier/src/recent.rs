@@ -127,7 +127,7 @@ impl Recent {
             allowance.look_through(write.weight())?;
             let mut note = |name: &str, value: Option<ValueRef<'_>>| {
                 let size = entity.len() + name.len() + value.map_or(0, ValueRef::size);
-                allowance.copy(size_of::<Touch>() + size)?;
+                allowance.copy(meridian_model::cost::PART + size)?;
                 let (attribute, value) = (name.into(), value.map(ValueRef::to_owned));
                 touches.attributes.push(Touch { attribute, position: *position, value });
                 Ok(())

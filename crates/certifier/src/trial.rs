@@ -101,7 +101,7 @@ impl Trial {
         self.withheld.extend(withheld.map(|(case, _)| *case));
         for (probe, touch) in touches {
             let value = touch.value.as_ref().map_or(0, Value::size);
-            self.found_bytes += size_of::<Touch>() + touch.attribute.len() + value;
+            self.found_bytes += meridian_model::cost::PART + touch.attribute.len() + value;
             self.touches
                 .extend(owners.get(probe as usize).map(|(case, need)| (*case, *need, touch)));
         }

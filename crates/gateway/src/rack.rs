@@ -77,6 +77,7 @@ mod tests {
     use super::*;
 
     #[test]
+    #[expect(clippy::disallowed_methods, reason = "it checks that memory is given back")]
     fn it_agrees_with_a_tree_and_gives_back_what_a_flood_took() {
         let (mut rack, mut twin) = (Rack::new(), BTreeMap::new());
         for step in 0..60_000_u64 {

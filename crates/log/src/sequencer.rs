@@ -8,7 +8,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use meridian_model::{BlockId, Index, Instant, LogTime, Origin, Peer, Region, Stripe, codec};
+use meridian_model::{BlockId, Index, Instant, LogTime, Origin, Peer, Region, Stripe, codec, cost};
 use meridian_protocol::records::{self, Block, Closing, Growth, Length, Proposal};
 use meridian_protocol::{Denial, Effect, Message, Report, SendTo, Submission, Ticket};
 use meridian_replication::{DiskQueue, Group};
@@ -152,7 +152,7 @@ impl Sequencer {
         for submission in submissions {
             match (submission, &mut self.lead) {
                 (Submission::Barrier(ticket), Some(lead)) if lead.queue_bytes < PROPOSALS_BYTES => {
-                    lead.queue_bytes += size_of::<Ticket>();
+                    lead.queue_bytes += cost::PART;
                     lead.barriers.entry(from).or_default().push(ticket);
                 }
                 (Submission::Proposal(proposal), Some(lead))

@@ -53,6 +53,10 @@ pub enum Fence {
 }
 
 impl Fence {
+    pub(crate) fn prefixes(&self) -> &[Key] {
+        if let Self::Around(prefixes) = self { prefixes } else { &[] }
+    }
+
     pub fn admits(&self, key: &str) -> bool {
         match self {
             Self::Open => true,

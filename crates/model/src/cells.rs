@@ -10,7 +10,7 @@ use std::sync::OnceLock;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
-use crate::{Name, Position, Value, ValueRef, codec};
+use crate::{Name, Position, Value, ValueRef, codec, cost};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Cell {
@@ -75,9 +75,7 @@ impl Cells {
 
     /// Roughly the memory that they take, for budgets. It unpacks nothing.
     pub fn weight(&self) -> usize {
-        let cell = |cell: &Cell| {
-            size_of_val(cell) + cell.attribute.len() + cell.value.as_ref().map_or(0, Value::size)
-        };
+        let cell = |it: &Cell| cost::attribute(&it.attribute, it.value.as_ref().map(Value::as_ref));
         let unpacked = self.unpacked.get().into_iter().flatten().map(cell).sum::<usize>();
         unpacked + self.packed.as_ref().map_or(0, |bytes| bytes.len())
     }

@@ -285,9 +285,10 @@ impl Write {
         self.changes.get(attribute).or(self.removed.then_some(None))
     }
 
-    /// Roughly the memory it takes, for budgets.
+    /// Roughly the memory it takes while it is packed. Pages end by it, so it is the same in every
+    /// build.
     pub fn weight(&self) -> usize {
-        size_of::<Self>() + self.entity.len() + self.changes.as_bytes().len()
+        64 + self.entity.len() + self.changes.as_bytes().len()
     }
 }
 

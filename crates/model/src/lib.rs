@@ -8,6 +8,7 @@ mod bookmark;
 mod cells;
 pub mod cluster;
 pub mod codec;
+pub mod cost;
 mod entity;
 pub mod limits;
 mod lookup;

@@ -14,6 +14,8 @@ pub const ANSWER_BYTES: usize = 16 << 20;
 pub const ENTITIES: usize = 1_000;
 /// Attributes named for one entity in one request.
 pub const ATTRIBUTES: usize = 1_024;
+/// Attributes named in one request, for all its entities together. Repeats count.
+pub const PARTS: usize = 32_768;
 /// How deeply `all` and `any` may nest.
 pub const CONDITION_DEPTH: usize = 8;
 /// Conditions and words in one search.

@@ -21,7 +21,7 @@ macro_rules! require {
 
 impl Call {
     pub fn validate(&self, attributes: &Attributes) -> Checked {
-        let mut check = Check { attributes, bytes: 0 };
+        let mut check = Check { attributes, bytes: 0, names: 0 };
         match self {
             Self::Write { stamp, entity, changes, .. } => {
                 check.stamp(stamp.as_ref())?;
@@ -71,6 +71,7 @@ fn distinct<'a>(names: impl Iterator<Item = &'a str>, least: usize) -> Checked {
 struct Check<'a> {
     attributes: &'a Attributes,
     bytes: usize,
+    names: usize,
 }
 
 impl Check<'_> {
@@ -88,6 +89,9 @@ impl Check<'_> {
 
     fn name(&mut self, name: &str) -> Checked {
         count("bytes in an attribute's name", name.len(), 1, limits::NAME_BYTES)?;
+        self.names += 1;
+        let limit = limits::PARTS;
+        require!(self.names <= limit, "the request names more than {limit} attributes in all");
         self.spend(name.len())
     }
 

@@ -39,6 +39,8 @@ pub const EARLY_BYTES: usize = 1 << 20;
 /// Acknowledge early after this much, so that a catch-up does not wait for heartbeats.
 const ACK_BYTES: usize = 256 << 10;
 const ACK_RECORDS: u64 = 512;
+/// What an empty record counts for.
+const RECORD_BYTES: usize = 32;
 
 /// A possible source. Lower ranks are preferred, and then earlier places in the list.
 #[derive(Clone, Copy, Debug)]
@@ -362,5 +364,5 @@ impl Follower {
 }
 
 fn weight(records: &[Bytes]) -> usize {
-    records.iter().map(|record| size_of::<Bytes>() + record.len()).sum()
+    records.iter().map(|record| RECORD_BYTES + record.len()).sum()
 }

@@ -173,6 +173,7 @@ impl<T: Weighed> Session<T> {
         let past = self.endings.drain(..count).next_back().map(|(last, _)| last.saturating_add(1));
         self.floor = self.floor.max(stamp.settled_below).max(past.unwrap_or(0));
         self.bytes -= bytes;
+        #[expect(clippy::disallowed_methods, reason = "it only frees memory")]
         if self.endings.capacity() > 4 * self.endings.len().max(4) {
             self.endings.shrink_to(2 * self.endings.len());
         }

@@ -40,6 +40,7 @@ const DOOR_LIMIT: Duration = Duration::from_millis(300);
 const LEAST_HINT: Duration = Duration::from_millis(150);
 
 /// Of one line's places and its door.
+#[expect(clippy::disallowed_methods, reason = "it only goes into the sum of a node's memory")]
 pub(super) const BYTES: usize = MOST_PLACES * (size_of::<Place>() + size_of::<Newcomer>());
 
 /// The time, by the hub's clock and by the last ruling's.

@@ -12,6 +12,7 @@ use super::places::position_in;
 /// Writes and resends are turned away while this many wait for the same kind of ack.
 const WAITERS: usize = 200_000;
 /// Of both lines, whose nodes may be half empty.
+#[expect(clippy::disallowed_methods, reason = "it only goes into the sum of a node's memory")]
 pub(super) const BYTES: usize = 4 * WAITERS * size_of::<(StripeOffset, Waiter)>();
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

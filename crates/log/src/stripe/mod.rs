@@ -13,7 +13,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use meridian_model::api::{Ack, Stamp};
 use meridian_model::{
-    BlockId, Epoch, Index, Instant, LogTime, Lookup, Peer, RequestId, StripeOffset, codec,
+    BlockId, Epoch, Index, Instant, LogTime, Lookup, Peer, RequestId, StripeOffset, codec, cost,
 };
 use meridian_protocol::planted::Bug;
 use meridian_protocol::records::{self, Batch, Length, Run, Update};
@@ -356,5 +356,5 @@ impl StripeLog {
 }
 
 fn size(update: &Update) -> usize {
-    size_of::<Update>() + update.entity.len() + update.changes.as_bytes().len()
+    cost::PART + update.entity.len() + update.changes.as_bytes().len()
 }

@@ -107,7 +107,7 @@ fn large_questions_wait_only_as_far_as_there_is_room_and_the_earliest_always() {
     let mut screening = Screening::after(FoldNumber::ZERO);
     for (fold, bytes, kept) in [(3, 3 << 20, 1), (2, 3 << 20, 2), (4, 3 << 20, 2), (1, 9 << 20, 1)]
     {
-        let probes = vec![probe.clone(); bytes / size_of::<Probe>()];
+        let probes = vec![probe.clone(); bytes / cost::PART];
         let ask = Ask { fold: FoldNumber(fold), term: 1, runs: Vec::new(), probes };
         screening.on_ask(Instant::ZERO, Peer::Hub { region: Region(0), lane: Lane(0) }, ask);
         assert_eq!(screening.parked.len(), kept);

@@ -1,0 +1,130 @@
+//! What a request costs: the one measure by which every stage charges for it, before working on it.
+//!
+//! A cost is in bytes. It counts the keys, names and values, and [`PART`] for each attribute, since
+//! two bytes on the wire can be a hundred in memory. **Verdicts depend on costs, so they come from
+//! the data and the constants here, and never from how a build lays out its types.** To change one
+//! is to change the log's format.
+
+use crate::api::Call;
+use crate::{
+    Changes, Condition, Conflict, Edit, Field, Intent, Key, Name, Selection, Target, Test,
+    Transaction, ValueRef,
+};
+
+/// For each attribute that is named, written or found: about what it takes once it is decoded.
+pub const PART: usize = 96;
+/// From this cost on, a request is *heavy*: it waits for others of its size, and light ones pass it.
+pub const HEAVY: usize = 16 << 10;
+/// Each size class is four times the last, and the last has no end.
+pub const SIZE_CLASSES: usize = 5;
+
+/// `None` for a light request.
+pub fn size_class(cost: usize) -> Option<usize> {
+    let class = (cost / HEAVY).checked_ilog(4)?;
+    Some((class as usize).min(SIZE_CLASSES - 1))
+}
+
+/// How much of a pool of memory a request must leave free for smaller ones. Heavy requests leave a
+/// quarter, and the heaviest a half, but any one of them may have a pool that is otherwise empty.
+pub fn headroom(cost: usize, pool: usize) -> usize {
+    if cost < HEAVY {
+        return 0;
+    }
+    (pool / 4 + (pool / 4).min(cost.saturating_mul(8))).min(pool.saturating_sub(cost))
+}
+
+/// Of one attribute, without its entity's key.
+pub fn attribute(name: &str, value: Option<ValueRef<'_>>) -> usize {
+    PART + name.len() + value.map_or(0, ValueRef::size)
+}
+
+impl Call {
+    /// Of the request alone. What it finds is charged when that is known.
+    pub fn cost(&self) -> usize {
+        match self {
+            Self::Write { entity, changes, .. } => entity.len() + changes.cost(),
+            Self::Transact { transaction, .. } => transaction.cost(),
+            Self::Read { entities, .. } => entities.iter().map(|(key, it)| read(key, it)).sum(),
+            Self::Search { search, .. } => {
+                let terms =
+                    search.equals.iter().map(|(name, it)| attribute(name, Some(it.as_ref())));
+                search.text.len() + terms.sum::<usize>()
+            }
+            Self::Import { recipe } => recipe.len(),
+            Self::History { .. }
+            | Self::Scan { .. }
+            | Self::Events { .. }
+            | Self::Verify { .. } => 0,
+        }
+    }
+}
+
+impl Changes {
+    pub fn cost(&self) -> usize {
+        self.iter().map(|(name, value)| attribute(name, value)).sum()
+    }
+}
+
+impl Conflict {
+    pub fn cost(&self) -> usize {
+        PART + self.size()
+    }
+}
+
+impl Transaction {
+    /// Without the values that it needs or copies.
+    pub fn cost(&self) -> usize {
+        let reads = self.reads.iter().map(|it| read(&it.entity, &it.attributes));
+        let conditions = self.conditions.iter().map(condition);
+        let fence = self.fence.prefixes().iter().map(Key::len);
+        reads.chain(conditions).chain(self.writes.iter().map(intent)).chain(fence).sum()
+    }
+}
+
+fn read(entity: &Key, attributes: &Selection) -> usize {
+    entity.len()
+        + match attributes {
+            Selection::All => PART,
+            Selection::Only(names) => names.iter().map(|name| attribute(name, None)).sum(),
+        }
+}
+
+fn field(Field { entity, attribute: name }: &Field) -> usize {
+    entity.len() + attribute(name, None)
+}
+
+fn condition(it: &Condition) -> usize {
+    match it {
+        Condition::All(parts) | Condition::Any(parts) => {
+            PART + parts.iter().map(condition).sum::<usize>()
+        }
+        Condition::Test(tested, Test::Absent | Test::Present) => field(tested),
+        Condition::Test(
+            tested,
+            Test::Equals(value)
+            | Test::NotEquals(value)
+            | Test::LessThan(value)
+            | Test::AtMost(value)
+            | Test::GreaterThan(value)
+            | Test::AtLeast(value),
+        ) => field(tested) + value.size(),
+    }
+}
+
+fn intent(Intent { target, remove, edits }: &Intent) -> usize {
+    let target = match target {
+        Target::Key(key) => key.len(),
+        Target::From(pointer) => field(pointer),
+    };
+    let edit = |(name, edit): &(Name, Edit)| {
+        attribute(name, None)
+            + match edit {
+                Edit::Set(value) => value.size(),
+                Edit::Remove => 0,
+                // It reads the attribute too, which spells out the key again.
+                Edit::Add(amount) => target + amount.size(),
+                Edit::Copy(source) => field(source),
+            }
+    };
+    target + usize::from(*remove) * PART + edits.iter().map(edit).sum::<usize>()
+}
