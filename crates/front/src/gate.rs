@@ -20,7 +20,7 @@ use tokio::time::timeout;
 
 use crate::allowance::Hook;
 use crate::http::Failure;
-use crate::pass::{Accounts, Pass};
+use crate::pass::{Accounts, Passes};
 
 const HANDSHAKE_PATIENCE: Duration = Duration::from_secs(5);
 
@@ -70,8 +70,8 @@ impl Gate {
 
     pub(crate) fn visit(&self, socket: &TcpStream) -> Arc<Visit> {
         let is_local = socket.local_addr().is_ok_and(|it| it.ip().to_canonical().is_loopback());
-        let (hook, is_known, has_lapsed, pass) = Default::default();
-        Arc::new(Visit { gate: self.clone(), hook, is_local, is_known, has_lapsed, pass })
+        let (hook, is_known, passes) = Default::default();
+        Arc::new(Visit { gate: self.clone(), hook, is_local, is_known, passes })
     }
 }
 
@@ -82,11 +82,7 @@ pub(crate) struct Visit {
     is_local: bool,
     /// It has shown a good token; or where none is wanted, made a request.
     is_known: AtomicBool,
-    /// When it was last reviewed.
-    has_lapsed: AtomicBool,
-    /// For the last good token that it showed, whose signature need not be checked again. It is
-    /// kept until another replaces it, so that a known connection always counts against a holder.
-    pass: Mutex<Option<Arc<Pass>>>,
+    passes: Mutex<Passes>,
 }
 
 impl Visit {
@@ -98,10 +94,9 @@ impl Visit {
         self.is_known.load(Ordering::Relaxed)
     }
 
-    /// Hangs up if its token has lapsed, and had at the last review too. By then it has been told.
+    /// Hangs up if any of its tokens has lapsed, and had at the last review too.
     pub(crate) fn review(&self) {
-        let has_lapsed = self.last_pass().as_ref().is_some_and(|pass| pass.confirm().is_err());
-        if self.has_lapsed.swap(has_lapsed, Ordering::Relaxed) && has_lapsed {
+        if self.passes().review() {
             self.hook.hang_up();
         }
     }
@@ -115,7 +110,7 @@ impl Visit {
         }
     }
 
-    /// Leaves the connection's [`Hook`] in the request; and the caller's [`Pass`], if it needs one.
+    /// Leaves the connection's [`Hook`] in the request; and the caller's pass, if it needs one.
     pub(crate) fn admit<B>(&self, request: &mut Request<B>) -> Result<(), Error> {
         match &*self.gate.0 {
             Policy::Plain { host } => self.keep_out_pages(host, request)?,
@@ -124,7 +119,7 @@ impl Visit {
                 if let Need::Nothing = need {
                     return Ok(());
                 }
-                let pass = self.pass(keyring, accounts, bearer(request)?)?;
+                let pass = self.passes().show(keyring, accounts, bearer(request)?)?;
                 match need {
                     Need::Nothing | Need::Token => {}
                     Need::Monitor => pass.rights().require_monitor()?,
@@ -138,25 +133,8 @@ impl Visit {
         Ok(())
     }
 
-    fn pass(
-        &self,
-        keyring: &Arc<Keyring>,
-        accounts: &Accounts,
-        token: &str,
-    ) -> Result<Arc<Pass>, Error> {
-        let mut last = self.last_pass();
-        let pass = match last.as_ref().filter(|pass| pass.is_for(token)) {
-            Some(pass) => Arc::clone(pass),
-            None => {
-                let pass = accounts.pass(keyring, token.parse()?, last.as_deref())?;
-                Arc::clone(last.insert(pass))
-            }
-        };
-        pass.confirm().map(|()| pass)
-    }
-
-    fn last_pass(&self) -> MutexGuard<'_, Option<Arc<Pass>>> {
-        self.pass.lock().expect("nothing panics while it holds a pass")
+    fn passes(&self) -> MutexGuard<'_, Passes> {
+        self.passes.lock().expect("nothing panics while it holds the passes")
     }
 
     /// A browser says which site's page is calling. A site may also point a name of its own at

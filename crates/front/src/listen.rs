@@ -2,7 +2,7 @@
 //!
 //! A connection is a *stranger* until the gate knows it. Strangers are given little time, and give
 //! up their places first, so that no number of them can keep out a caller who has a token. One
-//! whose token has lapsed is closed, or a thief could keep all of its holder's places.
+//! that still uses a token that has lapsed is closed, whatever others it has shown since.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::convert::Infallible;

@@ -125,6 +125,14 @@ impl Front {
         })
     }
 
+    /// Waits until the caller's token is found to have lapsed. With no token, that is for ever.
+    pub(crate) async fn lapse(self: Arc<Self>) -> Error {
+        match &self.pass {
+            Some(pass) => pass.lapse().await,
+            None => std::future::pending().await,
+        }
+    }
+
     pub(crate) fn charge(&self, bytes: usize) -> Result<Charge, Error> {
         self.allowance.charge(bytes).ok_or_else(too_many_calls)
     }

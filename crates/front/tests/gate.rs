@@ -6,6 +6,12 @@ use std::num::NonZeroU32;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
+use bytes::Bytes;
+use futures_util::{StreamExt, stream};
+use http_body_util::BodyExt;
+use hyper::body::Incoming;
+use hyper::client::conn::http2;
+use hyper_util::rt::{TokioExecutor, TokioIo};
 use meridian_api::frames;
 use meridian_front::fake::Fake;
 use meridian_front::{Gate, Job};
@@ -22,6 +28,7 @@ use tokio::time::timeout;
 
 const LONG: Duration = Duration::from_secs(40);
 const ALLOWANCE: usize = 1 << 20;
+const GRPC_UNAUTHENTICATED: &str = "16";
 const READ: &str = r#"{"entities": ["a"]}"#;
 
 /// One secured gateway, which answers reads and keeps writes waiting.
@@ -34,6 +41,9 @@ struct Secured {
 }
 
 struct Connection(BufReader<Stream>);
+
+/// An HTTP/2 connection, each of whose streams may show another token.
+struct Multiplexed(http2::SendRequest<axum::body::Body>);
 
 impl Secured {
     async fn start(connections: usize) -> Self {
@@ -66,9 +76,13 @@ impl Secured {
     }
 
     fn token(&self, holder: &str, quota: Quota) -> Token {
+        self.token_for(holder, quota, 10 * LONG)
+    }
+
+    fn token_for(&self, holder: &str, quota: Quota, life: Duration) -> Token {
         let rights = Rights { read: vec!["".into()], write: vec!["".into()], ..Rights::default() };
         let authority = Authority::open(&self.cluster, &self.secrets).unwrap();
-        authority.token(holder, rights, quota, SystemTime::now() + 10 * LONG).unwrap()
+        authority.token(holder, rights, quota, SystemTime::now() + life).unwrap()
     }
 
     fn revoke(&self, holder: &str) {
@@ -84,6 +98,49 @@ impl Secured {
         let dialler = Dialler::new(&self.secrets.credentials(None).unwrap().roots).unwrap();
         Connection(BufReader::new(dialler.secure("127.0.0.1", self.socket().await).await.unwrap()))
     }
+
+    async fn multiplex(&self) -> Multiplexed {
+        let socket = TokioIo::new(self.connect().await.0);
+        let (sender, connection) = http2::handshake(TokioExecutor::new(), socket).await.unwrap();
+        tokio::spawn(connection);
+        Multiplexed(sender)
+    }
+
+    async fn wait_until_let_in(&self, token: &Token) {
+        let freed = async { while self.connect().await.read(token).await != 200 {} };
+        timeout(LONG, freed).await.expect("its holder has a connection to spare");
+    }
+}
+
+impl Multiplexed {
+    fn send(
+        &mut self,
+        token: &Token,
+        path: &str,
+        body: axum::body::Body,
+    ) -> impl Future<Output = hyper::Result<hyper::Response<Incoming>>> + use<> {
+        let request = hyper::Request::post(format!("https://127.0.0.1{path}"))
+            .header("authorization", format!("Bearer {}", token.reveal()))
+            .header("content-type", "application/grpc");
+        self.0.send_request(request.body(body).unwrap())
+    }
+
+    async fn read(&mut self, token: &Token) -> u16 {
+        self.send(token, "/v1/read", READ.into()).await.unwrap().status().as_u16()
+    }
+
+    /// A gRPC session that makes no call.
+    async fn open_session(&mut self, token: &Token) -> Incoming {
+        let session = self.send(token, "/meridian.v1.Meridian/Session", unfinished(b""));
+        let (head, body) = session.await.unwrap().into_parts();
+        assert!(!head.headers.contains_key("grpc-status"), "{head:?}");
+        body
+    }
+}
+
+fn unfinished(start: &'static [u8]) -> axum::body::Body {
+    let start = stream::iter([std::io::Result::Ok(Bytes::from_static(start))]);
+    axum::body::Body::from_stream(start.chain(stream::pending()))
 }
 
 impl Connection {
@@ -224,6 +281,65 @@ async fn a_revoked_token_cannot_keep_its_holders_connections() {
     let renewed = gateway.token("a", single);
     let freed = async { while gateway.connect().await.read(&renewed).await != 200 {} };
     timeout(LONG, freed).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_session_ends_with_its_own_token_whatever_its_connection_has_carried_since() {
+    let gateway = Secured::start(10).await;
+    let single = Quota { connections: NonZeroU32::new(1), ..Quota::default() };
+    let (mut shared, other) = (gateway.multiplex().await, gateway.token("other", single));
+    let revoked = shared.open_session(&gateway.token("revoked", single)).await;
+    let expiring = gateway.token_for("expired", single, Duration::from_secs(10));
+    let expired = shared.open_session(&expiring).await;
+    assert_eq!(shared.read(&other).await, 200);
+    gateway.revoke("revoked");
+    for (holder, session) in [("revoked", revoked), ("expired", expired)] {
+        let ending = timeout(LONG, session.collect()).await.expect("it ends").unwrap();
+        assert_eq!(ending.trailers().unwrap()["grpc-status"], GRPC_UNAUTHENTICATED);
+        gateway.wait_until_let_in(&gateway.token(holder, single)).await;
+    }
+    assert_eq!(shared.read(&other).await, 200, "the other streams go on");
+}
+
+#[tokio::test]
+async fn a_stream_that_will_not_end_with_its_token_takes_its_connection_along() {
+    let gateway = Secured::start(10).await;
+    let single = Quota { connections: NonZeroU32::new(1), ..Quota::default() };
+    let (mut shared, stolen) = (gateway.multiplex().await, gateway.token("a", single));
+    let half_a_call = unfinished(&[0, 0, 0, 0, 9]);
+    let stuck = shared.send(&stolen, "/meridian.v1.Meridian/Read", half_a_call);
+    assert_eq!(shared.read(&gateway.token("b", single)).await, 200);
+    gateway.revoke("a");
+    assert!(timeout(LONG, stuck).await.expect("it is closed").is_err());
+}
+
+#[tokio::test]
+async fn a_connection_counts_once_against_a_holder_and_only_while_it_is_open() {
+    let mut gateway = Secured::start(10).await;
+    let single = Quota { connections: NonZeroU32::new(1), ..Quota::default() };
+    let tokens = [1, 2, 3].map(|nth| gateway.token_for("a", single, 10 * nth * LONG));
+    let (mut shared, mut sessions) = (gateway.multiplex().await, Vec::new());
+    for token in &tokens {
+        sessions.push(shared.open_session(token).await);
+    }
+    assert_eq!(shared.read(&gateway.token("b", single)).await, 200);
+    assert_eq!(gateway.connect().await.read(&tokens[0]).await, 429);
+
+    let (mut gone, token) = (gateway.connect().await, gateway.token("c", single));
+    gone.send(&bearer(&token), "search", r#"{"text": "later"}"#).await;
+    let _still_waiting = gateway.held.recv().await;
+    drop(gone);
+    gateway.wait_until_let_in(&token).await;
+}
+
+#[tokio::test]
+async fn what_a_revoked_token_has_taken_does_not_count_against_the_next() {
+    let gateway = Secured::start(10).await;
+    let quota = Quota { connections: NonZeroU32::new(1), ..Quota::default() };
+    let mut thief = gateway.connect().await;
+    thief.become_session(&gateway.token("a", quota)).await;
+    gateway.revoke("a");
+    assert_eq!(gateway.connect().await.read(&gateway.token("a", quota)).await, 200);
 }
 
 #[tokio::test]

@@ -32,7 +32,7 @@ pub struct Grant {
     #[serde(rename = "aud")]
     pub(crate) cluster: String,
     /// How many times its holder had been revoked when it was made.
-    pub(crate) generation: u32,
+    pub generation: u32,
 }
 
 /// What a holder may take of each node. `None` is as much as the node has.

@@ -8,7 +8,8 @@ use std::task::{Context, Poll};
 
 use axum::Router;
 use axum::middleware::from_fn_with_state;
-use futures_util::{Stream, StreamExt};
+use futures_util::future::BoxFuture;
+use futures_util::{FutureExt, Stream, StreamExt};
 use meridian_api::proto::v1::meridian_server::{Meridian, MeridianServer, SERVICE_NAME};
 use meridian_api::proto::v1::request::Call;
 use meridian_api::proto::v1::response::Reply;
@@ -16,6 +17,7 @@ use meridian_api::proto::v1::watch_response::Kind;
 use meridian_api::proto::{
     MESSAGE_BYTES, decode_request, decode_watch, encode_response, status_from_error, v1,
 };
+use meridian_model::api::Error;
 use meridian_model::limits;
 use prost::Message;
 use tonic::{Request, Response, Status, Streaming};
@@ -127,8 +129,9 @@ impl Meridian for Grpc {
         calls: Request<Streaming<v1::SessionRequest>>,
     ) -> Answered<Self::SessionStream> {
         let (front, calls) = open(calls);
+        let lapse = Arc::clone(&front).lapse().boxed();
         let (session, incoming) = (Session::new(front), Some(calls));
-        Ok(bodies::streamed(GrpcSession { session, incoming, waiting: Default::default() }))
+        Ok(bodies::streamed(GrpcSession { session, incoming, waiting: Default::default(), lapse }))
     }
 }
 
@@ -139,6 +142,7 @@ struct GrpcSession {
     incoming: Option<Streaming<v1::SessionRequest>>,
     /// The rest of a message that had more requests than there was room for.
     waiting: std::vec::IntoIter<v1::Request>,
+    lapse: BoxFuture<'static, Error>,
 }
 
 impl GrpcSession {
@@ -184,10 +188,13 @@ impl Stream for GrpcSession {
         });
         if pong || !responses.is_empty() {
             Poll::Ready(Some(Ok((v1::SessionResponse { responses, pong }, postage))))
-        } else if self.incoming.is_none() && self.session.owes_nothing() {
+        } else if !self.session.owes_nothing() {
+            // To end now as `unauthenticated` would say of these calls that they had no effect.
+            Poll::Pending
+        } else if self.incoming.is_none() {
             Poll::Ready(None)
         } else {
-            Poll::Pending
+            self.lapse.poll_unpin(context).map(|why| Some(Err(status_from_error(why))))
         }
     }
 }
