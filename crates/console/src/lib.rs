@@ -23,7 +23,7 @@ use axum::routing::{get, post};
 use axum::{Json, Router};
 use meridian_local::Fault;
 use meridian_local::control::{Control, Lever};
-use meridian_model::{Cluster, Token};
+use meridian_model::{Cluster, Credentials, Token};
 use meridian_trust::Secrets;
 use serde::Deserialize;
 
@@ -40,6 +40,14 @@ pub struct Vantage {
     pub secrets: Option<Secrets>,
     /// If a demo may be running this node.
     pub demo: Option<Control>,
+}
+
+impl Vantage {
+    /// For asking others on behalf of the reader who showed `token`.
+    fn credentials(&self, token: Option<Token>) -> anyhow::Result<Option<Credentials>> {
+        let secured = self.secrets.as_ref().zip(token);
+        secured.map(|(secrets, token)| secrets.credentials(Some(token))).transpose()
+    }
 }
 
 /// To be served behind a gate, which sees to tokens and to other sites' pages.
@@ -71,13 +79,15 @@ struct Wish {
 /// server has agreed to it, which no node does: so not even a page on this machine can call it.
 async fn faults(
     State(lookout): State<Arc<Lookout>>,
+    headers: HeaderMap,
     Json(Wish { fault }): Json<Wish>,
 ) -> Result<Json<Vec<Fault>>, (StatusCode, String)> {
     let demo = lookout.vantage.demo.as_ref().filter(|demo| demo.exists());
     let demo = demo.ok_or((StatusCode::NOT_FOUND, "faults are only for a demo".into()))?;
     let faults = async {
-        demo.pull(fault).await?;
-        demo.faults().await
+        let credentials = lookout.vantage.credentials(bearer(&headers))?;
+        demo.pull(fault, credentials.as_ref()).await?;
+        demo.faults(credentials.as_ref()).await
     };
     faults.await.map(Json).map_err(|error| (StatusCode::BAD_REQUEST, format!("{error:#}")))
 }

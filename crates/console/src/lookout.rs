@@ -101,10 +101,9 @@ impl Watch {
     }
 
     async fn round(&mut self, vantage: &Vantage, token: Option<Token>) -> Result<Bytes> {
-        let secured = vantage.secrets.as_ref().zip(token);
-        let credentials = secured.map(|(it, token)| it.credentials(Some(token))).transpose()?;
+        let credentials = vantage.credentials(token)?;
         let asked: Vec<usize> = self.rotas.iter_mut().flat_map(Rota::take_turn).collect();
-        let faults = async { vantage.demo.as_ref()?.faults().await.ok() };
+        let faults = async { vantage.demo.as_ref()?.faults(credentials.as_ref()).await.ok() };
         // Nodes answer at once, but a round may then wait for one that is silent.
         let now = Instant::now();
         let (faults, ()) = tokio::join!(faults, self.survey.renew(&asked, credentials.as_ref()));

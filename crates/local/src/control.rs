@@ -1,7 +1,8 @@
 //! How commands and consoles have a demo break and heal its cluster.
 //!
 //! The demo owns the nodes and the links, so it is the demo that is asked. It leaves its address
-//! in a file beside the cluster file.
+//! in a file beside the cluster file. That port is behind a gate like any node's: in a secured
+//! cluster it speaks TLS, and only an administrator may make or heal a fault.
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -10,14 +11,17 @@ use std::time::Duration;
 use anyhow::{Context as _, Result, ensure};
 use axum::extract::State;
 use axum::http::StatusCode;
-use axum::routing::post;
+use axum::routing::{get, post};
 use axum::{Json, Router};
 use meridian_front::Gate;
-use meridian_model::ClusterId;
+use meridian_model::{ClusterId, Credentials};
+use meridian_node::STATUS_PATH;
+use meridian_trust::{Keyring, Secrets};
 use serde::{Deserialize, Serialize};
 use tokio::net::TcpListener;
 
-use crate::{Fault, FaultKind, LocalCluster, http};
+use crate::http::{self, Server};
+use crate::{Fault, FaultKind, LocalCluster};
 
 const PATH: &str = "/control";
 const CONNECTIONS: usize = 64;
@@ -57,8 +61,10 @@ impl Control {
         let control = Self::beside(local.cluster_file(), local.cluster().id());
         std::fs::write(control.address_file, &address)?;
         let list = async |local: State<Arc<LocalCluster>>| Json(local.faults());
-        let routes = Router::new().route(PATH, post(obey).get(list)).with_state(local);
-        tokio::spawn(meridian_front::serve(listener, routes, Gate::plain(&address), CONNECTIONS));
+        let gate = gate(&local, &address)?;
+        // The gate lets a monitor ask for a status, and keeps other paths for administrators.
+        let routes = Router::new().route(PATH, post(obey)).route(STATUS_PATH, get(list));
+        tokio::spawn(meridian_front::serve(listener, routes.with_state(local), gate, CONNECTIONS));
         Ok(())
     }
 
@@ -67,20 +73,39 @@ impl Control {
     }
 
     /// Injects `fault`, or heals everything. Gives the faults that began or ended.
-    pub async fn pull(&self, fault: Option<Lever>) -> Result<Vec<Fault>> {
+    pub async fn pull(
+        &self,
+        fault: Option<Lever>,
+        credentials: Option<&Credentials>,
+    ) -> Result<Vec<Fault>> {
         let (address, request) = (self.address()?, Request { cluster: self.cluster, fault });
-        http::post(&address, PATH, &request, FAULT_PATIENCE).await.context("the demo did not do it")
+        let demo = Server { address: &address, credentials };
+        http::post(demo, PATH, &request, FAULT_PATIENCE).await.context("the demo did not do it")
     }
 
     /// Those that have not been healed.
-    pub async fn faults(&self) -> Result<Vec<Fault>> {
-        http::get(&self.address()?, PATH, LIST_PATIENCE).await
+    pub async fn faults(&self, credentials: Option<&Credentials>) -> Result<Vec<Fault>> {
+        let demo = Server { address: &self.address()?, credentials };
+        http::get(demo, STATUS_PATH, LIST_PATIENCE).await
     }
 
     fn address(&self) -> Result<String> {
         std::fs::read_to_string(&self.address_file)
             .context("faults are only for a cluster that `meridian demo` is running")
     }
+}
+
+/// A secured demo shows its first node's certificate, which is for the same host.
+fn gate(local: &LocalCluster, address: &str) -> Result<Gate> {
+    let cluster = local.cluster();
+    if !cluster.is_secure() {
+        return Ok(Gate::plain(address));
+    }
+    let secrets = Secrets::beside(local.cluster_file());
+    let keyring = Keyring::open(secrets, cluster.id(), &cluster.nodes()[0].name)?;
+    let gate = Gate::secured(Arc::clone(&keyring));
+    std::thread::Builder::new().name("keyring".into()).spawn(move || keyring.keep_fresh())?;
+    Ok(gate)
 }
 
 async fn obey(

@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::io::{self, ErrorKind};
+use std::os::unix::fs::DirBuilderExt;
 use std::path::Path;
 use std::time::{Duration, SystemTime};
 
@@ -22,7 +23,8 @@ pub(crate) fn remove(dir: &Path) -> io::Result<()> {
 
 /// Makes `to` match `from`, trusting its copies of the files last written before `since`.
 fn mirror(from: &Path, to: &Path, since: SystemTime) -> io::Result<()> {
-    fs::create_dir_all(to)?;
+    // Like the node's own folder, since it holds every key's values.
+    fs::DirBuilder::new().recursive(true).mode(0o700).create(to)?;
     for entry in fs::read_dir(to)? {
         let entry = entry?;
         match (from.join(entry.file_name()).exists(), entry.file_type()?.is_dir()) {

@@ -24,7 +24,8 @@ pub(crate) async fn run(context: &Context, fault: Option<FaultArgs>) -> Result<E
     }
     let is_heal = fault.is_none();
     let lever = fault.map(|FaultArgs { kind, target }| Lever { kind, target });
-    let faults = Control::beside(&context.cluster_path()?, cluster.id()).pull(lever).await?;
+    let demo = Control::beside(&context.cluster_path()?, cluster.id());
+    let faults = demo.pull(lever, cluster.credentials()).await?;
 
     let (mut listed, mut text) = (Vec::new(), String::new());
     for Fault { kind, target, nodes, .. } in &faults {

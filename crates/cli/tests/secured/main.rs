@@ -2,9 +2,11 @@
 
 #![allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "these tests do IO")]
 
+mod demo;
 mod doors;
 mod rights;
 
+use std::path::Path;
 use std::process::Command;
 use std::time::{Duration, Instant, SystemTime};
 
@@ -53,13 +55,8 @@ impl Site {
         self.local.cluster().credentials().unwrap()
     }
 
-    /// The exit code, and everything that was printed.
     fn run(&self, arguments: &str) -> (i32, String) {
-        let mut command = Command::new(BINARY);
-        command.args(arguments.split(' ')).current_dir(&self.dir).env_clear();
-        let output = command.output().unwrap();
-        let printed = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
-        (output.status.code().unwrap(), printed)
+        run(self.dir.path(), arguments)
     }
 
     /// From `meridian token`.
@@ -91,6 +88,15 @@ impl Site {
         })
         .await
     }
+}
+
+/// The exit code, and everything that was printed.
+fn run(dir: &Path, arguments: &str) -> (i32, String) {
+    let mut command = Command::new(BINARY);
+    command.args(arguments.split(' ')).current_dir(dir).env_clear();
+    let output = command.output().unwrap();
+    let printed = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
+    (output.status.code().unwrap(), printed)
 }
 
 async fn eventually<T>(what: &str, mut check: impl AsyncFnMut() -> Option<T>) -> T {

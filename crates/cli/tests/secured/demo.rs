@@ -1,0 +1,92 @@
+//! What `demo --secure` adds to a cluster: a port that makes faults, and copies of nodes' disks.
+
+use std::fs;
+use std::io::{BufRead, BufReader};
+use std::os::unix::fs::MetadataExt;
+use std::process::{Child, Command, Stdio};
+
+use meridian_local::http::{self, Server};
+use meridian_model::{Cluster, Credentials};
+use meridian_trust::Secrets;
+use serde_json::{Value, json};
+use tempfile::TempDir;
+
+use crate::{BINARY, PATIENCE, eventually, run};
+
+struct Demo {
+    process: Child,
+    cluster: Cluster,
+    operator: Credentials,
+    control: String,
+    dir: TempDir,
+}
+
+impl Demo {
+    fn start() -> Self {
+        let dir = tempfile::tempdir().unwrap();
+        let mut command = Command::new(BINARY);
+        command.args(["demo", "--secure", "--idle", "--dir", "."]).current_dir(&dir);
+        let mut process = command.env_clear().stdout(Stdio::piped()).spawn().unwrap();
+        let mut said = BufReader::new(process.stdout.as_mut().unwrap()).lines();
+        assert!(said.any(|line| line.unwrap().contains("ready")));
+        let read = |file| fs::read_to_string(dir.path().join(file)).unwrap();
+        let (cluster, control) = (Cluster::parse(&read("cluster.toml")).unwrap(), read("control"));
+        let operator = Secrets::at(dir.path().join("secrets")).credentials(None).unwrap();
+        Self { process, cluster, operator, control, dir }
+    }
+
+    fn token(&self, arguments: &str) -> Credentials {
+        let (_, token) = run(self.dir.path(), &format!("token {arguments}"));
+        Credentials { token: token.parse().unwrap(), ..self.operator.clone() }
+    }
+
+    /// The status of an order to heal, unless the port would not even talk.
+    async fn heal(&self, credentials: Option<&Credentials>) -> Option<u16> {
+        let order = json!({"cluster": self.cluster.id(), "fault": null}).to_string();
+        let control = Server { address: &self.control, credentials };
+        let answer = http::request(control, "/control", Some(order.into()), PATIENCE).await;
+        answer.ok().map(|(status, _)| status)
+    }
+
+    fn console<'a>(&'a self, credentials: &'a Credentials) -> Server<'a> {
+        Server { address: &self.cluster.nodes()[0].api, credentials: Some(credentials) }
+    }
+}
+
+impl Drop for Demo {
+    fn drop(&mut self) {
+        let _ = self.process.kill().and_then(|()| self.process.wait());
+    }
+}
+
+#[tokio::test]
+async fn only_an_administrator_breaks_a_secured_demo_and_its_faults_expose_no_data() {
+    let demo = Demo::start();
+    let forged = Credentials { token: "open.sesame".parse().unwrap(), ..demo.operator.clone() };
+    let [user, monitor, deputy] =
+        ["user --read= --write=", "probe --monitor", "deputy --admin"].map(|it| demo.token(it));
+    assert_eq!(demo.heal(None).await, None);
+    for (credentials, status) in [(&forged, 401), (&user, 403), (&monitor, 403), (&deputy, 200)] {
+        assert_eq!(demo.heal(Some(credentials)).await, Some(status));
+    }
+    assert_eq!(run(demo.dir.path(), "secrets revoke deputy").0, 0);
+    let is_refused = async || (demo.heal(Some(&deputy)).await == Some(401)).then_some(());
+    eventually("the revocation", is_refused).await;
+
+    let (code, printed) = run(demo.dir.path(), "fault old_disk west-3");
+    assert_eq!(code, 0, "{printed}");
+    for entry in fs::read_dir(&demo.dir).unwrap().map(Result::unwrap) {
+        let about = entry.metadata().unwrap();
+        assert!(about.is_file() || about.mode() & 0o077 == 0, "{entry:?} is open to other users");
+    }
+
+    // The console acts with its reader's token.
+    let is_listed = async || {
+        let overview = http::get::<Value>(demo.console(&monitor), "/admin/overview", PATIENCE);
+        (overview.await.ok()?["faults"][0]["target"] == "west-3").then_some(())
+    };
+    eventually("the fault in the console", is_listed).await;
+    let (console, heal) = (demo.console(&demo.operator), json!({"fault": null}));
+    let left: Value = http::post(console, "/admin/faults", &heal, PATIENCE).await.unwrap();
+    assert_eq!(left, json!([]));
+}
