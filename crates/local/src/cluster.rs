@@ -72,7 +72,7 @@ impl LocalCluster {
             local.each(&all, |_, process| Ok(mirror::remove(&process.dir)?)).await?;
         }
         if all.iter().all(|node| !local.process(*node).dir.exists()) {
-            File::create(&unfinished)?;
+            meridian_node::write_durably(&unfinished, b"")?;
         }
         local.each(&all, |_, process| process.start()).await?;
         if unfinished.exists() {

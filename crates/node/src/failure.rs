@@ -29,6 +29,12 @@ impl From<std::io::Error> for Failure {
 }
 
 impl Failure {
+    /// Even for want of room it is fatal: the data may have been dropped, and a second sync would
+    /// then succeed without it.
+    pub(crate) fn of_sync(error: std::io::Error) -> Self {
+        Self::Disk(error.to_string())
+    }
+
     /// Abandons the role that is being stepped, as far as the nearest [`catch`]. It is not a panic.
     pub(crate) fn unwind(self) -> ! {
         panic::resume_unwind(Box::new(self))

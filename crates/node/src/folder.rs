@@ -9,9 +9,10 @@ use std::sync::{Arc, Mutex};
 use anyhow::{Context, Result, bail, ensure};
 use meridian_model::codec::DecodeError;
 use meridian_model::{Cluster, ClusterId, Peer, StoreKind, codec};
+use meridian_stores::volume::{FileSystem, Volume};
 use serde::{Deserialize, Serialize};
 
-use crate::files::{sync_parent, write_durably};
+use crate::files::write_durably;
 use crate::space::{Space, size_of_folder};
 
 const STAMP: &str = "node.stamp";
@@ -98,9 +99,10 @@ impl Folder {
             // Each try writes and syncs a new file.
             let stamp = codec::seal(&Stamp::of(cluster, node));
             space.insist(|| write_durably(&path.join(STAMP), &stamp))?;
-            sync_parent(path)?;
         }
         let archives = crate::archives::locate(path, cluster, node, archives)?;
+        // The process that wrote those files, or made this folder, may have been killed just then.
+        FileSystem.sync_ancestors(&path.join(STAMP))?;
         Ok(Self { path: path.to_owned(), space, archives, _lock: lock })
     }
 
@@ -130,7 +132,7 @@ pub(crate) fn set_aside(dir: &Path, space: &Space) -> io::Result<Option<PathBuf>
     discard_damaged(&node);
     // It is renamed in any case, so that a crash cannot leave the role half of it.
     space.insist(|| fs::rename(dir, &aside))?;
-    sync_parent(dir)?;
+    FileSystem.sync_parent(dir)?;
     if !is_kept {
         discard_damaged(&node);
     }

@@ -62,6 +62,13 @@ impl Space {
         Ok(space)
     }
 
+    /// A disk that nothing measures.
+    #[cfg(test)]
+    pub(crate) fn fixed(bytes: u64, free: u64) -> Arc<Self> {
+        let (dir, is_rationed, turned_away) = Default::default();
+        Arc::new(Self { dir, bytes, is_rationed, free: free.into(), turned_away })
+    }
+
     pub(crate) fn bytes(&self) -> u64 {
         self.bytes
     }

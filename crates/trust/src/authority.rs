@@ -65,6 +65,10 @@ impl<'a> Authority<'a> {
         let made =
             DirBuilder::new().recursive(true).mode(0o700).create(secrets.dir().join("nodes"));
         made.with_context(|| format!("cannot create {dir}"))?;
+        // Any of these may have gained a folder, unless it is closed to us.
+        for above in std::path::absolute(secrets.dir())?.ancestors() {
+            let _ = File::open(above).and_then(|above| above.sync_all());
+        }
         let (_lock, [certificate_key, token_key]) = (lock(secrets)?, new_keys()?);
         let authority = Self { cluster, secrets, certificate_key, token_key, _lock };
         authority.publish("", TokenRules::default())?;

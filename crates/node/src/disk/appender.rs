@@ -3,13 +3,11 @@
 //! Writes bypass the page cache, and wherever they can they land on blocks that the file already
 //! has. A sync then involves neither the file system's own records nor anybody else's dirty pages.
 
-use std::fs::{File, OpenOptions};
 use std::io;
-use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::Path;
 
-/// Such writes must start and end on a block, both in the file and in memory.
-const BLOCK: usize = 4_096;
+use meridian_stores::volume::{BLOCK_BYTES as BLOCK, Handle, Volume};
+
 /// While writes are about this small, one that makes the file longer takes zeros along, for the next
 /// ones to land on. With larger ones, writing everything twice would cost the disk more than it saved.
 const SMALL_BYTES: usize = 6 << 10;
@@ -18,7 +16,7 @@ const ZEROS_BYTES: usize = 128 << 10;
 pub(super) const KEPT_BYTES: usize = 4 << 20;
 
 pub(super) struct Appender {
-    file: File,
+    file: Box<dyn Handle>,
     /// Of the file, which may go on past `end` with zeros, or with what it held in an earlier use.
     length: usize,
     end: usize,
@@ -30,18 +28,9 @@ pub(super) struct Appender {
 
 impl Appender {
     /// Starts from the beginning of the file, which it creates if need be.
-    pub(super) fn open(path: &Path) -> io::Result<Self> {
-        let open = |flags| {
-            OpenOptions::new()
-                .write(true)
-                .create(true)
-                .truncate(false)
-                .custom_flags(flags)
-                .open(path)
-        };
-        // Not every file system can.
-        let file = open(uncached()).or_else(|_| open(0))?;
-        let length = file.metadata()?.len() as usize;
+    pub(super) fn open(volume: &dyn Volume, path: &Path) -> io::Result<Self> {
+        let file = volume.open_direct(path)?;
+        let length = file.bytes()? as usize;
         Ok(Self {
             file,
             length,
@@ -73,24 +62,14 @@ impl Appender {
         blocks[..self.last_block.len()].copy_from_slice(&self.last_block);
         blocks[self.last_block.len()..filled].copy_from_slice(bytes);
         blocks[filled..].fill(0);
-        self.file.write_all_at(blocks, start as u64)?;
+        self.file.write(start as u64, blocks)?;
         self.last_block.clear();
         self.last_block.extend_from_slice(&blocks[filled - filled % BLOCK..filled]);
         (self.end, self.length) = (start + filled, self.length.max(start + size));
         Ok(())
     }
 
-    pub(super) fn sync(&self) -> io::Result<()> {
-        self.file.sync_data()
+    pub(super) fn sync(&mut self) -> io::Result<()> {
+        self.file.sync()
     }
-}
-
-#[cfg(target_os = "linux")]
-fn uncached() -> i32 {
-    rustix::fs::OFlags::DIRECT.bits().cast_signed()
-}
-
-#[cfg(not(target_os = "linux"))]
-fn uncached() -> i32 {
-    0
 }

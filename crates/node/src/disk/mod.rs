@@ -5,6 +5,7 @@
 
 mod appender;
 mod catalog;
+mod directory;
 mod item;
 mod recovery;
 mod tapes;
@@ -18,8 +19,10 @@ use std::thread::JoinHandle;
 use std::time::Instant;
 
 use meridian_protocol::disk::{Change, Recovered, SyncId};
+use meridian_stores::volume::FileSystem;
 use tokio::sync::mpsc::{Receiver, Sender};
 
+use self::directory::Directory;
 use self::tapes::Tapes;
 use self::writer::Writer;
 use crate::failure::{Failure, halt, spawn_thread};
@@ -51,7 +54,8 @@ impl Disk {
         metrics: DiskMetrics,
         report: impl Fn(Result<SyncId, Failure>) + Send + 'static,
     ) -> Result<(Self, Recovered), Failure> {
-        let (tapes, writer) = Tapes::open(dir, space)?;
+        let directory = Directory { volume: Arc::new(FileSystem), path: dir.into() };
+        let (tapes, writer) = Tapes::open(directory, space)?;
         let found = Recovered { tapes: tapes.found()?, shelf: tapes.clone() };
         let (writes, queue) = tokio::sync::mpsc::channel(QUEUED_WRITES);
         let dir = dir.to_owned();

@@ -4,17 +4,12 @@
 //! last write, or in the start of the newest file, looks like a tear. The log is then cut back to
 //! before it, which leaves the disk as it was at an earlier time, and every restart allows for that.
 
-use std::collections::BTreeMap;
-use std::fs::{self, File};
-use std::io;
-use std::path::{Path, PathBuf};
-
 use meridian_model::codec::{DecodeError, FORMAT_VERSION};
 
 use super::catalog::Catalog;
+use super::directory::Directory;
 use super::item::{Item, Label, Place, has_later_commit};
 use crate::failure::Failure;
-use crate::files::sync_parent;
 
 #[derive(Default)]
 pub(super) struct Recovery {
@@ -33,28 +28,12 @@ struct Contents {
     oldest: u64,
 }
 
-pub(super) fn path_of(dir: &Path, file: u64) -> PathBuf {
-    dir.join(format!("{file:016}.raftlog"))
-}
-
-/// By number.
-pub(super) fn log_files(dir: &Path) -> io::Result<BTreeMap<u64, PathBuf>> {
-    let mut files = BTreeMap::new();
-    for entry in fs::read_dir(dir)? {
-        let entry = entry?;
-        let name = entry.file_name();
-        let number = name.to_str().and_then(|name| name.strip_suffix(".raftlog")?.parse().ok());
-        files.extend(number.map(|number: u64| (number, entry.path())));
-    }
-    Ok(files)
-}
-
-pub(super) fn recover(dir: &Path) -> Result<Recovery, Failure> {
-    let files = log_files(dir)?;
-    let Some(&last) = files.keys().next_back() else { return Ok(Recovery::default()) };
-    let read = |number| match files.get(&number) {
-        Some(path) => contents(number, &fs::read(path)?),
-        None => Err(damaged(number, "is missing")),
+pub(super) fn recover(dir: &Directory) -> Result<Recovery, Failure> {
+    let files = dir.files()?;
+    let Some(&last) = files.last() else { return Ok(Recovery::default()) };
+    let read = |number| match files.contains(&number) {
+        true => contents(number, &dir.volume.read_whole(&dir.path_of(number))?),
+        false => Err(damaged(number, "is missing")),
     };
     // A file is made before it is written to, so the last may hold nothing yet.
     let (number, newest) = match read(last)? {
@@ -65,7 +44,7 @@ pub(super) fn recover(dir: &Path) -> Result<Recovery, Failure> {
     let mut recovery = Recovery {
         catalog: Catalog::default(),
         newest: (number, newest.end),
-        spares: files.range(..newest.oldest).map(|(number, _)| *number).collect(),
+        spares: files.range(..newest.oldest).copied().collect(),
     };
     let older = (newest.oldest..number).map(|number| (number, read(number)));
     let mut end = None;
@@ -76,9 +55,9 @@ pub(super) fn recover(dir: &Path) -> Result<Recovery, Failure> {
         }
         contents.items.iter().for_each(|(label, place)| recovery.catalog.enter(label, *place));
     }
-    // A killed process leaves a write that can be read but is not yet on the disk.
-    let sync = || File::open(&files[&number])?.sync_all().and(sync_parent(&files[&number]));
-    sync().and(sync_parent(dir)).map_err(|error| Failure::Disk(error.to_string()))?;
+    // A killed process leaves a write that can be read but is not yet on the disk. Its file's
+    // name is, since that is synced before the first write.
+    dir.volume.open(&dir.path_of(number))?.sync().map_err(Failure::of_sync)?;
     Ok(recovery)
 }
 

@@ -1,11 +1,8 @@
 //! Reads tapes and notes back from a log's files, checking every item.
 
 use std::collections::BTreeMap;
-use std::fs::{self, File};
 use std::io::ErrorKind;
 use std::ops::RangeInclusive;
-use std::os::unix::fs::FileExt;
-use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use bytes::Bytes;
@@ -14,8 +11,9 @@ use meridian_protocol::disk::{Record, RecoveredTape, Shelf, TapeId};
 use meridian_stores::Pace;
 
 use super::catalog::{Catalog, Extent};
+use super::directory::Directory;
 use super::item::{Item, Label, Place};
-use super::recovery::{Recovery, damaged, flawed, path_of, recover};
+use super::recovery::{Recovery, damaged, flawed, recover};
 use super::writer::Writer;
 use crate::failure::Failure;
 use crate::space::Space;
@@ -26,15 +24,17 @@ const SPARSENESS: usize = 4;
 const SCRUBBED_BYTES: u32 = 256 << 10;
 
 pub(super) struct Tapes {
-    pub(super) dir: PathBuf,
+    pub(super) dir: Directory,
     catalog: Mutex<Catalog>,
 }
 
 impl Tapes {
-    pub(super) fn open(dir: &Path, space: &Arc<Space>) -> Result<(Arc<Self>, Writer), Failure> {
-        space.insist(|| fs::create_dir_all(dir))?;
-        let Recovery { catalog, newest, spares } = recover(dir)?;
-        let tapes = Arc::new(Self { dir: dir.into(), catalog: Mutex::new(catalog) });
+    pub(super) fn open(dir: Directory, space: &Arc<Space>) -> Result<(Arc<Self>, Writer), Failure> {
+        space.insist(|| dir.volume.create_folder(&dir.path))?;
+        // Even if it was there already: the process that made it may have been killed just then.
+        dir.volume.sync_parent(&dir.path).map_err(Failure::of_sync)?;
+        let Recovery { catalog, newest, spares } = recover(&dir)?;
+        let tapes = Arc::new(Self { dir, catalog: Mutex::new(catalog) });
         let writer = Writer::new(Arc::clone(&tapes), Arc::clone(space), newest, spares)?;
         Ok((tapes, writer))
     }
@@ -144,11 +144,10 @@ impl Tapes {
 
     fn bytes(&self, Place { file, offset, length }: Place) -> Result<Vec<u8>, Failure> {
         let mut bytes = vec![0; length as usize];
-        let read = File::open(path_of(&self.dir, file)).and_then(|file| {
+        let read = self.dir.volume.open(&self.dir.path_of(file)).and_then(|file| {
             // The kernel's own guess is megabytes, and every sync would queue behind them.
-            #[cfg(target_os = "linux")]
-            let _ = rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::Random);
-            file.read_exact_at(&mut bytes, offset.into())
+            file.expect_random_reads();
+            file.read(offset.into(), &mut bytes)
         });
         read.map(|()| bytes).map_err(|error| match error.kind() {
             ErrorKind::NotFound | ErrorKind::UnexpectedEof => damaged(file, "is short or missing"),

@@ -6,7 +6,6 @@
 //! A write waits for room instead of failing. To its role a full disk is then only a very slow one.
 
 use std::collections::VecDeque;
-use std::fs;
 use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -17,11 +16,10 @@ use meridian_model::codec::FORMAT_VERSION;
 use meridian_protocol::disk::{Change, Record};
 
 use super::appender::Appender;
+use super::directory::Directory;
 use super::item::{Item, Label, Place};
-use super::recovery::path_of;
 use super::tapes::Tapes;
 use crate::failure::{Failure, spawn_thread};
-use crate::files::sync_parent;
 use crate::space::{Level, Space};
 
 /// A new file is started once about this much is in the last, or this share of a small disk.
@@ -70,7 +68,7 @@ impl Writer {
         let now = Instant::now();
         let files = spares.into_iter().map(|file| (file, now)).collect();
         let mut spares = Spares { files, freed_at: now };
-        let current = Current::start(newest + 1, &tapes, &space, &mut spares)?;
+        let current = Current::start(newest + 1, &tapes.dir, &space, &mut spares)?;
         let oldest = tapes.catalog().files.keys().next().copied().unwrap_or(current.number);
         let (staged, items) = Default::default();
         let mut writer = Self { tapes, space, current, staged, items, oldest, spares };
@@ -107,7 +105,7 @@ impl Writer {
         let (began, oldest) = (self.current.appender.end() as u32, self.oldest_needed());
         self.add(Label::Commit { began, oldest }, &Bytes::new());
         self.space.insist(|| {
-            self.spares.shed(&self.tapes, &self.space);
+            self.spares.shed(&self.tapes.dir, &self.space);
             self.current.appender.write(&self.staged)
         })?;
         self.current.appender.sync()?;
@@ -128,7 +126,7 @@ impl Writer {
     /// Call it straight after a commit.
     pub(super) fn start_file(&mut self) -> io::Result<()> {
         let (number, end) = (self.current.number + 1, self.current.appender.end() as u32);
-        self.current = Current::start(number, &self.tapes, &self.space, &mut self.spares)?;
+        self.current = Current::start(number, &self.tapes.dir, &self.space, &mut self.spares)?;
         self.stage_start(end);
         Ok(())
     }
@@ -159,7 +157,7 @@ impl Writer {
         while self.oldest < kept && self.rescue_notes().is_ok() {
             self.commit()?;
         }
-        self.spares.delete_all(&self.tapes);
+        self.spares.delete_all(&self.tapes.dir);
         Ok(())
     }
 
@@ -186,17 +184,17 @@ impl Writer {
 }
 
 impl Current {
-    fn start(number: u64, tapes: &Tapes, space: &Space, spares: &mut Spares) -> io::Result<Self> {
-        let path = path_of(&tapes.dir, number);
+    fn start(number: u64, dir: &Directory, space: &Space, spares: &mut Spares) -> io::Result<Self> {
+        let path = dir.path_of(number);
         if let Some((spare, _)) = spares.files.pop_back() {
             // If it cannot be had, a new file will do.
-            let _ = fs::rename(path_of(&tapes.dir, spare), &path);
+            let _ = dir.volume.rename(&dir.path_of(spare), &path);
         }
         let appender = space.insist(|| {
-            spares.shed(tapes, space);
-            Appender::open(&path)
+            spares.shed(dir, space);
+            Appender::open(&*dir.volume, &path)
         })?;
-        sync_parent(&path)?;
+        dir.volume.sync_parent(&path)?;
         let usual = FILE_BYTES.min(space.bytes() / FILES_PER_DISK) as f64;
         let full_at = (usual * rand::random_range(0.75..1.25)) as usize;
         Ok(Self { number, salt: rand::random(), appender, full_at })
@@ -204,24 +202,23 @@ impl Current {
 }
 
 impl Spares {
-    fn delete_all(&mut self, tapes: &Tapes) {
-        self.files.drain(..).for_each(|(file, _)| drop(fs::remove_file(path_of(&tapes.dir, file))));
+    fn delete_all(&mut self, dir: &Directory) {
+        self.files.drain(..).for_each(|(file, _)| dir.remove(file));
     }
 
     /// Deletes one that has not been wanted; or all of them, if the disk is short of room.
-    fn shed(&mut self, tapes: &Tapes, space: &Space) {
-        let path = |(file, _)| path_of(&tapes.dir, file);
+    fn shed(&mut self, dir: &Directory, space: &Space) {
         if space.level() > Level::Ample {
-            self.delete_all(tapes);
+            self.delete_all(dir);
         }
         let is_surplus = |(_, since): &mut (u64, Instant)| {
             since.elapsed() >= SPARE_FOR && self.freed_at.elapsed() >= FREEING_PAUSE
         };
-        if let Some(surplus) = self.files.pop_front_if(is_surplus).map(path) {
+        if let Some((surplus, _)) = self.files.pop_front_if(is_surplus) {
             self.freed_at = Instant::now();
             // Its blocks are freed when it is last closed, which is slow.
-            let file = fs::File::open(&surplus);
-            let _ = fs::remove_file(surplus);
+            let file = dir.volume.open(&dir.path_of(surplus));
+            dir.remove(surplus);
             spawn_thread("log-closer", move || drop(file));
         }
     }

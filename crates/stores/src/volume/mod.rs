@@ -1,19 +1,25 @@
-//! All that a store asks of a file system, so that tests can cut the power between any two calls.
+//! All that a store or a log asks of a file system, so that tests can cut the power between any
+//! two calls.
 
 #![allow(clippy::disallowed_types, clippy::disallowed_methods, reason = "a store meets the disk")]
 
 mod gentle;
 mod janitor;
-#[cfg(test)]
-pub(crate) mod platter;
+#[cfg(any(test, feature = "platter"))]
+pub mod platter;
 
 use std::fs::{self, File};
-use std::io::{Result, Write};
+use std::io::{ErrorKind, Result, Write};
 use std::os::unix::fs::FileExt;
+#[cfg(target_os = "linux")]
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
 pub use gentle::{GentleWriter, Haste};
 pub use janitor::Janitor;
+
+/// A direct write must start and end on a multiple of this, both in the file and in memory.
+pub const BLOCK_BYTES: usize = 4_096;
 
 /// A change to a folder's names is durable only once that folder has been synced.
 pub trait Volume: Send + Sync {
@@ -24,6 +30,9 @@ pub trait Volume: Send + Sync {
     /// Empties the file, if there is one.
     fn create(&self, path: &Path) -> Result<Box<dyn Handle>>;
     fn open(&self, path: &Path) -> Result<Box<dyn Handle>>;
+    /// For writes of whole blocks, which bypass the page cache where the file system allows it.
+    /// Creates the file, or keeps what it holds.
+    fn open_direct(&self, path: &Path) -> Result<Box<dyn Handle>>;
     fn rename(&self, from: &Path, to: &Path) -> Result<()>;
     fn remove(&self, path: &Path) -> Result<()>;
 
@@ -31,13 +40,53 @@ pub trait Volume: Send + Sync {
     fn remove_gently(&self, path: &Path, _: &Janitor) -> Result<()> {
         self.remove(path)
     }
+
+    fn read_whole(&self, path: &Path) -> Result<Vec<u8>> {
+        let file = self.open(path)?;
+        let mut bytes = vec![0; file.bytes()? as usize];
+        file.read(0, &mut bytes).map(|()| bytes)
+    }
+
+    /// A crash leaves the old contents or the new; and once it has returned, the new.
+    fn replace(&self, path: &Path, contents: &[u8]) -> Result<()> {
+        let draft = path.with_added_extension("new");
+        let mut file = self.create(&draft)?;
+        file.append(contents)?;
+        file.sync()?;
+        self.rename(&draft, path)?;
+        self.sync_parent(path)
+    }
+
+    /// Makes it durable that `path` is in its folder, or that it is not.
+    fn sync_parent(&self, path: &Path) -> Result<()> {
+        path.parent().map_or(Ok(()), |parent| self.sync_folder(parent))
+    }
+
+    /// The same for each folder above it too, since any of those may be new.
+    fn sync_ancestors(&self, path: &Path) -> Result<()> {
+        use ErrorKind::{InvalidInput, PermissionDenied, ReadOnlyFilesystem};
+        path.ancestors().try_for_each(|path| match self.sync_parent(path) {
+            // It is not a folder that we could have added to.
+            Err(error)
+                if matches!(error.kind(), InvalidInput | PermissionDenied | ReadOnlyFilesystem) =>
+            {
+                Ok(())
+            }
+            synced => synced,
+        })
+    }
 }
 
 pub trait Handle: Send + Sync {
     fn bytes(&self) -> Result<u64>;
     fn read(&self, at: u64, into: &mut [u8]) -> Result<()>;
     fn append(&mut self, bytes: &[u8]) -> Result<()>;
+    /// Until the next sync, a power loss may keep any of its sectors, and lose the others.
+    fn write(&mut self, at: u64, bytes: &[u8]) -> Result<()>;
     fn sync(&mut self) -> Result<()>;
+
+    /// A hint that nothing should be read ahead.
+    fn expect_random_reads(&self) {}
 }
 
 pub struct FileSystem;
@@ -63,6 +112,18 @@ impl Volume for FileSystem {
 
     fn open(&self, path: &Path) -> Result<Box<dyn Handle>> {
         Ok(Box::new(File::open(path)?))
+    }
+
+    fn open_direct(&self, path: &Path) -> Result<Box<dyn Handle>> {
+        let mut options = File::options();
+        options.write(true).create(true).truncate(false);
+        #[cfg(target_os = "linux")]
+        if let Ok(file) =
+            options.clone().custom_flags(rustix::fs::OFlags::DIRECT.bits().cast_signed()).open(path)
+        {
+            return Ok(Box::new(file));
+        }
+        Ok(Box::new(options.open(path)?))
     }
 
     fn rename(&self, from: &Path, to: &Path) -> Result<()> {
@@ -91,7 +152,31 @@ impl Handle for File {
         self.write_all(bytes)
     }
 
+    fn write(&mut self, at: u64, bytes: &[u8]) -> Result<()> {
+        self.write_all_at(bytes, at)
+    }
+
     fn sync(&mut self) -> Result<()> {
         self.sync_data()
+    }
+
+    #[cfg(target_os = "linux")]
+    fn expect_random_reads(&self) {
+        let _ = rustix::fs::fadvise(self, 0, None, rustix::fs::Advice::Random);
+    }
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use super::*;
+
+    /// No simulated disk can show this. The kernel refuses to sync a device that keeps nothing.
+    #[test]
+    fn every_sync_reaches_the_kernel() {
+        let device = Path::new("/dev/null");
+        let file = FileSystem.open_direct(device).unwrap().sync();
+        for synced in [file, FileSystem.sync_folder(device)] {
+            assert_eq!(synced.unwrap_err().kind(), ErrorKind::InvalidInput);
+        }
     }
 }

@@ -7,7 +7,10 @@ use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
 
-use super::{Handle, Volume};
+use super::{BLOCK_BYTES, Handle, Volume};
+
+/// What a disk writes whole or not at all.
+const SECTOR_BYTES: usize = 512;
 
 /// A file's number, or `None` for a folder.
 type Node = Option<usize>;
@@ -16,12 +19,40 @@ type Node = Option<usize>;
 type Naming = Vec<(PathBuf, Option<Node>)>;
 
 #[derive(Clone, Default)]
-pub(crate) struct State {
-    /// Each file's bytes, and how many of them are synced.
-    files: Vec<(Bytes, usize)>,
+pub struct State {
+    files: Vec<Contents>,
     names: BTreeMap<PathBuf, Node>,
     synced_names: BTreeMap<PathBuf, Node>,
     unsynced: Vec<Naming>,
+}
+
+#[derive(Clone, Default)]
+struct Contents {
+    now: Bytes,
+    synced: Bytes,
+    /// The writes in place since the last sync, each with its offset.
+    overwrites: Vec<(usize, Bytes)>,
+}
+
+impl Contents {
+    /// Keeps none, half or all of its growth; and any of the sectors that were written in place.
+    fn after_power_loss(&self, survives: &mut impl FnMut() -> bool) -> Self {
+        let growth = self.now.len() - self.synced.len();
+        let length = self.synced.len() + growth * (0..2).filter(|_| survives()).count() / 2;
+        let mut kept = self.now.slice(..length);
+        if !self.overwrites.is_empty() {
+            let mut bytes = self.synced.to_vec();
+            bytes.resize(self.now.len(), 0);
+            for (at, written) in &self.overwrites {
+                let sectors =
+                    bytes[*at..].chunks_mut(SECTOR_BYTES).zip(written.chunks(SECTOR_BYTES));
+                let changed = sectors.filter(|(old, new)| old != new);
+                changed.filter(|_| survives()).for_each(|(old, new)| old.copy_from_slice(new));
+            }
+            kept = Bytes::from(bytes).slice(..length);
+        }
+        Self { now: kept.clone(), synced: kept, overwrites: Vec::new() }
+    }
 }
 
 fn rename(names: &mut BTreeMap<PathBuf, Node>, naming: &Naming) {
@@ -35,18 +66,14 @@ fn rename(names: &mut BTreeMap<PathBuf, Node>, naming: &Naming) {
 
 impl State {
     /// What is left if the power goes now. Whatever is not synced lasts only if it `survives`.
-    pub(crate) fn after_power_loss(&self, mut survives: impl FnMut() -> bool) -> Self {
+    pub fn after_power_loss(&self, mut survives: impl FnMut() -> bool) -> Self {
         let mut names = self.synced_names.clone();
         self.unsynced.iter().filter(|_| survives()).for_each(|naming| rename(&mut names, naming));
         let all = names.clone();
         names.retain(|path, _| {
             path.ancestors().all(|above| above.parent().is_none() || all.contains_key(above))
         });
-        let remains = |(bytes, synced): &(Bytes, usize)| {
-            let kept = synced + (bytes.len() - synced) * (0..2).filter(|_| survives()).count() / 2;
-            (bytes.slice(..kept), kept)
-        };
-        let files = self.files.iter().map(remains).collect();
+        let files = self.files.iter().map(|file| file.after_power_loss(&mut survives)).collect();
         Self { files, synced_names: names.clone(), names, unsynced: Vec::new() }
     }
 
@@ -55,13 +82,22 @@ impl State {
         self.unsynced.push(naming);
     }
 
+    /// Creates it if need be.
+    fn file(&mut self, path: &Path) -> usize {
+        self.node(path).ok().flatten().unwrap_or_else(|| {
+            self.name(vec![(path.into(), Some(Some(self.files.len())))]);
+            self.files.push(Contents::default());
+            self.files.len() - 1
+        })
+    }
+
     fn node(&self, path: &Path) -> Result<Node> {
         self.names.get(path).copied().ok_or_else(|| ErrorKind::NotFound.into())
     }
 }
 
 #[derive(Clone)]
-pub(crate) struct Platter(Arc<Mutex<History>>);
+pub struct Platter(Arc<Mutex<History>>);
 
 struct History {
     /// The last is the present.
@@ -71,16 +107,17 @@ struct History {
 }
 
 impl Platter {
-    pub(crate) fn new(state: State, failing: Option<usize>) -> Self {
+    /// The step numbered `failing` fails, and changes nothing.
+    pub fn new(state: State, failing: Option<usize>) -> Self {
         Self(Arc::new(Mutex::new(History { states: vec![state], failing })))
     }
 
-    pub(crate) fn steps(&self) -> usize {
+    pub fn steps(&self) -> usize {
         self.0.lock().unwrap().states.len() - 1
     }
 
     /// At the start, and after each step.
-    pub(crate) fn states(&self) -> Vec<State> {
+    pub fn states(&self) -> Vec<State> {
         self.0.lock().unwrap().states.clone()
     }
 
@@ -125,11 +162,7 @@ impl Volume for Platter {
 
     fn create(&self, path: &Path) -> Result<Box<dyn Handle>> {
         self.step(|state| {
-            let file = state.node(path).ok().flatten().unwrap_or_else(|| {
-                state.name(vec![(path.into(), Some(Some(state.files.len())))]);
-                state.files.push(Default::default());
-                state.files.len() - 1
-            });
+            let file = state.file(path);
             state.files[file] = Default::default();
             Ok(Box::new(Open(self.clone(), file)) as _)
         })
@@ -138,6 +171,10 @@ impl Volume for Platter {
     fn open(&self, path: &Path) -> Result<Box<dyn Handle>> {
         let file = self.look(|state| state.node(path))?.expect("it is no folder");
         Ok(Box::new(Open(self.clone(), file)))
+    }
+
+    fn open_direct(&self, path: &Path) -> Result<Box<dyn Handle>> {
+        self.step(|state| Ok(Box::new(Open(self.clone(), state.file(path))) as _))
     }
 
     fn rename(&self, from: &Path, to: &Path) -> Result<()> {
@@ -156,12 +193,12 @@ struct Open(Platter, usize);
 
 impl Handle for Open {
     fn bytes(&self) -> Result<u64> {
-        self.0.look(|state| Ok(state.files[self.1].0.len() as u64))
+        self.0.look(|state| Ok(state.files[self.1].now.len() as u64))
     }
 
     fn read(&self, at: u64, into: &mut [u8]) -> Result<()> {
         self.0.look(|state| {
-            let bytes = state.files[self.1].0.get(at as usize..at as usize + into.len());
+            let bytes = state.files[self.1].now.get(at as usize..at as usize + into.len());
             into.copy_from_slice(bytes.ok_or(ErrorKind::UnexpectedEof)?);
             Ok(())
         })
@@ -169,14 +206,30 @@ impl Handle for Open {
 
     fn append(&mut self, bytes: &[u8]) -> Result<()> {
         self.0.step(|state| {
-            state.files[self.1].0 = [&state.files[self.1].0, bytes].concat().into();
+            state.files[self.1].now = [&state.files[self.1].now, bytes].concat().into();
+            Ok(())
+        })
+    }
+
+    fn write(&mut self, at: u64, bytes: &[u8]) -> Result<()> {
+        let (at, edges) = (at as usize, [at as usize, bytes.len(), bytes.as_ptr().addr()]);
+        assert!(edges.iter().all(|it| it.is_multiple_of(BLOCK_BYTES)), "direct writes are aligned");
+        self.0.step(|state| {
+            let file = &mut state.files[self.1];
+            let mut now = file.now.to_vec();
+            now.resize(now.len().max(at + bytes.len()), 0);
+            now[at..][..bytes.len()].copy_from_slice(bytes);
+            file.now = now.into();
+            file.overwrites.push((at, file.now.slice(at..at + bytes.len())));
             Ok(())
         })
     }
 
     fn sync(&mut self) -> Result<()> {
         self.0.step(|state| {
-            state.files[self.1].1 = state.files[self.1].0.len();
+            let file = &mut state.files[self.1];
+            file.synced = file.now.clone();
+            file.overwrites.clear();
             Ok(())
         })
     }

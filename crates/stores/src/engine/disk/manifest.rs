@@ -4,7 +4,7 @@
 //! does not name is left over from a crash.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::io::{self, ErrorKind};
+use std::io::ErrorKind;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
@@ -34,7 +34,7 @@ impl Manifest {
     /// Reads it, or starts one in an empty folder.
     pub(super) fn open(folder: &Path, shelf: &Arc<Shelf>) -> Result<Self, StoreError> {
         let volume = &*shelf.volume;
-        let (note, stored): Stored = match read(volume, &folder.join(MANIFEST_FILE)) {
+        let (note, stored): Stored = match volume.read_whole(&folder.join(MANIFEST_FILE)) {
             Err(error)
                 if error.kind() == ErrorKind::NotFound && volume.list(&shelf.folder).is_err() =>
             {
@@ -112,17 +112,6 @@ impl Manifest {
         let piece = |piece: &Piece| (piece.table.label, piece.start.to_vec());
         let runs = self.runs.iter().map(|(at, run)| (*at, run.0.iter().map(piece).collect()));
         let stored: Stored = (self.note.clone(), runs.collect());
-        let draft = folder.join(MANIFEST_FILE).with_extension("new");
-        let mut file = volume.create(&draft)?;
-        file.append(&codec::seal(&stored))?;
-        file.sync()?;
-        volume.rename(&draft, &folder.join(MANIFEST_FILE))?;
-        Ok(volume.sync_folder(folder)?)
+        Ok(volume.replace(&folder.join(MANIFEST_FILE), &codec::seal(&stored))?)
     }
-}
-
-fn read(volume: &dyn Volume, path: &Path) -> io::Result<Vec<u8>> {
-    let file = volume.open(path)?;
-    let mut bytes = vec![0; file.bytes()? as usize];
-    file.read(0, &mut bytes).map(|()| bytes)
 }

@@ -1,3 +1,5 @@
+mod crashes;
+
 use std::collections::BTreeMap;
 use std::fs;
 use std::path::PathBuf;
@@ -65,12 +67,17 @@ fn space() -> Arc<Space> {
     Space::watch(Path::new(env!("CARGO_MANIFEST_DIR")), None).unwrap()
 }
 
+fn real(dir: &Path) -> Directory {
+    Directory { volume: Arc::new(FileSystem), path: dir.into() }
+}
+
 fn open(dir: &Path) -> (Arc<Tapes>, Writer) {
-    Tapes::open(dir, &space()).unwrap()
+    Tapes::open(real(dir), &space()).unwrap()
 }
 
 fn log_files(dir: &Path) -> Vec<PathBuf> {
-    recovery::log_files(dir).unwrap().into_values().collect()
+    let dir = real(dir);
+    dir.files().unwrap().into_iter().map(|file| dir.path_of(file)).collect()
 }
 
 #[test]
@@ -134,7 +141,7 @@ fn trimmed_files_are_used_again_and_live_records_are_never_copied() {
 #[test]
 fn files_that_are_not_needed_are_deleted_once_the_disk_is_short_of_room() {
     let (dir, space) = (tempfile::tempdir().unwrap(), space());
-    let (_, mut writer) = Tapes::open(dir.path(), &space).unwrap();
+    let (_, mut writer) = Tapes::open(real(dir.path()), &space).unwrap();
     for index in 1..=6 {
         writer.stage(append(TapeId::Folds, index, 1, 1, 100_000));
         writer.commit().unwrap();
@@ -159,7 +166,7 @@ fn a_trim_on_a_full_disk_frees_its_files_with_no_further_write() {
     let small = tempfile::tempdir().unwrap();
     fs::File::create(small.path().join("filler")).unwrap().set_len(1 << 30).unwrap();
     let space = Space::watch(small.path(), Some(std::num::NonZeroU32::MIN)).unwrap();
-    let (_, mut writer) = Tapes::open(dir.path(), &space).unwrap();
+    let (_, mut writer) = Tapes::open(real(dir.path()), &space).unwrap();
     writer.stage(Change::Put { tape: TapeId::Shares, note: Note::Ballot, value: "once".into() });
     for index in 1..=6 {
         writer.stage(append(TapeId::Folds, index, 1, 1, 100));
@@ -252,7 +259,9 @@ fn outcomes(file: usize, ways: impl Fn(&[u8]) -> Vec<Vec<u8>>) -> Vec<Option<usi
         log_files(dir.path()).into_iter().for_each(|path| fs::remove_file(path).unwrap());
         files.iter().for_each(|(bytes, path)| fs::write(path, bytes).unwrap());
         fs::write(&files[file].1, spoiled).unwrap();
-        match Tapes::open(dir.path(), &space()).and_then(|(tapes, _)| states[6].read_back(&tapes)) {
+        match Tapes::open(real(dir.path()), &space())
+            .and_then(|(tapes, _)| states[6].read_back(&tapes))
+        {
             Ok(read) => Some(states.iter().position(|state| *state == read).expect("a past state")),
             Err(Failure::Damaged(_)) => None,
             Err(failure) => panic!("{failure}"),
@@ -312,7 +321,7 @@ fn a_shortened_or_missing_older_file_is_damage() {
     written(dir.path());
     drop(open(dir.path()));
     fs::remove_file(&log_files(dir.path())[1]).unwrap();
-    assert!(matches!(Tapes::open(dir.path(), &space()), Err(Failure::Damaged(_))));
+    assert!(matches!(Tapes::open(real(dir.path()), &space()), Err(Failure::Damaged(_))));
 }
 
 #[test]
