@@ -30,8 +30,16 @@ does. Holding the bytes until the heal would resume faster than real TCP. So byt
 vanish, and that connection stays open and dead for ever. A node that does not notice by itself
 never recovers, and the tests would show it.
 
-**Inside a region** nodes talk directly, unless single nodes have to be cut off. The demo relays
+**Inside a region** nodes talk directly, unless a fault may come between two of them. The demo relays
 those links too, so that every fault works on every target.
+
+**A connection takes a round trip to open.** The relay's own socket accepts at once, so it holds the hello back for that long.
+Otherwise a handshake would look a round trip shorter than it is, and a timeout that is too short for a far region would pass.
+
+**A slow disk** is the one fault that is not applied from outside. A cgroup or `dm-delay` needs root, FUSE a device that containers
+lack, a preloaded library a second artifact, and a seccomp supervisor `unsafe` code and a detour for every sync. So the
+parent writes a delay to the node's standard input, and the node sleeps for it just before each system call that syncs. Nothing
+above that call knows, and no port takes the order.
 
 **Ports and orphans.** A port is held, bound but not listening, for the cluster's whole life, so a
 restarted node always finds it free. A node exits when its standard input closes. A paused one cannot

@@ -3,9 +3,9 @@
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use futures_util::future::try_join_all;
-use meridian_local::{FaultKind, LocalCluster, Part, Target, rebuild};
+use meridian_local::{FaultKind, LocalCluster, Target, rebuild};
 use meridian_model::{Cluster, Region};
 use tokio::time::sleep_until;
 
@@ -26,20 +26,6 @@ pub(crate) struct Episode {
     pub names: Vec<String>,
     /// The regions that it took down or cut off whole.
     pub regions: Vec<Region>,
-}
-
-/// Refuses a fault that could not be applied, before minutes are spent on getting to it.
-pub(crate) fn aim(fault: &Fault, cluster: &Cluster) -> Result<Target> {
-    let Fault { kind, target: name, .. } = fault;
-    let target = Target::parse(cluster, name)?;
-    let fits = match (kind, target) {
-        (_, Target::Link(..)) => kind.cuts(),
-        (FaultKind::CutLink, _) => false,
-        (FaultKind::Lag, Target::One(_, part)) => matches!(part, Part::Any | Part::Store(_)),
-        _ => true,
-    };
-    ensure!(fits, "a fault of kind {kind} cannot be aimed at {name}");
-    Ok(target)
 }
 
 /// Returns when the last fault has ended. The end of the load cuts a fault short.
@@ -67,7 +53,7 @@ async fn apply(
     began: Instant,
 ) -> Result<Episode> {
     sleep_until((began + span.start).into()).await;
-    let injected = local.inject(fault.kind, &fault.target).await?;
+    let injected = local.inject(&fault.lever()).await?;
     sleep_until((began + span.end).into()).await;
     let end = began.elapsed();
     local.undo(&injected).await?;
@@ -93,7 +79,7 @@ async fn note(
     cluster: &Cluster,
     began: Instant,
 ) -> Result<Episode> {
-    let (whole, within): (Vec<Region>, Vec<Region>) = match aim(fault, cluster)? {
+    let (whole, within): (Vec<Region>, Vec<Region>) = match fault.lever().aim(cluster)? {
         Target::All => (cluster.regions().collect(), cluster.regions().collect()),
         Target::Region(region) => (vec![region], vec![region]),
         Target::One(Some(region), _) => (Vec::new(), vec![region]),
@@ -110,6 +96,6 @@ async fn note(
         span,
         nodes: (0..cluster.nodes().len()).filter(may_be_hit).collect(),
         names: Vec::new(),
-        regions: if fault.kind == FaultKind::Lag { Vec::new() } else { whole },
+        regions: if fault.kind.only_slows() { Vec::new() } else { whole },
     })
 }

@@ -14,10 +14,10 @@ use crate::caller::Nearest;
 use crate::load::{Notes, Roster};
 use crate::progress::Stage;
 use crate::report::{Measured, Report};
+use crate::site;
 use crate::team::{Muster, Team};
 use crate::trial::Trial;
 use crate::workload::Plan;
-use crate::{faults, site};
 
 /// Open files that a run needs beside one for each client.
 const OTHER_FILES: u64 = 256;
@@ -164,7 +164,7 @@ fn fit(plan: Plan, cluster: &Cluster) -> Result<Plan> {
         needs.indexed,
         needs.text
     );
-    plan.faults().try_for_each(|fault| faults::aim(fault, cluster).map(drop))?;
+    plan.faults().try_for_each(|fault| fault.lever().aim(cluster).map(drop))?;
     plan.in_order(&cluster.file().regions)
 }
 

@@ -9,7 +9,6 @@ use meridian_model::Cluster;
 use meridian_model::cluster::{ClusterFile, Node, RoleName};
 use tempfile::TempDir;
 
-use crate::faults;
 use crate::workload::Plan;
 
 /// A new folder, which is deleted when dropped. Unless `parent` says where, it is on a real disk.
@@ -45,16 +44,16 @@ pub(crate) async fn start(
 ) -> Result<LocalCluster> {
     let layout = ClusterFile { secure, ..layout(plan, nodes, crate::cores())? };
     let cluster = Cluster::new(layout.clone())?;
-    let cuts_one_node = plan.faults().any(|fault| {
-        let target = faults::aim(fault, &cluster);
-        fault.kind.cuts() && matches!(target, Ok(Target::Node(_) | Target::One(..)))
+    let divides_a_region = plan.faults().any(|fault| {
+        let target = fault.lever().aim(&cluster);
+        fault.kind.is_on_links() && target.is_ok_and(|it| it.may_divide_a_region(&cluster))
     });
     let round_trips = plan.workload.regions.round_trip_ms.iter();
     let options = Options {
         binary: binary.into(),
         dir: dir.into(),
         round_trips: round_trips.map(|ms| Duration::from_secs_f64(ms / 1e3)).collect(),
-        relay_within_regions: cuts_one_node,
+        relay_within_regions: divides_a_region,
         seed: plan.workload.seed,
     };
     LocalCluster::start(layout, options).await.context("the local cluster did not start")
@@ -68,7 +67,7 @@ pub(crate) fn layout(plan: &Plan, nodes: Option<u16>, cores: usize) -> Result<Cl
     let mut file = Layout { load: plan.load(), cores, ..light }.plan()?;
     let compact = Cluster::new(file.clone())?;
     for fault in &plan.workload.faults {
-        if let Target::One(region, part) = faults::aim(fault, &compact)?
+        if let Target::One(region, part) = fault.lever().aim(&compact)?
             && nodes.is_none()
         {
             let only = region.map(|region| compact.region_name(region));

@@ -105,7 +105,7 @@ impl Trial<'_> {
 
     fn desk_at(&self, cluster: &Arc<Cluster>) -> Desk {
         let wipes = self.plan.faults().filter(|fault| fault.kind == FaultKind::Wipe);
-        let doomed = wipes.filter_map(|fault| match faults::aim(fault, self.cluster) {
+        let doomed = wipes.filter_map(|fault| match fault.lever().aim(self.cluster) {
             Ok(Target::Region(region)) => Some(region),
             _ => None,
         });

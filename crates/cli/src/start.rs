@@ -1,6 +1,5 @@
 //! `meridian start`: one node of a cluster, or a whole cluster of one node.
 
-use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
@@ -8,7 +7,7 @@ use std::time::Duration;
 use anyhow::{Context as _, Result, ensure};
 use meridian_console::Vantage;
 use meridian_local::control::Control;
-use meridian_local::{Survey, found, new_cluster_id, wait_for};
+use meridian_local::{Survey, found, new_cluster_id, obey_parent, wait_for};
 use meridian_model::Cluster;
 use meridian_model::cluster::ClusterFile;
 use meridian_node::{Node, Protection, write_durably};
@@ -55,10 +54,7 @@ pub(crate) fn run(context: &Context, args: Args) -> Result<Exit> {
         (None, None) => alone(context, &dir, args.listen, archive, plain)?,
         (Some(name), Some(file)) => {
             if args.until_stdin_closes {
-                std::thread::spawn(|| {
-                    let _ = io::copy(&mut io::stdin(), &mut io::sink());
-                    std::process::exit(0);
-                });
+                std::thread::spawn(obey_parent);
             }
             let cluster = Arc::new(read_cluster(file)?);
             let secrets = cluster.is_secure().then(|| context.secrets_for(file));

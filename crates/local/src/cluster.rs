@@ -31,8 +31,8 @@ pub struct Options {
     pub dir: PathBuf,
     /// One for each pair of regions: first-second, first-third, ..., second-third, ...
     pub round_trips: Vec<Duration>,
-    /// Relay the traffic inside a region too. Only then can a single node be cut off, but every
-    /// local hop costs a little more.
+    /// Relay the traffic inside a region too. Only then can a fault come between two of its nodes,
+    /// but every local hop costs a little more.
     pub relay_within_regions: bool,
     /// For the target `any`.
     pub seed: u64,

@@ -21,20 +21,13 @@ use serde::{Deserialize, Serialize};
 use tokio::net::TcpListener;
 
 use crate::http::{self, Server};
-use crate::{Fault, FaultKind, LocalCluster};
+use crate::{Fault, Lever, LocalCluster};
 
 const PATH: &str = "/control";
 const CONNECTIONS: usize = 64;
 /// A disk may have to be copied.
 const FAULT_PATIENCE: Duration = Duration::from_secs(300);
 const LIST_PATIENCE: Duration = Duration::from_secs(3);
-
-/// A fault that is yet to be injected.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Lever {
-    pub kind: FaultKind,
-    pub target: String,
-}
 
 #[derive(Serialize, Deserialize)]
 struct Request {
@@ -115,8 +108,8 @@ async fn obey(
     // In a task of its own, so that a caller who hangs up cannot leave a fault half made.
     let done = tokio::spawn(async move {
         ensure!(request.cluster == local.cluster().id(), "this is another cluster's demo");
-        if let Some(Lever { kind, target }) = request.fault {
-            return Ok(vec![local.inject(kind, &target).await?]);
+        if let Some(lever) = request.fault {
+            return Ok(vec![local.inject(&lever).await?]);
         }
         let healed = local.heal().await?;
         local.restart_crashed().await?;

@@ -1,82 +1,18 @@
 //! Faults, and their undoing. They may overlap: a node returns when the last that hit it ends.
 
-use std::fmt;
 use std::path::PathBuf;
-use std::str::FromStr;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use meridian_model::{Peer, Region};
 use meridian_protocol::Order;
-use serde::de::IntoDeserializer;
 use serde::{Deserialize, Serialize};
 
 use crate::cluster::{LocalCluster, START_PATIENCE};
 use crate::survey::POLL;
-use crate::target::{Part, Target, nodes_of};
-use crate::{Survey, mirror, order};
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum FaultKind {
-    /// The nodes hit hear only each other. Their clients still reach them.
-    Cut,
-    CutLink,
-    /// Half a cut: nobody outside hears the nodes hit. On a link, the first region is not heard.
-    Mute,
-    /// The other half: they hear nobody outside.
-    Deafen,
-    /// As by a firewall: the connections that they dial are lost, and those dialled to them work.
-    BarOut,
-    /// The reverse.
-    BarIn,
-    Kill,
-    Pause,
-    /// On one machine this is only a kill: what was written but not synced survives.
-    PowerLoss,
-    /// A kill, and the node returns with an empty disk.
-    Wipe,
-    /// The disk is copied. When the fault ends, the node is killed and restarted from the copy.
-    OldDisk,
-    /// Every shard of a store, in the target's region, stops applying.
-    Lag,
-}
-
-impl FaultKind {
-    /// Whether it loses messages, one way or both, and leaves the nodes alone.
-    pub fn cuts(self) -> bool {
-        matches!(self, Self::Cut | Self::CutLink | Self::Mute | Self::Deafen) || self.bars()
-    }
-
-    /// Whether it goes by who dialled, and not by who sends.
-    pub(crate) fn bars(self) -> bool {
-        matches!(self, Self::BarOut | Self::BarIn)
-    }
-
-    /// The senders and receivers that it parts, when it comes between these nodes and those.
-    fn severs(self, these: &[usize], those: &[usize]) -> Vec<(usize, usize)> {
-        match self {
-            Self::Mute | Self::BarOut => pairs(these, those),
-            Self::Deafen | Self::BarIn => pairs(those, these),
-            _ => [pairs(these, those), pairs(those, these)].concat(),
-        }
-    }
-}
-
-impl fmt::Display for FaultKind {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        self.serialize(f)
-    }
-}
-
-impl FromStr for FaultKind {
-    type Err = serde::de::value::Error;
-
-    fn from_str(text: &str) -> Result<Self, Self::Err> {
-        Self::deserialize(text.into_deserializer())
-    }
-}
+use crate::target::{Part, Target};
+use crate::{FaultKind, Lever, Survey, mirror, order};
 
 /// A fault that has been injected, and what it hit.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -84,16 +20,29 @@ pub struct Fault {
     id: u64,
     pub kind: FaultKind,
     pub target: String,
+    pub ms: Option<u32>,
     /// Indexes into the cluster's nodes. For a link, the nodes at both its ends.
     pub nodes: Vec<usize>,
     /// The regions that it takes down or cuts off whole.
     pub regions: Vec<Region>,
-    /// Each sender, or dialler, with a node that it cannot reach.
-    severed: Vec<(usize, usize)>,
+    /// Each sender, or dialler, with a node that it cannot reach, or reaches slowly. They are sorted.
+    links: Vec<(usize, usize)>,
     held: Vec<Peer>,
 }
 
 impl Fault {
+    fn delay(&self) -> Duration {
+        Duration::from_millis(self.ms.unwrap_or(0).into())
+    }
+
+    fn acts_on(&self, link: &(usize, usize)) -> bool {
+        self.links.binary_search(link).is_ok()
+    }
+
+    fn slows_disk(&self, node: usize) -> bool {
+        self.kind == FaultKind::SlowDisk && self.nodes.contains(&node)
+    }
+
     fn kills(&self, node: usize) -> bool {
         matches!(self.kind, FaultKind::Kill | FaultKind::PowerLoss | FaultKind::Wipe)
             && self.nodes.contains(&node)
@@ -106,14 +55,20 @@ impl Fault {
 
 impl LocalCluster {
     /// Starts a fault, which lasts until it is undone. Targets are those of a workload file.
-    pub async fn inject(&self, kind: FaultKind, target: &str) -> Result<Fault> {
+    pub async fn inject(&self, lever: &Lever) -> Result<Fault> {
         let _turn = self.turn.lock().await;
-        let fault = self.aim(kind, target).await?;
+        let fault = self.aim(lever).await?;
         self.state().faults.push(fault.clone());
-        self.routes(fault.kind, &fault.severed).for_each(|(route, way)| route.cut(way));
-        match kind {
-            FaultKind::Cut | FaultKind::CutLink | FaultKind::Mute | FaultKind::Deafen => {}
-            FaultKind::BarOut | FaultKind::BarIn => {}
+        match fault.kind {
+            FaultKind::Cut
+            | FaultKind::CutLink
+            | FaultKind::Mute
+            | FaultKind::Deafen
+            | FaultKind::BarOut
+            | FaultKind::BarIn => {
+                self.routes(fault.kind, &fault.links).for_each(|(route, way)| route.cut(way));
+            }
+            FaultKind::SlowLink | FaultKind::RoundTrip => self.set_delays(&fault),
             FaultKind::Kill | FaultKind::PowerLoss => self.kill(&fault.nodes).await?,
             FaultKind::Pause => fault.nodes.iter().for_each(|node| self.process(*node).pause()),
             FaultKind::Wipe => {
@@ -129,7 +84,7 @@ impl LocalCluster {
                 let copied = copied.await;
                 self.settle(&fault.nodes).await.and(copied)?;
             }
-            FaultKind::Lag => self.settle(&fault.nodes).await?,
+            FaultKind::Lag | FaultKind::SlowDisk => self.settle(&fault.nodes).await?,
         }
         Ok(fault)
     }
@@ -140,7 +95,11 @@ impl LocalCluster {
         if self.state().faults.extract_if(.., |active| active.id == fault.id).count() == 0 {
             return Ok(());
         }
-        self.routes(fault.kind, &fault.severed).for_each(|(route, way)| route.mend(way));
+        if fault.kind.cuts() {
+            self.routes(fault.kind, &fault.links).for_each(|(route, way)| route.mend(way));
+        } else {
+            self.set_delays(fault);
+        }
         if fault.kind == FaultKind::OldDisk {
             let id = fault.id;
             self.kill(&fault.nodes).await?;
@@ -180,54 +139,72 @@ impl LocalCluster {
         !self.state().faults.iter().any(|fault| fault.kills(node) || fault.pauses(node))
     }
 
-    async fn aim(&self, kind: FaultKind, text: &str) -> Result<Fault> {
-        let cluster = self.cluster();
-        let target = Target::parse(cluster, text)?;
+    async fn aim(&self, lever: &Lever) -> Result<Fault> {
+        let (cluster, kind) = (self.cluster(), lever.kind);
+        let target = lever.aim(cluster)?;
         let survey = Survey::take_of(&self.as_operator()?, |node| self.is_running(node)).await;
-        let resolve = || target.resolve(&survey, &mut self.state().rng);
-        let (mut severed, mut held) = (Vec::new(), Vec::new());
-        let mut nodes = match (kind, target) {
-            (_, Target::Link(a, b)) if kind.cuts() => {
-                let (a, b) = (nodes_of(cluster, a), nodes_of(cluster, b));
-                severed = kind.severs(&a, &b);
-                [a, b].concat()
+        let resolve = |target: &Target| target.resolve(&survey, &mut self.state().rng);
+        let (mut links, mut held) = (Vec::new(), Vec::new());
+        let mut nodes = match &target {
+            Target::Link(ends) => {
+                let (these, those) = (resolve(&ends[0])?, resolve(&ends[1])?);
+                links = kind.parts(&these, &those);
+                ensure!(!links.is_empty(), "both ends of {} are the same node", lever.target);
+                [these, those].concat()
             }
-            (FaultKind::CutLink, _) => bail!("cut_link needs a link, such as east-west"),
-            _ if kind.cuts() => {
-                let inside = resolve()?;
+            _ if kind.is_on_links() => {
+                let inside = resolve(&target)?;
                 let outside = (0..cluster.nodes().len()).filter(|node| !inside.contains(node));
-                severed = kind.severs(&inside, &outside.collect::<Vec<_>>());
+                links = kind.parts(&inside, &outside.collect::<Vec<_>>());
                 inside
             }
-            (FaultKind::Lag, _) => {
-                held = self.stores_of(target, &resolve()?);
-                ensure!(!held.is_empty(), "only a store can lag, and {text} names none");
+            _ if kind == FaultKind::Lag => {
+                held = self.stores_of(&target, &resolve(&target)?);
+                ensure!(!held.is_empty(), "only a store can lag, and {} names none", lever.target);
                 held.iter().filter_map(|peer| cluster.host(*peer)).collect()
             }
-            _ => resolve()?,
+            _ => resolve(&target)?,
         };
         nodes.sort_unstable();
         nodes.dedup();
+        links.sort_unstable();
+        links.dedup();
         ensure!(
-            self.routes(kind, &severed).count() == 2 * severed.len(),
-            "this cluster has no relays inside a region, so it cannot cut off one node"
+            self.routes(kind, &links).count() == 2 * links.len(),
+            "this cluster has no relays inside a region, so it cannot come between two nodes of one"
         );
-        let regions = match (kind, target) {
-            (FaultKind::Lag, _) => Vec::new(),
-            (_, Target::All) => cluster.regions().collect(),
-            (_, Target::Region(region)) => vec![region],
+        let regions = match target {
+            _ if kind.only_slows() => Vec::new(),
+            Target::All => cluster.regions().collect(),
+            Target::Region(region) => vec![region],
             _ => Vec::new(),
         };
-        let mut state = self.state();
+        let (Lever { target, ms, .. }, mut state) = (lever.clone(), self.state());
         state.injected += 1;
-        Ok(Fault { id: state.injected, kind, target: text.into(), nodes, regions, severed, held })
+        Ok(Fault { id: state.injected, kind, target, ms, nodes, regions, links, held })
+    }
+
+    /// Gives each way that `fault` acts on the delay that the active faults call for. The latest
+    /// round trip replaces the usual one, and slowness adds to that.
+    fn set_delays(&self, fault: &Fault) {
+        let faults = self.faults();
+        for link in &fault.links {
+            let delays = |kind| {
+                let active = faults.iter().filter(move |it| it.kind == kind && it.acts_on(link));
+                active.map(Fault::delay)
+            };
+            for (route, way) in self.routes(fault.kind, &[*link]) {
+                let trip = delays(FaultKind::RoundTrip).next_back().unwrap_or(route.round_trip);
+                route.set_delay(way, trip / 2 + delays(FaultKind::SlowLink).sum::<Duration>());
+            }
+        }
     }
 
     /// The whole of the store that `target` names, or else every store on `nodes`.
-    fn stores_of(&self, target: Target, nodes: &[usize]) -> Vec<Peer> {
+    fn stores_of(&self, target: &Target, nodes: &[usize]) -> Vec<Peer> {
         let cluster = self.cluster();
         let hosted: Vec<Peer> = nodes.iter().flat_map(|node| cluster.hosted_by(*node)).collect();
-        let named = |peer: &Peer| match target {
+        let named = |peer: &Peer| match *target {
             Target::One(_, store @ Part::Store(_)) => {
                 store.includes(*peer) && hosted.iter().any(|near| near.region() == peer.region())
             }
@@ -253,6 +230,8 @@ impl LocalCluster {
         let settled = self.each(nodes, move |node, process| {
             if !active.iter().any(|fault| fault.kills(node)) {
                 process.start()?;
+                let slow = active.iter().filter(|fault| fault.slows_disk(node));
+                process.delay_syncs(slow.filter_map(|fault| fault.ms).sum());
                 if active.iter().any(|fault| fault.pauses(node)) {
                     process.pause();
                 } else {
@@ -290,10 +269,6 @@ impl LocalCluster {
         };
         Ok(())
     }
-}
-
-fn pairs(these: &[usize], those: &[usize]) -> Vec<(usize, usize)> {
-    these.iter().flat_map(|a| those.iter().map(move |b| (*a, *b))).collect()
 }
 
 fn copy_of(dir: &std::path::Path, fault: u64) -> PathBuf {

@@ -3,14 +3,24 @@
 //! A node stops when its standard input closes, and that happens however its parent dies. A paused
 //! node would not notice, so each leads a process group of its own: the kernel hangs up on a
 //! stopped group that loses its parent.
+//!
+//! Each line of that input is how many milliseconds to add to every sync.
 
 use std::fs::File;
+use std::io::{self, Write};
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 
 use anyhow::{Context, Result};
 use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
+
+/// The node's end. It blocks, and ends this process when its parent has gone.
+pub fn obey_parent() -> ! {
+    let delays = io::stdin().lines().map_while(Result::ok).filter_map(|line| line.parse().ok());
+    delays.for_each(meridian_stores::volume::slow::delay_syncs);
+    std::process::exit(0)
+}
 
 pub(crate) struct Process {
     command: Command,
@@ -61,6 +71,13 @@ impl Process {
 
     pub(crate) fn resume(&self) {
         self.signal(Signal::CONT);
+    }
+
+    pub(crate) fn delay_syncs(&mut self, ms: u32) {
+        if let Some(input) = self.child.as_mut().and_then(|child| child.stdin.as_mut()) {
+            // If it has crashed, that is reported elsewhere.
+            let _ = writeln!(input, "{ms}");
+        }
     }
 
     /// If it ended without being asked to: the end of its log.

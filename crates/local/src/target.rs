@@ -7,12 +7,13 @@ use rand::seq::IndexedRandom;
 
 use crate::Survey;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Target {
     /// Every node.
     All,
     Region(Region),
-    Link(Region, Region),
+    /// Between every node of the one and every node of the other.
+    Link(Box<[Target; 2]>),
     Node(usize),
     /// One node, picked when the fault starts, in that region or in any.
     One(Option<Region>, Part),
@@ -31,37 +32,65 @@ pub enum Part {
 
 impl Target {
     pub fn parse(cluster: &Cluster, text: &str) -> Result<Self> {
-        let region = |name| cluster.region_named(name);
-        let link = |(at, _)| {
-            let (a, b) = (region(&text[..at])?, region(&text[at + 1..])?);
-            (a != b).then_some(Self::Link(a, b))
-        };
-        let one = || match text.split_once('/') {
-            Some((name, part)) => Some(Self::One(Some(region(name)?), Part::named(part)?)),
-            None => Some(Self::One(None, Part::named(text)?)),
-        };
-        (region(text).map(Self::Region))
-            .or_else(|| cluster.node_named(text).map(Self::Node))
-            .or_else(|| text.match_indices('-').find_map(link))
-            .or_else(one)
-            .or((text == "all").then_some(Self::All))
+        let part = |text: &str| Self::part(cluster, text);
+        let region = |name| cluster.region_named(name).map(Self::Region);
+        let link = |a, b| (a != b).then(|| Self::Link(Box::new([a, b])));
+        let of_regions = |(at, _)| link(region(&text[..at])?, region(&text[at + 1..])?);
+        (part(text).or((text == "all").then_some(Self::All)))
+            .or_else(|| text.match_indices('-').find_map(of_regions))
+            .or_else(|| text.split_once(':').and_then(|(a, b)| link(part(a)?, part(b)?)))
             .with_context(|| {
                 format!(
-                    "no target is called {text:?}; name a region ({}), a link (REGION-REGION), a \
-                     node, all, or one of any, log, stripe, merger, certifier, kv, index, \
-                     archive, stream and gateway, alone or as REGION/NAME",
+                    "no target is called {text:?}; name a region ({}), a node, all, or one of any, \
+                     log, stripe, merger, certifier, kv, index, archive, stream and gateway, alone \
+                     or as REGION/NAME; or a link, as REGION-REGION or TARGET:TARGET",
                     cluster.file().regions.join(", ")
                 )
             })
     }
 
+    /// A target that can be one end of a link.
+    fn part(cluster: &Cluster, text: &str) -> Option<Self> {
+        let one = || match text.split_once('/') {
+            Some((at, part)) => {
+                Some(Self::One(Some(cluster.region_named(at)?), Part::named(part)?))
+            }
+            None => Some(Self::One(None, Part::named(text)?)),
+        };
+        (cluster.region_named(text).map(Self::Region))
+            .or_else(|| cluster.node_named(text).map(Self::Node))
+            .or_else(one)
+    }
+
+    /// Whether a fault of the network here may come between two nodes of one region.
+    pub fn may_divide_a_region(&self, cluster: &Cluster) -> bool {
+        match self {
+            Self::All | Self::Region(_) => false,
+            Self::Node(_) | Self::One(..) => true,
+            Self::Link(ends) => {
+                let [a, b] = ends.each_ref().map(|end| end.region(cluster));
+                a.zip(b).is_none_or(|(a, b)| a == b)
+            }
+        }
+    }
+
+    /// The one region that it is sure to lie in.
+    pub fn region(&self, cluster: &Cluster) -> Option<Region> {
+        match *self {
+            Self::All | Self::Link(_) => None,
+            Self::Region(region) => Some(region),
+            Self::Node(node) => cluster.region_named(&cluster.nodes()[node].region),
+            Self::One(region, _) => region,
+        }
+    }
+
     /// The nodes that it names. Only those that answered `survey` can be picked.
-    pub(crate) fn resolve(self, survey: &Survey, rng: &mut impl Rng) -> Result<Vec<usize>> {
+    pub(crate) fn resolve(&self, survey: &Survey, rng: &mut impl Rng) -> Result<Vec<usize>> {
         let nodes = survey.cluster.nodes();
-        Ok(match self {
+        Ok(match *self {
             Self::All => (0..nodes.len()).collect(),
             Self::Region(region) => nodes_of(&survey.cluster, region),
-            Self::Link(..) => bail!("a link can only be cut"),
+            Self::Link(_) => bail!("a link is not a set of nodes"),
             Self::Node(node) => vec![node],
             Self::One(region, part) => {
                 vec![part.pick(region, survey, rng).context("no such node is running")?]
@@ -70,7 +99,7 @@ impl Target {
     }
 }
 
-pub(crate) fn nodes_of(cluster: &Cluster, region: Region) -> Vec<usize> {
+fn nodes_of(cluster: &Cluster, region: Region) -> Vec<usize> {
     let inside = |node: &usize| cluster.nodes()[*node].region == cluster.region_name(region);
     (0..cluster.nodes().len()).filter(inside).collect()
 }
@@ -138,13 +167,21 @@ mod tests {
         let cluster = Cluster::new(file).unwrap();
         let parse = |text| Target::parse(&cluster, text).ok();
         assert_eq!(parse("us-east"), Some(Target::Region(Region(0))));
-        assert_eq!(parse("us-east-west"), Some(Target::Link(Region(0), Region(2))));
+        let link = |a, b| Some(Target::Link(Box::new([a, b])));
+        let [us_east, west] = [0, 2].map(|at| Target::Region(Region(at)));
+        assert_eq!(parse("us-east-west"), link(us_east, west.clone()));
+        assert_eq!(parse("us-2:west"), link(Target::Node(4), west));
         assert_eq!(parse("us-2"), Some(Target::Node(4)));
         assert_eq!(parse("merger"), Some(Target::One(None, Part::Merger)));
         let kv = Part::Store(StoreKind::Kv);
         assert_eq!(parse("west/kv"), Some(Target::One(Some(Region(2)), kv)));
-        for wrong in ["", "-", "north", "us-us", "north/kv", "west/disk", "us-4"] {
+        for wrong in
+            ["", "-", "north", "us-us", "north/kv", "west/disk", "us-4", "us-2:us-2", "all:us"]
+        {
             assert_eq!(parse(wrong), None, "{wrong}");
         }
+        let divides = |text| parse(text).unwrap().may_divide_a_region(&cluster);
+        assert!(["us-2", "us-1:us-2", "merger:west", "us/log:us"].into_iter().all(divides));
+        assert!(!["us", "us-west", "us-1:west-2", "us/log:west"].into_iter().any(divides));
     }
 }

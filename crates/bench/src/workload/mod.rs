@@ -6,7 +6,7 @@ mod plan;
 
 use anyhow::{Result, ensure};
 use meridian_freight::Recipe;
-use meridian_local::FaultKind;
+use meridian_local::{FaultKind, Lever};
 use meridian_model::api::Ack;
 use meridian_model::limits;
 use meridian_planner::Load;
@@ -114,6 +114,13 @@ pub struct Fault {
     pub for_s: f64,
     pub kind: FaultKind,
     pub target: String,
+    pub ms: Option<u32>,
+}
+
+impl Fault {
+    pub fn lever(&self) -> Lever {
+        Lever { kind: self.kind, target: self.target.clone(), ms: self.ms }
+    }
 }
 
 impl Workload {

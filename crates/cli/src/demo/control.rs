@@ -1,29 +1,34 @@
 //! `meridian fault` and `meridian heal`.
 
 use anyhow::Result;
-use meridian_local::control::{Control, Lever};
-use meridian_local::{Fault, FaultKind, Target};
+use meridian_local::control::Control;
+use meridian_local::{Fault, FaultKind, Lever, Target};
 use serde_json::json;
 
 use crate::context::{Context, Exit};
 
 #[derive(clap::Args)]
 pub(crate) struct FaultArgs {
-    /// cut, cut_link, mute, deafen, bar_out, bar_in, kill, pause, power_loss, wipe, old_disk or lag
+    /// cut, cut_link, mute, deafen, bar_out, bar_in, kill, pause, power_loss, wipe, old_disk or lag;
+    /// or, with --ms, slow_link, round_trip or slow_disk
     kind: FaultKind,
-    /// A region, a link (east-west), a node, all; or one of any, log, stripe, merger, certifier,
-    /// kv, index, archive, stream and gateway, optionally in one region (west/kv)
+    /// A region, a node, all; or one of any, log, stripe, merger, certifier,
+    /// kv, index, archive, stream and gateway, optionally in one region (west/kv). Or a link: east-west,
+    /// or any two targets as east-1:merger
     target: String,
+    /// What slow_link adds each way, or slow_disk to each sync; or the new round trip
+    #[arg(long)]
+    ms: Option<u32>,
 }
 
 /// Injects `fault`, or heals everything.
 pub(crate) async fn run(context: &Context, fault: Option<FaultArgs>) -> Result<Exit> {
     let cluster = context.load_cluster()?;
-    if let Some(Err(error)) = fault.as_ref().map(|fault| Target::parse(&cluster, &fault.target)) {
+    let lever = fault.map(|FaultArgs { kind, target, ms }| Lever { kind, target, ms });
+    if let Some(Err(error)) = lever.as_ref().map(|lever| Target::parse(&cluster, &lever.target)) {
         return Ok(context.misuse(&error.to_string()));
     }
-    let is_heal = fault.is_none();
-    let lever = fault.map(|FaultArgs { kind, target }| Lever { kind, target });
+    let is_heal = lever.is_none();
     let demo = Control::beside(&context.cluster_path()?, cluster.id());
     let faults = demo.pull(lever, cluster.credentials()).await?;
 

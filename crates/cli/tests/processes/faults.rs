@@ -2,6 +2,7 @@
 
 use std::cell::{Cell, RefCell};
 use std::net::TcpStream;
+use std::time::{Duration, Instant};
 
 use futures_util::future::{join, join_all};
 use meridian_local::{Survey, wait_for};
@@ -137,6 +138,23 @@ async fn a_region_that_is_cut_off_one_way_stops_only_itself() {
         others_commit(&demo, &demo.fault(fault)).await;
         let global = json!({"entity": "probe", "set": {"n": 1}, "timeout_ms": 500});
         assert_ne!(west.call("write", &global).await.0, 200, "{fault}");
+        demo.heal().await;
+    }
+}
+
+#[tokio::test]
+async fn slow_disks_and_slow_links_cost_the_time_that_they_are_given() {
+    let demo = Demo::start();
+    let [east, ..] = demo.gateways();
+    for (faults, ack) in [
+        (&["slow_disk east --ms 250"][..], "regional"),
+        (&["slow_link east-1:east --ms 125", "slow_link east-2:east-3 --ms 125"], "regional"),
+        (&["round_trip east-central --ms 250", "slow_link west --ms 125"], "global"),
+    ] {
+        faults.iter().for_each(|fault| drop(demo.fault(fault)));
+        let started = Instant::now();
+        east.ok("write", json!({"entity": "probe", "set": {"n": 1}, "ack": ack})).await;
+        assert!(started.elapsed() >= Duration::from_millis(250), "{faults:?}");
         demo.heal().await;
     }
 }

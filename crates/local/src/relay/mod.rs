@@ -13,7 +13,7 @@ use std::io;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::os::fd::AsFd;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
@@ -33,8 +33,10 @@ const ROUND: Duration = Duration::from_micros(300);
 /// The way from one node to the node behind a relay.
 #[derive(Debug, Default)]
 pub(crate) struct Route {
-    /// Each way.
-    delay: Duration,
+    /// When no fault has changed it.
+    pub(crate) round_trip: Duration,
+    /// Of each [`Way`] now, in microseconds.
+    delays: [AtomicU64; 2],
     /// How many faults are cutting each [`Way`] now.
     cuts: [AtomicU32; 2],
 }
@@ -46,9 +48,20 @@ pub(crate) enum Way {
     ToDialler,
 }
 
+impl Way {
+    const BOTH: [Self; 2] = [Self::FromDialler, Self::ToDialler];
+}
+
 impl Route {
     pub(crate) fn new(round_trip: Duration) -> Arc<Self> {
-        Arc::new(Self { delay: round_trip / 2, cuts: Default::default() })
+        let route = Self { round_trip, ..Self::default() };
+        Way::BOTH.into_iter().for_each(|way| route.set_delay(way, round_trip / 2));
+        Arc::new(route)
+    }
+
+    /// Bytes that are on their way keep their delay, and are not overtaken.
+    pub(crate) fn set_delay(&self, way: Way, delay: Duration) {
+        self.delays[way as usize].store(delay.as_micros() as u64, Ordering::Relaxed);
     }
 
     pub(crate) fn cut(&self, way: Way) {
@@ -60,6 +73,10 @@ impl Route {
     }
 
     /// For what is sent from this side of a pipe.
+    fn delay(&self, side: usize) -> Duration {
+        Duration::from_micros(self.delays[side].load(Ordering::Relaxed))
+    }
+
     fn is_cut(&self, side: usize) -> bool {
         self.cuts[side].load(Ordering::Relaxed) > 0
     }

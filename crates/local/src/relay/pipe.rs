@@ -25,6 +25,8 @@ pub(super) struct Pipe {
     /// Unknown until the dialler's hello has arrived.
     route: Option<Arc<Route>>,
     hello: Vec<u8>,
+    /// Nothing sets out before this.
+    connected: Instant,
     /// Which sides have lost bytes to a cut. Nothing more may pass from those.
     broken: [bool; 2],
 }
@@ -53,7 +55,7 @@ impl Pipe {
             flight_bytes: 0,
             drained: false,
         });
-        Self { ends, route: None, hello: Vec::new(), broken: [false; 2] }
+        Self { ends, route: None, hello: Vec::new(), connected: Instant::now(), broken: [false; 2] }
     }
 
     pub(super) fn notice(&mut self, side: usize, event: &Event) {
@@ -110,7 +112,10 @@ impl Pipe {
             let Some(hello) = Hello::peek(&self.hello) else {
                 return if self.hello.len() < HELLO_BYTES { Ok(()) } else { Err(Closed) };
             };
-            self.route = Some(Arc::clone(routes.get(&hello.from).ok_or(Closed)?));
+            let route = routes.get(&hello.from).ok_or(Closed)?;
+            // TCP's own handshake would have taken a round trip.
+            self.connected = Instant::now() + route.delay(0) + route.delay(1);
+            self.route = Some(Arc::clone(route));
             let bytes = std::mem::take(&mut self.hello);
             return self.launch(side, &bytes, routes);
         };
@@ -119,7 +124,8 @@ impl Pipe {
             route.is_cut(side) || (self.broken[1 - side] && !route.is_cut(1 - side));
         if !self.broken[side] {
             let end = &mut self.ends[side];
-            end.flight.push_back((Instant::now() + route.delay, Bytes::copy_from_slice(bytes)));
+            let due = Instant::now().max(self.connected) + route.delay(side);
+            end.flight.push_back((due, Bytes::copy_from_slice(bytes)));
             end.flight_bytes += bytes.len();
         }
         Ok(())

@@ -5,7 +5,6 @@ use meridian_node::Hello;
 
 use super::*;
 
-const BOTH: [Way; 2] = [Way::FromDialler, Way::ToDialler];
 const ROUND_TRIP: Duration = Duration::from_millis(20);
 
 /// A relay in front of a node that sends back whatever it is sent.
@@ -50,6 +49,17 @@ fn nothing_arrives_early() {
 }
 
 #[test]
+fn a_connection_takes_a_round_trip_to_open_and_then_follows_its_routes_delay() {
+    let (relay, started) = (relay_to_echo(), Instant::now());
+    let mut stream = dial(&relay, "east").unwrap();
+    assert!(started.elapsed() >= 2 * ROUND_TRIP);
+    relay.routes["east"].set_delay(Way::ToDialler, 5 * ROUND_TRIP);
+    let started = Instant::now();
+    echo(&mut stream, b"ping").unwrap();
+    assert!(started.elapsed() >= 5 * ROUND_TRIP);
+}
+
+#[test]
 fn a_stream_larger_than_every_buffer_arrives_whole_and_in_order() {
     let relay = relay_to_echo();
     let mut stream = dial(&relay, "east").unwrap();
@@ -70,12 +80,12 @@ fn a_cut_is_silence_for_one_dialler_until_it_dials_again() {
     let silent = |result: io::Result<()>| result.unwrap_err().kind() == ErrorKind::WouldBlock;
     let (mut east, mut west) = (dial(&relay, "east").unwrap(), dial(&relay, "west").unwrap());
 
-    BOTH.into_iter().for_each(|way| relay.routes["east"].cut(way));
+    Way::BOTH.into_iter().for_each(|way| relay.routes["east"].cut(way));
     assert!(silent(echo(&mut east, b"lost")));
     assert!(silent(dial(&relay, "east").map(drop)));
     echo(&mut west, b"heard").unwrap();
 
-    BOTH.into_iter().for_each(|way| relay.routes["east"].mend(way));
+    Way::BOTH.into_iter().for_each(|way| relay.routes["east"].mend(way));
     assert!(silent(echo(&mut east, b"after a gap")));
     dial(&relay, "east").unwrap();
 }

@@ -7,6 +7,7 @@ mod gentle;
 mod janitor;
 #[cfg(any(test, feature = "platter"))]
 pub mod platter;
+pub mod slow;
 
 use std::fs::{self, File};
 use std::io::{ErrorKind, Result, Write};
@@ -101,6 +102,7 @@ impl Volume for FileSystem {
     }
 
     fn sync_folder(&self, folder: &Path) -> Result<()> {
+        slow::wait();
         // That is the parent of a bare name.
         let is_current = folder.as_os_str().is_empty();
         File::open(if is_current { Path::new(".") } else { folder })?.sync_all()
@@ -157,6 +159,7 @@ impl Handle for File {
     }
 
     fn sync(&mut self) -> Result<()> {
+        slow::wait();
         self.sync_data()
     }
 

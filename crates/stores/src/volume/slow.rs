@@ -1,0 +1,21 @@
+//! Makes this process's disk slow, for the demo and the benchmark.
+//!
+//! Nothing outside a process can do that without privileges. So it is done here, below everything
+//! that could tell the difference.
+
+use std::sync::atomic::{AtomicU32, Ordering};
+use std::time::Duration;
+
+static DELAY_MS: AtomicU32 = AtomicU32::new(0);
+
+/// Every sync from now on takes this much longer.
+pub fn delay_syncs(ms: u32) {
+    DELAY_MS.store(ms, Ordering::Relaxed);
+}
+
+/// Call it before each sync.
+pub fn wait() {
+    if let ms @ 1.. = DELAY_MS.load(Ordering::Relaxed) {
+        std::thread::sleep(Duration::from_millis(ms.into()));
+    }
+}
