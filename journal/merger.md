@@ -44,8 +44,8 @@ counting the one bad disk or the destroyed region.
 
 With three replicas, three elections and two records there are 32,275 states and no breach. There is one
 without the gate, without syncing first, and without the rule of a record's own term. The searches with
-bad disks, and with regions, are in [old-disks.md](old-disks.md); all of them together take about 15 s. These larger ones
-were run once, on a shared machine, and found nothing:
+bad disks, and with regions, are in [old-disks.md](old-disks.md); all of them together take about 30 s. These larger ones
+were run once, before [replaced machines](replaced-machines.md) were modelled, on a shared machine, and found nothing:
 
 | replicas | elections | terms | records | restarts | bad disks | states | took |
 |---|---|---|---|---|---|---|---|

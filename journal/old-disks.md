@@ -39,7 +39,7 @@ records those are, so the merger's other voters count only the vouched. The othe
 a second round of messages for a doubtful quorum, and the pre-vote and the voucher already are one.
 
 **After a total power loss** a group of three needs all three, or two and a blank one: with one bad
-disk at a time, a blank neighbour proves the other two good. A replica takes that proof only after two
+disk at a time, a blank neighbour proves the other two good. A candidate takes that proof, [for its own term](replaced-machines.md), only after two
 seconds without a leader, so that two bad disks at once do no harm while the rest can manage alone.
 The merger needs as much from each of two regions. So with a hub still down in two regions it waits, where
 any six of nine once did.
@@ -55,11 +55,11 @@ the end with no breach. Then each safeguard in it is removed alone, and the sear
 
 | replicas | elections | terms | records | restarts | bad disks | states | needs |
 |---|---|---|---|---|---|---|---|
-| 3 | 2 | 3 | 2 | 0 | 1 | 120,667 | one more than a majority; a blank has no say; no repeated vote; a vote names its boot |
-| 3 | 1 | 2 | 2 | 1 | 2 | 288,538 | a voucher is new; it is committed; a blank's word names its boot; enrolment is synced |
-| 5 | 1 | 2 | 2 | 0 | 2 | 276,259 | an acknowledgement keeps its standing; its record is newer than the boot |
-| 5 | 2 | 2 | 2 | 0 | 2 | 2,450,120 | a vote keeps its standing; its campaign is newer than the boot |
-| 3 in each of 3 regions | 1 | 2 | 1 | 0 | 1 | 1,086,829 | votes are counted by region; so are acknowledgements; one more than a majority |
-| 3 in each of 3 regions | 1 | 2 | 1 | 0 | a region emptied | 201,690 | both counts by region; a blank has no say; a voucher is committed |
+| 3 | 2 | 3 | 2 | 0 | 1 | 144,275 | one more than a majority; a blank has no say; no repeated vote; a vote names its boot |
+| 3 | 1 | 2 | 2 | 1 | 2 | 298,547 | a voucher is new; it is committed; a blank's word names its campaign; enrolment is synced |
+| 5 | 1 | 2 | 2 | 0 | 2 | 335,755 | an acknowledgement keeps its standing; its record is newer than the boot |
+| 5 | 2 | 2 | 2 | 0 | 2 | 3,417,748 | a vote keeps its standing; its campaign is newer than the boot |
+| 3 in each of 3 regions | 1 | 2 | 1 | 0 | 1 | 1,282,455 | votes are counted by region; so are acknowledgements; one more than a majority |
+| 3 in each of 3 regions | 1 | 2 | 1 | 0 | a region emptied | 244,219 | both counts by region; a blank has no say; a voucher is committed |
 
 [Stories](../crates/replication/tests/replicas/old_disks.rs) put the real group through most of these.

@@ -18,6 +18,7 @@ pub(crate) enum Ailment {
     Destroyed,
     Forked,
     OldCopies,
+    Superseded,
     CutOff,
     Silent,
     FullDisk,
@@ -102,6 +103,7 @@ impl From<Trouble> for Ailment {
             Trouble::Stuck => Self::Stuck,
             Trouble::Forked => Self::Forked,
             Trouble::OldCopies => Self::OldCopies,
+            Trouble::Superseded => Self::Superseded,
             Trouble::OverBudget => Self::OverBudget,
             Trouble::Cramped | Trouble::Halted => Self::FullDisk,
             Trouble::CutOff => Self::CutOff,
@@ -161,6 +163,11 @@ impl Ailment {
                 "If a whole group stays so, its disks are old copies: stop {region}, empty its \
                  folders, start it, and run `meridian rebuild {region}`.",
                 "a-disk-is-damaged-lost-or-restored-from-a-backup",
+            ),
+            Self::Superseded => remedy(
+                "Two processes have run as {who}",
+                "Stop the one that should not be running. The other catches up by itself.",
+                "a-machine-is-replaced",
             ),
             Self::CutOff => remedy(
                 "{region} is cut off from the other regions",

@@ -70,10 +70,12 @@ pub enum Note {
     Checkpoint,
     /// Raft's term, vote and commit index, and whether this disk has a right to vote.
     Ballot,
+    /// Which boot of each member the tape's records last named.
+    Vouchers,
 }
 
 impl Note {
-    pub const ALL: [Self; 3] = [Self::Base, Self::Checkpoint, Self::Ballot];
+    pub const ALL: [Self; 4] = [Self::Base, Self::Checkpoint, Self::Ballot, Self::Vouchers];
 }
 
 #[derive(Clone, Debug)]

@@ -152,6 +152,8 @@ pub enum Denial {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Raft {
     pub boot: Boot,
+    /// The index of the record that vouched for this boot; zero if none has.
+    pub incarnation: Index,
     pub standing: Standing,
     pub lineage: Lineage,
     /// The sender's disk is nearly full, so it should not lead.
@@ -160,7 +162,7 @@ pub struct Raft {
     pub lateness: u8,
     /// The boot of the receiver that the sender last heard from.
     pub to_boot: Option<Boot>,
-    /// The library's own message. Empty when a blank replica declines to vote.
+    /// The library's own message.
     pub body: Bytes,
 }
 
@@ -173,6 +175,8 @@ pub enum Standing {
     /// It restarted, and its disk may be an old copy. A quorum that counts it needs one more.
     Unvouched,
     Vouched,
+    /// Another process has since started under its name. It has no say until it is vouched for again.
+    Superseded,
 }
 
 /// Whether a replica's log is the one that the other regions have been copying. Each outranks those
@@ -259,7 +263,7 @@ pub struct Report {
     pub length: Length,
     /// A regional ack, or a lot of data, is waiting for a block.
     pub awaits_seal: bool,
-    /// For each region, the batches that this replica has synced.
+    /// For each region, the batches that this replica has synced. Empty while it is superseded.
     pub held: Vec<(Epoch, BatchNumber)>,
     /// See [`Lineage`].
     pub is_checked: bool,
@@ -356,6 +360,8 @@ pub struct Progress {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Holding {
     pub term: u64,
+    /// See [`Raft::incarnation`].
+    pub incarnation: Index,
     pub index: Index,
     /// From a leader: how far a quorum of its own region has done the same.
     pub region: Index,

@@ -9,6 +9,8 @@ pub enum Bug {
     AckBeforeSync,
     /// A restarted replica is trusted at once, though its disk may be an old copy.
     IgnoreVouching,
+    /// A process that another has replaced still counts towards a quorum.
+    CountSuperseded,
     /// Any five of the merger's nine voters are a quorum, wherever they are.
     CountHeads,
     /// A voter takes a fold before its region holds the data.
@@ -51,6 +53,8 @@ pub enum Bug {
     SearchPastFence,
     /// A leader lets request ids grow old by its own clock, whatever its witnesses say.
     BelieveOwnClock,
+    /// One witness is enough to confirm the leader's clock.
+    BelieveAnyWitness,
 }
 
 #[cfg(feature = "planted-bugs")]

@@ -50,8 +50,6 @@ pub enum Order {
     Close(Origin),
     /// Like `Found`, for a rebuilt region's own group in this epoch. See [`crate::rebuild`].
     Refound(Boot, Epoch),
-    /// The operator knows that this boot's disk is not an old copy.
-    Vouch(Boot),
     /// Hand over any leadership, ahead of a planned stop.
     Resign,
     /// A store stops applying its feed, or starts again.

@@ -153,6 +153,7 @@ impl Status {
     pub fn trouble(&self) -> Option<Trouble> {
         let in_group = |group: &GroupStatus| match (group.standing, group.leader) {
             (Standing::Blank, _) => Some(Trouble::Blank),
+            (Standing::Superseded, _) => Some(Trouble::Superseded),
             (_, None) if group.outrun && group.lineage == Lineage::Unchecked => {
                 Some(Trouble::OldCopies)
             }

@@ -12,6 +12,7 @@ pub enum Trouble {
     Stuck,
     Forked,
     OldCopies,
+    Superseded,
     OverBudget,
     Cramped,
     Halted,
@@ -43,6 +44,9 @@ impl Trouble {
             }
             Self::OldCopies => {
                 ("old_copies", "has less of its region's log than another region has")
+            }
+            Self::Superseded => {
+                ("superseded", "has no vote, since another process has run under its name")
             }
             Self::OverBudget => {
                 ("over_budget", "has a log as large as its budget, so writes are refused")

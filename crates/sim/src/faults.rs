@@ -13,10 +13,10 @@ use meridian_model::{Cluster, Peer, Region, Shard, StoreKind, Stripe};
 use meridian_protocol::status::{Activity, Status};
 use meridian_protocol::{Order, Standing};
 
-use crate::coup;
 use crate::dice::Dice;
 use crate::tasks::{Handle, Sim};
 use crate::world::{Backup, Node, World, regions_of_nodes};
+use crate::{coup, replacement};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Fault {
@@ -45,6 +45,8 @@ pub(crate) enum Fault {
     OldDisk,
     /// What two replicas commit, one forgets, and the other is cut off; the third never heard of it.
     Amnesia,
+    /// See [`crate::replacement`].
+    Replacement,
     /// Node after node crashes and is back at once, so that faults land inside recoveries.
     Flap,
     HoldStore,
@@ -61,7 +63,7 @@ pub(crate) enum Scope {
 }
 
 impl Fault {
-    pub(crate) const ALL: [Self; 27] = [
+    pub(crate) const ALL: [Self; 28] = [
         Self::Crash(Scope::Node),
         Self::Crash(Scope::Node),
         Self::Crash(Scope::Region),
@@ -85,6 +87,7 @@ impl Fault {
         Self::EmptyDisk,
         Self::OldDisk,
         Self::Amnesia,
+        Self::Replacement,
         Self::Flap,
         Self::HoldStore,
         Self::TornSave,
@@ -92,7 +95,7 @@ impl Fault {
     ];
 
     pub(crate) fn spoils_disks(self) -> bool {
-        matches!(self, Self::EmptyDisk | Self::OldDisk | Self::Amnesia)
+        matches!(self, Self::EmptyDisk | Self::OldDisk | Self::Amnesia | Self::Replacement)
     }
 
     /// The faults that promises 19 and 20 say this cluster rides out, one at a time.
@@ -190,6 +193,7 @@ impl Nemesis {
                 self.spoil(backups, dice.up_to(span / 2)).await;
             }
             Fault::Amnesia => self.amnesia(victim, &mut dice).await,
+            Fault::Replacement => replacement::tell(&self.sim, &self, victim, span).await,
             Fault::Flap => {
                 for _ in 0..dice.within(2..=8) {
                     let peers = self.peers(Scope::Node, self.choose_victim());
@@ -311,15 +315,26 @@ impl Nemesis {
             let mut world = self.sim.world();
             world.crash(peer);
             peers.push(peer);
-            let group = self.group(peer).filter(|group| self.weakened.borrow_mut().insert(*group));
-            if let Some(group) = group {
+            if self.weaken(peer) {
                 world.tell(format_args!("{peer} gets the bad disk"));
                 world.swap_disk(peer, disk);
-                spoiled.push((peer, group));
+                spoiled.push(peer);
             }
         }
         self.sim.sleep(span).await;
         peers.iter().for_each(|peer| self.sim.world().restart(*peer));
+        for peer in spoiled {
+            self.await_recovery(peer).await;
+        }
+    }
+
+    /// Whether the promises allow this peer a bad disk now. If so, its group is allowed no other.
+    pub(crate) fn weaken(&self, peer: Peer) -> bool {
+        self.group(peer).is_some_and(|group| self.weakened.borrow_mut().insert(group))
+    }
+
+    /// Waits for a bad disk to catch up, after which its group may have another.
+    pub(crate) async fn await_recovery(&self, peer: Peer) {
         let head = self.sim.world().oracle.head();
         let is_sound = |status: &Status| match status {
             Status::Store(store) => {
@@ -330,11 +345,9 @@ impl Nemesis {
             }
             _ => status.groups().all(|group| group.standing == Standing::Vouched),
         };
-        for (peer, group) in spoiled {
-            self.sim.until(|world| world.status(peer).is_some_and(is_sound)).await;
-            self.weakened.borrow_mut().remove(&group);
-            self.sim.world().tally.note("recovery: from a bad disk");
-        }
+        self.sim.until(|world| world.status(peer).is_some_and(is_sound)).await;
+        self.weakened.borrow_mut().retain(|group| Some(*group) != self.group(peer));
+        self.sim.world().tally.note("recovery: from a bad disk");
     }
 
     pub(crate) fn has_bad_disk(&self) -> bool {
@@ -358,7 +371,7 @@ impl Nemesis {
     }
 
     /// The other nodes of one of this node's groups, in its region.
-    fn fellows(&self, node: Node) -> Vec<Node> {
+    pub(crate) fn fellows(&self, node: Node) -> Vec<Node> {
         let cluster = self.cluster();
         let replica = cluster.hosted_by(node).find(|peer| peer.lane().is_some());
         let is_fellow = |peer: &Peer| {

@@ -17,6 +17,7 @@ mod haste;
 mod oracle;
 mod plan;
 mod rejoin;
+mod replacement;
 mod rush;
 mod story;
 mod sweep;
@@ -41,6 +42,8 @@ use tasks::Sim;
 pub use trace::Detail;
 use world::World;
 
+/// From this seed on, machines are replaced one after another, and run on beside their successors.
+pub const REPLACEMENTS: u64 = 200_000_000;
 /// From this seed on, leaders are cut off one after another, so that many a fold is replaced.
 pub const COUPS: u64 = 250_000_000;
 /// From this seed on, every cluster is so large that its paces are widened.
@@ -76,7 +79,8 @@ pub struct Failure {
 pub fn run(seed: u64, detail: Detail) -> Result<Report, Failure> {
     let mut dice = Dice::new(seed);
     let plan = match seed {
-        ..COUPS => Plan::draw(&mut dice),
+        ..REPLACEMENTS => Plan::draw(&mut dice),
+        REPLACEMENTS..COUPS => Plan::draw_replacements(&mut dice),
         COUPS..WIDE => Plan::draw_coups(&mut dice),
         WIDE..DISASTERS => Plan::draw_wide(&mut dice),
         DISASTERS..CROWDS => Plan::draw_disaster(&mut dice),

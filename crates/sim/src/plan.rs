@@ -159,6 +159,14 @@ impl Plan {
         }
     }
 
+    /// Replacements, while other machines restart or come back with old disks.
+    pub(crate) fn draw_replacements(dice: &mut Dice) -> Self {
+        let mut faults = dice.some(&[Fault::Crash(Scope::Node), Fault::OldDisk], 0.4);
+        faults.extend([Fault::Replacement; 3]);
+        let (gap, length) = (dice.millis(500..=1_500), Duration::from_secs(7));
+        Self { scenario: Scenario::Storm { faults, gap, length }, ..Self::draw_full(dice) }
+    }
+
     /// With many more stripes and gateways.
     pub(crate) fn draw_wide(dice: &mut Dice) -> Self {
         let plan = Self::draw_full(dice);

@@ -1,7 +1,7 @@
 //! Each bug is planted in the real code, and must be caught by the check that is meant for it.
 
 use meridian_protocol::planted::{Bug, plant};
-use meridian_sim::{COUPS, DISASTERS, Detail, HASTES, run};
+use meridian_sim::{COUPS, DISASTERS, Detail, HASTES, REPLACEMENTS, run};
 
 /// A small part of the sweep that every change must pass. The search stops at the first catch.
 const SEEDS: u64 = 200;
@@ -27,6 +27,11 @@ fn an_ack_before_the_sync() {
 #[test]
 fn a_restarted_replica_trusted_at_once() {
     assert_caught(Bug::IgnoreVouching, "one order");
+}
+
+#[test]
+fn a_replaced_machine_that_still_counts() {
+    assert_caught_from(REPLACEMENTS, Bug::CountSuperseded, "one order");
 }
 
 #[test]
@@ -78,6 +83,11 @@ fn a_stripe_that_believes_a_racing_clock() {
 #[test]
 fn a_merger_that_believes_a_racing_clock() {
     assert_caught_from(HASTES + 2, Bug::BelieveOwnClock, "the judge says Ok(Committed");
+}
+
+#[test]
+fn a_racing_clock_that_any_one_witness_may_confirm() {
+    assert_caught_from(HASTES + 1, Bug::BelieveAnyWitness, "a resend took effect");
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use std::thread::available_parallelism;
 
-use meridian_sim::{COUPS, Detail, WIDE, sweep};
+use meridian_sim::{COUPS, Detail, REPLACEMENTS, WIDE, sweep};
 
 #[test]
 fn a_short_sweep_passes_and_reaches_every_kind_of_recovery() {
@@ -47,4 +47,12 @@ fn verdicts_stay_exact_while_folds_are_being_replaced() {
     // Half of them are coups, and half are cuts under plain writes.
     let sweep = sweep(COUPS..COUPS + 96, available_parallelism().unwrap(), Detail::Quiet);
     assert_eq!(sweep.failures, []);
+}
+
+#[test]
+fn replaced_machines_that_run_on_break_no_promise() {
+    let seeds = REPLACEMENTS..REPLACEMENTS + 32;
+    let sweep = sweep(seeds, available_parallelism().unwrap(), Detail::Quiet);
+    assert_eq!(sweep.failures, []);
+    assert!(sweep.reached.get("fault: a replaced machine ran on") > 0);
 }

@@ -21,7 +21,11 @@ impl Group {
     pub(super) fn count_holdings(&mut self) -> bool {
         self.members[self.me].holding = self.holding();
         let term = self.term();
-        let said = |at: usize| self.members[at].holding.filter(|holding| holding.term == term);
+        let counts = |at: usize, holding: &Holding| {
+            holding.term == term
+                && self.weigh(at, Standing::Vouched, holding.incarnation) == Standing::Vouched
+        };
+        let said = |at: usize| self.members[at].holding.filter(|holding| counts(at, holding));
         let told = (0..self.members.len()).filter_map(said).map(|holding| holding.committed).max();
         let leader = self.leader_index();
         let claim = |at: usize| {
@@ -64,7 +68,13 @@ impl Group {
         let (term, index) = (self.term(), self.tape().synced());
         let current = index >= self.tape().base() && self.tape().term(index) == term;
         let region = self.held_at_home();
-        let holding = Holding { term, index, region, committed: self.committed };
-        (current && self.standing == Standing::Vouched).then_some(holding)
+        let holding = Holding {
+            term,
+            incarnation: self.incarnation,
+            index,
+            region,
+            committed: self.committed,
+        };
+        (current && self.standing() == Standing::Vouched).then_some(holding)
     }
 }

@@ -2,14 +2,14 @@
 
 use std::time::Duration;
 
-use bytes::Bytes;
 use meridian_model::{Index, Instant, Peer};
+use meridian_protocol::timing::SILENCE;
 use meridian_protocol::{Effect, Message, Raft, SendTo, Standing};
 use protobuf::Message as _;
 use raft::eraftpb::{EntryType, Message as RaftMessage, MessageType};
-use raft::{CAMPAIGN_ELECTION, StateRole};
+use raft::{CAMPAIGN_ELECTION, StateRole, vote_resp_msg_type};
 
-use super::{GATED_APPENDS, Group, raft_id, store};
+use super::{GATED_APPENDS, Group, Member, raft_id, store};
 
 /// Only a group that has been leaderless for this long takes a blank replica's word.
 const LAST_RESORT: Duration = Duration::from_secs(2);
@@ -18,18 +18,12 @@ impl Group {
     pub fn receive(&mut self, now: Instant, from: Peer, raft: Raft, effects: &mut Vec<Effect>) {
         let sender = self.members.iter().position(|member| member.peer == from);
         let Some(sender) = sender.filter(|sender| *sender != self.me) else { return };
-        self.meet(now, sender, &raft);
+        if !self.meet(now, sender, &raft) {
+            return;
+        }
         let for_this_boot = raft.to_boot == Some(self.boot);
         if for_this_boot {
             self.lineage = self.lineage.max(raft.lineage);
-        }
-        if raft.body.is_empty() {
-            // A group has one bad disk at a time. If it is the sender's, it is not this one.
-            let stuck = self.timer.leaderless_for(now) >= LAST_RESORT;
-            if for_this_boot && stuck && self.standing == Standing::Unvouched {
-                self.standing = Standing::Vouched;
-            }
-            return;
         }
         let message = RaftMessage::parse_from_carllerche_bytes(&raft.body).ok();
         let Some(mut message) = message.filter(|message| self.is_sound(sender, message)) else {
@@ -37,9 +31,11 @@ impl Group {
         };
         let blank = self.standing == Standing::Blank;
         match message.msg_type {
+            // The campaign may be older than this boot: see `quorum`.
+            MessageType::MsgRequestVote if self.standing != Standing::Vouched && !for_this_boot => {
+            }
             MessageType::MsgRequestVote | MessageType::MsgRequestPreVote if blank => {
-                let abstention = self.envelope(sender, Bytes::new());
-                effects.send(from, Message::Raft(self.tape().id(), abstention));
+                self.say_blank(&message, effects);
             }
             MessageType::MsgTimeoutNow if blank => {}
             MessageType::MsgRequestPreVote => {
@@ -47,9 +43,6 @@ impl Group {
                 self.step(message);
                 self.await_candidate(now);
             }
-            // The campaign may be older than this boot: see `quorum`.
-            MessageType::MsgRequestVote
-                if self.standing == Standing::Unvouched && !for_this_boot => {}
             // The library never asks twice, so the candidate has forgotten a term that it may have
             // won. Leading it again, it could put other records at the same indexes.
             MessageType::MsgRequestVote
@@ -58,7 +51,7 @@ impl Group {
                 if !message.reject =>
             {
                 if for_this_boot {
-                    self.count_vote(sender, message);
+                    self.count_vote(now, sender, message);
                 }
             }
             MessageType::MsgAppendResponse
@@ -113,18 +106,34 @@ impl Group {
         }
     }
 
-    /// Forgets all that was known of a member if it has restarted.
-    fn meet(&mut self, now: Instant, sender: usize, raft: &Raft) {
+    /// A blank replica answers every candidate, and promises nothing. Its answer has no weight.
+    fn say_blank(&mut self, request: &RaftMessage, effects: &mut Vec<Effect>) {
+        let answer = RaftMessage {
+            msg_type: vote_resp_msg_type(request.msg_type),
+            from: request.to,
+            to: request.from,
+            term: request.term,
+            ..RaftMessage::default()
+        };
+        for (candidate, raft) in self.address(vec![answer]) {
+            effects.send(candidate, Message::Raft(self.tape().id(), raft));
+        }
+    }
+
+    /// Forgets all that was known of a member if it has restarted. Returns whether to listen: a
+    /// process that has been superseded is heard only while its successor is not.
+    fn meet(&mut self, now: Instant, sender: usize, raft: &Raft) -> bool {
+        let standing = self.weigh(sender, raft.standing, raft.incarnation);
         let member = &mut self.members[sender];
-        Raft {
-            standing: member.standing,
-            cramped: member.cramped,
-            lateness: member.lateness,
-            ..
-        } = *raft;
+        let is_rival = member.boot.is_some_and(|known| known != raft.boot);
+        if standing == Standing::Superseded && is_rival && now - member.heard_at <= SILENCE {
+            return false;
+        }
+        Raft { cramped: member.cramped, lateness: member.lateness, .. } = *raft;
+        member.standing = standing;
         member.heard_at = now;
         let known = member.boot.replace(raft.boot);
-        if known.is_some_and(|known| known != raft.boot) {
+        if is_rival {
             member.grant = None;
             self.node.raft.msgs.retain(|message| message.to != raft_id(sender));
             self.gated.retain(|append| append.from != raft_id(sender));
@@ -132,9 +141,10 @@ impl Group {
         if known != Some(raft.boot) {
             self.forget_progress(now, sender);
         }
+        true
     }
 
-    fn count_vote(&mut self, voter: usize, grant: RaftMessage) {
+    fn count_vote(&mut self, now: Instant, voter: usize, grant: RaftMessage) {
         let wanted = match self.node.raft.state {
             StateRole::PreCandidate => (MessageType::MsgRequestPreVoteResponse, self.term() + 1),
             StateRole::Candidate => (MessageType::MsgRequestVoteResponse, self.term()),
@@ -144,14 +154,23 @@ impl Group {
         for member in &mut self.members {
             member.grant.take_if(|(grant, _)| (grant.msg_type, grant.term) != wanted);
         }
-        let vote = |at: usize| match &self.members[at].grant {
-            _ if at == self.me => self.standing,
-            Some((_, standing)) => *standing,
-            None => Standing::Blank,
+        let cast = |(at, member): (usize, &Member)| match &member.grant {
+            _ if at == self.me => Some(self.standing()),
+            grant => grant.as_ref().map(|(_, standing)| *standing),
         };
-        if self.electorate.is_quorum(vote) {
+        let votes: Vec<Option<Standing>> = self.members.iter().enumerate().map(cast).collect();
+        // A group has one bad disk at a time. If it is a blank replica's, the voters' are good.
+        let are_good =
+            votes.contains(&Some(Standing::Blank)) && self.timer.leaderless_for(now) >= LAST_RESORT;
+        let is_trusted = |at: &usize| are_good && votes[*at] == Some(Standing::Unvouched);
+        let weight = |at: usize| match votes[at] {
+            _ if is_trusted(&at) => Standing::Vouched,
+            vote => vote.unwrap_or(Standing::Blank),
+        };
+        if self.electorate.is_quorum(weight) {
             self.members.iter_mut().for_each(|member| member.grant = None);
             self.win();
+            self.trust(now, (0..votes.len()).filter(is_trusted));
         }
     }
 
@@ -179,7 +198,7 @@ impl Group {
                     && (1..=message.term).contains(&entry.term)
                     && entry.entry_type == EntryType::EntryNormal
             }),
-            MessageType::MsgSnapshot => store::checkpoint_in(message.get_snapshot()).is_ok(),
+            MessageType::MsgSnapshot => store::Contents::of(message.get_snapshot()).is_ok(),
             MessageType::MsgAppendResponse
             | MessageType::MsgHeartbeat
             | MessageType::MsgHeartbeatResponse

@@ -9,9 +9,9 @@ use raft::eraftpb::{Message as RaftMessage, MessageType};
 use raft::{INVALID_ID, Progress, SnapshotStatus};
 
 use super::quorum::Claim;
-use super::{Group, IN_FLIGHT, Member, raft_id};
+use super::{Group, IN_FLIGHT, Member, raft_id, vouchers};
 
-/// How long a voucher or a snapshot is given to arrive before another is sent.
+/// How long a snapshot is given to arrive before another is sent.
 const RESEND: Duration = Duration::from_secs(1);
 /// A wide-area leader that commits nothing for this long resigns. Its heartbeats pass every gate,
 /// so nobody else would notice that its records do not.
@@ -42,7 +42,8 @@ pub(super) struct Led {
     acked_as: Option<Standing>,
     /// This term's records through here may be older than its boot.
     met_after: Index,
-    vouching: Option<Instant>,
+    /// The election showed that its disk is good, so it counts as vouched for in this term.
+    is_trusted: bool,
     snapshot: Snapshotting,
 }
 
@@ -55,6 +56,12 @@ enum Snapshotting {
 }
 
 impl Led {
+    fn acknowledge(&mut self, index: Index, standing: Standing) {
+        let is_good = self.is_trusted && standing == Standing::Unvouched;
+        (self.acked, self.acked_as) =
+            (index, Some(if is_good { Standing::Vouched } else { standing }));
+    }
+
     fn claim(&self) -> Claim {
         let standing = self.acked_as.unwrap_or(Standing::Blank);
         let after = if standing == Standing::Vouched { Index::ZERO } else { self.met_after };
@@ -119,7 +126,7 @@ impl Group {
             self.hand_over(|_| true);
         }
         for member in 0..self.members.len() {
-            self.vouch_for(now, member);
+            self.vouch_for(member);
             self.watch_snapshot(now, member);
         }
         // With one member blank and one unvouched, only an election can make a quorum again.
@@ -136,12 +143,19 @@ impl Group {
         self.assume_lead(now);
         if index.0 <= self.node.raft.raft_log.last_index() {
             let Member { led, standing, .. } = &mut self.members[from];
-            (led.acked, led.acked_as) = (led.acked.max(index), Some(*standing));
+            led.acknowledge(led.acked.max(index), *standing);
             let progress = self.progress(from);
             progress.recent_active = true;
             // An acknowledgement that is not passed on must still undo a late rejection, or the
             // same records would be sent for ever.
             progress.next_idx = progress.next_idx.max(index.0 + 1);
+        }
+    }
+
+    /// For a leader that has just been elected: these voters' disks are known to be good.
+    pub(super) fn trust(&mut self, now: Instant, voters: impl Iterator<Item = usize>) {
+        if self.assume_lead(now) {
+            voters.for_each(|voter| self.members[voter].led.is_trusted = true);
         }
     }
 
@@ -192,10 +206,10 @@ impl Group {
     /// The library would commit whatever a bare majority has acknowledged, so it is told of each
     /// acknowledgement only as far as a true quorum has come.
     fn pass_on_acks(&mut self) {
-        let log = &self.node.raft.raft_log;
+        let (log, standing) = (&self.node.raft.raft_log, self.standing());
         let me = &mut self.members[self.me];
-        (me.standing, me.boot) = (self.standing, Some(self.boot));
-        (me.led.acked, me.led.acked_as) = (Index(log.persisted), Some(self.standing));
+        (me.standing, me.boot) = (standing, Some(self.boot));
+        me.led.acknowledge(Index(log.persisted), standing);
         let safe = self.electorate.held(|member| self.members[member].led.claim());
         let (safe, term) = (safe.max(Index(log.committed)), self.term());
         self.node.raft.raft_log.maybe_commit(safe.0, term);
@@ -215,17 +229,17 @@ impl Group {
     }
 
     /// Logs the boot of a member that needs vouching for, once it is near enough to get it soon.
-    fn vouch_for(&mut self, now: Instant, at: usize) {
-        let member = &mut self.members[at];
-        let Some(boot) = member.boot.filter(|_| member.standing != Standing::Vouched) else {
-            return;
-        };
-        let near =
-            member.led.acked > Index::ZERO && self.committed - member.led.acked <= NEARLY_LEVEL;
-        let led = &mut member.led;
-        if near && led.vouching.is_none_or(|sent| now - sent >= RESEND) {
-            led.vouching = Some(now);
-            let _ = self.node.propose(boot.0.to_le_bytes().to_vec(), Vec::new());
+    fn vouch_for(&mut self, at: usize) {
+        let Member { boot, standing, led, .. } = &self.members[at];
+        let Some(boot) = boot.filter(|_| *standing != Standing::Vouched) else { return };
+        let is_near = led.acked > Index::ZERO && self.committed - led.acked <= NEARLY_LEVEL;
+        // It must have run since the last voucher, or a dead boot's late word could retire a live one.
+        let is_next = self
+            .vouchers()
+            .latest(at)
+            .is_none_or(|last| last.boot != boot && last.index <= led.acked);
+        if is_near && is_next {
+            let _ = self.node.propose(vouchers::context(at, boot), Vec::new());
         }
     }
 

@@ -106,6 +106,6 @@ impl Group {
             }
             Lineage::Forked => !Bug::SkipComparison.is_planted(),
         };
-        !is_doubtful && !self.is_outrun()
+        !is_doubtful && !self.is_outrun() && self.standing() != Standing::Superseded
     }
 }

@@ -3,7 +3,8 @@
 //! The library assumes that disks never forget. To survive old and empty ones, this module stands
 //! between it and the network, and counts votes and acknowledgements itself, by the rule in
 //! [`quorum`]. A restarted replica is vouched for again once it holds a committed record
-//! that names its current boot: such a record is newer than anything it can have forgotten.
+//! that names its current boot: such a record is newer than anything it can have forgotten. The
+//! same record retires the member's earlier boots, which may still be running: see [`vouchers`].
 
 mod election;
 mod epoch;
@@ -14,6 +15,7 @@ mod lineage;
 mod punctuality;
 mod quorum;
 mod store;
+mod vouchers;
 
 use std::collections::VecDeque;
 
@@ -34,6 +36,7 @@ use self::lineage::Comparison;
 use self::punctuality::Punctuality;
 pub use self::quorum::Electorate;
 use self::store::{Ballot, Store};
+use self::vouchers::Vouchers;
 use crate::{Decided, DiskQueue, Tape};
 
 /// Appends that may be unacknowledged by one follower.
@@ -93,6 +96,7 @@ pub struct Group {
     neighbours: Electorate,
     me: usize,
     boot: Boot,
+    /// Whether or not it has been superseded since: see [`Group::standing`].
     standing: Standing,
     wide_area: bool,
     timer: Timer,
@@ -104,8 +108,8 @@ pub struct Group {
     unsynced: VecDeque<Unsynced>,
     last_sync: SyncId,
     synced: SyncId,
-    /// The index and term of the record that names this boot.
-    voucher: Option<(Index, u64)>,
+    /// The index of the voucher that this boot has claimed.
+    incarnation: Index,
     /// A blank replica has a say once this sync has recorded that it does.
     enrolling: Option<SyncId>,
     /// It will not found this epoch. Nor will a later boot, since an order to found one names a
@@ -121,13 +125,21 @@ pub struct Group {
 
 impl Group {
     pub fn open(config: GroupConfig, disk: &Recovered, now: Instant) -> Self {
-        let note = disk.tapes.get(&config.tape).and_then(|found| found.notes.get(&Note::Ballot));
-        let ballot: Ballot = note.map(|note| records::read(note)).unwrap_or_default();
+        let found = disk.tapes.get(&config.tape);
+        let note = |note| found.and_then(|it| it.notes.get(&note)).map_or(&[][..], |bytes| bytes);
+        let (ballot, vouchers) =
+            (records::read(note(Note::Ballot)), records::read(note(Note::Vouchers)));
         let tape = Tape::open(config.tape, disk, config.tail_bytes);
-        Self::start(config, tape, ballot, now)
+        Self::start(config, tape, ballot, vouchers, now)
     }
 
-    fn start(config: GroupConfig, tape: Tape, ballot: Ballot, now: Instant) -> Self {
+    fn start(
+        config: GroupConfig,
+        tape: Tape,
+        ballot: Ballot,
+        vouchers: Vouchers,
+        now: Instant,
+    ) -> Self {
         let GroupConfig { members, me, boot, message_bytes, wide_area, .. } = config.clone();
         let me = members.iter().position(|peer| *peer == me).expect("a replica is in its group");
         let settings = raft::Config {
@@ -138,7 +150,7 @@ impl Group {
             skip_bcast_commit: true,
             ..Timer::config()
         };
-        let store = Store { tape, ballot, size: members.len() as u64 };
+        let store = Store { tape, ballot, vouchers, size: members.len() as u64 };
         let quiet = slog::Logger::root(slog::Discard, slog::o!());
         let all = members.iter().copied().enumerate();
         let unheard = |peer| Member {
@@ -176,7 +188,7 @@ impl Group {
             unsynced: VecDeque::new(),
             last_sync: SyncId::default(),
             synced: SyncId::default(),
-            voucher: None,
+            incarnation: Index::ZERO,
             enrolling: None,
             abandoned: false,
             copied: Index::ZERO,
@@ -211,13 +223,13 @@ impl Group {
     }
 
     pub fn standing(&self) -> Standing {
-        self.standing
+        self.weigh(self.me, self.standing, self.incarnation)
     }
 
     /// Whether it is vouched for, and has decided a record of its present leader's. Unless its disk
     /// was known to be good, it has then decided one that is newer than its boot.
     pub fn is_current(&self) -> bool {
-        self.standing == Standing::Vouched
+        self.standing() == Standing::Vouched
             && self.leader_index().is_some()
             && self.tape().term(self.committed) == self.term()
     }
@@ -247,7 +259,7 @@ impl Group {
         GroupStatus {
             boot: self.boot,
             epoch: self.epoch(),
-            standing: self.standing,
+            standing: self.standing(),
             abandoned: self.abandoned,
             outrun: self.is_outrun(),
             lineage: self.lineage,
@@ -264,9 +276,6 @@ impl Group {
             (Order::Found(boot), Standing::Blank) => self.found(boot, Epoch(0), disk),
             (Order::Refound(boot, epoch), Standing::Blank) => self.found(boot, epoch, disk),
             (Order::Abandon(epoch), Standing::Blank) => self.abandon(epoch),
-            (Order::Vouch(boot), Standing::Unvouched) if boot == self.boot => {
-                self.standing = Standing::Vouched;
-            }
             (Order::Resign, _) => {
                 let home = self.members[self.me].peer.region();
                 self.hand_over(|peer| peer.region() == home);
@@ -354,18 +363,13 @@ impl Group {
 
     fn store(&mut self, ready: &mut raft::Ready, disk: &mut DiskQueue) {
         let entries = ready.take_entries();
-        let name = self.boot.0.to_le_bytes();
-        if let Some(entry) = entries.iter().find(|entry| entry.context == name[..]) {
-            self.voucher = Some((Index(entry.index), entry.term));
-        }
         let store = self.node.mut_store();
         if !ready.snapshot().is_empty() {
             store.install(ready.snapshot(), disk);
         }
         store.append(entries, disk);
         if let Some(hard) = ready.hs() {
-            let commit = Index(hard.commit);
-            store.ballot = Ballot { term: hard.term, vote: hard.vote, commit, ..store.ballot };
+            store.set_hard_state(hard, disk);
         }
         if ready.must_sync() {
             self.last_sync = store.save_ballot(disk);
@@ -402,19 +406,36 @@ impl Group {
     fn envelope(&self, to: usize, body: Bytes) -> Raft {
         let (Member { cramped, lateness, .. }, to_boot) =
             (&self.members[self.me], self.members[to].boot);
-        let Self { boot, standing, lineage, .. } = *self;
-        Raft { boot, standing, lineage, cramped: *cramped, lateness: *lateness, to_boot, body }
+        let Self { boot, incarnation, lineage, .. } = *self;
+        let standing = self.standing();
+        Raft {
+            boot,
+            incarnation,
+            standing,
+            lineage,
+            cramped: *cramped,
+            lateness: *lateness,
+            to_boot,
+            body,
+        }
+    }
+
+    /// What a member's word is worth, if that is what it says of itself.
+    fn weigh(&self, member: usize, standing: Standing, incarnation: Index) -> Standing {
+        let is_retired = standing == Standing::Vouched
+            && self.vouchers().supersede(member, incarnation)
+            && !Bug::CountSuperseded.is_planted();
+        if is_retired { Standing::Superseded } else { standing }
     }
 
     fn claim_voucher(&mut self, disk: &mut DiskQueue) {
-        let settled = self.committed.min(self.tape().synced());
-        let Some((index, term)) = self.voucher.take_if(|(index, _)| *index <= settled) else {
-            return;
-        };
-        if index > self.tape().base() && self.tape().term(index) == term {
+        let Some(voucher) = self.vouchers().committed().get(&(self.me as u8)) else { return };
+        let is_held = voucher.index <= self.committed.min(self.tape().synced());
+        if voucher.boot == self.boot && voucher.index > self.incarnation && is_held {
+            self.incarnation = voucher.index;
             match self.standing {
                 Standing::Blank => self.enrol(disk),
-                Standing::Unvouched | Standing::Vouched => self.standing = Standing::Vouched,
+                _ => self.standing = Standing::Vouched,
             }
         }
     }
@@ -428,6 +449,10 @@ impl Group {
         store.ballot.enrolled = true;
         self.enrolling = Some(store.save_ballot(disk));
         disk.hurry();
+    }
+
+    fn vouchers(&self) -> &Vouchers {
+        &self.node.store().vouchers
     }
 
     fn tape(&self) -> &Tape {

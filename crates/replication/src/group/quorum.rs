@@ -7,6 +7,8 @@
 //! That needs its unvouched members to have been so at one moment, or each could have been the bad
 //! disk in its turn. So they speak only for a campaign or a record that is newer than their boot.
 //!
+//! If a blank replica was there at that moment too, it was the bad disk, and the others are good.
+//!
 //! A group that spans regions needs such a quorum in each of most regions. Of nine that is four. It
 //! can do without the slowest of each three, and any two of its quorums still meet in some region.
 
@@ -23,7 +25,7 @@ fn is_quorum(size: usize, standings: impl IntoIterator<Item = Standing>) -> bool
         match standing {
             Standing::Vouched => vouched += 1,
             Standing::Unvouched => unvouched += 1,
-            Standing::Blank => {}
+            Standing::Blank | Standing::Superseded => {}
         }
     }
     let majority = size / 2 + 1;
@@ -49,7 +51,7 @@ impl Claim {
 }
 
 /// Some of a group's members, by region.
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub struct Electorate(Vec<Vec<usize>>);
 
 impl Electorate {

@@ -7,6 +7,7 @@ use raft::eraftpb::{ConfState, Entry, HardState, Snapshot};
 use raft::{GetEntriesContext, RaftState, StorageError};
 use serde::{Deserialize, Serialize};
 
+use super::vouchers::{Committed, Vouchers};
 use crate::{DiskQueue, Tape};
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -21,6 +22,7 @@ pub(super) struct Ballot {
 pub(super) struct Store {
     pub tape: Tape,
     pub ballot: Ballot,
+    pub vouchers: Vouchers,
     pub size: u64,
 }
 
@@ -29,15 +31,33 @@ impl Store {
         self.tape.put(Note::Ballot, &self.ballot, disk)
     }
 
+    pub(super) fn save_vouchers(&self, disk: &mut DiskQueue) {
+        self.tape.put(Note::Vouchers, &self.vouchers, disk);
+    }
+
+    pub(super) fn set_hard_state(&mut self, hard: &HardState, disk: &mut DiskQueue) {
+        let commit = Index(hard.commit);
+        self.ballot = Ballot { term: hard.term, vote: hard.vote, commit, ..self.ballot };
+        if self.vouchers.commit(commit) {
+            self.save_vouchers(disk);
+        }
+    }
+
     pub(super) fn append(&mut self, entries: Vec<Entry>, disk: &mut DiskQueue) {
         let Some(first) = entries.first().map(|entry| Index(entry.index)) else { return };
+        if self.vouchers.append(&entries) {
+            self.save_vouchers(disk);
+        }
         let record = |Entry { term, context, data, .. }| Record { term, context, data };
         self.tape.replace_from(first, entries.into_iter().map(record).collect(), disk);
     }
 
     pub(super) fn install(&mut self, snapshot: &Snapshot, disk: &mut DiskQueue) {
         let start = snapshot.get_metadata();
-        let checkpoint = checkpoint_in(snapshot).expect("checked when it arrived");
+        let Contents { checkpoint, vouchers } =
+            Contents::of(snapshot).expect("checked when it arrived");
+        self.vouchers.install(vouchers);
+        self.save_vouchers(disk);
         self.tape.rebase(Index(start.index), start.term, checkpoint, disk);
     }
 
@@ -46,10 +66,17 @@ impl Store {
     }
 }
 
-pub(super) fn checkpoint_in(
-    snapshot: &Snapshot,
-) -> Result<Option<(Index, Bytes)>, codec::DecodeError> {
-    codec::decode(&snapshot.data)
+/// What a snapshot carries.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Contents {
+    checkpoint: Option<(Index, Bytes)>,
+    vouchers: Committed,
+}
+
+impl Contents {
+    pub(super) fn of(snapshot: &Snapshot) -> Result<Self, codec::DecodeError> {
+        codec::decode(&snapshot.data)
+    }
 }
 
 impl raft::Storage for Store {
@@ -105,7 +132,10 @@ impl raft::Storage for Store {
     /// replica that installs it is then sent every record that is still kept, and so ends up as
     /// good a source for others as the one it copied.
     fn snapshot(&self, _request_index: u64, _to: u64) -> raft::Result<Snapshot> {
-        let data = codec::encode(&self.tape.checkpoint());
+        let data = codec::encode(&Contents {
+            checkpoint: self.tape.checkpoint().cloned(),
+            vouchers: self.vouchers.committed().clone(),
+        });
         let mut snapshot = Snapshot { data, ..Snapshot::default() };
         let start = snapshot.mut_metadata();
         start.index = self.tape.base().0;

@@ -3,6 +3,7 @@
 //! With every safeguard there must be no breach. Without any one of them there must be one, which
 //! shows both that the safeguard is needed and that the search can see what it prevents.
 
+mod state;
 mod vocabulary;
 mod world;
 
@@ -10,10 +11,11 @@ use std::hash::BuildHasher;
 
 use foldhash::quality::FixedState;
 use meridian_model::Lookup;
+use state::State;
 use vocabulary::Breach::{Exposed, Forked, Lost};
 use vocabulary::Safeguard::*;
 use vocabulary::{Bounds, Breach, Safeguard, Step};
-use world::{Rules, State};
+use world::Rules;
 
 /// Who did what.
 type History = Vec<(usize, Step)>;
@@ -78,6 +80,7 @@ const THREE: Bounds = Bounds {
     restarts: 0,
     bad_disks: 1,
     disasters: 0,
+    replacement: false,
 };
 /// Among three, a voucher needs everybody else. Among five, a stale leader can go unaware of one.
 const FIVE: Bounds = Bounds { lanes: 5, ..THREE };
@@ -105,10 +108,27 @@ fn three_with_one_bad_disk_after_another() {
         &[
             (FreshVoucher, Lost),
             (CommittedVoucher, Lost),
-            (LastResortNamesBoot, Forked),
-            (EnrolFirst, Forked),
+            (BlankNamesCampaign, Forked),
+            (EnrolFirst, Lost),
         ],
     );
+}
+
+#[test]
+fn three_with_a_replaced_machine_that_runs_on() {
+    check(Bounds { replacement: true, ..THREE }, &[(Supersede, Lost)]);
+}
+
+#[test]
+fn three_with_a_replaced_machine_and_then_a_bad_disk() {
+    let bounds = Bounds { elections: 1, terms: 2, bad_disks: 2, replacement: true, ..THREE };
+    check(bounds, &[(Supersede, Lost)]);
+}
+
+#[test]
+fn three_with_a_replaced_machine_and_records_enough_to_fork() {
+    let bounds = Bounds { elections: 1, terms: 2, records: 3, replacement: true, ..THREE };
+    check(bounds, &[(Supersede, Forked)]);
 }
 
 #[test]

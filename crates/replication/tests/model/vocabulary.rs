@@ -15,6 +15,8 @@ pub(crate) struct Bounds {
     pub bad_disks: u8,
     /// Times that all of a region's disks are emptied, likewise.
     pub disasters: u8,
+    /// Whether one of the bad disks may be another machine's, while the old machine runs on.
+    pub replacement: bool,
 }
 
 impl Bounds {
@@ -52,10 +54,12 @@ pub(crate) enum Safeguard {
     FreshVote,
     /// And its acknowledgement counts only for a record that is.
     FreshAck,
-    /// A blank replica's word is good only for a boot that it has heard from.
-    LastResortNamesBoot,
+    /// A blank replica's word is good only for the campaign that it answers.
+    BlankNamesCampaign,
     /// A blank replica syncs that it has caught up, before it acts on that.
     EnrolFirst,
+    /// A replaced machine does not count where the log has its successor's voucher.
+    Supersede,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -79,6 +83,8 @@ pub(crate) enum Step {
     },
     Win,
     Propose,
+    /// Proposes a record that names the successor of the replaced machine.
+    ProposeVoucher,
     /// Takes an append, however old, that ends at `index`.
     Take {
         campaign: usize,
@@ -93,11 +99,17 @@ pub(crate) enum Step {
         index: u8,
     },
     ClaimVoucher,
-    TakeBlanksWord,
+    SayBlank {
+        campaign: usize,
+    },
     Restart,
     Wipe,
     /// The oldest copy there is. Old appends can then make it any later one.
     Restore,
     /// Wipes its whole region.
     Destroy,
+    /// Another machine starts under its name, with an empty disk or a clone of the oldest copy.
+    Replace {
+        is_clone: bool,
+    },
 }

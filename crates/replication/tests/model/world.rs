@@ -5,181 +5,17 @@
 //! can be heard at any later time or never. So a record counts as committed as soon as the
 //! luckiest listener could think so, whether or not that is the leader. A replica syncs before it
 //! speaks, so its lost writes are messages that never came; only a leader sends ahead of its disk.
-
-use std::hash::Hash;
+//!
+//! A replaced machine goes on as the [`GHOST`], which everybody can hear beside its successor.
 
 use meridian_model::{Lane, Peer, Region};
 use meridian_protocol::Standing::{self, Blank, Unvouched, Vouched};
 use meridian_replication::Electorate;
 
+use crate::state::{
+    Campaign, GHOST, Log, MOST_CAMPAIGNS, MOST_REPLICAS, Moment, Replica, State, Word,
+};
 use crate::vocabulary::{Bounds, Breach, Safeguard, Step};
-
-const MOST_REPLICAS: usize = 9;
-const MOST_RECORDS: usize = 4;
-/// And so the most terms.
-const MOST_CAMPAIGNS: usize = 4;
-
-/// A record is its term, and then its place in the order of all proposals. Zero is no record.
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
-struct Log([u8; MOST_RECORDS]);
-
-impl Log {
-    fn len(self) -> u8 {
-        self.0.iter().take_while(|record| **record != 0).count() as u8
-    }
-
-    fn term(self, index: u8) -> u8 {
-        index.checked_sub(1).map_or(0, |at| self.0[at as usize] >> 4)
-    }
-
-    fn serial(self, index: u8) -> u8 {
-        self.0[index as usize - 1] & 15
-    }
-
-    fn through(mut self, index: u8) -> Self {
-        self.0[index as usize..].fill(0);
-        self
-    }
-
-    fn starts_with(self, other: Self) -> bool {
-        self.through(other.len()) == other
-    }
-
-    fn rank(self) -> (u8, u8) {
-        (self.term(self.len()), self.len())
-    }
-
-    /// Like Raft, it takes two records of one index and one term to be the same.
-    fn accept(&mut self, sent: Self) {
-        if let Some(index) = (1..=sent.len()).find(|index| self.term(*index) != sent.term(*index)) {
-            let from = index as usize - 1;
-            self.0[from..].copy_from_slice(&sent.0[from..]);
-        }
-    }
-}
-
-/// Two sets of indexes: those that a replica spoke for while vouched for, and at any time.
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
-struct Word(u8, u8);
-
-impl Word {
-    fn give(&mut self, index: u8, standing: Standing) {
-        self.0 |= u8::from(standing == Vouched) << index;
-        self.1 |= u8::from(standing != Blank) << index;
-    }
-
-    fn weight(self, index: u8) -> Standing {
-        match (self.0 >> index & 1, self.1 >> index & 1) {
-            (1, _) => Vouched,
-            (_, 1) => Unvouched,
-            _ => Blank,
-        }
-    }
-}
-
-/// How many records and elections there had been.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
-struct Moment {
-    records: u8,
-    elections: u8,
-}
-
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
-struct Replica {
-    // On its disk.
-    term: u8,
-    /// The campaign that has its vote in `term`.
-    vote: Option<u8>,
-    log: Log,
-    lacks_data: bool,
-    unenrolled: bool,
-    // In its memory.
-    /// When it started, until it is vouched for.
-    boot: Option<Moment>,
-    runs: Option<u8>,
-    // Known only to the model.
-    is_bad: bool,
-    /// For each campaign.
-    stood: [bool; MOST_CAMPAIGNS],
-    votes: [Word; MOST_CAMPAIGNS],
-    /// For each term.
-    acks: [Word; MOST_CAMPAIGNS],
-}
-
-impl Replica {
-    fn standing(&self) -> Standing {
-        match self.boot {
-            None => Vouched,
-            Some(_) if self.unenrolled => Blank,
-            Some(_) => Unvouched,
-        }
-    }
-
-    fn enter(&mut self, term: u8) {
-        if term > self.term {
-            (self.term, self.vote, self.runs) = (term, None, None);
-        }
-    }
-}
-
-/// One boot's bid for one term, and then its reign.
-#[derive(Clone, Copy, Default, Hash)]
-struct Campaign {
-    term: u8,
-    log: Log,
-    won: bool,
-}
-
-#[derive(Clone, Copy, Default)]
-pub(crate) struct State {
-    replicas: [Replica; MOST_REPLICAS],
-    campaigns: [Campaign; MOST_CAMPAIGNS],
-    /// For each term, the index that a quorum has acknowledged.
-    decided: [u8; MOST_CAMPAIGNS],
-    elections: u8,
-    records: u8,
-    restarts: u8,
-    bad_disks: u8,
-    disasters: u8,
-    was_wiped: bool,
-}
-
-impl State {
-    pub(crate) fn founded() -> Self {
-        let mut state = Self::default();
-        state.campaigns[0] = Campaign { term: 1, log: Log::default(), won: true };
-        state.replicas.fill(Replica { term: 1, ..Replica::default() });
-        (state.replicas[0].runs, state.replicas[0].stood[0]) = (Some(0), true);
-        state
-    }
-
-    /// The same for states that differ only in which region, or which of its replicas, is which.
-    pub(crate) fn canonical(&mut self, bounds: Bounds) -> impl Hash {
-        let mut regions: Vec<_> =
-            self.replicas[..bounds.replicas()].chunks_mut(bounds.lanes).collect();
-        regions.iter_mut().for_each(|region| region.sort_unstable());
-        regions.sort_unstable();
-        let counts = [self.elections, self.records, self.restarts, self.bad_disks, self.disasters];
-        (regions, self.campaigns, self.decided, counts, self.was_wiped)
-    }
-
-    fn reigns(&self) -> impl Iterator<Item = (usize, &Campaign)> + Clone {
-        self.campaigns.iter().enumerate().filter(|(_, campaign)| campaign.won)
-    }
-
-    fn is_open(&self, campaign: usize) -> bool {
-        !self.campaigns[campaign].won
-            && self.replicas.iter().any(|r| r.runs == Some(campaign as u8))
-    }
-
-    /// What each leader has committed, with its term.
-    fn committed(&self) -> impl Iterator<Item = (u8, Log)> + Clone {
-        let decided = |term: u8| self.decided[term as usize - 1];
-        let reigns = self.reigns().map(|(_, reign)| reign);
-        let reached = reigns.filter(move |reign| reign.log.len() >= decided(reign.term));
-        reached.map(move |reign| (reign.term, reign.log.through(decided(reign.term))))
-    }
-}
 
 pub(crate) struct Rules {
     pub bounds: Bounds,
@@ -225,7 +61,8 @@ impl Rules {
     /// Who can do what next. Winning, or being vouched for, rules nothing out, so neither waits.
     pub(crate) fn steps(&self, state: &State) -> Vec<(usize, Step)> {
         let (mut all, mut steps) = (Vec::new(), Vec::new());
-        for (who, me) in state.replicas[..self.bounds.replicas()].iter().enumerate() {
+        for who in state.running(self.bounds) {
+            let me = &state.replicas[who];
             self.elections(state, who, &mut steps);
             self.appends(state, me, &mut steps);
             self.recoveries(state, me, &mut steps);
@@ -253,18 +90,21 @@ impl Rules {
             );
         }
         for at in (0..MOST_CAMPAIGNS).filter(|at| state.is_open(*at)) {
-            let Campaign { term, log, .. } = state.campaigns[at];
+            let Campaign { term, log, saw_blank, .. } = state.campaigns[at];
             let by_same =
                 |vote: u8| state.replicas.iter().any(|r| r.stood[at] && r.stood[vote as usize]);
             let may_repeat = |vote| self.lacks(Safeguard::NoRepeatVote) && by_same(vote);
             let is_free = term > me.term || (term == me.term && me.vote.is_none_or(may_repeat));
-            let is_fresh = me.boot.is_none_or(|boot| at > boot.elections as usize)
-                || self.lacks(Safeguard::FreshVote);
+            let is_fresh = me.is_older_than(at) || self.lacks(Safeguard::FreshVote);
             if is_free && is_fresh && me.runs != Some(at as u8) && log.rank() >= me.log.rank() {
                 steps.push(Step::Vote { campaign: at });
             }
-            let vote = |voter: usize| match state.replicas[voter].votes[at].weight(0) {
-                _ if voter == who => self.weight(me),
+            let cast = |voter: usize| match state.replicas[voter].votes[at].weight(0) {
+                _ if voter == who => self.weight_in(state, me, log),
+                weight => weight,
+            };
+            let vote = |member| match state.word(member, cast) {
+                Unvouched if saw_blank => Vouched,
                 weight => weight,
             };
             if me.runs == Some(at as u8) && self.voters.is_quorum(vote) {
@@ -277,6 +117,10 @@ impl Rules {
         for (campaign, reign) in state.reigns().filter(|(_, reign)| reign.term >= me.term) {
             if me.runs == Some(campaign as u8) && state.records < self.bounds.records {
                 steps.push(Step::Propose);
+                let awaits = |r: &Replica| r.is_successor && r.boot.is_some();
+                if !me.is_ghost && state.replicas.iter().any(awaits) {
+                    steps.push(Step::ProposeVoucher);
+                }
             }
             for index in 1..=reign.log.len() {
                 steps.push(Step::Take { campaign, index });
@@ -289,7 +133,7 @@ impl Rules {
         }
     }
 
-    /// Any record that is newer than a boot will do as its voucher.
+    /// Any record that is newer than a boot will do as its voucher, unless there is a ghost to retire.
     fn recoveries(&self, state: &State, me: &Replica, steps: &mut Vec<Step>) {
         let Some(boot) = me.boot else { return };
         let vouches = |index| {
@@ -297,18 +141,24 @@ impl Rules {
             let is_committed =
                 state.committed().any(|(_, log)| log.starts_with(me.log.through(index)));
             (is_fresh || self.lacks(Safeguard::FreshVoucher))
+                && (!me.is_successor || state.is_voucher(me.log, index))
                 && (is_committed || self.lacks(Safeguard::CommittedVoucher))
         };
         if (1..=me.log.len()).any(vouches) {
             steps.push(Step::ClaimVoucher);
         }
-        let hears_a_blank = state.was_wiped || state.replicas.iter().any(|r| r.standing() == Blank);
-        if me.standing() == Unvouched && hears_a_blank {
-            steps.push(Step::TakeBlanksWord);
+        for campaign in (1..=state.elections as usize).filter(|at| !state.campaigns[*at].saw_blank)
+        {
+            if state.was_wiped || (me.standing() == Blank && me.is_older_than(campaign)) {
+                steps.push(Step::SayBlank { campaign });
+            }
         }
     }
 
     fn faults(&self, state: &State, who: usize, steps: &mut Vec<Step>) {
+        if who == GHOST {
+            return;
+        }
         if state.restarts < self.bounds.restarts {
             steps.push(Step::Restart);
         }
@@ -316,6 +166,11 @@ impl Rules {
             (0..MOST_REPLICAS).all(|other| other == who || !state.replicas[other].is_bad);
         if state.bad_disks < self.bounds.bad_disks && is_alone {
             steps.extend([Step::Wipe, Step::Restore]);
+            // One that is not vouched for would stay a bad disk for as long as it ran.
+            let is_vouched = state.replicas[who].boot.is_none();
+            if self.bounds.replacement && is_vouched && !state.replicas[GHOST].is_ghost {
+                steps.extend([false, true].map(|is_clone| Step::Replace { is_clone }));
+            }
         }
         if state.disasters < self.bounds.disasters && is_alone {
             steps.push(Step::Destroy);
@@ -331,14 +186,15 @@ impl Rules {
             Step::Vote { campaign } => {
                 me.enter(state.campaigns[campaign].term);
                 me.vote = Some(campaign as u8);
-                let weight = self.weight(&me);
+                let weight = self.weight_in(&state, &me, state.campaigns[campaign].log);
                 me.votes[campaign].give(0, weight);
             }
             Step::Win => state.campaigns[me.runs.unwrap() as usize].won = true,
-            Step::Propose => {
+            Step::Propose | Step::ProposeVoucher => {
                 let Campaign { term, log, .. } = &mut state.campaigns[me.runs.unwrap() as usize];
                 state.records += 1;
                 log.0[log.len() as usize] = *term << 4 | state.records;
+                state.vouchers |= u8::from(matches!(step, Step::ProposeVoucher)) << state.records;
             }
             Step::Take { campaign, index } | Step::TakeWithoutData { campaign, index } => {
                 me.log.accept(log_of(campaign, index));
@@ -348,7 +204,13 @@ impl Rules {
             Step::AckUnsynced { campaign, index } => {
                 self.acknowledge(&state, &mut me, campaign, index)
             }
-            Step::ClaimVoucher | Step::TakeBlanksWord => self.vouch(&mut me),
+            Step::ClaimVoucher => self.vouch(&mut me),
+            Step::SayBlank { campaign } => state.campaigns[campaign].saw_blank = true,
+            Step::Replace { is_clone } => {
+                state.replicas[GHOST] = Replica { is_ghost: true, ..me };
+                me.is_successor = true;
+                self.reboot(&mut state, &mut me, if is_clone { Step::Restore } else { Step::Wipe });
+            }
             Step::Restart | Step::Wipe | Step::Restore => self.reboot(&mut state, &mut me, step),
             Step::Destroy => {
                 self.destroy(&mut state, who / self.bounds.lanes);
@@ -384,13 +246,13 @@ impl Rules {
         state.bad_disks += 1;
         (me.term, me.vote, me.log, me.is_bad) = (1, None, Log::default(), true);
         me.unenrolled = matches!(fault, Step::Wipe);
-        state.was_wiped |= me.unenrolled && self.lacks(Safeguard::LastResortNamesBoot);
+        state.was_wiped |= me.unenrolled && self.lacks(Safeguard::BlankNamesCampaign);
     }
 
     fn stand(&self, state: &mut State, me: &mut Replica, term: u8) {
         state.elections += 1;
         let new = state.elections as usize;
-        state.campaigns[new] = Campaign { term, log: me.log, won: false };
+        state.campaigns[new] = Campaign { term, log: me.log, ..Campaign::default() };
         let earlier = (0..new).find(|at| me.stood[*at] && state.campaigns[*at].term == term);
         if let Some(earlier) = earlier.filter(|_| self.lacks(Safeguard::VoteNamesBoot)) {
             state.replicas.iter_mut().for_each(|voter| voter.votes[new] = voter.votes[earlier]);
@@ -400,11 +262,15 @@ impl Rules {
     }
 
     fn acknowledge(&self, state: &State, me: &mut Replica, campaign: usize, through: u8) {
-        let Campaign { term, log, .. } = state.campaigns[campaign];
+        let Campaign { term, log, saw_blank, .. } = state.campaigns[campaign];
         me.enter(term);
         me.runs.take_if(|own| *own as usize != campaign);
-        let weight = self.weight(me);
         for index in state.decided[term as usize - 1] + 1..=through {
+            // A listener may have the log through here, and no further.
+            let weight = match self.weight_in(state, me, log.through(index)) {
+                Unvouched if saw_blank && me.is_older_than(campaign) => Vouched,
+                weight => weight,
+            };
             let is_fresh = me.boot.is_none_or(|boot| log.serial(index) > boot.records);
             if (log.term(index) == term || self.lacks(Safeguard::OwnTerm))
                 && (is_fresh || weight == Vouched || self.lacks(Safeguard::FreshAck))
@@ -426,10 +292,12 @@ impl Rules {
     }
 
     fn count(&self, state: &mut State) {
-        for (term, decided) in state.decided.iter_mut().enumerate() {
-            let ack = |holder: usize, index| state.replicas[holder].acks[term].weight(index);
-            let is_held = |index: &u8| self.holders.is_quorum(|holder| ack(holder, *index));
-            *decided = (*decided + 1..=state.records).rfind(is_held).unwrap_or(*decided);
+        for (term, decided) in state.decided.into_iter().enumerate() {
+            let is_held = |index: &u8| {
+                let ack = |holder: usize| state.replicas[holder].acks[term].weight(*index);
+                self.holders.is_quorum(|member| state.word(member, ack))
+            };
+            state.decided[term] = (decided + 1..=state.records).rfind(is_held).unwrap_or(decided);
         }
     }
 
@@ -438,7 +306,8 @@ impl Rules {
         let is_open: [bool; MOST_CAMPAIGNS] = std::array::from_fn(|at| state.is_open(at));
         let needs_past =
             self.lacks(Safeguard::VoteNamesBoot) || self.lacks(Safeguard::NoRepeatVote);
-        for replica in &mut state.replicas[..self.bounds.replicas()] {
+        for who in state.running(self.bounds) {
+            let replica = &mut state.replicas[who];
             for (at, decided) in state.decided.iter().enumerate() {
                 let (Word(vouched, any), undecided) = (replica.acks[at], !1 << decided);
                 replica.acks[at] = Word(vouched & undecided, any & undecided);
@@ -462,6 +331,12 @@ impl Rules {
             }
             (standing, _) => standing,
         }
+    }
+
+    /// The same, to a listener with this log.
+    fn weight_in(&self, state: &State, replica: &Replica, log: Log) -> Standing {
+        let is_retired = replica.is_ghost && (1..=log.len()).any(|at| state.is_voucher(log, at));
+        if is_retired && !self.lacks(Safeguard::Supersede) { Blank } else { self.weight(replica) }
     }
 
     fn lacks(&self, safeguard: Safeguard) -> bool {

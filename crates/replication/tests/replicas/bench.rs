@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use meridian_model::{Index, Instant, Lane, Peer, Region};
 use meridian_protocol::disk::SyncId;
-use meridian_protocol::{Boot, Effect, Message, Order, Raft, Standing};
+use meridian_protocol::{Boot, Effect, Holding, Message, Order, Raft, Standing};
 use meridian_replication::{Group, GroupConfig};
 use protobuf::Message as _;
 use raft::eraftpb::{Message as RaftMessage, MessageType};
@@ -37,7 +37,7 @@ pub(crate) struct Replica {
 pub(crate) struct Letter {
     pub from: usize,
     pub to: usize,
-    /// `None` for an abstention.
+    /// `None` for a blank replica's answer to a candidate.
     pub kind: Option<MessageType>,
     raft: Raft,
 }
@@ -49,6 +49,8 @@ pub(crate) struct Bench {
     pub loses: fn(&Letter) -> bool,
     /// Everything ever sent, whether or not it arrived.
     pub sent: Vec<Letter>,
+    /// Each with its sender. None arrives unless a story says so.
+    pub holdings: Vec<(usize, Holding)>,
     decided: BTreeMap<Index, Bytes>,
     boots: u64,
 }
@@ -89,6 +91,7 @@ impl Bench {
             favourite: 0,
             loses: |_| false,
             sent: Vec::new(),
+            holdings: Vec::new(),
             decided: BTreeMap::new(),
             boots: size as u64,
         }
@@ -120,6 +123,18 @@ impl Bench {
     pub(crate) fn restore(&mut self, member: usize, image: Image) {
         self.boots += 1;
         self.replicas[member] = boot(self.replicas.len(), member, Boot(self.boots), image);
+    }
+
+    /// Starts another machine under a member's name. Returns the old one, which is still running.
+    pub(crate) fn replace(&mut self, member: usize, image: Image) -> Replica {
+        self.boots += 1;
+        let new = boot(self.replicas.len(), member, Boot(self.boots), image);
+        self.reroute(member, new)
+    }
+
+    /// From now on a member's address leads to this machine. Returns the one that it led to.
+    pub(crate) fn reroute(&mut self, member: usize, machine: Replica) -> Replica {
+        std::mem::replace(&mut self.replicas[member], machine)
     }
 
     pub(crate) fn restart(&mut self, member: usize) {
@@ -164,6 +179,15 @@ impl Bench {
         self.step(&[from]);
     }
 
+    /// Delivers all that one replica has said of what it holds, to whomever it said it.
+    pub(crate) fn replay_holdings(&mut self, from: usize, to: usize) {
+        let sender = peer(self.replicas.len(), from);
+        for (_, holding) in self.holdings.iter().filter(|(by, _)| *by == from) {
+            self.replicas[to].group.on_holding(sender, *holding);
+        }
+        self.step(&[to]);
+    }
+
     pub(crate) fn step(&mut self, among: &[usize]) {
         for &member in among {
             let Replica { group, disk, sync_time, stalls, syncing, now } =
@@ -190,9 +214,16 @@ impl Bench {
 
     fn post(&mut self, from: usize, effects: Vec<Effect>, among: &[usize]) {
         for effect in effects {
+            if let Effect::Send { message: Message::Holding(_, holding), .. } = effect {
+                self.holdings.push((from, holding));
+            }
             let Effect::Send { to, message: Message::Raft(_, raft) } = effect else { continue };
             let body = RaftMessage::parse_from_bytes(&raft.body).unwrap();
-            let kind = (!raft.body.is_empty()).then_some(body.msg_type);
+            let is_vote = matches!(
+                body.msg_type,
+                MessageType::MsgRequestVoteResponse | MessageType::MsgRequestPreVoteResponse
+            );
+            let kind = (!is_vote || raft.standing != Standing::Blank).then_some(body.msg_type);
             let to = 3 * to.region().index() + to.lane().unwrap().index();
             let letter = Letter { from, to, kind, raft };
             self.sent.push(letter.clone());

@@ -5,6 +5,7 @@ mod choosing;
 mod disk;
 mod following;
 mod old_disks;
+mod replaced;
 mod slow_disks;
 mod stalls;
 mod tape;

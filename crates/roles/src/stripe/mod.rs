@@ -23,7 +23,9 @@ use meridian_protocol::disk::{Recovered, SyncId, TapeId};
 use meridian_protocol::records::{Mark, Share};
 use meridian_protocol::status::{Status, StripeStatus};
 use meridian_protocol::timing::HEARTBEAT;
-use meridian_protocol::{Boot, Effect, Flow, Input, Message, Offer, Report, Role, Room, SendTo};
+use meridian_protocol::{
+    Boot, Effect, Flow, Input, Message, Offer, Report, Role, Room, SendTo, Standing,
+};
 use meridian_replication::{
     Decided, DiskQueue, Group, GroupConfig, Mirror, Publisher, Retention, Tape,
 };
@@ -329,12 +331,14 @@ impl StripeReplica {
             Some(mirror) => (mirror.tape.id().epoch(), BatchNumber::from(mirror.tape.synced())),
             None => (log.group.epoch(), log.group.decided().head().into()),
         };
+        // What it holds would be taken for its successor's, who answers for the lane from now on.
+        let speaks = |_: &_| log.group.standing() != Standing::Superseded;
         Report {
             epoch: log.group.epoch(),
             leads: log.group.leading(),
             length: log.length(),
             awaits_seal: log.awaits_seal(),
-            held: self.batches.mirrors.iter().map(held).collect(),
+            held: self.batches.mirrors.iter().filter(speaks).map(held).collect(),
             is_checked: log.group.is_checked(),
             is_strained: self.feed.is_strained(),
             room: self.room(),

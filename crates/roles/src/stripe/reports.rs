@@ -50,7 +50,7 @@ impl Reports {
         let has_grown = last.length != report.length || (report.awaits_seal && !last.awaits_seal);
         let for_sequencer = report.leads.is_some() && has_grown;
         let mut abroad = (0..report.held.len()).filter(|region| *region != self.region.index());
-        let holds_more = abroad.any(|region| last.held[region] != report.held[region]);
+        let holds_more = abroad.any(|region| last.held.get(region) != report.held.get(region));
         for (lane, neighbours) in (0..).map(Lane).zip(&self.lanes) {
             // A hub whose own replica is silent goes by the other two.
             let relies_on_me = lane == self.lane || now - neighbours.replica_heard >= SILENCE;

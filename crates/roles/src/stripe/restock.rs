@@ -12,6 +12,7 @@
 
 use meridian_log::StripeLog;
 use meridian_model::BatchNumber;
+use meridian_protocol::Standing;
 use meridian_protocol::disk::SyncId;
 use meridian_protocol::planted::Bug;
 use meridian_replication::DiskQueue;
@@ -49,6 +50,8 @@ impl Restock {
     /// `log` learns of a run only once the replica holds every batch that is folded through it.
     pub(super) fn tick(&mut self, log: &StripeLog, disk: &DiskQueue) {
         self.awaited = match self.awaited {
+            // Folds may since have rested on the disk of the process that took its place.
+            _ if log.group.standing() == Standing::Superseded => Awaited::Voucher,
             Awaited::Voucher if log.group.is_current() => Awaited::Share(log.length().batches),
             Awaited::Share(batch) if log.placed().batches >= batch => Awaited::Sync(disk.so_far()),
             Awaited::Sync(sync) if self.synced >= sync => Awaited::Nothing,

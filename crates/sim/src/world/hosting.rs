@@ -131,7 +131,7 @@ impl World {
     }
 
     fn send(&mut self, pid: Pid, to: Peer, mut message: Message) {
-        let (now, receiver) = (self.now(), self.pid(to));
+        let (now, Some(receiver)) = (self.now(), self.route(pid, to)) else { return };
         if let Message::Flow(TapeId::Batches(log) | TapeId::Blocks(log), Flow::Records { .. }) =
             &message
             && self.processes[receiver].starved_of == Some(log.region)

@@ -10,6 +10,7 @@ mod hosting;
 mod levers;
 mod network;
 mod process;
+mod replacing;
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -30,6 +31,7 @@ use network::Network;
 pub(crate) use network::{Node, regions_of_nodes};
 use process::Arrival;
 pub(crate) use process::{Hosted, Process};
+use replacing::OldMachine;
 
 use crate::dice::Dice;
 use crate::oracle::{Context, Oracle};
@@ -66,9 +68,10 @@ struct Line {
 pub(crate) struct World {
     plan: Arc<Plan>,
     agenda: Agenda<Event>,
-    /// In the order of their peers.
+    /// In the order of their peers, and then the successors of replaced machines.
     processes: Vec<Process>,
     pids: meridian_model::Lookup<Peer, Pid>,
+    old_machines: BTreeMap<Peer, OldMachine>,
     lines: BTreeMap<u64, Line>,
     calls: u64,
     /// What the run is waiting for, and the time by which it must have happened.
@@ -87,6 +90,7 @@ impl World {
             agenda: Agenda::new(),
             processes: plan.cluster.peers().map(|peer| Process::new(&plan, peer)).collect(),
             pids: meridian_model::Lookup::default(),
+            old_machines: BTreeMap::new(),
             lines: BTreeMap::new(),
             calls: 0,
             deadline: ("nothing", Duration::MAX),

@@ -1,0 +1,207 @@
+//! All that there is to know about the modelled group at one moment.
+
+use std::hash::Hash;
+
+use meridian_protocol::Standing::{self, Blank, Unvouched, Vouched};
+
+use crate::vocabulary::Bounds;
+
+pub(crate) const MOST_REPLICAS: usize = 9;
+/// Its place comes after those of the members.
+pub(crate) const GHOST: usize = MOST_REPLICAS;
+pub(crate) const MOST_RECORDS: usize = 4;
+/// And so the most terms.
+pub(crate) const MOST_CAMPAIGNS: usize = 4;
+
+/// A record is its term, and then its place in the order of all proposals. Zero is no record.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(crate) struct Log(pub [u8; MOST_RECORDS]);
+
+impl Log {
+    pub(crate) fn len(self) -> u8 {
+        self.0.iter().take_while(|record| **record != 0).count() as u8
+    }
+
+    pub(crate) fn term(self, index: u8) -> u8 {
+        index.checked_sub(1).map_or(0, |at| self.0[at as usize] >> 4)
+    }
+
+    pub(crate) fn serial(self, index: u8) -> u8 {
+        self.0[index as usize - 1] & 15
+    }
+
+    pub(crate) fn through(mut self, index: u8) -> Self {
+        self.0[index as usize..].fill(0);
+        self
+    }
+
+    pub(crate) fn starts_with(self, other: Self) -> bool {
+        self.through(other.len()) == other
+    }
+
+    pub(crate) fn rank(self) -> (u8, u8) {
+        (self.term(self.len()), self.len())
+    }
+
+    /// Like Raft, it takes two records of one index and one term to be the same.
+    pub(crate) fn accept(&mut self, sent: Self) {
+        if let Some(index) = (1..=sent.len()).find(|index| self.term(*index) != sent.term(*index)) {
+            let from = index as usize - 1;
+            self.0[from..].copy_from_slice(&sent.0[from..]);
+        }
+    }
+}
+
+/// Two sets of indexes: those that a replica spoke for while vouched for, and at any time.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(crate) struct Word(pub u8, pub u8);
+
+impl Word {
+    pub(crate) fn give(&mut self, index: u8, standing: Standing) {
+        self.0 |= u8::from(standing == Vouched) << index;
+        self.1 |= u8::from(standing != Blank) << index;
+    }
+
+    pub(crate) fn weight(self, index: u8) -> Standing {
+        match (self.0 >> index & 1, self.1 >> index & 1) {
+            (1, _) => Vouched,
+            (_, 1) => Unvouched,
+            _ => Blank,
+        }
+    }
+}
+
+/// How many records and elections there had been.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(crate) struct Moment {
+    pub records: u8,
+    pub elections: u8,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(crate) struct Replica {
+    // On its disk.
+    pub term: u8,
+    /// The campaign that has its vote in `term`.
+    pub vote: Option<u8>,
+    pub log: Log,
+    pub lacks_data: bool,
+    pub unenrolled: bool,
+    // In its memory.
+    /// When it started, until it is vouched for.
+    pub boot: Option<Moment>,
+    pub runs: Option<u8>,
+    // Known only to the model.
+    pub is_bad: bool,
+    /// The ghost is this member's old machine.
+    pub is_successor: bool,
+    pub is_ghost: bool,
+    /// For each campaign.
+    pub stood: [bool; MOST_CAMPAIGNS],
+    pub votes: [Word; MOST_CAMPAIGNS],
+    /// For each term.
+    pub acks: [Word; MOST_CAMPAIGNS],
+}
+
+impl Replica {
+    pub(crate) fn standing(&self) -> Standing {
+        match self.boot {
+            None => Vouched,
+            Some(_) if self.unenrolled => Blank,
+            Some(_) => Unvouched,
+        }
+    }
+
+    /// Whether it is vouched for, or started before this campaign did.
+    pub(crate) fn is_older_than(&self, campaign: usize) -> bool {
+        self.boot.is_none_or(|boot| campaign > boot.elections as usize)
+    }
+
+    pub(crate) fn enter(&mut self, term: u8) {
+        if term > self.term {
+            (self.term, self.vote, self.runs) = (term, None, None);
+        }
+    }
+}
+
+/// One boot's bid for one term, and then its reign.
+#[derive(Clone, Copy, Default, Hash)]
+pub(crate) struct Campaign {
+    pub term: u8,
+    pub log: Log,
+    pub won: bool,
+    /// A blank replica has answered it.
+    pub saw_blank: bool,
+}
+
+#[derive(Clone, Copy, Default)]
+pub(crate) struct State {
+    pub replicas: [Replica; MOST_REPLICAS + 1],
+    pub campaigns: [Campaign; MOST_CAMPAIGNS],
+    /// For each term, the index that a quorum has acknowledged.
+    pub decided: [u8; MOST_CAMPAIGNS],
+    pub elections: u8,
+    pub records: u8,
+    pub restarts: u8,
+    pub bad_disks: u8,
+    pub disasters: u8,
+    pub was_wiped: bool,
+    /// The records that name the ghost's successor, as a set of their serial numbers.
+    pub vouchers: u8,
+}
+
+impl State {
+    pub(crate) fn founded() -> Self {
+        let mut state = Self::default();
+        state.campaigns[0] = Campaign { term: 1, won: true, ..Campaign::default() };
+        state.replicas.fill(Replica { term: 1, ..Replica::default() });
+        (state.replicas[0].runs, state.replicas[0].stood[0]) = (Some(0), true);
+        state
+    }
+
+    /// The same for states that differ only in which region, or which of its replicas, is which.
+    pub(crate) fn canonical(&mut self, bounds: Bounds) -> impl Hash {
+        let ghost = self.replicas[GHOST];
+        let mut regions: Vec<_> =
+            self.replicas[..bounds.replicas()].chunks_mut(bounds.lanes).collect();
+        regions.iter_mut().for_each(|region| region.sort_unstable());
+        regions.sort_unstable();
+        let counts = [self.elections, self.records, self.restarts, self.bad_disks, self.disasters];
+        (regions, self.campaigns, self.decided, counts, self.was_wiped, ghost, self.vouchers)
+    }
+
+    /// Those that can take a step.
+    pub(crate) fn running(&self, bounds: Bounds) -> impl Iterator<Item = usize> + use<> {
+        (0..bounds.replicas()).chain(self.replicas[GHOST].is_ghost.then_some(GHOST))
+    }
+
+    /// The most that any process has said for a member.
+    pub(crate) fn word(&self, member: usize, said: impl Fn(usize) -> Standing) -> Standing {
+        let ghost = if self.replicas[member].is_successor { said(GHOST) } else { Blank };
+        match (ghost, said(member)) {
+            (Blank, word) | (_, word @ Vouched) => word,
+            _ => ghost,
+        }
+    }
+
+    pub(crate) fn is_voucher(&self, log: Log, index: u8) -> bool {
+        self.vouchers >> log.serial(index) & 1 == 1
+    }
+
+    pub(crate) fn reigns(&self) -> impl Iterator<Item = (usize, &Campaign)> + Clone {
+        self.campaigns.iter().enumerate().filter(|(_, campaign)| campaign.won)
+    }
+
+    pub(crate) fn is_open(&self, campaign: usize) -> bool {
+        !self.campaigns[campaign].won
+            && self.replicas.iter().any(|r| r.runs == Some(campaign as u8))
+    }
+
+    /// What each leader has committed, with its term.
+    pub(crate) fn committed(&self) -> impl Iterator<Item = (u8, Log)> + Clone {
+        let decided = |term: u8| self.decided[term as usize - 1];
+        let reigns = self.reigns().map(|(_, reign)| reign);
+        let reached = reigns.filter(move |reign| reign.log.len() >= decided(reign.term));
+        reached.map(move |reign| (reign.term, reign.log.through(decided(reign.term))))
+    }
+}

@@ -1,0 +1,77 @@
+//! A replica's machine is replaced, and the old one goes on running.
+//!
+//! Each node's address for the replica leads to one process or the other. Now and then the network
+//! also splits along that line, so that each process has just enough company for a quorum.
+
+use std::time::Duration;
+
+use meridian_model::Peer;
+use meridian_protocol::Standing;
+use meridian_protocol::status::{GroupStatus, Status};
+
+use crate::dice::Dice;
+use crate::faults::{Nemesis, Scope};
+use crate::tasks::Sim;
+use crate::world::{Backup, Node};
+
+/// Time for the successor to hear from a leader, or to miss one.
+const SETTLING: Duration = Duration::from_secs(2);
+
+pub(crate) async fn tell(sim: &Sim, nemesis: &Nemesis, victim: Node, span: Duration) {
+    let mut dice = sim.dice();
+    let replicas = sim.plan.cluster.hosted_by(victim).filter(|peer| peer.lane().is_some());
+    let replicas: Vec<Peer> = replicas.filter(|peer| sim.world().status(*peer).is_some()).collect();
+    let Some(peer) = (!replicas.is_empty()).then(|| dice.pick(&replicas)) else { return };
+    if !nemesis.weaken(peer) {
+        return;
+    }
+    let disk = if dice.chance(0.5) { sim.world().back_up(peer) } else { Backup::default() };
+    sim.world().replace(peer, disk);
+    let all = nemesis.nodes(Scope::Everything, victim);
+    let end = sim.now() + span;
+    // In some runs the old machine is heard before its successor has been vouched for.
+    if dice.chance(0.3) {
+        sim.world().route_to_old_machine(peer, dice.some(&all, 0.4));
+        sim.sleep(dice.up_to(span / 4)).await;
+        sim.world().route_to_old_machine(peer, Vec::new());
+    }
+    sim.sleep(dice.millis(0..=600)).await;
+    while sim.now() < end {
+        let old_side = old_side(nemesis, victim, &mut dice);
+        let new_side = all.iter().filter(|node| **node != victim && !old_side.contains(node));
+        let across = |near: &Node| {
+            old_side.iter().flat_map(|far| [(*near, *far), (*far, *near)]).collect::<Vec<_>>()
+        };
+        let links = if dice.chance(0.7) { new_side.flat_map(across).collect() } else { Vec::new() };
+        sim.world().route_to_old_machine(peer, old_side);
+        nemesis.cut(&links, dice.millis(500..=2_500)).await;
+    }
+    let last_word = sim.world().stop_old_machine(peer);
+    restart_if_left_behind(sim, peer, &last_word).await;
+    nemesis.await_recovery(peer).await;
+}
+
+/// What the runbook says to do. The old machine may have taken its place back, and is now a lost
+/// member. If a fellow has restarted too, no quorum is left to vouch for the successor again.
+async fn restart_if_left_behind(sim: &Sim, peer: Peer, old: &Status) {
+    sim.sleep(SETTLING).await;
+    let is_level = |(new, old): (&GroupStatus, &GroupStatus)| {
+        new.standing == Standing::Vouched && new.leader.is_some() && new.committed >= old.last
+    };
+    let mut world = sim.world();
+    if !world.status(peer).is_some_and(|new| new.groups().zip(old.groups()).all(is_level)) {
+        world.crash(peer);
+        world.restart(peer);
+    }
+}
+
+/// One of the victim's fellows, and perhaps a second region, which the merger would need as well.
+fn old_side(nemesis: &Nemesis, victim: Node, dice: &mut Dice) -> Vec<Node> {
+    let home = nemesis.nodes(Scope::Region, victim);
+    let other = dice.pick(&nemesis.nodes(Scope::Everything, victim));
+    let mut side = vec![dice.pick(&nemesis.fellows(victim))];
+    if !home.contains(&other) {
+        side.extend(nemesis.nodes(Scope::Region, other));
+    }
+    side
+}
