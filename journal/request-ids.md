@@ -50,10 +50,10 @@ table is tight writes an empty batch every five seconds to keep its time moving.
 - *Have followers cap the leader's time.* A stripe's followers are in its own region, and share its fault.
 - *Forget by the global log's time.* The merger's leader has only one clock too.
 - *Chosen: [witnesses](../crates/log/src/witnesses/mod.rs).* A leader asks its peers in other regions what their clocks read, a stripe's every
-  second and the merger's every heartbeat. Its time goes at the slower of its own clock and the fastest of theirs. No record waits for an answer.
+  second and the merger's every heartbeat. Its time went at the slower of its own clock and the fastest of theirs, and now [of a quorum](#two-clocks-that-race). No record waits for an answer.
 
 Each question carries the log's time, and its answer allows at most ten seconds more. Otherwise the answers that follow a long cut would let
-a racing leader make up the whole of it, and forget what it took a minute ago. Six witnesses can so cost 70 s of the five minutes' margin.
+a racing leader make up the whole of it, and forget what it took a minute ago. Eight witnesses can so cost 90 s of the five minutes' margin.
 A new leader is allowed nothing until a witness has answered twice, so elections add no time.
 
 **A region that is cut off** cannot tell whether its clocks are good, so its ids do not age. It gives regional acks as before, until its
@@ -67,3 +67,18 @@ believed, six of the first twelve ran a write twice. None caught the merger, sin
 The story now hands it back, and two of the six with one region ran a transaction twice.
 With the witnesses, 24 such seeds passed. So did nine real processes, on a shared machine: after 245 s of the east at ten times its speed,
 four writes and a transaction were resent, and each got its first position.
+
+## Two clocks that race
+
+An independent review made the leader's clock fast, and any one of its six witnesses'. Ids aged 2,399 s in four minutes. We had gone by the
+fastest witness so that a stopped one could not freeze the time, and a table that never ages fills up.
+
+- *Go by the slowest clock that answers.* One good clock within reach would then be enough. But nine clocks would each be able to slow the folds' time, which
+  the certifier's window and the stores' old versions go by, and a slow clock cannot be told from eight fast ones.
+- *The median of the nine.* It takes five fast clocks to fool. But promise 19 owes progress to four replicas, and they would never forget anything.
+- *Chosen: the merger's own quorum.* The leader asks its neighbours too. Its time goes no faster than its own clock, nor than two clocks in each of two regions.
+  Whatever may be all that is left must be able to move the time, so no rule that ignores slow and silent clocks can ask for more.
+
+A test tries all 512 sets of fast clocks. Ids age early only if the set has the leader and two in each of two regions: at least four machines. So any three
+are tolerated, and so is a whole region with one more in each of the others, which is what the simulator now races. Another test stops or silences everything outside each
+quorum, and the time keeps its pace. With three replicas in all, the quorum is two, and one fast clock is tolerated. A leader whose own clock is slow keeps ids for longer, in proportion.

@@ -1,13 +1,13 @@
 //! Some clocks race until they have counted more than request ids are kept for. Then requests from
 //! before, only minutes old, are resent, and the oracle sees whether any runs again.
 //!
-//! The clocks are a whole region's, which may also be cut off. If there is only one region, they are
-//! one machine's.
+//! The clocks are a whole region's, which may also be cut off, and those of one lane's replicas in
+//! both other regions: the most that is tolerated. If there is only one region, they are one machine's.
 
 use std::time::Duration;
 
 use meridian_model::api::{Ack, Call, Request, Stamp};
-use meridian_model::{Peer, Region, RequestId, Target, Transaction, Value, ValueRef, limits};
+use meridian_model::{Lane, Peer, Region, RequestId, Target, Transaction, Value, ValueRef, limits};
 use meridian_protocol::Order;
 use meridian_protocol::status::Status;
 
@@ -33,11 +33,13 @@ pub(crate) async fn tell(sim: &Sim) -> Vec<Handle> {
     let leaders_node = merger_leader(sim).and_then(|leader| cluster.host(leader));
     let victim = leaders_node.filter(|_| is_alone).unwrap_or_else(|| nemesis.choose_victim());
     let region = regions_of_nodes(cluster)[victim];
-    let peers = nemesis.peers(if is_alone { Scope::Node } else { Scope::Region }, victim);
+    let mut peers = nemesis.peers(if is_alone { Scope::Node } else { Scope::Region }, victim);
     send_all(sim, region).await;
 
     let is_cut_off = !is_alone && dice.chance(0.3);
     let cut = is_cut_off.then(|| nemesis.strike(Fault::Isolate(Scope::Region), victim, span));
+    let lane = Some(Lane(dice.below(cluster.lanes().len()) as u8));
+    peers.extend(cluster.peers().filter(|peer| peer.region() != region && peer.lane() == lane));
     peers.iter().for_each(|peer| sim.world().race_clock(*peer, RATE));
     let (end, mut serial) = (sim.now() + span, SILENT_CLIENTS);
     while sim.now() < end {

@@ -1,17 +1,21 @@
 //! Keeps a leader's clock from hurrying the time by which request ids are forgotten.
 //!
-//! A leader asks its *witnesses* what their clocks read, and its log's time goes no faster than both
-//! its own clock and the fastest of theirs. **If either its own clock is good or all of theirs are,
-//! then over any span that time gains on true time by at most one [`LEEWAY`] for each witness, and
-//! one more.** That holds however messages are lost, delayed or repeated, and however often the lead
-//! changes. While no witness answers, the time stands still: forgetting late is safe.
+//! A leader asks its *witnesses*, the other replicas in every region, what their clocks read. Its
+//! log's time goes no faster than its own clock, nor than a quorum of all the clocks: two of three in
+//! each of two regions. **Unless the leader's clock and a whole quorum are fast, then over any span
+//! that time gains on true time by at most one [`LEEWAY`] for each witness, and one more.** That holds
+//! however messages are lost, delayed or repeated, and however often the lead changes.
+//!
+//! Without a quorum the time stands still: forgetting late is safe. No more than a quorum can be
+//! asked for, since that is all that may be left of a cluster which must still go on.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use meridian_model::{Instant, LogTime, Peer};
 use meridian_protocol::planted::Bug;
-use meridian_protocol::{Boot, Effect, Message, SendTo, TimeCheck};
+use meridian_protocol::{Boot, Effect, Message, SendTo, Standing, TimeCheck};
+use meridian_replication::Electorate;
 
 /// How far an answer may let the time go past what it was at the question. So the time that passed
 /// while a witness was not heard is not made up later, at the cost of ids that are still young.
@@ -29,22 +33,27 @@ struct Word {
 #[derive(Debug, Default)]
 pub struct Witnesses {
     peers: Vec<Peer>,
+    /// Of `peers` by their places, and then the leader.
+    electorate: Electorate,
     term: u64,
     words: BTreeMap<Peer, Word>,
+    /// The latest time that a quorum allows.
+    allowed: LogTime,
     next_check: Instant,
 }
 
 impl Witnesses {
-    /// Those of `peers` in other regions. In a cluster of one region, all the others.
+    /// All of `peers` but `me`.
     pub fn among(peers: impl Iterator<Item = Peer>, me: Peer) -> Self {
-        let (neighbours, abroad): (Vec<Peer>, Vec<Peer>) =
-            peers.filter(|peer| *peer != me).partition(|peer| peer.region() == me.region());
-        Self { peers: if abroad.is_empty() { neighbours } else { abroad }, ..Self::default() }
+        let peers: Vec<Peer> = peers.filter(|peer| *peer != me).collect();
+        let electorate = Electorate::of(peers.iter().copied().chain([me]).enumerate());
+        Self { peers, electorate, ..Self::default() }
     }
 
     /// Forgets all that was said, and hears only answers to this term's questions.
     pub(crate) fn start(&mut self, term: u64) {
         (self.term, self.words, self.next_check) = (term, BTreeMap::new(), Instant::ZERO);
+        self.allowed = LogTime::ZERO;
     }
 
     /// For a leader to call on every tick. It asks once a `pace`.
@@ -78,6 +87,17 @@ impl Witnesses {
             let allows = word.allows + (reading - word.reading);
             (word.reading, word.allows) = (reading, allows.clamp(check.time, check.time + LEEWAY));
         }
+        let times = self.words.values().map(|word| word.allows);
+        self.allowed = times.filter(|time| self.is_allowed(*time)).fold(self.allowed, LogTime::max);
+    }
+
+    /// The leader has its say in [`Self::advance`], and agrees to anything here.
+    fn is_allowed(&self, time: LogTime) -> bool {
+        let allows = |peer| self.words.get(peer).is_some_and(|word| word.allows >= time);
+        let say = |at: usize| {
+            if self.peers.get(at).is_none_or(allows) { Standing::Vouched } else { Standing::Blank }
+        };
+        self.electorate.is_quorum(say) || Bug::BelieveAnyWitness.is_planted()
     }
 
     /// The time for a record that comes `elapsed`, by the leader's clock, after the one at `time`.
@@ -86,7 +106,7 @@ impl Witnesses {
         if self.peers.is_empty() || Bug::BelieveOwnClock.is_planted() {
             return claimed;
         }
-        claimed.min(self.words.values().map(|word| word.allows).fold(time, LogTime::max))
+        claimed.min(self.allowed.max(time))
     }
 }
 
