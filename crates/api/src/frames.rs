@@ -15,7 +15,7 @@ use crate::proto::MESSAGE_BYTES;
 
 pub const PATH: &str = "/v1/session";
 /// The value of the `Upgrade` header. Its number rises when a call or an answer changes shape.
-pub const PROTOCOL: &str = "meridian-session/4";
+pub const PROTOCOL: &str = "meridian-session/5";
 /// The tag of a ping and of its answer. They have no body.
 pub const PING: u64 = 0;
 

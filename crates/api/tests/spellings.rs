@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use meridian_api::frames::{self, Deframer};
-use meridian_api::json::Endpoint;
+use meridian_api::json::{self, Endpoint};
 use meridian_api::proto::{
     check_size, decode_request, decode_response, encode_request, encode_response, v1,
 };
@@ -64,7 +64,7 @@ fn transaction() -> Call {
         ],
         ..Default::default()
     };
-    Call::Transact { stamp: Some(Stamp { id: id(), settled_below: 40 }), transaction }
+    Call::Transact { stamp: Some(Stamp::new(id(), 40)), transaction }
 }
 
 fn id() -> RequestId {
@@ -145,7 +145,7 @@ fn a_frame_hides_the_ids_that_gateways_make_up() {
 #[test]
 fn frames_change_shape_only_with_the_protocol() {
     let shape = codec::fingerprint(&framed(&plainly(transaction())));
-    assert_eq!((frames::PROTOCOL, shape), ("meridian-session/4", 1_702_316_712_178_744_143));
+    assert_eq!((frames::PROTOCOL, shape), ("meridian-session/5", 18_326_891_383_769_630_133));
 }
 
 #[test]
@@ -273,15 +273,25 @@ fn every_response_survives_protobuf_and_frames() {
     let named = Conflict { attribute: Some("x".into()), value: Some(1.into()), ..conflict.clone() };
     let digest = Digest { state: Some(0), terms: None, changes: Some(u64::MAX) };
     let copy = CopyDigest { region: Region(1), kind: StoreKind::Archive, copy: 2, digest };
-    let declined = |reason| Reply::Transact(Outcome::Declined { position, reason });
+    let declined = |reason| Reply::Transact(Outcome::declined(position, reason));
     let replies = [
         Reply::Write { position: None },
         Reply::Write { position: Some(position) },
         Reply::Transact(Outcome::Committed { position }),
         Reply::Transact(Outcome::Expired { position }),
-        Reply::Transact(Outcome::Rejected { position, conflicts: vec![conflict, named] }),
+        Reply::Transact(Outcome::rejected(position, vec![conflict, named])),
         declined(Decline::Condition { index: 1, found: vec![(field.clone(), None)] }),
-        declined(Decline::WrongType { field: field.clone(), found: found.clone() }),
+        declined(Decline::WrongType { field: field.clone(), found: Some(found.clone()) }),
+        Reply::Transact(Outcome::Rejected {
+            position,
+            conflicts: Vec::new(),
+            values_omitted: true,
+        }),
+        Reply::Transact(Outcome::Declined {
+            position,
+            reason: Decline::WrongType { field: field.clone(), found: None },
+            values_omitted: true,
+        }),
         declined(Decline::Overflow { field, found }),
         Reply::Read { position, entities: entities.clone() },
         Reply::Scan { position, entities, more: true },
@@ -331,4 +341,64 @@ proptest! {
             prop_assert!(checked.err().is_none_or(|error| error.code == Code::Invalid));
         }
     }
+}
+
+#[test]
+fn a_fingerprint_is_of_what_is_asked_for_and_not_of_how() {
+    let fingerprint = |endpoint: Endpoint, body: &str| {
+        let body = body.replace("ID", r#""id": {"client": "c", "sequence": 3"#);
+        let mut call = endpoint.parse(body.as_bytes()).unwrap().call;
+        call.take_fingerprint();
+        call.stamp_mut().unwrap().fingerprint
+    };
+    let write = |body| fingerprint(Endpoint::Write, body);
+    let first = write(r#"{ID}, "entity": "e", "set": {"a": 1, "b": "x"}}"#);
+    assert_eq!(
+        format!("{first:?}"),
+        "Fingerprint([195, 184, 252, 133, 172, 80, 207, 184])",
+        "logs hold it, so it may never change"
+    );
+    let respelled = r#"{"set": {"b": "\u0078", "a": 1}, ID, "settled_below": 2}, "entity": "e",
+                        "ack": "regional", "timeout_ms": 5}"#;
+    assert_eq!(write(respelled), first);
+    for other in [
+        r#"{ID}, "entity": "f", "set": {"a": 1, "b": "x"}}"#,
+        r#"{ID}, "entity": "e", "set": {"a": 1.0, "b": "x"}}"#,
+        r#"{ID}, "entity": "e", "set": {"b": 1, "a": "x"}}"#,
+        r#"{ID}, "entity": "e", "set": {"a": 1, "b": "x", "c": null}}"#,
+    ] {
+        assert_ne!(write(other), first, "{other}");
+    }
+
+    let of = |transaction: &Transaction| Fingerprint::of_transaction(&id(), transaction);
+    let Call::Transact { transaction: first, .. } = transaction() else { unreachable!() };
+    let mut respelled = Transaction { fence: Fence::Around(Box::default()), ..first.clone() };
+    respelled.writes.iter_mut().for_each(|intent| intent.edits.reverse());
+    assert!(respelled.writes != first.writes && of(&respelled) == of(&first));
+    let changes: [fn(&mut Transaction); 5] = [
+        |it| it.reads[0].position += 1,
+        |it| drop(it.conditions.pop()),
+        |it| it.writes.reverse(),
+        |it| it.writes[0].remove ^= true,
+        |it| it.writes.iter_mut().for_each(|intent| drop(intent.edits.pop())),
+    ];
+    for change in changes {
+        let mut other = first.clone();
+        change(&mut other);
+        assert_ne!(of(&other), of(&first), "{other:?}");
+    }
+}
+
+#[test]
+fn a_value_that_is_omitted_cannot_be_taken_for_an_absent_one() {
+    let (position, value) = (Position(9), Some("x".repeat(2_000).into()));
+    let conflict = Conflict { entity: "a".into(), attribute: None, overtaken_at: position, value };
+    let reply = Reply::Transact(Outcome::rejected(position, vec![conflict; 300]).abridged());
+    let response = Response { reply, bookmark: Bookmark::at(ClusterId(7), position) };
+    let json = json::response(&response, &cluster());
+    assert_eq!((&json["values_omitted"], &json["truncated"]), (&true.into(), &true.into()));
+    assert_eq!(
+        json["conflicts"][0].to_string(),
+        r#"{"entity":"a","attribute":null,"overtaken_at":9}"#
+    );
 }

@@ -202,7 +202,7 @@ fn size<'a>(values: impl Iterator<Item = &'a Option<Value>>) -> usize {
 }
 
 fn wrong_type(field: &Field, found: &Value) -> Decline {
-    Decline::WrongType { field: field.clone(), found: found.clone() }
+    Decline::WrongType { field: field.clone(), found: Some(found.clone()) }
 }
 
 /// Orders two numbers exactly, even where a float cannot hold the integer.

@@ -9,15 +9,16 @@ use std::collections::VecDeque;
 use bytes::Bytes;
 use meridian_log::{Case, Closings, Docket};
 use meridian_model::api::Stamp;
-use meridian_model::{Field, LogTime, Outcome, Position, Selection, Value, Write, codec};
+use meridian_model::{Field, Outcome, Position, Selection, Value, Write, codec};
 use meridian_protocol::planted::Bug;
-use meridian_protocol::records::{self, Closing, Motion, Ruling, Verdict};
+use meridian_protocol::records::{self, Closing, Motion, Proposal, Ruling, Verdict};
+use meridian_protocol::status::IdsStatus;
 use meridian_protocol::{Denial, Touch};
-use meridian_replication::{Memory, Sessions, Weighed};
 use serde::{Deserialize, Serialize};
 
 use crate::allowance::{Allowance, Spent};
 use crate::evaluate::{Inputs, Obstacle};
+use crate::outcomes::Outcomes;
 use crate::overtaken::Overtaken;
 use crate::recent::Recent;
 use crate::trial::{Need, Needs, Trial};
@@ -30,42 +31,10 @@ const RECENT_BYTES: usize = 512 << 20;
 /// The most that a judge holds, apart from its sessions.
 pub const JUDGE_BYTES: usize = RECENT_BYTES + Allowance::JUDGE.bytes();
 
-/// Nearly every transaction commits, and is then remembered in a few bytes.
-#[derive(Debug, Serialize, Deserialize)]
-enum Ending {
-    Committed(Position),
-    Other(Box<Result<Outcome, Denial>>),
-}
-
-impl Ending {
-    fn of(result: &Result<Outcome, Denial>) -> Self {
-        match result {
-            Ok(Outcome::Committed { position }) => Self::Committed(*position),
-            other => Self::Other(Box::new(other.clone())),
-        }
-    }
-
-    fn result(&self) -> Result<Outcome, Denial> {
-        match self {
-            Self::Committed(position) => Ok(Outcome::Committed { position: *position }),
-            Self::Other(result) => (**result).clone(),
-        }
-    }
-}
-
-impl Weighed for Ending {
-    fn weight(&self) -> usize {
-        match self {
-            Self::Committed(_) => 24,
-            Self::Other(result) => 120 + codec::encoded_len(result),
-        }
-    }
-}
-
 /// What a judge cannot rebuild from the rulings inside its window.
 #[derive(Debug, Default, Serialize, Deserialize)]
 struct Lasting {
-    sessions: Sessions<Ending>,
+    outcomes: Outcomes,
     /// The recipe of `S(0)`.
     imported: Option<String>,
     closings: Closings,
@@ -104,9 +73,14 @@ impl Judge {
         self.lasting.closings.all()
     }
 
-    /// Whether a request with this id would get an old outcome, or `too_old`, and not be judged.
-    pub(crate) fn has_ruled_on(&self, stamp: &Stamp) -> bool {
-        matches!(self.lasting.sessions.recall(stamp), Memory::Seen(_) | Memory::TooOld)
+    /// What a transaction with this stamp gets without being judged: its first outcome, or a denial
+    /// because its id is forgotten or was another request's. `None` if its id is new.
+    pub fn remembered(&self, stamp: &Stamp) -> Option<Result<Outcome, Denial>> {
+        self.lasting.outcomes.recall(stamp)
+    }
+
+    pub fn ids(&self) -> IdsStatus {
+        self.lasting.outcomes.status()
     }
 
     /// Whether a recent transaction wrote to the field at this position.
@@ -125,7 +99,7 @@ impl Judge {
         let mut touches = VecDeque::from(touches);
         self.recent.forget_through(horizon.position);
         self.lasting.closings.pass(&layout);
-        self.lasting.sessions.sweep(layout.time);
+        self.lasting.outcomes.sweep(layout.time);
         let mut ruling = Ruling { layout, horizon, verdicts: Vec::new(), import: None };
         let mut allowance = Allowance::JUDGE;
         for (at, Case { position, origin, proposal }) in cases.into_iter().enumerate() {
@@ -138,7 +112,7 @@ impl Judge {
                 screened: if withheld.contains(&at) { Err(Spent) } else { Ok(screened.collect()) },
                 allowance: &mut allowance,
             };
-            let decision = self.decide(hearing, &proposal.stamp, &proposal.motion);
+            let decision = self.decide(hearing, &proposal);
             let (result, writes) = match self.afford(decision, &mut allowance) {
                 Ok((outcome, writes)) => (Ok(outcome), writes),
                 Err(denial) => (Err(denial), Vec::new()),
@@ -155,7 +129,7 @@ impl Judge {
             let (caller, stamp) = (proposal.caller, proposal.stamp);
             let verdict = Verdict { position, origin, caller, stamp, result, writes };
             self.remember_writes(&verdict);
-            self.remember_outcome(ruling.layout.time, &verdict);
+            self.lasting.outcomes.learn(ruling.layout.time, &verdict);
             ruling.verdicts.push(verdict);
         }
         ruling
@@ -165,14 +139,14 @@ impl Judge {
     pub fn adopt(&mut self, ruling: &Ruling) {
         self.recall(ruling);
         self.lasting.closings.pass(&ruling.layout);
-        self.lasting.sessions.sweep(ruling.layout.time);
+        self.lasting.outcomes.sweep(ruling.layout.time);
         if ruling.import.is_some() {
             self.lasting.imported.clone_from(&ruling.import);
         }
         ruling
             .verdicts
             .iter()
-            .for_each(|verdict| self.remember_outcome(ruling.layout.time, verdict));
+            .for_each(|verdict| self.lasting.outcomes.learn(ruling.layout.time, verdict));
     }
 
     /// Takes in a ruling that the checkpoint already covers.
@@ -204,18 +178,6 @@ impl Judge {
         }
     }
 
-    fn remember_outcome(&mut self, time: LogTime, verdict: &Verdict) {
-        let sessions = &mut self.lasting.sessions;
-        let is_first_ending = match &verdict.result {
-            Ok(outcome) => outcome.position() == verdict.position,
-            Err(Denial::TooLarge) => matches!(sessions.recall(&verdict.stamp), Memory::New),
-            Err(_) => false,
-        };
-        if is_first_ending {
-            sessions.remember(time, &verdict.stamp, Ending::of(&verdict.result));
-        }
-    }
-
     fn afford(&self, decision: Decision, allowance: &mut Allowance) -> Decision {
         let bytes = decision.as_ref().map_or(0, codec::encoded_len);
         let fits = bytes <= SMALL_BYTES
@@ -223,16 +185,19 @@ impl Judge {
         if fits { decision } else { Err(Denial::Deferred) }
     }
 
-    fn decide(&self, hearing: Hearing<'_>, stamp: &Stamp, motion: &Motion) -> Decision {
+    fn decide(&self, hearing: Hearing<'_>, proposal: &Proposal) -> Decision {
+        let Proposal { caller, stamp, motion, .. } = proposal;
         match motion {
             // The id comes first: a resend would otherwise conflict with its own first copy.
-            Motion::Transact { transaction, evidence } => match self.lasting.sessions.recall(stamp)
-            {
-                Memory::Seen(first) => Ok((first.result()?, Vec::new())),
-                Memory::TooOld => Err(Denial::TooOld),
-                Memory::Full => Err(Denial::Deferred),
-                Memory::New => self.certify(hearing, &Needs::of(transaction, evidence.as_ref())),
-            },
+            Motion::Transact { .. } if let Some(first) = self.remembered(stamp) => {
+                Ok((first?, Vec::new()))
+            }
+            Motion::Transact { transaction, evidence } => {
+                let decision = self.certify(hearing, &Needs::of(transaction, evidence.as_ref()));
+                let result = decision.as_ref().map(|(outcome, _)| outcome);
+                let is_admitted = self.lasting.outcomes.admits(stamp, caller.ticket, result);
+                if is_admitted { decision } else { Err(Denial::OverQuota) }
+            }
             Motion::Import { recipe }
                 if hearing.position == Position(1)
                     || self.lasting.imported.as_ref() == Some(recipe) =>
@@ -269,11 +234,11 @@ impl Judge {
             self.bring_up_to(hearing, needs, values.to_vec()).map_err(|Spent| Denial::Deferred)?;
         let conflicts = overtaken.into_conflicts();
         if !conflicts.is_empty() {
-            return no_effect(Outcome::Rejected { position, conflicts });
+            return no_effect(Outcome::rejected(position, conflicts));
         }
         match (Inputs { fields: &needs.inputs, values }).evaluate(needs.transaction) {
             Ok(writes) => Ok((Outcome::Committed { position }, writes)),
-            Err(Obstacle::Declined(reason)) => no_effect(Outcome::Declined { position, reason }),
+            Err(Obstacle::Declined(reason)) => no_effect(Outcome::declined(position, reason)),
             Err(Obstacle::TooLarge) => Err(Denial::TooLarge),
         }
     }

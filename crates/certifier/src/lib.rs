@@ -9,6 +9,7 @@
 mod allowance;
 mod evaluate;
 mod judge;
+mod outcomes;
 mod overtaken;
 mod recent;
 mod screen;

@@ -1,6 +1,6 @@
 //! Merges what the gateway, the screens and the judge each know of writes that overtook a read.
 
-use meridian_model::{Conflict, Key, limits};
+use meridian_model::{Conflict, Key, ListSize};
 use meridian_protocol::Touch;
 
 use crate::recent::Touches;
@@ -37,8 +37,8 @@ impl Overtaken {
                 a.overtaken_at,
             ))
         });
-        let mut conflicts: Vec<Conflict> = Vec::with_capacity(found.len());
-        let (mut removal, mut bytes): (Option<usize>, usize) = (None, 0);
+        let mut conflicts: Vec<Conflict> = Vec::new();
+        let (mut removal, mut size) = (None::<usize>, ListSize::default());
         for conflict in found {
             let is_repeat = |last: &Conflict| {
                 (&last.entity, &last.attribute) == (&conflict.entity, &conflict.attribute)
@@ -54,9 +54,9 @@ impl Overtaken {
             if conflict.attribute.is_none() {
                 removal = Some(conflicts.len());
             }
-            bytes += conflict.size();
+            let has_room = size.add(&conflict);
             conflicts.push(conflict);
-            if bytes > limits::REQUEST_BYTES {
+            if !has_room {
                 break;
             }
         }

@@ -3,6 +3,9 @@
 //! Each line above a `---` is one entry of the global log, in a fold of its own; below it is what
 //! must come of them. A transaction's conditions start from a snapshot at position 0.
 
+#[path = "stories/ids.rs"]
+mod ids;
+
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -100,7 +103,7 @@ impl Bench {
 }
 
 fn stamp(client: &str) -> Stamp {
-    Stamp { id: RequestId { client: client.into(), sequence: 1 }, settled_below: 0 }
+    Stamp::new(RequestId { client: client.into(), sequence: 1 }, 0)
 }
 
 fn field(text: &str) -> Field {
@@ -220,13 +223,13 @@ fn describe(verdict: &Verdict) -> String {
                 verdict.writes.iter().map(write).collect::<String>()
             )
         }
-        Ok(Outcome::Rejected { position, conflicts }) => {
+        Ok(Outcome::Rejected { position, conflicts, .. }) => {
             format!(
                 "rejected at {position}: {}",
                 conflicts.iter().map(conflict).collect::<Vec<_>>().join(", ")
             )
         }
-        Ok(Outcome::Declined { position, reason }) => match reason {
+        Ok(Outcome::Declined { position, reason, .. }) => match reason {
             Decline::Condition { index, found } => {
                 format!(
                     "declined at {position}: condition {index} met {}",
@@ -290,17 +293,15 @@ fn a_fold_costs_only_so_much_however_much_its_transactions_find() {
     let large = "x".repeat(1 << 20);
     let plain = format!("write scan/1.image:{large}");
     let transacted = format!("transact first set=scan/1.image:{large}");
-    let rejected = "transact first read=scan/1@0";
-    let scripts: [(&[&str], _, _); 4] = [
-        (&[&plain], None, "read=scan/1@0"),
-        (&[&transacted], None, "read=scan/1@0"),
-        (&[&transacted], None, "copy=scan/2.image:scan/1.image"),
-        (&[&plain, rejected], Some("first"), "read=scan/1@0"),
+    let scripts: [(&[&str], _); 3] = [
+        (&[&plain], "read=scan/1@0"),
+        (&[&transacted], "read=scan/1@0"),
+        (&[&transacted], "copy=scan/2.image:scan/1.image"),
     ];
-    for (lines, name, clause) in scripts {
+    for (lines, clause) in scripts {
         let mut bench = Bench::new();
         lines.iter().for_each(|line| drop(bench.run(line)));
-        let costly = |n: usize| proposal(name.unwrap_or(&n.to_string()), &[clause]);
+        let costly = |n: usize| proposal(&n.to_string(), &[clause]);
         let innocent = proposal("innocent", &["read=slot/7@0", "set=slot/7.holder:me"]);
         let verdicts = bench.fold(None, (0..200).map(costly).chain([innocent]).collect());
         assert!(codec::encoded_len(&verdicts) < 33 << 20);

@@ -154,7 +154,7 @@ fn slot(entity: &str) -> Field {
 }
 
 fn stamp(caller: u64, sequence: u64) -> Stamp {
-    Stamp { id: RequestId { client: caller.to_string().into(), sequence }, settled_below: 0 }
+    Stamp::new(RequestId { client: caller.to_string().into(), sequence }, 0)
 }
 
 #[test]

@@ -178,7 +178,7 @@ impl Maker<'_> {
             let entry = due.last_mut().expect("there is one at this position");
             entry.writes.push(Write { entity, removed: false, changes });
         }
-        Some(Stamp { id, settled_below: 0 })
+        Some(Stamp::new(id, 0))
     }
 
     fn state(&mut self, shipment: u64) -> &mut EntityState {

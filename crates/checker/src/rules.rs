@@ -226,13 +226,13 @@ fn sum(found: Value, amount: &Value, field: Field) -> Result<Value, Decline> {
             float(a as f64 + b)
         }
         (&Value::Float(a), &Value::Float(b)) => float(a + b),
-        _ => return Err(Decline::WrongType { field, found }),
+        _ => return Err(Decline::WrongType { field, found: Some(found) }),
     };
     sum.ok_or(Decline::Overflow { field, found })
 }
 
 fn wrong_type(field: &Field, found: Option<Value>) -> Decline {
-    Decline::WrongType { field: field.clone(), found: found.expect("what is absent has no type") }
+    Decline::WrongType { field: field.clone(), found }
 }
 
 #[cfg(test)]

@@ -47,6 +47,10 @@ pub(crate) struct TokenArgs {
     /// The most calls a second that its holder may make to one gateway [default: no limit]
     #[arg(long)]
     calls_per_s: Option<NonZeroU32>,
+    /// The most that its holder's request ids may take of each table that remembers them
+    /// [default: 16, or 64 with --admin]
+    #[arg(long, value_name = "MIB", value_parser = clap::value_parser!(u32).range(1..=112))]
+    ids_mib: Option<u32>,
 }
 
 #[derive(clap::Subcommand)]
@@ -66,11 +70,13 @@ pub(crate) enum Command {
 }
 
 pub(crate) fn token(context: &Context, args: TokenArgs) -> Result<Exit> {
-    let TokenArgs { holder, read, write, monitor, admin, valid, connections, calls_per_s } = args;
+    let TokenArgs { holder, read, write, monitor, admin, valid, connections, calls_per_s, ids_mib } =
+        args;
     let (cluster, secrets) = (read_cluster(&context.cluster_path()?)?, context.secrets()?);
     ensure!(cluster.is_secure(), "this cluster is not secured, and takes calls with no token");
     let rights = Rights { read, write, monitor, admin };
-    let quota = Quota { connections: NonZeroU32::new(connections), calls_per_s };
+    let ids_kib = ids_mib.and_then(|mib| NonZeroU32::new(mib << 10));
+    let quota = Quota { connections: NonZeroU32::new(connections), calls_per_s, ids_kib };
     let expires = SystemTime::now() + valid;
     let token = Authority::open(&cluster, &secrets)?.token(&holder, rights, quota, expires)?;
     let expires = humantime::format_rfc3339_seconds(expires).to_string();

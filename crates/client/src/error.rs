@@ -16,8 +16,9 @@ pub enum Error {
     #[error("{cause}")]
     Unknown { cause: api::Error, ticket: Box<Ticket> },
     /// One of a closure's conditions was false, or its writes did not fit the state they met.
+    /// `values_omitted` is as in [`Outcome::Declined`].
     #[error("declined at position {position}: {reason:?}")]
-    Declined { position: Position, reason: Decline },
+    Declined { position: Position, reason: Decline, values_omitted: bool },
     /// A closure ran out of attempts or of time. `last` is its last rejection or expiry.
     #[error("the transaction did not commit in {attempts} attempts")]
     Contended { attempts: u32, last: Outcome },

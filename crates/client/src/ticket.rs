@@ -103,7 +103,7 @@ impl Ledger {
         let settled_below = sequences.claimed.first().copied().unwrap_or(sequence);
         sequences.claimed.push(sequence);
         let id = RequestId { client: self.client.clone(), sequence };
-        (Stamp { id, settled_below }, Claim { ledger: self.clone(), sequence })
+        (Stamp::new(id, settled_below), Claim { ledger: self.clone(), sequence })
     }
 }
 

@@ -4,21 +4,18 @@
 //! closure read, corrected by that list, is exactly the snapshot at C, and the rerun starts from
 //! it without asking a store. On a busy entity that saves the time in which it would be overtaken
 //! again. On a hot one the cluster holds the rejection until the caller's turn, and then says to
-//! read again if others have committed meanwhile.
+//! read again if others have committed meanwhile. A list that is cut short, or has no values, is of
+//! no use for this, and the rerun reads afresh.
 
 use meridian_model::api::{At, Call, Code, Reply};
 use meridian_model::query::{Cell, EntityState};
 use meridian_model::{
-    Condition, Conflict, Key, Name, Outcome, Position, Read, Selection, Transaction, Value, limits,
+    Condition, Conflict, Key, Name, Outcome, Position, Read, Selection, Transaction, Value,
 };
 use tokio::time::Instant;
 
 use crate::calls::wrong_reply;
 use crate::{Client, Error, Snapshot, Update};
-
-/// A list of conflicts is cut short only where one more would pass the request size limit. A list
-/// that is smaller than this had room for any one more, so it is whole.
-const WHOLE_LIST_BYTES: usize = (limits::REQUEST_BYTES - limits::VALUE_BYTES) / 2;
 
 /// What a transaction's closure returned on its last run.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -83,13 +80,16 @@ impl Client {
                 Outcome::Committed { position } => {
                     return Ok(Transacted { value, position, attempts });
                 }
-                Outcome::Declined { position, reason } => {
-                    return Err(Error::Declined { position, reason });
+                Outcome::Declined { position, reason, values_omitted } => {
+                    return Err(Error::Declined { position, reason, values_omitted });
                 }
                 last if spent(attempt.deadline) => return Err(Error::Contended { attempts, last }),
-                Outcome::Rejected { .. } if read_again => attempt.start_afresh(),
-                Outcome::Rejected { position, conflicts } => attempt.move_to(position, conflicts),
-                Outcome::Expired { .. } => attempt.start_afresh(),
+                Outcome::Rejected { position, conflicts, values_omitted: false }
+                    if !read_again && Conflict::are_complete(&conflicts) =>
+                {
+                    attempt.move_to(position, conflicts);
+                }
+                Outcome::Rejected { .. } | Outcome::Expired { .. } => attempt.start_afresh(),
             }
         }
     }
@@ -189,13 +189,6 @@ impl Attempt {
 
     /// Turns what is known into the snapshot at a rejection's position.
     fn move_to(&mut self, position: Position, conflicts: Vec<Conflict>) {
-        let size = |conflict: &Conflict| {
-            let names = conflict.entity.len() + conflict.attribute.as_ref().map_or(0, Name::len);
-            size_of::<Conflict>() + names + conflict.value.as_ref().map_or(0, Value::size)
-        };
-        if conflicts.iter().map(size).sum::<usize>() >= WHOLE_LIST_BYTES {
-            return self.start_afresh();
-        }
         self.snapshot = Some(position);
         // They are sorted, so an entity's removal comes before what was written since.
         for conflict in &conflicts {

@@ -115,9 +115,9 @@ async fn a_rerun_rereads_after_an_expiry_or_a_list_that_may_be_cut_short() {
     let mut run = 0;
     let done = client.transact(async |attempt| {
         run += 1;
-        attempt.get("e", "a").await?;
+        attempt.read([("e", Selection::All)]).await?;
         if run == 2 {
-            rival.write(update("e").set("a", "x".repeat(1 << 20))).await?;
+            rival.write((0..300).fold(update("e"), |it, n| it.set(n.to_string(), n))).await?;
         }
         attempt.write(update("g").set("n", 1));
         Ok(())

@@ -98,6 +98,7 @@ fn status(cluster: &Cluster, index: usize, count: u64) -> NodeStatus {
     };
     let status = match peer {
         Peer::Hub { .. } => Status::Hub(HubStatus {
+            ids: Default::default(),
             health,
             sequencer: group.clone(),
             merger: group,
@@ -108,9 +109,14 @@ fn status(cluster: &Cluster, index: usize, count: u64) -> NodeStatus {
             room,
             hottest: Vec::new(),
         }),
-        Peer::Stripe { .. } => {
-            Status::Stripe(StripeStatus { group, fed: mark, restocked: true, waiting, room })
-        }
+        Peer::Stripe { .. } => Status::Stripe(StripeStatus {
+            ids: Default::default(),
+            group,
+            fed: mark,
+            restocked: true,
+            waiting,
+            room,
+        }),
         Peer::Store { .. } => {
             let activity = Activity::Following;
             Status::Store(StoreStatus {

@@ -156,7 +156,11 @@ impl Front {
             Some(pass) => pass.admit(&mut request.call),
             // Were a way round the gate ever added, it would lead nowhere.
             None if self.cluster.is_secure() => Err(Error::new(Code::Unauthenticated, "no token")),
-            None => Ok(()),
+            None => {
+                // A session's frames have a place for it, and only a token may fill that.
+                request.call.stamp_mut().into_iter().for_each(|stamp| stamp.quota_kib = None);
+                Ok(())
+            }
         };
         let fee = || self.allowance.fee(CALL_BYTES + wire_bytes).ok_or_else(too_many_calls);
         match admitted.and_then(|()| fee()) {

@@ -238,7 +238,7 @@ async fn strangers_give_way_to_callers_and_are_soon_closed() {
 #[tokio::test]
 async fn a_holder_keeps_to_its_connections_and_its_rate() {
     let gateway = Secured::start(10).await;
-    let single = Quota { connections: NonZeroU32::new(1), calls_per_s: None };
+    let single = Quota { connections: NonZeroU32::new(1), ..Quota::default() };
     let tokens = ["a", "a", "b"].map(|holder| gateway.token(holder, single));
     let [mut first, mut second] = [gateway.connect().await, gateway.connect().await];
     assert_eq!(first.read(&tokens[0]).await, 200);
@@ -248,7 +248,7 @@ async fn a_holder_keeps_to_its_connections_and_its_rate() {
     let freed = async { while gateway.connect().await.read(&tokens[1]).await != 200 {} };
     timeout(LONG, freed).await.unwrap();
 
-    let slow = gateway.token("c", Quota { connections: None, calls_per_s: NonZeroU32::new(3) });
+    let slow = gateway.token("c", Quota { calls_per_s: NonZeroU32::new(3), ..Quota::default() });
     let (started, mut answered) = (tokio::time::Instant::now(), 0);
     for _ in 0..100 {
         answered += u64::from(gateway.connect().await.read(&slow).await == 200);
@@ -259,7 +259,7 @@ async fn a_holder_keeps_to_its_connections_and_its_rate() {
 #[tokio::test]
 async fn a_connection_still_counts_after_it_has_shown_a_bad_token() {
     let gateway = Secured::start(10).await;
-    let single = Quota { connections: NonZeroU32::new(1), calls_per_s: None };
+    let single = Quota { connections: NonZeroU32::new(1), ..Quota::default() };
     let (mut first, token) = (gateway.connect().await, gateway.token("a", single));
     assert_eq!(first.read(&token).await, 200);
     assert_eq!(first.read(&"open.sesame".parse().unwrap()).await, 401);
@@ -273,7 +273,7 @@ async fn a_connection_still_counts_after_it_has_shown_a_bad_token() {
 #[tokio::test]
 async fn a_revoked_token_cannot_keep_its_holders_connections() {
     let gateway = Secured::start(10).await;
-    let single = Quota { connections: NonZeroU32::new(1), calls_per_s: None };
+    let single = Quota { connections: NonZeroU32::new(1), ..Quota::default() };
     let mut thief = gateway.connect().await;
     thief.become_session(&gateway.token("a", single)).await;
     gateway.revoke("a");

@@ -63,9 +63,7 @@ fn reply(call: &Call) -> Reply {
     match call {
         Call::Read { .. } => Reply::Read { position, entities },
         Call::Scan { .. } => Reply::Scan { position, entities, more: true },
-        Call::Transact { .. } => {
-            Reply::Transact(Outcome::Rejected { position, conflicts: vec![conflict] })
-        }
+        Call::Transact { .. } => Reply::Transact(Outcome::rejected(position, vec![conflict])),
         _ => Reply::Write { position: Some(position) },
     }
 }

@@ -161,12 +161,13 @@ impl Gateway {
     /// Starts a call. Like any input, it is acted on at the next tick. Every call is
     /// [`Gateway::finished`] by its timeout.
     pub fn call(&mut self, now: Instant, caller: CallId, request: Request) {
-        let Request { call, bookmark, timeout } = request;
+        let Request { mut call, bookmark, timeout } = request;
         let bookmark = bookmark.unwrap_or_else(|| Bookmark::at(self.cluster.id(), Position::ZERO));
         if let Err(error) = self.admit(&call, &bookmark) {
             self.finished.push((caller, Err(error)));
             return;
         }
+        call.take_fingerprint();
         self.next_task.0 += 1;
         let task = Task {
             id: self.next_task,

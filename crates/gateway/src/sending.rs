@@ -3,6 +3,7 @@
 //! Everything sent carries an id, so it can be sent again whenever there is doubt. A caller is told
 //! `refused` only if no copy was sent. A leader's denial proves nothing, because the network may
 //! have repeated that copy; so an overloaded leader is spared by refusing the calls that come next.
+//! The exception is a denial for a token's quota, which is made to hold for every copy.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -27,6 +28,8 @@ const RESEND: Duration = Duration::from_millis(800);
 const RESEND_IF_TURNED_AWAY: Duration = Duration::from_millis(15);
 /// After a leader says that it is overloaded, it is sent nothing new for this long.
 const RESPITE: Duration = Duration::from_millis(100);
+/// Room for ids comes back as clients settle them, or else only after many minutes.
+const QUOTA_HINT: Duration = Duration::from_secs(1);
 /// The least time between messages to one stripe.
 const APPEND_PACE: Duration = Duration::from_millis(2);
 
@@ -57,7 +60,8 @@ pub(crate) type Ending = Result<Logged, Error>;
 struct Sending {
     task: TaskId,
     payload: Payload,
-    was_sent: bool,
+    /// How many leaders it has been sent to.
+    leaders_tried: u32,
     /// Copies sent since one was last turned away.
     unanswered: u32,
     leader: Option<Leader>,
@@ -71,7 +75,7 @@ impl Sending {
 
     /// The error for giving up now, where `refusal` would be right if nothing had been sent.
     fn giving_up(&self, refusal: Error) -> Error {
-        if !self.was_sent || matches!(self.payload, Payload::Barrier) {
+        if self.leaders_tried == 0 || matches!(self.payload, Payload::Barrier) {
             return refusal;
         }
         let advice = "it may yet take effect; resend it with the same id to find out";
@@ -79,10 +83,13 @@ impl Sending {
     }
 }
 
+type Writes = Vec<(Ticket, Ack, Update)>;
+
 #[derive(Default)]
 struct Outbox {
     submissions: BTreeMap<Peer, Vec<Submission>>,
-    appends: BTreeMap<Peer, Vec<(Ticket, Ack, Update)>>,
+    /// By leader and term.
+    appends: BTreeMap<(Peer, u64), Writes>,
 }
 
 pub(crate) struct Sendings {
@@ -139,7 +146,7 @@ impl Sendings {
     pub(crate) fn stamp(&self) -> Stamp {
         let oldest = self.pending.keys().next().unwrap_or(self.next_ticket);
         let id = RequestId { client: self.alias.clone(), sequence: self.next_ticket.0 };
-        Stamp { id, settled_below: oldest.0 }
+        Stamp::new(id, oldest.0)
     }
 
     pub(crate) fn require_room(&self, now: Instant, payload: &Payload) -> Result<(), Error> {
@@ -156,8 +163,14 @@ impl Sendings {
     ) -> Ticket {
         let ticket = self.next_ticket;
         self.next_ticket.0 += 1;
-        let mut sending =
-            Sending { task, payload, was_sent: false, unanswered: 0, leader: None, resend_at: now };
+        let mut sending = Sending {
+            task,
+            payload,
+            leaders_tried: 0,
+            unanswered: 0,
+            leader: None,
+            resend_at: now,
+        };
         self.outbox.send(now, self.region, ticket, &mut sending, view);
         self.first_resend = self.first_resend.min(sending.resend_at);
         self.pending.insert(ticket, sending);
@@ -189,7 +202,7 @@ impl Sendings {
                 self.respites.insert(sending.stripe(), now + RESPITE);
                 RESPITE
             }
-            Err(denial) => return Some((sending.task, Err(explain(denial, &sending.payload)))),
+            Err(denial) => return Some((sending.task, Err(explain(denial, sending)))),
         };
         sending.unanswered = 0;
         sending.resend_at = sending.resend_at.min(now + wait);
@@ -233,19 +246,21 @@ impl Sendings {
                 effects.send(leader, Message::Submit(epoch, submissions));
             }
         }
-        self.outbox.appends.retain(|leader, writes| {
-            let last = &mut self.appended_at[stripe_of(*leader)];
+        self.outbox.appends.retain(|&(leader, term), writes| {
+            let last = &mut self.appended_at[stripe_of(leader)];
             let is_due = now - *last >= self.append_pace;
             if is_due {
                 *last = now;
-                effects.send(*leader, Message::Append(epoch, std::mem::take(writes)));
+                let writes = std::mem::take(writes);
+                effects.send(leader, Message::Append { epoch, term, writes });
             }
             !is_due
         });
     }
 
     pub(crate) fn wake_at(&self) -> Instant {
-        let due = |leader: &Peer| self.appended_at[stripe_of(*leader)] + self.append_pace;
+        let due =
+            |(leader, _): &(Peer, u64)| self.appended_at[stripe_of(*leader)] + self.append_pace;
         let submits = self.outbox.submissions.keys().map(|_| self.submitted_at + self.submit_pace);
         self.outbox.appends.keys().map(due).chain(submits).min().unwrap_or(Instant::NEVER)
     }
@@ -260,15 +275,15 @@ impl Outbox {
         sending: &mut Sending,
         view: &View,
     ) {
-        sending.leader = view.leader(sending.stripe());
-        let Some(Leader { lane, .. }) = sending.leader else { return };
-        sending.was_sent = true;
+        let last = std::mem::replace(&mut sending.leader, view.leader(sending.payload.stripe()));
+        let Some(Leader { lane, term }) = sending.leader else { return };
+        sending.leaders_tried += u32::from(last != sending.leader);
         sending.unanswered += 1;
         sending.resend_at = now + RESEND * sending.unanswered;
         let submission = match &sending.payload {
             Payload::Write(stripe, ack, update) => {
                 let leader = Peer::Stripe { region, stripe: *stripe, lane };
-                return self.appends.entry(leader).or_default().push((
+                return self.appends.entry((leader, term)).or_default().push((
                     ticket,
                     *ack,
                     update.clone(),
@@ -291,8 +306,14 @@ pub(crate) fn too_large() -> Error {
     Error::invalid(format!("the values that it needs or would write pass {most} MiB; split it up"))
 }
 
-fn explain(denial: Denial, payload: &Payload) -> Error {
-    let has_own_id = match payload {
+fn over_quota() -> Error {
+    let why = "the quota of remembered request ids is used up, for this token or for all; \
+               keep to the same client names, and send `settled_below`";
+    Error::new(Code::Overloaded, why).retry_after(QUOTA_HINT)
+}
+
+fn explain(denial: Denial, sending: &Sending) -> Error {
+    let has_own_id = match &sending.payload {
         Payload::Write(.., update) => update.stamp.id.public().is_some(),
         Payload::Proposal(proposal) => proposal.stamp.id.public().is_some(),
         Payload::Barrier => false,
@@ -306,6 +327,14 @@ fn explain(denial: Denial, payload: &Payload) -> Error {
         Denial::TooOld => {
             Error::new(Code::Unknown, "the outcome was lost; send an id to avoid this")
         }
+        Denial::IdReused => Error::invalid(
+            "this id has been used for a different request; this one had no effect, and needs a new id",
+        ),
+        // One leader of a stripe cannot speak for the copies that another was sent.
+        Denial::OverQuota if sending.stripe().is_some() && sending.leaders_tried > 1 => {
+            sending.giving_up(over_quota())
+        }
+        Denial::OverQuota => over_quota(),
         Denial::Malformed => Error::invalid("a read's position is past the end of the log"),
         Denial::TooLarge => too_large(),
         Denial::NotEmpty => Error::invalid("data can be imported only into an empty cluster"),

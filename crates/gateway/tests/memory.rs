@@ -98,5 +98,5 @@ fn inputs_that_are_too_large_are_not_logged_unless_they_may_be_a_resends() {
     let call = |stamp| Call::Transact { stamp, transaction: transaction.clone() };
     assert_eq!(ended(&call(None), Code::Invalid), 300);
     let id = RequestId { client: "depot".into(), sequence: 1 };
-    assert_eq!(ended(&call(Some(Stamp { id, settled_below: 0 })), Code::Invalid), 0);
+    assert_eq!(ended(&call(Some(Stamp::new(id, 0))), Code::Invalid), 0);
 }

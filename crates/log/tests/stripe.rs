@@ -1,5 +1,6 @@
 //! What a stripe's leader acks, and when.
 
+use std::num::NonZeroU32;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
@@ -7,8 +8,8 @@ use std::time::Duration;
 use meridian_log::{StripeLog, Witnesses, testament};
 use meridian_model::api::{Ack, Stamp};
 use meridian_model::{
-    BatchNumber, BlockId, Index, Instant, Lane, Origin, Peer, Position, Region, RequestId, Stripe,
-    StripeOffset, ValueRef,
+    BatchNumber, BlockId, Fingerprint, Index, Instant, Lane, Origin, Peer, Position, Region,
+    RequestId, Stripe, StripeOffset, ValueRef,
 };
 use meridian_protocol::disk::{Record, Recovered, Shelf, TapeId};
 use meridian_protocol::records::{Growth, Length, Run, Update};
@@ -31,7 +32,11 @@ struct Leader {
     now: Instant,
     client: u32,
     sequence: u64,
+    settled_below: u64,
+    quota_kib: Option<NonZeroU32>,
     ticket: Ticket,
+    /// The one that writes are sent to.
+    term: u64,
 }
 
 impl Leader {
@@ -58,12 +63,16 @@ impl Leader {
             now: Instant::ZERO,
             client: 0,
             sequence: 0,
+            settled_below: 0,
+            quota_kib: None,
             ticket: Ticket(0),
+            term: 0,
         };
         leader.log.group.order(Order::Found(Boot(1)), &mut leader.disk);
         while leader.log.group.leading().is_none() {
             leader.commit();
         }
+        leader.term = leader.log.group.leading().unwrap();
         leader
     }
 
@@ -71,13 +80,14 @@ impl Leader {
         self.sequence += 1;
         self.ticket.0 += 1;
         let id = RequestId { client: self.client.to_string().into(), sequence: self.sequence };
-        let update = Update {
-            stamp: Stamp { id, settled_below: 0 },
-            entity: "shipment/1".into(),
-            changes: [("scan", Some(ValueRef::Bytes(&vec![0; bytes])))].into_iter().collect(),
-        };
+        let entity = "shipment/1".into();
+        let changes = [("scan", Some(ValueRef::Bytes(&vec![0; bytes])))].into_iter().collect();
+        let fingerprint = Fingerprint::of_write(&id, &entity, &changes);
+        let Self { settled_below, quota_kib, term, .. } = *self;
+        let update =
+            Update { stamp: Stamp { id, settled_below, quota_kib, fingerprint }, entity, changes };
         let gateway = Peer::Gateway { region: Region(0), number: 0 };
-        self.log.append(gateway, vec![(self.ticket, ack, update)], false);
+        self.log.append(gateway, term, vec![(self.ticket, ack, update)], false);
     }
 
     fn commit(&mut self) {
@@ -207,7 +217,7 @@ fn a_stripe_filled_by_clients_that_each_came_once_has_room_again_when_they_are_f
             leader.client += 1;
             leader.write(Ack::Regional, 0);
         }
-        let is_turned_away = leader.answers().contains(&Err(Denial::Deferred));
+        let is_turned_away = leader.answers().contains(&Err(Denial::OverQuota));
         leader.commit();
         leader.log.on_sealed(BlockId::default(), leader.log.length());
         is_turned_away
@@ -234,4 +244,46 @@ fn a_testament_is_brought_up_to_date_a_little_at_a_time() {
     let steps = (1..).find(|_| draft.advance(batches, 2_000).unwrap());
     assert_eq!(steps, Some(10));
     assert_eq!(Some(draft.finish([].iter())), testament::extend(&[], through, batches, [].iter()));
+}
+
+/// The first may be lost with its leader, and then a copy of the second could run elsewhere. So the
+/// second is not told that it had no effect until the first has committed.
+#[test]
+fn a_different_write_under_a_used_id_waits_for_the_first_to_commit_and_is_then_denied() {
+    let mut leader = Leader::elected();
+    let send = |leader: &mut Leader, ack, bytes| {
+        leader.sequence = 0;
+        leader.write(ack, bytes);
+        leader.answers()
+    };
+    assert_eq!(send(&mut leader, Ack::Global, 8), []);
+    assert_eq!(send(&mut leader, Ack::Regional, 9), [Err(Denial::Deferred)]);
+    leader.commit();
+    assert_eq!(send(&mut leader, Ack::Regional, 9), [Err(Denial::IdReused)]);
+    assert_eq!(send(&mut leader, Ack::Regional, 8), [], "another ack is no other request");
+    assert_eq!((leader.log.waiting(), leader.log.length().writes), (2, StripeOffset(1)));
+}
+
+#[test]
+fn no_copy_of_a_write_that_was_refused_for_its_quota_is_taken_when_there_is_room() {
+    let mut leader = Leader::elected();
+    leader.quota_kib = NonZeroU32::new(1);
+    while leader.answers().is_empty() {
+        leader.write(Ack::Global, 8);
+        leader.commit();
+    }
+    let (refused, ticket, taken) = (leader.sequence, leader.ticket, leader.log.length().writes);
+    leader.settled_below = refused;
+    leader.write(Ack::Global, 8);
+    leader.commit();
+    assert_eq!(leader.log.length().writes, taken.next(), "it makes room by settling");
+
+    (leader.sequence, leader.ticket) = (refused - 1, Ticket(ticket.0 - 1));
+    leader.write(Ack::Global, 8);
+    assert_eq!(leader.answers(), [Err(Denial::OverQuota)]);
+
+    // The next leader knows nothing of that refusal, and takes nothing that was sent to this one.
+    (leader.sequence, leader.ticket, leader.term) = (refused - 1, Ticket(99), leader.term - 1);
+    leader.write(Ack::Global, 8);
+    assert_eq!(leader.answers(), [Err(Denial::NotLeader)]);
 }

@@ -2,14 +2,15 @@
 //!
 //! The Rust client sends them as they are, so a change of shape needs a new session protocol.
 
+use std::num::NonZeroU32;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
 use crate::query::{Digest, EntityState, Filter, Search};
 use crate::{
-    Bookmark, Changes, Entry, Key, Outcome, Position, Region, RequestId, Selection, StoreKind,
-    Transaction, Write,
+    Bookmark, Changes, Entry, Fingerprint, Key, Outcome, Position, Region, RequestId, Selection,
+    StoreKind, Transaction, Write,
 };
 
 #[derive(Clone, Debug, PartialEq)]
@@ -147,12 +148,32 @@ pub struct CopyDigest {
     pub digest: Digest,
 }
 
-/// A request's id, and what its client no longer needs remembered.
+/// A request's id, with all that decides how it is remembered. A client gives the first two fields.
+/// The others are overwritten on the way in.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Stamp {
     pub id: RequestId,
     /// The client will never resend a sequence below this. 0 promises nothing.
     pub settled_below: u64,
+    /// How much each table may remember for the holder of its token, if it came with one.
+    pub quota_kib: Option<NonZeroU32>,
+    /// Left as the default for an id that a gateway made up, which is never used twice.
+    pub fingerprint: Fingerprint,
+}
+
+impl Stamp {
+    pub fn new(id: RequestId, settled_below: u64) -> Self {
+        Self { id, settled_below, quota_kib: None, fingerprint: Fingerprint::default() }
+    }
+}
+
+impl Call {
+    pub fn stamp_mut(&mut self) -> Option<&mut Stamp> {
+        match self {
+            Self::Write { stamp, .. } | Self::Transact { stamp, .. } => stamp.as_mut(),
+            _ => None,
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -313,6 +313,13 @@ pub struct RequestId {
 impl RequestId {
     /// Starts the client names that gateways use for requests that came without an id.
     pub const GATEWAY_PREFIX: char = '\0';
+    /// Stands between the holder of a token and the name that its client gave. No holder has it.
+    pub const SCOPE: char = ':';
+
+    /// For an id that came with a token: who holds that.
+    pub fn holder(&self) -> &str {
+        self.client.split(Self::SCOPE).next().unwrap_or_default()
+    }
 
     /// The id as clients may see it: `None` if a gateway made it up.
     pub fn public(&self) -> Option<Self> {

@@ -10,6 +10,7 @@ pub mod cluster;
 pub mod codec;
 pub mod cost;
 mod entity;
+mod fingerprint;
 pub mod limits;
 mod lookup;
 mod numbers;
@@ -25,11 +26,12 @@ pub use cluster::{Attributes, Cluster, ClusterId, Peer, StoreKind};
 pub use entity::{
     Bucket, Buckets, Changes, Entry, Field, Key, Name, RequestId, Selection, Value, ValueRef, Write,
 };
+pub use fingerprint::Fingerprint;
 pub use lookup::Lookup;
 pub use numbers::{
     BatchNumber, BlockNumber, Epoch, FoldNumber, Index, Lane, Origin, Position, Region, Shard,
     Stripe, StripeOffset,
 };
-pub use outcome::{Conflict, Decline, Outcome};
+pub use outcome::{Conflict, Decline, ListSize, Outcome};
 pub use time::{Instant, LogTime};
 pub use transaction::{Condition, Edit, Intent, Read, Target, Test, Transaction};

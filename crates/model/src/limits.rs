@@ -24,6 +24,12 @@ pub const SEARCH_TERMS: usize = 32;
 pub const PREFIXES: usize = 32;
 /// Those of one kind in progress at one gateway.
 pub const CALLS: usize = 50_000;
+/// A rejection's list of conflicts stops once their keys and names pass this, so that all of it can
+/// be remembered for a resend. Each conflict counts for [`CONFLICT_BYTES`] more.
+pub const CONFLICTS_BYTES: usize = 4 << 10;
+pub const CONFLICT_BYTES: usize = 16;
+/// A resend gets the values in its first outcome only if they come to no more than this.
+pub const REMEMBERED_VALUES_BYTES: usize = 1 << 10;
 pub const DEFAULT_PAGE: u32 = 100;
 pub const PAGE: u32 = 10_000;
 

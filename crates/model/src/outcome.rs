@@ -14,11 +14,15 @@ pub enum Outcome {
     Rejected {
         position: Position,
         conflicts: Vec<Conflict>,
+        /// See [`Outcome::abridged`]. Every `value` is then `None`, which says nothing.
+        values_omitted: bool,
     },
     /// Its reads held, but it could not be carried out on the state it met.
     Declined {
         position: Position,
         reason: Decline,
+        /// As for a rejection. `found` may then lack some fields, too.
+        values_omitted: bool,
     },
     /// It reached the log too late to be judged.
     Expired {
@@ -27,6 +31,14 @@ pub enum Outcome {
 }
 
 impl Outcome {
+    pub const fn rejected(position: Position, conflicts: Vec<Conflict>) -> Self {
+        Self::Rejected { position, conflicts, values_omitted: false }
+    }
+
+    pub const fn declined(position: Position, reason: Decline) -> Self {
+        Self::Declined { position, reason, values_omitted: false }
+    }
+
     /// Where it was decided.
     pub fn position(&self) -> Position {
         let (Self::Committed { position }
@@ -38,6 +50,34 @@ impl Outcome {
 
     pub fn is_committed(&self) -> bool {
         matches!(self, Self::Committed { .. })
+    }
+
+    pub fn omits_values(&self) -> bool {
+        matches!(
+            self,
+            Self::Rejected { values_omitted: true, .. }
+                | Self::Declined { values_omitted: true, .. }
+        )
+    }
+
+    /// What is remembered for half an hour, and so what a resend gets: the same, but without its
+    /// values if they are large. It is never more than a few KiB.
+    #[must_use]
+    pub fn abridged(&self) -> Self {
+        match self {
+            Self::Rejected { position, conflicts, .. }
+                if are_large(conflicts.iter().map(|conflict| &conflict.value)) =>
+            {
+                let conflicts = conflicts.iter().map(Conflict::without_value).collect();
+                Self::Rejected { position: *position, conflicts, values_omitted: true }
+            }
+            Self::Declined { position, reason, .. }
+                if let Some(reason) = reason.without_values() =>
+            {
+                Self::Declined { position: *position, reason, values_omitted: true }
+            }
+            _ => self.clone(),
+        }
     }
 }
 
@@ -55,14 +95,40 @@ pub struct Conflict {
 impl Conflict {
     /// What it counts for against the request size limit.
     pub fn size(&self) -> usize {
-        let name = self.attribute.as_ref().map_or(0, |name| name.len());
-        self.entity.len() + name + self.value.as_ref().map_or(0, Value::size)
+        self.names_size() + self.value.as_ref().map_or(0, Value::size)
     }
 
-    /// A rejection's list stops at the first conflict that takes it past the request size limit,
-    /// so a list within that limit has left nothing out.
+    /// A rejection's list stops at the first conflict that takes it past either of its limits, so a
+    /// list within them has left nothing out.
     pub fn are_complete(conflicts: &[Self]) -> bool {
-        conflicts.iter().map(Self::size).sum::<usize>() <= limits::REQUEST_BYTES
+        let mut size = ListSize::default();
+        conflicts.iter().all(|conflict| size.add(conflict))
+    }
+
+    fn names_size(&self) -> usize {
+        self.entity.len() + self.attribute.as_ref().map_or(0, Name::len)
+    }
+
+    fn without_value(&self) -> Self {
+        let Self { entity, attribute, overtaken_at, value: _ } = self;
+        let (entity, attribute) = (entity.clone(), attribute.clone());
+        Self { entity, attribute, overtaken_at: *overtaken_at, value: None }
+    }
+}
+
+/// Measures a list of conflicts as it grows.
+#[derive(Debug, Default)]
+pub struct ListSize {
+    without_values: usize,
+    with_values: usize,
+}
+
+impl ListSize {
+    /// Returns whether the list is still within its limits.
+    pub fn add(&mut self, conflict: &Conflict) -> bool {
+        self.without_values += conflict.names_size() + limits::CONFLICT_BYTES;
+        self.with_values += conflict.size();
+        self.without_values <= limits::CONFLICTS_BYTES && self.with_values <= limits::REQUEST_BYTES
     }
 }
 
@@ -70,8 +136,35 @@ impl Conflict {
 pub enum Decline {
     /// `conditions[index]` is the first that was false. `found` has each field that it names.
     Condition { index: u32, found: Vec<(Field, Option<Value>)> },
-    /// A number or a key was needed, and the field held something else.
-    WrongType { field: Field, found: Value },
+    /// A number or a key was needed, and the field held something else. That is `None` only if
+    /// the outcome omits its values.
+    WrongType { field: Field, found: Option<Value> },
     /// Adding to the field would leave the range of its type.
     Overflow { field: Field, found: Value },
+}
+
+impl Decline {
+    /// `None` if it is small enough as it is.
+    fn without_values(&self) -> Option<Self> {
+        match self {
+            Self::Condition { index, found } => {
+                let mut bytes = 0;
+                let fitting = found.iter().take_while(|(field, _)| {
+                    bytes += field.entity.len() + field.attribute.len() + limits::CONFLICT_BYTES;
+                    bytes <= limits::CONFLICTS_BYTES
+                });
+                let fields: Vec<_> = fitting.map(|(field, _)| (field.clone(), None)).collect();
+                (fields.len() < found.len() || are_large(found.iter().map(|(_, value)| value)))
+                    .then_some(Self::Condition { index: *index, found: fields })
+            }
+            Self::WrongType { field, found } if are_large([found].into_iter()) => {
+                Some(Self::WrongType { field: field.clone(), found: None })
+            }
+            Self::WrongType { .. } | Self::Overflow { .. } => None,
+        }
+    }
+}
+
+fn are_large<'a>(values: impl Iterator<Item = &'a Option<Value>>) -> bool {
+    values.flatten().map(Value::size).sum::<usize>() > limits::REMEMBERED_VALUES_BYTES
 }

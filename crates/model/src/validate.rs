@@ -114,7 +114,7 @@ impl Check<'_> {
     }
 
     fn stamp(&mut self, stamp: Option<&Stamp>) -> Checked {
-        let Some(Stamp { id, settled_below }) = stamp else { return Ok(()) };
+        let Some(Stamp { id, settled_below, .. }) = stamp else { return Ok(()) };
         count("bytes in a client's name", id.client.len(), 1, limits::CLIENT_BYTES)?;
         let reserved = id.client.starts_with(RequestId::GATEWAY_PREFIX);
         require!(!reserved, "a client's name may not start with a zero byte");

@@ -31,9 +31,13 @@ pub enum Message {
     /// Between a tape's follower and its source.
     Flow(TapeId, Flow),
 
-    /// Gateway to a stripe's leader. Each write is answered, sooner or later, in an `Appended`,
-    /// unless the region's log is not in this epoch.
-    Append(Epoch, Vec<(Ticket, Ack, Update)>),
+    /// Gateway to the leader of a stripe in `term`; no other takes them. Each write is answered,
+    /// sooner or later, in an `Appended`, unless the region's log is not in this epoch.
+    Append {
+        epoch: Epoch,
+        term: u64,
+        writes: Vec<(Ticket, Ack, Update)>,
+    },
     Appended(Vec<Appended>),
     /// Stripe replica to hub.
     Report(Report),
@@ -120,7 +124,7 @@ impl Message {
             Self::Raft(tape, _) | Self::Holding(tape, _) | Self::Flow(tape, _) => {
                 matches!(tape, TapeId::Batches(_))
             }
-            Self::Append(..) | Self::Seeding(_) | Self::Testament(..) => true,
+            Self::Append { .. } | Self::Seeding(_) | Self::Testament(..) => true,
             _ => false,
         }
     }
@@ -135,11 +139,16 @@ pub struct Ticket(pub u64);
 pub enum Denial {
     NotLeader,
     Overloaded,
-    /// This request must wait, though others need not: its fold had cost too much already, or there
-    /// is no room to remember its id, or its first position has to be fetched.
+    /// This request must wait, though others need not: its fold had cost too much already, or
+    /// its answer depends on writes that have yet to commit, or its first position has to be fetched.
     Deferred,
     /// Its id has been forgotten, so it may be a resend.
     TooOld,
+    /// Its id is remembered for a different request. That one has committed, so this is final.
+    IdReused,
+    /// There is no room to remember its id. Judges say the same to every copy with this ticket, and
+    /// so does a stripe's leader for the rest of its term.
+    OverQuota,
     /// It claims a read at or past its own position.
     Malformed,
     /// The values that it needs, or would write, pass the request size limit. This one is final:

@@ -23,6 +23,8 @@ pub enum Bug {
     ApplyTwice,
     /// A request's id is never recognised.
     ForgetIds,
+    /// A different request under a used id is taken for a resend.
+    IgnoreFingerprints,
     /// A gateway does not wait for the regional acks in a bookmark.
     IgnoreBookmark,
     /// A gateway answers `latest` from whatever its region has.

@@ -6,13 +6,14 @@
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
+use std::num::NonZeroU32;
 
 use bytes::Bytes;
 use meridian_model::api::Stamp;
 use meridian_model::codec::Raw;
 use meridian_model::{
-    BatchNumber, BlockId, Changes, Conflict, Entry, FoldNumber, Key, LogTime, Origin, Outcome,
-    Position, Region, RequestId, Stripe, StripeOffset, Transaction, Value, Write, codec,
+    BatchNumber, BlockId, Changes, Conflict, Entry, Fingerprint, FoldNumber, Key, LogTime, Origin,
+    Outcome, Position, Region, RequestId, Stripe, StripeOffset, Transaction, Value, Write, codec,
 };
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -61,6 +62,8 @@ pub struct LoggedUpdate<'a> {
     #[serde(borrow)]
     pub id: (Raw<'a>, u64),
     settled_below: u64,
+    quota_kib: Option<NonZeroU32>,
+    fingerprint: Fingerprint,
     pub entity: Raw<'a>,
     pub changes: Raw<'a>,
 }
@@ -102,7 +105,8 @@ impl Batch {
 impl LoggedUpdate<'_> {
     pub fn stamp(&self) -> Stamp {
         let id = RequestId { client: text(self.id.0), sequence: self.id.1 };
-        Stamp { id, settled_below: self.settled_below }
+        let Self { settled_below, quota_kib, fingerprint, .. } = *self;
+        Stamp { id, settled_below, quota_kib, fingerprint }
     }
 
     /// Its changes stay in `batch`.
@@ -277,7 +281,7 @@ pub struct Verdict {
     pub origin: Region,
     pub caller: Caller,
     pub stamp: Stamp,
-    /// For a resend, the first outcome: its position is then earlier than this verdict's.
+    /// For a resend, the first outcome, abridged: its position is then earlier than this verdict's.
     pub result: Result<Outcome, Denial>,
     /// Empty unless it committed here. One for each entity, in key order.
     pub writes: Vec<Write>,

@@ -58,6 +58,26 @@ pub struct HubStatus {
     pub round_trips: Vec<Option<Duration>>,
     pub room: Room,
     pub hottest: Vec<Hotspot>,
+    pub ids: IdsStatus,
+}
+
+/// How full a judge's, or a stripe's, table of request ids is.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct IdsStatus {
+    pub clients: u64,
+    pub bytes: u64,
+    /// Past this, only a holder that has very little may have more, whatever its quota.
+    pub shared_bytes: u64,
+    pub fullest: Option<Fullest>,
+}
+
+/// The holder that has used the largest part of its quota.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Fullest {
+    /// Empty in a cluster that has no tokens.
+    pub holder: Key,
+    pub bytes: u64,
+    pub quota_bytes: u64,
 }
 
 /// A field that transactions conflict on. The rates are over the last few seconds.
@@ -85,6 +105,7 @@ pub struct StripeStatus {
     /// Writes that it has taken and not yet answered.
     pub waiting: u64,
     pub room: Room,
+    pub ids: IdsStatus,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -36,6 +36,7 @@ fn status(peer: Peer, epoch: Epoch, leader: Peer) -> Option<(Peer, Status)> {
     let (mark, room) = (Mark::default(), Room::Ample);
     let status = match peer {
         Peer::Hub { .. } => Status::Hub(HubStatus {
+            ids: Default::default(),
             hottest: Vec::new(),
             health: Health::Open,
             sequencer: group(None),
@@ -47,6 +48,7 @@ fn status(peer: Peer, epoch: Epoch, leader: Peer) -> Option<(Peer, Status)> {
             room,
         }),
         Peer::Stripe { .. } => Status::Stripe(StripeStatus {
+            ids: Default::default(),
             group: group(None),
             fed: mark,
             restocked: false,

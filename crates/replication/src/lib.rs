@@ -24,7 +24,9 @@ pub use group::{Electorate, GATED_APPENDS, Group, GroupConfig};
 pub use mirror::Mirror;
 pub use publisher::{Publisher, Reel};
 pub use retention::Retention;
-pub use sessions::{Memory, SESSIONS_BYTES, Sessions, Weighed};
+pub use sessions::{
+    Memory, Refusals, Reservation, Reservations, SESSIONS_BYTES, Sessions, Weighed,
+};
 pub use tape::{Decided, Tape};
 pub use throttle::Throttle;
 

@@ -1,14 +1,22 @@
-//! However requests are reordered, repeated and crowded out, none is ever run twice.
+//! However requests are reordered, repeated and crowded out, none is ever run twice, and nobody is
+//! refused for what another holder has done.
 
 use std::collections::BTreeMap;
+use std::num::NonZeroU32;
 use std::time::Duration;
 
 use meridian_model::api::Stamp;
-use meridian_model::{LogTime, RequestId};
-use meridian_replication::{Memory, SESSIONS_BYTES, Sessions, Weighed};
+use meridian_model::{Changes, Fingerprint, LogTime, RequestId, codec};
+use meridian_protocol::{Denial, Ticket};
+use meridian_replication::{Memory, Refusals, Reservations, SESSIONS_BYTES, Sessions, Weighed};
 use proptest::prelude::*;
+use serde::Serialize;
 
-#[derive(Debug, PartialEq)]
+/// The largest that a judge remembers.
+const LARGE: usize = 6 << 10;
+const DEFAULT_KIB: u32 = 16 << 10;
+
+#[derive(Debug, PartialEq, Serialize)]
 struct Ending {
     run: usize,
     weight: usize,
@@ -20,29 +28,70 @@ impl Weighed for Ending {
     }
 }
 
+/// In a cluster with no tokens.
 fn stamp(client: usize, sequence: u64, settled_below: u64) -> Stamp {
-    Stamp { id: RequestId { client: client.to_string().into(), sequence }, settled_below }
+    Stamp::new(RequestId { client: format!("client-{client:016}").into(), sequence }, settled_below)
+}
+
+fn held_by(holder: usize, kib: u32, mut stamp: Stamp) -> Stamp {
+    stamp.id.client = format!("{holder}:{}", stamp.id.client).into();
+    Stamp { quota_kib: NonZeroU32::new(kib), ..stamp }
+}
+
+/// Does as a judge does with a new request. Returns whether there was room.
+fn run(sessions: &mut Sessions<Ending>, stamp: &Stamp, weight: usize) -> bool {
+    assert_eq!(sessions.recall(stamp), Memory::New);
+    let ending = Ending { run: 0, weight };
+    let has_room = sessions.has_room(stamp, &ending);
+    if has_room {
+        sessions.remember(LogTime::ZERO, stamp, ending);
+    }
+    has_room
+}
+
+/// Invents clients until one is refused, with large outcomes and then with ever smaller ones.
+fn fill(sessions: &mut Sessions<Ending>, stamp_of: impl Fn(usize) -> Stamp) -> usize {
+    let mut names = 0;
+    for weight in [LARGE, 350, 0] {
+        while run(sessions, &stamp_of(names), weight) {
+            names += 1;
+        }
+    }
+    names
+}
+
+fn is_seen(sessions: &Sessions<Ending>, stamp: &Stamp) -> bool {
+    matches!(sessions.recall(stamp), Memory::Seen(_))
 }
 
 proptest! {
     #[test]
-    fn a_request_runs_at_most_once(
-        sends in prop::collection::vec((0..4usize, 0..30u64, 0..40u64, 0..23u32), 0..400),
+    fn a_request_runs_at_most_once_and_a_quota_is_never_passed(
+        sends in prop::collection::vec((0..3usize, 0..150u64, 0..200u64, 0..13u32, 0..8u8), 0..900),
+        kib in 1..200u32,
     ) {
         let mut sessions = Sessions::default();
-        let (mut runs, mut settled) = (BTreeMap::new(), [0; 4]);
-        for (run, (client, sequence, lag, scale)) in sends.into_iter().enumerate() {
-            let stamp = stamp(client, sequence, sequence.saturating_sub(lag));
+        let (mut runs, mut settled) = (BTreeMap::new(), [0; 3]);
+        for (run, (client, sequence, lag, scale, content)) in sends.into_iter().enumerate() {
+            let mut stamp = held_by(0, kib, stamp(client, sequence, sequence.saturating_sub(lag)));
+            let entity = if content == 0 { "other" } else { "same" };
+            stamp.fingerprint = Fingerprint::of_write(&stamp.id, &entity.into(), &Changes::default());
             settled[client] = stamp.settled_below.max(settled[client]);
+            let (first, ending) = (runs.get(&(client, sequence)), Ending { run, weight: 1 << scale >> 1 });
             match sessions.recall(&stamp) {
-                Memory::New => {
-                    prop_assert_eq!(runs.insert((client, sequence), run), None);
-                    sessions.remember(LogTime::ZERO, &stamp, Ending { run, weight: 1 << scale });
+                Memory::New if sessions.has_room(&stamp, &ending) => {
+                    prop_assert_eq!(runs.insert((client, sequence), (run, entity)), None);
+                    sessions.remember(LogTime::ZERO, &stamp, ending);
                 }
-                Memory::Seen(ending) => prop_assert_eq!(ending.run, runs[&(client, sequence)]),
-                Memory::TooOld => prop_assert!(sequence < settled[client], "it has not moved on"),
-                Memory::Full => {}
+                Memory::New => prop_assert_eq!(first, None),
+                Memory::Seen(ending) => prop_assert_eq!(first, Some(&(ending.run, entity))),
+                Memory::Reused => prop_assert_ne!(first.unwrap().1, entity),
+                Memory::TooOld => {
+                    let later = runs.range((client, sequence + 1)..(client + 1, 0)).count();
+                    prop_assert!(sequence < settled[client] || later >= 64, "it has not moved on");
+                }
             }
+            prop_assert!(sessions.status().bytes <= u64::from(kib) << 10);
         }
     }
 }
@@ -51,43 +100,40 @@ proptest! {
 fn a_silent_client_is_kept_for_half_an_hour_and_then_dropped() {
     let minutes = |count: u64| LogTime::ZERO + Duration::from_secs(60 * count);
     let mut sessions = Sessions::default();
-    sessions.remember(minutes(0), &stamp(0, 1, 0), Ending { run: 0, weight: 8 });
+    run(&mut sessions, &stamp(0, 1, 0), 8);
     sessions.sweep(minutes(30));
-    assert!(matches!(sessions.recall(&stamp(0, 1, 0)), Memory::Seen(_)));
+    assert!(is_seen(&sessions, &stamp(0, 1, 0)));
     sessions.sweep(minutes(40));
-    assert_eq!(sessions.recall(&stamp(0, 1, 0)), Memory::New);
+    assert_eq!((sessions.recall(&stamp(0, 1, 0)), sessions.status().bytes), (Memory::New, 0));
 }
 
 #[test]
 fn a_full_table_refuses_new_clients_and_forgets_no_old_one() {
-    let mut sessions = Sessions::default();
-    let mut clients = 0;
-    while sessions.recall(&stamp(clients, 1, 0)) == Memory::New {
-        sessions.remember(LogTime::ZERO, &stamp(clients, 1, 0), Ending { run: 0, weight: 1 << 20 });
-        clients += 1;
+    let (mut sessions, careful) = (Sessions::default(), usize::MAX);
+    run(&mut sessions, &stamp(careful, 1, 1), 0);
+    let names = fill(&mut sessions, |client| stamp(client, 2, 2));
+    assert!(names > 100_000, "{names} requests were enough to fill it");
+    assert!((0..names).all(|old| is_seen(&sessions, &stamp(old, 2, 2))));
+    assert!(!run(&mut sessions, &stamp(names, 1, 1), 0));
+
+    // One that was there before goes on, with a few in flight, and now and then a rejection.
+    for sequence in 2..1_000 {
+        let weight = if sequence % 10 == 0 { 100 } else { 0 };
+        assert!(run(&mut sessions, &stamp(careful, sequence, sequence - 2), weight), "{sequence}");
     }
-    assert_eq!(sessions.recall(&stamp(clients, 1, 0)), Memory::Full);
-    assert!((0..clients).all(|old| matches!(sessions.recall(&stamp(old, 1, 0)), Memory::Seen(_))));
-    // Those that say what is settled go on, old or new.
-    assert_eq!(sessions.recall(&stamp(0, 2, 2)), Memory::New);
-    assert_eq!(sessions.recall(&stamp(clients, 1, 1)), Memory::New);
 }
 
 #[test]
 fn the_clients_of_a_full_table_can_neither_go_on_filling_it_nor_be_forgotten() {
     let (mut sessions, mut taken) = (Sessions::default(), Vec::new());
-    for (sequence, weight) in [(1, 8), (2, 2 << 20), (3, 2 << 20)] {
-        for stamp in (0..1_000).map(|client| stamp(client, sequence, 1)) {
-            if sessions.recall(&stamp) == Memory::New {
-                sessions.remember(LogTime::ZERO, &stamp, Ending { run: 0, weight });
-                taken.push(stamp);
-            }
-        }
+    for (sequence, weight) in (1..=64).zip([0, LARGE].into_iter().chain([350; 62])) {
+        let stamps = (0..10_000).map(|client| stamp(client, sequence, 1));
+        taken.extend(stamps.filter(|stamp| run(&mut sessions, stamp, weight)));
     }
-    let weight: usize = sessions.endings_mut().map(|(.., ending)| ending.weight).sum();
-    assert!(weight <= SESSIONS_BYTES);
-    assert_eq!(sessions.recall(&stamp(999, 3, 1)), Memory::Full);
-    assert!(taken.iter().all(|stamp| matches!(sessions.recall(stamp), Memory::Seen(_))));
+    let weight: usize = sessions.endings_mut().map(|ending| ending.weight + 32).sum();
+    assert!(weight <= SESSIONS_BYTES && codec::encoded_len(&sessions) <= SESSIONS_BYTES);
+    assert!(!run(&mut sessions, &stamp(9_999, 65, 1), 350));
+    assert!(taken.iter().all(|stamp| is_seen(&sessions, stamp)));
 }
 
 /// One in twenty of their requests is rejected, which weighs more.
@@ -96,10 +142,102 @@ fn all_of_a_peaks_clients_fit_with_their_latest_requests_though_none_settles() {
     let mut sessions = Sessions::default();
     let of_all = |sequence| (0..39_000).map(move |client| stamp(client, sequence, 0));
     for stamp in (1..=70).flat_map(of_all) {
-        assert_eq!(sessions.recall(&stamp), Memory::New);
-        let weight = if stamp.id.sequence % 20 == 0 { 200 } else { 24 };
-        sessions.remember(LogTime::ZERO, &stamp, Ending { run: 0, weight });
+        assert!(run(&mut sessions, &stamp, if stamp.id.sequence % 20 == 0 { 176 } else { 0 }));
     }
-    assert!(of_all(70 - 64).all(|stamp| matches!(sessions.recall(&stamp), Memory::Seen(_))));
+    assert!(of_all(70 - 64).all(|stamp| is_seen(&sessions, &stamp)));
     assert!(of_all(1).all(|stamp| sessions.recall(&stamp) == Memory::TooOld));
+}
+
+#[test]
+fn all_of_a_peaks_clients_fit_in_one_ordinary_token_if_they_settle() {
+    let mut sessions = Sessions::default();
+    for (sequence, client) in (2..12).flat_map(|sequence| (0..39_000).map(move |it| (sequence, it)))
+    {
+        let stamp = held_by(0, DEFAULT_KIB, stamp(client, sequence, sequence - 2));
+        assert!(run(&mut sessions, &stamp, if sequence % 5 == 0 { 100 } else { 0 }));
+    }
+}
+
+#[test]
+fn a_client_that_keeps_its_name_cannot_take_much_whatever_it_sends() {
+    for (settled_below, weight) in [(0, 0), (1, 0), (0, LARGE), (1, LARGE)] {
+        let mut sessions = Sessions::default();
+        for sequence in 1..100_000 {
+            assert!(run(&mut sessions, &stamp(0, sequence, settled_below), weight));
+        }
+        assert!(sessions.status().bytes < 3 << 20);
+    }
+}
+
+#[test]
+fn holders_at_their_quotas_leave_the_others_theirs_and_then_a_guaranteed_part() {
+    let mut sessions = Sessions::default();
+    for holder in 0..60 {
+        let names = fill(&mut sessions, |client| held_by(holder, DEFAULT_KIB, stamp(client, 1, 1)));
+        let status = sessions.status();
+        assert!(status.bytes <= SESSIONS_BYTES as u64);
+        match holder {
+            0..7 => assert!(status.bytes > (holder as u64 + 1) * ((16 << 20) - 384), "{status:?}"),
+            _ => assert!(names >= 20, "holder {holder} had room for {names}"),
+        }
+    }
+    assert!((0..300).all(|client| run(&mut sessions, &held_by(60, 1_024, stamp(client, 1, 1)), 0)));
+}
+
+#[test]
+fn requests_with_no_id_are_never_refused_and_take_no_holders_room() {
+    let mut sessions = Sessions::default();
+    let made_up = |gateway: usize, sequence| {
+        Stamp::new(RequestId { client: format!("\0{gateway}").into(), sequence }, 1)
+    };
+    // Each gateway has one call that is stuck, so that none is ever settled.
+    for gateway in 0..12 {
+        assert!((1..1_000).all(|sequence| run(&mut sessions, &made_up(gateway, sequence), LARGE)));
+    }
+    let of_gateways = sessions.status().bytes;
+    assert!(of_gateways <= 8 << 20);
+    fill(&mut sessions, |client| stamp(client, 1, 1));
+    assert!(sessions.status().bytes - of_gateways > (112 << 20) - 384);
+    assert!(run(&mut sessions, &made_up(99, 1), LARGE));
+}
+
+#[test]
+fn a_burst_that_has_yet_to_commit_cannot_pass_a_quota() {
+    let many_names = |n: u64| stamp(n as usize, 1, 0);
+    let few_names = |n: u64| stamp(n as usize % 40, n, 0);
+    for burst in [&many_names as &dyn Fn(u64) -> Stamp, &few_names] {
+        let (mut sessions, mut reservations) = (Sessions::default(), Reservations::default());
+        let ending = || Ending { run: 0, weight: 0 };
+        let mut denials = Vec::new();
+        for round in 0..20 {
+            let mut taken = Vec::new();
+            for stamp in (round * 5_000..(round + 1) * 5_000).map(|n| held_by(0, 32, burst(n))) {
+                match reservations.reserve(&sessions, &stamp, &ending()) {
+                    Ok(reservation) => taken.push((stamp, reservation)),
+                    Err(denial) => denials.push(denial),
+                }
+            }
+            let other = held_by(1, 32, stamp(round as usize, 1, 0));
+            let reservation = reservations.reserve(&sessions, &other, &ending()).unwrap();
+            reservations.release(&other, reservation);
+            for (stamp, reservation) in taken {
+                sessions.remember(LogTime::ZERO, &stamp, ending());
+                reservations.release(&stamp, reservation);
+            }
+        }
+        assert!((31 << 10..=32 << 10).contains(&sessions.status().bytes));
+        assert_eq!((denials[0], denials.pop()), (Denial::Deferred, Some(Denial::OverQuota)));
+    }
+}
+
+#[test]
+fn a_refusal_covers_its_own_ticket_and_nobody_elses_later_ones() {
+    let (mut refusals, of) = (Refusals::default(), |holder| held_by(holder, 1, stamp(0, 1, 0)));
+    let ticket = |boot: u64, n: u64| Ticket((boot << 40) + n);
+    refusals.add(LogTime::ZERO, &of(0), ticket(7, 5));
+    refusals.add(LogTime::ZERO, &of(0), ticket(7, 3));
+    assert!(refusals.covers(&of(0), ticket(7, 5)) && refusals.covers(&of(0), ticket(7, 3)));
+    for (holder, ticket) in [(0, ticket(7, 6)), (0, ticket(6, 1)), (1, ticket(7, 5))] {
+        assert!(!refusals.covers(&of(holder), ticket));
+    }
 }

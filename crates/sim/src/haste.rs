@@ -71,7 +71,7 @@ async fn send_all(sim: &Sim, region: Region) {
     let gateway = sim.plan.cluster.gateways(region)[0];
     for client in 0..SILENT_CLIENTS {
         let id = RequestId { client: format!("silent-{client}").into(), sequence: 1 };
-        let stamp = Some(Stamp { id, settled_below: 0 });
+        let stamp = Some(Stamp::new(id, 0));
         let call = if client % 2 == 0 { transact(stamp, client) } else { write(stamp, client) };
         while sim.call(gateway, request(call.clone()), Context::default()).await.1.is_err() {
             sim.sleep(PACE).await;

@@ -265,7 +265,7 @@ impl Dispatcher {
         let transaction = Transaction { reads, ..self.move_to(sequence) };
         let name = if self.manner == Manner::Renamed { sequence } else { self.client as u64 };
         let client = format!("r{}-desk-{name}", self.region).into();
-        let stamp = Stamp { id: RequestId { client, sequence }, settled_below: 0 };
+        let stamp = Stamp::new(RequestId { client, sequence }, 0);
         let stamp = (self.manner != Manner::Plain).then_some(stamp);
         let call = Call::Transact { stamp, transaction };
         for refusals in 0.. {

@@ -9,6 +9,8 @@ use meridian_protocol::records::Verdict;
 use meridian_protocol::status::{GroupStatus, Status};
 use meridian_protocol::{Denial, Standing};
 
+use crate::clients::{is_about_quota, is_about_reuse};
+
 use crate::oracle::decides;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -36,6 +38,7 @@ impl Tally {
             self.note(if bid.turn.is_some() { "turn: taken" } else { "turn: bid" });
         }
         self.note(match &verdict.result {
+            Ok(outcome) if outcome.omits_values() => "verdict: repeated without its values",
             Ok(outcome) if outcome.position() < verdict.position => {
                 "verdict: repeated for a resend"
             }
@@ -44,6 +47,8 @@ impl Tally {
             Ok(Outcome::Declined { .. }) => "verdict: declined",
             Ok(Outcome::Expired { .. }) => "verdict: expired",
             Err(Denial::TooOld) => "verdict: id forgotten",
+            Err(Denial::IdReused) => "verdict: id reused",
+            Err(Denial::OverQuota) => "verdict: over quota",
             Err(_) => "verdict: malformed",
         });
     }
@@ -53,6 +58,8 @@ impl Tally {
             Ok(response) if response.says_read_again() => {
                 self.note("turn: caller told to read again");
             }
+            Err(error) if is_about_reuse(error) => self.note("error: id reused"),
+            Err(error) if is_about_quota(error) => self.note("error: over quota"),
             Err(error) if error.message.contains("waiting to write") => self.note("turn: refused"),
             _ => {}
         }

@@ -74,6 +74,16 @@ fn a_resend_that_runs_again() {
     assert_caught(Bug::ForgetIds, "a resend took effect");
 }
 
+#[test]
+fn a_different_write_under_a_used_id_that_is_acked() {
+    assert_caught(Bug::IgnoreFingerprints, "is not in the log");
+}
+
+#[test]
+fn a_different_transaction_under_a_used_id_that_gets_the_first_ones_verdict() {
+    assert_caught(Bug::IgnoreFingerprints, "and a serial scan Err(IdReused)");
+}
+
 /// These runs are long, so each search starts at a seed of the shape that it needs.
 #[test]
 fn a_stripe_that_believes_a_racing_clock() {

@@ -17,6 +17,8 @@ fn a_short_sweep_passes_and_reaches_every_kind_of_recovery() {
         "election: merger",
         "election: sequencer",
         "election: stripe",
+        "error: id reused",
+        "error: over quota",
         "error: too old",
         "fault: call lost with its gateway",
         "fault: store died while saving",
@@ -29,8 +31,11 @@ fn a_short_sweep_passes_and_reaches_every_kind_of_recovery() {
         "verdict: declined",
         "verdict: expired",
         "verdict: id forgotten",
+        "verdict: id reused",
+        "verdict: over quota",
         "verdict: rejected",
         "verdict: repeated for a resend",
+        "verdict: repeated without its values",
     ] {
         assert!(sweep.reached.get(path) > 0, "no run reached {path:?}");
     }

@@ -14,7 +14,7 @@ use anyhow::{Context, Result, anyhow, ensure};
 use base64::Engine;
 use base64::prelude::BASE64_URL_SAFE_NO_PAD as BASE64;
 use meridian_model::cluster::Node;
-use meridian_model::{Cluster, Token, limits};
+use meridian_model::{Cluster, RequestId, Token, limits};
 use rcgen::{
     BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
     KeyUsagePurpose, PKCS_ECDSA_P256_SHA256, PKCS_ED25519, SigningKey,
@@ -25,7 +25,7 @@ use rustls::pki_types::pem::PemObject;
 use crate::keyring::vouch;
 use crate::secrets::read;
 use crate::tls::{certificates, fingerprint, host_of, node_identity};
-use crate::token::{SCOPE, TokenRules, unix_seconds};
+use crate::token::{TokenRules, unix_seconds};
 use crate::{Grant, Quota, Rights, Secrets};
 
 const DAY: Duration = Duration::from_secs(24 * 3_600);
@@ -218,7 +218,7 @@ fn certificate_key() -> Result<KeyPair> {
 }
 
 fn check_holder(holder: &str) -> Result<()> {
-    let is_plain = |c: char| c.is_ascii_graphic() && c != SCOPE;
+    let is_plain = |c: char| c.is_ascii_graphic() && c != RequestId::SCOPE;
     ensure!(
         (1..=HOLDER_BYTES).contains(&holder.len()) && holder.chars().all(is_plain),
         "a holder's name is 1 to {HOLDER_BYTES} characters of ASCII, with no space or colon"

@@ -5,13 +5,12 @@
 //! at the door: which entities a search will find, and which a `from` will point to. Those calls
 //! carry the prefixes with them, to the index and to the judge.
 
-use meridian_model::api::{Call, Code, Error, Reply, Stamp};
+use meridian_model::api::{Call, Code, Error, Reply};
 use meridian_model::query::Filter;
 use meridian_model::{Decline, Fence, Key, Outcome, RequestId, Target, Transaction};
 use serde::{Deserialize, Serialize};
 
-use crate::Grant;
-use crate::token::SCOPE;
+use crate::{Grant, Quota};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -108,10 +107,10 @@ impl Grant {
         if !self.rights.admin {
             self.rights.confine(call)?;
         }
-        if let Call::Write { stamp: Some(Stamp { id, .. }), .. }
-        | Call::Transact { stamp: Some(Stamp { id, .. }), .. } = call
-        {
-            self.scope(id);
+        if let Some(stamp) = call.stamp_mut() {
+            self.scope(&mut stamp.id);
+            stamp.quota_kib =
+                Some(self.quota.ids_kib.unwrap_or(Quota::ids_kib_by_default(&self.rights)));
         }
         Ok(())
     }
@@ -132,14 +131,14 @@ impl Grant {
     fn scope(&self, id: &mut RequestId) {
         let mut scoped = Key::with_capacity(self.holder.len() + 1 + id.client.len());
         scoped.push_str(&self.holder);
-        scoped.push(SCOPE);
+        scoped.push(RequestId::SCOPE);
         scoped.push_str(&id.client);
         id.client = scoped;
     }
 
     fn unscope(&self, id: &mut RequestId) {
         let rest = id.client.strip_prefix(self.holder.as_str());
-        if let Some(client) = rest.and_then(|rest| rest.strip_prefix(SCOPE)) {
+        if let Some(client) = rest.and_then(|rest| rest.strip_prefix(RequestId::SCOPE)) {
             id.client = client.into();
         }
     }

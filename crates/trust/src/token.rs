@@ -8,14 +8,11 @@ use std::time::{SystemTime, UNIX_EPOCH};
 use base64::Engine;
 use base64::prelude::BASE64_URL_SAFE_NO_PAD as BASE64;
 use meridian_model::api::{Code, Error};
-use meridian_model::{ClusterId, Key, Token};
+use meridian_model::{ClusterId, Key, RequestId, Token};
 use ring::signature::{ED25519, UnparsedPublicKey};
 use serde::{Deserialize, Serialize};
 
 use crate::Rights;
-
-/// Stands between a holder's name and a client's, in the ids that the log remembers.
-pub(crate) const SCOPE: char = ':';
 
 /// What a token says. A claim that this build does not know may be a restriction, and is refused.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -35,12 +32,22 @@ pub struct Grant {
     pub generation: u32,
 }
 
-/// What a holder may take of each node. `None` is as much as the node has.
+/// What a holder may take of each node.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Quota {
+    /// `None`, here and for calls, is as many as the node can take.
     pub connections: Option<NonZeroU32>,
     pub calls_per_s: Option<NonZeroU32>,
+    /// Of each table of request ids. `None` is [`Quota::ids_kib_by_default`].
+    pub ids_kib: Option<NonZeroU32>,
+}
+
+impl Quota {
+    /// 16 MiB holds 43,000 clients that settle their ids. An administrator has four times that.
+    pub fn ids_kib_by_default(rights: &Rights) -> NonZeroU32 {
+        NonZeroU32::new(if rights.admin { 64 << 10 } else { 16 << 10 }).expect("neither is zero")
+    }
 }
 
 /// What decides whether a token is good.
@@ -76,7 +83,7 @@ impl TokenRules {
         })?;
         let grant: Grant =
             serde_json::from_slice(&BASE64.decode(signed.split_once('.')?.1).ok()?).ok()?;
-        (!grant.holder.contains(SCOPE)).then_some(grant)
+        (!grant.holder.contains(RequestId::SCOPE)).then_some(grant)
     }
 }
 

@@ -13,7 +13,7 @@ class Error(Exception):
 
 
 class Invalid(Error):
-    """Fix the request."""
+    """Fix the request; or give it a new id, if its id has been used for another."""
 
 
 class Denied(Error):

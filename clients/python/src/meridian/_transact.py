@@ -4,6 +4,7 @@ A rejection at C lists every attribute that was overtaken, with its value there.
 function read, corrected by that list, is exactly the snapshot at C, and the rerun starts from it
 without asking a store. On a busy entity that saves the time in which it would be overtaken again.
 On a hot one the cluster holds the rejection until the caller's turn, and may say to read again.
+A list that is cut short, or has no values, is of no use for this, and the rerun reads afresh.
 """
 
 import time
@@ -15,9 +16,6 @@ from ._errors import Contended, DeclinedError, TooOld
 from ._resend import Steps
 from ._types import Committed, Conflict, Declined, Rejected, Snapshot, T, Transacted, Value
 from ._updates import Condition, Update
-
-WHOLE_LIST_BYTES = 2 << 20
-"""A list of conflicts is cut short only once its keys, names and values pass this."""
 
 
 @dataclass
@@ -128,11 +126,4 @@ class BaseAttempt:
 
 
 def _tells_all(rejected: Rejected) -> bool:
-    return not rejected.read_again and sum(map(_size, rejected.conflicts)) <= WHOLE_LIST_BYTES
-
-
-def _size(conflict: Conflict) -> int:
-    """No less than the cluster counts it for."""
-    parts = conflict.entity, conflict.attribute, conflict.value
-    texts = (part.encode() if isinstance(part, str) else part for part in parts)
-    return sum(len(text) if isinstance(text, bytes) else 8 for text in texts)
+    return not (rejected.read_again or rejected.truncated or rejected.values_omitted)

@@ -99,6 +99,10 @@ class Rejected(_Verdict):
     conflicts: list[Conflict]
     read_again: bool = False
     """It was held until the caller's turn, and others have committed since these conflicts."""
+    truncated: bool = False
+    """The list was cut short at its size limit, so more may have been overtaken."""
+    values_omitted: bool = False
+    """It answers a resend, and the values were too large to remember. Each is given as `None`."""
 
 
 @dataclass(frozen=True)
@@ -111,6 +115,8 @@ class Declined(_Verdict):
     """The first that was false, from 0."""
     found: dict[tuple[str, str], Value | None]
     """By entity and attribute."""
+    values_omitted: bool = False
+    """It answers a resend, and `found` was too large to remember. Its values are given as `None`."""
 
 
 @dataclass(frozen=True)
@@ -122,7 +128,11 @@ Outcome: TypeAlias = Committed | Rejected | Declined | Expired
 
 
 def parse_outcome(json: Json) -> Outcome:
-    position = json["position"]
+    position, omitted = json["position"], json.get("values_omitted", False)
+
+    def value(it: Json) -> Any:
+        return None if omitted else decode(it["value"])
+
     match json["outcome"]:
         case "committed":
             return Committed(position)
@@ -130,13 +140,14 @@ def parse_outcome(json: Json) -> Outcome:
             return Expired(position)
         case "rejected":
             conflicts = [
-                Conflict(it["entity"], it["attribute"], it["overtaken_at"], decode(it["value"]))
+                Conflict(it["entity"], it["attribute"], it["overtaken_at"], value(it))
                 for it in json["conflicts"]
             ]
-            return Rejected(position, conflicts, json.get("read_again", False))
+            read_again, truncated = json.get("read_again", False), json.get("truncated", False)
+            return Rejected(position, conflicts, read_again, truncated, omitted)
         case _:
-            found = {(it["entity"], it["attribute"]): decode(it["value"]) for it in json["found"]}
-            return Declined(position, json["reason"], json["condition"], found)
+            found = {(it["entity"], it["attribute"]): value(it) for it in json["found"]}
+            return Declined(position, json["reason"], json["condition"], found, omitted)
 
 
 @dataclass(frozen=True)

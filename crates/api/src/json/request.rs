@@ -91,7 +91,7 @@ struct Id {
 
 impl From<Object<Id>> for Stamp {
     fn from(Object(Id { client, sequence, settled_below }): Object<Id>) -> Self {
-        Self { id: RequestId { client, sequence }, settled_below: settled_below.unwrap_or(0) }
+        Self::new(RequestId { client, sequence }, settled_below.unwrap_or(0))
     }
 }
 

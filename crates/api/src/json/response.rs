@@ -159,34 +159,55 @@ fn entry(entry: &Entry, cluster: &Cluster) -> Json {
 }
 
 fn outcome(outcome: &Outcome) -> Json {
-    match outcome {
+    let mut json = match outcome {
         Outcome::Committed { position } => json!({"outcome": "committed", "position": position}),
         Outcome::Expired { position } => json!({"outcome": "expired", "position": position}),
-        Outcome::Rejected { position, conflicts } => {
-            let conflicts = Json::from_iter(conflicts.iter().map(conflict));
-            json!({"outcome": "rejected", "position": position, "conflicts": conflicts})
+        Outcome::Rejected { position, conflicts, values_omitted } => {
+            let listed = conflicts.iter().map(|one| conflict(one, *values_omitted));
+            let listed = Json::from_iter(listed);
+            let mut json =
+                json!({"outcome": "rejected", "position": position, "conflicts": listed});
+            if !Conflict::are_complete(conflicts) {
+                json["truncated"] = true.into();
+            }
+            json
         }
-        Outcome::Declined { position, reason } => declined(*position, reason),
+        Outcome::Declined { position, reason, values_omitted } => {
+            declined(*position, reason, *values_omitted)
+        }
+    };
+    if outcome.omits_values() {
+        json["values_omitted"] = true.into();
     }
+    json
 }
 
-fn conflict(conflict: &Conflict) -> Json {
-    json!({
-        "entity": conflict.entity,
-        "attribute": conflict.attribute,
-        "overtaken_at": conflict.overtaken_at,
-        "value": value(conflict.value.as_ref().map(Value::as_ref)),
-    })
+/// A value that is omitted has no key, since `null` would say that the attribute is absent.
+fn with_value(mut json: Json, held: Option<&Value>, is_omitted: bool) -> Json {
+    if !is_omitted {
+        json["value"] = value(held.map(Value::as_ref));
+    }
+    json
 }
 
-fn declined(position: Position, reason: &Decline) -> Json {
-    let one = |Field { entity, attribute }: &Field, held: Option<&Value>| json!({"entity": entity, "attribute": attribute, "value": value(held.map(Value::as_ref))});
+fn conflict(conflict: &Conflict, values_omitted: bool) -> Json {
+    let Conflict { entity, attribute, overtaken_at, value } = conflict;
+    let json = json!({"entity": entity, "attribute": attribute, "overtaken_at": overtaken_at});
+    with_value(json, value.as_ref(), values_omitted)
+}
+
+fn declined(position: Position, reason: &Decline, values_omitted: bool) -> Json {
+    let one = |Field { entity, attribute }: &Field, held: Option<&Value>| {
+        with_value(json!({"entity": entity, "attribute": attribute}), held, values_omitted)
+    };
     let (reason, condition, found) = match reason {
         Decline::Condition { index, found } => {
             let found = found.iter().map(|(field, held)| one(field, held.as_ref()));
             ("condition", Some(index), found.collect())
         }
-        Decline::WrongType { field, found } => ("wrong_type", None, vec![one(field, Some(found))]),
+        Decline::WrongType { field, found } => {
+            ("wrong_type", None, vec![one(field, found.as_ref())])
+        }
         Decline::Overflow { field, found } => ("overflow", None, vec![one(field, Some(found))]),
     };
     json!({

@@ -130,7 +130,7 @@ fn encode_call(call: &Call) -> Wire {
 
 fn decode_call(wire: Wire) -> Result<Call, Error> {
     let stamp = |id: Option<v1::RequestId>, settled_below| {
-        id.map(|id| Stamp { id: id.into(), settled_below })
+        id.map(|id| Stamp::new(id.into(), settled_below))
     };
     Ok(match wire {
         Wire::Write(write) => Call::Write {

@@ -140,10 +140,12 @@ impl From<Outcome> for Verdict {
         match outcome {
             Outcome::Committed { .. } => Self::Committed(v1::Committed {}),
             Outcome::Expired { .. } => Self::Expired(v1::Expired {}),
-            Outcome::Declined { reason, .. } => {
-                Self::Declined(v1::Declined { reason: Some(reason.into()) })
+            Outcome::Declined { reason, values_omitted, .. } => {
+                Self::Declined(v1::Declined { reason: Some(reason.into()), values_omitted })
             }
-            Outcome::Rejected { conflicts, .. } => Self::Rejected(v1::Rejected {
+            Outcome::Rejected { conflicts, values_omitted, .. } => Self::Rejected(v1::Rejected {
+                truncated: !Conflict::are_complete(&conflicts),
+                values_omitted,
                 conflicts: conflicts.into_iter().map(Into::into).collect(),
             }),
         }
@@ -155,11 +157,12 @@ pub(super) fn decode_outcome(position: u64, verdict: Option<Verdict>) -> Result<
     Ok(match required(verdict, "the outcome")? {
         Verdict::Committed(_) => Outcome::Committed { position },
         Verdict::Expired(_) => Outcome::Expired { position },
-        Verdict::Rejected(v1::Rejected { conflicts }) => {
-            Outcome::Rejected { position, conflicts: each(conflicts)? }
+        Verdict::Rejected(v1::Rejected { conflicts, values_omitted, .. }) => {
+            Outcome::Rejected { position, conflicts: each(conflicts)?, values_omitted }
         }
-        Verdict::Declined(v1::Declined { reason }) => {
-            Outcome::Declined { position, reason: required(reason, "the reason")?.try_into()? }
+        Verdict::Declined(v1::Declined { reason, values_omitted }) => {
+            let reason = required(reason, "the reason")?.try_into()?;
+            Outcome::Declined { position, reason, values_omitted }
         }
     })
 }
@@ -199,7 +202,7 @@ impl From<Decline> for Reason {
                 index,
                 found: found.iter().map(|(field, value)| one(field, value.as_ref())).collect(),
             }),
-            Decline::WrongType { field, found } => Self::WrongType(one(&field, Some(&found))),
+            Decline::WrongType { field, found } => Self::WrongType(one(&field, found.as_ref())),
             Decline::Overflow { field, found } => Self::Overflow(one(&field, Some(&found))),
         }
     }
@@ -209,19 +212,16 @@ impl TryFrom<Reason> for Decline {
     type Error = Error;
 
     fn try_from(reason: Reason) -> Result<Self, Error> {
-        let present = |found: v1::Found| -> Result<(Field, Value), Error> {
-            let (field, value): (Field, Option<Value>) = found.try_into()?;
-            Ok((field, required(value, "the value found")?))
-        };
         match reason {
             Reason::Condition(v1::FalseCondition { index, found }) => {
                 Ok(Self::Condition { index, found: each(found)? })
             }
             Reason::WrongType(found) => {
-                present(found).map(|(field, found)| Self::WrongType { field, found })
+                found.try_into().map(|(field, found)| Self::WrongType { field, found })
             }
             Reason::Overflow(found) => {
-                present(found).map(|(field, found)| Self::Overflow { field, found })
+                let (field, found) = found.try_into()?;
+                Ok(Self::Overflow { field, found: required(found, "the value found")? })
             }
         }
     }

@@ -151,8 +151,12 @@ impl Running {
                 Outcome::Rejected { .. } if self.back_off().await || self.must_read_again => {
                     view = self.look(wanted).await?
                 }
-                Outcome::Rejected { position, conflicts } => view.move_to(position, conflicts),
-                Outcome::Expired { .. } => view = self.look(wanted).await?,
+                Outcome::Rejected { position, conflicts, values_omitted: false } => {
+                    view.move_to(position, conflicts)
+                }
+                Outcome::Rejected { .. } | Outcome::Expired { .. } => {
+                    view = self.look(wanted).await?
+                }
                 Outcome::Declined { .. } => return Err(WRONG_REPLY),
             }
         }

@@ -130,7 +130,7 @@ impl Turns {
     pub fn knock(&mut self, now: Instant, gateway: u16, knock: Knock, judge: &Judge) {
         let at = self.moment(now);
         // The id comes first: a resend is owed its first outcome, however long the line is.
-        let is_resend = knock.stamp.as_ref().is_some_and(|stamp| judge.has_ruled_on(stamp));
+        let is_resend = knock.stamp.as_ref().is_some_and(|stamp| judge.remembered(stamp).is_some());
         let Some(spot) = self.spots.get_mut(&knock.line).filter(|_| !is_resend) else {
             return self.cues.push((gateway, knock.ticket, Cue::Enter(None)));
         };
@@ -192,7 +192,7 @@ impl Turns {
 
     fn count_conflicts(&mut self, verdict: &Verdict, judge: &Judge) {
         let conflicts = match &verdict.result {
-            Ok(Outcome::Rejected { position, conflicts }) if *position == verdict.position => {
+            Ok(Outcome::Rejected { position, conflicts, .. }) if *position == verdict.position => {
                 conflicts
             }
             _ => return,

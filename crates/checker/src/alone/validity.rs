@@ -143,7 +143,7 @@ fn can_be_written(Intent { target, remove, edits }: &Intent) -> bool {
 }
 
 fn id(stamp: Option<&Stamp>) -> bool {
-    stamp.is_none_or(|Stamp { id, settled_below }| {
+    stamp.is_none_or(|Stamp { id, settled_below, .. }| {
         (1..=limits::CLIENT_BYTES).contains(&id.client.len())
             && !id.client.starts_with('\0')
             && (*settled_below..u64::MAX).contains(&id.sequence)

@@ -181,7 +181,7 @@ impl Reference {
             }
         }
         if !conflicts.is_empty() {
-            return Outcome::Rejected { position, conflicts };
+            return Outcome::rejected(position, conflicts);
         }
         for (index, condition) in (0..).zip(&transaction.conditions) {
             let mut found = Vec::new();
@@ -191,11 +191,11 @@ impl Reference {
                 Ok(false) => Decline::Condition { index, found },
                 Err(reason) => reason,
             };
-            return Outcome::Declined { position, reason };
+            return Outcome::declined(position, reason);
         }
         match self.effects(transaction) {
             Ok(_) => Outcome::Committed { position },
-            Err(reason) => Outcome::Declined { position, reason },
+            Err(reason) => Outcome::declined(position, reason),
         }
     }
 
@@ -204,7 +204,7 @@ impl Reference {
         match self.value(field) {
             None => Ok(None),
             Some(Value::Integer(number)) => Ok(Some(number)),
-            Some(found) => Err(Decline::WrongType { field: field.clone(), found }),
+            Some(found) => Err(Decline::WrongType { field: field.clone(), found: Some(found) }),
         }
     }
 
@@ -240,7 +240,12 @@ impl Reference {
                 Target::From(field) => match self.value(field) {
                     None => continue,
                     Some(Value::String(key)) if transaction.fence.admits(&key) => key,
-                    Some(found) => return Err(Decline::WrongType { field: field.clone(), found }),
+                    Some(found) => {
+                        return Err(Decline::WrongType {
+                            field: field.clone(),
+                            found: Some(found),
+                        });
+                    }
                 },
             };
             let mut values = Vec::new();

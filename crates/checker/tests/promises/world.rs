@@ -99,7 +99,7 @@ impl World {
     pub(crate) fn stamp(&mut self) -> Option<Stamp> {
         self.sequence += 1;
         let id = RequestId { client: "depot".into(), sequence: self.sequence };
-        Some(Stamp { id, settled_below: 0 })
+        Some(Stamp::new(id, 0))
     }
 
     /// Records a send that the system never saw.

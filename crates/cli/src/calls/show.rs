@@ -73,12 +73,16 @@ fn end_of_page(count: usize, position: Position, next: Option<&PageToken>) -> St
 }
 
 fn outcome(outcome: &Outcome) -> Vec<String> {
+    let held = |held: Option<&Value>| {
+        if outcome.omits_values() { "a value that is not remembered".into() } else { value(held) }
+    };
     let (verdict, reasons) = match outcome {
         Outcome::Committed { .. } => ("committed", Vec::new()),
         Outcome::Rejected { conflicts, .. } => {
-            ("rejected", conflicts.iter().map(conflict).collect())
+            let more = (!Conflict::are_complete(conflicts)).then(|| "and perhaps more".into());
+            ("rejected", conflicts.iter().map(|one| conflict(one, held)).chain(more).collect())
         }
-        Outcome::Declined { reason, .. } => ("declined", decline(reason)),
+        Outcome::Declined { reason, .. } => ("declined", decline(reason, held)),
         Outcome::Expired { .. } => {
             ("expired", vec!["it reached the log too late, and had no effect".into()])
         }
@@ -87,7 +91,8 @@ fn outcome(outcome: &Outcome) -> Vec<String> {
     [format!("{verdict} at {}", outcome.position())].into_iter().chain(reasons).collect()
 }
 
-fn conflict(Conflict { entity, attribute, overtaken_at, value: now }: &Conflict) -> String {
+fn conflict(conflict: &Conflict, value: impl Fn(Option<&Value>) -> String) -> String {
+    let Conflict { entity, attribute, overtaken_at, value: now } = conflict;
     match attribute {
         None => format!("{entity} was removed at {overtaken_at}"),
         Some(name) => {
@@ -96,7 +101,7 @@ fn conflict(Conflict { entity, attribute, overtaken_at, value: now }: &Conflict)
     }
 }
 
-fn decline(reason: &Decline) -> Vec<String> {
+fn decline(reason: &Decline, value: impl Fn(Option<&Value>) -> String) -> Vec<String> {
     match reason {
         Decline::Condition { index, found } => {
             let found =
@@ -104,7 +109,7 @@ fn decline(reason: &Decline) -> Vec<String> {
             [format!("condition {} is false", index + 1)].into_iter().chain(found).collect()
         }
         Decline::WrongType { field, found } => {
-            vec![format!("{field} is {}, which is the wrong type", value(Some(found)))]
+            vec![format!("{field} is {}, which is the wrong type", value(found.as_ref()))]
         }
         Decline::Overflow { field, found } => {
             vec![format!("{field} is {}, and adding to it would overflow", value(Some(found)))]

@@ -56,7 +56,7 @@ pub(super) fn stamp(text: &str) -> Parsed<Stamp> {
     let id = text.rsplit_once(':').and_then(|(client, sequence)| {
         Some(RequestId { client: client.into(), sequence: sequence.parse().ok()? })
     });
-    Ok(Stamp { id: id.ok_or("expected CLIENT:SEQUENCE, such as depot-17:42")?, settled_below: 0 })
+    Ok(Stamp::new(id.ok_or("expected CLIENT:SEQUENCE, such as depot-17:42")?, 0))
 }
 
 /// `ENTITY.ATTRIBUTE@POSITION`, or `ENTITY.*@POSITION`.

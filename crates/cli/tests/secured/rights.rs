@@ -181,9 +181,12 @@ async fn a_weaker_token_cannot_fetch_the_values_in_a_stronger_ones_outcome() {
     let strong = site.token("us --read= --write=");
     let id = json!({"client": "desk", "sequence": 1});
     let test = json!({"entity": "theirs/1", "attribute": "description", "equals": null});
-    let (_, declined) = site.transact(&strong, json!({"id": id, "conditions": [test]})).await;
+    let first = json!({"id": id, "conditions": [test]});
+    let (_, declined) = site.transact(&strong, first.clone()).await;
     assert!(declined.to_string().contains(SECRET));
-    let resend = json!({"id": id, "writes": [{"entity": "ours/5", "set": {"n": 1}}]});
-    let (code, answer) = site.transact(&weak, resend).await;
-    assert!(code == 403 && !answer.to_string().contains(SECRET), "{answer}");
+    let another = json!({"id": id, "writes": [{"entity": "ours/5", "set": {"n": 1}}]});
+    for (request, due) in [(first, 403), (another, 400)] {
+        let (code, answer) = site.transact(&weak, request).await;
+        assert!(code == due && !answer.to_string().contains(SECRET), "{answer}");
+    }
 }

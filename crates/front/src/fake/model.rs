@@ -116,14 +116,14 @@ impl Model {
         }
         let conflicts = Vec::from_iter(transaction.reads.iter().flat_map(|r| overtaken(r, &now)));
         if !conflicts.is_empty() {
-            return (Outcome::Rejected { position, conflicts }, Vec::new());
+            return (Outcome::rejected(position, conflicts), Vec::new());
         }
         if let Some(index) = transaction.conditions.iter().position(|one| !holds(one, &now)) {
             let mut found = Vec::new();
             transaction.conditions[index]
                 .visit(&mut |field, _| found.push((field.clone(), value(field, &now).cloned())));
             let reason = Decline::Condition { index: index as u32, found };
-            return (Outcome::Declined { position, reason }, Vec::new());
+            return (Outcome::declined(position, reason), Vec::new());
         }
         let writes = transaction.writes.iter().filter_map(|intent| resolve(intent, &now));
         (Outcome::Committed { position }, writes.collect())

@@ -13,12 +13,16 @@ use std::time::Duration;
 use bytes::Bytes;
 use meridian_model::api::{Ack, Stamp};
 use meridian_model::{
-    BlockId, Epoch, Index, Instant, LogTime, Lookup, Peer, RequestId, StripeOffset, codec, cost,
+    BlockId, Epoch, Fingerprint, Index, Instant, LogTime, Lookup, Peer, RequestId, StripeOffset,
+    codec, cost,
 };
 use meridian_protocol::planted::Bug;
 use meridian_protocol::records::{self, Batch, Length, Run, Update};
+use meridian_protocol::status::IdsStatus;
 use meridian_protocol::{Denial, Effect, Paces, Receipt, Ticket, TimeCheck};
-use meridian_replication::{DiskQueue, Group, Memory, Sessions};
+use meridian_replication::{
+    DiskQueue, Group, Memory, Refusals, Reservation, Reservations, Sessions,
+};
 use serde::{Deserialize, Serialize};
 
 use self::acks::{Acks, Waiter};
@@ -32,7 +36,7 @@ const PACE: Duration = Duration::from_millis(7);
 const SPARSE_PACE: Duration = Duration::from_millis(20);
 const SPARSE_WRITES: usize = 16;
 const SPARSE_BYTES: usize = BATCH_BYTES / 4;
-/// Sessions are forgotten by log time. So while they leave no room, it is kept going with no writes.
+/// Sessions are forgotten by log time. So while they are crowded, it is kept going with no writes.
 const IDLE_PACE: Duration = Duration::from_secs(5);
 /// How often a leader asks its witnesses for the time.
 const CHECK_PACE: Duration = Duration::from_secs(1);
@@ -82,7 +86,7 @@ impl State {
     /// Gives the sessions their positions. Returns whether it had them all.
     fn settle(&mut self, places: &Places) -> bool {
         let mut is_whole = true;
-        for (_, _, place) in self.sessions.endings_mut() {
+        for place in self.sessions.endings_mut() {
             let refined = places.refine(*place);
             is_whole &= refined.is_some();
             *place = refined.unwrap_or(*place);
@@ -96,18 +100,51 @@ impl State {
     }
 }
 
+/// A write that has been taken, and is not yet committed.
+struct Uncommitted {
+    offset: StripeOffset,
+    fingerprint: Fingerprint,
+    reservation: Reservation,
+}
+
 #[derive(Default)]
 struct Lead {
     term: u64,
     /// The offset of the last write taken.
     taken: StripeOffset,
-    /// The writes taken and not yet committed.
-    uncommitted: Lookup<RequestId, StripeOffset>,
+    uncommitted: Lookup<RequestId, Uncommitted>,
+    reservations: Reservations,
+    refusals: Refusals,
     queue: Vec<Update>,
     queue_bytes: usize,
     time: LogTime,
     measured: LogTime,
     batched_at: Instant,
+}
+
+impl Lead {
+    /// Takes a new write, if there is room to remember it.
+    fn enqueue(
+        &mut self,
+        sessions: &Sessions<Place>,
+        ticket: Ticket,
+        update: Update,
+    ) -> Result<Place, Denial> {
+        let (stamp, offset) = (&update.stamp, self.taken.next());
+        if self.refusals.covers(stamp, ticket) {
+            return Err(Denial::OverQuota);
+        }
+        let reserved = self.reservations.reserve(sessions, stamp, &Place::Regional(offset));
+        if let Err(Denial::OverQuota) = reserved {
+            self.refusals.add(self.time, stamp, ticket);
+        }
+        let write = Uncommitted { offset, fingerprint: stamp.fingerprint, reservation: reserved? };
+        self.uncommitted.insert(stamp.id.clone(), write);
+        self.taken = offset;
+        self.queue_bytes += size(&update);
+        self.queue.push(update);
+        Ok(Place::Regional(offset))
+    }
 }
 
 pub struct StripeLog {
@@ -159,8 +196,19 @@ impl StripeLog {
         self.acks.len()
     }
 
-    /// With `full`, the disk has no room, and only resends are answered.
-    pub fn append(&mut self, gateway: Peer, writes: Vec<(Ticket, Ack, Update)>, full: bool) {
+    pub fn ids(&self) -> IdsStatus {
+        self.state.sessions.status()
+    }
+
+    /// For writes that were sent to the leader of `term`. With `full`, the disk has no room, and
+    /// only resends are answered.
+    pub fn append(
+        &mut self,
+        gateway: Peer,
+        term: u64,
+        writes: Vec<(Ticket, Ack, Update)>,
+        full: bool,
+    ) {
         let full = full || self.unsealed_bytes() >= UNSEALED_BYTES;
         for (ticket, ack, update) in writes {
             let waiter = Waiter { gateway, ticket };
@@ -168,7 +216,7 @@ impl StripeLog {
                 self.acks.answer(waiter, Err(Denial::Overloaded));
                 continue;
             }
-            match self.take(update, full) {
+            match self.take(term, ticket, update, full) {
                 Ok(Place::Global(position)) => {
                     self.acks.answer(waiter, Ok(Receipt::Global(position)))
                 }
@@ -255,13 +303,13 @@ impl StripeLog {
     /// Takes the positions that it lacks from anybody's [`testament`] of this log.
     pub fn fill_gaps(&mut self, testament: &[u8]) {
         let Ok(theirs) = codec::decode::<State>(testament) else { return };
-        for (client, sequence, place) in self.state.sessions.endings_mut() {
+        self.state.sessions.merge(&theirs.sessions, |place, known| {
             if matches!(*place, Place::Regional(offset) if offset <= theirs.length.writes)
-                && let Some(known @ Place::Global(_)) = theirs.sessions.ending(client, sequence)
+                && let Place::Global(_) = known
             {
                 *place = *known;
             }
-        }
+        });
     }
 
     /// Gives up a log that has been closed, and is a blank replica of the next.
@@ -287,23 +335,29 @@ impl StripeLog {
     }
 
     /// Finds the place of a resend, or gives a new write the next one.
-    fn take(&mut self, update: Update, full: bool) -> Result<Place, Denial> {
-        let lead = self.lead.as_mut().ok_or(Denial::NotLeader)?;
-        if let Some(offset) = lead.uncommitted.get(&update.stamp.id) {
-            return Ok(Place::Regional(*offset));
-        }
-        match self.state.sessions.recall(&update.stamp) {
-            Memory::Seen(place) => self.places.refine(*place).ok_or(Denial::Deferred),
-            Memory::TooOld => Err(Denial::TooOld),
-            Memory::Full => Err(Denial::Deferred),
-            Memory::New if full || lead.queue_bytes >= WRITES_BYTES => Err(Denial::Overloaded),
-            Memory::New => {
-                lead.taken += 1;
-                lead.uncommitted.insert(update.stamp.id.clone(), lead.taken);
-                lead.queue_bytes += size(&update);
-                lead.queue.push(update);
-                Ok(Place::Regional(lead.taken))
+    fn take(
+        &mut self,
+        term: u64,
+        ticket: Ticket,
+        update: Update,
+        full: bool,
+    ) -> Result<Place, Denial> {
+        // A leader's refusals end with its term, so it takes nothing that was sent to another.
+        let lead = self.lead.as_mut().filter(|lead| lead.term == term).ok_or(Denial::NotLeader)?;
+        let (sessions, stamp) = (&self.state.sessions, &update.stamp);
+        match (lead.uncommitted.get(&stamp.id), sessions.recall(stamp)) {
+            (Some(first), _) if first.fingerprint == stamp.fingerprint => {
+                Ok(Place::Regional(first.offset))
             }
+            // The first may yet be lost with this leader, and then a copy of this one could run.
+            (Some(_), _) => Err(Denial::Deferred),
+            (None, Memory::Seen(place)) => self.places.refine(*place).ok_or(Denial::Deferred),
+            (None, Memory::Reused) => Err(Denial::IdReused),
+            (None, Memory::TooOld) => Err(Denial::TooOld),
+            (None, Memory::New) if full || lead.queue_bytes >= WRITES_BYTES => {
+                Err(Denial::Overloaded)
+            }
+            (None, Memory::New) => lead.enqueue(sessions, ticket, update),
         }
     }
 
@@ -316,8 +370,10 @@ impl StripeLog {
         for batch in batches.between(applied, batches.head()) {
             self.state.apply(&batch, |sessions, time, stamp, place| {
                 sessions.remember(time, stamp, place);
-                if let Some(lead) = &mut self.lead {
-                    lead.uncommitted.remove(&stamp.id);
+                if let Some(lead) = &mut self.lead
+                    && let Some(write) = lead.uncommitted.remove(&stamp.id)
+                {
+                    lead.reservations.release(stamp, write.reservation);
                 }
             });
         }
@@ -332,7 +388,7 @@ impl StripeLog {
                 let pace = if is_sparse { SPARSE_PACE } else { self.group.stretched(PACE) };
                 lead.batched_at + pace.max(self.paces.writes)
             }
-            Some(lead) if self.state.sessions.is_tight() => lead.batched_at + IDLE_PACE,
+            Some(lead) if self.state.sessions.is_crowded() => lead.batched_at + IDLE_PACE,
             _ => Instant::NEVER,
         }
     }

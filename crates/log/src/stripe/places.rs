@@ -11,11 +11,7 @@ pub(super) enum Place {
     Global(Position),
 }
 
-impl Weighed for Place {
-    fn weight(&self) -> usize {
-        24
-    }
-}
+impl Weighed for Place {}
 
 /// The runs seen since the last checkpoint. Looking a resend up here is much cheaper than
 /// updating a session for every write that gets its position.

@@ -52,7 +52,7 @@ impl Draft {
         while self.state.length.batches < self.through && self.state.length.bytes < enough {
             let batch = batches.get(self.state.length.batches.next())?;
             self.state.apply(&batch, |sessions, time, stamp, place| {
-                if !matches!(sessions.recall(stamp), Memory::Seen(_)) {
+                if matches!(sessions.recall(stamp), Memory::New | Memory::TooOld) {
                     sessions.remember(time, stamp, place);
                 }
             });

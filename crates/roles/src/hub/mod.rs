@@ -392,6 +392,7 @@ impl Role for Hub {
             number: self.logs.of(region.index()).head().into(),
         };
         Status::Hub(HubStatus {
+            ids: self.court.judge().ids(),
             health: self.vitals.health(),
             sequencer: self.logs.sequencer.group.status(),
             merger: self.merger.group.status(),

@@ -164,11 +164,11 @@ impl StripeReplica {
                 self.rebase_shares(now, from, flow);
             }
             (_, Message::Flow(tape, flow)) => self.on_flow(now, from, tape, flow),
-            (Peer::Gateway { .. }, Message::Append(epoch, writes))
+            (Peer::Gateway { .. }, Message::Append { epoch, term, writes })
                 if epoch == self.batches.log.group.epoch() =>
             {
                 let full = self.room() != Room::Ample;
-                self.batches.log.append(from, writes, full);
+                self.batches.log.append(from, term, writes, full);
             }
             (Peer::Hub { .. }, Message::Sealed { block, length }) => {
                 self.batches.log.on_sealed(block, length);
@@ -391,6 +391,7 @@ impl Role for StripeReplica {
     fn status(&self, _now: Instant) -> Status {
         let log = &self.batches.log;
         Status::Stripe(StripeStatus {
+            ids: self.batches.log.ids(),
             group: log.group.status(),
             fed: self.fed,
             restocked: self.restock.is_done(),

@@ -118,7 +118,7 @@ mod tests {
         let batch = |first: u64| {
             let update = |n| {
                 let Write { entity, changes, .. } = write(n);
-                Update { stamp: Stamp { id: id(n), settled_below: 3 }, entity, changes }
+                Update { stamp: Stamp::new(id(n), 3), entity, changes }
             };
             codec::encode(&Batch {
                 time: LogTime::ZERO,

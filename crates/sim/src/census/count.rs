@@ -60,7 +60,7 @@ pub(super) fn topic(message: &Message) -> &'static str {
             TapeId::Rulings | TapeId::Shares => "shares",
             TapeId::Feed => "feeds",
         },
-        Message::Append(..) | Message::Appended(_) => "writes",
+        Message::Append { .. } | Message::Appended(_) => "writes",
         Message::Report(_) | Message::Sealed { .. } => "reports",
         Message::Submit(..) | Message::Refused(..) | Message::Passed(..) => "proposals",
         Message::Progress(_) => "progress",

@@ -140,7 +140,7 @@ impl Traffic {
     fn stamp(&mut self, clients: f64) -> Option<Stamp> {
         self.sequence += 1;
         let client = format!("client-{:x}", self.sequence % (clients as u64).max(1)).into();
-        Some(Stamp { id: RequestId { client, sequence: self.sequence }, settled_below: 0 })
+        Some(Stamp::new(RequestId { client, sequence: self.sequence }, 0))
     }
 
     fn key(&mut self, kind: Kind) -> Key {

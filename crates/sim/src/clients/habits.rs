@@ -16,7 +16,7 @@ use crate::oracle::SERIAL;
 /// The most pages that a client turns before it loses interest.
 const PAGES: usize = 6;
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Habit {
     Write(Ack),
     /// Many writes at once, with nobody waiting: enough to push the log past its windows.
@@ -38,6 +38,8 @@ pub(crate) enum Habit {
     Verify,
     /// Sends again something whose outcome it has long known.
     Resend,
+    /// Sends a different request under an id that it has used.
+    Reuse,
     SwapBookmark,
     Travel,
     Blunder,
@@ -49,7 +51,7 @@ impl Habit {
         let writes = [Write(Ack::Global), Write(Ack::Regional), Burst];
         let transactions = [Reassign, ReassignIfFree, ReadThenCommit, SlowReader, Conditional];
         let reads = [Read, Search, History, Scan, Watch];
-        let others = [Verify, Resend, SwapBookmark, Travel, Blunder];
+        let others = [Verify, Resend, Reuse, SwapBookmark, Travel, Blunder];
         let mut mix = dice.some(&others, 0.5);
         for habits in [&writes[..], &transactions, &reads] {
             for habit in dice.some(habits, 0.5) {
@@ -97,11 +99,16 @@ impl Client {
             }
             Habit::Watch => self.watch().await,
             Habit::Verify => drop(self.page_through(Call::Verify { resume: None }, 8).await),
-            Habit::Resend if self.finished.is_empty() => {}
+            Habit::Resend | Habit::Reuse if self.finished.is_empty() => {}
             Habit::Resend => {
                 let errand = self.dice.pick(&self.finished);
+                let errand = self.respelled(errand);
                 let region = self.resend_region(&errand);
                 self.echo(&errand, region, Duration::ZERO);
+            }
+            Habit::Reuse => {
+                let errand = self.dice.pick(&self.finished);
+                self.reuse_id(&errand, Duration::ZERO);
             }
             Habit::SwapBookmark => self.session = self.noticeboard.replace(self.session.clone()),
             Habit::Travel => self.region = self.any_region(),
@@ -117,7 +124,7 @@ impl Client {
         (None, Some(self.serial()))
     }
 
-    fn serial(&mut self) -> (Name, Value) {
+    pub(super) fn serial(&mut self) -> (Name, Value) {
         (SERIAL.into(), Value::Integer(self.dice.any() as i64))
     }
 

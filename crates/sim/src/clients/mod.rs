@@ -6,6 +6,7 @@
 mod cargo;
 mod habits;
 pub(crate) mod probe;
+mod reuse;
 mod token;
 
 use std::cell::RefCell;
@@ -29,6 +30,8 @@ const PERSISTENCE: u64 = 4;
 const LOST_ANSWERS: f64 = 0.03;
 /// The share of requests that also go out a second time, up to seconds later, with nobody waiting.
 const ECHOES: f64 = 0.05;
+/// Where ids are reused, the share of requests that race a different one under the same id.
+const RIVALS: f64 = 0.1;
 
 /// A bookmark, and what it stands for.
 #[derive(Clone, Debug, Default)]
@@ -125,7 +128,7 @@ impl Client {
             self.pause(self.sim.plan.pace).await;
         }
         for mut errand in std::mem::take(&mut self.doubts) {
-            while self.send(&mut errand).await.is_err() {
+            while self.send(&mut errand).await.is_err_and(|error| !is_final(&error)) {
                 self.pause(Duration::from_millis(500)).await;
             }
             self.sim.world().tally.note("client: unknown outcome settled");
@@ -142,7 +145,7 @@ impl Client {
         identity.unsettled.insert(identity.last);
         let oldest = identity.unsettled.first().filter(|_| identity.settles);
         let id = RequestId { client: identity.name.as_str().into(), sequence: identity.last };
-        Stamp { id, settled_below: oldest.copied().unwrap_or(0) }
+        Stamp::new(id, oldest.copied().unwrap_or(0))
     }
 
     /// `None` if its token forbids the call.
@@ -172,6 +175,9 @@ impl Client {
         if self.dice.chance(ECHOES) {
             let region = self.resend_region(&errand);
             self.echo(&errand, region, Duration::from_secs(4));
+        }
+        if self.sim.plan.habits.contains(&Habit::Reuse) && self.dice.chance(RIVALS) {
+            self.reuse_id(&errand, Duration::from_millis(10));
         }
         let mut reply = None;
         for _ in 0..self.dice.within(1..=PERSISTENCE) {
@@ -269,4 +275,17 @@ impl Client {
     fn any_region(&mut self) -> Region {
         Region(self.dice.below(self.sim.plan.cluster.regions().len()) as u8)
     }
+}
+
+pub(crate) fn is_about_reuse(error: &Error) -> bool {
+    error.message.contains("used for a different request")
+}
+
+pub(crate) fn is_about_quota(error: &Error) -> bool {
+    error.message.contains("quota")
+}
+
+/// Whether it would be the same for any resend, to the end of the run.
+fn is_final(error: &Error) -> bool {
+    error.code == Code::TooOld || is_about_reuse(error) || is_about_quota(error)
 }

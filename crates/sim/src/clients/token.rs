@@ -4,6 +4,8 @@
 //! hold is decided far from it: by a judge at the commit, by each shard of the index, and by the
 //! tables of ids. The oracle is told what the token allows, and never believes the call's own fence.
 
+use std::num::NonZeroU32;
+
 use meridian_model::Key;
 use meridian_model::api::Call;
 use meridian_trust::{Grant, Quota, Rights};
@@ -27,15 +29,21 @@ impl Token {
         let [read, write] =
             [(); 2].map(|()| dice.pick(&PREFIXES).iter().map(|it| Key::from(*it)).collect());
         let rights = Rights { read, write, ..Rights::default() };
+        // A few requests that are not settled will fill it.
+        let ids_kib = NonZeroU32::new(dice.pick(&[0, 1, 1, 2]));
         let claims = json!({
             "sub": holder, "exp": u64::MAX, "aud": "", "generation": 0,
-            "rights": rights, "quota": Quota::default(),
+            "rights": rights, "quota": Quota { ids_kib, ..Quota::default() },
         });
         Self(serde_json::from_value(claims).expect("those are all the claims"))
     }
 
     pub(crate) fn holder(&self) -> &Key {
         &self.0.holder
+    }
+
+    pub(crate) fn has_small_quota(&self) -> bool {
+        self.0.quota.ids_kib.is_some()
     }
 
     pub(crate) fn rights(&self) -> &Rights {

@@ -8,7 +8,9 @@ use meridian_model::api::{Ack, At, Call, Code, CopyDigest, Error, Reply, Respons
 use meridian_model::query::{Cell, Digest, EntityState, Filter, Search};
 use meridian_model::{Entry, Key, Origin, Outcome, Position, Selection, StoreKind, Write};
 
-use super::{Asked, Oracle, Pages, Tag};
+use super::ids::as_remembered;
+use super::{Asked, Oracle, Pages, Tag, stamp_of};
+use crate::clients::{is_about_quota, is_about_reuse};
 
 impl Oracle {
     pub(crate) fn answered(&mut self, id: CallId, answer: &Result<Response, Error>) {
@@ -116,19 +118,39 @@ impl Oracle {
 
     fn check_global_ack(&mut self, asked: &Asked, told: &Outcome) {
         let (tag, errand) = self.errand(Tag::of_call(&asked.call));
-        assert_eq!(Some(told), errand.outcome.as_ref(), "the answer to {tag:?} is not in the log");
+        // Even a first send may be answered for a copy of it.
+        let first = errand.outcome.as_ref();
+        let logged = if told.omits_values() { first.map(as_remembered) } else { first.cloned() };
+        assert_eq!(Some(told), logged.as_ref(), "the answer to {tag:?} is not in the log");
     }
 
     fn check_error(&mut self, asked: &Asked, error: &Error) {
         let tag = Tag::of_call(&asked.call);
         let fitting = match (error.code, &tag) {
+            (Code::Invalid, Some(tag)) if is_about_reuse(error) => {
+                let log = Origin { region: asked.region, epoch: asked.epoch };
+                // What a doomed log holds is not followed.
+                let is_exact = matches!(asked.call, Call::Write { .. })
+                    && !self.forks.logs.contains(&log)
+                    && self.is_open(log);
+                if is_exact {
+                    self.stripe_has_a_rival(tag, asked.region)
+                } else {
+                    self.may_have_a_rival(tag)
+                }
+            }
+            (Code::Overloaded, Some(tag)) if is_about_quota(error) => {
+                self.errands[tag].may_pass_its_quota()
+            }
             (Code::Invalid, _) => {
                 asked.context.invalid
                     || self.covers_a_loss(asked.bookmark.as_ref())
                     || self.named_position(asked) > Some(asked.head)
             }
             (Code::Unauthenticated | Code::Forbidden, _) => false,
-            (Code::TooOld, Some(tag)) => matches!(tag, Tag::Id(id) if self.may_be_forgotten(id)),
+            (Code::TooOld, Some(tag)) => {
+                stamp_of(&asked.call).is_some_and(|it| self.may_be_forgotten(tag, &it.id))
+            }
             (Code::TooOld, None) => error.kept.is_some_and(|(oldest, _)| {
                 self.named_position(asked).is_none_or(|position| position < oldest)
             }),

@@ -8,7 +8,8 @@ use meridian_model::{
 
 use crate::clients::Token;
 
-/// A request with no id sets this attribute to a number of its own, so that it can be recognised.
+/// A request with no id, or with another's, sets this attribute to a number of its own, so that it
+/// can be recognised.
 pub(crate) const SERIAL: &str = "serial";
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -30,18 +31,18 @@ impl Tag {
     }
 
     pub(super) fn of_write(stamp: Option<&Stamp>, changes: &Changes) -> Option<Self> {
-        Self::of_stamp(stamp).or_else(|| match changes.get(SERIAL)?? {
-            ValueRef::Integer(serial) => Some(Self::Serial(serial)),
-            _ => None,
-        })
+        match changes.get(SERIAL).flatten() {
+            Some(ValueRef::Integer(serial)) => Some(Self::Serial(serial)),
+            _ => Self::of_stamp(stamp),
+        }
     }
 
     pub(super) fn of_transaction(stamp: Option<&Stamp>, transaction: &Transaction) -> Option<Self> {
         let mut edits = transaction.writes.iter().flat_map(|intent| &intent.edits);
-        Self::of_stamp(stamp).or_else(|| match edits.find(|(name, _)| name == SERIAL)? {
-            (_, Edit::Set(Value::Integer(serial))) => Some(Self::Serial(*serial)),
-            _ => None,
-        })
+        match edits.find(|(name, _)| name == SERIAL) {
+            Some((_, Edit::Set(Value::Integer(serial)))) => Some(Self::Serial(*serial)),
+            _ => Self::of_stamp(stamp),
+        }
     }
 
     fn of_stamp(stamp: Option<&Stamp>) -> Option<Self> {
@@ -90,6 +91,11 @@ pub(super) struct Send {
 }
 
 impl Errand {
+    /// Whether its token's quota is one that a run can use up.
+    pub(super) fn may_pass_its_quota(&self) -> bool {
+        self.token.as_ref().is_some_and(Token::has_small_quota)
+    }
+
     /// The earliest send that can account for its being in this region's log.
     pub(super) fn cause(&self, tag: &Tag, region: Region) -> &Send {
         let cause = self.sends.iter().find(|send| send.region == region && !send.refused);

@@ -7,6 +7,7 @@
 mod answers;
 mod errand;
 mod fork;
+mod ids;
 mod ledger;
 mod log;
 mod loss;
@@ -23,14 +24,15 @@ use bytes::Bytes;
 pub(crate) use errand::{Cover, SERIAL, Tag, stamp_of};
 use errand::{Errand, Send};
 use fork::Forks;
+use ids::Ids;
 use ledger::Ledger;
 pub(crate) use ledger::decides;
 use log::Log;
 use meridian_gateway::CallId;
-use meridian_model::api::{Call, Error, Reply, Request, Stamp};
+use meridian_model::api::{Call, Error, Reply, Request};
 use meridian_model::{
-    BatchNumber, Bookmark, Cluster, Epoch, Index, Key, Origin, Peer, Position, Region, RequestId,
-    Stripe,
+    BatchNumber, Bookmark, Changes, Cluster, Epoch, Index, Key, Origin, Peer, Position, Region,
+    Stripe, ValueRef,
 };
 use meridian_protocol::disk::{Change, TapeId};
 use meridian_protocol::records::{Batch, Block};
@@ -85,8 +87,7 @@ pub(crate) struct Oracle {
     /// Answers from positions that the scan has yet to reach, in the order that they were given.
     held: VecDeque<(CallId, Asked, Result<Reply, Error>)>,
     pages: BTreeMap<u64, Pages>,
-    /// The highest `settled_below` that each client has sent.
-    settled: BTreeMap<Key, u64>,
+    ids: Ids,
     /// The holder, if any, whose ids go under each name.
     owners: BTreeMap<Key, Option<Key>>,
     /// The batches that final blocks cover.
@@ -112,7 +113,7 @@ impl Oracle {
             asked: BTreeMap::new(),
             held: VecDeque::new(),
             pages: BTreeMap::new(),
-            settled: BTreeMap::new(),
+            ids: Ids::default(),
             owners: BTreeMap::new(),
             sealed: BTreeMap::new(),
             acked: Position::ZERO,
@@ -219,6 +220,7 @@ impl Oracle {
         let acked = self.acked;
         let mut send = 0;
         if let Some(tag) = Tag::of_call(&call) {
+            stamp_of(&call).into_iter().for_each(|stamp| self.ids.note(stamp, &tag));
             let errand = self.errands.entry(tag).or_insert_with(|| Errand {
                 call: call.clone(),
                 cover: context.cover.clone(),
@@ -234,9 +236,6 @@ impl Oracle {
             let regional_acks = self.regional_acks[region.index()].len();
             errand.sends.push(Send { region, acked, regional_acks, refused: false });
         }
-        if let Some(stamp) = stamp_of(&call) {
-            self.note_settled(stamp);
-        }
         let (bookmark, head) = (request.bookmark.clone(), self.head());
         let epoch = self.log.origin(region).epoch;
         self.asked
@@ -249,11 +248,12 @@ impl Oracle {
         for update in batch.updates {
             let (tag, errand) = self.errand(Tag::of_write(Some(&update.stamp), &update.changes));
             let unchanged = matches!(&errand.call, Call::Write { entity, changes, .. }
-                if (entity, changes) == (&update.entity, &update.changes));
+                if *entity == update.entity && by_name(changes) == by_name(&update.changes));
             assert!(unchanged, "{update:?} was logged for {:?}", errand.call);
             errand.cause(&tag, origin.region);
             let earlier = errand.batch.replace((origin.region, stripe, index.into()));
             assert!(earlier.is_none(), "a resend took effect: {tag:?} was already in {earlier:?}");
+            assert!(!self.stripe_has_a_rival(&tag, origin.region), "{tag:?} ran under a used id");
         }
     }
 
@@ -270,17 +270,11 @@ impl Oracle {
         self.errands[tag].outcome.as_ref().map(|outcome| outcome.position())
     }
 
-    fn note_settled(&mut self, stamp: &Stamp) {
-        let settled = self.settled.entry(stamp.id.client.clone()).or_default();
-        *settled = stamp.settled_below.max(*settled);
-    }
-
-    /// Whether its client has moved on, so that a resend may get `too_old`.
-    fn may_be_forgotten(&self, id: &RequestId) -> bool {
-        id.sequence < self.settled[&id.client]
-    }
-
     fn cluster(&self) -> &Cluster {
         &self.plan.cluster
     }
+}
+
+fn by_name(changes: &Changes) -> BTreeMap<&str, Option<ValueRef<'_>>> {
+    changes.iter().collect()
 }

@@ -1,7 +1,7 @@
 //! Runs the global log through the model, one position at a time, and compares every verdict.
 //!
 //! Each fold is scanned once a judge has written its ruling. The ruling is what is being checked;
-//! all that the scan takes from it is leave to expire or to forget, where that is justified.
+//! all that the scan takes from it is leave to expire, to forget or to refuse, where that is justified.
 
 use meridian_model::api::Call;
 use meridian_model::{Entry, Index, LogTime, Outcome, Position, Read, Region, Transaction, Write};
@@ -9,8 +9,9 @@ use meridian_protocol::Denial;
 use meridian_protocol::disk::TapeId;
 use meridian_protocol::records::{Evidence, Motion, Proposal, Ruling, Update, Verdict};
 
+use super::ids::as_remembered;
 use super::log::{Item, Stretch};
-use super::{Oracle, Tag, serial};
+use super::{Oracle, Tag, serial, stamp_of};
 use crate::Tally;
 use crate::clients::imported;
 use crate::plan::Scenario;
@@ -114,17 +115,21 @@ impl Oracle {
         evidence: Option<&Evidence>,
     ) -> (Result<Outcome, Denial>, Vec<Write>) {
         let (position, stamp) = (self.scan.head, &case.proposal.stamp);
-        // A gateway is the client of the ids that it makes up.
-        self.note_settled(stamp);
         let (tag, errand) = self.errand(Tag::of_transaction(Some(stamp), logged));
         let Call::Transact { transaction, .. } = errand.call.clone() else {
             panic!("{logged:?} was logged for {:?}", errand.call);
         };
-        let first = errand.outcome.clone();
-        if case.verdict.result == Err(Denial::TooOld) && self.may_be_forgotten(&stamp.id) {
+        let (first, may_pass_its_quota) = (errand.outcome.clone(), errand.may_pass_its_quota());
+        // A gateway is the client of the ids that it makes up.
+        self.ids.note(stamp, &tag);
+        if case.verdict.result == Err(Denial::TooOld) && self.may_be_forgotten(&tag, &stamp.id) {
             return (Err(Denial::TooOld), Vec::new());
         } else if let Some(first) = first {
-            return (Ok(first), Vec::new());
+            return (Ok(as_remembered(&first)), Vec::new());
+        } else if self.judges_have_a_rival(&tag) {
+            return (Err(Denial::IdReused), Vec::new());
+        } else if case.verdict.result == Err(Denial::OverQuota) && may_pass_its_quota {
+            return (Err(Denial::OverQuota), Vec::new());
         } else if transaction.reads.iter().any(|read| read.position >= position) {
             return (Err(Denial::Malformed), Vec::new());
         }
@@ -177,10 +182,10 @@ impl Oracle {
             assert!(placed, "real time: {tag:?} is at {position}, ahead of {earlier:?}");
         }
         self.scan.merged_acks[origin.index()] = merged.max(send.regional_acks);
-        let (tag, errand) = self.errand(Some(tag));
+        let (_, errand) = self.errand(Some(tag));
         (errand.outcome, errand.origin) = (Some(outcome), Some(origin));
         if !writes.is_empty() {
-            let id = if let Tag::Id(id) = tag { Some(id) } else { None };
+            let id = stamp_of(&errand.call).map(|stamp| stamp.id.clone());
             self.state.commit(Entry { position, origin, id, writes });
         }
     }

@@ -32,11 +32,11 @@ pub(super) fn run(
     conflicts.sort_by(|a, b| (&a.entity, &a.attribute).cmp(&(&b.entity, &b.attribute)));
     conflicts.dedup();
     if !conflicts.is_empty() {
-        return (Outcome::Rejected { position, conflicts }, Vec::new());
+        return (Outcome::rejected(position, conflicts), Vec::new());
     }
     match before.check(&transaction.conditions).and_then(|()| before.writes(transaction)) {
         Ok(writes) => (Outcome::Committed { position }, writes),
-        Err(reason) => (Outcome::Declined { position, reason }, Vec::new()),
+        Err(reason) => (Outcome::declined(position, reason), Vec::new()),
     }
 }
 
@@ -119,7 +119,9 @@ impl Before<'_> {
         };
         match found.map(|found| (Digits::of(&found), found)) {
             None => Ok(false),
-            Some((None, found)) => Err(Decline::WrongType { field: field.clone(), found }),
+            Some((None, found)) => {
+                Err(Decline::WrongType { field: field.clone(), found: Some(found) })
+            }
             Some((digits, _)) => Ok(wanted.contains(&digits.cmp(&Digits::of(bound)))),
         }
     }
@@ -159,7 +161,9 @@ impl Before<'_> {
                 {
                     key
                 }
-                Some(found) => return Err(Decline::WrongType { field: field.clone(), found }),
+                Some(found) => {
+                    return Err(Decline::WrongType { field: field.clone(), found: Some(found) });
+                }
             },
         };
         let mut steps = Vec::from_iter(remove.then(|| (entity.clone(), None)));
@@ -186,7 +190,7 @@ impl Before<'_> {
             (Value::Integer(a), Value::Float(b)) => float(*a as f64 + b),
             (Value::Float(a), Value::Integer(b)) => float(a + *b as f64),
             (Value::Float(a), Value::Float(b)) => float(a + b),
-            _ => return Err(Decline::WrongType { field, found }),
+            _ => return Err(Decline::WrongType { field, found: Some(found) }),
         };
         sum.ok_or(Decline::Overflow { field, found })
     }

@@ -251,7 +251,7 @@ fn a_write_to_another_slot_causes_a_rejection() {
         world.system.forced = Some(|position| {
             let (entity, attribute) = ("slot/3".into(), Some("holder".into()));
             let conflict = Conflict { entity, attribute, overtaken_at: Position(5), value: None };
-            Outcome::Rejected { position, conflicts: vec![conflict] }
+            Outcome::rejected(position, vec![conflict])
         });
         world.transact(1, 4, Some(Position(1)));
     });
@@ -292,11 +292,11 @@ fn a_write_in_doubt_excuses_only_a_conflict_with_its_own_value() {
 fn a_decline_is_wrong() {
     let decline: fn(Position) -> Outcome = |position| {
         let found = vec![(Field::new("slot/4", "holder"), None)];
-        Outcome::Declined { position, reason: Decline::Condition { index: 0, found } }
+        Outcome::declined(position, Decline::Condition { index: 0, found })
     };
     let overflow: fn(_) -> _ = |position| {
         let (field, found) = (Field::new("slot/4", "holder"), i64::MAX.into());
-        Outcome::Declined { position, reason: Decline::Overflow { field, found } }
+        Outcome::declined(position, Decline::Overflow { field, found })
     };
     // Slot 4 is free, and slot 3 is not what the decline describes.
     for (verdict, slot) in [(decline, 4), (decline, 3), (overflow, 4)] {

@@ -40,7 +40,7 @@ fn one_batch(writes: usize, first: u64) -> (Batches, Run) {
         Paces::default(),
     );
 
-    let stamp = Stamp { id: RequestId { client: "c".into(), sequence: 1 }, settled_below: 0 };
+    let stamp = Stamp::new(RequestId { client: "c".into(), sequence: 1 }, 0);
     let changes = [("n", Some(ValueRef::Integer(1)))].into_iter().collect();
     let updates = vec![Update { stamp, entity: "e".into(), changes }; writes];
     let mut tape = Tape::open(other, &empty, 1 << 20);

@@ -1,0 +1,56 @@
+//! Tells a resend from a different request that was given the same id.
+//!
+//! A gateway works it out once, and it goes through the log with the id. It covers what the request
+//! asks for, and nothing that may change between sends: not the bookmark, the timeout, the kind of
+//! ack, `settled_below`, the token's prefixes, or the order in which attributes are set.
+
+use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
+use smallvec::SmallVec;
+
+use crate::api::Call;
+use crate::{Changes, Intent, Key, RequestId, Transaction, codec};
+
+/// The first eight bytes of a SHA-256. To match somebody else's request takes 2⁶⁴ tries. A client
+/// could find two of its own that match in 2³², for one id, and would deceive only itself.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Fingerprint([u8; 8]);
+
+impl Fingerprint {
+    pub fn of_write(id: &RequestId, entity: &Key, changes: &Changes) -> Self {
+        let mut sorted: SmallVec<[_; 16]> = changes.iter().collect();
+        sorted.sort_unstable_by_key(|(name, _)| *name);
+        Self::of(&(id, entity, &sorted[..]))
+    }
+
+    pub fn of_transaction(id: &RequestId, transaction: &Transaction) -> Self {
+        let Transaction { reads, conditions, writes, fence: _ } = transaction;
+        let writes = writes.iter().map(|Intent { target, remove, edits }| {
+            let mut sorted = Vec::from_iter(edits);
+            sorted.sort_unstable_by_key(|(name, _)| name);
+            (target, remove, sorted)
+        });
+        Self::of(&(id, reads, conditions, Vec::from_iter(writes)))
+    }
+
+    fn of(request: &impl Serialize) -> Self {
+        let mut encoding = Vec::with_capacity(512);
+        codec::encode_into(request, &mut encoding);
+        Self(*Sha256::digest(&encoding).first_chunk().expect("a digest has 32 bytes"))
+    }
+}
+
+impl Call {
+    /// Puts the request's fingerprint in its stamp, if it has an id.
+    pub fn take_fingerprint(&mut self) {
+        match self {
+            Self::Write { stamp: Some(stamp), entity, changes, ack: _ } => {
+                stamp.fingerprint = Fingerprint::of_write(&stamp.id, entity, changes);
+            }
+            Self::Transact { stamp: Some(stamp), transaction } => {
+                stamp.fingerprint = Fingerprint::of_transaction(&stamp.id, transaction);
+            }
+            _ => {}
+        }
+    }
+}

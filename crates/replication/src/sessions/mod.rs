@@ -1,0 +1,225 @@
+//! Remembers how each client's requests ended, so that a resend takes effect once.
+//!
+//! A request is forgotten in only two ways. Either its client settles it or moves on from it, after
+//! which it is [`Memory::TooOld`] and is never run; or its client has been silent for longer than
+//! the promise lasts. **Where there is no room, new requests are refused, and no more is forgotten.**
+//! Room is counted for each token's holder apart: see [`quota`].
+//!
+//! What happens depends on nothing but the calls made, so replicas agree.
+
+mod quota;
+mod refusals;
+mod reservations;
+mod session;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use foldhash::fast::RandomState;
+use indexmap::IndexMap;
+use meridian_model::api::Stamp;
+use meridian_model::{Key, LogTime, limits};
+use meridian_protocol::planted::Bug;
+use meridian_protocol::status::{Fullest, IdsStatus};
+use serde::{Deserialize, Serialize};
+
+pub use self::quota::SESSIONS_BYTES;
+use self::quota::{Quota, Room};
+pub use self::refusals::Refusals;
+pub use self::reservations::{Reservation, Reservations};
+use self::session::{Entry, Session};
+
+const SWEEP_EVERY: Duration = Duration::from_secs(60);
+
+/// How a request ended, in 16 bytes and whatever those point to.
+pub trait Weighed {
+    /// Roughly the memory that it points to. It must be the same on every machine, and never change.
+    fn weight(&self) -> usize {
+        0
+    }
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub enum Memory<'a, T> {
+    New,
+    Seen(&'a T),
+    /// Its id is remembered, for a different request.
+    Reused,
+    TooOld,
+}
+
+/// The sessions that are charged to one quota.
+#[derive(Debug, Serialize, Deserialize)]
+struct Account<T> {
+    /// As its latest request gave it.
+    quota: usize,
+    bytes: usize,
+    /// In the order that they came, which is the same for every replica whatever the seed.
+    clients: IndexMap<Key, Session<T>, RandomState>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Sessions<T> {
+    accounts: BTreeMap<Key, Account<T>>,
+    /// Of all the accounts but the gateways'.
+    holders_bytes: usize,
+    /// Some account has been crowded since the last sweep.
+    is_crowded: bool,
+    swept: LogTime,
+}
+
+impl<T> Default for Sessions<T> {
+    fn default() -> Self {
+        let accounts = BTreeMap::new();
+        Self { accounts, holders_bytes: 0, is_crowded: false, swept: LogTime::ZERO }
+    }
+}
+
+impl<T: Weighed> Sessions<T> {
+    pub fn recall(&self, stamp: &Stamp) -> Memory<'_, T> {
+        let Some(session) = self.session(stamp) else { return Memory::New };
+        match session.get(stamp.id.sequence) {
+            Some(_) if Bug::ForgetIds.is_planted() => Memory::New,
+            Some(first) if first.fingerprint == stamp.fingerprint => Memory::Seen(&first.ending),
+            Some(first) if Bug::IgnoreFingerprints.is_planted() => Memory::Seen(&first.ending),
+            Some(_) => Memory::Reused,
+            None if session.has_forgotten(stamp.id.sequence) => Memory::TooOld,
+            None => Memory::New,
+        }
+    }
+
+    /// Whether a request that is [`Memory::New`] may be remembered with this ending.
+    pub fn has_room(&self, stamp: &Stamp, ending: &T) -> bool {
+        let (room, bytes) = (self.room(stamp, 0, 0), Entry::bytes_for(ending));
+        room.takes(self.growth(stamp, bytes, room), bytes)
+    }
+
+    /// Notes how a request that was [`Memory::New`] ended. It has run, so this cannot fail.
+    pub fn remember(&mut self, time: LogTime, stamp: &Stamp, ending: T) {
+        let (quota, client) = (Quota::of(stamp), &stamp.id.client);
+        let account = match self.accounts.get_mut(quota.account) {
+            Some(account) => account,
+            None => self.accounts.entry(quota.account.into()).or_insert_with(Account::new),
+        };
+        let room = quota.room(account.bytes, self.holders_bytes);
+        let known = account.clients.get_index_of(client);
+        let at =
+            known.unwrap_or_else(|| account.clients.insert_full(client.clone(), Session::new()).0);
+        let session = &mut account.clients[at];
+        let before = known.map_or(0, |_| session.charge(client));
+        session.add(time, stamp, ending, room);
+        let after = session.charge(client);
+        (account.quota, account.bytes) = (quota.bytes, account.bytes + after - before);
+        if quota.account != quota::GATEWAYS {
+            self.holders_bytes = self.holders_bytes + after - before;
+            self.is_crowded |= room.is_crowded;
+        }
+    }
+
+    /// Drops the clients that have long been silent. Call it at every step of the log.
+    pub fn sweep(&mut self, time: LogTime) {
+        if time - self.swept < SWEEP_EVERY {
+            return;
+        }
+        self.swept = time;
+        for Account { clients, .. } in self.accounts.values_mut() {
+            clients.retain(|_, session| time - session.active <= limits::RESEND_HORIZON);
+            clients.shrink_to(2 * clients.len());
+        }
+        self.recount();
+    }
+
+    /// Whether somebody has used enough of a quota to be waiting for a sweep, now or soon.
+    pub fn is_crowded(&self) -> bool {
+        self.is_crowded
+    }
+
+    pub fn status(&self) -> IdsStatus {
+        let accounts = self.accounts.values();
+        let used = |account: &Account<T>| 1_000 * account.bytes / account.quota.max(1);
+        let fullest = self.holders().max_by_key(|(_, account)| used(account));
+        IdsStatus {
+            clients: accounts.clone().map(|account| account.clients.len() as u64).sum(),
+            bytes: accounts.map(|account| account.bytes as u64).sum(),
+            shared_bytes: quota::SHARED_BYTES as u64,
+            fullest: fullest.map(|(holder, account)| Fullest {
+                holder: holder.clone(),
+                bytes: account.bytes as u64,
+                quota_bytes: account.quota as u64,
+            }),
+        }
+    }
+
+    /// None may be given another weight.
+    pub fn endings_mut(&mut self) -> impl Iterator<Item = &mut T> {
+        let sessions = self.accounts.values_mut().flat_map(|account| account.clients.values_mut());
+        sessions.flat_map(Session::entries_mut).map(|entry| &mut entry.ending)
+    }
+
+    /// Calls `merge` for every request that both tables remember, with its ending in each.
+    pub fn merge(&mut self, other: &Self, merge: impl Fn(&mut T, &T)) {
+        for (name, account) in &mut self.accounts {
+            let Some(Account { clients: others, .. }) = other.accounts.get(name) else { continue };
+            for (client, session) in &mut account.clients {
+                let Some(other) = others.get(client) else { continue };
+                for ours in session.entries_mut() {
+                    let theirs = other.get(ours.sequence);
+                    if let Some(theirs) = theirs.filter(|it| it.fingerprint == ours.fingerprint) {
+                        merge(&mut ours.ending, &theirs.ending);
+                    }
+                }
+            }
+        }
+    }
+
+    /// Forgets these requests as if they had never been made, so that a resend runs.
+    pub fn undo(&mut self, is_undone: impl Fn(&T) -> bool) {
+        let sessions = self.accounts.values_mut().flat_map(|account| account.clients.values_mut());
+        sessions.for_each(|session| session.undo(&is_undone));
+        self.recount();
+    }
+
+    fn session(&self, stamp: &Stamp) -> Option<&Session<T>> {
+        self.accounts.get(Quota::of(stamp).account)?.clients.get(&stamp.id.client)
+    }
+
+    fn holders(&self) -> impl Iterator<Item = (&Key, &Account<T>)> {
+        self.accounts.iter().filter(|(name, _)| *name != quota::GATEWAYS)
+    }
+
+    /// As it would be if the request's holder had `own` bytes more, and all holders `all` more.
+    fn room(&self, stamp: &Stamp, own: usize, all: usize) -> Room {
+        let quota = Quota::of(stamp);
+        let used = self.accounts.get(quota.account).map_or(0, |account| account.bytes);
+        quota.room(used + own, self.holders_bytes + all)
+    }
+
+    /// What the request's account would be charged for `bytes` more in its session.
+    fn growth(&self, stamp: &Stamp, bytes: usize, room: Room) -> usize {
+        let client = &stamp.id.client;
+        match self.session(stamp) {
+            Some(it) => it.charge_with(stamp, bytes, room).saturating_sub(it.charge(client)),
+            None => Session::<T>::new().charge_with(stamp, bytes, room),
+        }
+    }
+
+    fn recount(&mut self) {
+        self.accounts.retain(|_, account| !account.clients.is_empty());
+        for Account { bytes, clients, .. } in self.accounts.values_mut() {
+            *bytes = clients.iter().map(|(client, session)| session.charge(client)).sum();
+        }
+        self.holders_bytes = self.holders().map(|(_, account)| account.bytes).sum();
+        let is_crowded = |(name, account): (&Key, &Account<T>)| {
+            let quota = Quota { account: name, bytes: account.quota };
+            quota.room(account.bytes, self.holders_bytes).is_crowded
+        };
+        let is_crowded = self.holders().any(is_crowded);
+        self.is_crowded = is_crowded;
+    }
+}
+
+impl<T> Account<T> {
+    fn new() -> Self {
+        Self { quota: 0, bytes: 0, clients: IndexMap::default() }
+    }
+}

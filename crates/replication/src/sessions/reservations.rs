@@ -1,0 +1,79 @@
+//! Room for requests that a leader has taken, and that its table will not have until they commit.
+//!
+//! Without it, a burst could pass its quota by as much as the leader's queue holds.
+
+use meridian_model::api::Stamp;
+use meridian_model::{Key, Lookup};
+use meridian_protocol::Denial;
+
+use super::quota::{GATEWAYS, Quota};
+use super::session::Entry;
+use super::{Sessions, Weighed};
+
+#[derive(Debug, Default)]
+pub struct Reservations {
+    /// The size of each client's entries that are on their way.
+    entries: Lookup<Key, usize>,
+    /// The most that they will add to each account, and to all.
+    growth: Lookup<Key, usize>,
+    all_growth: usize,
+}
+
+/// One request's part of the [`Reservations`].
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Reservation {
+    entry: usize,
+    growth: usize,
+}
+
+impl Reservations {
+    /// For a request that is new. It is deferred if only those before it stand in its way, since
+    /// they may take less than was set aside for them.
+    pub fn reserve<T: Weighed>(
+        &mut self,
+        sessions: &Sessions<T>,
+        stamp: &Stamp,
+        ending: &T,
+    ) -> Result<Reservation, Denial> {
+        let (account, client) = (Quota::of(stamp).account, &stamp.id.client);
+        if account == GATEWAYS {
+            return Ok(Reservation::default());
+        }
+        let (entry, earlier) = (Entry::bytes_for(ending), amount(&self.entries, client));
+        let room = sessions.room(stamp, amount(&self.growth, account), self.all_growth);
+        let with_earlier = sessions.growth(stamp, earlier + entry, room);
+        let growth = if earlier == 0 { with_earlier } else { with_earlier.min(entry) };
+        if !room.takes(growth, entry) {
+            let is_over = !sessions.has_room(stamp, ending);
+            return Err(if is_over { Denial::OverQuota } else { Denial::Deferred });
+        }
+        add(&mut self.entries, client, entry);
+        add(&mut self.growth, account, growth);
+        self.all_growth += growth;
+        Ok(Reservation { entry, growth })
+    }
+
+    /// The request is now in the table.
+    pub fn release(&mut self, stamp: &Stamp, Reservation { entry, growth }: Reservation) {
+        subtract(&mut self.entries, &stamp.id.client, entry);
+        subtract(&mut self.growth, Quota::of(stamp).account, growth);
+        self.all_growth -= growth;
+    }
+}
+
+fn amount(amounts: &Lookup<Key, usize>, name: &str) -> usize {
+    amounts.get(name).copied().unwrap_or(0)
+}
+
+fn add(amounts: &mut Lookup<Key, usize>, name: &str, bytes: usize) {
+    if bytes > 0 {
+        *amounts.entry(name.into()).or_default() += bytes;
+    }
+}
+
+fn subtract(amounts: &mut Lookup<Key, usize>, name: &str, bytes: usize) {
+    if bytes > 0 {
+        let left = amounts.remove(name).expect("it was reserved") - bytes;
+        add(amounts, name, left);
+    }
+}

@@ -1,0 +1,91 @@
+//! What a request's id entitles it to, when it is sent again or has been given to another.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use meridian_model::api::{Call, Stamp};
+use meridian_model::{Decline, Key, Outcome, Region, RequestId, Value};
+
+use super::{Oracle, Tag, stamp_of};
+
+/// The most that a resend is owed of the values in its first outcome.
+const VALUES_BYTES: usize = 1_024;
+/// A client may be taken to have moved on from a request after this many later ones.
+const LATER_REQUESTS: usize = 64;
+
+#[derive(Debug, Default)]
+pub(super) struct Ids {
+    /// The highest `settled_below` that each client has sent.
+    settled: BTreeMap<Key, u64>,
+    /// For each client and sequence, the requests that have been sent under it.
+    requests: BTreeMap<Key, BTreeMap<u64, BTreeSet<Tag>>>,
+}
+
+impl Ids {
+    pub(super) fn note(&mut self, stamp: &Stamp, tag: &Tag) {
+        let RequestId { client, sequence } = &stamp.id;
+        let settled = self.settled.entry(client.clone()).or_default();
+        *settled = stamp.settled_below.max(*settled);
+        let sequences = self.requests.entry(client.clone()).or_default();
+        sequences.entry(*sequence).or_default().insert(tag.clone());
+    }
+}
+
+impl Oracle {
+    /// Whether its client has moved on from this id, so that a resend may get `too_old`. Only a small
+    /// quota is ever short enough of room to forget what has not been settled.
+    pub(super) fn may_be_forgotten(&self, tag: &Tag, id: &RequestId) -> bool {
+        let mut later = self.ids.requests[&id.client].range(id.sequence + 1..);
+        id.sequence < self.ids.settled[&id.client]
+            || (self.errands[tag].may_pass_its_quota() && later.nth(LATER_REQUESTS - 1).is_some())
+    }
+
+    /// The other requests that have been sent under this one's id.
+    fn rivals<'a>(&'a self, tag: &'a Tag) -> impl Iterator<Item = &'a Tag> {
+        let id = stamp_of(&self.errands[tag].call).map(|stamp| &stamp.id);
+        let all = id.into_iter().flat_map(|id| &self.ids.requests[&id.client][&id.sequence]);
+        all.filter(move |other| *other != tag)
+    }
+
+    /// Whether another transaction has been given a verdict under this one's id.
+    pub(super) fn judges_have_a_rival(&self, tag: &Tag) -> bool {
+        let mut rivals = self.rivals(tag).map(|rival| &self.errands[rival]);
+        rivals.any(|it| matches!(it.call, Call::Transact { .. }) && it.outcome.is_some())
+    }
+
+    /// Whether another write under this one's id is final, where this one would go in `region`.
+    pub(super) fn stripe_has_a_rival(&self, tag: &Tag, region: Region) -> bool {
+        let Call::Write { entity, .. } = &self.errands[tag].call else { return false };
+        let mut batches = self.rivals(tag).filter_map(|rival| self.errands[rival].batch);
+        batches
+            .any(|(home, stripe, _)| (home, stripe) == (region, self.cluster().stripe_of(entity)))
+    }
+
+    /// Whether a transaction may be told that its id is another's. The scan sees to the verdict
+    /// itself, but may not have come to it.
+    pub(super) fn may_have_a_rival(&self, tag: &Tag) -> bool {
+        self.rivals(tag).next().is_some()
+    }
+}
+
+/// What a resend gets. No outcome here names enough fields to be cut short.
+pub(super) fn as_remembered(first: &Outcome) -> Outcome {
+    let mut outcome = first.clone();
+    let (values, omitted): (Vec<&mut Option<Value>>, _) = match &mut outcome {
+        Outcome::Rejected { conflicts, values_omitted, .. } => {
+            (conflicts.iter_mut().map(|conflict| &mut conflict.value).collect(), values_omitted)
+        }
+        Outcome::Declined { reason: Decline::Condition { found, .. }, values_omitted, .. } => {
+            (found.iter_mut().map(|(_, value)| value).collect(), values_omitted)
+        }
+        Outcome::Declined { reason: Decline::WrongType { found, .. }, values_omitted, .. } => {
+            (vec![found], values_omitted)
+        }
+        _ => return outcome,
+    };
+    let sizes = values.iter().filter_map(|value| value.as_ref().map(Value::size));
+    if sizes.sum::<usize>() > VALUES_BYTES {
+        *omitted = true;
+        values.into_iter().for_each(|value| *value = None);
+    }
+    outcome
+}
