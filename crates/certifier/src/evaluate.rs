@@ -7,9 +7,11 @@ use std::collections::BTreeSet;
 use bytes::Bytes;
 use meridian_model::{
     Changes, Condition, Decline, Edit, Fence, Field, Intent, Key, Name, Target, Test, Transaction,
-    Value, Write, codec, limits,
+    Value, Write, codec, cost, limits,
 };
 use meridian_protocol::planted::Bug;
+
+use crate::allowance::Spent;
 
 /// The value of each of [`Transaction::inputs`] just before the transaction's position.
 pub(crate) struct Inputs<'a> {
@@ -21,6 +23,7 @@ pub(crate) struct Inputs<'a> {
 pub(crate) enum Obstacle {
     Declined(Decline),
     TooLarge,
+    OverBudget(Spent),
 }
 
 impl From<Decline> for Obstacle {
@@ -44,7 +47,11 @@ impl<'a> Step<'a> {
 
 impl Inputs<'_> {
     /// What the transaction writes, one entity at a time in key order.
-    pub(crate) fn evaluate(&self, transaction: &Transaction) -> Result<Vec<Write>, Obstacle> {
+    pub(crate) fn evaluate(
+        &self,
+        transaction: &Transaction,
+        budget: u32,
+    ) -> Result<Vec<Write>, Obstacle> {
         if size(self.values.iter()) > limits::REQUEST_BYTES {
             return Err(Obstacle::TooLarge);
         }
@@ -60,6 +67,11 @@ impl Inputs<'_> {
             if bytes > limits::REQUEST_BYTES {
                 return Err(Obstacle::TooLarge);
             }
+        }
+        // The window has made room for no more than this.
+        let cost = bytes + steps.len() * cost::PART;
+        if cost > budget as usize {
+            return Err(Obstacle::OverBudget(Spent(cost)));
         }
         Ok(pack(steps, bytes))
     }

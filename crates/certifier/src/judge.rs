@@ -9,7 +9,7 @@ use std::collections::VecDeque;
 use bytes::Bytes;
 use meridian_log::{Case, Closings, Docket};
 use meridian_model::api::Stamp;
-use meridian_model::{Field, Outcome, Position, Selection, Value, Write, codec};
+use meridian_model::{Field, Outcome, Position, Value, Write, codec};
 use meridian_protocol::planted::Bug;
 use meridian_protocol::records::{self, Closing, Motion, Proposal, Ruling, Verdict};
 use meridian_protocol::status::IdsStatus;
@@ -23,14 +23,6 @@ use crate::overtaken::Overtaken;
 use crate::recent::Recent;
 use crate::trial::{Need, Needs, Trial};
 
-/// A decision this small is never deferred.
-const SMALL_BYTES: usize = 1 << 10;
-/// The window weighs transactions, and not what they copy. Larger decisions wait while it holds
-/// this much.
-const RECENT_BYTES: usize = 512 << 20;
-/// The most that a judge holds, apart from its sessions.
-pub const JUDGE_BYTES: usize = RECENT_BYTES + Allowance::JUDGE.bytes();
-
 /// What a judge cannot rebuild from the rulings inside its window.
 #[derive(Debug, Default, Serialize, Deserialize)]
 struct Lasting {
@@ -41,12 +33,14 @@ struct Lasting {
 }
 
 /// The circumstances of one case.
-struct Hearing<'a> {
+struct Hearing {
     position: Position,
     horizon: Position,
     overdue: bool,
-    screened: Result<Vec<(Need, Touch)>, Spent>,
-    allowance: &'a mut Allowance,
+    budget: u32,
+    /// What the screens found, and what they charged for it.
+    screened: Vec<(Need, Touch)>,
+    charged: usize,
 }
 
 type Decision = Result<(Outcome, Vec<Write>), Denial>;
@@ -83,25 +77,21 @@ impl Judge {
         self.lasting.outcomes.status()
     }
 
-    /// Whether a recent transaction wrote to the field at this position.
+    /// Whether a recent transaction wrote to the field at this position, as far as a short look can tell.
     pub(crate) fn committed_to(&self, field: &Field, position: Position) -> bool {
-        let (attribute, mut allowance) = (Selection::only([&*field.attribute]), Allowance::JUDGE);
-        let span = (position.previous(), position.next());
-        let touches = self.recent.search(&field.entity, &attribute, span, &mut allowance);
-        touches.is_ok_and(|touches| !touches.attributes.is_empty())
+        self.recent.wrote(field, position, &mut Allowance::new(0)).unwrap_or(false)
     }
 
     /// Rules on the next fold, once every screen has answered.
     pub fn rule(&mut self, trial: Trial) -> Ruling {
         assert!(trial.unanswered().is_empty(), "a verdict needs every screen's answer");
-        let Trial { docket: Docket { layout, cases }, horizon, mut touches, withheld, .. } = trial;
+        let Trial { docket: Docket { layout, cases }, horizon, mut touches, charged, .. } = trial;
         touches.sort_by_key(|(case, need, _)| (*case, *need));
         let mut touches = VecDeque::from(touches);
         self.recent.forget_through(horizon.position);
         self.lasting.closings.pass(&layout);
         self.lasting.outcomes.sweep(layout.time);
         let mut ruling = Ruling { layout, horizon, verdicts: Vec::new(), import: None };
-        let mut allowance = Allowance::JUDGE;
         for (at, Case { position, origin, proposal }) in cases.into_iter().enumerate() {
             let count = touches.partition_point(|(case, ..)| *case == at);
             let screened = touches.drain(..count).map(|(_, need, touch)| (need, touch));
@@ -109,11 +99,11 @@ impl Judge {
                 position,
                 horizon: horizon.position,
                 overdue: ruling.layout.time > proposal.deadline,
-                screened: if withheld.contains(&at) { Err(Spent) } else { Ok(screened.collect()) },
-                allowance: &mut allowance,
+                budget: proposal.budget,
+                screened: screened.collect(),
+                charged: charged.get(&at).copied().unwrap_or(0),
             };
-            let decision = self.decide(hearing, &proposal);
-            let (result, writes) = match self.afford(decision, &mut allowance) {
+            let (result, writes) = match self.decide(hearing, &proposal) {
                 Ok((outcome, writes)) => (Ok(outcome), writes),
                 Err(denial) => (Err(denial), Vec::new()),
             };
@@ -173,19 +163,12 @@ impl Judge {
             (motion, result)
             && transaction.inputs().is_empty()
         {
-            let writes = Inputs { fields: &[], values: Vec::new() }.evaluate(transaction);
+            let writes = Inputs { fields: &[], values: Vec::new() }.evaluate(transaction, u32::MAX);
             writes.into_iter().flatten().for_each(|write| self.recent.remember(position, write));
         }
     }
 
-    fn afford(&self, decision: Decision, allowance: &mut Allowance) -> Decision {
-        let bytes = decision.as_ref().map_or(0, codec::encoded_len);
-        let fits = bytes <= SMALL_BYTES
-            || (self.recent.bytes() < RECENT_BYTES && allowance.copy(bytes).is_ok());
-        if fits { decision } else { Err(Denial::Deferred) }
-    }
-
-    fn decide(&self, hearing: Hearing<'_>, proposal: &Proposal) -> Decision {
+    fn decide(&self, hearing: Hearing, proposal: &Proposal) -> Decision {
         let Proposal { caller, stamp, motion, .. } = proposal;
         match motion {
             // The id comes first: a resend would otherwise conflict with its own first copy.
@@ -208,8 +191,8 @@ impl Judge {
         }
     }
 
-    fn certify(&self, hearing: Hearing<'_>, needs: &Needs<'_>) -> Decision {
-        let position = hearing.position;
+    fn certify(&self, hearing: Hearing, needs: &Needs<'_>) -> Decision {
+        let Hearing { position, budget, .. } = hearing;
         let reads = &needs.transaction.reads;
         let mut seen_at =
             reads.iter().map(|read| read.position).chain(needs.evidence.map(|e| e.position));
@@ -230,48 +213,61 @@ impl Judge {
         if values.len() != needs.inputs.len() {
             return Err(Denial::TooLarge);
         }
-        let (overtaken, values) =
-            self.bring_up_to(hearing, needs, values.to_vec()).map_err(|Spent| Denial::Deferred)?;
+        // If no budget will do, too much has happened since it read, which is as good as being late.
+        let over_budget = |spent: Spent| match spent.next_budget(budget) {
+            Some(budget) => Err(Denial::OverBudget(budget)),
+            None => no_effect(Outcome::Expired { position }),
+        };
+        let (overtaken, values) = match self.bring_up_to(hearing, needs, values.to_vec()) {
+            Ok(found) => found,
+            Err(spent) => return over_budget(spent),
+        };
         let conflicts = overtaken.into_conflicts();
         if !conflicts.is_empty() {
             return no_effect(Outcome::rejected(position, conflicts));
         }
-        match (Inputs { fields: &needs.inputs, values }).evaluate(needs.transaction) {
+        match (Inputs { fields: &needs.inputs, values }).evaluate(needs.transaction, budget) {
             Ok(writes) => Ok((Outcome::Committed { position }, writes)),
             Err(Obstacle::Declined(reason)) => no_effect(Outcome::declined(position, reason)),
             Err(Obstacle::TooLarge) => Err(Denial::TooLarge),
+            Err(Obstacle::OverBudget(spent)) => over_budget(spent),
         }
     }
 
     /// Finds what overtook the reads, and what the inputs have become, just before its position.
     fn bring_up_to(
         &self,
-        Hearing { position, screened, allowance, .. }: Hearing<'_>,
+        Hearing { position, budget, screened, charged, .. }: Hearing,
         needs: &Needs<'_>,
         mut values: Vec<Option<Value>>,
     ) -> Result<(Overtaken, Vec<Option<Value>>), Spent> {
+        let mut allowance = Allowance::new(budget);
+        allowance.copy(charged)?;
         let known = needs.evidence.and_then(|evidence| evidence.overtaken.clone());
         let mut overtaken = Overtaken::new(known.unwrap_or_default());
-        let (mut screened, mut searched) = (screened?.into_iter().peekable(), Ok(()));
-        needs.each(|need, entity, attributes, after| {
-            let Ok(mut touches) =
-                self.recent.search(entity, attributes, (after, position), allowance)
-            else {
-                searched = Err(Spent);
-                return;
-            };
+        let (mut screened, mut search) = (screened.into_iter().peekable(), self.recent.search());
+        needs.try_each(|need, entity, attributes, after| {
+            let mut touches =
+                search.touches(entity, attributes, (after, position), &mut allowance)?;
             while let Some((_, touch)) = screened.next_if(|(owner, _)| *owner == need) {
                 touches.attributes.push(touch);
             }
             match need {
                 Need::Read(_) => overtaken.add(entity, touches),
-                Need::Input(at) => {
-                    if let Some(last) = touches.attributes.into_iter().max_by_key(|t| t.position) {
-                        values[at] = last.value;
+                Need::Inputs(first) => {
+                    // The judge and a screen may each have found a write, and the later one stands.
+                    touches.attributes.sort_by_key(|touch| touch.position);
+                    for Touch { attribute, value, .. } in touches.attributes {
+                        let order =
+                            |it: &Field| (&it.entity, &it.attribute).cmp(&(entity, &attribute));
+                        if let Ok(at) = needs.inputs[first..].binary_search_by(order) {
+                            values[first + at] = value;
+                        }
                     }
                 }
             }
-        });
-        searched.map(|()| (overtaken, values))
+            Ok(())
+        })?;
+        Ok((overtaken, values))
     }
 }

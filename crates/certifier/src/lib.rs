@@ -17,8 +17,8 @@ mod trial;
 mod turns;
 mod window;
 
-pub use judge::{JUDGE_BYTES, Judge};
-pub use screen::{FINDINGS_BYTES, Screen};
+pub use judge::Judge;
+pub use screen::Screen;
 pub use trial::Trial;
 pub use turns::{Cues, TURNS_BYTES, Turns};
 pub use window::{Reach, Window};

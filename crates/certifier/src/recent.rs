@@ -1,10 +1,10 @@
 //! The last few seconds of committed writes, searchable by entity.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::hash::BuildHasher;
 
 use foldhash::fast::RandomState;
-use meridian_model::{Name, Position, Selection, ValueRef, Write};
+use meridian_model::{Field, Name, Position, Selection, ValueRef, Write, cost};
 use meridian_protocol::Touch;
 
 use crate::allowance::{Allowance, Spent};
@@ -42,14 +42,13 @@ pub(crate) struct Recent {
     last: Serial,
     heads: Box<[Pointer]>,
     hasher: RandomState,
-    bytes: usize,
 }
 
 impl Default for Recent {
     fn default() -> Self {
         let (pages, hasher) = Default::default();
         let heads = vec![Pointer::default(); CHAINS].into();
-        Self { pages, dropped: 0, forgotten: 0, last: 0, heads, hasher, bytes: 0 }
+        Self { pages, dropped: 0, forgotten: 0, last: 0, heads, hasher }
     }
 }
 
@@ -69,7 +68,6 @@ impl Recent {
             self.pages.push_back(Vec::with_capacity(PAGE));
         }
         self.last += 1;
-        self.bytes += write.weight();
         let head = &mut self.heads[self.chain_of(&write.entity)];
         let previous = std::mem::replace(head, (self.last, position));
         self.pages.back_mut().expect("it has room").push(Link { position, write, previous });
@@ -80,8 +78,7 @@ impl Recent {
     }
 
     pub(crate) fn forget_through(&mut self, through: Position) {
-        while let Some(link) = self.link(self.forgotten + 1).filter(|it| it.position <= through) {
-            self.bytes -= link.write.weight();
+        while self.link(self.forgotten + 1).is_some_and(|it| it.position <= through) {
             self.forgotten += 1;
         }
         while self.forgotten - self.dropped >= PAGE as u64 {
@@ -96,65 +93,37 @@ impl Recent {
             self.pages.pop_back_if(|page| page.is_empty());
             let link = self.pages.back_mut().and_then(Vec::pop).expect("there is a last");
             self.heads[self.chain_of(&link.write.entity)] = link.previous;
-            self.bytes -= link.write.weight();
             self.last -= 1;
         }
     }
 
-    /// Roughly the memory that the writes take.
-    pub(crate) fn bytes(&self) -> usize {
-        self.bytes
+    pub(crate) fn search(&self) -> Search<'_> {
+        Search { recent: self, heads: BTreeMap::new() }
     }
 
-    /// The last write to each selected attribute strictly between two positions.
-    pub(crate) fn search(
+    /// Whether the write at `position` was to this field; or `Spent`, if that is too far back.
+    pub(crate) fn wrote(
         &self,
-        entity: &str,
-        selection: &Selection,
-        (after, before): (Position, Position),
+        Field { entity, attribute }: &Field,
+        position: Position,
         allowance: &mut Allowance,
-    ) -> Result<Touches, Spent> {
-        let span = self.chain(entity, after).skip_while(|link| link.position >= before);
-        let mut span = span.filter(|link| link.write.entity == entity).peekable();
-        let mut touches = Touches::default();
-        // The names that are still wanted; or, of a whole entity, those that no longer are.
-        let (mut names, is_whole) = match selection {
-            _ if span.peek().is_none() => return Ok(touches),
-            Selection::All => (BTreeSet::new(), true),
-            Selection::Only(names) => (names.iter().map(Name::as_str).collect(), false),
-        };
-        for Link { position, write, .. } in span {
-            allowance.look_through(write.weight())?;
-            let mut note = |name: &str, value: Option<ValueRef<'_>>| {
-                let size = entity.len() + name.len() + value.map_or(0, ValueRef::size);
-                allowance.copy(meridian_model::cost::PART + size)?;
-                let (attribute, value) = (name.into(), value.map(ValueRef::to_owned));
-                touches.attributes.push(Touch { attribute, position: *position, value });
-                Ok(())
-            };
-            for (name, value) in write.changes.iter() {
-                let is_wanted = if is_whole { names.insert(name) } else { names.remove(name) };
-                if is_wanted {
-                    note(name, value)?;
-                }
-            }
-            if write.removed && is_whole {
-                touches.removed_at = Some(*position);
-            } else if write.removed {
-                names.iter().try_for_each(|name| note(name, None))?;
-            }
-            if write.removed || (!is_whole && names.is_empty()) {
-                break;
+    ) -> Result<bool, Spent> {
+        for link in self.chain(self.heads[self.chain_of(entity)], position.previous()) {
+            allowance.look_at_write(0)?;
+            if link.position == position && link.write.entity == entity {
+                let changes = link.write.changes.as_bytes();
+                // One that is too large to look into is taken to have.
+                let is_large = allowance.look_at_write(changes.len()).is_err();
+                return Ok(is_large || link.write.get(attribute).is_some());
             }
         }
-        Ok(touches)
+        Ok(false)
     }
 
-    /// The later writes to an entity and to those that share its chain, newest first.
-    fn chain(&self, entity: &str, after: Position) -> impl Iterator<Item = &Link> {
+    /// The links from `newest` back to just after a position. Entities that hash alike share a chain.
+    fn chain(&self, newest: Pointer, after: Position) -> impl Iterator<Item = &Link> {
         let follow = move |(serial, position)| self.link((position > after).then_some(serial)?);
-        let newest = follow(self.heads[self.chain_of(entity)]);
-        std::iter::successors(newest, move |newer| follow(newer.previous))
+        std::iter::successors(follow(newest), move |newer| follow(newer.previous))
     }
 
     fn chain_of(&self, entity: &str) -> usize {
@@ -164,6 +133,73 @@ impl Recent {
     fn link(&self, serial: Serial) -> Option<&Link> {
         let at = (serial > self.forgotten).then(|| (serial - self.dropped - 1) as usize)?;
         self.pages.get(at / PAGE)?.get(at % PAGE)
+    }
+}
+
+/// A series of lookups, **each ending no later than the one before**.
+///
+/// A screen may know of writes past a lookup's end, and screens differ in how many, so those cannot
+/// be charged for. Instead the whole series steps over each of them only once.
+pub(crate) struct Search<'a> {
+    recent: &'a Recent,
+    /// Where to enter the chains whose newest links have been stepped over.
+    heads: BTreeMap<usize, Pointer>,
+}
+
+impl Search<'_> {
+    /// The last write to each selected attribute strictly between two positions.
+    pub(crate) fn touches(
+        &mut self,
+        entity: &str,
+        selection: &Selection,
+        (after, before): (Position, Position),
+        allowance: &mut Allowance,
+    ) -> Result<Touches, Spent> {
+        let span = self.recent.chain(self.newest_before(entity, before), after);
+        let mut span = span.filter(|link| link.write.entity == entity).peekable();
+        let mut touches = Touches::default();
+        // The names that are still wanted; or, of a whole entity, those that no longer are.
+        let (mut names, is_whole) = match selection {
+            _ if span.peek().is_none() => return Ok(touches),
+            Selection::All => (BTreeSet::new(), true),
+            Selection::Only(names) => (names.iter().map(Name::as_str).collect(), false),
+        };
+        for Link { position, write, .. } in span {
+            allowance.look_at_write(write.changes.as_bytes().len())?;
+            let mut note = |name: &str, value: Option<ValueRef<'_>>, allowance: &mut Allowance| {
+                allowance.copy(entity.len() + cost::attribute(name, value))?;
+                let (attribute, value) = (name.into(), value.map(ValueRef::to_owned));
+                touches.attributes.push(Touch { attribute, position: *position, value });
+                Ok(())
+            };
+            for (name, value) in write.changes.iter() {
+                allowance.look_at_attribute()?;
+                let is_wanted = if is_whole { names.insert(name) } else { names.remove(name) };
+                if is_wanted {
+                    note(name, value, allowance)?;
+                }
+            }
+            if write.removed && is_whole {
+                touches.removed_at = Some(*position);
+            } else if write.removed {
+                names.iter().try_for_each(|name| note(name, None, allowance))?;
+            }
+            if write.removed || (!is_whole && names.is_empty()) {
+                break;
+            }
+        }
+        Ok(touches)
+    }
+
+    fn newest_before(&mut self, entity: &str, before: Position) -> Pointer {
+        let chain = self.recent.chain_of(entity);
+        let mut newest = self.heads.get(&chain).copied().unwrap_or(self.recent.heads[chain]);
+        if newest.1 >= before {
+            let later = self.recent.chain(newest, before.previous());
+            newest = later.last().map_or(newest, |oldest| oldest.previous);
+            self.heads.insert(chain, newest);
+        }
+        newest
     }
 }
 
@@ -193,10 +229,21 @@ mod tests {
                     list.retain(|(position, _)| *position > far);
                 }
                 2..200 => {
-                    let (all, mut allowance) = (&Selection::All, Allowance::JUDGE);
-                    let found = recent.search(&entity, all, (after, before), &mut allowance);
-                    let is_it = |(at, it): &&(_, _)| after < *at && *at < before && *it == entity;
-                    assert_eq!(found.unwrap().removed_at, list.iter().rfind(is_it).map(|it| it.0));
+                    let (mut search, mut allowance) = (recent.search(), Allowance::new(0));
+                    for before in [before, near.min(before)] {
+                        let found = search.touches(
+                            &entity,
+                            &Selection::All,
+                            (after, before),
+                            &mut allowance,
+                        );
+                        let is_it =
+                            |(at, it): &&(_, _)| after < *at && *at < before && *it == entity;
+                        assert_eq!(
+                            found.unwrap().removed_at,
+                            list.iter().rfind(is_it).map(|it| it.0)
+                        );
+                    }
                 }
                 _ => {
                     last += 1;

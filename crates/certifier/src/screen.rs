@@ -1,13 +1,14 @@
 //! Answers, for one stripe: which plain write last touched this attribute before this position?
+//!
+//! Each transaction's probes are charged to its own allowance, and only for writes to their entities
+//! between their two positions. **So a probe with no such write finds nothing, costs nothing and is
+//! never the cause of a refusal to answer**: leaving it unasked would change no verdict.
 
 use meridian_model::{FoldNumber, Position, Write};
 use meridian_protocol::{Findings, Probe};
 
 use crate::allowance::{Allowance, Spent};
 use crate::recent::Recent;
-
-/// The most that one screen finds for one fold.
-pub const FINDINGS_BYTES: usize = Allowance::SCREEN.bytes();
 
 #[derive(Debug, Default)]
 pub struct Screen {
@@ -53,14 +54,25 @@ impl Screen {
     /// What each probe finds, or `None` if one reaches back further than this screen knows. The
     /// probes must lie in folds that it has taken in.
     pub fn answer(&self, probes: &[Probe]) -> Option<Findings> {
-        let (mut findings, mut allowance) = (Findings::default(), Allowance::SCREEN);
-        for (at, Probe { entity, attributes, after, before }) in (0..).zip(probes) {
-            if *after < self.knows_after {
-                return None;
-            }
-            match self.recent.search(entity, attributes, (*after, *before), &mut allowance) {
-                Ok(found) => findings.touches.extend(found.attributes.into_iter().map(|t| (at, t))),
-                Err(Spent) => findings.withheld.push(at),
+        if probes.iter().any(|probe| probe.after < self.knows_after) {
+            return None;
+        }
+        let (mut findings, mut search, mut first) =
+            (Findings::default(), self.recent.search(), probes.len() as u32);
+        for probes in probes.chunk_by(|a, b| a.before == b.before).rev() {
+            first -= probes.len() as u32;
+            let (mut allowance, kept) = (Allowance::new(probes[0].budget), findings.touches.len());
+            for (at, Probe { entity, attributes, after, before, .. }) in (first..).zip(probes) {
+                match search.touches(entity, attributes, (*after, *before), &mut allowance) {
+                    Ok(found) => {
+                        findings.touches.extend(found.attributes.into_iter().map(|it| (at, it)));
+                    }
+                    Err(Spent(asked)) => {
+                        findings.touches.truncate(kept);
+                        findings.withheld.push((first, asked.try_into().unwrap_or(u32::MAX)));
+                        break;
+                    }
+                }
             }
         }
         Some(findings)

@@ -1,18 +1,24 @@
 //! Works out what the screens must be asked about a fold, and collects their answers.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
+use std::convert::Infallible;
 
 use meridian_log::Docket;
-use meridian_model::{Cluster, Field, Key, Position, Read, Selection, Stripe, Transaction, Value};
+use meridian_model::{
+    Cluster, Field, Key, Position, Read, Selection, Stripe, Transaction, Value, cost,
+};
 use meridian_protocol::planted::Bug;
 use meridian_protocol::records::{Evidence, Layout, Mark, Motion};
 use meridian_protocol::{Findings, Probe, Touch};
+
+use crate::allowance::Allowance;
 
 /// Which of a transaction's dependencies a probe is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Need {
     Read(usize),
-    Input(usize),
+    /// The inputs of one entity, by the first of them.
+    Inputs(usize),
 }
 
 #[derive(Clone, Debug, Default)]
@@ -32,8 +38,8 @@ pub struct Trial {
     unanswered: Vec<Stripe>,
     pub(crate) touches: Vec<(usize, Need, Touch)>,
     found_bytes: usize,
-    /// The cases that a screen could not afford to answer for.
-    pub(crate) withheld: BTreeSet<usize>,
+    /// What the screens together have charged each case, if anything.
+    pub(crate) charged: BTreeMap<usize, usize>,
 }
 
 impl Trial {
@@ -47,14 +53,16 @@ impl Trial {
             if needs.base().is_some_and(|base| base < horizon.position) {
                 continue;
             }
-            needs.each(|need, entity, attributes, after| {
+            let Ok(()) = needs.try_each::<Infallible>(|need, entity, attributes, after| {
                 if !cluster.attributes().are_transactional(attributes) {
                     let (entity, attributes) = (entity.clone(), attributes.clone());
                     let Inquiry { probes, owners } =
                         &mut inquiries[cluster.stripe_of(&entity).index()];
-                    probes.push(Probe { entity, attributes, after, before: case.position });
+                    let (before, budget) = (case.position, case.proposal.budget);
+                    probes.push(Probe { entity, attributes, after, before, budget });
                     owners.push((at, need));
                 }
+                Ok(())
             });
         }
         let unanswered =
@@ -66,7 +74,7 @@ impl Trial {
             unanswered,
             touches: Vec::new(),
             found_bytes: 0,
-            withheld: BTreeSet::new(),
+            charged: BTreeMap::new(),
         }
     }
 
@@ -88,6 +96,15 @@ impl Trial {
         self.found_bytes
     }
 
+    /// How many attributes the screens that have yet to answer are asked about.
+    pub fn asked_attributes(&self) -> u32 {
+        let count = |probe: &Probe| match &probe.attributes {
+            Selection::All => 1,
+            Selection::Only(names) => names.len() as u32,
+        };
+        self.unanswered.iter().flat_map(|stripe| self.probes(*stripe)).map(count).sum()
+    }
+
     pub fn probes(&self, stripe: Stripe) -> &[Probe] {
         &self.inquiries[stripe.index()].probes
     }
@@ -96,14 +113,26 @@ impl Trial {
     pub fn answer(&mut self, stripe: Stripe, Findings { touches, withheld }: Findings) {
         let Some(at) = self.unanswered.iter().position(|asked| *asked == stripe) else { return };
         self.unanswered.remove(at);
-        let owners = &self.inquiries[stripe.index()].owners;
-        let withheld = withheld.into_iter().filter_map(|probe| owners.get(probe as usize));
-        self.withheld.extend(withheld.map(|(case, _)| *case));
+        let Inquiry { probes, owners } = &self.inquiries[stripe.index()];
+        let mut charge = |probe: u32, bytes: usize| {
+            let (case, need) = *owners.get(probe as usize)?;
+            let charged = self.charged.entry(case).or_default();
+            *charged = charged.saturating_add(bytes);
+            let fits = Allowance::new(probes[probe as usize].budget).copy(*charged).is_ok();
+            fits.then_some((case, need))
+        };
+        for (probe, asked) in withheld {
+            charge(probe, asked as usize);
+        }
+        // Each screen allows a case its whole budget. What they find beyond that together is not kept.
         for (probe, touch) in touches {
-            let value = touch.value.as_ref().map_or(0, Value::size);
-            self.found_bytes += meridian_model::cost::PART + touch.attribute.len() + value;
-            self.touches
-                .extend(owners.get(probe as usize).map(|(case, need)| (*case, *need, touch)));
+            let key = probes.get(probe as usize).map_or(0, |probe| probe.entity.len());
+            let bytes =
+                key + cost::attribute(&touch.attribute, touch.value.as_ref().map(Value::as_ref));
+            if let Some((case, need)) = charge(probe, bytes) {
+                self.found_bytes += bytes;
+                self.touches.push((case, need, touch));
+            }
         }
     }
 }
@@ -136,16 +165,23 @@ impl<'a> Needs<'a> {
         reads.chain(self.inputs_at()).min()
     }
 
-    pub(crate) fn each(&self, mut visit: impl FnMut(Need, &Key, &Selection, Position)) {
+    pub(crate) fn try_each<E>(
+        &self,
+        mut visit: impl FnMut(Need, &Key, &Selection, Position) -> Result<(), E>,
+    ) -> Result<(), E> {
         for (at, read) in self.transaction.reads.iter().enumerate() {
             if at == 1 && Bug::IgnoreRead.is_planted() {
                 continue;
             }
-            visit(Need::Read(at), &read.entity, &read.attributes, self.checked_through(read));
+            visit(Need::Read(at), &read.entity, &read.attributes, self.checked_through(read))?;
         }
-        let Some(after) = self.inputs_at() else { return };
-        for (at, Field { entity, attribute }) in self.inputs.iter().enumerate() {
-            visit(Need::Input(at), entity, &Selection::only([attribute.clone()]), after);
+        let Some(after) = self.inputs_at() else { return Ok(()) };
+        let mut first = 0;
+        for fields in self.inputs.chunk_by(|a, b| a.entity == b.entity) {
+            let names = Selection::only(fields.iter().map(|field| field.attribute.clone()));
+            visit(Need::Inputs(first), &fields[0].entity, &names, after)?;
+            first += fields.len();
         }
+        Ok(())
     }
 }

@@ -30,6 +30,8 @@ struct Bench {
     window: Window,
     layout: Layout,
     fold: FoldNumber,
+    /// Of all the questions to screens so far.
+    asked_bytes: usize,
 }
 
 impl Bench {
@@ -43,6 +45,7 @@ impl Bench {
             window: Window::new(Reach::default()),
             layout: Layout::default(),
             fold: FoldNumber::ZERO,
+            asked_bytes: 0,
         }
     }
 
@@ -61,7 +64,7 @@ impl Bench {
                 None
             }
             ["transact", name, ref clauses @ ..] => {
-                let verdict = self.fold(None, vec![proposal(name, clauses)]).remove(0);
+                let verdict = self.settle(proposal(name, clauses)).0;
                 Some(format!("{name} {}", describe(&verdict)))
             }
             ["import", name, recipe] => {
@@ -71,6 +74,16 @@ impl Bench {
             }
             _ => panic!("what is {line:?}?"),
         }
+    }
+
+    /// Sends it again for as long as it is over its budget, as a gateway does. Also counts the sends.
+    fn settle(&mut self, mut proposal: Proposal) -> (Verdict, usize) {
+        for sends in 1.. {
+            let verdict = self.fold(None, vec![proposal.clone()]).remove(0);
+            let Err(Denial::OverBudget(budget)) = verdict.result else { return (verdict, sends) };
+            proposal.budget = budget;
+        }
+        unreachable!("a budget grows only so far")
     }
 
     fn fold(&mut self, update: Option<Write>, proposals: Vec<Proposal>) -> Vec<Verdict> {
@@ -92,6 +105,7 @@ impl Bench {
         for stripe in trial.unanswered().to_vec() {
             let screen = &mut self.screens[stripe.index()];
             screen.forget_through(horizon.position);
+            self.asked_bytes += codec::encoded_len(trial.probes(stripe));
             trial.answer(stripe, screen.answer(trial.probes(stripe)).unwrap());
         }
         let ruling = self.judge.rule(trial);
@@ -185,12 +199,7 @@ fn proposal(name: &str, clauses: &[&str]) -> Proposal {
     let inputs = vec![None; transaction.inputs().len()];
     let evidence = Some(Evidence { position: Position::ZERO, inputs, overtaken: None });
     let caller = Caller { gateway: 0, ticket: Ticket(0), bid: None };
-    Proposal {
-        caller,
-        stamp: stamp(name),
-        deadline,
-        motion: Motion::Transact { transaction, evidence },
-    }
+    Proposal::new(caller, stamp(name), deadline, Motion::Transact { transaction, evidence })
 }
 
 fn show(value: Option<&Value>) -> String {
@@ -289,7 +298,7 @@ fn a_transaction_that_is_too_large_is_not_declined_and_stays_without_effect() {
 
 /// A megabyte is written, and then one fold has 200 small transactions that each bring it up.
 #[test]
-fn a_fold_costs_only_so_much_however_much_its_transactions_find() {
+fn a_transaction_costs_its_fold_only_its_budget_and_can_come_again_with_more() {
     let large = "x".repeat(1 << 20);
     let plain = format!("write scan/1.image:{large}");
     let transacted = format!("transact first set=scan/1.image:{large}");
@@ -302,12 +311,83 @@ fn a_fold_costs_only_so_much_however_much_its_transactions_find() {
         let mut bench = Bench::new();
         lines.iter().for_each(|line| drop(bench.run(line)));
         let costly = |n: usize| proposal(&n.to_string(), &[clause]);
-        let innocent = proposal("innocent", &["read=slot/7@0", "set=slot/7.holder:me"]);
-        let verdicts = bench.fold(None, (0..200).map(costly).chain([innocent]).collect());
-        assert!(codec::encoded_len(&verdicts) < 33 << 20);
-        assert!(verdicts[0].result.is_ok());
-        assert_eq!(verdicts[199].result, Err(Denial::Deferred));
-        assert!(verdicts[200].result.as_ref().is_ok_and(Outcome::is_committed));
-        assert!(bench.fold(None, vec![costly(199)])[0].result.is_ok(), "a later fold has room");
+        let verdicts = bench.fold(None, (0..200).map(costly).collect());
+        assert!(codec::encoded_len(&verdicts) < 200 * Proposal::FREE_BYTES);
+        let (verdict, sends) = bench.settle(costly(199));
+        assert!(
+            verdict.result.is_ok_and(|it| !matches!(it, Outcome::Expired { .. })) && sends <= 3
+        );
     }
+}
+
+/// The greedy ones find so little each that, had they shared an allowance, they would have left none.
+#[test]
+fn a_transaction_is_judged_alike_whatever_the_others_in_its_fold_cost() {
+    for write in ["write ", "transact first set="] {
+        let mut bench = Bench::new();
+        bench.run(&format!("{write}scan/1.image:{}", "x".repeat(1 << 20)));
+        bench.run(&format!("{write}scan/1.note:{}", "x".repeat(1_000)).replace("first", "second"));
+        let greedy = |n: usize| {
+            let read = if n < 40 { "read=scan/1@0" } else { "read=scan/1.note@0" };
+            Proposal { budget: 2 << 20, ..proposal(&n.to_string(), &[read]) }
+        };
+        let innocent = proposal("innocent", &["read=scan/1.note@0"]);
+        let verdicts = bench.fold(None, (0..2_100).map(greedy).chain([innocent]).collect());
+        assert!(matches!(verdicts[2_100].result, Ok(Outcome::Rejected { .. })));
+    }
+}
+
+/// Builds that differed by a byte here would write different rulings.
+#[test]
+fn a_budget_runs_out_at_the_same_byte_in_every_build() {
+    for write in ["write ", "transact first set="] {
+        let result = |bytes: usize, clause| {
+            let mut bench = Bench::new();
+            bench.run(&format!("{write}e.a:{}", "x".repeat(bytes)));
+            bench.fold(None, vec![proposal("t", &[clause])]).remove(0).result.err()
+        };
+        let read = [2_049, 2_050].map(|bytes| result(bytes, "read=e.a@0"));
+        assert_eq!(read, [None, Some(Denial::OverBudget(3_222))]);
+        let passed_over = [132_287, 132_288].map(|bytes| result(bytes - 7, "read=e.b@0"));
+        assert_eq!(passed_over, [None, Some(Denial::OverBudget(12_438))]);
+        let copied = [99, 100].map(|bytes| result(bytes, "copy=f.a:e.a"));
+        assert_eq!(copied, [None, Some(Denial::OverBudget(788))]);
+    }
+}
+
+#[test]
+fn what_several_screens_find_for_one_transaction_counts_together() {
+    let mut bench = Bench::new();
+    let reads: Vec<String> = (0..12).map(|n| format!("read=e{n}.a@0")).collect();
+    (0..12).for_each(|n| drop(bench.run(&format!("write e{n}.a:{}", "x".repeat(300)))));
+    let proposal = proposal("t", &reads.iter().map(String::as_str).collect::<Vec<_>>());
+    let (verdict, sends) = bench.settle(proposal);
+    assert!(
+        matches!(verdict.result, Ok(Outcome::Rejected { conflicts, .. }) if conflicts.len() == 12)
+    );
+    assert_eq!(sends, 2);
+}
+
+#[test]
+fn a_transaction_that_no_budget_would_cover_gets_a_final_answer() {
+    let mut bench = Bench::new();
+    (0..9).for_each(|n| drop(bench.run(&format!("write e.a{n}:{}", "x".repeat(1 << 20)))));
+    let (verdict, sends) = bench.settle(proposal("t", &["read=e@0"]));
+    assert!(matches!(verdict.result, Ok(Outcome::Expired { .. })) && sends <= 5, "{sends} sends");
+}
+
+/// An `add` spells its key once in the log, however many attributes it has.
+#[test]
+fn a_question_to_a_screen_is_no_larger_than_its_transaction() {
+    let edits = (0..1_024).map(|n| (format!("{n}").into(), Edit::Add(1.into()))).collect();
+    let writes = vec![Intent { target: Target::Key("k".repeat(512).into()), remove: false, edits }];
+    let evidence =
+        Evidence { position: Position::ZERO, inputs: vec![None; 1_024], overtaken: None };
+    let transaction = Transaction { writes, ..Transaction::default() };
+    let Proposal { caller, stamp, deadline, .. } = proposal("t", &[]);
+    let motion = Motion::Transact { transaction, evidence: Some(evidence) };
+    let (mut bench, proposal) = (Bench::new(), Proposal::new(caller, stamp, deadline, motion));
+    let logged = codec::encoded_len(&proposal);
+    assert_eq!(bench.settle(proposal).1, 1);
+    assert!((1..logged).contains(&bench.asked_bytes), "{} bytes were asked", bench.asked_bytes);
 }

@@ -28,7 +28,7 @@ pub(crate) enum Class {
     Update,
     Read,
     Transaction,
-    /// Watches and operators' calls, which wait by design.
+    /// Watches, operators' calls and heavy changes, which wait by design.
     Other,
 }
 
@@ -114,12 +114,12 @@ impl Admission {
 
     /// A transaction that waits for its turn on a hot field is no load, and must not keep out the
     /// cold ones.
-    pub(crate) fn step_aside(&mut self) {
-        self.lines[Class::Transaction as usize].running -= 1;
+    pub(crate) fn step_aside(&mut self, class: Class) {
+        self.lines[class as usize].running -= 1;
     }
 
-    pub(crate) fn step_back(&mut self) {
-        self.lines[Class::Transaction as usize].running += 1;
+    pub(crate) fn step_back(&mut self, class: Class) {
+        self.lines[class as usize].running += 1;
     }
 
     /// `served_in` leaves out any wait for a bookmark. It is `None` for a call that failed.

@@ -6,6 +6,7 @@
 
 mod admission;
 mod evidence;
+mod heavy;
 mod pages;
 mod queries;
 mod rack;
@@ -31,6 +32,7 @@ use serde::Serialize;
 use smallvec::SmallVec;
 
 use self::admission::{Admission, Class};
+use self::heavy::{Claim, HeavyCalls};
 use self::queries::Queries;
 use self::rack::Rack;
 use self::room::Rooms;
@@ -65,6 +67,11 @@ struct Task {
     /// When it had finished waiting for the region to catch up.
     proceeded: Instant,
     bytes: usize,
+    /// Of its call, and then also of the evidence that it was last found to need.
+    cost: usize,
+    class: Class,
+    /// If it is heavy, and has been let through.
+    claim: Option<Claim>,
     stage: Stage,
     standing: Standing,
 }
@@ -72,6 +79,8 @@ struct Task {
 enum Stage {
     /// For the region to catch up.
     Waiting(Freshness),
+    /// For other heavy calls.
+    Queued(TaskId),
     Asking(Asking),
     Logging(Ticket),
     /// For its turn on a hot field.
@@ -101,6 +110,7 @@ pub struct Gateway {
     me: Peer,
     view: View,
     admission: Admission,
+    heavy: HeavyCalls,
     rooms: Rooms,
     sendings: Sendings,
     queries: Queries,
@@ -132,6 +142,7 @@ impl Gateway {
             me,
             view: View::new(&cluster, region),
             admission: Admission::new(),
+            heavy: HeavyCalls::default(),
             rooms: Rooms::new(&cluster),
             sendings: Sendings::new(&cluster, region, number, first_ticket),
             queries: Queries::new(&cluster, region, first_ticket),
@@ -173,6 +184,9 @@ impl Gateway {
             id: self.next_task,
             caller,
             bytes: size(&call),
+            cost: call.cost(),
+            class: Class::of(&call),
+            claim: None,
             call,
             bookmark,
             started: now,
@@ -236,8 +250,9 @@ impl Gateway {
         };
         self.abandon(&task.stage);
         self.task_bytes -= task.bytes;
+        self.heavy.release(&mut task.claim);
         let is_timed = ending.is_ok() && !matches!(task.stage, Stage::Paused(_));
-        self.admission.leave(Class::of(&task.call), is_timed.then(|| now - task.proceeded));
+        self.admission.leave(task.class, is_timed.then(|| now - task.proceeded));
         let hop = match ending {
             Ok(Reply::Read { .. }) => Some(Hop::Read),
             Ok(Reply::Transact(_)) if is_timed => Some(Hop::Verdict),
@@ -269,9 +284,10 @@ impl Gateway {
             }
             Stage::Paused(pause) => {
                 self.turns.forget(pause.ticket);
-                self.admission.step_back();
+                self.admission.step_back(pause.class);
             }
             Stage::Waiting(_) => {}
+            Stage::Queued(task) => self.heavy.cancel(*task),
             Stage::Asking(asking) => asking.tickets.iter().for_each(|t| self.queries.cancel(*t)),
         }
     }
@@ -372,6 +388,7 @@ impl Gateway {
         if now >= self.next_sweep {
             self.sweep(now);
         }
+        self.start_heavy_calls(now);
         self.sendings.flush(now, self.view.epoch(), effects);
         self.queries.flush(effects);
         let usher = |Leader { lane, .. }| Peer::Hub { region: self.me.region(), lane };

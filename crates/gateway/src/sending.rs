@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use meridian_model::api::{Ack, Code, Error, Stamp};
 use meridian_model::{
-    BlockId, Cluster, Epoch, Instant, Key, Outcome, Peer, Region, RequestId, Stripe, limits,
+    BlockId, Cluster, Epoch, Instant, Key, Outcome, Peer, Region, RequestId, Stripe, cost, limits,
 };
 use meridian_protocol::records::{Caller, Proposal, Update};
 use meridian_protocol::turns::Bid;
@@ -32,6 +32,8 @@ const RESPITE: Duration = Duration::from_millis(100);
 const QUOTA_HINT: Duration = Duration::from_secs(1);
 /// The least time between messages to one stripe.
 const APPEND_PACE: Duration = Duration::from_millis(2);
+/// A message to a leader ends with the item that takes it past this.
+const MESSAGE_BYTES: usize = 1 << 20;
 
 pub(crate) enum Payload {
     Write(Stripe, Ack, Update),
@@ -53,6 +55,8 @@ pub(crate) enum Logged {
     Written(Receipt),
     Ruled(Outcome),
     Passed(BlockId),
+    /// It is being sent again, with a larger budget.
+    OverBudget,
 }
 
 pub(crate) type Ending = Result<Logged, Error>;
@@ -196,6 +200,16 @@ impl Sendings {
         let sending = self.pending.get_mut(ticket)?;
         let wait = match result {
             Ok(logged) => return Some((sending.task, Ok(logged))),
+            Err(Denial::OverBudget(budget)) => {
+                let Payload::Proposal(proposal) = &mut sending.payload else { return None };
+                // Each judge says so, and of every copy.
+                if budget <= proposal.budget {
+                    return None;
+                }
+                proposal.budget = budget;
+                (sending.unanswered, sending.resend_at, self.first_resend) = (0, now, now);
+                return Some((sending.task, Ok(Logged::OverBudget)));
+            }
             Err(Denial::NotLeader) => RESEND_IF_TURNED_AWAY,
             Err(Denial::Deferred) => RESPITE,
             Err(Denial::Overloaded) => {
@@ -243,7 +257,9 @@ impl Sendings {
         if now - self.submitted_at >= self.submit_pace {
             for (leader, submissions) in std::mem::take(&mut self.outbox.submissions) {
                 self.submitted_at = now;
-                effects.send(leader, Message::Submit(epoch, submissions));
+                for part in split(submissions, submission_bytes) {
+                    effects.send(leader, Message::Submit(epoch, part));
+                }
             }
         }
         self.outbox.appends.retain(|&(leader, term), writes| {
@@ -251,8 +267,9 @@ impl Sendings {
             let is_due = now - *last >= self.append_pace;
             if is_due {
                 *last = now;
-                let writes = std::mem::take(writes);
-                effects.send(leader, Message::Append { epoch, term, writes });
+                for writes in split(std::mem::take(writes), |(.., it)| write_bytes(it)) {
+                    effects.send(leader, Message::Append { epoch, term, writes });
+                }
             }
             !is_due
         });
@@ -296,6 +313,32 @@ impl Outbox {
     }
 }
 
+/// A new leader is sent everything that is pending, which may be more than one message can hold.
+fn split<T>(mut items: Vec<T>, bytes: impl Fn(&T) -> usize) -> Vec<Vec<T>> {
+    let (mut parts, mut sum) = (Vec::new(), 0);
+    for at in (1..items.len()).rev() {
+        sum += bytes(&items[at]);
+        if sum >= MESSAGE_BYTES {
+            parts.push(items.split_off(at));
+            sum = 0;
+        }
+    }
+    parts.push(items);
+    parts.reverse();
+    parts
+}
+
+fn submission_bytes(submission: &Submission) -> usize {
+    match submission {
+        Submission::Proposal(proposal) => cost::PART + proposal.budget as usize,
+        Submission::Barrier(_) => cost::PART,
+    }
+}
+
+fn write_bytes(update: &Update) -> usize {
+    cost::PART + update.entity.len() + update.changes.as_bytes().len()
+}
+
 fn stripe_of(leader: Peer) -> usize {
     let Peer::Stripe { stripe, .. } = leader else { unreachable!("appends go to stripes") };
     stripe.index()
@@ -319,7 +362,9 @@ fn explain(denial: Denial, sending: &Sending) -> Error {
         Payload::Barrier => false,
     };
     match denial {
-        Denial::NotLeader | Denial::Overloaded | Denial::Deferred => overloaded(),
+        Denial::NotLeader | Denial::Overloaded | Denial::Deferred | Denial::OverBudget(_) => {
+            overloaded()
+        }
         Denial::TooOld if has_own_id => Error::new(
             Code::TooOld,
             "this client has moved so far on that the id is forgotten; it was not run again",

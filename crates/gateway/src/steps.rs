@@ -12,7 +12,7 @@ use crate::pages::{After, Page};
 use crate::reading::{self, Parts, Plan};
 use crate::sending::{self, Ending, Logged, Payload};
 use crate::view::refusal;
-use crate::{Asking, Freshness, Gateway, Stage, Step, Task, evidence, unavailable};
+use crate::{Asking, Freshness, Gateway, Stage, Step, Task, evidence, overloaded, unavailable};
 
 impl Gateway {
     /// Waits, if it must, for the region to reach everything that the call refers to.
@@ -90,7 +90,8 @@ impl Gateway {
     /// Asks the stores at `at`, or goes straight to the log.
     fn proceed(&mut self, now: Instant, task: &mut Task, at: Position) -> Step {
         task.proceeded = now;
-        if self.knock(now, task) {
+        let is_change = matches!(task.call, Call::Write { .. } | Call::Transact { .. });
+        if self.knock(now, task) || (is_change && self.queue_if_heavy(task, task.cost)) {
             return Ok(None);
         }
         let cluster = &*self.cluster;
@@ -297,6 +298,12 @@ impl Gateway {
     }
 
     fn propose(&mut self, now: Instant, task: &mut Task, evidence: Option<Evidence>) -> Step {
+        if let (Call::Transact { transaction, .. }, Some(evidence)) = (&task.call, &evidence) {
+            task.cost = transaction.cost() + evidence.cost(transaction);
+            if self.queue_if_heavy(task, task.cost) {
+                return Ok(None);
+            }
+        }
         self.charge(task, &evidence)?;
         let (stamp, motion) = match &mut task.call {
             // One with an id may be the resend of one that committed, which only a judge knows.
@@ -312,12 +319,9 @@ impl Gateway {
             Call::Import { recipe } => (None, Motion::Import { recipe: std::mem::take(recipe) }),
             _ => unreachable!("no other call is proposed"),
         };
-        let proposal = Proposal {
-            caller: self.sendings.caller(task.standing.bid()),
-            stamp: stamp.unwrap_or_else(|| self.sendings.stamp()),
-            deadline: self.view.log_time(task.deadline),
-            motion,
-        };
+        let caller = self.sendings.caller(task.standing.bid());
+        let stamp = stamp.unwrap_or_else(|| self.sendings.stamp());
+        let proposal = Proposal::new(caller, stamp, self.view.log_time(task.deadline), motion);
         self.log(now, task, Payload::Proposal(Box::new(proposal)))
     }
 
@@ -355,6 +359,10 @@ impl Gateway {
             (Logged::Ruled(outcome), Call::Transact { .. }) => {
                 (outcome.position(), Reply::Transact(outcome))
             }
+            (Logged::OverBudget, _) => {
+                self.set_apart(task);
+                return Ok(None);
+            }
             _ => return Ok(None),
         };
         self.view.on_acked(position);
@@ -372,6 +380,7 @@ impl Gateway {
             (Stage::Waiting(_), _) => Err(unavailable(
                 "this region has not yet caught up with the request's bookmark or position",
             )),
+            (Stage::Queued(_), _) => Err(overloaded()),
             (Stage::Paused(pause), _) => pause.cut_short(),
             (Stage::Asking(_), _) => Err(unavailable("no copy of the store answered in time")),
         }

@@ -4,16 +4,18 @@
 //! A transaction is refused only while no copy of it has been sent, and a rejection is only ever
 //! delayed. If the leader is silent or replaced, both go on as if the field were cold.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use meridian_model::api::{Call, Code, Error, Reply};
 use meridian_model::{
-    Field, Instant, Intent, Key, Lookup, Name, Outcome, Peer, Position, Target, Transaction,
+    Field, Instant, Intent, Key, Lookup, Name, Outcome, Peer, Position, Selection, Target,
+    Transaction,
 };
 use meridian_protocol::turns::{Bid, Cue, Knock, LineId};
 use meridian_protocol::{Effect, Leader, Message, SendTo, Ticket};
 
+use crate::admission::Class;
 use crate::view::BULLETIN_LIFE;
 use crate::{Freshness, Gateway, RETRY_HINT, SWEEP, Stage, Step, Task, TaskId};
 
@@ -44,6 +46,8 @@ impl Standing {
 /// A task that waits for a cue, or for a time.
 pub(crate) struct Pause {
     pub(crate) ticket: Ticket,
+    /// Where it has given up its place meanwhile.
+    pub(crate) class: Class,
     /// Who is to give it.
     usher: Option<Leader>,
     until: Instant,
@@ -54,7 +58,7 @@ pub(crate) struct Pause {
 #[derive(Default)]
 pub(crate) struct Turns {
     /// The hot attributes of each entity that has any, and when the leader last named them.
-    hot: Lookup<Key, Vec<Name>>,
+    hot: Lookup<Key, BTreeSet<Name>>,
     heard: Instant,
     /// The tasks that have knocked or bid.
     expecting: BTreeMap<Ticket, TaskId>,
@@ -66,7 +70,7 @@ impl Turns {
         self.hot.clear();
         self.heard = now;
         for Field { entity, attribute } in fields {
-            self.hot.entry(entity).or_default().push(attribute);
+            self.hot.entry(entity).or_default().insert(attribute);
         }
     }
 
@@ -95,20 +99,35 @@ impl Turns {
         if now - self.heard >= BULLETIN_LIFE {
             return None;
         }
-        let read = transaction.reads.iter().flat_map(|read| {
-            let hot = self.hot.get(&read.entity).into_iter().flatten();
-            hot.filter(|name| read.attributes.contains(name)).map(move |name| (read, name))
+        let written = self.hot_writes(transaction);
+        let contested = transaction.reads.iter().filter_map(|read| {
+            let names = written.get(&read.entity)?;
+            let first = match &read.attributes {
+                Selection::All => names.first().copied(),
+                Selection::Only(read) => read.iter().filter(|name| names.contains(name)).min(),
+            };
+            Some((&read.entity, first?, read.position))
         });
-        let contested = read.filter(|(read, name)| {
-            transaction.writes.iter().any(|intent| writes(intent, &read.entity, name))
-        });
-        contested.map(|(read, name)| (Field::new(&*read.entity, &**name), read.position)).min()
+        contested.min().map(|(entity, name, read)| (Field::new(&**entity, &**name), read))
     }
-}
 
-fn writes(intent: &Intent, entity: &Key, attribute: &Name) -> bool {
-    matches!(&intent.target, Target::Key(key) if key == entity)
-        && (intent.remove || intent.edits.iter().any(|(name, _)| name == attribute))
+    /// The hot attributes that a transaction writes by name, or by removing their entity.
+    fn hot_writes<'a>(
+        &'a self,
+        transaction: &'a Transaction,
+    ) -> BTreeMap<&'a Key, BTreeSet<&'a Name>> {
+        let mut written = BTreeMap::<_, BTreeSet<_>>::new();
+        for Intent { target, remove, edits } in &transaction.writes {
+            let Target::Key(entity) = target else { continue };
+            let Some(hot) = self.hot.get(entity) else { continue };
+            let names = written.entry(entity).or_default();
+            if *remove && names.len() < hot.len() {
+                names.extend(hot);
+            }
+            names.extend(edits.iter().filter_map(|(name, _)| hot.get(name)));
+        }
+        written
+    }
 }
 
 impl Gateway {
@@ -199,9 +218,10 @@ impl Gateway {
     ) {
         self.abandon(&task.stage);
         self.turns.expect(ticket, task.id);
-        self.admission.step_aside();
-        task.stage =
-            Stage::Paused(Box::new(Pause { ticket, usher: self.view.leader(None), until, answer }));
+        self.admission.step_aside(task.class);
+        self.heavy.release(&mut task.claim);
+        let (class, usher) = (task.class, self.view.leader(None));
+        task.stage = Stage::Paused(Box::new(Pause { ticket, class, usher, until, answer }));
     }
 
     fn go_on(&mut self, now: Instant, task: &mut Task) -> Step {

@@ -75,13 +75,6 @@ fn key_in(shard: u16) -> String {
 }
 
 #[test]
-fn the_evidence_for_a_transaction_counts() {
-    let conditions = vec![Condition::Test(Field::new(key_in(0), "image"), Test::Present)];
-    let transaction = Transaction { conditions, ..Transaction::default() };
-    assert_eq!(ended(&Call::Transact { stamp: None, transaction }, Code::Overloaded), 300 - 256);
-}
-
-#[test]
 fn an_answer_that_waits_for_another_counts() {
     let entities = [0, 1].map(|shard| (key_in(shard).into(), Selection::All)).into();
     assert_eq!(ended(&Call::Read { entities, at: At::Recent }, Code::Overloaded), 300 - 256);

@@ -12,19 +12,26 @@ const ENTRY_WEIGHT: u64 = 128;
 pub struct Outline {
     pub time: LogTime,
     pub growth: Vec<Growth>,
+    pub budget: u64,
     pub proposals: u64,
 }
 
 impl Outline {
     pub fn of(block: &[u8]) -> Self {
         // A block's last field starts with its length. An empty record is an empty block.
-        let (time, growth, proposals) = codec::decode_prefix(block).unwrap_or_default();
-        Self { time, growth, proposals }
+        let (time, growth, budget, proposals) = codec::decode_prefix(block).unwrap_or_default();
+        Self { time, growth, budget, proposals }
     }
 
     /// The positions that the block takes.
     pub fn entries(&self) -> u64 {
         self.growth.iter().map(Growth::writes).sum::<u64>() + self.proposals
+    }
+
+    /// The most that it can add to a ruling and the feeds, roughly.
+    pub fn cost(&self) -> u64 {
+        let writes = self.growth.iter().map(Growth::bytes).sum::<u64>();
+        writes + self.budget + self.proposals * Proposal::FREE_BYTES as u64
     }
 }
 
@@ -87,8 +94,8 @@ fn place(
     layout: &mut Layout,
     cases: &mut Vec<Case>,
 ) {
-    layout.weight += block.len() as u64;
-    let Block { growth, proposals, .. } = records::read(block);
+    let Block { growth, budget, proposals, .. } = records::read(block);
+    layout.weight += budget;
     for growth in growth {
         layout.runs.push(Run { origin, growth, first: layout.through.next() });
         layout.through += growth.writes();

@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use meridian_model::{BlockId, BlockNumber, Index, Instant, Origin, codec};
 use meridian_protocol::planted::Bug;
-use meridian_protocol::records::{self, Fold, Growth};
+use meridian_protocol::records::{self, Fold};
 use meridian_protocol::timing::HEARTBEAT;
 use meridian_protocol::{Effect, Paces, TimeCheck};
 use meridian_replication::{Decided, DiskQueue, Group};
@@ -38,8 +38,12 @@ const REGION_ENTRIES: u64 = 2_000;
 /// Folds that are far apart take more, or a backlog would never be cleared.
 const REGION_ENTRIES_PER_MS: u64 = 500;
 const REGION_BLOCKS: u64 = 256;
-/// Or this many bytes, since each fold's ruling and feed must fit in memory and in a message.
+/// Or until they [cost](Outline::cost) this much, since a judge rules on a fold in one step, and its
+/// ruling and each of its feeds is one message.
 const REGION_BYTES: u64 = 4 << 20;
+/// A fold that has come to this much takes no more regions. So however many of them have a backlog
+/// of large blocks, it holds no more than this, one region's helping, and one block.
+pub const FOLD_BYTES: u64 = 4 * REGION_BYTES;
 
 /// One regional log as a hub holds it.
 #[derive(Clone, Copy)]
@@ -79,6 +83,8 @@ struct Lead {
     pace: Duration,
     /// A regional log that the next fold is to close.
     closing: Option<Origin>,
+    /// The region that the last fold had no room for, which goes first in the next.
+    passed_over: usize,
 }
 
 pub struct Merger {
@@ -121,7 +127,14 @@ impl Merger {
         let term = self.group.leading();
         if term != self.lead.as_ref().map(|lead| lead.term) {
             let (fold, at) = self.last.clone();
-            self.lead = term.map(|term| Lead { term, fold, at, pace: IDLE_PACE, closing: None });
+            self.lead = term.map(|term| Lead {
+                term,
+                fold,
+                at,
+                pace: IDLE_PACE,
+                closing: None,
+                passed_over: 0,
+            });
         }
         if let Some(lead) = &mut self.lead {
             self.pace = self.group.stretched(PACE).max(self.paces.folds);
@@ -180,14 +193,14 @@ impl Merger {
         lead.fold.time = self.witnesses.advance(lead.fold.time, now - lead.at);
         lead.at = now;
         let closing = lead.closing.take();
-        for (through, supply) in lead.fold.through.iter_mut().zip(supplies) {
-            if closing == Some(through.origin) {
-                lead.fold.closed.push(*through);
-                through.origin = through.origin.next();
-            } else if supply.goes_past(*through) {
-                through.number = helping(through.number, supply, self.pace);
-            }
+        let closed = lead.fold.through.iter().position(|through| Some(through.origin) == closing);
+        if let Some(through) = closed.map(|region| &mut lead.fold.through[region]) {
+            lead.fold.closed.push(*through);
+            through.origin = through.origin.next();
         }
+        let regions = (0..supplies.len()).map(|nth| (lead.passed_over + nth) % supplies.len());
+        let regions = regions.filter(|region| Some(*region) != closed);
+        lead.passed_over = extend(&mut lead.fold, regions, supplies, self.pace).unwrap_or(0);
         lead.pace = pace_after(&lead.fold, supplies).max(self.pace);
         self.group.propose(crate::record(&lead.fold));
     }
@@ -209,11 +222,32 @@ fn pace_after(fold: &Fold, supplies: &[Supply<'_>]) -> Duration {
     grown.map(pace).min().unwrap_or(IDLE_PACE)
 }
 
-/// How far the next fold goes in a regional log that is folded through `folded`.
-fn helping(folded: BlockNumber, supply: &Supply<'_>, pace: Duration) -> BlockNumber {
+/// Gives the fold a helping of each of these regions in turn. Returns the first that found it full.
+fn extend(
+    fold: &mut Fold,
+    regions: impl Iterator<Item = usize>,
+    supplies: &[Supply<'_>],
+    pace: Duration,
+) -> Option<usize> {
+    let mut bytes = 0;
+    for region in regions {
+        let (through, supply) = (&mut fold.through[region], &supplies[region]);
+        if bytes >= FOLD_BYTES {
+            return Some(region);
+        } else if supply.goes_past(*through) {
+            let cost;
+            (through.number, cost) = helping(through.number, supply, pace);
+            bytes += cost;
+        }
+    }
+    None
+}
+
+/// How far the next fold goes in a regional log that is folded through `folded`, and what that costs.
+fn helping(folded: BlockNumber, supply: &Supply<'_>, pace: Duration) -> (BlockNumber, u64) {
     if Index::from(folded) < supply.blocks.base() {
         // Others have ruled past this leader's last fold, so it has been deposed.
-        return folded;
+        return (folded, 0);
     }
     let most = supply.foldable().min(folded + REGION_BLOCKS);
     let most_entries = REGION_ENTRIES.max(REGION_ENTRIES_PER_MS * pace.as_millis() as u64);
@@ -222,12 +256,12 @@ fn helping(folded: BlockNumber, supply: &Supply<'_>, pace: Duration) -> BlockNum
         through += 1;
         let outline = Outline::of(&block);
         entries += outline.entries();
-        bytes += block.len() as u64 + outline.growth.iter().map(Growth::bytes).sum::<u64>();
+        bytes += outline.cost();
         if entries >= most_entries || bytes >= REGION_BYTES {
             break;
         }
     }
-    through
+    (through, bytes)
 }
 
 #[cfg(test)]
@@ -237,7 +271,7 @@ mod tests {
 
     use meridian_model::{Stripe, StripeOffset};
     use meridian_protocol::disk::{Record, Recovered, Shelf, TapeId};
-    use meridian_protocol::records::{Block, Length};
+    use meridian_protocol::records::{Block, Growth, Length};
     use meridian_replication::Tape;
 
     use super::*;
@@ -250,20 +284,23 @@ mod tests {
         }
     }
 
-    /// Of a backlog of blocks with this many writes and bytes each.
-    fn blocks_in_a_fold(writes: u64, bytes: u64, pace: Duration) -> u64 {
+    /// Of a thousand blocks, each with this many writes and bytes, and this much budget.
+    fn backlog(writes: u64, bytes: u64, budget: u64) -> Tape {
         let to = Length { writes: StripeOffset(writes), bytes, ..Length::default() };
         let growth = vec![Growth { stripe: Stripe(0), from: Length::default(), to }];
-        let block = codec::encode(&Block { growth, ..Block::default() });
+        let block = codec::encode(&Block { growth, budget, ..Block::default() });
         let empty = Recovered { tapes: Default::default(), shelf: Arc::new(NoShelf) };
         let mut tape = Tape::open(TapeId::Folds, &empty, 0);
         tape.extend(vec![block; 1_000], &mut DiskQueue::default());
-        helping(
-            BlockNumber::ZERO,
-            &Supply { blocks: tape.decided(), ready: BlockNumber(1_000), limit: None },
-            pace,
-        )
-        .0
+        tape
+    }
+
+    fn supply(tape: &Tape) -> Supply<'_> {
+        Supply { blocks: tape.decided(), ready: BlockNumber(1_000), limit: None }
+    }
+
+    fn blocks_in_a_fold(writes: u64, bytes: u64, pace: Duration) -> u64 {
+        helping(BlockNumber::ZERO, &supply(&backlog(writes, bytes, 0)), pace).0.0
     }
 
     #[test]
@@ -273,5 +310,13 @@ mod tests {
         assert_eq!(blocks_in_a_fold(500, 100, Duration::from_millis(12)), 12);
         assert_eq!(blocks_in_a_fold(1, 2 << 20, PACE), 2);
         assert_eq!(blocks_in_a_fold(1, 30 << 20, PACE), 1);
+    }
+
+    #[test]
+    fn small_blocks_of_costly_transactions_fill_a_fold_and_the_regions_left_out_go_next() {
+        let tape = backlog(0, 0, 10 << 20);
+        let mut fold = Fold { through: vec![BlockId::default(); 5], ..Fold::default() };
+        assert_eq!(extend(&mut fold, 0..5, &[supply(&tape); 5], PACE), Some(2));
+        assert!(fold.through.iter().map(|last| last.number.0).eq([1, 1, 0, 0, 0]));
     }
 }

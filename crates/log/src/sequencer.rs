@@ -14,6 +14,7 @@ use meridian_protocol::{Denial, Effect, Message, Report, SendTo, Submission, Tic
 use meridian_replication::{DiskQueue, Group};
 use serde::{Deserialize, Serialize};
 
+use crate::pacer::{self, Pacer};
 use crate::{HeadStart, Outline};
 
 /// The least time between blocks when somebody waits on a proposal, and when only stripes grew.
@@ -22,9 +23,13 @@ const QUIET_PACE: Duration = Duration::from_millis(12);
 /// Batches are given their head start for this long after the last proposal.
 const BUSY_FOR: Duration = Duration::from_secs(1);
 const UNSEALED_BLOCKS: u64 = 4;
-const BLOCK_BYTES: usize = 1 << 20;
-/// Proposals beyond this are refused.
-pub const PROPOSALS_BYTES: usize = 16 << 20;
+/// A block takes proposals until they [cost](Outline::cost) this much.
+const BLOCK_BYTES: usize = 2 << 20;
+/// While this much waits for a block, proposals are refused. Heavy ones cannot bring that about:
+/// they join the queue only while it is shorter than a block.
+const QUEUE_BYTES: usize = 32 << 20;
+/// The most that a leader holds of proposals.
+pub const PROPOSALS_BYTES: usize = QUEUE_BYTES + pacer::BYTES;
 const MOST_STRIPE_BYTES: u64 = 1 << 56;
 
 /// What the blocks so far add up to.
@@ -42,7 +47,9 @@ struct Lead {
     term: u64,
     /// The lengths in the last block proposed.
     lengths: Vec<Length>,
-    queue: VecDeque<(Proposal, usize)>,
+    /// Heavy proposals, until they may join the queue.
+    pacer: Pacer<Box<Proposal>>,
+    queue: VecDeque<Proposal>,
     queue_bytes: usize,
     /// The proposals that have left the queue.
     sealed: u64,
@@ -50,6 +57,18 @@ struct Lead {
     unsealed_barriers: VecDeque<(Index, Barriers)>,
     time: LogTime,
     sealed_at: Instant,
+}
+
+impl Lead {
+    fn enqueue(&mut self, proposal: Proposal) {
+        self.queue_bytes += proposal.budget as usize;
+        self.queue.push_back(proposal);
+    }
+
+    /// When a heavy proposal may next join the queue.
+    fn next_release(&self) -> Instant {
+        if self.queue_bytes < BLOCK_BYTES { self.pacer.wake_at() } else { Instant::NEVER }
+    }
 }
 
 #[derive(Clone, Default)]
@@ -151,16 +170,18 @@ impl Sequencer {
         let mut refused = Vec::new();
         for submission in submissions {
             match (submission, &mut self.lead) {
-                (Submission::Barrier(ticket), Some(lead)) if lead.queue_bytes < PROPOSALS_BYTES => {
+                (Submission::Barrier(ticket), Some(lead)) if lead.queue_bytes < QUEUE_BYTES => {
                     lead.queue_bytes += cost::PART;
                     lead.barriers.entry(from).or_default().push(ticket);
                 }
-                (Submission::Proposal(proposal), Some(lead))
-                    if !full && lead.queue_bytes < PROPOSALS_BYTES =>
+                (Submission::Proposal(mut proposal), Some(lead))
+                    if !full && lead.queue_bytes < QUEUE_BYTES =>
                 {
-                    let bytes = codec::encoded_len(&proposal);
-                    lead.queue_bytes += bytes;
-                    lead.queue.push_back((*proposal, bytes));
+                    proposal.budget = proposal.budget.min(cost::MOST as u32);
+                    let (sender, cost) = ((from, proposal.caller.ticket), proposal.budget as usize);
+                    if let Some(light) = lead.pacer.hold(sender, cost, proposal) {
+                        lead.enqueue(*light);
+                    }
                 }
                 (Submission::Barrier(ticket), _) => refused.push(ticket),
                 (Submission::Proposal(proposal), _) => refused.push(proposal.caller.ticket),
@@ -185,6 +206,11 @@ impl Sequencer {
                 news.length = length;
             }
         }
+        while let Some(lead) = self.lead.as_mut().filter(|lead| now >= lead.next_release())
+            && let Some((_, heavy)) = lead.pacer.release(now)
+        {
+            lead.enqueue(*heavy);
+        }
         if now >= self.next_seal() {
             self.seal(now);
             self.group.flush(disk, effects);
@@ -193,7 +219,8 @@ impl Sequencer {
     }
 
     pub fn wake_at(&self) -> Instant {
-        self.group.wake_at().min(self.next_seal())
+        let release = self.lead.as_ref().map_or(Instant::NEVER, Lead::next_release);
+        self.group.wake_at().min(self.next_seal()).min(release)
     }
 
     pub fn checkpoint(&mut self, disk: &mut DiskQueue) {
@@ -236,20 +263,26 @@ impl Sequencer {
         let lead = self.lead.as_mut().expect("only a leader seals");
         let growth: Vec<Growth> = growth(&lead.lengths, &self.stripes).collect();
         growth.iter().for_each(|grown| lead.lengths[grown.stripe.index()] = grown.to);
-        let (mut proposals, mut bytes) = (Vec::new(), 0);
-        while let Some((proposal, size)) = lead.queue.pop_front_if(|_| bytes < BLOCK_BYTES) {
+        let (mut proposals, mut budget) = (Vec::new(), 0);
+        while budget as usize + proposals.len() * Proposal::FREE_BYTES < BLOCK_BYTES
+            && let Some(proposal) = lead.queue.pop_front()
+        {
+            budget += u64::from(proposal.budget);
             proposals.push(proposal);
-            bytes += size;
         }
         if !proposals.is_empty() {
             self.busy_until = now + BUSY_FOR;
         }
         lead.sealed += proposals.len() as u64;
-        lead.queue_bytes = lead.queue.iter().map(|(_, bytes)| bytes).sum();
+        lead.queue_bytes = lead.queue.iter().map(|proposal| proposal.budget as usize).sum();
         lead.time = lead.time.advanced(now - lead.sealed_at);
         lead.sealed_at = now;
-        let index =
-            self.group.propose(crate::record(&Block { time: lead.time, growth, proposals }));
+        let index = self.group.propose(crate::record(&Block {
+            time: lead.time,
+            growth,
+            budget,
+            proposals,
+        }));
         if !lead.barriers.is_empty() {
             lead.unsealed_barriers.push_back((index, std::mem::take(&mut lead.barriers)));
         }

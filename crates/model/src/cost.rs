@@ -15,6 +15,8 @@ use crate::{
 pub const PART: usize = 96;
 /// From this cost on, a request is *heavy*: it waits for others of its size, and light ones pass it.
 pub const HEAVY: usize = 16 << 10;
+/// The most that one transaction may cost, with all that it finds.
+pub const MOST: usize = 16 << 20;
 /// Each size class is four times the last, and the last has no end.
 pub const SIZE_CLASSES: usize = 5;
 
@@ -81,7 +83,8 @@ impl Transaction {
     }
 }
 
-fn read(entity: &Key, attributes: &Selection) -> usize {
+/// Of naming some of an entity's attributes.
+pub fn read(entity: &Key, attributes: &Selection) -> usize {
     entity.len()
         + match attributes {
             Selection::All => PART,

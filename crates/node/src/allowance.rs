@@ -126,9 +126,7 @@ impl Allowance {
         let of_log =
             |role| self.budget(role).most_records * disk::INDEX_BYTES + disk::WRITER_BYTES as u64;
         let of_role = |&role: &Peer| match role {
-            Peer::Hub { .. } => {
-                self.budget(role).hub_memory(self.regions, self.stripes as usize) + of_log(role)
-            }
+            Peer::Hub { .. } => self.budget(role).hub_memory(self.regions) + of_log(role),
             Peer::Stripe { .. } => self.budget(role).stripe_memory(self.regions) + of_log(role),
             Peer::Store { .. } => {
                 (REPLICA_BYTES + SEEDING_CHUNKS * Tuning::default().chunk_bytes) as u64

@@ -139,8 +139,8 @@ pub struct Ticket(pub u64);
 pub enum Denial {
     NotLeader,
     Overloaded,
-    /// This request must wait, though others need not: its fold had cost too much already, or
-    /// its answer depends on writes that have yet to commit, or its first position has to be fetched.
+    /// This request must wait, though others need not: its answer depends on writes that have yet
+    /// to commit, or its first position has to be fetched.
     Deferred,
     /// Its id has been forgotten, so it may be a resend.
     TooOld,
@@ -156,6 +156,8 @@ pub enum Denial {
     TooLarge,
     /// An import met a log that was not empty, and did not start from the same recipe.
     NotEmpty,
+    /// It found more, or would write more, than its budget allows. It may be sent again with this one.
+    OverBudget(u32),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -415,7 +417,10 @@ pub struct Probe {
     pub entity: Key,
     pub attributes: Selection,
     pub after: Position,
+    /// Its transaction's position. The probes of one transaction come together, in the log's order.
     pub before: Position,
+    /// Its transaction's, which those probes share.
+    pub budget: u32,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -430,8 +435,9 @@ pub struct Screened {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Findings {
     pub touches: Vec<(u32, Touch)>,
-    /// These found more than one fold may cost. Every screen withholds the same ones.
-    pub withheld: Vec<u32>,
+    /// The first probe of each transaction that passed its budget here, and what it had come to. None
+    /// of its touches are given. Every screen withholds the same ones.
+    pub withheld: Vec<(u32, u32)>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -4,7 +4,7 @@
 //! turn, and each region's newly folded blocks in turn; a block is its stripes' new writes, stripe
 //! by stripe, and then its proposals. Every write and every proposal takes one position.
 
-use std::cell::RefCell;
+use std::cell::{OnceCell, RefCell};
 use std::collections::BTreeMap;
 use std::num::NonZeroU32;
 
@@ -12,8 +12,9 @@ use bytes::Bytes;
 use meridian_model::api::Stamp;
 use meridian_model::codec::Raw;
 use meridian_model::{
-    BatchNumber, BlockId, Changes, Conflict, Entry, Fingerprint, FoldNumber, Key, LogTime, Origin,
-    Outcome, Position, Region, RequestId, Stripe, StripeOffset, Transaction, Value, Write, codec,
+    BatchNumber, BlockId, Changes, Conflict, Edit, Entry, Fingerprint, FoldNumber, Key, LogTime,
+    Origin, Outcome, Position, Region, RequestId, Stripe, StripeOffset, Transaction, Value, Write,
+    codec, cost, limits,
 };
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -139,6 +140,8 @@ pub struct Block {
     pub time: LogTime,
     /// The stripes that grew since the last block, in order.
     pub growth: Vec<Growth>,
+    /// The proposals' budgets together, so that a fold can be sized without decoding them.
+    pub budget: u64,
     pub proposals: Vec<Proposal>,
 }
 
@@ -166,7 +169,27 @@ pub struct Proposal {
     pub stamp: Stamp,
     /// It expires if its fold is later than this.
     pub deadline: LogTime,
+    /// The [cost](meridian_model::cost) that queues, blocks, folds and the window set aside for it.
+    /// It may write this much, and find a little more. If that is too little, it has no effect.
+    pub budget: u32,
     pub motion: Motion,
+}
+
+impl Proposal {
+    /// What any transaction may find on top of its budget: enough for a usual rejection.
+    pub const FREE_BYTES: usize = 2 << 10;
+
+    /// With the budget that it needs if its evidence is still true when it is judged.
+    pub fn new(caller: Caller, stamp: Stamp, deadline: LogTime, motion: Motion) -> Self {
+        let budget = match &motion {
+            Motion::Transact { transaction, evidence } => {
+                transaction.cost() + evidence.as_ref().map_or(0, |it| it.cost(transaction))
+            }
+            Motion::Import { recipe } => recipe.len(),
+        };
+        let budget = (budget + stamp.id.client.len()).min(cost::MOST) as u32;
+        Self { caller, stamp, deadline, budget, motion }
+    }
 }
 
 /// Who waits for a verdict, in the region that the proposal came from.
@@ -199,6 +222,22 @@ pub struct Evidence {
     pub inputs: Vec<Option<Value>>,
     /// If the gateway re-checked every read from before `position`: what had overtaken them.
     pub overtaken: Option<Vec<Conflict>>,
+}
+
+impl Evidence {
+    /// Its own, and that of the copies which the transaction makes of its values.
+    pub fn cost(&self, transaction: &Transaction) -> usize {
+        let (inputs, edits) = (OnceCell::new(), transaction.writes.iter().flat_map(|it| &it.edits));
+        let copied = edits.filter_map(|(_, edit)| {
+            let Edit::Copy(source) = edit else { return None };
+            let at = inputs.get_or_init(|| transaction.inputs()).binary_search(source).ok()?;
+            self.inputs.get(at)?.as_ref().map(Value::size)
+        });
+        // One that would write more is stopped before it does.
+        let copies = copied.fold(0, |sum, size| limits::REQUEST_BYTES.min(sum + size));
+        let values = self.inputs.iter().flatten().map(Value::size);
+        copies + values.chain(self.overtaken.iter().flatten().map(Conflict::cost)).sum::<usize>()
+    }
 }
 
 /// "Each region through this block": the merger's whole contribution.

@@ -3,8 +3,9 @@
 //! Most of it cannot follow the size of the machine: what judges, screens and sessions remember
 //! decides answers, and so is the same everywhere.
 
-use meridian_certifier::{FINDINGS_BYTES, JUDGE_BYTES, TURNS_BYTES};
-use meridian_log::{LEADER_BYTES, PROPOSALS_BYTES};
+use meridian_certifier::TURNS_BYTES;
+use meridian_log::{FOLD_BYTES, LEADER_BYTES, PROPOSALS_BYTES};
+use meridian_model::cost;
 use meridian_replication::{EARLY_BYTES, GATED_APPENDS, SESSIONS_BYTES, Tape};
 
 use crate::Budget;
@@ -16,12 +17,14 @@ use crate::stripe::{feed, screening, unpacked};
 const CHECKPOINT_BYTES: usize = SESSIONS_BYTES / 2;
 
 impl Budget {
-    pub fn hub_memory(&self, regions: usize, stripes: usize) -> u64 {
+    pub fn hub_memory(&self, regions: usize) -> u64 {
         // Each region's blocks, the folds and the rulings.
         let tapes = self.tape_memory() * (regions + 2);
         let gate = GATED_APPENDS * FOLDS_MESSAGE_BYTES as usize;
-        let trials = TRIALS_WEIGHT as usize + FOUND_BYTES + stripes * FINDINGS_BYTES;
-        let judge = JUDGE_BYTES + SESSIONS_BYTES + CHECKPOINT_BYTES + COPIES_BYTES;
+        let fold = 2 * FOLD_BYTES as usize + cost::MOST;
+        // The folds on trial and their probes; and the next one's findings, its ruling and its record.
+        let trials = 2 * TRIALS_WEIGHT as usize + FOUND_BYTES + 3 * fold;
+        let judge = self.reach.weight as usize + SESSIONS_BYTES + CHECKPOINT_BYTES + COPIES_BYTES;
         (tapes + PROPOSALS_BYTES + gate + trials + judge + shares::SPLIT_BYTES + TURNS_BYTES) as u64
     }
 

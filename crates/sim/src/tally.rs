@@ -49,6 +49,7 @@ impl Tally {
             Err(Denial::TooOld) => "verdict: id forgotten",
             Err(Denial::IdReused) => "verdict: id reused",
             Err(Denial::OverQuota) => "verdict: over quota",
+            Err(Denial::OverBudget(_)) => "verdict: over budget",
             Err(_) => "verdict: malformed",
         });
     }

@@ -33,6 +33,7 @@ fn a_short_sweep_passes_and_reaches_every_kind_of_recovery() {
         "verdict: id forgotten",
         "verdict: id reused",
         "verdict: over quota",
+        "verdict: over budget",
         "verdict: rejected",
         "verdict: repeated for a resend",
         "verdict: repeated without its values",

@@ -54,7 +54,7 @@ fn past_its_quota_a_holder_is_refused_and_no_copy_of_that_send_runs_when_there_i
 fn resent(bench: &mut Bench, clauses: &[&str]) -> (Outcome, Outcome, u64) {
     let before = bench.judge.ids().bytes;
     let name = format!("client-{before}");
-    let [first, again] = [(); 2].map(|()| result(bench, proposal(&name, clauses)).unwrap());
+    let [first, again] = [(); 2].map(|()| bench.settle(proposal(&name, clauses)).0.result.unwrap());
     (first, again, bench.judge.ids().bytes - before)
 }
 

@@ -28,6 +28,7 @@ use serde::{Deserialize, Serialize};
 use self::acks::{Acks, Waiter};
 use self::places::{Place, Places};
 use crate::Witnesses;
+use crate::pacer::{self, Pacer};
 
 /// The least time between batches.
 const PACE: Duration = Duration::from_millis(7);
@@ -47,7 +48,10 @@ const WRITES_BYTES: usize = 16 << 20;
 /// So are writes beyond this that wait for a block. A block takes all of them, and so does one fold.
 const UNSEALED_BYTES: u64 = 32 << 20;
 /// The most that a leader holds of writes, of their ids, and of those who wait for acks.
-pub const LEADER_BYTES: usize = 2 * WRITES_BYTES + acks::BYTES;
+pub const LEADER_BYTES: usize = 2 * WRITES_BYTES + pacer::BYTES + acks::BYTES;
+/// Past this many, a region's stripes share the same rate of heavy writes. Three regions then take two
+/// seconds to fill the certifier's window, which is long enough for a transaction to be judged.
+const PACED_STRIPES: usize = 6;
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 struct State {
@@ -115,6 +119,8 @@ struct Lead {
     uncommitted: Lookup<RequestId, Uncommitted>,
     reservations: Reservations,
     refusals: Refusals,
+    /// Heavy writes, until they may be taken.
+    pacer: Pacer<(Ack, Update)>,
     queue: Vec<Update>,
     queue_bytes: usize,
     time: LogTime,
@@ -158,6 +164,7 @@ pub struct StripeLog {
     has_gaps: bool,
     lead: Option<Lead>,
     paces: Paces,
+    heavy_cost_per_s: usize,
 }
 
 impl StripeLog {
@@ -173,9 +180,17 @@ impl StripeLog {
             has_gaps: false,
             lead: None,
             paces,
+            heavy_cost_per_s: pacer::COST_PER_S,
         };
         log.apply();
         log
+    }
+
+    /// For one of this many stripes.
+    #[must_use]
+    pub fn among(self, stripes: usize) -> Self {
+        let heavy_cost_per_s = pacer::COST_PER_S * PACED_STRIPES / stripes.max(PACED_STRIPES);
+        Self { heavy_cost_per_s, ..self }
     }
 
     /// What is committed.
@@ -209,21 +224,42 @@ impl StripeLog {
         writes: Vec<(Ticket, Ack, Update)>,
         full: bool,
     ) {
-        let full = full || self.unsealed_bytes() >= UNSEALED_BYTES;
         for (ticket, ack, update) in writes {
-            let waiter = Waiter { gateway, ticket };
-            if self.acks.is_full(ack) {
-                self.acks.answer(waiter, Err(Denial::Overloaded));
-                continue;
-            }
-            match self.take(term, ticket, update, full) {
-                Ok(Place::Global(position)) => {
-                    self.acks.answer(waiter, Ok(Receipt::Global(position)))
+            let (cost, write) = (update.entity.len() + update.changes.cost(), (ack, update));
+            let write = match &mut self.lead {
+                Some(lead) if lead.term == term && !full => {
+                    lead.pacer.hold((gateway, ticket), cost, write)
                 }
-                Ok(Place::Regional(offset)) => self.acks.wait(waiter, ack, offset),
-                Err(denial) => self.acks.answer(waiter, Err(denial)),
+                _ => Some(write),
+            };
+            if let Some(write) = write {
+                self.append_one(term, Waiter { gateway, ticket }, write, full);
             }
         }
+    }
+
+    fn append_one(&mut self, term: u64, waiter: Waiter, (ack, update): (Ack, Update), full: bool) {
+        if self.acks.is_full(ack) {
+            return self.acks.answer(waiter, Err(Denial::Overloaded));
+        }
+        match self.take(
+            term,
+            waiter.ticket,
+            update,
+            full || self.unsealed_bytes() >= UNSEALED_BYTES,
+        ) {
+            Ok(Place::Global(position)) => self.acks.answer(waiter, Ok(Receipt::Global(position))),
+            Ok(Place::Regional(offset)) => self.acks.wait(waiter, ack, offset),
+            Err(denial) => self.acks.answer(waiter, Err(denial)),
+        }
+    }
+
+    /// When a heavy write may next be taken. They stop well short of the limits that refuse light ones.
+    fn next_release(&self) -> Instant {
+        let has_room = |lead: &&Lead| {
+            lead.queue_bytes < BATCH_BYTES && self.unsealed_bytes() < UNSEALED_BYTES / 2
+        };
+        self.lead.as_ref().filter(has_room).map_or(Instant::NEVER, |lead| lead.pacer.wake_at())
     }
 
     /// An offset names a write only once it is committed. This leader may have been deposed without
@@ -264,11 +300,18 @@ impl StripeLog {
                 time,
                 measured,
                 batched_at: now,
+                pacer: Pacer::new(self.heavy_cost_per_s),
                 ..Lead::default()
             });
         }
         if let Some(Lead { term, time, .. }) = self.lead {
             self.witnesses.check(now, TimeCheck { term, time }, CHECK_PACE, effects);
+        }
+        while now >= self.next_release()
+            && let Some(Lead { term, pacer, .. }) = &mut self.lead
+            && let (term, Some(((gateway, ticket), write))) = (*term, pacer.release(now))
+        {
+            self.append_one(term, Waiter { gateway, ticket }, write, false);
         }
         if now >= self.next_batch() {
             self.batch(now);
@@ -281,7 +324,7 @@ impl StripeLog {
     }
 
     pub fn wake_at(&self) -> Instant {
-        self.group.wake_at().min(self.next_batch())
+        self.group.wake_at().min(self.next_batch()).min(self.next_release())
     }
 
     /// Writes down the sessions, with every position learned so far. The runs that gave those

@@ -32,11 +32,15 @@ pub(crate) const FOUND_BYTES: usize = 16 << 20;
 const GATED_FOLDS: u64 = 8;
 /// Copied rulings taken in on one tick.
 const COPIES: usize = 64;
+/// A tick makes rulings until their folds weigh this much. The hub then sees to its votes and blocks.
+const TICK_WEIGHT: u64 = 4 << 20;
 /// Each new source sends a window of its own. Past this, they are dropped, to be sent again.
 pub(crate) const COPIES_BYTES: usize = 32 << 20;
 /// When a screen is this slow, the other screens of its stripe are asked too.
 const FIRST_PATIENCE: Duration = Duration::from_millis(20);
 const LATER_PATIENCE: Duration = Duration::from_millis(100);
+/// A large question takes longer to answer, and to send again. It is given this much for each attribute.
+const PATIENCE_PER_ATTRIBUTE: Duration = Duration::from_micros(5);
 
 struct Pending {
     trial: Trial,
@@ -69,6 +73,7 @@ pub(super) struct Court {
     /// Other judges' rulings on the folds after the last ruling.
     copies: VecDeque<Bytes>,
     copied_this_tick: usize,
+    weight_this_tick: u64,
     is_busy: bool,
 }
 
@@ -95,6 +100,7 @@ impl Court {
             trials: VecDeque::new(),
             copies: VecDeque::new(),
             copied_this_tick: 0,
+            weight_this_tick: 0,
             is_busy: false,
             cluster,
         };
@@ -227,8 +233,11 @@ impl Court {
         if self.tape.is_clogged() {
             disk.hurry();
             return None;
+        } else if self.weight_this_tick >= TICK_WEIGHT {
+            return None;
         }
         let (ruling, record) = self.rule(disk).or_else(|| self.copy(lane))?;
+        self.weight_this_tick += ruling.layout.weight.saturating_sub(self.layout.weight);
         self.copies.pop_front();
         self.window.settle(ruling.horizon);
         self.tape.extend([record], disk);
@@ -244,7 +253,8 @@ impl Court {
         effects: &mut Vec<Effect>,
     ) {
         let can_rule = self.trials.front().is_some_and(|next| self.can_rule(next));
-        let has_more = std::mem::take(&mut self.copied_this_tick) == COPIES || can_rule;
+        let is_full = std::mem::take(&mut self.weight_this_tick) >= TICK_WEIGHT;
+        let has_more = std::mem::take(&mut self.copied_this_tick) == COPIES || is_full || can_rule;
         self.is_busy = has_more && !self.tape.is_clogged();
         self.ask_screens(now, lane, effects);
         let head = self.tape.head();
@@ -353,7 +363,8 @@ impl Court {
                 Some(due) if due <= now => (usize::MAX, LATER_PATIENCE),
                 Some(_) => continue,
             };
-            self.trials[at].ask_again = Some(now + patience);
+            let extra = PATIENCE_PER_ATTRIBUTE * self.trials[at].trial.asked_attributes();
+            self.trials[at].ask_again = Some(now + patience.max(extra));
             for stripe in self.trials[at].trial.unanswered() {
                 for screen in lane.screens(now, *stripe).take(screens) {
                     effects.send(screen, Message::Ask(self.ask(at, *stripe)));

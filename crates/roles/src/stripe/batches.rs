@@ -53,7 +53,8 @@ impl Batches {
         Self {
             publisher: Publisher::metered(tape_of(home).in_epoch(group.epoch()), home),
             unpacked: Unpacked::default(),
-            log: StripeLog::new(group, witnesses, Paces::of(cluster)),
+            log: StripeLog::new(group, witnesses, Paces::of(cluster))
+                .among(cluster.stripes().len()),
             mirrors: cluster
                 .regions()
                 .map(|region| (region != home).then(|| mirror(region)))

@@ -63,7 +63,10 @@ fn number(dice: &mut Dice) -> Value {
 /// Mostly of the type that the attribute usually has.
 fn value(dice: &mut Dice, attribute: &str) -> Value {
     if dice.chance(0.06) {
-        let bulky = Bytes::from(vec![7; dice.below(3_000)]);
+        // Some are large enough to make their requests heavy.
+        let length = dice.below(3_000);
+        let bulky =
+            Bytes::from(vec![7; if length.is_multiple_of(4) { 12 * length } else { length }]);
         return dice.pick(&[true.into(), 1.into(), i64::MAX.into(), "".into(), bulky.into()]);
     }
     match attribute {

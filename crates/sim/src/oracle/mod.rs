@@ -5,6 +5,7 @@
 //! every reply against the model.
 
 mod answers;
+mod budgets;
 mod errand;
 mod fork;
 mod ids;

@@ -1,7 +1,7 @@
 //! Runs the global log through the model, one position at a time, and compares every verdict.
 //!
 //! Each fold is scanned once a judge has written its ruling. The ruling is what is being checked;
-//! all that the scan takes from it is leave to expire, to forget or to refuse, where that is justified.
+//! all that the scan takes from it is leave to expire, forget, refuse or put off, where that is justified.
 
 use meridian_model::api::Call;
 use meridian_model::{Entry, Index, LogTime, Outcome, Position, Read, Region, Transaction, Write};
@@ -11,7 +11,7 @@ use meridian_protocol::records::{Evidence, Motion, Proposal, Ruling, Update, Ver
 
 use super::ids::as_remembered;
 use super::log::{Item, Stretch};
-use super::{Oracle, Tag, serial, stamp_of};
+use super::{Oracle, Tag, budgets, serial, stamp_of};
 use crate::Tally;
 use crate::clients::imported;
 use crate::plan::Scenario;
@@ -132,6 +132,14 @@ impl Oracle {
             return (Err(Denial::OverQuota), Vec::new());
         } else if transaction.reads.iter().any(|read| read.position >= position) {
             return (Err(Denial::Malformed), Vec::new());
+        } else if let Err(Denial::OverBudget(next)) = case.verdict.result {
+            let budget = case.proposal.budget;
+            let since = transaction.reads.iter().map(|read| read.position);
+            let since = since.chain(evidence.map(|it| it.position)).min().unwrap_or(position);
+            let is_justified =
+                budgets::may_pass(&self.state, &transaction, since, position, budget);
+            assert!(is_justified && next > budget, "needlessly over budget: {:?}", case.proposal);
+            return (Err(Denial::OverBudget(next)), Vec::new());
         }
         let (outcome, writes) = if case.verdict.result == Ok(Outcome::Expired { position }) {
             self.check_expiry(case, &transaction.reads, evidence);

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use meridian_certifier::Screen;
-use meridian_model::{FoldNumber, Instant, Peer, Position, Write, codec, cost};
+use meridian_model::{FoldNumber, Instant, Peer, Position, Write, cost};
 use meridian_protocol::planted::Bug;
 use meridian_protocol::records::{Batch, Mark, Run, Share};
 use meridian_protocol::{Ask, Effect, Message, Screened, SendTo};
@@ -59,7 +59,7 @@ impl Screening {
     }
 
     pub(super) fn on_ask(&mut self, now: Instant, from: Peer, ask: Ask) {
-        let bytes = ask.probes.len() * cost::PART + codec::encoded_len(&ask.probes);
+        let bytes = ask.probes.iter().map(|it| cost::read(&it.entity, &it.attributes)).sum();
         self.parked.insert((ask.fold, from), Parked { ask, since: now, bytes });
         let mut bytes: usize = self.parked.values().map(|parked| parked.bytes).sum();
         // The earliest is kept whatever its size, or its fold would never be ruled on.

@@ -58,7 +58,8 @@ fn one_batch(writes: usize, first: u64) -> (Batches, Run) {
 /// Where `e` was written before `before`, given the runs of every fold from the first.
 fn ask(it: &mut Screening, batches: &Batches, runs: Vec<Vec<Run>>, before: u64) -> Vec<u64> {
     let (after, before) = (Position::ZERO, Position(before));
-    let probes = vec![Probe { entity: "e".into(), attributes: Selection::All, after, before }];
+    let probes =
+        vec![Probe { entity: "e".into(), attributes: Selection::All, after, before, budget: 0 }];
     let ask = Ask { fold: FoldNumber(runs.len() as u64), term: 1, runs, probes };
     it.on_ask(Instant::ZERO, Peer::Hub { region: Region(0), lane: Lane(0) }, ask);
     let mut effects = Vec::new();
@@ -103,6 +104,7 @@ fn large_questions_wait_only_as_far_as_there_is_room_and_the_earliest_always() {
         attributes: Selection::All,
         after: Position::ZERO,
         before: Position(1),
+        budget: 0,
     };
     let mut screening = Screening::after(FoldNumber::ZERO);
     for (fold, bytes, kept) in [(3, 3 << 20, 1), (2, 3 << 20, 2), (4, 3 << 20, 2), (1, 9 << 20, 1)]

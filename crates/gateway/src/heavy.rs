@@ -1,0 +1,100 @@
+//! Has heavy writes and transactions wait for each other, before they fetch or send anything.
+//!
+//! The log's leaders take them only at a fixed rate. A gateway therefore runs just enough of each
+//! size class to keep that rate up, and the rest wait here, where they cost nobody else anything, do
+//! not grow stale, and can still be told `refused`.
+
+use std::collections::BTreeMap;
+
+use meridian_model::{Instant, cost};
+
+use crate::admission::Class;
+use crate::{Freshness, Gateway, Stage, Task, TaskId, overloaded};
+
+/// A class starts another call while those that it runs cost less: the rate times a round trip.
+const RUNNING_COST: usize = 1 << 20;
+
+/// A call's claim on its size class.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Claim {
+    class: usize,
+    cost: usize,
+}
+
+#[derive(Default)]
+struct Queue {
+    running: usize,
+    /// With their costs, oldest first.
+    waiting: BTreeMap<TaskId, usize>,
+}
+
+#[derive(Default)]
+pub(crate) struct HeavyCalls([Queue; cost::SIZE_CLASSES]);
+
+impl HeavyCalls {
+    /// The call waits no longer.
+    pub(crate) fn cancel(&mut self, task: TaskId) {
+        self.0.iter_mut().for_each(|queue| _ = queue.waiting.remove(&task));
+    }
+
+    /// The call runs no longer.
+    pub(crate) fn release(&mut self, claim: &mut Option<Claim>) {
+        if let Some(Claim { class, cost }) = claim.take() {
+            self.0[class].running -= cost;
+        }
+    }
+
+    fn next(&mut self) -> Option<(TaskId, Claim)> {
+        self.0.iter_mut().enumerate().find_map(|(class, queue)| {
+            let (task, cost) =
+                (queue.running < RUNNING_COST).then(|| queue.waiting.pop_first())??;
+            queue.running += cost;
+            Some((task, Claim { class, cost }))
+        })
+    }
+}
+
+impl Gateway {
+    /// Returns whether a task that has turned out to cost this much must now wait. It will start
+    /// again from the beginning, so whatever it has fetched is to be dropped.
+    pub(crate) fn queue_if_heavy(&mut self, task: &mut Task, cost: usize) -> bool {
+        let Some(class) = cost::size_class(cost) else { return false };
+        if task.claim.is_some_and(|claim| class <= claim.class) {
+            return false;
+        }
+        self.heavy.release(&mut task.claim);
+        self.set_apart(task);
+        let queue = &mut self.heavy.0[class];
+        if queue.waiting.is_empty() && queue.running < RUNNING_COST {
+            queue.running += cost;
+            task.claim = Some(Claim { class, cost });
+            return false;
+        }
+        queue.waiting.insert(task.id, cost);
+        self.abandon(&task.stage);
+        task.stage = Stage::Queued(task.id);
+        true
+    }
+
+    /// A heavy call is slow by design. That is no sign of overload, and it takes no light one's place.
+    pub(crate) fn set_apart(&mut self, task: &mut Task) {
+        self.admission.step_aside(task.class);
+        task.class = Class::Other;
+        self.admission.step_back(task.class);
+    }
+
+    /// Starts the calls that there is now room for.
+    pub(crate) fn start_heavy_calls(&mut self, now: Instant) {
+        while let Some((id, claim)) = self.heavy.next() {
+            self.resume(now, id, |gateway, task| {
+                task.claim = Some(claim);
+                // Or a long queue would start each call just in time for it to end as `unknown`.
+                if now - task.started > task.deadline - now {
+                    return Err(overloaded());
+                }
+                task.stage = Stage::Waiting(Freshness::Unknown);
+                gateway.start(now, task)
+            });
+        }
+    }
+}

@@ -1,0 +1,109 @@
+//! Lets heavy requests into a log at a fixed rate, while light ones pass them by.
+//!
+//! Whatever enters the log is carried to every region, kept in the certifier's window and applied by
+//! every store, in order, and everybody else waits behind it. So heavy requests wait here instead,
+//! before they have a place. Each size class has its own queue, and the busy classes share the rate
+//! evenly, so that a request of 20 KiB does not wait for those of 2 MiB.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use meridian_model::{Instant, Peer, cost};
+use meridian_protocol::Ticket;
+
+/// For one leader. One connection between distant regions carries about twice this.
+pub(crate) const COST_PER_S: usize = 8 << 20;
+/// A request whose class has this much waiting is dropped, and its gateway sends it again later.
+const CLASS_COST: usize = 4 << 20;
+/// With the one request by which a class may pass its limit. The classes below the last hold
+/// smaller ones than that limit.
+pub(crate) const BYTES: usize = 2 * cost::SIZE_CLASSES * CLASS_COST + cost::MOST;
+
+/// Who sent a request. A resend has the same.
+pub(crate) type Sender = (Peer, Ticket);
+
+struct Class<T> {
+    queue: VecDeque<(Sender, usize, T)>,
+    cost: usize,
+    /// When the last request to go will have been paid for.
+    paid_at: Instant,
+}
+
+pub(crate) struct Pacer<T> {
+    cost_per_s: usize,
+    classes: [Class<T>; cost::SIZE_CLASSES],
+}
+
+impl<T> Default for Pacer<T> {
+    fn default() -> Self {
+        Self::new(COST_PER_S)
+    }
+}
+
+impl<T> Pacer<T> {
+    pub(crate) fn new(cost_per_s: usize) -> Self {
+        let class = |_| Class { queue: VecDeque::new(), cost: 0, paid_at: Instant::ZERO };
+        Self { cost_per_s, classes: std::array::from_fn(class) }
+    }
+
+    /// Gives a light request straight back.
+    pub(crate) fn hold(&mut self, sender: Sender, cost: usize, request: T) -> Option<T> {
+        let Some(class) = cost::size_class(cost) else { return Some(request) };
+        let class = &mut self.classes[class];
+        if class.cost < CLASS_COST && class.queue.iter().all(|(held, ..)| *held != sender) {
+            class.cost += cost;
+            class.queue.push_back((sender, cost, request));
+        }
+        None
+    }
+
+    /// The next request whose time has come. It goes at once, and is paid for afterwards.
+    pub(crate) fn release(&mut self, now: Instant) -> Option<(Sender, T)> {
+        let due = self.classes.iter().position(|it| !it.queue.is_empty() && it.paid_at <= now)?;
+        let busy =
+            self.classes.iter().filter(|it| !it.queue.is_empty() || it.paid_at > now).count();
+        let class = &mut self.classes[due];
+        let (sender, cost, request) = class.queue.pop_front()?;
+        class.cost -= cost;
+        class.paid_at =
+            now + Duration::from_secs(busy as u64) * cost as u32 / self.cost_per_s as u32;
+        Some((sender, request))
+    }
+
+    pub(crate) fn wake_at(&self) -> Instant {
+        let waiting = self.classes.iter().filter(|class| !class.queue.is_empty());
+        waiting.map(|class| class.paid_at).min().unwrap_or(Instant::NEVER)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use meridian_model::Region;
+
+    use super::*;
+
+    fn sender(ticket: u64) -> Sender {
+        (Peer::Gateway { region: Region(0), number: 0 }, Ticket(ticket))
+    }
+
+    #[test]
+    fn classes_that_are_always_busy_share_the_rate_evenly() {
+        let (mut pacer, costs, mut passed) = (Pacer::default(), [32 << 10, 2 << 20], [0, 0]);
+        for ms in 0..20_000 {
+            (0..2).for_each(|class| assert!(pacer.hold(sender(ms), costs[class], class).is_none()));
+            while let Some((_, class)) = pacer.release(Instant::ZERO + Duration::from_millis(ms)) {
+                passed[class] += costs[class];
+            }
+        }
+        assert!(passed.iter().all(|cost| (76 << 20..=82 << 20).contains(cost)), "{passed:?}");
+    }
+
+    #[test]
+    fn a_light_request_is_not_held_and_a_resend_is_held_once() {
+        let mut pacer = Pacer::default();
+        assert_eq!(pacer.hold(sender(1), cost::HEAVY - 1, "light"), Some("light"));
+        (0..2).for_each(|_| assert_eq!(pacer.hold(sender(2), cost::HEAVY, "heavy"), None));
+        assert_eq!(pacer.release(Instant::ZERO), Some((sender(2), "heavy")));
+        assert_eq!(pacer.wake_at(), Instant::NEVER);
+    }
+}

@@ -1,0 +1,121 @@
+//! What a sequencer's leader puts in its blocks, and in which order.
+
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+use std::time::Duration;
+
+use meridian_log::{Outline, Sequencer};
+use meridian_model::api::Stamp;
+use meridian_model::{Index, Instant, Lane, LogTime, Origin, Peer, Region, RequestId};
+use meridian_protocol::disk::{Record, Recovered, Shelf, TapeId};
+use meridian_protocol::records::{self, Block, Caller, Motion, Proposal};
+use meridian_protocol::{Boot, Effect, Order, Submission, Ticket};
+use meridian_replication::{DiskQueue, Group, GroupConfig};
+
+/// Every record stays in memory.
+struct NoShelf;
+
+impl Shelf for NoShelf {
+    fn read(&self, _: TapeId, range: RangeInclusive<Index>, _: usize) -> Vec<Record> {
+        panic!("{range:?} was read from the disk")
+    }
+}
+
+/// The leader of a group of one.
+struct Leader {
+    sequencer: Sequencer,
+    disk: DiskQueue,
+    now: Instant,
+    tickets: u64,
+    read: Index,
+}
+
+impl Leader {
+    fn elected() -> Self {
+        let me = Peer::Hub { region: Region(0), lane: Lane(0) };
+        let config = GroupConfig {
+            tape: TapeId::Blocks(Origin::default()),
+            members: vec![me],
+            me,
+            boot: Boot(1),
+            tail_bytes: usize::MAX,
+            message_bytes: 1 << 20,
+            wide_area: false,
+        };
+        let empty = Recovered { tapes: Default::default(), shelf: Arc::new(NoShelf) };
+        let sequencer = Sequencer::new(Group::open(config, &empty, Instant::ZERO), Region(0), 1);
+        let (disk, now, tickets, read) = Default::default();
+        let mut leader = Self { sequencer, disk, now, tickets, read };
+        leader.sequencer.group.order(Order::Found(Boot(1)), &mut leader.disk);
+        while leader.sequencer.group.leading().is_none() {
+            leader.step();
+        }
+        leader.step();
+        leader
+    }
+
+    /// It must not be refused.
+    fn submit(&mut self, budget: u32) {
+        self.tickets += 1;
+        let proposal = Proposal {
+            caller: Caller { gateway: 0, ticket: Ticket(self.tickets), bid: None },
+            stamp: Stamp::new(RequestId { client: "c".into(), sequence: self.tickets }, 0),
+            deadline: LogTime::NEVER,
+            budget,
+            motion: Motion::Transact { transaction: Default::default(), evidence: None },
+        };
+        let (gateway, mut effects) = (Peer::Gateway { region: Region(0), number: 0 }, Vec::new());
+        self.sequencer.submit(
+            gateway,
+            vec![Submission::Proposal(proposal.into())],
+            false,
+            &mut effects,
+        );
+        assert!(effects.is_empty(), "{effects:?}");
+    }
+
+    /// Lets 5 ms pass, and gives the budgets in the blocks that were sealed.
+    fn step(&mut self) -> Vec<u32> {
+        self.now = self.now + Duration::from_millis(5);
+        let mut effects = Vec::new();
+        self.sequencer.tick(self.now, &mut self.disk, &mut effects);
+        self.disk.flush(self.now, &mut effects);
+        for effect in effects {
+            if let Effect::Write { sync: Some(sync), .. } = effect {
+                self.sequencer.group.on_synced(sync, &mut Vec::new());
+            }
+        }
+        self.sequencer.tick(self.now, &mut self.disk, &mut Vec::new());
+        let (blocks, mut budgets) = (self.sequencer.group.decided(), Vec::new());
+        for block in blocks.between(std::mem::replace(&mut self.read, blocks.head()), blocks.head())
+        {
+            let own = records::read::<Block>(&block).proposals.into_iter().map(|it| it.budget);
+            assert_eq!(Outline::of(&block).budget, own.clone().map(u64::from).sum());
+            budgets.extend(own);
+        }
+        budgets
+    }
+}
+
+#[test]
+fn heavy_proposals_are_logged_at_a_fixed_rate_and_light_ones_at_once() {
+    let (mut leader, mut logged) = (Leader::elected(), 0);
+    for _ in 0..2_000 {
+        (0..10).for_each(|_| leader.submit(1 << 20));
+        leader.submit(500);
+        let budgets = leader.step();
+        assert!(budgets.contains(&500));
+        logged += budgets.iter().filter(|budget| **budget > 500).count();
+    }
+    assert_eq!(logged, 80, "in ten seconds");
+}
+
+/// Each may find 2 KiB more than its budget.
+#[test]
+fn a_block_is_full_when_its_proposals_could_cost_two_megabytes() {
+    for (budget, in_a_block) in [(0, 1_024), (14 << 10, 128)] {
+        let mut leader = Leader::elected();
+        (0..2_000).for_each(|_| leader.submit(budget));
+        assert_eq!(leader.step().len(), in_a_block);
+    }
+}
