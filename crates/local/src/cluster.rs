@@ -111,6 +111,11 @@ impl LocalCluster {
         &self.file
     }
 
+    /// `None` while a fault has the node killed.
+    pub fn process_id(&self, node: usize) -> Option<u32> {
+        self.process(node).id()
+    }
+
     /// Leaves out the nodes that a fault has killed or paused.
     pub async fn survey(&self) -> Survey {
         Survey::take_of(&self.cluster, |node| self.is_running(node)).await

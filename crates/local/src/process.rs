@@ -51,6 +51,10 @@ impl Process {
         Ok(())
     }
 
+    pub(crate) fn id(&self) -> Option<u32> {
+        self.child.as_ref().map(Child::id)
+    }
+
     /// Returns at once, so that many nodes can die in the same instant. Follow it with `reap`.
     pub(crate) fn kill(&self) {
         self.signal(Signal::KILL);

@@ -34,7 +34,7 @@ mod usage;
 pub use files::{raise_open_file_limit, write_durably};
 pub use hello::{Channel, Hello, HelloError};
 pub use metrics::Spread;
-pub use node::{Node, Protection};
+pub use node::{Node, Protection, memory_share};
 pub use pace::Pace;
 pub use report::{
     NodeStatus, ORDER_PATH, OrderRequest, RoleStatus, STATUS_PATH, TALLIED_PATH, Tallies,

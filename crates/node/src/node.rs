@@ -284,7 +284,7 @@ fn machine_cores() -> usize {
 }
 
 /// A node that plans on some of its machine's cores plans on as much of its memory.
-fn memory_share(cores: usize) -> u64 {
+pub fn memory_share(cores: usize) -> u64 {
     let total = sysinfo::System::new().map(|mut system| {
         system.refresh_memory();
         system.cgroup_limits().map_or(system.total_memory(), |limits| limits.total_memory)

@@ -1,0 +1,246 @@
+//! The kinds of extreme request. Each draws its shape from the limits, and says how it is sent.
+//!
+//! A shape has one count that is left open, such as how many reads a transaction has. [`Plan::fit`]
+//! lowers it until the gateway's own decoder and checks accept the request. So every request is
+//! valid, and near a limit, whatever the limits become.
+
+mod queries;
+#[cfg(test)]
+mod tests;
+mod transactions;
+mod writes;
+
+use std::time::Duration;
+
+use meridian_model::api::{Call, Request, Stamp};
+use meridian_model::{Attributes, Bookmark, ClusterId, Fence, Key, Position, RequestId, limits};
+
+use crate::dice::{Dice, PREFIX, name};
+use crate::subjects::Subject;
+use crate::wire::Spelling;
+
+/// How many are in progress at once in a crowd: of requests that cost much, and that cost little.
+const HEAVY: usize = 64;
+const LIGHT: usize = 2_048;
+/// The shapes that a kind with several has.
+const MIXED: usize = 4;
+
+pub(crate) struct Kind {
+    pub name: &'static str,
+    draw: fn(&mut Dice) -> Plan,
+    /// How many are drawn, to be sent together.
+    shapes: usize,
+    /// It takes minutes, and is run only when it is named.
+    pub is_slow: bool,
+}
+
+const fn kind(name: &'static str, draw: fn(&mut Dice) -> Plan) -> Kind {
+    Kind { name, draw, shapes: 1, is_slow: false }
+}
+
+pub(crate) const KINDS: &[Kind] = &[
+    kind("large-writes", writes::large),
+    kind("wide-writes", writes::wide),
+    kind("words", writes::words),
+    kind("client-ids", writes::client_ids),
+    kind("stale-reads", transactions::stale_reads),
+    kind("fresh-reads", transactions::fresh_reads),
+    kind("adds", transactions::adds),
+    kind("copies", transactions::copies),
+    kind("pointers", transactions::pointers),
+    kind("conditions", transactions::conditions),
+    kind("contention", transactions::contention),
+    Kind { shapes: MIXED, ..kind("any-transaction", transactions::any) },
+    kind("many-names", queries::many_names),
+    kind("whole-entities", queries::whole_entities),
+    kind("searches", queries::searches),
+    kind("histories", queries::histories),
+    kind("watches", queries::watches),
+    kind("waiters", queries::waiters),
+    kind("verify", queries::verify),
+    kind("slow-readers", queries::slow_readers),
+    kind("slow-senders", writes::slow_senders),
+    Kind { shapes: MIXED, ..kind("mixture", mixture) },
+    Kind { is_slow: true, shapes: MIXED, ..kind("archived-reads", queries::archived_reads) },
+];
+
+impl Kind {
+    pub(crate) fn plans(&self, seed: u64) -> Vec<Plan> {
+        let mut dice = Dice::new(seed, self.name);
+        let draw = |_| {
+            let mut plan = (self.draw)(&mut dice);
+            plan.spelling = dice.pick(&Spelling::ALL);
+            plan.in_flight = plan.in_flight.div_ceil(self.shapes);
+            plan.gateways = dice.pick(&[1, 1, 3, 9]);
+            plan.first_gateway = dice.below(9);
+            plan.fit()
+        };
+        (0..self.shapes).map(draw).collect()
+    }
+}
+
+fn mixture(dice: &mut Dice) -> Plan {
+    let simple: Vec<_> = KINDS.iter().filter(|kind| kind.shapes == 1).collect();
+    (dice.pick(&simple).draw)(dice)
+}
+
+/// What a request may depend on, besides the seed.
+#[derive(Clone, Copy)]
+pub(crate) struct Turn {
+    /// How many were made before it. It is 0 for all, if they are to be [`Plan::alike`].
+    pub nth: usize,
+    /// The latest position that is known.
+    pub head: Position,
+    /// The position at which the last subject was complete.
+    pub grown: Position,
+    pub cluster: ClusterId,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Conduct {
+    Prompt,
+    NeverReads,
+    NeverFinishes,
+    /// Its bookmark is one that the log will never reach.
+    WaitsForEver,
+}
+
+type Shape = dyn Fn(usize, Turn) -> Call + Send + Sync;
+
+pub(crate) struct Plan {
+    /// What was drawn, for a report.
+    about: String,
+    shape: Box<Shape>,
+    count: usize,
+    pub subjects: Vec<Subject>,
+    pub spelling: Spelling,
+    pub conduct: Conduct,
+    /// One request is made, and sent again and again.
+    pub is_alike: bool,
+    pub is_for_admin: bool,
+    pub in_flight: usize,
+    /// They are spread over this many gateways, from this one on.
+    pub gateways: usize,
+    pub first_gateway: usize,
+}
+
+impl Plan {
+    /// `shape` is given a count, of at most `most`.
+    fn new(
+        about: String,
+        most: usize,
+        shape: impl Fn(usize, Turn) -> Call + Send + Sync + 'static,
+    ) -> Self {
+        Self {
+            about,
+            shape: Box::new(shape),
+            count: most,
+            subjects: Vec::new(),
+            spelling: Spelling::Session,
+            conduct: Conduct::Prompt,
+            is_alike: false,
+            is_for_admin: false,
+            in_flight: HEAVY,
+            gateways: 1,
+            first_gateway: 0,
+        }
+    }
+
+    fn on(mut self, subject: Subject) -> Self {
+        self.subjects.push(subject);
+        self
+    }
+
+    fn alike(self) -> Self {
+        Self { is_alike: true, ..self }
+    }
+
+    pub(crate) fn request(&self, turn: Turn, timeout: Duration) -> Request {
+        let never = Bookmark::at(turn.cluster, Position(u64::MAX / 2));
+        let bookmark = (self.conduct == Conduct::WaitsForEver).then_some(never);
+        Request { call: (self.shape)(self.count, turn), bookmark, timeout }
+    }
+
+    fn fit(mut self) -> Self {
+        // No later turn has longer numbers.
+        let late = Position(1 << 32);
+        let last = Turn { nth: 1 << 24, head: late, grown: late, cluster: ClusterId(1) };
+        let turn = if self.is_alike { Turn { nth: 0, ..last } } else { last };
+        while let Err(error) = check(self.spelling, &self.request(turn, limits::DEFAULT_TIMEOUT)) {
+            assert!(self.count > 1, "no request is valid with {}: {error}", self.about);
+            self.count = self.count * 4 / 5;
+        }
+        self
+    }
+}
+
+impl std::fmt::Display for Plan {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let about = self.about.replace("{}", &self.count.to_string());
+        let Self { spelling, in_flight, gateways, .. } = self;
+        write!(
+            f,
+            "{about}; as {spelling:?}, up to {in_flight} at once at {gateways} of the gateways"
+        )
+    }
+}
+
+/// What the token for extreme requests may read and write: as many prefixes as a token may have.
+pub(crate) fn prefixes() -> Vec<Key> {
+    let unused = (1..limits::PREFIXES).map(|nth| format!("unused/{nth}/").into());
+    unused.chain([PREFIX.into()]).collect()
+}
+
+/// Whether a gateway would take the request, even with its token's prefixes added.
+fn check(spelling: Spelling, request: &Request) -> anyhow::Result<()> {
+    let validate = |mut call: Call| {
+        match &mut call {
+            Call::Transact { transaction, .. } => {
+                transaction.fence = Fence::Around(prefixes().into())
+            }
+            Call::Search { search, .. } => search.fence = Fence::Around(prefixes().into()),
+            _ => {}
+        }
+        call.validate(&Attributes::freight())
+    };
+    // The first is far cheaper, and turns down most.
+    validate(request.call.clone())?;
+    Ok(validate(spelling.round_trip(request)?.call)?)
+}
+
+/// Ways to number requests, each of which makes the cluster remember as much as it can.
+#[derive(Clone, Copy, Debug)]
+enum Ids {
+    /// The gateway gives its own, which all such callers share.
+    None,
+    NewClients,
+    /// They say that their earlier requests are settled, as careful clients do.
+    NewCarefulClients,
+    OneClientBackwards,
+    Resent,
+}
+
+impl Ids {
+    const NEW: [Self; 3] = [Self::NewClients, Self::NewCarefulClients, Self::OneClientBackwards];
+    const ALL: [Self; 5] = [
+        Self::None,
+        Self::NewClients,
+        Self::NewCarefulClients,
+        Self::OneClientBackwards,
+        Self::Resent,
+    ];
+
+    /// `family` keeps one plan's ids apart from another's.
+    fn stamp(self, family: usize, nth: usize) -> Option<Stamp> {
+        let (client, sequence, settled_below) = match self {
+            Self::None => return None,
+            Self::NewClients => (nth, 1, 0),
+            Self::NewCarefulClients => (nth, 2, 2),
+            Self::OneClientBackwards => (0, u64::MAX - 1 - nth as u64, 0),
+            Self::Resent => (0, 1, 0),
+        };
+        // A token's holder is put before the name, and counts towards its length.
+        let client = format!("{family:08x}{}", name(client, limits::CLIENT_BYTES - 32)).into();
+        Some(Stamp::new(RequestId { client, sequence }, settled_below))
+    }
+}

@@ -1,0 +1,26 @@
+use super::*;
+
+const TURN: Turn = Turn { nth: 0, head: Position(9), grown: Position(5), cluster: ClusterId(1) };
+
+/// A request that its spelling had changed, or that was too large, would test nothing.
+#[test]
+fn every_kind_arrives_valid_and_as_it_was_drawn() {
+    for kind in KINDS {
+        for plan in kind.plans(1) {
+            let request = plan.request(TURN, limits::DEFAULT_TIMEOUT);
+            let arrived = plan.spelling.round_trip(&request).unwrap();
+            assert!(arrived == request, "{}: {plan}", kind.name);
+            assert_eq!(arrived.call.validate(&Attributes::freight()), Ok(()));
+        }
+    }
+}
+
+#[test]
+fn a_count_is_lowered_only_to_near_its_limit() {
+    let entities = |count, _| Call::Read {
+        entities: vec![("x".into(), meridian_model::Selection::All); count],
+        at: Default::default(),
+    };
+    let plan = Plan::new(String::new(), 100 * limits::ENTITIES, entities).fit();
+    assert!((limits::ENTITIES * 4 / 5..=limits::ENTITIES).contains(&plan.count));
+}

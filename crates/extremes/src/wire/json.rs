@@ -1,0 +1,175 @@
+//! JSON over HTTP/1.1, and a watch as server-sent events.
+
+use std::collections::BTreeMap;
+
+use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
+use hyper_util::rt::TokioIo;
+use meridian_api::json::{self, BODY_BYTES};
+use meridian_model::api::{Ack, At, Call, Request, Stamp};
+use meridian_model::query::Filter;
+use meridian_model::{
+    Bucket, Buckets, Condition, Edit, Field, Intent, Name, Read, Selection, Target, Test, Value,
+};
+use serde_json::{Value as Json, json};
+
+use super::{ANSWERED, Encoded, Ending, Endpoint, Manner, drain, over};
+
+/// A scan, or a call for events, is sent as the watch that begins with it.
+pub(super) fn encode(request: &Request) -> (String, Bytes) {
+    let (call, mut body) = match &request.call {
+        Call::Write { stamp, entity, changes, ack } => {
+            let ack = if *ack == Ack::Regional { "regional" } else { "global" };
+            let set = json::changes(changes);
+            ("write", json!({"entity": entity, "set": set, "ack": ack, "id": id(stamp)}))
+        }
+        Call::Transact { stamp, transaction } => {
+            let mut body = json!({"id": id(stamp)});
+            body["reads"] = transaction.reads.iter().map(read).collect();
+            body["conditions"] = transaction.conditions.iter().map(condition).collect();
+            body["writes"] = transaction.writes.iter().map(intent).collect();
+            ("transact", body)
+        }
+        // JSON has one selection for all the entities.
+        Call::Read { entities, at } => {
+            let keys: Vec<_> = entities.iter().map(|(key, _)| key).collect();
+            ("read", snapshot(*at, json!({"entities": keys, "attributes": names(&entities[0].1)})))
+        }
+        Call::Search { search, limit, at, .. } => {
+            let equals: Json =
+                search.equals.iter().map(|(name, it)| (&**name, value(it))).collect();
+            ("search", snapshot(*at, json!({"where": equals, "text": search.text, "limit": limit})))
+        }
+        Call::History { entity, limit, at, .. } => {
+            ("history", snapshot(*at, json!({"entity": entity, "limit": limit})))
+        }
+        Call::Verify { .. } => ("verify", json!({})),
+        Call::Import { recipe } => ("import", json!({"recipe": recipe})),
+        Call::Scan { filter, .. } => return (watch(filter) + "&snapshot=true", Bytes::new()),
+        Call::Events { filter, after, .. } => {
+            let after = after.map(|after| format!("&after={}", after.0)).unwrap_or_default();
+            return (watch(filter) + &after, Bytes::new());
+        }
+    };
+    body["bookmark"] = json!(request.bookmark.as_ref().map(ToString::to_string));
+    body["timeout_ms"] = json!(request.timeout.as_millis());
+    (format!("/v1/{call}"), serde_json::to_vec(&body).expect("it is JSON").into())
+}
+
+/// Only for a filter with a plain prefix, and with all the buckets or one.
+fn watch(Filter { prefix, buckets, .. }: &Filter) -> String {
+    let share = if *buckets == Buckets::ALL { (0, 1) } else { (buckets.start, Bucket::COUNT) };
+    format!("/v1/watch?prefix={prefix}&share={}/{}", share.0, share.1)
+}
+
+fn id(stamp: &Option<Stamp>) -> Json {
+    stamp.as_ref().map_or(Json::Null, |Stamp { id, settled_below, .. }| {
+        json!({"client": id.client, "sequence": id.sequence, "settled_below": settled_below})
+    })
+}
+
+fn snapshot(at: At, mut body: Json) -> Json {
+    match at {
+        At::Recent => {}
+        At::Exactly(position) => body["at"] = json!(position),
+        At::AtLeast(position) => body["at_least"] = json!(position),
+        At::Latest => body["latest"] = true.into(),
+    }
+    body
+}
+
+fn value(value: &Value) -> Json {
+    json::value(Some(value.as_ref()))
+}
+
+fn names(selection: &Selection) -> Option<&[Name]> {
+    if let Selection::Only(names) = selection { Some(names) } else { None }
+}
+
+fn field(Field { entity, attribute }: &Field) -> Json {
+    json!({"entity": entity, "attribute": attribute})
+}
+
+fn read(Read { entity, attributes, position }: &Read) -> Json {
+    json!({"entity": entity, "attributes": names(attributes), "position": position})
+}
+
+fn condition(tested: &Condition) -> Json {
+    let (tested, test) = match tested {
+        Condition::All(parts) => {
+            return json!({"all": Json::from_iter(parts.iter().map(condition))});
+        }
+        Condition::Any(parts) => {
+            return json!({"any": Json::from_iter(parts.iter().map(condition))});
+        }
+        Condition::Test(tested, test) => (tested, test),
+    };
+    let (word, operand) = match test {
+        Test::Absent => ("present", false.into()),
+        Test::Present => ("present", true.into()),
+        Test::Equals(it) => ("equals", value(it)),
+        Test::NotEquals(it) => ("not_equals", value(it)),
+        Test::LessThan(it) => ("less_than", value(it)),
+        Test::AtMost(it) => ("at_most", value(it)),
+        Test::GreaterThan(it) => ("greater_than", value(it)),
+        Test::AtLeast(it) => ("at_least", value(it)),
+    };
+    let mut json = field(tested);
+    json[word] = operand;
+    json
+}
+
+fn intent(Intent { target, remove, edits }: &Intent) -> Json {
+    let mut json = match target {
+        Target::Key(key) => json!({"entity": key, "remove": remove}),
+        Target::From(pointer) => json!({"entity": {"from": field(pointer)}, "remove": remove}),
+    };
+    for (name, edit) in edits {
+        let (word, operand) = match edit {
+            Edit::Set(it) => ("set", value(it)),
+            Edit::Remove => ("set", Json::Null),
+            Edit::Add(amount) => ("add", value(amount)),
+            Edit::Copy(source) => ("copy", field(source)),
+        };
+        json[word][&**name] = operand;
+    }
+    json
+}
+
+/// A watch has no body, and comes back as it is.
+pub(super) fn round_trip(request: &Request) -> Result<Request> {
+    let (path, body) = encode(request);
+    ensure!(body.len() <= BODY_BYTES, "the body is too large");
+    match BTreeMap::from(json::Endpoint::PATHS).get(&*path) {
+        Some(endpoint) => Ok(endpoint.parse(&body)?),
+        None => Ok(request.clone()),
+    }
+}
+
+pub(super) async fn exchange(
+    to: &Endpoint,
+    encoded: &Encoded,
+    manner: Manner,
+) -> Result<Vec<Ending>> {
+    let stream = TokioIo::new(to.connect().await?);
+    let (mut sender, connection) = hyper::client::conn::http1::handshake(stream).await?;
+    let (path, body) = &encoded.messages[0];
+    let request = to.request(if encoded.is_watch { "GET" } else { "POST" }, path);
+    let request = request.header("host", &to.address).header("content-length", body.len());
+    let call = async {
+        let response = sender.send_request(request.body(manner.body(body))?).await?;
+        manner.before_reading().await;
+        let status = response.status().as_u16();
+        drain(response.into_body(), encoded.is_watch, drop).await.context("the gateway hung up")?;
+        Ok(vec![match status {
+            200 | 409 => ANSWERED,
+            401 => "unauthenticated",
+            403 => "forbidden",
+            410 => "too_old",
+            429 | 503 => "refused",
+            504 => "unknown",
+            _ => "invalid",
+        }])
+    };
+    over(connection, call).await
+}
