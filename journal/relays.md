@@ -33,7 +33,8 @@ never recovers, and the tests would show it.
 **Inside a region** nodes talk directly, unless a fault may come between two of them. The demo relays
 those links too, so that every fault works on every target.
 
-**A connection takes a round trip to open.** The relay's own socket accepts at once, so it holds the hello back for that long.
+**A connection takes a round trip to open.** The relay's own socket accepts at once, so it holds the hello back for that long,
+and dials the node only when that is due.
 Otherwise a handshake would look a round trip shorter than it is, and a timeout that is too short for a far region would pass.
 
 **A slow disk** is the one fault that is not applied from outside. A cgroup or `dm-delay` needs root, FUSE a device that containers

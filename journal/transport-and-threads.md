@@ -47,6 +47,17 @@ the last half second of its queue.
 After an 8 s cut of the far region, a node there had made six new connections in 0.17, 0.26 and
 0.29 s, and gave its first global ack in 0.76, 0.54 and 0.77 s.
 
+**That took a slow network for a dead one.** Past a round trip of 600 ms a receipt could come after the second was up, and past 1 s
+(667 ms with TLS) no handshake fitted its 2 s. At 2 s every region was cut off for good.
+
+| option | |
+|---|---|
+| longer timeouts | Every short cut would cost 3 s or more, which is all that promise 19 allows. |
+| timeouts from the measured round trip | A link that slows down suddenly is still hung up on, and the new connection costs two or three of its new round trips. The first connection has nothing to go by. |
+| **dial beside the silent connection** | An answer takes one round trip and a new connection two, so whichever comes first says whether the network is slow or the connection dead. It needs no estimate. A link that is both slow and seldom used makes some needless attempts. |
+
+Attempts get 1, 2, 4 or 8 s, each half as often as the one before, so that about as many are open during a cut as before.
+
 ## Being idle
 
 An idle demo is nine nodes exchanging 5,900 heartbeats a second. Three were measured side by side:

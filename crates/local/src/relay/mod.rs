@@ -195,22 +195,24 @@ impl Pump {
     }
 
     fn join(&mut self, dialler: TcpStream) -> io::Result<()> {
-        let mut ends = [dialler, TcpStream::connect(self.node)?];
         self.next_pipe += 1;
-        for (side, end) in ends.iter_mut().enumerate() {
-            end.set_nodelay(true)?;
-            let token = Token(2 * self.next_pipe + side);
-            self.poll.registry().register(end, token, Interest::READABLE | Interest::WRITABLE)?;
-        }
-        self.pipes.insert(self.next_pipe, Pipe::new(ends));
+        let dialler = watch(&self.poll, dialler, Token(2 * self.next_pipe))?;
+        self.pipes.insert(self.next_pipe, Pipe::new(dialler));
         Ok(())
     }
 
     fn serve(&mut self, id: usize) {
         let Some(pipe) = self.pipes.get_mut(&id) else { return };
-        match pipe.serve(&self.routes, &mut self.scratch) {
+        let dial = || watch(&self.poll, TcpStream::connect(self.node)?, Token(2 * id + 1));
+        match pipe.serve(&self.routes, &mut self.scratch, dial) {
             Ok(alarm) => self.alarms.extend(alarm.map(|at| (at, id))),
             Err(pipe::Closed) => drop(self.pipes.remove(&id)),
         }
     }
+}
+
+fn watch(poll: &Poll, mut end: TcpStream, token: Token) -> io::Result<TcpStream> {
+    end.set_nodelay(true)?;
+    poll.registry().register(&mut end, token, Interest::READABLE | Interest::WRITABLE)?;
+    Ok(end)
 }

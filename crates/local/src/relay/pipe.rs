@@ -1,7 +1,7 @@
 //! One relayed connection: two sockets, and the bytes on their way between them.
 
 use std::collections::VecDeque;
-use std::io::{ErrorKind, IoSlice, Read, Write};
+use std::io::{self, ErrorKind, IoSlice, Read, Write};
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -32,7 +32,8 @@ pub(super) struct Pipe {
 }
 
 struct End {
-    socket: TcpStream,
+    /// The node is dialled only when the first bytes are due there, as it would hear of nothing sooner.
+    socket: Option<TcpStream>,
     readable: bool,
     writable: bool,
     /// It has closed, though there may be more to read.
@@ -45,8 +46,8 @@ struct End {
 }
 
 impl Pipe {
-    pub(super) fn new(sockets: [TcpStream; 2]) -> Self {
-        let ends = sockets.map(|socket| End {
+    pub(super) fn new(dialler: TcpStream) -> Self {
+        let ends = [Some(dialler), None].map(|socket| End {
             socket,
             readable: false,
             writable: false,
@@ -70,7 +71,14 @@ impl Pipe {
         &mut self,
         routes: &Routes,
         scratch: &mut [u8],
+        dial: impl FnOnce() -> io::Result<TcpStream>,
     ) -> Result<Option<Instant>, Closed> {
+        let [dialler, node] = &mut self.ends;
+        if node.socket.is_none()
+            && dialler.flight.front().is_some_and(|(due, _)| *due <= Instant::now())
+        {
+            node.socket = Some(dial().map_err(|_| Closed)?);
+        }
         for side in 0..2 {
             self.deliver(side)?;
             self.take(side, routes, scratch)?;
@@ -83,7 +91,8 @@ impl Pipe {
             return Err(Closed);
         }
         self.broken = self.broken.map(|broken| broken || finished(&self.ends[1]));
-        let sides = (0..2).filter(|side| self.ends[1 - side].writable);
+        let sides = (0..2)
+            .filter(|side| self.ends[1 - side].writable || self.ends[1 - side].socket.is_none());
         Ok(sides.filter_map(|side| Some(self.ends[side].flight.front()?.0)).min())
     }
 
@@ -93,7 +102,7 @@ impl Pipe {
             if !end.readable || end.drained || end.flight_bytes >= FLIGHT_BYTES {
                 return Ok(());
             }
-            match end.socket.read(scratch) {
+            match end.socket().read(scratch) {
                 Ok(count @ 1..) => {
                     // A short read emptied the socket, so do not pay for a call to be told that.
                     end.readable = count == scratch.len() || end.closing;
@@ -138,7 +147,7 @@ impl Pipe {
         while to.writable && from.flight.front().is_some_and(|(due, _)| *due <= now) {
             let due = from.flight.iter().take(CHUNKS_PER_WRITE).take_while(|(due, _)| *due <= now);
             let chunks: Vec<IoSlice<'_>> = due.map(|(_, bytes)| IoSlice::new(bytes)).collect();
-            match to.socket.write_vectored(&chunks) {
+            match to.socket().write_vectored(&chunks) {
                 Ok(count) => from.landed(count),
                 Err(error) if error.kind() == ErrorKind::WouldBlock => to.writable = false,
                 Err(error) if error.kind() == ErrorKind::Interrupted => {}
@@ -150,6 +159,10 @@ impl Pipe {
 }
 
 impl End {
+    fn socket(&self) -> &TcpStream {
+        self.socket.as_ref().expect("it is neither readable nor writable until it has one")
+    }
+
     fn landed(&mut self, mut count: usize) {
         self.flight_bytes -= count;
         while let Some((_, chunk)) = self.flight.front_mut() {

@@ -14,9 +14,11 @@ use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::line::Ending;
-use super::{HANDSHAKE_PATIENCE, Transport, Way, mismatch, most_connections, seats};
+use super::{HANDSHAKE_PATIENCE, Transport, Way, mismatch, most_with_attempts, seats};
 use crate::{Channel, Hello};
 
+/// A dialler's first hello comes with the connection, however far away it is.
+const HELLO_PATIENCE: Duration = Duration::from_secs(2);
 const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
 /// A stranger is retrying several times a second, and must not fill the log.
 const COMPLAINT_INTERVAL: Duration = Duration::from_secs(10);
@@ -63,7 +65,7 @@ impl Transport {
     fn make_way(&self, open: &mut VecDeque<AbortHandle>, newest: AbortHandle, host: usize) {
         open.retain(|connection| !connection.is_finished());
         open.push_back(newest);
-        let most = most_connections(&self.cluster, &self.threads, self.me, host);
+        let most = most_with_attempts(&self.cluster, &self.threads, self.me, host);
         for oldest in open.drain(..open.len().saturating_sub(most)) {
             self.traffic.refused_connections.inc();
             oldest.abort();
@@ -102,7 +104,8 @@ impl Transport {
         if super::tune(&socket).is_err() {
             return Ok(None);
         }
-        let Some(claim) = hello(&mut socket).await? else { return Ok(None) };
+        let first = timeout(HELLO_PATIENCE, hello(&mut socket)).await;
+        let Some(claim) = first.unwrap_or(Ok(None))? else { return Ok(None) };
         let Some(keyring) = &self.keyring else { return Ok(Some((socket.into(), claim))) };
         let claimed = || format!("it says that it is {:.64?}", claim.from);
         let mut stream = match keyring.accept_node(&claim.from, socket).await {

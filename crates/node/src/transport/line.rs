@@ -1,13 +1,16 @@
 //! One connection, from either end: frames come in, and go out if its link has chosen it.
 //!
 //! TCP backs off for minutes during a long cut. So an end that has been sent messages always
-//! answers, with an empty frame if it has nothing to say, and one that hears nothing hangs up.
+//! answers, with an empty frame if it has nothing to say, and one that hears nothing dials again.
+//! It keeps the silent connection meanwhile, since the network may only have become slow: if so, the
+//! answer comes before any new connection could.
+//!
 //! Whatever is wrong with a connection closes it, and nothing else.
 
 use std::convert::Infallible;
 use std::io;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use anyhow::{Context, Error, Result, anyhow, ensure};
@@ -18,14 +21,17 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::Transport;
+use super::dial::{DIAL_INTERVAL, Dialler};
 use super::frame::{self, Envelope, Frame};
 use super::intake::Intake;
 use super::link::Link;
 
 /// The longest that messages go unanswered.
 pub(super) const RECEIPT_INTERVAL: Duration = Duration::from_millis(400);
-/// A connection that has been written to and brings nothing for this long is given up.
+/// A connection that has been written to and brings nothing for this long is to be replaced.
 const PATIENCE: Duration = Duration::from_secs(1);
+/// After this long it is given up, replaced or not: that is twice the longest round trip.
+const LONGEST_SILENCE: Duration = Duration::from_secs(4);
 /// A connection that stops in the middle of a frame for this long is closed, to free its buffer.
 const STALL: Duration = Duration::from_secs(3);
 const LONG_TURN_BYTES: usize = 64 << 10;
@@ -74,7 +80,12 @@ impl Line {
         self.filled.notify_one();
     }
 
-    pub(super) async fn serve(&self, mut stream: Stream, link: &Link, node: &Transport) -> Ending {
+    pub(super) async fn serve(
+        &self,
+        mut stream: Stream,
+        link: &Link,
+        node: &Arc<Transport>,
+    ) -> Ending {
         stream.delay_acks();
         let (reader, writer) = tokio::io::split(stream);
         tokio::select! {
@@ -82,8 +93,32 @@ impl Line {
             biased;
             Err(error) = self.write(writer, link, node) => error.into(),
             Err(ending) = self.read(reader, link.way.host, node) => ending,
-            () = self.owed.overdue(PATIENCE) => Ending::lost("it has gone silent"),
+            () = self.outlast_silences(link, node) => Ending::lost("it has gone silent"),
             never = self.remind() => match never {},
+        }
+    }
+
+    pub(super) fn is_silent(&self) -> bool {
+        self.owed.is_overdue(PATIENCE)
+    }
+
+    /// Returns when one has proved that the connection is dead.
+    async fn outlast_silences(&self, link: &Link, node: &Arc<Transport>) {
+        loop {
+            self.owed.overdue(PATIENCE).await;
+            let answered = async {
+                while self.is_silent() {
+                    sleep(DIAL_INTERVAL).await;
+                }
+            };
+            tokio::select! {
+                biased;
+                () = answered => {}
+                () = self.owed.overdue(LONGEST_SILENCE) => return,
+                fresh = Dialler::new(link.way, node).reach() => if self.is_silent() {
+                    return link.replace(self, fresh);
+                },
+            }
         }
     }
 

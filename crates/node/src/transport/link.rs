@@ -1,8 +1,5 @@
 //! What one seat has to say to another: a queue of frames, and a task that dials.
 //!
-//! A new connection's first packet may be retried for seconds. So a link that has lost its
-//! connection starts a fresh attempt several times a second, without waiting for the earlier ones.
-//!
 //! When two nodes have dialled each other, the later in the cluster file answers on the other's
 //! connection. TCP's acknowledgements then ride on messages, and are no longer half of all packets.
 //! It still dials first, and answers only the process that it reached: a machine that has been
@@ -11,25 +8,20 @@
 
 use std::collections::VecDeque;
 use std::convert::Infallible;
-use std::pin::pin;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
-use anyhow::{Result, bail};
 use meridian_model::Peer;
 use meridian_protocol::Message;
 use meridian_trust::Stream;
-use tokio::io::AsyncWriteExt;
-use tokio::net::TcpStream;
 use tokio::sync::Notify;
-use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 
+use super::dial::{DIAL_INTERVAL, Dialler, Reached};
 use super::frame::Frame;
 use super::line::{Ending, Line};
-use super::{HANDSHAKE_PATIENCE, Transport, Way, mismatch};
-use crate::Hello;
+use super::{Transport, Way};
 use crate::metrics::Traffic;
 
 /// With this much queued, further messages are dropped.
@@ -38,7 +30,6 @@ pub(super) const QUEUE_BYTES: usize = 32 << 20;
 pub(super) const FREE_BYTES: usize = 64 << 10;
 /// A frame this large takes no more messages.
 const FRAME_BYTES: usize = 256 << 10;
-const DIAL_INTERVAL: Duration = Duration::from_millis(150);
 const PROBE_INTERVAL: Duration = Duration::from_secs(2);
 /// While there is no connection, messages older than this are dropped.
 pub(super) const STALE: Duration = Duration::from_millis(500);
@@ -86,6 +77,8 @@ struct Queue {
     dialled: Option<Dialled>,
     /// The newest connection that the other node has dialled, if this link defers.
     accepted: Option<Arc<Line>>,
+    /// The next `dialled`, until the link's task has taken it up.
+    replacement: Option<Reached>,
 }
 
 struct Dialled {
@@ -165,7 +158,12 @@ impl Link {
     }
 
     /// Serves a connection that the other node has dialled.
-    pub(super) async fn accept(&self, stream: Stream, process: u64, node: &Transport) -> Ending {
+    pub(super) async fn accept(
+        &self,
+        stream: Stream,
+        process: u64,
+        node: &Arc<Transport>,
+    ) -> Ending {
         let line = Arc::new(Line::to(process));
         let offer = async {
             // Until then it may be a spare attempt, which its dialler is about to drop.
@@ -182,7 +180,11 @@ impl Link {
 
     async fn run(self: Arc<Self>, node: Arc<Transport>) {
         loop {
-            let (stream, process) = self.dial(&node).await;
+            let replacement = self.queue().replacement.take();
+            let (stream, process) = match replacement {
+                Some(reached) => reached,
+                None => self.dial(&node).await,
+            };
             self.traffic.connections.inc();
             let opened = Instant::now();
             let (line, hang_up) = (Arc::new(Line::to(process)), Arc::new(Notify::new()));
@@ -219,33 +221,31 @@ impl Link {
         queue.carrier().inspect(|line| line.filled.notify_one());
     }
 
-    /// Gives the connection, and the process that it reached.
-    async fn dial(&self, node: &Arc<Transport>) -> (Stream, u64) {
-        let mut attempts = JoinSet::new();
-        let mut next_attempt = pin!(sleep(Duration::ZERO));
-        let mut complaint = String::new();
+    /// It makes no attempt while there is nothing to send.
+    async fn dial(&self, node: &Arc<Transport>) -> Reached {
+        let mut dialler = Dialler::new(self.way, node);
         loop {
             let is_wanted = self.queued_bytes() > 0;
-            tokio::select! {
-                () = self.wanted.notified(), if !is_wanted => {}
-                () = &mut next_attempt, if is_wanted => {
-                    self.drop_stale();
-                    attempts.spawn(timeout(HANDSHAKE_PATIENCE, attempt(self.way, node.clone())));
-                    next_attempt.as_mut().reset(Instant::now() + DIAL_INTERVAL);
-                }
-                Some(Ok(Ok(attempt))) = attempts.join_next() => match attempt {
-                    Ok(reached) => {
-                        self.drop_stale();
-                        return reached;
-                    }
-                    Err(error) if error.to_string() == complaint => {}
-                    Err(error) => {
-                        complaint = error.to_string();
-                        let (to, address) = (node.name(self.way.host), node.address(self.way.host));
-                        tracing::warn!("cannot talk to {to} at {address}: {complaint}");
-                    }
-                },
+            let reached = tokio::select! {
+                () = self.wanted.notified(), if !is_wanted => None,
+                reached = dialler.step(is_wanted) => reached,
+            };
+            self.drop_stale();
+            if let Some(reached) = reached {
+                return reached;
             }
+        }
+    }
+
+    /// Goes over to a connection that was opened while `silent` brought nothing, unless that one
+    /// has been given up meanwhile.
+    pub(super) fn replace(&self, silent: &Line, fresh: Reached) {
+        let mut queue = self.queue();
+        let is_dialled = queue.dialled.as_ref().is_some_and(|it| std::ptr::eq(&*it.line, silent));
+        if is_dialled || queue.is_carried_by(silent) {
+            queue.accepted.take_if(|accepted| accepted.is_silent());
+            queue.dialled.take().inspect(|dialled| dialled.hang_up.notify_one());
+            queue.replacement = Some(fresh);
         }
     }
 
@@ -300,24 +300,4 @@ impl Drop for Offer<'_> {
         }
         queue.accepted.take_if(|accepted| Arc::ptr_eq(accepted, line));
     }
-}
-
-async fn attempt(way: Way, node: Arc<Transport>) -> Result<(Stream, u64)> {
-    let mut stream = TcpStream::connect(node.address(way.host)).await?;
-    super::tune(&stream)?;
-    let ours = node.hello_to(node.name(way.host), way.channel);
-    let mut stream = match &node.keyring {
-        Some(keyring) => {
-            stream.write_all(&ours.to_bytes()).await?;
-            keyring.dial_node(&ours.to, stream).await?
-        }
-        None => stream.into(),
-    };
-    stream.write_all(&ours.to_bytes()).await?;
-    stream.flush().await?;
-    let theirs = Hello::read(&mut stream).await?;
-    if let Some(why) = mismatch(&ours, &theirs) {
-        bail!(why);
-    }
-    Ok((stream, theirs.process))
 }

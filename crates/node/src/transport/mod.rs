@@ -8,6 +8,7 @@
 //! In a secured cluster the dialler first says its hello in the clear, which only tells the other
 //! end whose certificate to expect. Then TLS begins, and everything is said again inside it.
 
+mod dial;
 pub(crate) mod frame;
 mod inbound;
 mod intake;
@@ -38,7 +39,8 @@ use crate::{Channel, Hello};
 
 /// The kernel probes a connection that has been idle this long, in case the other end has gone.
 const KEEPALIVE: Duration = Duration::from_secs(10);
-const HANDSHAKE_PATIENCE: Duration = Duration::from_secs(2);
+/// A handshake takes three round trips with TLS, and each may take two seconds.
+const HANDSHAKE_PATIENCE: Duration = Duration::from_secs(8);
 /// What a connection each way and a link may hold without drawing on what the node's others share.
 pub(crate) const CONNECTION_BYTES: usize = 3 * intake::FREE_BYTES + link::FREE_BYTES;
 
@@ -170,6 +172,12 @@ pub(crate) fn most_connections(
     host: usize,
 ) -> usize {
     2 * 2 * seats(cluster, threads, host).len() * seats(cluster, threads, me).len()
+}
+
+/// The same, with the spare attempts that a far node makes before it hears that one has succeeded.
+/// Those carry nothing, and are closed a round trip later.
+fn most_with_attempts(cluster: &Cluster, threads: &Threads, me: usize, host: usize) -> usize {
+    most_connections(cluster, threads, me, host) * (1 + dial::SPARE_ATTEMPTS as usize / 2)
 }
 
 /// Why a node that said `theirs` is not the one that `ours` was meant for.

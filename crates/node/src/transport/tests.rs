@@ -1,4 +1,4 @@
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use bytes::Bytes;
 use meridian_model::cluster::ClusterFile;
@@ -7,8 +7,9 @@ use meridian_protocol::{Input, Seeding};
 use meridian_trust::{Authority, Secrets};
 use proptest::prelude::*;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::frame::Frame;
 use super::*;
@@ -143,6 +144,72 @@ async fn a_connection_that_goes_silent_is_replaced() {
         () = chatter => {}
         _ = receive(&b, 1) => assert_eq!(a.traffic.connections.get(), 2),
     }
+}
+
+/// Passes bytes to `behind` and back, each `delay` later. A connection takes a round trip to open.
+async fn far_away(behind: String, delay: Arc<AtomicU64>) -> String {
+    let (listener, address) = bind().await;
+    let delay = move || Duration::from_millis(delay.load(Ordering::Relaxed));
+    let carry = async |mut from: OwnedReadHalf, mut to: OwnedWriteHalf, delay: &Delay| {
+        let (sent, mut flight) = tokio::sync::mpsc::unbounded_channel();
+        let take = async move {
+            let mut bytes = Vec::new();
+            while let Ok(1..) = from.read_buf(&mut bytes).await {
+                let _ = sent.send((Instant::now() + delay(), std::mem::take(&mut bytes)));
+            }
+        };
+        let give = async move {
+            while let Some((due, bytes)) = flight.recv().await {
+                sleep_until(due).await;
+                let _ = to.write_all(&bytes).await;
+            }
+        };
+        tokio::join!(take, give);
+    };
+    type Delay = dyn Fn() -> Duration + Sync;
+    tokio::spawn(async move {
+        while let Ok((near, _)) = listener.accept().await {
+            let (behind, delay) = (behind.clone(), delay.clone());
+            tokio::spawn(async move {
+                sleep(2 * delay()).await;
+                let (near, far) = (near.into_split(), TcpStream::connect(behind).await.unwrap());
+                let far = far.into_split();
+                tokio::join!(carry(near.0, far.1, &delay), carry(far.0, near.1, &delay));
+            });
+        }
+    });
+    address
+}
+
+#[tokio::test]
+async fn a_connection_opens_over_a_round_trip_of_two_seconds_and_is_kept() {
+    let (b, behind) = start_b().await;
+    let a = node(0, 1, &far_away(behind, Arc::new(1_000.into())).await);
+    let chatter = async {
+        loop {
+            a.send(A, B, Message::Listen);
+            sleep(Duration::from_millis(100)).await;
+        }
+    };
+    tokio::select! {
+        () = chatter => {}
+        _ = receive(&b, 30) => assert_eq!(a.traffic.connections.get(), 1),
+    }
+}
+
+#[tokio::test]
+async fn a_link_that_becomes_slow_loses_nothing() {
+    let ((b, behind), delay) = (start_b().await, Arc::new(AtomicU64::new(0)));
+    let a = node(0, 1, &far_away(behind, Arc::clone(&delay)).await);
+    a.send(A, B, numbered(0, 9));
+    receive(&b, 1).await;
+    delay.store(1_000, Ordering::Relaxed);
+    let sent: Vec<_> = (1..30).map(|n| numbered(n, 9)).collect();
+    for message in &sent {
+        a.send(A, B, message.clone());
+        sleep(Duration::from_millis(100)).await;
+    }
+    assert!(receive(&b, sent.len()).await == sent);
 }
 
 /// A and B, each listening at its own address.
@@ -311,7 +378,7 @@ async fn a_node_that_dials_too_often_loses_its_oldest_connections() {
     let (b, address) = start_b().await;
     let hello = node(0, 1, &address).hello_to("east-2", Channel::default()).to_bytes();
     let mut streams = Vec::new();
-    for _ in 0..=most_connections(&b.cluster, &b.threads, 1, 0) {
+    for _ in 0..=most_with_attempts(&b.cluster, &b.threads, 1, 0) {
         let mut stream = TcpStream::connect(&address).await.unwrap();
         stream.write_all(&hello).await.unwrap();
         Hello::read(&mut stream).await.unwrap();
