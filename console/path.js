@@ -24,6 +24,7 @@ const HEALTH = {
 const TROUBLES = {
   forked: 'forked log',
   old_copies: 'old disks',
+  restored: 'restored',
   superseded: 'replaced',
   blank: 'refilling',
   unvouched: 'restarting',

@@ -65,7 +65,7 @@ groups:
           runbook: docs/runbook.md#a-node-is-slow-or-stuck
 
       - alert: MeridianStillCatchingUp
-        expr: max without (trouble) (meridian_role_trouble{trouble=~"blank|unvouched|superseded|restocking|starting|seeding"})
+        expr: max without (trouble) (meridian_role_trouble{trouble=~"blank|unvouched|superseded|restored|restocking|starting|seeding"})
         for: 30m
         labels: {severity: warning}
         annotations:

@@ -25,6 +25,7 @@ describes the code as it was then. [ARCHITECTURE.md](../ARCHITECTURE.md) describ
 ## Failures
 - [old-disks](old-disks.md): surviving old and empty disks with a library that cannot.
 - [restocking](restocking.md): when a wiped stripe replica has really caught up.
+- [restored-regions](restored-regions.md): disks that are known to be copies cannot outvote the truth.
 - [replaced-machines](replaced-machines.md): a machine that runs on beside its successor has no say.
 - [forked-logs](forked-logs.md): a region that goes on from backups keeps its fork at home.
 - [rebuilding-a-region](rebuilding-a-region.md): close its log, and start from a testament.

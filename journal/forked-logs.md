@@ -47,6 +47,8 @@ any that is copied, folded or fed fails the usual checks.
 
 ## What is still open
 
+The first two are now closed for [disks that are known to be copies](restored-regions.md), and a region of those does not fork at all.
+
 - **If every copy that goes further than the backups is unreachable at the rejoin,** the region is believed. A fold that only it and
   those copies had voted for is then lost, global acks and all. This too cannot be told from a power loss with one region down,
   after which we promise to go on. It takes a restored region and a second failure elsewhere at once.

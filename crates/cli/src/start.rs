@@ -10,7 +10,7 @@ use meridian_local::control::Control;
 use meridian_local::{Survey, found, new_cluster_id, obey_parent, wait_for};
 use meridian_model::Cluster;
 use meridian_model::cluster::ClusterFile;
-use meridian_node::{Node, Protection, write_durably};
+use meridian_node::{Node, Protection, Provenance, write_durably};
 use serde_json::json;
 
 use crate::context::{Context, Exit, START_DIR, read_cluster};
@@ -26,6 +26,12 @@ pub(crate) struct Args {
     /// The node's folder [default without --node: meridian-data]
     #[arg(long)]
     dir: Option<PathBuf>,
+    /// Its folder has just been restored from a backup, or from a snapshot of its disk
+    #[arg(long, requires = "node")]
+    restored: bool,
+    /// Its folder is a copy of all that it had when it last stopped, and so needs no checking
+    #[arg(long, requires = "node", conflicts_with = "restored")]
+    moved: bool,
     /// Keep this node's archives on the S3 server that the AWS_* variables describe
     #[arg(long, env = "MERIDIAN_ARCHIVE", value_name = "s3://BUCKET/PREFIX")]
     archive: Option<String>,
@@ -59,7 +65,13 @@ pub(crate) fn run(context: &Context, args: Args) -> Result<Exit> {
             let cluster = Arc::new(read_cluster(file)?);
             let secrets = cluster.is_secure().then(|| context.secrets_for(file));
             let protection = secrets.clone().map_or(plain, Protection::Secrets);
-            let node = Node::bind(Arc::clone(&cluster), &name, &dir, archive, protection)?;
+            let provenance = match (args.restored, args.moved) {
+                (true, _) => Provenance::Restored,
+                (_, true) => Provenance::Moved,
+                _ => Provenance::Unknown,
+            };
+            let node =
+                Node::bind(Arc::clone(&cluster), &name, &dir, provenance, archive, protection)?;
             let demo = args.until_stdin_closes.then(|| Control::beside(file, cluster.id()));
             let vantage = Vantage { cluster, node: node.index(), secrets, demo };
             node.run(meridian_console::routes(vantage), std::future::pending())?;
@@ -85,7 +97,8 @@ fn alone(
     ensure!(file.nodes.len() == 1, "{} belongs to a cluster of several nodes", dir.display());
     (file.nodes[0].api, file.nodes[0].peer) = (listen, "127.0.0.1:0".into());
     let cluster = Arc::new(Cluster::new(file.clone())?);
-    let node = Node::bind(cluster, &file.nodes[0].name, dir, archive, protection)?;
+    let node =
+        Node::bind(cluster, &file.nodes[0].name, dir, Provenance::Unknown, archive, protection)?;
     file.nodes[0].api = node.api_address()?.to_string();
     let cluster = Arc::new(Cluster::new(file)?);
     // The disk may be full, and the node can start without writing.

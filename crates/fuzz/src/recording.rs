@@ -211,7 +211,11 @@ fn boot(me: Peer) -> Boot {
 impl Actor {
     fn new(cluster: &Arc<Cluster>, me: Peer) -> Self {
         let (cluster, boot, now) = (Arc::clone(cluster), boot(me), Instant::ZERO);
-        let disk = Recovered { tapes: BTreeMap::new(), shelf: Arc::new(Unread) };
+        let disk = Recovered {
+            tapes: BTreeMap::new(),
+            shelf: Arc::new(Unread),
+            identity: Default::default(),
+        };
         let budget = Budget::default();
         let hosted = match me {
             Peer::Hub { .. } => {

@@ -19,6 +19,7 @@ pub(crate) enum Ailment {
     Forked,
     OldCopies,
     Superseded,
+    Restored,
     CutOff,
     Silent,
     FullDisk,
@@ -104,6 +105,7 @@ impl From<Trouble> for Ailment {
             Trouble::Forked => Self::Forked,
             Trouble::OldCopies => Self::OldCopies,
             Trouble::Superseded => Self::Superseded,
+            Trouble::Restored => Self::Restored,
             Trouble::OverBudget => Self::OverBudget,
             Trouble::Cramped | Trouble::Halted => Self::FullDisk,
             Trouble::CutOff => Self::CutOff,
@@ -133,6 +135,7 @@ impl Ailment {
             }
             Self::Recovering => &[Self::Destroyed, Self::Forked, Self::OldCopies],
             Self::OldCopies => &[Self::Forked],
+            Self::Restored => &[Self::Forked, Self::OldCopies],
             Self::CutOff => &[Self::Destroyed],
             _ => &[],
         }
@@ -168,6 +171,12 @@ impl Ailment {
                 "Two processes have run as {who}",
                 "Stop the one that should not be running. The other catches up by itself.",
                 "a-machine-is-replaced",
+            ),
+            Self::Restored => remedy(
+                "Copied or restored disks on {who}",
+                "They are checked against their peers, or if all are copies, against every hub and \
+                 stripe replica of the other regions. Start those, with empty folders if need be.",
+                "a-disk-is-damaged-lost-or-restored-from-a-backup",
             ),
             Self::CutOff => remedy(
                 "{region} is cut off from the other regions",

@@ -289,7 +289,11 @@ mod tests {
         let to = Length { writes: StripeOffset(writes), bytes, ..Length::default() };
         let growth = vec![Growth { stripe: Stripe(0), from: Length::default(), to }];
         let block = codec::encode(&Block { growth, budget, ..Block::default() });
-        let empty = Recovered { tapes: Default::default(), shelf: Arc::new(NoShelf) };
+        let empty = Recovered {
+            tapes: Default::default(),
+            shelf: Arc::new(NoShelf),
+            identity: Default::default(),
+        };
         let mut tape = Tape::open(TapeId::Folds, &empty, 0);
         tape.extend(vec![block; 1_000], &mut DiskQueue::default());
         tape

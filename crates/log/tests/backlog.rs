@@ -45,7 +45,11 @@ impl Leader {
             let time = LogTime::from_micros(nth * 1_000_000 / BLOCKS_PER_S);
             codec::encode(&Block { time, growth, ..Block::default() })
         };
-        let empty = Recovered { tapes: Default::default(), shelf: Arc::new(NoShelf) };
+        let empty = Recovered {
+            tapes: Default::default(),
+            shelf: Arc::new(NoShelf),
+            identity: Default::default(),
+        };
         let mut blocks = Tape::open(TapeId::Folds, &empty, 0);
         blocks.extend((0..BLOCKS).map(block), &mut DiskQueue::default());
         let report =

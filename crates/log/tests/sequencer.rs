@@ -42,7 +42,11 @@ impl Leader {
             message_bytes: 1 << 20,
             wide_area: false,
         };
-        let empty = Recovered { tapes: Default::default(), shelf: Arc::new(NoShelf) };
+        let empty = Recovered {
+            tapes: Default::default(),
+            shelf: Arc::new(NoShelf),
+            identity: Default::default(),
+        };
         let sequencer = Sequencer::new(Group::open(config, &empty, Instant::ZERO), Region(0), 1);
         let (disk, now, tickets, read) = Default::default();
         let mut leader = Self { sequencer, disk, now, tickets, read };

@@ -55,7 +55,11 @@ impl Leader {
             message_bytes: 1 << 20,
             wide_area: false,
         };
-        let empty = Recovered { tapes: Default::default(), shelf: Arc::new(NoShelf) };
+        let empty = Recovered {
+            tapes: Default::default(),
+            shelf: Arc::new(NoShelf),
+            identity: Default::default(),
+        };
         let log = StripeLog::new(
             Group::open(config, &empty, Instant::ZERO),
             Witnesses::default(),

@@ -2,13 +2,15 @@
 
 use std::fs::{self, File};
 use std::io;
-use std::os::unix::fs::DirBuilderExt;
+use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
+use std::time::UNIX_EPOCH;
 
 use anyhow::{Context, Result, bail, ensure};
 use meridian_model::codec::DecodeError;
 use meridian_model::{Cluster, ClusterId, Peer, StoreKind, codec};
+use meridian_protocol::disk::Identity;
 use meridian_stores::volume::{FileSystem, Volume};
 use serde::{Deserialize, Serialize};
 
@@ -29,8 +31,21 @@ struct Stamp {
     replicas: Vec<Peer>,
 }
 
+/// What the operator says of where a folder has come from.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Provenance {
+    /// Nothing. It is taken for a restored one if its stamp is no longer the same file.
+    #[default]
+    Unknown,
+    /// A backup, such as a snapshot of the whole disk, which looks just like the original.
+    Restored,
+    /// A copy of all that the node had when it last stopped.
+    Moved,
+}
+
 pub(crate) struct Folder {
     path: PathBuf,
+    pub(crate) identity: Identity,
     pub(crate) space: Arc<Space>,
     /// Where the node's archives are, if not here.
     archives: Option<meridian_s3::Folder>,
@@ -70,6 +85,7 @@ impl Folder {
 
     pub(crate) fn claim(
         path: &Path,
+        provenance: Provenance,
         cluster: &Cluster,
         node: usize,
         archives: Option<&meridian_s3::Folder>,
@@ -95,7 +111,7 @@ impl Folder {
                 set_aside(&role, &space)?;
             }
         }
-        if is_lost || !path.join(STAMP).exists() {
+        if is_lost || provenance == Provenance::Restored || !path.join(STAMP).exists() {
             // Each try writes and syncs a new file.
             let stamp = codec::seal(&Stamp::of(cluster, node));
             space.insist(|| write_durably(&path.join(STAMP), &stamp))?;
@@ -103,7 +119,9 @@ impl Folder {
         let archives = crate::archives::locate(path, cluster, node, archives)?;
         // The process that wrote those files, or made this folder, may have been killed just then.
         FileSystem.sync_ancestors(&path.join(STAMP))?;
-        Ok(Self { path: path.to_owned(), space, archives, _lock: lock })
+        let id = file_id(&path.join(STAMP))?;
+        let identity = Identity { id, is_complete: provenance == Provenance::Moved };
+        Ok(Self { path: path.to_owned(), identity, space, archives, _lock: lock })
     }
 
     /// The folder of one role.
@@ -116,6 +134,14 @@ impl Folder {
         let is_archive = matches!(peer, Peer::Store { kind: StoreKind::Archive, .. });
         self.archives.as_ref().filter(|_| is_archive).map(|node| node.join(&folder_name(peer)))
     }
+}
+
+/// The moment at which a file was made, or failing that its inode. A copy has another, whatever
+/// tool made it, while a rename, a remount or a change of owner leaves it alone.
+fn file_id(path: &Path) -> io::Result<u64> {
+    let metadata = fs::metadata(path)?;
+    let born = metadata.created().ok().and_then(|at| at.duration_since(UNIX_EPOCH).ok());
+    Ok(born.map_or(metadata.ino(), |born| born.as_nanos() as u64))
 }
 
 fn folder_name(peer: Peer) -> String {

@@ -32,6 +32,7 @@ mod transport;
 mod usage;
 
 pub use files::{raise_open_file_limit, write_durably};
+pub use folder::Provenance;
 pub use hello::{Channel, Hello, HelloError};
 pub use metrics::Spread;
 pub use node::{Node, Protection, memory_share};

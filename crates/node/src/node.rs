@@ -22,7 +22,7 @@ use crate::admin::Admin;
 use crate::allowance::{Allowance, Queues};
 use crate::failure::{halt_on_panic, spawn_thread};
 use crate::files::open_file_limit;
-use crate::folder::Folder;
+use crate::folder::{Folder, Provenance};
 use crate::host::{Clock, Host};
 use crate::inbox::{Inbox, Mail};
 use crate::metrics::{CallMetrics, Metrics};
@@ -67,6 +67,7 @@ impl Node {
         cluster: Arc<Cluster>,
         name: &str,
         dir: &Path,
+        provenance: Provenance,
         archive: Option<&str>,
         protection: Protection,
     ) -> Result<Self> {
@@ -90,7 +91,7 @@ impl Node {
             let _inside = runtime.enter();
             (listen(&node.peer, is_shy)?, listen(&node.api, is_shy)?)
         };
-        let folder = Folder::claim(dir, &cluster, index, archives.as_ref())?;
+        let folder = Folder::claim(dir, provenance, &cluster, index, archives.as_ref())?;
         Ok(Self { cluster, index, cores, keyring, folder, peers, clients, runtime })
     }
 
@@ -177,6 +178,7 @@ fn start(
             cluster: Arc::clone(cluster),
             me,
             dir: folder.of(me),
+            identity: folder.identity,
             archive: folder.on_server(me),
             postgres: meridian_postgres::Place::of(cluster, me)?,
             allowance: allowance.clone(),

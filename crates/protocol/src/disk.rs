@@ -121,6 +121,16 @@ pub struct Recovered {
     /// By [`TapeId::slot`].
     pub tapes: BTreeMap<TapeId, RecoveredTape>,
     pub shelf: Arc<dyn Shelf>,
+    pub identity: Identity,
+}
+
+/// Tells a disk from a copy of it, such as a backup that has been restored.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Identity {
+    /// A copy has another, if its host can tell or has been told.
+    pub id: u64,
+    /// The operator says that it lacks nothing which the original had.
+    pub is_complete: bool,
 }
 
 #[derive(Clone, Debug, Default)]

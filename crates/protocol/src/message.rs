@@ -188,6 +188,8 @@ pub enum Standing {
     Vouched,
     /// Another process has since started under its name. It has no say until it is vouched for again.
     Superseded,
+    /// It is unvouched, and its disk is known to be a copy. Only one such counts in a region.
+    Restored,
 }
 
 /// Whether a replica's log is the one that the other regions have been copying. Each outranks those

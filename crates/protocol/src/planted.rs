@@ -11,6 +11,8 @@ pub enum Bug {
     IgnoreVouching,
     /// A process that another has replaced still counts towards a quorum.
     CountSuperseded,
+    /// A disk that is known to be a copy is trusted like any that has restarted.
+    TrustRestored,
     /// Any five of the merger's nine voters are a quorum, wherever they are.
     CountHeads,
     /// A voter takes a fold before its region holds the data.

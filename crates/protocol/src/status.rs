@@ -178,6 +178,7 @@ impl Status {
             (_, None) if group.outrun && group.lineage == Lineage::Unchecked => {
                 Some(Trouble::OldCopies)
             }
+            (Standing::Restored, _) => Some(Trouble::Restored),
             (Standing::Unvouched, _) => Some(Trouble::Unvouched),
             (Standing::Vouched, None) => Some(Trouble::Leaderless),
             (Standing::Vouched, Some(_)) => None,

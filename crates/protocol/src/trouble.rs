@@ -13,6 +13,7 @@ pub enum Trouble {
     Forked,
     OldCopies,
     Superseded,
+    Restored,
     OverBudget,
     Cramped,
     Halted,
@@ -47,6 +48,9 @@ impl Trouble {
             }
             Self::Superseded => {
                 ("superseded", "has no vote, since another process has run under its name")
+            }
+            Self::Restored => {
+                ("restored", "runs on a copy of its disk, which has yet to be checked")
             }
             Self::OverBudget => {
                 ("over_budget", "has a log as large as its budget, so writes are refused")

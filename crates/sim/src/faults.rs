@@ -188,7 +188,11 @@ impl Nemesis {
             }
             Fault::EmptyDisk => self.spoil(self.copy_disks(victim, false), span).await,
             Fault::OldDisk => {
-                let backups = self.copy_disks(victim, true);
+                let mut backups = self.copy_disks(victim, true);
+                if dice.chance(0.5) {
+                    let declare = |(peer, disk): (_, Backup)| (peer, disk.declared(&mut dice));
+                    backups = backups.into_iter().map(declare).collect();
+                }
                 self.sim.sleep(span / 2).await;
                 self.spoil(backups, dice.up_to(span / 2)).await;
             }

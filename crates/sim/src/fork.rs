@@ -86,7 +86,7 @@ pub(crate) async fn tell(sim: &Sim) -> Vec<Handle> {
 }
 
 /// Whatever the plan's clients do, each branch of the log must grow.
-async fn keep_writing(sim: &Sim, region: Region, span: Duration) {
+pub(crate) async fn keep_writing(sim: &Sim, region: Region, span: Duration) {
     let (mut writer, end) = (Client::new(sim, region, "writer"), sim.now() + span);
     while sim.now() < end {
         writer.fire_write(Duration::ZERO);

@@ -18,6 +18,7 @@ mod oracle;
 mod plan;
 mod rejoin;
 mod replacement;
+mod rollback;
 mod rush;
 mod story;
 mod sweep;
@@ -44,6 +45,8 @@ use world::World;
 
 /// From this seed on, machines are replaced one after another, and run on beside their successors.
 pub const REPLACEMENTS: u64 = 200_000_000;
+/// From this seed on, a region is restored from backups that lack folds which it voted for.
+pub const ROLLBACKS: u64 = 225_000_000;
 /// From this seed on, leaders are cut off one after another, so that many a fold is replaced.
 pub const COUPS: u64 = 250_000_000;
 /// From this seed on, every cluster is so large that its paces are widened.
@@ -80,7 +83,8 @@ pub fn run(seed: u64, detail: Detail) -> Result<Report, Failure> {
     let mut dice = Dice::new(seed);
     let plan = match seed {
         ..REPLACEMENTS => Plan::draw(&mut dice),
-        REPLACEMENTS..COUPS => Plan::draw_replacements(&mut dice),
+        REPLACEMENTS..ROLLBACKS => Plan::draw_replacements(&mut dice),
+        ROLLBACKS..COUPS => Plan::draw_rollback(&mut dice),
         COUPS..WIDE => Plan::draw_coups(&mut dice),
         WIDE..DISASTERS => Plan::draw_wide(&mut dice),
         DISASTERS..CROWDS => Plan::draw_disaster(&mut dice),

@@ -75,6 +75,8 @@ pub(crate) enum Scenario {
     Restoration,
     /// The same, after it has also run from those backups while it was cut off.
     Fork,
+    /// A region's disks are restored from backups, and its hosts know it.
+    Rollback,
     /// Some clocks race for minutes, and old requests are then resent.
     Haste,
 }
@@ -165,6 +167,16 @@ impl Plan {
         faults.extend([Fault::Replacement; 3]);
         let (gap, length) = (dice.millis(500..=1_500), Duration::from_secs(7));
         Self { scenario: Scenario::Storm { faults, gap, length }, ..Self::draw_full(dice) }
+    }
+
+    pub(crate) fn draw_rollback(dice: &mut Dice) -> Self {
+        let plan = Self::draw_full(dice);
+        Self {
+            scenario: Scenario::Rollback,
+            weather: draw_weather(dice, false),
+            cramped: false,
+            ..plan
+        }
     }
 
     /// With many more stripes and gateways.

@@ -123,6 +123,7 @@ impl Tally {
             (Standing::Superseded, Standing::Vouched) => {
                 self.note("recovery: superseded, and back")
             }
+            (Standing::Restored, Standing::Vouched) => self.note("recovery: restored disk vouched"),
             (Standing::Unvouched, Standing::Vouched) => self.note("recovery: restart vouched"),
             _ => {}
         }

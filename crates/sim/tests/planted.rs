@@ -1,7 +1,7 @@
 //! Each bug is planted in the real code, and must be caught by the check that is meant for it.
 
 use meridian_protocol::planted::{Bug, plant};
-use meridian_sim::{COUPS, DISASTERS, Detail, HASTES, REPLACEMENTS, run};
+use meridian_sim::{COUPS, DISASTERS, Detail, HASTES, REPLACEMENTS, ROLLBACKS, run};
 
 /// A small part of the sweep that every change must pass. The search stops at the first catch.
 const SEEDS: u64 = 200;
@@ -138,6 +138,11 @@ fn a_rebuild_that_closes_what_another_has_founded() {
 #[test]
 fn a_region_of_old_disks_that_goes_on() {
     assert_caught_from(DISASTERS, Bug::IgnoreCopies, "one order");
+}
+
+#[test]
+fn a_region_that_is_known_to_be_restored_and_votes() {
+    assert_caught_from(ROLLBACKS, Bug::TrustRestored, "one order");
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use std::thread::available_parallelism;
 
-use meridian_sim::{COUPS, Detail, REPLACEMENTS, WIDE, sweep};
+use meridian_sim::{COUPS, Detail, REPLACEMENTS, ROLLBACKS, WIDE, sweep};
 
 #[test]
 fn a_short_sweep_passes_and_reaches_every_kind_of_recovery() {
@@ -61,4 +61,13 @@ fn replaced_machines_that_run_on_break_no_promise() {
     let sweep = sweep(seeds, available_parallelism().unwrap(), Detail::Quiet);
     assert_eq!(sweep.failures, []);
     assert!(sweep.reached.get("fault: a replaced machine ran on") > 0);
+}
+
+#[test]
+fn a_region_that_is_known_to_be_restored_either_rejoins_or_stands_still() {
+    let sweep = sweep(ROLLBACKS..ROLLBACKS + 16, available_parallelism().unwrap(), Detail::Quiet);
+    assert_eq!(sweep.failures, []);
+    for ending in ["rollback: rejoined by itself", "rollback: rebuilt"] {
+        assert!(sweep.reached.get(ending) > 0, "no run reached {ending:?}");
+    }
 }

@@ -11,4 +11,5 @@ mod hot;
 mod operating;
 mod readme;
 mod rebuilding;
+mod restoring;
 mod verdicts;

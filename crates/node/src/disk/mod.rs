@@ -56,7 +56,8 @@ impl Disk {
     ) -> Result<(Self, Recovered), Failure> {
         let directory = Directory { volume: Arc::new(FileSystem), path: dir.into() };
         let (tapes, writer) = Tapes::open(directory, space)?;
-        let found = Recovered { tapes: tapes.found()?, shelf: tapes.clone() };
+        let found =
+            Recovered { tapes: tapes.found()?, shelf: tapes.clone(), identity: Default::default() };
         let (writes, queue) = tokio::sync::mpsc::channel(QUEUED_WRITES);
         let dir = dir.to_owned();
         let writer = spawn_thread("log-writer", move || {

@@ -11,6 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use meridian_model::{Cluster, Instant, Peer};
+use meridian_protocol::disk::Identity;
 use meridian_protocol::{Boot, Effect, Input, Role};
 use meridian_stores::StoreError;
 use rustix::time::{ClockId, clock_gettime};
@@ -90,6 +91,7 @@ pub(crate) struct Host {
     pub(crate) cluster: Arc<Cluster>,
     pub(crate) me: Peer,
     pub(crate) dir: PathBuf,
+    pub(crate) identity: Identity,
     /// Takes the place of `dir`, for an archive that is kept on a server.
     pub(crate) archive: Option<meridian_s3::Folder>,
     /// The same, for a key-value copy.

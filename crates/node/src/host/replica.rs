@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use meridian_model::Peer;
+use meridian_protocol::disk::Recovered;
 use meridian_protocol::{Boot, Input, Role};
 use meridian_roles::{Hub, StripeReplica};
 
@@ -25,6 +26,7 @@ impl Tenant for Replica {
             inbox.put(news.map(Input::Synced).map_or_else(Mail::Failed, Mail::Input))
         };
         let (disk, found) = Disk::open(&host.dir, &host.space, host.disk.clone(), report)?;
+        let found = Recovered { identity: host.identity, ..found };
         let (cluster, budget, now) =
             (Arc::clone(&host.cluster), host.allowance.budget(host.me), host.clock.now());
         let role = catch(|| -> Box<dyn Role + Send> {

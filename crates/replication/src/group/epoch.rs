@@ -10,7 +10,6 @@ use meridian_protocol::Boot;
 
 use super::Group;
 use super::store::Ballot;
-use super::vouchers::Vouchers;
 use crate::DiskQueue;
 
 impl Group {
@@ -52,8 +51,7 @@ impl Group {
 
     fn restart(&mut self, ballot: Ballot, now: Instant, disk: &mut DiskQueue) {
         let cramped = self.members[self.me].cramped;
-        *self =
-            Self::start(self.config.clone(), self.tape().clone(), ballot, Vouchers::default(), now);
+        *self = Self::start(self.config.clone(), self.node.store().afresh(ballot), now);
         self.set_cramped(cramped);
         self.node.store().save_vouchers(disk);
         self.last_sync = self.node.store().save_ballot(disk);

@@ -45,15 +45,17 @@ impl Group {
         if self.lineage != Lineage::Unchecked {
             return;
         }
-        let (tape, is_outrun) = (self.tape().id(), self.is_outrun());
+        let (tape, is_outrun, is_copy) = (self.tape().id(), self.is_outrun(), self.is_on_a_copy());
         let Comparison { answers, enough_since, .. } = &mut self.comparison;
-        let mut all_match = true;
+        let (mut all_match, mut all_answered) = (true, true);
         for holder in holders.filter(|holder| answers.get(holder) != Some(&true)) {
             effects.send(holder, Message::Compare(tape, self.boot));
             all_match = false;
+            all_answered &= answers.contains_key(&holder);
         }
-        // As many as one other region needs to go on with.
-        if answers.len() > self.members.len() / 2 {
+        // As many as one other region needs to go on with. But a disk that is known to be a copy
+        // may lack just what the silent ones have.
+        if answers.len() > self.members.len() / 2 && (all_answered || !is_copy) {
             enough_since.get_or_insert(now);
         }
         let has_waited = enough_since.is_some_and(|since| now - since >= PATIENCE);

@@ -14,6 +14,7 @@ mod lead;
 mod lineage;
 mod punctuality;
 mod quorum;
+mod restored;
 mod store;
 mod vouchers;
 
@@ -21,12 +22,10 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 use meridian_model::{Epoch, Index, Instant, Peer};
-use meridian_protocol::disk::{Note, Recovered, SyncId, TapeId};
+use meridian_protocol::disk::{Recovered, SyncId, TapeId};
 use meridian_protocol::planted::Bug;
 use meridian_protocol::status::GroupStatus;
-use meridian_protocol::{
-    Boot, Effect, Holding, Lineage, Message, Order, Raft, SendTo, Standing, records,
-};
+use meridian_protocol::{Boot, Effect, Holding, Lineage, Message, Order, Raft, SendTo, Standing};
 use protobuf::Message as _;
 use raft::eraftpb::{Message as RaftMessage, MessageType};
 use raft::{RawNode, StateRole};
@@ -35,7 +34,7 @@ use self::election::Timer;
 use self::lineage::Comparison;
 use self::punctuality::Punctuality;
 pub use self::quorum::Electorate;
-use self::store::{Ballot, Store};
+use self::store::Store;
 use self::vouchers::Vouchers;
 use crate::{Decided, DiskQueue, Tape};
 
@@ -96,7 +95,7 @@ pub struct Group {
     neighbours: Electorate,
     me: usize,
     boot: Boot,
-    /// Whether or not it has been superseded since: see [`Group::standing`].
+    /// Whether or not it is restored or superseded: see [`Group::standing`].
     standing: Standing,
     wide_area: bool,
     timer: Timer,
@@ -125,21 +124,12 @@ pub struct Group {
 
 impl Group {
     pub fn open(config: GroupConfig, disk: &Recovered, now: Instant) -> Self {
-        let found = disk.tapes.get(&config.tape);
-        let note = |note| found.and_then(|it| it.notes.get(&note)).map_or(&[][..], |bytes| bytes);
-        let (ballot, vouchers) =
-            (records::read(note(Note::Ballot)), records::read(note(Note::Vouchers)));
-        let tape = Tape::open(config.tape, disk, config.tail_bytes);
-        Self::start(config, tape, ballot, vouchers, now)
+        let store = Store::open(&config, disk);
+        Self::start(config, store, now)
     }
 
-    fn start(
-        config: GroupConfig,
-        tape: Tape,
-        ballot: Ballot,
-        vouchers: Vouchers,
-        now: Instant,
-    ) -> Self {
+    fn start(config: GroupConfig, store: Store, now: Instant) -> Self {
+        let ballot = store.ballot;
         let GroupConfig { members, me, boot, message_bytes, wide_area, .. } = config.clone();
         let me = members.iter().position(|peer| *peer == me).expect("a replica is in its group");
         let settings = raft::Config {
@@ -150,7 +140,6 @@ impl Group {
             skip_bcast_commit: true,
             ..Timer::config()
         };
-        let store = Store { tape, ballot, vouchers, size: members.len() as u64 };
         let quiet = slog::Logger::root(slog::Discard, slog::o!());
         let all = members.iter().copied().enumerate();
         let unheard = |peer| Member {
@@ -223,6 +212,9 @@ impl Group {
     }
 
     pub fn standing(&self) -> Standing {
+        if self.is_restored() {
+            return Standing::Restored;
+        }
         self.weigh(self.me, self.standing, self.incarnation)
     }
 
@@ -327,6 +319,7 @@ impl Group {
             self.flush(disk, effects);
         }
         self.claim_voucher(disk);
+        self.adopt_disk(disk);
         self.announce_holding(effects);
     }
 

@@ -11,6 +11,8 @@
 //!
 //! A group that spans regions needs such a quorum in each of most regions. Of nine that is four. It
 //! can do without the slowest of each three, and any two of its quorums still meet in some region.
+//! Most of *every* region will do as well, whatever their disks: they meet any quorum in two regions,
+//! and only one region has old disks. That is how a copy of a whole cluster starts.
 
 use std::collections::BTreeMap;
 
@@ -18,18 +20,37 @@ use meridian_model::{Index, Peer, Region};
 use meridian_protocol::Standing;
 use meridian_protocol::planted::Bug;
 
-/// Whether replicas with these standings make a quorum of a group of `size`.
-fn is_quorum(size: usize, standings: impl IntoIterator<Item = Standing>) -> bool {
-    let (mut vouched, mut unvouched) = (0, 0);
-    for standing in standings {
-        match standing {
-            Standing::Vouched => vouched += 1,
-            Standing::Unvouched => unvouched += 1,
-            Standing::Blank | Standing::Superseded => {}
+/// The members of one region that have spoken, and whose word has any weight.
+#[derive(Default)]
+struct Tally {
+    vouched: usize,
+    unvouched: usize,
+    restored: usize,
+}
+
+impl Tally {
+    fn of(standings: impl Iterator<Item = Standing>) -> Self {
+        let mut tally = Self::default();
+        for standing in standings {
+            match standing {
+                Standing::Vouched => tally.vouched += 1,
+                Standing::Unvouched => tally.unvouched += 1,
+                Standing::Restored => tally.restored += 1,
+                Standing::Blank | Standing::Superseded => {}
+            }
         }
+        tally
     }
-    let majority = size / 2 + 1;
-    vouched >= majority || vouched + unvouched > majority
+
+    fn is_quorum_of(&self, size: usize) -> bool {
+        let majority = size / 2 + 1;
+        // One more than a majority allows for one old disk, and no more.
+        self.vouched >= majority || self.vouched + self.unvouched + self.restored.min(1) > majority
+    }
+
+    fn is_most_of(&self, size: usize) -> bool {
+        self.vouched + self.unvouched + self.restored > size / 2
+    }
 }
 
 /// A replica's word for the records after `after`, through `through`.
@@ -72,10 +93,17 @@ impl Electorate {
 
     /// A member that has not spoken is given as blank.
     pub fn is_quorum(&self, standing: impl Fn(usize) -> Standing) -> bool {
-        let assents = |members: &&Vec<usize>| {
-            is_quorum(members.len(), members.iter().map(|member| standing(*member)))
-        };
-        self.0.iter().filter(assents).count() > self.0.len() / 2
+        let (mut assenting, mut is_everywhere) = (0, self.spans_regions());
+        for members in &self.0 {
+            let tally = Tally::of(members.iter().map(|member| standing(*member)));
+            assenting += usize::from(tally.is_quorum_of(members.len()));
+            is_everywhere &= tally.is_most_of(members.len());
+        }
+        assenting > self.0.len() / 2 || is_everywhere
+    }
+
+    pub(super) fn spans_regions(&self) -> bool {
+        self.0.len() > 1
     }
 
     /// The highest index that a quorum holds.

@@ -2,11 +2,13 @@
 
 use bytes::Bytes;
 use meridian_model::{Index, codec};
-use meridian_protocol::disk::{Note, Record, SyncId};
+use meridian_protocol::disk::{Note, Record, Recovered, SyncId};
+use meridian_protocol::records;
 use raft::eraftpb::{ConfState, Entry, HardState, Snapshot};
 use raft::{GetEntriesContext, RaftState, StorageError};
 use serde::{Deserialize, Serialize};
 
+use super::GroupConfig;
 use super::vouchers::{Committed, Vouchers};
 use crate::{DiskQueue, Tape};
 
@@ -17,6 +19,8 @@ pub(super) struct Ballot {
     pub commit: Index,
     /// False from an empty disk until the replica has founded its group or caught up with it.
     pub enrolled: bool,
+    /// The disk on which it was last known to be good: see [`super::restored`].
+    pub disk: u64,
 }
 
 pub(super) struct Store {
@@ -24,9 +28,34 @@ pub(super) struct Store {
     pub ballot: Ballot,
     pub vouchers: Vouchers,
     pub size: u64,
+    /// The disk that it is on now.
+    pub disk: u64,
 }
 
 impl Store {
+    pub(super) fn open(config: &GroupConfig, disk: &Recovered) -> Self {
+        let found = disk.tapes.get(&config.tape);
+        let note = |note| found.and_then(|it| it.notes.get(&note)).map_or(&[][..], |bytes| bytes);
+        let mut ballot: Ballot = records::read(note(Note::Ballot));
+        if !ballot.enrolled || disk.identity.is_complete {
+            ballot.disk = disk.identity.id;
+        }
+        Self {
+            tape: Tape::open(config.tape, disk, config.tail_bytes),
+            ballot,
+            vouchers: records::read(note(Note::Vouchers)),
+            size: config.members.len() as u64,
+            disk: disk.identity.id,
+        }
+    }
+
+    /// The same tape, for a group that starts again from this ballot.
+    pub(super) fn afresh(&self, ballot: Ballot) -> Self {
+        let Self { size, disk, .. } = *self;
+        let (ballot, vouchers) = (Ballot { disk, ..ballot }, Vouchers::default());
+        Self { tape: self.tape.clone(), ballot, vouchers, size, disk }
+    }
+
     pub(super) fn save_ballot(&self, disk: &mut DiskQueue) -> SyncId {
         self.tape.put(Note::Ballot, &self.ballot, disk)
     }

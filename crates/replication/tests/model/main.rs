@@ -80,6 +80,7 @@ const THREE: Bounds = Bounds {
     restarts: 0,
     bad_disks: 1,
     disasters: 0,
+    restoration: false,
     replacement: false,
 };
 /// Among three, a voucher needs everybody else. Among five, a stale leader can go unaware of one.
@@ -159,4 +160,9 @@ fn nine_with_a_destroyed_region() {
         Bounds { bad_disks: 0, disasters: 1, ..NINE },
         &needed.map(|safeguard| (safeguard, Lost)),
     );
+}
+
+#[test]
+fn nine_with_a_restored_region() {
+    check(Bounds { bad_disks: 0, disasters: 1, restoration: true, ..NINE }, &[(OneRestored, Lost)]);
 }

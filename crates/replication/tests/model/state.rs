@@ -2,7 +2,7 @@
 
 use std::hash::Hash;
 
-use meridian_protocol::Standing::{self, Blank, Unvouched, Vouched};
+use meridian_protocol::Standing::{self, Blank, Restored, Unvouched, Vouched};
 
 use crate::vocabulary::Bounds;
 
@@ -52,22 +52,22 @@ impl Log {
     }
 }
 
-/// Two sets of indexes: those that a replica spoke for while vouched for, and at any time.
+/// Three sets of indexes: those that a replica spoke for while vouched for, while not known to be
+/// restored, and at any time.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub(crate) struct Word(pub u8, pub u8);
+pub(crate) struct Word(pub [u8; 3]);
 
 impl Word {
+    const STANDINGS: [Standing; 3] = [Vouched, Unvouched, Restored];
+
     pub(crate) fn give(&mut self, index: u8, standing: Standing) {
-        self.0 |= u8::from(standing == Vouched) << index;
-        self.1 |= u8::from(standing != Blank) << index;
+        let best = Self::STANDINGS.iter().position(|it| *it == standing).unwrap_or(self.0.len());
+        self.0[best..].iter_mut().for_each(|set| *set |= 1 << index);
     }
 
     pub(crate) fn weight(self, index: u8) -> Standing {
-        match (self.0 >> index & 1, self.1 >> index & 1) {
-            (1, _) => Vouched,
-            (_, 1) => Unvouched,
-            _ => Blank,
-        }
+        let best = self.0.iter().position(|set| set >> index & 1 == 1);
+        best.map_or(Blank, |best| Self::STANDINGS[best])
     }
 }
 
@@ -87,6 +87,7 @@ pub(crate) struct Replica {
     pub log: Log,
     pub lacks_data: bool,
     pub unenrolled: bool,
+    pub is_copy: bool,
     // In its memory.
     /// When it started, until it is vouched for.
     pub boot: Option<Moment>,
@@ -108,6 +109,7 @@ impl Replica {
         match self.boot {
             None => Vouched,
             Some(_) if self.unenrolled => Blank,
+            Some(_) if self.is_copy => Restored,
             Some(_) => Unvouched,
         }
     }

@@ -15,6 +15,8 @@ pub(crate) struct Bounds {
     pub bad_disks: u8,
     /// Times that all of a region's disks are emptied, likewise.
     pub disasters: u8,
+    /// Whether they may instead be restored from backups, as their hosts know.
+    pub restoration: bool,
     /// Whether one of the bad disks may be another machine's, while the old machine runs on.
     pub replacement: bool,
 }
@@ -60,6 +62,8 @@ pub(crate) enum Safeguard {
     EnrolFirst,
     /// A replaced machine does not count where the log has its successor's voucher.
     Supersede,
+    /// Of a region's disks that are known to be restored, only one counts.
+    OneRestored,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -108,6 +112,7 @@ pub(crate) enum Step {
     Restore,
     /// Wipes its whole region.
     Destroy,
+    RestoreRegion,
     /// Another machine starts under its name, with an empty disk or a clone of the oldest copy.
     Replace {
         is_clone: bool,

@@ -9,7 +9,7 @@
 //! A replaced machine goes on as the [`GHOST`], which everybody can hear beside its successor.
 
 use meridian_model::{Lane, Peer, Region};
-use meridian_protocol::Standing::{self, Blank, Unvouched, Vouched};
+use meridian_protocol::Standing::{self, Blank, Restored, Unvouched, Vouched};
 use meridian_replication::Electorate;
 
 use crate::state::{
@@ -68,7 +68,9 @@ impl Rules {
             self.recoveries(state, me, &mut steps);
             self.faults(state, who, &mut steps);
             for step in steps.drain(..) {
-                if let (Step::Win, _) | (Step::ClaimVoucher, Unvouched) = (step, me.standing()) {
+                if let (Step::Win, _) | (Step::ClaimVoucher, Unvouched | Restored) =
+                    (step, me.standing())
+                {
                     return vec![(who, step)];
                 }
                 all.push((who, step));
@@ -173,7 +175,7 @@ impl Rules {
             }
         }
         if state.disasters < self.bounds.disasters && is_alone {
-            steps.push(Step::Destroy);
+            steps.push(if self.bounds.restoration { Step::RestoreRegion } else { Step::Destroy });
         }
     }
 
@@ -212,8 +214,8 @@ impl Rules {
                 self.reboot(&mut state, &mut me, if is_clone { Step::Restore } else { Step::Wipe });
             }
             Step::Restart | Step::Wipe | Step::Restore => self.reboot(&mut state, &mut me, step),
-            Step::Destroy => {
-                self.destroy(&mut state, who / self.bounds.lanes);
+            Step::Destroy | Step::RestoreRegion => {
+                self.destroy(&mut state, who / self.bounds.lanes, step);
                 me = state.replicas[who];
             }
         }
@@ -226,11 +228,13 @@ impl Rules {
         Some(state)
     }
 
-    fn destroy(&self, state: &mut State, region: usize) {
+    fn destroy(&self, state: &mut State, region: usize, fault: Step) {
+        let is_copy = matches!(fault, Step::RestoreRegion);
         let bad_disks = state.bad_disks;
         for at in (0..self.bounds.lanes).map(|lane| region * self.bounds.lanes + lane) {
             let mut replica = state.replicas[at];
-            self.reboot(state, &mut replica, Step::Wipe);
+            self.reboot(state, &mut replica, if is_copy { Step::Restore } else { Step::Wipe });
+            replica.is_copy = is_copy && !self.lacks(Safeguard::OneRestored);
             state.replicas[at] = replica;
         }
         (state.bad_disks, state.disasters) = (bad_disks, state.disasters + 1);
@@ -281,14 +285,14 @@ impl Rules {
     }
 
     fn vouch(&self, me: &mut Replica) {
-        (me.boot, me.is_bad) = (None, false);
+        (me.boot, me.is_bad, me.is_copy) = (None, false, false);
         me.unenrolled &= self.lacks(Safeguard::EnrolFirst);
         let promoted = match self.without {
             Some(Safeguard::VoteKeepsStanding) => &mut me.votes[..],
             Some(Safeguard::AckKeepsStanding) => &mut me.acks[..],
             _ => &mut [],
         };
-        promoted.iter_mut().for_each(|word| word.0 = word.1);
+        promoted.iter_mut().for_each(|word| word.0[0] = word.0[1]);
     }
 
     fn count(&self, state: &mut State) {
@@ -309,8 +313,7 @@ impl Rules {
         for who in state.running(self.bounds) {
             let replica = &mut state.replicas[who];
             for (at, decided) in state.decided.iter().enumerate() {
-                let (Word(vouched, any), undecided) = (replica.acks[at], !1 << decided);
-                replica.acks[at] = Word(vouched & undecided, any & undecided);
+                replica.acks[at] = Word(replica.acks[at].0.map(|set| set & !1 << decided));
                 if !is_open[at] && !needs_past {
                     replica.votes[at] = Word::default();
                 }

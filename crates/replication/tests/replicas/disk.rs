@@ -8,7 +8,7 @@ use bytes::Bytes;
 use meridian_model::{Index, Instant};
 use meridian_protocol::Effect;
 use meridian_protocol::disk::{
-    Change, Note, Record, Recovered, RecoveredTape, Shelf, SyncId, TapeId,
+    Change, Identity, Note, Record, Recovered, RecoveredTape, Shelf, SyncId, TapeId,
 };
 use meridian_replication::DiskQueue;
 
@@ -18,9 +18,16 @@ pub(crate) const TAPE: TapeId = TapeId::Folds;
 pub(crate) struct Image {
     records: BTreeMap<Index, Record>,
     notes: BTreeMap<Note, Bytes>,
+    identity: Identity,
 }
 
 impl Image {
+    /// The same, on a disk that its host can tell from the original.
+    pub(crate) fn copied(mut self) -> Self {
+        self.identity.id += 1;
+        self
+    }
+
     fn apply(&mut self, change: Change) {
         match change {
             Change::Append { first, records, .. } => {
@@ -70,9 +77,9 @@ impl Disk {
     }
 
     pub(crate) fn recover(&self) -> Recovered {
-        let Image { records, notes } = self.image();
+        let Image { records, notes, identity } = self.image();
         let tape = RecoveredTape { last: records.into_keys().next_back(), notes };
-        Recovered { tapes: [(TAPE, tape)].into(), shelf: self.platter.clone() }
+        Recovered { tapes: [(TAPE, tape)].into(), shelf: self.platter.clone(), identity }
     }
 
     pub(crate) fn sync(&mut self) -> Option<SyncId> {

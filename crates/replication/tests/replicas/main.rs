@@ -6,6 +6,7 @@ mod disk;
 mod following;
 mod old_disks;
 mod replaced;
+mod restored;
 mod slow_disks;
 mod stalls;
 mod tape;

@@ -12,7 +12,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use bytes::Bytes;
 use meridian_model::Index;
 use meridian_protocol::disk::{
-    Change, Note, Record, Recovered, RecoveredTape, Shelf, SyncId, TapeId,
+    Change, Identity, Note, Record, Recovered, RecoveredTape, Shelf, SyncId, TapeId,
 };
 
 #[derive(Clone, Debug, Default)]
@@ -52,9 +52,13 @@ impl Tape {
 
 /// Everything on one disk at one moment.
 #[derive(Clone, Debug, Default)]
-pub(crate) struct Image(BTreeMap<TapeId, Tape>);
+pub(crate) struct Image(BTreeMap<TapeId, Tape>, Identity);
 
 impl Image {
+    pub(super) fn set_id(&mut self, id: u64) {
+        self.1.id = id;
+    }
+
     fn apply(&mut self, change: &Change) {
         let (Change::Append { tape: id, .. }
         | Change::Trim { tape: id, .. }
@@ -134,7 +138,7 @@ impl Disk {
         };
         let image = &self.platter.lock().durable;
         let tapes = image.0.iter().map(|(id, tape)| (*id, recovered(tape))).collect();
-        Recovered { tapes, shelf: self.platter.clone() }
+        Recovered { tapes, shelf: self.platter.clone(), identity: image.1 }
     }
 
     /// What has been written at the indexes after `after`, through `through`.

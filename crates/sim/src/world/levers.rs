@@ -11,10 +11,19 @@ use meridian_stores::{MemoryDisk, StoreError};
 use super::disk::{Disk, Image};
 use super::process::Arrival;
 use super::{Event, Pid, World};
+use crate::dice::Dice;
 
 /// A copy of one process's disk. The default is an empty disk.
 #[derive(Default)]
 pub(crate) struct Backup(Image, MemoryDisk);
+
+impl Backup {
+    /// Its host will know that it is a copy.
+    pub(crate) fn declared(mut self, dice: &mut Dice) -> Self {
+        self.0.set_id(dice.any());
+        self
+    }
+}
 
 impl World {
     /// It stays down until a matching [`World::restart`].

@@ -33,7 +33,11 @@ fn one_batch(writes: usize, first: u64) -> (Batches, Run) {
         message_bytes: 1 << 20,
         wide_area: false,
     };
-    let empty = Recovered { tapes: BTreeMap::new(), shelf: Arc::new(NoShelf) };
+    let empty = Recovered {
+        tapes: BTreeMap::new(),
+        shelf: Arc::new(NoShelf),
+        identity: Default::default(),
+    };
     let log = StripeLog::new(
         Group::open(config, &empty, Instant::ZERO),
         Witnesses::default(),
