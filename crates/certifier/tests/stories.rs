@@ -199,7 +199,9 @@ fn proposal(name: &str, clauses: &[&str]) -> Proposal {
     let inputs = vec![None; transaction.inputs().len()];
     let evidence = Some(Evidence { position: Position::ZERO, inputs, overtaken: None });
     let caller = Caller { gateway: 0, ticket: Ticket(0), bid: None };
-    Proposal::new(caller, stamp(name), deadline, Motion::Transact { transaction, evidence })
+    let budget = Proposal::budget_for(&Default::default(), &transaction, evidence.as_ref());
+    let motion = Motion::Transact { transaction, evidence };
+    Proposal { caller, stamp: stamp(name), deadline, budget, motion }
 }
 
 fn show(value: Option<&Value>) -> String {
@@ -346,12 +348,12 @@ fn a_budget_runs_out_at_the_same_byte_in_every_build() {
             bench.run(&format!("{write}e.a:{}", "x".repeat(bytes)));
             bench.fold(None, vec![proposal("t", &[clause])]).remove(0).result.err()
         };
-        let read = [2_049, 2_050].map(|bytes| result(bytes, "read=e.a@0"));
-        assert_eq!(read, [None, Some(Denial::OverBudget(3_222))]);
-        let passed_over = [132_287, 132_288].map(|bytes| result(bytes - 7, "read=e.b@0"));
-        assert_eq!(passed_over, [None, Some(Denial::OverBudget(12_438))]);
-        let copied = [99, 100].map(|bytes| result(bytes, "copy=f.a:e.a"));
-        assert_eq!(copied, [None, Some(Denial::OverBudget(788))]);
+        let read = [2_048, 2_049].map(|bytes| result(bytes, "read=e.a@0"));
+        assert_eq!(read, [None, Some(Denial::OverBudget(3_220))]);
+        let passed_over = [132_271, 132_272].map(|bytes| result(bytes - 7, "read=e.b@0"));
+        assert_eq!(passed_over, [None, Some(Denial::OverBudget(12_436))]);
+        let copied = [98, 99].map(|bytes| result(bytes, "copy=f.a:e.a"));
+        assert_eq!(copied, [None, Some(Denial::OverBudget(784))]);
     }
 }
 
@@ -384,9 +386,9 @@ fn a_question_to_a_screen_is_no_larger_than_its_transaction() {
     let evidence =
         Evidence { position: Position::ZERO, inputs: vec![None; 1_024], overtaken: None };
     let transaction = Transaction { writes, ..Transaction::default() };
-    let Proposal { caller, stamp, deadline, .. } = proposal("t", &[]);
+    let budget = transaction.cost() as u32;
     let motion = Motion::Transact { transaction, evidence: Some(evidence) };
-    let (mut bench, proposal) = (Bench::new(), Proposal::new(caller, stamp, deadline, motion));
+    let (mut bench, proposal) = (Bench::new(), Proposal { budget, motion, ..proposal("t", &[]) });
     let logged = codec::encoded_len(&proposal);
     assert_eq!(bench.settle(proposal).1, 1);
     assert!((1..logged).contains(&bench.asked_bytes), "{} bytes were asked", bench.asked_bytes);

@@ -78,9 +78,13 @@ impl Regions {
         let writes = vec![Intent { target: Target::Key(entity.into()), remove: false, edits }];
         let transaction =
             Transaction { reads, conditions: Vec::new(), writes, ..Default::default() };
-        let caller = Caller { gateway: 0, ticket: Ticket(who), bid };
-        let motion = Motion::Transact { transaction, evidence: seen };
-        let proposal = Proposal::new(caller, stamp(who, self.head.0), LogTime::NEVER, motion);
+        let proposal = Proposal {
+            caller: Caller { gateway: 0, ticket: Ticket(who), bid },
+            stamp: stamp(who, self.head.0),
+            deadline: LogTime::NEVER,
+            budget: transaction.cost() as u32,
+            motion: Motion::Transact { transaction, evidence: seen },
+        };
         self.head += 1;
         self.rule(vec![Case { position: self.head, origin: Region((who % 3) as u8), proposal }]);
     }

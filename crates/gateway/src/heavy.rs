@@ -6,7 +6,9 @@
 
 use std::collections::BTreeMap;
 
-use meridian_model::{Instant, cost};
+use meridian_model::api::Call;
+use meridian_model::{Attributes, Instant, cost};
+use meridian_protocol::records::Proposal;
 
 use crate::admission::Class;
 use crate::{Freshness, Gateway, Stage, Task, TaskId, overloaded};
@@ -51,6 +53,17 @@ impl HeavyCalls {
             queue.running += cost;
             Some((task, Claim { class, cost }))
         })
+    }
+}
+
+/// As far as that can be told before anything is fetched.
+pub(crate) fn cost_of(call: &Call, attributes: &Attributes) -> usize {
+    match call {
+        Call::Write { entity, changes, .. } => cost::write(attributes, entity, changes),
+        Call::Transact { transaction, .. } => {
+            Proposal::budget_for(attributes, transaction, None) as usize
+        }
+        other => other.cost(),
     }
 }
 

@@ -67,7 +67,7 @@ struct Task {
     /// When it had finished waiting for the region to catch up.
     proceeded: Instant,
     bytes: usize,
-    /// Of its call, and then also of the evidence that it was last found to need.
+    /// To the log and the stores. For a transaction it is revised when its evidence is known.
     cost: usize,
     class: Class,
     /// If it is heavy, and has been let through.
@@ -184,7 +184,7 @@ impl Gateway {
             id: self.next_task,
             caller,
             bytes: size(&call),
-            cost: call.cost(),
+            cost: heavy::cost_of(&call, self.cluster.attributes()),
             class: Class::of(&call),
             claim: None,
             call,

@@ -299,7 +299,8 @@ impl Gateway {
 
     fn propose(&mut self, now: Instant, task: &mut Task, evidence: Option<Evidence>) -> Step {
         if let (Call::Transact { transaction, .. }, Some(evidence)) = (&task.call, &evidence) {
-            task.cost = transaction.cost() + evidence.cost(transaction);
+            task.cost = Proposal::budget_for(self.cluster.attributes(), transaction, Some(evidence))
+                as usize;
             if self.queue_if_heavy(task, task.cost) {
                 return Ok(None);
             }
@@ -319,9 +320,13 @@ impl Gateway {
             Call::Import { recipe } => (None, Motion::Import { recipe: std::mem::take(recipe) }),
             _ => unreachable!("no other call is proposed"),
         };
-        let caller = self.sendings.caller(task.standing.bid());
-        let stamp = stamp.unwrap_or_else(|| self.sendings.stamp());
-        let proposal = Proposal::new(caller, stamp, self.view.log_time(task.deadline), motion);
+        let proposal = Proposal {
+            caller: self.sendings.caller(task.standing.bid()),
+            stamp: stamp.unwrap_or_else(|| self.sendings.stamp()),
+            deadline: self.view.log_time(task.deadline),
+            budget: task.cost as u32,
+            motion,
+        };
         self.log(now, task, Payload::Proposal(Box::new(proposal)))
     }
 

@@ -7,9 +7,10 @@ use std::time::Duration;
 
 use meridian_log::{StripeLog, Witnesses, testament};
 use meridian_model::api::{Ack, Stamp};
+use meridian_model::cluster::ClusterFile;
 use meridian_model::{
-    BatchNumber, BlockId, Fingerprint, Index, Instant, Lane, Origin, Peer, Position, Region,
-    RequestId, Stripe, StripeOffset, ValueRef,
+    BatchNumber, BlockId, Cluster, ClusterId, Fingerprint, Index, Instant, Lane, Origin, Peer,
+    Position, Region, RequestId, Stripe, StripeOffset, ValueRef,
 };
 use meridian_protocol::disk::{Record, Recovered, Shelf, TapeId};
 use meridian_protocol::records::{Growth, Length, Run, Update};
@@ -44,7 +45,7 @@ impl Leader {
         Self::among(1)
     }
 
-    fn among(stripes: usize) -> Self {
+    fn among(stripes: u16) -> Self {
         let me = Peer::Stripe { region: Region(0), stripe: Stripe(0), lane: Lane(0) };
         let config = GroupConfig {
             tape: TapeId::Batches(Origin::default()),
@@ -65,7 +66,9 @@ impl Leader {
             Witnesses::default(),
             Paces::default(),
         )
-        .among(stripes);
+        .in_cluster(
+            &Cluster::new(ClusterFile::compact(ClusterId(1), &["east"], 1, stripes)).unwrap(),
+        );
         let mut leader = Self {
             log,
             disk: DiskQueue::default(),

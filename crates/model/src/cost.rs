@@ -7,18 +7,22 @@
 
 use crate::api::Call;
 use crate::{
-    Changes, Condition, Conflict, Edit, Field, Intent, Key, Name, Selection, Target, Test,
-    Transaction, ValueRef,
+    Attributes, Changes, Condition, Conflict, Edit, Field, Intent, Key, Name, Selection, Target,
+    Test, Transaction, ValueRef, limits,
 };
 
 /// For each attribute that is named, written or found: about what it takes once it is decoded.
 pub const PART: usize = 96;
 /// From this cost on, a request is *heavy*: it waits for others of its size, and light ones pass it.
 pub const HEAVY: usize = 16 << 10;
-/// The most that one transaction may cost, with all that it finds.
+/// The most that one write or transaction is given, for itself and all that it finds.
 pub const MOST: usize = 16 << 20;
 /// Each size class is four times the last, and the last has no end.
 pub const SIZE_CLASSES: usize = 5;
+/// Each word of a `text` attribute is an entry in the index, and words are some six bytes apart. So
+/// past this much in one request, such a byte costs as much as this many others.
+const FREE_TEXT_BYTES: usize = 4 << 10;
+const TEXT_FACTOR: usize = 16;
 
 /// `None` for a light request.
 pub fn size_class(cost: usize) -> Option<usize> {
@@ -38,6 +42,26 @@ pub fn headroom(cost: usize, pool: usize) -> usize {
 /// Of one attribute, without its entity's key.
 pub fn attribute(name: &str, value: Option<ValueRef<'_>>) -> usize {
     PART + name.len() + value.map_or(0, ValueRef::size)
+}
+
+/// What it costs to index values of these sizes under these names, on top of their bytes.
+pub fn indexing<'a>(
+    attributes: &Attributes,
+    values: impl Iterator<Item = (&'a str, usize)>,
+) -> usize {
+    let text = values.filter(|(name, _)| attributes.is_text(name)).map(|(_, size)| size);
+    let bytes = text.fold(0, |sum, size| limits::REQUEST_BYTES.min(sum + size));
+    bytes.saturating_sub(FREE_TEXT_BYTES) * (TEXT_FACTOR - 1)
+}
+
+/// Of a plain write, with its indexing.
+pub fn write(attributes: &Attributes, entity: &Key, changes: &Changes) -> usize {
+    let cost = entity.len() + changes.cost();
+    if cost <= FREE_TEXT_BYTES {
+        return cost;
+    }
+    let values = changes.iter().map(|(name, value)| (name, value.map_or(0, ValueRef::size)));
+    MOST.min(cost + indexing(attributes, values))
 }
 
 impl Call {

@@ -204,7 +204,8 @@ impl Check<'_> {
     fn search(&mut self, search: &Search) -> Checked {
         self.fence(&search.fence)?;
         self.spend(search.text.len())?;
-        let terms = search.equals.len() + words(&search.text).count();
+        let terms =
+            search.equals.len() + words(&search.text).take(limits::SEARCH_TERMS + 1).count();
         count("conditions and words in a search", terms, 1, limits::SEARCH_TERMS)?;
         for (name, value) in &search.equals {
             self.name(name)?;

@@ -27,6 +27,17 @@ fn a_write_costs_the_same_in_every_build() {
 }
 
 #[test]
+fn long_text_costs_what_the_index_will_spend_on_it() {
+    let cost = |name, bytes: usize| {
+        let changes =
+            [(name, Some(ValueRef::String(&"a ".repeat(bytes / 2))))].into_iter().collect();
+        cost::write(&Attributes::freight(), &"e".into(), &changes)
+    };
+    assert_eq!([4_096, 5_096].map(|bytes| cost("description", bytes)), [4_204, 20_204]);
+    assert_eq!(cost("annotations", 5_096), 5_204);
+}
+
+#[test]
 fn each_part_of_a_transaction_costs_the_same_in_every_build() {
     let (field, empty) = (Field::new("slot/7", "holder"), Transaction::default);
     let read = |attributes| {

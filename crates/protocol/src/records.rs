@@ -12,9 +12,9 @@ use bytes::Bytes;
 use meridian_model::api::Stamp;
 use meridian_model::codec::Raw;
 use meridian_model::{
-    BatchNumber, BlockId, Changes, Conflict, Edit, Entry, Fingerprint, FoldNumber, Key, LogTime,
-    Origin, Outcome, Position, Region, RequestId, Stripe, StripeOffset, Transaction, Value, Write,
-    codec, cost, limits,
+    Attributes, BatchNumber, BlockId, Changes, Conflict, Edit, Entry, Fingerprint, FoldNumber, Key,
+    LogTime, Origin, Outcome, Position, Region, RequestId, Stripe, StripeOffset, Transaction,
+    Value, Write, codec, cost, limits,
 };
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -179,16 +179,31 @@ impl Proposal {
     /// What any transaction may find on top of its budget: enough for a usual rejection.
     pub const FREE_BYTES: usize = 2 << 10;
 
-    /// With the budget that it needs if its evidence is still true when it is judged.
-    pub fn new(caller: Caller, stamp: Stamp, deadline: LogTime, motion: Motion) -> Self {
-        let budget = match &motion {
-            Motion::Transact { transaction, evidence } => {
-                transaction.cost() + evidence.as_ref().map_or(0, |it| it.cost(transaction))
-            }
-            Motion::Import { recipe } => recipe.len(),
+    /// What a transaction will cost if its evidence is still true when it is judged.
+    pub fn budget_for(
+        attributes: &Attributes,
+        transaction: &Transaction,
+        evidence: Option<&Evidence>,
+    ) -> u32 {
+        let inputs = OnceCell::new();
+        let size_of_input = |field| {
+            let at = inputs.get_or_init(|| transaction.inputs()).binary_search(field).ok()?;
+            evidence?.inputs.get(at)?.as_ref().map(Value::size)
         };
-        let budget = (budget + stamp.id.client.len()).min(cost::MOST) as u32;
-        Self { caller, stamp, deadline, budget, motion }
+        let (edits, mut copies) = (transaction.writes.iter().flat_map(|it| &it.edits), 0);
+        let values = edits.filter_map(|(name, edit)| match edit {
+            Edit::Set(value) => Some((name.as_str(), value.size())),
+            Edit::Copy(source) => {
+                let size = size_of_input(source)?;
+                // One that would write more is stopped before it does.
+                copies = limits::REQUEST_BYTES.min(copies + size);
+                Some((name.as_str(), size))
+            }
+            Edit::Remove | Edit::Add(_) => None,
+        });
+        let indexing = cost::indexing(attributes, values);
+        let cost = transaction.cost() + evidence.map_or(0, Evidence::cost) + copies + indexing;
+        cost.min(cost::MOST) as u32
     }
 }
 
@@ -225,18 +240,9 @@ pub struct Evidence {
 }
 
 impl Evidence {
-    /// Its own, and that of the copies which the transaction makes of its values.
-    pub fn cost(&self, transaction: &Transaction) -> usize {
-        let (inputs, edits) = (OnceCell::new(), transaction.writes.iter().flat_map(|it| &it.edits));
-        let copied = edits.filter_map(|(_, edit)| {
-            let Edit::Copy(source) = edit else { return None };
-            let at = inputs.get_or_init(|| transaction.inputs()).binary_search(source).ok()?;
-            self.inputs.get(at)?.as_ref().map(Value::size)
-        });
-        // One that would write more is stopped before it does.
-        let copies = copied.fold(0, |sum, size| limits::REQUEST_BYTES.min(sum + size));
+    fn cost(&self) -> usize {
         let values = self.inputs.iter().flatten().map(Value::size);
-        copies + values.chain(self.overtaken.iter().flatten().map(Conflict::cost)).sum::<usize>()
+        values.chain(self.overtaken.iter().flatten().map(Conflict::cost)).sum()
     }
 }
 

@@ -13,8 +13,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use meridian_model::api::{Ack, Stamp};
 use meridian_model::{
-    BlockId, Epoch, Fingerprint, Index, Instant, LogTime, Lookup, Peer, RequestId, StripeOffset,
-    codec, cost,
+    Attributes, BlockId, Cluster, Epoch, Fingerprint, Index, Instant, LogTime, Lookup, Peer,
+    RequestId, StripeOffset, codec, cost,
 };
 use meridian_protocol::planted::Bug;
 use meridian_protocol::records::{self, Batch, Length, Run, Update};
@@ -164,6 +164,7 @@ pub struct StripeLog {
     has_gaps: bool,
     lead: Option<Lead>,
     paces: Paces,
+    attributes: Attributes,
     heavy_cost_per_s: usize,
 }
 
@@ -180,17 +181,19 @@ impl StripeLog {
             has_gaps: false,
             lead: None,
             paces,
+            attributes: Attributes::default(),
             heavy_cost_per_s: pacer::COST_PER_S,
         };
         log.apply();
         log
     }
 
-    /// For one of this many stripes.
+    /// For a stripe of this cluster, which decides what a write costs and how many may be heavy.
     #[must_use]
-    pub fn among(self, stripes: usize) -> Self {
-        let heavy_cost_per_s = pacer::COST_PER_S * PACED_STRIPES / stripes.max(PACED_STRIPES);
-        Self { heavy_cost_per_s, ..self }
+    pub fn in_cluster(self, cluster: &Cluster) -> Self {
+        let stripes = cluster.stripes().len().max(PACED_STRIPES);
+        let heavy_cost_per_s = pacer::COST_PER_S * PACED_STRIPES / stripes;
+        Self { attributes: cluster.attributes().clone(), heavy_cost_per_s, ..self }
     }
 
     /// What is committed.
@@ -225,7 +228,8 @@ impl StripeLog {
         full: bool,
     ) {
         for (ticket, ack, update) in writes {
-            let (cost, write) = (update.entity.len() + update.changes.cost(), (ack, update));
+            let cost = cost::write(&self.attributes, &update.entity, &update.changes);
+            let write = (ack, update);
             let write = match &mut self.lead {
                 Some(lead) if lead.term == term && !full => {
                     lead.pacer.hold((gateway, ticket), cost, write)

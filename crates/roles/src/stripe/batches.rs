@@ -53,8 +53,7 @@ impl Batches {
         Self {
             publisher: Publisher::metered(tape_of(home).in_epoch(group.epoch()), home),
             unpacked: Unpacked::default(),
-            log: StripeLog::new(group, witnesses, Paces::of(cluster))
-                .among(cluster.stripes().len()),
+            log: StripeLog::new(group, witnesses, Paces::of(cluster)).in_cluster(cluster),
             mirrors: cluster
                 .regions()
                 .map(|region| (region != home).then(|| mirror(region)))
