@@ -6,16 +6,15 @@
 //! shares nothing with the others in its fold, so it cannot hold them up. All charges come from the
 //! log alone, so all judges stop it alike.
 
-use meridian_model::cost;
 use meridian_protocol::records::Proposal;
 
-/// The most that one transaction may find, whatever its budget.
-const FOUND_BYTES: usize = 8 << 20;
+/// The most that one transaction may find, or have looked through, whatever its budget.
+const MOST: usize = 8 << 20;
 /// On top of its budget, so that a usual transaction can look through a hundred usual writes.
-const FREE_WORK: usize = 8 << 10;
-/// A unit of work is meant to take no longer than a byte of cost does: a few nanoseconds.
+const FREE_WORK: usize = 12 << 10;
+/// A unit of work is meant to take a few nanoseconds, as a byte of cost does.
 const WORK_PER_WRITE: usize = 16;
-const WORK_PER_ATTRIBUTE: usize = 8;
+const WORK_PER_ATTRIBUTE: usize = 16;
 const BYTES_PER_WORK: usize = 16;
 
 #[derive(Debug)]
@@ -44,9 +43,8 @@ impl Account {
 
 impl Allowance {
     pub(crate) fn new(budget: u32) -> Self {
-        let (budget, account) = (budget as usize, |limit| Account { spent: 0, limit });
-        let found = budget.saturating_add(Proposal::FREE_BYTES).min(FOUND_BYTES);
-        Self { found: account(found), work: account(budget.saturating_add(FREE_WORK)) }
+        let account = |free| Account { spent: 0, limit: (budget as usize).min(MOST - free) + free };
+        Self { found: account(Proposal::FREE_BYTES), work: account(FREE_WORK) }
     }
 
     pub(crate) fn copy(&mut self, bytes: usize) -> Result<(), Spent> {
@@ -63,11 +61,11 @@ impl Allowance {
 }
 
 impl Spent {
-    /// The budget to try after this one; `None` if there is no larger. It grows quickly, because each
-    /// try takes a round trip between regions.
+    /// The budget to try after this one; `None` if none would do. It grows quickly, because each try
+    /// takes a round trip between regions.
     pub(crate) fn next_budget(self, budget: u32) -> Option<u32> {
-        let next = self.0.saturating_add(self.0 / 2).max((budget as usize).saturating_mul(4));
-        let next = next.min(cost::MOST) as u32;
-        (next > budget).then_some(next)
+        let (Self(asked), budget) = (self, budget as usize);
+        let next = || (asked + asked / 2).max(4 * budget).min(MOST) as u32;
+        (asked <= MOST && budget < MOST).then(next)
     }
 }

@@ -96,13 +96,9 @@ impl Trial {
         self.found_bytes
     }
 
-    /// How many attributes the screens that have yet to answer are asked about.
-    pub fn asked_attributes(&self) -> u32 {
-        let count = |probe: &Probe| match &probe.attributes {
-            Selection::All => 1,
-            Selection::Only(names) => names.len() as u32,
-        };
-        self.unanswered.iter().flat_map(|stripe| self.probes(*stripe)).map(count).sum()
+    /// Of all its transactions.
+    pub fn budget(&self) -> u32 {
+        self.docket.cases.iter().map(|case| case.proposal.budget).fold(0, u32::saturating_add)
     }
 
     pub fn probes(&self, stripe: Stripe) -> &[Probe] {

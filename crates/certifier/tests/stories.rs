@@ -350,8 +350,8 @@ fn a_budget_runs_out_at_the_same_byte_in_every_build() {
         };
         let read = [2_048, 2_049].map(|bytes| result(bytes, "read=e.a@0"));
         assert_eq!(read, [None, Some(Denial::OverBudget(3_220))]);
-        let passed_over = [132_271, 132_272].map(|bytes| result(bytes - 7, "read=e.b@0"));
-        assert_eq!(passed_over, [None, Some(Denial::OverBudget(12_436))]);
+        let passed_over = [197_679, 197_680].map(|bytes| result(bytes - 7, "read=e.b@0"));
+        assert_eq!(passed_over, [None, Some(Denial::OverBudget(18_580))]);
         let copied = [98, 99].map(|bytes| result(bytes, "copy=f.a:e.a"));
         assert_eq!(copied, [None, Some(Denial::OverBudget(784))]);
     }

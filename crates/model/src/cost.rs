@@ -15,7 +15,7 @@ use crate::{
 pub const PART: usize = 96;
 /// From this cost on, a request is *heavy*: it waits for others of its size, and light ones pass it.
 pub const HEAVY: usize = 16 << 10;
-/// The most that one write or transaction is given, for itself and all that it finds.
+/// The most that one write or transaction is charged.
 pub const MOST: usize = 16 << 20;
 /// Each size class is four times the last, and the last has no end.
 pub const SIZE_CLASSES: usize = 5;

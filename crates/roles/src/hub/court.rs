@@ -39,8 +39,9 @@ pub(crate) const COPIES_BYTES: usize = 32 << 20;
 /// When a screen is this slow, the other screens of its stripe are asked too.
 const FIRST_PATIENCE: Duration = Duration::from_millis(20);
 const LATER_PATIENCE: Duration = Duration::from_millis(100);
-/// A large question takes longer to answer, and to send again. It is given this much for each attribute.
-const PATIENCE_PER_ATTRIBUTE: Duration = Duration::from_micros(5);
+/// A costly question takes longer to answer, and to send again. It is given this much for each byte
+/// of its transactions' budgets.
+const PATIENCE_PER_BYTE: Duration = Duration::from_nanos(20);
 
 struct Pending {
     trial: Trial,
@@ -363,8 +364,8 @@ impl Court {
                 Some(due) if due <= now => (usize::MAX, LATER_PATIENCE),
                 Some(_) => continue,
             };
-            let extra = PATIENCE_PER_ATTRIBUTE * self.trials[at].trial.asked_attributes();
-            self.trials[at].ask_again = Some(now + patience.max(extra));
+            let needed = PATIENCE_PER_BYTE * self.trials[at].trial.budget();
+            self.trials[at].ask_again = Some(now + patience.max(needed));
             for stripe in self.trials[at].trial.unanswered() {
                 for screen in lane.screens(now, *stripe).take(screens) {
                     effects.send(screen, Message::Ask(self.ask(at, *stripe)));
