@@ -1,5 +1,6 @@
 """The promises. Each check yields what is wrong, and the row or entry that shows it."""
 
+import json
 from bisect import bisect_left, bisect_right
 from collections import defaultdict
 from itertools import accumulate
@@ -37,13 +38,22 @@ def entries_are_whole(r):
             yield "these are not the request's writes", (entry, sends[0])
 
 
+def gist(got, without_values):
+    """What every answer to one request must have in common."""
+    got = {**got, "bookmark": None, "read_again": None, "values_omitted": None}
+    for part in got.keys() & {"conflicts", "found"} if without_values else ():
+        got[part] = [{**it, "value": None} for it in got[part]]
+    return got
+
+
 def resends_run_once(r):
     for position, entry in r.log.items():
         if r.logged[id_of(entry)] != position:
             yield f"it also ran at {r.logged[id_of(entry)]}", entry
     for sends in r.sends.values():
         answers = [row for row in sends if row["status"] in FINAL]
-        outcomes = [{**row["got"], "bookmark": None, "read_again": None} for row in answers]
+        omits = any(row["got"].get("values_omitted") for row in answers)
+        outcomes = [gist(row["got"], omits) for row in answers]
         if any(outcome != outcomes[0] for outcome in outcomes):
             yield "one request had two outcomes", answers
     claims = defaultdict(list)
@@ -55,6 +65,13 @@ def resends_run_once(r):
         for row in (row for row in sends if row["status"] == 410):
             if client not in settled or settled[client](row["end"]) <= sequence:
                 yield "its id was forgotten, though its client had not settled it", row
+
+
+def used_ids_are_refused(r):
+    """These are sent only once the first has been answered, and to where it is remembered."""
+    for row in r.of("write", "transact"):
+        if row.get("reuses") and row["status"] in FINAL:
+            yield "a different request under a used id was answered", row
 
 
 def doubts_are_settled(r):
@@ -93,16 +110,21 @@ def rejections_are_needed(r):
         reason = (got.get("reason"), got.get("condition"))
         if got["outcome"] == "declined" and reason not in objections(r, row, before):
             yield f"it could be declined only for {objections(r, row, before)}", row
-        if any(
-            it["value"] != r.value(it, before) for it in got.get("conflicts", got.get("found", []))
-        ):
+        told = got.get("conflicts", got.get("found", []))
+        if got.get("values_omitted"):
+            if sum(len(json.dumps(r.value(it, before))) + 8 for it in told) <= 1024:
+                yield "it leaves out values that are small", row
+        elif any(it["value"] != r.value(it, before) for it in told):
             yield "it was told a value that the attribute did not have", row
 
 
 def rejections_tell_all(r):
     """A caller retries from the values in a rejection, so it must have every one that changed."""
     for row in r.answered("transact"):
-        if row["got"]["outcome"] == "rejected":
+        if row["got"].get("truncated"):
+            if len(json.dumps(row["got"]["conflicts"])) <= 4096:
+                yield "it was cut short within its limit", row
+        elif row["got"]["outcome"] == "rejected":
             told = {
                 (it["entity"], it["attribute"]): it["overtaken_at"]
                 for it in row["got"]["conflicts"]
@@ -311,6 +333,7 @@ CHECKS = [
     acks_are_durable,
     entries_are_whole,
     resends_run_once,
+    used_ids_are_refused,
     doubts_are_settled,
     commits_are_fresh,
     rejections_are_needed,

@@ -120,6 +120,21 @@ def plants(r):
         ),
     )
     yield (
+        "a different request answered as the first",
+        checks.used_ids_are_refused,
+        altered(r.of("write"), lambda row: row.get("reuses"), lambda row: row.update(status=200)),
+    )
+    yield (
+        "small values left out of a rejection",
+        checks.rejections_are_needed,
+        answer(
+            r,
+            "transact",
+            lambda row: "conflicts" in row["got"] and "bulky" not in str(row["sent"]),
+            lambda got: got.update(values_omitted=True),
+        ),
+    )
+    yield (
         "an outcome never settled",
         checks.doubts_are_settled,
         altered(writes, is_alone, lambda row: row.update(status=504)),

@@ -50,7 +50,7 @@ class Replay:
     def _index(self):
         self.sends = defaultdict(list)
         for row in self.of("write", "transact"):
-            if "id" in row["sent"]:
+            if "id" in row["sent"] and not row.get("reuses"):
                 self.sends[id_of(row["sent"])].append(row)
         self.destructions = [
             {**it, "since": self._last_merged(it)} for it in self.of("destruction")

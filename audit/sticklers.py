@@ -69,6 +69,26 @@ class Stickler(Client):
             sent["conditions"] = conditions
         self.submit("transact", sent)
 
+    def reuse_an_id(self):
+        """If this takes effect, the log will have an entry that is not its id's request."""
+        firsts = [it for it in self.first_sends[-3:] if self.may_repeat(it) and it["got"]["position"]]
+        if firsts:
+            first, values = self.random.choice(firsts), {"set": {"c0": self.fresh()}}
+            if first["kind"] == "transact":
+                values = {"writes": [{"entity": LEDGERS[0], **values}]}
+            sent, region = {**first["sent"], **values}, self.resend_region(first["kind"])
+            self.call(first["kind"], sent, region, bookmarked=False, bad=True, reuses=first["n"])
+
+    def be_told_too_much(self):
+        """A verdict whose values are too large to remember, and its resend."""
+        field = {"entity": f"{PREFIX}bulky", "attribute": "c0"}
+        self.submit("write", {"entity": field["entity"], "set": {"c0": self.fresh() * 200}})
+        read = {"entity": field["entity"], "position": self.town.opened_at}
+        write = {"entity": field["entity"], "set": {"c1": self.fresh()}}
+        grounds = self.random.choice([{"reads": [read]}, {"conditions": [field | {"equals": 1}]}])
+        if self.submit("transact", {**grounds, "writes": [write]})["status"] == 409:
+            self.resend(self.first_sends[-1])
+
     def read_some_columns(self):
         region, which = self.snapshot()
         named = {"attributes": self.random.sample(COLUMNS, 2)} if self.random.random() < 0.5 else {}
@@ -170,13 +190,14 @@ class Stickler(Client):
 
 
 RECKONING = {Stickler.post: 25, Stickler.reckon: 50, Stickler.read_some_columns: 20}
+REMEMBERING = {Stickler.reuse_an_id: 5, Stickler.be_told_too_much: 2}
 LOOKING = {
     Stickler.look_far_back: 30,
     Stickler.commit_from_long_ago: 15,
     Stickler.join_bookmarks: 30,
 }
 STICKLERS = [
-    (2, {**RECKONING, **CHORES}),
+    (2, {**RECKONING, **REMEMBERING, **CHORES}),
     (1, {**LOOKING, Stickler.pass_the_limits: 2, **CHORES}),
     (1, {Stickler.reach_the_limits: 1}),
     (1, {Stickler.watch_another_way: 1}),

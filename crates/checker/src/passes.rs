@@ -99,6 +99,7 @@ impl Checker<'_> {
         });
         let mut last = dealer();
         last.deal_searches()?;
+        last.judge_invalids();
         let mut report = last.finish()?;
         reports?.into_iter().for_each(|found| report.add(found));
         Ok(report)

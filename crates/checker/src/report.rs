@@ -122,6 +122,8 @@ pub enum BreachKind {
     WrongDecline,
     /// One id took two positions, or got two outcomes.
     RepeatedRequest,
+    /// A different request under a used id was answered as if it were the first.
+    ReusedId,
     /// Two requests were given one position.
     SharedPosition,
     /// A request is ordered before something that was answered before it was sent.
@@ -164,7 +166,7 @@ impl BreachKind {
             Self::StaleCommit | Self::FalseCommit | Self::DoubleBooking => 6,
             Self::NeedlessRejection | Self::WrongConflict | Self::WrongDecline => 7,
             Self::RefusalTookEffect => 7,
-            Self::RepeatedRequest => 8,
+            Self::RepeatedRequest | Self::ReusedId => 8,
             Self::SharedPosition => 10,
             Self::RealTime | Self::BeforeBookmark => 11,
             Self::WentBack | Self::WrongBookmark => 14,

@@ -58,6 +58,18 @@ impl<'a> Dealer<'a> {
         self.post.health()
     }
 
+    /// Call it once everything has been dealt.
+    pub(crate) fn judge_invalids(&mut self) {
+        let (suspects, findings) = (&self.sketch.suspects, Findings::new());
+        for mut frame in suspects.invalid.frames() {
+            frame.head.seen = self.sketch.seen.before(frame.head.sent.as_micros());
+            if !validity::is_deserved(&frame, self.setup) && !suspects.has_a_rival(&frame) {
+                breach!(findings, NeedlessInvalid, [frame.spot], "nothing is wrong with it");
+            }
+        }
+        self.note(findings, &suspects.invalid);
+    }
+
     pub(crate) fn finish(self) -> io::Result<Report> {
         self.post.finish().and(self.facts.finish()).map(|()| self.report)
     }
@@ -89,18 +101,17 @@ impl<'a> Dealer<'a> {
         match (frame.head.kind, frame.position()) {
             (Kind::GlobalWrite | Kind::RegionalWrite, _) => {
                 let (_, key): (Option<Id<'_>>, &str) = body.take();
+                self.sketch.suspects.note(frame);
                 self.send_whole(self.share_of(key), frame);
             }
             (Kind::Transact, _) => {
+                self.sketch.suspects.note(frame);
                 let entities = rules::entities(&transaction_of(frame));
                 let shares = BTreeSet::from_iter(entities.iter().map(|key| self.share_of(key)));
                 shares.into_iter().for_each(|share| self.send_whole(share, frame));
             }
             (Kind::Garbled, _) => {
                 breach!(findings, GarbledReply, [frame.spot], "it fits another call");
-            }
-            (Kind::Invalid, _) if !validity::is_deserved(frame, self.setup) => {
-                breach!(findings, NeedlessInvalid, [frame.spot], "nothing is wrong with it");
             }
             (_, None) | (Kind::Invalid | Kind::Search, _) => {}
             (Kind::Verify, _) => answers::check_digests(frame, findings),

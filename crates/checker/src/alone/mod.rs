@@ -3,6 +3,7 @@
 
 mod answers;
 mod dealer;
+mod reuse;
 mod sketch;
 mod validity;
 

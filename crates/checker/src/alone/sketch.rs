@@ -6,6 +6,7 @@ use meridian_model::query::Filter;
 use meridian_model::{Instant, Intent, Outcome, Position, Target, codec};
 use serde::{Deserialize, Serialize};
 
+use super::reuse::Suspects;
 use crate::rebuild::coverage::Watches;
 use crate::rebuild::timeline::{Left, Timeline};
 use crate::rebuild::transactions::transaction_of;
@@ -21,6 +22,7 @@ pub(crate) struct Sketch {
     pub acked: Staircase,
     /// Kept whole, since a page must be linked to those before it.
     pub searches: Record,
+    pub suspects: Suspects,
     /// Writes with a `from` target, encoded without it, and when each was first sent.
     wild: BTreeMap<Vec<u8>, Instant>,
     overview: Overview,
@@ -49,6 +51,7 @@ impl Sketch {
     fn add_frame(&mut self, frame: &Frame<'_>) {
         let is_ack = match frame.head.kind {
             Kind::Transact => self.add_transaction(frame),
+            Kind::Invalid => return self.suspects.add(frame),
             kind => kind == Kind::GlobalWrite,
         };
         let Some(position) = frame.position() else { return };
@@ -101,6 +104,7 @@ impl Sketch {
             sum.seen.add(sketch.seen);
             sum.acked.add(sketch.acked);
             sketch.searches.frames().for_each(|frame| sum.searches.copy(&frame));
+            sketch.suspects.invalid.frames().for_each(|frame| sum.suspects.add(&frame));
             sketch.wild.into_iter().for_each(|(intent, sent)| sum.note_wild(intent, sent));
             sum.overview.add(sketch.overview);
         }

@@ -97,15 +97,16 @@ impl Witness<'_> {
         {
             testimony.needed.insert(field.clone(), self.log.look(&field, self.last));
         }
-        if let Some(Outcome::Rejected { conflicts, .. }) = outcome {
-            let excused = |index: &usize| self.could_be_in_doubt(&conflicts[*index]);
+        if let Some(Outcome::Rejected { conflicts, values_omitted, .. }) = outcome {
+            let excused =
+                |index: &usize| self.could_be_in_doubt(&conflicts[*index], *values_omitted);
             testimony.excused = (0..conflicts.len()).filter(excused).collect();
         }
         testimony
     }
 
     /// Whether a write with no known position could be the one that `conflict` describes.
-    fn could_be_in_doubt(&self, conflict: &Conflict) -> bool {
+    fn could_be_in_doubt(&self, conflict: &Conflict, omitted: bool) -> bool {
         let (entity, at) = (self.log.entity(&conflict.entity), conflict.overtaken_at);
         let name = conflict.attribute.as_deref().unwrap_or(WHOLE);
         let mut reads = self.transaction.reads.iter().filter(|read| read.entity == entity.key);
@@ -113,6 +114,6 @@ impl Witness<'_> {
         self.log.timelines.share.holds(entity.key)
             && reads.any(|read| read.position < at && read.attributes.contains(name))
             && (entity.version(name, self.last).next()..=self.last).contains(&at)
-            && entity.doubts_in(name, at.previous(), at).any(|doubt| doubt.admits(value))
+            && entity.doubts_in(name, at.previous(), at).any(|doubt| omitted || doubt.admits(value))
     }
 }

@@ -113,15 +113,10 @@ impl<'r> Placer<'r> {
 
     fn plain(&self, sends: &[(Option<Id<'r>>, Spot)]) -> Plain<'r> {
         let frames: Vec<_> = sends.iter().map(|(_, send)| self.record.frame(*send)).collect();
-        let mut body = frames[0].body;
+        let request = Request::of(&frames, self.findings);
+        let mut body = self.record.frame(request.first).body;
         let (id, write, written) = (body.take(), body.spot(), body.take());
-        Plain {
-            request: Request::of(&frames, self.findings),
-            written,
-            write,
-            id,
-            maybe_seen: false,
-        }
+        Plain { request, written, write, id, maybe_seen: false }
     }
 
     fn shown(&self, sighting: Sighting) -> Shown<'r> {

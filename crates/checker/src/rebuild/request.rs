@@ -1,10 +1,11 @@
 //! One request: all the sends of one id, and what their answers say became of it.
 
-use meridian_model::{Position, Region};
+use meridian_model::{Fence, Position, Region, Transaction, codec};
 
+use super::transactions::transaction_of;
 use crate::checks::order::Placed;
 use crate::findings::{Findings, breach};
-use crate::record::{Frame, Spot};
+use crate::record::{Frame, Id, Kind, Spot, Written};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Fate {
@@ -29,7 +30,8 @@ pub(crate) struct Request {
 impl Request {
     pub(crate) fn of(sends: &[Frame<'_>], findings: &Findings) -> Self {
         // The refusal of a resend says nothing about the other sends.
-        let live = sends.iter().filter(|send| send.head.answer.is_ok() || send.head.is_unknown());
+        let live = same_request(sends.iter().filter(|send| may_have_run(send)), findings);
+        let live = live.iter().copied();
         let Some(first) = live.clone().min_by_key(|send| send.head.sent) else {
             return Self { fate: Fate::Refused, first: sends[0].spot, answer: None, region: None };
         };
@@ -55,4 +57,47 @@ impl Request {
         let Fate::At(position) = self.fate else { return None };
         Some(Placed { position, first: self.first, region: self.region, is_repeated: false })
     }
+}
+
+pub(crate) fn may_have_run(send: &Frame<'_>) -> bool {
+    send.head.answer.is_ok() || send.head.is_unknown()
+}
+
+/// Of different requests under one id, only one may be answered. The sends of the others are left
+/// out, so any effect that they had will be found to be invented.
+fn same_request<'a, 'r>(
+    sends: impl Iterator<Item = &'a Frame<'r>>,
+    findings: &Findings,
+) -> Vec<&'a Frame<'r>> {
+    let mut sends = Vec::from_iter(sends);
+    let answers = sends.iter().filter(|send| send.head.answer.is_ok());
+    let first = answers.min_by_key(|send| send.head.answered);
+    let Some(&first) = first.filter(|_| sends.len() > 1) else { return sends };
+    let asked = content(first);
+    sends.retain(|send| {
+        let is_same = content(send) == asked;
+        if !is_same && send.head.answer.is_ok() {
+            breach!(findings, ReusedId, [first.spot, send.spot], "both were answered");
+        }
+        is_same
+    });
+    sends
+}
+
+/// Equal for two sends of one request, however they spell it.
+pub(crate) fn content(send: &Frame<'_>) -> Vec<u8> {
+    match send.head.kind {
+        Kind::Transact => transaction_content(transaction_of(send)),
+        _ => write_content({ send.body }.take::<(Option<Id<'_>>, Written<'_>)>().1),
+    }
+}
+
+pub(crate) fn write_content(written: Written<'_>) -> Vec<u8> {
+    codec::encode(&(written.entity, written.content())).into()
+}
+
+pub(crate) fn transaction_content(mut transaction: Transaction) -> Vec<u8> {
+    transaction.fence = Fence::Open;
+    transaction.writes.iter_mut().for_each(|intent| intent.edits.sort_by(|a, b| a.0.cmp(&b.0)));
+    codec::encode(&transaction).into()
 }

@@ -383,6 +383,8 @@ fn snapshot(call: &Call) -> Snapshot {
             At::AtLeast(position) => Snapshot::AtLeast(position),
             At::Latest => Snapshot::Latest,
         },
+        Call::Search { at: At::Exactly(position), .. }
+        | Call::History { at: At::Exactly(position), .. } => Snapshot::Exactly(*position),
         _ => Snapshot::Implied,
     }
 }

@@ -95,10 +95,12 @@ impl Hearing<'_> {
             Some(other) => {
                 taken.iter().for_each(|it| self.fail(RefusalTookEffect, || format!("{:?}", it.1)));
                 match other {
-                    Outcome::Rejected { conflicts, .. } => {
-                        self.check_rejection(conflicts, reads_are_sure);
+                    Outcome::Rejected { conflicts, values_omitted, .. } => {
+                        self.check_rejection(conflicts, *values_omitted, reads_are_sure);
                     }
-                    Outcome::Declined { reason, .. } => self.check_decline(reason, &before),
+                    Outcome::Declined { reason, values_omitted, .. } => {
+                        self.check_decline(reason, *values_omitted, &before)
+                    }
                     _ => return true,
                 }
             }
@@ -152,7 +154,7 @@ impl Hearing<'_> {
         }
     }
 
-    fn check_rejection(&self, conflicts: &[Conflict], sure: bool) {
+    fn check_rejection(&self, conflicts: &[Conflict], omitted: bool, sure: bool) {
         let Testimony { overtaken, excused, .. } = self.testimony;
         if overtaken.is_empty() && sure {
             return self.fail(NeedlessRejection, || "nothing it read was written".into());
@@ -162,38 +164,48 @@ impl Hearing<'_> {
         let listed: Vec<Field> = conflicts.iter().map(field).collect();
         for (index, (field, conflict)) in listed.iter().zip(conflicts).enumerate() {
             let due = overtaken.get(field);
-            let right = due == Some(&(conflict.overtaken_at, conflict.value.clone()));
+            let right = due.is_some_and(|(at, value)| {
+                *at == conflict.overtaken_at && (omitted || *value == conflict.value)
+            });
             if !right && !excused.contains(&index) {
                 self.fail(WrongConflict, || format!("{field} is due {due:?}"));
             }
         }
-        // A list stops at the first conflict that takes it past the limit on a request.
-        let size = |(field, conflict): (&Field, &Conflict)| {
-            let value = conflict.value.as_ref().map_or(0, Value::size);
-            field.entity.len() + field.attribute.len() + value
-        };
-        let is_cut_short =
-            listed.iter().zip(conflicts).map(size).sum::<usize>() > limits::REQUEST_BYTES;
+        let values = listed.iter().filter_map(|field| overtaken.get(field)?.1.as_ref());
+        let values: usize = values.map(Value::size).sum();
+        if omitted && sure && values <= limits::REMEMBERED_VALUES_BYTES {
+            self.fail(WrongConflict, || format!("it omits only {values} bytes of values"));
+        }
+        // A list stops at the first conflict that takes it past either of its limits.
+        let names: usize = listed.iter().map(|it| it.entity.len() + it.attribute.len()).sum();
+        let is_cut_short = names + values > limits::REQUEST_BYTES
+            || names + listed.len() * limits::CONFLICT_BYTES > limits::CONFLICTS_BYTES;
         let is_implied = |field: &Field, value: &Option<Value>| {
             (value.is_none() || !sure) && listed.contains(&Field::new(&*field.entity, WHOLE))
         };
         let mut unlisted = overtaken.iter().filter(|(field, _)| !listed.contains(field));
-        let omitted = unlisted.find(|(field, (_, value))| !is_implied(field, value));
-        if let Some((field, (at, _))) = omitted.filter(|_| !is_cut_short) {
+        let missing = unlisted.find(|(field, (_, value))| !is_implied(field, value));
+        if let Some((field, (at, _))) = missing.filter(|_| !is_cut_short) {
             self.fail(WrongConflict, || format!("it omits {field}, written at {at}"));
         }
     }
 
-    fn check_decline(&self, given: &Decline, before: &Before<'_>) {
+    fn check_decline(&self, given: &Decline, omitted: bool, before: &Before<'_>) {
         let transaction = &self.case.transaction;
         let due = before.obstacle(transaction);
         let right = match (given, &due) {
             (Decline::Condition { index, found }, Some(Decline::Condition { index: due, .. })) => {
                 let named = rules::tests(&transaction.conditions[*due as usize]);
                 let named = BTreeSet::from_iter(named.into_iter().map(|(field, _)| field));
-                index == due
-                    && named == found.iter().map(|(field, _)| field).collect()
-                    && found.iter().all(|(field, value)| before.get(field) == *value)
+                let listed = BTreeSet::from_iter(found.iter().map(|(field, _)| field));
+                let is_true = |(field, value): &(Field, _)| before.get(field) == *value;
+                let is_whole = || named == listed && found.iter().all(is_true);
+                index == due && if omitted { listed.is_subset(&named) } else { is_whole() }
+            }
+            (Decline::WrongType { field, .. }, Some(Decline::WrongType { field: due, .. }))
+                if omitted =>
+            {
+                field == due
             }
             _ => Some(given) == due.as_ref(),
         };

@@ -324,6 +324,56 @@ fn a_resend_runs_again() {
 }
 
 #[test]
+fn a_different_request_under_a_used_id_is_answered_as_the_first() {
+    let changes: [fn(&mut World) -> (Call, Call); 2] = [
+        |world| (world.set_status(2, "held", Global), world.set_status(2, "lost", Global)),
+        |world| (world.reassign(1, 4, None), world.reassign(2, 4, None)),
+    ];
+    for change in changes {
+        let mut world = busy();
+        let (mut first, mut other) = change(&mut world);
+        *other.stamp_mut().unwrap() = first.stamp_mut().unwrap().clone();
+        world.fail(0, other.clone(), Code::Unknown);
+        world.send(0, first);
+        world.fail(0, other.clone(), Code::Invalid);
+        world.close();
+        world.shows(&[]);
+        world.send(0, other);
+        world.shows(&[ReusedId]);
+    }
+}
+
+#[test]
+fn a_resend_is_called_a_different_request() {
+    caught(NeedlessInvalid, |world| {
+        let call = world.last().call.clone();
+        world.fail(0, call, Code::Invalid);
+    });
+}
+
+#[test]
+fn a_rejection_omits_values_that_are_small() {
+    for (bytes, breaches) in [(2_000, &[][..]), (20, &[WrongConflict])] {
+        let mut world = busy();
+        world.write(0, 2, &"x".repeat(bytes), Global);
+        let reads = vec![Read {
+            entity: "shipment/2".into(),
+            attributes: Selection::All,
+            position: Position(5),
+        }];
+        let call = Call::Transact {
+            stamp: world.stamp(),
+            transaction: Transaction { reads, ..Default::default() },
+        };
+        let op = world.send(0, call);
+        let (conflicts, omitted) = part!(op,
+            Reply::Transact(Outcome::Rejected { conflicts, values_omitted, .. }) => (conflicts, values_omitted));
+        (conflicts[0].value, *omitted) = (None, true);
+        world.shows(breaches);
+    }
+}
+
+#[test]
 fn two_writes_in_flight_together_share_a_position() {
     caught(SharedPosition, |world| {
         let sent = world.last().sent;
