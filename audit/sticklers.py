@@ -71,7 +71,9 @@ class Stickler(Client):
 
     def reuse_an_id(self):
         """If this takes effect, the log will have an entry that is not its id's request."""
-        firsts = [it for it in self.first_sends[-3:] if self.may_repeat(it) and it["got"]["position"]]
+        firsts = [
+            it for it in self.first_sends[-3:] if self.may_repeat(it) and it["got"]["position"]
+        ]
         if firsts:
             first, values = self.random.choice(firsts), {"set": {"c0": self.fresh()}}
             if first["kind"] == "transact":

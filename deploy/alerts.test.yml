@@ -11,7 +11,7 @@ tests:
       - {series: 'up{job="meridian", instance="b"}', values: 1 0 1x9}
     promql_expr_test:
       - &firing
-        expr: count by (alertname, instance, region, entity) (ALERTS{alertstate="firing"})
+        expr: count by (alertname, instance, region, entity, holder) (ALERTS{alertstate="firing"})
         eval_time: 2m
       - <<: *firing
         eval_time: 5m
@@ -176,6 +176,18 @@ tests:
         eval_time: 15m
         exp_samples:
           - {labels: '{alertname="MeridianHotEntity", entity="container/1"}', value: 1}
+
+  - name: one holder's ids near their quota in one table
+    interval: 1m
+    input_series:
+      - {series: 'meridian_ids_used_ratio{instance="a", holder="depot"}', values: 0.95x5}
+      - {series: 'meridian_ids_used_ratio{instance="b", holder="depot"}', values: 0.2x5}
+      - {series: 'meridian_ids_used_ratio{instance="c", holder="port"}', values: 0.6x5}
+    promql_expr_test:
+      - <<: *firing
+        eval_time: 1m
+        exp_samples:
+          - {labels: '{alertname="MeridianIdsNearQuota", holder="depot"}', value: 1}
 
   - name: a certificate nears its end
     interval: 1m

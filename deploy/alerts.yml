@@ -148,6 +148,13 @@ groups:
           summary: "More callers want {{ $labels.attribute }} of {{ $labels.entity }} than can take turns."
           runbook: docs/runbook.md#transactions-on-some-entity-are-slow-or-refused
 
+      - alert: MeridianIdsNearQuota
+        expr: max by (holder) (meridian_ids_used_ratio) > 0.9
+        labels: {severity: warning}
+        annotations:
+          summary: "The request ids of {{ or $labels.holder \"all clients\" }} take {{ $value | humanizePercentage }} of their quota."
+          runbook: docs/runbook.md#a-quota-of-request-ids-is-used-up
+
       - alert: MeridianCertificateExpiring
         expr: meridian_certificate_expires_soon == 1
         labels: {severity: warning}

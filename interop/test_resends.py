@@ -156,3 +156,25 @@ def test_nothing_is_lost_or_repeated_while_nodes_fail(demo, own):
     assert [(entry.position, entry.writes[0].entity) for entry in watched] == sorted(acked.items())
     counts = [entry.writes[0].set["n"] for entry in watched if entry.writes[0].entity == own]
     assert counts == list(range(1, len(counts) + 1))
+
+
+def test_a_rejection_that_is_resent_without_its_values_is_not_taken_for_a_snapshot(demo, own):
+    def meddle(request, forward):
+        answer = forward()
+        if request.path == "/v1/transact":
+            answers.append(json.loads(answer[2]))
+            return answer if len(answers) > 1 else None
+        return answer
+
+    def measure(attempt):
+        seen = attempt.get(own, "text")
+        if seen == "short":
+            rival.write(update(own).set(text="long" * 1000))
+        attempt.write(update(own).set(length=len(seen)))
+
+    answers, rival = [], Client(demo.url("east-1"), timeout=30)
+    rival.write(update(own).set(text="short"))
+    with Proxy(demo.url("east-1"), meddle) as east:
+        Client(east.address, timeout=30).transact(measure)
+    assert answers[1]["values_omitted"] and answers[1]["position"] == answers[0]["position"]
+    assert rival.read(own, latest=True)[own]["length"] == 4000

@@ -300,7 +300,7 @@ components:
       items: {$ref: "#/components/schemas/Name"}
     Id:
       type: object
-      description: With it, a request takes effect once however often it is sent, for 30 minutes.
+      description: With it, a request takes effect once however often it is sent, for 30 minutes. A different request under the same id is `invalid`, or runs as new where the first cannot be seen.
       required: [client, sequence]
       additionalProperties: false
       properties:
@@ -467,13 +467,15 @@ components:
         position: {$ref: "#/components/schemas/Position"}
         bookmark: {$ref: "#/components/schemas/Bookmark"}
         read_again: {const: true, description: "It was held until the caller's turn on a hot field, and others have committed since: read afresh."}
+        truncated: {const: true, description: "The list stopped once its keys and names had passed 4 KiB, or the whole had passed 2 MiB."}
+        values_omitted: {const: true, description: "This answers a resend, and the values were too large to remember. No conflict has a `value`."}
         conflicts:
           type: array
           minItems: 1
-          description: Every overtaken attribute, unless their keys, names and values pass 2 MiB.
+          description: Every overtaken attribute with its `value`, unless `truncated` or `values_omitted`.
           items:
             type: object
-            required: [entity, attribute, overtaken_at, value]
+            required: [entity, attribute, overtaken_at]
             properties:
               entity: {$ref: "#/components/schemas/Key"}
               attribute: {type: [string, "null"], description: "`null` if the whole entity was removed."}
@@ -489,11 +491,12 @@ components:
         bookmark: {$ref: "#/components/schemas/Bookmark"}
         reason: {enum: [condition, wrong_type, overflow]}
         condition: {type: [integer, "null"], description: "The first that was false, from 0."}
+        values_omitted: {const: true, description: "This answers a resend, and `found` was too large to remember. It has no `value`s, and may lack some fields."}
         found:
           type: array
           items:
             type: object
-            required: [entity, attribute, value]
+            required: [entity, attribute]
             properties:
               entity: {$ref: "#/components/schemas/Key"}
               attribute: {$ref: "#/components/schemas/Name"}

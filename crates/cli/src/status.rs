@@ -35,6 +35,7 @@ pub(crate) async fn run(context: &Context) -> Result<Exit> {
     let regions: Vec<_> = cluster.regions().map(|region| view(&survey, region)).collect();
     let merger = survey.merger_leader().map(|leader| survey.host_name(leader));
     let (problems, hottest) = (survey.problems(), survey.hottest());
+    let ids = survey.fullest_ids().map(|(_, used)| used);
     let findings = diagnose(cluster, survey.symptoms());
     let nodes = cluster.nodes().iter().zip(&survey.nodes).map(|(node, answer)| {
         json!({"name": node.name, "region": node.region, "http": cluster.url(node),
@@ -43,7 +44,7 @@ pub(crate) async fn run(context: &Context) -> Result<Exit> {
     let json = json!({
         "healthy": problems.is_empty(), "problems": problems, "position": survey.head(),
         "merger_leader": merger, "regions": regions, "nodes": nodes.collect::<Vec<_>>(),
-        "findings": findings, "hottest": hottest,
+        "findings": findings, "hottest": hottest, "fullest_ids": ids,
     });
     let headline = match findings.len() {
         0 => "Healthy".to_owned(),
@@ -55,6 +56,7 @@ pub(crate) async fn run(context: &Context) -> Result<Exit> {
         format!("{headline}. The log is at position {head}; {merger} leads the merger.\n");
     text.extend(findings.iter().map(paragraph));
     text += &format!("\n{}\n{}", region_table(&regions), node_table(&survey));
+    text.extend(ids.map(|used| format!("\nRequest ids take at most {used}.\n")));
     if !hottest.is_empty() {
         text += &format!("\n{}", hot_table(&hottest));
     }

@@ -30,6 +30,7 @@ pub(crate) enum Ailment {
     Held,
     Recovering,
     Lagging,
+    IdsFull,
     Certificate,
 }
 
@@ -229,6 +230,12 @@ impl Ailment {
                 "Reads go round it. If the gap grows, look at the node's CPU and disk.",
                 "a-store-is-behind",
             ),
+            Self::IdsFull => remedy(
+                "Request ids have nearly used up a quota, past which new clients are refused",
+                "Have its clients keep their names and send `settled_below`, or give their token \
+                 a larger `--ids-mib`. A silent client is forgotten after 35 minutes.",
+                "a-quota-of-request-ids-is-used-up",
+            ),
             Self::Certificate => remedy(
                 "The certificate expires soon on {who}",
                 "Run `meridian secrets renew`, and copy the new files to the nodes.",
@@ -271,7 +278,7 @@ mod tests {
         let anchor = |it: &str| it.to_lowercase().replace(',', "").replace(' ', "-");
         let anchors: Vec<String> = headings.map(anchor).collect();
         let grave = [Unfounded, Destroyed, Forked, OldCopies, CutOff, Silent, FullDisk, OverBudget];
-        let others = [Leaderless, Stuck, Backlog, Held, Recovering, Lagging, Certificate];
+        let others = [Leaderless, Stuck, Backlog, Held, Recovering, Lagging, IdsFull, Certificate];
         for ailment in grave.into_iter().chain(others) {
             assert!(anchors.iter().any(|it| it == ailment.remedy().anchor), "{ailment:?}");
         }

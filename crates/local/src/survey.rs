@@ -10,7 +10,7 @@ use meridian_model::{Cluster, Credentials, Peer, Position, Region};
 use meridian_node::{Level, NodeStatus, ORDER_PATH, OrderRequest, STATUS_PATH, TALLIED_PATH};
 use meridian_protocol::rebuild::looks_destroyed;
 use meridian_protocol::records::Mark;
-use meridian_protocol::status::{GroupStatus, Hotspot, HubStatus, Status};
+use meridian_protocol::status::{GroupStatus, Hotspot, HubStatus, QuotaUse, Status};
 use meridian_protocol::{Order, Standing, Trouble};
 
 use crate::diagnosis::{Ailment, Symptom};
@@ -21,6 +21,7 @@ pub(crate) const POLL: Duration = Duration::from_millis(50);
 /// A role this many folds behind the foremost judge is some seconds behind.
 const LAGGING_FOLDS: u64 = 1_000;
 const LISTED_HOTSPOTS: usize = 10;
+const IDS_NEARLY_FULL: f64 = 0.95;
 
 /// What every node said at about one time.
 #[derive(Clone, Debug)]
@@ -168,6 +169,11 @@ impl Survey {
         }
         let mut symptoms = self.destroyed_regions();
         symptoms.extend((0..self.nodes.len()).flat_map(|node| self.symptoms_of(node)));
+        if let Some((peer, used)) = self.fullest_ids().filter(|it| it.1.ratio() >= IDS_NEARLY_FULL)
+        {
+            let text = format!("request ids take {used}, in {}", self.describe(peer));
+            symptoms.push(Symptom { ailment: Ailment::IdsFull, region: None, node: None, text });
+        }
         symptoms.sort_by_key(|symptom| symptom.ailment);
         symptoms
     }
@@ -203,6 +209,12 @@ impl Survey {
             symptoms.push(symptom(trouble.into(), text));
         }
         symptoms
+    }
+
+    /// Of all the tables of request ids, the one in which a quota is nearest to being used up.
+    pub fn fullest_ids(&self) -> Option<(Peer, &QuotaUse)> {
+        let tables = self.roles().filter_map(|(peer, status)| Some((peer, &status.ids()?.fullest)));
+        tables.max_by(|(_, a), (_, b)| a.ratio().total_cmp(&b.ratio()))
     }
 
     /// Whether every role answered.

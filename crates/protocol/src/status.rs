@@ -1,5 +1,6 @@
 //! What a role says of itself, for `meridian status`, the metrics and the simulator.
 
+use std::fmt;
 use std::time::Duration;
 
 use meridian_model::{BlockId, Epoch, Index, Key, Name, Peer, Position};
@@ -66,18 +67,32 @@ pub struct HubStatus {
 pub struct IdsStatus {
     pub clients: u64,
     pub bytes: u64,
-    /// Past this, only a holder that has very little may have more, whatever its quota.
-    pub shared_bytes: u64,
-    pub fullest: Option<Fullest>,
+    pub fullest: QuotaUse,
 }
 
-/// The holder that has used the largest part of its quota.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Fullest {
-    /// Empty in a cluster that has no tokens.
+/// The quota of which the largest part has been used.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct QuotaUse {
+    /// Whose token it is. Empty for what all clients share.
     pub holder: Key,
     pub bytes: u64,
     pub quota_bytes: u64,
+}
+
+impl QuotaUse {
+    pub fn ratio(&self) -> f64 {
+        self.bytes as f64 / self.quota_bytes.max(1) as f64
+    }
+}
+
+impl fmt::Display for QuotaUse {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let (percent, mib) = (100.0 * self.ratio(), self.quota_bytes as f64 / f64::from(1 << 20));
+        match self.holder.as_str() {
+            "" => write!(f, "{percent:.0}% of the {mib} MiB that all clients share"),
+            holder => write!(f, "{percent:.0}% of the {mib} MiB that {holder} may have"),
+        }
+    }
 }
 
 /// A field that transactions conflict on. The rates are over the last few seconds.
@@ -152,6 +167,14 @@ impl Status {
             Self::Store(_) | Self::Gateway(_) => [None, None],
         };
         groups.into_iter().flatten()
+    }
+
+    pub fn ids(&self) -> Option<&IdsStatus> {
+        match self {
+            Self::Hub(hub) => Some(&hub.ids),
+            Self::Stripe(stripe) => Some(&stripe.ids),
+            Self::Store(_) | Self::Gateway(_) => None,
+        }
     }
 
     /// How far it has come through the global log. A gateway counts no folds.

@@ -116,7 +116,7 @@ class Declined(_Verdict):
     found: dict[tuple[str, str], Value | None]
     """By entity and attribute."""
     values_omitted: bool = False
-    """It answers a resend, and `found` was too large to remember. Its values are given as `None`."""
+    """It answers a resend, and `found` was too large to remember. Each value is given as `None`."""
 
 
 @dataclass(frozen=True)

@@ -8,6 +8,7 @@ mod faults;
 mod full_disks;
 mod harness;
 mod hot;
+mod ids;
 mod operating;
 mod readme;
 mod rebuilding;

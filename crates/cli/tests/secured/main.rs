@@ -4,6 +4,7 @@
 
 mod demo;
 mod doors;
+mod quotas;
 mod rights;
 
 use std::path::Path;

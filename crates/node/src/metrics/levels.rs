@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::atomic::AtomicU64;
 
 use meridian_model::Peer;
-use meridian_protocol::status::{Hotspot, Status};
+use meridian_protocol::status::{Hotspot, IdsStatus, Status};
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
@@ -66,6 +66,7 @@ impl Gauges {
         if let Status::Hub(hub) = status {
             hub.hottest.iter().for_each(|spot| self.describe_hotspot(&role, spot));
         }
+        status.ids().into_iter().for_each(|ids| self.describe_ids(&role, ids));
         for (group, name) in status.groups().zip(GROUPS) {
             let labels = [role.clone(), vec![("group", name.to_owned())]].concat();
             let mut set = |name, help, value: u64| self.set(name, help, &labels, value as f64);
@@ -74,6 +75,13 @@ impl Gauges {
             set("group_committed", "The last committed record", group.committed.0);
             set("group_trimmed", "The last trimmed record", group.base.0);
         }
+    }
+
+    fn describe_ids(&mut self, role: &Labels, IdsStatus { clients, bytes, fullest }: &IdsStatus) {
+        self.set("ids_clients", "Clients whose requests are remembered", role, *clients as f64);
+        self.set("ids_bytes", "The size of the table of request ids", role, *bytes as f64);
+        let labels = [role, &[("holder", fullest.holder.to_string())][..]].concat();
+        self.set("ids_used_ratio", "Of the fullest quota of request ids", &labels, fullest.ratio());
     }
 
     fn describe_hotspot(&mut self, role: &Labels, spot: &Hotspot) {

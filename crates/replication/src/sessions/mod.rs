@@ -20,7 +20,7 @@ use indexmap::IndexMap;
 use meridian_model::api::Stamp;
 use meridian_model::{Key, LogTime, limits};
 use meridian_protocol::planted::Bug;
-use meridian_protocol::status::{Fullest, IdsStatus};
+use meridian_protocol::status::{IdsStatus, QuotaUse};
 use serde::{Deserialize, Serialize};
 
 pub use self::quota::SESSIONS_BYTES;
@@ -135,18 +135,19 @@ impl<T: Weighed> Sessions<T> {
     }
 
     pub fn status(&self) -> IdsStatus {
+        let used = |holder: &str, bytes: usize, quota: usize| QuotaUse {
+            holder: holder.into(),
+            bytes: bytes as u64,
+            quota_bytes: quota as u64,
+        };
+        let shared = used("", self.holders_bytes, quota::SHARED_BYTES);
+        let own =
+            self.holders().map(|(holder, account)| used(holder, account.bytes, account.quota));
         let accounts = self.accounts.values();
-        let used = |account: &Account<T>| 1_000 * account.bytes / account.quota.max(1);
-        let fullest = self.holders().max_by_key(|(_, account)| used(account));
         IdsStatus {
             clients: accounts.clone().map(|account| account.clients.len() as u64).sum(),
             bytes: accounts.map(|account| account.bytes as u64).sum(),
-            shared_bytes: quota::SHARED_BYTES as u64,
-            fullest: fullest.map(|(holder, account)| Fullest {
-                holder: holder.clone(),
-                bytes: account.bytes as u64,
-                quota_bytes: account.quota as u64,
-            }),
+            fullest: own.fold(shared, |a, b| if b.ratio() > a.ratio() { b } else { a }),
         }
     }
 

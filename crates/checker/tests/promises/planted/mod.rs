@@ -325,7 +325,7 @@ fn a_resend_runs_again() {
 
 #[test]
 fn a_different_request_under_a_used_id_is_answered_as_the_first() {
-    let changes: [fn(&mut World) -> (Call, Call); 2] = [
+    let changes: [fn(&mut World) -> _; 2] = [
         |world| (world.set_status(2, "held", Global), world.set_status(2, "lost", Global)),
         |world| (world.reassign(1, 4, None), world.reassign(2, 4, None)),
     ];

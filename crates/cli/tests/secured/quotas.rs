@@ -1,0 +1,76 @@
+//! A token that makes the cluster remember too much is refused, and no other is.
+
+use futures_util::future::join_all;
+use meridian_local::http::{self, Server};
+use meridian_model::Credentials;
+use serde_json::{Value, json};
+
+use crate::{PATIENCE, Site, eventually};
+
+const CALLS: [&str; 2] = ["/v1/write", "/v1/transact"];
+
+fn request(call: &str, client: &str, sequence: u64) -> Value {
+    let write = json!({"entity": "counter", "set": {client: sequence}});
+    let mut body = if call == CALLS[0] { write } else { json!({"writes": [write]}) };
+    body["id"] = json!({"client": client, "sequence": sequence, "settled_below": sequence});
+    body
+}
+
+impl Site {
+    /// It is sent again while the cluster is merely busy.
+    async fn decided(&self, token: &Credentials, call: &str, body: &Value) -> (u16, Value) {
+        let is_final = |(code, answer): &(u16, Value)| *code != 429 || is_about_quota(answer);
+        eventually(call, async || Some(self.post(token, call, body).await).filter(is_final)).await
+    }
+
+    /// Invents clients until some are refused. Gives the name of one of those.
+    async fn fill(&self, token: &Credentials, call: &str) -> String {
+        for wave in 0..100 {
+            let names = Vec::from_iter((0..100).map(|n| format!("{}-{wave}-{n}", call.len())));
+            let send =
+                async |name: &String| self.decided(token, call, &request(call, name, 1)).await;
+            let answers = join_all(names.iter().map(send)).await;
+            if let Some(refused) = answers.iter().position(|(code, _)| *code != 200) {
+                assert_eq!(answers[refused].1["error"]["code"], "refused");
+                assert_eq!(wave, (1 << 20) / 384 / 100, "it had all of its quota");
+                return names[refused].clone();
+            }
+        }
+        panic!("it was never refused");
+    }
+}
+
+fn is_about_quota(answer: &Value) -> bool {
+    answer["error"]["message"].as_str().is_some_and(|message| message.contains("quota"))
+}
+
+#[tokio::test]
+async fn past_its_quota_of_ids_only_that_token_is_refused_and_status_names_it() {
+    let site = Site::start().await;
+    let [greedy, modest] =
+        ["greedy", "modest"].map(|it| site.token(&format!("{it} --write= --ids-mib 1")));
+    for call in CALLS {
+        let first = site.decided(&greedy, call, &request(call, "careful", 1)).await.1;
+        let refused = site.fill(&greedy, call).await;
+
+        let read = json!({"entities": ["counter"], "attributes": [refused], "latest": true});
+        let found = site.decided(site.operator(), "/v1/read", &read).await.1;
+        assert_eq!(found["entities"]["counter"], json!({}), "a refusal has no effect");
+        assert_eq!(site.decided(&modest, call, &request(call, &refused, 1)).await.0, 200);
+
+        // Its own resends are still answered, and its clients that keep their names go on.
+        let resent = site.decided(&greedy, call, &request(call, "careful", 1)).await.1;
+        assert_eq!(resent["position"], first["position"]);
+        assert_eq!(site.decided(&greedy, call, &request(call, "careful", 2)).await.0, 200);
+    }
+
+    let is_named = |(_, printed): &(i32, String)| printed.contains("! Request ids");
+    let (_, status) =
+        eventually("status", async || Some(site.run("status")).filter(is_named)).await;
+    assert!(status.contains("greedy") && !status.contains("modest"), "{status}");
+    let server = Server { address: site.address(), credentials: Some(site.operator()) };
+    let (_, metrics) = http::request(server, "/metrics", None, PATIENCE).await.unwrap();
+    let metrics = String::from_utf8_lossy(&metrics);
+    let mut gauges = metrics.lines().filter(|line| line.starts_with("meridian_ids_used_ratio{"));
+    assert!(gauges.any(|line| line.contains(r#"holder="greedy""#) && line.contains("} 0.99")));
+}
