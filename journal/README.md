@@ -15,6 +15,7 @@ describes the code as it was then. [ARCHITECTURE.md](../ARCHITECTURE.md) describ
 - [tapes-and-lanes](tapes-and-lanes.md): agree once, and copy everywhere else.
 - [merger](merger.md): a commit in one round trip. *Its first quorum, any five of nine, is superseded within it.*
 - [log-engine](log-engine.md): tapes on disk, in a log of our own. *It superseded raft-engine.*
+- [log-power-loss](log-power-loss.md): that log on a simulated disk, with its power cut at every step.
 - [disk-bytes](disk-bytes.md): a batch is compressed once, by its leader.
 
 ## Transactions
@@ -67,6 +68,8 @@ describes the code as it was then. [ARCHITECTURE.md](../ARCHITECTURE.md) describ
 - [python-client](python-client.md): HTTP, and one set of rules for blocking and asyncio.
 - [security](security.md): TLS, tokens and prefixes.
 - [hostile-clients](hostile-clients.md): the holes that a second reading found.
+- [two-doors](two-doors.md): a stream ends with its own token, and a secured demo is secured throughout.
+- [format-versions](format-versions.md): a version for each format, held by tracing its types.
 - [console](console.md): one node surveys the cluster, on a budget.
 
 ## How we know

@@ -1,4 +1,5 @@
 //! `cargo xtask test` runs every check, cheapest first. `cargo xtask test NAME...` runs only some.
+//! `cargo xtask record-formats` writes the golden files of the formats that have not been released.
 
 #![allow(clippy::disallowed_methods, reason = "it times the checks")]
 
@@ -24,6 +25,11 @@ const CHECKS: &[(&str, &str)] = &[
 
 fn main() -> ExitCode {
     let arguments: Vec<String> = env::args().skip(1).collect();
+    if arguments == ["record-formats"] {
+        let mut cargo = cargo();
+        cargo.args(["test", "--workspace", "--test", "golden"]).env("MERIDIAN_RECORD_FORMATS", "1");
+        return if succeeds(&mut cargo) { ExitCode::SUCCESS } else { ExitCode::FAILURE };
+    }
     let names: Vec<&str> = CHECKS.iter().map(|(name, _)| *name).collect();
     let chosen = match arguments.split_first() {
         Some((task, chosen))
@@ -32,7 +38,10 @@ fn main() -> ExitCode {
             chosen
         }
         _ => {
-            eprintln!("usage: cargo xtask test [{}]...", names.join(" | "));
+            eprintln!(
+                "usage: cargo xtask test [{}]...\n       cargo xtask record-formats",
+                names.join(" | ")
+            );
             return ExitCode::from(2);
         }
     };
@@ -48,13 +57,16 @@ fn main() -> ExitCode {
 fn passes(name: &str, arguments: &str) -> bool {
     eprintln!("== {name}: cargo {arguments}");
     let started = Instant::now();
-    let mut cargo = Command::new(env::var_os("CARGO").unwrap_or_else(|| "cargo".into()));
     let passed = (!["tests", "interop"].contains(&name) || has_postgres())
-        && succeeds(cargo.args(arguments.split_whitespace()))
+        && succeeds(cargo().args(arguments.split_whitespace()))
         && (name != "interop" || interop::passes());
     let verdict = if passed { "passed" } else { "FAILED" };
     eprintln!("== {name} {verdict} in {:.0?}", started.elapsed());
     passed
+}
+
+fn cargo() -> Command {
+    Command::new(env::var_os("CARGO").unwrap_or_else(|| "cargo".into()))
 }
 
 /// Debian keeps its programs off the path.

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use crate::proto::MESSAGE_BYTES;
 
 pub const PATH: &str = "/v1/session";
-/// The value of the `Upgrade` header. Its number rises when a call or an answer changes shape.
+/// The value of the `Upgrade` header. Its number is the version of [`Format::Session`](meridian_model::Format).
 pub const PROTOCOL: &str = "meridian-session/5";
 /// The tag of a ping and of its answer. They have no body.
 pub const PING: u64 = 0;
@@ -23,6 +23,9 @@ const HEADER_BYTES: usize = 12;
 /// What decoding one request may take: a step for each text, and for each byte of anything else.
 /// Two bytes can spell a part that takes a hundred in memory, so a limit on bytes is not enough.
 const STEPS: usize = 1 << 19;
+
+/// The last is the timeout, in milliseconds.
+pub type RequestBody = (Call, Option<Bookmark>, u32);
 
 pub fn put_ping(frames: &mut Vec<u8>) {
     put(PING, &(), frames);
@@ -47,7 +50,7 @@ pub fn put_request(
 
 pub fn read_request(body: &[u8]) -> Result<Request, Error> {
     let mut reader = postcard::Deserializer::from_flavor(Rationed(Slice::new(body), STEPS));
-    match (<(Call, Option<Bookmark>, u32)>::deserialize(&mut reader), reader.finalize()) {
+    match (RequestBody::deserialize(&mut reader), reader.finalize()) {
         (Ok((call, bookmark, millis)), Ok([])) if bookmark.iter().all(Bookmark::is_plausible) => {
             Ok(Request { call, bookmark, timeout: crate::timeout(Some(millis.into())) })
         }

@@ -141,13 +141,6 @@ fn a_frame_hides_the_ids_that_gateways_make_up() {
     assert_eq!(frames::read_answer(&framed_answer(&events(Some(made_up)))), Ok(events(None)));
 }
 
-/// Applications keep the client that they were built with.
-#[test]
-fn frames_change_shape_only_with_the_protocol() {
-    let shape = codec::fingerprint(&framed(&plainly(transaction())));
-    assert_eq!((frames::PROTOCOL, shape), ("meridian-session/5", 18_326_891_383_769_630_133));
-}
-
 #[test]
 fn json_spells_every_part_of_a_transaction() {
     assert_eq!(Endpoint::Transact.parse(TRANSACTION.as_bytes()).unwrap().call, transaction());

@@ -25,7 +25,7 @@ use crate::trial::{Need, Needs, Trial};
 
 /// What a judge cannot rebuild from the rulings inside its window.
 #[derive(Debug, Default, Serialize, Deserialize)]
-struct Lasting {
+pub(crate) struct Lasting {
     outcomes: Outcomes,
     /// The recipe of `S(0)`.
     imported: Option<String>,

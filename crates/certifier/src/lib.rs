@@ -8,6 +8,7 @@
 
 mod allowance;
 mod evaluate;
+mod formats;
 mod judge;
 mod outcomes;
 mod overtaken;
@@ -17,6 +18,7 @@ mod trial;
 mod turns;
 mod window;
 
+pub use formats::describe_formats;
 pub use judge::Judge;
 pub use screen::Screen;
 pub use trial::Trial;

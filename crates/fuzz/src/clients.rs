@@ -4,7 +4,7 @@ use meridian_api::frames::{self, Deframer};
 use meridian_api::json::{self, Endpoint};
 use meridian_api::proto::{self, MESSAGE_BYTES, v1};
 use meridian_model::api::{Call, Error, PageToken, Reply, Request};
-use meridian_model::{Bookmark, codec};
+use meridian_model::{Bookmark, Format, codec};
 use prost::Message;
 
 use crate::recording::{CALLS, Event, GATEWAY, recording};
@@ -90,11 +90,13 @@ pub(crate) const TOKEN: Target = Target {
     },
     run: |input| {
         let _ = String::from_utf8_lossy(input).parse::<Bookmark>();
-        let text: String = seal(input).iter().map(|byte| format!("{byte:02x}")).collect();
-        let bookmark = text.parse::<Bookmark>().ok();
+        let text = |format| {
+            String::from_iter(seal(format, input).iter().map(|byte| format!("{byte:02x}")))
+        };
+        let bookmark = text(Format::Bookmark).parse::<Bookmark>().ok();
         let forge = |mut request: Request| {
             if let Call::Search { page, .. } | Call::History { page, .. } = &mut request.call {
-                *page = bookmark.is_none().then(|| PageToken(text.clone()));
+                *page = bookmark.is_none().then(|| PageToken(text(Format::PageToken)));
             }
             Event::Call(Request { bookmark: bookmark.clone(), ..request })
         };

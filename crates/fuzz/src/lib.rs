@@ -44,11 +44,12 @@ pub const TARGETS: &[Target] = &[
 ];
 
 /// What [`meridian_model::codec::seal`] would give for a value that encodes to `body`.
-fn seal(body: &[u8]) -> Vec<u8> {
-    let versioned = [&[meridian_model::codec::FORMAT_VERSION], body].concat();
+fn seal(format: meridian_model::Format, body: &[u8]) -> Vec<u8> {
+    let versioned = Vec::from_iter(format.header().chain(body.iter().copied()));
     [&versioned[..], &crc32c::crc32c(&versioned).to_le_bytes()].concat()
 }
 
+/// Of a format that carries no others.
 fn unseal(sealed: &[u8]) -> &[u8] {
     &sealed[1..sealed.len() - 4]
 }

@@ -5,7 +5,9 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, LazyLock};
 
 use meridian_model::query::{Answer, Filter, Query, Search};
-use meridian_model::{FoldNumber, Index, Peer, Position, Selection, Shard, StoreKind, codec};
+use meridian_model::{
+    FoldNumber, Format, Index, Peer, Position, Selection, Shard, StoreKind, codec,
+};
 use meridian_protocol::disk::TapeId;
 use meridian_protocol::records::FeedBatch;
 use meridian_protocol::{Flow, Message};
@@ -62,7 +64,8 @@ pub(crate) const CHECKPOINT: Target = Target {
         let [kind, number, body @ ..] = input else { return false };
         let original = &ORIGINALS[usize::from(*kind) % ORIGINALS.len()];
         let mut chunks = original.chunks.clone();
-        chunks[usize::from(*number) % original.chunks.len()].data = seal(body).into();
+        chunks[usize::from(*number) % original.chunks.len()].data =
+            seal(Format::Store(original.kind), body).into();
         let store = open(original.kind, Medium::Memory(&MemoryDisk::default())).expect("it is new");
         let restored = chunks.iter().try_for_each(|chunk| store.restore(chunk));
         restored.inspect(|()| drop(exercise(&*store))).is_ok()

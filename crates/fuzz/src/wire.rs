@@ -1,6 +1,6 @@
 //! What nodes send each other, as far as decoding it; [`crate::peers`] takes it from there.
 
-use meridian_model::codec;
+use meridian_model::{Format, codec};
 use meridian_node::{Hello, open_frame};
 use meridian_protocol::disk::TapeId;
 use meridian_protocol::records::{Batch, Block, FeedBatch, Fold, Ruling, Share};
@@ -18,7 +18,7 @@ pub(crate) const HELLO: Target = Target {
         vec![codec::encode(&hello).into(), hello.to_bytes()]
     },
     run: |input| {
-        let body = seal(input);
+        let body = seal(Format::Peer, input);
         let sealed = [b"meridian", &(body.len() as u16).to_le_bytes()[..], &body].concat();
         Hello::peek(input).is_some() | Hello::peek(&sealed).is_some()
     },
@@ -34,7 +34,7 @@ pub(crate) const FRAME: Target = Target {
     run: |input| {
         let length = |bytes: &[u8]| (bytes.len() as u32).to_le_bytes();
         let opens = |envelopes: &[u8]| {
-            let body = [&[codec::FORMAT_VERSION], envelopes].concat();
+            let body = [&[Format::Peer.version()], envelopes].concat();
             let frame = [&length(&body)[..], &crc32c::crc32c(&body).to_le_bytes(), &body].concat();
             open_frame(&frame, &mut Vec::new()).is_ok()
         };

@@ -6,6 +6,7 @@
 
 mod admission;
 mod evidence;
+mod formats;
 mod heavy;
 mod pages;
 mod queries;
@@ -32,6 +33,7 @@ use serde::Serialize;
 use smallvec::SmallVec;
 
 use self::admission::{Admission, Class};
+pub use self::formats::describe_formats;
 use self::heavy::{Claim, HeavyCalls};
 use self::queries::Queries;
 use self::rack::Rack;

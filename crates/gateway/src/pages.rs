@@ -5,8 +5,9 @@
 //! answer a question that was not asked.
 
 use meridian_model::api::{At, Call, Error, PageToken};
+use meridian_model::codec::DecodeError;
 use meridian_model::query::{AuditId, Ordinal, Search};
-use meridian_model::{ClusterId, Position, Shard, codec};
+use meridian_model::{ClusterId, Format, Position, Shard, codec};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -32,7 +33,14 @@ impl Page {
     /// The page that `call` asks for, unless that is the first.
     pub(crate) fn asked_for(call: &Call, cluster: ClusterId) -> Result<Option<Self>, Error> {
         let Some(token) = token_of(call) else { return Ok(None) };
-        let page = codec::from_text(&token.0).ok();
+        let page = match codec::from_text(Format::PageToken, &token.0) {
+            Err(DecodeError::Version(why)) => {
+                return Err(Error::invalid(format!(
+                    "the page token is from another release: {why}"
+                )));
+            }
+            page => page.ok(),
+        };
         let page = page.filter(|it: &Self| (it.cluster, it.question) == (cluster, question(call)));
         let page = page.ok_or_else(|| {
             Error::invalid("the page token is malformed, or is for another question")
@@ -56,7 +64,7 @@ impl Page {
     }
 
     pub(crate) fn token(self) -> PageToken {
-        PageToken(codec::to_text(&self))
+        PageToken(codec::to_text(Format::PageToken, &self))
     }
 
     fn meets(&self, wanted: At) -> bool {

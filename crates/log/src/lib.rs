@@ -6,6 +6,7 @@
 
 mod backlog;
 mod closings;
+mod formats;
 mod head_start;
 mod layout;
 mod merger;
@@ -17,6 +18,7 @@ mod witnesses;
 
 pub use backlog::Backlogs;
 pub use closings::Closings;
+pub use formats::describe_formats;
 pub use head_start::{BatchWait, HeadStart};
 pub use layout::{Case, Docket, Outline, lay_out};
 pub use merger::{FOLD_BYTES, Merger, Supply};

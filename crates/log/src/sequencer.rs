@@ -34,7 +34,7 @@ const MOST_STRIPE_BYTES: u64 = 1 << 56;
 
 /// What the blocks so far add up to.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-struct Sum {
+pub(crate) struct Sum {
     time: LogTime,
     lengths: Vec<Length>,
     entries: u64,

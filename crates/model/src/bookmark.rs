@@ -6,7 +6,8 @@ use std::str::FromStr;
 use serde::{Deserialize, Serialize};
 
 use crate::api::Error;
-use crate::{BlockNumber, ClusterId, Origin, Position, codec};
+use crate::codec::DecodeError;
+use crate::{BlockNumber, ClusterId, Format, Origin, Position, codec};
 
 /// Far more regional logs than a bookmark can honestly name. It bounds the cost of joining, and of
 /// waiting for them.
@@ -57,7 +58,7 @@ impl Bookmark {
 
 impl fmt::Display for Bookmark {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str(&codec::to_text(self))
+        f.write_str(&codec::to_text(Format::Bookmark, self))
     }
 }
 
@@ -69,10 +70,13 @@ impl FromStr for Bookmark {
     fn from_str(text: &str) -> Result<Self, Error> {
         let malformed =
             || Error::invalid("the bookmark is malformed; send one exactly as an answer gave it");
-        let mut parts = text.split(',').map(|part| {
-            let part = codec::from_text::<Self>(part).ok();
-            part.filter(Self::is_plausible).ok_or_else(malformed)
-        });
+        let mut parts =
+            text.split(',').map(|part| match codec::from_text::<Self>(Format::Bookmark, part) {
+                Err(DecodeError::Version(why)) => {
+                    Err(Error::invalid(format!("the bookmark is from another release: {why}")))
+                }
+                part => part.ok().filter(Self::is_plausible).ok_or_else(malformed),
+            });
         let first = parts.next().expect("a split has a first part")?;
         parts.try_fold(first, |mut joined, part| {
             let part = part?;

@@ -7,15 +7,15 @@ use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-/// Raised whenever an encoded type changes shape.
-pub const FORMAT_VERSION: u8 = 3;
+use crate::{Format, UnknownVersion};
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum DecodeError {
     #[error("the checksum does not match")]
     Checksum,
-    #[error("format version {0} is not supported; this build reads version {FORMAT_VERSION}")]
-    Version(u8),
+    /// The bytes are sound, and another build wrote them.
+    #[error(transparent)]
+    Version(#[from] UnknownVersion),
     #[error("the bytes are malformed")]
     Malformed,
 }
@@ -47,39 +47,38 @@ pub fn decode_prefix<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, Decod
     postcard::from_bytes(bytes).map_err(|_| DecodeError::Malformed)
 }
 
-/// Encodes `value` between a format version and a checksum.
-pub fn seal<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
-    let mut buffer = vec![FORMAT_VERSION];
+/// Encodes `value` between its format's header and a checksum.
+///
+/// No version may move the first byte or change the checksum: they are how every other version
+/// tells it from damage.
+pub fn seal<T: Serialize + ?Sized>(format: Format, value: &T) -> Vec<u8> {
+    let mut buffer = Vec::from_iter(format.header());
     encode_into(value, &mut buffer);
     let checksum = crc32c::crc32c(&buffer);
     buffer.extend_from_slice(&checksum.to_le_bytes());
     buffer
 }
 
-pub fn unseal<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, DecodeError> {
+pub fn unseal<'a, T: Deserialize<'a>>(format: Format, bytes: &'a [u8]) -> Result<T, DecodeError> {
     let (body, checksum) = bytes.split_last_chunk().ok_or(DecodeError::Malformed)?;
     if crc32c::crc32c(body) != u32::from_le_bytes(*checksum) {
         return Err(DecodeError::Checksum);
     }
-    match body {
-        [FORMAT_VERSION, value @ ..] => decode(value),
-        [version, ..] => Err(DecodeError::Version(*version)),
-        [] => Err(DecodeError::Malformed),
-    }
+    decode(format.strip_header(body)?.ok_or(DecodeError::Malformed)?)
 }
 
 /// [`seal`], in hexadecimal, for tokens that pass through clients.
-pub fn to_text<T: Serialize>(value: &T) -> String {
+pub fn to_text<T: Serialize>(format: Format, value: &T) -> String {
     const DIGITS: &[u8; 16] = b"0123456789abcdef";
-    let nibbles = seal(value).into_iter().flat_map(|byte| [byte >> 4, byte & 15]);
+    let nibbles = seal(format, value).into_iter().flat_map(|byte| [byte >> 4, byte & 15]);
     nibbles.map(|nibble| char::from(DIGITS[usize::from(nibble)])).collect()
 }
 
-pub fn from_text<T: DeserializeOwned>(text: &str) -> Result<T, DecodeError> {
+pub fn from_text<T: DeserializeOwned>(format: Format, text: &str) -> Result<T, DecodeError> {
     let nibble = |digit: &u8| char::from(*digit).to_digit(16).map(|value| value as u8);
     let pairs = text.as_bytes().chunks(2);
     let bytes = pairs.map(|pair| Some(nibble(&pair[0])? << 4 | nibble(pair.get(1)?)?));
-    unseal(&bytes.collect::<Option<Vec<u8>>>().ok_or(DecodeError::Malformed)?)
+    unseal(format, &bytes.collect::<Option<Vec<u8>>>().ok_or(DecodeError::Malformed)?)
 }
 
 /// A hash of the value's encoding, the same on every machine.

@@ -11,6 +11,7 @@ pub mod codec;
 pub mod cost;
 mod entity;
 mod fingerprint;
+mod format;
 pub mod limits;
 mod lookup;
 mod numbers;
@@ -27,6 +28,7 @@ pub use entity::{
     Bucket, Buckets, Changes, Entry, Field, Key, Name, RequestId, Selection, Value, ValueRef, Write,
 };
 pub use fingerprint::Fingerprint;
+pub use format::{Format, Inventory, UnknownVersion};
 pub use lookup::Lookup;
 pub use numbers::{
     BatchNumber, BlockNumber, Epoch, FoldNumber, Index, Lane, Origin, Position, Region, Shard,

@@ -169,3 +169,9 @@ proptest! {
         prop_assert!(text.parse::<Bookmark>().is_err());
     }
 }
+
+#[test]
+fn a_bookmark_of_another_release_is_not_called_malformed() {
+    let why = "03caa68eb6c08eb8120100fabcb780".parse::<meridian_model::Bookmark>().unwrap_err();
+    assert!(why.message.contains("version 3 of the bookmark format"), "{why}");
+}

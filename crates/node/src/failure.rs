@@ -4,6 +4,8 @@ use std::fmt::Display;
 use std::panic::{self, AssertUnwindSafe};
 use std::thread::{self, JoinHandle};
 
+use meridian_model::UnknownVersion;
+
 use crate::space::is_full;
 
 #[derive(Debug, thiserror::Error)]
@@ -20,6 +22,9 @@ pub(crate) enum Failure {
     /// The process stops. After a failed write or sync, nothing says what the disk holds.
     #[error("its disk failed: {0}")]
     Disk(String),
+    /// The process stops. The data is sound, so it must not be set aside.
+    #[error("{0}. Its data is unchanged; run the release of Meridian that wrote it")]
+    Version(#[from] UnknownVersion),
 }
 
 impl From<std::io::Error> for Failure {

@@ -9,11 +9,12 @@ use std::time::UNIX_EPOCH;
 
 use anyhow::{Context, Result, bail, ensure};
 use meridian_model::codec::DecodeError;
-use meridian_model::{Cluster, ClusterId, Peer, StoreKind, codec};
+use meridian_model::{Cluster, ClusterId, Format, Peer, StoreKind, codec};
 use meridian_protocol::disk::Identity;
 use meridian_stores::volume::{FileSystem, Volume};
 use serde::{Deserialize, Serialize};
 
+use crate::failure::Failure;
 use crate::files::write_durably;
 use crate::space::{Space, size_of_folder};
 
@@ -21,7 +22,7 @@ const STAMP: &str = "node.stamp";
 const DAMAGED: &str = "damaged";
 
 #[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
-struct Stamp {
+pub(crate) struct Stamp {
     cluster: ClusterId,
     charter: u64,
     node: String,
@@ -63,7 +64,11 @@ impl Folder {
         if is_damaged(&bytes) {
             return Ok(());
         }
-        let found: Stamp = codec::unseal(&bytes).with_context(|| {
+        let found = codec::unseal(Format::Folder, &bytes);
+        if let Err(DecodeError::Version(why)) = found {
+            bail!("cannot use {dir}: {}", Failure::Version(why));
+        }
+        let found: Stamp = found.with_context(|| {
             format!(
                 "cannot tell whose folder {dir} is; empty it, and the node's peers will refill it"
             )
@@ -113,7 +118,7 @@ impl Folder {
         }
         if is_lost || provenance == Provenance::Restored || !path.join(STAMP).exists() {
             // Each try writes and syncs a new file.
-            let stamp = codec::seal(&Stamp::of(cluster, node));
+            let stamp = codec::seal(Format::Folder, &Stamp::of(cluster, node));
             space.insist(|| write_durably(&path.join(STAMP), &stamp))?;
         }
         let archives = crate::archives::locate(path, cluster, node, archives)?;
@@ -175,7 +180,8 @@ pub(crate) fn discard_damaged(node: &Path) {
 
 /// A sound stamp of another format is not damaged: an upgrade must never empty every node.
 fn is_damaged(stamp: &[u8]) -> bool {
-    stamp.len() <= size_of::<u32>() || codec::unseal::<Stamp>(stamp) == Err(DecodeError::Checksum)
+    stamp.len() <= size_of::<u32>()
+        || codec::unseal::<Stamp>(Format::Folder, stamp) == Err(DecodeError::Checksum)
 }
 
 /// Other files may lie beside a node's, but role folders with no stamp could be anyone's.

@@ -3,6 +3,7 @@
 use std::io;
 
 use meridian_model::codec::{self, DecodeError};
+use meridian_model::{Format, Inventory};
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncReadExt};
 
@@ -48,7 +49,7 @@ pub enum HelloError {
 
 impl Hello {
     pub fn to_bytes(&self) -> Vec<u8> {
-        let body = codec::seal(self);
+        let body = codec::seal(Format::Peer, self);
         let length = u16::try_from(body.len()).expect("names are short");
         [MAGIC.as_slice(), &length.to_le_bytes(), &body].concat()
     }
@@ -56,7 +57,7 @@ impl Hello {
     /// The hello at the start of `bytes`, if it has all arrived and is well formed.
     pub fn peek(bytes: &[u8]) -> Option<Self> {
         let (header, rest) = bytes.split_first_chunk()?;
-        codec::unseal(rest.get(..body_length(header).ok()?)?).ok()
+        codec::unseal(Format::Peer, rest.get(..body_length(header).ok()?)?).ok()
     }
 
     pub async fn read(stream: &mut (impl AsyncRead + Unpin)) -> Result<Self, HelloError> {
@@ -64,7 +65,7 @@ impl Hello {
         stream.read_exact(&mut header).await?;
         let mut body = vec![0; body_length(&header)?];
         stream.read_exact(&mut body).await?;
-        Ok(codec::unseal(&body)?)
+        Ok(codec::unseal(Format::Peer, &body)?)
     }
 }
 
@@ -73,4 +74,10 @@ fn body_length(header: &[u8; HEADER_BYTES]) -> Result<usize, HelloError> {
         [magic @ .., low, high] if magic == MAGIC => Ok(u16::from_le_bytes([*low, *high]).into()),
         _ => Err(HelloError::Stranger),
     }
+}
+
+pub(crate) fn describe_format(formats: &mut impl Inventory) {
+    formats.shape::<Hello>(Format::Peer, "hello");
+    // What comes after its own version holds those of other formats.
+    formats.sample(Format::Peer, "start of a hello", &Hello::default().to_bytes()[..=HEADER_BYTES]);
 }

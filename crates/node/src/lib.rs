@@ -18,6 +18,7 @@ mod disk;
 mod failure;
 mod files;
 mod folder;
+mod formats;
 mod hello;
 mod host;
 mod inbox;
@@ -33,6 +34,7 @@ mod usage;
 
 pub use files::{raise_open_file_limit, write_durably};
 pub use folder::Provenance;
+pub use formats::describe_formats;
 pub use hello::{Channel, Hello, HelloError};
 pub use metrics::Spread;
 pub use node::{Node, Protection, memory_share};

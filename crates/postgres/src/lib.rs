@@ -11,6 +11,7 @@
 //!   there. So nothing is written by an earlier boot, or read from a server that has gone back.
 
 mod connection;
+mod formats;
 mod read;
 mod row;
 mod store;
@@ -26,6 +27,7 @@ use meridian_stores::{Spec, Store, StoreError};
 use tokio_postgres::Config;
 
 use crate::connection::Connection;
+pub use crate::formats::describe_formats;
 
 /// Where one copy is kept, and whose it is. Making one sends no request.
 #[derive(Clone)]

@@ -5,7 +5,7 @@
 
 use meridian_api::json;
 use meridian_model::query::{Cell, EntityState};
-use meridian_model::{Bucket, Key, Position, Value, Write, codec};
+use meridian_model::{Bucket, Format, Key, Position, Value, Write, codec};
 use meridian_stores::StoreError;
 use meridian_stores::exchange::Version;
 use tokio_postgres::Row;
@@ -37,9 +37,11 @@ pub(crate) fn column<'a, T: FromSql<'a>>(row: &'a Row, name: &str) -> Result<T, 
     row.try_get(name).map_err(unreachable)
 }
 
+pub(crate) type Stored = (Key, Position, EntityState);
+
 /// From a row's `state`, which has a checksum.
 pub(crate) fn version(row: &Row) -> Result<Version, StoreError> {
-    let (entity, since, state): (Key, _, _) = codec::unseal(column(row, "state")?)?;
+    let (entity, since, state): Stored = codec::unseal(Format::Postgres, column(row, "state")?)?;
     Ok(Version { entity, since, state })
 }
 
@@ -93,7 +95,7 @@ impl Inserts {
         Version { entity, since, state }: &Version,
         until: i64,
     ) -> Result<(), StoreError> {
-        let sealed = codec::seal(&(entity, since, state));
+        let sealed = codec::seal(Format::Postgres, &(entity, since, state));
         self.bytes += 2 * sealed.len();
         self.since.push(bigint(*since));
         self.until.push(until);

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use meridian_model::query::EntityState;
-use meridian_model::{FoldNumber, Key, Position, Write, codec};
+use meridian_model::{FoldNumber, Format, Key, Position, Write, codec};
 use meridian_protocol::records::FeedBatch;
 use meridian_stores::exchange::{Version, Versions};
 use meridian_stores::{Dataset, Header, Horizon, Spec, StoreError};
@@ -175,7 +175,7 @@ impl Writer {
     /// The lock on the shard's row keeps a later boot waiting until this transaction has ended.
     fn begin(&mut self, next: &Header) -> Result<(), StoreError> {
         let (shard, boot, header) =
-            (self.claim.place.number(), self.claim.boot(), codec::seal(next));
+            (self.claim.place.number(), self.claim.boot(), codec::seal(Format::Postgres, next));
         let (position, oldest) = (bigint(next.mark().position), bigint(next.horizon().oldest));
         self.connection.run("BEGIN")?;
         let moved = self.connection.execute(MOVE, &[&shard, &boot, &position, &oldest, &header])?;
@@ -240,5 +240,5 @@ fn take_over(connection: &mut Connection, claim: &Claim) -> Result<Header, Store
 
 pub(crate) fn header(shard: &tokio_postgres::Row) -> Result<Header, StoreError> {
     let sealed: Option<&[u8]> = column(shard, "header")?;
-    Ok(sealed.map(codec::unseal).transpose()?.unwrap_or_default())
+    Ok(sealed.map(|it| codec::unseal(Format::Postgres, it)).transpose()?.unwrap_or_default())
 }

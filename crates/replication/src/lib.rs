@@ -6,6 +6,7 @@
 
 mod disk_queue;
 mod follower;
+mod formats;
 mod group;
 mod meter;
 mod mirror;
@@ -20,6 +21,7 @@ mod throttle;
 
 pub use disk_queue::DiskQueue;
 pub use follower::{EARLY_BYTES, Follower, Source};
+pub use formats::describe_formats;
 pub use group::{Electorate, GATED_APPENDS, Group, GroupConfig};
 pub use mirror::Mirror;
 pub use publisher::{Publisher, Reel};

@@ -25,7 +25,7 @@ const UNSYNCED_BYTES: usize = 32 << 20;
 const PIECES_PER_TAIL: usize = 12;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-struct Base {
+pub(crate) struct Base {
     epoch: Epoch,
     index: Index,
     term: u64,

@@ -3,12 +3,14 @@
 //! A [`Hub`] is a replica of its region's sequencer, a voter in the merger, and a judge. A
 //! [`StripeReplica`] is a replica of one stripe's log, a screen, and the source of a feed.
 
+mod formats;
 mod hub;
 mod memory;
 mod stripe;
 
 use std::time::Duration;
 
+pub use formats::describe_formats;
 pub use hub::Hub;
 pub use meridian_certifier::Reach;
 use meridian_model::{Cluster, Lane};

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use meridian_model::{Attributes, Buckets, Cluster, Shard, StoreKind};
+use meridian_model::{Attributes, Buckets, Cluster, Format, Shard, StoreKind};
 
 use crate::IndexTuning;
 use crate::engine::RESERVED;
@@ -19,6 +19,10 @@ impl Spec {
     pub fn new(cluster: &Cluster, kind: StoreKind, shard: Shard, tuning: Tuning) -> Self {
         let buckets = cluster.shard_buckets(kind, shard);
         Self { kind, buckets, attributes: cluster.attributes().clone(), tuning }
+    }
+
+    pub(crate) fn format(&self) -> Format {
+        Format::Store(self.kind)
     }
 }
 

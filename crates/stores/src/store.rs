@@ -8,7 +8,7 @@ use std::sync::atomic::AtomicU64;
 use bytes::Bytes;
 use meridian_model::codec::DecodeError;
 use meridian_model::query::{Answer, Query, QueryError};
-use meridian_model::{FoldNumber, Position};
+use meridian_model::{FoldNumber, Position, UnknownVersion};
 use meridian_protocol::records::{FeedBatch, Mark};
 
 use crate::{Dataset, Gauge};
@@ -106,6 +106,9 @@ pub enum StoreError {
     /// Drop the store and open an empty one, which a sibling will seed.
     #[error("the store's data is damaged: {0}")]
     Damaged(String),
+    /// Another build wrote it. It is sound, so leave it as it is.
+    #[error(transparent)]
+    Version(#[from] UnknownVersion),
     /// The store is unharmed. Restore again from chunk 0.
     #[error("the checkpoint is malformed")]
     BadCheckpoint,
@@ -128,7 +131,10 @@ impl From<std::io::Error> for StoreError {
 
 impl From<DecodeError> for StoreError {
     fn from(error: DecodeError) -> Self {
-        Self::Damaged(error.to_string())
+        match error {
+            DecodeError::Version(why) => Self::Version(why),
+            DecodeError::Checksum | DecodeError::Malformed => Self::Damaged(error.to_string()),
+        }
     }
 }
 

@@ -7,7 +7,8 @@ use std::time::Duration;
 
 use meridian_model::query::{Answer, Filter, Query, QueryError};
 use meridian_model::{
-    Attributes, Buckets, Entry, LogTime, Position, Region, Selection, StoreKind, ValueRef, Write,
+    Attributes, Buckets, Entry, Format, LogTime, Position, Region, Selection, StoreKind,
+    UnknownVersion, ValueRef, Write,
 };
 use meridian_protocol::records::FeedBatch;
 use meridian_stores::engine::{Engine, MemoryEngine};
@@ -229,4 +230,19 @@ fn copy_of(folder: &Path) -> tempfile::TempDir {
         fs::copy(&file, copy.path().join(file.strip_prefix(folder).unwrap())).unwrap();
     }
     copy
+}
+
+#[test]
+fn rows_of_another_version_are_refused_and_kept_though_the_engine_can_read_them() {
+    let (folder, tuning) = (tempfile::tempdir().unwrap(), Tuning::tiny());
+    let engine = || Medium::Folder(folder.path()).engine(&tuning).unwrap();
+    let (format, later) = (Format::Store(StoreKind::Kv), engine());
+    let found = format.version() + 1;
+    later.put(b"key", b"value");
+    later.seal(&[&[found][..], &crc32c::crc32c(&[found]).to_le_bytes()].concat());
+    later.save().unwrap();
+    drop(later);
+    let refusal = open(Medium::Folder(folder.path())).err();
+    assert_eq!(refusal, Some(StoreError::Version(UnknownVersion { format, found })));
+    assert_eq!(engine().get(b"key").unwrap().as_deref(), Some(&b"value"[..]));
 }

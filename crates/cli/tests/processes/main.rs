@@ -14,3 +14,4 @@ mod readme;
 mod rebuilding;
 mod restoring;
 mod verdicts;
+mod versions;

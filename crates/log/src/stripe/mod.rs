@@ -54,7 +54,7 @@ pub const LEADER_BYTES: usize = 2 * WRITES_BYTES + pacer::BYTES + acks::BYTES;
 const PACED_STRIPES: usize = 6;
 
 #[derive(Debug, Default, Serialize, Deserialize)]
-struct State {
+pub(crate) struct State {
     /// This much of the log is folded, and the sessions have its positions. It comes first, so
     /// that it can be read without the rest.
     settled: Length,

@@ -10,7 +10,7 @@
 //! and a salt that is drawn for each use of the file, so that nothing left over can pass for new.
 
 use bytes::Bytes;
-use meridian_model::{Index, codec};
+use meridian_model::{Format, Index, Inventory, UnknownVersion, codec};
 use meridian_protocol::disk::{Note, TapeId};
 use serde::{Deserialize, Serialize};
 
@@ -21,8 +21,9 @@ const COMMIT_BYTES: usize = 32;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) enum Label {
     /// It is salted with the file's number. The file before this one ends at `previous_end`.
+    /// Every version must begin alike as far as `versions`, or others would take it for a tear.
     Start {
-        version: u8,
+        versions: [u8; 3],
         salt: u32,
         previous_end: u32,
     },
@@ -94,14 +95,31 @@ impl<'a> Item<'a> {
 
     /// The sound item at the start of `bytes`, which were read from `offset`.
     pub(super) fn read(bytes: &'a [u8], (salt, offset): (u32, u32)) -> Option<Self> {
-        let (stated, length) = (bytes.first_chunk()?, Self::length(bytes)?);
-        let body = bytes.get(HEADER_BYTES..length as usize)?;
-        if checksum(salt, offset, &bytes[4..length as usize]) != u32::from_le_bytes(*stated) {
-            return None;
-        }
+        let body = sound_body(bytes, salt, offset)?;
         let (label, payload) = codec::decode(body).ok()?;
-        Some(Self { label, payload, length })
+        Some(Self { label, payload, length: (HEADER_BYTES + body.len()) as u32 })
     }
+
+    /// The first item of the file with this number. Its versions are checked before it is decoded.
+    pub(super) fn read_start(bytes: &'a [u8], file: u64) -> Result<Option<Self>, UnknownVersion> {
+        if let Some([_variant, header @ ..]) = sound_body(bytes, file as u32, 0) {
+            Format::Log.strip_header(header)?;
+        }
+        Ok(Self::read(bytes, (file as u32, 0)))
+    }
+}
+
+impl Label {
+    pub(super) fn start(salt: u32, previous_end: u32) -> Self {
+        let versions = Vec::from_iter(Format::Log.header()).try_into();
+        Self::Start { versions: versions.expect("a log carries two formats"), salt, previous_end }
+    }
+}
+
+fn sound_body(bytes: &[u8], salt: u32, offset: u32) -> Option<&[u8]> {
+    let (stated, length) = (bytes.first_chunk()?, Item::length(bytes)? as usize);
+    let body = bytes.get(HEADER_BYTES..length)?;
+    (checksum(salt, offset, &bytes[4..length]) == u32::from_le_bytes(*stated)).then_some(body)
 }
 
 /// Whether a write that began after `end` was committed anywhere in `file`.
@@ -114,4 +132,11 @@ pub(super) fn has_later_commit(file: &[u8], salt: u32, end: u32) -> bool {
 
 fn checksum(salt: u32, offset: u32, bytes: &[u8]) -> u32 {
     crc32c::crc32c_append(salt ^ offset, bytes)
+}
+
+pub(crate) fn describe_format(formats: &mut impl Inventory) {
+    formats.shape::<(Label, Bytes)>(Format::Log, "item");
+    let mut item = Vec::new();
+    Item::write(&Label::Commit { began: 1, oldest: 2 }, &"payload".into(), (3, 4), &mut item);
+    formats.sample(Format::Log, "item with salt 3 at offset 4", &item);
 }

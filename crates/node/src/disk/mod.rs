@@ -6,7 +6,7 @@
 mod appender;
 mod catalog;
 mod directory;
-mod item;
+pub(crate) mod item;
 mod recovery;
 mod tapes;
 #[cfg(test)]

@@ -4,8 +4,6 @@
 //! last write, or in the start of the newest file, looks like a tear. The log is then cut back to
 //! before it, which leaves the disk as it was at an earlier time, and every restart allows for that.
 
-use meridian_model::codec::{DecodeError, FORMAT_VERSION};
-
 use super::catalog::Catalog;
 use super::directory::Directory;
 use super::item::{Item, Label, Place, has_later_commit};
@@ -63,11 +61,8 @@ pub(super) fn recover(dir: &Directory) -> Result<Recovery, Failure> {
 
 /// `None` if the file has no whole write.
 fn contents(file: u64, bytes: &[u8]) -> Result<Option<Contents>, Failure> {
-    let Some(start) = Item::read(bytes, (file as u32, 0)) else { return Ok(None) };
-    let Label::Start { version, salt, previous_end } = start.label else { return Ok(None) };
-    if version != FORMAT_VERSION {
-        return Err(Failure::Disk(DecodeError::Version(version).to_string()));
-    }
+    let Some(start) = Item::read_start(bytes, file)? else { return Ok(None) };
+    let Label::Start { salt, previous_end, .. } = start.label else { return Ok(None) };
     let mut contents = Contents { items: Vec::new(), previous_end, end: 0, oldest: 0 };
     let (mut next, mut offset, mut whole) = (Some(start), 0, 0);
     while let Some(Item { label, length, .. }) = next {

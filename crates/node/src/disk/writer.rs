@@ -12,7 +12,6 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use meridian_model::Index;
-use meridian_model::codec::FORMAT_VERSION;
 use meridian_protocol::disk::{Change, Record};
 
 use super::appender::Appender;
@@ -169,8 +168,7 @@ impl Writer {
     }
 
     fn stage_start(&mut self, previous_end: u32) {
-        let start = Label::Start { version: FORMAT_VERSION, salt: self.current.salt, previous_end };
-        self.add(start, &Bytes::new());
+        self.add(Label::start(self.current.salt, previous_end), &Bytes::new());
     }
 
     fn add(&mut self, label: Label, payload: &Bytes) {

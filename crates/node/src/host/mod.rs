@@ -187,7 +187,7 @@ impl Host {
     }
 
     fn halt_if_fatal(&self, failure: &Failure) {
-        if let Failure::Disk(_) = failure {
+        if let Failure::Disk(_) | Failure::Version(_) = failure {
             halt(format!("{} in {}: {failure}", self.me, self.dir.display()));
         }
     }

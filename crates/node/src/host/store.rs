@@ -139,6 +139,7 @@ impl From<StoreError> for Failure {
     fn from(error: StoreError) -> Self {
         match error {
             StoreError::Disk(why) => Self::Disk(why),
+            StoreError::Version(why) => Self::Version(why),
             StoreError::Full => Self::Full,
             StoreError::Unreachable(why) => Self::Unreachable(why),
             StoreError::Damaged(why) => Self::Damaged(why),

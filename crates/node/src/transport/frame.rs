@@ -5,8 +5,8 @@
 //! envelope = length:u32 (from, to, message)?
 //! ```
 
-use meridian_model::Peer;
-use meridian_model::codec::{self, DecodeError, FORMAT_VERSION};
+use meridian_model::codec::{self, DecodeError};
+use meridian_model::{Format, Inventory, Peer, Region};
 use meridian_protocol::Message;
 
 /// A checkpoint travels as one message, so this is generous.
@@ -22,7 +22,7 @@ impl Frame {
     pub(super) fn new() -> Self {
         let mut bytes = Vec::with_capacity(1024);
         bytes.extend([0; HEADER_BYTES]);
-        bytes.push(FORMAT_VERSION);
+        bytes.push(Format::Peer.version());
         Self(bytes)
     }
 
@@ -85,11 +85,8 @@ pub fn open(bytes: &[u8], envelopes: &mut Vec<Envelope>) -> Result<Option<usize>
     if crc32c::crc32c(body) != checksum {
         return Err(DecodeError::Checksum);
     }
-    let mut rest = match body {
-        [FORMAT_VERSION, rest @ ..] => rest,
-        [version, ..] => return Err(DecodeError::Version(*version)),
-        [] => return Err(DecodeError::Malformed),
-    };
+    let (version, mut rest) = body.split_first().ok_or(DecodeError::Malformed)?;
+    Format::Peer.check(*version)?;
     while !rest.is_empty() {
         let split =
             take_u32(rest).and_then(|(length, rest)| rest.split_at_checked(length as usize));
@@ -105,4 +102,10 @@ pub fn open(bytes: &[u8], envelopes: &mut Vec<Envelope>) -> Result<Option<usize>
 
 fn take_u32(bytes: &[u8]) -> Option<(u32, &[u8])> {
     bytes.split_first_chunk().map(|(number, rest)| (u32::from_le_bytes(*number), rest))
+}
+
+pub(crate) fn describe_format(formats: &mut impl Inventory) {
+    let (mut frame, gateway) = (Frame::probe(), Peer::Gateway { region: Region(1), number: 2 });
+    frame.push(gateway, gateway, &Message::Listen);
+    formats.sample(Format::Peer, "frame", &frame.seal());
 }

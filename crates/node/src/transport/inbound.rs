@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
+use meridian_model::codec::DecodeError::Version;
 use meridian_trust::Stream;
 use tokio::io::{AsyncRead, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
@@ -15,7 +16,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::line::Ending;
 use super::{HANDSHAKE_PATIENCE, Transport, Way, mismatch, most_with_attempts, seats};
-use crate::{Channel, Hello};
+use crate::{Channel, Hello, HelloError};
 
 /// A dialler's first hello comes with the connection, however far away it is.
 const HELLO_PATIENCE: Duration = Duration::from_secs(2);
@@ -104,8 +105,12 @@ impl Transport {
         if super::tune(&socket).is_err() {
             return Ok(None);
         }
-        let first = timeout(HELLO_PATIENCE, hello(&mut socket)).await;
-        let Some(claim) = first.unwrap_or(Ok(None))? else { return Ok(None) };
+        let claim = timeout(HELLO_PATIENCE, hello(&mut socket)).await.unwrap_or(Ok(None));
+        if self.keyring.is_none() && matches!(claim, Err(HelloError::Decode(Version(_)))) {
+            // So that its log can say why too. One that expects TLS learns it when we dial it.
+            let _ = socket.write_all(&self.hello_to("", Channel::default()).to_bytes()).await;
+        }
+        let Some(claim) = claim? else { return Ok(None) };
         let Some(keyring) = &self.keyring else { return Ok(Some((socket.into(), claim))) };
         let claimed = || format!("it says that it is {:.64?}", claim.from);
         let mut stream = match keyring.accept_node(&claim.from, socket).await {
@@ -130,9 +135,9 @@ impl Transport {
     }
 }
 
-async fn hello(stream: &mut (impl AsyncRead + Unpin)) -> Result<Option<Hello>> {
+async fn hello(stream: &mut (impl AsyncRead + Unpin)) -> Result<Option<Hello>, HelloError> {
     match Hello::read(stream).await {
-        Err(crate::HelloError::Io(_)) => Ok(None),
+        Err(HelloError::Io(_)) => Ok(None),
         hello => Ok(Some(hello?)),
     }
 }

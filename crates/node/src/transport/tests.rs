@@ -361,6 +361,33 @@ async fn strangers_liars_and_garbage_lose_their_connection_and_nothing_else() {
 }
 
 #[tokio::test]
+async fn a_peer_that_differs_in_any_format_is_told_our_versions_and_is_not_heard() {
+    use meridian_model::Format;
+    let (b, address) = start_b().await;
+    let a = node(0, 1, &address);
+    let formats = [Format::Peer].into_iter().chain(Format::Peer.carries().iter().copied());
+    for (at, format) in formats.enumerate() {
+        let mut hello = a.hello_to("east-2", Channel::default()).to_bytes();
+        let (body, checksum) = hello[b"meridian".len() + 2..].split_last_chunk_mut().unwrap();
+        body[at] += 1;
+        *checksum = crc32c::crc32c(body).to_le_bytes();
+        let why = Hello::read(&mut &hello[..]).await.unwrap_err().to_string();
+        let named = format!("version {} of the {} format", format.version() + 1, format.name());
+        assert!(why.contains(&named), "{why}");
+
+        let mut stream = TcpStream::connect(&address).await.unwrap();
+        stream.write_all(&hello).await.unwrap();
+        Hello::read(&mut stream).await.expect("it is answered");
+        let mut frame = Frame::new();
+        frame.push(A, B, &numbered(0, 100));
+        let _reset = stream.write_all(&frame.seal()).await;
+        assert!(timeout(LONG, stream.read_u8()).await.expect("it is closed").is_err());
+    }
+    a.send(A, B, Message::Listen);
+    assert_eq!(receive(&b, 1).await, [Message::Listen]);
+}
+
+#[tokio::test]
 async fn all_links_together_are_bounded_and_each_still_takes_a_heartbeat() {
     let (_deaf, address) = bind().await;
     let a = node(0, 1, &address);
@@ -414,7 +441,7 @@ proptest! {
     #[test]
     fn no_frame_with_a_good_checksum_panics(body in prop::collection::vec(0..24u8, 0..64)) {
         let length = (body.len() as u32).to_le_bytes();
-        let body = [&[meridian_model::codec::FORMAT_VERSION][..], &length, &body].concat();
+        let body = [&[meridian_model::Format::Peer.version()][..], &length, &body].concat();
         let header = [body.len() as u32, crc32c::crc32c(&body)].map(u32::to_le_bytes).concat();
         let opened = frame::open(&[header, body].concat(), &mut Vec::new());
         prop_assert_ne!(opened, Ok(None));

@@ -83,3 +83,16 @@ fn a_scrub_finds_a_row_that_was_altered() {
     );
     assert!(matches!(scrub(&*store), Err(StoreError::Damaged(_))));
 }
+
+#[test]
+fn a_copy_of_another_version_is_refused_and_kept() {
+    let (mut rig, disk) = (Rig::new(StoreKind::Kv, 40), Disk::real());
+    let store = rig.open(&disk);
+    rig.follow(&*store, 20).unwrap();
+    // A header that is only the version 3, and its checksum.
+    disk.sql("UPDATE shards SET header = decode('03a5a02d41', 'hex')");
+    let everything = "SELECT boot, (SELECT count(*) FROM versions) FROM shards";
+    let before = disk.sql(everything);
+    assert!(matches!(rig.try_open(&disk), Err(StoreError::Version(_))));
+    assert_eq!(disk.sql(everything), before);
+}

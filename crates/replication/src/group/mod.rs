@@ -15,7 +15,7 @@ mod lineage;
 mod punctuality;
 mod quorum;
 mod restored;
-mod store;
+pub(crate) mod store;
 mod vouchers;
 
 use std::collections::VecDeque;

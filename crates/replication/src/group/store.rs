@@ -1,15 +1,15 @@
 //! Shows a [`Tape`] to the Raft library as its log.
 
 use bytes::Bytes;
-use meridian_model::{Index, codec};
+use meridian_model::{Format, Index, Inventory, codec};
 use meridian_protocol::disk::{Note, Record, Recovered, SyncId};
-use meridian_protocol::records;
+use meridian_protocol::{Boot, records};
 use raft::eraftpb::{ConfState, Entry, HardState, Snapshot};
 use raft::{GetEntriesContext, RaftState, StorageError};
 use serde::{Deserialize, Serialize};
 
 use super::GroupConfig;
-use super::vouchers::{Committed, Vouchers};
+use super::vouchers::{self, Committed, Vouchers};
 use crate::{DiskQueue, Tape};
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -172,4 +172,11 @@ impl raft::Storage for Store {
         start.set_conf_state(self.voters());
         Ok(snapshot)
     }
+}
+
+pub(crate) fn describe_format(formats: &mut impl Inventory) {
+    formats.shape::<Ballot>(Format::Checkpoints, "ballot");
+    formats.shape::<Vouchers>(Format::Checkpoints, "vouchers");
+    formats.shape::<Contents>(Format::Peer, "snapshot");
+    formats.sample(Format::Records, "voucher", &vouchers::context(1, Boot(2)));
 }

@@ -11,7 +11,7 @@ mod restock;
 pub(crate) mod screening;
 mod splice;
 pub(crate) mod unpacked;
-mod upkeep;
+pub(crate) mod upkeep;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

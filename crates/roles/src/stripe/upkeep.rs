@@ -19,9 +19,12 @@ const UNTESTIFIED_RUNS: usize = 8_192;
 /// is kept learns from these where its last writes went. For older ones it claims a testament.
 type LastRuns = VecDeque<(FoldNumber, Run)>;
 
+/// What is kept beside the shares.
+pub(crate) type Checkpoint = (Vec<Milestone>, BTreeMap<Region, LastRuns>);
+
 /// A point at which all the tapes can be cut together.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-struct Milestone {
+pub(crate) struct Milestone {
     fold: FoldNumber,
     /// For each region.
     batches: Vec<BatchNumber>,
@@ -40,7 +43,7 @@ pub(super) struct Milestones {
 
 impl Milestones {
     pub(super) fn recover(shares: &Tape, regions: usize) -> Self {
-        let (passed, last_runs): (Vec<Milestone>, _) =
+        let (passed, last_runs): Checkpoint =
             shares.checkpoint().map(|(_, state)| records::read(state)).unwrap_or_default();
         let batches = passed.last().map(|last| last.batches.clone());
         let batches = batches.unwrap_or_else(|| vec![BatchNumber::ZERO; regions]);
@@ -49,7 +52,7 @@ impl Milestones {
 
     /// Takes the last runs from the checkpoint that came with a rebase.
     pub(super) fn inherit(&mut self, checkpoint: &[u8], shares: &mut Tape, disk: &mut DiskQueue) {
-        let decoded = codec::decode::<(Vec<Milestone>, _)>(checkpoint);
+        let decoded = codec::decode::<Checkpoint>(checkpoint);
         self.last_runs = decoded.map(|(_, last_runs)| last_runs).unwrap_or_default();
         self.save(shares, disk);
     }

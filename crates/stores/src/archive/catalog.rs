@@ -7,11 +7,11 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use meridian_model::LogTime;
-use meridian_model::codec::{self, FORMAT_VERSION};
+use meridian_model::{LogTime, codec};
 use meridian_protocol::records::Mark;
 use serde::{Deserialize, Serialize};
 
+use super::FORMAT;
 use super::draft::Draft;
 use super::file::File;
 use super::names::Names;
@@ -61,7 +61,7 @@ pub(super) struct Catalog {
 }
 
 #[derive(Serialize, Deserialize)]
-struct Manifest {
+pub(super) struct Manifest {
     format: u8,
     saved: Mark,
     log_time: LogTime,
@@ -80,22 +80,34 @@ impl Manifest {
     }
 
     fn parse(json: &[u8]) -> Result<Self, StoreError> {
-        let mut manifest: Self =
+        #[derive(Deserialize)]
+        struct AnyVersion {
+            format: u8,
+        }
+        let AnyVersion { format } =
             serde_json::from_slice(json).map_err(|why| damaged(MANIFEST, why))?;
+        match Self::parse_as_current(json) {
+            Ok(manifest) if format == FORMAT.version() => Ok(manifest),
+            // Only this version has that checksum, so it is the number that has been spoilt.
+            Ok(_) => Err(damaged(MANIFEST, codec::DecodeError::Checksum)),
+            Err(damage) => Err(FORMAT.check(format).map_or_else(StoreError::from, |()| damage)),
+        }
+    }
+
+    fn parse_as_current(json: &[u8]) -> Result<Self, StoreError> {
+        let manifest: Self = serde_json::from_slice(json).map_err(|why| damaged(MANIFEST, why))?;
         let claimed = manifest.checksum;
+        let mut manifest = Self { format: FORMAT.version(), ..manifest };
         manifest.stamp();
         if manifest.checksum != claimed {
             return Err(damaged(MANIFEST, codec::DecodeError::Checksum));
-        }
-        if manifest.format != FORMAT_VERSION {
-            return Err(damaged(MANIFEST, codec::DecodeError::Version(manifest.format)));
         }
         Ok(manifest)
     }
 }
 
 #[derive(Serialize, Deserialize)]
-struct Page {
+pub(super) struct Page {
     objects: Vec<Arc<Object>>,
 }
 
@@ -149,7 +161,7 @@ impl Catalog {
             self.paged += sizes.page_objects;
         }
         let mut manifest = Manifest {
-            format: FORMAT_VERSION,
+            format: FORMAT.version(),
             saved: self.mark,
             log_time: self.time,
             pages: self.pages.clone(),

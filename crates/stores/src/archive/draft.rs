@@ -4,6 +4,7 @@
 
 use meridian_model::{Position, codec};
 
+use super::FORMAT;
 use super::catalog::Sizes;
 use super::columns::{self, FileWriter};
 use super::file::Hallmark;
@@ -69,7 +70,7 @@ impl<'a> Draft<'a> {
             rows.clear();
         }
         let Self { mut object, mut upload, mut file, groups, postings, .. } = self;
-        let (start, directory) = (file.bytes_written() as u64, codec::seal(&groups));
+        let (start, directory) = (file.bytes_written() as u64, codec::seal(FORMAT, &groups));
         file.write_all(&directory).expect(ENCODES);
         object.directory = start..file.bytes_written() as u64;
         object.directory_hash = Hallmark::of(&directory);

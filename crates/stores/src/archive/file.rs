@@ -8,6 +8,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::FORMAT;
 use super::shelf::{Shelf, damaged};
 use crate::store::SCRUB_BYTES;
 use crate::{Pace, StoreError};
@@ -57,7 +58,7 @@ impl File {
         if Hallmark::of(&sealed) != expected {
             return Err(damaged(&self.path, "it is not what the manifest names"));
         }
-        codec::unseal(&sealed).map_err(|why| damaged(&self.path, why))
+        codec::unseal(FORMAT, &sealed).map_err(|why| damaged(&self.path, why))
     }
 
     /// Reads on from the part already `seen`. The last piece is given only if the whole is sound.

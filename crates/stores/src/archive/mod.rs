@@ -36,7 +36,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
 
 use meridian_model::query::{Answer, Query, QueryError};
-use meridian_model::{FoldNumber, LogTime, Position, Write};
+use meridian_model::{FoldNumber, Format, Inventory, LogTime, Position, StoreKind, Write};
 use meridian_protocol::records::{FeedBatch, Mark};
 
 use crate::{
@@ -52,6 +52,7 @@ use snapshot::Snapshot;
 use transfer::{Incoming, Outgoing, Piece};
 use unsaved::{Spares, Unsaved};
 
+const FORMAT: Format = Format::Store(StoreKind::Archive);
 const FOLDERS: [&str; 3] = [object::FOLDER, postings::FOLDER, catalog::PAGE_FOLDER];
 
 /// An import's objects need not be large to be found quickly, and small ones are quicker to make.
@@ -129,6 +130,15 @@ impl Keeper {
         self.untidy = self.published.iter().filter(|it| it.strong_count() > 0).count() > 1;
         self.tidy(shelf, &FOLDERS)
     }
+}
+
+pub(crate) fn describe_format(formats: &mut impl Inventory) {
+    formats.shape::<catalog::Manifest>(FORMAT, "manifest");
+    formats.shape::<catalog::Page>(FORMAT, "page");
+    formats.shape::<Vec<object::Group>>(FORMAT, "directory");
+    formats.shape::<Vec<postings::Posting>>(FORMAT, "postings");
+    formats.shape::<Vec<postings::Fence>>(FORMAT, "fences");
+    formats.shape::<(u64, Piece)>(FORMAT, "chunk");
 }
 
 fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {

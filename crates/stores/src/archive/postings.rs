@@ -12,6 +12,7 @@ use meridian_model::codec;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::FORMAT;
 use super::file::{File, Hallmark};
 use super::names::Touched;
 use super::shelf::{Shelf, Upload};
@@ -77,7 +78,7 @@ impl RunHeader {
 
 /// A block's first posting, and its place in the file.
 #[derive(Serialize, Deserialize)]
-struct Fence {
+pub(super) struct Fence {
     first: (KeyHash, GroupNumber),
     offset: u64,
     hash: Hallmark,
@@ -233,7 +234,7 @@ impl Writer {
         for posting in &mut self.block {
             (posting.key.0, before) = (posting.key.0.wrapping_sub(before.0), posting.key);
         }
-        let bytes = codec::seal(&self.block);
+        let bytes = codec::seal(FORMAT, &self.block);
         let (offset, hash) = (self.run.header.file.bytes, Hallmark::of(&bytes));
         self.run.fences.push(Fence { first, offset, hash });
         self.block.clear();
@@ -248,7 +249,7 @@ impl Writer {
     fn finish(mut self) -> Result<Run, StoreError> {
         self.end_block()?;
         self.run.header.fences_at = self.run.header.file.bytes;
-        let fences = codec::seal(&self.run.fences);
+        let fences = codec::seal(FORMAT, &self.run.fences);
         self.run.header.fences_hash = Hallmark::of(&fences);
         self.write(&fences)?;
         self.upload.finish()?;

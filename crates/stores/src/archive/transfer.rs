@@ -7,6 +7,7 @@ use meridian_model::{LogTime, codec};
 use meridian_protocol::records::Mark;
 use serde::{Deserialize, Serialize};
 
+use super::FORMAT;
 use super::catalog::Catalog;
 use super::file::File;
 use super::names::Names;
@@ -26,7 +27,8 @@ pub(super) enum Piece {
 
 impl Piece {
     pub(super) fn unpack(chunk: &Chunk) -> Result<Self, StoreError> {
-        let (number, piece): (u64, Self) = codec::unseal(&chunk.data).map_err(|_| BadCheckpoint)?;
+        let (number, piece): (u64, Self) =
+            codec::unseal(FORMAT, &chunk.data).map_err(|_| BadCheckpoint)?;
         let agrees = number == chunk.number && chunk.last == matches!(piece, Self::End(..));
         agrees.then_some(piece).ok_or(BadCheckpoint)
     }
@@ -87,7 +89,7 @@ impl Checkpoint for Outgoing {
         let (number, piece) = (self.chunks, self.next_piece()?);
         self.chunks += 1;
         let last = matches!(piece, Piece::End(..));
-        Ok(Chunk { number, data: codec::seal(&(number, piece)).into(), last })
+        Ok(Chunk { number, data: codec::seal(FORMAT, &(number, piece)).into(), last })
     }
 }
 

@@ -4,7 +4,7 @@
 //! zero. An engine has no log. Each save carries a small *note*, which is how a store's mark and its
 //! data stay together.
 
-mod disk;
+pub(crate) mod disk;
 mod memory;
 
 use std::ops::ControlFlow;

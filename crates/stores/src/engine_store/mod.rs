@@ -6,7 +6,7 @@
 //! - The note says when an import or a restore is under way. Rows found with such a note are
 //!   thrown away.
 
-mod transfer;
+pub(crate) mod transfer;
 
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, RwLock, RwLockReadGuard};
@@ -170,9 +170,10 @@ fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 impl<S: Schema> EngineStore<S> {
     pub fn open(engine: Arc<dyn Engine>, spec: &Spec) -> Result<Self, StoreError> {
         let note = engine.recovered_note();
-        let header: Header = note.map_or(Ok(Header::default()), |note| codec::unseal(&note))?;
+        let header: Header =
+            note.map_or(Ok(Header::default()), |note| codec::unseal(spec.format(), &note))?;
         if !header.whole {
-            engine.clear(&codec::seal(&header))?;
+            engine.clear(&codec::seal(spec.format(), &header))?;
         }
         let store = Self {
             engine,
@@ -214,7 +215,8 @@ impl<S: Schema> EngineStore<S> {
     /// Stops serving and drops every row. A crash will now resume at `mark`, which is position 0.
     fn empty(&self, mark: Mark) -> Result<(), StoreError> {
         self.set_schema(None);
-        self.engine.clear(&codec::seal(&Header { mark, ..Header::default() }))?;
+        self.engine
+            .clear(&codec::seal(self.spec.format(), &Header { mark, ..Header::default() }))?;
         *lock(&self.standing) = Standing { applied: mark, saved: mark, ..Standing::default() };
         Ok(())
     }
@@ -238,7 +240,7 @@ impl<S: Schema> EngineStore<S> {
         let mut writer = lock(&self.writer);
         let Some(schema) = &*self.schema() else { return Ok(None) };
         schema.seal()?;
-        self.engine.seal(&codec::seal(&writer.header));
+        self.engine.seal(&codec::seal(self.spec.format(), &writer.header));
         writer.sealed_at = writer.header.time;
         lock(&self.standing).urge = Urge::Content;
         let (mark, horizon) = (writer.header.mark, writer.header.horizon());
@@ -324,7 +326,12 @@ impl<S: Schema> Store for EngineStore<S> {
         let Some(schema) = &*self.schema() else { return Ok(None) };
         schema.seal()?;
         let (header, rows) = (writer.header.clone(), self.engine.snapshot());
-        Ok(Some(Box::new(Outgoing::new(header, rows, self.spec.tuning.chunk_bytes))))
+        Ok(Some(Box::new(Outgoing::new(
+            self.spec.format(),
+            header,
+            rows,
+            self.spec.tuning.chunk_bytes,
+        ))))
     }
 
     fn restore(&self, chunk: &Chunk) -> Result<(), StoreError> {
@@ -332,7 +339,7 @@ impl<S: Schema> Store for EngineStore<S> {
         let incoming =
             if chunk.number == 0 { Some(Incoming::default()) } else { writer.incoming.take() };
         let mut incoming = incoming.ok_or(StoreError::BadCheckpoint)?;
-        let header = incoming.take(chunk)?;
+        let header = incoming.take(self.spec.format(), chunk)?;
         if chunk.number == 0 {
             self.empty(Mark::default())?;
         }
@@ -343,7 +350,7 @@ impl<S: Schema> Store for EngineStore<S> {
             writer.incoming = Some(incoming);
             return Ok(());
         };
-        self.engine.seal(&codec::seal(&header));
+        self.engine.seal(&codec::seal(self.spec.format(), &header));
         self.engine.save()?;
         self.resume(&mut writer, header)
     }

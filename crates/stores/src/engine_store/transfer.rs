@@ -1,7 +1,7 @@
 //! A checkpoint of an engine: its rows in order, in sealed chunks, with the header in the last.
 
 use bytes::Bytes;
-use meridian_model::{Position, codec};
+use meridian_model::{Format, Position, codec};
 use meridian_protocol::records::Mark;
 use serde::{Deserialize, Serialize, Serializer};
 
@@ -10,7 +10,7 @@ use crate::engine::{KEY_BYTES, RESERVED, Row, Rows};
 use crate::{Checkpoint, Chunk, StoreError};
 
 #[derive(Serialize, Deserialize)]
-struct Body<'a> {
+pub(crate) struct Body<'a> {
     number: u64,
     #[serde(borrow)]
     rows: Vec<(Raw<'a>, Position, Raw<'a>)>,
@@ -28,6 +28,7 @@ impl Serialize for Raw<'_> {
 }
 
 pub(crate) struct Outgoing {
+    format: Format,
     header: Header,
     rows: Rows,
     chunk_bytes: usize,
@@ -35,8 +36,8 @@ pub(crate) struct Outgoing {
 }
 
 impl Outgoing {
-    pub(crate) fn new(header: Header, rows: Rows, chunk_bytes: usize) -> Self {
-        Self { header: Header { whole: true, ..header }, rows, chunk_bytes, sent: 0 }
+    pub(crate) fn new(format: Format, header: Header, rows: Rows, chunk_bytes: usize) -> Self {
+        Self { format, header: Header { whole: true, ..header }, rows, chunk_bytes, sent: 0 }
     }
 }
 
@@ -57,7 +58,7 @@ impl Checkpoint for Outgoing {
         self.sent += 1;
         let rows = rows.iter().map(|row| (Raw(&row.key), row.version, Raw(&row.value))).collect();
         let body = Body { number, rows, header: last.then(|| self.header.clone()) };
-        Ok(Chunk { number, data: Bytes::from(codec::seal(&body)), last })
+        Ok(Chunk { number, data: Bytes::from(codec::seal(self.format, &body)), last })
     }
 }
 
@@ -73,8 +74,13 @@ pub(super) struct Incoming {
 
 impl Incoming {
     /// Returns the header if this was the last chunk.
-    pub(super) fn take(&mut self, chunk: &Chunk) -> Result<Option<Header>, StoreError> {
-        let body: Body = codec::unseal(&chunk.data).map_err(|_| StoreError::BadCheckpoint)?;
+    pub(super) fn take(
+        &mut self,
+        format: Format,
+        chunk: &Chunk,
+    ) -> Result<Option<Header>, StoreError> {
+        let body: Body =
+            codec::unseal(format, &chunk.data).map_err(|_| StoreError::BadCheckpoint)?;
         if (body.number, chunk.number, chunk.last)
             != (self.taken, self.taken, body.header.is_some())
         {

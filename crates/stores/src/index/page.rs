@@ -22,7 +22,7 @@ pub(super) struct List {
 
 /// A [`List`] as it lies on a page.
 #[derive(Serialize, Deserialize)]
-pub(super) struct Packed<'a> {
+pub(crate) struct Packed<'a> {
     #[serde(serialize_with = "whole")]
     pub(super) term: &'a [u8],
     pub(super) column: Column,

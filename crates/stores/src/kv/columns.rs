@@ -33,7 +33,7 @@ struct Column {
 }
 
 /// A column's row: its name, and its symbols if it has them.
-type Stored<'a> = (&'a str, Option<Vec<u64>>);
+pub(crate) type Stored<'a> = (&'a str, Option<Vec<u64>>);
 
 /// For the writer.
 pub(super) struct Learner {

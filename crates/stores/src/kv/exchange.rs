@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use meridian_model::query::EntityState;
-use meridian_model::{Key, Position, Value};
+use meridian_model::{Format, Key, Position, StoreKind, Value};
 
 use super::columns::{self, Columns};
 use super::merge::Merge;
@@ -51,7 +51,12 @@ pub fn checkpoint(
     });
     // The columns' keys come after the entities', and by then all have been learnt.
     let rows = images.chain(std::iter::once(learnt).flat_map(|learnt| learnt.snapshot()));
-    Ok(Box::new(Outgoing::new(header, Box::new(rows), tuning.chunk_bytes)))
+    Ok(Box::new(Outgoing::new(
+        Format::Store(StoreKind::Kv),
+        header,
+        Box::new(rows),
+        tuning.chunk_bytes,
+    )))
 }
 
 /// Holds a sibling's checkpoint until it is whole, since no row can be read before the last.

@@ -10,7 +10,7 @@
 //! except by forgetting a removal from before the horizon for those.
 
 pub mod answers;
-mod columns;
+pub(crate) mod columns;
 pub mod exchange;
 mod heat;
 mod merge;

@@ -21,7 +21,7 @@ pub(super) const MAX_TRANSFERS: usize = 3;
 const LEASE: Duration = Duration::from_secs(30);
 
 /// Tells one checkpoint from every other.
-pub(super) type Edition = (Boot, u64);
+pub(crate) type Edition = (Boot, u64);
 
 /// Who pulls, and the number that they chose.
 type Name = (Peer, u64);

@@ -11,7 +11,7 @@
 //! own. Whatever has to wait, waits here, where it can be batched, refused or dropped.
 
 mod audits;
-mod donor;
+pub(crate) mod donor;
 mod feed;
 mod job;
 mod queries;

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 const STEPS: u64 = 64;
 
 #[derive(Default, Serialize, Deserialize)]
-pub(super) struct Ledger {
+pub(crate) struct Ledger {
     /// The blocks after this position fit the budget. It never goes back.
     pub(super) floor: Position,
     /// Those blocks, a step at a time: the last position of each step, and its bytes.

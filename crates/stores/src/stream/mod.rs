@@ -6,7 +6,7 @@
 //! may ask for them.
 
 mod block;
-mod ledger;
+pub(crate) mod ledger;
 mod page;
 #[cfg(test)]
 mod tests;

@@ -9,7 +9,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 
-use meridian_model::codec;
+use meridian_model::{Format, codec};
 
 use super::run::{Piece, Run};
 use super::table::{Label, Shelf, Table};
@@ -28,7 +28,7 @@ pub(super) struct Manifest {
 }
 
 /// The note; and for each run its number, and each piece's table and start.
-type Stored = (Option<Vec<u8>>, Vec<(u64, Vec<(Label, Vec<u8>)>)>);
+pub(crate) type Stored = (Option<Vec<u8>>, Vec<(u64, Vec<(Label, Vec<u8>)>)>);
 
 impl Manifest {
     /// Reads it, or starts one in an empty folder.
@@ -42,7 +42,7 @@ impl Manifest {
                 Self::default().write(volume, folder)?;
                 Stored::default()
             }
-            read => codec::unseal(&read?)?,
+            read => codec::unseal(Format::Tables, &read?)?,
         };
         // What was read may be a rename that no sync followed. It must last before the tables'
         // folder says that there is a manifest, and before the files of the last one go.
@@ -112,6 +112,6 @@ impl Manifest {
         let piece = |piece: &Piece| (piece.table.label, piece.start.to_vec());
         let runs = self.runs.iter().map(|(at, run)| (*at, run.0.iter().map(piece).collect()));
         let stored: Stored = (self.note.clone(), runs.collect());
-        Ok(volume.replace(&folder.join(MANIFEST_FILE), &codec::seal(&stored))?)
+        Ok(volume.replace(&folder.join(MANIFEST_FILE), &codec::seal(Format::Tables, &stored))?)
     }
 }

@@ -15,11 +15,11 @@ mod block;
 mod census;
 mod compactor;
 mod layer;
-mod manifest;
+pub(crate) mod manifest;
 mod merged;
 mod run;
 mod scribe;
-mod summary;
+pub(crate) mod summary;
 mod table;
 #[cfg(test)]
 mod tests;

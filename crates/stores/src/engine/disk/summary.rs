@@ -22,7 +22,7 @@ const KEYS_PER_WORD: usize = 5;
 const RESTART_EVERY: usize = 16;
 
 #[derive(Serialize, Deserialize)]
-pub(super) struct Summary {
+pub(crate) struct Summary {
     pub(super) first_key: Bytes,
     pub(super) last_key: Bytes,
     pub(super) rows: u64,

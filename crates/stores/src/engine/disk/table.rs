@@ -62,7 +62,7 @@ impl Shelf {
 
 /// What a manifest says of a table.
 #[derive(Clone, Copy, Serialize, Deserialize)]
-pub(super) struct Label {
+pub(crate) struct Label {
     pub(super) number: u64,
     pub(super) bytes: u64,
     summary_at: u64,

@@ -1,0 +1,104 @@
+//! The formats whose types are public: messages, records, bookmarks and the client's session.
+
+use std::time::Duration;
+
+use meridian_api::frames;
+use meridian_model::api::{Call, Error, Request, Response, Stamp};
+use meridian_model::cluster::RoleName;
+use meridian_model::query::{Cell, Cells};
+use meridian_model::{
+    Bookmark, Bucket, Changes, Cluster, ClusterId, Fingerprint, Format, Inventory, LogTime, Peer,
+    Position, RequestId, StoreKind, Transaction, Value, ValueRef, codec,
+};
+use meridian_protocol::Message;
+use meridian_protocol::records::{Batch, Block, FeedBatch, Fold, Ruling, Share, Update};
+
+pub(crate) fn describe(formats: &mut impl Inventory) {
+    formats.shape::<(Peer, Peer, Message)>(Format::Peer, "envelope");
+    formats.shape::<FeedBatch>(Format::Peer, "feed batch");
+    records(formats);
+    session(formats);
+    folder(formats);
+
+    formats.shape::<Bookmark>(Format::Bookmark, "bookmark");
+    let text = Bookmark::at(ClusterId(7), Position(812)).to_string();
+    formats.sample(Format::Bookmark, "text", text.as_bytes());
+
+    // These are encoded inside plain bytes, where a tracer cannot follow.
+    let stores = StoreKind::ALL.map(Format::Store);
+    for format in [Format::Peer, Format::Records, Format::Session].into_iter().chain(stores) {
+        formats.shape::<(&str, Option<ValueRef<'_>>)>(format, "change");
+        formats.sample(format, "changes", changes().as_bytes());
+    }
+    for format in [Format::Peer, Format::Session, Format::Postgres] {
+        formats.shape::<Cell>(format, "cell");
+        let cell = Cell { attribute: "slot".into(), version: Position(640), value: Some(7.into()) };
+        formats.sample(format, "cells", &codec::encode(&Cells::from(vec![cell])));
+    }
+}
+
+pub(crate) fn cluster() -> Cluster {
+    Cluster::parse(include_str!("cluster.toml")).unwrap()
+}
+
+/// Every kind of value, and a removal.
+pub(crate) fn changes() -> Changes {
+    let values: [Value; 5] = [
+        "loaded".into(),
+        (-7).into(),
+        Value::Float(0.5),
+        true.into(),
+        Value::Bytes(vec![0, 255].into()),
+    ];
+    let values = values.iter().map(|value| Some(value.as_ref())).chain([None]);
+    ["status", "eta", "weight", "sealed", "photo", "notes"].into_iter().zip(values).collect()
+}
+
+fn records(formats: &mut impl Inventory) {
+    formats.shape::<Batch>(Format::Records, "batch");
+    formats.shape::<Block>(Format::Records, "block");
+    formats.shape::<Fold>(Format::Records, "fold");
+    formats.shape::<Ruling>(Format::Records, "ruling");
+    formats.shape::<Share>(Format::Records, "share");
+
+    let id = RequestId { client: "depot-17".into(), sequence: 42 };
+    let (entity, changes) = ("shipment/1".into(), changes());
+    // A resend is known by these, however long ago and by whichever build the first was logged.
+    let fingerprint = Fingerprint::of_write(&id, &entity, &changes);
+    let of_transaction = Fingerprint::of_transaction(&id, &Transaction::default());
+    formats.sample(Format::Records, "fingerprints", &codec::encode(&(fingerprint, of_transaction)));
+    let stamp = Stamp { id, settled_below: 40, fingerprint, quota_kib: Default::default() };
+    let updates = vec![Update { stamp, entity, changes }];
+    let batch = Batch { time: LogTime::from_micros(5), updates };
+    let packed = batch.pack(LogTime::from_micros(6));
+    assert_eq!(Batch::unpack(&packed), codec::encode(&batch));
+    formats.sample(Format::Records, "packed batch", &packed);
+
+    // They say which stripe's log and which shard a key is in.
+    formats.shape::<Bucket>(Format::Records, "bucket");
+    let buckets = ["", "shipment/1", "é"].map(Bucket::of);
+    formats.sample(Format::Records, "buckets", &codec::encode(&buckets));
+}
+
+fn session(formats: &mut impl Inventory) {
+    assert_eq!(frames::PROTOCOL, format!("meridian-session/{}", Format::Session.version()));
+    formats.shape::<frames::RequestBody>(Format::Session, "request");
+    formats.shape::<Result<Response, Error>>(Format::Session, "answer");
+
+    let (timeout, mut sent) = (Duration::from_secs(1), Vec::new());
+    let request = Request { call: Call::Verify { resume: None }, bookmark: None, timeout };
+    frames::put_ping(&mut sent);
+    frames::put_request(9, &request, timeout, &mut sent).unwrap();
+    frames::put_answer(9, Err(Error::invalid("no")), &mut sent);
+    formats.sample(Format::Session, "ping, request and answer", &sent);
+}
+
+/// A stamp and a hello hold a hash of the cluster file, and a role's folder has its name.
+fn folder(formats: &mut impl Inventory) {
+    let cluster = cluster();
+    for format in [Format::Folder, Format::Peer] {
+        formats.sample(format, "charter", &cluster.charter().to_le_bytes());
+    }
+    let roles = Vec::from_iter(cluster.peers().map(|peer| RoleName::from(peer).to_string()));
+    formats.sample(Format::Folder, "roles", roles.join(" ").as_bytes());
+}

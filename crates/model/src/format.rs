@@ -1,0 +1,132 @@
+//! Every format that outlives a process or passes between two, each with a version of its own.
+//!
+//! A build reads only the versions that it writes. It refuses any other by name, and never takes
+//! one for damage. Tests hold each version's shape and bytes: `docs/formats.md` says how to change one.
+
+use serde::{Deserialize, Serialize};
+
+use crate::StoreKind;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Format {
+    /// The hello, the frames and the messages between nodes.
+    Peer,
+    /// What is written on tapes.
+    Records,
+    /// The state that roles keep beside their tapes, and pass to their peers.
+    Checkpoints,
+    /// The files in which a hub or a stripe replica keeps its tapes.
+    Log,
+    /// A node's stamp, and the names of its roles' folders.
+    Folder,
+    /// The manifest and the tables of the stores' engine, whatever rows they hold.
+    Tables,
+    /// What one kind of store keeps, which is also what it seeds a sibling with.
+    Store(StoreKind),
+    /// A key-value copy's tables in PostgreSQL.
+    Postgres,
+    Bookmark,
+    PageToken,
+    /// The frames of the Rust client's upgraded connection.
+    Session,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error(
+    "it has version {found} of the {} format, and this build reads only version {}",
+    format.name(),
+    format.version()
+)]
+pub struct UnknownVersion {
+    pub format: Format,
+    pub found: u8,
+}
+
+impl Format {
+    const KV: Self = Self::Store(StoreKind::Kv);
+    const INDEX: Self = Self::Store(StoreKind::Index);
+    const ARCHIVE: Self = Self::Store(StoreKind::Archive);
+    const STREAM: Self = Self::Store(StoreKind::Stream);
+
+    /// Raise a version when its format first changes after a release.
+    const fn name_and_version(self) -> (&'static str, u8) {
+        match self {
+            Self::Peer => ("peer", 4),
+            Self::Records => ("records", 4),
+            Self::Checkpoints => ("checkpoints", 4),
+            Self::Log => ("log", 4),
+            Self::Folder => ("folder", 4),
+            Self::Tables => ("tables", 4),
+            Self::Store(StoreKind::Kv) => ("kv", 4),
+            Self::Store(StoreKind::Index) => ("index", 4),
+            Self::Store(StoreKind::Archive) => ("archive", 4),
+            Self::Store(StoreKind::Stream) => ("stream", 4),
+            Self::Postgres => ("postgres", 4),
+            Self::Bookmark => ("bookmark", 4),
+            Self::PageToken => ("page-token", 4),
+            Self::Session => ("session", 5),
+        }
+    }
+
+    pub const fn name(self) -> &'static str {
+        self.name_and_version().0
+    }
+
+    pub const fn version(self) -> u8 {
+        self.name_and_version().1
+    }
+
+    /// The formats that it carries. It states their versions too, so that a folder or a peer is
+    /// refused whole, before any of its parts has been acted on.
+    pub const fn carries(self) -> &'static [Self] {
+        use Format::{Checkpoints, Log, Records, Tables};
+        match self {
+            Self::Peer => {
+                &[Records, Checkpoints, Self::KV, Self::INDEX, Self::ARCHIVE, Self::STREAM]
+            }
+            Self::Log => &[Records, Checkpoints],
+            Self::Folder => &[
+                Log,
+                Records,
+                Checkpoints,
+                Tables,
+                Self::KV,
+                Self::INDEX,
+                Self::ARCHIVE,
+                Self::STREAM,
+            ],
+            _ => &[],
+        }
+    }
+
+    /// Its own version, and then that of each format that it carries.
+    pub fn header(self) -> impl Iterator<Item = u8> {
+        self.with_carried().map(Self::version)
+    }
+
+    /// Checks a [`Format::header`], and gives the bytes after it; or `None` if it is cut short.
+    pub fn strip_header(self, mut bytes: &[u8]) -> Result<Option<&[u8]>, UnknownVersion> {
+        for format in self.with_carried() {
+            let Some(found) = bytes.split_off_first() else { return Ok(None) };
+            format.check(*found)?;
+        }
+        Ok(Some(bytes))
+    }
+
+    pub fn check(self, found: u8) -> Result<(), UnknownVersion> {
+        if found == self.version() { Ok(()) } else { Err(UnknownVersion { format: self, found }) }
+    }
+
+    fn with_carried(self) -> impl Iterator<Item = Self> {
+        [self].into_iter().chain(self.carries().iter().copied())
+    }
+}
+
+/// How a crate shows the tests of formats what it encodes, though its types are private.
+pub trait Inventory {
+    /// `T` is encoded in `format`. Every type that it holds is found from there.
+    fn shape<T: Serialize + Deserialize<'static>>(&mut self, format: Format, name: &str);
+
+    /// For bytes that are laid out by hand, or come from a hash.
+    fn sample(&mut self, format: Format, name: &str, bytes: &[u8]);
+}

@@ -1,0 +1,12 @@
+//! What this crate encodes, for the tests that hold each format to its version.
+
+use meridian_model::{Format, Inventory};
+
+use crate::{disk, folder, hello, transport};
+
+pub fn describe_formats(formats: &mut impl Inventory) {
+    formats.shape::<folder::Stamp>(Format::Folder, "stamp");
+    disk::item::describe_format(formats);
+    hello::describe_format(formats);
+    transport::frame::describe_format(formats);
+}
