@@ -13,6 +13,7 @@ mod dice;
 mod disaster;
 mod faults;
 mod fork;
+mod grey;
 mod haste;
 mod oracle;
 mod plan;
@@ -33,6 +34,7 @@ use std::sync::{Arc, Once};
 use std::time::Duration;
 
 use dice::Dice;
+pub use grey::Incident;
 use plan::Plan;
 pub use rejoin::{Hindrance, Toll};
 pub use rush::{Figures, Manner, Mishap, Rush};
@@ -51,6 +53,8 @@ pub const ROLLBACKS: u64 = 225_000_000;
 pub const COUPS: u64 = 250_000_000;
 /// From this seed on, every cluster is so large that its paces are widened.
 pub const WIDE: u64 = 500_000_000;
+/// From this seed on, links break and slow in any pattern, and whoever is owed progress must have it.
+pub const GREY: u64 = 750_000_000;
 /// From this seed on, every run destroys a region and rebuilds it.
 pub const DISASTERS: u64 = 1_000_000_000;
 /// From this one on, every run instead has a crowd that fights over two containers.
@@ -86,7 +90,8 @@ pub fn run(seed: u64, detail: Detail) -> Result<Report, Failure> {
         REPLACEMENTS..ROLLBACKS => Plan::draw_replacements(&mut dice),
         ROLLBACKS..COUPS => Plan::draw_rollback(&mut dice),
         COUPS..WIDE => Plan::draw_coups(&mut dice),
-        WIDE..DISASTERS => Plan::draw_wide(&mut dice),
+        WIDE..GREY => Plan::draw_wide(&mut dice),
+        GREY..DISASTERS => Plan::draw_grey(&mut dice),
         DISASTERS..CROWDS => Plan::draw_disaster(&mut dice),
         CROWDS..HASTES => Plan::draw_crowd(&mut dice),
         HASTES.. => Plan::draw_haste(&mut dice),
@@ -106,6 +111,13 @@ pub fn rejoin(seed: u64, hindrance: Hindrance) -> Result<Toll, Failure> {
     let findings = Findings::default();
     play(seed, Plan::for_rejoin(hindrance), Dice::new(seed), Detail::Quiet, findings.clone())?;
     Ok(findings.toll.take())
+}
+
+/// Runs one named pattern of grey failures, on this thread.
+pub fn incident(seed: u64, incident: Incident) -> Result<(), Failure> {
+    let mut dice = Dice::new(seed);
+    let plan = Plan::for_incident(incident, &mut dice);
+    play(seed, plan, dice, Detail::Quiet, Findings::default()).map(drop)
 }
 
 fn play(

@@ -16,6 +16,7 @@ use meridian_stores::Tuning;
 use crate::clients::Habit;
 use crate::dice::Dice;
 use crate::faults::{Fault, Scope};
+use crate::grey::Incident;
 use crate::rejoin::Hindrance;
 use crate::rush::Rush;
 
@@ -77,6 +78,8 @@ pub(crate) enum Scenario {
     Fork,
     /// A region's disks are restored from backups, and its hosts know it.
     Rollback,
+    /// Links break and slow in some pattern, and whoever is owed progress may not stall.
+    Grey(Option<Incident>),
     /// Some clocks race for minutes, and old requests are then resent.
     Haste,
 }
@@ -198,6 +201,44 @@ impl Plan {
         Self { cluster: Arc::new(Cluster::new(file).expect("it is complete")), ..plan }
     }
 
+    /// Any layout on a fair network, whose regions may be as far apart as promise 19 allows.
+    pub(crate) fn draw_grey(dice: &mut Dice) -> Self {
+        let mut plan = if dice.chance(0.85) { Self::draw_full(dice) } else { Self::draw(dice) };
+        if dice.chance(0.5) {
+            let mut file = plan.cluster.file().clone();
+            file.nodes = file.regions.iter().flat_map(|it| scatter(&file, it, dice)).collect();
+            plan.cluster = Arc::new(Cluster::new(file).expect("every role has been placed"));
+        }
+        if dice.chance(0.3) {
+            let most = dice.pick(&[400, 1_000, 2_000]);
+            plan.round_trips.1 = [(); 3].map(|()| {
+                let least = dice.pick(&[2, most / 2, most]);
+                dice.millis(least..=most)
+            });
+        }
+        Self {
+            scenario: Scenario::Grey(None),
+            weather: draw_weather(dice, false),
+            // A tiny window is shorter than one long round trip.
+            tiny: false,
+            cramped: false,
+            clients_per_region: 2,
+            pace: dice.millis(200..=1_500),
+            ..plan
+        }
+    }
+
+    /// The demo's regions, with each replica on a node of its own.
+    pub(crate) fn for_incident(incident: Incident, dice: &mut Dice) -> Self {
+        let mut file = ClusterFile::compact(ClusterId(1), &["east", "central", "west"], 3, 1);
+        file.nodes = file.regions.iter().flat_map(|it| spread(&file, it, dice)).collect();
+        Self {
+            cluster: Arc::new(Cluster::new(file).expect("the layout is complete")),
+            scenario: Scenario::Grey(Some(incident)),
+            ..Self::for_rush(Rush::default())
+        }
+    }
+
     /// Some plan of three regions, with a disaster for its scenario.
     pub(crate) fn draw_disaster(dice: &mut Dice) -> Self {
         let mut plans = std::iter::repeat_with(|| Self::draw(dice));
@@ -282,6 +323,12 @@ impl Plan {
         if from == to { near } else { far[3 - from.index() - to.index()] }
     }
 
+    /// Between regions.
+    pub(crate) fn longest_round_trip(&self) -> Duration {
+        let far = self.round_trips.1.into_iter().filter(|_| self.cluster.regions().len() > 1);
+        far.max().unwrap_or_default()
+    }
+
     pub(crate) fn budget(&self) -> Budget {
         match (self.tiny, self.cramped) {
             (true, true) => {
@@ -337,6 +384,27 @@ fn spread(file: &ClusterFile, region: &str, dice: &mut Dice) -> Vec<Node> {
             .extend(vec![roles; if dice.chance(0.6 / file.regions.len() as f64) { 2 } else { 1 }]);
     }
     hosted.extend(vec![vec![RoleName::Gateway]; 2]);
+    nodes(region, hosted)
+}
+
+/// One region of three to eight nodes, over which the roles are dealt at random.
+fn scatter(file: &ClusterFile, region: &str, dice: &mut Dice) -> Vec<Node> {
+    let mut hosted = vec![Vec::new(); dice.within(3..=8) as usize];
+    let mut roles = vec![(RoleName::Hub, file.replicas), (RoleName::Gateway, 2)];
+    roles.extend((0..file.stripes).map(|stripe| (RoleName::Stripe(Stripe(stripe)), file.replicas)));
+    for kind in StoreKind::ALL {
+        let shards = (0..file.shards.of(kind)).map(meridian_model::Shard);
+        roles.extend(shards.map(|shard| (RoleName::Store(kind, shard), dice.pick(&[1, 1, 1, 2]))));
+    }
+    for (role, count) in roles {
+        let mut free: Vec<usize> = (0..hosted.len()).collect();
+        (0..count).for_each(|_| hosted[free.swap_remove(dice.below(free.len()))].push(role));
+    }
+    hosted.retain(|roles| !roles.is_empty());
+    nodes(region, hosted)
+}
+
+fn nodes(region: &str, hosted: Vec<Vec<RoleName>>) -> Vec<Node> {
     let node = |(number, roles)| Node {
         name: format!("{region}-{number}"),
         region: region.to_owned(),

@@ -17,7 +17,7 @@ use crate::rejoin::{self, Toll};
 use crate::rush::{self, Figures};
 use crate::tasks::{Handle, Sim};
 use crate::world::{World, regions_of_nodes};
-use crate::{disaster, fork, haste, rollback};
+use crate::{disaster, fork, grey, haste, rollback};
 
 /// What a cluster with nothing broken is given to settle down, however badly it was broken before.
 pub(crate) const CONVERGENCE: Duration = Duration::from_secs(30);
@@ -48,6 +48,7 @@ pub(crate) async fn tell(sim: Sim, findings: Findings) {
         Scenario::Restoration => disaster::restoration(&sim).await,
         Scenario::Fork => fork::tell(&sim).await,
         Scenario::Rollback => rollback::tell(&sim).await,
+        Scenario::Grey(incident) => grey::tell(&sim, incident).await,
         Scenario::Haste => haste::tell(&sim).await,
     };
     sim.join(&tasks).await;

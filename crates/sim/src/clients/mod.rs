@@ -253,6 +253,8 @@ impl Client {
 
     fn request(&mut self, call: Call, session: &Session) -> (Request, Context) {
         let timeout = Duration::from_millis(self.dice.pick(&[80, 400, 1_000, 1_000, 1_000, 2_500]));
+        // Whoever lives seconds from the next region learns to wait longer.
+        let timeout = timeout * (1 + (2 * self.sim.plan.longest_round_trip()).as_secs() as u32);
         let token = self.identity.borrow().token.clone();
         let context = Context { cover: session.cover.clone(), token, ..Context::default() };
         (Request { call, bookmark: session.bookmark.clone(), timeout }, context)

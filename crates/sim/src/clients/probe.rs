@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
-use meridian_model::api::{Ack, At, Call, Code, Reply};
+use meridian_model::api::{Ack, At, Call, Code, Reply, Response};
 use meridian_model::query::{Filter, Search};
 use meridian_model::{
-    Edit, Intent, Key, Outcome, Position, Read, Region, Selection, Target, Transaction, Value,
+    Edit, Intent, Key, Outcome, Peer, Position, Read, Region, Selection, StoreKind, Target,
+    Transaction, Value,
 };
 
 use super::{Client, Session, cargo};
@@ -36,6 +37,55 @@ pub(crate) async fn final_answers(sim: Sim, region: Region, end: Duration, needs
             }
         }
         sim.sleep(PACE).await;
+    }
+}
+
+/// What a gateway may be owed under promise 19.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Duty {
+    /// To each stripe in turn.
+    Writes(Ack),
+    Transactions,
+    /// A read of every key-value shard at a bookmark, and then a transaction that needs a store.
+    ReadThenCommit,
+}
+
+/// Promise 19, to the letter: until `end`, no call to this gateway goes for longer than `stall`
+/// without a final answer.
+pub(crate) async fn held_to(sim: Sim, gateway: Peer, duty: Duty, stall: Duration, end: Duration) {
+    let mut client = Client::new(&sim, gateway.region(), &format!("{gateway}-{duty:?}"));
+    let cluster = &sim.plan.cluster;
+    let key_in = |shard| {
+        let mut keys = (0..).map(|nth| Key::from(format!("shipment/{nth}")));
+        keys.find(|key| cluster.shard_of(StoreKind::Kv, key) == shard).expect("it is endless")
+    };
+    let keys: Vec<Key> = cluster.shards(StoreKind::Kv).map(key_in).collect();
+    let (mut turns, mut session) = (keys.iter().cycle(), Session::default());
+    while sim.now() < end {
+        let due = sim.now() + stall;
+        let call = |client: &mut Client, entity| match duty {
+            Duty::Writes(ack) => {
+                let changes = cargo::changes(&mut client.dice, None);
+                Call::Write { stamp: Some(client.stamp()), entity, changes, ack }
+            }
+            Duty::Transactions => client.transaction(false),
+            Duty::ReadThenCommit => client.transaction(true),
+        };
+        let entity = turns.next().expect("it is endless");
+        loop {
+            let call = call(&mut client, entity.clone());
+            let response = client.demand(gateway, call, &Session::default(), due).await;
+            session.bookmark = Some(response.bookmark);
+            if !matches!(response.reply, Reply::Transact(Outcome::Expired { .. })) {
+                break;
+            }
+        }
+        if matches!(duty, Duty::ReadThenCommit) {
+            let entities = keys.iter().map(|key| (key.clone(), Selection::All)).collect();
+            let read = Call::Read { entities, at: At::Recent };
+            client.demand(gateway, read, &session, sim.now() + stall).await;
+        }
+        sim.sleep(client.dice.up_to(stall / 4)).await;
     }
 }
 
@@ -120,6 +170,29 @@ impl Client {
             assert!(waited <= STALL, "r{region} stalled for {waited:?}: {call:?} got {answer:?}");
             match answer {
                 Ok(reply) => return reply,
+                Err(_) => self.sim.sleep(PACE / 3).await,
+            }
+        }
+    }
+
+    /// Asks one gateway until it answers, which must be by `due`.
+    async fn demand(
+        &mut self,
+        gateway: Peer,
+        call: Call,
+        session: &Session,
+        due: Duration,
+    ) -> Response {
+        loop {
+            let (mut request, context) = self.request(call.clone(), session);
+            request.timeout = due.saturating_sub(self.sim.now()) + TIMEOUT;
+            let (_, answer) = self.sim.call(gateway, request, context).await;
+            assert!(
+                self.sim.now() <= due,
+                "{gateway} stalled past {due:.3?}: {call:?} got {answer:?}"
+            );
+            match answer {
+                Ok(response) => return response,
                 Err(_) => self.sim.sleep(PACE / 3).await,
             }
         }

@@ -47,6 +47,15 @@ impl Network {
         self.links[from][to].cuts -= 1;
     }
 
+    /// Delays what `from` sends to `to` by this much more, until a matching [`Network::hasten`].
+    pub(crate) fn slow(&mut self, from: Node, to: Node, delay: Duration) {
+        self.links[from][to].latency += delay;
+    }
+
+    pub(crate) fn hasten(&mut self, from: Node, to: Node, delay: Duration) {
+        self.links[from][to].latency -= delay;
+    }
+
     pub(crate) fn jam(&mut self, from: Node, to: Node, until: Duration) {
         let link = &mut self.links[from][to];
         link.jammed_until = link.jammed_until.max(until);

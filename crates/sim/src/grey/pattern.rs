@@ -1,0 +1,218 @@
+//! What is wrong with which machines and links, and how that is drawn at random.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use meridian_model::{Cluster, Peer, Region};
+use meridian_protocol::status::Status;
+
+use crate::dice::Dice;
+use crate::plan::Plan;
+use crate::tasks::Sim;
+use crate::world::{Node, World, regions_of_nodes};
+
+/// The longest round trip between regions that promise 19 covers.
+const FURTHEST: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Ailment {
+    Paused,
+    Down,
+    SlowDisk,
+    FullDisk,
+}
+
+/// Links go from one node to another, so each direction fails by itself.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Pattern {
+    pub(super) sick: BTreeMap<Node, Ailment>,
+    pub(super) broken: BTreeSet<(Node, Node)>,
+    /// Added to a link's usual delay.
+    pub(super) slowed: BTreeMap<(Node, Node), Duration>,
+    /// All the links between these two regions have this round trip instead of their usual one.
+    pub(super) rerouted: Option<(Region, Region, Duration)>,
+}
+
+impl Pattern {
+    /// Mostly a few faults, which leave somebody owed, and now and then very many.
+    pub(crate) fn draw(sim: &Sim) -> Self {
+        let (mut pattern, mut dice) = (Self::default(), sim.dice());
+        let targets = Targets::of(&sim.plan.cluster, &sim.world());
+        for _ in 0..dice.pick(&[1, 2, 2, 3, 3, 4, 6, 10]) {
+            pattern.add_fault(&targets, &mut dice);
+        }
+        pattern
+    }
+
+    fn add_fault(&mut self, targets: &Targets, dice: &mut Dice) {
+        let victim = targets.victim(dice);
+        let home = targets.regions[victim];
+        match dice.below(16) {
+            0..=2 => {
+                use Ailment::{Down, FullDisk, Paused, SlowDisk};
+                self.sick.insert(victim, dice.pick(&[Paused, Paused, Down, SlowDisk, FullDisk]));
+            }
+            3 => {
+                let ailment = dice.pick(&[Ailment::Paused, Ailment::Down]);
+                self.sick.extend(targets.region(home).into_iter().map(|node| (node, ailment)));
+            }
+            4 => {
+                let other = dice.pick(&targets.regions);
+                let round_trip = dice.millis(100..=FURTHEST.as_millis() as u64);
+                self.rerouted = (other != home).then_some((home, other, round_trip));
+            }
+            5 => {
+                let share = dice.pick(&[0.02, 0.05, 0.15]);
+                let all: Vec<Node> = (0..targets.regions.len()).collect();
+                for from in &all {
+                    self.sever(&[*from], &dice.some(&all, share));
+                }
+            }
+            6..=8 => {
+                let (near, far) = (targets.side(victim, dice), targets.far_side(victim, dice));
+                let delay = dice.up_to(Duration::from_secs(3));
+                self.slow(&near, &far, delay);
+                self.slow(&far, &near, if dice.chance(0.7) { delay } else { Duration::ZERO });
+            }
+            _ => {
+                let (near, far) = (targets.side(victim, dice), targets.far_side(victim, dice));
+                let (outward, inward) =
+                    dice.pick(&[(true, true), (true, true), (true, false), (false, true)]);
+                self.sever(if outward { &near } else { &[] }, &far);
+                self.sever(if inward { &far } else { &[] }, &near);
+            }
+        }
+    }
+
+    /// One way only.
+    pub(super) fn sever(&mut self, from: &[Node], to: &[Node]) {
+        self.broken.extend(links(from, to));
+    }
+
+    /// One way only.
+    pub(super) fn slow(&mut self, from: &[Node], to: &[Node], delay: Duration) {
+        self.slowed.extend(links(from, to).filter(|_| !delay.is_zero()).map(|link| (link, delay)));
+    }
+
+    /// Between regions, leaving out what is added to the links of single machines.
+    pub(super) fn longest_round_trip(&self, plan: &Plan) -> Duration {
+        plan.longest_round_trip().max(self.rerouted.map_or(Duration::ZERO, |(.., trip)| trip))
+    }
+
+    /// All that is added to the usual delay of a link.
+    pub(super) fn delay(&self, plan: &Plan, regions: &[Region], link: (Node, Node)) -> Duration {
+        let ends = (regions[link.0], regions[link.1]);
+        let detour = self.rerouted.filter(|(a, b, _)| [(*a, *b), (*b, *a)].contains(&ends));
+        let detour = detour.map(|(a, b, trip)| trip.saturating_sub(plan.round_trip(a, b)) / 2);
+        detour.unwrap_or_default() + self.slowed.get(&link).copied().unwrap_or_default()
+    }
+
+    /// Inflicts it, waits, and mends it.
+    pub(crate) async fn hold(&self, sim: &Sim, span: Duration) {
+        sim.world().tell(format_args!("FAULT {self:?}, for {span:.2?}"));
+        self.apply(sim, true);
+        sim.sleep(span).await;
+        self.apply(sim, false);
+        sim.world().tell(format_args!("MENDED the pattern"));
+    }
+
+    fn apply(&self, sim: &Sim, begins: bool) {
+        type Lever = fn(&mut World, Peer);
+        let (plan, world) = (&sim.plan, &mut *sim.world());
+        for (node, ailment) in &self.sick {
+            let (pull, release): (Lever, Lever) = match ailment {
+                Ailment::Paused => (World::pause, World::resume),
+                Ailment::Down => (World::crash, World::restart),
+                Ailment::SlowDisk => (World::slow_disk, World::restore_disk_speed),
+                Ailment::FullDisk => (World::fill_disk, World::free_disk),
+            };
+            let lever = if begins { pull } else { release };
+            plan.cluster.hosted_by(*node).for_each(|peer| lever(world, peer));
+        }
+        let regions = regions_of_nodes(&plan.cluster);
+        let all: Vec<Node> = (0..regions.len()).collect();
+        for link @ (from, to) in links(&all, &all) {
+            let (delay, is_broken) =
+                (self.delay(plan, &regions, link), self.broken.contains(&link));
+            match (begins, is_broken) {
+                (true, true) => world.network.cut(from, to),
+                (false, true) => world.network.mend(from, to),
+                (true, false) => world.network.slow(from, to, delay),
+                (false, false) => world.network.hasten(from, to, delay),
+            }
+        }
+    }
+}
+
+fn links(from: &[Node], to: &[Node]) -> impl Iterator<Item = (Node, Node)> {
+    from.iter().flat_map(|from| to.iter().map(|to| (*from, *to))).filter(|(from, to)| from != to)
+}
+
+/// The nodes that faults are aimed at.
+struct Targets {
+    /// For each node.
+    regions: Vec<Region>,
+    /// The merger's is there twice, since it leads most.
+    leaders: Vec<Node>,
+    /// The nodes of each region's hubs, and of each of its stripes.
+    groups: Vec<Vec<Node>>,
+}
+
+impl Targets {
+    fn of(cluster: &Cluster, world: &World) -> Self {
+        let host = |peer| cluster.host(peer).expect("it is in the cluster");
+        let mut leaders = Vec::new();
+        for peer in cluster.peers() {
+            let groups = world.status(peer).into_iter().flat_map(Status::groups);
+            for (nth, _) in groups.enumerate().filter(|(_, group)| group.leader == Some(peer)) {
+                leaders.extend(vec![host(peer); nth + 1]);
+            }
+        }
+        let groups = cluster.regions().flat_map(|region| super::owed::groups(cluster, region));
+        Self { regions: regions_of_nodes(cluster), leaders, groups: groups.collect() }
+    }
+
+    fn victim(&self, dice: &mut Dice) -> Node {
+        if !self.leaders.is_empty() && dice.chance(0.6) {
+            return dice.pick(&self.leaders);
+        }
+        dice.below(self.regions.len())
+    }
+
+    fn region(&self, region: Region) -> Vec<Node> {
+        (0..self.regions.len()).filter(|node| self.regions[*node] == region).collect()
+    }
+
+    /// One end of the links that fail together: the victim, one of its groups, or its region.
+    fn side(&self, victim: Node, dice: &mut Dice) -> Vec<Node> {
+        let own: Vec<_> = self.groups.iter().filter(|group| group.contains(&victim)).collect();
+        match dice.below(8) {
+            0 if !own.is_empty() => dice.pick(&own).clone(),
+            1 => self.region(self.regions[victim]),
+            _ => vec![victim],
+        }
+    }
+
+    fn far_side(&self, victim: Node, dice: &mut Dice) -> Vec<Node> {
+        let (home, all) = (self.regions[victim], Vec::from_iter(0..self.regions.len()));
+        let is_local = |group: &&Vec<Node>| self.regions[group[0]] == home;
+        let local: Vec<_> = self.groups.iter().filter(is_local).collect();
+        match dice.below(10) {
+            0 => vec![self.victim(dice)],
+            1 => vec![dice.pick(&self.region(home))],
+            2 => dice.some(&self.region(home), 0.4),
+            3 | 4 => {
+                let group = dice.pick(&local);
+                dice.some(group, 0.5)
+            }
+            5 => {
+                let group = dice.pick(&self.groups);
+                dice.some(&group, 0.5)
+            }
+            6 => self.region(dice.pick(&self.regions)),
+            7 => all.into_iter().filter(|node| self.regions[*node] != home).collect(),
+            8 => dice.some(&all, 0.5),
+            _ => all,
+        }
+    }
+}

@@ -1,0 +1,73 @@
+//! Patterns that once stopped real clusters, whose hubs and stripes were on separate nodes.
+
+use std::time::Duration;
+
+use meridian_model::{Peer, Region};
+use meridian_protocol::status::{HubStatus, Status};
+
+use super::Pattern;
+use super::owed::groups;
+use super::pattern::Ailment;
+use crate::tasks::Sim;
+use crate::world::{Node, regions_of_nodes};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Incident {
+    /// The merger's leader hears only one replica of a stripe, and not the one in its own lane:
+    /// that is paused, and its link to the third is broken.
+    MergerWithoutBatches,
+    /// A sequencer's leader keeps its quorum, but cannot reach two replicas of a stripe.
+    SequencerWithoutStripe,
+    /// One region is away, and the round trip between the others is 640 ms.
+    TwoDistantRegions,
+    /// 334 ms is added each way to every link of the merger's leader.
+    DistantLeader,
+}
+
+impl Incident {
+    pub(super) async fn pattern(self, sim: &Sim) -> Pattern {
+        let cluster = &sim.plan.cluster;
+        let (mut pattern, regions) = (Pattern::default(), regions_of_nodes(cluster));
+        let merger = leader(sim, Region(0), |hub| hub.merger.leader).await;
+        let sequencer = leader(sim, merger.region(), |hub| hub.sequencer.leader).await;
+        let node = |peer| cluster.host(peer).expect("a leader is in the cluster");
+        let stripe = &groups(cluster, merger.region())[1];
+        let all: Vec<Node> = (0..regions.len()).collect();
+        match self {
+            Self::MergerWithoutBatches => {
+                let lane = merger.lane().expect("a hub has a lane").index();
+                let (hub, lost) = ([node(merger)], [stripe[(lane + 1) % 3]]);
+                pattern.sick.insert(stripe[lane], Ailment::Paused);
+                pattern.sever(&hub, &lost);
+                pattern.sever(&lost, &hub);
+            }
+            Self::SequencerWithoutStripe => {
+                // The one that it still reaches is cut off from the other two.
+                let (hub, lost) = ([node(sequencer), stripe[0]], &stripe[1..]);
+                pattern.sever(&hub, lost);
+                pattern.sever(lost, &hub);
+            }
+            Self::TwoDistantRegions => {
+                let away = all.iter().filter(|node| regions[**node] == Region(1));
+                pattern.sick.extend(away.map(|node| (*node, Ailment::Paused)));
+                pattern.rerouted = Some((Region(0), Region(2), Duration::from_millis(640)));
+            }
+            Self::DistantLeader => {
+                pattern.slow(&[node(merger)], &all, Duration::from_millis(334));
+                pattern.slow(&all, &[node(merger)], Duration::from_millis(334));
+            }
+        }
+        pattern
+    }
+}
+
+/// As some hub of this region has it.
+async fn leader(sim: &Sim, region: Region, of: fn(&HubStatus) -> Option<Peer>) -> Peer {
+    let (hub, mut leader) = (Peer::Hub { region, lane: Default::default() }, None);
+    sim.until(|world| {
+        leader = if let Some(Status::Hub(hub)) = world.status(hub) { of(hub) } else { None };
+        leader.is_some()
+    })
+    .await;
+    leader.expect("it has been waited for")
+}

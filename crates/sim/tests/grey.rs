@@ -1,0 +1,36 @@
+//! Promise 19 under broken and slow links: the patterns that once stalled, and some drawn at random.
+
+use std::thread::available_parallelism;
+
+use meridian_sim::{Detail, GREY, Incident, incident, sweep};
+
+fn rides_out(story: Incident) {
+    (0..4).for_each(|seed| incident(seed, story).unwrap());
+}
+
+#[test]
+fn a_merger_whose_leader_hears_of_no_batches() {
+    rides_out(Incident::MergerWithoutBatches);
+}
+
+#[test]
+fn a_sequencer_whose_leader_cannot_reach_a_stripe() {
+    rides_out(Incident::SequencerWithoutStripe);
+}
+
+#[test]
+fn two_distant_regions_with_the_third_away() {
+    rides_out(Incident::TwoDistantRegions);
+}
+
+#[test]
+fn a_merger_whose_leader_is_far_from_everybody() {
+    rides_out(Incident::DistantLeader);
+}
+
+#[test]
+fn whoever_is_owed_progress_has_it_under_any_pattern() {
+    let sweep = sweep(GREY..GREY + 24, available_parallelism().unwrap(), Detail::Quiet);
+    assert_eq!(sweep.failures, []);
+    assert!(sweep.reached.get("grey: gateway owed progress") > 0);
+}
