@@ -21,7 +21,9 @@ pub struct Reach {
 
 impl Default for Reach {
     fn default() -> Self {
-        Self { time: Duration::from_secs(5), weight: 384 << 20 }
+        // A read may be a fifth of this old, and its transaction then take up to four round trips of
+        // 2 s to be folded: through a third region, and by way of a store abroad.
+        Self { time: Duration::from_secs(10), weight: 384 << 20 }
     }
 }
 

@@ -42,7 +42,7 @@ impl Bench {
             cluster,
             judge: Judge::default(),
             copyist: Judge::default(),
-            window: Window::new(Reach::default()),
+            window: Window::new(Reach { time: Duration::from_secs(5), ..Reach::default() }),
             layout: Layout::default(),
             fold: FoldNumber::ZERO,
             asked_bytes: 0,

@@ -13,6 +13,7 @@ mod queries;
 mod rack;
 mod reading;
 mod room;
+mod routes;
 mod sending;
 mod steps;
 mod turns;
@@ -28,7 +29,9 @@ use meridian_model::{Bookmark, Cluster, Epoch, Instant, Peer, Position, codec, l
 use meridian_protocol::hop::Hop;
 use meridian_protocol::status::{GatewayStatus, Status};
 use meridian_protocol::timing::HEARTBEAT;
-use meridian_protocol::{Appended, Boot, Effect, Input, Leader, Message, Role, SendTo, Ticket};
+use meridian_protocol::{
+    Appended, Boot, Effect, Input, Leader, Message, Relay, Role, SendTo, Ticket,
+};
 use serde::Serialize;
 use smallvec::SmallVec;
 
@@ -310,6 +313,16 @@ impl Gateway {
                 }
             }
             _ if !is_local => {}
+            (_, Message::RouteProbe(sent)) => self.sendings.on_probe(now, (from, None), sent),
+            (_, Message::Relay(Relay::From(leader), body)) if self.cluster.has(leader) => {
+                match codec::decode(&body) {
+                    Ok(Message::RouteProbe(sent)) => {
+                        self.sendings.on_probe(now, (leader, from.lane()), sent);
+                    }
+                    Ok(Message::Relay(..)) | Err(_) => {}
+                    Ok(answer) => self.receive(now, leader, answer),
+                }
+            }
             (Peer::Hub { lane, .. }, Message::Bulletin(bulletin)) => {
                 self.enter(now, bulletin.epoch);
                 self.rooms.on_bulletin(now, lane, &bulletin);
@@ -377,6 +390,7 @@ impl Gateway {
             self.next_heartbeat = now.next_beat(HEARTBEAT);
             self.has_news |= self.view.check_health(now);
             self.admission.review(self.view.round_trip());
+            self.sendings.heartbeat(now, &self.view, effects);
             self.queries.heartbeat(self.view.head());
             for lane in self.cluster.lanes() {
                 effects.send(Peer::Hub { region: self.me.region(), lane }, Message::Listen);

@@ -5,25 +5,31 @@
 //! have repeated that copy; so an overloaded leader is spared by refusing the calls that come next.
 //! The exception is a denial for a token's quota, which is made to hold for every copy.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use meridian_model::api::{Ack, Code, Error, Stamp};
 use meridian_model::{
-    BlockId, Cluster, Epoch, Instant, Key, Outcome, Peer, Region, RequestId, Stripe, cost, limits,
+    BlockId, Cluster, Epoch, Instant, Key, Lane, Outcome, Peer, Region, RequestId, Stripe, cost,
+    limits,
 };
 use meridian_protocol::records::{Caller, Proposal, Update};
 use meridian_protocol::turns::Bid;
 use meridian_protocol::{
-    Denial, Effect, Health, Leader, Message, Paces, Receipt, SendTo, Submission, Ticket,
+    Denial, Effect, Health, Leader, Message, Paces, Receipt, Submission, Ticket,
 };
 
 use crate::rack::Rack;
+use crate::routes::Routes;
 use crate::view::{View, refusal};
 use crate::{TaskId, overloaded};
 
-/// Without a change of leader, a resend is only for a lost message, so it can wait.
+/// Without a change of leader, a resend is only for a lost message, so it can wait: this long, or
+/// for as many round trips as a commit may take.
 const RESEND: Duration = Duration::from_millis(800);
+const RESEND_ROUND_TRIPS: u32 = 2;
+/// A request that has waited this long raises doubt of the way to its leader.
+const DOUBT_AFTER: Duration = Duration::from_millis(300);
 /// A new leader takes nothing until it has committed its first record.
 const RESEND_IF_TURNED_AWAY: Duration = Duration::from_millis(15);
 /// After a leader says that it is overloaded, it is sent nothing new for this long.
@@ -64,6 +70,7 @@ pub(crate) type Ending = Result<Logged, Error>;
 struct Sending {
     task: TaskId,
     payload: Payload,
+    started: Instant,
     /// How many leaders it has been sent to.
     leaders_tried: u32,
     /// Copies sent since one was last turned away.
@@ -106,6 +113,7 @@ pub(crate) struct Sendings {
     /// Nothing is due to be resent sooner.
     first_resend: Instant,
     outbox: Outbox,
+    routes: Routes,
     /// For each stripe.
     appended_at: Vec<Instant>,
     append_pace: Duration,
@@ -127,6 +135,7 @@ impl Sendings {
             pending: Rack::new(),
             first_resend: Instant::NEVER,
             outbox: Outbox::default(),
+            routes: Routes::new(cluster),
             appended_at: vec![Instant::ZERO; cluster.stripes().len()],
             append_pace: APPEND_PACE.max(paces.writes),
             submitted_at: Instant::ZERO,
@@ -170,6 +179,7 @@ impl Sendings {
         let mut sending = Sending {
             task,
             payload,
+            started: now,
             leaders_tried: 0,
             unanswered: 0,
             leader: None,
@@ -229,6 +239,33 @@ impl Sendings {
         self.first_resend = now;
     }
 
+    /// Looks for a better way to the leaders that have kept requests waiting.
+    pub(crate) fn heartbeat(&mut self, now: Instant, view: &View, effects: &mut Vec<Effect>) {
+        let old = self.pending.values().take_while(|it| now - it.started >= DOUBT_AFTER);
+        let late: BTreeSet<Option<Stripe>> = old.map(Sending::stripe).collect();
+        let stripes = (0..self.appended_at.len() as u16).map(|stripe| Some(Stripe(stripe)));
+        for group in stripes.chain([None]) {
+            if let Some(leader) = view.leader(group) {
+                let leader = replica(self.region, group, leader);
+                self.routes.tend(now, leader, late.contains(&group), effects);
+            }
+        }
+    }
+
+    /// What went by the old way is sent again by the new.
+    pub(crate) fn on_probe(&mut self, now: Instant, way: (Peer, Option<Lane>), sent: Instant) {
+        if self.routes.on_probe(now, way, sent) {
+            self.first_resend = now;
+            self.pending.for_each_mut(|_, sending| {
+                if sending.leader.map(|it| replica(self.region, sending.stripe(), it))
+                    == Some(way.0)
+                {
+                    (sending.resend_at, sending.unanswered) = (now, 0);
+                }
+            });
+        }
+    }
+
     /// Resends what is due, and gives up on what a cut-off region cannot finish, so that its
     /// caller can try another.
     pub(crate) fn sweep(&mut self, now: Instant, view: &View) -> Vec<(TaskId, Ending)> {
@@ -258,7 +295,7 @@ impl Sendings {
             for (leader, submissions) in std::mem::take(&mut self.outbox.submissions) {
                 self.submitted_at = now;
                 for part in split(submissions, submission_bytes) {
-                    effects.send(leader, Message::Submit(epoch, part));
+                    self.routes.send(leader, Message::Submit(epoch, part), effects);
                 }
             }
         }
@@ -268,7 +305,7 @@ impl Sendings {
             if is_due {
                 *last = now;
                 for writes in split(std::mem::take(writes), |(.., it)| write_bytes(it)) {
-                    effects.send(leader, Message::Append { epoch, term, writes });
+                    self.routes.send(leader, Message::Append { epoch, term, writes }, effects);
                 }
             }
             !is_due
@@ -293,13 +330,17 @@ impl Outbox {
         view: &View,
     ) {
         let last = std::mem::replace(&mut sending.leader, view.leader(sending.payload.stripe()));
-        let Some(Leader { lane, term }) = sending.leader else { return };
+        let Some(leader) = sending.leader else { return };
+        let (term, leader) = (leader.term, replica(region, sending.stripe(), leader));
         sending.leaders_tried += u32::from(last != sending.leader);
         sending.unanswered += 1;
-        sending.resend_at = now + RESEND * sending.unanswered;
+        let patience = match sending.payload {
+            Payload::Write(_, Ack::Regional, _) | Payload::Barrier => RESEND,
+            _ => RESEND.max(RESEND_ROUND_TRIPS * view.round_trip()),
+        };
+        sending.resend_at = now + patience * sending.unanswered;
         let submission = match &sending.payload {
-            Payload::Write(stripe, ack, update) => {
-                let leader = Peer::Stripe { region, stripe: *stripe, lane };
+            Payload::Write(_, ack, update) => {
                 return self.appends.entry((leader, term)).or_default().push((
                     ticket,
                     *ack,
@@ -309,7 +350,7 @@ impl Outbox {
             Payload::Proposal(proposal) => Submission::Proposal(proposal.clone()),
             Payload::Barrier => Submission::Barrier(ticket),
         };
-        self.submissions.entry(Peer::Hub { region, lane }).or_default().push(submission);
+        self.submissions.entry(leader).or_default().push(submission);
     }
 }
 
@@ -337,6 +378,11 @@ fn submission_bytes(submission: &Submission) -> usize {
 
 fn write_bytes(update: &Update) -> usize {
     cost::PART + update.entity.len() + update.changes.as_bytes().len()
+}
+
+/// With no stripe, the sequencer's.
+fn replica(region: Region, stripe: Option<Stripe>, Leader { lane, .. }: Leader) -> Peer {
+    stripe.map_or(Peer::Hub { region, lane }, |stripe| Peer::Stripe { region, stripe, lane })
 }
 
 fn stripe_of(leader: Peer) -> usize {

@@ -14,7 +14,8 @@ use crate::unavailable;
 
 /// A hub's word on the region's health is good for this long.
 pub(crate) const BULLETIN_LIFE: Duration = Duration::from_secs(1);
-/// The gateway's idea of log time runs behind by up to an idle fold and a wide-area trip.
+/// The gateway's idea of log time runs behind by up to an idle fold, and by the trips that the
+/// fold and its ruling have made.
 const DEADLINE_SLACK: Duration = Duration::from_secs(1);
 
 /// A read may leave out what the gateway has heard of within this long, rather than wait for it.
@@ -25,6 +26,7 @@ const LEEWAY: Duration = Duration::from_millis(25);
 struct Word {
     edition: (Boot, u64),
     health: Health,
+    round_trip: Duration,
     heard: Instant,
 }
 
@@ -96,7 +98,7 @@ impl View {
     /// A log time that is certainly not before `deadline`.
     pub(crate) fn log_time(&self, deadline: Instant) -> LogTime {
         let (progress, heard) = &self.progress;
-        progress.time + (deadline - *heard) + DEADLINE_SLACK
+        progress.time + (deadline - *heard) + DEADLINE_SLACK + 2 * self.round_trip
     }
 
     /// Returns whether the epoch is a new one.
@@ -129,8 +131,8 @@ impl View {
         if last.is_some_and(|last| last.edition.0 == edition.0 && last.edition.1 > edition.1) {
             return false;
         }
-        *last = Some(Word { edition: *edition, health: *health, heard: now });
-        self.round_trip = bulletin.round_trip.min(Duration::from_secs(10));
+        let round_trip = bulletin.round_trip.min(Duration::from_secs(10));
+        *last = Some(Word { edition: *edition, health: *health, round_trip, heard: now });
         let known = self.stripes.iter_mut().zip(bulletin.stripes);
         let mut changed = false;
         for (known, claimed) in known.chain([(&mut self.sequencer, bulletin.sequencer)]) {
@@ -146,7 +148,9 @@ impl View {
     /// Returns whether it has changed.
     pub(crate) fn check_health(&mut self, now: Instant) -> bool {
         let current = self.hubs.iter().flatten().filter(|word| now - word.heard < BULLETIN_LIFE);
-        let best = current.map(|word| word.health).min().unwrap_or(Health::Starting);
+        let best = current.map(|word| (word.health, word.round_trip)).min();
+        let (best, round_trip) = best.unwrap_or((Health::Starting, self.round_trip));
+        self.round_trip = round_trip;
         self.has_snapshot |= best != Health::Starting && !self.progress.0.folded.is_empty();
         std::mem::replace(&mut self.health, best) != best
     }

@@ -9,6 +9,9 @@
 //!   the key-value stores that transactions read.
 //! - **It slows down while the others are strained,** though never so far as to stop.
 //!
+//! Its last round trip's worth is not waited for, or a region with a distant voter would stay that
+//! far behind for ever.
+//!
 //! So the backlog pays for whatever is slow. Only a lone straggler, or a voter that stays behind
 //! even with the backlog held for it, is passed over in the end.
 
@@ -35,6 +38,8 @@ const HEAD_START: Duration = Duration::from_millis(10);
 
 #[derive(Debug)]
 pub struct Backlogs {
+    /// To the furthest voter. Its owner keeps this up.
+    pub round_trip: Duration,
     majority: usize,
     voters: BTreeMap<Peer, Voter>,
     /// For each region.
@@ -70,6 +75,8 @@ impl Voter {
 struct Backlog {
     /// How far the voters that are waited for are ready; `None` if there are none.
     ready: Option<BlockNumber>,
+    /// How far its own region says that it goes.
+    end: BlockNumber,
     /// How far all but one of them were at the last two samples, older first.
     bars: [BlockNumber; 2],
     sampled: Instant,
@@ -84,7 +91,12 @@ struct Backlog {
 impl Backlogs {
     pub fn new(regions: usize, voters: usize) -> Self {
         let backlogs = (0..regions).map(|_| None).collect();
-        Self { majority: voters / 2 + 1, voters: BTreeMap::new(), backlogs }
+        Self {
+            round_trip: Duration::ZERO,
+            majority: voters / 2 + 1,
+            voters: BTreeMap::new(),
+            backlogs,
+        }
     }
 
     /// Takes in any voter's report, this one's too.
@@ -111,8 +123,17 @@ impl Backlogs {
     ) -> Option<BlockNumber> {
         let backlog = self.backlogs[region.index()].as_mut()?;
         backlog.wake_at = Instant::NEVER;
-        folded.into_iter().for_each(|folded| backlog.pace(now, folded, blocks));
+        folded.into_iter().for_each(|folded| backlog.pace(now, folded, blocks, self.round_trip));
         Some(backlog.paced)
+    }
+
+    /// What a voter said last, if that was lately.
+    pub(crate) fn readiness(&self, now: Instant, voter: Peer) -> Option<&Readiness> {
+        self.voters.get(&voter).filter(|it| now - it.heard < SILENCE).map(|it| &it.report)
+    }
+
+    pub(crate) fn has_backlog(&self, region: Region) -> bool {
+        self.backlogs[region.index()].is_some()
     }
 
     pub fn wake_at(&self) -> Instant {
@@ -126,6 +147,8 @@ impl Backlogs {
             return;
         }
         let is_away = own.clone().all(|(_, voter)| now - voter.heard >= PATIENCE / 2);
+        let end = own.clone().filter_map(|(_, it)| it.report.ready.get(region.index())).max();
+        let end = end.copied().unwrap_or_default();
         let level_at = own.filter_map(|(_, voter)| voter.level_at).max();
         let awaited = self.voters.values().filter(|voter| voter.is_awaited(now, level_at));
         let mut ready: Vec<BlockNumber> =
@@ -134,6 +157,7 @@ impl Backlogs {
         let is_strained = self.is_strained(now, level_at);
 
         let backlog = self.backlogs[region.index()].get_or_insert_with(Backlog::new);
+        backlog.end = end;
         backlog.throttle.adjust(now, is_strained);
         if is_away && !is_recent(now, level_at) {
             backlog.throttle.close();
@@ -160,6 +184,7 @@ impl Backlog {
     fn new() -> Self {
         Self {
             ready: None,
+            end: BlockNumber::ZERO,
             bars: [BlockNumber::ZERO; 2],
             sampled: Instant::ZERO,
             throttle: Throttle::open(SPEED),
@@ -170,8 +195,20 @@ impl Backlog {
         }
     }
 
-    fn pace(&mut self, now: Instant, folded: BlockNumber, blocks: Decided<'_>) {
-        let most = self.ready.unwrap_or(blocks.head().into());
+    fn pace(
+        &mut self,
+        now: Instant,
+        folded: BlockNumber,
+        blocks: Decided<'_>,
+        round_trip: Duration,
+    ) {
+        let head = BlockNumber::from(blocks.head());
+        let time = |block| Some(Outline::of(&blocks.get(block).filter(|it| !it.is_empty())?).time);
+        let is_near_the_end = |ready: &BlockNumber| {
+            let left = time(head).zip(time(ready.next())).map(|(last, next)| last - next);
+            head >= self.end && left.is_some_and(|left| left <= round_trip + SILENCE)
+        };
+        let most = self.ready.filter(|ready| !is_near_the_end(ready)).unwrap_or(head);
         self.paced = self.paced.min(most).max(folded);
         while self.paced < most {
             if self.paid_until > now + HEAD_START {

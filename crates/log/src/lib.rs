@@ -11,8 +11,8 @@ mod head_start;
 mod layout;
 mod merger;
 mod pacer;
-mod placement;
 mod sequencer;
+mod shortfall;
 mod stripe;
 mod witnesses;
 
@@ -22,8 +22,8 @@ pub use formats::describe_formats;
 pub use head_start::{BatchWait, HeadStart};
 pub use layout::{Case, Docket, Outline, lay_out};
 pub use merger::{FOLD_BYTES, Merger, Supply};
-pub use placement::Placement;
 pub use sequencer::{PROPOSALS_BYTES, Sequencer};
+pub use shortfall::Shortfall;
 pub use stripe::{LEADER_BYTES, StripeLog, testament};
 pub use witnesses::Witnesses;
 

@@ -124,9 +124,9 @@ impl Merger {
         };
         self.group.tick(now, gate, disk, effects);
         self.apply(now);
-        let term = self.group.leading();
+        let term = self.group.elected();
         if term != self.lead.as_ref().map(|lead| lead.term) {
-            let (fold, at) = self.last.clone();
+            let (fold, at) = (self.last_taken(), self.last.1);
             self.lead = term.map(|term| Lead {
                 term,
                 fold,
@@ -137,7 +137,9 @@ impl Merger {
             });
         }
         if let Some(lead) = &mut self.lead {
-            self.pace = self.group.stretched(PACE).max(self.paces.folds);
+            // At any quicker pace, a distant quorum would use up the room and then leave a gap.
+            let spread = 2 * self.group.round_trip() / UNDECIDED_FOLDS as u32;
+            self.pace = PACE.max(self.paces.folds).max(spread);
             lead.pace = pace_after(&lead.fold, supplies).max(self.pace);
             let check = TimeCheck { term: lead.term, time: lead.fold.time };
             self.witnesses.check(now, check, HEARTBEAT, effects);
@@ -179,6 +181,15 @@ impl Merger {
             self.last = (records::read(&fold), now);
         }
         self.applied = self.applied.max(folds.head());
+    }
+
+    /// The last fold on the tape, decided or not. A new leader goes on from there without waiting,
+    /// since its own folds cannot commit unless that one does.
+    fn last_taken(&self) -> Fold {
+        let undecided = (self.applied.next().0..=self.group.taken().0).rev();
+        let mut folds = undecided.filter_map(|index| self.group.foresee(Index(index)));
+        let last = folds.find(|(_, fold)| !fold.is_empty());
+        last.map_or_else(|| self.last.0.clone(), |(_, fold)| records::read(&fold))
     }
 
     fn next_fold(&self) -> Instant {

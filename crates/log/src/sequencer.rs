@@ -250,7 +250,7 @@ impl Sequencer {
             return Instant::NEVER;
         };
         if !lead.queue.is_empty() || !lead.barriers.is_empty() {
-            lead.sealed_at + self.group.stretched(PACE)
+            lead.sealed_at + PACE
         } else if growth(&lead.lengths, &self.stripes).next().is_some() {
             lead.sealed_at + QUIET_PACE
         } else {

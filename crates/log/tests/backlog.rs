@@ -52,8 +52,12 @@ impl Leader {
         };
         let mut blocks = Tape::open(TapeId::Folds, &empty, 0);
         blocks.extend((0..BLOCKS).map(block), &mut DiskQueue::default());
-        let report =
-            Readiness { health: Health::Open, ready: vec![BlockNumber(0); 3], is_strained: false };
+        let report = Readiness {
+            health: Health::Open,
+            ready: vec![BlockNumber(0); 3],
+            reach: Vec::new(),
+            is_strained: false,
+        };
         let reports = std::array::from_fn(|_| Some(report.clone()));
         let (backlogs, (folded, now)) = (Backlogs::new(3, 9), Default::default());
         let mut leader = Self { backlogs, blocks, reports, folded, now };

@@ -4,6 +4,7 @@
 //! timers; the simulator hosts the same code with fakes.
 
 pub mod disk;
+mod fitness;
 pub mod hop;
 mod message;
 mod paces;
@@ -16,9 +17,10 @@ pub mod timing;
 mod trouble;
 pub mod turns;
 
+pub use fitness::{Advantage, Fitness, Obstacles};
 pub use message::{
     Appended, Ask, Asked, Bulletin, Denial, Findings, Flow, Health, Holding, Leader, Likeness,
-    Lineage, Message, Offer, Ping, Probe, Progress, Raft, Readiness, Receipt, Report, Room,
+    Lineage, Message, Offer, Ping, Probe, Progress, Raft, Readiness, Receipt, Relay, Report, Room,
     Screened, Seeding, Standing, Submission, Ticket, TimeCheck, Touch,
 };
 pub use paces::{Crowd, Paces};

@@ -7,14 +7,14 @@ use meridian_model::api::Ack;
 use meridian_model::query::{Answer, Query, QueryError};
 use meridian_model::{
     BatchNumber, BlockId, BlockNumber, Epoch, Field, FoldNumber, Index, Instant, Key, Lane,
-    LogTime, Name, Origin, Outcome, Position, Selection, Value,
+    LogTime, Name, Origin, Outcome, Peer, Position, Selection, Value, codec,
 };
 use serde::{Deserialize, Serialize};
 
-use crate::Boot;
 use crate::disk::TapeId;
 use crate::records::{Closing, Length, Mark, Proposal, Run, Update};
 use crate::turns::{Cue, Knock};
+use crate::{Boot, Effect, Fitness};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Message {
@@ -58,13 +58,19 @@ pub enum Message {
     Passed(Vec<Ticket>, BlockId),
     Progress(Progress),
 
+    /// Gateway to a leader, which sends it straight back by the way that it came.
+    RouteProbe(Instant),
+    /// An encoded message between a gateway and a leader, by way of another replica of its group.
+    Relay(Relay, Bytes),
+
     /// The sequencer's leader to gateways, every heartbeat while any field is hot.
     Hot(Vec<Field>),
     /// Gateway to the sequencer's leader.
     Knocks(Vec<Knock>),
     Cues(Vec<(Ticket, Cue)>),
 
-    /// Between the merger's voters in different regions, every heartbeat.
+    /// Every heartbeat: between hubs, between a stripe's replicas, and between a region's hubs and
+    /// its stripe replicas.
     Ping(Ping),
     /// Between all the merger's voters, every heartbeat.
     Readiness(Readiness),
@@ -112,7 +118,24 @@ pub enum Message {
     },
 }
 
+/// Where a relayed message is going, on its first hop; or where it came from, on its second.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Relay {
+    To(Peer),
+    From(Peer),
+}
+
 impl Message {
+    /// Sends it directly, or else `via` a peer that will relay it.
+    pub fn sent_to(self, to: Peer, via: Option<Peer>) -> Effect {
+        match via {
+            None => Effect::Send { to, message: self },
+            Some(via) => {
+                Effect::Send { to: via, message: Self::Relay(Relay::To(to), codec::encode(&self)) }
+            }
+        }
+    }
+
     /// Whether it carries records of a tape, or a say in them.
     pub fn moves_a_tape(&self) -> bool {
         matches!(self, Self::Raft(..) | Self::Holding(..) | Self::Flow(..))
@@ -125,6 +148,7 @@ impl Message {
                 matches!(tape, TapeId::Batches(_))
             }
             Self::Append { .. } | Self::Seeding(_) | Self::Testament(..) => true,
+            Self::Relay(Relay::To(end) | Relay::From(end), _) => !matches!(end, Peer::Hub { .. }),
             _ => false,
         }
     }
@@ -167,10 +191,7 @@ pub struct Raft {
     pub incarnation: Index,
     pub standing: Standing,
     pub lineage: Lineage,
-    /// The sender's disk is nearly full, so it should not lead.
-    pub cramped: bool,
-    /// The hundredths of its recent timers that the sender has been late for.
-    pub lateness: u8,
+    pub fitness: Fitness,
     /// The boot of the receiver that the sender last heard from.
     pub to_boot: Option<Boot>,
     /// The library's own message.
@@ -319,7 +340,7 @@ pub struct Bulletin {
     pub edition: (Boot, u64),
     pub epoch: Epoch,
     pub health: Health,
-    /// To the furthest region that it reaches.
+    /// The longest that a commit has to wait for: to the merger's leader, or to the nearest quorum.
     pub round_trip: Duration,
     pub sequencer: Option<Leader>,
     pub stripes: Vec<Option<Leader>>,
@@ -382,14 +403,11 @@ pub struct Holding {
     pub committed: Index,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Ping {
     pub sent: Instant,
     /// The `sent` of the receiver's last ping, plus the time since it arrived.
     pub echo: Option<Instant>,
-    /// What the sender has measured to each region; `None` if it cannot reach it.
-    pub round_trips: Vec<Option<Duration>>,
-    pub health: Health,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -397,6 +415,8 @@ pub struct Readiness {
     pub health: Health,
     /// For each region, the blocks that the sender would take a fold for at once.
     pub ready: Vec<BlockNumber>,
+    /// And those that it could commit if it led, since a quorum that it reaches would take one too.
+    pub reach: Vec<BlockNumber>,
     /// A stripe replica in its lane, or a key-value store that one feeds, has more than it can do.
     pub is_strained: bool,
 }

@@ -16,16 +16,17 @@ use meridian_protocol::disk::TapeId;
 use meridian_protocol::timing::{HEARTBEAT, SILENCE};
 use meridian_protocol::{Effect, Flow, Message, Offer, SendTo};
 
-use crate::BACKLOG_RECORDS;
 use crate::race::Race;
 use crate::strain::Strain;
+use crate::{BACKLOG_RECORDS, Links};
 
 /// A source that lacks what another offered between one and two of these ago is not keeping up.
 const GRACE: Duration = Duration::from_millis(200);
 /// One that catches up in fits, as a judge does that only copies, would otherwise keep its followers.
 const DOUBTED_FOR: Duration = Duration::from_secs(2);
 
-/// A source that offers the next record and for this long does not send it may not be hearing us.
+/// A source that offers the next record, and does not send it within a round trip and this long, may
+/// not be hearing us.
 /// It is then passed over for a while, and so is its region, which is often deaf as a whole.
 const DEAF_AFTER: Duration = Duration::from_millis(500);
 const DEAF_FOR: Duration = Duration::from_secs(2);
@@ -60,6 +61,8 @@ impl Source {
 struct Known {
     source: Source,
     heard: Option<Instant>,
+    /// `None` if it is known not to hear us. Zero if nobody measures it.
+    round_trip: Option<Duration>,
     leads: bool,
     base: Index,
     head: Index,
@@ -96,6 +99,22 @@ impl Known {
     }
 }
 
+/// What there is against a source, the gravest first.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+struct Drawbacks {
+    is_unreachable: bool,
+    has_nothing: bool,
+    /// The records that it has trimmed, and we lack.
+    skips: u64,
+    /// Its place among those that were given up, the latest last.
+    found_deaf: Option<usize>,
+    deaf_neighbours: usize,
+    lags: bool,
+    has_lagged: bool,
+    lost_the_race: bool,
+    rank: u8,
+}
+
 #[derive(Debug)]
 pub struct Follower {
     tape: TapeId,
@@ -129,6 +148,7 @@ impl Follower {
         let unheard = |source| Known {
             source,
             heard: None,
+            round_trip: Some(Duration::ZERO),
             leads: false,
             base: Index::ZERO,
             head: Index::ZERO,
@@ -163,6 +183,11 @@ impl Follower {
     /// wait for, and that any source can afford to send.
     pub fn race_sources(&mut self, races: bool) {
         self.races = races;
+    }
+
+    /// Takes in which sources can be reached, and how soon. Call it every heartbeat.
+    pub fn survey(&mut self, links: &Links) {
+        self.sources.iter_mut().for_each(|it| it.round_trip = links.round_trip(it.source.peer));
     }
 
     /// Follows another tape from the same sources, knowing nothing of what they hold.
@@ -225,7 +250,9 @@ impl Follower {
             self.current = best;
         }
         let Some(source) = self.current else { return };
-        let asked_lately = self.rewound.is_some_and(|(at, from)| from == head && now - at < GRACE);
+        let patience = GRACE + self.round_trip();
+        let asked_lately =
+            self.rewound.is_some_and(|(at, from)| from == head && now - at < patience);
         let rewind = switched || (std::mem::take(&mut self.saw_gap) && !asked_lately);
         let worth_an_ack = self.unacked_bytes >= ACK_BYTES || done - self.acked.1 >= ACK_RECORDS;
         let is_strained = self.strain.watch(now, head, done);
@@ -282,6 +309,12 @@ impl Follower {
         self.sources.iter_mut().find(|known| known.source.peer == peer)
     }
 
+    /// To the current source.
+    fn round_trip(&self) -> Duration {
+        let current = self.sources.iter().find(|known| Some(known.source.peer) == self.current);
+        current.and_then(|known| known.round_trip).unwrap_or_default()
+    }
+
     fn alive(&self, now: Instant) -> impl Iterator<Item = &Known> {
         self.sources.iter().filter(move |known| known.is_alive(now))
     }
@@ -305,7 +338,7 @@ impl Follower {
         self.owed.take_if(|(_, after)| *after != head || !owes);
         if owes && done == head {
             let (since, _) = *self.owed.get_or_insert((now, head));
-            if now - since >= DEAF_AFTER {
+            if now - since >= DEAF_AFTER + self.round_trip() {
                 self.deaf.retain(|(_, deaf)| Some(*deaf) != self.current);
                 self.deaf.extend(self.current.map(|source| (now, source)));
                 self.owed = None;
@@ -342,16 +375,22 @@ impl Follower {
     }
 
     fn best(&self, now: Instant, head: Index) -> Option<Peer> {
-        let merit = |known: &&Known| {
-            let useless = known.head <= head && known.lags;
+        let drawbacks = |known: &&Known| {
             let peer = known.source.peer;
             let near = self.deaf.iter().filter(|(_, deaf)| deaf.region() == peer.region());
-            let deaf = (self.deaf.iter().position(|(_, deaf)| *deaf == peer), near.count());
-            let rank = (self.race.favourite(now) != Some(peer), known.rank());
-            // Among sources that have trimmed too far, the one that skips the least.
-            (useless, known.base - head, deaf, known.lags, now < known.doubted_until, rank)
+            Drawbacks {
+                is_unreachable: known.round_trip.is_none(),
+                has_nothing: known.head <= head && known.lags,
+                skips: known.base - head,
+                found_deaf: self.deaf.iter().position(|(_, deaf)| *deaf == peer),
+                deaf_neighbours: near.count(),
+                lags: known.lags,
+                has_lagged: now < known.doubted_until,
+                lost_the_race: self.race.favourite(now) != Some(peer),
+                rank: known.rank(),
+            }
         };
-        self.alive(now).min_by_key(merit).map(|known| known.source.peer)
+        self.alive(now).min_by_key(drawbacks).map(|known| known.source.peer)
     }
 
     fn stop(&mut self, effects: &mut Vec<Effect>) {

@@ -6,6 +6,7 @@
 mod formats;
 mod hub;
 mod memory;
+mod relay;
 mod stripe;
 
 use std::time::Duration;

@@ -70,7 +70,8 @@ async fn found(sim: &Sim) {
     sim.until(|world| all(sim, world, |status| status.trouble().is_none())).await;
     if sim.plan.import {
         let call = Call::Import { recipe: sim.dice().any().to_string() };
-        let request = Request { call, bookmark: None, timeout: Duration::from_secs(2) };
+        let timeout = Duration::from_secs(2) + 2 * sim.plan.longest_round_trip();
+        let request = Request { call, bookmark: None, timeout };
         let gateway = sim.plan.cluster.peers().find(|peer| matches!(peer, Peer::Gateway { .. }));
         let gateway = gateway.expect("every region has a gateway");
         // Its first answer is taken to be lost.

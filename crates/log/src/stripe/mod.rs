@@ -432,7 +432,7 @@ impl StripeLog {
             Some(lead) if !lead.queue.is_empty() => {
                 let is_little = lead.queue.len() < SPARSE_WRITES && lead.queue_bytes < SPARSE_BYTES;
                 let is_sparse = is_little && !self.acks.awaits_seal();
-                let pace = if is_sparse { SPARSE_PACE } else { self.group.stretched(PACE) };
+                let pace = if is_sparse { SPARSE_PACE } else { PACE };
                 lead.batched_at + pace.max(self.paces.writes)
             }
             Some(lead) if self.state.sessions.is_crowded() => lead.batched_at + IDLE_PACE,

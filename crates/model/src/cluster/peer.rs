@@ -40,6 +40,15 @@ impl Peer {
         region
     }
 
+    /// The replica in this lane of the same group. A role that is in no group is left as it is.
+    #[must_use]
+    pub fn in_lane(mut self, other: Lane) -> Self {
+        if let Self::Hub { lane, .. } | Self::Stripe { lane, .. } = &mut self {
+            *lane = other;
+        }
+        self
+    }
+
     /// `None` for a role that is not a replica in a group.
     pub fn lane(self) -> Option<Lane> {
         match self {

@@ -2,13 +2,17 @@
 //!
 //! With nine voters a wide-area round trip apart, random timeouts would often split the vote. So
 //! the old leader's neighbours go first, one after the other: they are also the best placed.
+//! Those that could not do a leader's work go last.
+//!
+//! A leader's heartbeats come in a steady stream however far away it is, so silence is timed alike
+//! at any distance. Whatever waits for an answer also allows for the measured round trip.
 
 use std::cmp::Reverse;
 use std::time::Duration;
 
 use meridian_model::Instant;
 use meridian_protocol::timing::HEARTBEAT;
-use meridian_protocol::{Boot, Standing};
+use meridian_protocol::{Boot, Obstacles, Standing};
 use raft::eraftpb::{Message as RaftMessage, MessageType};
 use raft::{INVALID_ID, StateRole};
 use rand::{RngExt, SeedableRng};
@@ -16,12 +20,14 @@ use rand_pcg::Pcg32;
 
 use super::Group;
 
-const TICK: Duration = Duration::from_millis(50);
+pub(super) const TICK: Duration = Duration::from_millis(50);
 /// For this long after hearing from a leader, a replica ignores candidates.
 const LOYALTY_TICKS: usize = 7;
 /// The gap between one candidate and the next.
 const TURN_TICKS: usize = 3;
-const MOST_TICKS: usize = 40;
+/// A replica that reaches no quorum still stands in the end, in case it is wrong about that.
+const HOPELESS_TICKS: usize = 60;
+const MOST_TICKS: usize = 400;
 /// How long a leader that resigned leaves the field to the others.
 const SIT_OUT: Duration = Duration::from_millis(1_500);
 /// Timeouts allow for slow syncs, of up to this many ticks.
@@ -85,8 +91,8 @@ impl Timer {
         now - self.led_at
     }
 
-    pub(super) fn sit_out(&mut self, now: Instant) {
-        self.sits_out_until = now + SIT_OUT;
+    pub(super) fn sit_out(&mut self, from: Instant) {
+        self.sits_out_until = from + SIT_OUT;
     }
 }
 
@@ -102,13 +108,14 @@ impl Group {
         if now < self.timer.due {
             return;
         }
-        self.mind_punctuality(now, self.timer.due);
+        self.examine_self(now);
+        self.review_leadership(now);
         // After a pause the missed ticks stay missed: the leader's messages are probably waiting.
         self.timer.due = now.next_beat(TICK);
         let leader = self.leader_index();
         self.time_syncs(now);
         let holds_back = now < self.timer.sits_out_until.max(self.timer.awaits_votes_until);
-        if self.standing == Standing::Blank || (holds_back && leader.is_none()) {
+        if self.standing == Standing::Blank || (holds_back && !self.is_loyal()) {
             return;
         }
         if self.members.len() == 1 && leader.is_none() && self.may_lead() {
@@ -124,9 +131,34 @@ impl Group {
             self.timer.patience = LOYALTY_TICKS + 1 + self.place_in_line(leader);
         }
         // The library would draw its own, from a source that the simulator cannot seed.
-        self.node.raft.set_randomized_election_timeout(self.timer.patience);
-        self.answer_roll_call();
+        let patience = self.timer.patience + self.handicap();
+        self.node.raft.set_randomized_election_timeout(patience.min(MOST_TICKS - 1));
+        self.answer_roll_call(now);
         self.node.tick();
+    }
+
+    /// Whether it leads, or has heard from its leader lately.
+    fn is_loyal(&self) -> bool {
+        self.leader_index().is_some() && self.node.raft.election_elapsed < LOYALTY_TICKS
+    }
+
+    /// The ticks that it waits beyond its place in line, as things stand now.
+    fn handicap(&self) -> usize {
+        let obstacles = self.fitness().obstacles;
+        let for_obstacles = match obstacles {
+            Obstacles { lacks_quorum: true, .. } => HOPELESS_TICKS,
+            _ if obstacles != Obstacles::default() => self.members.len() * TURN_TICKS / 2,
+            _ => 0,
+        };
+        // With no leader, a campaign is under way: its own, or one that it has voted in.
+        let for_votes =
+            if self.leader_index().is_none() { self.round_trip } else { Duration::ZERO };
+        for_obstacles + for_votes.as_micros().div_ceil(TICK.as_micros()) as usize
+    }
+
+    /// How long a candidate takes to gather pre-votes, and to sync its own vote.
+    fn campaign_time(&self) -> Duration {
+        self.round_trip + 2 * self.timer.sync_time
     }
 
     /// A vote is sent only once it is synced. With slow disks and fixed timeouts, each campaign
@@ -134,13 +166,13 @@ impl Group {
     fn time_syncs(&mut self, now: Instant) {
         let waited = self.unsynced.front().map_or(0, |round| round.ticks.min(SLOWEST_SYNC));
         self.unsynced.iter_mut().for_each(|round| round.ticks += 1);
-        let is_leaderless = self.leader_index().is_none();
+        let (is_leaderless, is_loyal) = (self.leader_index().is_none(), self.is_loyal());
         let timer = &mut self.timer;
         timer.sync_time = timer.sync_time.saturating_sub(TICK / 10).max(TICK * waited);
-        if !is_leaderless {
+        if is_loyal {
             timer.awaits_votes_until = now;
-        } else if waited > 0 {
-            timer.awaits_votes_until = now + 2 * timer.sync_time;
+        } else if waited > 0 && is_leaderless {
+            timer.awaits_votes_until = timer.awaits_votes_until.max(now + 2 * timer.sync_time);
         }
     }
 
@@ -151,13 +183,18 @@ impl Group {
             answer.msg_type == MessageType::MsgRequestPreVoteResponse && !answer.reject
         };
         if self.node.raft.msgs.last().is_some_and(is_grant) {
-            self.timer.awaits_votes_until = now + 2 * self.timer.sync_time;
+            self.timer.awaits_votes_until = now + self.campaign_time();
         }
     }
 
     /// Two that stand within a round trip of each other would both pass the pre-vote, and then
     /// split the vote. So the one with the worse log, or else the later place, withdraws.
     pub(super) fn give_way(&mut self, now: Instant, rival: usize, request: &RaftMessage) {
+        let is_hopeless = |at: usize| self.members[at].fitness.obstacles.lacks_quorum;
+        if is_hopeless(rival) && !is_hopeless(self.me) {
+            return;
+        }
+        let campaign_ends = now + self.campaign_time();
         let raft = &mut self.node.raft;
         let mine = (raft.raft_log.last_term(), raft.raft_log.last_index(), Reverse(self.me));
         if raft.state == StateRole::PreCandidate
@@ -171,7 +208,7 @@ impl Group {
         let timer = &mut self.timer;
         if raft.leader_id == INVALID_ID && request.term > raft.term.max(timer.yielded) {
             timer.yielded = request.term;
-            timer.awaits_votes_until = timer.awaits_votes_until.max(now + 2 * timer.sync_time);
+            timer.awaits_votes_until = timer.awaits_votes_until.max(campaign_ends);
         }
     }
 

@@ -50,7 +50,7 @@ impl Group {
     }
 
     fn restart(&mut self, ballot: Ballot, now: Instant, disk: &mut DiskQueue) {
-        let cramped = self.members[self.me].cramped;
+        let cramped = self.cramped;
         *self = Self::start(self.config.clone(), self.node.store().afresh(ballot), now);
         self.set_cramped(cramped);
         self.node.store().save_vouchers(disk);

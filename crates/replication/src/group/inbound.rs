@@ -38,6 +38,7 @@ impl Group {
                 self.say_blank(&message, effects);
             }
             MessageType::MsgTimeoutNow if blank => {}
+            MessageType::MsgTimeoutNow => self.invitation = Some(message),
             MessageType::MsgRequestPreVote => {
                 self.give_way(now, sender, &message);
                 self.step(message);
@@ -51,6 +52,7 @@ impl Group {
                 if !message.reject =>
             {
                 if for_this_boot {
+                    self.start_streaming(now, sender, &message);
                     self.count_vote(now, sender, message);
                 }
             }
@@ -129,8 +131,7 @@ impl Group {
         if standing == Standing::Superseded && is_rival && now - member.heard_at <= SILENCE {
             return false;
         }
-        Raft { cramped: member.cramped, lateness: member.lateness, .. } = *raft;
-        member.standing = standing;
+        (member.standing, member.fitness) = (standing, raft.fitness);
         member.heard_at = now;
         let known = member.boot.replace(raft.boot);
         if is_rival {
@@ -160,29 +161,30 @@ impl Group {
         };
         let votes: Vec<Option<Standing>> = self.members.iter().enumerate().map(cast).collect();
         // A group has one bad disk at a time. If it is a blank replica's, the voters' are good.
-        let are_good =
-            votes.contains(&Some(Standing::Blank)) && self.timer.leaderless_for(now) >= LAST_RESORT;
+        let are_good = votes.contains(&Some(Standing::Blank))
+            && self.timer.leaderless_for(now) >= LAST_RESORT + 2 * self.round_trip;
         let is_trusted = |at: &usize| are_good && votes[*at] == Some(Standing::Unvouched);
         let weight = |at: usize| match votes[at] {
             _ if is_trusted(&at) => Standing::Vouched,
             vote => vote.unwrap_or(Standing::Blank),
         };
         if self.electorate.is_quorum(weight) {
-            self.members.iter_mut().for_each(|member| member.grant = None);
-            self.win();
+            self.win(now);
             self.trust(now, (0..votes.len()).filter(is_trusted));
         }
     }
 
     /// The library is never shown a vote, since it would count to a bare majority.
-    fn win(&mut self) {
-        let raft = &mut self.node.raft;
-        if raft.state == StateRole::PreCandidate {
-            raft.campaign(CAMPAIGN_ELECTION);
-        } else {
-            raft.become_leader();
-            raft.bcast_append();
+    fn win(&mut self, now: Instant) {
+        let grants: Vec<_> = self.members.iter_mut().map(|member| member.grant.take()).collect();
+        if self.node.raft.state == StateRole::PreCandidate {
+            return self.node.raft.campaign(CAMPAIGN_ELECTION);
         }
+        self.node.raft.become_leader();
+        for (voter, grant) in grants.iter().enumerate() {
+            grant.iter().for_each(|(grant, _)| self.start_streaming(now, voter, grant));
+        }
+        self.node.raft.bcast_append();
     }
 
     /// Turns away what no member sends, some of which would make the library panic.

@@ -2,35 +2,35 @@
 
 use std::time::Duration;
 
-use meridian_model::{Index, Instant, Peer};
+use meridian_model::{Index, Instant};
 use meridian_protocol::Standing;
 use meridian_protocol::timing::SILENCE;
 use raft::eraftpb::{Message as RaftMessage, MessageType};
-use raft::{INVALID_ID, Progress, SnapshotStatus};
+use raft::{INVALID_ID, Progress, ProgressState, SnapshotStatus};
 
+use super::leadership::Transfer;
 use super::quorum::Claim;
 use super::{Group, IN_FLIGHT, Member, raft_id, vouchers};
 
-/// How long a snapshot is given to arrive before another is sent.
+/// How long a snapshot is given, beyond a round trip, before another is sent.
 const RESEND: Duration = Duration::from_secs(1);
 /// A wide-area leader that commits nothing for this long resigns. Its heartbeats pass every gate,
 /// so nobody else would notice that its records do not.
 const STALL: Duration = Duration::from_secs(1);
 /// On slow disks it waits for this many syncs as well: of what the gate wants, and of its record.
 const STALL_SYNCS: u32 = 4;
-/// A leader hands over once its own disk has trailed the others' for this long. It proposes only as
-/// fast as that disk syncs, and its heartbeats would keep anybody else from standing.
-const TRAIL: Duration = Duration::from_secs(1);
+/// And for this many round trips: one for its voters to find a new source of data, and one to vote.
+const STALL_ROUND_TRIPS: u32 = 2;
 /// A successor may lack this many records, which are on their way to it.
-const NEARLY_LEVEL: u64 = 200;
+pub(super) const NEARLY_LEVEL: u64 = 200;
 
 #[derive(Debug)]
 pub(super) struct Lead {
     term: u64,
+    since: Instant,
     /// The last commit index, and since when it has been waiting to move.
     waiting: (u64, Instant),
-    /// A commit index that its own disk had not reached, and since when.
-    trailing: (u64, Instant),
+    pub(super) transfer: Transfer,
 }
 
 /// What the leader keeps for each member, for one term and one boot.
@@ -68,6 +68,10 @@ impl Led {
         Claim { after, through: self.acked, standing }
     }
 
+    pub(super) fn acked(&self) -> Index {
+        self.acked
+    }
+
     pub(super) fn sent_snapshot(&mut self) {
         self.snapshot = Snapshotting::JustSent;
     }
@@ -81,14 +85,18 @@ impl Group {
         settled.then(|| self.term())
     }
 
+    /// The term, if this replica leads. Its predecessors' last records may be undecided for another
+    /// round trip, but its own will follow them.
+    pub fn elected(&self) -> Option<u64> {
+        self.is_leader().then(|| self.term())
+    }
+
     /// Whether a leader with at most `undecided` records outstanding may propose another.
     pub fn has_room(&self, undecided: u64) -> bool {
         let log = &self.node.raft.raft_log;
         // A leader whose own disk is slow must not pile up what it has yet to sync.
         let done = log.committed.min(log.persisted);
-        self.leading().is_some()
-            && self.node.raft.lead_transferee.is_none()
-            && log.last_index() - done < undecided
+        self.is_leader() && !self.is_handing_over() && log.last_index() - done < undecided
     }
 
     /// Only after [`Group::has_room`].
@@ -97,34 +105,11 @@ impl Group {
         Index(self.node.raft.raft_log.last_index())
     }
 
-    /// Passes the lead to the most advanced member that `suits`, if one is fit to take it.
-    /// Nothing is proposed meanwhile, so one that has died would never be seen to fall behind.
-    pub fn hand_over(&mut self, suits: impl Fn(Peer) -> bool) {
-        if !self.is_leader() || self.node.raft.lead_transferee.is_some() {
-            return;
-        }
-        let fit = |(at, member): &(usize, &Member)| {
-            *at != self.me
-                && suits(member.peer)
-                && member.standing == Standing::Vouched
-                && !member.cramped
-                && self.timer.due() - member.heard_at <= SILENCE
-                && self.committed - member.led.acked <= NEARLY_LEVEL
-        };
-        let heirs = self.members.iter().enumerate().filter(fit);
-        if let Some((heir, _)) = heirs.max_by_key(|(_, member)| member.led.acked) {
-            self.node.transfer_leader(raft_id(heir));
-        }
-    }
-
     pub(super) fn oversee(&mut self, now: Instant) {
         if !self.assume_lead(now) {
             return;
         }
         self.pass_on_acks();
-        if self.is_trailing(now) || self.members[self.me].cramped {
-            self.hand_over(|_| true);
-        }
         for member in 0..self.members.len() {
             self.vouch_for(member);
             self.watch_snapshot(now, member);
@@ -133,9 +118,10 @@ impl Group {
         let standing = |member: usize| self.members[member].standing;
         let may_be_stuck = self.wide_area || !self.electorate.is_quorum(standing);
         if self.is_stalled(now) && may_be_stuck {
+            self.name_successor(now);
             let term = self.term();
             self.node.raft.become_follower(term, INVALID_ID);
-            self.timer.sit_out(now);
+            self.timer.sit_out(now + 2 * self.round_trip);
         }
     }
 
@@ -159,6 +145,26 @@ impl Group {
         }
     }
 
+    /// A vote says where the voter's log ends. If that is within this leader's, records can go to it
+    /// at once. The library would spend a round trip or two on finding the place.
+    pub(super) fn start_streaming(&mut self, now: Instant, voter: usize, vote: &RaftMessage) {
+        let log = &self.node.raft.raft_log;
+        let is_prefix = vote.log_term > 0 && log.match_term(vote.index, vote.log_term);
+        let is_vote =
+            (vote.msg_type, vote.term) == (MessageType::MsgRequestVoteResponse, self.term());
+        // The library is never told of more than is committed: see `pass_on_acks`.
+        let matched = vote.index.min(log.committed);
+        if is_vote && is_prefix && self.assume_lead(now) {
+            let progress = self.progress(voter);
+            if progress.state == ProgressState::Probe && progress.matched == 0 {
+                progress.matched = matched;
+                progress.become_replicate();
+                progress.next_idx = vote.index + 1;
+                self.node.raft.send_append(raft_id(voter));
+            }
+        }
+    }
+
     pub(super) fn forget_progress(&mut self, now: Instant, member: usize) {
         if self.assume_lead(now) {
             let last = self.node.raft.raft_log.last_index();
@@ -179,14 +185,15 @@ impl Group {
     }
 
     /// Call it before the library's tick. That deposes a leader which has not heard lately from a
-    /// bare majority, and a quorum may be fewer.
-    pub(super) fn answer_roll_call(&mut self) {
+    /// bare majority, and a quorum may be fewer. Nor can a new leader have heard from anybody yet.
+    pub(super) fn answer_roll_call(&mut self, now: Instant) {
         let is_due = self.node.raft.election_elapsed + 1 >= self.node.raft.election_timeout();
         let heard =
             |at: usize| self.node.raft.prs().get(raft_id(at)).is_some_and(|it| it.recent_active);
-        let standing =
-            |at| if at == self.me || heard(at) { Standing::Vouched } else { Standing::Blank };
-        if is_due && self.is_leader() && self.electorate.is_quorum(standing) {
+        let is_new =
+            self.lead.as_ref().is_some_and(|lead| now - lead.since < self.round_trip + SILENCE);
+        let has_quorum = || self.electorate.includes_quorum(|at| at == self.me || heard(at));
+        if is_due && self.is_leader() && (is_new || has_quorum()) {
             (0..self.members.len()).for_each(|member| self.progress(member).recent_active = true);
         }
     }
@@ -197,7 +204,8 @@ impl Group {
         if !self.is_leader() {
             self.lead = None;
         } else if self.lead.as_ref().is_none_or(|lead| lead.term != term) {
-            self.lead = Some(Lead { term, waiting: (0, now), trailing: (0, now) });
+            self.lead =
+                Some(Lead { term, since: now, waiting: (0, now), transfer: Transfer::None });
             self.members.iter_mut().for_each(|member| member.led = Led::default());
         }
         self.lead.is_some()
@@ -238,17 +246,18 @@ impl Group {
             .vouchers()
             .latest(at)
             .is_none_or(|last| last.boot != boot && last.index <= led.acked);
-        if is_near && is_next {
+        if is_near && is_next && !self.is_handing_over() {
             let _ = self.node.propose(vouchers::context(at, boot), Vec::new());
         }
     }
 
     /// The library sends a member nothing more until it is told what became of a snapshot.
     fn watch_snapshot(&mut self, now: Instant, at: usize) {
+        let patience = RESEND + self.members[at].round_trip.unwrap_or_default();
         let snapshot = &mut self.members[at].led.snapshot;
         match *snapshot {
             Snapshotting::JustSent => *snapshot = Snapshotting::Since(now),
-            Snapshotting::Since(sent) if now - sent >= RESEND => {
+            Snapshotting::Since(sent) if now - sent >= patience => {
                 *snapshot = Snapshotting::No;
                 self.node.report_snapshot(raft_id(at), SnapshotStatus::Finish);
             }
@@ -262,17 +271,8 @@ impl Group {
         if log.committed != lead.waiting.0 || log.committed == log.last_index() {
             lead.waiting = (log.committed, now);
         }
-        now - lead.waiting.1 >= STALL + STALL_SYNCS * self.timer.sync_time()
-            && self.members.len() > 1
-    }
-
-    fn is_trailing(&mut self, now: Instant) -> bool {
-        let log = &self.node.raft.raft_log;
-        let lead = self.lead.as_mut().expect("only a leader trails");
-        if log.persisted >= lead.trailing.0 {
-            lead.trailing = (log.committed, now);
-        }
-        now - lead.trailing.1 >= TRAIL
+        let waits = STALL_SYNCS * self.timer.sync_time() + STALL_ROUND_TRIPS * self.round_trip;
+        now - lead.waiting.1 >= STALL + waits && self.members.len() > 1
     }
 
     fn progress(&mut self, member: usize) -> &mut Progress {

@@ -11,6 +11,7 @@ mod epoch;
 mod holdings;
 mod inbound;
 mod lead;
+mod leadership;
 mod lineage;
 mod punctuality;
 mod quorum;
@@ -19,18 +20,22 @@ pub(crate) mod store;
 mod vouchers;
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use bytes::Bytes;
 use meridian_model::{Epoch, Index, Instant, Peer};
 use meridian_protocol::disk::{Recovered, SyncId, TapeId};
 use meridian_protocol::planted::Bug;
 use meridian_protocol::status::GroupStatus;
-use meridian_protocol::{Boot, Effect, Holding, Lineage, Message, Order, Raft, SendTo, Standing};
+use meridian_protocol::{
+    Boot, Effect, Fitness, Holding, Lineage, Message, Order, Raft, SendTo, Standing,
+};
 use protobuf::Message as _;
 use raft::eraftpb::{Message as RaftMessage, MessageType};
 use raft::{RawNode, StateRole};
 
 use self::election::Timer;
+pub use self::leadership::Inputs;
 use self::lineage::Comparison;
 use self::punctuality::Punctuality;
 pub use self::quorum::Electorate;
@@ -64,9 +69,9 @@ struct Member {
     peer: Peer,
     boot: Option<Boot>,
     standing: Standing,
-    cramped: bool,
-    /// See [`Raft::lateness`].
-    lateness: u8,
+    fitness: Fitness,
+    /// `None` while the link to it is broken.
+    round_trip: Option<Duration>,
     heard_at: Instant,
     /// What it has said that it holds, in whichever term it said so.
     holding: Option<Holding>,
@@ -99,7 +104,14 @@ pub struct Group {
     standing: Standing,
     wide_area: bool,
     timer: Timer,
+    /// See [`Group::round_trip`].
+    round_trip: Duration,
     punctuality: Punctuality,
+    cramped: bool,
+    /// A commit index that its own disk had not reached, and since when.
+    trailing: (u64, Instant),
+    /// The leader's request that it stand at once, until the next tick.
+    invitation: Option<RaftMessage>,
     /// As of the last tick, when the tape was brought level with the library.
     committed: Index,
     /// Appends whose records the gate has yet to admit.
@@ -146,8 +158,8 @@ impl Group {
             peer,
             boot: None,
             standing: Standing::Blank,
-            cramped: false,
-            lateness: 0,
+            fitness: Fitness::default(),
+            round_trip: Some(Duration::ZERO),
             heard_at: Instant::ZERO,
             holding: None,
             grant: None,
@@ -171,7 +183,11 @@ impl Group {
             boot,
             wide_area,
             timer: Timer::new(boot, now),
+            round_trip: Duration::ZERO,
             punctuality: Punctuality::default(),
+            cramped: false,
+            trailing: (0, now),
+            invitation: None,
             committed: ballot.commit,
             gated: VecDeque::new(),
             unsynced: VecDeque::new(),
@@ -238,11 +254,6 @@ impl Group {
         self.tape().bytes()
     }
 
-    /// While its disk is nearly full, a replica passes the lead to any whose disk is not.
-    pub fn set_cramped(&mut self, cramped: bool) {
-        self.members[self.me].cramped = cramped;
-    }
-
     pub fn wake_at(&self) -> Instant {
         if self.node.has_ready() { Instant::ZERO } else { self.timer.due() }
     }
@@ -268,10 +279,7 @@ impl Group {
             (Order::Found(boot), Standing::Blank) => self.found(boot, Epoch(0), disk),
             (Order::Refound(boot, epoch), Standing::Blank) => self.found(boot, epoch, disk),
             (Order::Abandon(epoch), Standing::Blank) => self.abandon(epoch),
-            (Order::Resign, _) => {
-                let home = self.members[self.me].peer.region();
-                self.hand_over(|peer| peer.region() == home);
-            }
+            (Order::Resign, _) => self.resign(),
             _ => {}
         }
     }
@@ -310,6 +318,7 @@ impl Group {
         effects: &mut Vec<Effect>,
     ) {
         self.admit(gate);
+        self.answer_invitation();
         self.keep_time(now);
         self.stand_down_if_unfit();
         self.oversee(now);
@@ -385,8 +394,13 @@ impl Group {
 
     fn address(&mut self, messages: Vec<RaftMessage>) -> Vec<(Peer, Raft)> {
         let mut addressed = Vec::with_capacity(messages.len());
-        for message in messages {
+        for mut message in messages {
             let to = message.to as usize - 1;
+            if message.msg_type == MessageType::MsgRequestVoteResponse {
+                // See `start_streaming`.
+                let log = &self.node.raft.raft_log;
+                (message.index, message.log_term) = (log.last_index(), log.last_term());
+            }
             if message.msg_type == MessageType::MsgSnapshot {
                 self.members[to].led.sent_snapshot();
             }
@@ -397,20 +411,10 @@ impl Group {
     }
 
     fn envelope(&self, to: usize, body: Bytes) -> Raft {
-        let (Member { cramped, lateness, .. }, to_boot) =
-            (&self.members[self.me], self.members[to].boot);
+        let (fitness, to_boot) = (self.fitness(), self.members[to].boot);
         let Self { boot, incarnation, lineage, .. } = *self;
         let standing = self.standing();
-        Raft {
-            boot,
-            incarnation,
-            standing,
-            lineage,
-            cramped: *cramped,
-            lateness: *lateness,
-            to_boot,
-            body,
-        }
+        Raft { boot, incarnation, standing, lineage, fitness, to_boot, body }
     }
 
     /// What a member's word is worth, if that is what it says of itself.

@@ -106,6 +106,11 @@ impl Electorate {
         self.0.len() > 1
     }
 
+    /// Whether some members would make a quorum, if all were vouched for.
+    pub fn includes_quorum(&self, is_included: impl Fn(usize) -> bool) -> bool {
+        self.is_quorum(|at| if is_included(at) { Standing::Vouched } else { Standing::Blank })
+    }
+
     /// The highest index that a quorum holds.
     pub(super) fn held(&self, claim: impl Fn(usize) -> Claim) -> Index {
         let mut best = Index::ZERO;

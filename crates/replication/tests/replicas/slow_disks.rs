@@ -30,9 +30,23 @@ fn a_leader_whose_disk_hangs_hands_over() {
 #[test]
 fn a_leader_whose_disk_is_only_a_little_slower_stays() {
     let mut bench = led_by_the_first();
+    bench.replicas.iter_mut().for_each(|it| it.sync_time = Duration::from_millis(200));
     bench.replicas[0].sync_time = Duration::from_millis(300);
     (0..20).for_each(|_| bench.propose(0, "a", &ALL));
     assert!(!bench.reaches(&ALL, |bench| !bench.leads(0)));
+}
+
+#[test]
+fn a_leader_whose_disk_is_far_slower_hands_over_within_a_second_and_a_half() {
+    let mut bench = led_by_the_first();
+    bench.replicas[0].sync_time = Duration::from_millis(100);
+    for _ in 0..150 {
+        if bench.replicas[0].group.has_room(4) {
+            bench.replicas[0].group.propose("a".into());
+        }
+        bench.step(&ALL);
+    }
+    assert!(bench.leads(1) || bench.leads(2));
 }
 
 #[test]

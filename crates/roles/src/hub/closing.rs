@@ -8,7 +8,6 @@ use meridian_protocol::records::Closing;
 use meridian_protocol::{Effect, Message, SendTo};
 
 use super::health::Vitals;
-use super::relief::Relief;
 use super::{Hub, hubs, stripe_replicas};
 
 impl Hub {
@@ -48,7 +47,7 @@ impl Hub {
             logs.sequencer.succeed(closing, now, &mut self.disk);
             logs.publisher.retarget(logs.own_tape());
             // What it knew of its health was measured in the old log's blocks.
-            (self.vitals, self.relief) = (Vitals::new(now), Relief::default());
+            self.vitals = Vitals::new(now);
             self.lane.forget_holdings();
         }
     }

@@ -17,7 +17,7 @@ use meridian_model::{BlockId, Cluster, FoldNumber, Index, Instant, Peer, Positio
 use meridian_protocol::disk::{Recovered, SyncId, TapeId};
 use meridian_protocol::records::{self, Closing, Layout, Mark, Ruling, Run};
 use meridian_protocol::{Ask, Effect, Flow, Message, Offer, Screened, SendTo};
-use meridian_replication::{Decided, DiskQueue, Follower, Group, Publisher, Source, Tape};
+use meridian_replication::{Decided, DiskQueue, Follower, Group, Links, Publisher, Source, Tape};
 
 use super::hubs;
 use super::lane::LaneView;
@@ -158,6 +158,10 @@ impl Court {
         self.follower.offered(now, from, false, offers);
     }
 
+    pub(super) fn survey(&mut self, links: &Links) {
+        self.follower.survey(links);
+    }
+
     pub(super) fn on_flow(&mut self, now: Instant, from: Peer, flow: Flow, disk: &mut DiskQueue) {
         let have = self.tape.head() + self.copies.len() as u64;
         match flow {
@@ -259,7 +263,9 @@ impl Court {
         self.is_busy = has_more && !self.tape.is_clogged();
         self.ask_screens(now, lane, effects);
         let head = self.tape.head();
-        if self.is_behind() || folds.arrived() - folds.taken() > GATED_FOLDS {
+        // One that hears no leader would otherwise stop each time that it drew level.
+        let is_left_out = !folds.is_current() || folds.arrived() - folds.taken() > GATED_FOLDS;
+        if self.is_behind() || is_left_out {
             self.follower.tick(now, head + self.copies.len() as u64, head, effects);
         } else {
             self.follower.rest(now, effects);

@@ -9,15 +9,16 @@ use meridian_model::{BlockNumber, FoldNumber, Instant};
 use meridian_protocol::Health;
 
 const CUT_OFF_AFTER: Duration = Duration::from_millis(700);
-const BEHIND_AFTER: Duration = Duration::from_secs(2);
+/// Each is a time and a number of round trips. This one is long enough for a change of leader.
+const BEHIND_AFTER: (Duration, u32) = (Duration::from_secs(2), 4);
 /// Lower than `BEHIND_AFTER`, so that a region on the edge does not flap.
-const LEVEL_WITHIN: Duration = Duration::from_millis(700);
+const LEVEL_WITHIN: (Duration, u32) = (Duration::from_millis(500), 2);
 
 pub(super) struct Signs {
     /// It reaches a majority of the regions, counting its own.
     pub has_majority: bool,
-    /// Its own region's blocks reach other hubs, and not this one.
-    pub is_starved: bool,
+    /// See [`meridian_protocol::Bulletin::round_trip`].
+    pub round_trip: Duration,
     pub is_enrolled: bool,
     /// It holds a fold that was committed after it started.
     pub is_vouched: bool,
@@ -66,22 +67,19 @@ impl Vitals {
             self.goal = None;
             return;
         }
-        if signs.is_starved && !is_starting {
-            (self.health, self.goal) = (Health::Behind, None);
-            return;
-        }
         if self.health == Health::CutOff {
             self.health = Health::Behind;
         }
         if let Some(goal) = &self.goal {
             let took = now - goal.set_at;
+            let allowed = |(time, trips): (Duration, u32)| time + trips * signs.round_trip;
             if signs.folded < goal.block || signs.ruled < goal.fold {
-                if took >= BEHIND_AFTER && !is_starting {
+                if took >= allowed(BEHIND_AFTER) && !is_starting {
                     self.health = Health::Behind;
                 }
                 return;
             }
-            if took <= LEVEL_WITHIN {
+            if took <= allowed(LEVEL_WITHIN) {
                 self.health = Health::Open;
             }
         }

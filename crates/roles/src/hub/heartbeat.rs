@@ -1,13 +1,15 @@
 //! What a hub tells others of itself: its offers and readiness to its peers, once a heartbeat, and
 //! its bulletin to the gateways.
 
+use std::time::Duration;
+
 use meridian_model::{Instant, Peer};
 use meridian_protocol::disk::TapeId;
 use meridian_protocol::timing::HEARTBEAT;
 use meridian_protocol::{
     Bulletin, Effect, Health, Leader, Message, Offer, Readiness, SendTo, Standing,
 };
-use meridian_replication::Decided;
+use meridian_replication::{Decided, Inputs};
 
 use super::health::Signs;
 use super::{Hub, hubs, stripe_replicas};
@@ -15,15 +17,9 @@ use super::{Hub, hubs, stripe_replicas};
 impl Hub {
     pub(super) fn heartbeat(&mut self, now: Instant, effects: &mut Vec<Effect>) {
         self.next_heartbeat = now.next_beat(HEARTBEAT);
-        let relief = self.relief.heirs(now, self.logs.sequencer.group.decided().head());
-        let signs = self.signs(now, relief.is_some());
-        self.vitals.check(now, signs);
-        self.round_trip =
-            self.placement.round_trips(now).into_iter().flatten().max().unwrap_or_default();
-        self.placement.heartbeat(now, self.vitals.health(), effects);
-        if let Some(heirs) = self.placement.advise(now).map(|heir| [heir].into()).or(relief) {
-            self.merger.group.hand_over(|voter| heirs.contains(&voter));
-        }
+        self.links.heartbeat(now, effects);
+        self.survey(now);
+        self.vitals.check(now, self.signs(now));
         self.compare(now, effects);
         self.tell_closings(effects);
         self.tell_of_late_batches(effects);
@@ -34,6 +30,7 @@ impl Hub {
         let readiness = Readiness {
             health: self.vitals.health(),
             ready: self.logs.ready.clone(),
+            reach: self.shortfall.reach(),
             is_strained: self.shares.is_strained() || self.lane.is_strained(now),
         };
         for hub in hubs(&self.cluster).filter(|hub| *hub != self.me && self.deals_with(*hub)) {
@@ -48,6 +45,38 @@ impl Hub {
         }
     }
 
+    /// Tells each part what the links are like, and each group what it would have to work with.
+    fn survey(&mut self, now: Instant) {
+        let (links, region) = (&self.links, self.me.region());
+        let to_stripes = self.cluster.stripes().map(|stripe| {
+            links.to_most_of(self.cluster.lanes().map(|lane| Peer::Stripe { region, stripe, lane }))
+        });
+        self.logs.sequencer.group.survey(links, Inputs::from_groups(to_stripes));
+        let voters = &mut self.merger.group;
+        let reach = (links, voters.round_trip());
+        let missing = self.shortfall.review(now, &self.logs.ready, reach, &self.backlogs);
+        voters.survey(links, Inputs { missing, ..Inputs::default() });
+        self.logs.mirrors.iter_mut().flatten().for_each(|mirror| mirror.follower.survey(links));
+        self.court.survey(links);
+
+        let to_voters = hubs(&self.cluster).filter_map(|hub| links.round_trip(hub));
+        self.backlogs.round_trip = to_voters.max().unwrap_or_default();
+
+        // Out of the leader's reach, a commit is heard of through a third region.
+        let voters = &self.merger.group;
+        let to_leader = voters.leader().and_then(|leader| links.round_trip(leader));
+        let furthest = self.round_trips().flatten().max();
+        self.round_trip = to_leader.or(furthest).unwrap_or_default().max(voters.round_trip());
+    }
+
+    /// To the nearest hub of each region.
+    pub(super) fn round_trips(&self) -> impl Iterator<Item = Option<Duration>> {
+        self.cluster.regions().map(|region| {
+            let hubs = self.cluster.lanes().map(|lane| Peer::Hub { region, lane });
+            hubs.filter_map(|hub| self.links.round_trip(hub)).min()
+        })
+    }
+
     fn tell_of_late_batches(&mut self, effects: &mut Vec<Effect>) {
         self.logs.sequencer.head_start.heartbeat(self.merger.group.leader());
         for (region, wait) in self.cluster.regions().zip(&mut self.logs.batch_waits) {
@@ -60,12 +89,12 @@ impl Hub {
         }
     }
 
-    fn signs(&self, now: Instant, is_starved: bool) -> Signs {
-        let reachable = self.placement.round_trips(now).iter().flatten().count();
+    fn signs(&self, now: Instant) -> Signs {
+        let reachable = self.round_trips().flatten().count();
         let offered = self.court.offered_head(now);
         Signs {
             has_majority: 2 * reachable > self.cluster.regions().len(),
-            is_starved,
+            round_trip: self.round_trip,
             is_enrolled: self.logs.sequencer.group.standing() != Standing::Blank,
             is_vouched: self.merger.group.standing() == Standing::Vouched,
             sealed: self.logs.sequencer.group.decided().head().into(),

@@ -13,7 +13,6 @@ mod lane;
 mod lineage;
 mod listeners;
 mod logs;
-mod relief;
 pub(crate) mod shares;
 mod upkeep;
 mod usher;
@@ -23,7 +22,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use meridian_certifier::Turns;
-use meridian_log::{Backlogs, Merger, Outline, Placement, Supply, Witnesses};
+use meridian_log::{Backlogs, Merger, Outline, Shortfall, Supply, Witnesses};
 use meridian_model::{BlockId, BlockNumber, Cluster, Instant, Lane, Origin, Peer, Region, Stripe};
 use meridian_protocol::disk::{Recovered, SyncId, TapeId};
 use meridian_protocol::records::Closing;
@@ -31,7 +30,7 @@ use meridian_protocol::status::{HubStatus, Status};
 use meridian_protocol::{
     Boot, Effect, Flow, Input, Message, Offer, Order, Paces, Role, Room, SendTo,
 };
-use meridian_replication::{Decided, DiskQueue, Group, GroupConfig, Mirror, Retention};
+use meridian_replication::{Decided, DiskQueue, Group, GroupConfig, Links, Mirror, Retention};
 
 use self::court::Court;
 use self::health::Vitals;
@@ -39,9 +38,9 @@ use self::hops::Hops;
 use self::lane::LaneView;
 use self::listeners::Listeners;
 use self::logs::Logs;
-use self::relief::Relief;
 use self::shares::Shares;
 use crate::Budget;
+use crate::relay::Relays;
 
 /// Blocks looked at in one tick, when catching up.
 const READY_BLOCKS: u64 = 1_024;
@@ -59,10 +58,11 @@ pub struct Hub {
     closings: Vec<Closing>,
     merger: Merger,
     backlogs: Backlogs,
-    placement: Placement,
-    /// To the furthest region, as of the last heartbeat.
+    shortfall: Shortfall,
+    links: Links,
+    /// See [`meridian_protocol::Bulletin::round_trip`].
     round_trip: Duration,
-    relief: Relief,
+    relays: Relays,
     lane: LaneView,
     court: Court,
     shares: Shares,
@@ -103,7 +103,7 @@ impl Hub {
         let voters = open(TapeId::Folds, hubs(&cluster).collect());
         let witnesses = Witnesses::among(hubs(&cluster), me);
         let court = Court::open(cluster.clone(), me, start.clone(), &disk, budget);
-        let readers = others.clone().chain(stripe_replicas(&cluster, home));
+        let readers = others.chain(stripe_replicas(&cluster, home));
         Self {
             me,
             budget,
@@ -113,9 +113,10 @@ impl Hub {
             closings: Vec::new(),
             merger: Merger::new(voters, witnesses, start, Paces::of(&cluster), now),
             backlogs: Backlogs::new(cluster.regions().len(), hubs(&cluster).count()),
-            placement: Placement::new(home, cluster.regions().len(), others),
+            shortfall: Shortfall::new(me, cluster.regions().len(), hubs(&cluster)),
+            links: Links::new(me, readers.clone()),
             round_trip: Duration::ZERO,
-            relief: Relief::default(),
+            relays: Relays::new(cluster.clone(), me),
             lane: LaneView::new(&cluster, home, lane),
             retention: Retention::new(readers, court.rulings().base().into()),
             court,
@@ -163,7 +164,7 @@ impl Hub {
             (Peer::Hub { .. }, Message::Clock { check, boot, reading }) => {
                 self.merger.witnesses.on_clock(from, check, boot, reading);
             }
-            (_, Message::Ping(ping)) => self.placement.on_ping(now, from, ping),
+            (_, Message::Ping(ping)) => self.links.on_ping(now, from, ping),
             (Peer::Hub { .. }, Message::Offers { leads, tapes }) => {
                 self.on_offers(now, from, leads, &tapes);
             }
@@ -240,10 +241,6 @@ impl Hub {
             mirror.follower.offered(now, from, leads, offers);
         }
         self.court.offered(now, from, offers);
-        let mine = self.logs.sequencer.group.decided().offer();
-        if let Some(theirs) = offers.iter().find(|offer| offer.tape == mine.tape) {
-            self.relief.offered(now, from, theirs.head, mine.head);
-        }
         if let Some(rulings) = offers.iter().find(|offer| offer.tape == TapeId::Rulings) {
             self.retention.heard(now, from, rulings.head.into());
         }
@@ -345,8 +342,13 @@ impl Hub {
 
 impl Role for Hub {
     fn step(&mut self, now: Instant, input: Input, effects: &mut Vec<Effect>) {
+        let earlier = effects.len();
         match input {
-            Input::Message { from, message } => self.receive(now, from, message, effects),
+            Input::Message { from, message } => {
+                if let Some((from, message)) = self.relays.receive(from, message, effects) {
+                    self.receive(now, from, message, effects);
+                }
+            }
             Input::Synced(sync) => self.on_synced(sync, effects),
             Input::Order(Order::Close(log)) => self.merger.close(log),
             // A rebuilt region's hubs join the merger that the others have kept going.
@@ -364,6 +366,7 @@ impl Role for Hub {
             }
             Input::Tick => self.tick(now, effects),
         }
+        self.relays.reroute(&mut effects[earlier..]);
     }
 
     fn wake_at(&self) -> Instant {
@@ -385,7 +388,7 @@ impl Role for Hub {
         mirrors.chain(stages).fold(self.next_heartbeat, Instant::min)
     }
 
-    fn status(&self, now: Instant) -> Status {
+    fn status(&self, _now: Instant) -> Status {
         let taken = self.court.layout().taken[self.me.region().index()];
         let last_block = |region| BlockId {
             origin: self.logs.origin(region),
@@ -399,7 +402,7 @@ impl Role for Hub {
             blocks: self.cluster.regions().map(last_block).collect(),
             ruled: self.court.head(),
             backlog: self.logs.sequencer.entries().saturating_sub(taken),
-            round_trips: self.placement.round_trips(now),
+            round_trips: self.round_trips().collect(),
             room: self.room(),
             hottest: self.turns.hottest().to_vec(),
         })
@@ -413,7 +416,10 @@ fn hubs(cluster: &Cluster) -> impl Iterator<Item = Peer> + Clone + use<> {
         .flat_map(move |region| lanes.clone().map(move |lane| Peer::Hub { region, lane }))
 }
 
-fn stripe_replicas(cluster: &Cluster, region: Region) -> impl Iterator<Item = Peer> + use<> {
+fn stripe_replicas(
+    cluster: &Cluster,
+    region: Region,
+) -> impl Iterator<Item = Peer> + Clone + use<> {
     let lanes = cluster.lanes();
     let replicas =
         move |stripe| lanes.clone().map(move |lane| Peer::Stripe { region, stripe, lane });

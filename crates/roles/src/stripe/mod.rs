@@ -27,18 +27,19 @@ use meridian_protocol::{
     Boot, Effect, Flow, Input, Message, Offer, Report, Role, Room, SendTo, Standing,
 };
 use meridian_replication::{
-    Decided, DiskQueue, Group, GroupConfig, Mirror, Publisher, Retention, Tape,
+    Decided, DiskQueue, Group, GroupConfig, Inputs, Links, Mirror, Publisher, Retention, Tape,
 };
 
 use self::batches::{Batches, Stock};
 use self::closing::Succession;
 use self::feed::Feed;
-use self::peers::{replicas, share_sources, stores};
+use self::peers::{hubs_of, replicas, share_sources, stores};
 use self::reports::Reports;
 use self::restock::Restock;
 use self::screening::Screening;
 use self::upkeep::Milestones;
 use crate::Budget;
+use crate::relay::Relays;
 
 /// What one tick may put in order, when catching up.
 const ADVANCE_BYTES: u64 = 1 << 20;
@@ -62,6 +63,8 @@ pub struct StripeReplica {
     screening: Screening,
     feed: Feed,
     reports: Reports,
+    links: Links,
+    relays: Relays,
     milestones: Milestones,
     succession: Succession,
     restock: Restock,
@@ -125,6 +128,8 @@ impl StripeReplica {
             screening: Screening::after(start),
             feed: Feed::new(cluster.clone()),
             reports: Reports::new(&cluster, home, lane),
+            links: Links::new(me, peers.iter().copied().chain(hubs_of(&cluster, home))),
+            relays: Relays::new(cluster.clone(), me),
             milestones,
             succession: Succession::default(),
             restock: Restock::default(),
@@ -156,6 +161,7 @@ impl StripeReplica {
             (_, Message::Holding(tape, holding)) if tape == self.batches.own_tape() => {
                 self.batches.log.group.on_holding(from, holding);
             }
+            (_, Message::Ping(ping)) => self.links.on_ping(now, from, ping),
             (_, Message::Offers { leads, tapes }) => self.on_offers(now, from, leads, &tapes),
             (Peer::Store { .. }, Message::Flow(TapeId::Feed, flow)) => {
                 self.feed.requested(now, from, &flow);
@@ -347,6 +353,12 @@ impl StripeReplica {
 
     fn heartbeat(&mut self, now: Instant, effects: &mut Vec<Effect>) {
         self.next_heartbeat = now.next_beat(HEARTBEAT);
+        self.links.heartbeat(now, effects);
+        let to_hubs = self.links.to_most_of(hubs_of(&self.cluster, self.me.region()));
+        self.batches.log.group.survey(&self.links, Inputs::from_groups([to_hubs].into_iter()));
+        for mirror in self.batches.mirrors.iter_mut().flatten().chain([&mut self.shares]) {
+            mirror.follower.survey(&self.links);
+        }
         self.claim(now, effects);
         self.compare(now, effects);
         let leads = self.batches.log.group.leading().is_some();
@@ -366,8 +378,13 @@ impl StripeReplica {
 
 impl Role for StripeReplica {
     fn step(&mut self, now: Instant, input: Input, effects: &mut Vec<Effect>) {
+        let earlier = effects.len();
         match input {
-            Input::Message { from, message } => self.receive(now, from, message, effects),
+            Input::Message { from, message } => {
+                if let Some((from, message)) = self.relays.receive(from, message, effects) {
+                    self.receive(now, from, message, effects);
+                }
+            }
             Input::Synced(sync) => self.on_synced(sync, effects),
             Input::Order(order) => self.batches.log.group.order(order, &mut self.disk),
             Input::Cramped(cramped) => {
@@ -376,6 +393,7 @@ impl Role for StripeReplica {
             }
             Input::Tick => self.tick(now, effects),
         }
+        self.relays.reroute(&mut effects[earlier..]);
     }
 
     fn wake_at(&self) -> Instant {

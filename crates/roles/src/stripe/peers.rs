@@ -17,6 +17,10 @@ pub(super) fn replicas(
     lanes_from(cluster, lane).flat_map(in_lane)
 }
 
+pub(super) fn hubs_of(cluster: &Cluster, region: Region) -> impl Iterator<Item = Peer> + use<> {
+    cluster.lanes().map(move |lane| Peer::Hub { region, lane })
+}
+
 /// The copies, in every region, of the shards that lie inside a stripe.
 pub(super) fn stores(cluster: &Cluster, stripe: Stripe) -> impl Iterator<Item = Peer> {
     cluster.peers().filter(move |peer| match *peer {

@@ -1,0 +1,220 @@
+//! Who should lead: each replica's [`Fitness`], and handing over to one that has more of it.
+//!
+//! A leader's quorum overlaps every other quorum. So if some quorum of machines is healthy, the
+//! leader hears at least one of them, and can hand over to it directly.
+
+use std::time::Duration;
+
+use meridian_model::{Instant, Peer};
+use meridian_protocol::timing::SILENCE;
+use meridian_protocol::{Advantage, Fitness, Obstacles, Standing};
+use raft::eraftpb::{Message as RaftMessage, MessageType};
+
+use super::lead::NEARLY_LEVEL;
+use super::{Group, Member, raft_id};
+use crate::Links;
+
+/// Another replica must look better for this long, and for as long as its news takes to come. Any
+/// less, and the first to notice a fault that affects them all would give up the lead.
+const STEADY: Duration = Duration::from_millis(400);
+/// A disk that lacks what its group committed this long ago has fallen behind.
+const TRAIL: Duration = Duration::from_secs(1);
+/// What it takes followers to find their way round a broken link, beyond the longer journey.
+const DETOUR: Duration = Duration::from_millis(500);
+
+/// What a role knows of the work that its replica would be given as leader.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Inputs {
+    /// See [`Obstacles::missing_inputs`].
+    pub missing: u16,
+    /// To the furthest of the others.
+    pub round_trip: Duration,
+}
+
+impl Inputs {
+    /// For a group whose work comes from other groups, each at this round trip or out of reach.
+    pub fn from_groups(round_trips: impl Iterator<Item = Option<Duration>>) -> Self {
+        round_trips.fold(Self::default(), |inputs, round_trip| Self {
+            missing: inputs.missing + u16::from(round_trip.is_none()),
+            round_trip: inputs.round_trip.max(round_trip.unwrap_or_default()),
+        })
+    }
+}
+
+/// A leader's steps towards another.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) enum Transfer {
+    #[default]
+    None,
+    /// Some replica has looked better since then.
+    Considered(Instant),
+    /// It proposes nothing, so that its successor can draw level.
+    Begun { to: usize, until: Instant },
+}
+
+impl Group {
+    /// Works out this replica's fitness, and the round trip that its timeouts allow for. Call it
+    /// every heartbeat.
+    pub fn survey(&mut self, links: &Links, inputs: Inputs) {
+        self.members
+            .iter_mut()
+            .for_each(|member| member.round_trip = links.round_trip(member.peer));
+        let round_trips = || self.members.iter().filter_map(|member| member.round_trip);
+        let is_enough = |limit: &Duration| {
+            let is_within = |at: usize| self.members[at].round_trip.is_some_and(|it| it <= *limit);
+            self.electorate.includes_quorum(is_within)
+        };
+        let to_quorum = round_trips().filter(is_enough).min();
+        self.round_trip = to_quorum.unwrap_or(self.round_trip);
+
+        // Who must hear of each record: every region if there are several, and else every replica.
+        let home = self.config.me.region();
+        let peers = || self.members.iter().map(|member| member.peer);
+        let to_region =
+            |of: Peer| links.to_most_of(peers().filter(|it| it.region() == of.region()));
+        let audience: Vec<Option<Duration>> = if peers().any(|it| it.region() != home) {
+            peers().filter(|peer| peer.lane() == self.config.me.lane()).map(to_region).collect()
+        } else {
+            self.members.iter().map(|member| member.round_trip).collect()
+        };
+        let detour = DETOUR + 2 * self.round_trip;
+        let to_audience: Duration =
+            audience.iter().map(|it| it.unwrap_or(detour).min(detour)).sum();
+        let lacks_quorum = to_quorum.is_none() || !self.may_lead();
+        let fitness = &mut self.members[self.me].fitness;
+        fitness.latency = self.round_trip + to_audience + inputs.round_trip;
+        fitness.obstacles =
+            Obstacles { lacks_quorum, missing_inputs: inputs.missing, ..fitness.obstacles };
+    }
+
+    /// To its nearest quorum, when it last had one.
+    pub fn round_trip(&self) -> Duration {
+        self.round_trip
+    }
+
+    /// While its disk is nearly full, a replica passes the lead to any whose disk is not.
+    pub fn set_cramped(&mut self, cramped: bool) {
+        self.cramped = cramped;
+        self.members[self.me].fitness.obstacles.cannot_write |= cramped;
+    }
+
+    pub(super) fn fitness(&self) -> Fitness {
+        self.members[self.me].fitness
+    }
+
+    /// The part of its fitness that depends on its own machine. Call it on every tick of the timer.
+    pub(super) fn examine_self(&mut self, now: Instant) {
+        let is_disk_late = self.unsynced.front().is_some_and(|round| round.ticks > 0);
+        self.punctuality.on_tick(now, self.timer.due(), is_disk_late);
+        let log = &self.node.raft.raft_log;
+        if log.persisted >= self.trailing.0 {
+            self.trailing = (log.committed, now);
+        }
+        let fitness = &mut self.members[self.me].fitness;
+        fitness.lateness = self.punctuality.lateness();
+        fitness.obstacles.cannot_write = self.cramped || now - self.trailing.1 >= TRAIL;
+    }
+
+    /// For a leader to call on every tick of the timer.
+    pub(super) fn review_leadership(&mut self, now: Instant) {
+        let Some(transfer) = self.lead.as_ref().map(|lead| lead.transfer) else { return };
+        match (transfer, self.fitter_member(now)) {
+            (Transfer::Begun { to, until }, _) if now < until => self.invite(to),
+            (Transfer::Begun { .. }, _) | (_, None) => self.set_transfer(Transfer::None),
+            (Transfer::None, Some(_)) => self.set_transfer(Transfer::Considered(now)),
+            (Transfer::Considered(since), Some((advantage, to))) => {
+                if now - since >= STEADY + self.members[to].round_trip.unwrap_or_default() / 2 {
+                    if advantage == Advantage::MorePunctual {
+                        self.punctuality.note_hand_over(now);
+                    }
+                    self.begin_transfer(now, to);
+                }
+            }
+        }
+    }
+
+    /// Hands over to the fittest neighbour, even if that is less fit than this replica.
+    pub(super) fn resign(&mut self) {
+        let (now, home) = (self.timer.due(), self.config.me.region());
+        let neighbours = self.successors(now).filter(|(_, member)| member.peer.region() == home);
+        let fittest = neighbours.min_by_key(|(_, member)| member.fitness).map(|(at, _)| at);
+        if let Some(to) = fittest.filter(|_| self.is_leader() && !self.is_handing_over()) {
+            self.begin_transfer(now, to);
+        }
+    }
+
+    pub(super) fn is_handing_over(&self) -> bool {
+        self.lead.as_ref().is_some_and(|lead| matches!(lead.transfer, Transfer::Begun { .. }))
+    }
+
+    /// For a leader that is stuck, and about to step down. Its last records may be ones that nobody
+    /// else can take, so a fitter replica is asked to stand without them.
+    pub(super) fn name_successor(&mut self, now: Instant) {
+        if let Some((Advantage::FewerObstacles, to)) = self.fitter_member(now) {
+            self.ask_to_stand(to, self.committed.0);
+        }
+    }
+
+    /// Stands at once if the leader has asked it to, and it has the records that the leader named.
+    /// If it has not, it will be asked again.
+    pub(super) fn answer_invitation(&mut self) {
+        let last = self.node.raft.raft_log.last_index();
+        if let Some(invitation) = self.invitation.take().filter(|it| it.index <= last) {
+            self.step(invitation);
+        }
+    }
+
+    fn fitter_member(&self, now: Instant) -> Option<(Advantage, usize)> {
+        let (mine, home) = (self.fitness(), self.config.me.region());
+        let candidates = self.successors(now).filter_map(|(at, member)| {
+            let advantage = member.fitness.advantage_over(&mine, member.peer.region() == home)?;
+            Some((advantage, member.fitness, at))
+        });
+        let (advantage, _, at) = candidates.min()?;
+        let is_spent = advantage == Advantage::MorePunctual && self.punctuality.has_handed_over();
+        (!is_spent).then_some((advantage, at))
+    }
+
+    /// The members that could take over now. Nothing is proposed during a transfer, so one that has
+    /// died would never be seen to fall behind.
+    fn successors(&self, now: Instant) -> impl Iterator<Item = (usize, &Member)> {
+        self.members.iter().enumerate().filter(move |(at, member)| {
+            let Obstacles { lacks_quorum, cannot_write, .. } = member.fitness.obstacles;
+            *at != self.me
+                && member.standing == Standing::Vouched
+                && !(lacks_quorum || cannot_write)
+                && member.round_trip.is_some()
+                && now - member.heard_at <= SILENCE
+                && self.committed - member.led.acked() <= NEARLY_LEVEL
+        })
+    }
+
+    fn begin_transfer(&mut self, now: Instant, to: usize) {
+        let round_trip = self.members[to].round_trip.unwrap_or_default();
+        let until = now + SILENCE + round_trip + 2 * self.timer.sync_time();
+        self.set_transfer(Transfer::Begun { to, until });
+        self.invite(to);
+    }
+
+    /// The library would first wait to hear that the successor is level. Leaving that to the
+    /// successor saves a round trip, in which nothing could be proposed.
+    fn invite(&mut self, to: usize) {
+        self.ask_to_stand(to, self.node.raft.raft_log.last_index());
+    }
+
+    fn ask_to_stand(&mut self, to: usize, once_it_has: u64) {
+        let invitation = RaftMessage {
+            msg_type: MessageType::MsgTimeoutNow,
+            from: raft_id(self.me),
+            to: raft_id(to),
+            term: self.term(),
+            index: once_it_has,
+            ..RaftMessage::default()
+        };
+        self.node.raft.msgs.push(invitation);
+    }
+
+    fn set_transfer(&mut self, transfer: Transfer) {
+        self.lead.iter_mut().for_each(|lead| lead.transfer = transfer);
+    }
+}

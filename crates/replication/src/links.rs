@@ -1,0 +1,85 @@
+//! Which peers a role can talk to, and how long a round trip to each takes.
+//!
+//! Every heartbeat each end pings the other, and echoes the last ping that it has had. So a link
+//! counts as working only while it works both ways. Echoes come in a steady stream however long the
+//! round trip is, so a break is noticed by a gap of fixed length.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use meridian_model::{Instant, Peer};
+use meridian_protocol::timing::SILENCE;
+use meridian_protocol::{Effect, Message, Ping, SendTo};
+
+/// A link whose echoes have stopped for this long is broken.
+const BROKEN: Duration = Duration::from_millis(400);
+/// A round trip is the least of this many samples, which leaves out queueing.
+const SAMPLES: usize = 8;
+/// No timeout is stretched by more than this.
+const LONGEST: Duration = Duration::from_secs(10);
+
+#[derive(Debug, Default)]
+struct Link {
+    /// When the latest ping from the other end was sent, by its clock; and when it came.
+    ping: Option<(Instant, Instant)>,
+    /// Since the link was last broken.
+    samples: VecDeque<Duration>,
+    echoed: Instant,
+    /// As of the last heartbeat.
+    round_trip: Option<Duration>,
+}
+
+#[derive(Debug)]
+pub struct Links {
+    me: Peer,
+    links: BTreeMap<Peer, Link>,
+}
+
+impl Links {
+    /// Each of `peers` must have a link back.
+    pub fn new(me: Peer, peers: impl Iterator<Item = Peer>) -> Self {
+        let others = peers.filter(|peer| *peer != me);
+        Self { me, links: others.map(|peer| (peer, Link::default())).collect() }
+    }
+
+    pub fn on_ping(&mut self, now: Instant, from: Peer, ping: Ping) {
+        let Some(link) = self.links.get_mut(&from) else { return };
+        if link.fresh_ping(now).is_some_and(|(sent, _)| ping.sent <= sent) {
+            return;
+        }
+        link.ping = Some((ping.sent, now));
+        if let Some(echo) = ping.echo {
+            link.samples.truncate(if now - link.echoed < BROKEN { SAMPLES - 1 } else { 0 });
+            link.samples.push_front((now - echo).min(LONGEST));
+            link.echoed = now;
+        }
+    }
+
+    pub fn heartbeat(&mut self, now: Instant, effects: &mut Vec<Effect>) {
+        for (peer, link) in &mut self.links {
+            // A lone echo may have been wandering since before a break.
+            let is_working = now - link.echoed < BROKEN && link.samples.len() > 1;
+            link.round_trip = link.samples.iter().copied().min().filter(|_| is_working);
+            let echo = link.fresh_ping(now).map(|(sent, came)| sent + (now - came));
+            effects.send(*peer, Message::Ping(Ping { sent: now, echo }));
+        }
+    }
+
+    /// `None` if the link is broken, or there is none.
+    pub fn round_trip(&self, peer: Peer) -> Option<Duration> {
+        if peer == self.me { Some(Duration::ZERO) } else { self.links.get(&peer)?.round_trip }
+    }
+
+    /// How long it takes to hear back from most of `peers`, if they can be reached.
+    pub fn to_most_of(&self, peers: impl Iterator<Item = Peer>) -> Option<Duration> {
+        let mut round_trips: Vec<_> = peers.map(|peer| self.round_trip(peer)).collect();
+        round_trips.sort_unstable_by_key(|round_trip| round_trip.unwrap_or(Duration::MAX));
+        *round_trips.get(round_trips.len() / 2)?
+    }
+}
+
+impl Link {
+    fn fresh_ping(&self, now: Instant) -> Option<(Instant, Instant)> {
+        self.ping.filter(|(_, came)| now - *came < SILENCE / 2)
+    }
+}

@@ -1,0 +1,85 @@
+//! Carries a gateway's requests to a leader that it cannot reach, through another replica.
+//!
+//! No choice of leader could do this: two gateways may each reach replicas that the other cannot.
+//! The gateway picks the way, and the leader answers by the way that it was last asked.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use meridian_model::{Cluster, Lane, Peer, codec};
+use meridian_protocol::{Effect, Message, Relay, SendTo};
+
+#[derive(Debug)]
+pub(crate) struct Relays {
+    cluster: Arc<Cluster>,
+    me: Peer,
+    /// The gateways whose last request came through another replica, and its lane.
+    detours: BTreeMap<Peer, Lane>,
+}
+
+impl Relays {
+    pub(crate) fn new(cluster: Arc<Cluster>, me: Peer) -> Self {
+        Self { cluster, me, detours: BTreeMap::new() }
+    }
+
+    /// Sees every message first. Returns what the role itself is to take, and from whom.
+    pub(crate) fn receive(
+        &mut self,
+        from: Peer,
+        message: Message,
+        effects: &mut Vec<Effect>,
+    ) -> Option<(Peer, Message)> {
+        let me = self.me;
+        let is_fellow =
+            |peer: Peer| peer != me && peer.lane().map(|it| me.in_lane(it)) == Some(peer);
+        let is_gateway =
+            |peer: Peer| matches!(peer, Peer::Gateway { region, .. } if region == me.region());
+        let (gateway, message, via) = match message {
+            Message::Relay(Relay::To(end) | Relay::From(end), _) if !self.cluster.has(end) => {
+                return None;
+            }
+            Message::Relay(Relay::To(to), body) => {
+                if (is_gateway(from) && is_fellow(to)) || (is_fellow(from) && is_gateway(to)) {
+                    effects.send(to, Message::Relay(Relay::From(from), body));
+                }
+                return None;
+            }
+            Message::Relay(Relay::From(gateway), body)
+                if is_fellow(from) && is_gateway(gateway) =>
+            {
+                (gateway, codec::decode(&body).ok()?, from.lane())
+            }
+            message if is_gateway(from) => (from, message, None),
+            message => return Some((from, message)),
+        };
+        match (&message, via) {
+            (Message::RouteProbe(_), _) => {
+                effects.push(message.sent_to(gateway, via.map(|lane| me.in_lane(lane))));
+                return None;
+            }
+            (Message::Append { .. } | Message::Submit(..), Some(lane)) => {
+                self.detours.insert(gateway, lane);
+            }
+            (Message::Append { .. } | Message::Submit(..), None) => {
+                _ = self.detours.remove(&gateway)
+            }
+            _ => {}
+        }
+        Some((gateway, message))
+    }
+
+    /// Turns the answers among `effects` to the way that their requests came.
+    pub(crate) fn reroute(&self, effects: &mut [Effect]) {
+        if self.detours.is_empty() {
+            return;
+        }
+        for effect in effects {
+            if let Effect::Send { to, message } = effect
+                && let Message::Appended(_) | Message::Passed(..) | Message::Refused(..) = message
+                && let Some(lane) = self.detours.get(to)
+            {
+                *effect = message.clone().sent_to(*to, Some(self.me.in_lane(*lane)));
+            }
+        }
+    }
+}
