@@ -529,11 +529,14 @@ components:
         bookmark: {$ref: "#/components/schemas/Bookmark"}
     SnapshotPage:
       type: object
-      required: [position, entities, more, bookmark]
+      required: [position, entities, more, partial, bookmark]
       properties:
         position: {$ref: "#/components/schemas/Position"}
         entities: {$ref: "#/components/schemas/Entities"}
         more: {type: boolean}
+        partial:
+          type: boolean
+          description: The last entity is larger than a page, and the next page has more of its attributes.
         bookmark: {$ref: "#/components/schemas/Bookmark"}
     Hits:
       type: object

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use meridian_model::api::{At, Call, Error, Reply};
 use meridian_model::query::Filter;
-use meridian_model::{Bucket, Buckets, Key, Position};
+use meridian_model::{Bucket, Buckets, Key, Name, Position, Write, limits};
 
 /// The entities asked for in one call.
 pub const PAGE: u32 = 1_000;
@@ -36,7 +36,7 @@ pub struct Cursor {
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 enum Place {
-    Scanning { at: At, after: Option<Key> },
+    Scanning { at: At, after: Option<Key>, after_attribute: Option<Name> },
     Following { after: Option<Position> },
 }
 
@@ -45,7 +45,9 @@ impl Cursor {
         let place = match start {
             Start::Now => Place::Following { after: None },
             Start::After(position) => Place::Following { after: Some(position) },
-            Start::Snapshot => Place::Scanning { at: At::Recent, after: None },
+            Start::Snapshot => {
+                Place::Scanning { at: At::Recent, after: None, after_attribute: None }
+            }
         };
         Self { filter, place }
     }
@@ -53,7 +55,9 @@ impl Cursor {
     pub fn next_call(&self) -> Call {
         let filter = self.filter.clone();
         match self.place.clone() {
-            Place::Scanning { at, after } => Call::Scan { filter, after, limit: PAGE, at },
+            Place::Scanning { at, after, after_attribute } => {
+                Call::Scan { filter, after, after_attribute, limit: PAGE, at }
+            }
             Place::Following { after } => Call::Events { filter, after, limit: EVENTS },
         }
     }
@@ -66,9 +70,15 @@ impl Cursor {
     /// should be made.
     pub fn advance(&mut self, reply: &Reply) -> Result<Duration, Error> {
         match (&mut self.place, reply) {
-            (Place::Scanning { at, after }, Reply::Scan { position, entities, more: true }) => {
+            (
+                Place::Scanning { at, after, after_attribute },
+                Reply::Scan { position, entities, more: true, partial },
+            ) => {
                 *at = At::Exactly(*position);
-                *after = entities.last().map(|(key, _)| key.clone()).or(after.take());
+                if let Some((key, state)) = entities.last() {
+                    let last = state.cells.borrowed().last().filter(|_| *partial);
+                    (*after, *after_attribute) = (Some(key.clone()), last.map(|it| it.0.into()));
+                }
                 Ok(Duration::ZERO)
             }
             (Place::Scanning { .. }, Reply::Scan { position, more: false, .. }) => {
@@ -78,7 +88,9 @@ impl Cursor {
             (Place::Following { after }, Reply::Events { entries, through }) => {
                 // A gateway that is behind the subscriber must not take it back.
                 *after = (*after).max(Some(*through));
-                let behind = entries.len() >= PAGE as usize / 2;
+                let writes = entries.iter().flat_map(|entry| &entry.writes);
+                let behind = entries.len() >= PAGE as usize / 2
+                    || writes.map(Write::weight).sum::<usize>() >= limits::PAGE_BYTES / 2;
                 Ok(if behind { Duration::ZERO } else { PACE })
             }
             _ => Err(Error::invalid("the gateway answered a watch with the wrong kind of reply")),

@@ -193,13 +193,16 @@ fn malformed_json_is_invalid_and_the_message_says_why() {
 
 #[test]
 fn a_small_body_cannot_unpack_into_a_huge_request() {
-    let names = |count: usize| format!("[{}]", vec![r#""name""#; count].join(","));
+    let names = |count: usize| format!("{:?}", Vec::from_iter((0..count).map(|it| it.to_string())));
     let read = |entities, attributes| {
         let body =
             format!(r#"{{"entities": {}, "attributes": {}}}"#, names(entities), names(attributes));
         Endpoint::Read.parse(body.as_bytes())
     };
-    assert!(read(1_000, 100).is_ok() && read(1_001, 1).is_err() && read(1_000, 1_000).is_err());
+    assert!(read(1_000, 32).is_ok() && read(1_001, 1).is_err() && read(1_000, 33).is_err());
+    let one = format!(r#"{{"entity": "a", "position": 1, "attributes": {}}}"#, names(1_000));
+    let wide = format!(r#"{{"reads": [{}]}}"#, vec![one; 100].join(","));
+    assert!(Endpoint::Transact.parse(wide.as_bytes()).is_err());
     let deep = format!(r#"{{"conditions": [{}]}}"#, r#"{"all": ["#.repeat(100_000));
     assert!(Endpoint::Transact.parse(deep.as_bytes()).is_err());
 
@@ -236,7 +239,13 @@ fn every_request_survives_protobuf_and_frames() {
         Call::Read { entities, at: At::Exactly(Position(0)) },
         Call::Search { search, limit, page: page.clone(), at: At::Latest },
         Call::History { entity: "e".into(), limit, page, at: At::AtLeast(Position(5)) },
-        Call::Scan { filter: filter.clone(), after: Some("k".into()), limit, at: At::Recent },
+        Call::Scan {
+            filter: filter.clone(),
+            after: Some("k".into()),
+            after_attribute: Some("a".into()),
+            limit,
+            at: At::Recent,
+        },
         Call::Events { filter, after: Some(Position(0)), limit },
         Call::Verify { resume: None },
         Call::Verify { resume: Some(PageToken("on".into())) },
@@ -287,7 +296,7 @@ fn every_response_survives_protobuf_and_frames() {
         }),
         declined(Decline::Overflow { field, found }),
         Reply::Read { position, entities: entities.clone() },
-        Reply::Scan { position, entities, more: true },
+        Reply::Scan { position, entities, more: true, partial: true },
         Reply::Search {
             position,
             entities: vec!["a".into()],

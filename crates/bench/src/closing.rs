@@ -65,9 +65,17 @@ async fn scan(kind: Kind, buckets: Buckets, callers: &[Caller], at: At) -> Resul
     let filter = Filter { prefix: kind.prefix().into(), buckets, entity: None };
     let mut after = None;
     for caller in callers.iter().cycle() {
-        let call = Call::Scan { filter: filter.clone(), after, limit: limits::PAGE, at };
+        let call = Call::Scan {
+            filter: filter.clone(),
+            after,
+            after_attribute: None,
+            limit: limits::PAGE,
+            at,
+        };
         match caller.read_back(call).await? {
-            Reply::Scan { mut entities, more: true, .. } if !entities.is_empty() => {
+            Reply::Scan { mut entities, more: true, partial: false, .. }
+                if !entities.is_empty() =>
+            {
                 after = entities.pop().map(|(key, _)| key);
             }
             Reply::Scan { more: false, .. } => break,

@@ -16,8 +16,9 @@ const RETRY_WAIT: Duration = Duration::from_millis(250);
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum Event {
-    /// One page of the starting snapshot. Entries after `position` follow the last page.
-    Snapshot { position: Position, entities: Vec<(Key, EntityState)>, more: bool },
+    /// One page of the starting snapshot. Entries after `position` follow the last page. If it is
+    /// `partial`, its last entity is larger than a page, and the next has more of its attributes.
+    Snapshot { position: Position, entities: Vec<(Key, EntityState)>, more: bool, partial: bool },
     /// A committed write or transaction, with all of its writes that pass the filter.
     Entry(Entry),
     /// Nothing else matched through this position. An idle watch has one every second or two.
@@ -82,8 +83,8 @@ impl Watch {
         };
         self.next_call = asked + self.cursor.advance(&reply)?;
         match reply {
-            Reply::Scan { position, entities, more } => {
-                self.ready.push_back(Event::Snapshot { position, entities, more });
+            Reply::Scan { position, entities, more, partial } => {
+                self.ready.push_back(Event::Snapshot { position, entities, more, partial });
             }
             Reply::Events { entries, .. } if !entries.is_empty() => {
                 self.ready.extend(entries.into_iter().map(Event::Entry));

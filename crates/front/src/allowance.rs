@@ -3,13 +3,14 @@
 //! A small call can have a large answer, and its client may never read it. So such an answer is
 //! charged for until the socket has taken it. Answers may not take all of the allowance, which
 //! leaves room for writes; and when they have no more, the clients that have stalled are hung up on.
+//! Whatever is large leaves [headroom](cost::headroom) for whatever is smaller.
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use meridian_model::limits;
+use meridian_model::{cost, limits};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::task::AbortHandle;
 
@@ -35,9 +36,15 @@ pub(crate) struct Share {
 
 #[derive(Clone)]
 struct Purse {
-    bytes: Arc<Semaphore>,
+    bytes: Pool,
     /// The part of those that answers may take.
-    for_answers: Arc<Semaphore>,
+    for_answers: Pool,
+}
+
+#[derive(Clone)]
+struct Pool {
+    size: usize,
+    free: Arc<Semaphore>,
 }
 
 /// Hangs up one connection.
@@ -52,7 +59,10 @@ struct Register {
 }
 
 /// Given back when it is dropped.
-pub(crate) struct Charge(OwnedSemaphorePermit, Option<OwnedSemaphorePermit>);
+pub(crate) struct Charge {
+    _whole: OwnedSemaphorePermit,
+    _share: Option<OwnedSemaphorePermit>,
+}
 
 /// For a call, until it is answered.
 pub(crate) struct Fee {
@@ -62,6 +72,7 @@ pub(crate) struct Fee {
 
 /// For an answer, until it has been sent.
 pub(crate) struct Postage {
+    pub bytes: usize,
     _charges: [Charge; 2],
     register: Arc<Mutex<Register>>,
     number: u64,
@@ -86,9 +97,16 @@ impl Allowance {
         Some(Fee { _place: place.transpose().ok()?, _bytes: self.charge(bytes)? })
     }
 
-    /// However small the gateway, it has room for one answer of any size.
+    /// Makes `postage` enough for so many `bytes`.
+    pub(crate) fn top_up(&self, postage: Postage, bytes: usize) -> Option<Postage> {
+        if bytes <= postage.bytes {
+            return Some(postage);
+        }
+        drop(postage);
+        self.postage(bytes)
+    }
+
     pub(crate) fn postage(&self, bytes: usize) -> Option<Postage> {
-        let bytes = bytes.min(self.bytes / 4);
         let charges = self.take(|purse| &purse.for_answers, bytes).zip(self.charge(bytes));
         let (mut register, now) = (lock(&self.unsent), Instant::now());
         let Some(charges) = charges else {
@@ -102,14 +120,30 @@ impl Allowance {
         register.entered += 1;
         let number = register.entered;
         register.answers.insert(number, (now, self.hook.clone()));
-        Some(Postage { _charges: charges.into(), register: Arc::clone(&self.unsent), number })
+        Some(Postage {
+            bytes,
+            _charges: charges.into(),
+            register: Arc::clone(&self.unsent),
+            number,
+        })
     }
 
-    fn take(&self, part: fn(&Purse) -> &Arc<Semaphore>, bytes: usize) -> Option<Charge> {
-        let bytes = u32::try_from(bytes).unwrap_or(u32::MAX);
-        let take = |from: &Purse| Arc::clone(part(from)).try_acquire_many_owned(bytes);
-        let share = self.share.as_ref().map(|share| take(&share.purse)).transpose().ok()?;
-        Some(Charge(take(&self.whole).ok()?, share))
+    fn take(&self, part: fn(&Purse) -> &Pool, bytes: usize) -> Option<Charge> {
+        let _share = match &self.share {
+            Some(share) => Some(part(&share.purse).take(bytes)?),
+            None => None,
+        };
+        Some(Charge { _whole: part(&self.whole).take(bytes)?, _share })
+    }
+}
+
+impl Pool {
+    /// However small it is, it has room for one of any size; and then for no other that is large.
+    fn take(&self, bytes: usize) -> Option<OwnedSemaphorePermit> {
+        let bytes = bytes.min(self.size / 3);
+        let has_room = self.free.available_permits() >= bytes + cost::headroom(bytes, self.size);
+        let permits = u32::try_from(bytes).ok().filter(|_| has_room)?;
+        Arc::clone(&self.free).try_acquire_many_owned(permits).ok()
     }
 }
 
@@ -121,7 +155,8 @@ impl Share {
 
 impl Purse {
     fn new(bytes: usize) -> Self {
-        let [bytes, for_answers] = [bytes, bytes / 4 * 3].map(|it| Semaphore::new(it).into());
+        let [bytes, for_answers] =
+            [bytes, bytes / 4 * 3].map(|size| Pool { size, free: Semaphore::new(size).into() });
         Self { bytes, for_answers }
     }
 }
@@ -133,15 +168,6 @@ impl Hook {
 
     pub(crate) fn hang_up(&self) {
         self.0.get().into_iter().for_each(AbortHandle::abort);
-    }
-}
-
-impl Charge {
-    pub(crate) fn merge(&mut self, Self(whole, share): Self) {
-        self.0.merge(whole);
-        if let (Some(own), Some(share)) = (&mut self.1, share) {
-            own.merge(share);
-        }
     }
 }
 

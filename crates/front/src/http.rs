@@ -1,7 +1,7 @@
 //! The HTTP calls, and a watch as server-sent events.
 
 use std::convert::Infallible;
-use std::fmt::Write as _;
+use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,25 +14,25 @@ use axum::http::{Extensions, HeaderMap, HeaderValue, StatusCode};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{any, get, post};
 use bytes::Bytes;
-use futures_util::StreamExt;
+use futures_util::{StreamExt, stream};
 use meridian_api::frames;
 use meridian_api::json::{self, BODY_BYTES, Endpoint, Event, WatchQuery};
-use meridian_model::api::{Code, Error};
-use serde_json::Value as Json;
+use meridian_model::Cluster;
+use meridian_model::api::{self, Code, Error};
 
-use crate::allowance::{Postage, stamped};
-use crate::service::{Front, Parcel};
+use crate::allowance::Charge;
+use crate::service::Front;
 use crate::{upgrade, watch};
 
 /// A body must arrive within this long.
 const BODY_TIMEOUT: Duration = Duration::from_secs(30);
-/// A body that is too large is still read this far. Most clients would otherwise fail while they
+/// A body that is too large, or has no room, is still read this far. Most clients would otherwise fail while they
 /// are sending, and never see the error.
 const DRAIN_BYTES: usize = 8 * BODY_BYTES;
 
 pub(crate) fn routes(front: Arc<Front>) -> Router {
     let misdirected = |status: StatusCode, advice: &'static str| {
-        async move || json_response(status.as_u16(), &json::error(&Error::invalid(advice)), None)
+        async move || json_response(status.as_u16(), error_text(&Error::invalid(advice)))
     };
     let use_get = misdirected(StatusCode::METHOD_NOT_ALLOWED, "use GET");
     let use_post = misdirected(StatusCode::METHOD_NOT_ALLOWED, "use POST, with a JSON body");
@@ -66,7 +66,7 @@ impl From<Error> for Failure {
 
 impl IntoResponse for Failure {
     fn into_response(self) -> Response {
-        let mut response = json_response(json::error_status(&self.0), &json::error(&self.0), None);
+        let mut response = json_response(json::error_status(&self.0), error_text(&self.0));
         if self.0.code.is_refusal() {
             let seconds = self.0.retry_after.unwrap_or_default().as_millis().div_ceil(1_000).max(1);
             response.headers_mut().insert(RETRY_AFTER, (seconds as u64).into());
@@ -77,12 +77,22 @@ impl IntoResponse for Failure {
     }
 }
 
-fn json_response(status: u16, body: &Json, postage: Option<Postage>) -> Response {
+fn json_response(status: u16, body: Bytes) -> Response {
     let status = StatusCode::from_u16(status).expect("every status in the API is a valid one");
-    let mut body = serde_json::to_vec(body).expect("a JSON value can be written");
-    body.push(b'\n');
-    body.shrink_to_fit();
-    (status, [(CONTENT_TYPE, "application/json")], stamped(body, postage)).into_response()
+    (status, [(CONTENT_TYPE, "application/json")], body).into_response()
+}
+
+fn error_text(error: &Error) -> Bytes {
+    format!("{}\n", json::error(error)).into()
+}
+
+fn write_body(
+    response: &api::Response,
+    cluster: &Cluster,
+    to: &mut dyn io::Write,
+) -> io::Result<()> {
+    serde_json::to_writer(&mut *to, &json::Body(response, cluster))?;
+    to.write_all(b"\n")
 }
 
 /// Takes any content type, since `curl -d` calls every body a form.
@@ -95,35 +105,36 @@ async fn call(
     let body = tokio::time::timeout(BODY_TIMEOUT, receive(&front, body)).await;
     // It may be this node that was paused, or whose clock leapt, so the request is not to blame.
     let late = || Error::new(Code::Unavailable, "the body took too long to arrive");
-    let body = body.map_err(|_| late().retry_after(Duration::ZERO))??;
-    let (request, bytes) = (endpoint.parse(&body)?, body.len());
-    drop(body);
-    let (response, postage) = front.call(request, bytes).await?;
-    Ok(json_response(
-        json::response_status(&response),
-        &json::response(&response, &front.cluster),
-        postage,
-    ))
+    let (body, charge) = body.map_err(|_| late().retry_after(Duration::ZERO))??;
+    let bytes = body.len();
+    let request = front.offload.run(bytes, move || (endpoint.parse(&body), charge).0).await?;
+    let answer = front.call(request, bytes).await?;
+    let status = json::response_status(&answer.0);
+    Ok(json_response(status, front.render(answer, write_body).await?))
 }
 
 /// Charges for the body as it arrives, so that many slow uploads cannot fill the memory.
-async fn receive(front: &Front, body: Body) -> Result<Vec<u8>, Error> {
+async fn receive(front: &Front, body: Body) -> Result<(Vec<u8>, Charge), Error> {
     let mut chunks = body.into_data_stream();
-    let (mut kept, mut seen, mut charge) = (Vec::new(), 0, front.charge(0)?);
+    let (mut kept, mut seen, mut paid) = (Vec::new(), 0, front.charge(0));
     while seen <= DRAIN_BYTES
         && let Some(chunk) = chunks.next().await
     {
         let chunk = chunk.map_err(|_| Error::invalid("the body was cut short"))?;
         seen += chunk.len();
-        if seen <= BODY_BYTES {
-            charge.merge(front.charge(chunk.len())?);
-            kept.extend_from_slice(&chunk);
+        if seen <= BODY_BYTES && paid.is_ok() {
+            drop(paid);
+            paid = front.charge(seen);
+        }
+        match paid {
+            Ok(_) if seen <= BODY_BYTES => kept.extend_from_slice(&chunk),
+            _ => kept = Vec::new(),
         }
     }
     if seen > BODY_BYTES {
         return Err(Error::invalid(format!("the body is larger than {BODY_BYTES} bytes")));
     }
-    Ok(kept)
+    Ok((kept, paid?))
 }
 
 async fn subscribe(
@@ -137,25 +148,27 @@ async fn subscribe(
     let patience = query.timeout();
     let start = query.parse(headers.get("last-event-id").map(|id| id.as_bytes()))?;
     let steps = watch::open(front.clone(), start, patience).await?;
-    let text = steps.map(move |step| Ok::<_, Infallible>(event_text(&front, step)));
+    // One chunk for a whole step, so that its events cost one write. An error ends the stream.
+    let text = stream::unfold(Some((front, steps.boxed())), async |watch| {
+        let (front, mut steps) = watch?;
+        let text = match steps.next().await? {
+            Ok(step) => front.render(step, write_events).await,
+            Err(error) => Err(error),
+        };
+        let watch = text.is_ok().then_some((front, steps));
+        let failure = |error| format!("event: error\ndata: {}\n\n", json::error(&error)).into();
+        Some((Ok::<_, Infallible>(text.unwrap_or_else(failure)), watch))
+    });
     let headers = [(CONTENT_TYPE, "text/event-stream"), (CACHE_CONTROL, "no-cache")];
     Ok((headers, Body::from_stream(text)).into_response())
 }
 
-/// One chunk for a whole step, so that its events cost one write.
-fn event_text(front: &Front, step: Parcel) -> Bytes {
-    let failure = |error| Event { name: Some("error"), id: None, data: json::error(&error) };
-    let (events, postage) = match step {
-        Ok((response, postage)) => (json::events(&response, &front.cluster), postage),
-        Err(error) => (vec![failure(error)], None),
-    };
-    let mut text = String::new();
-    let written = events.iter().try_for_each(|Event { name, id, data }| {
-        name.iter().try_for_each(|name| writeln!(text, "event: {name}"))?;
-        id.iter().try_for_each(|id| writeln!(text, "id: {id}"))?;
-        writeln!(text, "data: {data}\n")
-    });
-    written.expect("writing to a String cannot fail");
-    text.shrink_to_fit();
-    stamped(text, postage)
+fn write_events(step: &api::Response, cluster: &Cluster, to: &mut dyn io::Write) -> io::Result<()> {
+    json::events(step, cluster).iter().try_for_each(|Event { name, id, data }| {
+        name.iter().try_for_each(|name| writeln!(to, "event: {name}"))?;
+        id.iter().try_for_each(|id| writeln!(to, "id: {id}"))?;
+        to.write_all(b"data: ")?;
+        serde_json::to_writer(&mut *to, data)?;
+        to.write_all(b"\n\n")
+    })
 }

@@ -13,6 +13,7 @@ mod gate;
 mod grpc;
 mod http;
 mod listen;
+mod offload;
 mod outbox;
 mod pass;
 mod service;

@@ -77,6 +77,10 @@ impl Outbox {
         *self.state() = State { is_closed: true, ..State::default() };
     }
 
+    pub(crate) fn is_closed(&self) -> bool {
+        self.state().is_closed
+    }
+
     pub(crate) fn pong(&self) {
         self.change(|state| state.pong = true);
     }
@@ -160,7 +164,9 @@ mod tests {
         let outboxes: Vec<_> = (0..100).map(|_| Outbox::new(allowance.clone())).collect();
         outboxes.iter().for_each(|outbox| outbox.push(0, answer.clone()));
         let is_answered = |outbox: &&Outbox| outbox.pop(Waker::noop()).unwrap().answer.is_ok();
-        assert_eq!(outboxes.iter().filter(is_answered).count(), 7);
-        assert!(allowance.charge(10 << 20).is_some());
+        assert!(allowance.postage(10 << 10).is_some(), "they leave room for a small answer");
+        assert_eq!(outboxes.iter().filter(is_answered).count(), 3);
+        let all = Vec::from_iter(std::iter::from_fn(|| allowance.charge(1 << 10)));
+        assert_eq!(all.len(), 10 << 10);
     }
 }

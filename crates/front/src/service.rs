@@ -3,21 +3,26 @@
 //! Every job is answered exactly once: a [`Responder`] that is dropped answers for itself. Every
 //! call is charged to one allowance from before it is handed over until it is answered.
 
+use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
 use axum::http::Extensions;
+use bytes::Bytes;
 use meridian_api::has_effect;
 use meridian_model::Cluster;
 use meridian_model::api::{Call, Code, Error, Request, Response};
 use tokio::sync::oneshot;
 
-use crate::allowance::{Allowance, Charge, Fee, Postage};
+use crate::allowance::{Allowance, Charge, Fee, Postage, stamped};
+use crate::offload::Offload;
 use crate::outbox::{self, Outbox};
 use crate::pass::Pass;
 
-/// What a call is charged on top of its size on the wire.
+/// What a call is charged on top of its size.
 const CALL_BYTES: usize = 2 << 10;
+/// Room for most answers as text, so that their buffer is allocated once.
+const USUAL_TEXT_BYTES: usize = 256;
 
 pub(crate) type Answer = Result<Response, Error>;
 /// An answer, with what must be kept until it has been sent.
@@ -79,6 +84,15 @@ impl Caller {
 }
 
 impl Responder {
+    /// Whether its caller has hung up.
+    pub fn has_gone(&self) -> bool {
+        match &self.caller {
+            Some(Caller::Waiting(sender, _)) => sender.is_closed(),
+            Some(Caller::Session { outbox, .. }) => outbox.is_closed(),
+            None => true,
+        }
+    }
+
     /// Never blocks, and leaves the encoding to the connection's task.
     pub fn send(mut self, answer: Result<Response, Error>) {
         if let Some(caller) = self.caller.take() {
@@ -103,14 +117,15 @@ impl Drop for Responder {
 pub(crate) struct Front {
     pub cluster: Arc<Cluster>,
     pub service: Arc<dyn Service>,
+    pub offload: Offload,
     allowance: Allowance,
     pass: Option<Arc<Pass>>,
 }
 
 impl Front {
     pub(crate) fn new(cluster: Arc<Cluster>, service: impl Service, bytes: usize) -> Arc<Self> {
-        let allowance = Allowance::new(bytes);
-        Arc::new(Self { cluster, service: Arc::new(service), allowance, pass: None })
+        let (offload, allowance) = (Offload::default(), Allowance::new(bytes));
+        Arc::new(Self { cluster, service: Arc::new(service), offload, allowance, pass: None })
     }
 
     /// For the caller whose pass and hook the gate left in a request.
@@ -120,6 +135,7 @@ impl Front {
         Arc::new(Self {
             cluster: Arc::clone(&self.cluster),
             service: Arc::clone(&self.service),
+            offload: self.offload.clone(),
             allowance: self.allowance.of(share, request.get().cloned().unwrap_or_default()),
             pass,
         })
@@ -147,6 +163,28 @@ impl Front {
         Ok((response, Some(postage)))
     }
 
+    /// Has `write` spell out an answer as text, which may be six times its size. So a large one is
+    /// measured, and paid for, before any of it is kept.
+    pub(crate) async fn render(
+        self: &Arc<Self>,
+        (response, postage): (Response, Option<Postage>),
+        write: fn(&Response, &Cluster, &mut dyn io::Write) -> io::Result<()>,
+    ) -> Result<Bytes, Error> {
+        let (front, weight) = (Arc::clone(self), postage.as_ref().map_or(0, |it| it.bytes));
+        let render = move || {
+            let (mut length, mut postage) = (Counter(0), postage);
+            if let Some(paid) = postage.take() {
+                write(&response, &front.cluster, &mut length).expect("counting cannot fail");
+                let paid = front.allowance.top_up(paid, length.0);
+                postage = Some(paid.ok_or_else(|| outbox::no_room(&response.reply))?);
+            }
+            let mut text = Vec::with_capacity(length.0.max(USUAL_TEXT_BYTES));
+            write(&response, &front.cluster, &mut text).expect("writing to a Vec cannot fail");
+            Ok(stamped(text, postage))
+        };
+        self.offload.run(weight, render).await
+    }
+
     pub(crate) fn outbox(&self) -> Arc<Outbox> {
         Arc::new(Outbox::new(self.allowance.clone()))
     }
@@ -162,7 +200,8 @@ impl Front {
                 Ok(())
             }
         };
-        let fee = || self.allowance.fee(CALL_BYTES + wire_bytes).ok_or_else(too_many_calls);
+        let bytes = CALL_BYTES + wire_bytes.max(request.call.memory());
+        let fee = || self.allowance.fee(bytes).ok_or_else(too_many_calls);
         match admitted.and_then(|()| fee()) {
             Ok(_fee) => {
                 let (has_effect, pass) = (has_effect(&request.call), self.pass.clone());
@@ -180,6 +219,20 @@ impl Front {
         let (sender, answer) = oneshot::channel();
         self.submit(request, wire_bytes, Caller::Waiting(sender, Arc::clone(self)));
         answer.await.unwrap_or_else(|_| Err(Error::new(Code::Unknown, "the call was lost")))
+    }
+}
+
+/// Counts what is written to it.
+struct Counter(usize);
+
+impl io::Write for Counter {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.0 += bytes.len();
+        Ok(bytes.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
     }
 }
 

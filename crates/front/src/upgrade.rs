@@ -11,12 +11,15 @@ use axum::http::StatusCode;
 use axum::http::header::{CONNECTION, UPGRADE};
 use axum::response::IntoResponse;
 use axum::{BoxError, Extension};
+use futures_util::FutureExt;
+use futures_util::future::BoxFuture;
 use hyper::upgrade::OnUpgrade;
 use hyper_util::rt::TokioIo;
 use hyper_util::server::conn::auto::upgrade::downcast;
 use meridian_api::frames::{self, Deframer, PING, PROTOCOL};
 use meridian_api::proto::MESSAGE_BYTES;
 use meridian_model::api::Error;
+use meridian_model::cost;
 use meridian_trust::Stream;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
@@ -70,6 +73,8 @@ struct Connection {
     charge: Option<Charge>,
     /// The deframer holds a request that there was no room for.
     is_blocked: bool,
+    /// Or a large one, which is not decoded until this has finished.
+    turn: Option<BoxFuture<'static, ()>>,
     /// The client has closed its side.
     is_closed: bool,
     /// One message's worth of answers, and how much of it the socket has taken.
@@ -86,6 +91,7 @@ impl Connection {
             deframer: Deframer::default(),
             charge: None,
             is_blocked: false,
+            turn: None,
             is_closed: false,
             unsent: Vec::new(),
             sent: 0,
@@ -111,7 +117,7 @@ impl Connection {
                 frames::put_ping(&mut self.unsent);
             }
             if self.unsent.is_empty() {
-                let is_over = self.is_closed && self.session.owes_nothing();
+                let is_over = self.is_closed && !self.is_blocked && self.session.owes_nothing();
                 return if is_over { Poll::Ready(Ok(())) } else { Poll::Pending };
             }
         }
@@ -119,31 +125,43 @@ impl Connection {
 
     /// Starts as many requests as have arrived and there is room for.
     fn receive(&mut self, context: &mut Context<'_>) -> Result<(), BoxError> {
-        if self.is_blocked {
-            self.admit(&[])?;
-        }
-        while !self.is_blocked && !self.is_closed {
+        let mut is_retried = false;
+        loop {
+            if let Some(turn) = &mut self.turn {
+                if turn.poll_unpin(context).is_pending() {
+                    return Ok(());
+                }
+                is_retried = false;
+            }
+            if self.is_blocked && !std::mem::replace(&mut is_retried, true) {
+                self.admit(&[])?;
+                continue;
+            } else if self.is_blocked || self.is_closed {
+                return Ok(());
+            }
             let mut space = [MaybeUninit::uninit(); READ_BYTES];
             let mut piece = ReadBuf::uninit(&mut space);
             if Pin::new(&mut self.socket).poll_read(context, &mut piece)?.is_pending() {
-                break;
+                return Ok(());
             }
             self.is_closed = piece.filled().is_empty();
             self.admit(piece.filled())?;
         }
-        Ok(())
     }
 
     fn admit(&mut self, piece: &[u8]) -> Result<(), Error> {
-        let Self { session, deframer, .. } = self;
+        let Self { session, deframer, turn, .. } = self;
+        let mut has_turn = turn.take().is_some();
         self.charge = None;
         self.is_blocked = !deframer.feed(piece, MESSAGE_BYTES, |tag, body| {
             match tag {
                 PING => session.ping(),
-                _ if session.has_room() => {
-                    session.start(tag, body.len(), frames::read_request(body));
+                _ if !session.has_room() => return false,
+                _ if body.len() >= cost::HEAVY && !std::mem::take(&mut has_turn) => {
+                    *turn = Some(session.front.offload.clone().give_way(body.len()).boxed());
+                    return false;
                 }
-                _ => return false,
+                _ => session.start(tag, body.len(), frames::read_request(body)),
             }
             true
         })?;

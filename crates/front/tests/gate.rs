@@ -395,5 +395,6 @@ async fn a_greedy_holder_leaves_half_of_the_gateway_to_the_others() {
         }
         taken.push(waiting.len());
     }
-    assert_eq!(taken, [4, 8]);
+    // Calls as large as these may have half of a holder's share.
+    assert_eq!(taken, [2, 4]);
 }

@@ -276,7 +276,7 @@ async fn a_snapshot_is_followed_by_what_came_after_it() {
     let mut stream = watch(fake, "snapshot=true", "").await;
     write(fake, "a", json!({"n": 2})).await;
     let entities = json!({"a": {"n": {"value": 1, "version": 1}}});
-    let page = json!({"position": 1, "entities": entities, "more": false});
+    let page = json!({"position": 1, "entities": entities, "more": false, "partial": false});
     assert_eq!(stream.event().await, ("event: snapshot\nid: 1".into(), page));
     assert_eq!(stream.entry().await.0, "id: 2");
 }

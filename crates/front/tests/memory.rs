@@ -24,7 +24,7 @@ use meridian_model::api::{At, Call, Reply, Request, Response};
 use meridian_model::cluster::ClusterFile;
 use meridian_model::query::{Cell, EntityState};
 use meridian_model::{
-    Bookmark, Cluster, ClusterId, Conflict, Outcome, Position, Selection, Transaction, Value,
+    Bookmark, Cluster, ClusterId, Conflict, Outcome, Position, Selection, Transaction, Value, Write,
 };
 use prost::Message;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -56,13 +56,26 @@ fn alone(test: impl Future) {
 }
 
 fn reply(call: &Call) -> Reply {
-    let (position, value) = (Position(1), Some(Value::Bytes(vec![7; ANSWER_BYTES].into())));
+    let value = match call {
+        // JSON spells each of these in six bytes.
+        Call::Read { entities, .. } if entities[0].0 == "escapes" => {
+            "\x01".repeat(ANSWER_BYTES).into()
+        }
+        Call::Read { entities, .. } if entities[0].0 == "small" => "x".repeat(4 << 10).into(),
+        _ => Value::Bytes(vec![7; ANSWER_BYTES].into()),
+    };
+    let (position, value) = (Position(1), Some(value));
     let cells = vec![Cell { attribute: "n".into(), version: position, value: value.clone() }];
     let entities = vec![("a".into(), EntityState { cells: cells.into(), removed_at: None })];
     let conflict = Conflict { entity: "a".into(), attribute: None, overtaken_at: position, value };
     match call {
         Call::Read { .. } => Reply::Read { position, entities },
-        Call::Scan { .. } => Reply::Scan { position, entities, more: true },
+        Call::Scan { .. } => Reply::Scan { position, entities, more: true, partial: false },
+        Call::History { .. } => {
+            let names = (0..1_000).map(|nth| (nth.to_string(), None));
+            let write = Write { entity: "a".into(), removed: false, changes: names.collect() };
+            Reply::History { position, changes: vec![(position, write); 1_000], next_page: None }
+        }
         Call::Transact { .. } => Reply::Transact(Outcome::rejected(position, vec![conflict])),
         _ => Reply::Write { position: Some(position) },
     }
@@ -115,7 +128,7 @@ impl Gateway {
         timeout(LONG, answered).await.unwrap();
     }
 
-    /// An answer is charged for its values, and their JSON in a growing buffer takes more.
+    /// An answer may be charged less than it takes, if it is a large part of the allowance.
     #[track_caller]
     fn is_within_its_allowance(&self, against: &str) {
         let taken = HEAP.allocated().saturating_sub(self.heap_at_start);
@@ -176,6 +189,29 @@ fn unread_answers_over_http_are_bounded_and_keep_out_no_write() {
 }
 
 #[test]
+fn unread_answers_are_charged_as_they_are_spelt_and_keep_out_no_small_one() {
+    alone(async {
+        let read = |entity| format!(r#"{{"entities": ["{entity}"]}}"#);
+        let (gateway, _unread) = leave_unread("POST /v1/read", read("escapes").into()).await;
+        let mut sender = gateway.connect(1 << 20).await;
+        assert_eq!(send(&mut sender, "POST /v1/read", read("small").into()).await.status(), 200);
+    });
+}
+
+#[test]
+fn an_answer_of_a_million_attributes_is_spelt_in_little_more_than_its_size() {
+    alone(async {
+        let gateway = Gateway::start().await;
+        let mut sender = gateway.connect(1 << 10).await;
+        // Passing the limit aborts the process.
+        HEAP.set_limit(HEAP.allocated() + ALLOWANCE).unwrap();
+        let answer = send(&mut sender, "POST /v1/history", r#"{"entity": "a"}"#.into()).await;
+        HEAP.set_limit(usize::MAX).unwrap();
+        assert_eq!(answer.status(), 200);
+    });
+}
+
+#[test]
 fn unread_answers_over_grpc_are_bounded() {
     alone(async {
         leave_unread("POST /meridian.v1.Meridian/Read", framed(&grpc_read())).await;
@@ -220,7 +256,7 @@ fn a_grpc_session_keeps_nothing_of_what_it_has_sent() {
 }
 
 #[test]
-fn grpc_messages_that_never_end_are_bounded() {
+fn grpc_messages_that_never_end_are_bounded_and_keep_out_no_write() {
     alone(async {
         let gateway = Gateway::start().await;
         let mut sender = gateway.connect(1 << 10).await;
@@ -231,7 +267,8 @@ fn grpc_messages_that_never_end_are_bounded() {
             open.push(send(&mut sender, door, endless(start.clone())).await);
         }
         // It comes after all of those on the connection.
-        send(&mut sender, "GET /v1/openapi.yaml", ().into()).await;
+        let write = r#"{"entity": "a", "set": {"n": 1}}"#.into();
+        assert_eq!(send(&mut sender, "POST /v1/write", write).await.status(), 200);
         gateway.is_within_its_allowance("half-sent messages");
     });
 }

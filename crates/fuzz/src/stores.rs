@@ -173,7 +173,7 @@ fn answers(store: &dyn Store) -> Vec<Result<Answer, AnswerError>> {
     };
     let queries = [
         Query::Get(vec![("a".into(), Selection::All), ("b".into(), Selection::only(["n"]))]),
-        Query::Scan { filter: filter(), after: None, limit },
+        Query::Scan { filter: filter(), after: None, after_attribute: None, limit },
         Query::Search { search, after: None, limit },
         Query::History { entity: "a".into(), after: None, limit },
         Query::Events { filter: filter(), after: Position::ZERO, limit },

@@ -15,6 +15,7 @@ mod reading;
 mod room;
 mod routes;
 mod sending;
+mod slots;
 mod steps;
 mod turns;
 mod view;
@@ -25,7 +26,7 @@ use std::time::Duration;
 
 use meridian_model::api::{Call, Code, Error, Reply, Request, Response};
 use meridian_model::query::Answer;
-use meridian_model::{Bookmark, Cluster, Epoch, Instant, Peer, Position, codec, limits};
+use meridian_model::{Bookmark, Cluster, Epoch, Instant, Peer, Position, codec, cost, limits};
 use meridian_protocol::hop::Hop;
 use meridian_protocol::status::{GatewayStatus, Status};
 use meridian_protocol::timing::HEARTBEAT;
@@ -42,6 +43,7 @@ use self::queries::Queries;
 use self::rack::Rack;
 use self::room::Rooms;
 use self::sending::{Logged, Sendings};
+pub use self::slots::SLOTS_BYTES;
 use self::turns::{Pause, Standing, Turns};
 use self::view::View;
 
@@ -108,6 +110,8 @@ struct Asking {
     /// One for each part of the plan.
     tickets: SmallVec<[Ticket; 2]>,
     answers: Vec<Option<Answer>>,
+    /// What those count for against [`limits::ANSWER_BYTES`].
+    found: usize,
 }
 
 pub struct Gateway {
@@ -179,7 +183,8 @@ impl Gateway {
     pub fn call(&mut self, now: Instant, caller: CallId, request: Request) {
         let Request { mut call, bookmark, timeout } = request;
         let bookmark = bookmark.unwrap_or_else(|| Bookmark::at(self.cluster.id(), Position::ZERO));
-        if let Err(error) = self.admit(&call, &bookmark) {
+        let bytes = call.memory();
+        if let Err(error) = self.admit(&call, bytes, &bookmark) {
             self.finished.push((caller, Err(error)));
             return;
         }
@@ -188,7 +193,7 @@ impl Gateway {
         let task = Task {
             id: self.next_task,
             caller,
-            bytes: size(&call),
+            bytes,
             cost: heavy::cost_of(&call, self.cluster.attributes()),
             class: Class::of(&call),
             claim: None,
@@ -208,7 +213,16 @@ impl Gateway {
         self.finished.drain(..)
     }
 
-    fn admit(&mut self, call: &Call, bookmark: &Bookmark) -> Result<(), Error> {
+    /// Ends each read that has a costly query, and whose caller `has_gone`.
+    pub fn drop_unwanted(&mut self, now: Instant, has_gone: impl Fn(CallId) -> bool) {
+        let tasks = self.queries.costly_tasks().filter_map(|id| self.tasks.get(id));
+        let reads = tasks.filter(|task| !matches!(task.call, Call::Transact { .. }));
+        for id in Vec::from_iter(reads.filter(|task| has_gone(task.caller)).map(|task| task.id)) {
+            self.resume(now, id, |_, _| Err(unavailable("the caller has gone")));
+        }
+    }
+
+    fn admit(&mut self, call: &Call, bytes: usize, bookmark: &Bookmark) -> Result<(), Error> {
         call.validate(self.cluster.attributes())?;
         if bookmark.cluster != self.cluster.id() {
             return Err(Error::invalid("the bookmark is from another cluster"));
@@ -217,18 +231,22 @@ impl Gateway {
         if bookmark.unmerged.iter().any(|block| block.origin.region.index() >= regions) {
             return Err(Error::invalid("the bookmark names a region that does not exist"));
         }
-        if self.task_bytes >= self.most_task_bytes {
-            return Err(overloaded());
-        }
+        self.require_memory(0, bytes)?;
         self.admission.enter(Class::of(call))
     }
 
-    /// Counts what a task has fetched and must now keep. One task alone is never too much.
+    /// Whether a task that `holds` so much may take `more`. A large one leaves room for small ones,
+    /// but one task alone is never too much.
+    fn require_memory(&self, holds: usize, more: usize) -> Result<(), Error> {
+        let (others, pool) = (self.task_bytes - holds, self.most_task_bytes);
+        let own = (holds + more).min(pool / 3);
+        if others + own + cost::headroom(own, pool) <= pool { Ok(()) } else { Err(overloaded()) }
+    }
+
+    /// Counts what a task has fetched and must now keep.
     fn charge(&mut self, task: &mut Task, fetched: &impl Serialize) -> Result<(), Error> {
-        if self.task_bytes - task.bytes >= self.most_task_bytes {
-            return Err(overloaded());
-        }
         let bytes = codec::encoded_len(fetched);
+        self.require_memory(task.bytes, bytes)?;
         task.bytes += bytes;
         self.task_bytes += bytes;
         Ok(())
@@ -406,7 +424,7 @@ impl Gateway {
         }
         self.start_heavy_calls(now);
         self.sendings.flush(now, self.view.epoch(), effects);
-        self.queries.flush(effects);
+        self.queries.flush(now, effects);
         let usher = |Leader { lane, .. }| Peer::Hub { region: self.me.region(), lane };
         self.turns.flush(self.view.leader(None).map(usher), effects);
         effects.append(&mut self.timings);
@@ -455,17 +473,6 @@ impl Role for Gateway {
 
 /// The reply, or `None` if the task goes on.
 type Step = Result<Option<Reply>, Error>;
-
-fn size(call: &Call) -> usize {
-    match call {
-        Call::Write { changes, .. } => changes.as_bytes().len(),
-        Call::Transact { transaction, .. } => codec::encoded_len(transaction),
-        Call::Read { entities, .. } => codec::encoded_len(entities),
-        Call::Search { search, .. } => codec::encoded_len(search),
-        Call::Import { recipe } => recipe.len(),
-        Call::History { .. } | Call::Scan { .. } | Call::Events { .. } | Call::Verify { .. } => 0,
-    }
-}
 
 fn overloaded() -> Error {
     Error::new(Code::Overloaded, "the region has more work than it can take")

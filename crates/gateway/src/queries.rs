@@ -4,21 +4,26 @@
 //! another in the region, and then for one abroad. It gets its traffic back once it has caught up.
 //! A bookmark may name any position, so a copy is not blamed for lacking one past the region's head.
 //! A copy in PostgreSQL is there for SQL, and is asked only when no other has answered.
+//!
+//! A query that is slow through its own cost must not be taken to every copy. So it is first given a
+//! light [`Budget`]. If that runs out it waits for one of the [`Slots`] of the next, and stays with
+//! one copy for as long as that reports progress.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use meridian_model::query::{Answer, AuditId, Query, QueryError};
-use meridian_model::{Cluster, Instant, Lookup, Peer, Position, Region, Shard, StoreKind};
+use meridian_model::query::{Answer, AuditId, Budget, Query, QueryError};
+use meridian_model::{Cluster, Instant, Lookup, Peer, Position, Region, Shard, StoreKind, cost};
 use meridian_protocol::{Asked, Effect, Health, Message, SendTo, Ticket};
 
 use crate::TaskId;
+use crate::slots::Slots;
 
 /// How often a copy that is being passed over is given a query anyway, to see how it does.
 const PROBE_EVERY: Duration = Duration::from_millis(20);
 /// Added to the patience for a copy in another region.
 const ABROAD: Duration = Duration::from_millis(200);
-/// The least time before a query is repeated to a copy that is itself slow.
+/// The least time before a query is repeated to a copy that is itself slow, or a costly one to any.
 const BUSY_PATIENCE: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Copy, Debug)]
@@ -36,6 +41,16 @@ struct Pending {
     last: (Peer, u32),
     asked_at: Instant,
     ask_again_at: Instant,
+    phase: Phase,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Phase {
+    /// It is costly, and takes no slot until the region has reached its position.
+    Early,
+    /// For a slot, since `asked_at`.
+    Queued,
+    Asked,
 }
 
 pub(crate) struct Queries {
@@ -52,7 +67,14 @@ pub(crate) struct Queries {
     heads: [Position; 2],
     next_ticket: Ticket,
     pending: BTreeMap<Ticket, Pending>,
+    slots: Slots,
     outbox: BTreeMap<Peer, Vec<Asked>>,
+    cancelled: BTreeMap<Peer, Vec<Ticket>>,
+}
+
+/// A large question is costly whatever its answer, if only to send.
+pub(crate) fn first_budget(query: &Query) -> Budget {
+    if query.cost() < cost::HEAVY { Budget::Light } else { Budget::Medium }
 }
 
 impl Queries {
@@ -76,27 +98,34 @@ impl Queries {
             heads: [Position::ZERO; 2],
             next_ticket: first,
             pending: BTreeMap::new(),
+            slots: Slots::default(),
             outbox: BTreeMap::new(),
+            cancelled: BTreeMap::new(),
         }
     }
 
-    /// `positions` are [`Asked::at`] and [`Asked::once`].
+    /// `positions` are [`Asked::at`] and [`Asked::once`], and then the region's head.
     pub(crate) fn start(
         &mut self,
         now: Instant,
         (task, deadline): (TaskId, Instant),
         address: Address,
-        (at, once): (Position, Position),
+        (at, once, head): (Position, Position, Position),
         query: Query,
     ) -> Ticket {
         let ticket = self.next_ticket;
         self.next_ticket.0 += 1;
-        let asked = Asked { ticket, at, once, patience: deadline - now, query };
+        let budget = first_budget(&query);
+        let asked = Asked { ticket, at, once, patience: deadline - now, budget, query };
         let copy = self.first_choice(now, address, &asked);
-        let last = (copy, 0);
+        let (last, phase, [asked_at, ask_again_at]) = ((copy, 0), Phase::Early, [now; 2]);
         let mut pending =
-            Pending { task, address, asked, deadline, last, asked_at: now, ask_again_at: now };
-        pending.ask(now, copy, self.home, &mut self.outbox);
+            Pending { task, address, asked, deadline, last, asked_at, ask_again_at, phase };
+        if budget == Budget::Light {
+            pending.ask(now, copy, self.home, &mut self.outbox);
+        } else if once <= head {
+            pending.queue(now, &mut self.slots);
+        }
         self.pending.insert(ticket, pending);
         ticket
     }
@@ -107,7 +136,25 @@ impl Queries {
     }
 
     pub(crate) fn cancel(&mut self, ticket: Ticket) {
-        self.pending.remove(&ticket);
+        self.remove(ticket, None);
+    }
+
+    /// Tells the copy that is working on it to stop, unless that is the one which has `answered`.
+    fn remove(&mut self, ticket: Ticket, answered: Option<Peer>) -> Option<TaskId> {
+        let Pending { task, asked, last: (copy, _), asked_at, phase, .. } =
+            self.pending.remove(&ticket)?;
+        if asked.budget > Budget::Light {
+            self.slots.leave(asked_at, asked.budget, ticket);
+            if phase == Phase::Asked && answered != Some(copy) {
+                self.cancelled.entry(copy).or_default().push(ticket);
+            }
+        }
+        Some(task)
+    }
+
+    /// The tasks that have a costly query. One may come more than once.
+    pub(crate) fn costly_tasks(&self) -> impl Iterator<Item = TaskId> {
+        self.slots.tickets().map(|ticket| self.pending[&ticket].task)
     }
 
     pub(crate) fn heartbeat(&mut self, head: Position) {
@@ -137,6 +184,7 @@ impl Queries {
             .unwrap_or_default()
     }
 
+    /// A task is also told when its query is over budget, which is not the end of it.
     pub(crate) fn answered(
         &mut self,
         now: Instant,
@@ -145,20 +193,59 @@ impl Queries {
         ticket: Ticket,
         answer: Result<Answer, QueryError>,
     ) -> Option<(TaskId, Result<Answer, QueryError>)> {
-        if answer != Err(QueryError::Unavailable) {
-            return Some((self.pending.remove(&ticket)?.task, answer));
-        }
+        let task = match answer {
+            Err(QueryError::OverBudget(budget)) => self.raise_budget(now, from, ticket, budget),
+            Err(QueryError::InProgress) => self.wait_longer(now, from, ticket).and(None),
+            Err(QueryError::Unavailable) => self.refused(now, head, from, ticket).and(None),
+            _ => self.remove(ticket, Some(from)),
+        };
+        Some((task?, answer))
+    }
+
+    /// It will go back to the copy that has just answered, which is known to be ready for it.
+    fn raise_budget(
+        &mut self,
+        now: Instant,
+        from: Peer,
+        ticket: Ticket,
+        spent: Budget,
+    ) -> Option<TaskId> {
+        let is_current = |it: &&mut Pending| it.phase == Phase::Asked && it.asked.budget == spent;
+        let pending = self.pending.get_mut(&ticket).filter(is_current)?;
+        self.slots.leave(pending.asked_at, spent, ticket);
+        (pending.asked.budget, pending.last) = (spent.next(), (from, 0));
+        pending.queue(now, &mut self.slots);
+        Some(pending.task)
+    }
+
+    /// If that copy's answer is not wanted, then it was never told so, or the message was lost.
+    fn wait_longer(&mut self, now: Instant, from: Peer, ticket: Ticket) -> Option<()> {
+        let Some(pending) = self.pending.get_mut(&ticket).filter(|it| it.last.0 == from) else {
+            self.cancelled.entry(from).or_default().push(ticket);
+            return None;
+        };
+        pending.ask_again_at = pending.ask_again_at.max(now + BUSY_PATIENCE);
+        Some(())
+    }
+
+    fn refused(&mut self, now: Instant, head: Position, from: Peer, ticket: Ticket) -> Option<()> {
         let pending = self.pending.get_mut(&ticket);
         if pending.as_ref().is_none_or(|pending| pending.asked.at <= head) {
             self.slow.entry(from).or_insert(now);
         }
         let pending = pending.filter(|pending| pending.last.0 == from)?;
         pending.ask_again_at = now;
-        None
+        Some(())
     }
 
     pub(crate) fn sweep(&mut self, now: Instant, head: Position, health: Health) {
         for pending in self.pending.values_mut().filter(|pending| now >= pending.ask_again_at) {
+            if pending.phase != Phase::Asked {
+                if pending.phase == Phase::Early && pending.asked.once <= head {
+                    pending.queue(now, &mut self.slots);
+                }
+                continue;
+            }
             let (last, _) = pending.last;
             let copy = match pending.address {
                 Address::Exactly(copy) => copy,
@@ -184,7 +271,14 @@ impl Queries {
         }
     }
 
-    pub(crate) fn flush(&mut self, effects: &mut Vec<Effect>) {
+    pub(crate) fn flush(&mut self, now: Instant, effects: &mut Vec<Effect>) {
+        for (copy, tickets) in std::mem::take(&mut self.cancelled) {
+            effects.send(copy, Message::Cancel(tickets));
+        }
+        while let Some(ticket) = self.slots.grant(now) {
+            let pending = self.pending.get_mut(&ticket).expect("it leaves the queue when it ends");
+            pending.ask(now, pending.last.0, self.home, &mut self.outbox);
+        }
         for (copy, queries) in std::mem::take(&mut self.outbox) {
             effects.send(copy, Message::Queries(queries));
         }
@@ -204,7 +298,7 @@ impl Queries {
             *candidates.clone().find(|copy| !self.slow.contains_key(copy)).unwrap_or(&rest[0]);
         for copy in candidates.take_while(|copy| **copy != choice) {
             let probed = self.slow.get_mut(copy).expect("it was passed over for being slow");
-            if now - *probed >= PROBE_EVERY {
+            if now - *probed >= PROBE_EVERY && asked.budget == Budget::Light {
                 *probed = now;
                 let probe = Asked { patience: ABROAD, ..asked.clone() };
                 self.outbox.entry(*copy).or_default().push(probe);
@@ -215,6 +309,11 @@ impl Queries {
 }
 
 impl Pending {
+    fn queue(&mut self, now: Instant, slots: &mut Slots) {
+        (self.phase, self.asked_at) = (Phase::Queued, now);
+        slots.join(now, self.asked.budget, self.asked.ticket);
+    }
+
     fn ask(
         &mut self,
         now: Instant,
@@ -223,6 +322,7 @@ impl Pending {
         outbox: &mut BTreeMap<Peer, Vec<Asked>>,
     ) {
         let patience = Duration::from_millis(match self.asked.query {
+            _ if self.asked.budget > Budget::Light => BUSY_PATIENCE.as_millis() as u64,
             Query::Get(_) => 50,
             Query::Events { .. } => 200,
             Query::Search { .. } | Query::History { .. } | Query::Scan { .. } => 500,
@@ -231,7 +331,7 @@ impl Pending {
         let journey = if copy.region() == home { Duration::ZERO } else { ABROAD };
         // Backing off keeps a store that is merely busy from being asked ever more often.
         self.ask_again_at = now + patience * (1 << self.last.1.min(8)) + journey;
-        (self.last, self.asked_at) = ((copy, self.last.1 + 1), now);
+        (self.last, self.asked_at, self.phase) = ((copy, self.last.1 + 1), now, Phase::Asked);
         let asked = Asked { patience: self.deadline - now, ..self.asked.clone() };
         outbox.entry(copy).or_default().push(asked);
     }

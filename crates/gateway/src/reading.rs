@@ -4,12 +4,17 @@ use std::collections::BTreeMap;
 
 use meridian_model::api::{CopyDigest, Error, Reply};
 use meridian_model::query::{Answer, AuditId, Digest, EntityState, Filter, Query, Search};
-use meridian_model::{Cluster, Entry, Key, Peer, Position, Selection, Shard, StoreKind};
+use meridian_model::{
+    Cluster, Entry, Key, Peer, Position, Selection, Shard, StoreKind, Write, cost, limits,
+};
 use smallvec::{SmallVec, smallvec};
 
 use crate::pages::{After, Page};
 use crate::queries::Address;
 use crate::unavailable;
+
+/// A page that is made from those of several shards takes no more items once it is this large.
+const MERGED_PAGE_BYTES: usize = 4 * limits::PAGE_BYTES;
 
 /// How the answers will be put together.
 pub(crate) enum Plan {
@@ -126,7 +131,9 @@ pub(crate) fn entities(
 ) -> Result<(Vec<EntityState>, Position), Error> {
     let (mut shards, mut known_after) = (SmallVec::<[_; 4]>::new(), Position::ZERO);
     for answer in answers {
-        let Answer::Entities { entities, removals_after } = answer else { return Err(mismatch()) };
+        let Answer::Entities { entities, removals_after, .. } = answer else {
+            return Err(mismatch());
+        };
         shards.push(entities.into_iter());
         known_after = known_after.max(removals_after);
     }
@@ -172,18 +179,29 @@ pub(crate) fn history(
 
 /// The keys are complete only up to the first one at which some shard stopped short.
 pub(crate) fn scan(position: Position, limit: u32, answers: Vec<Answer>) -> Result<Reply, Error> {
-    let (mut all, mut complete_through) = (Vec::new(), None::<Key>);
+    let (mut all, mut complete_through) = (Vec::new(), None::<(Key, bool)>);
     for answer in answers {
-        let Answer::Scanned { entities, more } = answer else { return Err(mismatch()) };
-        let stop = entities.last().filter(|_| more).map(|(key, _)| key.clone());
+        let Answer::Scanned { entities, more, partial } = answer else { return Err(mismatch()) };
+        let stop = entities.last().filter(|_| more).map(|(key, _)| (key.clone(), partial));
         complete_through = complete_through.into_iter().chain(stop).min();
         all.extend(entities);
     }
-    all.retain(|(key, _)| complete_through.as_ref().is_none_or(|last| key <= last));
+    all.retain(|(key, _)| complete_through.as_ref().is_none_or(|(last, _)| key <= last));
     all.sort_by(|(a, _), (b, _)| a.cmp(b));
-    let more = complete_through.is_some() || all.len() > limit as usize;
-    all.truncate(limit as usize);
-    Ok(Reply::Scan { position, entities: all, more })
+    let cells = |state: &EntityState| -> usize {
+        state.cells.borrowed().map(|(name, _, value)| cost::attribute(name, value)).sum()
+    };
+    let fitting = fitting(limit, all.iter().map(|(key, state)| key.len() + cells(state)));
+    let is_cut = fitting < all.len();
+    all.truncate(fitting);
+    let partial = !is_cut && complete_through.as_ref().is_some_and(|(_, partial)| *partial);
+    Ok(Reply::Scan { position, entities: all, more: is_cut || complete_through.is_some(), partial })
+}
+
+/// How many items of these sizes make a page. It has the first, whatever its size.
+fn fitting(limit: u32, sizes: impl Iterator<Item = usize>) -> usize {
+    let before = sizes.scan(0, |sum, size| Some(std::mem::replace(sum, *sum + size)));
+    before.take(limit as usize).take_while(|before| *before < MERGED_PAGE_BYTES).count()
 }
 
 /// Goes only as far as every shard has, so that a transaction's writes come in one entry.
@@ -204,9 +222,10 @@ pub(crate) fn events(limit: u32, answers: Vec<Answer>) -> Result<(Vec<Entry>, Po
         }
         is_same
     });
-    if let Some(first_left_out) = parts.get(limit as usize) {
+    let fitting = fitting(limit, parts.iter().map(|it| it.writes.iter().map(Write::weight).sum()));
+    if let Some(first_left_out) = parts.get(fitting) {
         through = first_left_out.position.previous();
-        parts.truncate(limit as usize);
+        parts.truncate(fitting);
     }
     Ok((parts, through))
 }

@@ -1,14 +1,15 @@
 //! The steps of a task, from its call to its reply.
 
 use meridian_model::api::{Ack, At, Call, Code, Error, Reply};
-use meridian_model::query::{Answer, Query, QueryError};
-use meridian_model::{Instant, Outcome, Position, StoreKind};
+use meridian_model::query::{Answer, Budget, Query, QueryError};
+use meridian_model::{Instant, Outcome, Position, StoreKind, limits};
 use meridian_protocol::planted::Bug;
 use meridian_protocol::records::{Evidence, Motion, Proposal, Update};
 use meridian_protocol::{Health, Receipt, Ticket};
 use smallvec::SmallVec;
 
 use crate::pages::{After, Page};
+use crate::queries::first_budget;
 use crate::reading::{self, Parts, Plan};
 use crate::sending::{self, Ending, Logged, Payload};
 use crate::view::refusal;
@@ -120,9 +121,10 @@ impl Gateway {
             Call::History { entity, limit, .. } => {
                 reading::plan_history(cluster, entity, *limit, self.page(&task.call)?)
             }
-            Call::Scan { filter, after, limit, .. } => {
+            Call::Scan { filter, after, after_attribute, limit, .. } => {
+                let (after, after_attribute) = (after.clone(), after_attribute.clone());
                 let query =
-                    Query::Scan { filter: filter.clone(), after: after.clone(), limit: *limit };
+                    Query::Scan { filter: filter.clone(), after, after_attribute, limit: *limit };
                 reading::plan_filtered(cluster, StoreKind::Kv, filter, &query)
             }
             Call::Events { after: None, .. } => return Ok(Some(no_events(task, at))),
@@ -174,11 +176,15 @@ impl Gateway {
         self.abandon(&task.stage);
         // A store has `S(0)` only once it has passed the import, if there is one, at position 1.
         let once = at.max(self.view.head().min(Position(1)));
+        if parts.iter().any(|(_, query)| first_budget(query) > Budget::Light) {
+            self.set_apart(task);
+        }
         let owner = (task.id, task.deadline);
-        let start = |(address, query)| self.queries.start(now, owner, address, (at, once), query);
+        let positions = (at, once, self.view.head());
+        let start = |(address, query)| self.queries.start(now, owner, address, positions, query);
         let tickets: SmallVec<_> = parts.into_iter().map(start).collect();
-        task.stage =
-            Stage::Asking(Asking { at, plan, answers: vec![None; tickets.len()], tickets });
+        let answers = vec![None; tickets.len()];
+        task.stage = Stage::Asking(Asking { at, plan, tickets, answers, found: 0 });
         Ok(None)
     }
 
@@ -189,17 +195,26 @@ impl Gateway {
         ticket: Ticket,
         answer: Result<Answer, QueryError>,
     ) -> Step {
-        let is_one_of_several =
-            matches!(&task.stage, Stage::Asking(asking) if asking.tickets.len() > 1);
-        if is_one_of_several {
+        let answer = match answer {
+            Ok(answer) => answer,
+            Err(QueryError::OverBudget(_)) => {
+                self.set_apart(task);
+                return Ok(None);
+            }
+            Err(error) => return self.on_failure(now, task, error),
+        };
+        let Stage::Asking(asking) = &mut task.stage else { unreachable!("it was not abandoned") };
+        if let Answer::Entities { bytes, .. } = answer {
+            asking.found = asking.found.saturating_add(bytes);
+        }
+        if asking.found > limits::ANSWER_BYTES {
+            return self.on_failure(now, task, QueryError::TooLarge);
+        } else if asking.answers.iter().filter(|answer| answer.is_none()).count() > 1 {
             self.charge(task, &answer)?;
         }
-        let Stage::Asking(asking) = &mut task.stage else { unreachable!("it was not abandoned") };
+        let Stage::Asking(asking) = &mut task.stage else { unreachable!("it is still asking") };
         let part = asking.tickets.iter().position(|asked| *asked == ticket);
-        match answer {
-            Ok(answer) => asking.answers[part.expect("the ticket is this task's")] = Some(answer),
-            Err(error) => return self.on_failure(now, task, error),
-        }
+        asking.answers[part.expect("the ticket is this task's")] = Some(answer);
         if asking.answers.iter().any(Option::is_none) {
             return Ok(None);
         }

@@ -129,7 +129,10 @@ impl Rig {
                     let Query::Get(wanted) = query else { panic!("it was asked {query:?}") };
                     self.gets += wanted.len();
                     let entities = vec![self.entity.clone(); wanted.len()];
-                    (ticket, Ok(Answer::Entities { entities, removals_after: Position::ZERO }))
+                    (
+                        ticket,
+                        Ok(Answer::Entities { entities, bytes: 0, removals_after: Position::ZERO }),
+                    )
                 };
                 let answers = queries.into_iter().map(answer).collect();
                 self.hear(to, Message::Answers { applied: HEAD, answers });

@@ -18,6 +18,9 @@ use meridian_protocol::{
 const REGION: Region = Region(0);
 const NOW: Instant = Instant::ZERO;
 
+/// How many megabytes are held. The rest of 256 is left for smaller calls.
+const HELD: usize = 183;
+
 /// Of 300 such calls, how many end at once with `code`. Only the first shard answers, always with
 /// a megabyte for each entity, and the log has no leader.
 fn ended(call: &Call, code: Code) -> usize {
@@ -54,7 +57,14 @@ fn ended(call: &Call, code: Code) -> usize {
     let answer = |asked: &Asked| {
         let Query::Get(wanted) = &asked.query else { panic!("it was asked {asked:?}") };
         let entities = vec![state.clone(); wanted.len()];
-        (asked.ticket, Ok(Answer::Entities { entities, removals_after: Position::ZERO }))
+        (
+            asked.ticket,
+            Ok(Answer::Entities {
+                entities,
+                bytes: wanted.len() << 20,
+                removals_after: Position::ZERO,
+            }),
+        )
     };
     for effect in effects {
         if let Effect::Send { to: from, message: Message::Queries(queries) } = effect
@@ -77,7 +87,7 @@ fn key_in(shard: u16) -> String {
 #[test]
 fn an_answer_that_waits_for_another_counts() {
     let entities = [0, 1].map(|shard| (key_in(shard).into(), Selection::All)).into();
-    assert_eq!(ended(&Call::Read { entities, at: At::Recent }, Code::Overloaded), 300 - 256);
+    assert_eq!(ended(&Call::Read { entities, at: At::Recent }, Code::Overloaded), 300 - HELD);
 }
 
 #[test]

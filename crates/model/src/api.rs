@@ -9,8 +9,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::query::{Digest, EntityState, Filter, Search};
 use crate::{
-    Bookmark, Changes, Entry, Fingerprint, Key, Outcome, Position, Region, RequestId, Selection,
-    StoreKind, Transaction, Write,
+    Bookmark, Changes, Entry, Fingerprint, Key, Name, Outcome, Position, Region, RequestId,
+    Selection, StoreKind, Transaction, Write,
 };
 
 #[derive(Clone, Debug, PartialEq)]
@@ -69,6 +69,8 @@ pub enum Call {
     Scan {
         filter: Filter,
         after: Option<Key>,
+        /// After a `partial` page, its last attribute. This page then starts inside `after`.
+        after_attribute: Option<Name>,
         limit: u32,
         at: At,
     },
@@ -116,6 +118,8 @@ pub enum Reply {
         position: Position,
         entities: Vec<(Key, EntityState)>,
         more: bool,
+        /// The last entity is larger than a page. The next page has more of its attributes.
+        partial: bool,
     },
     /// Every matching entry after the call's `after`, through `through`.
     Events {

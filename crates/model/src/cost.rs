@@ -6,6 +6,7 @@
 //! is to change the log's format.
 
 use crate::api::Call;
+use crate::query::{Query, Search};
 use crate::{
     Attributes, Changes, Condition, Conflict, Edit, Field, Intent, Key, Name, Selection, Target,
     Test, Transaction, ValueRef, limits,
@@ -65,23 +66,48 @@ pub fn write(attributes: &Attributes, entity: &Key, changes: &Changes) -> usize 
 }
 
 impl Call {
+    /// What holding it takes. That is its cost, except that a plain write stays packed.
+    pub fn memory(&self) -> usize {
+        match self {
+            Self::Write { entity, changes, .. } => entity.len() + changes.as_bytes().len(),
+            _ => self.cost(),
+        }
+    }
+
     /// Of the request alone. What it finds is charged when that is known.
     pub fn cost(&self) -> usize {
         match self {
             Self::Write { entity, changes, .. } => entity.len() + changes.cost(),
             Self::Transact { transaction, .. } => transaction.cost(),
             Self::Read { entities, .. } => entities.iter().map(|(key, it)| read(key, it)).sum(),
-            Self::Search { search, .. } => {
-                let terms =
-                    search.equals.iter().map(|(name, it)| attribute(name, Some(it.as_ref())));
-                search.text.len() + terms.sum::<usize>()
-            }
+            Self::Search { search, .. } => search.cost(),
             Self::Import { recipe } => recipe.len(),
             Self::History { .. }
             | Self::Scan { .. }
             | Self::Events { .. }
             | Self::Verify { .. } => 0,
         }
+    }
+}
+
+impl Query {
+    /// Of the question alone.
+    pub fn cost(&self) -> usize {
+        match self {
+            Self::Get(entities) => entities.iter().map(|(key, it)| read(key, it)).sum(),
+            Self::Search { search, .. } => search.cost(),
+            Self::Scan { .. }
+            | Self::History { .. }
+            | Self::Events { .. }
+            | Self::Digest { .. } => 0,
+        }
+    }
+}
+
+impl Search {
+    pub fn cost(&self) -> usize {
+        let terms = self.equals.iter().map(|(name, it)| attribute(name, Some(it.as_ref())));
+        self.text.len() + terms.sum::<usize>()
     }
 }
 

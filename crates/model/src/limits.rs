@@ -8,8 +8,10 @@ pub const CLIENT_BYTES: usize = 128;
 pub const VALUE_BYTES: usize = 1 << 20;
 /// The keys, names and values of one request, and also of what one transaction writes or returns.
 pub const REQUEST_BYTES: usize = 2 << 20;
-/// One answer from one store shard.
+/// The names and values that one read finds, with [`cost::PART`](crate::cost::PART) for each attribute.
 pub const ANSWER_BYTES: usize = 16 << 20;
+/// One shard's page of a scan, search, history or watch, unless its first item alone is larger.
+pub const PAGE_BYTES: usize = 1 << 20;
 /// Entities in a read; and reads, tests or writes in a transaction, each counted apart.
 pub const ENTITIES: usize = 1_000;
 /// Attributes named for one entity in one request.

@@ -6,14 +6,15 @@
 use serde::{Deserialize, Serialize};
 
 pub use crate::cells::{Cell, CellPacker, CellRef, Cells};
-use crate::{Buckets, Entry, Fence, Key, Name, Position, Selection, Value, Write};
+use crate::{Buckets, Entry, Fence, Key, Name, Position, Selection, Value, Write, limits};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Query {
     /// Key-value store and archive. Answered with [`Answer::Entities`], in the order asked.
     Get(Vec<(Key, Selection)>),
     /// Key-value store: the entities that exist, in key order. Answered with [`Answer::Scanned`].
-    Scan { filter: Filter, after: Option<Key>, limit: u32 },
+    /// With `after_attribute` it starts inside the entity `after`. It leaves out removed attributes.
+    Scan { filter: Filter, after: Option<Key>, after_attribute: Option<Name>, limit: u32 },
     /// Index. Answered with [`Answer::Hits`], in order of ordinal.
     Search { search: Search, after: Option<Ordinal>, limit: u32 },
     /// Archive: an entity's writes, oldest first. An imported entity's first is at position 0.
@@ -34,6 +35,50 @@ impl Query {
     }
 }
 
+/// What a store may spend on one attempt at a query.
+///
+/// Nobody knows a query's cost beforehand, so it is tried on a small budget, and again on the next
+/// whenever it runs out. Each budget has its own queue and threads, so a query waits only behind
+/// those of about its own cost. A budget never changes an answer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Budget {
+    Light,
+    Medium,
+    Heavy,
+    /// It works until its caller gives up.
+    Unlimited,
+}
+
+impl Budget {
+    /// In units of about a nanosecond. Each is so much larger than the last that the attempts which
+    /// failed add little.
+    pub const fn work(self) -> u64 {
+        match self {
+            Self::Light => 1 << 20,
+            Self::Medium => 16 << 20,
+            Self::Heavy => 256 << 20,
+            Self::Unlimited => u64::MAX,
+        }
+    }
+
+    /// The size of the answer.
+    pub const fn bytes(self) -> usize {
+        match self {
+            Self::Light => limits::PAGE_BYTES / 8,
+            Self::Medium => limits::PAGE_BYTES / 4 * 5,
+            Self::Heavy | Self::Unlimited => limits::ANSWER_BYTES + limits::PAGE_BYTES,
+        }
+    }
+
+    pub fn next(self) -> Self {
+        match self {
+            Self::Light => Self::Medium,
+            Self::Medium => Self::Heavy,
+            Self::Heavy | Self::Unlimited => Self::Unlimited,
+        }
+    }
+}
+
 /// Tells one `verify` from another, even at the same position.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct AuditId(pub u64);
@@ -44,12 +89,16 @@ pub struct AuditId(pub u64);
 pub enum Answer {
     Entities {
         entities: Vec<EntityState>,
+        /// What they count for against [`limits::ANSWER_BYTES`].
+        bytes: usize,
         /// Removals at or before this position may have been forgotten. Copies differ in this.
         removals_after: Position,
     },
     Scanned {
         entities: Vec<(Key, EntityState)>,
         more: bool,
+        /// The last entity is larger than a page, and has more attributes than these.
+        partial: bool,
     },
     Hits {
         hits: Vec<(Ordinal, Key)>,
@@ -75,13 +124,22 @@ pub enum Answer {
 pub enum QueryError {
     #[error("this store keeps positions {oldest} to {newest}")]
     TooOld { oldest: Position, newest: Position },
-    #[error("the answer is too large; ask for fewer entities or attributes")]
+    #[error(
+        "the answer would pass 16 MiB; ask for fewer entities or attributes, or page through a \
+         snapshot of the entity"
+    )]
     TooLarge,
     #[error("this kind of store does not answer that query")]
     Unsupported,
     /// The copy is overloaded, damaged or being re-seeded. Another may answer.
     #[error("this copy of the store cannot answer now")]
     Unavailable,
+    /// Ask again with the next budget. Copies differ in what a query costs them.
+    #[error("the query needs more than a {0:?} budget")]
+    OverBudget(Budget),
+    /// Not an ending: this copy is making progress, and no other need be asked.
+    #[error("the store is still working on the query")]
+    InProgress,
 }
 
 /// The selected attributes of one entity at one position.

@@ -38,7 +38,12 @@ impl Call {
             }
             Self::Search { search, limit, .. } => page(*limit).and(check.search(search)),
             Self::History { entity, limit, .. } => page(*limit).and(check.key(entity)),
-            Self::Scan { filter, after, limit, .. } => {
+            Self::Scan { filter, after, after_attribute, limit, .. } => {
+                require!(
+                    after.is_some() || after_attribute.is_none(),
+                    "an attribute needs `after`"
+                );
+                after_attribute.iter().try_for_each(|name| check.name(name))?;
                 after.iter().try_for_each(|key| check.key(key))?;
                 page(*limit).and(check.filter(filter))
             }

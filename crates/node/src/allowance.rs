@@ -131,7 +131,7 @@ impl Allowance {
             Peer::Store { .. } => {
                 (REPLICA_BYTES + SEEDING_CHUNKS * Tuning::default().chunk_bytes) as u64
             }
-            Peer::Gateway { .. } => 2 * calls as u64,
+            Peer::Gateway { .. } => (2 * calls + meridian_gateway::SLOTS_BYTES) as u64,
         };
         let roles: u64 = self.roles.iter().map(|role| of_role(role) + 2 * inbox as u64).sum();
         let stripe = self.roles.iter().find(|role| matches!(role, Peer::Stripe { .. }));

@@ -4,7 +4,7 @@ use std::future::poll_fn;
 use std::sync::{Mutex, MutexGuard};
 use std::task::{Poll, Waker};
 
-use meridian_model::Peer;
+use meridian_model::{Peer, cost};
 use meridian_protocol::status::Status;
 use meridian_protocol::{Input, Message};
 use tokio::sync::oneshot;
@@ -26,7 +26,8 @@ pub(crate) enum Mail {
 
 pub(crate) struct Inbox {
     state: Mutex<State>,
-    /// And past this much. Only those from other nodes are counted.
+    /// And past this much. Only those from other nodes are counted. One large message may fill it, so
+    /// small ones have a quarter as much again to themselves.
     most_bytes: usize,
 }
 
@@ -36,6 +37,7 @@ struct State {
     /// Of `mail`, what may be refused.
     offered: usize,
     bytes: usize,
+    small_bytes: usize,
     dropped: u64,
     sleeper: Option<Waker>,
 }
@@ -52,12 +54,16 @@ impl Inbox {
     /// False if the inbox is full.
     pub(crate) fn offer(&self, mail: Mail, bytes: usize) -> bool {
         let mut state = self.state();
-        if state.offered >= MESSAGES || state.bytes >= self.most_bytes {
+        let is_small = bytes < cost::HEAVY;
+        let has_room =
+            state.bytes < self.most_bytes || (is_small && state.small_bytes < self.most_bytes / 4);
+        if state.offered >= MESSAGES || !has_room {
             state.dropped += 1;
             return false;
         }
         state.offered += 1;
         state.bytes += bytes;
+        state.small_bytes += if is_small { bytes } else { 0 };
         add(state, mail);
         true
     }
@@ -70,7 +76,7 @@ impl Inbox {
     /// Swaps the mail with an empty list, so that neither side allocates.
     pub(crate) fn take(&self, empty: &mut Vec<Mail>) {
         let mut state = self.state();
-        (state.offered, state.bytes) = (0, 0);
+        (state.offered, state.bytes, state.small_bytes) = (0, 0, 0);
         std::mem::swap(&mut state.mail, empty);
     }
 
@@ -106,5 +112,18 @@ fn add(mut state: MutexGuard<'_, State>, mail: Mail) {
     drop(state);
     if let Some(sleeper) = sleeper {
         sleeper.wake();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_large_message_keeps_out_no_small_one() {
+        let inbox = Inbox::new(8 << 20);
+        let offer = |bytes| inbox.offer(Mail::Input(Input::Tick), bytes);
+        assert!(offer(16 << 20) && !offer(1 << 20));
+        assert_eq!((0..10_000).filter(|_| offer(1 << 10)).count(), 2 << 10);
     }
 }

@@ -2,12 +2,11 @@
 
 use meridian_model::{Format, Inventory, codec};
 use meridian_stores::Header;
-
-use crate::row::Stored;
+use meridian_stores::exchange::Version;
 
 pub fn describe_formats(formats: &mut impl Inventory) {
     formats.shape::<Header>(Format::Postgres, "header");
-    formats.shape::<Stored>(Format::Postgres, "state");
+    formats.shape::<Version>(Format::Postgres, "state");
     let tables = codec::fingerprint(include_str!("tables.sql"));
     formats.sample(Format::Postgres, "hash of tables.sql", &tables.to_le_bytes());
 }

@@ -1,40 +1,55 @@
 //! Every read of a shard. Each is from one SQL snapshot, so its rows and its header agree.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use meridian_model::query::{Answer, EntityState, Filter, QueryError};
-use meridian_model::{Buckets, Key, Position, Selection, limits};
-use meridian_stores::answers::{self, Sums};
+use meridian_model::query::{Answer, Filter, QueryError};
+use meridian_model::{Buckets, Key, Name, Position, Selection, limits};
+use meridian_stores::answers::{self, Found, Page, Sums, Wanted};
 use meridian_stores::exchange::{self, Version};
-use meridian_stores::{AnswerError, Checkpoint, Gauge, Header, Pace, Spec, StoreError};
+use meridian_stores::{
+    AnswerError, Checkpoint, Gauge, Header, ITEM_WORK, LOOKUP_WORK, Pace, Spec, StoreError,
+};
+use tokio_postgres::Row;
 
-use crate::connection::Connection;
-use crate::row::{self, bigint, column, escape};
+use crate::connection::{Connection, Rows};
+use crate::row::{self, FOR_EVER, bigint, column, escape};
 use crate::{Claim, write};
 
-const SCRUB_ROWS: i64 = 256;
+/// What one statement of a scan or a scrub gives, and the entities that one of a get looks up.
+const ROWS: usize = 256;
 
 const HEADER: &str = "SELECT header FROM shards WHERE shard = $1 AND boot = $2";
 
-const GET: &str = "SELECT state FROM unnest($1::text[]) AS entity, LATERAL (
-        SELECT since, state FROM versions WHERE key = entity AND until > $2 ORDER BY until LIMIT 1
-    ) AS version WHERE since <= $2";
+/// The rows with these keys and names. That of a whole entity has no name.
+const GET: &str = "SELECT state FROM unnest($1::text[], $2::text[]) AS asked (entity, attribute),
+    LATERAL (
+        SELECT since, state FROM versions
+        WHERE key = entity AND name = attribute AND until > $3 ORDER BY until LIMIT 1
+    ) AS version WHERE since <= $3";
 
-const SCAN: &str = "SELECT state FROM versions
-    WHERE key >= $1 AND key <= $2 AND key > $3 AND bucket >= $4 AND bucket < $5
-    AND since <= $6 AND until > $6 AND attributes IS NOT NULL ORDER BY key LIMIT $7";
+const GET_SPLIT: &str = "SELECT state FROM versions
+    WHERE key = $1 AND name > '' AND since <= $2 AND until > $2 ORDER BY name";
+
+const SCAN: &str = "SELECT key, name, state FROM versions
+    WHERE key >= $1 AND key <= $2 AND (key, name) > ($3, $4) AND bucket >= $5 AND bucket < $6
+    AND since <= $7 AND until > $7 AND attributes IS NOT NULL ORDER BY key, name LIMIT $8";
 
 const COUNT: &str = "SELECT count(*) FROM versions
     WHERE bucket >= $1 AND bucket < $2 AND since <= $3 AND until > $3";
 
 const DIGEST: &str = "SELECT state FROM versions
-    WHERE bucket >= $1 AND bucket < $2 AND since <= $3 AND until > $3";
+    WHERE bucket >= $1 AND bucket < $2 AND since <= $3 AND until > $3 ORDER BY key";
 
-const CHECKPOINT: &str = "SELECT state FROM versions
-    WHERE bucket >= $1 AND bucket < $2 AND until > $3 ORDER BY key, until DESC";
+const CHECKPOINT_ENTITIES: &str = "SELECT until, state FROM versions
+    WHERE bucket >= $1 AND bucket < $2 AND until > $3 AND name = '' ORDER BY key, until DESC";
 
-const SCRUB: &str = "SELECT key, until, state FROM versions
-    WHERE bucket >= $1 AND bucket < $2 AND (key, until) > ($3, $4) ORDER BY key, until LIMIT $5";
+const CHECKPOINT_ATTRIBUTES: &str = "SELECT until, state FROM versions
+    WHERE bucket >= $1 AND bucket < $2 AND until > $3 AND name <> ''
+    ORDER BY split_at, key, name, until DESC";
+
+const SCRUB: &str = "SELECT key, name, until, state FROM versions
+    WHERE bucket >= $1 AND bucket < $2 AND (key, name, until) > ($3, $4, $5)
+    ORDER BY key, name, until LIMIT $6";
 
 pub(crate) struct Snapshot {
     connection: Connection,
@@ -63,35 +78,66 @@ impl Snapshot {
 
     pub(crate) fn get(
         &mut self,
-        at: Position,
-        wanted: &[(Key, Selection)],
+        (at, gauge): (Position, &Gauge),
+        asked: &[(Key, Selection)],
     ) -> Result<Answer, AnswerError> {
-        let mut places = BTreeMap::<&Key, Vec<usize>>::new();
-        wanted
-            .iter()
-            .enumerate()
-            .for_each(|(nth, (key, _))| places.entry(key).or_default().push(nth));
-        let keys: Vec<String> = places.keys().map(|key| escape(key)).collect();
-        let (mut entities, mut bytes) = (vec![EntityState::default(); wanted.len()], 0);
-        for row in self.connection.query(GET, &[&keys, &bigint(at)])? {
-            let Version { entity, state, .. } = row::version(&row?)?;
-            for nth in places.remove(&entity).unwrap_or_default() {
-                let cells = state.cells.iter().filter(|it| wanted[nth].1.contains(&it.attribute));
-                entities[nth] = EntityState { cells: cells.cloned().collect(), ..state };
-                bytes += answers::weight(&entities[nth]);
-                if bytes > limits::ANSWER_BYTES {
-                    return Err(QueryError::TooLarge.into());
+        answers::charge_for_names(gauge, asked)?;
+        let mut found = Found::new(gauge, asked.len());
+        for (some, first) in asked.chunks(ROWS).zip((0..).step_by(ROWS)) {
+            let keys = BTreeSet::from_iter(some.iter().map(|(key, _)| (key.as_str(), "")));
+            let whole = self.look_up((at, gauge), keys)?.map(|row| {
+                let version = charged(&row?, gauge)?;
+                Ok((version.entity.clone(), version))
+            });
+            let whole = whole.collect::<Result<BTreeMap<_, _>, AnswerError>>()?;
+            for ((key, selection), nth) in some.iter().zip(first..) {
+                if let Some(version) = whole.get(key) {
+                    self.select((at, gauge), version, &Wanted::new(selection), &mut found)?;
+                    found.end_entity(nth, version.state.removed_at);
                 }
             }
         }
-        Ok(Answer::Entities { entities, removals_after: self.header.horizon().removals_after })
+        Ok(found.finish(at, self.header.horizon().removals_after))
+    }
+
+    /// The rows with these keys and names, in the same order.
+    fn look_up<'a>(
+        &mut self,
+        (at, gauge): (Position, &Gauge),
+        places: impl IntoIterator<Item = (&'a str, &'a str)>,
+    ) -> Result<Rows, AnswerError> {
+        let (keys, names): (Vec<_>, Vec<_>) =
+            places.into_iter().map(|(key, name)| (escape(key), escape(name))).unzip();
+        gauge.spend(LOOKUP_WORK * keys.len())?;
+        Ok(self.connection.query(GET, &[&keys, &names, &bigint(at)])?)
+    }
+
+    fn select(
+        &mut self,
+        (at, gauge): (Position, &Gauge),
+        whole: &Version,
+        wanted: &Wanted<'_>,
+        found: &mut Found<'_>,
+    ) -> Result<(), AnswerError> {
+        let mut take = |version: &Version| {
+            gauge.spend(version.state.cells.weight())?;
+            let mut cells = version.state.cells.borrowed().filter(|cell| wanted.contains(cell.0));
+            Ok(cells.try_for_each(|cell| found.push(cell))?)
+        };
+        let (key, at_sql) = (whole.entity.as_str(), bigint(at));
+        let mut rows = match (whole.split_at, wanted.names()) {
+            (None, _) => return take(whole),
+            (_, None) => self.connection.query(GET_SPLIT, &[&escape(key), &at_sql])?,
+            (_, Some(names)) => self.look_up((at, gauge), names.iter().map(|name| (key, *name)))?,
+        };
+        rows.try_for_each(|row| take(&charged(&row?, gauge)?))
     }
 
     pub(crate) fn scan(
         &mut self,
-        (at, own): (Position, Buckets),
-        filter: &Filter,
-        after: Option<&Key>,
+        (at, gauge): (Position, &Gauge),
+        (own, filter): (Buckets, &Filter),
+        (after, after_attribute): (Option<&Key>, Option<&Name>),
         limit: u32,
     ) -> Result<Answer, AnswerError> {
         // No key that starts with the prefix comes after this.
@@ -101,16 +147,41 @@ impl Snapshot {
             Some(entity) => (entity.max(&filter.prefix), entity.min(&last)),
             None => (&*filter.prefix, &*last),
         };
-        let [first, last, after] = [first, last, after.map_or("", |it| it)].map(escape);
+        let [first, last] = [first, last].map(escape);
         let start = own.start.max(filter.buckets.start).min(own.end) as i16;
         let end = own.end.min(filter.buckets.end) as i16;
-        let (at, most) = (bigint(at), i64::from(limit.max(1)) + 1);
-        let mut rows =
-            self.connection.query(SCAN, &[&first, &last, &after, &start, &end, &at, &most])?;
-        answers::page(limit, || {
-            let version = rows.next().map(|row| row::version(&row?)).transpose()?;
-            Ok(version.map(|it| (it.entity, it.state)))
-        })
+        let mut page = Page::new(gauge, limit);
+        let past_all = char::MAX.to_string().repeat(limits::NAME_BYTES);
+        let key = after.map_or_else(String::new, |key| escape(key));
+        let mut place = (key, after_attribute.map_or(past_all, |name| escape(name)));
+        // The entity that the last page ended in may be in one row, and that comes before `place`.
+        if let Some((entity, past)) = after.zip(after_attribute).filter(|it| filter.matches(it.0))
+            && own.holds(entity)
+        {
+            for row in self.look_up((at, gauge), [(entity.as_str(), "")])? {
+                let version = charged(&row?, gauge)?;
+                let mut rest = version.state.cells.borrowed().filter(|cell| cell.0 > past.as_str());
+                rest.try_for_each(|cell| page.push(entity, cell))?;
+            }
+        }
+        let (at, most) = (bigint(at), ROWS.min(limit as usize + 1) as i64);
+        let mut count = most;
+        while count == most && !page.is_full() {
+            let (key, name) = &place.clone();
+            count = 0;
+            for row in self
+                .connection
+                .query(SCAN, &[&first, &last, key, name, &start, &end, &at, &most])?
+            {
+                let (row, is_full) = (row?, page.is_full());
+                (count, place) = (count + 1, (column(&row, "key")?, column(&row, "name")?));
+                if !is_full {
+                    let Version { entity, state, .. } = charged(&row, gauge)?;
+                    state.cells.borrowed().try_for_each(|cell| page.push(&entity, cell))?;
+                }
+            }
+        }
+        Ok(page.finish())
     }
 
     pub(crate) fn digest(
@@ -121,11 +192,11 @@ impl Snapshot {
     ) -> Result<Answer, AnswerError> {
         let (start, end, at) = (spec.buckets.start as i16, spec.buckets.end as i16, bigint(at));
         let count = self.connection.row(COUNT, &[&start, &end, &at])?.ok_or_else(Claim::lost)?;
-        let (count, mut sums) = (column::<i64>(&count, "count")?, Sums::default());
+        let (count, mut sums) = (column::<i64>(&count, "count")?, Sums::new(&spec.attributes));
         for (row, done) in self.connection.query(DIGEST, &[&start, &end, &at])?.zip(0..) {
             gauge.show(done, count as u64)?;
             let Version { entity, state, .. } = row::version(&row?)?;
-            sums.add(&spec.attributes, &entity, &state);
+            state.cells.borrowed().for_each(|cell| sums.add(&entity, cell));
         }
         Ok(sums.into())
     }
@@ -137,14 +208,27 @@ impl Snapshot {
             return Ok(None);
         }
         let (start, end) = (spec.buckets.start as i16, spec.buckets.end as i16);
-        let rows =
-            connection.query(CHECKPOINT, &[&start, &end, &bigint(header.horizon().oldest)])?;
-        let versions = rows.map(move |row| {
-            let _open = &connection;
-            row::version(&row?)
+        let oldest = bigint(header.horizon().oldest);
+        // The second is asked only when the first has ended, since a connection answers in order.
+        let rows = [CHECKPOINT_ENTITIES, CHECKPOINT_ATTRIBUTES].into_iter().flat_map(move |sql| {
+            let (rows, error) = match connection.query(sql, &[&start, &end, &oldest]) {
+                Ok(rows) => (Some(rows), None),
+                Err(error) => (None, Some(Err(error))),
+            };
+            rows.into_iter().flatten().chain(error)
+        });
+        let versions = rows.map(|row| {
+            let (row, position) = (row?, |until: i64| Position(until.cast_unsigned()));
+            let until = Some(column(&row, "until")?).filter(|until| *until != FOR_EVER);
+            Ok((row::version(&row)?, until.map(position)))
         });
         exchange::checkpoint(header, Box::new(versions), &spec.tuning).map(Some)
     }
+}
+
+fn charged(row: &Row, gauge: &Gauge) -> Result<Version, AnswerError> {
+    gauge.spend(ITEM_WORK + column::<&[u8]>(row, "state")?.len())?;
+    Ok(row::version(row)?)
 }
 
 /// It holds no snapshot, which would keep the server from vacuuming for hours.
@@ -153,14 +237,15 @@ pub(crate) fn scrub(
     own: Buckets,
     pace: Pace<'_>,
 ) -> Result<(), StoreError> {
-    let (start, end, mut after) = (own.start as i16, own.end as i16, (String::new(), 0_i64));
+    let (start, end, most) = (own.start as i16, own.end as i16, ROWS as i64);
+    let mut after = (String::new(), String::new(), 0_i64);
     loop {
         let mut bytes = 0;
-        for row in connection.query(SCRUB, &[&start, &end, &after.0, &after.1, &SCRUB_ROWS])? {
+        for row in connection.query(SCRUB, &[&start, &end, &after.0, &after.1, &after.2, &most])? {
             let row = row?;
             row::version(&row)?;
             bytes += 2 * column::<&[u8]>(&row, "state")?.len();
-            after = (column(&row, "key")?, column(&row, "until")?);
+            after = (column(&row, "key")?, column(&row, "name")?, column(&row, "until")?);
         }
         if bytes == 0 || !pace(bytes) {
             return Ok(());

@@ -5,13 +5,13 @@
 
 use meridian_api::json;
 use meridian_model::query::{Cell, EntityState};
-use meridian_model::{Bucket, Format, Key, Position, Value, Write, codec};
+use meridian_model::{Bucket, Format, Position, Value, Write, codec};
 use meridian_stores::StoreError;
 use meridian_stores::exchange::Version;
 use tokio_postgres::Row;
 use tokio_postgres::types::FromSql;
 
-use crate::connection::{Connection, unreachable};
+use crate::connection::{Connection, Parameters, unreachable};
 
 /// The `until` of an entity's newest version.
 pub(crate) const FOR_EVER: i64 = i64::MAX;
@@ -19,10 +19,12 @@ pub(crate) const FOR_EVER: i64 = i64::MAX;
 /// Rows are sent once this much has gathered.
 const INSERT_BYTES: usize = 4 << 20;
 
-const INSERT: &str = "INSERT INTO versions (since, until, bucket, key, attributes, state)
-    SELECT since, until, bucket, key, attributes::jsonb, state
-    FROM unnest($1::bigint[], $2::bigint[], $3::smallint[], $4::text[], $5::text[], $6::bytea[])
-        AS new (since, until, bucket, key, attributes, state)";
+const INSERT: &str = "
+    INSERT INTO versions (since, until, bucket, key, name, split_at, attributes, state)
+    SELECT since, until, bucket, key, name, split_at, attributes::jsonb, state
+    FROM unnest($1::bigint[], $2::bigint[], $3::smallint[], $4::text[], $5::text[], $6::bigint[],
+                $7::text[], $8::bytea[])
+        AS new (since, until, bucket, key, name, split_at, attributes, state)";
 
 pub(crate) fn bigint(position: Position) -> i64 {
     position.0.cast_signed()
@@ -37,12 +39,9 @@ pub(crate) fn column<'a, T: FromSql<'a>>(row: &'a Row, name: &str) -> Result<T, 
     row.try_get(name).map_err(unreachable)
 }
 
-pub(crate) type Stored = (Key, Position, EntityState);
-
 /// From a row's `state`, which has a checksum.
 pub(crate) fn version(row: &Row) -> Result<Version, StoreError> {
-    let (entity, since, state): Stored = codec::unseal(Format::Postgres, column(row, "state")?)?;
-    Ok(Version { entity, since, state })
+    Ok(codec::unseal(Format::Postgres, column(row, "state")?)?)
 }
 
 /// Makes `version` the next, forgetting the removals that are due.
@@ -63,8 +62,9 @@ pub(crate) fn advance(version: &mut Version, at: Position, write: &Write, due: P
     }
 }
 
-/// `None` if the entity has no attribute, and so does not exist.
-fn attributes(state: &EntityState) -> Option<String> {
+/// `None` if nothing is left of the entity or the attribute, so that its row may go in time.
+fn attributes(version: &Version) -> Option<String> {
+    let (state, is_split) = (&version.state, version.split_at.is_some());
     let spelt = |cell: &Cell| {
         let value = match cell.value.as_ref()? {
             Value::String(text) => escape(text).into(),
@@ -73,7 +73,8 @@ fn attributes(state: &EntityState) -> Option<String> {
         Some((escape(&cell.attribute), value))
     };
     let object: serde_json::Map<_, _> = state.cells.iter().filter_map(spelt).collect();
-    (!object.is_empty()).then(|| serde_json::Value::Object(object).to_string())
+    let exists = !object.is_empty() || (is_split && version.attribute().is_none());
+    exists.then(|| serde_json::Value::Object(object).to_string())
 }
 
 /// New rows, column by column.
@@ -83,33 +84,43 @@ pub(crate) struct Inserts {
     until: Vec<i64>,
     buckets: Vec<i16>,
     keys: Vec<String>,
+    names: Vec<String>,
+    splits: Vec<Option<i64>>,
     attributes: Vec<Option<String>>,
     states: Vec<Vec<u8>>,
     bytes: usize,
+    /// How many it has had in all.
+    pub(crate) added: usize,
 }
 
 impl Inserts {
     pub(crate) fn add(
         &mut self,
         connection: &mut Connection,
-        Version { entity, since, state }: &Version,
+        version: &Version,
         until: i64,
     ) -> Result<(), StoreError> {
-        let sealed = codec::seal(Format::Postgres, &(entity, since, state));
+        let sealed = codec::seal(Format::Postgres, version);
         self.bytes += 2 * sealed.len();
-        self.since.push(bigint(*since));
+        self.added += 1;
+        self.since.push(bigint(version.since));
         self.until.push(until);
-        self.buckets.push(Bucket::of(entity).0 as i16);
-        self.keys.push(escape(entity));
-        self.attributes.push(attributes(state));
+        self.buckets.push(Bucket::of(&version.entity).0 as i16);
+        self.keys.push(escape(&version.entity));
+        self.names.push(escape(version.attribute().unwrap_or_default()));
+        self.splits.push(version.split_at.map(bigint));
+        self.attributes.push(attributes(version));
         self.states.push(sealed);
         if self.bytes >= INSERT_BYTES { self.flush(connection) } else { Ok(()) }
     }
 
     pub(crate) fn flush(&mut self, connection: &mut Connection) -> Result<(), StoreError> {
-        let Self { since, until, buckets, keys, attributes, states, bytes } = std::mem::take(self);
-        if bytes > 0 {
-            connection.execute(INSERT, &[&since, &until, &buckets, &keys, &attributes, &states])?;
+        let Self { since, until, buckets, keys, names, splits, attributes, states, bytes, .. } =
+            &std::mem::replace(self, Self { added: self.added, ..Self::default() });
+        if *bytes > 0 {
+            let columns: Parameters<'_> =
+                &[since, until, buckets, keys, names, splits, attributes, states];
+            connection.execute(INSERT, columns)?;
         }
         Ok(())
     }

@@ -114,9 +114,10 @@ impl Store for Postgres {
         // A query that fails may have left rows unread, so its connection is not kept.
         let answer = match (snapshot.check(at), query) {
             (Err(error), _) => Err(error),
-            (Ok(()), Query::Get(wanted)) => Ok(snapshot.get(at, wanted)?),
-            (Ok(()), Query::Scan { filter, after, limit }) => {
-                Ok(snapshot.scan((at, self.spec.buckets), filter, after.as_ref(), *limit)?)
+            (Ok(()), Query::Get(asked)) => Ok(snapshot.get((at, gauge), asked)?),
+            (Ok(()), Query::Scan { filter, after, after_attribute, limit }) => {
+                let after = (after.as_ref(), after_attribute.as_ref());
+                Ok(snapshot.scan((at, gauge), (self.spec.buckets, filter), after, *limit)?)
             }
             (Ok(()), Query::Digest { .. }) => Ok(snapshot.digest(at, &self.spec, gauge)?),
             (Ok(()), _) => Err(QueryError::Unsupported),

@@ -9,18 +9,22 @@ CREATE TABLE shards (
     header   bytea
 );
 
+-- A large entity is split: it has one row with no attributes, and rows for each attribute by `name`.
 CREATE TABLE versions (
     since      bigint NOT NULL,
     until      bigint NOT NULL,
     bucket     smallint NOT NULL,
     key        text COLLATE "C" NOT NULL,
+    name       text COLLATE "C" NOT NULL,
+    split_at   bigint,
     attributes jsonb,
     state      bytea NOT NULL,
-    PRIMARY KEY (key, until)
+    PRIMARY KEY (key, name, until)
 ) WITH (toast_tuple_target = 8160, autovacuum_vacuum_scale_factor = 0.02);
 
 CREATE INDEX overtaken ON versions (until) WHERE until < 9223372036854775807;
 CREATE INDEX removed ON versions (since) WHERE until = 9223372036854775807 AND attributes IS NULL;
+CREATE INDEX split ON versions (split_at, key, name, until DESC) WHERE name <> '';
 
 -- Position 0 is left out, since one shard may have its part of an import before another.
 CREATE VIEW progress AS
@@ -46,9 +50,14 @@ END $$;
 CREATE VIEW entities AS
     SELECT key, attributes FROM versions
     WHERE since <= (SELECT whole_position()) AND (SELECT whole_position()) < until
-      AND attributes IS NOT NULL AND (SELECT whole_position()) > 0;
+      AND split_at IS NULL AND attributes IS NOT NULL AND (SELECT whole_position()) > 0
+    UNION ALL
+    SELECT key, jsonb_object_agg(name, attributes -> name) FROM versions
+    WHERE since <= (SELECT whole_position()) AND (SELECT whole_position()) < until
+      AND name <> '' AND attributes IS NOT NULL
+    GROUP BY key;
 
 COMMENT ON VIEW entities IS 'Every entity, as of progress.position.';
 COMMENT ON VIEW progress IS 'The latest position in the global log that every shard holds, or null.';
-COMMENT ON TABLE versions IS 'Each entity from one write until its next. Only Meridian may write here.';
+COMMENT ON TABLE versions IS 'Each entity, or attribute of a large one, from one write until its next. Only Meridian may write here.';
 COMMENT ON TABLE shards IS 'How far each shard has come. Only Meridian may write here.';

@@ -8,7 +8,7 @@ use meridian_model::query::EntityState;
 use meridian_model::{FoldNumber, Format, Key, Position, Write, codec};
 use meridian_protocol::records::FeedBatch;
 use meridian_stores::exchange::{Version, Versions};
-use meridian_stores::{Dataset, Header, Horizon, Spec, StoreError};
+use meridian_stores::{Dataset, Header, Horizon, Spec, StoreError, answers};
 
 use crate::Claim;
 use crate::connection::Connection;
@@ -38,9 +38,21 @@ const MOVE: &str =
 
 const CLEAR: &str = "DELETE FROM versions WHERE bucket >= $1 AND bucket < $2";
 
-const OVERTAKE: &str = "UPDATE versions SET until = first
+/// A split entity's own row lasts until the entity is removed.
+const OVERTAKE: &str =
+    "UPDATE versions SET until = CASE WHEN split_at IS NULL THEN first ELSE until END
     FROM unnest($1::text[], $2::bigint[]) AS written (entity, first)
-    WHERE key = entity AND until = 9223372036854775807 RETURNING state";
+    WHERE key = entity AND name = '' AND until = 9223372036854775807 RETURNING state";
+
+const OVERTAKE_ATTRIBUTES: &str =
+    "UPDATE versions SET until = $2 FROM unnest($3::text[]) AS written
+    WHERE key = $1 AND name = written AND until = 9223372036854775807";
+
+const OVERTAKE_SPLIT: &str =
+    "UPDATE versions SET until = $2 WHERE key = $1 AND until = 9223372036854775807";
+
+/// The newest versions are fetched for this many entities at a time, since each may be 64 KiB.
+const OVERTAKEN_AT_ONCE: usize = 256;
 
 const SWEEP: &str = "DELETE FROM versions WHERE ctid = ANY (ARRAY(
     SELECT ctid FROM versions
@@ -49,6 +61,9 @@ const SWEEP: &str = "DELETE FROM versions WHERE ctid = ANY (ARRAY(
         WHERE until = 9223372036854775807 AND attributes IS NULL AND since <= $4
         AND bucket >= $1 AND bucket < $2
     LIMIT $5))";
+
+/// Those of one entity, in order.
+type Writes<'a> = Vec<(Position, &'a Write)>;
 
 /// After an error it must be dropped.
 pub(crate) struct Writer {
@@ -84,7 +99,7 @@ impl Writer {
             done.fetch_add(1, Ordering::Relaxed);
             let (mut version, at) = (absent(&entity), Position::ZERO);
             row::advance(&mut version, at, &Write { entity, removed: false, changes }, at);
-            Ok(version)
+            Ok((version, None))
         });
         self.replace(self.header.clone(), versions)
     }
@@ -103,38 +118,93 @@ impl Writer {
         for (batch, nth) in batches.iter().zip(0..) {
             header.advance(first + nth, batch, &self.spec.tuning);
         }
-        let mut by_entity = BTreeMap::<&Key, Vec<(Position, &Write)>>::new();
+        let mut by_entity = BTreeMap::<&Key, Writes<'_>>::new();
         for entry in batches.iter().flat_map(|batch| &batch.entries) {
             for write in &entry.writes {
                 by_entity.entry(&write.entity).or_default().push((entry.position, write));
             }
         }
         self.begin(&header)?;
-        let (mut newest, mut inserts) = (self.overtake(&by_entity)?, Inserts::default());
-        for (entity, writes) in &by_entity {
-            let mut version = newest.remove(*entity).unwrap_or_else(|| absent(entity));
-            for (nth, (at, write)) in writes.iter().enumerate() {
-                row::advance(&mut version, *at, write, header.horizon().removals_after);
-                let until = writes.get(nth + 1).map_or(FOR_EVER, |(next, _)| bigint(*next));
-                if until > bigint(*at) {
-                    inserts.add(&mut self.connection, &version, until)?;
-                }
+        let (by_entity, mut inserts) = (Vec::from_iter(by_entity), Inserts::default());
+        for some in by_entity.chunks(OVERTAKEN_AT_ONCE) {
+            let mut newest = self.overtake(some)?;
+            for (entity, writes) in some {
+                let version = newest.remove(*entity).unwrap_or_else(|| absent(entity));
+                self.write(&mut inserts, version, writes, header.horizon())?;
             }
         }
         inserts.flush(&mut self.connection)?;
-        self.sweep(header.horizon(), by_entity.values().map(Vec::len).sum())?;
+        self.sweep(header.horizon(), inserts.added)?;
         self.commit(header)
     }
 
     /// Ends the newest version of each entity at its first write, and gives those versions.
     fn overtake(
         &mut self,
-        by_entity: &BTreeMap<&Key, Vec<(Position, &Write)>>,
+        by_entity: &[(&Key, Writes<'_>)],
     ) -> Result<BTreeMap<Key, Version>, StoreError> {
         let firsts = by_entity.iter().map(|(key, writes)| (escape(key), bigint(writes[0].0)));
         let (keys, firsts): (Vec<_>, Vec<_>) = firsts.unzip();
         let rows = self.connection.query(OVERTAKE, &[&keys, &firsts])?;
         rows.map(|row| row::version(&row?).map(|it| (it.entity.clone(), it))).collect()
+    }
+
+    /// Adds the versions that follow `version`.
+    fn write(
+        &mut self,
+        inserts: &mut Inserts,
+        mut version: Version,
+        writes: &Writes<'_>,
+        horizon: Horizon,
+    ) -> Result<(), StoreError> {
+        for (nth, &(at, write)) in writes.iter().enumerate() {
+            if version.split_at.is_some() {
+                self.overtake_split(inserts, at, write)?;
+            }
+            version.split_at.take_if(|_| write.removed);
+            row::advance(&mut version, at, write, horizon.removals_after);
+            let until = writes.get(nth + 1).map_or(FOR_EVER, |(next, _)| bigint(*next));
+            let bytes: usize = version.state.cells.borrowed().map(answers::cell_weight).sum();
+            if version.split_at.is_some() || bytes > self.spec.tuning.split_bytes {
+                self.add_attributes(inserts, &mut version)?;
+            } else if until > bigint(at) {
+                inserts.add(&mut self.connection, &version, until)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Ends the rows of a split entity that `write` replaces.
+    fn overtake_split(
+        &mut self,
+        inserts: &mut Inserts,
+        at: Position,
+        write: &Write,
+    ) -> Result<u64, StoreError> {
+        inserts.flush(&mut self.connection)?;
+        let (key, at) = (escape(&write.entity), bigint(at));
+        if write.removed {
+            return self.connection.execute(OVERTAKE_SPLIT, &[&key, &at]);
+        }
+        let names = Vec::from_iter(write.changes.iter().map(|(name, _)| escape(name)));
+        self.connection.execute(OVERTAKE_ATTRIBUTES, &[&key, &at, &names])
+    }
+
+    /// Moves each cell of `version` to a row of its own, splitting the entity if that is new.
+    fn add_attributes(
+        &mut self,
+        inserts: &mut Inserts,
+        version: &mut Version,
+    ) -> Result<(), StoreError> {
+        let cells = std::mem::take(&mut version.state.cells);
+        if version.split_at.is_none() {
+            version.split_at = Some(version.since);
+            inserts.add(&mut self.connection, version, FOR_EVER)?;
+        }
+        cells.into_iter().try_for_each(|cell| {
+            let state = EntityState { cells: vec![cell].into(), removed_at: None };
+            inserts.add(&mut self.connection, &Version { state, ..version.clone() }, FOR_EVER)
+        })
     }
 
     fn sweep(&mut self, horizon: Horizon, added: usize) -> Result<(), StoreError> {
@@ -155,18 +225,14 @@ impl Writer {
     fn replace(
         &mut self,
         header: Header,
-        versions: impl Iterator<Item = Result<Version, StoreError>>,
+        versions: impl Iterator<Item = Result<(Version, Option<Position>), StoreError>>,
     ) -> Result<(), StoreError> {
         let ((start, end), mut inserts) = (self.buckets(), Inserts::default());
         self.begin(&header)?;
         self.connection.execute(CLEAR, &[&start, &end])?;
-        let mut newer: Option<Version> = None;
         for version in versions {
-            let version = version?;
-            let next = newer.filter(|newer| newer.entity == version.entity);
-            let until = next.map_or(FOR_EVER, |next| bigint(next.since));
-            inserts.add(&mut self.connection, &version, until)?;
-            newer = Some(version);
+            let (version, until) = version?;
+            inserts.add(&mut self.connection, &version, until.map_or(FOR_EVER, bigint))?;
         }
         inserts.flush(&mut self.connection)?;
         self.commit(header)
@@ -205,7 +271,8 @@ pub(crate) fn begin_claim(claim: &Claim) -> Result<(Connection, Header), StoreEr
 }
 
 fn absent(entity: &Key) -> Version {
-    Version { entity: entity.clone(), since: Position::ZERO, state: EntityState::default() }
+    let (since, split_at, state) = Default::default();
+    Version { entity: entity.clone(), since, split_at, state }
 }
 
 /// Asking first spares a role the right to create what is already there.

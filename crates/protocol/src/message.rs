@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use meridian_model::api::Ack;
-use meridian_model::query::{Answer, Query, QueryError};
+use meridian_model::query::{Answer, Budget, Query, QueryError};
 use meridian_model::{
     BatchNumber, BlockId, BlockNumber, Epoch, Field, FoldNumber, Index, Instant, Key, Lane,
     LogTime, Name, Origin, Outcome, Peer, Position, Selection, Value, codec,
@@ -88,6 +88,8 @@ pub enum Message {
         applied: Position,
         answers: Vec<(Ticket, Result<Answer, QueryError>)>,
     },
+    /// Gateway to store: stop working on these queries.
+    Cancel(Vec<Ticket>),
     /// I will never need the log through here again. A store says it to the replicas of its stripe,
     /// and a stripe replica to its region's hubs.
     Saved(Mark),
@@ -477,6 +479,7 @@ pub struct Asked {
     pub once: Position,
     /// After this long the gateway will no longer want the answer.
     pub patience: Duration,
+    pub budget: Budget,
     pub query: Query,
 }
 

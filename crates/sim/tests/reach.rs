@@ -23,6 +23,7 @@ fn a_short_sweep_passes_and_reaches_every_kind_of_recovery() {
         "fault: call lost with its gateway",
         "fault: store died while saving",
         "fault: unsynced writes lost",
+        "query: costly one cancelled",
         "recovery: Raft snapshot",
         "recovery: blank replica vouched",
         "recovery: follower rebased",

@@ -1,27 +1,76 @@
-//! How far a long answer has got, and a way to call it off.
+//! Holds one attempt at a query to its [`Budget`], shows how far it has got, and can call it off.
+//!
+//! Work is counted and not timed, so that a simulation repeats. A byte that is read or copied counts
+//! as one unit, and the constants here are rough costs in nanoseconds.
 
-use std::sync::atomic::{AtomicBool, AtomicU8, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU64, Ordering::Relaxed};
 
-use meridian_model::query::QueryError;
+use meridian_model::query::{Budget, QueryError};
 
-/// Shared by whoever works on an answer and whoever waits for it.
-#[derive(Default)]
+/// Finding one key.
+pub const LOOKUP_WORK: usize = 8 << 10;
+/// Taking the next row or attribute.
+pub const ITEM_WORK: usize = 256;
+
+/// Shared by the one thread that works on an answer and whoever waits for it.
 pub struct Gauge {
+    budget: Budget,
+    spent: AtomicU64,
     percent: AtomicU8,
     is_abandoned: AtomicBool,
 }
 
+impl Default for Gauge {
+    fn default() -> Self {
+        Self::new(Budget::Unlimited)
+    }
+}
+
 impl Gauge {
-    /// To be called every few milliseconds, with an estimate. An error means: stop.
+    pub fn new(budget: Budget) -> Self {
+        Self { budget, spent: 0.into(), percent: 0.into(), is_abandoned: false.into() }
+    }
+
+    /// To be called before the work is done. An error means: stop.
+    #[inline]
+    pub fn spend(&self, work: usize) -> Result<(), QueryError> {
+        let spent = self.spent().saturating_add(work as u64);
+        if spent > self.budget.work() {
+            return Err(QueryError::OverBudget(self.budget));
+        }
+        self.spent.store(spent, Relaxed);
+        if self.is_abandoned() { Err(QueryError::Unavailable) } else { Ok(()) }
+    }
+
+    /// To be called before the answer grows to `bytes`.
+    #[inline]
+    pub fn hold(&self, bytes: usize) -> Result<(), QueryError> {
+        if bytes > self.budget.bytes() { Err(QueryError::OverBudget(self.budget)) } else { Ok(()) }
+    }
+
+    pub fn spent(&self) -> u64 {
+        self.spent.load(Relaxed)
+    }
+
+    /// The work that may still be done.
+    pub fn left(&self) -> usize {
+        usize::try_from(self.budget.work() - self.spent()).unwrap_or(usize::MAX)
+    }
+
+    /// For a digest to call every few milliseconds, with an estimate. An error means: stop.
     pub fn show(&self, done: u64, of: u64) -> Result<(), QueryError> {
         let percent = u128::from(done) * 100 / u128::from(of.max(1));
         self.percent.fetch_max(percent.min(99) as u8, Relaxed);
-        if self.is_abandoned.load(Relaxed) { Err(QueryError::Unavailable) } else { Ok(()) }
+        self.spend(0)
     }
 
     /// It never falls, and stays below 100.
     pub fn percent(&self) -> u8 {
         self.percent.load(Relaxed)
+    }
+
+    pub fn is_abandoned(&self) -> bool {
+        self.is_abandoned.load(Relaxed)
     }
 
     pub fn abandon(&self) {

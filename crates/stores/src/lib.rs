@@ -29,7 +29,7 @@ pub use dataset::{Dataset, Recipes};
 pub use engine::MemoryDisk;
 pub use engine_store::{EngineStore, Header, Horizon, Schema, View};
 pub use formats::describe_formats;
-pub use gauge::Gauge;
+pub use gauge::{Gauge, ITEM_WORK, LOOKUP_WORK};
 pub use index::{Index, IndexTuning};
 pub use kv::{answers, exchange};
 pub use replica::{Desk, Done, Job, REPLICA_BYTES, Replica, SEEDING_CHUNKS, decode_feed};

@@ -47,6 +47,10 @@ pub struct Tuning {
     /// An engine's files are about this large, before they are compressed.
     pub table_bytes: usize,
     pub chunk_bytes: usize,
+    /// A key-value copy gives each attribute of a larger entity a row of its own.
+    pub split_bytes: usize,
+    /// For choices that are made by chance, so that no client can foresee them.
+    pub seed: u64,
     /// The keys that start with this byte or a greater one are *rising*: each is written once, beyond
     /// all that are saved, and they go from the front. An engine compresses them and never merges them.
     pub rising_from: u8,
@@ -68,6 +72,8 @@ impl Tuning {
             cache_bytes: memory / 4,
             table_bytes: (memory / 12).clamp(8 << 20, 32 << 20),
             chunk_bytes: 512 << 10,
+            split_bytes: 64 << 10,
+            seed: 0,
             rising_from: RESERVED,
             compresses: true,
             index: IndexTuning::within(memory),
@@ -80,7 +86,7 @@ impl Tuning {
     pub fn scattered(self, luck: u64) -> Self {
         let share = 1.0 - (luck % 256) as f64 / 1024.0;
         let save_bytes = (self.save_bytes as f64 * share) as usize;
-        Self { save_bytes, save_every: self.save_every.mul_f64(share), ..self }
+        Self { save_bytes, save_every: self.save_every.mul_f64(share), seed: luck, ..self }
     }
 
     pub(crate) fn is_rising(&self, key: &[u8]) -> bool {
@@ -99,6 +105,8 @@ impl Tuning {
             cache_bytes: 1 << 20,
             table_bytes: 4 << 10,
             chunk_bytes: 512,
+            split_bytes: 256,
+            seed: 0,
             rising_from: RESERVED,
             compresses: true,
             index: IndexTuning::tiny(),

@@ -39,6 +39,8 @@ pub trait Store: Send + Sync {
         self.answer_under(&Gauge::default(), at, query)
     }
 
+    /// Charges `gauge` for its work and its answer as it goes, and stops when told to.
+    ///
     /// A digest shows its progress on `gauge`. Once it has begun it may take any time: it holds on
     /// to what it needs, even after `at` is no longer kept, and holds up nothing but a restore.
     fn answer_under(

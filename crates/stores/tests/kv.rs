@@ -95,6 +95,29 @@ fn removed_entities_leave_nothing_behind() {
 }
 
 #[test]
+fn nor_do_large_ones_that_are_removed_and_made_again() {
+    let disk = MemoryDisk::default();
+    let (large, all_rows) =
+        ("x".repeat(1_000), || MemoryEngine::open(&disk).range(&[2], &[4]).count());
+    let removal = || Write { entity: "e".into(), removed: true, changes: Default::default() };
+    for life in 0..3 {
+        let store = open(Medium::Memory(&disk)).unwrap();
+        apply(&*store, (0..50).map(|nth| set("e", &format!("a{life}-{nth}"), &large)));
+        let get = Query::Get(vec![("e".into(), Selection::All)]);
+        let found = store.answer(store.applied().position, &get);
+        assert!(
+            matches!(found, Ok(Answer::Entities { entities, .. }) if entities[0].cells.len() == 50)
+        );
+        apply(&*store, [removal()]);
+        store.save().unwrap();
+    }
+    assert!(all_rows() > 150);
+    let store = open(Medium::Memory(&disk)).unwrap();
+    (0..150).for_each(|_| fold(&*store, []));
+    assert_eq!((rows(&disk), all_rows()), (0, 0));
+}
+
+#[test]
 fn forgetting_a_removal_never_brings_the_value_back() {
     let keys = || (0..100).map(|nth| format!("e{nth}"));
     let unset =
@@ -108,7 +131,8 @@ fn forgetting_a_removal_never_brings_the_value_back() {
         apply(&*store, keys().map(unset));
         (0..100).for_each(|_| apply(&*store, []));
         (0..2).for_each(|_| store.save().unwrap());
-        let Ok(Answer::Entities { entities, removals_after }) = store.answer(Position(200), &get)
+        let Ok(Answer::Entities { entities, removals_after, .. }) =
+            store.answer(Position(200), &get)
         else {
             panic!("not the answer to a get")
         };
@@ -180,9 +204,12 @@ fn answers_stay_within_their_size_limit() {
     fold(&*store, keys.clone().map(|key| set(&key, "a", &mebibyte)));
     let get = Query::Get(keys.map(|key| (key.into(), Selection::All)).collect());
     assert_eq!(store.answer(Position(20), &get), Err(QueryError::TooLarge.into()));
-    let scan = Query::Scan { filter: Filter::default(), after: None, limit: 100 };
+    let scan =
+        Query::Scan { filter: Filter::default(), after: None, after_attribute: None, limit: 100 };
     let page = store.answer(Position(20), &scan);
-    assert!(matches!(page, Ok(Answer::Scanned { entities, more: true }) if entities.len() < 16));
+    assert!(
+        matches!(page, Ok(Answer::Scanned { entities, more: true, .. }) if entities.len() < 16)
+    );
 }
 
 #[test]

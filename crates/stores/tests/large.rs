@@ -1,4 +1,5 @@
-//! Nothing limits an entity's size, so the key-value store must never need all of one in memory.
+//! Nothing limits an entity's size, so no store may need all of one in memory, or do work in proportion
+//! to it for a question about a part. Nor may any write take much more memory than its size.
 //!
 //! The tests limit the whole process's heap, so they have a file of their own and take turns.
 
@@ -6,13 +7,13 @@ use std::path::Path;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use meridian_model::query::{Answer, Filter, Query, QueryError};
+use meridian_model::query::{Answer, Budget, Filter, Query, QueryError, Search};
 use meridian_model::{
-    Attributes, Buckets, Changes, Entry, LogTime, Region, Selection, StoreKind, ValueRef, Write,
-    limits,
+    Attributes, Buckets, Changes, Entry, Fence, Key, LogTime, Name, Position, Region, Selection,
+    StoreKind, ValueRef, Write, limits,
 };
 use meridian_protocol::records::FeedBatch;
-use meridian_stores::{AnswerError, Medium, Spec, Store, Tuning, Urge};
+use meridian_stores::{AnswerError, Gauge, Medium, Spec, Store, Tuning, Urge};
 
 #[global_allocator]
 static HEAP: cap::Cap<std::alloc::System> = cap::Cap::new(std::alloc::System, 160 << 20);
@@ -22,12 +23,19 @@ static TURNS: Mutex<()> = Mutex::new(());
 /// Each has the largest value that there can be.
 const ATTRIBUTES: usize = 200;
 
-/// It keeps no old versions, so every merge sweeps.
 fn open(folder: &Path) -> Arc<dyn Store> {
+    open_with(StoreKind::Kv, Tuning::within(64 << 20), folder)
+}
+
+fn open_as(kind: StoreKind, folder: &Path) -> Arc<dyn Store> {
+    open_with(kind, Tuning::within(16 << 20), folder)
+}
+
+/// It keeps no old versions, so every merge sweeps.
+fn open_with(kind: StoreKind, tuning: Tuning, folder: &Path) -> Arc<dyn Store> {
     let (retention, removals) = Default::default();
-    let tuning = Tuning { retention, removals, ..Tuning::within(64 << 20) };
-    let (kind, buckets, attributes) = (StoreKind::Kv, Buckets::ALL, Attributes::default());
-    let spec = Spec { kind, buckets, attributes, tuning };
+    let tuning = Tuning { retention, removals, ..tuning };
+    let spec = Spec { kind, buckets: Buckets::ALL, attributes: Attributes::freight(), tuning };
     meridian_stores::open(&spec, Medium::Folder(folder)).unwrap()
 }
 
@@ -36,17 +44,186 @@ fn write(store: &dyn Store, attribute: &str, value: &[u8]) {
 }
 
 fn change(store: &dyn Store, changes: Changes) {
-    let (applied, write) =
-        (store.applied(), Write { entity: "whale".into(), removed: false, changes });
-    let (after, through) = (applied.position, applied.position.next());
-    let entries =
-        vec![Entry { position: through, origin: Region(0), id: None, writes: vec![write] }];
+    fold(store, [vec![Write { entity: "whale".into(), removed: false, changes }]]);
+}
+
+/// Each item is the writes of one entry.
+fn fold(store: &dyn Store, entries: impl IntoIterator<Item = Vec<Write>>) {
+    let (applied, after) = (store.applied(), store.applied().position);
+    let entry =
+        |(writes, nth)| Entry { position: after + nth, origin: Region(0), id: None, writes };
+    let entries = Vec::from_iter(entries.into_iter().zip(1..).map(entry));
+    let through = after + entries.len() as u64;
     let time = LogTime::ZERO + Duration::from_millis(through.0);
     let batch = FeedBatch { after, through, time, entries, ..FeedBatch::default() };
     store.apply(applied.fold.next(), &[batch]).unwrap();
     if store.urge() >= Urge::Due {
         store.save().unwrap();
     }
+}
+
+/// The whale's attributes, a page at a time.
+fn count_by_scanning(store: &dyn Store) -> usize {
+    let (mut count, mut after_attribute) = (0, None::<Name>);
+    loop {
+        let (filter, after) =
+            (Filter::default(), after_attribute.is_some().then(|| "whale".into()));
+        let scan = Query::Scan { filter, after, after_attribute, limit: 1 };
+        let page = store.answer(store.applied().position, &scan);
+        let Ok(Answer::Scanned { entities, partial, .. }) = page else { panic!("{page:?}") };
+        count += entities[0].1.cells.len();
+        after_attribute = entities[0].1.cells.last().map(|cell| cell.attribute.clone());
+        if !partial {
+            return count;
+        }
+    }
+}
+
+/// The answer, and the work that it took.
+fn within(budget: Budget, store: &dyn Store, query: &Query) -> (Result<Answer, AnswerError>, u64) {
+    let gauge = Gauge::new(budget);
+    (store.answer_under(&gauge, store.applied().position, query), gauge.spent())
+}
+
+/// Sets or removes a thousand attributes of the whale.
+fn widen(store: &dyn Store, batch: usize, value: Option<ValueRef<'_>>) {
+    change(store, (1_000 * batch..).take(1_000).map(|nth| (format!("a{nth}"), value)).collect());
+}
+
+#[test]
+fn reading_a_few_attributes_costs_the_same_however_many_others_there_are() {
+    let (_turn, folder) = (TURNS.lock(), tempfile::tempdir().unwrap());
+    let store = open(folder.path());
+    let some = ("whale".into(), Selection::only(["a7", "a5000", "absent"]));
+    let costs = [0..20, 20..200].map(|batches| {
+        batches.for_each(|batch| widen(&*store, batch, Some(ValueRef::Integer(1))));
+        let (answer, work) = within(Budget::Light, &*store, &Query::Get(vec![some.clone()]));
+        assert!(
+            matches!(answer, Ok(Answer::Entities { entities, .. }) if entities[0].cells.len() == 2)
+        );
+        work
+    });
+    assert_eq!(costs[0], costs[1]);
+
+    // Emptying it makes it readable again at once, and whole.
+    let whole = Query::Get(vec![("whale".into(), Selection::All)]);
+    assert_eq!(within(Budget::Unlimited, &*store, &whole).0, Err(QueryError::TooLarge.into()));
+    (1..200).for_each(|batch| widen(&*store, batch, None));
+    let (Ok(Answer::Entities { entities, .. }), _) = within(Budget::Unlimited, &*store, &whole)
+    else {
+        panic!("it is still too large")
+    };
+    assert_eq!(entities[0].cells.iter().filter(|cell| cell.value.is_some()).count(), 1_000);
+}
+
+#[test]
+fn every_kind_of_query_stops_at_its_budget_and_a_larger_one_changes_no_answer() {
+    let _turn = TURNS.lock();
+    let (entity, limit, after) = (Key::from("whale"), limits::PAGE, Position::ZERO);
+    let absent = Selection::only((0..30).map(|nth| format!("absent{nth}")));
+    let repeated = Query::Get(vec![(entity.clone(), absent); 100]);
+    let nowhere = Filter { buckets: Buckets::part(0, 4_096), ..Filter::default() };
+    let fence = Fence::Around(["elsewhere/".into()].into());
+    let search = Search { text: "fish".into(), fence, ..Search::default() };
+    let scan = Query::Scan { filter: nowhere, after: None, after_attribute: None, limit };
+    for (kind, queries) in [
+        (StoreKind::Kv, vec![repeated.clone(), scan]),
+        (StoreKind::Archive, vec![repeated, Query::History { entity, after: None, limit }]),
+        (StoreKind::Index, vec![Query::Search { search, after: None, limit }]),
+        (StoreKind::Stream, vec![Query::Events { filter: Filter::default(), after, limit }]),
+    ] {
+        let folder = tempfile::tempdir().unwrap();
+        let store = open_as(kind, folder.path());
+        (0..20).for_each(|batch| widen(&*store, batch, Some(ValueRef::Integer(1))));
+        fold(&*store, (0..20).map(|entry| describe(1_000 * entry, "fish")));
+        for query in queries {
+            let over = QueryError::OverBudget(Budget::Light);
+            assert_eq!(within(Budget::Light, &*store, &query).0, Err(over.into()), "in the {kind}");
+            let [heavy, unlimited] =
+                [Budget::Heavy, Budget::Unlimited].map(|it| within(it, &*store, &query).0);
+            assert!(heavy.is_ok() && heavy == unlimited, "in the {kind}");
+        }
+    }
+}
+
+#[test]
+fn a_get_is_charged_for_the_later_writes_that_it_steps_over() {
+    let (_turn, folder) = (TURNS.lock(), tempfile::tempdir().unwrap());
+    let (kind, buckets, attributes) = (StoreKind::Kv, Buckets::ALL, Attributes::default());
+    let spec = Spec {
+        kind,
+        buckets,
+        attributes,
+        tuning: Tuning { save_every: Duration::MAX, ..Tuning::default() },
+    };
+    let store = meridian_stores::open(&spec, Medium::Folder(folder.path())).unwrap();
+    let write = |nth| {
+        let changes = [("n", Some(ValueRef::Integer(nth)))].into_iter().collect();
+        vec![Write { entity: "hot".into(), removed: false, changes }]
+    };
+    fold(&*store, (1..=50_000).map(write));
+    let get = Query::Get(vec![("hot".into(), Selection::All)]);
+    let ask = |budget| store.answer_under(&Gauge::new(budget), Position(7), &get);
+    assert_eq!(ask(Budget::Light), Err(QueryError::OverBudget(Budget::Light).into()));
+    let Ok(Answer::Entities { entities, .. }) = ask(Budget::Medium) else { panic!("no answer") };
+    assert_eq!(entities[0].value("n"), Some(&7.into()));
+}
+
+#[test]
+fn the_archive_digests_an_entity_in_parts_and_agrees_with_the_key_value_store() {
+    let _turn = TURNS.lock();
+    let states = [StoreKind::Kv, StoreKind::Archive].map(|kind| {
+        let folder = tempfile::tempdir().unwrap();
+        let store = open_as(kind, folder.path());
+        (0..200).for_each(|batch| widen(&*store, batch, Some(ValueRef::Integer(1))));
+        (50..60).for_each(|batch| widen(&*store, batch, None));
+        match within(Budget::Unlimited, &*store, &Query::digest(Position::ZERO)).0 {
+            Ok(Answer::Digest(digest)) => digest.state.unwrap(),
+            other => panic!("{other:?} is no digest"),
+        }
+    });
+    assert_eq!(states[0], states[1]);
+}
+
+/// Gives a thousand entities the same description.
+fn describe(first: usize, text: &str) -> Vec<Write> {
+    let changes = Changes::from_iter([("description", Some(ValueRef::String(text)))]);
+    let write = |nth| Write {
+        entity: format!("e{nth:06}").into(),
+        removed: false,
+        changes: changes.clone(),
+    };
+    (first..first + 1_000).map(write).collect()
+}
+
+fn hits(store: &dyn Store, word: &str) -> usize {
+    let search = Search { text: word.into(), ..Search::default() };
+    match within(Budget::Unlimited, store, &Query::Search { search, after: None, limit: 2_000 }).0 {
+        Ok(Answer::Hits { hits, .. }) => hits.len(),
+        other => panic!("{other:?} does not answer a search"),
+    }
+}
+
+#[test]
+fn one_fold_of_text_that_is_copied_to_many_entities_is_indexed_in_little_memory() {
+    let (_turn, folder) = (TURNS.lock(), tempfile::tempdir().unwrap());
+    let store = open_as(StoreKind::Index, folder.path());
+    fold(&*store, (0..6).map(|_| describe(0, &"a ".repeat(1_000))));
+    assert_eq!(hits(&*store, "a"), 1_000);
+}
+
+#[test]
+fn so_is_one_of_words_that_are_all_different() {
+    let (_turn, folder) = (TURNS.lock(), tempfile::tempdir().unwrap());
+    let store = open_as(StoreKind::Index, folder.path());
+    let write = |entity: u32| {
+        let text =
+            String::from_iter((0..25_000).map(|nth| format!("{:x} ", 25_000 * entity + nth)));
+        let changes = Changes::from_iter([("description", Some(ValueRef::String(&text)))]);
+        vec![Write { entity: entity.to_string().into(), removed: false, changes }]
+    };
+    fold(&*store, (0..32).map(write));
+    assert_eq!(["0", "abcde", "fffff"].map(|word| hits(&*store, word)), [1, 1, 0]);
 }
 
 #[test]
@@ -62,10 +239,9 @@ fn an_entity_that_is_larger_than_memory_is_written_read_in_part_and_handed_on() 
 
     let ask = |query| store.answer(store.applied().position, &query);
     let get = |selection| Query::Get(vec![("whale".into(), selection)]);
-    let scan = Query::Scan { filter: Filter::default(), after: None, limit: 1 };
-    for whole in [get(Selection::All), scan] {
-        assert!(matches!(ask(whole), Err(AnswerError::Query(QueryError::TooLarge))));
-    }
+    assert_eq!(ask(get(Selection::All)), Err(QueryError::TooLarge.into()));
+    assert_eq!(count_by_scanning(&*store), ATTRIBUTES + 1);
+    assert!(ask(Query::digest(Position::ZERO)).is_ok());
     let part = ask(get(Selection::Only(vec!["a0".into(), "small".into()])));
     let Ok(Answer::Entities { entities, .. }) = part else { panic!("a part can be read") };
     let found = ["a0", "small"].map(|name| entities[0].value(name).unwrap().as_ref());

@@ -174,6 +174,8 @@ class SnapshotPage(Snapshot):
     first: bool
     """Drop any earlier pages: a snapshot whose gateway fails starts again."""
     more: bool
+    partial: bool
+    """The last entity is larger than a page, and the next page has more of its attributes."""
 
 
 Event: TypeAlias = Entry | Progress | SnapshotPage

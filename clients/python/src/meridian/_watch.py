@@ -84,7 +84,9 @@ class Cursor:
                 id = data["id"] and (data["id"]["client"], data["id"]["sequence"])
                 return Entry(position, data["origin"], id, writes)
             case b"snapshot":
-                return SnapshotPage(position, parse_entities(data), is_first, data["more"])
+                return SnapshotPage(
+                    position, parse_entities(data), is_first, data["more"], data["partial"]
+                )
             case b"progress":
                 return Progress(position)
             case _:

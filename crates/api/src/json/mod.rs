@@ -3,13 +3,16 @@
 //! Requests are read strictly: a misspelt field in a transaction would otherwise drop a check in
 //! silence. An optional field may be `null`, except where `null` means "absent".
 
+mod bulk;
 mod request;
 mod response;
 mod strict;
 mod transaction;
 
 pub use request::{Endpoint, WatchQuery};
-pub use response::{Event, changes, error, error_status, events, response, response_status, value};
+pub use response::{
+    Body, Event, changes, error, error_status, events, response, response_status, value,
+};
 pub use strict::parse_value;
 
 /// One request's body: the largest request, and room for escapes and punctuation.

@@ -1,5 +1,7 @@
 //! Reads each call's body, and a watch's query string.
 
+use std::collections::BTreeSet;
+
 use meridian_model::api::{Ack, Call, Error, PageToken, Request, Stamp};
 use meridian_model::query::{Filter, Search};
 use meridian_model::{Bookmark, Buckets, Key, Position, RequestId, Selection, Transaction, limits};
@@ -150,12 +152,20 @@ body!(ReadBody {
 
 fn read(body: ReadBody) -> Result<Request, Error> {
     let at = snapshot(body.at, body.at_least, body.latest == Some(true))?;
-    let (List(keys), selection) = (body.entities, selection(body.attributes));
+    let (List(mut keys), selection) = (body.entities, selection(body.attributes));
+    // The answer is an object, in which each entity comes once.
+    let mut seen = BTreeSet::new();
+    keys.retain(|key| seen.insert(key.clone()));
     // The names are repeated for each entity, so their size is checked before they are copied.
     if let Selection::Only(names) = &selection
-        && keys.len() * names.iter().map(|name| name.len()).sum::<usize>() > limits::REQUEST_BYTES
+        && (keys.len() * names.len() > limits::PARTS
+            || keys.len() * names.iter().map(|it| it.len()).sum::<usize>() > limits::REQUEST_BYTES)
     {
-        return Err(Error::invalid("the read is too large; name fewer entities or attributes"));
+        return Err(Error::invalid(format!(
+            "the read is too large; its entities times its attributes may be {}, and {} bytes",
+            limits::PARTS,
+            limits::REQUEST_BYTES
+        )));
     }
     let entities = keys.into_iter().map(|key| (key, selection.clone())).collect();
     request(Call::Read { entities, at }, body.bookmark, body.timeout_ms)

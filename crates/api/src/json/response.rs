@@ -1,15 +1,14 @@
 //! Writes answers, errors and a watch's events.
 
-use base64::Engine;
-use base64::engine::general_purpose::STANDARD;
 use meridian_model::api::{Code, CopyDigest, Error, Reply, Response};
-use meridian_model::query::EntityState;
 use meridian_model::{
-    Changes, Cluster, Conflict, Decline, Entry, Field, Key, Outcome, Position, RequestId, Value,
-    ValueRef, Write,
+    Changes, Cluster, Conflict, Decline, Field, Outcome, Position, Value, ValueRef,
 };
+use serde::ser::SerializeMap;
+use serde::{Serialize, Serializer};
 use serde_json::{Value as Json, json};
 
+use super::bulk;
 use crate::verify;
 
 pub fn response_status(response: &Response) -> u16 {
@@ -42,70 +41,101 @@ pub fn error(error: &Error) -> Json {
     json!({"error": json})
 }
 
+/// For showing. A server writes [`Body`] instead, since this takes fifty times an answer's size.
 pub fn response(response: &Response, cluster: &Cluster) -> Json {
-    let mut json = match &response.reply {
-        Reply::Write { position } => json!({"position": position}),
-        Reply::Transact(verdict) => outcome(verdict),
-        Reply::Read { position, entities: found } => {
-            json!({"position": position, "entities": entities(found)})
+    serde_json::to_value(Body(response, cluster)).expect("every key is a string")
+}
+
+/// An answer, which is written as it is walked.
+#[derive(Clone, Copy)]
+pub struct Body<'a>(pub &'a Response, pub &'a Cluster);
+
+impl Serialize for Body<'_> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let (Self(response, cluster), mut map) = (*self, serializer.serialize_map(None)?);
+        let small = match &response.reply {
+            Reply::Write { position } => json!({"position": position}),
+            Reply::Transact(verdict) => outcome(verdict),
+            Reply::Read { position, entities } => {
+                page(&mut map, *position, "entities", &bulk::entities(entities))?;
+                json!({})
+            }
+            Reply::Search { position, entities, next_page } => {
+                page(&mut map, *position, "entities", entities)?;
+                json!({"next_page": next_page})
+            }
+            Reply::History { position, changes, next_page } => {
+                page(&mut map, *position, "changes", &bulk::history(changes))?;
+                json!({"next_page": next_page})
+            }
+            Reply::Scan { position, entities, more, partial } => {
+                page(&mut map, *position, "entities", &bulk::entities(entities))?;
+                json!({"more": more, "partial": partial})
+            }
+            Reply::Events { entries, through } => {
+                page(&mut map, *through, "entries", &bulk::entries(entries, cluster))?;
+                json!({})
+            }
+            Reply::Verify { position, copies } => verification(*position, copies, cluster),
+            Reply::Verifying { position, percent, resume } => {
+                json!({"position": position, "unfinished": {"percent": percent, "resume": resume}})
+            }
+            Reply::Import { position } => json!({"position": position}),
+        };
+        let mut fields = small.as_object().into_iter().flatten();
+        fields.try_for_each(|(name, value)| map.serialize_entry(name, value))?;
+        if response.says_read_again() {
+            map.serialize_entry("read_again", &true)?;
         }
-        Reply::Search { position, entities, next_page } => {
-            let next_page = next_page.as_ref().map(|page| &page.0);
-            json!({"position": position, "entities": entities, "next_page": next_page})
-        }
-        Reply::History { position, changes, next_page } => {
-            let changes = changes.iter().map(|(at, change)| write(json!({"position": at}), change));
-            let next_page = next_page.as_ref().map(|page| &page.0);
-            json!({"position": position, "changes": Json::from_iter(changes), "next_page": next_page})
-        }
-        Reply::Scan { position, entities: found, more } => {
-            json!({"position": position, "entities": entities(found), "more": more})
-        }
-        Reply::Events { entries, through } => {
-            let entries = Json::from_iter(entries.iter().map(|one| entry(one, cluster)));
-            json!({"position": through, "entries": entries})
-        }
-        Reply::Verify { position, copies } => verification(*position, copies, cluster),
-        Reply::Verifying { position, percent, resume } => {
-            json!({"position": position, "unfinished": {"percent": percent, "resume": resume.0}})
-        }
-        Reply::Import { position } => json!({"position": position}),
-    };
-    if response.says_read_again() {
-        json["read_again"] = true.into();
+        map.serialize_entry("bookmark", &response.bookmark.to_string())?;
+        map.end()
     }
-    json["bookmark"] = response.bookmark.to_string().into();
-    json
+}
+
+fn page<M: SerializeMap>(
+    map: &mut M,
+    position: Position,
+    name: &str,
+    items: &impl Serialize,
+) -> Result<(), M::Error> {
+    map.serialize_entry("position", &position)?;
+    map.serialize_entry(name, items)
 }
 
 /// One server-sent event.
-#[derive(Clone, Debug, PartialEq)]
-pub struct Event {
+pub struct Event<'a> {
     /// `snapshot` or `progress`. An entry has no name, so it is what a browser's `onmessage` gets.
     pub name: Option<&'static str>,
     /// Where to resume. A snapshot has none until its last page.
     pub id: Option<Position>,
-    pub data: Json,
+    pub data: EventData<'a>,
+}
+
+#[derive(Serialize)]
+#[serde(untagged)]
+pub enum EventData<'a> {
+    Progress { position: Position, bookmark: String },
+    Entry(bulk::EntryJson<'a>),
+    Snapshot(Body<'a>),
 }
 
 /// The events that show one step of a watch.
-pub fn events(step: &Response, cluster: &Cluster) -> Vec<Event> {
+pub fn events<'a>(step: &'a Response, cluster: &'a Cluster) -> Vec<Event<'a>> {
     let bookmark = step.bookmark.to_string();
     match &step.reply {
         Reply::Events { entries, through } if entries.is_empty() => {
-            let data = json!({"position": through, "bookmark": bookmark});
+            let data = EventData::Progress { position: *through, bookmark };
             vec![Event { name: Some("progress"), id: Some(*through), data }]
         }
         Reply::Events { entries, .. } => (entries.iter())
-            .map(|one| {
-                let mut data = entry(one, cluster);
-                data["bookmark"] = bookmark.as_str().into();
-                Event { name: None, id: Some(one.position), data }
+            .map(|entry| {
+                let data = bulk::EntryJson { entry, cluster, bookmark: Some(bookmark.clone()) };
+                Event { name: None, id: Some(entry.position), data: EventData::Entry(data) }
             })
             .collect(),
         Reply::Scan { position, more, .. } => {
-            let id = (!more).then_some(*position);
-            vec![Event { name: Some("snapshot"), id, data: response(step, cluster) }]
+            let (id, data) = ((!more).then_some(*position), Body(step, cluster));
+            vec![Event { name: Some("snapshot"), id, data: EventData::Snapshot(data) }]
         }
         _ => Vec::new(),
     }
@@ -113,49 +143,11 @@ pub fn events(step: &Response, cluster: &Cluster) -> Vec<Event> {
 
 /// `None` is `null`. JSON has no bytes, so they are `{"base64": "..."}`.
 pub fn value(value: Option<ValueRef<'_>>) -> Json {
-    match value {
-        None => Json::Null,
-        Some(ValueRef::String(text)) => text.into(),
-        Some(ValueRef::Integer(number)) => number.into(),
-        Some(ValueRef::Float(number)) => number.into(),
-        Some(ValueRef::Boolean(flag)) => flag.into(),
-        Some(ValueRef::Bytes(bytes)) => json!({"base64": STANDARD.encode(bytes)}),
-    }
+    json!(bulk::value(value))
 }
 
 pub fn changes(changes: &Changes) -> Json {
-    changes.iter().map(|(name, new)| (name, value(new))).collect()
-}
-
-fn entities(entities: &[(Key, EntityState)]) -> Json {
-    let present = |state: &EntityState| -> Json {
-        (state.cells.iter())
-            .filter_map(|cell| {
-                let held = value(Some(cell.value.as_ref()?.as_ref()));
-                Some((cell.attribute.as_str(), json!({"value": held, "version": cell.version})))
-            })
-            .collect()
-    };
-    entities.iter().map(|(key, state)| (key.as_str(), present(state))).collect()
-}
-
-/// Adds what `write` did to the object `json`.
-fn write(mut json: Json, write: &Write) -> Json {
-    if write.removed {
-        json["remove"] = true.into();
-    }
-    json["set"] = changes(&write.changes);
-    json
-}
-
-fn entry(entry: &Entry, cluster: &Cluster) -> Json {
-    let writes = entry.writes.iter().map(|one| write(json!({"entity": one.entity}), one));
-    json!({
-        "position": entry.position,
-        "origin": cluster.region_name(entry.origin),
-        "id": entry.id.as_ref().and_then(RequestId::public),
-        "writes": Json::from_iter(writes),
-    })
+    json!(bulk::changes(changes))
 }
 
 fn outcome(outcome: &Outcome) -> Json {

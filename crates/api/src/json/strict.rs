@@ -1,5 +1,6 @@
 //! The parts that requests are read with, where serde's defaults would be too forgiving.
 
+use std::cell::Cell;
 use std::fmt;
 use std::marker::PhantomData;
 
@@ -15,13 +16,23 @@ use serde_json::value::RawValue;
 /// Messages quote the input, which may be megabytes long.
 const MESSAGE_CHARS: usize = 500;
 
+/// The items of all the arrays and objects in one body. A valid one has fewer.
+const ALL_ITEMS: usize = 2 * limits::PARTS;
+
+thread_local! {
+    /// How many the body in hand has had. Serde passes no state from one level to the next.
+    static ITEMS: Cell<usize> = const { Cell::new(0) };
+}
+
 /// Reads a whole body. The error names the field at fault.
 pub(super) fn parse<'de, T: Deserialize<'de>>(body: &'de [u8]) -> Result<T, Error> {
+    ITEMS.set(0);
     let error = match serde_json::from_slice(body) {
         Ok(Object(parsed)) => return Ok(parsed),
         Err(error) => error,
     };
     // Tracking the path slows parsing, so it is done only once there is something to report.
+    ITEMS.set(0);
     let mut again = serde_json::Deserializer::from_slice(body);
     let traced = serde_path_to_error::deserialize::<_, Object<T>>(&mut again).err();
     let message = match traced.as_ref().map(|traced| traced.path()) {
@@ -106,6 +117,9 @@ fn gather<T, E: de::Error>(
     while let Some(item) = next()? {
         if items.len() == most {
             return Err(E::custom(format_args!("too many items; at most {most} are allowed")));
+        } else if ITEMS.replace(ITEMS.get() + 1) == ALL_ITEMS {
+            let most = limits::PARTS;
+            return Err(E::custom(format_args!("one request may name at most {most} attributes")));
         }
         items.push(item);
     }

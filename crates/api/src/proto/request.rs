@@ -106,9 +106,10 @@ fn encode_call(call: &Call) -> Wire {
             at: encode_at(*at),
             ..Default::default()
         }),
-        Call::Scan { filter, after, limit, at } => Wire::Scan(v1::ScanRequest {
+        Call::Scan { filter, after, after_attribute, limit, at } => Wire::Scan(v1::ScanRequest {
             filter: Some(filter.into()),
             after: after.as_deref().map(Into::into),
+            after_attribute: after_attribute.as_deref().map(Into::into),
             limit: Some(*limit),
             at: encode_at(*at),
             ..Default::default()
@@ -173,6 +174,7 @@ fn decode_call(wire: Wire) -> Result<Call, Error> {
         Wire::Scan(scan) => Call::Scan {
             filter: decode_filter(scan.filter)?,
             after: scan.after.map(Into::into),
+            after_attribute: scan.after_attribute.map(Into::into),
             limit: scan.limit.unwrap_or(limits::DEFAULT_PAGE),
             at: decode_at(scan.at),
         },

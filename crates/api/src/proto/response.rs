@@ -48,10 +48,11 @@ pub fn encode_response(response: Response, cluster: &Cluster) -> Wire {
             next_page: next_page.map(|page| page.0),
             bookmark,
         }),
-        Reply::Scan { position, entities, more } => Wire::Scan(v1::ScanResponse {
+        Reply::Scan { position, entities, more, partial } => Wire::Scan(v1::ScanResponse {
             position: position.0,
             entities: entities.into_iter().map(Into::into).collect(),
             more,
+            partial,
             bookmark,
         }),
         Reply::Events { entries, through } => Wire::Events(v1::EventsResponse {
@@ -108,9 +109,9 @@ fn decode_reply(wire: Option<Wire>) -> Result<Response, Error> {
             let (changes, next_page) = (each(changes)?, next_page.map(PageToken));
             (Reply::History { position: Position(position), changes, next_page }, bookmark)
         }
-        Wire::Scan(v1::ScanResponse { position, entities, more, bookmark }) => {
+        Wire::Scan(v1::ScanResponse { position, entities, more, partial, bookmark }) => {
             let entities = each(entities)?;
-            (Reply::Scan { position: Position(position), entities, more }, bookmark)
+            (Reply::Scan { position: Position(position), entities, more, partial }, bookmark)
         }
         Wire::Events(v1::EventsResponse { entries, through, bookmark }) => (
             Reply::Events { entries: entries::decode(entries)?, through: Position(through) },

@@ -73,7 +73,7 @@ impl Request<'_> {
             Call::History { entity, limit, page: None, at } => {
                 key(entity) && page(*limit) && self.is_past(*at)
             }
-            Call::Scan { filter: only, after, limit, at } => {
+            Call::Scan { filter: only, after, limit, at, .. } => {
                 filter(only)
                     && after.as_deref().is_none_or(key)
                     && page(*limit)

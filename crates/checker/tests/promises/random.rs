@@ -157,7 +157,7 @@ impl Run {
             0 => Call::History { entity: self.key(), limit, page: None, at },
             1 => {
                 let after = self.rng.random::<bool>().then(|| self.key());
-                Call::Scan { filter: self.filter(), after, limit, at }
+                Call::Scan { filter: self.filter(), after, after_attribute: None, limit, at }
             }
             2 | 3 if self.witness != Witness::Nobody => {
                 let after = self.rng.random_bool(0.9).then_some(past);

@@ -302,7 +302,7 @@ impl Reference {
                 };
                 Reply::Read { position, entities: entities.iter().map(read).collect() }
             }
-            Call::Scan { filter, after, limit, at } => {
+            Call::Scan { filter, after, limit, at, .. } => {
                 let position = choose(at);
                 let all =
                     self.states[position.0 as usize].clone().into_iter().filter(|(key, it)| {
@@ -310,7 +310,7 @@ impl Reference {
                         exists && filter.matches(key) && Some(key) > after.as_ref()
                     });
                 let (entities, next) = page(all, position, 0, *limit);
-                Reply::Scan { position, entities, more: next.is_some() }
+                Reply::Scan { position, entities, more: next.is_some(), partial: false }
             }
             Call::Search { search, limit, page: token, at } => {
                 let (position, skip) = resume(token, at);

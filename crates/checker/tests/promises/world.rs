@@ -226,7 +226,16 @@ impl World {
         self.merge();
         let (mut after, at) = (None, At::Exactly(self.system.head()));
         loop {
-            let op = self.send(5, Call::Scan { filter: Filter::default(), after, limit: 5, at });
+            let op = self.send(
+                5,
+                Call::Scan {
+                    filter: Filter::default(),
+                    after,
+                    after_attribute: None,
+                    limit: 5,
+                    at,
+                },
+            );
             op.closing = true;
             let Reply::Scan { entities, more: true, .. } = op.reply() else { return };
             after = entities.last().map(|(key, _)| key.clone());

@@ -12,7 +12,8 @@ pub(super) fn response(response: &Response, cluster: &Cluster) -> String {
             vec![format!("in the regional log; to read it: --bookmark {}", response.bookmark)]
         }
         Reply::Transact(verdict) => outcome(verdict),
-        Reply::Read { position, entities } | Reply::Scan { position, entities, more: false } => {
+        Reply::Read { position, entities }
+        | Reply::Scan { position, entities, more: false, .. } => {
             entities.iter().flat_map(entity).chain([format!("at position {position}")]).collect()
         }
         Reply::Scan { entities, more: true, .. } => entities.iter().flat_map(entity).collect(),

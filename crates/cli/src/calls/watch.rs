@@ -56,8 +56,8 @@ impl Watch {
             let reply = match watch.next().await? {
                 Event::Progress(_) if !self.progress => continue,
                 Event::Progress(through) => Reply::Events { entries: Vec::new(), through },
-                Event::Snapshot { position, entities, more } => {
-                    Reply::Scan { position, entities, more }
+                Event::Snapshot { position, entities, more, partial } => {
+                    Reply::Scan { position, entities, more, partial }
                 }
                 Event::Entry(entry) => {
                     entries += 1;
@@ -77,7 +77,9 @@ fn print(caller: &Caller<'_>, reply: Reply) -> io::Result<()> {
     let step = query::response(&caller.client, reply);
     if caller.context.json {
         let events = json::events(&step, &caller.cluster);
-        events.iter().try_for_each(|event| writeln!(io::stdout(), "{}", event.data))
+        events
+            .iter()
+            .try_for_each(|event| writeln!(io::stdout(), "{}", serde_json::json!(event.data)))
     } else {
         writeln!(io::stdout(), "{}", show::response(&step, &caller.cluster))
     }

@@ -110,7 +110,9 @@ pub(super) fn watches(dice: &mut Dice) -> Plan {
     let plan = Plan::new(about, limits::PAGE as usize, move |limit, _| {
         let (filter, limit) = (filter.clone(), limit as u32);
         match scans {
-            true => Call::Scan { filter, after: None, limit, at: At::Recent },
+            true => {
+                Call::Scan { filter, after: None, after_attribute: None, limit, at: At::Recent }
+            }
             false => Call::Events { filter, after: Some(Position::ZERO), limit },
         }
     });

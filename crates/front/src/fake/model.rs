@@ -172,12 +172,12 @@ impl Model {
                 let (changes, next_page) = cut(own, position, skip, *limit);
                 Reply::History { position, changes, next_page }
             }
-            Call::Scan { filter, after, limit, at } => {
+            Call::Scan { filter, after, limit, at, .. } => {
                 let (position, _) = self.place(*at, &None)?;
                 let wanted = |key: &Key| filter.matches(key) && Some(key) > after.as_ref();
                 let rest = self.entities(position).into_iter().filter(|(key, _)| wanted(key));
                 let (entities, more) = cut(rest, position, 0, *limit);
-                Reply::Scan { position, entities, more: more.is_some() }
+                Reply::Scan { position, entities, more: more.is_some(), partial: false }
             }
             Call::Events { filter, after, limit } => {
                 let after = self.kept(after.unwrap_or(self.last()))?;

@@ -12,7 +12,7 @@ use axum::extract::{Request, State};
 use axum::middleware::Next;
 use axum::response::Response;
 use bytes::{BufMut, Bytes};
-use futures_util::{Stream, StreamExt, stream};
+use futures_util::{FutureExt, Stream, StreamExt, TryStreamExt, stream};
 use http_body_util::{BodyExt, StreamBody};
 use hyper::body::Frame;
 use meridian_api::proto::{MESSAGE_BYTES, status_from_error};
@@ -46,13 +46,21 @@ pub(super) async fn meter(
 ) -> Response {
     let front = front.for_caller(request.extensions());
     request.extensions_mut().insert(Arc::clone(&front));
-    let mut intake = Intake { front, header: Vec::new(), left: 0, largest: FREE_BYTES, paid: None };
-    let request = request.map(|body| {
-        Body::from_stream(body.into_data_stream().map(move |piece| {
-            let piece = piece.map_err(|error| Status::from_error(error.into_inner()))?;
-            intake.follow(&piece).map_err(status_from_error).map(|()| piece)
-        }))
-    });
+    let offload = front.offload.clone();
+    let mut intake =
+        Intake { front, header: Vec::new(), left: 0, size: 0, largest: FREE_BYTES, paid: None };
+    let request =
+        request.map(|body| {
+            let pieces = body.into_data_stream().map(move |piece| {
+                let piece = piece.map_err(|error| Status::from_error(error.into_inner()))?;
+                let ended = intake.follow(&piece).map_err(status_from_error)?;
+                Ok::<_, Status>((piece, ended))
+            });
+            // The library decodes a message as soon as it has the last piece.
+            Body::from_stream(pieces.and_then(move |(piece, ended)| {
+                offload.clone().give_way(ended).map(|()| Ok(piece))
+            }))
+        });
     let mut response = next.run(request).await;
     match response.extensions_mut().remove() {
         None => response,
@@ -115,22 +123,30 @@ struct Intake {
     /// As much as has come of the next message's header; or what is left of this message.
     header: Vec<u8>,
     left: usize,
+    /// Of this message, until it has ended.
+    size: usize,
     largest: usize,
     paid: Option<Charge>,
 }
 
 impl Intake {
-    fn follow(&mut self, mut piece: &[u8]) -> Result<(), Error> {
+    /// Gives the size of the messages that end in `piece`.
+    fn follow(&mut self, mut piece: &[u8]) -> Result<usize, Error> {
+        let mut ended = 0;
         loop {
             let passed = self.left.min(piece.len());
             (self.left, piece) = (self.left - passed, &piece[passed..]);
-            let Some(byte) = piece.split_off_first() else { return Ok(()) };
+            if self.left == 0 {
+                ended += std::mem::take(&mut self.size);
+            }
+            let Some(byte) = piece.split_off_first() else { return Ok(ended) };
             self.header.push(*byte);
             let Ok([_, length @ ..]) = <[u8; HEADER_BYTES]>::try_from(&*self.header) else {
                 continue;
             };
             self.header.clear();
             self.left = u32::from_be_bytes(length) as usize;
+            self.size = self.left;
             // The library refuses one that is too large, before it makes room for it.
             if (self.largest + 1..=MESSAGE_BYTES).contains(&self.left) {
                 (self.largest, self.paid) = (self.left, None);

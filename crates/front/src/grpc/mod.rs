@@ -9,7 +9,7 @@ use std::task::{Context, Poll};
 use axum::Router;
 use axum::middleware::from_fn_with_state;
 use futures_util::future::BoxFuture;
-use futures_util::{FutureExt, Stream, StreamExt};
+use futures_util::{FutureExt, Stream, StreamExt, stream};
 use meridian_api::proto::v1::meridian_server::{Meridian, MeridianServer, SERVICE_NAME};
 use meridian_api::proto::v1::request::Call;
 use meridian_api::proto::v1::response::Reply;
@@ -18,12 +18,12 @@ use meridian_api::proto::{
     MESSAGE_BYTES, decode_request, decode_watch, encode_response, status_from_error, v1,
 };
 use meridian_model::api::Error;
-use meridian_model::limits;
+use meridian_model::{Cluster, limits};
 use prost::Message;
 use tonic::{Request, Response, Status, Streaming};
 
 use crate::allowance::Postage;
-use crate::service::Front;
+use crate::service::{Answer, Front, Parcel};
 use crate::session::Session;
 use crate::watch;
 use bodies::Elsewhere;
@@ -46,8 +46,13 @@ fn open<T>(request: Request<T>) -> (Arc<Front>, T) {
 async fn make(front: &Arc<Front>, call: Call) -> Result<(Reply, Option<Postage>), Status> {
     let bytes = call.encoded_len();
     let request = decode_request(Some(call)).map_err(status_from_error)?;
-    let (response, postage) = front.call(request, bytes).await.map_err(status_from_error)?;
-    Ok((encode_response(response, &front.cluster), postage))
+    encode(front, front.call(request, bytes).await).await
+}
+
+async fn encode(front: &Front, answer: Parcel) -> Result<(Reply, Option<Postage>), Status> {
+    let (response, postage) = answer.map_err(status_from_error)?;
+    let (cluster, bytes) = (front.cluster.clone(), postage.as_ref().map_or(0, |it| it.bytes));
+    Ok(front.offload.run(bytes, move || (encode_response(response, &cluster), postage)).await)
 }
 
 fn mismatch() -> Status {
@@ -107,12 +112,12 @@ impl Meridian for Grpc {
 
     async fn watch(&self, call: Request<v1::WatchRequest>) -> Answered<Self::WatchStream> {
         let (front, start) = open(call);
-        let (cluster, start) = (front.cluster.clone(), decode_watch(start));
-        let steps =
-            watch::open(front, start.map_err(status_from_error)?, limits::DEFAULT_TIMEOUT).await;
-        let messages = steps.map_err(status_from_error)?.map(move |step| {
-            let (response, postage) = step.map_err(status_from_error)?;
-            let kind = match encode_response(response, &cluster) {
+        let start = decode_watch(start).map_err(status_from_error)?;
+        let steps = watch::open(Arc::clone(&front), start, limits::DEFAULT_TIMEOUT).await;
+        let steps = steps.map_err(status_from_error)?.zip(stream::repeat(front));
+        let messages = steps.then(async |(step, front)| {
+            let (reply, postage) = encode(&front, step).await?;
+            let kind = match reply {
                 Reply::Scan(page) => Kind::Snapshot(page),
                 Reply::Events(events) => Kind::Events(events),
                 _ => return Err(mismatch()),
@@ -130,8 +135,34 @@ impl Meridian for Grpc {
     ) -> Answered<Self::SessionStream> {
         let (front, calls) = open(calls);
         let lapse = Arc::clone(&front).lapse().boxed();
-        let (session, incoming) = (Session::new(front), Some(calls));
-        Ok(bodies::streamed(GrpcSession { session, incoming, waiting: Default::default(), lapse }))
+        let (session, incoming) = (Session::new(Arc::clone(&front)), Some(calls));
+        let batches = GrpcSession { session, incoming, waiting: Default::default(), lapse };
+        Ok(bodies::streamed(batches.zip(stream::repeat(front)).then(async |(batch, front)| {
+            let (batch, cluster) = (batch?, front.cluster.clone());
+            let bytes = batch.postage.iter().map(|it| it.bytes).sum();
+            Ok(front.offload.run(bytes, move || batch.encode(&cluster)).await)
+        })))
+    }
+}
+
+/// What a session sends in one message.
+struct Batch {
+    answers: Vec<(u64, Answer)>,
+    pong: bool,
+    postage: Vec<Postage>,
+}
+
+impl Batch {
+    fn encode(self, cluster: &Cluster) -> (v1::SessionResponse, Vec<Postage>) {
+        let response = |(tag, answer): (u64, Answer)| {
+            let reply = match answer {
+                Ok(response) => encode_response(response, cluster),
+                Err(error) => Reply::Error(error.into()),
+            };
+            v1::Response { tag, reply: Some(reply) }
+        };
+        let responses = self.answers.into_iter().map(response).collect();
+        (v1::SessionResponse { responses, pong: self.pong }, self.postage)
     }
 }
 
@@ -174,20 +205,14 @@ impl GrpcSession {
 }
 
 impl Stream for GrpcSession {
-    type Item = Result<(v1::SessionResponse, Vec<Postage>), Status>;
+    type Item = Result<Batch, Status>;
 
     fn poll_next(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Option<Self::Item>> {
         self.admit(context)?;
-        let (cluster, mut responses) = (self.session.front.cluster.clone(), Vec::new());
-        let (pong, postage) = self.session.take(context.waker(), |tag, answer| {
-            let reply = match answer {
-                Ok(response) => encode_response(response, &cluster),
-                Err(error) => Reply::Error(error.into()),
-            };
-            responses.push(v1::Response { tag, reply: Some(reply) });
-        });
-        if pong || !responses.is_empty() {
-            Poll::Ready(Some(Ok((v1::SessionResponse { responses, pong }, postage))))
+        let mut answers = Vec::new();
+        let (pong, postage) = self.session.take(context.waker(), |tag, it| answers.push((tag, it)));
+        if pong || !answers.is_empty() {
+            Poll::Ready(Some(Ok(Batch { answers, pong, postage })))
         } else if !self.session.owes_nothing() {
             // To end now as `unauthenticated` would say of these calls that they had no effect.
             Poll::Pending

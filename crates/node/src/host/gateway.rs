@@ -1,6 +1,7 @@
 //! A gateway, with the callers who wait on it.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use meridian_freight::Freight;
 use meridian_front::{Job, Responder};
@@ -14,11 +15,15 @@ use crate::failure::Failure;
 use crate::inbox::Mail;
 use crate::metrics::{CallKind, CallMetrics};
 
+/// How often the callers of costly reads are checked for having hung up.
+const CHECK_EVERY: Duration = Duration::from_millis(50);
+
 pub(super) struct Gateway {
     role: meridian_gateway::Gateway,
     /// The front bounds these, and the role finishes each by its timeout.
     callers: Lookup<u64, (Responder, CallKind, Instant)>,
     calls: u64,
+    check_at: Instant,
     clock: Clock,
     metrics: CallMetrics,
 }
@@ -29,7 +34,14 @@ impl Tenant for Gateway {
         let role = meridian_gateway::Gateway::new(cluster, host.me, boot, host.clock.now());
         let role = role.within(host.allowance.queues().calls);
         let (clock, metrics) = (host.clock, host.turns.calls.clone());
-        Ok(Self { role, callers: Lookup::default(), calls: 0, clock, metrics })
+        Ok(Self {
+            role,
+            callers: Lookup::default(),
+            calls: 0,
+            check_at: clock.now(),
+            clock,
+            metrics,
+        })
     }
 
     fn role(&mut self) -> &mut dyn Role {
@@ -57,6 +69,11 @@ impl Tenant for Gateway {
 
     fn dispatch(&mut self) {
         let now = self.clock.now();
+        if now >= self.check_at {
+            self.check_at = now + CHECK_EVERY;
+            let has_gone = |CallId(call)| self.callers.get(&call).is_some_and(|it| it.0.has_gone());
+            self.role.drop_unwanted(now, has_gone);
+        }
         for (CallId(call), answer) in self.role.finished() {
             let (caller, kind, taken) = self.callers.remove(&call).expect("a call finishes once");
             self.metrics.finished(kind, &answer, now - taken);

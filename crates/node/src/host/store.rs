@@ -8,6 +8,7 @@ use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use meridian_freight::Freight;
+use meridian_model::query::Budget;
 use meridian_model::{Bucket, Buckets, Changes, Instant, Key, Peer, Position, StoreKind};
 use meridian_protocol::{Boot, Role};
 use meridian_stores::{Dataset, Desk, Job, Medium, Recipes, Replica, Spec, StoreError};
@@ -99,10 +100,10 @@ impl Tenant for Store {
                 continue;
             }
             let is_awaited = match job.desk() {
-                Desk::Urgent | Desk::Query => true,
+                Desk::Urgent | Desk::Query | Desk::Costly(Budget::Medium) => true,
                 // If large applies gave way, a store that fell behind on a busy machine would stay so.
                 Desk::Apply => is_read,
-                Desk::Save | Desk::Digest | Desk::Checkpoint => false,
+                Desk::Save | Desk::Costly(_) | Desk::Digest | Desk::Checkpoint => false,
             };
             let pool = if is_awaited { Handle::current() } else { host.chores.clone() };
             let workshop = Arc::clone(&self.workshop);

@@ -15,7 +15,7 @@ mod suite;
 #[path = "../../../stores/tests/contract/traffic.rs"]
 mod traffic;
 
-use meridian_model::query::Query;
+use meridian_model::query::{EntityState, Query};
 use meridian_model::{Position, StoreKind};
 use meridian_stores::{AnswerError, Medium, MemoryDisk, Spec, Store, StoreError, Tuning};
 
@@ -42,6 +42,20 @@ fn it_is_seeded_by_a_usual_copy_and_seeds_one() {
             rig.examine(&*pair[1], 7);
         }
     }
+}
+
+#[test]
+fn sql_shows_each_entity_whole_whether_or_not_it_is_split() {
+    let (mut rig, disk) = (Rig::new(StoreKind::Kv, 32), Disk::real());
+    let store = rig.open(&disk);
+    rig.follow(&*store, 150).unwrap();
+    let present = |it: &EntityState| it.cells.iter().filter(|cell| cell.value.is_some()).count();
+    let state = rig.model.state(store.applied().position);
+    let counts = Vec::from_iter(state.values().map(present).filter(|count| *count > 0));
+    let shown = "SELECT count(*), sum((SELECT count(*) FROM jsonb_each(attributes))) FROM entities";
+    assert_eq!(disk.sql(shown), format!("{}|{}", counts.len(), counts.iter().sum::<usize>()));
+    let kinds = "SELECT count(DISTINCT split_at IS NULL) FROM versions";
+    assert_eq!(disk.sql(kinds), "2");
 }
 
 #[test]

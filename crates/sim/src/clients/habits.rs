@@ -95,7 +95,11 @@ impl Client {
             Habit::Scan => {
                 let (filter, at) = (cargo::filter(&mut self.dice), self.any_snapshot());
                 let limit = self.dice.pick(&[1, 3, 100]);
-                self.page_through(Call::Scan { filter, after: None, limit, at }, PAGES).await;
+                self.page_through(
+                    Call::Scan { filter, after: None, after_attribute: None, limit, at },
+                    PAGES,
+                )
+                .await;
             }
             Habit::Watch => self.watch().await,
             Habit::Verify => drop(self.page_through(Call::Verify { resume: None }, 8).await),
@@ -252,7 +256,10 @@ impl Client {
                 | (Call::History { page, .. }, Reply::History { next_page: Some(next), .. }) => {
                     (*page, earlier) = (Some(next), Some(id));
                 }
-                (Call::Scan { after, at, .. }, Reply::Scan { position, entities, more: true }) => {
+                (
+                    Call::Scan { after, at, .. },
+                    Reply::Scan { position, entities, more: true, .. },
+                ) => {
                     *after = entities.last().map(|(key, _)| key.clone());
                     *at = At::Exactly(position);
                 }

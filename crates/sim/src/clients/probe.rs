@@ -132,7 +132,7 @@ pub(crate) async fn audit(sim: Sim, region: Region) {
     let search = Search { text: "fish".into(), ..Search::default() };
     let mut calls = vec![
         Call::Verify { resume: None },
-        Call::Scan { filter: Filter::default(), after: None, limit, at },
+        Call::Scan { filter: Filter::default(), after: None, after_attribute: None, limit, at },
         Call::Search { search, limit, page: None, at },
     ];
     let entities = (0..4).map(|_| cargo::entity(&mut client.dice));

@@ -88,7 +88,11 @@ impl Oracle {
                 pages.changes += changes.len();
                 self.pages.insert(id.0, pages);
             }
-            (Call::Scan { filter, after, limit, at }, Reply::Scan { position, entities, more }) => {
+            // No entity here is larger than a page.
+            (
+                Call::Scan { filter, after, limit, at, .. },
+                Reply::Scan { position, entities, more, partial: false },
+            ) => {
                 self.check_snapshot(asked, *at, *position);
                 check_page(entities.len(), *limit, *more);
                 self.check_scan((filter, after.as_ref()), *position, entities, *more);

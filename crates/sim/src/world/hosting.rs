@@ -12,6 +12,7 @@ use meridian_protocol::{Boot, Effect, Flow, Input, Message};
 use meridian_stores::{Desk, Job};
 
 use super::clock::Clock;
+use super::costly::Costly;
 use super::process::{Arrival, Hosted, Life};
 use super::{Event, Pid, World};
 use crate::Detail;
@@ -140,6 +141,9 @@ impl World {
         }
         if matches!(message, Message::Claim(log) if self.oracle.is_open(log)) {
             self.tally.note("recovery: positions claimed");
+        }
+        if matches!(message, Message::Cancel(_)) {
+            self.tally.note("query: costly one cancelled");
         }
         if self.dice.chance(ENCODED) {
             let bytes = codec::encode(&message);
@@ -276,7 +280,7 @@ impl World {
             return;
         };
         let (before, is_apply) = (store.applied().position, job.desk() == Desk::Apply);
-        match job.run(&**store) {
+        match job.run(&Costly(&**store)) {
             Ok(done) => {
                 let applied = if is_apply { store.applied().position - before } else { 0 };
                 let delay = self.dice.up_to(SCHEDULING) + self.processes[pid].toil(applied);

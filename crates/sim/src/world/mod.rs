@@ -5,6 +5,7 @@
 
 mod agenda;
 mod clock;
+mod costly;
 mod disk;
 mod hosting;
 mod levers;

@@ -1,8 +1,9 @@
 //! The archive's digest, worked out from every byte that it holds.
 //!
-//! The state needs all of an entity's writes together, and they lie in many objects. So the keys are
-//! taken a *window* at a time: each pass replays the objects, oldest first, reading only the row
-//! groups in its window, and narrows the window whenever it outgrows its memory.
+//! The state needs all the writes of an attribute together, and they lie in many objects. So the
+//! attributes are taken a *window* at a time: each pass replays the objects, oldest first, reading only
+//! the row groups in its window, and narrows the window whenever it outgrows its memory. A window may
+//! begin or end inside an entity, which may be larger than memory.
 
 use std::collections::BTreeMap;
 
@@ -13,38 +14,43 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::columns::Row;
 use super::object::Object;
 use super::snapshot::Snapshot;
-use crate::{AnswerError, Gauge, digest};
+use crate::{AnswerError, digest};
+
+/// What a cell takes in its map, whose nodes are about half full.
+const CELL_BYTES: usize = 2 * size_of::<(u64, u64)>();
+
+/// An attribute: its entity, and the hash of its name. The sums of an entity's writes go with 0.
+type Edge = (Key, u64);
 
 pub(super) fn digest(
     snapshot: &Snapshot<'_>,
     changes_after: Position,
     memory: usize,
-    gauge: &Gauge,
 ) -> Result<Digest, AnswerError> {
     // Only outside readers use the footers, so nothing else would notice damage in one.
     for file in snapshot.catalog.files() {
         file.verify(snapshot.shelf)?;
-        gauge.show(0, 1)?;
+        snapshot.gauge.show(0, 1)?;
     }
     let (mut state, mut changes, mut rows) = (0_u64, 0_u64, 0);
     let all_rows = snapshot.catalog.objects.iter().map(|object| object.rows).sum();
-    let mut next = Some(Key::default());
+    let mut next = Some(Edge::default());
     while let Some(first) = next {
         let tallies = BTreeMap::new();
         let mut window = Window { first, end: None, tallies, bytes: 0, memory, changes_after };
         for object in &snapshot.catalog.objects {
             window.replay(snapshot, object)?;
-            gauge.show(rows, all_rows)?;
+            snapshot.gauge.show(rows, all_rows)?;
         }
         let unsaved = snapshot.unsaved.all().take_while(|(position, _)| *position <= snapshot.at);
         for (position, Write { entity, removed, changes }) in unsaved {
-            if window.holds(&entity) {
+            if window.meets(&entity) {
                 let changes = &Vec::from_iter(changes.iter());
                 window.add(Row { position, entity: &entity, removed, changes });
             }
         }
         for tally in window.tallies.values() {
-            state = tally.cells.iter().fold(state, |sum, (_, cell)| sum.wrapping_add(*cell));
+            state = tally.cells.values().fold(state, |sum, cell| sum.wrapping_add(*cell));
             changes = changes.wrapping_add(tally.changes);
             rows += tally.rows;
         }
@@ -53,10 +59,10 @@ pub(super) fn digest(
     Ok(Digest { state: Some(state), terms: None, changes: Some(changes) })
 }
 
-/// The entities from `first` up to, but not including, `end`.
+/// The attributes from `first` up to, but not including, `end`.
 struct Window {
-    first: Key,
-    end: Option<Key>,
+    first: Edge,
+    end: Option<Edge>,
     tallies: BTreeMap<Key, Tally>,
     bytes: usize,
     memory: usize,
@@ -64,9 +70,10 @@ struct Window {
 }
 
 /// One entity's part of the sums.
+#[derive(Default)]
 struct Tally {
-    /// The hash of each attribute's name, in order, with that of its cell; 0 if it is absent.
-    cells: Vec<(u64, u64)>,
+    /// The hash of each attribute that is present, by the hash of its name.
+    cells: BTreeMap<u64, u64>,
     changes: u64,
     rows: u64,
 }
@@ -77,14 +84,14 @@ impl Window {
             return Ok(());
         }
         let groups = object.directory(snapshot.shelf)?;
-        let later = groups.partition_point(|group| group.first_entity < self.first);
+        let later = groups.partition_point(|group| group.first_entity < self.first.0);
         for group in &groups[later.saturating_sub(1)..] {
-            if self.ends_by(&group.first_entity) {
+            if self.ends_by(&group.first_entity, 0) {
                 break;
             }
-            let (first, end) = (self.first.clone(), self.end.clone());
+            let (first, end) = (self.first.0.clone(), self.end.clone().map(|it| it.0 + "\0"));
             object.scan(snapshot.shelf, group, &first, end.as_deref(), |row| {
-                if row.position <= snapshot.at && self.holds(row.entity) {
+                if row.position <= snapshot.at && self.meets(row.entity) {
                     self.add(row);
                 }
             })?;
@@ -92,55 +99,67 @@ impl Window {
         Ok(())
     }
 
-    fn ends_by(&self, entity: &str) -> bool {
-        self.end.as_deref().is_some_and(|end| end <= entity)
+    fn ends_by(&self, entity: &str, name: u64) -> bool {
+        self.end.as_ref().is_some_and(|end| (&*end.0, end.1) <= (entity, name))
     }
 
-    fn holds(&self, entity: &str) -> bool {
-        *self.first <= *entity && !self.ends_by(entity)
+    fn meets(&self, entity: &str) -> bool {
+        *self.first.0 <= *entity && !self.ends_by(entity, 0)
     }
 
     fn add(&mut self, row: Row<'_>) {
-        let entity = row.entity;
+        let Row { position, entity, removed, changes } = row;
+        let least = if self.first.0 == entity { self.first.1 } else { 0 };
+        let end = self.end.as_ref().filter(|end| end.0 == entity).map(|end| end.1);
         let tally = self.tallies.entry(entity.into()).or_insert_with(|| {
-            let tally = Tally { cells: Vec::with_capacity(row.changes.len()), changes: 0, rows: 0 };
-            self.bytes += tally.weight(entity);
-            tally
+            self.bytes += Tally::weight(entity);
+            Tally::default()
         });
-        self.bytes -= tally.weight(entity);
-        tally.add(row, self.changes_after);
-        self.bytes += tally.weight(entity);
+        if least == 0 {
+            tally.rows += 1;
+            if position > self.changes_after {
+                let write = digest::write(position, &row.to_write());
+                tally.changes = tally.changes.wrapping_add(write);
+            }
+        }
+        self.bytes -= CELL_BYTES * tally.cells.len();
+        if removed {
+            tally.cells.clear();
+        }
+        for &(name, value) in changes {
+            let hash = xxh3_64(name.as_bytes());
+            if hash < least || end.is_some_and(|end| end <= hash) {
+                continue;
+            }
+            match value {
+                Some(it) => tally.cells.insert(hash, digest::cell(entity, name, it, position)),
+                None => tally.cells.remove(&hash),
+            };
+        }
+        self.bytes += CELL_BYTES * tally.cells.len();
+        self.narrow();
+    }
+
+    /// Gives up the last entities; and if only one is left, its last attributes.
+    fn narrow(&mut self) {
         while self.bytes > self.memory && self.tallies.len() > 1 {
             let (last, tally) = self.tallies.pop_last().expect("it has several");
-            self.bytes -= tally.weight(&last);
-            self.end = Some(last);
+            self.bytes -= Tally::weight(&last) + CELL_BYTES * tally.cells.len();
+            self.end = Some((last, 0));
+        }
+        while self.bytes > self.memory
+            && let Some(mut only) = self.tallies.first_entry().filter(|it| it.get().cells.len() > 1)
+        {
+            let (name, _) = only.get_mut().cells.pop_last().expect("it has several");
+            self.bytes -= CELL_BYTES;
+            self.end = Some((only.key().clone(), name));
         }
     }
 }
 
 impl Tally {
-    fn add(&mut self, row: Row<'_>, changes_after: Position) {
-        let Row { position, entity, removed, changes } = row;
-        self.rows += 1;
-        if position > changes_after {
-            self.changes = self.changes.wrapping_add(digest::write(position, &row.to_write()));
-        }
-        if removed {
-            self.cells.clear();
-        }
-        for &(name, value) in changes {
-            let cell = value.map_or(0, |value| digest::cell(entity, name, value, position));
-            let name = xxh3_64(name.as_bytes());
-            match self.cells.binary_search_by_key(&name, |(name, _)| *name) {
-                Ok(at) => self.cells[at].1 = cell,
-                Err(at) => self.cells.insert(at, (name, cell)),
-            }
-        }
-    }
-
-    fn weight(&self, entity: &str) -> usize {
-        // The map's nodes are about half full.
-        let own = 2 * size_of::<(Key, Self)>();
-        own + entity.len() + self.cells.capacity() * size_of::<(u64, u64)>()
+    /// Before it has any cell.
+    fn weight(entity: &str) -> usize {
+        2 * size_of::<(Key, Self)>() + entity.len()
     }
 }

@@ -286,15 +286,13 @@ impl Store for Archive {
         let catalog = live.current.clone().filter(|_| at <= live.applied.position);
         let (catalog, unsaved) = (catalog.ok_or(QueryError::Unavailable)?, live.unsaved.clone());
         drop(live);
-        let snapshot = Snapshot { shelf: &*self.shelf, catalog, unsaved, at };
+        let snapshot = Snapshot { shelf: &*self.shelf, catalog, unsaved, at, gauge };
         match query {
-            Query::History { entity, after, limit } => {
-                Ok(snapshot.history(entity, *after, *limit)?)
-            }
+            Query::History { entity, after, limit } => snapshot.history(entity, *after, *limit),
             Query::Get(entities) => snapshot.get(entities),
             Query::Digest { changes_after, .. } => {
                 let memory = self.spec.tuning.save_bytes;
-                Ok(Answer::Digest(audit::digest(&snapshot, *changes_after, memory, gauge)?))
+                Ok(Answer::Digest(audit::digest(&snapshot, *changes_after, memory)?))
             }
             Query::Scan { .. } | Query::Search { .. } | Query::Events { .. } => {
                 Err(QueryError::Unsupported.into())

@@ -6,8 +6,8 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use meridian_model::query::{Answer, Cell, EntityState, QueryError};
-use meridian_model::{Key, Name, Position, Selection, ValueRef, Write, limits};
+use meridian_model::query::{Answer, QueryError};
+use meridian_model::{Key, Name, Position, Selection, Value, ValueRef, Write, limits};
 
 use super::catalog::Catalog;
 use super::names::{Names, Touched};
@@ -15,17 +15,20 @@ use super::object::Group;
 use super::postings::{GroupNumber, KeyHash, Posting};
 use super::shelf::{Shelf, damaged};
 use super::unsaved::{Packed, Unsaved};
-use crate::{AnswerError, StoreError};
+use crate::answers::{self, Found, Wanted};
+use crate::{AnswerError, Gauge, ITEM_WORK, LOOKUP_WORK, StoreError};
 
-/// What an entity and a cell count for against the answer's size, as in the key-value store.
-const ENTITY_OVERHEAD: usize = 16;
-const CELL_OVERHEAD: usize = 20;
+/// Decoding costs this much for each byte of a row group as it is stored.
+const DECODING_WORK: usize = 4;
+
+type Change = Result<(Position, Write), AnswerError>;
 
 pub(super) struct Snapshot<'a> {
     pub(super) shelf: &'a dyn Shelf,
     pub(super) catalog: Arc<Catalog>,
     pub(super) unsaved: Unsaved,
     pub(super) at: Position,
+    pub(super) gauge: &'a Gauge,
 }
 
 impl Snapshot<'_> {
@@ -34,60 +37,79 @@ impl Snapshot<'_> {
         entity: &str,
         after: Option<Position>,
         limit: u32,
-    ) -> Result<Answer, StoreError> {
-        let mut lookup = Lookup::new(self, entity, after);
+    ) -> Result<Answer, AnswerError> {
+        let mut lookup = Lookup::new(self, entity, after)?;
         let saved = lookup.postings().flat_map(|posting| {
-            match posting.and_then(|posting| lookup.writes(posting.group)) {
+            match posting.map_err(Into::into).and_then(|posting| lookup.writes(posting.group)) {
                 Ok(writes) => writes.into_iter().map(Ok).collect(),
                 Err(error) => vec![Err(error)],
             }
         });
-        let unsaved = self.unsaved.of(entity).filter(|write| self.spans(after, write.position()));
+        let unsaved = self.unsaved_of(entity, after)?;
         let (mut changes, mut bytes) = (Vec::new(), 0);
-        for change in saved.chain(unsaved.map(Packed::unpack).map(Ok)) {
+        for change in saved.chain(unsaved) {
             let (position, write) = change?;
             bytes += write.weight();
-            let full = changes.len() >= limit as usize || bytes > limits::ANSWER_BYTES;
+            let full = changes.len() >= limit as usize || bytes > limits::PAGE_BYTES;
             if full && !changes.is_empty() {
                 return Ok(Answer::History { changes, more: true });
             }
+            self.gauge.hold(bytes)?;
             changes.push((position, write));
         }
         Ok(Answer::History { changes, more: false })
     }
 
-    pub(super) fn get(&self, wanted: &[(Key, Selection)]) -> Result<Answer, AnswerError> {
-        let mut room = limits::ANSWER_BYTES.saturating_sub(wanted.len() * ENTITY_OVERHEAD);
-        let entities = (wanted.iter())
-            .map(|(entity, selection)| self.state(entity, selection, &mut room))
-            .collect::<Result<_, _>>()?;
-        Ok(Answer::Entities { entities, removals_after: Position::ZERO })
+    pub(super) fn get(&self, asked: &[(Key, Selection)]) -> Result<Answer, AnswerError> {
+        answers::charge_for_names(self.gauge, asked)?;
+        let mut found = Found::new(self.gauge, asked.len());
+        for (nth, (entity, selection)) in asked.iter().enumerate() {
+            let Rewind { cells, removed_at, .. } = self.rewind(entity, selection)?;
+            for (name, (version, value)) in &cells {
+                found.push((name, *version, value.as_ref().map(Value::as_ref)))?;
+            }
+            found.end_entity(nth, removed_at);
+        }
+        Ok(found.finish(self.at, Position::ZERO))
     }
 
     /// Goes back through an entity's writes, passing over row groups that hold nothing but
     /// attributes whose last write it has already met.
-    fn state(
-        &self,
-        entity: &str,
-        selection: &Selection,
-        room: &mut usize,
-    ) -> Result<EntityState, AnswerError> {
-        let mut rewind = Rewind::new(&self.catalog.names, selection, room);
-        let unsaved = self.unsaved.of(entity).filter(|write| write.position() <= self.at);
-        rewind.undo(unsaved.map(Packed::unpack))?;
-        let mut lookup = Lookup::new(self, entity, None);
+    fn rewind<'a>(
+        &'a self,
+        entity: &'a str,
+        selection: &'a Selection,
+    ) -> Result<Rewind<'a>, AnswerError> {
+        let mut rewind = Rewind::new(&self.catalog.names, Wanted::new(selection), self.gauge);
+        rewind.undo(self.unsaved_of(entity, None)?)?;
+        let mut lookup = Lookup::new(self, entity, None)?;
         let mut postings = lookup.postings();
         while rewind.removed_at.is_none()
             && let Some(posting) = postings.next_back().transpose()?
         {
+            self.gauge.spend(ITEM_WORK)?;
             if posting.touched.meets(rewind.unknown) {
-                rewind.undo(lookup.writes(posting.group)?.into_iter())?;
+                rewind.undo(lookup.writes(posting.group)?.into_iter().map(Ok))?;
             }
         }
-        Ok(EntityState {
-            cells: rewind.cells.into_values().collect(),
-            removed_at: rewind.removed_at,
-        })
+        Ok(rewind)
+    }
+
+    /// An entity's unsaved writes after a position, through the snapshot's.
+    fn unsaved_of<'a>(
+        &'a self,
+        entity: &'a str,
+        after: Option<Position>,
+    ) -> Result<impl DoubleEndedIterator<Item = Change> + 'a, QueryError> {
+        // Several keys' hashes are compared in a nanosecond.
+        self.gauge.spend(self.unsaved.writes() / 4)?;
+        let unpack = move |write: Packed<'_>| {
+            let is_wanted = self.spans(after, write.position());
+            let work = if is_wanted { ITEM_WORK + write.0.len() } else { ITEM_WORK / 8 };
+            let change = self.gauge.spend(work).map(|()| is_wanted.then(|| write.unpack()));
+            change.map_err(Into::into).transpose()
+        };
+        Ok(self.unsaved.of(entity).filter_map(unpack))
     }
 
     /// The only row group of the import that could hold `entity`.
@@ -114,8 +136,13 @@ struct Lookup<'a> {
 }
 
 impl<'a> Lookup<'a> {
-    fn new(snapshot: &'a Snapshot<'a>, entity: &'a str, after: Option<Position>) -> Self {
-        Self { snapshot, entity, after, directory: None }
+    fn new(
+        snapshot: &'a Snapshot<'a>,
+        entity: &'a str,
+        after: Option<Position>,
+    ) -> Result<Self, QueryError> {
+        snapshot.gauge.spend(LOOKUP_WORK * (1 + snapshot.catalog.runs.len()))?;
+        Ok(Self { snapshot, entity, after, directory: None })
     }
 
     fn postings(&self) -> impl DoubleEndedIterator<Item = Result<Posting, StoreError>> + use<'a> {
@@ -133,25 +160,32 @@ impl<'a> Lookup<'a> {
         imported.chain(catalog.runs.iter().flat_map(move |run| run.find(*shelf, key, start..end)))
     }
 
-    fn writes(&mut self, number: GroupNumber) -> Result<Vec<(Position, Write)>, StoreError> {
-        let Snapshot { shelf, catalog, at, .. } = self.snapshot;
+    fn writes(&mut self, number: GroupNumber) -> Result<Vec<(Position, Write)>, AnswerError> {
+        let Snapshot { shelf, catalog, at, gauge, .. } = self.snapshot;
         let nth = catalog.objects.partition_point(|object| object.groups.end <= number);
         let object = &catalog.objects[nth];
         let directory = match &mut self.directory {
             Some((of, directory)) if *of == nth => directory,
-            other => &mut other.insert((nth, object.directory(*shelf)?)).1,
+            other => {
+                gauge.spend(object.directory.end.saturating_sub(object.directory.start) as usize)?;
+                &mut other.insert((nth, object.directory(*shelf)?)).1
+            }
         };
         let group = directory.get((number.0 - object.groups.start.0) as usize);
         let group = group.ok_or_else(|| damaged(&object.file.path, "it lacks a row group"))?;
         if Some(group.most_position) <= self.after || group.least_position > *at {
             return Ok(Vec::new());
         }
+        let stored: usize = group.lengths.iter().map(|length| *length as usize).sum();
+        gauge.spend(LOOKUP_WORK + DECODING_WORK * stored)?;
         let (next_key, mut writes) = ([self.entity, "\0"].concat(), Vec::new());
         object.scan(*shelf, group, self.entity, Some(&next_key), |row| {
             if self.snapshot.spans(self.after, row.position) {
                 writes.push((row.position, row.to_write()));
             }
         })?;
+        // How far they were compressed is known only now.
+        gauge.spend(writes.iter().map(|(_, write)| DECODING_WORK * write.weight()).sum())?;
         Ok(writes)
     }
 }
@@ -159,45 +193,51 @@ impl<'a> Lookup<'a> {
 /// An entity's state, gathered from its newest write backwards.
 struct Rewind<'a> {
     names: &'a Names,
-    selection: &'a Selection,
-    /// The bytes that the answer may still take.
-    room: &'a mut usize,
+    wanted: Wanted<'a>,
+    gauge: &'a Gauge,
     /// What an earlier write could still add.
     unknown: Touched,
-    cells: BTreeMap<Name, Cell>,
+    cells: BTreeMap<Name, (Position, Option<Value>)>,
+    /// Removed attributes count in full, since each must be remembered to the end.
+    bytes: usize,
     removed_at: Option<Position>,
 }
 
 impl<'a> Rewind<'a> {
-    fn new(names: &'a Names, selection: &'a Selection, room: &'a mut usize) -> Self {
+    fn new(names: &'a Names, wanted: Wanted<'a>, gauge: &'a Gauge) -> Self {
         let mut unknown = Touched::REMOVAL;
-        match selection {
-            Selection::All => unknown.add(Touched::EVERYTHING),
-            Selection::Only(only) => only.iter().for_each(|name| unknown.add(names.bit(name))),
+        match wanted.names() {
+            None => unknown.add(Touched::EVERYTHING),
+            Some(only) => only.iter().for_each(|name| unknown.add(names.bit(name))),
         }
-        Self { names, selection, room, unknown, cells: BTreeMap::new(), removed_at: None }
+        Self { names, wanted, gauge, unknown, cells: BTreeMap::new(), bytes: 0, removed_at: None }
     }
 
     /// `writes` are in order, and all earlier than those it has had.
-    fn undo(
-        &mut self,
-        writes: impl DoubleEndedIterator<Item = (Position, Write)>,
-    ) -> Result<(), QueryError> {
-        for (version, write) in writes.rev() {
+    fn undo(&mut self, writes: impl DoubleEndedIterator<Item = Change>) -> Result<(), AnswerError> {
+        for change in writes.rev() {
+            let (version, write) = change?;
             for (name, value) in write.changes.iter() {
-                if self.cells.contains_key(name) || !self.selection.contains(name) {
+                self.gauge.spend(ITEM_WORK / 4)?;
+                if !self.wanted.contains(name) || self.cells.contains_key(name) {
                     continue;
                 }
-                let bytes = CELL_OVERHEAD + name.len() + value.map_or(0, ValueRef::size);
-                *self.room = self.room.checked_sub(bytes).ok_or(QueryError::TooLarge)?;
+                self.bytes += answers::cell_weight((name, version, value));
+                if self.bytes > limits::ANSWER_BYTES {
+                    return Err(QueryError::TooLarge.into());
+                }
+                self.gauge.hold(self.bytes)?;
                 self.unknown.take(self.names.bit(name));
-                let (attribute, value) = (name.into(), value.map(ValueRef::to_owned));
-                self.cells.insert(name.into(), Cell { attribute, version, value });
+                self.cells.insert(name.into(), (version, value.map(ValueRef::to_owned)));
             }
             if write.removed {
                 self.removed_at = Some(version);
                 break;
             }
+        }
+        // Names that share a bit are known only when all are.
+        if self.wanted.names().is_some_and(|names| names.len() == self.cells.len()) {
+            self.unknown = Touched::REMOVAL;
         }
         Ok(())
     }

@@ -267,7 +267,7 @@ fn answers_stay_within_their_size() {
     };
     save(&archive, (0..17).map(large)).unwrap();
     let page = archive.answer(Position(17), &history("large", None, 100));
-    assert!(matches!(page, Ok(Answer::History { changes, more: true }) if changes.len() == 15));
+    assert!(matches!(page, Ok(Answer::History { changes, more: true }) if changes.len() == 1));
     let whole = archive.answer(Position(17), &Query::Get(vec![("large".into(), Selection::All)]));
     assert_eq!(whole, Err(QueryError::TooLarge.into()));
 }

@@ -164,6 +164,10 @@ impl Unsaved {
         Spares(spares)
     }
 
+    pub(super) fn writes(&self) -> usize {
+        self.0.iter().map(|segment| segment.ends.len()).sum()
+    }
+
     pub(super) fn all(&self) -> impl Iterator<Item = (Position, Write)> {
         self.packed().map(Packed::unpack)
     }
@@ -192,7 +196,7 @@ impl Unsaved {
 
     /// By entity, and then by position.
     pub(super) fn sorted(&self) -> impl Iterator<Item = Packed<'_>> {
-        let mut places = Vec::with_capacity(self.0.iter().map(|segment| segment.ends.len()).sum());
+        let mut places = Vec::with_capacity(self.writes());
         for (held, segment) in self.0.iter().zip(0..) {
             let heads = held.writes().map(|write| Place::head(write.entity()));
             places.extend(heads.zip(0..).map(|(head, nth)| Place { head, segment, nth }));

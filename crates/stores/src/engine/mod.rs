@@ -50,6 +50,18 @@ pub trait Engine: Send + Sync {
     /// Shows `visit` the rows of `key` that are no later than `at`, newest first.
     fn versions(&self, key: &[u8], at: Position, visit: Visit<'_>) -> Result<(), StoreError>;
 
+    /// The same, but an engine that has to step over later rows takes one from `steps` for each,
+    /// and gives up when none is left.
+    fn versions_within(
+        &self,
+        key: &[u8],
+        at: Position,
+        _steps: &mut usize,
+        visit: Visit<'_>,
+    ) -> Result<(), StoreError> {
+        self.versions(key, at, visit)
+    }
+
     /// For a key that has no history.
     fn get(&self, key: &[u8]) -> Result<Option<Slice>, StoreError> {
         let mut found = None;

@@ -15,8 +15,11 @@ use indexmap::map::RawEntryApiV1;
 use super::rows::Entity;
 use crate::Term;
 
-/// What a term takes beside its bytes.
-const TERM_BYTES: usize = 128;
+/// What a term takes beside its bytes: half of it here, and half while it is being settled.
+const TERM_BYTES: usize = 256;
+
+/// Postings are filed once their terms take this much. It is more than a usual batch has.
+const NOTED_BYTES: usize = 64 << 10;
 
 /// A change's number. It wraps, since far fewer than 2^31 are ever held.
 pub(super) type Number = u32;
@@ -56,11 +59,14 @@ impl Lexicon {
         self.terms.get_index(nth).map(|(term, postings)| (&**term, postings))
     }
 
-    /// It counts from the next [`Lexicon::file`]. A change may give the same term twice.
+    /// It counts from the next [`Lexicon::file`], if not sooner. A change may give the same term twice.
     pub(super) fn note(&mut self, term: &Term, posting: Posting) {
         let (start, hash) = (self.spellings.len(), self.terms.hasher().hash_one(term.as_bytes()));
         self.spellings.extend_from_slice(term.as_bytes());
         self.noted.push((posting, hash, start..self.spellings.len()));
+        if self.spellings.len() >= NOTED_BYTES {
+            self.file();
+        }
     }
 
     pub(super) fn file(&mut self) {

@@ -26,8 +26,8 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, RwLock, RwLockReadGuard, RwLockWriteGuard};
 use std::time::Duration;
 
-use meridian_model::query::{Answer, Digest, Query, QueryError};
-use meridian_model::{Buckets, Key, Position, codec, limits};
+use meridian_model::query::{Answer, Digest, Query, QueryError, Search};
+use meridian_model::{Buckets, Key, Position, ValueRef, codec};
 use meridian_protocol::records::FeedBatch;
 
 use crate::engine::{Engine, Sweeper};
@@ -40,7 +40,7 @@ use directory::Directory;
 use import::Importer;
 use recent::{Amendment, Recent};
 use rows::{Shape, Table, Zone, damaged};
-use search::Searcher;
+use search::{Hits, Searcher};
 use settle::{Amended, Settlement};
 use sheet::Keys;
 use spool::{Record, Spool};
@@ -89,6 +89,13 @@ impl IndexTuning {
 /// Every batch counts as this many changes more, so that a settlement ends on a quiet shard too.
 const IDLE_PACE: usize = 64;
 
+/// For the pace of settling, a long value counts as a change for each this many of its bytes.
+const CHANGE_BYTES: usize = 32;
+
+/// A batch is applied in steps of this many bytes of values. Each word may take fifty times its size
+/// in memory, so room is made between steps; and searches get their turn.
+const STEP_BYTES: usize = 128 << 10;
+
 /// A digest holds up the writer for as long as settling would for this many changes.
 const DIGEST_PACE: usize = 64;
 
@@ -129,6 +136,17 @@ fn read(shared: &RwLock<Shared>) -> RwLockReadGuard<'_, Shared> {
 
 fn write(shared: &RwLock<Shared>) -> RwLockWriteGuard<'_, Shared> {
     shared.write().expect("no writer panics")
+}
+
+/// The first of `records` that make one step, and the size of their values.
+fn take_step<'a, 'b>(records: &mut &'a [Record<'b>]) -> (&'a [Record<'b>], usize) {
+    let (mut count, mut bytes) = (0, 0);
+    while bytes < STEP_BYTES
+        && let Some(record) = records.get(count)
+    {
+        (count, bytes) = (count + 1, bytes + record.value.map_or(0, ValueRef::size));
+    }
+    (records.split_off(..count).expect("it has that many"), bytes)
 }
 
 impl Schema for Index {
@@ -179,16 +197,25 @@ impl Schema for Index {
     fn apply(&self, batch: &FeedBatch, horizon: Horizon) -> Result<(), StoreError> {
         let writer = &mut *self.writer();
         let records = self.resolve(&mut writer.directory, batch)?;
-        records.iter().for_each(|record| writer.spool.push(&*self.engine, *record));
-        let mut shared = write(&self.shared);
-        shared.entities = writer.directory.entities();
-        shared.recent.record(&records, &self.columns);
-        drop(shared);
-
         let expired = horizon.oldest.max(writer.timeline.horizon());
         writer.timeline.advance(batch.time, batch.through, self.tuning.retention);
-        let effort = (records.len() + IDLE_PACE) * self.tuning.settle_pace;
-        self.settle(writer, expired, batch.after, effort)
+        let (mut rest, mut changes) = (&records[..], IDLE_PACE);
+        loop {
+            let (step, bytes) = take_step(&mut rest);
+            step.iter().for_each(|record| writer.spool.push(&*self.engine, *record));
+            let mut shared = write(&self.shared);
+            shared.entities = writer.directory.entities();
+            shared.recent.record(step, &self.columns);
+            drop(shared);
+
+            changes += step.len().max(bytes / CHANGE_BYTES);
+            let whole = rest.first().map_or(batch.after, |next| next.position.previous());
+            let effort = std::mem::take(&mut changes) * self.tuning.settle_pace;
+            self.settle(writer, expired, whole, effort)?;
+            if rest.is_empty() {
+                return Ok(());
+            }
+        }
     }
 
     fn seal(&self) -> Result<(), StoreError> {
@@ -220,17 +247,7 @@ impl Schema for Index {
     fn answer(&self, view: &View<'_>, query: &Query) -> Result<Answer, AnswerError> {
         match query {
             Query::Search { search, after, limit } => {
-                let terms = self.columns.wanted(search);
-                if terms.is_empty() {
-                    return Err(QueryError::Unsupported.into());
-                }
-                // Held throughout, so that no settlement passes the position meanwhile.
-                let shared = self.kept(view)?;
-                let (engine, shape) = (&*self.engine, self.shape);
-                let (zones, recent) = (shape.zones(shared.entities), shared.recent.as_of(view.at));
-                let limit = (*limit).clamp(1, limits::PAGE) as usize;
-                let searcher = Searcher { engine, pages: &shared.pages, shape, zones, recent };
-                Ok(searcher.search(&terms, &search.fence, *after, limit)?)
+                self.search(view, search, Hits::new(&search.fence, *after, *limit))
             }
             Query::Digest { .. } => {
                 let terms = Some(self.digest(view)?);
@@ -259,6 +276,28 @@ impl Index {
             return Err(QueryError::TooOld { oldest, newest: view.newest().max(oldest) });
         }
         Ok(shared)
+    }
+
+    fn search(
+        &self,
+        view: &View<'_>,
+        search: &Search,
+        mut hits: Hits<'_>,
+    ) -> Result<Answer, AnswerError> {
+        let terms = self.columns.wanted(search);
+        if terms.is_empty() {
+            return Err(QueryError::Unsupported.into());
+        }
+        loop {
+            // While this is held, no settlement passes the position.
+            let shared = self.kept(view)?;
+            let (engine, pages, shape) = (&*self.engine, &shared.pages, self.shape);
+            let (zones, recent) = (shape.zones(shared.entities), shared.recent.as_of(view.at));
+            let searcher = Searcher { engine, pages, shape, zones, recent, gauge: view.gauge };
+            if let Some(answer) = searcher.search(&terms, &mut hits)? {
+                return Ok(answer);
+            }
+        }
     }
 
     /// The batch's changes to columns, with keys turned into numbers.
@@ -297,7 +336,8 @@ impl Index {
         Ok(records)
     }
 
-    /// Gives a settlement `effort`, or whatever it takes if memory has run out.
+    /// Gives a settlement `effort`, or whatever it takes if memory has run out. It may then go as far
+    /// as `applied`, through which every change has been recorded.
     fn settle(
         &self,
         writer: &mut Writer,

@@ -240,7 +240,8 @@ impl<'a> AsOf<'a> {
             for same in found.chunk_by(|a, b| a.0 == b.0) {
                 let offsets = same.iter().map(|(_, offset)| *offset).collect();
                 let list = List { term: term.to_vec(), column: same[0].0, offsets };
-                added.entry(shape.hash(term)).or_default().push(list);
+                // A term nearly always has a page to itself.
+                added.entry(shape.hash(term)).or_insert_with(|| Vec::with_capacity(1)).push(list);
             }
             *terms += 1;
             *effort = effort.saturating_sub(postings.len() + (found.len() + 1) * TAKING_EFFORT);

@@ -3,11 +3,13 @@
 //! In each zone the rarest term proposes candidates, and the others cheaply strike out most of
 //! them. Neither step cares whether a settled posting is stale: the few candidates that are left are each
 //! checked exactly.
+//!
+//! The writer waits while a search looks at the recent changes, so a long one pauses between steps.
 
 use std::cell::OnceCell;
 
-use meridian_model::Fence;
-use meridian_model::query::{Answer, Ordinal};
+use meridian_model::query::{Answer, Budget, Ordinal, QueryError};
+use meridian_model::{Fence, Key, limits};
 use meridian_protocol::planted::Bug;
 
 use super::common::CommonPages;
@@ -17,10 +19,58 @@ use super::recent::AsOf;
 use super::rows::{Column, Entity, Offset, Shape, Zone};
 use super::sheet::Keys;
 use crate::engine::Engine;
-use crate::{StoreError, Term};
+use crate::{AnswerError, Gauge, ITEM_WORK, LOOKUP_WORK, Term};
 
 /// Checking a candidate exactly costs about as much as passing over this many recent postings.
 const CHECK_COST: usize = 64;
+
+/// Passing over one posting.
+const POSTING_WORK: usize = 2;
+
+/// A zone in which every entity is a candidate takes this many steps.
+const ZONE_STEPS: usize = 32;
+
+/// A search pauses at the end of the step in which it has done this much work.
+const TURN_WORK: u64 = Budget::Medium.work() / 4;
+
+/// What a hit counts for in a page, besides its key.
+const HIT_OVERHEAD: usize = 32;
+
+/// One page of hits, in the making.
+pub(super) struct Hits<'a> {
+    fence: &'a Fence,
+    limit: usize,
+    /// The entities before this one have been looked at.
+    next: Entity,
+    found: Vec<(Ordinal, Key)>,
+    bytes: usize,
+}
+
+impl<'a> Hits<'a> {
+    pub(super) fn new(fence: &'a Fence, after: Option<Ordinal>, limit: u32) -> Self {
+        let next = after.map_or(0, |after| after.0.saturating_add(1));
+        let next = Entity::try_from(next).unwrap_or(Entity::MAX);
+        let limit = limit.clamp(1, limits::PAGE) as usize;
+        Self { fence, limit, next, found: Vec::new(), bytes: 0 }
+    }
+
+    /// False if it is a hit for the next page.
+    fn offer(&mut self, entity: Entity, key: Key, gauge: &Gauge) -> Result<bool, QueryError> {
+        if !self.fence.admits(&key) && !Bug::SearchPastFence.is_planted() {
+            return Ok(true);
+        } else if self.found.len() == self.limit || self.bytes >= limits::PAGE_BYTES {
+            return Ok(false);
+        }
+        self.bytes += HIT_OVERHEAD + key.len();
+        gauge.hold(self.bytes)?;
+        self.found.push((Ordinal(entity.into()), key));
+        Ok(true)
+    }
+
+    fn answer(&mut self, more: bool) -> Answer {
+        Answer::Hits { hits: std::mem::take(&mut self.found), more }
+    }
+}
 
 /// The index at one position.
 pub(super) struct Searcher<'a> {
@@ -29,6 +79,7 @@ pub(super) struct Searcher<'a> {
     pub(super) shape: Shape,
     pub(super) zones: Zone,
     pub(super) recent: AsOf<'a>,
+    pub(super) gauge: &'a Gauge,
 }
 
 /// A term that a hit must have, in any of these columns.
@@ -44,38 +95,41 @@ struct Clause<'a> {
 }
 
 impl Searcher<'_> {
-    /// There must be at least one term.
+    /// There must be at least one term. `None` if it has paused, and is to be called again.
     pub(super) fn search(
         &self,
         terms: &[(Term, &[Column])],
-        fence: &Fence,
-        after: Option<Ordinal>,
-        limit: usize,
-    ) -> Result<Answer, StoreError> {
-        let from = after.map_or(0, |after| after.0.saturating_add(1));
-        let from = Entity::try_from(from).unwrap_or(Entity::MAX);
-        let first = self.shape.split(from).0;
+        hits: &mut Hits<'_>,
+    ) -> Result<Option<Answer>, AnswerError> {
+        let (began, first) = (self.gauge.spent(), self.shape.split(hits.next).0);
         let clauses = terms.iter().map(|(term, columns)| self.clause(first, term, columns));
         let mut clauses = clauses.collect::<Result<Vec<_>, _>>()?;
-        let (mut hits, mut marks) = (Vec::new(), Bitmap::new(self.shape));
-        let mut keys = Keys::new(self.engine);
-        for zone in first..self.zones {
+        let (mut keys, mut marks) = (Keys::new(self.engine), Bitmap::new(self.shape));
+        while let (zone, from) = self.shape.split(hits.next)
+            && zone < self.zones
+        {
             clauses.sort_by_key(|clause| clause.size);
-            let candidates = self.candidates(zone, &mut clauses, &mut marks)?;
-            let is_hit = |entity: &Entity| {
-                *entity >= from && clauses.iter().all(|clause| self.holds(clause, *entity))
-            };
-            let candidates = candidates.into_iter().map(|offset| self.shape.join(zone, offset));
-            for entity in candidates.filter(is_hit) {
-                let key = keys.get(entity)?;
-                match fence.admits(&key) || Bug::SearchPastFence.is_planted() {
-                    true if hits.len() == limit => return Ok(Answer::Hits { hits, more: true }),
-                    true => hits.push((Ordinal(entity.into()), key)),
-                    false => {}
+            let (proposed, rest) = self.propose(zone, from, &mut clauses[0])?;
+            for offset in self.strike_out(zone, proposed, &mut clauses[1..], &mut marks)? {
+                let entity = self.shape.join(zone, offset);
+                self.gauge.spend(ITEM_WORK * clauses.len())?;
+                if clauses.iter().all(|clause| self.holds(clause, entity)) {
+                    self.gauge.spend(if keys.has(entity) { 0 } else { LOOKUP_WORK / 2 })?;
+                    if !hits.offer(entity, keys.get(entity)?, self.gauge)? {
+                        return Ok(Some(hits.answer(true)));
+                    }
                 }
             }
+            hits.next = match rest {
+                Some(offset) => self.shape.join(zone, offset),
+                None if zone + 1 < self.zones => self.shape.join(zone + 1, 0),
+                None => break,
+            };
+            if self.gauge.spent() - began >= TURN_WORK {
+                return Ok(None);
+            }
         }
-        Ok(Answer::Hits { hits, more: false })
+        Ok(Some(hits.answer(false)))
     }
 
     fn clause<'a>(
@@ -83,7 +137,7 @@ impl Searcher<'_> {
         zone: Zone,
         term: &'a Term,
         columns: &'a [Column],
-    ) -> Result<Clause<'a>, StoreError> {
+    ) -> Result<Clause<'a>, AnswerError> {
         let (postings, by_zone) = (self.recent.postings(term), OnceCell::new());
         let mut clause = Clause { term, columns, postings, by_zone, size: 0, settled: Vec::new() };
         self.read(zone, &mut clause, |_| Vec::new())?;
@@ -96,8 +150,9 @@ impl Searcher<'_> {
         zone: Zone,
         clause: &mut Clause<'_>,
         choose: impl Fn(&Packed<'_>) -> Vec<Offset>,
-    ) -> Result<(), StoreError> {
+    ) -> Result<(), AnswerError> {
         let term = clause.term.as_bytes();
+        self.gauge.spend(LOOKUP_WORK + term.len())?;
         clause.size = clause.postings.len() / self.zones.max(1) as usize;
         clause.settled.clear();
         self.pages.read(self.engine, (zone, self.shape.hash(term)), |page| {
@@ -106,49 +161,77 @@ impl Searcher<'_> {
                 clause.settled.push((list.column, choose(list)));
             }
             Ok(())
-        })
+        })?;
+        Ok(())
     }
 
-    /// Every hit in the zone and a few that are not, in order. The last and largest pages are not
-    /// read at all if no candidate gets that far. `marks` is empty before and after.
-    fn candidates(
+    /// The next candidates of the zone, in order; and where the rest of them begin, if any do.
+    fn propose(
         &self,
         zone: Zone,
-        clauses: &mut [Clause<'_>],
-        marks: &mut Bitmap,
-    ) -> Result<Vec<Offset>, StoreError> {
-        let (rarest, others) = clauses.split_first_mut().expect("there is a term");
+        from: Offset,
+        rarest: &mut Clause<'_>,
+    ) -> Result<(Vec<Offset>, Option<Offset>), AnswerError> {
+        let most = self.shape.zone_size() / ZONE_STEPS;
+        self.gauge.spend(rarest.size)?;
         self.read(zone, rarest, |list| {
             let mut offsets = Vec::new();
             list.unpack_into(&mut offsets);
+            offsets.drain(..offsets.partition_point(|offset| *offset < from));
+            offsets.truncate(most + 1);
             offsets
         })?;
         let mut candidates: Vec<Offset> = rarest.settled().collect();
         // A busy entity has had every term at some time. Only those that stand count.
         let stands = |posting: &&Posting| self.recent.standing(**posting).is_some();
-        let offset = |posting: &Posting| self.shape.split(posting.entity).1;
-        candidates.extend(self.recent_in(zone, rarest).iter().filter(stands).map(offset));
+        let recent = self.recent_in(zone, rarest)?.iter().filter(stands);
+        let offsets = recent.map(|posting| self.shape.split(posting.entity).1);
+        candidates.extend(offsets.filter(|offset| *offset >= from));
+        let mut candidates = distinct(candidates);
+        let rest = candidates.get(most).copied();
+        candidates.truncate(most);
+        Ok((candidates, rest))
+    }
+
+    /// Leaves every hit and a few that are not, in order. The last and largest pages are not read at
+    /// all if no candidate gets that far. `marks` is empty before and after.
+    fn strike_out(
+        &self,
+        zone: Zone,
+        mut candidates: Vec<Offset>,
+        others: &mut [Clause<'_>],
+        marks: &mut Bitmap,
+    ) -> Result<Vec<Offset>, AnswerError> {
         for clause in others {
             if candidates.is_empty() {
                 break;
             }
+            self.gauge.spend(POSTING_WORK * candidates.len())?;
             candidates.iter().for_each(|offset| marks.insert(*offset));
             self.read(zone, clause, |list| list.among(&candidates, marks))?;
             let mut left: Vec<Offset> = clause.settled().collect();
             if clause.postings.len() < candidates.len() * CHECK_COST * self.zones as usize {
-                let recent = self.recent_in(zone, clause).iter().map(offset);
+                let offset = |posting: &Posting| self.shape.split(posting.entity).1;
+                let recent = self.recent_in(zone, clause)?.iter().map(offset);
                 left.extend(recent.filter(|offset| marks.contains(*offset)));
             } else {
+                self.gauge.spend(POSTING_WORK * CHECK_COST * candidates.len())?;
                 let holds = |offset: &&Offset| self.holds(clause, self.shape.join(zone, **offset));
                 left.extend(candidates.iter().filter(holds));
             }
             marks.clear(&candidates);
             candidates = distinct(left);
         }
-        Ok(distinct(candidates))
+        Ok(candidates)
     }
 
-    fn recent_in<'a>(&self, zone: Zone, clause: &'a Clause<'_>) -> &'a [Posting] {
+    fn recent_in<'a>(
+        &self,
+        zone: Zone,
+        clause: &'a Clause<'_>,
+    ) -> Result<&'a [Posting], QueryError> {
+        let in_zone = clause.by_zone.get().map(|by_zone| by_zone[zone as usize].len());
+        self.gauge.spend(POSTING_WORK * in_zone.unwrap_or(clause.postings.len()))?;
         let by_zone = clause.by_zone.get_or_init(|| {
             let usual = clause.postings.len() / self.zones as usize;
             let mut by_zone = Vec::from_iter((0..self.zones).map(|_| Vec::with_capacity(usual)));
@@ -157,7 +240,7 @@ impl Searcher<'_> {
             });
             by_zone
         });
-        &by_zone[zone as usize]
+        Ok(&by_zone[zone as usize])
     }
 
     /// For a candidate of the zone where the clause's page was last read.
@@ -194,7 +277,7 @@ mod tests {
     use super::*;
     use crate::index::Index;
     use crate::index::rows::Table;
-    use crate::{AnswerError, EngineStore, Medium, MemoryDisk, Spec, Store, Tuning};
+    use crate::{EngineStore, Medium, MemoryDisk, Spec, Store, StoreError, Tuning};
 
     #[test]
     fn a_common_term_is_read_only_where_the_page_lies() {

@@ -69,6 +69,11 @@ impl<'a> Keys<'a> {
         Self { engine, held: None, sheet: Vec::new() }
     }
 
+    /// Whether getting it would read nothing.
+    pub(super) fn has(&self, entity: Entity) -> bool {
+        self.held == Some(place(entity).0)
+    }
+
     pub(super) fn get(&mut self, entity: Entity) -> Result<Key, StoreError> {
         let (sheet, nth) = place(entity);
         if self.held != Some(sheet) {

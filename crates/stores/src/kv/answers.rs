@@ -1,69 +1,191 @@
-//! The limits and sums that every key-value copy must agree on, whatever it is made of.
+//! The limits and sums that every copy must agree on, whatever it is made of.
+//!
+//! Each builder here takes one cell at a time, and charges for it before it keeps it. So no store
+//! needs a whole entity in memory to find out that it is too large.
 
-use meridian_model::query::{Answer, CellRef, Digest, EntityState, QueryError};
-use meridian_model::{Attributes, Key, ValueRef, limits};
+use std::collections::BTreeSet;
+
+use meridian_model::query::{Answer, CellPacker, CellRef, Digest, EntityState, QueryError};
+use meridian_model::{Attributes, Key, Name, Position, Selection, cost, limits};
 
 use super::Few;
-use super::merge::CELL_OVERHEAD;
-use crate::{AnswerError, StoreError, Term, digest};
+use crate::{Gauge, ITEM_WORK, Term, digest};
 
-/// A page of a scan ends at this size, which leaves room for one more large entity.
-const PAGE_BYTES: usize = limits::ANSWER_BYTES / 4;
+/// An answer has this much of removed attributes at most, and says that the rest are forgotten.
+/// Otherwise an entity would stay too large to read after it had been emptied.
+const REMOVALS_BYTES: usize = limits::PAGE_BYTES;
 
-pub(super) const STATE_OVERHEAD: usize = 16;
-
-/// No less than an entity takes in an answer.
-pub fn weight(state: &EntityState) -> usize {
-    STATE_OVERHEAD + state.cells.borrowed().map(cell_weight).sum::<usize>()
+pub fn cell_weight((name, _, value): CellRef<'_>) -> usize {
+    cost::attribute(name, value)
 }
 
-pub(super) fn cell_weight((name, _, value): CellRef<'_>) -> usize {
-    CELL_OVERHEAD + name.len() + value.map_or(0, ValueRef::size)
-}
+/// A [`Selection`] that is quick to search.
+pub struct Wanted<'a>(Option<Few<&'a str>>);
 
-/// One page of a scan, from the entities that exist, in order of key.
-pub fn page(
-    limit: u32,
-    mut next: impl FnMut() -> Result<Option<(Key, EntityState)>, StoreError>,
-) -> Result<Answer, AnswerError> {
-    let (mut entities, mut bytes) = (Vec::new(), 0);
-    while let Some((entity, state)) = next()? {
-        let is_full = entities.len() >= limit as usize || bytes >= PAGE_BYTES;
-        bytes += entity.len() + weight(&state);
-        if !entities.is_empty() && (is_full || bytes > limits::ANSWER_BYTES) {
-            return Ok(Answer::Scanned { entities, more: true });
-        } else if bytes > limits::ANSWER_BYTES {
-            return Err(QueryError::TooLarge.into());
-        }
-        entities.push((entity, state));
+impl<'a> Wanted<'a> {
+    pub fn new(selection: &'a Selection) -> Self {
+        let Selection::Only(names) = selection else { return Self(None) };
+        let mut names: Few<&str> = names.iter().map(Name::as_str).collect();
+        names.sort_unstable();
+        names.dedup();
+        Self(Some(names))
     }
-    Ok(Answer::Scanned { entities, more: false })
+
+    /// Sorted and distinct. `None` if all are wanted.
+    pub fn names(&self) -> Option<&[&'a str]> {
+        self.0.as_deref()
+    }
+
+    pub fn contains(&self, name: &str) -> bool {
+        self.names().is_none_or(|names| names.binary_search(&name).is_ok())
+    }
 }
 
-/// A digest in the making. Entities may come in any order.
-#[derive(Default)]
-pub struct Sums {
+/// The answer to a get, in the making.
+pub struct Found<'a> {
+    gauge: &'a Gauge,
+    entities: Vec<EntityState>,
+    packer: CellPacker,
+    bytes: usize,
+    removals_bytes: usize,
+}
+
+impl<'a> Found<'a> {
+    pub fn new(gauge: &'a Gauge, entities: usize) -> Self {
+        let (entities, packer) = (vec![EntityState::default(); entities], CellPacker::default());
+        Self { gauge, entities, packer, bytes: 0, removals_bytes: 0 }
+    }
+
+    /// Adds to the entity in hand. Its cells come in order of name.
+    #[inline]
+    pub fn push(&mut self, cell: CellRef<'_>) -> Result<(), QueryError> {
+        let (weight, is_removal) = (cell_weight(cell), cell.2.is_none());
+        *(if is_removal { &mut self.removals_bytes } else { &mut self.bytes }) += weight;
+        self.gauge.spend(weight)?;
+        if self.bytes > limits::ANSWER_BYTES {
+            return Err(QueryError::TooLarge);
+        }
+        self.gauge.hold(self.bytes + self.removals_bytes.min(REMOVALS_BYTES))?;
+        if !is_removal || self.removals_bytes <= REMOVALS_BYTES {
+            self.packer.push(cell);
+        }
+        Ok(())
+    }
+
+    /// The entity in hand is the `nth` that was asked for.
+    pub fn end_entity(&mut self, nth: usize, removed_at: Option<Position>) {
+        self.entities[nth] = EntityState { cells: self.packer.take(), removed_at };
+    }
+
+    pub fn finish(self, at: Position, removals_after: Position) -> Answer {
+        let removals_after = if self.removals_bytes > REMOVALS_BYTES { at } else { removals_after };
+        Answer::Entities { entities: self.entities, bytes: self.bytes, removals_after }
+    }
+}
+
+/// One page of a scan, in the making. It splits an entity only if that alone overfills it.
+pub struct Page<'a> {
+    gauge: &'a Gauge,
+    limit: usize,
+    entities: Vec<(Key, EntityState)>,
+    /// The entity whose cells are in `packer`.
+    open: Option<Key>,
+    packer: CellPacker,
+    bytes: usize,
+    more: bool,
+}
+
+impl<'a> Page<'a> {
+    pub fn new(gauge: &'a Gauge, limit: u32) -> Self {
+        let (limit, packer) = (limit.max(1) as usize, CellPacker::default());
+        Self { gauge, limit, entities: Vec::new(), open: None, packer, bytes: 0, more: false }
+    }
+
+    /// Whether it has been shown a cell that is for the next page. It then takes no more.
+    pub fn is_full(&self) -> bool {
+        self.more
+    }
+
+    /// Cells come in order of entity and name.
+    pub fn push(&mut self, entity: &Key, cell: CellRef<'_>) -> Result<(), QueryError> {
+        if self.more || cell.2.is_none() {
+            return Ok(());
+        }
+        let is_new = self.open.as_ref() != Some(entity);
+        if is_new {
+            self.close();
+        }
+        let weight = cell_weight(cell) + if is_new { entity.len() } else { 0 };
+        let is_full = self.bytes > 0 && self.bytes + weight > limits::PAGE_BYTES;
+        if is_full || self.entities.len() == self.limit {
+            self.more = true;
+            self.open.take_if(|_| !self.entities.is_empty());
+            return Ok(());
+        }
+        self.bytes += weight;
+        self.gauge.spend(weight).and(self.gauge.hold(self.bytes))?;
+        self.open.get_or_insert_with(|| entity.clone());
+        self.packer.push(cell);
+        Ok(())
+    }
+
+    fn close(&mut self) {
+        if let Some(entity) = self.open.take() {
+            self.entities
+                .push((entity, EntityState { cells: self.packer.take(), removed_at: None }));
+        }
+    }
+
+    pub fn finish(mut self) -> Answer {
+        let partial = self.more && self.open.is_some();
+        self.close();
+        Answer::Scanned { entities: self.entities, more: self.more, partial }
+    }
+}
+
+/// A digest in the making. Entities may come in any order, each with all of its cells together.
+pub struct Sums<'a> {
+    attributes: &'a Attributes,
     state: u64,
     terms: u64,
+    /// The entity in hand, and the terms of it that have been counted.
+    entity: Key,
+    counted: BTreeSet<Term>,
+    scratch: Term,
 }
 
-impl Sums {
-    pub fn add(&mut self, attributes: &Attributes, entity: &str, state: &EntityState) {
-        let mut present = Few::new();
-        for (name, version, value) in state.cells.borrowed() {
-            if let Some(value) = value {
-                self.state = self.state.wrapping_add(digest::cell(entity, name, value, version));
-                present.push((name, value));
+impl<'a> Sums<'a> {
+    pub fn new(attributes: &'a Attributes) -> Self {
+        let (entity, counted, scratch) = Default::default();
+        Self { attributes, state: 0, terms: 0, entity, counted, scratch }
+    }
+
+    pub fn add(&mut self, entity: &Key, (name, version, value): CellRef<'_>) {
+        let Some(value) = value else { return };
+        if self.entity != *entity {
+            self.entity.clone_from(entity);
+            self.counted.clear();
+        }
+        self.state = self.state.wrapping_add(digest::cell(entity, name, value, version));
+        self.scratch.visit_attribute(self.attributes, name, value, |term| {
+            if self.counted.insert(term.clone()) {
+                self.terms = self.terms.wrapping_add(digest::term(entity, term));
             }
-        }
-        for term in Term::of_entity(attributes, present) {
-            self.terms = self.terms.wrapping_add(digest::term(entity, &term));
-        }
+        });
     }
 }
 
-impl From<Sums> for Answer {
-    fn from(Sums { state, terms }: Sums) -> Self {
+impl From<Sums<'_>> for Answer {
+    fn from(Sums { state, terms, .. }: Sums<'_>) -> Self {
         Self::Digest(Digest { state: Some(state), terms: Some(terms), changes: None })
     }
+}
+
+/// Charges for sorting out what a get asks for, before that is done.
+pub fn charge_for_names(gauge: &Gauge, wanted: &[(Key, Selection)]) -> Result<(), QueryError> {
+    let names = |(_, selection): &(Key, Selection)| match selection {
+        Selection::All => 1,
+        Selection::Only(names) => names.len(),
+    };
+    gauge.spend(ITEM_WORK * wanted.iter().map(names).sum::<usize>())
 }

@@ -3,14 +3,20 @@
 //! A checkpoint is the engine's own rows, which keeps seeding cheap between the usual copies. Any
 //! other [`Store`] of this kind gives and takes [`Version`]s, and this module translates.
 
+use std::collections::{BTreeMap, VecDeque};
+use std::iter::Peekable;
 use std::sync::Arc;
 
-use meridian_model::query::EntityState;
-use meridian_model::{Format, Key, Position, StoreKind, Value};
+use meridian_model::codec::DecodeError;
+use meridian_model::query::{CellPacker, CellRef, EntityState};
+use meridian_model::{Format, Key, Position, StoreKind};
+use serde::{Deserialize, Serialize};
 
-use super::columns::{self, Columns};
+use super::Kv;
+use super::columns::{self, Columns, Learner};
 use super::merge::Merge;
-use super::{Kv, row};
+use super::row::{self, Attribute};
+use super::split::{self, SplitId};
 use crate::engine::{Engine, MemoryEngine, Row, Rows};
 use crate::engine_store::Outgoing;
 use crate::{
@@ -18,45 +24,100 @@ use crate::{
 };
 
 /// A whole entity, from one write until its next.
-#[derive(Clone, Debug, PartialEq)]
+///
+/// A large entity is *split* instead. It then has one version with no cells, which lasts until it is
+/// removed, and each of its attributes has versions of its own, with one cell.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Version {
     pub entity: Key,
     pub since: Position,
+    pub split_at: Option<Position>,
     pub state: EntityState,
 }
 
-/// In order of key, and newest first within a key.
-pub type Versions = Box<dyn Iterator<Item = Result<Version, StoreError>> + Send>;
+impl Version {
+    /// Its name, if this is a version of one attribute.
+    pub fn attribute(&self) -> Option<&str> {
+        self.split_at.and_then(|_| self.state.cells.borrowed().next()).map(|(name, ..)| name)
+    }
+}
 
-/// `versions` are all that a position within the horizon of `header` can see.
+/// Each with the position at which it was overtaken, if it has been.
+pub type Versions =
+    Box<dyn Iterator<Item = Result<(Version, Option<Position>), StoreError>> + Send>;
+
+/// `versions` are all that a position within the horizon of `header` can see. Those of entities come
+/// first, by key; and then those of attributes, by `split_at`, key and name. The newer comes first.
 pub fn checkpoint(
     header: Header,
     versions: Versions,
     tuning: &Tuning,
 ) -> Result<Box<dyn Checkpoint>, StoreError> {
-    let learnt = Arc::new(MemoryEngine::open(&MemoryDisk::default()));
-    let ((columns, mut learner), engine) = (columns::open(&*learnt, tuning)?, Arc::clone(&learnt));
-    let images = versions.map(move |version| {
-        let Version { entity, since, state } = version?;
-        let mut cells = Vec::with_capacity(state.cells.len());
-        for cell in &state.cells {
-            let change = [(&cell.attribute, cell.value.as_ref().map(Value::as_ref))];
-            let mut whole = Vec::new();
-            learner.write_cells((&*engine, &columns), &change.into_iter().collect(), &mut whole);
-            cells.push((cell.version, whole));
+    let engine = MemoryEngine::open(&MemoryDisk::default());
+    let (columns, learner) = columns::open(&engine, tuning)?;
+    let (versions, splits) = (versions.peekable(), BTreeMap::new());
+    let mut packer = Packer { versions, engine, columns, learner, splits, learnt: None };
+    let rows = std::iter::from_fn(move || packer.next_row());
+    let format = Format::Store(StoreKind::Kv);
+    Ok(Box::new(Outgoing::new(format, header, Box::new(rows), tuning.chunk_bytes)))
+}
+
+/// Turns versions into rows, in the order of their keys.
+struct Packer {
+    versions: Peekable<Versions>,
+    /// Collects the rows of columns and of splits, which lie between entities and attributes.
+    engine: MemoryEngine,
+    columns: Columns,
+    learner: Learner,
+    splits: BTreeMap<(Position, Key), SplitId>,
+    /// What is left of those rows, once the entities are done.
+    learnt: Option<Rows>,
+}
+
+impl Packer {
+    fn next_row(&mut self) -> Option<Result<Row, StoreError>> {
+        let is_entity = |next: &Result<(Version, _), _>| {
+            next.as_ref().map_or(true, |(version, _)| version.attribute().is_none())
+        };
+        if let Some(next) = self.versions.next_if(is_entity) {
+            return Some(next.map(|(version, until)| self.entity_row(version, until)));
         }
-        let (cells, mut image) = (cells.iter().map(|(at, whole)| (*at, &whole[..])), Vec::new());
-        row::write_image(since, state.removed_at, cells, &mut image);
-        Ok(Row { version: since, ..Row::new(&row::key(&entity), &image) })
-    });
-    // The columns' keys come after the entities', and by then all have been learnt.
-    let rows = images.chain(std::iter::once(learnt).flat_map(|learnt| learnt.snapshot()));
-    Ok(Box::new(Outgoing::new(
-        Format::Store(StoreKind::Kv),
-        header,
-        Box::new(rows),
-        tuning.chunk_bytes,
-    )))
+        let learnt = self.learnt.get_or_insert_with(|| self.engine.snapshot()).next();
+        learnt.or_else(|| Some(self.versions.next()?.and_then(|(it, _)| self.attribute_row(it))))
+    }
+
+    fn entity_row(&mut self, version: Version, until: Option<Position>) -> Row {
+        let (Version { entity, since, split_at, state }, mut image) = (version, Vec::new());
+        if split_at.is_some() {
+            let split = SplitId { at: since, number: self.splits.len() as u32 };
+            self.splits.insert((since, entity.clone()), split);
+            self.engine.put_version(&split.key(), since, entity.as_bytes());
+            until.into_iter().for_each(|until| self.engine.put_version(&split.key(), until, &[]));
+            row::write_split_image(state.removed_at, split, &mut image);
+        } else {
+            let pack = |(name, version, value): CellRef<'_>| {
+                let (change, mut whole) = ([(name, value)].into_iter().collect(), Vec::new());
+                self.learner.write_cells((&self.engine, &self.columns), &change, &mut whole);
+                (version, whole)
+            };
+            let cells = Vec::from_iter(state.cells.borrowed().map(pack));
+            let cells = cells.iter().map(|(at, whole)| (*at, &whole[..]));
+            row::write_image(since, state.removed_at, cells, &mut image);
+        }
+        Row { version: since, ..Row::new(&row::key(&entity), &image) }
+    }
+
+    /// It is too late to learn a column, so the name is spelled out.
+    fn attribute_row(&self, version: Version) -> Result<Row, StoreError> {
+        let Version { entity, since, split_at, state } = version;
+        let split = split_at.and_then(|at| self.splits.get(&(at, entity)));
+        let (split, (name, version, value)) =
+            split.zip(state.cells.borrowed().next()).ok_or(DecodeError::Malformed)?;
+        let (mut whole, mut image) = (Vec::new(), Vec::new());
+        row::put_cell(Attribute::Spelled(name.as_bytes()), value, &mut whole);
+        row::write_image(since, None, [(version, &whole[..])].into_iter(), &mut image);
+        Ok(Row { version: since, ..Row::new(&split.attribute_key(name), &image) })
+    }
 }
 
 /// Holds a sibling's checkpoint until it is whole, since no row can be read before the last.
@@ -74,66 +135,101 @@ impl Landing {
         Ok(Self { engine, store, tuning: spec.tuning })
     }
 
-    /// As [`Store::restore`]. With the last chunk it gives what [`checkpoint`] takes.
+    /// As [`Store::restore`]. With the last chunk it gives every version, in no useful order.
     pub fn take(&self, chunk: &Chunk) -> Result<Option<(Header, Versions)>, StoreError> {
         self.store.restore(chunk)?;
         if !chunk.last {
             return Ok(None);
         }
         let header = self.store.header();
-        let unpacked = Unpacked {
-            rows: self.engine.range(&row::key(""), &row::column_key(0)),
+        let entities = self.engine.range(&row::key(""), &row::column_key(0));
+        let rows: Rows = Box::new(entities.chain(split::all_attributes(&*self.engine)));
+        let mut unpacker = Unpacker {
+            rows: rows.peekable(),
             columns: columns::open(&*self.engine, &self.tuning)?.0,
             oldest: header.horizon().oldest,
-            ahead: None,
+            chain: VecDeque::new(),
+            newer: None,
+            splits: BTreeMap::new(),
+            merge: Merge::new(),
         };
-        Ok(Some((header, unpacked.versions())))
+        let versions = std::iter::from_fn(move || unpacker.next_version().transpose());
+        Ok(Some((header, Box::new(versions))))
     }
 }
 
-struct Unpacked {
-    rows: Rows,
+/// Turns rows into versions, holding only those back to the next image.
+struct Unpacker {
+    rows: Peekable<Rows>,
     columns: Columns,
     oldest: Position,
-    /// The first row of the next entity.
-    ahead: Option<Row>,
+    chain: VecDeque<Row>,
+    /// The last row that was turned into a version.
+    newer: Option<Row>,
+    /// The entity of each split that a kept position can see, and when that was removed.
+    splits: BTreeMap<SplitId, (Key, Option<Position>)>,
+    merge: Merge,
 }
 
-impl Unpacked {
-    fn versions(mut self) -> Versions {
-        let entities = std::iter::from_fn(move || self.next_entity().transpose());
-        Box::new(entities.flat_map(|entity| match entity {
-            Ok(versions) => versions.into_iter().map(Ok).collect(),
-            Err(error) => vec![Err(error)],
-        }))
-    }
-
-    fn next_entity(&mut self) -> Result<Option<Vec<Version>>, StoreError> {
-        let mut rows: Vec<Row> = self.ahead.take().into_iter().collect();
-        while self.ahead.is_none()
-            && let Some(row) = self.rows.next().transpose()?
-        {
-            match rows.first() {
-                Some(first) if first.key != row.key => self.ahead = Some(row),
-                _ => rows.push(row),
+impl Unpacker {
+    fn next_version(&mut self) -> Result<Option<(Version, Option<Position>)>, StoreError> {
+        while let Some(row) = self.next_row()? {
+            let newer = self.newer.replace(row.clone()).filter(|newer| newer.key == row.key);
+            let until = newer.map(|newer| newer.version);
+            // Rows that no kept position can see may have been swept, and are only parts of later ones.
+            if until.is_none_or(|until| until > self.oldest)
+                && let Some(version) = self.version(&row, until)?
+            {
+                return Ok(Some(version));
             }
         }
-        let Some(first) = rows.first() else { return Ok(None) };
-        let (entity, mut merge) = (row::entity_of(&first.key)?, Merge::of_any_size());
-        // Behind these, rows have been swept, and are only parts of a later version.
-        let visible = rows.partition_point(|row| row.version > self.oldest) + 1;
-        let mut versions = Vec::new();
-        for (nth, newest) in rows.iter().enumerate().take(visible) {
-            merge.clear();
-            for row in &rows[nth..] {
-                merge.add(row.version, &row.value, |_| true)?;
-                if !merge.wants_more() {
+        Ok(None)
+    }
+
+    /// It leaves in `chain` the older rows that this one needs.
+    fn next_row(&mut self) -> Result<Option<Row>, StoreError> {
+        if self.chain.is_empty() {
+            let is_older = |chain: &VecDeque<Row>, row: &Result<Row, _>| {
+                row.as_ref().ok().zip(chain.back()).is_none_or(|(row, last)| row.key == last.key)
+            };
+            while let Some(row) = self.rows.next_if(|row| is_older(&self.chain, row)).transpose()? {
+                let is_image = row::Version::parse(row.version, &row.value)?.is_image();
+                self.chain.push_back(row);
+                if is_image {
                     break;
                 }
             }
-            let (entity, state) = (entity.clone(), merge.state(&self.columns)?);
-            versions.push(Version { entity, since: newest.version, state });
         }
-        Ok(Some(versions))
+        Ok(self.chain.pop_front())
+    }
+
+    fn version(
+        &mut self,
+        row: &Row,
+        until: Option<Position>,
+    ) -> Result<Option<(Version, Option<Position>)>, StoreError> {
+        let (merge, mut packer) = (&mut self.merge, CellPacker::default());
+        merge.clear();
+        for row in std::iter::once(row).chain(&self.chain) {
+            merge.add(row.version, &row.value, |_| true)?;
+        }
+        let pack = |cell: CellRef<'_>| {
+            packer.push(cell);
+            Ok::<_, DecodeError>(())
+        };
+        merge.unpack(&self.columns, |_| true, pack)?;
+        let (since, state) =
+            (row.version, EntityState { cells: packer.take(), removed_at: merge.removed_at });
+        if row.key.first() == Some(&row::ATTRIBUTE) {
+            let split = SplitId::in_key(&row.key)?;
+            let known = self.splits.get(&split).filter(|_| merge.bytes() > 0);
+            return Ok(known.map(|(entity, ended)| {
+                let (entity, split_at) = (entity.clone(), Some(split.at));
+                (Version { entity, since, split_at, state }, until.or(*ended))
+            }));
+        }
+        let entity = row::entity_of(&row.key)?;
+        self.splits.extend(merge.split.map(|split| (split, (entity.clone(), until))));
+        Ok(Some((Version { entity, since, split_at: merge.split.map(|it| it.at), state }, until)))
     }
 }

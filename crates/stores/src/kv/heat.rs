@@ -3,7 +3,7 @@
 //! It is only a guess, in fixed memory, and is not saved: any choice gives the same answers.
 
 use meridian_model::Position;
-use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// An entity that keeps its slot gets an image after this many writes.
 const DELTAS: u16 = 32;
@@ -14,6 +14,9 @@ const ONE_IN: u64 = 128;
 /// A large image has to be earned by one write for each this many of its bytes.
 const BYTES_PER_DELTA: usize = 64;
 
+/// A large write counts once more for each this many of its bytes, which bounds the deltas' size.
+const BYTES_PER_WRITE: usize = 256;
+
 #[derive(Clone, Copy, Default)]
 struct Slot {
     tag: u16,
@@ -21,21 +24,25 @@ struct Slot {
     left: u16,
 }
 
-pub(super) struct Heat(Vec<Slot>);
+pub(super) struct Heat {
+    slots: Vec<Slot>,
+    seed: u64,
+}
 
 impl Heat {
-    pub(super) fn within(bytes: usize) -> Self {
-        Self(vec![Slot::default(); (bytes / size_of::<Slot>()).max(1)])
+    pub(super) fn within(bytes: usize, seed: u64) -> Self {
+        Self { slots: vec![Slot::default(); (bytes / size_of::<Slot>()).max(1)], seed }
     }
 
-    /// Counts a write, and says whether it should be an image.
-    pub(super) fn wants_image(&mut self, entity: &str, position: Position) -> bool {
-        let (slot, tag) = self.slot(entity);
+    /// Counts a write of so many `bytes`, and says whether it should be an image.
+    pub(super) fn wants_image(&mut self, entity: &str, position: Position, bytes: usize) -> bool {
+        let writes = u16::try_from(1 + bytes / BYTES_PER_WRITE).unwrap_or(u16::MAX);
+        let (seed, (slot, tag)) = (self.seed, self.slot(entity));
         if slot.tag != tag {
             *slot = Slot { tag, left: DELTAS };
-            return xxh3_64(&position.0.to_le_bytes()).is_multiple_of(ONE_IN);
+            return xxh3_64_with_seed(&position.0.to_le_bytes(), seed) % ONE_IN < writes.into();
         }
-        slot.left = slot.left.saturating_sub(1);
+        slot.left = slot.left.saturating_sub(writes);
         slot.left == 0
     }
 
@@ -47,7 +54,7 @@ impl Heat {
     fn slot(&mut self, entity: &str) -> (&mut Slot, u16) {
         // With no seed, this would be the hash that chose the shard.
         let hash = xxh3_64_with_seed(entity.as_bytes(), 1);
-        let slots = self.0.len();
-        (&mut self.0[hash as usize % slots], (hash >> 48) as u16)
+        let slots = self.slots.len();
+        (&mut self.slots[hash as usize % slots], (hash >> 48) as u16)
     }
 }

@@ -6,6 +6,8 @@
 //! Names are numbered and strings are shortened, a cell at a time ([`columns`]), so the work is done
 //! once: merges only copy cells, and a get unpacks only those that it returns.
 //!
+//! An entity that grows large is given a row for each attribute instead ([`split`]).
+//!
 //! A row is written once, and only [`sweep`] changes it. That alters no answer at a kept position,
 //! except by forgetting a removal from before the horizon for those.
 
@@ -16,6 +18,7 @@ mod heat;
 mod merge;
 mod read;
 mod row;
+mod split;
 mod sweep;
 mod symbols;
 
@@ -27,10 +30,11 @@ use meridian_model::{Attributes, Buckets, Position, Write};
 use meridian_protocol::records::FeedBatch;
 
 use crate::engine::{Engine, Row, Sweeper};
-use crate::{AnswerError, Dataset, Horizon, Schema, Spec, StoreError, Tuning, View};
+use crate::{AnswerError, Dataset, Gauge, Horizon, Schema, Spec, StoreError, Tuning, View};
 use columns::{Columns, Learner};
 use heat::Heat;
 use merge::Merge;
+use split::{SplitId, Splits, Visible};
 
 /// One for each attribute of an entity or a write, which as a rule fit on the stack.
 type Few<T> = smallvec::SmallVec<[T; 16]>;
@@ -40,12 +44,15 @@ pub(crate) struct Kv {
     buckets: Buckets,
     attributes: Attributes,
     columns: Columns,
+    split_bytes: usize,
+    splits: Visible,
     writer: Mutex<Writer>,
 }
 
 struct Writer {
     learner: Learner,
     heat: Heat,
+    splits: Splits,
     merge: Merge,
     key: Vec<u8>,
     value: Vec<u8>,
@@ -53,11 +60,13 @@ struct Writer {
 
 impl Schema for Kv {
     fn open(engine: Arc<dyn Engine>, spec: &Spec) -> Result<Self, StoreError> {
-        let heat = Heat::within(spec.tuning.cache_bytes / 32);
+        let Tuning { cache_bytes, split_bytes, seed, .. } = spec.tuning;
+        let (heat, splits) = (Heat::within(cache_bytes / 32, seed), Splits::open(&*engine)?);
         let (columns, learner) = columns::open(&*engine, &spec.tuning)?;
-        let writer = Writer { learner, heat, merge: Merge::new(), key: vec![], value: vec![] };
+        let (merge, visible) = (Merge::new(), splits.visible.clone());
+        let writer = Writer { learner, heat, splits, merge, key: vec![], value: vec![] }.into();
         let (buckets, attributes) = (spec.buckets, spec.attributes.clone());
-        Ok(Self { engine, buckets, attributes, columns, writer: Mutex::new(writer) })
+        Ok(Self { engine, buckets, attributes, columns, split_bytes, splits: visible, writer })
     }
 
     fn import(&self, dataset: &dyn Dataset, done: &AtomicU64) -> Result<(), StoreError> {
@@ -83,13 +92,19 @@ impl Schema for Kv {
     }
 
     fn sweeper(&self, horizon: Horizon) -> Option<Sweeper> {
-        Some(Arc::new(move |reach| Box::new(sweep::OldVersions::new(horizon, reach))))
+        self.splits.forget_through(horizon.oldest);
+        let splits = self.splits.clone();
+        Some(Arc::new(move |reach| {
+            Box::new(sweep::OldVersions::new(horizon, reach, splits.clone()))
+        }))
     }
 
     fn answer(&self, view: &View<'_>, query: &Query) -> Result<Answer, AnswerError> {
         match query {
             Query::Get(wanted) => self.get(view, wanted),
-            Query::Scan { filter, after, limit } => self.scan(view, filter, after.as_ref(), *limit),
+            Query::Scan { filter, after, after_attribute, limit } => {
+                self.scan(view, filter, (after.as_ref(), after_attribute.as_ref()), *limit)
+            }
             Query::Digest { .. } => self.digest(view),
             _ => Err(QueryError::Unsupported.into()),
         }
@@ -103,26 +118,65 @@ impl Kv {
     }
 
     fn write(&self, writer: &mut Writer, at: Position, write: &Write) -> Result<(), StoreError> {
-        let Writer { learner, heat, merge, key, value } = writer;
-        row::write_key(&write.entity, key);
+        let Writer { learner, heat, splits, merge, key, value } = writer;
+        let (engine, entity) = (&*self.engine, &write.entity);
+        row::write_key(entity, key);
         if write.removed {
+            splits.end(engine, entity, at);
             row::begin_image(Some(at), value);
         } else {
             row::begin_delta(value);
         }
-        learner.write_cells((&*self.engine, &self.columns), &write.changes, value);
-        if !write.removed && heat.wants_image(&write.entity, at) {
-            merge.clear();
-            merge.add(at, value, |_| true)?;
-            self.merge(merge, &write.entity, at, |_| true)?;
-            if merge.has_given_up() {
-                heat.imaged(&write.entity, usize::MAX);
-            } else {
-                row::write_image(at, merge.removed_at, merge.cells(), value);
-                heat.imaged(&write.entity, value.len());
+        learner.write_cells((engine, &self.columns), &write.changes, value);
+        if let Some(split) = splits.of(entity) {
+            return self.write_attributes(split, at, value);
+        }
+        let is_large = value.len() > self.split_bytes;
+        if is_large || (!write.removed && heat.wants_image(entity, at, value.len())) {
+            self.make_image(merge, (key, at), value)?;
+            heat.imaged(entity, value.len().min(self.split_bytes));
+            if merge.bytes() > self.split_bytes {
+                let split = splits.begin(engine, entity, at);
+                self.write_attributes(split, at, value)?;
+                row::write_split_image(merge.removed_at, split, value);
             }
         }
-        self.engine.put_version(key, at, value);
+        engine.put_version(key, at, value);
+        Ok(())
+    }
+
+    /// Turns `value`, the row that is about to be written, into an image of the whole entity.
+    fn make_image(
+        &self,
+        merge: &mut Merge,
+        (key, at): (&[u8], Position),
+        value: &mut Vec<u8>,
+    ) -> Result<(), StoreError> {
+        merge.clear();
+        merge.add(at, value, |_| true)?;
+        if merge.wants_more()
+            && let Err(AnswerError::Store(error)) =
+                self.merge(merge, (key, at), &Gauge::default(), |_| true)
+        {
+            return Err(error);
+        }
+        row::write_image(at, merge.removed_at, merge.cells(), value);
+        Ok(())
+    }
+
+    /// Gives each cell of the row `value` a row of its own.
+    fn write_attributes(
+        &self,
+        split: SplitId,
+        at: Position,
+        value: &[u8],
+    ) -> Result<(), StoreError> {
+        let (mut cells, mut image) = (row::Version::parse(at, value)?, Vec::new());
+        while let Some(cell) = cells.next_cell()? {
+            row::write_image(at, None, [(cell.version, cell.whole)].into_iter(), &mut image);
+            let key = split.attribute_key(self.columns.name(cell.attribute)?);
+            self.engine.put_version(&key, at, &image);
+        }
         Ok(())
     }
 }

@@ -3,9 +3,12 @@
 //! ```text
 //! key     0  entity                      and the row's version is the write's position
 //!         1  number                      a column: see `columns`
+//!         2  split                       a large entity's key, or nothing once it is removed: see `split`
+//!         3  split  name                 one attribute of a large entity, as an image of one cell
 //! delta   0  cell*                       one write
 //! image   1  removed_at?  cell*          all written at this position; hides older rows
 //! image   2  removed_at?  (age, cell)*   the same, with each version given by its age
+//! image   3  removed_at?  number         from here on, each attribute has a row of its own
 //! cell    4 * column + form  name?  value?
 //! ```
 //!
@@ -16,14 +19,18 @@ use meridian_model::codec::{self, DecodeError};
 use meridian_model::{Key, Position, ValueRef};
 
 use super::columns::COLUMNS;
+use super::split::SplitId;
 use crate::varint;
 
 const ENTITY: u8 = 0;
 const COLUMN: u8 = 1;
+pub(super) const SPLIT: u8 = 2;
+pub(super) const ATTRIBUTE: u8 = 3;
 
 const DELTA: u8 = 0;
 const FRESH_IMAGE: u8 = 1;
 const IMAGE: u8 = 2;
+const SPLIT_IMAGE: u8 = 3;
 
 pub(super) fn write_key(entity: &str, into: &mut Vec<u8>) {
     into.clear();
@@ -75,6 +82,12 @@ pub(super) fn write_image<'a>(
     }
 }
 
+/// Its row's version must be that of `split`.
+pub(super) fn write_split_image(removed_at: Option<Position>, split: SplitId, into: &mut Vec<u8>) {
+    into.clear();
+    codec::encode_into(&(SPLIT_IMAGE, removed_at, split.number), into);
+}
+
 #[derive(Clone, Copy)]
 pub(super) enum Attribute<'a> {
     /// Below [`COLUMNS`].
@@ -122,6 +135,8 @@ pub(super) struct Version<'a> {
     position: Position,
     /// Only an image has one.
     pub(super) removed_at: Option<Position>,
+    /// Where the attributes are instead, if this is the image of a large entity.
+    pub(super) split: Option<SplitId>,
     kind: u8,
     cells: &'a [u8],
 }
@@ -145,7 +160,11 @@ impl<'a> Version<'a> {
             DELTA => (None, rest),
             _ => postcard::take_from_bytes(rest).map_err(|_| DecodeError::Malformed)?,
         };
-        Ok(Self { position, removed_at, kind: *kind, cells })
+        if *kind == SPLIT_IMAGE {
+            let split = Some(SplitId { at: position, number: codec::decode(cells)? });
+            return Ok(Self { position, removed_at, split, kind: *kind, cells: &[] });
+        }
+        Ok(Self { position, removed_at, split: None, kind: *kind, cells })
     }
 
     pub(super) fn is_image(&self) -> bool {

@@ -6,21 +6,22 @@
 //!
 //! An old removal goes only where nothing is left for it to hide: in an image, or in a sweep that
 //! reaches the entity's oldest row.
+//!
+//! Each attribute of a large entity is swept as an entity of its own, until its split is forgotten.
 
 use meridian_model::Position;
 use meridian_model::codec::DecodeError;
 
 use super::merge::Settled;
 use super::row::{self, Form, Version};
+use super::split::{SplitId, Visible};
 use crate::Horizon;
 use crate::engine::{Fate, Reach, Sweep};
-
-/// A sweep remembers this many of one entity's names. It keeps every cell of any others.
-const NAMES: usize = 1 << 16;
 
 pub(super) struct OldVersions {
     horizon: Horizon,
     reach: Reach,
+    splits: Visible,
     /// The entity in hand, and what its rows within the horizon have said so far.
     key: Vec<u8>,
     settled: Settled,
@@ -28,11 +29,21 @@ pub(super) struct OldVersions {
 }
 
 impl OldVersions {
-    pub(super) fn new(horizon: Horizon, reach: Reach) -> Self {
-        Self { horizon, reach, key: Vec::new(), settled: Settled::new(), is_whole: false }
+    pub(super) fn new(horizon: Horizon, reach: Reach, splits: Visible) -> Self {
+        Self { horizon, reach, splits, key: Vec::new(), settled: Settled::new(), is_whole: false }
     }
 
     fn judge(&mut self, key: &[u8], position: Position, value: &[u8]) -> Result<Fate, DecodeError> {
+        let sees_all = self.reach == Reach::Oldest;
+        if let [kind @ (row::SPLIT | row::ATTRIBUTE), ..] = key {
+            let is_visible = self.splits.contains(SplitId::in_key(key)?);
+            // The row that ends a split must outlast the one that began it.
+            if !is_visible && (sees_all || *kind == row::ATTRIBUTE) {
+                return Ok(Fate::Vanish);
+            } else if *kind == row::SPLIT {
+                return Ok(Fate::Keep);
+            }
+        }
         if position > self.horizon.oldest {
             return Ok(Fate::Keep);
         }
@@ -49,14 +60,15 @@ impl OldVersions {
         }
         let mut version = Version::parse(position, value)?;
         self.is_whole = version.is_image();
-        let sees_all = self.reach == Reach::Oldest;
+        if version.split.is_some() {
+            return Ok(Fate::Keep);
+        }
         let is_old = |removal| removal <= self.horizon.removals_after;
         let (mut kept, mut all) = (Vec::with_capacity(16), 0);
         while let Some(cell) = version.next_cell()? {
             let is_spent =
                 (self.is_whole || sees_all) && cell.form == Form::Removal && is_old(cell.version);
-            let is_untracked = self.settled.would_pass(NAMES, cell.attribute);
-            if is_untracked || (self.settled.insert(cell.attribute) && !is_spent) {
+            if self.settled.insert(cell.attribute) && !is_spent {
                 kept.push((cell.version, cell.whole));
             }
             all += 1;

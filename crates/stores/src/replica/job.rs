@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use bytes::Bytes;
-use meridian_model::query::{Answer, Query, QueryError};
+use meridian_model::query::{Answer, Budget, Query, QueryError};
 use meridian_model::{Buckets, Peer, Position, codec, limits};
 use meridian_protocol::planted::Bug;
 use meridian_protocol::records::{FeedBatch, Mark};
@@ -26,10 +26,12 @@ pub enum Desk {
     /// Applies, imports and restores.
     Apply,
     Save,
-    /// Gets, which transactions wait for, and events.
+    /// Light gets, which transactions wait for, and events.
     Urgent,
-    /// Searches, histories and scans.
+    /// Light searches, histories and scans.
     Query,
+    /// Queries of any kind that have needed this budget.
+    Costly(Budget),
     /// Reads of the whole store, which may take minutes.
     Digest,
     /// Cuts a checkpoint into chunks for a sibling.
@@ -37,15 +39,24 @@ pub enum Desk {
 }
 
 impl Desk {
-    pub const ALL: [Self; 6] =
-        [Self::Apply, Self::Save, Self::Urgent, Self::Query, Self::Digest, Self::Checkpoint];
+    pub const ALL: [Self; 9] = [
+        Self::Apply,
+        Self::Save,
+        Self::Urgent,
+        Self::Query,
+        Self::Costly(Budget::Medium),
+        Self::Costly(Budget::Heavy),
+        Self::Costly(Budget::Unlimited),
+        Self::Digest,
+        Self::Checkpoint,
+    ];
 
     /// The most jobs that are ever out at once, and so the most threads worth having.
     pub fn width(self) -> usize {
         match self {
             Self::Urgent => 4,
-            Self::Query | Self::Digest => 2,
-            Self::Apply | Self::Save | Self::Checkpoint => 1,
+            Self::Query | Self::Costly(Budget::Medium) | Self::Digest => 2,
+            Self::Apply | Self::Save | Self::Costly(_) | Self::Checkpoint => 1,
         }
     }
 }
@@ -63,6 +74,11 @@ pub(super) enum Work {
         desk: Desk,
         questions: Vec<Question>,
     },
+    /// One query, which the replica can watch and stop.
+    AnswerCostly {
+        question: Question,
+        gauge: Arc<Gauge>,
+    },
     Audit {
         at: Position,
         query: Query,
@@ -79,6 +95,7 @@ pub(super) struct Question {
     pub(super) from: Peer,
     pub(super) ticket: Ticket,
     pub(super) at: Position,
+    pub(super) budget: Budget,
     pub(super) query: Query,
 }
 
@@ -101,6 +118,7 @@ pub(super) enum Outcome {
         urge: Urge,
     },
     Answered(Desk),
+    AnsweredCostly(Arc<Gauge>),
     Audited(Arc<Gauge>, Response),
     Cut(Cut),
     Restored {
@@ -125,6 +143,7 @@ impl Job {
             Work::Apply { .. } | Work::Restore { .. } => Desk::Apply,
             Work::Save => Desk::Save,
             Work::Answer { desk, .. } => *desk,
+            Work::AnswerCostly { question, .. } => Desk::Costly(question.budget),
             Work::Audit { .. } => Desk::Digest,
             Work::Cut(_) => Desk::Checkpoint,
         }
@@ -137,7 +156,7 @@ impl Job {
                 records.iter().map(Bytes::len).sum::<usize>() <= SMALL_APPLY_BYTES
             }
             Work::Answer { desk, .. } => *desk == Desk::Urgent,
-            Work::Save | Work::Audit { .. } | Work::Cut(_) | Work::Restore { .. } => false,
+            _ => false,
         }
     }
 
@@ -156,6 +175,14 @@ impl Job {
             Work::Answer { desk, questions } => {
                 replies = answer(store, questions)?;
                 Outcome::Answered(desk)
+            }
+            Work::AnswerCostly { question: Question { from, ticket, at, query, .. }, gauge } => {
+                let answers = vec![(ticket, for_asker(store.answer_under(&gauge, at, &query))?)];
+                if !gauge.is_abandoned() {
+                    let applied = store.applied().position;
+                    replies.push((from, Message::Answers { applied, answers }));
+                }
+                Outcome::AnsweredCostly(gauge)
             }
             Work::Audit { at, query, gauge } => {
                 let response = for_asker(store.answer_under(&gauge, at, &query))?;
@@ -222,8 +249,8 @@ fn answer(store: &dyn Store, questions: Vec<Question>) -> Result<Vec<(Peer, Mess
     let mut replies = Vec::new();
     let mut gathered = BTreeMap::<Peer, (Vec<_>, usize)>::new();
     let message = |answers| Message::Answers { applied: store.applied().position, answers };
-    for Question { from, ticket, at, query } in questions {
-        let result = for_asker(store.answer(at, &query))?;
+    for Question { from, ticket, at, budget, query } in questions {
+        let result = for_asker(store.answer_under(&Gauge::new(budget), at, &query))?;
         let (answers, bytes) = gathered.entry(from).or_default();
         *bytes += codec::encoded_len(&result);
         answers.push((ticket, result));

@@ -47,8 +47,8 @@ const APPLY_RECORDS: usize = 1_024;
 
 /// The publisher's window keeps the backlog well below this. Records past it are asked for again.
 const BACKLOG_BYTES: usize = 32 << 20;
-/// The most that waits in a replica: its feed, its parked queries, and a line at each of three desks.
-pub const REPLICA_BYTES: usize = BACKLOG_BYTES + EARLY_BYTES + 4 * queries::QUEUE_BYTES;
+/// The most that waits in a replica: its feed, its parked queries, and a line at each of five desks.
+pub const REPLICA_BYTES: usize = BACKLOG_BYTES + EARLY_BYTES + 6 * queries::QUEUE_BYTES;
 /// The most chunks of checkpoints that it holds. It either seeds others or is seeded, and then has fewer.
 pub const SEEDING_CHUNKS: usize = donor::MAX_TRANSFERS * seeker::WINDOW as usize;
 
@@ -198,6 +198,7 @@ impl Replica {
                 (self.saving, self.saved, self.urge) = (false, mark, urge);
             }
             Outcome::Answered(desk) => self.queries.answered(desk),
+            Outcome::AnsweredCostly(gauge) => self.queries.answered_costly(&gauge),
             Outcome::Audited(gauge, response) => self.queries.audits.finished(&gauge, response),
             Outcome::Cut(cut) => self.donor.cut(cut, &mut self.outbox),
             Outcome::Restored { transfer, progress, applied, saved } => {
@@ -223,6 +224,7 @@ impl Replica {
                 }
             }
             Message::Queries(asked) => self.queries.admit(now, from, asked, self.applied.position),
+            Message::Cancel(tickets) => self.queries.cancel(from, &tickets),
             Message::Seeding(seeding) if self.siblings.contains(&from) => match seeding {
                 Seeding::Pull { transfer, chunk, at_least } => {
                     let fit = self.seeker.is_none() && self.applied.fold >= at_least;
@@ -250,7 +252,7 @@ impl Replica {
         }
         if now >= self.beat_at {
             self.beat_at = now.next_beat(HEARTBEAT);
-            self.queries.expire(now);
+            self.queries.heartbeat(now);
             self.donor.expire(now);
         }
         self.queries.tick(now, self.applied.position, &mut self.jobs, effects);

@@ -3,22 +3,27 @@
 //! Each of those queues has its own limit. So a flood of searches, or of reads that are ahead of
 //! the store, cannot crowd out a get that could be answered now. Anyone can ask for a position
 //! that will never come, so when too many wait, the one that is furthest ahead is refused.
+//!
+//! A costly query may take seconds. Its gateway is told so at every heartbeat, for as long as its desk
+//! makes progress, and so need not ask another copy. It is stopped once nobody waits for it.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 
-use meridian_model::query::{Query, QueryError};
-use meridian_model::{Instant, Peer, Position, codec, limits};
+use meridian_model::query::{Budget, Query, QueryError};
+use meridian_model::{Instant, Peer, Position, limits};
 use meridian_protocol::{Asked, Effect, Message, SendTo, Ticket};
 
 use super::audits::Audits;
 use super::job::{Desk, Job, Question, Response, Work};
+use crate::Gauge;
 
-/// What one queue may hold: some 40,000 small gets. Queries past it are refused.
+/// What one queue may hold: some 25,000 small gets. Queries past it are refused.
 pub(super) const QUEUE_BYTES: usize = 8 << 20;
 
 /// Urgent queries share a job up to about 16 small gets. More would save few hand-offs, and would
 /// make more of them wait for one that has to read the disk.
-const URGENT_JOB_BYTES: usize = 3 << 10;
+const URGENT_JOB_BYTES: usize = 5 << 10;
 
 struct Waiting {
     question: Question,
@@ -26,11 +31,21 @@ struct Waiting {
     weight: usize,
 }
 
+/// A costly query that a job is working on.
+struct Running {
+    asker: (Peer, Ticket),
+    until: Instant,
+    gauge: Arc<Gauge>,
+    /// At the last heartbeat.
+    spent: Option<u64>,
+}
+
 #[derive(Default)]
 struct Line {
     waiting: VecDeque<Waiting>,
     bytes: usize,
     jobs_out: usize,
+    running: Vec<Running>,
 }
 
 #[derive(Default)]
@@ -45,19 +60,20 @@ pub(super) struct Queries {
     replies: BTreeMap<Peer, Vec<(Ticket, Response)>>,
 }
 
-fn desk_of(query: &Query) -> Desk {
+fn desk_of(Question { query, budget, .. }: &Question) -> Desk {
     match query {
+        Query::Digest { .. } => Desk::Digest,
+        _ if *budget > Budget::Light => Desk::Costly(*budget),
         Query::Get(_) | Query::Events { .. } => Desk::Urgent,
         Query::Scan { .. } | Query::Search { .. } | Query::History { .. } => Desk::Query,
-        Query::Digest { .. } => Desk::Digest,
     }
 }
 
 impl Queries {
     pub(super) fn admit(&mut self, now: Instant, from: Peer, asked: Vec<Asked>, applied: Position) {
-        for Asked { ticket, at, once, patience, query } in asked {
-            let weight = size_of::<Waiting>() + codec::encoded_len(&query);
-            let question = Question { from, ticket, at, query };
+        for Asked { ticket, at, once, patience, budget, query } in asked {
+            let weight = size_of::<Waiting>() + query.cost();
+            let question = Question { from, ticket, at, budget, query };
             let waiting = Waiting { question, until: now + patience.min(limits::TIMEOUT), weight };
             if once.max(at) <= applied {
                 self.line_up(now, waiting);
@@ -77,6 +93,20 @@ impl Queries {
 
     pub(super) fn answered(&mut self, desk: Desk) {
         self.lines.entry(desk).or_default().jobs_out -= 1;
+    }
+
+    pub(super) fn answered_costly(&mut self, gauge: &Arc<Gauge>) {
+        for line in self.lines.values_mut() {
+            let done = line.running.extract_if(.., |it| Arc::ptr_eq(&it.gauge, gauge));
+            line.jobs_out -= done.count();
+        }
+    }
+
+    /// Only costly queries are worth looking for.
+    pub(super) fn cancel(&mut self, from: Peer, tickets: &[Ticket]) {
+        for (_, line) in self.lines.iter_mut().filter(|(desk, _)| matches!(desk, Desk::Costly(_))) {
+            line.drop_if(|asker, _| asker.0 == from && tickets.contains(&asker.1));
+        }
     }
 
     pub(super) fn tick(
@@ -102,9 +132,17 @@ impl Queries {
         }
     }
 
-    /// Drops the queries that nobody waits for any more.
-    pub(super) fn expire(&mut self, now: Instant) {
-        self.remove(|waiting| waiting.until < now);
+    /// Drops the queries that nobody waits for any more, and reports on the costly ones.
+    pub(super) fn heartbeat(&mut self, now: Instant) {
+        self.remove(|until| until < now);
+        for line in self.lines.values_mut() {
+            let has_moved = |it: &mut Running| it.spent.replace(it.gauge.spent()) != it.spent;
+            if line.running.iter_mut().map(has_moved).fold(false, |any, moved| any | moved) {
+                for (to, ticket) in line.askers() {
+                    self.replies.entry(to).or_default().push((ticket, Err(QueryError::InProgress)));
+                }
+            }
+        }
     }
 
     pub(super) fn refuse_all(&mut self) {
@@ -116,26 +154,27 @@ impl Queries {
         self.parked.len() + self.lines.values().map(|line| line.waiting.len()).sum::<usize>()
     }
 
-    fn remove(&mut self, goes: impl Fn(&Waiting) -> bool) -> Vec<Waiting> {
-        let parked = self.parked.extract_if(.., |_, waiting| goes(waiting));
+    /// `goes` is given the time until which a query is wanted.
+    fn remove(&mut self, goes: impl Fn(Instant) -> bool) -> Vec<Waiting> {
+        let parked = self.parked.extract_if(.., |_, waiting| goes(waiting.until));
         let mut removed: Vec<Waiting> = parked.map(|(_, waiting)| waiting).collect();
         self.parked_bytes -= removed.iter().map(|waiting| waiting.weight).sum::<usize>();
         for line in self.lines.values_mut() {
-            let gone: VecDeque<Waiting>;
-            (gone, line.waiting) = line.waiting.drain(..).partition(&goes);
-            line.bytes -= gone.iter().map(|waiting| waiting.weight).sum::<usize>();
-            removed.extend(gone);
+            removed.extend(line.drop_if(|_, until| goes(until)));
         }
         removed
     }
 
     fn line_up(&mut self, now: Instant, waiting: Waiting) {
-        let line = match desk_of(&waiting.question.query) {
+        let Question { from, ticket, budget, .. } = waiting.question;
+        let line = match desk_of(&waiting.question) {
             Desk::Digest if self.audits.ask(now, &waiting.question, waiting.until) => return,
             Desk::Digest => return self.refuse(&waiting),
             desk => self.lines.entry(desk).or_default(),
         };
-        if line.bytes >= QUEUE_BYTES {
+        if budget > Budget::Light && line.askers().any(|asker| asker == (from, ticket)) {
+            return;
+        } else if line.bytes >= QUEUE_BYTES {
             return self.refuse(&waiting);
         }
         line.bytes += waiting.weight;
@@ -149,24 +188,56 @@ impl Queries {
 }
 
 impl Line {
+    /// Who waits for each query that is waiting or running.
+    fn askers(&self) -> impl Iterator<Item = (Peer, Ticket)> {
+        let running = self.running.iter().filter(|it| !it.gauge.is_abandoned());
+        let waiting = self.waiting.iter().map(|it| (it.question.from, it.question.ticket));
+        running.map(|it| it.asker).chain(waiting)
+    }
+
+    /// Stops those that are running, and gives those that were waiting.
+    fn drop_if(&mut self, goes: impl Fn((Peer, Ticket), Instant) -> bool) -> VecDeque<Waiting> {
+        let running = self.running.iter().filter(|it| goes(it.asker, it.until));
+        running.for_each(|it| it.gauge.abandon());
+        let goes = |it: &Waiting| goes((it.question.from, it.question.ticket), it.until);
+        let gone: VecDeque<Waiting>;
+        (gone, self.waiting) = self.waiting.drain(..).partition(goes);
+        self.bytes -= gone.iter().map(|waiting| waiting.weight).sum::<usize>();
+        gone
+    }
+
     fn job(&mut self, now: Instant, desk: Desk) -> Option<Job> {
         if self.jobs_out == desk.width() {
             return None;
         }
-        let room = if desk == Desk::Urgent { URGENT_JOB_BYTES } else { 1 };
-        let (mut questions, mut bytes) = (Vec::new(), 0);
-        while bytes < room
-            && let Some(Waiting { question, until, weight }) = self.waiting.pop_front()
-        {
-            self.bytes -= weight;
-            if until >= now {
-                bytes += weight;
-                questions.push(question);
-            }
+        let Waiting { question, until, weight } = self.pop(now)?;
+        self.jobs_out += 1;
+        if let Desk::Costly(budget) = desk {
+            let (asker, gauge) = ((question.from, question.ticket), Arc::new(Gauge::new(budget)));
+            self.running.push(Running { asker, until, gauge: Arc::clone(&gauge), spent: None });
+            return Some(Job(Work::AnswerCostly { question, gauge }));
         }
-        (!questions.is_empty()).then(|| {
-            self.jobs_out += 1;
-            Job(Work::Answer { desk, questions })
-        })
+        let (mut questions, mut bytes) = (vec![question], weight);
+        while desk == Desk::Urgent
+            && bytes < URGENT_JOB_BYTES
+            && let Some(next) = self.pop(now)
+        {
+            bytes += next.weight;
+            questions.push(next.question);
+        }
+        Some(Job(Work::Answer { desk, questions }))
+    }
+
+    /// The first that is still wanted.
+    fn pop(&mut self, now: Instant) -> Option<Waiting> {
+        let popped = std::iter::from_fn(|| self.waiting.pop_front());
+        popped.inspect(|waiting| self.bytes -= waiting.weight).find(|it| it.until >= now)
+    }
+}
+
+/// A replica that is dropped leaves no thread working for it.
+impl Drop for Running {
+    fn drop(&mut self) {
+        self.gauge.abandon();
     }
 }

@@ -29,6 +29,10 @@ impl<'a> Record<'a> {
         postcard::from_bytes(self.bytes).map_err(|_| DecodeError::Malformed)
     }
 
+    pub(super) fn bytes(&self) -> usize {
+        self.bytes.len()
+    }
+
     pub(super) fn decode(&self) -> Result<(Write, Region, Option<RequestId>), DecodeError> {
         codec::decode(self.bytes)
     }

@@ -16,7 +16,7 @@ use std::ops::ControlFlow;
 use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, Mutex, MutexGuard, RwLock, RwLockReadGuard, RwLockWriteGuard};
 
-use meridian_model::codec::{self, DecodeError};
+use meridian_model::codec;
 use meridian_model::query::{Answer, Digest, Query, QueryError};
 use meridian_model::{Buckets, Position};
 use meridian_protocol::records::FeedBatch;
@@ -114,7 +114,7 @@ impl Stream {
         view: &View<'_>,
         after: Position,
         through: Position,
-        mut visit: impl FnMut(&Block, Position) -> Result<ControlFlow<()>, DecodeError>,
+        mut visit: impl FnMut(&Block, Position) -> Result<ControlFlow<()>, AnswerError>,
     ) -> Result<(), AnswerError> {
         view.check(after)?;
         let mut seen = after;
@@ -126,7 +126,7 @@ impl Stream {
             } else {
                 let next = tail.closed.partition_point(|block| block.last() <= Some(seen));
                 let Some(block) = tail.closed.get(next).cloned() else {
-                    return Ok(visit(&tail.open, seen).map(drop)?);
+                    return visit(&tail.open, seen).map(drop);
                 };
                 drop(tail);
                 block
@@ -146,10 +146,13 @@ impl Stream {
         after: Position,
         seen: Position,
     ) -> Result<Arc<Block>, AnswerError> {
+        view.gauge.spend(BLOCK_BYTES)?;
         let mut rows = self.engine.range(&block_key(seen.next()), &AFTER_BLOCKS);
         // Had the next block been dropped just now, a later one would come in its place.
         view.check(after)?;
-        let block = rows.next().transpose()?.map(|row| Block::decode(&row.value)).transpose()?;
+        let row = rows.next().transpose()?;
+        view.gauge.spend(row.as_ref().map_or(0, |row| row.value.len()))?;
+        let block = row.map(|row| Block::decode(&row.value)).transpose()?;
         let block = block.filter(|block| block.last() > Some(seen));
         let missing = || StoreError::Damaged(format!("the stream has no block after {seen}"));
         Ok(block.ok_or_else(missing)?.into())
@@ -227,7 +230,7 @@ impl Schema for Stream {
         match query {
             Query::Events { filter, after, limit } => {
                 let newest = view.newest().max(*after);
-                let mut page = Page::new(filter, *limit, newest);
+                let mut page = Page::new(filter, view.gauge, *limit, newest);
                 self.walk(view, *after, newest, |block, seen| page.gather(block, seen))?;
                 Ok(page.finish())
             }

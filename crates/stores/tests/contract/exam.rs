@@ -1,6 +1,6 @@
 //! Puts every kind of query that a store answers to it and to the model, at one position.
 
-use meridian_model::query::{Answer, Digest, Query, QueryError};
+use meridian_model::query::{Answer, Digest, EntityState, Query, QueryError};
 use meridian_model::{Key, Position, StoreKind};
 use meridian_stores::{AnswerError, Store, Tuning};
 use rand::RngExt;
@@ -64,7 +64,8 @@ impl Exam<'_> {
     fn get(&mut self, state: &State) {
         let wanted: Vec<_> =
             (0..8).map(|_| (self.traffic.key_to_read(), self.traffic.selection())).collect();
-        let Answer::Entities { entities, removals_after } = self.ask(&Query::Get(wanted.clone()))
+        let Answer::Entities { entities, removals_after, .. } =
+            self.ask(&Query::Get(wanted.clone()))
         else {
             panic!("not the answer to a get")
         };
@@ -80,24 +81,34 @@ impl Exam<'_> {
 
     fn scan(&mut self, state: &State) {
         let (filter, limit) = (self.traffic.filter(), self.traffic.limit());
-        let got = pages(limit, |after: Option<&(Key, _)>| {
-            let after = after.map(|(key, _)| key.clone());
-            match self.ask(&Query::Scan { filter: filter.clone(), after, limit }) {
-                Answer::Scanned { entities, more } => (entities, more),
-                other => panic!("{other:?} does not answer a scan"),
+        let (mut got, mut after_attribute) = (Vec::<(Key, EntityState)>::new(), None);
+        loop {
+            let (after, filter) = (got.last().map(|(key, _)| key.clone()), filter.clone());
+            let is_resumed = after_attribute.is_some();
+            let query = Query::Scan { filter, after, after_attribute, limit };
+            let Answer::Scanned { mut entities, more, partial } = self.ask(&query) else {
+                panic!("not the answer to {query:?}")
+            };
+            assert!(entities.len() <= limit as usize && !(more && entities.is_empty()));
+            assert!(got.len() < 100_000, "the pages never end");
+            if is_resumed {
+                let ((key, rest), begun) = (entities.remove(0), got.last_mut().unwrap());
+                assert_eq!(key, begun.0);
+                begun.1.cells.extend(rest.cells);
             }
-        });
+            got.extend(entities);
+            after_attribute =
+                partial.then(|| got[got.len() - 1].1.cells.last().unwrap().attribute.clone());
+            if !more {
+                break;
+            }
+        }
         let mut expected = state.clone();
         expected
             .retain(|key, it| filter.matches(key) && it.cells.iter().any(|it| it.value.is_some()));
-        let due = self.removals_due();
-        let plain = |(key, entity)| (key, forgetting(entity, due));
-        assert_eq!(
-            got.into_iter().map(plain).collect::<Vec<_>>(),
-            expected.into_iter().map(plain).collect::<Vec<_>>(),
-            "{filter:?} at {}",
-            self.at
-        );
+        let present = |(key, entity)| (key, forgetting(entity, self.at));
+        let expected = Vec::from_iter(expected.into_iter().map(present));
+        assert_eq!(got, expected, "{filter:?} at {}", self.at);
     }
 
     fn search(&mut self, state: &State) {

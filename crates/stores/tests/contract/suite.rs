@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use meridian_model::query::{Query, QueryError};
-use meridian_model::{FoldNumber, Position, StoreKind};
+use meridian_model::{Entry, FoldNumber, Position, Region, StoreKind, ValueRef, Write, limits};
 use meridian_protocol::records::Mark;
 use meridian_stores::{Chunk, Gauge, StoreError, Tuning};
 use rand::RngExt;
@@ -12,13 +12,14 @@ use rand::RngExt;
 use crate::disk::Disk;
 use crate::exam::{Exam, oldest};
 use crate::rig::{Rig, chunks};
-use crate::traffic::Traffic;
+use crate::traffic::{BUCKETS, Traffic};
 
 macro_rules! contract {
     ($($name:ident: $kind:ident),* $(,)?) => {$(
         mod $name {
             crate::suite::contract!(@tests $kind:
                 answers_at_every_kept_position,
+                an_entity_larger_than_a_page_is_like_any_other,
                 resumes_from_a_real_disk,
                 resumes_after_a_failure_at_every_step,
                 answers_while_it_applies_and_saves,
@@ -55,6 +56,32 @@ pub(crate) fn answers_at_every_kept_position(kind: StoreKind) {
             rig.examine(&*store, 1);
         }
     }
+}
+
+pub(crate) fn an_entity_larger_than_a_page_is_like_any_other(kind: StoreKind) {
+    let (mut rig, disk) = (Rig::new(kind, 40), Disk::real());
+    let entity =
+        std::iter::repeat_with(|| rig.traffic.key()).find(|key| BUCKETS.holds(key)).unwrap();
+    let value = "x".repeat(limits::PAGE_BYTES / 10);
+    // It grows, loses some attributes, is removed, and grows again.
+    for nth in 0..40 {
+        let value = (nth % 7 != 6).then_some(ValueRef::String(&value));
+        let changes = [(format!("part{}", nth % 17), value)].into_iter().collect();
+        let writes = vec![Write { entity: entity.clone(), removed: nth == 22, changes }];
+        let mut batch = rig.traffic.empty_batch(1);
+        batch.entries =
+            vec![Entry { position: batch.through, origin: Region(0), id: None, writes }];
+        rig.model.feed.push(batch);
+    }
+    let store = rig.open(&disk);
+    rig.follow(&*store, 40).unwrap();
+    rig.examine(&*store, 3);
+    store.save().unwrap();
+    let other = Disk::real();
+    let twin = rig.open(&other);
+    chunks(&*store, || ()).1.iter().for_each(|chunk| twin.restore(chunk).unwrap());
+    rig.follow(&*twin, 60).unwrap();
+    rig.examine(&*twin, 13);
 }
 
 pub(crate) fn resumes_from_a_real_disk(kind: StoreKind) {

@@ -6,15 +6,15 @@ mod world;
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use meridian_model::query::{Answer, AuditId, Filter, Query, QueryError};
+use meridian_model::query::{Answer, AuditId, Budget, Filter, Query, QueryError};
 use meridian_model::{Index, Peer, Position, Region, Selection, Value, codec};
 use meridian_protocol::disk::TapeId;
 use meridian_protocol::records::FeedBatch;
 use meridian_protocol::status::Activity;
-use meridian_protocol::{Flow, Input, Message, Order};
+use meridian_protocol::{Flow, Input, Message, Order, Ticket};
 use meridian_stores::Desk;
 
-use world::{ME, NEAR, World, stripe};
+use world::{GATEWAY, ME, NEAR, World, stripe};
 
 fn get(entity: &str) -> Query {
     Query::Get(vec![(entity.into(), Selection::All)])
@@ -80,7 +80,8 @@ fn answers_to_one_gateway_share_a_message() {
 fn a_flood_of_slow_or_early_queries_is_refused_and_holds_up_no_get() {
     let mut world = following(3);
     world.stuck = vec![Desk::Query, Desk::Digest, Desk::Save];
-    let scan = Query::Scan { filter: Filter::default(), after: None, limit: 1 };
+    let scan =
+        Query::Scan { filter: Filter::default(), after: None, after_attribute: None, limit: 1 };
     let floods = [(3, scan), (3, Query::digest(Position(0))), (9, get("a"))];
     for ((at, query), first) in floods.iter().zip([100_000, 200_000, 300_000]) {
         world.ask(first..first + 100_000, *at, query);
@@ -90,6 +91,45 @@ fn a_flood_of_slow_or_early_queries_is_refused_and_holds_up_no_get() {
     world.ask([1], 3, &get("entity/3"));
     world.run_for(2);
     assert_eq!(found(&world, 1), Some(Value::Integer(3)));
+}
+
+#[test]
+fn a_query_that_passes_its_budget_says_so_and_holds_up_no_lighter_one() {
+    let mut world = following(3);
+    let many =
+        Query::Get(Vec::from_iter((0..150).map(|nth| (format!("e{nth}").into(), Selection::All))));
+    world.stuck = vec![Desk::Costly(Budget::Heavy)];
+    world.ask_within(Budget::Heavy, 10..20, 3, &many);
+    world.ask([1], 3, &many);
+    world.ask_within(Budget::Medium, [2], 3, &many);
+    world.run_for(2);
+    assert_eq!(world.answers()[&1], &Err(QueryError::OverBudget(Budget::Light)));
+    assert_eq!(found(&world, 2), None);
+}
+
+#[test]
+fn a_costly_query_is_reported_on_only_while_its_desk_moves_and_is_stopped_when_unwanted() {
+    let mut world = following(3);
+    world.stuck = vec![Desk::Costly(Budget::Heavy)];
+    world.ask_within(Budget::Heavy, [1, 2, 3, 3], 3, &get("entity/1"));
+    world.until(|world| world.answers().len() == 3);
+    assert!(world.answers().values().all(|answer| **answer == Err(QueryError::InProgress)));
+    let answers = |world: &World| -> Vec<u64> {
+        let sent = world.sent.iter().flat_map(|(_, _, message)| match message {
+            Message::Answers { answers, .. } => &answers[..],
+            _ => &[],
+        });
+        sent.map(|(ticket, _)| ticket.0).collect()
+    };
+    world.run_for(1_000);
+    assert_eq!(answers(&world), [1, 2, 3]);
+
+    // The first is running, and the second is waiting.
+    let message = Message::Cancel(vec![Ticket(1), Ticket(2)]);
+    world.input(ME, Input::Message { from: GATEWAY, message });
+    world.stuck.clear();
+    world.run_for(10);
+    assert_eq!((answers(&world), found(&world, 3)), (vec![1, 2, 3, 3], Some(Value::Integer(1))));
 }
 
 #[test]

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use meridian_model::cluster::{ClusterFile, Node, Shards};
-use meridian_model::query::{Answer, Query, QueryError};
+use meridian_model::query::{Answer, Budget, Query, QueryError};
 use meridian_model::{
     Changes, Cluster, ClusterId, Entry, Index, Instant, Key, Lane, LogTime, Peer, Position, Region,
     Shard, StoreKind, Stripe, ValueRef, Write, codec,
@@ -179,8 +179,19 @@ impl World {
     }
 
     pub(crate) fn ask(&mut self, tickets: impl IntoIterator<Item = u64>, at: u64, query: &Query) {
+        self.ask_within(Budget::Light, tickets, at, query);
+    }
+
+    pub(crate) fn ask_within(
+        &mut self,
+        budget: Budget,
+        tickets: impl IntoIterator<Item = u64>,
+        at: u64,
+        query: &Query,
+    ) {
         let (at, patience) = (Position(at), Duration::from_secs(2));
-        let ask = |it| Asked { ticket: Ticket(it), at, once: at, patience, query: query.clone() };
+        let ask =
+            |it| Asked { ticket: Ticket(it), at, once: at, patience, budget, query: query.clone() };
         let message = Message::Queries(tickets.into_iter().map(ask).collect());
         self.input(ME, Input::Message { from: GATEWAY, message });
     }

@@ -23,7 +23,8 @@ fn a_read_is_wrong() {
 fn a_scan_omits_an_entity() {
     caught(WrongScan, |world| {
         let (filter, at) = (Filter::default(), At::Latest);
-        let op = world.send(0, Call::Scan { filter, after: None, limit: 99, at });
+        let op =
+            world.send(0, Call::Scan { filter, after: None, after_attribute: None, limit: 99, at });
         part!(op, Reply::Scan { entities, .. } => _ = entities.remove(7));
     });
 }

@@ -186,14 +186,23 @@ impl Layer {
         }
     }
 
-    pub(super) fn search(&self, search: &mut Search<'_>, buffer: &mut Vec<u8>) -> Flow {
+    pub(super) fn search(
+        &self,
+        search: &mut Search<'_>,
+        steps: &mut usize,
+        buffer: &mut Vec<u8>,
+    ) -> Flow {
         let mut link = self.heads().find(self.hash(search.key)).1;
         while let Some(at) = link.checked_sub(1) {
             let record = self.record(at as usize);
             link = record.older;
-            if record.version >= search.below
-                || self.arena.read(record.key_at, record.key_bytes, buffer) != search.key
-            {
+            if record.version >= search.below {
+                *steps = steps.saturating_sub(1);
+                if *steps == 0 {
+                    return Ok(ControlFlow::Break(()));
+                }
+                continue;
+            } else if self.arena.read(record.key_at, record.key_bytes, buffer) != search.key {
                 continue;
             }
             let value = record.value_bytes.map(|it| self.arena.read(record.value_at(), it, buffer));

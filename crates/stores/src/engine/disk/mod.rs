@@ -220,10 +220,20 @@ impl DiskEngine {
 
 impl Engine for DiskEngine {
     fn versions(&self, key: &[u8], at: Position, visit: Visit<'_>) -> Result<(), StoreError> {
+        self.versions_within(key, at, &mut { usize::MAX }, visit)
+    }
+
+    fn versions_within(
+        &self,
+        key: &[u8],
+        at: Position,
+        steps: &mut usize,
+        visit: Visit<'_>,
+    ) -> Result<(), StoreError> {
         let (shape, mut search) = (self.shared.shape(), Search::new(key, at, visit));
         let buffer = &mut Vec::new();
         for layer in shape.layers() {
-            if layer.search(&mut search, buffer)?.is_break() {
+            if layer.search(&mut search, steps, buffer)?.is_break() {
                 return Ok(());
             }
         }

@@ -1,0 +1,124 @@
+//! Large entities, which have a row for each attribute.
+//!
+//! Plain writes are acked before any store sees them, so nothing can limit an entity's size. Once
+//! its image would pass [`Tuning::split_bytes`](crate::Tuning::split_bytes) it is *split*, and stays
+//! so until it is removed. Writing or reading an attribute of it then costs the same however many
+//! others it has. Copies may split at different positions; no answer shows it.
+//!
+//! Each split has an id, which starts its attributes' keys. A removal touches none of those rows: it
+//! only ends the split, and sweeps drop them once no kept position can see it.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use meridian_model::codec::DecodeError;
+use meridian_model::{Key, Lookup, Position};
+
+use super::row::{ATTRIBUTE, SPLIT};
+use crate::StoreError;
+use crate::engine::{Engine, Rows};
+
+/// No id is used twice.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct SplitId {
+    pub(super) at: Position,
+    /// Tells apart the entities that were split at one position.
+    pub(super) number: u32,
+}
+
+impl SplitId {
+    /// The key of the split's own row.
+    pub(super) fn key(self) -> Vec<u8> {
+        [&[SPLIT][..], &self.at.0.to_be_bytes(), &self.number.to_be_bytes()].concat()
+    }
+
+    pub(super) fn attribute_key(self, name: &str) -> Vec<u8> {
+        let (at, number) = (self.at.0.to_be_bytes(), self.number.to_be_bytes());
+        [&[ATTRIBUTE][..], &at, &number, name.as_bytes()].concat()
+    }
+
+    /// Of either kind of key.
+    pub(super) fn in_key(key: &[u8]) -> Result<Self, DecodeError> {
+        let parse = || {
+            let (at, rest) = key.get(1..)?.split_first_chunk()?;
+            let number = u32::from_be_bytes(*rest.first_chunk()?);
+            Some(Self { at: Position(u64::from_be_bytes(*at)), number })
+        };
+        parse().ok_or(DecodeError::Malformed)
+    }
+}
+
+/// The rows of every large entity's attributes.
+pub(super) fn all_attributes(engine: &dyn Engine) -> Rows {
+    engine.range(&[ATTRIBUTE], &[ATTRIBUTE + 1])
+}
+
+/// The splits that a kept position can see, each with the removal that ended it, if any has.
+#[derive(Clone, Default)]
+pub(super) struct Visible(Arc<Mutex<BTreeMap<SplitId, Option<Position>>>>);
+
+impl Visible {
+    pub(super) fn contains(&self, split: SplitId) -> bool {
+        self.lock().contains_key(&split)
+    }
+
+    /// `oldest` must be of a horizon that is saved.
+    pub(super) fn forget_through(&self, oldest: Position) {
+        self.lock().retain(|_, ended| ended.is_none_or(|ended| ended > oldest));
+    }
+
+    fn lock(&self) -> MutexGuard<'_, BTreeMap<SplitId, Option<Position>>> {
+        self.0.lock().expect("no holder panics")
+    }
+}
+
+/// The writer's list of the entities that are split now. It takes a key for each that has been
+/// given 64 KiB, which is less than the engine's own filters and indexes take for that much.
+#[derive(Default)]
+pub(super) struct Splits {
+    current: Lookup<Key, SplitId>,
+    last: SplitId,
+    pub(super) visible: Visible,
+}
+
+impl Splits {
+    pub(super) fn open(engine: &dyn Engine) -> Result<Self, StoreError> {
+        let mut splits = Self::default();
+        for row in engine.range(&[SPLIT], &[SPLIT + 1]) {
+            let row = row?;
+            let split = SplitId::in_key(&row.key)?;
+            // The newest row of each comes first.
+            if splits.visible.contains(split) {
+                continue;
+            }
+            splits.visible.lock().insert(split, row.value.is_empty().then_some(row.version));
+            if !row.value.is_empty() {
+                let entity = Key::from_utf8(&*row.value).map_err(|_| DecodeError::Malformed)?;
+                splits.current.insert(entity, split);
+            }
+        }
+        Ok(splits)
+    }
+
+    #[inline]
+    pub(super) fn of(&self, entity: &str) -> Option<SplitId> {
+        self.current.get(entity).copied()
+    }
+
+    pub(super) fn begin(&mut self, engine: &dyn Engine, entity: &Key, at: Position) -> SplitId {
+        let number = if self.last.at == at { self.last.number + 1 } else { 0 };
+        self.last = SplitId { at, number };
+        self.current.insert(entity.clone(), self.last);
+        self.visible.lock().insert(self.last, None);
+        engine.put_version(&self.last.key(), at, entity.as_bytes());
+        self.last
+    }
+
+    /// Does nothing unless the entity is split.
+    pub(super) fn end(&mut self, engine: &dyn Engine, entity: &str, at: Position) {
+        if let Some(split) = self.current.remove(entity) {
+            self.visible.lock().insert(split, Some(at));
+            engine.put_version(&split.key(), at, &[]);
+        }
+    }
+}
