@@ -36,7 +36,7 @@ pub(super) struct Room {
     /// Until it is at its quota, or the table is full for it.
     pub free: usize,
     /// Until it has used half of its quota.
-    free_for_large: usize,
+    ample: usize,
     /// It has used an eighth of what it could have.
     pub is_crowded: bool,
     /// A gateway's ids are kept only while their calls last, and serve every holder at once.
@@ -67,7 +67,7 @@ impl<'a> Quota<'a> {
         let free = if is_gateways { own } else { own.min(shared.max(guaranteed)) };
         Room {
             free,
-            free_for_large: (self.bytes / 2).saturating_sub(used).min(free),
+            ample: (self.bytes / 2).saturating_sub(used).min(free),
             is_crowded: 8 * used >= used + free,
             is_never_refused: is_gateways,
         }
@@ -75,13 +75,17 @@ impl<'a> Quota<'a> {
 }
 
 impl Room {
+    pub(super) fn is_ample_for(self, growth: usize) -> bool {
+        growth <= self.ample
+    }
+
     /// Whether the account may grow by `growth`, for an entry of `bytes`.
     ///
     /// Large entries are kept out of the second half of a quota. So whoever shares an account with
     /// others cannot fill it with a few requests. They are rejections and declines, so to refuse
     /// one holds up no commit.
     pub(super) fn takes(self, growth: usize, bytes: usize) -> bool {
-        let free = if bytes > SESSION_BYTES { self.free_for_large } else { self.free };
+        let free = if bytes > SESSION_BYTES { self.ample } else { self.free };
         self.is_never_refused || growth <= free
     }
 }

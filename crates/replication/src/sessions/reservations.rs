@@ -7,7 +7,7 @@ use meridian_model::{Key, Lookup};
 use meridian_protocol::Denial;
 
 use super::quota::{GATEWAYS, Quota};
-use super::session::Entry;
+use super::session::{Entry, SESSION_BYTES};
 use super::{Sessions, Weighed};
 
 #[derive(Debug, Default)]
@@ -39,18 +39,20 @@ impl Reservations {
         if account == GATEWAYS {
             return Ok(Reservation::default());
         }
-        let (entry, earlier) = (Entry::bytes_for(ending), amount(&self.entries, client));
+        let entry = Entry::bytes_for(ending);
         let room = sessions.room(stamp, amount(&self.growth, account), self.all_growth);
+        // With room to spare, it is quicker to set aside the most that it could take than to look.
+        if room.is_ample_for(SESSION_BYTES + entry) {
+            return Ok(self.hold(stamp, Reservation { entry: 0, growth: SESSION_BYTES + entry }));
+        }
+        let earlier = amount(&self.entries, client);
         let with_earlier = sessions.growth(stamp, earlier + entry, room);
         let growth = if earlier == 0 { with_earlier } else { with_earlier.min(entry) };
         if !room.takes(growth, entry) {
             let is_over = !sessions.has_room(stamp, ending);
             return Err(if is_over { Denial::OverQuota } else { Denial::Deferred });
         }
-        add(&mut self.entries, client, entry);
-        add(&mut self.growth, account, growth);
-        self.all_growth += growth;
-        Ok(Reservation { entry, growth })
+        Ok(self.hold(stamp, Reservation { entry, growth }))
     }
 
     /// The request is now in the table.
@@ -58,6 +60,13 @@ impl Reservations {
         subtract(&mut self.entries, &stamp.id.client, entry);
         subtract(&mut self.growth, Quota::of(stamp).account, growth);
         self.all_growth -= growth;
+    }
+
+    fn hold(&mut self, stamp: &Stamp, reservation: Reservation) -> Reservation {
+        add(&mut self.entries, &stamp.id.client, reservation.entry);
+        add(&mut self.growth, Quota::of(stamp).account, reservation.growth);
+        self.all_growth += reservation.growth;
+        reservation
     }
 }
 
