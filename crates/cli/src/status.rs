@@ -34,9 +34,10 @@ pub(crate) async fn run(context: &Context) -> Result<Exit> {
     let cluster = &survey.cluster;
     let regions: Vec<_> = cluster.regions().map(|region| view(&survey, region)).collect();
     let merger = survey.merger_leader().map(|leader| survey.host_name(leader));
-    let (problems, hottest) = (survey.problems(), survey.hottest());
+    let (symptoms, hottest) = (survey.symptoms(), survey.hottest());
+    let problems = Vec::from_iter(symptoms.iter().map(|symptom| symptom.text.clone()));
     let ids = survey.fullest_ids().map(|(_, used)| used);
-    let findings = diagnose(cluster, survey.symptoms());
+    let findings = diagnose(cluster, symptoms);
     let nodes = cluster.nodes().iter().zip(&survey.nodes).map(|(node, answer)| {
         json!({"name": node.name, "region": node.region, "http": cluster.url(node),
                "up": answer.is_ok(), "status": answer.as_ref().ok()})

@@ -156,9 +156,11 @@ impl Survey {
         })
     }
 
-    /// Everything that is wrong, as sentences. A healthy cluster has none.
+    /// Everything that is wrong with the cluster itself, as sentences. A healthy one has none. A
+    /// quota that its clients have used up is left out, so that nobody waits for it to start or heal.
     pub fn problems(&self) -> Vec<String> {
-        self.symptoms().into_iter().map(|symptom| symptom.text).collect()
+        let own = self.symptoms().into_iter().filter(|it| it.ailment != Ailment::IdsFull);
+        own.map(|symptom| symptom.text).collect()
     }
 
     pub fn symptoms(&self) -> Vec<Symptom> {

@@ -2,6 +2,7 @@
 
 use futures_util::future::join_all;
 use meridian_local::http::{self, Server};
+use meridian_local::{Survey, wait_for};
 use meridian_model::Credentials;
 use serde_json::{Value, json};
 
@@ -68,6 +69,8 @@ async fn past_its_quota_of_ids_only_that_token_is_refused_and_status_names_it() 
     let (_, status) =
         eventually("status", async || Some(site.run("status")).filter(is_named)).await;
     assert!(status.contains("greedy") && !status.contains("modest"), "{status}");
+    let is_serving = wait_for(site.local.cluster(), PATIENCE, Survey::is_healthy).await;
+    assert!(is_serving.is_ok(), "a cluster in this state must be able to start");
     let server = Server { address: site.address(), credentials: Some(site.operator()) };
     let (_, metrics) = http::request(server, "/metrics", None, PATIENCE).await.unwrap();
     let metrics = String::from_utf8_lossy(&metrics);
