@@ -34,4 +34,4 @@ readiness goes back. On the normal path it is one comparison for each stripe.
 protect no other region's data, and would weaken a cut-off region, which gets no folds. What changes is
 `status`: the disk counts as its group's bad one until it is restocked. The simulator waits for the same.
 
-**What is weak.** The rule for later folds has a test of its own, but no simulated run has needed it.
+**What is weak.** The rule for later folds has [tests of its own](../crates/roles/tests/readiness.rs), but no simulated run has needed it.

@@ -108,3 +108,22 @@ The third was at first only narrowed; [request-ids.md](request-ids.md) says how 
 - Load. A run logs a few hundred entries, so limits counted in megabytes, the metering of a large
   backlog, and promise 21 are left to the benchmark.
 - Anything that takes more than a minute, such as forgetting a silent client after 35.
+
+## Rules that it could not see
+
+An independent review broke ten rules of the roles, one at a time, and four of those mutants survived. None is harmless. Three keep a *spare*, and do no harm until
+just the wrong machines fail as well. So the oracle now checks [each spare](../crates/sim/src/oracle/spares.rs) at the moment when it is relied on, and a
+[new fault](../crates/sim/src/laggards.rs) makes most copies of one thing lag together, which faults that strike machines seldom do.
+
+| the rule | without it | now caught by |
+|---|---|---|
+| Two voters stand for two disks of a stripe. | A fold rests on one disk abroad. | A final fold's data must be on most disks of two regions: `ShareOneDisk`. |
+| A judge keeps within a window of its own disk. | After a power loss, no screen could answer any judge again. | Some judge must have synced each ruling's horizon: `OutrunOwnDisk`. |
+| The log is kept until two regions' stores have it. | The loss of a region takes a store's only copy. | Every trim of shares is held against what the stores have saved: `TrimStoredOnce`. |
+| An unvouched replica does not count its own disk. | An old disk commits a deposed leader's record. | A leader that sleeps through its deposal, and wakes beside such a disk: `HoldUnvouched`. |
+
+We tried the other six as well. The simulator caught the two that count unsynced records, and a test of the stripe's caught the ack by a deposed leader. The three
+that are left passed the crates' tests, and two of them were also tried on 120 seeds, which they passed. Rulings that are trimmed too soon are now `TrimUnshared`. Readiness that outlives a wiped disk, and a
+re-check that ignores forgotten removals, each have a test of their own.
+
+At first the rule for trims failed on good code. A replica that is catching up, or is in a rebuilt region, drops the shares whose batches it has had to skip. It was never a whole copy of those.

@@ -16,6 +16,7 @@ const CHECKS: &[(&str, &str)] = &[
     ("lint", "clippy --workspace --all-targets --locked -- -D warnings"),
     ("tests", "test --workspace --locked"),
     ("simulator", "run --release --locked -p meridian-sim -- 0..2000"),
+    ("replacements", "run --release --locked -p meridian-sim -- 200000000..200000100"),
     ("links", "run --release --locked -p meridian-sim -- 750000000..750000400"),
     ("disasters", "run --release --locked -p meridian-sim -- 1000000000..1000000400"),
     ("crowds", "run --release --locked -p meridian-sim -- 2000000000..2000000200"),

@@ -118,3 +118,24 @@ impl Recheck {
         Some(())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A store that has forgotten a removal shows the entity just as if it had never been written.
+    #[test]
+    fn a_read_from_before_the_removals_that_a_store_remembers_is_not_cleared() {
+        for attributes in [Selection::All, Selection::only(["holder"])] {
+            let read = Read { entity: "slot/7".into(), attributes, position: Position(5) };
+            let transaction = Transaction { reads: vec![read], ..Transaction::default() };
+            let overtaken = |removals_after| {
+                let evidence =
+                    gather(&transaction, Position(9), &[EntityState::default()], removals_after);
+                evidence.expect("it has no inputs").overtaken
+            };
+            assert_eq!(overtaken(Position(5)), Some(Vec::new()));
+            assert_eq!(overtaken(Position(6)), None);
+        }
+    }
+}

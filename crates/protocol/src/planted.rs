@@ -17,6 +17,16 @@ pub enum Bug {
     CountHeads,
     /// A voter takes a fold before its region holds the data.
     IgnoreGate,
+    /// Two voters may both speak for one stripe replica's disk.
+    ShareOneDisk,
+    /// A replica that is not vouched for says what it holds, and counts that itself.
+    HoldUnvouched,
+    /// A judge rules on, however far behind its disk is.
+    OutrunOwnDisk,
+    /// The log is trimmed once one region's stores have saved it.
+    TrimStoredOnce,
+    /// A hub that is short of room trims rulings which the stripes have yet to get.
+    TrimUnshared,
     /// The certifier never looks at a transaction's second read.
     IgnoreRead,
     /// The judge remembers a rejected transaction's writes.

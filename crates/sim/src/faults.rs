@@ -14,6 +14,7 @@ use meridian_protocol::status::{Activity, Status};
 use meridian_protocol::{Order, Standing};
 
 use crate::dice::Dice;
+use crate::laggards::{self, Laggards};
 use crate::tasks::{Handle, Sim};
 use crate::world::{Backup, Node, World, regions_of_nodes};
 use crate::{coup, replacement};
@@ -45,11 +46,14 @@ pub(crate) enum Fault {
     OldDisk,
     /// What two replicas commit, one forgets, and the other is cut off; the third never heard of it.
     Amnesia,
+    /// A leader sleeps while it is deposed, and wakes beside a follower that has forgotten that.
+    StaleLeader,
     /// See [`crate::replacement`].
     Replacement,
     /// Node after node crashes and is back at once, so that faults land inside recoveries.
     Flap,
     HoldStore,
+    Lag(Laggards),
     /// Some stores' disks fail a few steps into their next saves.
     TornSave,
     Resign,
@@ -63,7 +67,7 @@ pub(crate) enum Scope {
 }
 
 impl Fault {
-    pub(crate) const ALL: [Self; 28] = [
+    pub(crate) const ALL: [Self; 33] = [
         Self::Crash(Scope::Node),
         Self::Crash(Scope::Node),
         Self::Crash(Scope::Region),
@@ -87,15 +91,23 @@ impl Fault {
         Self::EmptyDisk,
         Self::OldDisk,
         Self::Amnesia,
+        Self::StaleLeader,
         Self::Replacement,
         Self::Flap,
         Self::HoldStore,
+        Self::Lag(Laggards::Shard),
+        Self::Lag(Laggards::Mirrors),
+        Self::Lag(Laggards::Screens),
+        Self::Lag(Laggards::Shares),
         Self::TornSave,
         Self::Resign,
     ];
 
     pub(crate) fn spoils_disks(self) -> bool {
-        matches!(self, Self::EmptyDisk | Self::OldDisk | Self::Amnesia | Self::Replacement)
+        matches!(
+            self,
+            Self::EmptyDisk | Self::OldDisk | Self::Amnesia | Self::StaleLeader | Self::Replacement
+        )
     }
 
     /// The faults that promises 19 and 20 say this cluster rides out, one at a time.
@@ -197,6 +209,7 @@ impl Nemesis {
                 self.spoil(backups, dice.up_to(span / 2)).await;
             }
             Fault::Amnesia => self.amnesia(victim, &mut dice).await,
+            Fault::StaleLeader => self.stale_leader(victim, &mut dice).await,
             Fault::Replacement => replacement::tell(&self.sim, &self, victim, span).await,
             Fault::Flap => {
                 for _ in 0..dice.within(2..=8) {
@@ -210,6 +223,7 @@ impl Nemesis {
                 let free = |world: &mut World, peer| world.order(peer, Order::Hold(false));
                 self.hold(&[dice.pick(&self.stores())], span, hold, free).await;
             }
+            Fault::Lag(who) => laggards::tell(&self.sim, &self, who, span).await,
             Fault::TornSave => {
                 let fail = |world: &mut World, peer| {
                     let steps = world.dice.within(0..=16);
@@ -242,7 +256,20 @@ impl Nemesis {
         self.sim.join(&[silence]).await;
     }
 
-    async fn hold(
+    async fn stale_leader(&self, sleeper: Node, dice: &mut Dice) {
+        let [forgetful, successor] = self.fellows(sleeper)[..] else { return };
+        let (backups, nap) = (self.copy_disks(forgetful, true), dice.millis(1_000..=2_000));
+        // It sleeps through the election, and what it is sent meanwhile is lost.
+        let links = self.links(Fault::Isolate(Scope::Node), sleeper, dice);
+        links.iter().for_each(|(from, to)| self.sim.world().network.cut(*from, *to));
+        self.hold(&self.peers(Scope::Node, sleeper), nap, World::pause, World::resume).await;
+        links.iter().for_each(|(from, to)| self.sim.world().network.mend(*from, *to));
+        let silence = self.strike(Fault::Isolate(Scope::Node), successor, dice.millis(500..=1_500));
+        self.spoil(backups, Duration::ZERO).await;
+        self.sim.join(&[silence]).await;
+    }
+
+    pub(crate) async fn hold(
         &self,
         peers: &[Peer],
         span: Duration,

@@ -15,6 +15,7 @@ mod faults;
 mod fork;
 mod grey;
 mod haste;
+mod laggards;
 mod oracle;
 mod plan;
 mod rejoin;
@@ -45,6 +46,8 @@ use tasks::Sim;
 pub use trace::Detail;
 use world::World;
 
+/// From this seed on, most of the copies of a shard or a stripe fall behind together.
+pub const LAGS: u64 = 175_000_000;
 /// From this seed on, machines are replaced one after another, and run on beside their successors.
 pub const REPLACEMENTS: u64 = 200_000_000;
 /// From this seed on, a region is restored from backups that lack folds which it voted for.
@@ -86,7 +89,8 @@ pub struct Failure {
 pub fn run(seed: u64, detail: Detail) -> Result<Report, Failure> {
     let mut dice = Dice::new(seed);
     let plan = match seed {
-        ..REPLACEMENTS => Plan::draw(&mut dice),
+        ..LAGS => Plan::draw(&mut dice),
+        LAGS..REPLACEMENTS => Plan::draw_lags(&mut dice),
         REPLACEMENTS..ROLLBACKS => Plan::draw_replacements(&mut dice),
         ROLLBACKS..COUPS => Plan::draw_rollback(&mut dice),
         COUPS..WIDE => Plan::draw_coups(&mut dice),

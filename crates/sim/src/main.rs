@@ -14,11 +14,11 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 /// Runs Meridian's real roles in a fake world, and checks every promise.
 #[derive(Parser)]
 struct Arguments {
-    /// One seed, or a range such as 0..2000. From 200000000 on, each replaces machines;
-    /// from 225000000 on, each restores a region; from 250000000 on, each deposes leaders;
-    /// from 500000000 on, each has a large cluster; from 750000000 on, each breaks and slows links;
-    /// from 1000000000 on, each destroys a region; from
-    /// 2000000000 on, each has a crowd on two hot containers; from 3000000000 on, each
+    /// One seed, or a range such as 0..2000. From 175000000 on, each has copies that lag;
+    /// from 200000000 on, each replaces machines; from 225000000 on, each restores a region;
+    /// from 250000000 on, each deposes leaders; from 500000000 on, each has a large cluster;
+    /// from 750000000 on, each breaks and slows links; from 1000000000 on, each destroys a region;
+    /// from 2000000000 on, each has a crowd on two hot containers; from 3000000000 on, each
     /// has clocks that race.
     #[arg(value_parser = parse_seeds, default_value = "0..2000")]
     seeds: Range<u64>,

@@ -17,6 +17,7 @@ use crate::clients::Habit;
 use crate::dice::Dice;
 use crate::faults::{Fault, Scope};
 use crate::grey::Incident;
+use crate::laggards::Laggards;
 use crate::rejoin::Hindrance;
 use crate::rush::Rush;
 
@@ -164,10 +165,27 @@ impl Plan {
         }
     }
 
+    /// One kind of laggard, while brisk writes press every role to trim its log.
+    pub(crate) fn draw_lags(dice: &mut Dice) -> Self {
+        let laggards =
+            dice.pick(&[Laggards::Shard, Laggards::Mirrors, Laggards::Screens, Laggards::Shares]);
+        let (gap, length) = (Duration::from_secs(1), Duration::from_secs(4));
+        let mut habits = vec![Habit::Write(Ack::Regional)];
+        habits.extend((laggards == Laggards::Screens).then_some(Habit::ReadThenCommit));
+        Self {
+            scenario: Scenario::Storm { faults: vec![Fault::Lag(laggards)], gap, length },
+            habits,
+            clients_per_region: 2,
+            pace: dice.millis(20..=60),
+            tiny: true,
+            ..Self::draw_full(dice)
+        }
+    }
+
     /// Replacements, while other machines restart or come back with old disks.
     pub(crate) fn draw_replacements(dice: &mut Dice) -> Self {
         let mut faults = dice.some(&[Fault::Crash(Scope::Node), Fault::OldDisk], 0.4);
-        faults.extend([Fault::Replacement; 3]);
+        faults.extend([Fault::Replacement, Fault::Replacement, Fault::StaleLeader]);
         let (gap, length) = (dice.millis(500..=1_500), Duration::from_secs(7));
         Self { scenario: Scenario::Storm { faults, gap, length }, ..Self::draw_full(dice) }
     }

@@ -1,7 +1,7 @@
 //! Each bug is planted in the real code, and must be caught by the check that is meant for it.
 
 use meridian_protocol::planted::{Bug, plant};
-use meridian_sim::{COUPS, DISASTERS, Detail, HASTES, REPLACEMENTS, ROLLBACKS, run};
+use meridian_sim::{COUPS, DISASTERS, Detail, HASTES, LAGS, REPLACEMENTS, ROLLBACKS, run};
 
 /// A small part of the sweep that every change must pass. The search stops at the first catch.
 const SEEDS: u64 = 200;
@@ -42,6 +42,31 @@ fn voters_counted_by_heads_and_not_by_regions() {
 #[test]
 fn a_fold_taken_without_its_data() {
     assert_caught(Bug::IgnoreGate, "is synced only in");
+}
+
+#[test]
+fn two_voters_that_speak_for_one_disk() {
+    assert_caught_from(LAGS, Bug::ShareOneDisk, "no disk to spare");
+}
+
+#[test]
+fn an_old_disk_that_counts_itself_towards_a_commit() {
+    assert_caught_from(REPLACEMENTS, Bug::HoldUnvouched, "one order");
+}
+
+#[test]
+fn a_judge_that_outruns_its_disk() {
+    assert_caught_from(LAGS, Bug::OutrunOwnDisk, "a whole window ahead");
+}
+
+#[test]
+fn a_log_trimmed_when_only_one_region_has_stored_it() {
+    assert_caught_from(LAGS, Bug::TrimStoredOnce, "a last safe copy");
+}
+
+#[test]
+fn rulings_trimmed_before_the_stripes_have_their_shares() {
+    assert_caught_from(LAGS, Bug::TrimUnshared, "trims its rulings");
 }
 
 #[test]

@@ -5,6 +5,7 @@
 //! group of three the leader's word and a follower's own disk are enough.
 
 use meridian_model::Peer;
+use meridian_protocol::planted::Bug;
 use meridian_protocol::{Effect, Holding, Message, SendTo, Standing};
 
 use super::Group;
@@ -75,6 +76,7 @@ impl Group {
             region,
             committed: self.committed,
         };
-        (current && self.standing() == Standing::Vouched).then_some(holding)
+        let counts = self.standing() == Standing::Vouched || Bug::HoldUnvouched.is_planted();
+        (current && counts).then_some(holding)
     }
 }

@@ -15,6 +15,7 @@ use meridian_certifier::{Judge, Reach, Trial, Window};
 use meridian_log::lay_out;
 use meridian_model::{BlockId, Cluster, FoldNumber, Index, Instant, Peer, Position, Stripe, codec};
 use meridian_protocol::disk::{Recovered, SyncId, TapeId};
+use meridian_protocol::planted::Bug;
 use meridian_protocol::records::{self, Closing, Layout, Mark, Ruling, Run};
 use meridian_protocol::{Ask, Effect, Flow, Message, Offer, Screened, SendTo};
 use meridian_replication::{Decided, DiskQueue, Follower, Group, Links, Publisher, Source, Tape};
@@ -300,7 +301,8 @@ impl Court {
     /// Screens keep two windows. Waiting for the horizon to be synced means that a judge that
     /// crashes comes back less than one window behind them, so they can still answer it.
     fn can_rule(&self, next: &Pending) -> bool {
-        next.is_ripe() && Index::from(next.trial.horizon().fold) <= self.tape.synced()
+        let is_synced = Index::from(next.trial.horizon().fold) <= self.tape.synced();
+        next.is_ripe() && (is_synced || Bug::OutrunOwnDisk.is_planted())
     }
 
     fn rule(&mut self, disk: &mut DiskQueue) -> Option<(Ruling, Bytes)> {

@@ -1,6 +1,7 @@
 //! What a hub knows of its region's stripe replicas.
 
 use meridian_model::{BatchNumber, Cluster, Epoch, Instant, Lane, Origin, Peer, Region, Stripe};
+use meridian_protocol::planted::Bug;
 use meridian_protocol::records::{Growth, Length};
 use meridian_protocol::timing::SILENCE;
 use meridian_protocol::{Leader, Report, Room};
@@ -113,7 +114,10 @@ impl LaneView {
             replica.turnovers >= self.turnovers[growth.stripe.index()] && held.is_some_and(covers)
         };
         let (own, others) = self.lanes.split_first().expect("there is at least one lane");
-        origin.region == self.region || has(own) || (!others.is_empty() && others.iter().all(has))
+        origin.region == self.region
+            || has(own)
+            || (!others.is_empty() && others.iter().all(has))
+            || (Bug::ShareOneDisk.is_planted() && others.iter().any(has))
     }
 
     /// A stripe's live replicas, nearest first.

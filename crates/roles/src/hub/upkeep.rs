@@ -2,6 +2,7 @@
 
 use meridian_model::{FoldNumber, Instant, Peer};
 use meridian_protocol::Room;
+use meridian_protocol::planted::Bug;
 use meridian_protocol::records::{self, Ruling};
 use meridian_replication::Decided;
 
@@ -32,7 +33,8 @@ impl Hub {
         } else {
             self.retention.unneeded(now, base)
         };
-        self.trim(wanted.min(horizon).min(self.passed_on()));
+        let passed_on = if Bug::TrimUnshared.is_planted() { horizon } else { self.passed_on() };
+        self.trim(wanted.min(horizon).min(passed_on));
     }
 
     /// The rulings that would outlive this hub's copy: a majority of each of the region's stripes

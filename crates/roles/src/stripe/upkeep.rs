@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use meridian_model::{BatchNumber, FoldNumber, Instant, Peer, Region, codec};
+use meridian_protocol::planted::Bug;
 use meridian_protocol::records::{self, Mark, Run, Share};
 use meridian_protocol::{Effect, Message, Room, SendTo};
 use meridian_replication::{Decided, DiskQueue, Tape};
@@ -193,7 +194,7 @@ impl StripeReplica {
         }
         let second_best = |mut by_region: Vec<FoldNumber>| {
             by_region.sort_unstable();
-            by_region[regions.saturating_sub(2)]
+            by_region[regions.saturating_sub(if Bug::TrimStoredOnce.is_planted() { 1 } else { 2 })]
         };
         shards.into_values().map(second_best).min().unwrap_or_default()
     }

@@ -1,7 +1,7 @@
 //! Lays each fold out over its positions, at the moment when it becomes final.
 //!
 //! Global acks follow from that moment, so it is also when all that the fold names must be on
-//! disks in two regions.
+//! most of the disks of two regions.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -35,12 +35,17 @@ pub(super) struct Log {
     /// For each region, the last block that is folded.
     folded: Vec<BlockId>,
     lengths: BTreeMap<(Region, Stripe), Length>,
+    lanes: usize,
 }
 
 impl Log {
-    pub(super) fn new(regions: usize) -> Self {
+    pub(super) fn new(regions: usize, lanes: usize) -> Self {
         let start = |region| BlockId { origin: Origin::first(region), number: BlockNumber::ZERO };
-        Self { folded: (0..).map(Region).take(regions).map(start).collect(), ..Self::default() }
+        Self {
+            folded: (0..).map(Region).take(regions).map(start).collect(),
+            lanes,
+            ..Self::default()
+        }
     }
 
     /// The region's open log.
@@ -111,6 +116,14 @@ impl Log {
         assert!(
             regions.len() >= self.folded.len().min(2),
             "not durable: fold {fold} is final, but {at} of {reel:?} is synced only in {regions:?}"
+        );
+        let holders = ledger.holders(reel, at);
+        let has_most = |region: &&Region| {
+            holders.iter().filter(|holder| holder.region() == **region).count() > self.lanes / 2
+        };
+        assert!(
+            regions.iter().filter(has_most).count() >= self.folded.len().min(2),
+            "no disk to spare: fold {fold} is final, but only {holders:?} have {at} of {reel:?}"
         );
         record
     }

@@ -15,6 +15,7 @@ mod loss;
 mod rights;
 mod scan;
 mod serial;
+mod spares;
 mod state;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -38,6 +39,7 @@ use meridian_model::{
 use meridian_protocol::disk::{Change, TapeId};
 use meridian_protocol::records::{Batch, Block};
 use scan::Scan;
+use spares::Saved;
 use state::State;
 
 use crate::clients::Token;
@@ -99,15 +101,16 @@ pub(crate) struct Oracle {
     regional_acks: Vec<Vec<Option<Tag>>>,
     destroyed: BTreeSet<Origin>,
     forks: Forks,
+    saved: Saved,
 }
 
 impl Oracle {
     pub(crate) fn new(plan: Arc<Plan>) -> Self {
-        let regions = plan.cluster.regions().len();
+        let (regions, lanes) = (plan.cluster.regions().len(), plan.cluster.lanes().len());
         Self {
             plan,
             ledger: Ledger::default(),
-            log: Log::new(regions),
+            log: Log::new(regions, lanes),
             scan: Scan::new(regions),
             state: State::default(),
             errands: BTreeMap::new(),
@@ -121,6 +124,7 @@ impl Oracle {
             regional_acks: vec![Vec::new(); regions],
             destroyed: BTreeSet::new(),
             forks: Forks::default(),
+            saved: Saved::default(),
         }
     }
 
@@ -171,6 +175,7 @@ impl Oracle {
 
     pub(crate) fn synced(&mut self, holder: Peer, change: &Change) {
         self.ledger.synced(holder, change);
+        self.note_saved(holder, change);
     }
 
     /// `holder` says that its group has committed this record. Acks follow from that, so this is

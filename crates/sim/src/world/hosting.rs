@@ -139,6 +139,9 @@ impl World {
         {
             return;
         }
+        if (self.processes[receiver].is_deaf_to)(&message) {
+            return;
+        }
         if matches!(message, Message::Claim(log) if self.oracle.is_open(log)) {
             self.tally.note("recovery: positions claimed");
         }
@@ -166,6 +169,8 @@ impl World {
             self.now(),
             format_args!("{me} writes {changes:?} {sync:?}"),
         );
+        let life = self.processes[pid].life.as_ref().expect("it is running");
+        self.oracle.check_spares(me, &life.status, &changes);
         for change in &changes {
             // A replica may commit a record and trim it, all between two looks at its status.
             if let Change::Trim { tape, through } = change
@@ -238,7 +243,8 @@ impl World {
                     stripe.group.committed,
                 );
             }
-            Status::Store(_) | Status::Gateway(_) => {}
+            Status::Store(store) => self.oracle.saved(me, store.saved.fold),
+            Status::Gateway(_) => {}
         }
         let life = self.processes[pid].life.as_mut().expect("it is running");
         self.tally.transition(me, &life.status, &status);

@@ -5,7 +5,7 @@ use std::time::Duration;
 use meridian_gateway::CallId;
 use meridian_model::api::Code;
 use meridian_model::{Peer, Region};
-use meridian_protocol::Input;
+use meridian_protocol::{Input, Message};
 use meridian_stores::{MemoryDisk, StoreError};
 
 use super::disk::{Disk, Image};
@@ -81,6 +81,12 @@ impl World {
         self.tell(format_args!("{peer} is starved of {of:?}"));
         let pid = self.pid(peer);
         self.processes[pid].starved_of = of;
+    }
+
+    /// From now on it gets none of these messages.
+    pub(crate) fn deafen(&mut self, peer: Peer, is_lost: fn(&Message) -> bool) {
+        let pid = self.pid(peer);
+        self.processes[pid].is_deaf_to = is_lost;
     }
 
     /// Every disk of the region has just been lost. The oracle is shown what is left elsewhere.

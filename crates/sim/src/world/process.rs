@@ -9,7 +9,7 @@ use meridian_model::api::Request;
 use meridian_model::{Index, Instant, Peer, Region};
 use meridian_protocol::disk::TapeId;
 use meridian_protocol::status::Status;
-use meridian_protocol::{Boot, Input, Role};
+use meridian_protocol::{Boot, Input, Message, Role};
 use meridian_roles::{Hub, StripeReplica};
 use meridian_stores::{Done, Medium, MemoryDisk, Recipes, Replica, Spec, Store, StoreError};
 
@@ -54,6 +54,7 @@ pub(crate) struct Process {
     pub(super) slowed: u8,
     /// It is sent none of this region's log, as if the link for bulk data were very slow.
     pub(super) starved_of: Option<Region>,
+    pub(super) is_deaf_to: fn(&Message) -> bool,
     /// The most that it can do in a second: positions for a store, and bytes for a tape's disk.
     pub(super) speed: Option<u32>,
     pub(super) life: Option<Life>,
@@ -91,6 +92,7 @@ impl Process {
             paused: 0,
             slowed: 0,
             starved_of: None,
+            is_deaf_to: |_| false,
             speed: None,
             life: None,
         }
