@@ -21,7 +21,7 @@ use crate::innocent::Record;
 use crate::kinds::{Conduct, Plan, Turn};
 use crate::monitor::Monitor;
 use crate::subjects::Subject;
-use crate::wire::{ANSWERED, Encoded, Ending, Endpoint, Manner, Spelling};
+use crate::wire::{ANSWERED, Encoded, Ending, Endpoint, HUNG_UP, Manner, Spelling};
 
 const DISK_BYTES_PER_S: f64 = 500e6;
 /// With more in progress than this, a connection carries several if its spelling can.
@@ -35,7 +35,6 @@ const GROWTH_BYTES: usize = 4 << 20;
 const GROWTH_ATTEMPTS: usize = 200;
 /// A caller by itself that only waits, or makes the gateway wait, gives up after this long.
 const LONE_DELAY: Duration = Duration::from_millis(300);
-const HUNG_UP: Ending = "hung up on";
 
 /// How many requests came to each ending.
 #[derive(Default)]
@@ -194,7 +193,7 @@ fn depth(plan: &Plan) -> usize {
 
 fn manner(plan: &Plan, until: Instant) -> Manner {
     match plan.conduct {
-        Conduct::Prompt | Conduct::WaitsForEver => Manner::Prompt,
+        Conduct::Prompt | Conduct::WaitsAtStore | Conduct::WaitsAtGateway => Manner::Prompt,
         Conduct::NeverReads => Manner::NeverReads(until),
         Conduct::NeverFinishes => Manner::NeverFinishes(until),
     }

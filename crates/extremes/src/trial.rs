@@ -98,7 +98,7 @@ impl Trial {
             runtime.build()?.block_on(self.conduct(dir.path(), &mut step))
         };
         attempt().map_err(|error| {
-            println!("{:<32} FAILED: {error:#}", step.name);
+            println!("{:<34} FAILED: {error:#}", step.name);
             let all_kinds = Vec::from_iter(self.kinds.iter().map(|kind| kind.name)).join(",");
             Box::new(Failure { step, error, arguments, all_kinds })
         })
@@ -180,7 +180,7 @@ impl Trial {
         let largest = watched.monitor.peaks().into_iter().max().unwrap_or_default() >> 20;
         ensure!(gain <= GAIN_BYTES, "{node} came back {} MiB larger", gain >> 20);
         println!(
-            "{:<32} healthy after {:.1?}; largest node {largest} MiB",
+            "{:<34} healthy after {:.1?}; largest node {largest} MiB",
             "the restart",
             began.elapsed()
         );
@@ -237,7 +237,7 @@ impl<'a> Watched<'a> {
         let gain = self.largest_gain(&before).0 >> 20;
         let largest = self.monitor.peaks().into_iter().max().unwrap_or_default() >> 20;
         println!(
-            "{:<32} longest wait {wait:>4} ms; gain {gain:>4} MiB, to {largest:>4}; {tally}",
+            "{:<34} longest wait {wait:>4} ms; gain {gain:>4} MiB, to {largest:>4}; {tally}",
             step.name
         );
         Ok(())

@@ -13,7 +13,10 @@ mod writes;
 use std::time::Duration;
 
 use meridian_model::api::{Call, Request, Stamp};
-use meridian_model::{Attributes, Bookmark, ClusterId, Fence, Key, Position, RequestId, limits};
+use meridian_model::{
+    Attributes, BlockId, BlockNumber, Bookmark, ClusterId, Epoch, Fence, Key, Origin, Position,
+    Region, RequestId, limits,
+};
 
 use crate::dice::{Dice, PREFIX, name};
 use crate::subjects::Subject;
@@ -60,6 +63,12 @@ pub(crate) const KINDS: &[Kind] = &[
     kind("verify", queries::verify),
     kind("slow-readers", queries::slow_readers),
     kind("slow-senders", writes::slow_senders),
+    kind("middling-writes", |dice| middling(dice, &[writes::large, writes::wide, writes::words])),
+    kind("middling-transactions", |dice| middling(dice, &[transactions::any])),
+    kind("middling-queries", |dice| {
+        use queries::{histories, many_names, searches, watches, whole_entities};
+        middling(dice, &[many_names, whole_entities, searches, histories, watches])
+    }),
     Kind { shapes: MIXED, ..kind("mixture", mixture) },
     Kind { is_slow: true, shapes: MIXED, ..kind("archived-reads", queries::archived_reads) },
 ];
@@ -80,8 +89,15 @@ impl Kind {
 }
 
 fn mixture(dice: &mut Dice) -> Plan {
-    let simple: Vec<_> = KINDS.iter().filter(|kind| kind.shapes == 1).collect();
-    (dice.pick(&simple).draw)(dice)
+    let simple = KINDS.iter().filter(|kind| kind.shapes == 1);
+    (dice.pick(&Vec::from_iter(simple)).draw)(dice)
+}
+
+/// Far smaller requests, and as many more of them. Wherever a cluster draws the line between large
+/// and small, some of these are just under it.
+fn middling(dice: &mut Dice, kinds: &[fn(&mut Dice) -> Plan]) -> Plan {
+    let (plan, divisor) = (dice.pick(kinds)(dice), 4 << dice.below(7));
+    Plan { divisor, in_flight: (plan.in_flight * divisor).min(LIGHT), ..plan }
 }
 
 /// What a request may depend on, besides the seed.
@@ -101,8 +117,10 @@ pub(crate) enum Conduct {
     Prompt,
     NeverReads,
     NeverFinishes,
-    /// Its bookmark is one that the log will never reach.
-    WaitsForEver,
+    /// Its bookmark has a position that the log will never reach. A store waits for that.
+    WaitsAtStore,
+    /// Its bookmark has blocks that no region will ever seal. The gateway waits for those.
+    WaitsAtGateway,
 }
 
 type Shape = dyn Fn(usize, Turn) -> Call + Send + Sync;
@@ -112,6 +130,8 @@ pub(crate) struct Plan {
     about: String,
     shape: Box<Shape>,
     count: usize,
+    /// What the count is divided by, once it fits.
+    divisor: usize,
     pub subjects: Vec<Subject>,
     pub spelling: Spelling,
     pub conduct: Conduct,
@@ -135,6 +155,7 @@ impl Plan {
             about,
             shape: Box::new(shape),
             count: most,
+            divisor: 1,
             subjects: Vec::new(),
             spelling: Spelling::Session,
             conduct: Conduct::Prompt,
@@ -156,8 +177,18 @@ impl Plan {
     }
 
     pub(crate) fn request(&self, turn: Turn, timeout: Duration) -> Request {
-        let never = Bookmark::at(turn.cluster, Position(u64::MAX / 2));
-        let bookmark = (self.conduct == Conduct::WaitsForEver).then_some(never);
+        let never = |region| BlockId {
+            origin: Origin { region: Region(region), epoch: Epoch(0) },
+            number: BlockNumber(u64::MAX / 2),
+        };
+        let start = Bookmark::at(turn.cluster, Position::ZERO);
+        let bookmark = match self.conduct {
+            Conduct::WaitsAtStore => Some(Bookmark { position: Position(u64::MAX / 2), ..start }),
+            Conduct::WaitsAtGateway => {
+                Some(Bookmark { unmerged: vec![never(0), never(1)], ..start })
+            }
+            Conduct::Prompt | Conduct::NeverReads | Conduct::NeverFinishes => None,
+        };
         Request { call: (self.shape)(self.count, turn), bookmark, timeout }
     }
 
@@ -170,7 +201,7 @@ impl Plan {
             assert!(self.count > 1, "no request is valid with {}: {error}", self.about);
             self.count = self.count * 4 / 5;
         }
-        self
+        Self { count: self.count.div_ceil(self.divisor), ..self }
     }
 }
 

@@ -123,18 +123,21 @@ pub(super) fn watches(dice: &mut Dice) -> Plan {
 pub(super) fn waiters(dice: &mut Dice) -> Plan {
     let (bytes, in_flight) =
         dice.pick(&[(1, LIGHT), (1 << 15, LIGHT), (limits::VALUE_BYTES, HEAVY)]);
-    let writes = dice.flip();
-    let about =
-        format!("{} of {{}} bytes that wait for ever", if writes { "writes" } else { "searches" });
+    let (calls, conduct) = dice.pick(&[
+        ("writes", Conduct::WaitsAtGateway),
+        ("searches", Conduct::WaitsAtGateway),
+        ("searches", Conduct::WaitsAtStore),
+    ]);
+    let about = format!("{calls} of {{}} bytes, each of which {conduct:?}");
     let plan = Plan::new(about, bytes, move |bytes, _| {
         let value = Filling::OneWord.value(bytes, 0);
-        if writes {
+        if calls == "writes" {
             return plain_write(key('b', 0, 1), &[(name(0, 1), Some(value))]);
         }
         let search = Search { equals: vec![("status".into(), value)], ..Search::default() };
         Call::Search { search, limit: 1, page: None, at: At::Recent }
     });
-    Plan { conduct: Conduct::WaitsForEver, in_flight, ..plan.alike() }
+    Plan { conduct, in_flight, ..plan.alike() }
 }
 
 /// Every store reads all that it has.

@@ -13,7 +13,7 @@ use meridian_api::proto::{self, v1};
 use meridian_model::api::Request;
 use prost::Message;
 
-use super::{ANSWERED, Encoded, Ending, Endpoint, Manner, Spelling, drain, over};
+use super::{ANSWERED, Encoded, Ending, Endpoint, HUNG_UP, Manner, Spelling, drain, over};
 
 fn call(request: &Request) -> Call {
     proto::encode_request(&request.call, request.bookmark.as_ref(), request.timeout)
@@ -102,8 +102,9 @@ pub(super) async fn exchange(
         })
         .await
         .context("the gateway hung up")?;
-        let requests = if is_session { encoded.requests } else { 1 };
-        endings.resize(requests, failure.unwrap_or(ANSWERED));
+        let (requests, unsaid) =
+            if is_session { (encoded.requests, HUNG_UP) } else { (1, ANSWERED) };
+        endings.resize(requests, failure.unwrap_or(unsaid));
         anyhow::Ok(endings)
     });
     Ok(over(connection, try_join_all(calls)).await?.concat())

@@ -63,10 +63,11 @@ pub(crate) struct Encoded {
     is_watch: bool,
 }
 
-/// What came of a request: [`ANSWERED`], [`ABANDONED`], or an error's code.
+/// What came of a request: one of the following, or an error's code.
 pub(crate) type Ending = &'static str;
 pub(crate) const ANSWERED: Ending = "answered";
-pub(crate) const ABANDONED: Ending = "abandoned";
+const ABANDONED: Ending = "abandoned";
+pub(crate) const HUNG_UP: Ending = "hung up on";
 
 impl Spelling {
     pub(crate) const ALL: [Self; 4] = [Self::Json, Self::Grpc, Self::GrpcSession, Self::Session];
