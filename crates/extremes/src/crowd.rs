@@ -151,6 +151,9 @@ impl Sender {
     }
 
     fn encode(&self, plan: &Plan, numbers: Range<usize>, timeout: Duration) -> Result<Encoded> {
+        if let Some(page) = plan.page {
+            return Ok(plan.spelling.get(page, numbers.len()));
+        }
         let (head, grown, cluster) = (self.innocents.head(), self.grown, self.cluster);
         let turn = |nth| Turn { nth: if plan.is_alike { 0 } else { nth }, head, grown, cluster };
         plan.spelling.encode(&Vec::from_iter(numbers.map(|nth| plan.request(turn(nth), timeout))))

@@ -11,6 +11,7 @@
 
 use std::collections::BTreeSet;
 use std::fmt;
+use std::num::NonZeroU32;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
@@ -326,17 +327,14 @@ fn gateways(local: &LocalCluster, credentials: Option<Credentials>) -> Vec<Endpo
     local.cluster().nodes().iter().map(endpoint).collect()
 }
 
-/// With the default quota. `None` if the cluster has no tokens.
+/// With the quota that `meridian token` gives by default. `None` if the cluster has no tokens.
 fn token(local: &LocalCluster, holder: &str, prefixes: Vec<Key>) -> Result<Option<Credentials>> {
     let Some(operator) = local.cluster().credentials() else { return Ok(None) };
     let rights = Rights { read: prefixes.clone(), write: prefixes, ..Rights::default() };
+    let quota = Quota { connections: NonZeroU32::new(1_000), ..Quota::default() };
     let secrets = Secrets::beside(local.cluster_file());
     let expires = SystemTime::now() + Duration::from_secs(24 * 3_600);
-    let token = Authority::open(local.cluster(), &secrets)?.token(
-        holder,
-        rights,
-        Quota::default(),
-        expires,
-    )?;
+    let token =
+        Authority::open(local.cluster(), &secrets)?.token(holder, rights, quota, expires)?;
     Ok(Some(Credentials { token, ..operator.clone() }))
 }

@@ -4,6 +4,7 @@
 //! lowers it until the gateway's own decoder and checks accept the request. So every request is
 //! valid, and near a limit, whatever the limits become.
 
+mod connections;
 mod queries;
 #[cfg(test)]
 mod tests;
@@ -61,8 +62,10 @@ pub(crate) const KINDS: &[Kind] = &[
     kind("watches", queries::watches),
     kind("waiters", queries::waiters),
     kind("verify", queries::verify),
-    kind("slow-readers", queries::slow_readers),
-    kind("slow-senders", writes::slow_senders),
+    kind("slow-readers", connections::slow_readers),
+    kind("slow-senders", connections::slow_senders),
+    kind("idle-connections", connections::idle),
+    kind("probes", connections::probes),
     kind("middling-writes", |dice| middling(dice, &[writes::large, writes::wide, writes::words])),
     kind("middling-transactions", |dice| middling(dice, &[transactions::any])),
     kind("middling-queries", |dice| {
@@ -78,7 +81,7 @@ impl Kind {
         let mut dice = Dice::new(seed, self.name);
         let draw = |_| {
             let mut plan = (self.draw)(&mut dice);
-            plan.spelling = dice.pick(&Spelling::ALL);
+            plan.spelling = dice.pick(plan.spellings);
             plan.in_flight = plan.in_flight.div_ceil(self.shapes);
             plan.gateways = dice.pick(&[1, 1, 3, 9]);
             plan.first_gateway = dice.below(9);
@@ -133,7 +136,11 @@ pub(crate) struct Plan {
     /// What the count is divided by, once it fits.
     divisor: usize,
     pub subjects: Vec<Subject>,
+    /// Those that it may have, and the one that it has.
+    spellings: &'static [Spelling],
     pub spelling: Spelling,
+    /// It is fetched, in place of any call.
+    pub page: Option<&'static str>,
     pub conduct: Conduct,
     /// One request is made, and sent again and again.
     pub is_alike: bool,
@@ -157,7 +164,9 @@ impl Plan {
             count: most,
             divisor: 1,
             subjects: Vec::new(),
+            spellings: &Spelling::ALL,
             spelling: Spelling::Session,
+            page: None,
             conduct: Conduct::Prompt,
             is_alike: false,
             is_for_admin: false,

@@ -147,9 +147,3 @@ pub(super) fn verify(dice: &mut Dice) -> Plan {
         Plan::new(format!("verify, with {subject:?}"), 1, |_, _| Call::Verify { resume: None });
     Plan { is_for_admin: true, ..plan.on(subject).alike() }
 }
-
-pub(super) fn slow_readers(dice: &mut Dice) -> Plan {
-    let mut plan = dice.pick(&[whole_entities, whole_entities, histories, watches])(dice);
-    plan.about += ", never read";
-    Plan { conduct: Conduct::NeverReads, ..plan }
-}

@@ -3,7 +3,7 @@
 use meridian_model::api::{Ack, Call};
 use meridian_model::{Edit, Intent, Target, Transaction, Value, limits};
 
-use super::{Conduct, Ids, LIGHT, Plan};
+use super::{Ids, LIGHT, Plan};
 use crate::dice::{Dice, Filling, key, name};
 use crate::subjects::plain_write;
 
@@ -72,11 +72,4 @@ pub(super) fn client_ids(dice: &mut Dice) -> Plan {
         Call::Transact { stamp, transaction: Transaction { writes, ..Transaction::default() } }
     });
     Plan { in_flight: LIGHT, ..plan }
-}
-
-/// The largest requests, all but their last byte.
-pub(super) fn slow_senders(dice: &mut Dice) -> Plan {
-    let mut plan = large(dice).alike();
-    plan.about += ", never finished";
-    Plan { conduct: Conduct::NeverFinishes, ..plan }
 }

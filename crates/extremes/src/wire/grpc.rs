@@ -85,7 +85,7 @@ pub(super) async fn exchange(
     let (sender, connection) =
         hyper::client::conn::http2::handshake(TokioExecutor::new(), stream).await?;
     let calls = encoded.messages.iter().map(async |(path, body)| {
-        let request = to.request("POST", &format!("http://{}{path}", to.address));
+        let request = to.request(encoded.method, &format!("http://{}{path}", to.address));
         let request = request.header("content-type", "application/grpc").header("te", "trailers");
         let response = sender.clone().send_request(request.body(manner.body(body))?).await?;
         manner.before_reading().await;

@@ -154,7 +154,7 @@ pub(super) async fn exchange(
     let stream = TokioIo::new(to.connect().await?);
     let (mut sender, connection) = hyper::client::conn::http1::handshake(stream).await?;
     let (path, body) = &encoded.messages[0];
-    let request = to.request(if encoded.is_watch { "GET" } else { "POST" }, path);
+    let request = to.request(encoded.method, path);
     let request = request.header("host", &to.address).header("content-length", body.len());
     let call = async {
         let response = sender.send_request(request.body(manner.body(body))?).await?;

@@ -58,6 +58,7 @@ pub(crate) enum Manner {
 #[derive(Clone)]
 pub(crate) struct Encoded {
     spelling: Spelling,
+    method: &'static str,
     messages: Vec<(String, Bytes)>,
     pub requests: usize,
     is_watch: bool,
@@ -99,7 +100,14 @@ impl Spelling {
         };
         let is_watch = matches!(self, Self::Json | Self::Grpc)
             && matches!(requests[0].call, Call::Events { .. } | Call::Scan { .. });
-        Ok(Encoded { spelling: self, messages, requests: requests.len(), is_watch })
+        let method = if is_watch && self == Self::Json { "GET" } else { "POST" };
+        Ok(Encoded { spelling: self, method, messages, requests: requests.len(), is_watch })
+    }
+
+    /// Requests for a page that is no call. Only [`Self::Json`] and [`Self::Grpc`] can make them.
+    pub(crate) fn get(self, path: &str, requests: usize) -> Encoded {
+        let messages = vec![(path.into(), Bytes::new()); requests];
+        Encoded { spelling: self, method: "GET", messages, requests, is_watch: false }
     }
 }
 
