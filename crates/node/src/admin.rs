@@ -10,6 +10,7 @@ use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
 use axum::routing::{get, post};
 use axum::{Json, Router};
+use bytes::Bytes;
 use futures_util::future::join_all;
 use meridian_model::cluster::RoleName;
 use meridian_model::{Cluster, Peer};
@@ -19,6 +20,7 @@ use tokio::sync::oneshot;
 
 use crate::inbox::Mail;
 use crate::metrics::Metrics;
+use crate::single_flight::SingleFlight;
 use crate::space::Space;
 use crate::transport::Transport;
 use crate::{NodeStatus, ORDER_PATH, OrderRequest, RoleStatus, STATUS_PATH, Usage};
@@ -34,6 +36,17 @@ pub(crate) struct Admin {
     pub(crate) metrics: Metrics,
     pub(crate) space: Arc<Space>,
     pub(crate) is_stopping: AtomicBool,
+    pub(crate) pages: Pages,
+}
+
+/// Each of these takes a turn of every role, and `/readyz` needs no token. So however many ask for
+/// one, it is being made only once.
+#[derive(Default)]
+pub(crate) struct Pages {
+    ready: SingleFlight<(StatusCode, String)>,
+    metrics: SingleFlight<Bytes>,
+    /// Without its tallies, and with.
+    status: [SingleFlight<Bytes>; 2],
 }
 
 impl Admin {
@@ -79,9 +92,13 @@ impl Admin {
     }
 }
 
+async fn ready(admin: State<Arc<Admin>>) -> (StatusCode, String) {
+    admin.pages.ready.get(readiness(&admin)).await
+}
+
 /// A node with a gateway is ready if that can serve, even only what a cut-off region can: a load
 /// balancer must not drop it over a lagging store beside it. Any other is ready if all is well.
-async fn ready(admin: State<Arc<Admin>>) -> (StatusCode, String) {
+async fn readiness(admin: &Admin) -> (StatusCode, String) {
     if admin.is_stopping.load(Ordering::Relaxed) {
         return (StatusCode::SERVICE_UNAVAILABLE, "stopping\n".into());
     }
@@ -101,13 +118,21 @@ async fn ready(admin: State<Arc<Admin>>) -> (StatusCode, String) {
 }
 
 async fn metrics(admin: State<Arc<Admin>>) -> impl IntoResponse {
-    let (region, status) = (&admin.cluster.nodes()[admin.index].region, admin.status().await);
-    ([(CONTENT_TYPE, OPEN_METRICS)], admin.metrics.render(region, &status, &admin.transport))
+    let page = admin.pages.metrics.get(async {
+        let (region, status) = (&admin.cluster.nodes()[admin.index].region, admin.status().await);
+        admin.metrics.render(region, &status, &admin.transport).into()
+    });
+    ([(CONTENT_TYPE, OPEN_METRICS)], page.await)
 }
 
-async fn status(admin: State<Arc<Admin>>, RawQuery(query): RawQuery) -> Json<NodeStatus> {
-    let tallies = (query.as_deref() == Some("tallies")).then(|| admin.metrics.tallies());
-    Json(NodeStatus { tallies, ..admin.status().await })
+async fn status(admin: State<Arc<Admin>>, RawQuery(query): RawQuery) -> impl IntoResponse {
+    let is_tallied = query.as_deref() == Some("tallies");
+    let page = admin.pages.status[usize::from(is_tallied)].get(async {
+        let tallies = is_tallied.then(|| admin.metrics.tallies());
+        let status = NodeStatus { tallies, ..admin.status().await };
+        serde_json::to_vec(&status).expect("a status can be written as JSON").into()
+    });
+    ([(CONTENT_TYPE, "application/json")], page.await)
 }
 
 async fn order(

@@ -28,6 +28,7 @@ mod pace;
 mod report;
 mod scrub;
 mod seats;
+mod single_flight;
 mod space;
 mod transport;
 mod usage;

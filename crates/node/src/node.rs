@@ -18,7 +18,7 @@ use tokio::net::{TcpListener, TcpSocket};
 use tokio::runtime::{Handle, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
 
-use crate::admin::Admin;
+use crate::admin::{Admin, Pages};
 use crate::allowance::{Allowance, Queues};
 use crate::failure::{halt_on_panic, spawn_thread};
 use crate::files::open_file_limit;
@@ -192,8 +192,8 @@ fn start(
         };
         host.spawn();
     }
-    let (cluster, is_stopping) = (Arc::clone(cluster), false.into());
-    Ok((Arc::new(Admin { cluster, index, transport, metrics, space, is_stopping }), queues))
+    let (cluster, is_stopping, pages) = (Arc::clone(cluster), false.into(), Pages::default());
+    Ok((Arc::new(Admin { cluster, index, transport, metrics, space, is_stopping, pages }), queues))
 }
 
 /// A connection stays with the front that accepted it, which is the first to have time.
