@@ -7,8 +7,15 @@ const TURN: Turn = Turn { nth: 0, head: Position(9), grown: Position(5), cluster
 fn every_kind_arrives_valid_and_as_it_was_drawn() {
     for kind in KINDS {
         for plan in kind.plans(1) {
-            let request = plan.request(TURN, limits::DEFAULT_TIMEOUT);
+            let mut request = plan.request(TURN, limits::DEFAULT_TIMEOUT);
             let arrived = plan.spelling.round_trip(&request).unwrap();
+            // A read in JSON has each entity once, however often it is named.
+            if let (Call::Read { entities, .. }, Spelling::Json) =
+                (&mut request.call, plan.spelling)
+            {
+                let mut seen = std::collections::BTreeSet::new();
+                entities.retain(|(key, _)| seen.insert(key.clone()));
+            }
             assert!(arrived == request, "{}: {plan}", kind.name);
             assert_eq!(arrived.call.validate(&Attributes::freight()), Ok(()));
         }
