@@ -15,24 +15,30 @@ use bytes::Bytes;
 use super::FOLDERS;
 use super::shelf::{Shelf, Upload, damaged};
 use crate::StoreError;
-use crate::volume::{FileSystem, GentleWriter, Haste, Volume};
+use crate::volume::{GentleWriter, Haste, Volume};
 
 /// It ends a draft's name, so that no outside reader takes one for an object.
 const DRAFT: &str = "#draft";
 
 pub(super) struct Folder {
+    volume: Arc<dyn Volume>,
     root: PathBuf,
     keeps_up: Arc<AtomicBool>,
 }
 
 impl Folder {
-    pub(super) fn open(root: &Path, keeps_up: Arc<AtomicBool>) -> Result<Self, StoreError> {
+    pub(super) fn open(
+        volume: Arc<dyn Volume>,
+        root: &Path,
+        keeps_up: Arc<AtomicBool>,
+    ) -> Result<Self, StoreError> {
+        volume.create_folder(root)?;
         for folder in FOLDERS {
-            FileSystem.create_folder(&root.join(folder))?;
+            volume.create_folder(&root.join(folder))?;
         }
-        FileSystem.sync_folder(root)?;
-        FileSystem.sync_folder(&root.join(".."))?;
-        let shelf = Self { root: root.into(), keeps_up };
+        volume.sync_folder(root)?;
+        volume.sync_parent(root)?;
+        let shelf = Self { volume, root: root.into(), keeps_up };
         for draft in shelf.names("")?.iter().filter(|name| name.ends_with(DRAFT)) {
             shelf.delete(draft)?;
         }
@@ -42,7 +48,7 @@ impl Folder {
     /// Of files and drafts.
     fn names(&self, folder: &str) -> io::Result<Vec<String>> {
         let mut names = Vec::new();
-        for path in FileSystem.list(&self.root.join(folder))? {
+        for path in self.volume.list(&self.root.join(folder))? {
             let name =
                 path.strip_prefix(&self.root).expect("it was listed there").to_string_lossy();
             if FOLDERS.contains(&&*name) {
@@ -75,13 +81,18 @@ impl Shelf for Folder {
         // Even an import is made more slowly than a brisk writer takes it.
         let keeps_up = Arc::clone(&self.keeps_up);
         let haste = move || Haste::brisk_if(!keeps_up.load(Relaxed));
-        let file = GentleWriter::new(FileSystem.create(&draft)?, haste);
-        Ok(Box::new(Draft { file, draft: Some(draft), path: self.root.join(path) }))
+        let file = GentleWriter::new(self.volume.create(&draft)?, haste);
+        Ok(Box::new(Draft {
+            volume: Arc::clone(&self.volume),
+            file,
+            draft: Some(draft),
+            path: self.root.join(path),
+        }))
     }
 
     fn read(&self, path: &str, range: Range<u64>) -> Result<Bytes, StoreError> {
         let read = || {
-            let file = FileSystem.open(&self.root.join(path))?;
+            let file = self.volume.open(&self.root.join(path))?;
             if range.start > range.end || range.end > file.bytes()? {
                 return Err(io::ErrorKind::UnexpectedEof.into());
             }
@@ -92,17 +103,18 @@ impl Shelf for Folder {
     }
 
     fn list(&self, folder: &str) -> Result<BTreeMap<String, u64>, StoreError> {
-        let size = |name: &str| FileSystem.open(&self.root.join(name))?.bytes();
+        let size = |name: &str| self.volume.open(&self.root.join(name))?.bytes();
         let files = self.names(folder)?.into_iter().filter(|name| !name.ends_with(DRAFT));
         files.map(|name| Ok((name.clone(), size(&name)?))).collect()
     }
 
     fn delete(&self, path: &str) -> Result<(), StoreError> {
-        Ok(FileSystem.remove(&self.root.join(path))?)
+        Ok(self.volume.remove(&self.root.join(path))?)
     }
 }
 
 struct Draft<H> {
+    volume: Arc<dyn Volume>,
     file: GentleWriter<H>,
     /// `None` once it has been renamed.
     draft: Option<PathBuf>,
@@ -116,15 +128,15 @@ impl<H: Fn() -> Haste + Send> Upload for Draft<H> {
 
     fn finish(mut self: Box<Self>) -> Result<(), StoreError> {
         self.file.flush()?;
-        FileSystem.rename(self.draft.as_ref().expect("it is finished once"), &self.path)?;
+        self.volume.rename(self.draft.as_ref().expect("it is finished once"), &self.path)?;
         self.draft = None;
-        Ok(FileSystem.sync_folder(self.path.parent().expect("it is in the shelf's folder"))?)
+        Ok(self.volume.sync_parent(&self.path)?)
     }
 }
 
 impl<H> Drop for Draft<H> {
     fn drop(&mut self) {
         // If this fails, the next opening clears it away.
-        self.draft.take().map(|draft| FileSystem.remove(&draft));
+        self.draft.take().map(|draft| self.volume.remove(&draft));
     }
 }

@@ -39,6 +39,7 @@ use meridian_model::query::{Answer, Query, QueryError};
 use meridian_model::{FoldNumber, Format, Inventory, LogTime, Position, StoreKind, Write};
 use meridian_protocol::records::{FeedBatch, Mark};
 
+use crate::volume::FileSystem;
 use crate::{
     AnswerError, Checkpoint, Chunk, Dataset, Gauge, Medium, Pace, Spec, Store, StoreError, Urge,
     assert_follows,
@@ -150,7 +151,7 @@ impl Archive {
         match medium {
             Medium::Folder(folder) => {
                 let keeps_up = Arc::default();
-                let folder = Folder::open(folder, Arc::clone(&keeps_up))?;
+                let folder = Folder::open(Arc::new(FileSystem), folder, Arc::clone(&keeps_up))?;
                 Ok(Self { keeps_up, ..Self::on(Arc::new(folder), spec)? })
             }
             Medium::Memory(disk) => Self::on(Arc::new(disk.clone()), spec),

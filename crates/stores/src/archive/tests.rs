@@ -14,6 +14,7 @@ use rand_pcg::Pcg64Mcg;
 
 use super::shelf::Upload;
 use super::*;
+use crate::volume::platter::{Platter, State};
 use crate::{MemoryDisk, Tuning};
 
 fn spec(tuning: Tuning) -> Spec {
@@ -399,4 +400,43 @@ fn a_long_merge_is_spread_over_saves_and_a_restart_begins_it_again() {
     let tiers = Vec::from_iter(lock(&archive.live).saved.runs.iter().map(|run| run.header.tier));
     assert_eq!(tiers, [3, 2, 2, 1]);
     assert_eq!(disk.list(postings::FOLDER).unwrap().len(), tiers.len());
+}
+
+#[test]
+fn a_folder_may_be_killed_or_lose_power_at_any_step_and_again_as_it_reopens() {
+    let open = |platter: &Platter| {
+        let folder = Folder::open(Arc::new(platter.clone()), "/archive".as_ref(), Arc::default());
+        Archive::on(Arc::new(folder.unwrap()), &spec(Tuning::tiny())).unwrap()
+    };
+    let platter = Platter::new(State::default(), None);
+    let (archive, mut saved_at) = (open(&platter), Vec::new());
+    // Enough for pages, and for runs to be merged and deleted.
+    for round in 0..10 {
+        save(&archive, shipments(round * 7..round * 7 + 7)).unwrap();
+        saved_at.push(platter.steps());
+    }
+    // Gives the disk that it recovered on, and the saves that it found.
+    let check = |state: State, at_least: usize| {
+        let platter = Platter::new(state, None);
+        let archive = open(&platter);
+        let Mark { fold, position } = archive.saved();
+        assert!(fold.0 as usize >= at_least, "a save was lost");
+        archive.scrub(&mut |_| true).unwrap();
+        let changes = archive.answer(position, &history("shipment/0", None, 100)).unwrap();
+        assert!(
+            matches!(changes, Answer::History { changes, .. } if changes.len() as u64 == fold.0)
+        );
+        (platter, fold.0 as usize)
+    };
+    for (step, state) in platter.states().into_iter().enumerate() {
+        let saves = saved_at.partition_point(|at| *at <= step);
+        let (reopened, found) = check(state, saves);
+        let dice = &mut Pcg64Mcg::seed_from_u64(step as u64);
+        for (again, state) in reopened.states().iter().enumerate() {
+            for luck in [0.0, 0.5, 0.5] {
+                let promised = if again == reopened.steps() { found } else { saves };
+                check(state.after_power_loss(|| dice.random_bool(luck)), promised);
+            }
+        }
+    }
 }
