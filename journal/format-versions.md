@@ -26,5 +26,9 @@ Names are part of the description, since only a name shows that two fields of on
 a rename fails the test too. What is laid out by hand is held by samples: each store is given one small log, and its rows or
 files are recorded and read back. Those reach only what that log reaches, and change if a compressor's output does.
 
+Five changes were planted, and each failed: two private fields swapped, two private variants swapped, a tag in a key-value row, the log's checksum, and a new
+type that no format listed. By hand, a demo's nine folders from c448077 were refused, with every byte and time as before; and that build, given a
+newer store, called it damaged and set it aside.
+
 The golden files are in one crate, and not beside each type, so that recording builds one test. Crates show it their private
 types through a generic function, which the product never instantiates.

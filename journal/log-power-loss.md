@@ -9,7 +9,8 @@ the log's tests ran on a real one, where a kill loses nothing. The review also f
 | the real log inside the simulator | the log has threads and blocks, and a seed would try few of its steps |
 | **the stores' `Volume` and its simulated disk** | chosen: it needed direct writes in place, which tear by sector |
 
-The real path makes the same system calls for each write as before, through one more dynamic call. We did not time it.
+`strace` shows the same real path before and after: one direct `pwrite64` and one `fdatasync` for each write. They now go through a
+dynamic call. We did not time it.
 
 [The test](../crates/node/src/disk/tests/crashes.rs) runs the writer's own loop over three boots, with files used again or deleted.
 At every step it kills the log or cuts its power, lets it recover and write, and cuts the power again at every step of that.
@@ -28,7 +29,8 @@ Recovery also synced the log's folder. A file's name is synced before anything i
 
 **The same fault elsewhere.** Folders that were made for a node, a local cluster or the secrets were synced into their parents one level
 up or not at all, and a node's was synced only by the process that stamped it. `write_durably` now syncs every folder above its
-file, and a node does so at each start. A local cluster's `founding` marker was not synced. The stores' engine was already tested
-this way. The archive's folder was read, and its syncs are in order, but no test cuts its power.
+file, and a node does so at each start. A local cluster's `founding` marker was not synced. A bare `start` that crashed between
+stamping its folder and writing its cluster file could never start again; it now takes its id from the stamp. The stores' engine was
+already tested this way, and the archive's folder now is. No test cuts the power under the secrets, the marker, or a node's start as a whole.
 
 **Still assumed:** that a sector is written whole or not at all, since each write rewrites the log's last block; and that the disk honours a flush.

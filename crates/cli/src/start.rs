@@ -10,7 +10,7 @@ use meridian_local::control::Control;
 use meridian_local::{Survey, found, new_cluster_id, obey_parent, wait_for};
 use meridian_model::Cluster;
 use meridian_model::cluster::ClusterFile;
-use meridian_node::{Node, Protection, Provenance, write_durably};
+use meridian_node::{Node, Protection, Provenance, cluster_of_folder, write_durably};
 use serde_json::json;
 
 use crate::context::{Context, Exit, START_DIR, read_cluster};
@@ -92,7 +92,9 @@ fn alone(
     let mut file = if path.exists() {
         read_cluster(&path)?.file().clone()
     } else {
-        ClusterFile::compact(new_cluster_id(), &["local"], 1, 1)
+        // The folder is stamped before the file is written, and a crash may have come between.
+        let id = cluster_of_folder(dir).unwrap_or_else(new_cluster_id);
+        ClusterFile::compact(id, &["local"], 1, 1)
     };
     ensure!(file.nodes.len() == 1, "{} belongs to a cluster of several nodes", dir.display());
     (file.nodes[0].api, file.nodes[0].peer) = (listen, "127.0.0.1:0".into());

@@ -141,6 +141,12 @@ impl Folder {
     }
 }
 
+/// The cluster whose node has stamped this folder, if that can be read.
+pub fn cluster_of_folder(path: &Path) -> Option<ClusterId> {
+    let stamp: Stamp = codec::unseal(Format::Folder, &fs::read(path.join(STAMP)).ok()?).ok()?;
+    Some(stamp.cluster)
+}
+
 /// The moment at which a file was made, or failing that its inode. A copy has another, whatever
 /// tool made it, while a rename, a remount or a change of owner leaves it alone.
 fn file_id(path: &Path) -> io::Result<u64> {

@@ -34,7 +34,7 @@ mod transport;
 mod usage;
 
 pub use files::{raise_open_file_limit, write_durably};
-pub use folder::Provenance;
+pub use folder::{Provenance, cluster_of_folder};
 pub use formats::describe_formats;
 pub use hello::{Channel, Hello, HelloError};
 pub use metrics::Spread;

@@ -62,6 +62,19 @@ fn the_machines_that_init_asks_for_are_enough_and_fewer_are_not() {
     assert!(few["warnings"][0].as_str().unwrap().contains("cannot keep up"), "{few}");
 }
 
+/// That is how a crash leaves a folder that has just been stamped.
+#[test]
+fn a_bare_start_goes_on_from_a_folder_with_no_cluster_file() {
+    let (root, start) = (tempfile::tempdir().unwrap(), "start --dir data --listen 127.0.0.1:0");
+    let (file, mut ids) = (root.path().join("data/cluster.toml"), Vec::new());
+    for _ in 0..2 {
+        drop(Running::until_ready(root.path(), start));
+        ids.push(read_cluster(&file).id());
+        std::fs::remove_file(&file).unwrap();
+    }
+    assert_eq!(ids[0], ids[1]);
+}
+
 #[tokio::test]
 async fn a_cluster_from_init_serves_once_founded_and_after_its_leader_is_stopped() {
     let root = tempfile::tempdir().unwrap();
