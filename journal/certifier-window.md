@@ -25,7 +25,7 @@ fifty bytes can be rejected with megabytes of values, and a fold holds thousands
 would run out of memory on that fold, and again after each restart. Leaving values out would make a
 rejection lie. So a screen may copy 8 MiB for a fold and the judge 32 MiB, and a transaction that needs
 more than is left is *deferred*: it takes a position, has no effect, and its gateway sends it again.
-One that never fits expires.
+One that never fits expires. *Superseded by [a budget for each transaction](transaction-budgets.md).*
 
 **Only transactions remove entities.** A plain removal would have to either erase `transactional`
 attributes, so that a late backlog could undo an assignment, or leave them behind. Forbidding it also

@@ -9,7 +9,7 @@ info:
 
     An unknown field in a request is an error. An optional field that is `null` counts as left out.
     Answers may gain fields. Lengths are limited in bytes of UTF-8, and the keys, names and values
-    of one request to 2 MiB.
+    of one request to 2 MiB. One request names at most 32,768 attributes in all.
 servers:
   - url: /
 security:

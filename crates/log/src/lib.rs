@@ -21,10 +21,10 @@ pub use closings::Closings;
 pub use formats::describe_formats;
 pub use head_start::{BatchWait, HeadStart};
 pub use layout::{Case, Docket, Outline, lay_out};
-pub use merger::{FOLD_BYTES, Merger, Supply};
+pub use merger::{MOST_FOLD_BYTES, Merger, Supply};
 pub use sequencer::{PROPOSALS_BYTES, Sequencer};
 pub use shortfall::Shortfall;
-pub use stripe::{LEADER_BYTES, StripeLog, testament};
+pub use stripe::{LEADER_BYTES, MOST_GROWTH_BYTES, StripeLog, testament};
 pub use witnesses::Witnesses;
 
 /// Encodes a record for a group to propose.

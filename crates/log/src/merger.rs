@@ -20,6 +20,7 @@ use meridian_protocol::timing::HEARTBEAT;
 use meridian_protocol::{Effect, Paces, TimeCheck};
 use meridian_replication::{Decided, DiskQueue, Group};
 
+use crate::sequencer::MOST_BLOCK_BYTES;
 use crate::{Outline, Witnesses};
 
 /// The least time between folds.
@@ -43,7 +44,9 @@ const REGION_BLOCKS: u64 = 256;
 const REGION_BYTES: u64 = 4 << 20;
 /// A fold that has come to this much takes no more regions. So however many of them have a backlog
 /// of large blocks, it holds no more than this, one region's helping, and one block.
-pub const FOLD_BYTES: u64 = 4 * REGION_BYTES;
+const FOLD_BYTES: u64 = 4 * REGION_BYTES;
+/// The most that a fold can cost, but for the plain writes in its last block.
+pub const MOST_FOLD_BYTES: usize = (FOLD_BYTES + REGION_BYTES) as usize + MOST_BLOCK_BYTES;
 
 /// One regional log as a hub holds it.
 #[derive(Clone, Copy)]

@@ -25,6 +25,7 @@ const BUSY_FOR: Duration = Duration::from_secs(1);
 const UNSEALED_BLOCKS: u64 = 4;
 /// A block takes proposals until they [cost](Outline::cost) this much.
 const BLOCK_BYTES: usize = 2 << 20;
+pub(crate) const MOST_BLOCK_BYTES: usize = BLOCK_BYTES + cost::MOST + Proposal::FREE_BYTES;
 /// While this much waits for a block, proposals are refused. Heavy ones cannot bring that about:
 /// they join the queue only while it is shorter than a block.
 const QUEUE_BYTES: usize = 32 << 20;

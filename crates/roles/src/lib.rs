@@ -13,6 +13,7 @@ use std::time::Duration;
 
 pub use formats::describe_formats;
 pub use hub::Hub;
+pub use memory::MOST_RECORD_BYTES;
 pub use meridian_certifier::Reach;
 use meridian_model::{Cluster, Lane};
 use meridian_protocol::Room;

@@ -4,8 +4,7 @@
 //! decides answers, and so is the same everywhere.
 
 use meridian_certifier::TURNS_BYTES;
-use meridian_log::{FOLD_BYTES, LEADER_BYTES, PROPOSALS_BYTES};
-use meridian_model::cost;
+use meridian_log::{LEADER_BYTES, MOST_FOLD_BYTES, MOST_GROWTH_BYTES, PROPOSALS_BYTES};
 use meridian_replication::{EARLY_BYTES, GATED_APPENDS, SESSIONS_BYTES, Tape};
 
 use crate::Budget;
@@ -16,14 +15,18 @@ use crate::stripe::{feed, screening, unpacked};
 /// A table of sessions as a checkpoint, which has no pointers and short numbers.
 const CHECKPOINT_BYTES: usize = SESSIONS_BYTES / 2;
 
+/// No question, findings, ruling, share or record of a feed is larger. A verdict can repeat its
+/// transaction's evidence and add what was found, or be a remembered one, and so takes up to three
+/// times its cost. A feed has one stripe's plain writes too.
+pub const MOST_RECORD_BYTES: usize = 3 * MOST_FOLD_BYTES + MOST_GROWTH_BYTES;
+
 impl Budget {
     pub fn hub_memory(&self, regions: usize) -> u64 {
         // Each region's blocks, the folds and the rulings.
         let tapes = self.tape_memory() * (regions + 2);
         let gate = GATED_APPENDS * FOLDS_MESSAGE_BYTES as usize;
-        let fold = 2 * FOLD_BYTES as usize + cost::MOST;
         // The folds on trial and their probes; and the next one's findings, its ruling and its record.
-        let trials = 2 * TRIALS_WEIGHT as usize + FOUND_BYTES + 3 * fold;
+        let trials = 2 * TRIALS_WEIGHT as usize + FOUND_BYTES + 3 * MOST_FOLD_BYTES;
         let judge = self.reach.weight as usize + SESSIONS_BYTES + CHECKPOINT_BYTES + COPIES_BYTES;
         (tapes + PROPOSALS_BYTES + gate + trials + judge + shares::SPLIT_BYTES + TURNS_BYTES) as u64
     }

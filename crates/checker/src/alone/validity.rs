@@ -29,7 +29,9 @@ pub(super) fn is_deserved(frame: &Frame<'_>, setup: &Setup<'_>) -> bool {
     });
     let request = Request { setup, known: frame.head.sent_after() };
     // An encoding is longer than the keys, names and values in it, except for numbers.
-    is_spoiled || codec::encoded_len(&call) > limits::REQUEST_BYTES / 2 || !request.is_fit(&call)
+    let is_large = codec::encoded_len(&call) > limits::REQUEST_BYTES / 2
+        || call.cost() > limits::PARTS * meridian_model::cost::PART;
+    is_spoiled || is_large || !request.is_fit(&call)
 }
 
 struct Request<'a> {

@@ -14,7 +14,7 @@ use bytes::Bytes;
 use meridian_model::api::{Ack, Stamp};
 use meridian_model::{
     Attributes, BlockId, Cluster, Epoch, Fingerprint, Index, Instant, LogTime, Lookup, Peer,
-    RequestId, StripeOffset, codec, cost,
+    RequestId, StripeOffset, codec, cost, limits,
 };
 use meridian_protocol::planted::Bug;
 use meridian_protocol::records::{self, Batch, Length, Run, Update};
@@ -47,6 +47,10 @@ const BATCH_BYTES: usize = 1 << 20;
 const WRITES_BYTES: usize = 16 << 20;
 /// So are writes beyond this that wait for a block. A block takes all of them, and so does one fold.
 const UNSEALED_BYTES: u64 = 32 << 20;
+/// The most that a stripe can grow by in one block: that much, and what had been taken meanwhile.
+pub const MOST_GROWTH_BYTES: usize = UNSEALED_BYTES as usize
+    + WRITES_BYTES
+    + (UNCOMMITTED_BATCHES as usize + 1) * (BATCH_BYTES + limits::REQUEST_BYTES);
 /// The most that a leader holds of writes, of their ids, and of those who wait for acks.
 pub const LEADER_BYTES: usize = 2 * WRITES_BYTES + pacer::BYTES + acks::BYTES;
 /// Past this many, a region's stripes share the same rate of heavy writes. Three regions then take two

@@ -11,6 +11,8 @@ use meridian_protocol::Message;
 
 /// A checkpoint travels as one message, so this is generous.
 pub(super) const MAX_BYTES: usize = 256 << 20;
+const _: () =
+    assert!(meridian_roles::MOST_RECORD_BYTES < MAX_BYTES, "a fold could stop every judge");
 const HEADER_BYTES: usize = 8;
 /// Of a frame with no envelope, which is the only kind that needs no answer.
 pub(super) const RECEIPT_BYTES: usize = HEADER_BYTES + 1;
