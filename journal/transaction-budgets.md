@@ -42,6 +42,7 @@ Whatever is in the log is ahead of everybody, in every region and store. So from
 
 Neither would do alone. A window at the gateway lets a fast cluster outrun its stores. A queue at the leader alone turns every timeout
 into `unknown`. Classes go by size and not by caller, so this works with no tokens, and between two callers with the same one.
+Within a class at a gateway, tokens take turns. A leader's queue is first come, first served, and short.
 
 A fold takes 4 MiB of cost from a region, and no more regions once it has 16. A hub rules on 4 MiB in a tick, and then sees to its votes.
 The largest record follows from these, and the build fails if it could outgrow a frame.

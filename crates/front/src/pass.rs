@@ -135,6 +135,10 @@ impl Pass {
         &self.proof.grant.rights
     }
 
+    pub(crate) fn holder(&self) -> &Key {
+        &self.proof.grant.holder
+    }
+
     /// It takes as long wherever the two differ, since a proxy's callers may share a connection.
     fn is_for(&self, token: &str) -> bool {
         let own = self.proof.token.reveal();

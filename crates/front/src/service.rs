@@ -10,8 +10,8 @@ use std::time::Duration;
 use axum::http::Extensions;
 use bytes::Bytes;
 use meridian_api::has_effect;
-use meridian_model::Cluster;
 use meridian_model::api::{Call, Code, Error, Request, Response};
+use meridian_model::{Cluster, Key};
 use tokio::sync::oneshot;
 
 use crate::allowance::{Allowance, Charge, Fee, Postage, stamped};
@@ -91,6 +91,11 @@ impl Responder {
             Some(Caller::Session { outbox, .. }) => outbox.is_closed(),
             None => true,
         }
+    }
+
+    /// Of the token that the call came with.
+    pub fn holder(&self) -> Option<Key> {
+        self.pass.as_ref().map(|pass| pass.holder().clone())
     }
 
     /// Never blocks, and leaves the encoding to the connection's task.

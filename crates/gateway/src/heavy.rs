@@ -2,12 +2,13 @@
 //!
 //! The log's leaders take them only at a fixed rate. A gateway therefore runs just enough of each
 //! size class to keep that rate up, and the rest wait here, where they cost nobody else anything, do
-//! not grow stale, and can still be told `refused`.
+//! not grow stale, and can still be told `refused`. Within a class, the holders of different tokens
+//! take turns; or, where there are no tokens, the clients that give their names.
 
 use std::collections::BTreeMap;
 
 use meridian_model::api::Call;
-use meridian_model::{Attributes, Instant, cost};
+use meridian_model::{Attributes, Instant, Key, cost};
 use meridian_protocol::records::Proposal;
 
 use crate::admission::Class;
@@ -23,11 +24,34 @@ pub(crate) struct Claim {
     cost: usize,
 }
 
+/// Where a call waits. A round has one call of each caller, oldest first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct QueuePosition {
+    class: usize,
+    round: u64,
+    task: TaskId,
+}
+
 #[derive(Default)]
 struct Queue {
     running: usize,
-    /// With their costs, oldest first.
-    waiting: BTreeMap<TaskId, usize>,
+    /// With their costs.
+    waiting: BTreeMap<QueuePosition, usize>,
+    /// That of the last call to start; and of each caller's last call.
+    round: u64,
+    last_rounds: BTreeMap<Key, u64>,
+}
+
+impl Queue {
+    fn next_round(&mut self, caller: &Key) -> u64 {
+        // Most of those callers have gone. To forget the others too only lets each in a little early.
+        if self.last_rounds.len() > 2 * self.waiting.len() {
+            self.last_rounds.clear();
+        }
+        let round = self.last_rounds.entry(caller.clone()).or_default();
+        *round = self.round.max(*round) + 1;
+        *round
+    }
 }
 
 #[derive(Default)]
@@ -35,8 +59,8 @@ pub(crate) struct HeavyCalls([Queue; cost::SIZE_CLASSES]);
 
 impl HeavyCalls {
     /// The call waits no longer.
-    pub(crate) fn cancel(&mut self, task: TaskId) {
-        self.0.iter_mut().for_each(|queue| _ = queue.waiting.remove(&task));
+    pub(crate) fn cancel(&mut self, position: QueuePosition) {
+        self.0[position.class].waiting.remove(&position);
     }
 
     /// The call runs no longer.
@@ -47,10 +71,9 @@ impl HeavyCalls {
     }
 
     fn next(&mut self) -> Option<(TaskId, Claim)> {
-        self.0.iter_mut().enumerate().find_map(|(class, queue)| {
-            let (task, cost) =
-                (queue.running < RUNNING_COST).then(|| queue.waiting.pop_first())??;
-            queue.running += cost;
+        self.0.iter_mut().filter(|queue| queue.running < RUNNING_COST).find_map(|queue| {
+            let (QueuePosition { class, round, task }, cost) = queue.waiting.pop_first()?;
+            (queue.round, queue.running) = (round, queue.running + cost);
             Some((task, Claim { class, cost }))
         })
     }
@@ -83,9 +106,12 @@ impl Gateway {
             task.claim = Some(Claim { class, cost });
             return false;
         }
-        queue.waiting.insert(task.id, cost);
+        let client = task.call.stamp_mut().map(|stamp| stamp.id.client.clone());
+        let round = queue.next_round(&task.holder.clone().or(client).unwrap_or_default());
+        let position = QueuePosition { class, round, task: task.id };
+        queue.waiting.insert(position, cost);
         self.abandon(&task.stage);
-        task.stage = Stage::Queued(task.id);
+        task.stage = Stage::Queued(position);
         true
     }
 

@@ -26,7 +26,7 @@ use std::time::Duration;
 
 use meridian_model::api::{Call, Code, Error, Reply, Request, Response};
 use meridian_model::query::Answer;
-use meridian_model::{Bookmark, Cluster, Epoch, Instant, Peer, Position, codec, cost, limits};
+use meridian_model::{Bookmark, Cluster, Epoch, Instant, Key, Peer, Position, codec, cost, limits};
 use meridian_protocol::hop::Hop;
 use meridian_protocol::status::{GatewayStatus, Status};
 use meridian_protocol::timing::HEARTBEAT;
@@ -38,7 +38,7 @@ use smallvec::SmallVec;
 
 use self::admission::{Admission, Class};
 pub use self::formats::describe_formats;
-use self::heavy::{Claim, HeavyCalls};
+use self::heavy::{Claim, HeavyCalls, QueuePosition};
 use self::queries::Queries;
 use self::rack::Rack;
 use self::room::Rooms;
@@ -67,6 +67,8 @@ struct TaskId(u64);
 struct Task {
     id: TaskId,
     caller: CallId,
+    /// Of the token that it came with.
+    holder: Option<Key>,
     call: Call,
     bookmark: Bookmark,
     started: Instant,
@@ -87,7 +89,7 @@ enum Stage {
     /// For the region to catch up.
     Waiting(Freshness),
     /// For other heavy calls.
-    Queued(TaskId),
+    Queued(QueuePosition),
     Asking(Asking),
     Logging(Ticket),
     /// For its turn on a hot field.
@@ -181,6 +183,11 @@ impl Gateway {
     /// Starts a call. Like any input, it is acted on at the next tick. Every call is
     /// [`Gateway::finished`] by its timeout.
     pub fn call(&mut self, now: Instant, caller: CallId, request: Request) {
+        self.call_as(now, caller, None, request);
+    }
+
+    /// The same, for a call that may have come with the token of some holder.
+    pub fn call_as(&mut self, now: Instant, caller: CallId, holder: Option<Key>, request: Request) {
         let Request { mut call, bookmark, timeout } = request;
         let bookmark = bookmark.unwrap_or_else(|| Bookmark::at(self.cluster.id(), Position::ZERO));
         let bytes = call.memory();
@@ -193,6 +200,7 @@ impl Gateway {
         let task = Task {
             id: self.next_task,
             caller,
+            holder,
             bytes,
             cost: heavy::cost_of(&call, self.cluster.attributes()),
             class: Class::of(&call),
@@ -310,7 +318,7 @@ impl Gateway {
                 self.admission.step_back(pause.class);
             }
             Stage::Waiting(_) => {}
-            Stage::Queued(task) => self.heavy.cancel(*task),
+            Stage::Queued(position) => self.heavy.cancel(*position),
             Stage::Asking(asking) => asking.tickets.iter().for_each(|t| self.queries.cancel(*t)),
         }
     }

@@ -183,6 +183,21 @@ fn smaller_writes_pass_those_that_wait_and_those_that_wait_too_long_are_refused(
 }
 
 #[test]
+fn one_holders_queue_does_not_keep_anothers_call_of_the_same_size_waiting() {
+    let mut rig = Rig::new();
+    for (id, holder) in (0..).zip([["greedy"; 30].as_slice(), &["modest"]].concat()) {
+        let call = Call::Transact { stamp: None, transaction: set(1 << 20) };
+        let request = Request { call, bookmark: None, timeout: Duration::from_secs(5) };
+        rig.gateway.call_as(rig.now, CallId(id), Some(holder.into()), request);
+    }
+    for _ in 0..4 {
+        rig.pass(20);
+        rig.commit_all();
+    }
+    assert!(rig.gateway.finished().map(|(id, _)| id.0).eq([0, 1, 30, 2]));
+}
+
+#[test]
 fn a_small_transaction_is_heavy_if_its_evidence_or_its_copies_are() {
     let source = Field::new("scan/1", "image");
     let conditions = vec![Condition::Test(source.clone(), Test::Present)];

@@ -61,8 +61,9 @@ impl Tenant for Gateway {
                     return caller.send(Err(Error::invalid(error.to_string())));
                 }
                 self.calls += 1;
+                let holder = caller.holder();
                 self.callers.insert(self.calls, (caller, CallKind::of(&request.call), now));
-                self.role.call(now, CallId(self.calls), request);
+                self.role.call_as(now, CallId(self.calls), holder, request);
             }
         }
     }
