@@ -6,8 +6,8 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use meridian_model::{
-    Changes, Condition, Decline, Edit, Fence, Field, Intent, Key, Name, Target, Test, Transaction,
-    Value, Write, codec, cost, limits,
+    Changes, Condition, Decline, Edit, Fence, Field, FieldRef, Intent, Key, Name, Target, Test,
+    Transaction, Value, Write, codec, cost, limits,
 };
 use meridian_protocol::planted::Bug;
 
@@ -15,7 +15,7 @@ use crate::allowance::Spent;
 
 /// The value of each of [`Transaction::inputs`] just before the transaction's position.
 pub(crate) struct Inputs<'a> {
-    pub fields: &'a [Field],
+    pub fields: &'a [FieldRef<'a>],
     pub values: Vec<Option<Value>>,
 }
 
@@ -76,8 +76,8 @@ impl Inputs<'_> {
         Ok(pack(steps, bytes))
     }
 
-    fn value(&self, field: &Field) -> Option<&Value> {
-        let at = self.fields.binary_search(field).expect("`inputs` lists every field used");
+    fn value(&self, field: FieldRef<'_>) -> Option<&Value> {
+        let at = self.fields.binary_search(&field).expect("`inputs` lists every field used");
         self.values[at].as_ref()
     }
 
@@ -96,7 +96,7 @@ impl Inputs<'_> {
     }
 
     fn passes(&self, field: &Field, test: &Test) -> Result<bool, Decline> {
-        let Some(found) = self.value(field) else {
+        let Some(found) = self.value(field.as_ref()) else {
             return Ok(matches!(test, Test::Absent | Test::NotEquals(_)));
         };
         let equals = |other| compare(found, other).map_or(found == other, Ordering::is_eq);
@@ -117,7 +117,7 @@ impl Inputs<'_> {
         let (mut found, mut seen) = (Vec::new(), BTreeSet::new());
         condition.visit(&mut |field, _| {
             if seen.insert(field) {
-                found.push((field.clone(), self.value(field).cloned()));
+                found.push((field.clone(), self.value(field.as_ref()).cloned()));
             }
         });
         found
@@ -139,9 +139,9 @@ impl Inputs<'_> {
             let value = match edit {
                 Edit::Set(value) => Some(Cow::Borrowed(value)),
                 Edit::Remove => None,
-                Edit::Copy(source) => self.value(source).map(Cow::Borrowed),
+                Edit::Copy(source) => self.value(source.as_ref()).map(Cow::Borrowed),
                 Edit::Add(amount) => {
-                    Some(Cow::Owned(self.add(Field::new(entity.clone(), name.clone()), amount)?))
+                    Some(Cow::Owned(self.add(FieldRef { entity, attribute: name }, amount)?))
                 }
             };
             bytes += name.len() + value.as_deref().map_or(0, Value::size);
@@ -160,7 +160,7 @@ impl Inputs<'_> {
         };
         let is_inside = |key: &Key| fence.admits(key) || Bug::WritePastFence.is_planted();
         let is_key = |key: &Key| (1..=limits::KEY_BYTES).contains(&key.len()) && is_inside(key);
-        match self.value(field) {
+        match self.value(field.as_ref()) {
             None => Ok(None),
             Some(Value::String(key)) if is_key(key) => Ok(Some(key)),
             Some(other) => Err(wrong_type(field, other)),
@@ -168,8 +168,8 @@ impl Inputs<'_> {
     }
 
     /// Two integers make an integer; a float on either side makes a float.
-    fn add(&self, field: Field, amount: &Value) -> Result<Value, Decline> {
-        let found = self.value(&field).unwrap_or(&Value::Integer(0));
+    fn add(&self, field: FieldRef<'_>, amount: &Value) -> Result<Value, Decline> {
+        let found = self.value(field).unwrap_or(&Value::Integer(0));
         let finite = |sum: f64| sum.is_finite().then_some(Value::Float(sum));
         let sum = match (found, amount) {
             (Value::Integer(a), Value::Integer(b)) => a.checked_add(*b).map(Value::Integer),
@@ -177,9 +177,9 @@ impl Inputs<'_> {
             (Value::Integer(a), Value::Float(b)) | (Value::Float(b), Value::Integer(a)) => {
                 finite(*a as f64 + b)
             }
-            _ => return Err(wrong_type(&field, found)),
+            _ => return Err(wrong_type(&field.to_owned(), found)),
         };
-        sum.ok_or_else(|| Decline::Overflow { field, found: found.clone() })
+        sum.ok_or_else(|| Decline::Overflow { field: field.to_owned(), found: found.clone() })
     }
 }
 

@@ -9,7 +9,7 @@ use std::collections::VecDeque;
 use bytes::Bytes;
 use meridian_log::{Case, Closings, Docket};
 use meridian_model::api::Stamp;
-use meridian_model::{Field, Outcome, Position, Value, Write, codec};
+use meridian_model::{Field, FieldRef, Outcome, Position, Value, Write, codec};
 use meridian_protocol::planted::Bug;
 use meridian_protocol::records::{self, Closing, Motion, Proposal, Ruling, Verdict};
 use meridian_protocol::status::IdsStatus;
@@ -258,9 +258,8 @@ impl Judge {
                     // The judge and a screen may each have found a write, and the later one stands.
                     touches.attributes.sort_by_key(|touch| touch.position);
                     for Touch { attribute, value, .. } in touches.attributes {
-                        let order =
-                            |it: &Field| (&it.entity, &it.attribute).cmp(&(entity, &attribute));
-                        if let Ok(at) = needs.inputs[first..].binary_search_by(order) {
+                        let field = FieldRef { entity, attribute: &attribute };
+                        if let Ok(at) = needs.inputs[first..].binary_search(&field) {
                             values[first + at] = value;
                         }
                     }

@@ -5,7 +5,7 @@ use std::convert::Infallible;
 
 use meridian_log::Docket;
 use meridian_model::{
-    Cluster, Field, Key, Position, Read, Selection, Stripe, Transaction, Value, cost,
+    Cluster, FieldRef, Key, Position, Read, Selection, Stripe, Transaction, Value, cost,
 };
 use meridian_protocol::planted::Bug;
 use meridian_protocol::records::{Evidence, Layout, Mark, Motion};
@@ -137,7 +137,7 @@ impl Trial {
 pub(crate) struct Needs<'a> {
     pub transaction: &'a Transaction,
     pub evidence: Option<&'a Evidence>,
-    pub inputs: Vec<Field>,
+    pub inputs: Vec<FieldRef<'a>>,
 }
 
 impl<'a> Needs<'a> {
@@ -175,7 +175,7 @@ impl<'a> Needs<'a> {
         let mut first = 0;
         for fields in self.inputs.chunk_by(|a, b| a.entity == b.entity) {
             let names = Selection::only(fields.iter().map(|field| field.attribute.clone()));
-            visit(Need::Inputs(first), &fields[0].entity, &names, after)?;
+            visit(Need::Inputs(first), fields[0].entity, &names, after)?;
             first += fields.len();
         }
         Ok(())

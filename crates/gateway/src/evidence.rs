@@ -7,7 +7,7 @@
 
 use meridian_model::query::{CellRef, EntityState};
 use meridian_model::{
-    Conflict, Field, Key, Position, Read, Selection, Transaction, ValueRef, cost, limits,
+    Conflict, FieldRef, Key, Position, Read, Selection, Transaction, ValueRef, cost, limits,
 };
 use meridian_protocol::records::Evidence;
 use smallvec::SmallVec;
@@ -41,7 +41,7 @@ pub(crate) fn gather(
     for (fields, state) in by_entity(&fields).zip(&mut found) {
         let cells = ByName::of(state);
         for field in fields {
-            let value = cells.get(&field.attribute).and_then(|(.., value)| value);
+            let value = cells.get(field.attribute).and_then(|(.., value)| value);
             room = room.checked_sub(value.map_or(0, ValueRef::size))?;
             inputs.push(value.map(ValueRef::to_owned));
         }
@@ -57,7 +57,7 @@ pub(crate) fn gather(
     Some(Evidence { position, inputs, overtaken: is_rechecked.then_some(recheck.conflicts) })
 }
 
-fn by_entity(fields: &[Field]) -> impl Iterator<Item = &[Field]> {
+fn by_entity<'a, 'b>(fields: &'a [FieldRef<'b>]) -> impl Iterator<Item = &'a [FieldRef<'b>]> {
     fields.chunk_by(|a, b| a.entity == b.entity)
 }
 

@@ -324,7 +324,7 @@ impl Gateway {
         let (stamp, motion) = match &mut task.call {
             // One with an id may be the resend of one that committed, which only a judge knows.
             Call::Transact { stamp: None, transaction }
-                if evidence.is_none() && !transaction.inputs().is_empty() =>
+                if evidence.is_none() && !transaction.inputs_as_named().is_empty() =>
             {
                 return Err(sending::too_large());
             }

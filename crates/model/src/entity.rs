@@ -338,6 +338,23 @@ impl Field {
     pub fn new(entity: impl Into<Key>, attribute: impl Into<Name>) -> Self {
         Self { entity: entity.into(), attribute: attribute.into() }
     }
+
+    pub fn as_ref(&self) -> FieldRef<'_> {
+        FieldRef { entity: &self.entity, attribute: &self.attribute }
+    }
+}
+
+/// A borrowed [`Field`], with the same order. A write's thousand attributes share one long key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct FieldRef<'a> {
+    pub entity: &'a Key,
+    pub attribute: &'a Name,
+}
+
+impl FieldRef<'_> {
+    pub fn to_owned(self) -> Field {
+        Field { entity: self.entity.clone(), attribute: self.attribute.clone() }
+    }
 }
 
 impl fmt::Display for Field {

@@ -8,7 +8,7 @@ use std::cell::Cell;
 
 use serde::{Deserialize, Deserializer, Serialize, de};
 
-use crate::{Fence, Field, Key, Name, Position, Selection, Value, limits};
+use crate::{Fence, Field, FieldRef, Key, Name, Position, Selection, Value, limits};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Transaction {
@@ -79,27 +79,33 @@ pub enum Edit {
 
 impl Transaction {
     /// The fields whose values the judge needs, sorted and without repeats.
-    pub fn inputs(&self) -> Vec<Field> {
+    pub fn inputs(&self) -> Vec<FieldRef<'_>> {
+        let mut fields = self.inputs_as_named();
+        fields.sort_unstable();
+        fields.dedup();
+        fields
+    }
+
+    /// The same, in the order that the transaction names them, and as often.
+    pub fn inputs_as_named(&self) -> Vec<FieldRef<'_>> {
         let mut fields = Vec::new();
         for condition in &self.conditions {
-            condition.visit(&mut |field, _| fields.push(field.clone()));
+            condition.visit(&mut |field, _| fields.push(field.as_ref()));
         }
         for intent in &self.writes {
             if let Target::From(field) = &intent.target {
-                fields.push(field.clone());
+                fields.push(field.as_ref());
             }
-            for (name, edit) in &intent.edits {
+            for (attribute, edit) in &intent.edits {
                 match (edit, &intent.target) {
-                    (Edit::Copy(field), _) => fields.push(field.clone()),
-                    (Edit::Add(_), Target::Key(key)) => {
-                        fields.push(Field::new(key.clone(), name.clone()));
+                    (Edit::Copy(field), _) => fields.push(field.as_ref()),
+                    (Edit::Add(_), Target::Key(entity)) => {
+                        fields.push(FieldRef { entity, attribute })
                     }
                     _ => {}
                 }
             }
         }
-        fields.sort_unstable();
-        fields.dedup();
         fields
     }
 }

@@ -12,9 +12,9 @@ use bytes::Bytes;
 use meridian_model::api::Stamp;
 use meridian_model::codec::Raw;
 use meridian_model::{
-    Attributes, BatchNumber, BlockId, Changes, Conflict, Edit, Entry, Fingerprint, FoldNumber, Key,
-    LogTime, Origin, Outcome, Position, Region, RequestId, Stripe, StripeOffset, Transaction,
-    Value, Write, codec, cost, limits,
+    Attributes, BatchNumber, BlockId, Changes, Conflict, Edit, Entry, Field, Fingerprint,
+    FoldNumber, Key, LogTime, Origin, Outcome, Position, Region, RequestId, Stripe, StripeOffset,
+    Transaction, Value, Write, codec, cost, limits,
 };
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -186,9 +186,9 @@ impl Proposal {
         evidence: Option<&Evidence>,
     ) -> u32 {
         let inputs = OnceCell::new();
-        let size_of_input = |field| {
-            let at = inputs.get_or_init(|| transaction.inputs()).binary_search(field).ok()?;
-            evidence?.inputs.get(at)?.as_ref().map(Value::size)
+        let size_of_input = |field: &Field| {
+            let (values, fields) = (&evidence?.inputs, inputs.get_or_init(|| transaction.inputs()));
+            values.get(fields.binary_search(&field.as_ref()).ok()?)?.as_ref().map(Value::size)
         };
         let (edits, mut copies) = (transaction.writes.iter().flat_map(|it| &it.edits), 0);
         let values = edits.filter_map(|(name, edit)| match edit {

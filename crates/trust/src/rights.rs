@@ -72,7 +72,9 @@ impl Rights {
         // Even one that writes nothing takes a place in the log.
         require(!self.write.is_empty(), || "write anything".into())?;
         transaction.reads.iter().try_for_each(|read| self.require_read(&read.entity))?;
-        transaction.inputs().iter().try_for_each(|field| self.require_read(&field.entity))?;
+        let mut inputs = transaction.inputs_as_named();
+        inputs.dedup_by_key(|field| field.entity);
+        inputs.iter().try_for_each(|field| self.require_read(field.entity))?;
         let mut is_indirect = false;
         for intent in &transaction.writes {
             match &intent.target {

@@ -29,7 +29,7 @@ pub(super) fn may_pass(
     };
     let reads = transaction.reads.iter().map(|read| overtaking(&read.entity, &read.attributes));
     let inputs = transaction.inputs().into_iter();
-    let inputs = inputs.map(|it| overtaking(&it.entity, &Selection::only([it.attribute])));
+    let inputs = inputs.map(|it| overtaking(it.entity, &Selection::only([&**it.attribute])));
     let found: usize = reads.chain(inputs).sum();
 
     let size = |field: &Field| state.value(field, before).map_or(0, |value| value.size());
