@@ -67,8 +67,8 @@ async fn old_reads_of_a_long_key_are_not_multiplied_by_their_attributes() {
     let (_, position) = node.gateway.get(&key, "a").await;
     let replace = json!({"entity": key, "remove": true, "set": attributes(0..700)});
     node.gateway.ok("transact", json!({"writes": [replace]})).await;
-    // A gateway re-checks reads that are more than a second old.
-    tokio::time::sleep(std::time::Duration::from_secs(2)).await;
+    // A gateway re-checks reads that are more than two seconds old.
+    tokio::time::sleep(std::time::Duration::from_secs(3)).await;
     node.gateway.commit_something().await;
 
     for names in [json!(["z"; 1_024].as_slice()), json!(["z"; 32].as_slice()), Value::Null] {
