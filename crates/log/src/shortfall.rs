@@ -11,11 +11,12 @@
 use std::time::Duration;
 
 use meridian_model::{BlockNumber, Instant, Peer, Region};
-use meridian_replication::{Electorate, Links};
+use meridian_protocol::Readiness;
+use meridian_replication::{Electorate, Inputs, Links};
 
 use crate::Backlogs;
 
-/// How long its reach may lag, beyond the round trip in which it hears from a quorum.
+/// How long anybody may lag, beyond the round trip in which that is heard of.
 const PATIENCE: Duration = Duration::from_millis(500);
 
 #[derive(Debug)]
@@ -24,63 +25,101 @@ pub struct Shortfall {
     voters: Vec<Peer>,
     electorate: Electorate,
     /// For each region.
-    logs: Vec<Log>,
+    reach: Vec<(BlockNumber, Lag)>,
+    /// For each voter and then each region: how it keeps up with what this one is ready for.
+    lags: Vec<Vec<Lag>>,
 }
 
+/// Times how long one place in a log takes to catch up with another.
 #[derive(Clone, Copy, Debug, Default)]
-struct Log {
-    reach: BlockNumber,
-    /// How far it should reach, and since when.
-    goal: (BlockNumber, Instant),
+struct Lag {
+    goal: BlockNumber,
+    since: Instant,
+}
+
+impl Lag {
+    fn measure(&mut self, now: Instant, behind: BlockNumber, ahead: BlockNumber) -> Duration {
+        // Whoever set the goal may since have lost what it had.
+        self.goal = self.goal.min(ahead);
+        if behind >= self.goal {
+            *self = Self { goal: ahead, since: now };
+        }
+        now - self.since
+    }
 }
 
 impl Shortfall {
     pub fn new(me: Peer, regions: usize, voters: impl Iterator<Item = Peer>) -> Self {
         let voters: Vec<Peer> = voters.collect();
-        let electorate = Electorate::of(voters.iter().copied().enumerate());
-        Self { me, voters, electorate, logs: vec![Log::default(); regions] }
+        Self {
+            me,
+            electorate: Electorate::of(voters.iter().copied().enumerate()),
+            reach: vec![Default::default(); regions],
+            lags: vec![vec![Lag::default(); regions]; voters.len()],
+            voters,
+        }
     }
 
     /// For each region.
     pub fn reach(&self) -> Vec<BlockNumber> {
-        self.logs.iter().map(|log| log.reach).collect()
+        self.reach.iter().map(|(reach, _)| *reach).collect()
     }
 
-    /// Call it every heartbeat, with how far this voter is `ready` in each region's log. Returns the
-    /// number of regions in which it falls short.
+    /// Call it every heartbeat, with how far this voter is `ready` in each region's log.
     pub fn review(
         &mut self,
         now: Instant,
         ready: &[BlockNumber],
-        (links, round_trip): (&Links, Duration),
+        links: &Links,
         backlogs: &Backlogs,
-    ) -> u16 {
+    ) -> Inputs {
         let heard = |voter: &Peer| links.round_trip(*voter).and(backlogs.readiness(now, *voter));
-        let reports: Vec<_> = self.voters.iter().map(heard).collect();
-        let mut short = 0;
-        for ((region, log), own) in (0..).map(Region).zip(&mut self.logs).zip(ready) {
-            let ready_at = |at: usize| match reports[at] {
-                _ if self.voters[at] == self.me => Some(*own),
-                report => report?.ready.get(region.index()).copied().min(Some(*own)),
-            };
+        let reports: Vec<Option<&Readiness>> = self.voters.iter().map(heard).collect();
+        let ready_of = |at: usize| match reports[at] {
+            _ if self.voters[at] == self.me => ready,
+            report => report.map_or(&[][..], |report| &report.ready),
+        };
+        let all_ready: Vec<&[BlockNumber]> = (0..reports.len()).map(ready_of).collect();
+        let to_quorum = self.working_quorum(now, ready, &all_ready, links);
+        let nearest = || self.electorate.round_trip(|at| links.round_trip(self.voters[at]));
+        let patience = PATIENCE + to_quorum.or_else(nearest).unwrap_or_default();
+
+        let mut missing = 0;
+        for ((region, (last, lag)), own) in (0..).map(Region).zip(&mut self.reach).zip(ready) {
+            let ready_at = |at: usize| all_ready[at].get(region.index()).map(|it| *it.min(own));
             let is_committable = |block: &BlockNumber| {
                 self.electorate.includes_quorum(|at| ready_at(at) >= Some(*block))
             };
             let reach = (0..reports.len()).filter_map(ready_at).filter(is_committable).max();
             let reach = reach.unwrap_or_default();
             // A backlog comes to each region at a pace of its own, so any progress will do.
-            let is_draining =
-                reach > log.reach && region != self.me.region() && backlogs.has_backlog(region);
-            if reach >= log.goal.0 || is_draining {
-                log.goal = (BlockNumber::ZERO, now);
+            if reach > *last && region != self.me.region() && backlogs.has_backlog(region) {
+                *lag = Lag::default();
             }
             let others = reports.iter().flatten().filter_map(|it| it.reach.get(region.index()));
             let best = others.copied().fold(*own, BlockNumber::max);
-            // Whoever set the goal may since have lost what it had.
-            log.goal.0 = if log.goal.1 == now { best } else { log.goal.0.min(best) };
-            log.reach = reach;
-            short += u16::from(now - log.goal.1 >= PATIENCE + round_trip);
+            missing += u16::from(lag.measure(now, reach, best) >= patience);
+            *last = reach;
         }
-        short
+        Inputs { missing, to_quorum, ..Inputs::default() }
+    }
+
+    /// The round trip to the nearest quorum that keeps up. Nearer voters may answer pings, and yet
+    /// take no fold.
+    fn working_quorum(
+        &mut self,
+        now: Instant,
+        own: &[BlockNumber],
+        all_ready: &[&[BlockNumber]],
+        links: &Links,
+    ) -> Option<Duration> {
+        let round_trip = |((voter, lags), theirs): ((&Peer, &mut Vec<Lag>), &&[BlockNumber])| {
+            let each = lags.iter_mut().zip(theirs.iter().zip(own));
+            let lag = each.map(|(lag, (theirs, own))| lag.measure(now, *theirs, *own)).max()?;
+            links.round_trip(*voter).filter(|round_trip| lag < PATIENCE + *round_trip)
+        };
+        let voters = self.voters.iter().zip(&mut self.lags).zip(all_ready);
+        let round_trips: Vec<Option<Duration>> = voters.map(round_trip).collect();
+        self.electorate.round_trip(|at| round_trips[at])
     }
 }

@@ -27,6 +27,8 @@ const LOYALTY_TICKS: usize = 7;
 const TURN_TICKS: usize = 3;
 /// A replica that reaches no quorum still stands in the end, in case it is wrong about that.
 const HOPELESS_TICKS: usize = 60;
+const BACKOFF: Duration = Duration::from_millis(500);
+const MOST_BACKOFFS: u32 = 5;
 const MOST_TICKS: usize = 400;
 /// How long a leader that resigned leaves the field to the others.
 const SIT_OUT: Duration = Duration::from_millis(1_500);
@@ -41,7 +43,9 @@ pub(super) struct Timer {
     patience: usize,
     /// The leader that `patience` was chosen for.
     leader: Option<usize>,
+    /// When it last had a leader, and in which term.
     led_at: Instant,
+    led_in: Option<u64>,
     sits_out_until: Instant,
     /// How long its own syncs have taken lately, beyond a tick. The others' may be as slow.
     sync_time: Duration,
@@ -72,6 +76,7 @@ impl Timer {
             patience,
             leader: None,
             led_at: now,
+            led_in: None,
             sits_out_until: now,
             sync_time: Duration::ZERO,
             awaits_votes_until: now,
@@ -122,6 +127,9 @@ impl Group {
             let _ = self.node.campaign();
             return;
         }
+        if leader.is_some() || self.timer.led_in.is_none() {
+            self.timer.led_in = Some(self.term());
+        }
         if leader.is_some() {
             self.timer.led_at = now;
         }
@@ -150,9 +158,13 @@ impl Group {
             _ if obstacles != Obstacles::default() => self.members.len() * TURN_TICKS / 2,
             _ => 0,
         };
-        // With no leader, a campaign is under way: its own, or one that it has voted in.
-        let for_votes =
-            if self.leader_index().is_none() { self.round_trip } else { Duration::ZERO };
+        // With no leader, a campaign is under way: its own, or one that it has voted in. If several
+        // have failed, the nearest voters may be ones whose votes do not count.
+        let failures = self.timer.led_in.map_or(0, |term| self.term().saturating_sub(term + 2));
+        let for_votes = match self.leader_index() {
+            None => self.round_trip + BACKOFF * failures.min(MOST_BACKOFFS.into()) as u32,
+            Some(_) => Duration::ZERO,
+        };
         for_obstacles + for_votes.as_micros().div_ceil(TICK.as_micros()) as usize
     }
 
@@ -185,6 +197,13 @@ impl Group {
         if self.node.raft.msgs.last().is_some_and(is_grant) {
             self.timer.awaits_votes_until = now + self.campaign_time();
         }
+    }
+
+    /// The old leader's choice may be further from its quorum than this replica is, and must not be
+    /// overtaken for that. A quorum is at most half of its latency away.
+    pub(super) fn await_successor(&mut self, now: Instant, candidate: usize) {
+        let round_trip = (self.members[candidate].fitness.latency / 2).min(BACKOFF * MOST_BACKOFFS);
+        self.timer.awaits_votes_until = now + round_trip.saturating_sub(self.round_trip);
     }
 
     /// Two that stand within a round trip of each other would both pass the pre-vote, and then

@@ -14,7 +14,7 @@ use super::lead::NEARLY_LEVEL;
 use super::{Group, Member, raft_id};
 use crate::Links;
 
-/// Another replica must look better for this long, and for as long as its news takes to come. Any
+/// Another replica must look better for this long, beyond the time that its news takes to come. Any
 /// less, and the first to notice a fault that affects them all would give up the lead.
 const STEADY: Duration = Duration::from_millis(400);
 /// A disk that lacks what its group committed this long ago has fallen behind.
@@ -29,6 +29,8 @@ pub struct Inputs {
     pub missing: u16,
     /// To the furthest of the others.
     pub round_trip: Duration,
+    /// To the nearest quorum that could take its records, if that may not be the nearest of all.
+    pub to_quorum: Option<Duration>,
 }
 
 impl Inputs {
@@ -37,6 +39,7 @@ impl Inputs {
         round_trips.fold(Self::default(), |inputs, round_trip| Self {
             missing: inputs.missing + u16::from(round_trip.is_none()),
             round_trip: inputs.round_trip.max(round_trip.unwrap_or_default()),
+            to_quorum: None,
         })
     }
 }
@@ -59,13 +62,8 @@ impl Group {
         self.members
             .iter_mut()
             .for_each(|member| member.round_trip = links.round_trip(member.peer));
-        let round_trips = || self.members.iter().filter_map(|member| member.round_trip);
-        let is_enough = |limit: &Duration| {
-            let is_within = |at: usize| self.members[at].round_trip.is_some_and(|it| it <= *limit);
-            self.electorate.includes_quorum(is_within)
-        };
-        let to_quorum = round_trips().filter(is_enough).min();
-        self.round_trip = to_quorum.unwrap_or(self.round_trip);
+        let to_quorum = self.electorate.round_trip(|at| self.members[at].round_trip);
+        self.round_trip = inputs.to_quorum.or(to_quorum).unwrap_or(self.round_trip);
 
         // Who must hear of each record: every region if there are several, and else every replica.
         let home = self.config.me.region();
@@ -123,7 +121,12 @@ impl Group {
             (Transfer::Begun { .. }, _) | (_, None) => self.set_transfer(Transfer::None),
             (Transfer::None, Some(_)) => self.set_transfer(Transfer::Considered(now)),
             (Transfer::Considered(since), Some((advantage, to))) => {
-                if now - since >= STEADY + self.members[to].round_trip.unwrap_or_default() / 2 {
+                // A change costs round trips, so at a distance it takes longer to be worth one.
+                let Member { round_trip, fitness, .. } = self.members[to];
+                let is_urgent = advantage == Advantage::FewerObstacles;
+                let wait =
+                    if is_urgent { round_trip.unwrap_or_default() / 2 } else { fitness.latency };
+                if now - since >= STEADY + wait {
                     if advantage == Advantage::MorePunctual {
                         self.punctuality.note_hand_over(now);
                     }

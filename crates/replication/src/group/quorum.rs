@@ -15,6 +15,7 @@
 //! and only one region has old disks. That is how a copy of a whole cluster starts.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use meridian_model::{Index, Peer, Region};
 use meridian_protocol::Standing;
@@ -109,6 +110,13 @@ impl Electorate {
     /// Whether some members would make a quorum, if all were vouched for.
     pub fn includes_quorum(&self, is_included: impl Fn(usize) -> bool) -> bool {
         self.is_quorum(|at| if is_included(at) { Standing::Vouched } else { Standing::Blank })
+    }
+
+    /// How long it takes to hear back from the nearest quorum, given that for each member.
+    pub fn round_trip(&self, to: impl Fn(usize) -> Option<Duration>) -> Option<Duration> {
+        let is_enough =
+            |limit: &Duration| self.includes_quorum(|at| to(at).is_some_and(|it| it <= *limit));
+        self.0.iter().flatten().filter_map(|at| to(*at)).filter(is_enough).min()
     }
 
     /// The highest index that a quorum holds.

@@ -1,8 +1,9 @@
 //! Whether a region should be taking requests that need a position.
 //!
-//! A hub notes how far the log goes, and times how long it takes to rule that far. Being wrong
-//! costs only time: a request is refused that could have been served, or waits when it need not.
+//! Every heartbeat a hub notes how far the log goes, and times how long it takes to rule that far.
+//! Being wrong costs only time: a request is refused that could have been served, or waits when it need not.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use meridian_model::{BlockNumber, FoldNumber, Instant};
@@ -42,12 +43,13 @@ struct Goal {
 pub(super) struct Vitals {
     health: Health,
     had_majority: Instant,
-    goal: Option<Goal>,
+    /// Those that it has yet to reach, oldest first.
+    goals: VecDeque<Goal>,
 }
 
 impl Vitals {
     pub(super) fn new(now: Instant) -> Self {
-        Self { health: Health::Starting, had_majority: now, goal: None }
+        Self { health: Health::Starting, had_majority: now, goals: VecDeque::new() }
     }
 
     pub(super) fn health(&self) -> Health {
@@ -64,27 +66,24 @@ impl Vitals {
             if !is_starting || (signs.is_enrolled && signs.ruled >= signs.offered) {
                 self.health = Health::CutOff;
             }
-            self.goal = None;
+            self.goals.clear();
             return;
         }
         if self.health == Health::CutOff {
             self.health = Health::Behind;
         }
-        if let Some(goal) = &self.goal {
-            let took = now - goal.set_at;
-            let allowed = |(time, trips): (Duration, u32)| time + trips * signs.round_trip;
-            if signs.folded < goal.block || signs.ruled < goal.fold {
-                if took >= allowed(BEHIND_AFTER) && !is_starting {
-                    self.health = Health::Behind;
-                }
-                return;
-            }
-            if took <= allowed(LEVEL_WITHIN) {
+        let allowed = |(time, trips): (Duration, u32)| time + trips * signs.round_trip;
+        let is_reached = |goal: &mut Goal| signs.folded >= goal.block && signs.ruled >= goal.fold;
+        while let Some(goal) = self.goals.pop_front_if(is_reached) {
+            if now - goal.set_at <= allowed(LEVEL_WITHIN) {
                 self.health = Health::Open;
             }
         }
-        let goal = Goal { set_at: now, block: signs.sealed, fold: signs.known };
-        let has_started = signs.is_vouched && signs.is_enrolled;
-        self.goal = (has_started || self.health == Health::Open).then_some(goal);
+        while self.goals.pop_front_if(|goal| now - goal.set_at >= allowed(BEHIND_AFTER)).is_some() {
+            self.health = self.health.max(Health::Behind);
+        }
+        if (signs.is_vouched && signs.is_enrolled) || self.health == Health::Open {
+            self.goals.push_back(Goal { set_at: now, block: signs.sealed, fold: signs.known });
+        }
     }
 }

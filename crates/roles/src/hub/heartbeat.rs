@@ -52,10 +52,8 @@ impl Hub {
             links.to_most_of(self.cluster.lanes().map(|lane| Peer::Stripe { region, stripe, lane }))
         });
         self.logs.sequencer.group.survey(links, Inputs::from_groups(to_stripes));
-        let voters = &mut self.merger.group;
-        let reach = (links, voters.round_trip());
-        let missing = self.shortfall.review(now, &self.logs.ready, reach, &self.backlogs);
-        voters.survey(links, Inputs { missing, ..Inputs::default() });
+        let inputs = self.shortfall.review(now, &self.logs.ready, links, &self.backlogs);
+        self.merger.group.survey(links, inputs);
         self.logs.mirrors.iter_mut().flatten().for_each(|mirror| mirror.follower.survey(links));
         self.court.survey(links);
 
