@@ -1,5 +1,6 @@
 //! Puts a node together, and takes it down.
 
+use std::collections::BTreeMap;
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::path::Path;
 use std::sync::Arc;
@@ -12,6 +13,7 @@ use meridian_front::{Gate, Job, Service};
 use meridian_model::api::{Call, Code};
 use meridian_model::{Cluster, Peer};
 use meridian_protocol::Order;
+use meridian_protocol::status::Status;
 use meridian_protocol::timing::SILENCE;
 use meridian_trust::{Keyring, Secrets};
 use tokio::net::{TcpListener, TcpSocket};
@@ -244,12 +246,18 @@ impl Service for Desk {
 }
 
 async fn hand_over(admin: &Admin) {
-    let groups = groups_led(admin).await;
+    let mut led = leaders(admin).await;
+    led.retain(|(member, _), leader| *leader == Some(*member));
+    let groups = led.len();
     for peer in admin.transport.inboxes.keys() {
         admin.order(*peer, Order::Resign);
     }
     let relieved = async {
-        while groups_led(admin).await > 0 {
+        // A leader steps down as soon as its successor stands, which is before that one has won.
+        let is_pending = |(group, leader): (&(Peer, usize), &Option<Peer>)| {
+            led.contains_key(group) && leader.is_none_or(|leader| leader == group.0)
+        };
+        while leaders(admin).await.iter().any(is_pending) {
             tokio::time::sleep(HANDOVER_POLL).await;
         }
     };
@@ -261,8 +269,14 @@ async fn hand_over(admin: &Admin) {
     tokio::time::sleep(SILENCE).await;
 }
 
-async fn groups_led(admin: &Admin) -> usize {
-    admin.roles().await.iter().map(|role| role.leads().count()).sum()
+/// Who leads each group that this node has a member of, by that member and the group's number.
+async fn leaders(admin: &Admin) -> BTreeMap<(Peer, usize), Option<Peer>> {
+    let mut leaders = BTreeMap::new();
+    for role in admin.roles().await {
+        let groups = role.status.iter().flat_map(Status::groups).enumerate();
+        leaders.extend(groups.map(|(nth, group)| ((role.peer, nth), group.leader)));
+    }
+    leaders
 }
 
 fn listen(address: &str, only_loopback: bool) -> Result<TcpListener> {

@@ -13,9 +13,9 @@ use serde::{Deserialize, Serialize};
 const MARGIN_ABROAD: Duration = Duration::from_millis(3);
 /// Neighbours are equally well placed, unless a link is sick.
 const MARGIN_AT_HOME: Duration = Duration::from_millis(50);
-/// In thousandths. A leader that is late less often has nothing to gain.
-const TOLERATED_LATENESS: u16 = 30;
-const TIMES_MORE_PUNCTUAL: u16 = 4;
+/// A leader may be late this many times as often as a neighbour, and these thousandths more.
+const LATENESS_FACTOR: u32 = 3;
+const LATENESS_MARGIN: u32 = 30;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Fitness {
@@ -59,8 +59,8 @@ impl Fitness {
         if is_quicker(self, leader) {
             return Some(Advantage::LessLatency);
         }
-        let is_more_punctual = leader.lateness >= TOLERATED_LATENESS
-            && self.lateness <= leader.lateness / TIMES_MORE_PUNCTUAL;
+        let is_more_punctual = u32::from(leader.lateness)
+            >= LATENESS_FACTOR * u32::from(self.lateness) + LATENESS_MARGIN;
         let is_gain = are_neighbours && is_more_punctual && !is_quicker(leader, self);
         is_gain.then_some(Advantage::MorePunctual)
     }

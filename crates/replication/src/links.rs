@@ -14,7 +14,7 @@ use meridian_protocol::{Effect, Message, Ping, SendTo};
 /// A link whose echoes have stopped for this long is broken.
 const BROKEN: Duration = Duration::from_millis(400);
 /// A round trip is the least of this many samples, which leaves out queueing.
-const SAMPLES: usize = 8;
+const SAMPLES: usize = 4;
 /// No timeout is stretched by more than this.
 const LONGEST: Duration = Duration::from_secs(10);
 

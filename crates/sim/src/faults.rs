@@ -14,6 +14,7 @@ use meridian_protocol::status::{Activity, Status};
 use meridian_protocol::{Order, Standing};
 
 use crate::dice::Dice;
+use crate::grey::Pattern;
 use crate::laggards::{self, Laggards};
 use crate::tasks::{Handle, Sim};
 use crate::world::{Backup, Node, World, regions_of_nodes};
@@ -41,6 +42,8 @@ pub(crate) enum Fault {
     Split,
     /// See [`crate::coup`].
     Coup,
+    /// See [`Pattern`].
+    Grey,
     ClockLeap,
     EmptyDisk,
     OldDisk,
@@ -194,6 +197,7 @@ impl Nemesis {
                 self.cut(&self.links(fault, victim, &mut dice), span).await;
             }
             Fault::Coup => coup::tell(&self.sim, &self).await,
+            Fault::Grey => Pattern::draw(&self.sim).hold(&self.sim, span).await,
             Fault::ClockLeap => {
                 let leap = dice.up_to(Duration::from_secs(60));
                 own.iter().for_each(|peer| self.sim.world().leap_clock(*peer, leap));

@@ -220,6 +220,7 @@ impl Plan {
     }
 
     /// Any layout on a fair network, whose regions may be as far apart as promise 19 allows.
+    /// Now and then the patterns come in a storm instead, among other faults, to try for a wrong answer.
     pub(crate) fn draw_grey(dice: &mut Dice) -> Self {
         let mut plan = if dice.chance(0.85) { Self::draw_full(dice) } else { Self::draw(dice) };
         if dice.chance(0.5) {
@@ -234,11 +235,17 @@ impl Plan {
                 dice.millis(least..=most)
             });
         }
+        // A tiny window is shorter than one long round trip.
+        plan.tiny = false;
+        if let Scenario::Storm { faults, .. } = &mut plan.scenario
+            && dice.chance(0.2)
+        {
+            faults.extend(vec![Fault::Grey; faults.len().div_ceil(2)]);
+            return Self { cramped: false, ..plan };
+        }
         Self {
             scenario: Scenario::Grey(None),
             weather: draw_weather(dice, false),
-            // A tiny window is shorter than one long round trip.
-            tiny: false,
             cramped: false,
             clients_per_region: 2,
             pace: dice.millis(200..=1_500),

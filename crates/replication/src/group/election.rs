@@ -8,17 +8,18 @@
 //! at any distance. Whatever waits for an answer also allows for the measured round trip.
 
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use meridian_model::Instant;
-use meridian_protocol::timing::HEARTBEAT;
+use meridian_protocol::timing::{HEARTBEAT, SILENCE};
 use meridian_protocol::{Boot, Obstacles, Standing};
 use raft::eraftpb::{Message as RaftMessage, MessageType};
 use raft::{INVALID_ID, StateRole};
 use rand::{RngExt, SeedableRng};
 use rand_pcg::Pcg32;
 
-use super::Group;
+use super::{Group, raft_id};
 
 pub(super) const TICK: Duration = Duration::from_millis(50);
 /// For this long after hearing from a leader, a replica ignores candidates.
@@ -53,6 +54,8 @@ pub(super) struct Timer {
     awaits_votes_until: Instant,
     /// The last term for which it left the field to another candidate.
     yielded: u64,
+    /// The members that have asked for a pre-vote since it had a leader: for which term, and when first.
+    canvassers: BTreeMap<usize, (u64, Instant)>,
 }
 
 impl Timer {
@@ -81,6 +84,7 @@ impl Timer {
             sync_time: Duration::ZERO,
             awaits_votes_until: now,
             yielded: 0,
+            canvassers: BTreeMap::new(),
         }
     }
 
@@ -158,12 +162,16 @@ impl Group {
             _ if obstacles != Obstacles::default() => self.members.len() * TURN_TICKS / 2,
             _ => 0,
         };
-        // With no leader, a campaign is under way: its own, or one that it has voted in. If several
-        // have failed, the nearest voters may be ones whose votes do not count.
+        // A campaign that it has voted in needs time. If several have failed, the nearest voters may
+        // be ones whose votes do not count. A pre-vote is simply repeated, since late answers count.
+        let raft = &self.node.raft;
+        let has_voted = raft.vote != INVALID_ID && raft.state != StateRole::PreCandidate;
         let failures = self.timer.led_in.map_or(0, |term| self.term().saturating_sub(term + 2));
         let for_votes = match self.leader_index() {
-            None => self.round_trip + BACKOFF * failures.min(MOST_BACKOFFS.into()) as u32,
-            Some(_) => Duration::ZERO,
+            None if has_voted => {
+                self.round_trip + BACKOFF * failures.min(MOST_BACKOFFS.into()) as u32
+            }
+            _ => Duration::ZERO,
         };
         for_obstacles + for_votes.as_micros().div_ceil(TICK.as_micros()) as usize
     }
@@ -183,14 +191,32 @@ impl Group {
         timer.sync_time = timer.sync_time.saturating_sub(TICK / 10).max(TICK * waited);
         if is_loyal {
             timer.awaits_votes_until = now;
+            timer.canvassers.clear();
         } else if waited > 0 && is_leaderless {
             timer.awaits_votes_until = timer.awaits_votes_until.max(now + 2 * timer.sync_time);
         }
     }
 
+    /// Answers a request for a pre-vote. A rival is deferred to for as long as it needs to win. One
+    /// that cannot would otherwise keep everybody else from standing.
+    pub(super) fn on_pre_vote(&mut self, now: Instant, rival: usize, request: RaftMessage) {
+        let first = self.timer.canvassers.entry(rival).or_insert((request.term, now));
+        if first.0 != request.term {
+            *first = (request.term, now);
+        }
+        let has_had_its_turn = now - first.1 > SILENCE + self.campaign_time();
+        let is_hopeless = |at: usize| self.members[at].fitness.obstacles.lacks_quorum;
+        if has_had_its_turn || (is_hopeless(rival) && !is_hopeless(self.me)) {
+            return self.step(request);
+        }
+        self.give_way(now, rival, &request);
+        self.step(request);
+        self.await_candidate(now);
+    }
+
     /// If it has just granted a pre-vote. The candidate is silent until its own vote is synced, and
     /// all who stood meanwhile would vote for themselves, which soon leaves no two regions to win.
-    pub(super) fn await_candidate(&mut self, now: Instant) {
+    fn await_candidate(&mut self, now: Instant) {
         let is_grant = |answer: &RaftMessage| {
             answer.msg_type == MessageType::MsgRequestPreVoteResponse && !answer.reject
         };
@@ -203,17 +229,14 @@ impl Group {
     /// overtaken for that. A quorum is at most half of its latency away.
     pub(super) fn await_successor(&mut self, now: Instant, candidate: usize) {
         let round_trip = (self.members[candidate].fitness.latency / 2).min(BACKOFF * MOST_BACKOFFS);
-        self.timer.awaits_votes_until = now + round_trip.saturating_sub(self.round_trip);
+        if self.node.raft.vote == raft_id(candidate) {
+            self.timer.awaits_votes_until = now + round_trip.saturating_sub(self.round_trip);
+        }
     }
 
     /// Two that stand within a round trip of each other would both pass the pre-vote, and then
     /// split the vote. So the one with the worse log, or else the later place, withdraws.
-    pub(super) fn give_way(&mut self, now: Instant, rival: usize, request: &RaftMessage) {
-        let is_hopeless = |at: usize| self.members[at].fitness.obstacles.lacks_quorum;
-        if is_hopeless(rival) && !is_hopeless(self.me) {
-            return;
-        }
-        let campaign_ends = now + self.campaign_time();
+    fn give_way(&mut self, now: Instant, rival: usize, request: &RaftMessage) {
         let raft = &mut self.node.raft;
         let mine = (raft.raft_log.last_term(), raft.raft_log.last_index(), Reverse(self.me));
         if raft.state == StateRole::PreCandidate
@@ -222,12 +245,11 @@ impl Group {
         {
             raft.become_follower(raft.term, INVALID_ID);
         }
-        // The rival asks for votes only once it has synced its own. It is waited for once a term,
-        // since one that cannot win would otherwise keep everybody else from standing.
+        // The rival asks for votes only once it has synced its own, and may not need this one's.
         let timer = &mut self.timer;
         if raft.leader_id == INVALID_ID && request.term > raft.term.max(timer.yielded) {
             timer.yielded = request.term;
-            timer.awaits_votes_until = timer.awaits_votes_until.max(campaign_ends);
+            timer.awaits_votes_until = timer.awaits_votes_until.max(now + 2 * timer.sync_time);
         }
     }
 

@@ -39,11 +39,7 @@ impl Group {
             }
             MessageType::MsgTimeoutNow if blank => {}
             MessageType::MsgTimeoutNow => self.invitation = Some(message),
-            MessageType::MsgRequestPreVote => {
-                self.give_way(now, sender, &message);
-                self.step(message);
-                self.await_candidate(now);
-            }
+            MessageType::MsgRequestPreVote => self.on_pre_vote(now, sender, message),
             // The library never asks twice, so the candidate has forgotten a term that it may have
             // won. Leading it again, it could put other records at the same indexes.
             MessageType::MsgRequestVote

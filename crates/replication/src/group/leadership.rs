@@ -51,8 +51,10 @@ pub(super) enum Transfer {
     None,
     /// Some replica has looked better since then.
     Considered(Instant),
-    /// It proposes nothing, so that its successor can draw level.
-    Begun { to: usize, until: Instant },
+    /// It proposes nothing, so that its successor can draw level. It invites that one to stand
+    /// until the first time, and waits for the second. A successor that stood after the leader had
+    /// gone back to work would depose it, and yet lack the records to win.
+    Begun { to: usize, invites_until: Instant, waits_until: Instant },
 }
 
 impl Group {
@@ -117,16 +119,14 @@ impl Group {
     pub(super) fn review_leadership(&mut self, now: Instant) {
         let Some(transfer) = self.lead.as_ref().map(|lead| lead.transfer) else { return };
         match (transfer, self.fitter_member(now)) {
-            (Transfer::Begun { to, until }, _) if now < until => self.invite(to),
+            (Transfer::Begun { to, invites_until, .. }, _) if now < invites_until => {
+                self.invite(to)
+            }
+            (Transfer::Begun { waits_until, .. }, _) if now < waits_until => {}
             (Transfer::Begun { .. }, _) | (_, None) => self.set_transfer(Transfer::None),
             (Transfer::None, Some(_)) => self.set_transfer(Transfer::Considered(now)),
             (Transfer::Considered(since), Some((advantage, to))) => {
-                // A change costs round trips, so at a distance it takes longer to be worth one.
-                let Member { round_trip, fitness, .. } = self.members[to];
-                let is_urgent = advantage == Advantage::FewerObstacles;
-                let wait =
-                    if is_urgent { round_trip.unwrap_or_default() / 2 } else { fitness.latency };
-                if now - since >= STEADY + wait {
+                if now - since >= self.patience(advantage, to) {
                     if advantage == Advantage::MorePunctual {
                         self.punctuality.note_hand_over(now);
                     }
@@ -167,6 +167,21 @@ impl Group {
         }
     }
 
+    /// How long a member must keep its advantage.
+    fn patience(&self, advantage: Advantage, member: usize) -> Duration {
+        let Member { round_trip, fitness, .. } = self.members[member];
+        STEADY
+            + match advantage {
+                // An obstacle may pass by itself in less time than a slower leader would cost.
+                Advantage::FewerObstacles => {
+                    round_trip.unwrap_or_default() / 2
+                        + fitness.latency.saturating_sub(self.fitness().latency)
+                }
+                // A change takes round trips, so at a distance it is seldom worth one.
+                Advantage::LessLatency | Advantage::MorePunctual => fitness.latency,
+            }
+    }
+
     fn fitter_member(&self, now: Instant) -> Option<(Advantage, usize)> {
         let (mine, home) = (self.fitness(), self.config.me.region());
         let candidates = self.successors(now).filter_map(|(at, member)| {
@@ -194,8 +209,10 @@ impl Group {
 
     fn begin_transfer(&mut self, now: Instant, to: usize) {
         let round_trip = self.members[to].round_trip.unwrap_or_default();
-        let until = now + SILENCE + round_trip + 2 * self.timer.sync_time();
-        self.set_transfer(Transfer::Begun { to, until });
+        let invites_until = now + SILENCE / 2 + round_trip / 2;
+        let waits_until =
+            invites_until + SILENCE / 2 + round_trip * 3 / 2 + 2 * self.timer.sync_time();
+        self.set_transfer(Transfer::Begun { to, invites_until, waits_until });
         self.invite(to);
     }
 

@@ -29,6 +29,8 @@ pub(crate) struct Replica {
     pub sync_time: Duration,
     /// Its machine stands still for the first 30 ms of every 200.
     pub stalls: bool,
+    /// It does nothing in this step, though its clock goes on.
+    pub is_frozen: bool,
     syncing: Option<(SyncId, Instant)>,
     now: Instant,
 }
@@ -56,7 +58,7 @@ pub(crate) struct Bench {
 }
 
 /// Nine are three regions of three, as the merger's voters are. Fewer are in one region.
-fn peer(size: usize, member: usize) -> Peer {
+pub(crate) fn peer(size: usize, member: usize) -> Peer {
     let lanes = if size == 9 { 3 } else { size };
     Peer::Hub { region: Region((member / lanes) as u8), lane: Lane((member % lanes) as u8) }
 }
@@ -73,7 +75,15 @@ fn boot(size: usize, member: usize, boot: Boot, image: Image) -> Replica {
     };
     let (disk, now) = (Disk::holding(image), Instant::ZERO);
     let group = Group::open(config, &disk.recover(), now);
-    Replica { group, disk, sync_time: Duration::ZERO, stalls: false, syncing: None, now }
+    Replica {
+        group,
+        disk,
+        sync_time: Duration::ZERO,
+        stalls: false,
+        is_frozen: false,
+        syncing: None,
+        now,
+    }
 }
 
 impl Bench {
@@ -190,11 +200,11 @@ impl Bench {
 
     pub(crate) fn step(&mut self, among: &[usize]) {
         for &member in among {
-            let Replica { group, disk, sync_time, stalls, syncing, now } =
+            let Replica { group, disk, sync_time, stalls, is_frozen, syncing, now } =
                 &mut self.replicas[member];
             let mut effects = Vec::new();
             *now = *now + STEP;
-            if *stalls && (*now - Instant::ZERO).as_millis() % 200 < 30 {
+            if *is_frozen || (*stalls && (*now - Instant::ZERO).as_millis() % 200 < 30) {
                 continue;
             }
             *syncing = syncing.or_else(|| Some((disk.sync()?, *now)));

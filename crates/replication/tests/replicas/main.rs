@@ -5,6 +5,7 @@ mod choosing;
 mod disk;
 mod following;
 mod old_disks;
+mod placement;
 mod replaced;
 mod restored;
 mod slow_disks;

@@ -1,5 +1,8 @@
 //! The lead leaves a machine that keeps stalling, for a neighbour that is better and can take it.
 
+use rand::{RngExt, SeedableRng};
+use rand_pcg::Pcg32;
+
 use crate::bench::{Bench, MERGER};
 
 const ALL: [usize; 3] = [0, 1, 2];
@@ -81,4 +84,30 @@ fn a_cramped_leader_does_not_wait_for_an_heir_that_has_died() {
     bench.replicas[0].group.set_cramped(true);
     (0..100).for_each(|_| bench.step(&[0, 1]));
     assert!(keeps_working(&mut bench, &[0, 1]));
+}
+
+#[test]
+fn a_leader_that_freezes_for_a_third_of_the_time_is_gone_within_two_seconds() {
+    let mut bench = led_by_the_first(3);
+    for step in 0..200 {
+        bench.replicas[0].is_frozen = step % 30 < 10;
+        bench.step(&ALL);
+    }
+    assert!(bench.leads(1) || bench.leads(2));
+}
+
+/// For five minutes, each stalls for 10 to 50 ms at a time, and for a fiftieth of the time in all.
+#[test]
+fn the_lead_stays_put_when_all_stall_alike() {
+    let (mut bench, mut random) = (led_by_the_first(3), Pcg32::seed_from_u64(1));
+    let (first_term, mut frozen_for) = (bench.replicas[0].group.term(), [0_u32; 3]);
+    for _ in 0..30_000 {
+        for (replica, steps) in bench.replicas.iter_mut().zip(&mut frozen_for) {
+            let begins = random.random_ratio(1, 150);
+            *steps = if begins { random.random_range(1..=5) } else { steps.saturating_sub(1) };
+            replica.is_frozen = *steps > 0;
+        }
+        bench.step(&ALL);
+    }
+    assert_eq!(bench.replicas[0].group.term(), first_term);
 }

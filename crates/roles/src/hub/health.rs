@@ -43,13 +43,16 @@ struct Goal {
 pub(super) struct Vitals {
     health: Health,
     had_majority: Instant,
+    /// What it was when it was cut off.
+    before_cut: Health,
     /// Those that it has yet to reach, oldest first.
     goals: VecDeque<Goal>,
 }
 
 impl Vitals {
     pub(super) fn new(now: Instant) -> Self {
-        Self { health: Health::Starting, had_majority: now, goals: VecDeque::new() }
+        let health = Health::Starting;
+        Self { health, had_majority: now, before_cut: health, goals: VecDeque::new() }
     }
 
     pub(super) fn health(&self) -> Health {
@@ -57,22 +60,18 @@ impl Vitals {
     }
 
     pub(super) fn check(&mut self, now: Instant, signs: Signs) {
+        let allowed = |(time, trips): (Duration, u32)| time + trips * signs.round_trip;
+        let alone_for = now - self.had_majority;
         if signs.has_majority {
             self.had_majority = now;
-        }
-        let is_starting = self.health == Health::Starting;
-        if now - self.had_majority >= CUT_OFF_AFTER {
-            // The best that a cut-off hub can do is to be level with its neighbours.
-            if !is_starting || (signs.is_enrolled && signs.ruled >= signs.offered) {
-                self.health = Health::CutOff;
-            }
-            self.goals.clear();
-            return;
+        } else if alone_for >= CUT_OFF_AFTER {
+            return self.cut_off(&signs);
         }
         if self.health == Health::CutOff {
-            self.health = Health::Behind;
+            // A round trip that suddenly grows looks like a cut for as long, and leaves no backlog.
+            let was_brief = self.before_cut == Health::Open && alone_for < allowed(BEHIND_AFTER);
+            self.health = if was_brief { Health::Open } else { Health::Behind };
         }
-        let allowed = |(time, trips): (Duration, u32)| time + trips * signs.round_trip;
         let is_reached = |goal: &mut Goal| signs.folded >= goal.block && signs.ruled >= goal.fold;
         while let Some(goal) = self.goals.pop_front_if(is_reached) {
             if now - goal.set_at <= allowed(LEVEL_WITHIN) {
@@ -84,6 +83,16 @@ impl Vitals {
         }
         if (signs.is_vouched && signs.is_enrolled) || self.health == Health::Open {
             self.goals.push_back(Goal { set_at: now, block: signs.sealed, fold: signs.known });
+        }
+    }
+
+    fn cut_off(&mut self, signs: &Signs) {
+        self.goals.clear();
+        // The best that a cut-off hub can do is to be level with its neighbours.
+        let has_snapshot =
+            self.health != Health::Starting || (signs.is_enrolled && signs.ruled >= signs.offered);
+        if has_snapshot && self.health != Health::CutOff {
+            self.before_cut = std::mem::replace(&mut self.health, Health::CutOff);
         }
     }
 }

@@ -1,0 +1,70 @@
+//! Nine voters ping each other over a triangle, and must agree on where to lead from.
+
+use std::time::Duration;
+
+use meridian_model::{Instant, Peer};
+use meridian_protocol::{Effect, Message, Ping};
+use meridian_replication::{Inputs, Links};
+
+use crate::bench::{Bench, MERGER, peer};
+
+/// The region that leads after three seconds, and how often the lead moved. A link of `None` is
+/// broken. Only the pings are delayed.
+fn settle(first_region: usize, round_trips_ms: [Option<u64>; 3]) -> (usize, u64) {
+    let (mut bench, all) = (Bench::founded(MERGER), Vec::from_iter(0..MERGER));
+    assert!(bench.elects(3 * first_region, &all));
+    let first_term = bench.replicas[0].group.term();
+    let voters: Vec<Peer> = all.iter().map(|at| peer(MERGER, *at)).collect();
+    let mut links: Vec<Links> =
+        voters.iter().map(|me| Links::new(*me, voters.iter().copied())).collect();
+    let mut in_flight: Vec<(u64, usize, usize, Ping)> = Vec::new();
+    for millisecond in 1..3_000 {
+        let now = Instant::ZERO + Duration::from_millis(millisecond);
+        for (_, from, to, ping) in in_flight.extract_if(.., |(due, ..)| *due <= millisecond) {
+            links[to].on_ping(now, voters[from], ping);
+        }
+        for from in all.iter().copied().filter(|_| millisecond % 100 == 0) {
+            let mut effects = Vec::new();
+            links[from].heartbeat(now, &mut effects);
+            // Until the first pings are back, nothing is known either way.
+            if millisecond > 500 {
+                bench.replicas[from].group.survey(&links[from], Inputs::default());
+            }
+            for effect in effects {
+                let Effect::Send { to, message: Message::Ping(ping) } = effect else { panic!() };
+                let to = voters.iter().position(|voter| *voter == to).unwrap();
+                let (here, there) = (from / 3, to / 3);
+                let trip = if here == there { Some(2) } else { round_trips_ms[here + there - 1] };
+                let jitter = (millisecond / 100 * (here as u64 + 2)) % 7;
+                in_flight
+                    .extend(trip.map(|trip| (millisecond + trip / 2 + jitter, from, to, ping)));
+            }
+        }
+        if millisecond % 10 == 0 {
+            bench.step(&all);
+        }
+    }
+    let leader = all.iter().find(|at| bench.leads(**at)).unwrap();
+    (leader / 3, bench.replicas[*leader].group.term() - first_term)
+}
+
+#[test]
+fn the_lead_goes_straight_to_the_region_that_puts_all_three_at_their_floor() {
+    for start in 0..3 {
+        let expected = |best| (best, u64::from(start != best));
+        assert_eq!(settle(start, [Some(40), Some(120), Some(80)]), expected(1));
+        assert_eq!(settle(start, [Some(100), Some(70), Some(30)]), expected(2));
+    }
+}
+
+#[test]
+fn jitter_does_not_move_the_lead_round_an_equilateral_triangle() {
+    for start in 0..3 {
+        assert_eq!(settle(start, [Some(60); 3]), (start, 0));
+    }
+}
+
+#[test]
+fn with_a_broken_link_the_lead_goes_to_the_region_that_reaches_both_others() {
+    assert_eq!(settle(1, [Some(40), Some(120), None]), (0, 1));
+}
