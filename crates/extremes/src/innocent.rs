@@ -25,8 +25,6 @@ pub(crate) const LONGEST_WAIT: Duration = Duration::from_secs(1);
 /// All that their token may read and write.
 pub(crate) const PREFIX: &str = "innocent/";
 const PAUSE: Duration = Duration::from_millis(20);
-/// Of an ordinary entity: more than a gateway sends without counting it.
-const NOTE_BYTES: usize = 3_000;
 
 /// What the clients have seen.
 #[derive(Default)]
@@ -77,15 +75,19 @@ pub(crate) struct Innocents {
 
 #[derive(Clone, Copy)]
 enum Habit {
-    Writes,
+    Writes { note_bytes: usize },
     Transacts,
     Arrives,
 }
 
 impl Innocents {
     /// Those of a later `generation` have other keys and names.
-    pub(crate) fn start(gateways: &[Endpoint], generation: usize) -> Result<Self> {
-        let habits = [Habit::Writes, Habit::Transacts, Habit::Arrives];
+    pub(crate) fn start(
+        gateways: &[Endpoint],
+        generation: usize,
+        note_bytes: usize,
+    ) -> Result<Self> {
+        let habits = [Habit::Writes { note_bytes }, Habit::Transacts, Habit::Arrives];
         let all: Vec<_> =
             gateways.iter().flat_map(|to| habits.map(|it| (to.clone(), it))).collect();
         let record = Arc::new(Record { rounds: vec![None; all.len()].into(), ..Record::default() });
@@ -130,7 +132,7 @@ impl<'a> Client<'a> {
         for round in (0..).take_while(|_| !self.record.is_stopping.load(Relaxed)) {
             let began = Instant::now();
             let done = match habit {
-                Habit::Writes => self.write_and_find(round).await,
+                Habit::Writes { note_bytes } => self.write_and_find(round, note_bytes).await,
                 Habit::Transacts => self.count(round).await,
                 Habit::Arrives => self.arrive(round).await,
             };
@@ -143,9 +145,9 @@ impl<'a> Client<'a> {
     }
 
     /// Writes, and looks for that write in each of the four stores.
-    async fn write_and_find(&mut self, round: i64) -> Result<()> {
+    async fn write_and_find(&mut self, round: i64, note_bytes: usize) -> Result<()> {
         let (entity, word) = (self.entity.clone(), format!("{}r{round}", self.name));
-        let note = Value::from(word.repeat(NOTE_BYTES / word.len()));
+        let note = Value::from(word.repeat(note_bytes / word.len()));
         let changes =
             [("description".into(), Some((&*word).into())), ("note".into(), Some(note.clone()))];
         let position = self.write(plain_write(entity.clone(), &changes)).await?;

@@ -51,6 +51,9 @@ struct Args {
     /// The cores that each node plans on. With one, all its roles share a thread, as in the demo
     #[arg(long, default_value_t = 1)]
     cores: u16,
+    /// Of the value that an innocent client writes and reads
+    #[arg(long, default_value_t = 3_000)]
+    innocent_bytes: usize,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
@@ -75,8 +78,9 @@ impl Args {
                 (0..).zip(KINDS).filter(|(at, _)| self.cluster.unwrap_or(dealt(*at)) == security);
             let kinds: Vec<&Kind> = here.map(|(_, kind)| kind).filter(is_chosen).collect();
             trials.extend(kinds.chunks(if self.apart { 1 } else { KINDS.len() }).map(|kinds| {
-                let (binary, seconds, cores) = (self.binary.clone(), self.seconds, self.cores);
-                Trial { binary, seed, security, kinds: kinds.into(), seconds, cores }
+                let &Self { seconds, cores, innocent_bytes, .. } = self;
+                let (binary, kinds) = (self.binary.clone(), kinds.into());
+                Trial { binary, seed, security, kinds, seconds, cores, innocent_bytes }
             }));
         }
         trials

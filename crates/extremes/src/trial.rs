@@ -54,6 +54,7 @@ pub(crate) struct Trial {
     pub kinds: Vec<&'static Kind>,
     pub seconds: f64,
     pub cores: u16,
+    pub innocent_bytes: usize,
 }
 
 pub(crate) struct Failure {
@@ -86,10 +87,12 @@ impl fmt::Display for Failure {
 
 impl Trial {
     pub(crate) fn run(&self) -> Result<(), Box<Failure>> {
-        let Self { seed, seconds, cores, .. } = self;
+        let Self { seed, seconds, cores, innocent_bytes, .. } = self;
         let cluster = format!("{:?}", self.security).to_lowercase();
-        let arguments =
-            format!("--seed {seed} --cluster {cluster} --seconds {seconds} --cores {cores}");
+        let arguments = format!(
+            "--seed {seed} --cluster {cluster} --seconds {seconds} --cores {cores} \
+             --innocent-bytes {innocent_bytes}"
+        );
         println!("== {arguments}");
         let mut step = Step { name: "starting the cluster".into(), ..Step::default() };
         let mut attempt = || {
@@ -111,7 +114,7 @@ impl Trial {
         });
         let drawn: Vec<(_, Vec<Arc<Plan>>)> = drawn.collect();
         let local = self.start(dir).await?;
-        let watched = Watched::start(&local, dir, self.cores, 0).await?;
+        let watched = Watched::start(&local, dir, self, 0).await?;
         let mut sender = Sender {
             cluster: local.cluster().id(),
             gateways: gateways(&local, token(&local, "extreme", kinds::prefixes())?),
@@ -176,7 +179,7 @@ impl Trial {
         let recovery = timeout(RECOVERY, recover(local));
         let recovered = recovery.map(|it| it.context("it was not healthy and verified in time")?);
         guarded(|| check_nodes(local, &monitor, budget), recovered).await?;
-        let watched = Watched::start(local, dir, self.cores, 1).await?;
+        let watched = Watched::start(local, dir, self, 1).await?;
         let (gain, node) = watched.largest_gain(&before);
         let largest = watched.monitor.peaks().into_iter().max().unwrap_or_default() >> 20;
         ensure!(gain <= GAIN_BYTES, "{node} came back {} MiB larger", gain >> 20);
@@ -208,12 +211,13 @@ impl<'a> Watched<'a> {
     async fn start(
         local: &'a LocalCluster,
         dir: &Path,
-        cores: u16,
+        trial: &Trial,
         generation: usize,
     ) -> Result<Self> {
         let credentials = token(local, "innocent", vec![innocent::PREFIX.into()])?;
-        let (monitor, budget) = (monitor(local, dir)?, budget(cores));
-        let innocents = Innocents::start(&gateways(local, credentials), generation)?;
+        let (monitor, budget) = (monitor(local, dir)?, budget(trial.cores));
+        let innocents =
+            Innocents::start(&gateways(local, credentials), generation, trial.innocent_bytes)?;
         let watched = Self { local, monitor: monitor.into(), budget, innocents };
         watched.during(async { Ok(()) }).await?;
         Ok(watched)

@@ -16,7 +16,7 @@ use std::time::Duration;
 use meridian_model::api::{Call, Request, Stamp};
 use meridian_model::{
     Attributes, BlockId, BlockNumber, Bookmark, ClusterId, Epoch, Fence, Key, Origin, Position,
-    Region, RequestId, limits,
+    Region, RequestId, cost, limits,
 };
 
 use crate::dice::{Dice, PREFIX, name};
@@ -72,6 +72,8 @@ pub(crate) const KINDS: &[Kind] = &[
         use queries::{histories, many_names, searches, watches, whole_entities};
         middling(dice, &[many_names, whole_entities, searches, histories, watches])
     }),
+    kind("light-writes", |dice| barely_light(dice, &[writes::large, writes::wide, writes::words])),
+    kind("light-transactions", |dice| barely_light(dice, &[transactions::any])),
     Kind { shapes: MIXED, ..kind("mixture", mixture) },
     Kind { is_slow: true, shapes: MIXED, ..kind("archived-reads", queries::archived_reads) },
 ];
@@ -103,6 +105,25 @@ fn middling(dice: &mut Dice, kinds: &[fn(&mut Dice) -> Plan]) -> Plan {
     Plan { divisor, in_flight: (plan.in_flight * divisor).min(LIGHT), ..plan }
 }
 
+/// The costliest that do not count as heavy, and so are not paced.
+fn barely_light(dice: &mut Dice, kinds: &[fn(&mut Dice) -> Plan]) -> Plan {
+    loop {
+        let mut plan = dice.pick(kinds)(dice);
+        let is_light = |count| match (plan.shape)(count, Turn::LAST) {
+            Call::Write { entity, changes, .. } => {
+                cost::write(&Attributes::freight(), &entity, &changes) < cost::HEAVY
+            }
+            // A token's prefixes are yet to be added.
+            call => call.cost() + prefixes().concat().len() < cost::HEAVY,
+        };
+        let counts = Vec::from_iter(1..=plan.count.min(cost::HEAVY));
+        plan.count = counts.partition_point(|count| is_light(*count));
+        if plan.count > 0 {
+            return Plan { in_flight: LIGHT, ..plan };
+        }
+    }
+}
+
 /// What a request may depend on, besides the seed.
 #[derive(Clone, Copy)]
 pub(crate) struct Turn {
@@ -113,6 +134,16 @@ pub(crate) struct Turn {
     /// The position at which the last subject was complete.
     pub grown: Position,
     pub cluster: ClusterId,
+}
+
+impl Turn {
+    /// No real one has longer numbers.
+    const LAST: Self = Self {
+        nth: 1 << 24,
+        head: Position(1 << 32),
+        grown: Position(1 << 32),
+        cluster: ClusterId(1),
+    };
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -202,10 +233,7 @@ impl Plan {
     }
 
     fn fit(mut self) -> Self {
-        // No later turn has longer numbers.
-        let late = Position(1 << 32);
-        let last = Turn { nth: 1 << 24, head: late, grown: late, cluster: ClusterId(1) };
-        let turn = if self.is_alike { Turn { nth: 0, ..last } } else { last };
+        let turn = if self.is_alike { Turn { nth: 0, ..Turn::LAST } } else { Turn::LAST };
         while let Err(error) = check(self.spelling, &self.request(turn, limits::DEFAULT_TIMEOUT)) {
             assert!(self.count > 1, "no request is valid with {}: {error}", self.about);
             self.count = self.count * 4 / 5;

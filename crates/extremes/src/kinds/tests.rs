@@ -1,6 +1,6 @@
 use super::*;
 
-const TURN: Turn = Turn { nth: 0, head: Position(9), grown: Position(5), cluster: ClusterId(1) };
+const TURN: Turn = Turn { nth: 0, ..Turn::LAST };
 
 /// A request that its spelling had changed, or that was too large, would test nothing.
 #[test]
