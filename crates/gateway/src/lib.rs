@@ -267,12 +267,14 @@ impl Gateway {
         mut task: Task,
         step: impl FnOnce(&mut Self, &mut Task) -> Step,
     ) {
-        let was_waiting = matches!(task.stage, Stage::Waiting(_));
+        // One that waits for its bookmark, perhaps for ever, is no load and keeps nobody out.
+        if matches!(task.stage, Stage::Waiting(_)) && self.waiting.remove(&task.id) {
+            self.admission.step_back(task.class);
+        }
         let ending = step(self, &mut task).transpose();
         if ending.is_none() && matches!(task.stage, Stage::Waiting(_)) {
             self.waiting.insert(task.id);
-        } else if was_waiting {
-            self.waiting.remove(&task.id);
+            self.admission.step_aside(task.class);
         }
         let Some(ending) = ending else {
             self.first_deadline = self.first_deadline.min(task.deadline);

@@ -8,8 +8,8 @@ use meridian_model::api::{At, Call, Code, Request};
 use meridian_model::cluster::ClusterFile;
 use meridian_model::query::{Answer, Budget, EntityState, Query, QueryError};
 use meridian_model::{
-    BlockId, Cluster, ClusterId, Epoch, Instant, Key, Lane, Peer, Position, Region, Selection,
-    limits,
+    BlockId, Bookmark, Cluster, ClusterId, Epoch, Instant, Key, Lane, Peer, Position, Region,
+    Selection, limits,
 };
 use meridian_protocol::{
     Asked, Boot, Bulletin, Effect, Health, Input, Message, Progress, Role, Room, Ticket,
@@ -22,6 +22,7 @@ struct Rig {
     gateway: Gateway,
     now: Instant,
     calls: u64,
+    bookmark: Option<Bookmark>,
     cancelled: Vec<(Peer, Ticket)>,
 }
 
@@ -31,7 +32,8 @@ impl Rig {
         let (cluster, me) =
             (Cluster::new(file).unwrap(), Peer::Gateway { region: REGION, number: 0 });
         let gateway = Gateway::new(Arc::new(cluster), me, Boot(1), Instant::ZERO);
-        let mut rig = Self { gateway, now: Instant::ZERO, calls: 0, cancelled: Vec::new() };
+        let mut rig =
+            Self { gateway, now: Instant::ZERO, calls: 0, bookmark: None, cancelled: Vec::new() };
         let mut progress = Progress { folded: vec![BlockId::default()], ..Progress::default() };
         progress.head.fold.0 = 1;
         rig.hear(Peer::Hub { region: REGION, lane: Lane(0) }, Message::Progress(progress));
@@ -76,8 +78,9 @@ impl Rig {
     fn read(&mut self, entities: impl IntoIterator<Item = Key>) -> CallId {
         let entities = entities.into_iter().map(|key| (key, Selection::All)).collect();
         let (call, timeout) = (Call::Read { entities, at: At::Recent }, Duration::from_secs(60));
+        let bookmark = self.bookmark.clone();
         self.calls += 1;
-        self.gateway.call(self.now, CallId(self.calls), Request { call, bookmark: None, timeout });
+        self.gateway.call(self.now, CallId(self.calls), Request { call, bookmark, timeout });
         CallId(self.calls)
     }
 
@@ -184,4 +187,17 @@ fn the_limit_on_an_answer_is_for_all_the_shards_together() {
         assert_eq!(rig.endings(), [(1, ending)]);
         assert!(rig.pass(5_000).is_empty(), "no other copy is asked");
     }
+}
+
+#[test]
+fn calls_that_wait_for_their_bookmarks_keep_out_no_other() {
+    let mut rig = Rig::new();
+    let mut bookmark = Bookmark::at(ClusterId(1), Position::ZERO);
+    let mut never = BlockId::default();
+    never.number.0 = u64::MAX;
+    bookmark.cover(never);
+    rig.bookmark = Some(bookmark);
+    (0..limits::CALLS).for_each(|_| _ = rig.read(["a".into()]));
+    rig.bookmark = None;
+    assert_eq!((rig.costly(1, Budget::Light).len(), rig.endings()), (1, vec![]));
 }
