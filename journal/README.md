@@ -49,6 +49,8 @@ describes the code as it was then. [ARCHITECTURE.md](../ARCHITECTURE.md) describ
 - [three-lean-stores](three-lean-stores.md): less CPU in the index, the archive and the stream. *It supersedes those entries' figures.*
 - [fewer-bytes](fewer-bytes.md): the stores write less, and more evenly.
 - [long-verify](long-verify.md): a `verify` that outlasts its calls.
+- [query-budgets](query-budgets.md): a query is tried cheaply first, and costly ones wait only for each other.
+- [large-entities](large-entities.md): no limit on an entity's size, and a row for each attribute of a large one.
 - [postgres-replica](postgres-replica.md): PostgreSQL as a store. *It superseded a follower of the stream.*
 - [archive-on-s3](archive-on-s3.md): how a bucket differs from a disk.
 

@@ -41,6 +41,7 @@ pub fn headroom(cost: usize, pool: usize) -> usize {
 }
 
 /// Of one attribute, without its entity's key.
+#[inline]
 pub fn attribute(name: &str, value: Option<ValueRef<'_>>) -> usize {
     PART + name.len() + value.map_or(0, ValueRef::size)
 }

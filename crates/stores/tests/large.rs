@@ -222,8 +222,8 @@ fn so_is_one_of_words_that_are_all_different() {
         let changes = Changes::from_iter([("description", Some(ValueRef::String(&text)))]);
         vec![Write { entity: entity.to_string().into(), removed: false, changes }]
     };
-    fold(&*store, (0..32).map(write));
-    assert_eq!(["0", "abcde", "fffff"].map(|word| hits(&*store, word)), [1, 1, 0]);
+    fold(&*store, (0..48).map(write));
+    assert_eq!(["0", "abcde", "ffffff"].map(|word| hits(&*store, word)), [1, 1, 0]);
 }
 
 #[test]

@@ -15,6 +15,7 @@ use crate::{Gauge, ITEM_WORK, Term, digest};
 /// Otherwise an entity would stay too large to read after it had been emptied.
 const REMOVALS_BYTES: usize = limits::PAGE_BYTES;
 
+#[inline]
 pub fn cell_weight((name, _, value): CellRef<'_>) -> usize {
     cost::attribute(name, value)
 }
@@ -23,6 +24,7 @@ pub fn cell_weight((name, _, value): CellRef<'_>) -> usize {
 pub struct Wanted<'a>(Option<Few<&'a str>>);
 
 impl<'a> Wanted<'a> {
+    #[inline]
     pub fn new(selection: &'a Selection) -> Self {
         let Selection::Only(names) = selection else { return Self(None) };
         let mut names: Few<&str> = names.iter().map(Name::as_str).collect();
@@ -36,6 +38,7 @@ impl<'a> Wanted<'a> {
         self.0.as_deref()
     }
 
+    #[inline]
     pub fn contains(&self, name: &str) -> bool {
         self.names().is_none_or(|names| names.binary_search(&name).is_ok())
     }
@@ -51,9 +54,10 @@ pub struct Found<'a> {
 }
 
 impl<'a> Found<'a> {
+    #[inline]
     pub fn new(gauge: &'a Gauge, entities: usize) -> Self {
-        let (entities, packer) = (vec![EntityState::default(); entities], CellPacker::default());
-        Self { gauge, entities, packer, bytes: 0, removals_bytes: 0 }
+        let entities = std::iter::repeat_with(EntityState::default).take(entities).collect();
+        Self { gauge, entities, packer: CellPacker::default(), bytes: 0, removals_bytes: 0 }
     }
 
     /// Adds to the entity in hand. Its cells come in order of name.
@@ -73,10 +77,12 @@ impl<'a> Found<'a> {
     }
 
     /// The entity in hand is the `nth` that was asked for.
+    #[inline]
     pub fn end_entity(&mut self, nth: usize, removed_at: Option<Position>) {
         self.entities[nth] = EntityState { cells: self.packer.take(), removed_at };
     }
 
+    #[inline]
     pub fn finish(self, at: Position, removals_after: Position) -> Answer {
         let removals_after = if self.removals_bytes > REMOVALS_BYTES { at } else { removals_after };
         Answer::Entities { entities: self.entities, bytes: self.bytes, removals_after }
@@ -182,6 +188,7 @@ impl From<Sums<'_>> for Answer {
 }
 
 /// Charges for sorting out what a get asks for, before that is done.
+#[inline]
 pub fn charge_for_names(gauge: &Gauge, wanted: &[(Key, Selection)]) -> Result<(), QueryError> {
     let names = |(_, selection): &(Key, Selection)| match selection {
         Selection::All => 1,

@@ -88,6 +88,7 @@ impl Kv {
         merge.unpack(&self.columns, |name| wanted.contains(name), |cell| Ok(found.push(cell)?))
     }
 
+    #[cold]
     fn get_split(
         &self,
         view: &View<'_>,
