@@ -53,7 +53,7 @@ One run each, on a machine that was busy with other work.
 
 | | before | after |
 |---|---|---|
-| the review's stale transaction of 2 MiB, peak MiB of a cluster of one | 1,300 (the review's figure) | 128, from 99; it is `invalid` |
+| the review's stale transaction of 2 MiB, peak MiB of a cluster of one | 1,300 (the review's figure) | 107, from 100; it is `invalid` |
 | the review's 180 transactions of `add`s, on 15 nodes with a stripe paused | no ruling ever again | 26 declined, 154 refused, and the cluster goes on |
 | the question to a screen for 1,024 `add`s to a key of 512 bytes | 534,444 bytes | less than the transaction |
 
@@ -68,6 +68,7 @@ for a fifth of a second. It is now charged 16, and a search has the same ceiling
 ## Weak
 
 - The rate is a constant, and does not grow with the machines. A load made of heavy writes gets 8 MiB a second for each stripe and region.
+- A transaction with tens of thousands of `add`s is the dearest for its cost. Three regions full of them keep a good part of each hub's thread busy.
 - A flood of requests just under 16 KiB is not paced. It is left to [the rules for overload](overload.md).
 - A transaction that turns out to be over its budget has been sent. If too many of its size are waiting, it ends as `unknown` and not `refused`.
 - Long text is charged 16 times, by its length and not by its words. A copy that has grown since its evidence is not charged so.

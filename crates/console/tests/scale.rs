@@ -128,7 +128,7 @@ fn status(cluster: &Cluster, index: usize, count: u64) -> NodeStatus {
             })
         }
         Peer::Gateway { .. } => {
-            Status::Gateway(GatewayStatus { health, head: mark.position, waiting })
+            Status::Gateway(GatewayStatus { health, head: mark.position, waiting, queued: 0 })
         }
     };
     let writes = matches!(peer, Peer::Gateway { .. }).then(|| ("write".to_owned(), count));

@@ -58,6 +58,10 @@ impl Queue {
 pub(crate) struct HeavyCalls([Queue; cost::SIZE_CLASSES]);
 
 impl HeavyCalls {
+    pub(crate) fn queued(&self) -> usize {
+        self.0.iter().map(|queue| queue.waiting.len()).sum()
+    }
+
     /// The call waits no longer.
     pub(crate) fn cancel(&mut self, position: QueuePosition) {
         self.0[position.class].waiting.remove(&position);

@@ -477,7 +477,8 @@ impl Role for Gateway {
 
     fn status(&self, _now: Instant) -> Status {
         let (health, head) = (self.view.health(), self.view.head());
-        Status::Gateway(GatewayStatus { health, head, waiting: self.tasks.len() as u64 })
+        let (waiting, queued) = (self.tasks.len() as u64, self.heavy.queued() as u64);
+        Status::Gateway(GatewayStatus { health, head, waiting, queued })
     }
 }
 

@@ -9,6 +9,7 @@ use meridian_model::cluster::ClusterFile;
 use meridian_model::query::{Answer, Cell, EntityState, Query};
 use meridian_model::*;
 use meridian_protocol::records::{Motion, Proposal};
+use meridian_protocol::status::Status;
 use meridian_protocol::{
     Asked, Boot, Bulletin, Denial, Effect, Health, Input, Leader, Message, Progress, Role, Room,
     Submission, Ticket,
@@ -176,6 +177,7 @@ fn smaller_writes_pass_those_that_wait_and_those_that_wait_too_long_are_refused(
     [20_000, 100].into_iter().for_each(|bytes| rig.call(write(bytes)));
     rig.pass(20);
     assert_eq!(rig.writes, [(1 << 20) + 7, 20_007, 105]);
+    assert!(matches!(rig.gateway.status(rig.now), Status::Gateway(it) if it.queued == 19));
 
     rig.pass(5_000);
     let refused = rig.ended().into_iter().filter(|it| *it == Some(Code::Overloaded));

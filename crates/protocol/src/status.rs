@@ -156,6 +156,8 @@ pub struct GatewayStatus {
     pub head: Position,
     /// Calls in progress.
     pub waiting: u64,
+    /// Of those, the heavy writes and transactions that wait for others.
+    pub queued: u64,
 }
 
 impl Status {

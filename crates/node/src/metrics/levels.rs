@@ -57,7 +57,14 @@ impl Gauges {
         match status {
             Status::Hub(hub) => set("backlog_entries", "Sealed, with no position yet", hub.backlog),
             Status::Stripe(stripe) => set("waiting", waiting, stripe.waiting),
-            Status::Gateway(gateway) => set("waiting", waiting, gateway.waiting),
+            Status::Gateway(gateway) => {
+                set("waiting", waiting, gateway.waiting);
+                set(
+                    "heavy_queued",
+                    "Heavy writes and transactions that wait for others",
+                    gateway.queued,
+                );
+            }
             Status::Store(store) => {
                 set("waiting", waiting, store.waiting);
                 set("saved_position", "Where a store would resume", store.saved.position.0);
