@@ -2,13 +2,14 @@
 
 use foldhash::HashMap;
 use meridian_model::query::Search;
-use meridian_model::{Position, codec};
+use meridian_model::{Position, codec, limits};
 
 use crate::findings::{Findings, breach};
 use crate::record::{Cursor, Frame, Kind, Page};
 
-/// A page that holds fewer bytes than this has no excuse for being short.
-const ROOMY_BYTES: usize = 1 << 20;
+/// A page that holds fewer bytes than this has no excuse for being short. A store counts an
+/// attribute as 96 bytes more than its name and value, and it may take five in the record.
+const ROOMY_BYTES: usize = limits::PAGE_BYTES / 32;
 
 pub(crate) struct Linked<'r> {
     pub frame: Frame<'r>,
