@@ -147,6 +147,44 @@ tests:
           - {labels: '{alertname="MeridianSlowDisk", instance="a"}', value: 1}
           - {labels: '{alertname="MeridianSlowVerdicts", region="west"}', value: 1}
 
+  - name: a gateway sees no transaction decided, and elsewhere one waits out an election
+    interval: 1m
+    input_series:
+      - {series: 'meridian_node_info{instance="a", region="west"}', values: 1x5}
+      - {series: 'meridian_node_info{instance="b", region="east"}', values: 1x5}
+      - {series: 'meridian_undecided_seconds{instance="a", role="gateway", work="transactions"}', values: 2+60x5}
+      - {series: 'meridian_undecided_seconds{instance="b", role="gateway", work="transactions"}', values: 4x5}
+    promql_expr_test:
+      - {<<: *firing, eval_time: 0m}
+      - <<: *firing
+        eval_time: 1m
+        exp_samples:
+          - {labels: '{alertname="MeridianTransactionsUndecided", region="west"}', value: 1}
+
+  - name: writes stall at a gateway, at a leader and on a stripe with none, and elsewhere a follower is behind
+    interval: 1m
+    input_series:
+      - {series: 'meridian_node_info{instance="a", region="west"}', values: 1x5}
+      - {series: 'meridian_node_info{instance="d", region="west"}', values: 1x5}
+      - {series: 'meridian_undecided_seconds{instance="a", role="gateway", work="writes to stripe 0"}', values: 60x5}
+      - {series: 'meridian_undecided_seconds{instance="a", role="stripe/0", work="writes to stripe 0"}', values: 0x5}
+      - {series: 'meridian_undecided_seconds{instance="a", role="stripe/1", work="writes to stripe 1"}', values: 60x5}
+      - {series: 'meridian_undecided_seconds{instance="d", role="stripe/1", work="writes to stripe 1"}', values: 0x5}
+      - {series: 'meridian_group_leader{instance="a", role="stripe/1", group="regional"}', values: 1x5}
+      - {series: 'meridian_undecided_seconds{instance="a", role="stripe/2", work="writes to stripe 2"}', values: 60x5}
+      - {series: 'meridian_undecided_seconds{instance="d", role="stripe/2", work="writes to stripe 2"}', values: 60x5}
+      - {series: 'meridian_node_info{instance="b", region="east"}', values: 1x5}
+      - {series: 'meridian_node_info{instance="c", region="east"}', values: 1x5}
+      - {series: 'meridian_undecided_seconds{instance="b", role="stripe/0", work="writes to stripe 0"}', values: 60x5}
+      - {series: 'meridian_undecided_seconds{instance="c", role="stripe/0", work="writes to stripe 0"}', values: 0x5}
+      - {series: 'meridian_group_leader{instance="b", role="stripe/0", group="regional"}', values: 0x5}
+      - {series: 'meridian_group_leader{instance="c", role="stripe/0", group="regional"}', values: 1x5}
+    promql_expr_test:
+      - <<: *firing
+        eval_time: 1m
+        exp_samples:
+          - {labels: '{alertname="MeridianWritesUndecided", region="west"}', value: 3}
+
   - name: calls are refused, and elsewhere only rejected
     interval: 1m
     input_series:

@@ -48,6 +48,30 @@ groups:
           summary: "{{ $labels.role }} on {{ $labels.instance }} knows of no leader."
           runbook: docs/runbook.md#a-group-has-no-leader
 
+      # These two go by outcomes, whatever the cause. No single fault may stall a region for 15 s.
+      - alert: MeridianTransactionsUndecided
+        expr: |
+          max by (region) (
+            (meridian_undecided_seconds{work="transactions"} > 15) * on (instance) group_left (region) meridian_node_info)
+        labels: {severity: critical}
+        annotations:
+          summary: "A gateway in {{ $labels.region }} has seen no transaction decided for {{ $value | humanizeDuration }}."
+          runbook: docs/runbook.md#nothing-is-being-decided
+
+      # By a gateway, by the stripe's leader, or by all its replicas. Any one of the others may merely be behind.
+      - alert: MeridianWritesUndecided
+        expr: |
+          max by (region, work) (
+            (meridian_undecided_seconds{role="gateway", work!="transactions"}
+              or meridian_undecided_seconds{role=~"stripe/.*"} and on (instance, role) meridian_group_leader == 1)
+            * on (instance) group_left (region) meridian_node_info) > 15
+          or min by (region, work) (
+            meridian_undecided_seconds{role=~"stripe/.*"} * on (instance) group_left (region) meridian_node_info) > 15
+        labels: {severity: critical}
+        annotations:
+          summary: "No {{ $labels.work }} in {{ $labels.region }} have been decided for {{ $value | humanizeDuration }}."
+          runbook: docs/runbook.md#nothing-is-being-decided
+
       - alert: MeridianOldDisks
         expr: meridian_role_trouble{trouble=~"old_copies|forked"}
         for: 2m

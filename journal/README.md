@@ -73,6 +73,7 @@ describes the code as it was then. [ARCHITECTURE.md](../ARCHITECTURE.md) describ
 - [hostile-clients](hostile-clients.md): the holes that a second reading found.
 - [two-doors](two-doors.md): a stream ends with its own token, and a secured demo is secured throughout.
 - [format-versions](format-versions.md): a version for each format, held by tracing its types.
+- [noticing-a-stall](noticing-a-stall.md): `status` goes by what gets decided, and probes an idle cluster.
 - [console](console.md): one node surveys the cluster, on a budget.
 
 ## How we know

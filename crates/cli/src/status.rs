@@ -30,7 +30,7 @@ struct RegionView<'a> {
 }
 
 pub(crate) async fn run(context: &Context) -> Result<Exit> {
-    let survey = Survey::take(&Arc::new(context.load_cluster()?)).await;
+    let survey = Survey::take_probed(&Arc::new(context.load_cluster()?)).await;
     let cluster = &survey.cluster;
     let regions: Vec<_> = cluster.regions().map(|region| view(&survey, region)).collect();
     let merger = survey.merger_leader().map(|leader| survey.host_name(leader));

@@ -115,6 +115,7 @@ fn status(cluster: &Cluster, index: usize, count: u64) -> NodeStatus {
             fed: mark,
             restocked: true,
             waiting,
+            undecided: None,
             room,
         }),
         Peer::Store { .. } => {
@@ -127,9 +128,13 @@ fn status(cluster: &Cluster, index: usize, count: u64) -> NodeStatus {
                 seedings: 0,
             })
         }
-        Peer::Gateway { .. } => {
-            Status::Gateway(GatewayStatus { health, head: mark.position, waiting, queued: 0 })
-        }
+        Peer::Gateway { .. } => Status::Gateway(GatewayStatus {
+            health,
+            head: mark.position,
+            waiting,
+            queued: 0,
+            undecided: Vec::new(),
+        }),
     };
     let writes = matches!(peer, Peer::Gateway { .. }).then(|| ("write".to_owned(), count));
     NodeStatus {

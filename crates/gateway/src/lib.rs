@@ -19,6 +19,7 @@ mod slots;
 mod steps;
 mod turns;
 mod view;
+mod watchdog;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -31,7 +32,7 @@ use meridian_protocol::hop::Hop;
 use meridian_protocol::status::{GatewayStatus, Status};
 use meridian_protocol::timing::HEARTBEAT;
 use meridian_protocol::{
-    Appended, Boot, Effect, Input, Leader, Message, Relay, Role, SendTo, Ticket,
+    Appended, Boot, Effect, Input, Leader, Message, Order, Relay, Role, SendTo, Ticket,
 };
 use serde::Serialize;
 use smallvec::SmallVec;
@@ -46,6 +47,7 @@ use self::sending::{Logged, Sendings};
 pub use self::slots::SLOTS_BYTES;
 use self::turns::{Pause, Standing, Turns};
 use self::view::View;
+use self::watchdog::{PROBE, Watchdog, is_decision, is_failure};
 
 /// Calls beyond this are refused, unless its host says otherwise.
 const TASK_BYTES: usize = 256 << 20;
@@ -126,6 +128,7 @@ pub struct Gateway {
     sendings: Sendings,
     queries: Queries,
     turns: Turns,
+    watchdog: Watchdog,
     tasks: Rack<TaskId, Task>,
     /// No task's deadline is sooner, so until then a sweep need not look at them.
     first_deadline: Instant,
@@ -158,6 +161,7 @@ impl Gateway {
             sendings: Sendings::new(&cluster, region, number, first_ticket),
             queries: Queries::new(&cluster, region, first_ticket),
             turns: Turns::default(),
+            watchdog: Watchdog::new(&cluster),
             tasks: Rack::new(),
             first_deadline: Instant::NEVER,
             task_bytes: 0,
@@ -192,6 +196,9 @@ impl Gateway {
         let bookmark = bookmark.unwrap_or_else(|| Bookmark::at(self.cluster.id(), Position::ZERO));
         let bytes = call.memory();
         if let Err(error) = self.admit(&call, bytes, &bookmark) {
+            if is_failure(&error) {
+                self.note_failure(now..now, &call);
+            }
             self.finished.push((caller, Err(error)));
             return;
         }
@@ -281,6 +288,7 @@ impl Gateway {
             self.tasks.insert(task.id, task);
             return;
         };
+        self.note_ending(now, &task, &ending);
         self.abandon(&task.stage);
         self.task_bytes -= task.bytes;
         self.heavy.release(&mut task.claim);
@@ -365,6 +373,9 @@ impl Gateway {
                 self.enter(now, own.map_or(Epoch(0), |last| last.origin.epoch));
                 let verdicts = std::mem::take(&mut progress.verdicts);
                 self.has_news |= self.view.on_progress(now, progress);
+                if verdicts.iter().any(|(_, verdict)| is_decision(verdict)) {
+                    self.watchdog.on_decided(now, None);
+                }
                 for (ticket, verdict) in verdicts {
                     let ending = self.sendings.answered(now, ticket, verdict.map(Logged::Ruled));
                     self.on_logged(now, ending);
@@ -386,7 +397,10 @@ impl Gateway {
                     self.on_logged(now, ending);
                 }
             }
-            (Peer::Stripe { .. }, Message::Appended(answers)) => {
+            (Peer::Stripe { stripe, .. }, Message::Appended(answers)) => {
+                if answers.iter().any(|answer| answer.result.is_ok()) {
+                    self.watchdog.on_decided(now, Some(stripe));
+                }
                 for Appended { ticket, result } in answers {
                     let ending = self.sendings.answered(now, ticket, result.map(Logged::Written));
                     self.on_logged(now, ending);
@@ -408,8 +422,12 @@ impl Gateway {
     }
 
     fn on_logged(&mut self, now: Instant, ending: Option<(TaskId, sending::Ending)>) {
-        if let Some((task, ending)) = ending {
-            self.resume(now, task, |gateway, task| gateway.conclude(now, task, ending));
+        match ending {
+            Some((PROBE, Ok(Logged::Passed(block)))) => self.on_probe_sealed(block),
+            Some((task, ending)) => {
+                self.resume(now, task, |gateway, task| gateway.conclude(now, task, ending));
+            }
+            None => {}
         }
     }
 
@@ -419,6 +437,7 @@ impl Gateway {
             self.has_news |= self.view.check_health(now);
             self.admission.review(self.view.round_trip());
             self.sendings.heartbeat(now, &self.view, effects);
+            self.watch(now);
             self.queries.heartbeat(self.view.head());
             for lane in self.cluster.lanes() {
                 effects.send(Peer::Hub { region: self.me.region(), lane }, Message::Listen);
@@ -466,6 +485,7 @@ impl Role for Gateway {
         match input {
             Input::Message { from, message } => self.receive(now, from, message),
             Input::Tick => self.tick(now, effects),
+            Input::Order(Order::Probe) => self.start_probe(now),
             Input::Synced(_) | Input::Order(_) | Input::Cramped(_) => {}
         }
     }
@@ -475,10 +495,11 @@ impl Role for Gateway {
         self.next_heartbeat.min(sweep).min(self.sendings.wake_at())
     }
 
-    fn status(&self, _now: Instant) -> Status {
+    fn status(&self, now: Instant) -> Status {
         let (health, head) = (self.view.health(), self.view.head());
         let (waiting, queued) = (self.tasks.len() as u64, self.heavy.queued() as u64);
-        Status::Gateway(GatewayStatus { health, head, waiting, queued })
+        let undecided = self.undecided(now);
+        Status::Gateway(GatewayStatus { health, head, waiting, queued, undecided })
     }
 }
 

@@ -32,6 +32,13 @@ impl Rooms {
 
     /// For a write to `stripe`, or with `None` for a proposal. Both need the sequencer.
     pub(crate) fn require(&self, stripe: Option<Stripe>) -> Result<(), Error> {
+        if self.have_room(stripe) {
+            return Ok(());
+        }
+        Err(unavailable("this region's disks have no room for more writes"))
+    }
+
+    pub(crate) fn have_room(&self, stripe: Option<Stripe>) -> bool {
         let latest = self.0.iter().map(|word| word.heard).max().unwrap_or_default();
         let is_current = |word: &Word| latest - word.heard < BULLETIN_LIFE;
         let sequencer = Room::of_group(self.0.iter().map(|word| (word.hub, is_current(word))));
@@ -40,9 +47,6 @@ impl Rooms {
             let mut said = self.0.iter().filter(|word| is_current(word));
             said.all(|word| word.stripes.get(stripe.index()).is_some_and(|it| *it != Room::Ample))
         };
-        if sequencer == Room::Ample && !stripe.is_some_and(is_full) {
-            return Ok(());
-        }
-        Err(unavailable("this region's disks have no room for more writes"))
+        sequencer == Room::Ample && !stripe.is_some_and(is_full)
     }
 }

@@ -395,10 +395,15 @@ pub(crate) fn too_large() -> Error {
     Error::invalid(format!("the values that it needs or would write pass {most} MiB; split it up"))
 }
 
-fn over_quota() -> Error {
-    let why = "the quota of remembered request ids is used up, for this token or for all; \
+const OVER_QUOTA: &str = "the quota of remembered request ids is used up, for this token or for all; \
                keep to the same client names, and send `settled_below`";
-    Error::new(Code::Overloaded, why).retry_after(QUOTA_HINT)
+
+fn over_quota() -> Error {
+    Error::new(Code::Overloaded, OVER_QUOTA).retry_after(QUOTA_HINT)
+}
+
+pub(crate) fn is_over_quota(error: &Error) -> bool {
+    error.message == OVER_QUOTA
 }
 
 fn explain(denial: Denial, sending: &Sending) -> Error {

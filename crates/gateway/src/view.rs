@@ -166,14 +166,15 @@ impl View {
 
     /// Replaces the bookmark's blocks that have been folded with a position that covers them.
     pub(crate) fn settle(&self, bookmark: &mut Bookmark) {
-        let Progress { head, folded, closed, .. } = &self.progress.0;
-        let is_folded = |block: &mut BlockId| {
-            let mut ends = folded.iter().chain(closed);
-            ends.any(|last| last.origin == block.origin && last.number >= block.number)
-        };
-        if bookmark.unmerged.extract_if(.., is_folded).count() > 0 {
-            bookmark.position = bookmark.position.max(head.position);
+        if bookmark.unmerged.extract_if(.., |block| self.is_folded(*block)).count() > 0 {
+            bookmark.position = bookmark.position.max(self.progress.0.head.position);
         }
+    }
+
+    pub(crate) fn is_folded(&self, block: BlockId) -> bool {
+        let Progress { folded, closed, .. } = &self.progress.0;
+        let mut ends = folded.iter().chain(closed);
+        ends.any(|last| last.origin == block.origin && last.number >= block.number)
     }
 
     /// Whether a settled bookmark still has blocks that must be waited for. The region's own log

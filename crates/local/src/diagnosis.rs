@@ -10,6 +10,8 @@ use meridian_protocol::Trouble;
 use serde::Serialize;
 
 const LISTED_DETAILS: usize = 8;
+const UNDECIDED: &str = "If nothing else here explains it, look at the links between these nodes and \
+    the leaders below, and restart any leader that they cannot reach.";
 
 /// Causes come before what they cause.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -25,6 +27,8 @@ pub(crate) enum Ailment {
     FullDisk,
     OverBudget,
     Leaderless,
+    UndecidedTransactions,
+    UndecidedWrites,
     Stuck,
     Backlog,
     Held,
@@ -87,7 +91,7 @@ fn finding(
         headline: fill(headline),
         advice: fill(advice),
         runbook: format!("docs/runbook.md#{anchor}"),
-        is_grave: ailment <= Ailment::Leaderless,
+        is_grave: ailment <= Ailment::UndecidedWrites,
         details: symptoms.iter().take(LISTED_DETAILS).map(|it| it.text.clone()).collect(),
         count: symptoms.len(),
     }
@@ -131,9 +135,10 @@ impl Ailment {
             Self::Lagging => {
                 &[Self::Destroyed, Self::Forked, Self::CutOff, Self::Backlog, Self::Recovering]
             }
-            Self::Leaderless | Self::Backlog => {
-                &[Self::Destroyed, Self::Forked, Self::OldCopies, Self::CutOff]
-            }
+            Self::Leaderless
+            | Self::UndecidedTransactions
+            | Self::UndecidedWrites
+            | Self::Backlog => &[Self::Destroyed, Self::Forked, Self::OldCopies, Self::CutOff],
             Self::Recovering => &[Self::Destroyed, Self::Forked, Self::OldCopies],
             Self::OldCopies => &[Self::Forked],
             Self::Restored => &[Self::Forked, Self::OldCopies],
@@ -204,6 +209,16 @@ impl Ailment {
                 "No leader is known on {who}",
                 "An election takes a moment. If this lasts, start the group's other replicas.",
                 "a-group-has-no-leader",
+            ),
+            Self::UndecidedTransactions => remedy(
+                "Transactions are not being decided in {region}",
+                UNDECIDED,
+                "nothing-is-being-decided",
+            ),
+            Self::UndecidedWrites => remedy(
+                "Writes are not being decided in {region}",
+                UNDECIDED,
+                "nothing-is-being-decided",
             ),
             Self::Stuck => remedy(
                 "A role is starting or stuck on {who}",
@@ -279,7 +294,8 @@ mod tests {
         let anchors: Vec<String> = headings.map(anchor).collect();
         let grave = [Unfounded, Destroyed, Forked, OldCopies, CutOff, Silent, FullDisk, OverBudget];
         let others = [Leaderless, Stuck, Backlog, Held, Recovering, Lagging, IdsFull, Certificate];
-        for ailment in grave.into_iter().chain(others) {
+        let undecided = [UndecidedTransactions, UndecidedWrites];
+        for ailment in grave.into_iter().chain(others).chain(undecided) {
             assert!(anchors.iter().any(|it| it == ailment.remedy().anchor), "{ailment:?}");
         }
     }

@@ -20,6 +20,7 @@ mod port;
 mod process;
 mod rebuild;
 mod relay;
+mod stalls;
 mod survey;
 mod target;
 

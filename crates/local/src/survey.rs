@@ -1,10 +1,13 @@
 //! Asks every node of a cluster how it is, and founds a cluster that is new.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use futures_util::future::{join_all, try_join_all};
+use futures_util::StreamExt;
+use futures_util::future::try_join_all;
+use futures_util::stream::FuturesUnordered;
 use meridian_model::cluster::{Node, RoleName};
 use meridian_model::{Cluster, Credentials, Peer, Position, Region};
 use meridian_node::{Level, NodeStatus, ORDER_PATH, OrderRequest, STATUS_PATH, TALLIED_PATH};
@@ -12,11 +15,15 @@ use meridian_protocol::rebuild::looks_destroyed;
 use meridian_protocol::records::Mark;
 use meridian_protocol::status::{GroupStatus, Hotspot, HubStatus, QuotaUse, Status};
 use meridian_protocol::{Order, Standing, Trouble};
+use tokio::time::timeout_at;
 
 use crate::diagnosis::{Ailment, Symptom};
 use crate::http::{self, Server};
 
+/// For a node's answer, beside the round trips: one to connect, one for TLS and one to ask.
 const PATIENCE: Duration = Duration::from_secs(1);
+const ROUND_TRIPS_TO_ASK: u32 = 3;
+const LONGEST_PATIENCE: Duration = Duration::from_secs(8);
 pub(crate) const POLL: Duration = Duration::from_millis(50);
 /// A role this many folds behind the foremost judge is some seconds behind.
 const LAGGING_FOLDS: u64 = 1_000;
@@ -59,10 +66,20 @@ impl Survey {
     }
 
     async fn ask(&mut self, nodes: &[usize], path: &str, credentials: Option<&Credentials>) {
-        let cluster = &*self.cluster;
-        let asks = nodes.iter().map(|at| ask(cluster, &cluster.nodes()[*at], path, credentials));
-        for (at, answer) in nodes.iter().zip(join_all(asks.collect::<Vec<_>>()).await) {
-            self.nodes[*at] = answer.map_err(|error| format!("{error:#}"));
+        let (cluster, started) = (Arc::clone(&self.cluster), tokio::time::Instant::now());
+        let ask =
+            async |at: usize| (at, ask(&cluster, &cluster.nodes()[at], path, credentials).await);
+        let mut asks: FuturesUnordered<_> = nodes.iter().map(|at| ask(*at)).collect();
+        let (mut unanswered, mut patience) = (BTreeSet::from_iter(nodes), PATIENCE);
+        while let Ok(Some((at, answer))) = timeout_at(started + patience, asks.next()).await {
+            // The hubs nearby answer first, and know how far away the other regions are.
+            let round_trip = answer.as_ref().map_or(Duration::ZERO, longest_round_trip);
+            patience = patience.max(PATIENCE + ROUND_TRIPS_TO_ASK * round_trip);
+            self.nodes[at] = answer.map_err(|error| format!("{error:#}"));
+            unanswered.remove(&at);
+        }
+        for at in unanswered {
+            self.nodes[*at] = Err(format!("no answer within {patience:.1?}"));
         }
         let fold = self.roles().filter_map(|(_, status)| Some(status.mark()?.fold)).max();
         let front = Mark { fold: fold.unwrap_or_default(), position: self.head() };
@@ -176,6 +193,7 @@ impl Survey {
             let text = format!("request ids take {used}, in {}", self.describe(peer));
             symptoms.push(Symptom { ailment: Ailment::IdsFull, region: None, node: None, text });
         }
+        symptoms.extend(self.stalls());
         symptoms.sort_by_key(|symptom| symptom.ailment);
         symptoms
     }
@@ -265,6 +283,15 @@ impl Survey {
     }
 }
 
+/// To any region that a hub on this node can reach.
+pub(crate) fn longest_round_trip(node: &NodeStatus) -> Duration {
+    let trips = node.roles.iter().filter_map(|role| match &role.status {
+        Some(Status::Hub(hub)) => hub.round_trips.iter().flatten().max(),
+        _ => None,
+    });
+    trips.max().copied().unwrap_or_default()
+}
+
 async fn ask(
     cluster: &Cluster,
     node: &Node,
@@ -272,7 +299,7 @@ async fn ask(
     credentials: Option<&Credentials>,
 ) -> Result<NodeStatus> {
     let server = Server { address: &node.api, credentials };
-    let status: NodeStatus = http::get(server, path, PATIENCE).await?;
+    let status: NodeStatus = http::get(server, path, LONGEST_PATIENCE).await?;
     ensure!(status.cluster == cluster.id(), "{} belongs to another cluster", node.api);
     ensure!(status.name == node.name, "{} is the node {}", node.api, status.name);
     Ok(status)
@@ -282,7 +309,7 @@ async fn ask(
 pub async fn order(cluster: &Cluster, to: Peer, order: Order) -> Result<()> {
     let node = &cluster.nodes()[cluster.host(to).context("the cluster has no such role")?];
     let request = OrderRequest { cluster: cluster.id(), to, order };
-    let sent = http::post(Server::of(cluster, node), ORDER_PATH, &request, PATIENCE * 5).await;
+    let sent = http::post(Server::of(cluster, node), ORDER_PATH, &request, LONGEST_PATIENCE).await;
     sent.with_context(|| format!("{} did not take an order", node.name))
 }
 

@@ -79,7 +79,12 @@ impl Admin {
         inbox.is_some_and(|inbox| inbox.offer(Mail::Input(Input::Order(order)), 0))
     }
 
+    /// Asking starts the probes, so that whoever asks again is told if they have not got through.
     async fn status(&self) -> NodeStatus {
+        let probes = |peer: &&Peer| matches!(peer, Peer::Gateway { .. } | Peer::Stripe { .. });
+        for peer in self.transport.inboxes.keys().filter(probes) {
+            self.order(*peer, Order::Probe);
+        }
         NodeStatus {
             name: self.cluster.nodes()[self.index].name.clone(),
             cluster: self.cluster.id(),

@@ -54,6 +54,9 @@ pub enum Order {
     Resign,
     /// A store stops applying its feed, or starts again.
     Hold(bool),
+    /// A gateway or a stripe finds out whether work could be decided, by sending some that takes no
+    /// position. Its status says for how long it has waited.
+    Probe,
 }
 
 #[derive(Debug)]

@@ -3,7 +3,7 @@
 use std::fmt;
 use std::time::Duration;
 
-use meridian_model::{BlockId, Epoch, Index, Key, Name, Peer, Position};
+use meridian_model::{BlockId, Epoch, Index, Key, Name, Peer, Position, Stripe};
 use serde::{Deserialize, Serialize};
 
 use crate::records::Mark;
@@ -119,6 +119,8 @@ pub struct StripeStatus {
     pub restocked: bool,
     /// Writes that it has taken and not yet answered.
     pub waiting: u64,
+    /// For how long a probe has waited for a batch of its group to reach the global log.
+    pub undecided: Option<Duration>,
     pub room: Room,
     pub ids: IdsStatus,
 }
@@ -158,9 +160,35 @@ pub struct GatewayStatus {
     pub waiting: u64,
     /// Of those, the heavy writes and transactions that wait for others.
     pub queued: u64,
+    pub undecided: Vec<Undecided>,
+}
+
+/// For this long work of one kind has waited or failed, and none has been decided.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Undecided {
+    /// For plain writes; `None` for transactions.
+    pub stripe: Option<Stripe>,
+    pub time: Duration,
+}
+
+impl Undecided {
+    pub fn work(&self) -> String {
+        self.stripe.map_or("transactions".to_owned(), |it| format!("writes to stripe {it}"))
+    }
 }
 
 impl Status {
+    /// What the role at `me` has seen to be held up, if only briefly.
+    pub fn undecided(&self, me: Peer) -> Vec<Undecided> {
+        match (self, me) {
+            (Self::Gateway(gateway), _) => gateway.undecided.clone(),
+            (Self::Stripe(status), Peer::Stripe { stripe, .. }) => Vec::from_iter(
+                status.undecided.map(|time| Undecided { stripe: Some(stripe), time }),
+            ),
+            _ => Vec::new(),
+        }
+    }
+
     /// The groups that the role is a replica in, its region's own first.
     pub fn groups(&self) -> impl Iterator<Item = &GroupStatus> {
         let groups = match self {

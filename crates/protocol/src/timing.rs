@@ -7,3 +7,6 @@ pub const HEARTBEAT: Duration = Duration::from_millis(100);
 
 /// A peer not heard from for this long is passed over.
 pub const SILENCE: Duration = Duration::from_millis(300);
+
+/// A role that has seen work decided this lately ignores a [probe](crate::Order::Probe).
+pub const PROBE_PACE: Duration = Duration::from_secs(1);

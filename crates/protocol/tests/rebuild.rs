@@ -53,6 +53,7 @@ fn status(peer: Peer, epoch: Epoch, leader: Peer) -> Option<(Peer, Status)> {
             fed: mark,
             restocked: false,
             waiting: 0,
+            undecided: None,
             room,
         }),
         Peer::Store { .. } | Peer::Gateway { .. } => return None,

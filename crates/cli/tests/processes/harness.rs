@@ -76,17 +76,21 @@ pub(crate) struct Demo {
 
 impl Demo {
     pub(crate) fn start() -> Self {
+        Self::with("")
+    }
+
+    pub(crate) fn with(arguments: &str) -> Self {
         let root = tempfile::tempdir().unwrap();
-        let (process, cluster) = Self::launch(root.path());
+        let (process, cluster) = Self::launch(root.path(), arguments);
         Self { process, cluster, root }
     }
 
     pub(crate) fn resume(&mut self) {
-        (self.process, self.cluster) = Self::launch(self.root.path());
+        (self.process, self.cluster) = Self::launch(self.root.path(), "");
     }
 
-    fn launch(root: &Path) -> (Running, Arc<Cluster>) {
-        let (process, _) = Running::until_ready(root, "demo");
+    fn launch(root: &Path, arguments: &str) -> (Running, Arc<Cluster>) {
+        let (process, _) = Running::until_ready(root, &format!("demo {arguments}"));
         (process, read_cluster(&root.join("meridian-demo/cluster.toml")))
     }
 

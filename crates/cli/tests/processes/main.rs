@@ -14,5 +14,6 @@ mod operating;
 mod readme;
 mod rebuilding;
 mod restoring;
+mod stalls;
 mod verdicts;
 mod versions;

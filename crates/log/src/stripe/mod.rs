@@ -130,6 +130,8 @@ struct Lead {
     time: LogTime,
     measured: LogTime,
     batched_at: Instant,
+    /// A batch is wanted, even with no writes.
+    is_probing: bool,
 }
 
 impl Lead {
@@ -327,6 +329,11 @@ impl StripeLog {
         }
     }
 
+    /// Has a leader propose a batch, if only an empty one.
+    pub fn probe(&mut self) {
+        self.lead.iter_mut().for_each(|lead| lead.is_probing = true);
+    }
+
     pub fn send_acks(&mut self, effects: &mut Vec<Effect>) {
         self.acks.send(effects);
     }
@@ -439,6 +446,7 @@ impl StripeLog {
                 let pace = if is_sparse { SPARSE_PACE } else { PACE };
                 lead.batched_at + pace.max(self.paces.writes)
             }
+            Some(lead) if lead.is_probing => lead.batched_at,
             Some(lead) if self.state.sessions.is_crowded() => lead.batched_at + IDLE_PACE,
             _ => Instant::NEVER,
         }
@@ -456,7 +464,7 @@ impl StripeLog {
         lead.queue_bytes -= bytes;
         lead.time = self.witnesses.advance(lead.time, now - lead.batched_at);
         lead.measured = lead.measured.advanced(now - lead.batched_at);
-        lead.batched_at = now;
+        (lead.batched_at, lead.is_probing) = (now, false);
         let updates = lead.queue.drain(..count).collect();
         self.group.propose(Batch { time: lead.time, updates }.pack(lead.measured));
     }

@@ -2,9 +2,10 @@
 
 use std::collections::BTreeMap;
 use std::sync::atomic::AtomicU64;
+use std::time::Duration;
 
 use meridian_model::Peer;
-use meridian_protocol::status::{Hotspot, IdsStatus, Status};
+use meridian_protocol::status::{Hotspot, IdsStatus, Status, Undecided};
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
@@ -69,6 +70,16 @@ impl Gauges {
                 set("waiting", waiting, store.waiting);
                 set("saved_position", "Where a store would resume", store.saved.position.0);
             }
+        }
+        // Without a zero, a replica that is well could not speak for its stripe.
+        let mut all = status.undecided(me);
+        if let (Peer::Stripe { stripe, .. }, true) = (me, all.is_empty()) {
+            all.push(Undecided { stripe: Some(stripe), time: Duration::ZERO });
+        }
+        for undecided in all {
+            let help = "For how long work has been due, with none of it decided";
+            let labels = [role.clone(), vec![("work", undecided.work())]].concat();
+            self.set("undecided_seconds", help, &labels, undecided.time.as_secs_f64());
         }
         if let Status::Hub(hub) = status {
             hub.hottest.iter().for_each(|spot| self.describe_hotspot(&role, spot));

@@ -6,6 +6,7 @@ mod closing;
 pub(crate) mod feed;
 mod lineage;
 mod peers;
+mod probe;
 mod reports;
 mod restock;
 pub(crate) mod screening;
@@ -24,7 +25,7 @@ use meridian_protocol::records::{Mark, Share};
 use meridian_protocol::status::{Status, StripeStatus};
 use meridian_protocol::timing::HEARTBEAT;
 use meridian_protocol::{
-    Boot, Effect, Flow, Input, Message, Offer, Report, Role, Room, SendTo, Standing,
+    Boot, Effect, Flow, Input, Message, Offer, Order, Report, Role, Room, SendTo, Standing,
 };
 use meridian_replication::{
     Decided, DiskQueue, Group, GroupConfig, Inputs, Links, Mirror, Publisher, Retention, Tape,
@@ -34,6 +35,7 @@ use self::batches::{Batches, Stock};
 use self::closing::Succession;
 use self::feed::Feed;
 use self::peers::{hubs_of, replicas, share_sources, stores};
+use self::probe::Probe;
 use self::reports::Reports;
 use self::restock::Restock;
 use self::screening::Screening;
@@ -63,6 +65,7 @@ pub struct StripeReplica {
     screening: Screening,
     feed: Feed,
     reports: Reports,
+    probe: Probe,
     links: Links,
     relays: Relays,
     milestones: Milestones,
@@ -130,6 +133,7 @@ impl StripeReplica {
             reports: Reports::new(&cluster, home, lane),
             links: Links::new(me, peers.iter().copied().chain(hubs_of(&cluster, home))),
             relays: Relays::new(cluster.clone(), me),
+            probe: Probe::default(),
             milestones,
             succession: Succession::default(),
             restock: Restock::default(),
@@ -359,6 +363,7 @@ impl StripeReplica {
         for mirror in self.batches.mirrors.iter_mut().flatten().chain([&mut self.shares]) {
             mirror.follower.survey(&self.links);
         }
+        self.probe.review(now, self.me, &self.batches.log);
         self.claim(now, effects);
         self.compare(now, effects);
         let leads = self.batches.log.group.leading().is_some();
@@ -386,6 +391,7 @@ impl Role for StripeReplica {
                 }
             }
             Input::Synced(sync) => self.on_synced(sync, effects),
+            Input::Order(Order::Probe) => self.probe.start(now, self.me, &mut self.batches.log),
             Input::Order(order) => self.batches.log.group.order(order, &mut self.disk),
             Input::Cramped(cramped) => {
                 self.cramped = cramped;
@@ -406,7 +412,7 @@ impl Role for StripeReplica {
         mirrors.chain(stages).fold(self.next_heartbeat, Instant::min)
     }
 
-    fn status(&self, _now: Instant) -> Status {
+    fn status(&self, now: Instant) -> Status {
         let log = &self.batches.log;
         Status::Stripe(StripeStatus {
             ids: self.batches.log.ids(),
@@ -414,6 +420,7 @@ impl Role for StripeReplica {
             fed: self.fed,
             restocked: self.restock.is_done(),
             waiting: log.waiting() as u64,
+            undecided: self.probe.waited(now),
             room: self.room(),
         })
     }
