@@ -1,6 +1,7 @@
 //! The stories of `journal/replaced-machines.md`: a machine is replaced, and goes on running.
 
 use meridian_protocol::Standing::Vouched;
+use raft::eraftpb::MessageType::MsgAppendResponse;
 
 use crate::bench::{Bench, MERGER, Replica};
 use crate::disk::Image;
@@ -164,4 +165,37 @@ fn an_old_machine_takes_its_place_again_once_its_successor_is_gone() {
 
     bench.reroute(2, new);
     assert!(!bench.elects(1, &[1, 2]));
+}
+
+#[test]
+fn but_not_while_the_leader_hears_them_both() {
+    let mut bench = led_by_the_first(3);
+    let mut other = replace(&mut bench, 2, Image::default(), ALL);
+    for _ in 0..20 {
+        for _machine in ["successor", "old"] {
+            (0..15).for_each(|_| bench.step(ALL));
+            other = bench.reroute(2, other);
+        }
+        assert_eq!(bench.standing(2), Vouched);
+    }
+    bench.propose(0, "acked", &[0, 2]);
+    assert!(bench.reaches(&[0, 2], |bench| bench.records(0) == ["acked"]));
+}
+
+#[test]
+fn a_late_acknowledgement_from_a_dead_boot_retires_nobody() {
+    let mut bench = led_by_the_first(3);
+    bench.restart(2);
+    bench.sent.clear();
+    bench.loses = |letter| letter.from == 2 && letter.kind == Some(MsgAppendResponse);
+    bench.propose(0, "", ALL);
+    let late = std::mem::take(&mut bench.sent);
+    bench.loses = |_| false;
+    bench.restart(2);
+    assert!(bench.reaches(ALL, |bench| bench.standing(2) == Vouched));
+
+    bench.sent = late;
+    bench.replay(2, 0, MsgAppendResponse);
+    bench.propose(0, "acked", &[0, 2]);
+    assert!(bench.reaches(&[0, 2], |bench| bench.records(0) == ["acked"]));
 }
