@@ -22,6 +22,7 @@ describes the code as it was then. [ARCHITECTURE.md](../ARCHITECTURE.md) describ
 - [certifier-window](certifier-window.md): what the judges remember, and how they forget together.
 - [hot-entities](hot-entities.md): rivals take turns, and the log is their line.
 - [transaction-budgets](transaction-budgets.md): one measure of cost, a budget for each transaction, and heavy requests that wait for each other.
+- [quotas-of-ids](quotas-of-ids.md): telling a resend from another request, and what each token may make the cluster remember.
 - [request-ids](request-ids.md): keeping a resend safe when memory is short, or a replica was away.
 
 ## Failures

@@ -21,6 +21,8 @@ it gets here: 4 of 500 seeds did.
 
 ## A table that is full
 
+[Quotas](quotas-of-ids.md) have since replaced these limits.
+
 It refused new clients, but let old ones in by forgetting: a client might be left with eight writes, or with
 one verdict. Now an id goes early only when its client has settled it or made 64 later requests, and whatever
 does not fit waits. There are three limits, so that careless clients cannot lock out the rest.
