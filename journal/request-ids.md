@@ -82,5 +82,5 @@ fastest witness so that a stopped one could not freeze the time, and a table tha
   Whatever may be all that is left must be able to move the time, so no rule that ignores slow and silent clocks can ask for more.
 
 A test tries all 512 sets of fast clocks. Ids age early only if the set has the leader and two in each of two regions: at least four machines. So any three
-are tolerated, and so is a whole region with one more in each of the others, which is what the simulator now races. Another test stops or silences everything outside each
+are tolerated, and so is a whole region with one more in each of the others, which is what simulator seeds from 3500000000 race. Another test stops or silences everything outside each
 quorum, and the time keeps its pace. With three replicas in all, the quorum is two, and one fast clock is tolerated. A leader whose own clock is slow keeps ids for longer, in proportion.

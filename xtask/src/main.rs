@@ -21,6 +21,7 @@ const CHECKS: &[(&str, &str)] = &[
     ("disasters", "run --release --locked -p meridian-sim -- 1000000000..1000000400"),
     ("crowds", "run --release --locked -p meridian-sim -- 2000000000..2000000200"),
     ("clocks", "run --release --locked -p meridian-sim -- 3000000000..3000000016"),
+    ("scattered-clocks", "run --release --locked -p meridian-sim -- 3500000000..3500000004"),
     ("interop", "build --locked"),
     ("bench", "run --locked -- bench workloads/ci.toml"),
 ];

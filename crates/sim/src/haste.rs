@@ -1,8 +1,9 @@
 //! Some clocks race until they have counted more than request ids are kept for. Then requests from
 //! before, only minutes old, are resent, and the oracle sees whether any runs again.
 //!
-//! The clocks are a whole region's, which may also be cut off, and those of one lane's replicas in
-//! both other regions: the most that is tolerated. If there is only one region, they are one machine's.
+//! The clocks are a whole region's, which may also be cut off. If there is only one region, they are
+//! one machine's. Or they are *scattered*: those of a region's hubs and stripe replicas, and of one
+//! lane's in both other regions, which is the most that is tolerated.
 
 use std::time::Duration;
 
@@ -25,7 +26,7 @@ const SWEEPS: Duration = Duration::from_secs(3 * 60);
 const PACE: Duration = Duration::from_millis(100);
 const SILENT_CLIENTS: i64 = 8;
 
-pub(crate) async fn tell(sim: &Sim) -> Vec<Handle> {
+pub(crate) async fn tell(sim: &Sim, is_scattered: bool) -> Vec<Handle> {
     let (nemesis, mut dice, cluster) = (Nemesis::new(sim), sim.dice(), &sim.plan.cluster);
     let span = (limits::RESEND_HORIZON + SWEEPS) / RATE;
     sim.world().await_within("old requests to be resent", span + 2 * CONVERGENCE);
@@ -38,8 +39,11 @@ pub(crate) async fn tell(sim: &Sim) -> Vec<Handle> {
 
     let is_cut_off = !is_alone && dice.chance(0.3);
     let cut = is_cut_off.then(|| nemesis.strike(Fault::Isolate(Scope::Region), victim, span));
-    let lane = Some(Lane(dice.below(cluster.lanes().len()) as u8));
-    peers.extend(cluster.peers().filter(|peer| peer.region() != region && peer.lane() == lane));
+    if is_scattered {
+        let lane = Some(Lane(dice.below(cluster.lanes().len()) as u8));
+        peers.retain(|peer| peer.lane().is_some());
+        peers.extend(cluster.peers().filter(|peer| peer.region() != region && peer.lane() == lane));
+    }
     peers.iter().for_each(|peer| sim.world().race_clock(*peer, RATE));
     let (end, mut serial) = (sim.now() + span, SILENT_CLIENTS);
     while sim.now() < end {

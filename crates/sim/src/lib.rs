@@ -64,6 +64,8 @@ pub const DISASTERS: u64 = 1_000_000_000;
 pub const CROWDS: u64 = 2_000_000_000;
 /// From this one on, some clocks race for minutes, and old requests are then resent.
 pub const HASTES: u64 = 3_000_000_000;
+/// From this one on, those clocks are in every region.
+pub const SCATTERED_HASTES: u64 = 3_500_000_000;
 
 /// A run that kept every promise.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -98,7 +100,8 @@ pub fn run(seed: u64, detail: Detail) -> Result<Report, Failure> {
         GREY..DISASTERS => Plan::draw_grey(&mut dice),
         DISASTERS..CROWDS => Plan::draw_disaster(&mut dice),
         CROWDS..HASTES => Plan::draw_crowd(&mut dice),
-        HASTES.. => Plan::draw_haste(&mut dice),
+        HASTES..SCATTERED_HASTES => Plan::draw_haste(&mut dice),
+        SCATTERED_HASTES.. => Plan::draw_scattered_haste(&mut dice),
     };
     play(seed, plan, dice, detail, Findings::default())
 }

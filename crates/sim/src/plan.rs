@@ -82,7 +82,7 @@ pub(crate) enum Scenario {
     /// Links break and slow in some pattern, and whoever is owed progress may not stall.
     Grey(Option<Incident>),
     /// Some clocks race for minutes, and old requests are then resent.
-    Haste,
+    Haste { is_scattered: bool },
 }
 
 impl Plan {
@@ -306,7 +306,20 @@ impl Plan {
         let suits = |it: &Self| it.cluster.stripes().len() == 1 && it.cluster.lanes().len() > 1;
         let plan = std::iter::repeat_with(|| Self::draw(dice)).find(suits).expect("it is endless");
         let weather = draw_weather(dice, false);
-        Self { scenario: Scenario::Haste, weather, tiny: false, cramped: false, ..plan }
+        Self {
+            scenario: Scenario::Haste { is_scattered: false },
+            weather,
+            tiny: false,
+            cramped: false,
+            ..plan
+        }
+    }
+
+    /// The same with scattered clocks, on three machines in each of three regions.
+    pub(crate) fn draw_scattered_haste(dice: &mut Dice) -> Self {
+        let file = ClusterFile::compact(ClusterId(1), &["east", "central", "west"], 3, 1);
+        let cluster = Arc::new(Cluster::new(file).expect("the layout is complete"));
+        Self { cluster, scenario: Scenario::Haste { is_scattered: true }, ..Self::draw_haste(dice) }
     }
 
     /// The demo's regions, on a good network.

@@ -49,7 +49,7 @@ pub(crate) async fn tell(sim: Sim, findings: Findings) {
         Scenario::Fork => fork::tell(&sim).await,
         Scenario::Rollback => rollback::tell(&sim).await,
         Scenario::Grey(incident) => grey::tell(&sim, incident).await,
-        Scenario::Haste => haste::tell(&sim).await,
+        Scenario::Haste { is_scattered } => haste::tell(&sim, is_scattered).await,
     };
     sim.join(&tasks).await;
     sim.world().network.weather = Weather::default();

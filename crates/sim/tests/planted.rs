@@ -1,7 +1,9 @@
 //! Each bug is planted in the real code, and must be caught by the check that is meant for it.
 
 use meridian_protocol::planted::{Bug, plant};
-use meridian_sim::{COUPS, DISASTERS, Detail, HASTES, LAGS, REPLACEMENTS, ROLLBACKS, run};
+use meridian_sim::{
+    COUPS, DISASTERS, Detail, HASTES, LAGS, REPLACEMENTS, ROLLBACKS, SCATTERED_HASTES, run,
+};
 
 /// A small part of the sweep that every change must pass. The search stops at the first catch.
 const SEEDS: u64 = 200;
@@ -122,7 +124,7 @@ fn a_merger_that_believes_a_racing_clock() {
 
 #[test]
 fn a_racing_clock_that_any_one_witness_may_confirm() {
-    assert_caught_from(HASTES + 1, Bug::BelieveAnyWitness, "a resend took effect");
+    assert_caught_from(SCATTERED_HASTES, Bug::BelieveAnyWitness, "a resend took effect");
 }
 
 #[test]
