@@ -33,7 +33,7 @@ The judge's own limit on its memory is gone: what it commits is within the budge
 
 ## Who waits
 
-Whatever is in the log is ahead of everybody, in every region and store. So from a cost of 16 KiB a write or transaction waits *before* it.
+Whatever is in the log is ahead of everybody, in every region and store. So from a cost of 4 KiB a write or transaction waits *before* it.
 
 - [A gateway](../crates/gateway/src/heavy.rs) runs about 1 MiB of each size class at once. The rest hold no evidence, cannot go stale,
   and can be told `refused`. They do not count towards the lateness by which it detects overload.
@@ -65,10 +65,14 @@ The [tests on real processes](../crates/cli/tests/processes/costs.rs) allow a ga
 An attribute that a search looks at was first charged 8, for 40 ns. A profile put it nearer 90, and the largest budget held a screen
 for a fifth of a second. It is now charged 16, and a search has the same ceiling as what it finds.
 
+Calls under 16 KiB were at first not held at all. With 2,048 of them in flight, others waited for up to 2.8 s. Holding them only at
+the gateway was not enough, since a regional ack comes too soon to slow anybody. The benchmark's requests cost under 2 KiB.
+
 ## Weak
 
 - The rate is a constant, and does not grow with the machines. A load made of heavy writes gets 8 MiB a second for each stripe and region.
 - A transaction with tens of thousands of `add`s is the dearest for its cost. Three regions full of them keep a good part of each hub's thread busy.
-- A flood of requests just under 16 KiB is not paced. It is left to [the rules for overload](overload.md).
+- A flood of requests under 4 KiB is left to [the rules for overload](overload.md), which refuse without regard to who caused it.
+  Such writes can also hold more new words than an index keeps up with.
 - A transaction that turns out to be over its budget has been sent. If too many of its size are waiting, it ends as `unknown` and not `refused`.
 - Long text is charged 16 times, by its length and not by its words. A copy that has grown since its evidence is not charged so.

@@ -55,7 +55,7 @@ impl Queue {
 }
 
 #[derive(Default)]
-pub(crate) struct HeavyCalls([Queue; cost::SIZE_CLASSES]);
+pub(crate) struct HeavyCalls([Queue; cost::CHANGE_CLASSES]);
 
 impl HeavyCalls {
     pub(crate) fn queued(&self) -> usize {
@@ -98,7 +98,7 @@ impl Gateway {
     /// Returns whether a task that has turned out to cost this much must now wait. It will start
     /// again from the beginning, so whatever it has fetched is to be dropped.
     pub(crate) fn queue_if_heavy(&mut self, task: &mut Task, cost: usize) -> bool {
-        let Some(class) = cost::size_class(cost) else { return false };
+        let Some(class) = cost::change_class(cost) else { return false };
         if task.claim.is_some_and(|claim| class <= claim.class) {
             return false;
         }

@@ -185,6 +185,15 @@ fn smaller_writes_pass_those_that_wait_and_those_that_wait_too_long_are_refused(
 }
 
 #[test]
+fn a_flood_of_writes_of_a_few_kilobytes_is_held_back_too() {
+    let mut rig = Rig::new();
+    (0..2_000).for_each(|_| rig.call(write(16_000)));
+    rig.call(write(100));
+    rig.pass(20);
+    assert_eq!((rig.writes.len(), rig.writes.last()), (67, Some(&105)));
+}
+
+#[test]
 fn one_holders_queue_does_not_keep_anothers_call_of_the_same_size_waiting() {
     let mut rig = Rig::new();
     for (id, holder) in (0..).zip([["greedy"; 30].as_slice(), &["modest"]].concat()) {
@@ -254,8 +263,8 @@ fn a_transaction_that_was_over_budget_is_sent_once_more_with_the_budget_that_the
 fn a_new_leader_is_sent_what_is_pending_in_messages_of_a_bounded_size() {
     let mut rig = Rig::new();
     for _ in 0..1_000 {
-        rig.call(write(15_000));
-        rig.transact(set(15_000));
+        rig.call(write(3_900));
+        rig.transact(set(3_900));
     }
     rig.pass(20);
     rig.term += 1;

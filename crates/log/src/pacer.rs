@@ -13,11 +13,14 @@ use meridian_protocol::Ticket;
 
 /// For one leader. One connection between distant regions carries about twice this.
 pub(crate) const COST_PER_S: usize = 8 << 20;
+/// A leader ticks only every few milliseconds. It may make up this much time, or it would let just one
+/// request through on each tick.
+const BURST: Duration = Duration::from_millis(10);
 /// A request whose class has this much waiting is dropped, and its gateway sends it again later.
 const CLASS_COST: usize = 4 << 20;
 /// With the one request by which a class may pass its limit. The classes below the last hold
 /// smaller ones than that limit.
-pub(crate) const BYTES: usize = 2 * cost::SIZE_CLASSES * CLASS_COST + cost::MOST;
+pub(crate) const BYTES: usize = 2 * cost::CHANGE_CLASSES * CLASS_COST + cost::MOST;
 
 /// Who sent a request. A resend has the same.
 pub(crate) type Sender = (Peer, Ticket);
@@ -31,7 +34,7 @@ struct Class<T> {
 
 pub(crate) struct Pacer<T> {
     cost_per_s: usize,
-    classes: [Class<T>; cost::SIZE_CLASSES],
+    classes: [Class<T>; cost::CHANGE_CLASSES],
 }
 
 impl<T> Default for Pacer<T> {
@@ -48,7 +51,7 @@ impl<T> Pacer<T> {
 
     /// Gives a light request straight back.
     pub(crate) fn hold(&mut self, sender: Sender, cost: usize, request: T) -> Option<T> {
-        let Some(class) = cost::size_class(cost) else { return Some(request) };
+        let Some(class) = cost::change_class(cost) else { return Some(request) };
         let class = &mut self.classes[class];
         if class.cost < CLASS_COST && class.queue.iter().all(|(held, ..)| *held != sender) {
             class.cost += cost;
@@ -65,8 +68,9 @@ impl<T> Pacer<T> {
         let class = &mut self.classes[due];
         let (sender, cost, request) = class.queue.pop_front()?;
         class.cost -= cost;
-        class.paid_at =
-            now + Duration::from_secs(busy as u64) * cost as u32 / self.cost_per_s as u32;
+        let price = Duration::from_secs(busy as u64) * cost as u32 / self.cost_per_s as u32;
+        let idle = now - class.paid_at;
+        class.paid_at = class.paid_at + idle.saturating_sub(BURST) + price;
         Some((sender, request))
     }
 
@@ -99,10 +103,21 @@ mod tests {
     }
 
     #[test]
+    fn the_rate_does_not_depend_on_how_often_the_leader_ticks() {
+        let (mut pacer, mut passed) = (Pacer::default(), 0);
+        for tick in 1..=200 {
+            (0..20).for_each(|nth| _ = pacer.hold(sender(20 * tick + nth), 4 << 10, ()));
+            let now = Instant::ZERO + Duration::from_millis(5 * tick);
+            passed += std::iter::from_fn(|| pacer.release(now)).count();
+        }
+        assert_eq!(passed, 2_050);
+    }
+
+    #[test]
     fn a_light_request_is_not_held_and_a_resend_is_held_once() {
         let mut pacer = Pacer::default();
-        assert_eq!(pacer.hold(sender(1), cost::HEAVY - 1, "light"), Some("light"));
-        (0..2).for_each(|_| assert_eq!(pacer.hold(sender(2), cost::HEAVY, "heavy"), None));
+        assert_eq!(pacer.hold(sender(1), cost::HEAVY_CHANGE - 1, "light"), Some("light"));
+        (0..2).for_each(|_| assert_eq!(pacer.hold(sender(2), cost::HEAVY_CHANGE, "heavy"), None));
         assert_eq!(pacer.release(Instant::ZERO), Some((sender(2), "heavy")));
         assert_eq!(pacer.wake_at(), Instant::NEVER);
     }

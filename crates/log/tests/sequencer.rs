@@ -111,13 +111,13 @@ fn heavy_proposals_are_logged_at_a_fixed_rate_and_light_ones_at_once() {
         assert!(budgets.contains(&500));
         logged += budgets.iter().filter(|budget| **budget > 500).count();
     }
-    assert_eq!(logged, 80, "in ten seconds");
+    assert_eq!(logged, 81, "the first at once, and then ten seconds' worth");
 }
 
 /// Each may find 2 KiB more than its budget.
 #[test]
 fn a_block_is_full_when_its_proposals_could_cost_two_megabytes() {
-    for (budget, in_a_block) in [(0, 1_024), (14 << 10, 128)] {
+    for (budget, in_a_block) in [(0, 1_024), (2 << 10, 512)] {
         let mut leader = Leader::elected();
         (0..2_000).for_each(|_| leader.submit(budget));
         assert_eq!(leader.step().len(), in_a_block);

@@ -153,22 +153,22 @@ fn news_of_an_offset_acks_no_write_that_is_uncommitted() {
 fn a_stripe_grows_only_so_far_while_nothing_is_sealed() {
     let mut leader = Leader::elected();
     for _ in 0..40 {
-        (0..128).for_each(|_| leader.write(Ack::Global, 8 << 10));
+        (0..512).for_each(|_| leader.write(Ack::Global, 2 << 10));
         leader.commit();
         leader.commit();
     }
-    assert_eq!(leader.answers(), [Err(Denial::Overloaded); 8 * 128]);
+    assert_eq!(leader.answers(), [Err(Denial::Overloaded); 8 * 512]);
 
     assert!(leader.log.awaits_seal(), "or it would never hear that it may go on");
     leader.log.on_sealed(BlockId::default(), leader.log.length());
-    leader.write(Ack::Global, 8 << 10);
+    leader.write(Ack::Global, 2 << 10);
     assert_eq!((leader.answers(), leader.log.awaits_seal()), (vec![], false));
 }
 
 /// For ten seconds, with the blocks keeping up or with none at all.
 #[test]
 fn heavy_writes_are_taken_at_a_fixed_rate_and_never_get_light_ones_refused() {
-    for (stripes, is_sealed, heavy) in [(1, true, 67), (24, true, 19), (1, false, 16)] {
+    for (stripes, is_sealed, heavy) in [(1, true, 67), (24, true, 21), (1, false, 16)] {
         let mut leader = Leader::among(stripes);
         for _ in 0..200 {
             (0..2).for_each(|_| leader.write(Ack::Global, 1 << 20));

@@ -16,6 +16,9 @@ use crate::{
 pub const PART: usize = 96;
 /// From this cost on, a request is *heavy*: it waits for others of its size, and light ones pass it.
 pub const HEAVY: usize = 16 << 10;
+/// The log is slower than any one node, so on their way into it changes are classed from here on.
+pub const HEAVY_CHANGE: usize = HEAVY / 4;
+pub const CHANGE_CLASSES: usize = SIZE_CLASSES + 1;
 /// The most that one write or transaction is charged.
 pub const MOST: usize = 16 << 20;
 /// Each size class is four times the last, and the last has no end.
@@ -29,6 +32,11 @@ const TEXT_FACTOR: usize = 16;
 pub fn size_class(cost: usize) -> Option<usize> {
     let class = (cost / HEAVY).checked_ilog(4)?;
     Some((class as usize).min(SIZE_CLASSES - 1))
+}
+
+/// `None` for a light write or transaction.
+pub fn change_class(cost: usize) -> Option<usize> {
+    (cost >= HEAVY_CHANGE).then(|| size_class(cost).map_or(0, |class| class + 1))
 }
 
 /// How much of a pool of memory a request must leave free for smaller ones. Heavy requests leave a

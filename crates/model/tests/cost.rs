@@ -65,6 +65,7 @@ fn each_part_of_a_transaction_costs_the_same_in_every_build() {
 fn heavy_requests_are_classed_by_size_and_leave_room_for_smaller_ones() {
     let classes = [16_383, 16_384, 65_535, 65_536, 1 << 20, 4 << 20, 1 << 30].map(cost::size_class);
     assert_eq!(classes, [None, Some(0), Some(0), Some(1), Some(3), Some(4), Some(4)]);
+    assert_eq!([4_095, 4_096, 16_384].map(cost::change_class), [None, Some(0), Some(1)]);
     let left = [1, 64, 2_048, 60 << 10].map(|kib| cost::headroom(kib << 10, 64 << 20) >> 10);
     assert_eq!(left, [0, 16_896, 32_768, 4_096]);
 }
