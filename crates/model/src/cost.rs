@@ -25,7 +25,7 @@ pub const MOST: usize = 16 << 20;
 pub const SIZE_CLASSES: usize = 5;
 /// Each word of a `text` attribute is an entry in the index, and words are some six bytes apart. So
 /// past this much in one request, such a byte costs as much as this many others.
-const FREE_TEXT_BYTES: usize = 4 << 10;
+const FREE_TEXT_BYTES: usize = 1 << 10;
 const TEXT_FACTOR: usize = 16;
 
 /// `None` for a light request.
@@ -67,7 +67,7 @@ pub fn indexing<'a>(
 /// Of a plain write, with its indexing.
 pub fn write(attributes: &Attributes, entity: &Key, changes: &Changes) -> usize {
     let cost = entity.len() + changes.cost();
-    if cost <= FREE_TEXT_BYTES {
+    if changes.as_bytes().len() <= FREE_TEXT_BYTES {
         return cost;
     }
     let values = changes.iter().map(|(name, value)| (name, value.map_or(0, ValueRef::size)));

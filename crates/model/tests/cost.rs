@@ -33,7 +33,7 @@ fn long_text_costs_what_the_index_will_spend_on_it() {
             [(name, Some(ValueRef::String(&"a ".repeat(bytes / 2))))].into_iter().collect();
         cost::write(&Attributes::freight(), &"e".into(), &changes)
     };
-    assert_eq!([4_096, 5_096].map(|bytes| cost("description", bytes)), [4_204, 20_204]);
+    assert_eq!([1_024, 2_024].map(|bytes| cost("description", bytes)), [1_132, 17_132]);
     assert_eq!(cost("annotations", 5_096), 5_204);
 }
 
