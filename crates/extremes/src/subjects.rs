@@ -29,7 +29,7 @@ pub(crate) enum Subject {
 
 /// A thousand of the first just fit one answer.
 pub(crate) const WIDE: [Subject; 4] =
-    [Subject::Wide(600), Subject::Wide(8_192), Subject::Wide(131_072), Subject::Emptied(131_072)];
+    [Subject::Wide(512), Subject::Wide(8_192), Subject::Wide(131_072), Subject::Emptied(131_072)];
 pub(crate) const LARGE: usize = limits::ANSWER_BYTES / limits::VALUE_BYTES - 1;
 pub(crate) const SOURCE_BYTES: [usize; 4] = [1, 1_500, 60_000, 1_000_000];
 /// The attribute of [`Subject::Many`] that holds a key.

@@ -42,7 +42,7 @@ pub(super) fn whole_entities(dice: &mut Dice) -> Plan {
     let (subject, most) = dice.pick(&[
         (Subject::Large, LARGE),
         (WIDE[0], limits::ENTITIES),
-        (WIDE[1], 75),
+        (WIDE[1], 64),
         (WIDE[2], 4),
         (WIDE[3], 5),
         (Subject::Huge, limits::ENTITIES),
