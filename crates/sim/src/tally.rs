@@ -38,7 +38,6 @@ impl Tally {
             self.note(if bid.turn.is_some() { "turn: taken" } else { "turn: bid" });
         }
         self.note(match &verdict.result {
-            Ok(outcome) if outcome.omits_values() => "verdict: repeated without its values",
             Ok(outcome) if outcome.position() < verdict.position => {
                 "verdict: repeated for a resend"
             }
@@ -58,6 +57,9 @@ impl Tally {
         match answer {
             Ok(response) if response.says_read_again() => {
                 self.note("turn: caller told to read again");
+            }
+            Ok(Response { reply: Reply::Transact(outcome), .. }) if outcome.omits_values() => {
+                self.note("answer: resend, without its values");
             }
             Err(error) if is_about_reuse(error) => self.note("error: id reused"),
             Err(error) if is_about_quota(error) => self.note("error: over quota"),

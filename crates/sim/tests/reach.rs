@@ -11,6 +11,7 @@ fn a_short_sweep_passes_and_reaches_every_kind_of_recovery() {
     assert_eq!(sweep.failures, []);
     for path in [
         "answer: import",
+        "answer: resend, without its values",
         "answer: search, with more",
         "client: unknown outcome settled",
         "client: write resent after it was logged",
@@ -37,7 +38,6 @@ fn a_short_sweep_passes_and_reaches_every_kind_of_recovery() {
         "verdict: over budget",
         "verdict: rejected",
         "verdict: repeated for a resend",
-        "verdict: repeated without its values",
     ] {
         assert!(sweep.reached.get(path) > 0, "no run reached {path:?}");
     }

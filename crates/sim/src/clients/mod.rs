@@ -187,6 +187,11 @@ impl Client {
             }
             self.pause(Duration::from_millis(300)).await;
         }
+        // Few outcomes have values that are too large to remember, so those are all sent again.
+        if matches!(&reply, Some(Reply::Transact(outcome)) if outcome.abridged() != *outcome) {
+            let region = self.resend_region(&errand);
+            self.echo(&errand, region, Duration::ZERO);
+        }
         if reply.is_none() && errand.in_doubt && self.dice.chance(0.8) {
             self.doubts.push(errand);
         } else {
