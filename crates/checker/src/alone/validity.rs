@@ -29,9 +29,29 @@ pub(super) fn is_deserved(frame: &Frame<'_>, setup: &Setup<'_>) -> bool {
     });
     let request = Request { setup, known: frame.head.sent_after() };
     // An encoding is longer than the keys, names and values in it, except for numbers.
-    let is_large = codec::encoded_len(&call) > limits::REQUEST_BYTES / 2
-        || call.cost() > limits::PARTS * meridian_model::cost::PART;
+    let is_large =
+        codec::encoded_len(&call) > limits::REQUEST_BYTES / 2 || names(&call) > limits::PARTS;
     is_spoiled || is_large || !request.is_fit(&call)
+}
+
+/// How many attributes it names, with repeats. A plain write cannot come near the limit on those.
+fn names(call: &Call) -> usize {
+    let selected = |selection: &Selection| match selection {
+        Selection::All => 0,
+        Selection::Only(names) => names.len(),
+    };
+    match call {
+        Call::Read { entities, .. } => entities.iter().map(|(_, it)| selected(it)).sum(),
+        Call::Transact { transaction: Transaction { reads, conditions, writes, .. }, .. } => {
+            let edits = writes.iter().flat_map(|intent| &intent.edits);
+            let copies = edits.clone().filter(|(_, edit)| matches!(edit, Edit::Copy(_))).count();
+            let pointers = writes.iter().filter(|it| matches!(it.target, Target::From(_))).count();
+            let tests = conditions.iter().flat_map(rules::tests).count();
+            let read: usize = reads.iter().map(|read| selected(&read.attributes)).sum();
+            read + tests + edits.count() + copies + pointers
+        }
+        _ => 0,
+    }
 }
 
 struct Request<'a> {
