@@ -15,6 +15,11 @@ const CHECKS: &[(&str, &str)] = &[
     ("format", "fmt --all --check"),
     ("lint", "clippy --workspace --all-targets --locked -- -D warnings"),
     ("tests", "test --workspace --locked"),
+    // These go by the clock, so each has the machine to itself.
+    (
+        "progress",
+        "test --workspace --locked --test progress -- --ignored --test-threads 1 --nocapture",
+    ),
     ("simulator", "run --release --locked -p meridian-sim -- 0..2000"),
     ("replacements", "run --release --locked -p meridian-sim -- 200000000..200000100"),
     ("links", "run --release --locked -p meridian-sim -- 750000000..750000400"),
