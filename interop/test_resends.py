@@ -66,6 +66,15 @@ def test_refusals_alone_are_no_doubt_and_overload_is_not_taken_elsewhere(demo, o
     assert writes(demo.client("east"), own) == [{"n": 2}]
 
 
+def test_a_gateway_that_is_two_seconds_away_is_not_taken_for_dead(demo, own):
+    def from_afar(_, forward):
+        time.sleep(2)
+        return forward()
+
+    with Proxy(demo.url(), from_afar) as proxy:
+        assert Client(proxy.address, timeout=30).get(own) == {}
+
+
 def test_a_gateway_that_is_slow_is_waited_for(demo, own):
     def slowly(request, forward):
         time.sleep(1.2 if request.command == "POST" else 0)

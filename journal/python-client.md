@@ -10,6 +10,7 @@ a client holds no more than it had calls in progress.
 
 **Slow or dead?** The Rust client pings on its one connection. A blocking HTTP call cannot, so after a second it gives
 up, asks `/livez`, and either moves on or sends again and waits to the end. A slow call is therefore sent twice.
+That probe had 0.4 s, so a gateway that was far enough away was always dead. Its time now doubles whenever a whole region has failed the call.
 
 **What the fault test found.** With its home region cut off, a client committed abroad, and then could never read again:
 its bookmark was ahead of home, whose gateway held each read until the timeout instead of refusing it. A read that is

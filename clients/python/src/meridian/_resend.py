@@ -23,6 +23,8 @@ from ._types import Json, T
 PATIENCE = 1.0
 """How long a gateway has to answer, before it is asked whether it is running at all."""
 PROBE_PATIENCE = 0.4
+"""It doubles each time that a region has failed a call: the region may only be far away."""
+PROBE_DOUBLINGS = 4
 BRIEF_HINT = 0.1
 """No more of a refusal's hint than this is waited out, before another gateway is tried."""
 MARGIN = 0.2
@@ -166,7 +168,7 @@ class _Delivery(Generic[T]):
         route = was_pinned or self.tour.route()
         gateway = route.gateways[0]
         # A write that went to a dead region would have to wait for it.
-        if route.is_down and not (yield from self.is_running(gateway)):
+        if route.is_down and not (yield from self.is_running(route, gateway)):
             self.tour.failed(route, gateway, silent=True)
             return 0.0
         ticket._route = route if ticket._call == "write" else None
@@ -179,7 +181,7 @@ class _Delivery(Generic[T]):
             self.why = f"{gateway}: {result.why}"
             if not result.may_have_arrived:
                 ticket._may_have_run, ticket._route = had_run, was_pinned
-            if result.timed_out and (yield from self.is_running(gateway)):
+            if result.timed_out and (yield from self.is_running(route, gateway)):
                 self.patience = math.inf
                 # A region that is cut off would keep a read waiting for its bookmark to the end.
                 if not ticket._claim:
@@ -207,6 +209,7 @@ class _Delivery(Generic[T]):
         self.tour.failed(route, gateway, silent=False)
         return min(hint, BRIEF_HINT)
 
-    def is_running(self, gateway: str) -> Steps[bool]:
-        result = yield Send(f"{gateway}/livez", self.deadline, PROBE_PATIENCE, None)
+    def is_running(self, route: Route, gateway: str) -> Steps[bool]:
+        patience = PROBE_PATIENCE * 2 ** min(self.tour.laps(route), PROBE_DOUBLINGS)
+        result = yield Send(f"{gateway}/livez", self.deadline, patience, None)
         return isinstance(result, Answer) and result.status < 500

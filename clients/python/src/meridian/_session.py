@@ -49,11 +49,12 @@ class Tour:
         self._failures = dict.fromkeys(routes, 0)
 
     def route(self) -> Route:
-        def laps(route: Route) -> int:
-            is_shunned = route.shunned_until > time.monotonic()
-            return self._failures[route] // len(route.gateways) + is_shunned
+        now = time.monotonic()
+        return min(self._failures, key=lambda route: self.laps(route) + (route.shunned_until > now))
 
-        return min(self._failures, key=laps)
+    def laps(self, route: Route) -> int:
+        """How many times every gateway there has failed this call."""
+        return self._failures[route] // len(route.gateways)
 
     def failed(self, route: Route, gateway: str, *, silent: bool) -> None:
         self._failures[route] += 1
