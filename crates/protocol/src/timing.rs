@@ -5,8 +5,9 @@ use std::time::Duration;
 /// How often a role tells its peers that it is alive, and how far it has come.
 pub const HEARTBEAT: Duration = Duration::from_millis(100);
 
-/// A peer not heard from for this long is passed over.
-pub const SILENCE: Duration = Duration::from_millis(300);
+/// A peer not heard from for this long is passed over, and a leader is replaced. It outlasts one lost
+/// heartbeat, or a machine's freezing for as long, and is most of what a failure costs.
+pub const SILENCE: Duration = Duration::from_millis(230);
 
 /// A role that has seen work decided this lately ignores a [probe](crate::Order::Probe).
 pub const PROBE_PACE: Duration = Duration::from_secs(1);

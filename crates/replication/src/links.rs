@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use meridian_model::{Instant, Peer};
-use meridian_protocol::timing::SILENCE;
+use meridian_protocol::timing::HEARTBEAT;
 use meridian_protocol::{Effect, Message, Ping, SendTo};
 
 /// A link whose echoes have stopped for this long is broken.
@@ -80,6 +80,6 @@ impl Links {
 
 impl Link {
     fn fresh_ping(&self, now: Instant) -> Option<(Instant, Instant)> {
-        self.ping.filter(|(_, came)| now - *came < SILENCE / 2)
+        self.ping.filter(|(_, came)| now - *came < HEARTBEAT * 3 / 2)
     }
 }

@@ -11,11 +11,13 @@ mod clients;
 mod coup;
 mod dice;
 mod disaster;
+mod failover;
 mod faults;
 mod fork;
 mod grey;
 mod haste;
 mod laggards;
+mod load;
 mod oracle;
 mod plan;
 mod rejoin;
@@ -35,6 +37,7 @@ use std::sync::{Arc, Once};
 use std::time::Duration;
 
 use dice::Dice;
+pub use failover::{Aftermath, Outage};
 pub use grey::Incident;
 use plan::Plan;
 pub use rejoin::{Hindrance, Toll};
@@ -125,6 +128,13 @@ pub fn incident(seed: u64, incident: Incident) -> Result<(), Failure> {
     let mut dice = Dice::new(seed);
     let plan = Plan::for_incident(incident, &mut dice);
     play(seed, plan, dice, Detail::Quiet, Findings::default()).map(drop)
+}
+
+/// Runs the loss of one machine, on this thread.
+pub fn failover(seed: u64, outage: Outage) -> Result<Aftermath, Failure> {
+    let findings = Findings::default();
+    play(seed, Plan::for_failover(outage), Dice::new(seed), Detail::Quiet, findings.clone())?;
+    Ok(findings.aftermath.take())
 }
 
 fn play(

@@ -9,12 +9,13 @@ use std::time::Duration;
 
 use meridian_model::api::Ack;
 use meridian_model::cluster::{ClusterFile, Node, RoleName, Shards};
-use meridian_model::{Cluster, ClusterId, Region, StoreKind, Stripe};
+use meridian_model::{Cluster, ClusterId, Region, Shard, StoreKind, Stripe};
 use meridian_roles::Budget;
 use meridian_stores::Tuning;
 
 use crate::clients::Habit;
 use crate::dice::Dice;
+use crate::failover::Outage;
 use crate::faults::{Fault, Scope};
 use crate::grey::Incident;
 use crate::laggards::Laggards;
@@ -69,6 +70,8 @@ pub(crate) enum Scenario {
     Rush(Rush),
     /// A busy region returns from a long cut, to measure what its backlog costs the others.
     Rejoin(Hindrance),
+    /// One machine dies or freezes, to measure what transactions wait.
+    Failover(Outage),
     /// A region is destroyed and rebuilt. With no other faults, the other regions may not stall.
     Disaster { faults: Vec<Fault> },
     /// The same, just after the only other copies of its log have been wiped in turn.
@@ -356,6 +359,21 @@ impl Plan {
         Self { scenario: Scenario::Rejoin(hindrance), ..Self::for_rush(Rush::default()) }
     }
 
+    /// The same again, with a machine for each lane, and the stores and gateway on a fourth.
+    pub(crate) fn for_failover(outage: Outage) -> Self {
+        let mut file = ClusterFile::compact(ClusterId(1), &["east", "central", "west"], 3, 2);
+        let lane = vec![RoleName::Hub, RoleName::Stripe(Stripe(0)), RoleName::Stripe(Stripe(1))];
+        let stores = StoreKind::ALL.map(|kind| [0, 1].map(|it| RoleName::Store(kind, Shard(it))));
+        let rest = stores.into_iter().flatten().chain([RoleName::Gateway]).collect();
+        let hosted = vec![lane.clone(), lane.clone(), lane, rest];
+        file.nodes = file.regions.iter().flat_map(|it| nodes(it, hosted.clone())).collect();
+        Self {
+            cluster: Arc::new(Cluster::new(file).expect("the layout is complete")),
+            scenario: Scenario::Failover(outage),
+            ..Self::for_rush(Rush::default())
+        }
+    }
+
     pub(crate) fn round_trip(&self, from: Region, to: Region) -> Duration {
         let (near, far) = self.round_trips;
         if from == to { near } else { far[3 - from.index() - to.index()] }
@@ -416,7 +434,7 @@ fn spread(file: &ClusterFile, region: &str, dice: &mut Dice) -> Vec<Node> {
         hosted.extend(vec![vec![role]; file.replicas.into()]);
     }
     for kind in StoreKind::ALL {
-        let shards = (0..file.shards.of(kind)).map(meridian_model::Shard);
+        let shards = (0..file.shards.of(kind)).map(Shard);
         let roles: Vec<RoleName> = shards.map(|shard| RoleName::Store(kind, shard)).collect();
         hosted
             .extend(vec![roles; if dice.chance(0.6 / file.regions.len() as f64) { 2 } else { 1 }]);
@@ -431,7 +449,7 @@ fn scatter(file: &ClusterFile, region: &str, dice: &mut Dice) -> Vec<Node> {
     let mut roles = vec![(RoleName::Hub, file.replicas), (RoleName::Gateway, 2)];
     roles.extend((0..file.stripes).map(|stripe| (RoleName::Stripe(Stripe(stripe)), file.replicas)));
     for kind in StoreKind::ALL {
-        let shards = (0..file.shards.of(kind)).map(meridian_model::Shard);
+        let shards = (0..file.shards.of(kind)).map(Shard);
         roles.extend(shards.map(|shard| (RoleName::Store(kind, shard), dice.pick(&[1, 1, 1, 2]))));
     }
     for (role, count) in roles {

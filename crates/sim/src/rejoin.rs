@@ -4,20 +4,14 @@
 //! longer than they did, and the backlog must still be merged. The oracle checks every answer, as
 //! in any other run.
 
-use std::cell::{Cell, RefCell};
-use std::rc::Rc;
+use std::cell::RefCell;
 use std::time::Duration;
 
-use meridian_model::api::{Ack, At, Call, Reply, Request};
-use meridian_model::{
-    Key, Lane, Outcome, Peer, Read, Region, Selection, StoreKind, Target, Transaction, Value,
-    ValueRef,
-};
+use meridian_model::{Lane, Peer, Region, StoreKind};
 use meridian_protocol::Health;
 use meridian_protocol::status::Status;
 
-use crate::clients::set;
-use crate::oracle::{Context, SERIAL};
+use crate::load::{Load, TIMEOUT, TRANSACTIONS_PER_S, WRITES_PER_S};
 use crate::tasks::{Handle, Sim};
 use crate::world::{World, regions_of_nodes};
 
@@ -29,12 +23,8 @@ const CUT: Duration = Duration::from_secs(30);
 const STALL: Duration = Duration::from_secs(4);
 /// Even at its slowest, a backlog is made up in four times the length of its cut.
 const MERGE: Duration = Duration::from_secs(130);
-/// In every region. Only the west's are large: too thick a tape to be hurried as a thin one is.
-const WRITES_PER_S: u32 = 100;
+/// Only the west's writes are large: too thick a tape to be hurried as a thin one is.
 const WRITE_BYTES: u32 = 12_000;
-/// In each of the other regions.
-const TRANSACTIONS_PER_S: u32 = 40;
-const TIMEOUT: Duration = Duration::from_secs(2);
 
 /// What is wrong from the moment of the west's return.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -67,20 +57,10 @@ impl Toll {
     }
 }
 
-/// Transactions and writes, offered open loop for as long as `is_on`.
-#[derive(Clone)]
-struct Load {
-    sim: Sim,
-    is_on: Rc<Cell<bool>>,
-    serial: Rc<Cell<i64>>,
-    /// When each transaction began, and what it waited.
-    waits: Rc<RefCell<Vec<(Duration, Duration)>>>,
-}
-
 pub(crate) async fn tell(sim: &Sim, hindrance: Hindrance, toll: &RefCell<Toll>) -> Vec<Handle> {
-    let (serial, waits) = Default::default();
-    let load = Load { sim: sim.clone(), is_on: Rc::new(Cell::new(true)), serial, waits };
-    let write = |region| sim.spawn(load.clone().write(region));
+    let load = Load::new(sim);
+    let bytes = |region| if region == WEST { WRITE_BYTES } else { 8 };
+    let write = |region| sim.spawn(load.clone().write(region, bytes(region)));
     let mut tasks: Vec<Handle> = sim.plan.cluster.regions().map(write).collect();
     tasks.extend([EAST, CENTRAL].map(|region| sim.spawn(load.clone().transact(region))));
     sim.world().await_within("the backlog to be merged", 2 * CALM + CUT + MERGE);
@@ -100,17 +80,11 @@ pub(crate) async fn tell(sim: &Sim, hindrance: Hindrance, toll: &RefCell<Toll>) 
     let counted_from = sim.now();
     sim.until(|world| is_merged(world, hindrance)).await;
     let merging = counted_from..sim.now();
-    load.is_on.set(false);
+    load.stop();
     hinder(sim, hindrance, false);
     sim.join(&tasks).await;
 
-    let [before, waits] = [calm, merging.clone()].map(|span| {
-        let waits = load.waits.borrow();
-        let within = waits.iter().filter(|(began, _)| span.contains(began));
-        let mut waits: Vec<Duration> = within.map(|(_, waited)| *waited).collect();
-        waits.sort_unstable();
-        waits
-    });
+    let [before, waits] = [calm, merging.clone()].map(|span| load.waits(span));
     toll.replace(Toll { before, merging: waits, merged_in: merging.end - rejoined });
     Vec::new()
 }
@@ -169,69 +143,5 @@ fn is_merged(world: &World, hindrance: Hindrance) -> bool {
     match hindrance {
         Hindrance::StallAndSlowWest => world.oracle.unfolded(WEST) < WRITES_PER_S as usize,
         _ => matches!(hub, Some(Status::Hub(hub)) if hub.health == Health::Open),
-    }
-}
-
-impl Load {
-    async fn write(self, region: Region) {
-        let (mut dice, bytes) = (self.sim.dice(), if region == WEST { WRITE_BYTES } else { 8 });
-        while self.is_on.get() {
-            let filler: Vec<u8> = (0..bytes).map(|_| dice.any() as u8).collect();
-            let serial = self.next();
-            let changes =
-                [("photo", ValueRef::Bytes(&filler)), (SERIAL, ValueRef::Integer(serial))];
-            let changes = changes.into_iter().map(|(name, value)| (name, Some(value))).collect();
-            let entity = format!("shipment/{}", serial % 64).into();
-            let call = Call::Write { stamp: None, entity, changes, ack: Ack::Regional };
-            let request = Request { call, bookmark: None, timeout: TIMEOUT };
-            self.sim.world().call(self.gateway(region), request, Context::default(), None);
-            self.sim.sleep(Duration::from_secs(1) / WRITES_PER_S).await;
-        }
-    }
-
-    async fn transact(self, region: Region) {
-        let (mut dice, mut attempts) = (self.sim.dice(), Vec::new());
-        while self.is_on.get() {
-            let (load, began) = (self.clone(), self.sim.now());
-            attempts.push(self.sim.spawn(async move {
-                let waited = load.reassign(region).await.map(|()| load.sim.now() - began);
-                load.waits.borrow_mut().push((began, waited.unwrap_or(Duration::MAX)));
-            }));
-            let gap = 2.0 * dice.fraction() / f64::from(TRANSACTIONS_PER_S);
-            self.sim.sleep(Duration::from_secs_f64(gap)).await;
-        }
-        self.sim.join(&attempts).await;
-    }
-
-    /// Reads a shipment that nobody else touches, and commits on the strength of that.
-    async fn reassign(&self, region: Region) -> Option<()> {
-        let serial = self.next();
-        let entity = Key::from(format!("shipment/cold-{serial}"));
-        let attributes = Selection::only(["status"]);
-        let entities = vec![(entity.clone(), attributes.clone())];
-        let look = self.call(region, Call::Read { entities, at: At::Recent }).await?;
-        let Reply::Read { position, .. } = look else { unreachable!("it was a read") };
-        let transaction = Transaction {
-            reads: vec![Read { entity: entity.clone(), attributes, position }],
-            writes: vec![set(Target::Key(entity), SERIAL, Some(Value::Integer(serial)))],
-            ..Transaction::default()
-        };
-        let verdict = self.call(region, Call::Transact { stamp: None, transaction }).await?;
-        matches!(verdict, Reply::Transact(Outcome::Committed { .. })).then_some(())
-    }
-
-    async fn call(&self, region: Region, call: Call) -> Option<Reply> {
-        let request = Request { call, bookmark: None, timeout: TIMEOUT };
-        let (_, answer) = self.sim.call(self.gateway(region), request, Context::default()).await;
-        answer.ok().map(|response| response.reply)
-    }
-
-    fn gateway(&self, region: Region) -> Peer {
-        let gateways = self.sim.plan.cluster.gateways(region);
-        gateways[self.serial.get() as usize % gateways.len()]
-    }
-
-    fn next(&self) -> i64 {
-        self.serial.replace(self.serial.get() + 1)
     }
 }

@@ -10,6 +10,7 @@ use meridian_protocol::status::Status;
 use meridian_protocol::{Health, Order};
 
 use crate::clients::{self, probe};
+use crate::failover::{self, Aftermath};
 use crate::faults::{Fault, Nemesis, Scope};
 use crate::oracle::Context;
 use crate::plan::{Scenario, Weather};
@@ -31,6 +32,7 @@ const RETURN: Duration = Duration::from_secs(2);
 #[derive(Clone, Default)]
 pub(crate) struct Findings {
     pub(crate) figures: Rc<RefCell<Figures>>,
+    pub(crate) aftermath: Rc<RefCell<Aftermath>>,
     pub(crate) toll: Rc<RefCell<Toll>>,
 }
 
@@ -42,6 +44,7 @@ pub(crate) async fn tell(sim: Sim, findings: Findings) {
         Scenario::Single(fault) => single(&sim, fault).await,
         Scenario::Storm { faults, gap, length } => storm(&sim, &faults, gap, length).await,
         Scenario::Rush(rush) => rush::tell(&sim, rush, findings.figures).await,
+        Scenario::Failover(outage) => failover::tell(&sim, outage, &findings.aftermath).await,
         Scenario::Rejoin(hindrance) => rejoin::tell(&sim, hindrance, &findings.toll).await,
         Scenario::Disaster { faults } => disaster::tell(&sim, &faults).await,
         Scenario::Erosion => disaster::erosion(&sim).await,

@@ -23,7 +23,7 @@ use super::{Group, raft_id};
 
 pub(super) const TICK: Duration = Duration::from_millis(50);
 /// For this long after hearing from a leader, a replica ignores candidates.
-const LOYALTY_TICKS: usize = 7;
+const LOYALTY_TICKS: usize = 4;
 /// The gap between one candidate and the next.
 const TURN_TICKS: usize = 3;
 /// A replica that reaches no quorum still stands in the end, in case it is wrong about that.
@@ -147,6 +147,11 @@ impl Group {
         self.node.raft.set_randomized_election_timeout(patience.min(MOST_TICKS - 1));
         self.answer_roll_call(now);
         self.node.tick();
+        let elapsed = self.node.raft.election_elapsed;
+        // The tick at which the first in line stands is timed to the leader's silence, not to the beat.
+        if let Some(leader) = leader.filter(|it| *it != self.me && elapsed == LOYALTY_TICKS) {
+            self.timer.due = (self.members[leader].heard_at + SILENCE).max(now + TICK / 2);
+        }
     }
 
     /// Whether it leads, or has heard from its leader lately.

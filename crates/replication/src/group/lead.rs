@@ -27,7 +27,8 @@ pub(super) const NEARLY_LEVEL: u64 = 200;
 #[derive(Debug)]
 pub(super) struct Lead {
     term: u64,
-    since: Instant,
+    /// It steps down if by then it has not heard from a quorum.
+    answer_by: Instant,
     /// The last commit index, and since when it has been waiting to move.
     waiting: (u64, Instant),
     pub(super) transfer: Transfer,
@@ -184,16 +185,18 @@ impl Group {
         })
     }
 
-    /// Call it before the library's tick. That deposes a leader which has not heard lately from a
-    /// bare majority, and a quorum may be fewer. Nor can a new leader have heard from anybody yet.
+    /// Call it before the library's tick. That deposes a leader which has not heard from a bare
+    /// majority since its last roll call. A quorum may be fewer, and may miss one: a new leader
+    /// cannot have heard from anybody yet.
     pub(super) fn answer_roll_call(&mut self, now: Instant) {
-        let is_due = self.node.raft.election_elapsed + 1 >= self.node.raft.election_timeout();
-        let heard =
-            |at: usize| self.node.raft.prs().get(raft_id(at)).is_some_and(|it| it.recent_active);
-        let is_new =
-            self.lead.as_ref().is_some_and(|lead| now - lead.since < self.round_trip + SILENCE);
-        let has_quorum = || self.electorate.includes_quorum(|at| at == self.me || heard(at));
-        if is_due && self.is_leader() && (is_new || has_quorum()) {
+        let raft = &self.node.raft;
+        let is_due = raft.election_elapsed + 1 >= raft.election_timeout() && self.is_leader();
+        let Some(lead) = self.lead.as_mut().filter(|_| is_due) else { return };
+        let heard = |at: usize| raft.prs().get(raft_id(at)).is_some_and(|it| it.recent_active);
+        if self.electorate.includes_quorum(|at| at == self.me || heard(at)) {
+            lead.answer_by = lead.answer_by.max(now + SILENCE);
+        }
+        if now < lead.answer_by {
             (0..self.members.len()).for_each(|member| self.progress(member).recent_active = true);
         }
     }
@@ -204,8 +207,12 @@ impl Group {
         if !self.is_leader() {
             self.lead = None;
         } else if self.lead.as_ref().is_none_or(|lead| lead.term != term) {
-            self.lead =
-                Some(Lead { term, since: now, waiting: (0, now), transfer: Transfer::None });
+            self.lead = Some(Lead {
+                term,
+                answer_by: now + self.round_trip + SILENCE,
+                waiting: (0, now),
+                transfer: Transfer::None,
+            });
             self.members.iter_mut().for_each(|member| member.led = Led::default());
         }
         self.lead.is_some()

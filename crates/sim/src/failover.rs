@@ -1,0 +1,77 @@
+//! One machine dies or freezes under a stream of cold transactions, to measure what they wait.
+//!
+//! Each lane's hub and stripe replicas share a machine, so the one that fails may lead several groups.
+//! Gateways and stores are elsewhere: going round those is the business of clients and of reads.
+
+use std::cell::RefCell;
+use std::time::Duration;
+
+use meridian_model::Peer;
+use meridian_protocol::status::Status;
+
+use crate::load::Load;
+use crate::tasks::{Handle, Sim};
+use crate::world::World;
+
+/// The merger's lead takes a moment to find the best region.
+const WARM_UP: Duration = Duration::from_millis(2_500);
+const AFTERMATH: Duration = Duration::from_millis(1_500);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Outage {
+    /// Which of the nine, in the order of their hubs.
+    pub machine: usize,
+    /// With `None` it is killed. Otherwise it is paused for this long.
+    pub pause: Option<Duration>,
+    /// With no load, leaders are heard only at their heartbeats.
+    pub is_busy: bool,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Aftermath {
+    /// From a transaction's read to its verdict, in any region.
+    pub longest_wait: Duration,
+    /// In all groups together.
+    pub elections: u64,
+}
+
+pub(crate) async fn tell(sim: &Sim, outage: Outage, found: &RefCell<Aftermath>) -> Vec<Handle> {
+    let (cluster, load) = (&sim.plan.cluster, Load::new(sim));
+    sim.world().await_within("the outage to end", 4 * (WARM_UP + AFTERMATH));
+    sim.sleep(WARM_UP).await;
+    let mut tasks = Vec::new();
+    for region in cluster.regions().filter(|_| outage.is_busy) {
+        tasks.extend([
+            sim.spawn(load.clone().write(region, 8)),
+            sim.spawn(load.clone().transact(region)),
+        ]);
+    }
+    sim.sleep(sim.dice().millis(300..=400)).await;
+
+    let mut hubs = cluster.peers().filter(|peer| matches!(peer, Peer::Hub { .. }));
+    let host = hubs.nth(outage.machine).and_then(|hub| cluster.host(hub)).expect("there are nine");
+    let on_machine = |lever: fn(&mut World, Peer)| {
+        cluster.hosted_by(host).for_each(|peer| lever(&mut sim.world(), peer));
+    };
+    let terms_before = terms(sim);
+    on_machine(if outage.pause.is_some() { World::pause } else { World::crash });
+    sim.sleep(outage.pause.unwrap_or(AFTERMATH)).await;
+    on_machine(if outage.pause.is_some() { World::resume } else { World::restart });
+    sim.sleep(AFTERMATH).await;
+    load.stop();
+    sim.join(&tasks).await;
+
+    let longest_wait = load.waits(Duration::ZERO..sim.now()).pop().unwrap_or_default();
+    found.replace(Aftermath { longest_wait, elections: terms(sim) - terms_before });
+    Vec::new()
+}
+
+/// Those of all the leaders, added up.
+fn terms(sim: &Sim) -> u64 {
+    let world = sim.world();
+    let led_by = |peer| {
+        let groups = world.status(peer).into_iter().flat_map(Status::groups);
+        groups.filter(move |group| group.leader == Some(peer)).map(|group| group.term)
+    };
+    sim.plan.cluster.peers().flat_map(led_by).sum()
+}

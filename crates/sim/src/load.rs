@@ -1,0 +1,112 @@
+//! Plain writes and cold transactions at a steady rate, for the scenarios that measure waits.
+
+use std::cell::{Cell, RefCell};
+use std::ops::Range;
+use std::rc::Rc;
+use std::time::Duration;
+
+use meridian_model::api::{Ack, At, Call, Reply, Request};
+use meridian_model::{
+    Key, Outcome, Peer, Read, Region, Selection, Target, Transaction, Value, ValueRef,
+};
+
+use crate::clients::set;
+use crate::oracle::{Context, SERIAL};
+use crate::tasks::Sim;
+
+/// Each in one region.
+pub(crate) const WRITES_PER_S: u32 = 100;
+pub(crate) const TRANSACTIONS_PER_S: u32 = 40;
+pub(crate) const TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Transactions and writes, offered open loop for as long as `is_on`.
+#[derive(Clone)]
+pub(crate) struct Load {
+    sim: Sim,
+    is_on: Rc<Cell<bool>>,
+    serial: Rc<Cell<i64>>,
+    /// When each transaction began, and what it waited.
+    waits: Rc<RefCell<Vec<(Duration, Duration)>>>,
+}
+
+impl Load {
+    pub(crate) fn new(sim: &Sim) -> Self {
+        let (serial, waits) = Default::default();
+        Self { sim: sim.clone(), is_on: Rc::new(Cell::new(true)), serial, waits }
+    }
+
+    pub(crate) fn stop(&self) {
+        self.is_on.set(false);
+    }
+
+    /// Of the transactions that began within `span`, sorted. One that did not commit waited for ever.
+    pub(crate) fn waits(&self, span: Range<Duration>) -> Vec<Duration> {
+        let waits = self.waits.borrow();
+        let within = waits.iter().filter(|(began, _)| span.contains(began));
+        let mut waits: Vec<Duration> = within.map(|(_, waited)| *waited).collect();
+        waits.sort_unstable();
+        waits
+    }
+
+    pub(crate) async fn write(self, region: Region, bytes: u32) {
+        let mut dice = self.sim.dice();
+        while self.is_on.get() {
+            let filler: Vec<u8> = (0..bytes).map(|_| dice.any() as u8).collect();
+            let serial = self.next();
+            let changes =
+                [("photo", ValueRef::Bytes(&filler)), (SERIAL, ValueRef::Integer(serial))];
+            let changes = changes.into_iter().map(|(name, value)| (name, Some(value))).collect();
+            let entity = format!("shipment/{}", serial % 64).into();
+            let call = Call::Write { stamp: None, entity, changes, ack: Ack::Regional };
+            let request = Request { call, bookmark: None, timeout: TIMEOUT };
+            self.sim.world().call(self.gateway(region), request, Context::default(), None);
+            self.sim.sleep(Duration::from_secs(1) / WRITES_PER_S).await;
+        }
+    }
+
+    pub(crate) async fn transact(self, region: Region) {
+        let (mut dice, mut attempts) = (self.sim.dice(), Vec::new());
+        while self.is_on.get() {
+            let (load, began) = (self.clone(), self.sim.now());
+            attempts.push(self.sim.spawn(async move {
+                let waited = load.reassign(region).await.map(|()| load.sim.now() - began);
+                load.waits.borrow_mut().push((began, waited.unwrap_or(Duration::MAX)));
+            }));
+            let gap = 2.0 * dice.fraction() / f64::from(TRANSACTIONS_PER_S);
+            self.sim.sleep(Duration::from_secs_f64(gap)).await;
+        }
+        self.sim.join(&attempts).await;
+    }
+
+    /// Reads a shipment that nobody else touches, and commits on the strength of that.
+    async fn reassign(&self, region: Region) -> Option<()> {
+        let serial = self.next();
+        let entity = Key::from(format!("shipment/cold-{serial}"));
+        let attributes = Selection::only(["status"]);
+        let entities = vec![(entity.clone(), attributes.clone())];
+        let look = self.call(region, Call::Read { entities, at: At::Recent }).await?;
+        let Reply::Read { position, .. } = look else { unreachable!("it was a read") };
+        let transaction = Transaction {
+            reads: vec![Read { entity: entity.clone(), attributes, position }],
+            writes: vec![set(Target::Key(entity), SERIAL, Some(Value::Integer(serial)))],
+            ..Transaction::default()
+        };
+        let verdict = self.call(region, Call::Transact { stamp: None, transaction }).await?;
+        matches!(verdict, Reply::Transact(Outcome::Committed { .. })).then_some(())
+    }
+
+    async fn call(&self, region: Region, call: Call) -> Option<Reply> {
+        let request = Request { call, bookmark: None, timeout: TIMEOUT };
+        let (_, answer) = self.sim.call(self.gateway(region), request, Context::default()).await;
+        answer.ok().map(|response| response.reply)
+    }
+
+    fn gateway(&self, region: Region) -> Peer {
+        let gateways = self.sim.plan.cluster.gateways(region);
+        gateways[self.serial.get() as usize % gateways.len()]
+    }
+
+    fn next(&self) -> i64 {
+        self.serial.replace(self.serial.get() + 1)
+    }
+}

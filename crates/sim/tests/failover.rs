@@ -1,0 +1,41 @@
+//! The loss of any one machine costs a cold transaction under half a second, with the demo's distances.
+
+use std::time::Duration;
+
+use meridian_sim::{Aftermath, Outage, failover};
+
+/// Of each machine in turn. A seed fixes who leads, so each leader is among them.
+fn aftermaths(seeds: u64, pause: Option<Duration>, is_busy: bool) -> Vec<(u64, Outage, Aftermath)> {
+    let run = |seed, machine| {
+        let outage = Outage { machine, pause, is_busy };
+        (seed, outage, failover(seed, outage).unwrap())
+    };
+    (0..seeds).flat_map(|seed| (0..9).map(move |machine| run(seed, machine))).collect()
+}
+
+fn costs_under_half_a_second(pause: Option<Duration>) {
+    let all = aftermaths(3, pause, true);
+    let worst = all.iter().max_by_key(|(.., aftermath)| aftermath.longest_wait).unwrap();
+    println!("{worst:?}");
+    assert!(worst.2.longest_wait <= Duration::from_millis(500), "{worst:?}");
+    assert!(all.iter().any(|(.., aftermath)| aftermath.elections >= 2), "none led two groups");
+}
+
+#[test]
+fn a_machine_that_is_killed() {
+    costs_under_half_a_second(None);
+}
+
+#[test]
+fn a_machine_that_is_paused() {
+    costs_under_half_a_second(Some(Duration::from_millis(1_500)));
+}
+
+#[test]
+fn a_freeze_of_a_tenth_of_a_second_deposes_nobody() {
+    for is_busy in [false, true] {
+        for (seed, outage, aftermath) in aftermaths(1, Some(Duration::from_millis(100)), is_busy) {
+            assert_eq!(aftermath.elections, 0, "{seed}, {outage:?}");
+        }
+    }
+}
