@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use meridian_model::{Index, Instant};
-use meridian_protocol::Standing;
 use meridian_protocol::timing::SILENCE;
+use meridian_protocol::{Obstacles, Standing};
 use raft::eraftpb::{Message as RaftMessage, MessageType};
 use raft::{INVALID_ID, Progress, ProgressState, SnapshotStatus};
 
@@ -20,6 +20,7 @@ const STALL: Duration = Duration::from_secs(1);
 /// On slow disks it waits for this many syncs as well: of what the gate wants, and of its record.
 const STALL_SYNCS: u32 = 4;
 /// And for this many round trips: one for its voters to find a new source of data, and one to vote.
+/// One that knows what is wrong does without the first.
 const STALL_ROUND_TRIPS: u32 = 2;
 /// A successor may lack this many records, which are on their way to it.
 pub(super) const NEARLY_LEVEL: u64 = 200;
@@ -273,12 +274,14 @@ impl Group {
     }
 
     fn is_stalled(&mut self, now: Instant) -> bool {
+        let has_obstacles = self.fitness().obstacles != Obstacles::default();
+        let round_trips = STALL_ROUND_TRIPS - u32::from(has_obstacles);
         let log = &self.node.raft.raft_log;
         let lead = self.lead.as_mut().expect("only a leader stalls");
         if log.committed != lead.waiting.0 || log.committed == log.last_index() {
             lead.waiting = (log.committed, now);
         }
-        let waits = STALL_SYNCS * self.timer.sync_time() + STALL_ROUND_TRIPS * self.round_trip;
+        let waits = STALL_SYNCS * self.timer.sync_time() + round_trips * self.round_trip;
         now - lead.waiting.1 >= STALL + waits && self.members.len() > 1
     }
 

@@ -11,7 +11,7 @@ use meridian_protocol::Health;
 
 const CUT_OFF_AFTER: Duration = Duration::from_millis(700);
 /// Each is a time and a number of round trips. This one is long enough for a change of leader.
-const BEHIND_AFTER: (Duration, u32) = (Duration::from_secs(2), 4);
+const BEHIND_AFTER: (Duration, u32) = (Duration::from_secs(2), 5);
 /// Lower than `BEHIND_AFTER`, so that a region on the edge does not flap.
 const LEVEL_WITHIN: (Duration, u32) = (Duration::from_millis(500), 2);
 
