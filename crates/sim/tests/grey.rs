@@ -29,6 +29,11 @@ fn a_merger_whose_leader_is_far_from_everybody() {
 }
 
 #[test]
+fn every_round_trip_jumping_to_two_seconds() {
+    rides_out(Incident::AllDistant);
+}
+
+#[test]
 fn whoever_is_owed_progress_has_it_under_any_pattern() {
     let sweep = sweep(GREY..GREY + 24, available_parallelism().unwrap(), Detail::Quiet);
     assert_eq!(sweep.failures, []);

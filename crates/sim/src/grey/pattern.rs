@@ -29,8 +29,8 @@ pub(crate) struct Pattern {
     pub(super) broken: BTreeSet<(Node, Node)>,
     /// Added to a link's usual delay.
     pub(super) slowed: BTreeMap<(Node, Node), Duration>,
-    /// All the links between these two regions have this round trip instead of their usual one.
-    pub(super) rerouted: Option<(Region, Region, Duration)>,
+    /// All the links between two regions have this round trip, if that is longer than their usual one.
+    pub(super) rerouted: BTreeMap<BTreeSet<Region>, Duration>,
 }
 
 impl Pattern {
@@ -57,9 +57,10 @@ impl Pattern {
                 self.sick.extend(targets.region(home).into_iter().map(|node| (node, ailment)));
             }
             4 => {
-                let other = dice.pick(&targets.regions);
-                let round_trip = dice.millis(100..=FURTHEST.as_millis() as u64);
-                self.rerouted = (other != home).then_some((home, other, round_trip));
+                let round_trip = dice.millis(100..=3_000).min(FURTHEST);
+                for _ in 0..dice.pick(&[1, 2, 12]) {
+                    self.reroute([(); 2].map(|()| dice.pick(&targets.regions)), round_trip);
+                }
             }
             5 => {
                 let share = dice.pick(&[0.02, 0.05, 0.15]);
@@ -94,16 +95,20 @@ impl Pattern {
         self.slowed.extend(links(from, to).filter(|_| !delay.is_zero()).map(|link| (link, delay)));
     }
 
+    pub(super) fn reroute(&mut self, [one, other]: [Region; 2], round_trip: Duration) {
+        self.rerouted.extend((one != other).then(|| ([one, other].into(), round_trip)));
+    }
+
     /// Between regions, leaving out what is added to the links of single machines.
     pub(super) fn longest_round_trip(&self, plan: &Plan) -> Duration {
-        plan.longest_round_trip().max(self.rerouted.map_or(Duration::ZERO, |(.., trip)| trip))
+        self.rerouted.values().copied().fold(plan.longest_round_trip(), Duration::max)
     }
 
     /// All that is added to the usual delay of a link.
     pub(super) fn delay(&self, plan: &Plan, regions: &[Region], link: (Node, Node)) -> Duration {
-        let ends = (regions[link.0], regions[link.1]);
-        let detour = self.rerouted.filter(|(a, b, _)| [(*a, *b), (*b, *a)].contains(&ends));
-        let detour = detour.map(|(a, b, trip)| trip.saturating_sub(plan.round_trip(a, b)) / 2);
+        let (from, to) = (regions[link.0], regions[link.1]);
+        let detour = self.rerouted.get(&[from, to].into());
+        let detour = detour.map(|trip| trip.saturating_sub(plan.round_trip(from, to)) / 2);
         detour.unwrap_or_default() + self.slowed.get(&link).copied().unwrap_or_default()
     }
 

@@ -22,6 +22,8 @@ pub enum Incident {
     TwoDistantRegions,
     /// 334 ms is added each way to every link of the merger's leader.
     DistantLeader,
+    /// Every round trip between regions jumps to 2 s at once.
+    AllDistant,
 }
 
 impl Incident {
@@ -50,7 +52,12 @@ impl Incident {
             Self::TwoDistantRegions => {
                 let away = all.iter().filter(|node| regions[**node] == Region(1));
                 pattern.sick.extend(away.map(|node| (*node, Ailment::Paused)));
-                pattern.rerouted = Some((Region(0), Region(2), Duration::from_millis(640)));
+                pattern.reroute([Region(0), Region(2)], Duration::from_millis(640));
+            }
+            Self::AllDistant => {
+                for pair in [[0, 1], [0, 2], [1, 2]] {
+                    pattern.reroute(pair.map(Region), Duration::from_secs(2));
+                }
             }
             Self::DistantLeader => {
                 pattern.slow(&[node(merger)], &all, Duration::from_millis(334));
