@@ -96,8 +96,20 @@ impl Group {
                 return;
             }
             let append = self.gated.pop_front().expect("there is a front");
-            self.step(append);
+            self.step(self.without_committed(append));
         }
+    }
+
+    /// The library would drop the whole of an append that starts among committed records, and the
+    /// rest would take a round trip to come again.
+    fn without_committed(&self, mut append: RaftMessage) -> RaftMessage {
+        let known = self.node.raft.raft_log.committed.saturating_sub(append.index) as usize;
+        if (1..append.entries.len()).contains(&known) {
+            let last = &append.entries[known - 1];
+            (append.index, append.log_term) = (last.index, last.term);
+            append.entries = append.entries.as_slice()[known..].into();
+        }
+        append
     }
 
     fn hold_at_gate(&mut self, append: RaftMessage) {
