@@ -120,6 +120,10 @@ pub struct Follower {
     tape: TapeId,
     sources: Vec<Known>,
     current: Option<Peer>,
+    /// The source before that one, which is kept until the new one has sent something. A change
+    /// would otherwise leave a gap of a round trip.
+    previous: Option<Peer>,
+    has_current_sent: bool,
     /// The best head on offer at the last two samples, older first.
     bars: [Index; 2],
     sampled: Instant,
@@ -161,6 +165,8 @@ impl Follower {
             tape,
             sources: sources.into_iter().map(unheard).collect(),
             current: None,
+            previous: None,
+            has_current_sent: false,
             bars: [Index::ZERO; 2],
             sampled: Instant::ZERO,
             backlog_until: Instant::ZERO,
@@ -217,6 +223,7 @@ impl Follower {
     ) -> Vec<Bytes> {
         let Some(known) = self.known(from) else { return Vec::new() };
         known.reach(now, known.head.max((first + records.len() as u64).previous()));
+        self.has_current_sent |= self.current == Some(from);
         if first > head.next() {
             self.saw_gap |= self.current == Some(from);
             self.keep_early(first, records);
@@ -246,8 +253,10 @@ impl Follower {
         let best = self.best(now, head);
         let switched = best != self.current;
         if switched {
-            self.stop(effects);
-            self.current = best;
+            self.switch_to(best, effects);
+        }
+        if let Some(previous) = self.previous.take_if(|_| self.has_current_sent) {
+            effects.send(previous, Message::Flow(self.tape, Flow::Unfollow));
         }
         let Some(source) = self.current else { return };
         let patience = GRACE + self.round_trip();
@@ -261,6 +270,10 @@ impl Follower {
         if rewind || (worth_an_ack && done > self.acked.1) || is_due {
             let follow = Flow::Follow { after: head, done, rewind, is_strained };
             effects.send(source, Message::Flow(self.tape, follow));
+            if let Some(previous) = self.previous {
+                let follow = Flow::Follow { after: head, done, rewind: false, is_strained };
+                effects.send(previous, Message::Flow(self.tape, follow));
+            }
             self.acked = (now, done);
             self.unacked_bytes = 0;
             if rewind {
@@ -272,7 +285,7 @@ impl Follower {
     /// Like [`Follower::tick`], for a reader that wants nothing for now.
     pub fn rest(&mut self, now: Instant, effects: &mut Vec<Effect>) {
         self.sample(now);
-        self.stop(effects);
+        self.switch_to(None, effects);
     }
 
     /// A head that some source offered a moment ago. Whoever lacks it is falling behind.
@@ -338,7 +351,10 @@ impl Follower {
         self.owed.take_if(|(_, after)| *after != head || !owes);
         if owes && done == head {
             let (since, _) = *self.owed.get_or_insert((now, head));
-            if now - since >= DEAF_AFTER + self.round_trip() {
+            // A far source is not waited for while a near one has the record.
+            let holders = self.alive(now).filter(|it| (it.base..it.head).contains(&head));
+            let nearest = holders.filter_map(|known| known.round_trip).min().unwrap_or_default();
+            if now - since >= DEAF_AFTER + nearest {
                 self.deaf.retain(|(_, deaf)| Some(*deaf) != self.current);
                 self.deaf.extend(self.current.map(|source| (now, source)));
                 self.owed = None;
@@ -393,12 +409,16 @@ impl Follower {
         self.alive(now).min_by_key(drawbacks).map(|known| known.source.peer)
     }
 
-    fn stop(&mut self, effects: &mut Vec<Effect>) {
+    fn switch_to(&mut self, next: Option<Peer>, effects: &mut Vec<Effect>) {
         self.owed = None;
         self.race.restart();
-        if let Some(source) = self.current.take() {
+        let mut left = [self.current.take(), self.previous.take()];
+        let last_to_send = &mut left[usize::from(!self.has_current_sent)];
+        self.previous = last_to_send.take_if(|peer| next.is_some_and(|next| next != *peer));
+        for source in left.into_iter().flatten().filter(|source| Some(*source) != next) {
             effects.send(source, Message::Flow(self.tape, Flow::Unfollow));
         }
+        (self.current, self.has_current_sent) = (next, false);
     }
 }
 
