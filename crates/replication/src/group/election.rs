@@ -19,7 +19,7 @@ use raft::{INVALID_ID, StateRole};
 use rand::{RngExt, SeedableRng};
 use rand_pcg::Pcg32;
 
-use super::{Group, raft_id};
+use super::Group;
 
 pub(super) const TICK: Duration = Duration::from_millis(50);
 /// For this long after hearing from a leader, a replica ignores candidates.
@@ -28,8 +28,8 @@ const LOYALTY_TICKS: usize = 4;
 const TURN_TICKS: usize = 3;
 /// A replica that reaches no quorum still stands in the end, in case it is wrong about that.
 const HOPELESS_TICKS: usize = 60;
-const BACKOFF: Duration = Duration::from_millis(500);
-const MOST_BACKOFFS: u32 = 5;
+/// The longest round trip that is promised. Any further voter is waited for only if it is needed.
+const FURTHEST: Duration = Duration::from_secs(2);
 const MOST_TICKS: usize = 400;
 /// How long a leader that resigned leaves the field to the others.
 const SIT_OUT: Duration = Duration::from_millis(1_500);
@@ -44,9 +44,7 @@ pub(super) struct Timer {
     patience: usize,
     /// The leader that `patience` was chosen for.
     leader: Option<usize>,
-    /// When it last had a leader, and in which term.
     led_at: Instant,
-    led_in: Option<u64>,
     sits_out_until: Instant,
     /// How long its own syncs have taken lately, beyond a tick. The others' may be as slow.
     sync_time: Duration,
@@ -79,7 +77,6 @@ impl Timer {
             patience,
             leader: None,
             led_at: now,
-            led_in: None,
             sits_out_until: now,
             sync_time: Duration::ZERO,
             awaits_votes_until: now,
@@ -131,9 +128,6 @@ impl Group {
             let _ = self.node.campaign();
             return;
         }
-        if leader.is_some() || self.timer.led_in.is_none() {
-            self.timer.led_in = Some(self.term());
-        }
         if leader.is_some() {
             self.timer.led_at = now;
         }
@@ -167,15 +161,13 @@ impl Group {
             _ if obstacles != Obstacles::default() => self.members.len() * TURN_TICKS / 2,
             _ => 0,
         };
-        // A campaign that it has voted in needs time. If several have failed, the nearest voters may
-        // be ones whose votes do not count. A pre-vote is simply repeated, since late answers count.
+        // A campaign that it has voted in needs time, and the nearest voters may not be the ones that
+        // carry it. A pre-vote is simply repeated, since late answers count.
         let raft = &self.node.raft;
         let has_voted = raft.vote != INVALID_ID && raft.state != StateRole::PreCandidate;
-        let failures = self.timer.led_in.map_or(0, |term| self.term().saturating_sub(term + 2));
+        let furthest = self.members.iter().filter_map(|member| member.round_trip).max();
         let for_votes = match self.leader_index() {
-            None if has_voted => {
-                self.round_trip + BACKOFF * failures.min(MOST_BACKOFFS.into()) as u32
-            }
+            None if has_voted => furthest.unwrap_or_default().min(FURTHEST).max(self.round_trip),
             _ => Duration::ZERO,
         };
         for_obstacles + for_votes.as_micros().div_ceil(TICK.as_micros()) as usize
@@ -227,15 +219,6 @@ impl Group {
         };
         if self.node.raft.msgs.last().is_some_and(is_grant) {
             self.timer.awaits_votes_until = now + self.campaign_time();
-        }
-    }
-
-    /// The old leader's choice may be further from its quorum than this replica is, and must not be
-    /// overtaken for that. A quorum is at most half of its latency away.
-    pub(super) fn await_successor(&mut self, now: Instant, candidate: usize) {
-        let round_trip = (self.members[candidate].fitness.latency / 2).min(BACKOFF * MOST_BACKOFFS);
-        if self.node.raft.vote == raft_id(candidate) {
-            self.timer.awaits_votes_until = now + round_trip.saturating_sub(self.round_trip);
         }
     }
 

@@ -7,7 +7,7 @@ use meridian_protocol::timing::SILENCE;
 use meridian_protocol::{Effect, Message, Raft, SendTo, Standing};
 use protobuf::Message as _;
 use raft::eraftpb::{EntryType, Message as RaftMessage, MessageType};
-use raft::{CAMPAIGN_ELECTION, CAMPAIGN_TRANSFER, StateRole, vote_resp_msg_type};
+use raft::{CAMPAIGN_ELECTION, StateRole, vote_resp_msg_type};
 
 use super::{GATED_APPENDS, Group, Member, raft_id, store};
 
@@ -44,10 +44,6 @@ impl Group {
             // won. Leading it again, it could put other records at the same indexes.
             MessageType::MsgRequestVote
                 if (message.term, message.from) == (self.term(), self.node.raft.vote) => {}
-            MessageType::MsgRequestVote if message.context == CAMPAIGN_TRANSFER => {
-                self.step(message);
-                self.await_successor(now, sender);
-            }
             MessageType::MsgRequestVoteResponse | MessageType::MsgRequestPreVoteResponse
                 if !message.reject =>
             {

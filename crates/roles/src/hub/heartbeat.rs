@@ -52,7 +52,8 @@ impl Hub {
             links.to_most_of(self.cluster.lanes().map(|lane| Peer::Stripe { region, stripe, lane }))
         });
         self.logs.sequencer.group.survey(links, Inputs::from_groups(to_stripes));
-        let inputs = self.shortfall.review(now, &self.logs.ready, links, &self.backlogs);
+        let mut inputs = self.shortfall.review(now, &self.logs.ready, links, &self.backlogs);
+        inputs.missing = inputs.missing.max(self.regions_out_of_reach());
         self.merger.group.survey(links, inputs);
         self.logs.mirrors.iter_mut().flatten().for_each(|mirror| mirror.follower.survey(links));
         self.court.survey(links);
@@ -65,6 +66,20 @@ impl Hub {
         let to_leader = voters.leader().and_then(|leader| links.round_trip(leader));
         let furthest = self.round_trips().flatten().max();
         self.round_trip = to_leader.or(furthest).unwrap_or_default().max(voters.round_trip());
+    }
+
+    /// The regions whose blocks it cannot become ready for, by its links alone. A shortfall would
+    /// show the same, but round trips later.
+    fn regions_out_of_reach(&self) -> u16 {
+        let (region, lanes) = (self.me.region(), self.cluster.lanes());
+        let hears_sequencer = self.links.to_most_of(lanes.clone().map(|it| self.me.in_lane(it)));
+        let hears_of_batches = self.cluster.stripes().all(|stripe| {
+            let replica = |lane| Peer::Stripe { region, stripe, lane };
+            let in_lane = self.me.lane().and_then(|lane| self.links.round_trip(replica(lane)));
+            in_lane.or(self.links.to_most_of(lanes.clone().map(replica))).is_some()
+        });
+        let abroad = self.cluster.regions().len() as u16 - 1;
+        u16::from(hears_sequencer.is_none()) + if hears_of_batches { 0 } else { abroad }
     }
 
     /// To the nearest hub of each region.
