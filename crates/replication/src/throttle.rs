@@ -12,7 +12,7 @@ use meridian_protocol::timing::HEARTBEAT;
 const SLOWEST: f64 = 1.25;
 /// Each heartbeat.
 const FALL: f64 = 0.8;
-const RISE: f64 = 0.02;
+const RISE: f64 = 0.025;
 /// After this long without strain the limit cannot be near, and the speed leaps instead.
 const CALM: Duration = Duration::from_secs(4);
 const LEAP: f64 = 1.06;
