@@ -38,4 +38,6 @@ applying may be a little.
   one may open every row group of the entity; and there, removed attributes do count against a whole read. A history always works.
 - A settlement of the index reads every page of a zone, so text of ever new words makes it slower for good. Writes of long text are paced,
   but by a fixed rate, and not by how the index is doing.
+- The index cannot be saved in the middle of a fold, so the pages of a fold's new words stay in memory until it ends. 1.2 million of
+  them passed that heap of 160 MiB. Only the limit on what a fold may cost keeps them fewer.
 - In PostgreSQL each write to a split entity is a round trip, and its removal rewrites every row.

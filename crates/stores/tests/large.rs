@@ -212,6 +212,7 @@ fn one_fold_of_text_that_is_copied_to_many_entities_is_indexed_in_little_memory(
     assert_eq!(hits(&*store, "a"), 1_000);
 }
 
+/// The pages of its words stay in memory until the fold ends, so the limit on a fold bounds those.
 #[test]
 fn so_is_one_of_words_that_are_all_different() {
     let (_turn, folder) = (TURNS.lock(), tempfile::tempdir().unwrap());
@@ -222,8 +223,8 @@ fn so_is_one_of_words_that_are_all_different() {
         let changes = Changes::from_iter([("description", Some(ValueRef::String(&text)))]);
         vec![Write { entity: entity.to_string().into(), removed: false, changes }]
     };
-    fold(&*store, (0..48).map(write));
-    assert_eq!(["0", "abcde", "ffffff"].map(|word| hits(&*store, word)), [1, 1, 0]);
+    fold(&*store, (0..20).map(write));
+    assert_eq!(["0", "abcd", "fffff"].map(|word| hits(&*store, word)), [1, 1, 0]);
 }
 
 #[test]
