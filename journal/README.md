@@ -69,6 +69,7 @@ describes the code as it was then. [ARCHITECTURE.md](../ARCHITECTURE.md) describ
 ## Clients and operators
 - [client-transport](client-transport.md): a session on an upgraded connection. *Protobuf on it is superseded by cost-of-a-call.*
 - [client-resends](client-resends.md): telling a slow gateway from a stopped one.
+- [hedged-calls](hedged-calls.md): a client goes round a stalled gateway within milliseconds.
 - [python-client](python-client.md): HTTP, and one set of rules for blocking and asyncio.
 - [security](security.md): TLS, tokens and prefixes.
 - [hostile-clients](hostile-clients.md): the holes that a second reading found.

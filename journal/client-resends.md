@@ -10,7 +10,8 @@ load on a cluster that is merely slow, so we did not build it. TCP and HTTP/2 ke
 below the gateway's thread, and would miss that being stuck. So a link that is owed an answer and has
 heard nothing for 150 ms sends a ping *through the gateway's own queue*, and is closed if that goes
 unanswered for 200 ms. A healthy cluster answers sooner, and is never pinged. If links keep falling
-silent soon after they open, that looks like overload, and the patience doubles, up to 3.2 s.
+silent soon after they open, that looks like overload, and the patience doubles, up to 3.2 s. (Reads and
+transactions now [move much sooner](hedged-calls.md).)
 
 Time for a transaction to commit after its gateway fails, with a model behind real servers on loopback
 (9 runs each, on a shared machine):

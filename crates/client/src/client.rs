@@ -9,6 +9,7 @@ use meridian_model::{Bookmark, Credentials, limits};
 use rand::distr::{Alphanumeric, SampleString};
 use tokio::time::timeout;
 
+use crate::hedge::Hedger;
 use crate::link::Access;
 use crate::routes::Routes;
 use crate::ticket::Ledger;
@@ -28,6 +29,7 @@ pub struct Client {
 
 struct Shared {
     routes: Routes,
+    hedger: Hedger,
     ledger: Arc<Ledger>,
     bookmark: Mutex<Option<Bookmark>>,
 }
@@ -41,7 +43,8 @@ impl Client {
             Routes::new(config.regions, config.prefers_first, &config.access),
             Ledger::new(name.into()),
         );
-        let shared = Arc::new(Shared { routes, ledger, bookmark: Mutex::default() });
+        let (hedger, bookmark) = Default::default();
+        let shared = Arc::new(Shared { routes, hedger, ledger, bookmark });
         Self { shared, timeout: config.timeout.min(limits::TIMEOUT), attempts: config.attempts }
     }
 
@@ -120,7 +123,7 @@ impl Client {
     /// Sends the ticket's request, and resends it as needed until its timeout. After an `Unknown`
     /// error, or if this future is dropped, send the same ticket again to learn the outcome.
     pub async fn send(&self, ticket: &mut Ticket) -> Result<Response, api::Error> {
-        let response = resend::deliver(&self.shared.routes, ticket).await?;
+        let response = resend::deliver(&self.shared.routes, &self.shared.hedger, ticket).await?;
         self.absorb(ticket.request.bookmark.as_ref(), &response.bookmark);
         Ok(response)
     }

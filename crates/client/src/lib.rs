@@ -31,6 +31,7 @@ mod calls;
 mod client;
 mod config;
 mod error;
+mod hedge;
 mod link;
 mod pages;
 mod resend;

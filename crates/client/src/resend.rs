@@ -15,6 +15,7 @@ use meridian_model::limits;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
 use crate::Ticket;
+use crate::hedge::{Hedger, Kind};
 use crate::link::Link;
 use crate::routes::Routes;
 
@@ -25,12 +26,17 @@ const DEFAULT_HINT: Duration = Duration::from_millis(50);
 /// A refusal with a hint this short is waited out once, before another gateway is tried.
 const BRIEF_HINT: Duration = Duration::from_millis(100);
 
-pub(crate) async fn deliver(routes: &Routes, ticket: &mut Ticket) -> Result<Response, Error> {
+pub(crate) async fn deliver(
+    routes: &Routes,
+    hedger: &Hedger,
+    ticket: &mut Ticket,
+) -> Result<Response, Error> {
     let timeout = ticket.request.timeout.min(limits::TIMEOUT);
     let deadline = Instant::now() + timeout;
     let settling = ticket.may_have_run;
     let mut delivery = Delivery {
         routes,
+        hedger: Some(hedger),
         ticket,
         last_call: deadline - MARGIN.min(timeout / 10),
         detours: 0,
@@ -65,6 +71,8 @@ pub(crate) fn no_answer() -> Error {
 
 struct Delivery<'a> {
     routes: &'a Routes,
+    /// Until it has been hedged. Once is enough, in case it is the call that stalls gateways.
+    hedger: Option<&'a Hedger>,
     ticket: &'a mut Ticket,
     /// Nothing is sent after this, and gateways are told to answer by it.
     last_call: Instant,
@@ -124,7 +132,16 @@ impl Delivery<'_> {
         ticket.may_have_run = has_effect(&ticket.request.call);
         ticket.sends += 1;
         ticket.gateway = Some(link.address().clone());
-        let answer = answer.await?;
+        let answer = match self.hedger.zip(Kind::of(&ticket.request.call)) {
+            Some((hedger, kind)) => {
+                hedger.wait(self.routes, link, (kind, &ticket.request), answer).await
+            }
+            None => Some(answer.await),
+        };
+        let Some(answer) = answer.transpose()? else {
+            self.hedger = None;
+            return Err(no_answer());
+        };
         if answer.as_ref().is_err_and(|error| error.code != Code::Unknown) {
             ticket.may_have_run = had_run;
         }

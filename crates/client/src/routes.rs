@@ -1,9 +1,9 @@
 //! Which gateway a request goes to.
 //!
 //! A client has at most one link to each region, and as a rule only the one at home. It stays with
-//! a gateway until that fails, then takes the next. A region is *down* once all its gateways have
-//! failed in a row; it is still dialled, and used again as soon as a gateway answers. So is a
-//! gateway that the client prefers.
+//! a gateway until that fails, then takes the next; or until it stalls, and [another answers
+//! sooner](crate::hedge). A region is *down* once all its gateways have failed in a row; it is still
+//! dialled, and used again as soon as a gateway answers. So is a gateway that the client prefers.
 
 use std::sync::Mutex;
 use std::time::Duration;
@@ -28,6 +28,7 @@ const STEADY: Duration = Duration::from_secs(10);
 /// its clients reconnecting without pause.
 const SETTLE: Duration = Duration::from_secs(1);
 /// The pause before a preferred gateway is tried again. It may have been left for refusing.
+/// It doubles each time that the gateway stalls within as long of the return.
 const RETURN: Duration = Duration::from_secs(3);
 /// An unused link to another region is closed after this long.
 const LINGER_ABROAD: Duration = Duration::from_secs(5);
@@ -45,6 +46,8 @@ struct Route {
     /// Whether the first gateway is preferred; and while another is in use, a link that tries it.
     prefers_first: bool,
     trial: Option<Link>,
+    /// Returns to it in a row that soon ended in a stall.
+    relapses: u32,
     /// Links in a row that never came up.
     failures: u32,
     /// Links in a row that came up and soon fell silent. That looks like overload, not a fault.
@@ -62,6 +65,7 @@ impl Routes {
             },
             prefers_first: prefers_first && rank == 0,
             trial: None,
+            relapses: 0,
             gateways,
             access: access.clone(),
             link: None,
@@ -120,11 +124,45 @@ impl Routes {
             _ => true,
         }
     }
+
+    /// Whether new calls to its region are given this link.
+    pub(crate) fn is_current(&self, link: &Link) -> bool {
+        lock(&self.0).iter().any(|route| route.uses(link))
+    }
+
+    /// A new link, to another gateway of the same region, if there is one and the client `can_pay`.
+    /// It is chosen at random, so that a stalled gateway's clients spread over all the others.
+    pub(crate) fn dial_another(&self, link: &Link, can_pay: impl FnOnce() -> bool) -> Option<Link> {
+        let routes = lock(&self.0);
+        let route = routes.iter().find(|route| route.uses(link))?;
+        let count = route.gateways.len();
+        (count > 1 && can_pay()).then(|| {
+            let other = (route.current + rand::random_range(1..count)) % count;
+            Link::open(route.gateways[other].clone(), route.access.clone(), route.timing(0))
+        })
+    }
+
+    /// Goes on with `spare`, unless the client has left `stalled` already.
+    pub(crate) fn switch(&self, stalled: &Link, spare: Link) {
+        let mut routes = lock(&self.0);
+        let Some(route) = routes.iter_mut().find(|route| route.uses(stalled)) else { return };
+        if route.current == 0 {
+            let is_soon = route.link.as_ref().is_some_and(|(_, since)| since.elapsed() < RETURN);
+            route.relapses = if is_soon { (route.relapses + 1).min(DOUBLINGS) } else { 0 };
+        }
+        let chosen = route.gateways.iter().position(|gateway| gateway == spare.address());
+        route.current = chosen.expect("a spare is dialled within its route");
+        route.link = Some((spare, Instant::now()));
+    }
 }
 
 impl Route {
     fn has(&self, address: &str) -> bool {
         self.gateways.iter().any(|gateway| **gateway == *address)
+    }
+
+    fn uses(&self, link: &Link) -> bool {
+        self.link.as_ref().is_some_and(|(current, _)| current.is(link))
     }
 
     /// How many times every gateway has failed since one last answered.
@@ -169,7 +207,8 @@ impl Route {
                 (self.current, self.link) = (0, Some((trial, Instant::now())))
             }
             _ => {
-                let timing = Timing { delay: RETURN, patience: PATIENCE, linger: None };
+                let delay = RETURN * (1 << self.relapses);
+                let timing = Timing { delay, patience: PATIENCE, linger: None };
                 let address = self.gateways[0].clone();
                 self.trial = Some(Link::open(address, self.access.clone(), timing));
             }
@@ -181,13 +220,17 @@ impl Route {
         self.current = (self.current + 1) % self.gateways.len();
     }
 
-    fn dial(&mut self) -> &Link {
-        let rounds = self.rounds().min(DOUBLINGS);
-        let timing = Timing {
+    /// For a link that is dialled after every gateway has failed `rounds` times.
+    fn timing(&self, rounds: u32) -> Timing {
+        Timing {
             delay: if rounds == 0 { Duration::ZERO } else { REDIAL * (1 << (rounds - 1)) },
             patience: PATIENCE * (1 << (rounds + self.strikes).min(DOUBLINGS)),
             linger: (!self.home).then_some(LINGER_ABROAD),
-        };
+        }
+    }
+
+    fn dial(&mut self) -> &Link {
+        let timing = self.timing(self.rounds().min(DOUBLINGS));
         let address = &self.gateways[self.current];
         let open = || (Link::open(address.clone(), self.access.clone(), timing), Instant::now());
         &self.link.get_or_insert_with(open).0

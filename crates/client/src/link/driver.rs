@@ -1,7 +1,8 @@
 //! The task that runs a link: its socket, and its pings.
 //!
 //! A gateway that owes an answer and has said nothing for a while is pinged. Slow answers are
-//! waited for as long as pings are answered; an unanswered ping ends the link.
+//! waited for as long as pings are answered; an unanswered ping ends the link. This is the last
+//! resort: reads and transactions do not wait for it, if they can be [hedged](crate::hedge).
 
 use std::collections::VecDeque;
 use std::future::poll_fn;
@@ -19,7 +20,7 @@ use tokio::net::TcpStream;
 use tokio::task::AbortHandle;
 use tokio::time::{Instant, Sleep, sleep, timeout};
 
-use super::{Access, Phase, Shared, Timing};
+use super::{Access, Phase, Probe, Shared, Timing};
 use crate::lock;
 
 /// Longer than a healthy cluster takes to answer, so that as a rule there are no pings.
@@ -188,7 +189,13 @@ impl Driver<'_> {
             }
             self.take_in(piece.filled())?;
             if self.up {
-                let idle = lock(&self.shared.state).places.is_idle();
+                let mut state = lock(&self.shared.state);
+                let idle = state.places.is_idle();
+                let was_probed = take(&mut state.probe) != Probe::None;
+                drop(state);
+                if was_probed {
+                    self.shared.news.notify_waiters();
+                }
                 self.wait = if idle { Wait::Request } else { Wait::Answer }(Instant::now());
             }
         }

@@ -6,6 +6,7 @@
 mod access;
 mod driver;
 mod places;
+mod probe;
 #[cfg(test)]
 mod tests;
 
@@ -18,11 +19,13 @@ use std::time::Duration;
 use meridian_api::frames;
 use meridian_api::proto::SESSION_REQUESTS;
 use meridian_model::api::{Call, Code, Error, Request};
-use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::sync::{Notify, Semaphore, SemaphorePermit};
 use tokio::task::AbortHandle;
 
 pub(crate) use self::access::Access;
 use self::places::{Answer, Places};
+pub(crate) use self::probe::News;
+use self::probe::Probe;
 use crate::lock;
 
 /// Room for most requests, so that their buffer is allocated once.
@@ -84,6 +87,8 @@ struct Shared {
     /// For unanswered requests: none until the link is up, and closed with it.
     room: Semaphore,
     state: Mutex<State>,
+    /// Of the end of a probe.
+    news: Notify,
 }
 
 #[derive(Default)]
@@ -95,6 +100,7 @@ struct State {
     /// How long after its last send it must take them.
     round: Duration,
     places: Places,
+    probe: Probe,
     driver: Option<Waker>,
 }
 
@@ -114,7 +120,8 @@ pub(crate) struct Awaited<'a> {
 impl Link {
     pub(crate) fn open(address: Arc<str>, access: Access, timing: Timing) -> Self {
         let (room, state, task) = (Semaphore::new(0), Mutex::default(), OnceLock::new());
-        let shared = Arc::new(Shared { address, clones: 1.into(), task, room, state });
+        let (clones, news) = (1.into(), Notify::new());
+        let shared = Arc::new(Shared { address, clones, task, room, state, news });
         shared.task.get_or_init(|| driver::spawn(shared.clone(), access, timing));
         Self(shared)
     }

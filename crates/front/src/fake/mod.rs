@@ -12,7 +12,7 @@ pub use model::Model;
 use tokio::net::TcpListener;
 use tokio::task::JoinHandle;
 
-use crate::{Job, Responder};
+use crate::{Job, Ping, Responder};
 
 /// Gateways 0 to 2 are in `east`, 3 to 5 in `central`, and 6 to 8 in `west`.
 pub const GATEWAYS: usize = 9;
@@ -27,6 +27,8 @@ pub enum Mood {
     PausesAfterRunning,
     /// Answers pings, and keeps calls until [`Fake::release`].
     Slow,
+    /// Keeps pings and calls until [`Fake::thaw`].
+    Frozen,
     Refusing(Error),
 }
 
@@ -44,6 +46,9 @@ pub struct State {
     pub calls: Vec<(usize, Request)>,
     /// The calls that have not been answered.
     pub held: Vec<(usize, Request, Responder)>,
+    /// How many pings have come. Every session opens with one.
+    pub pings: usize,
+    held_pings: Vec<(usize, Ping)>,
 }
 
 impl Fake {
@@ -58,7 +63,8 @@ impl Fake {
         }
         let cluster = Arc::new(Cluster::new(file).expect("the compact layout is valid"));
         let (model, moods) = (Model::new(cluster.clone()), Default::default());
-        let state = Arc::new(Mutex::new(State { model, moods, calls: vec![], held: vec![] }));
+        let (calls, held, pings, held_pings) = Default::default();
+        let state = Arc::new(Mutex::new(State { model, moods, calls, held, pings, held_pings }));
         let servers = listeners.into_iter().enumerate().map(|(gateway, listener)| {
             let state = state.clone();
             let service = move |job| lock(&state).take(gateway, job);
@@ -97,6 +103,16 @@ impl Fake {
         }
     }
 
+    /// Makes a gateway healthy, and answers all that it kept.
+    pub fn thaw(&self, gateway: usize) {
+        let State { model, moods, held, held_pings, .. } = &mut *self.state();
+        moods[gateway] = Mood::Healthy;
+        held_pings.extract_if(.., |(at, _)| *at == gateway).for_each(|(_, ping)| ping.answer());
+        for (_, request, responder) in held.extract_if(.., |(at, ..)| *at == gateway) {
+            responder.send(model.run(region(gateway), &request));
+        }
+    }
+
     pub async fn until(&self, condition: impl Fn(&State) -> bool) {
         for _ in 0..10_000 {
             if condition(&self.state()) {
@@ -116,7 +132,11 @@ impl Drop for Fake {
 
 impl State {
     fn take(&mut self, gateway: usize, job: Job) {
+        self.pings += usize::from(matches!(job, Job::Ping(_)));
         let (request, responder) = match job {
+            Job::Ping(ping) if self.moods[gateway] == Mood::Frozen => {
+                return self.held_pings.push((gateway, ping));
+            }
             Job::Ping(_) if self.moods[gateway] == Mood::Paused => return,
             Job::Ping(ping) => return ping.answer(),
             Job::Call(request, responder) => (request, responder),
@@ -125,7 +145,9 @@ impl State {
         match &self.moods[gateway] {
             Mood::Healthy => responder.send(self.model.run(region(gateway), &request)),
             Mood::Refusing(error) => responder.send(Err(error.clone())),
-            Mood::Paused | Mood::Slow => self.held.push((gateway, request, responder)),
+            Mood::Paused | Mood::Slow | Mood::Frozen => {
+                self.held.push((gateway, request, responder))
+            }
             Mood::PausesAfterRunning => {
                 drop(self.model.run(region(gateway), &request));
                 self.moods[gateway] = Mood::Paused;

@@ -1,0 +1,185 @@
+//! Takes a read or a transaction round a gateway that has stalled, within milliseconds.
+//!
+//! A call that is overdue, by this client's own recent calls, has its gateway pinged. A pong means
+//! that the delay lies behind the gateway, where another would meet it too. If the pong is overdue
+//! as well, a second gateway is dialled, and the client goes on with whichever speaks first. So
+//! nobody moves because the client itself ran late, or to a gateway that is no better.
+//!
+//! Plain writes and watches are never hedged. They finish on the link that they have, and the next
+//! ones follow the client.
+
+use std::future::pending;
+use std::pin::pin;
+use std::sync::Mutex;
+use std::time::Duration;
+
+use meridian_model::api::{Call, Request};
+use meridian_model::cost;
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::link::{Link, News};
+use crate::lock;
+use crate::routes::Routes;
+
+/// Nothing is overdue by less than this, however steady it has been. Timers are no finer.
+const MARGIN: Duration = Duration::from_millis(2);
+/// A client earns one more connection with every so many calls, so that hedging cannot feed an
+/// overload.
+const CALLS_PER_DIAL: u32 = 20;
+/// It starts with this many, and saves up no more.
+const SAVED_DIALS: u32 = 3;
+
+/// Each has round trips of its own.
+#[derive(Clone, Copy)]
+pub(crate) enum Kind {
+    Ping,
+    Read,
+    Query,
+    Transaction,
+}
+
+impl Kind {
+    /// `None` for a call that is not hedged.
+    pub(crate) fn of(call: &Call) -> Option<Self> {
+        match call {
+            Call::Read { .. } => Some(Self::Read),
+            Call::Search { .. } | Call::History { .. } | Call::Scan { .. } => Some(Self::Query),
+            Call::Transact { stamp, .. } => stamp.as_ref().map(|_| Self::Transaction),
+            Call::Write { .. } | Call::Events { .. } | Call::Verify { .. } => None,
+            Call::Import { .. } => None,
+        }
+    }
+}
+
+/// What one client has measured, and may spend.
+#[derive(Default)]
+pub(crate) struct Hedger(Mutex<State>);
+
+#[derive(Default)]
+struct State {
+    /// By kind.
+    round_trips: [RoundTrips; 4],
+    /// The calls that must yet be answered to pay for past dials.
+    debt: u32,
+}
+
+impl Hedger {
+    /// Waits for the answer to a request that has just been sent on `link`. `None` means that the
+    /// client has moved to another gateway, and should send it there.
+    pub(crate) async fn wait<T>(
+        &self,
+        routes: &Routes,
+        link: &Link,
+        (kind, request): (Kind, &Request),
+        answer: impl Future<Output = T>,
+    ) -> Option<T> {
+        let (sent, patience) = (Instant::now(), self.patience(kind));
+        let mut answer = pin!(answer);
+        let answer = match timeout(patience, &mut answer).await {
+            Ok(answer) => answer,
+            // A ping would wait behind the request itself, which is also dear to send twice.
+            Err(_) if request.call.memory() >= cost::HEAVY => answer.await,
+            Err(_) => tokio::select! {
+                biased;
+                answer = answer => answer,
+                // Boxed, so that a call that is on time does not carry its room.
+                () = Box::pin(self.leave_if_stalled(routes, link, patience)) => return None,
+            },
+        };
+        let mut state = lock(&self.0);
+        state.round_trips[kind as usize].record(sent.elapsed());
+        state.debt = state.debt.saturating_sub(1);
+        Some(answer)
+    }
+
+    /// Asks less and less often, since a call may be held for seconds on purpose.
+    async fn leave_if_stalled(&self, routes: &Routes, link: &Link, mut pause: Duration) {
+        while self.probe(routes, link).await == News::Heard {
+            pause *= 2;
+            sleep(pause).await;
+        }
+    }
+
+    async fn probe(&self, routes: &Routes, link: &Link) -> News {
+        let (sent, is_first) = (Instant::now(), link.ping());
+        // Of the calls that share a link, the one that sent the ping dials for all.
+        let second_try = async {
+            if is_first {
+                sleep(self.patience(Kind::Ping)).await;
+                self.try_another(routes, link).await;
+            }
+            pending().await
+        };
+        let news = tokio::select! {
+            biased;
+            news = link.news() => news,
+            never = second_try => never,
+        };
+        if is_first && news == News::Heard {
+            lock(&self.0).round_trips[Kind::Ping as usize].record(sent.elapsed());
+        }
+        news
+    }
+
+    /// Dropping this future closes the new connection.
+    async fn try_another(&self, routes: &Routes, stalled: &Link) {
+        while routes.is_current(stalled) {
+            let Some(spare) = routes.dial_another(stalled, || self.spend()) else { return };
+            if spare.reserve().await.is_ok() {
+                routes.switch(stalled, spare);
+            }
+        }
+        stalled.abandon();
+    }
+
+    fn patience(&self, kind: Kind) -> Duration {
+        lock(&self.0).round_trips[kind as usize].limit()
+    }
+
+    fn spend(&self) -> bool {
+        let debt = &mut lock(&self.0).debt;
+        let can_pay = *debt + CALLS_PER_DIAL <= SAVED_DIALS * CALLS_PER_DIAL;
+        *debt += if can_pay { CALLS_PER_DIAL } else { 0 };
+        can_pay
+    }
+}
+
+/// The latest few, newest first. They start at zero, which costs a new client a few pings.
+#[derive(Default)]
+struct RoundTrips([u16; 8]);
+
+impl RoundTrips {
+    const UNIT: Duration = Duration::from_micros(100);
+
+    fn record(&mut self, took: Duration) {
+        self.0.rotate_right(1);
+        self.0[0] = u16::try_from(took.as_micros() / Self::UNIT.as_micros()).unwrap_or(u16::MAX);
+    }
+
+    /// The upper quartile plus the interquartile range. TCP's mean and deviation would not do: one
+    /// transaction that waited seconds for its turn would blunt those for the next dozen.
+    fn limit(&self) -> Duration {
+        let mut sorted = self.0;
+        sorted.sort_unstable();
+        let [_, _, lower, _, _, upper, _, _] = sorted.map(u32::from);
+        Self::UNIT * (upper + (upper - lower)) + MARGIN
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn limit_after(millis: [u64; 8]) -> Duration {
+        let mut round_trips = RoundTrips::default();
+        millis.into_iter().for_each(|took| round_trips.record(Duration::from_millis(took)));
+        round_trips.limit() - MARGIN
+    }
+
+    #[test]
+    fn the_limit_follows_the_spread_and_ignores_outliers() {
+        assert_eq!(limit_after([50; 8]).as_millis(), 50);
+        assert_eq!(limit_after([50, 4_000, 50, 50, 50, 50, 60_000, 50]).as_millis(), 50);
+        assert_eq!(limit_after([40, 60, 40, 60, 40, 60, 40, 60]).as_millis(), 80);
+    }
+}

@@ -1,0 +1,208 @@
+//! Going round a stalled gateway. The sockets are real, and the clock moves only when all that is
+//! on them has been handled, so the times are the same on a busy machine.
+
+#![allow(clippy::disallowed_methods, reason = "these tests do IO")]
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use meridian_client::{Client, Config, update};
+use meridian_front::fake::{Fake, Mood};
+use meridian_model::Region;
+use tokio::task::{JoinSet, yield_now};
+use tokio::time::{Instant, advance, pause, sleep};
+
+const EAST: std::ops::Range<usize> = 0..3;
+/// A link is given up for its silence only after 350 ms.
+const PROMPTLY: Duration = ms(20);
+
+const fn ms(millis: u64) -> Duration {
+    Duration::from_millis(millis)
+}
+
+async fn start() -> (Arc<Fake>, Config) {
+    pause();
+    tokio::spawn(async {
+        loop {
+            for _ in 0..30 {
+                yield_now().await;
+            }
+            advance(ms(1)).await;
+        }
+    });
+    let fake = Fake::start().await;
+    let config = Config::for_cluster(&fake.cluster, Region(0));
+    (Arc::new(fake), config)
+}
+
+/// The gateway that the client is using.
+async fn current(fake: &Fake, client: &Client) -> usize {
+    client.get("e").await.unwrap();
+    fake.state().calls.last().unwrap().0
+}
+
+async fn transact(client: &Client) {
+    assert!(client.write_if([], [update("e").add("n", 1)]).await.unwrap().is_committed());
+}
+
+async fn timed(call: impl Future) -> Duration {
+    let began = Instant::now();
+    call.await;
+    began.elapsed()
+}
+
+/// For 100 ms in every 300.
+fn keep_freezing(fake: &Arc<Fake>, gateway: usize) -> tokio::task::JoinHandle<()> {
+    let fake = Arc::clone(fake);
+    tokio::spawn(async move {
+        loop {
+            fake.set([gateway], Mood::Frozen);
+            sleep(ms(100)).await;
+            fake.thaw(gateway);
+            sleep(ms(200)).await;
+        }
+    })
+}
+
+#[tokio::test]
+async fn a_transaction_goes_round_a_stalled_gateway_and_commits_once() {
+    let (fake, config) = start().await;
+    let client = Client::new(config);
+    fake.set([current(&fake, &client).await], Mood::PausesAfterRunning);
+    let took = timed(transact(&client)).await;
+    assert!(took < PROMPTLY, "{took:?}");
+    assert_eq!(fake.state().model.log.len(), 1);
+}
+
+#[tokio::test]
+async fn calls_that_share_a_link_move_together_and_a_plain_write_is_not_sent_twice() {
+    let (fake, config) = start().await;
+    let client = Client::new(config);
+    let stalled = current(&fake, &client).await;
+    fake.set([stalled], Mood::Frozen);
+    let pings = fake.state().pings;
+    let reads = JoinSet::from_iter((0..50).map(|_| client.clone()).map(|client| async move {
+        client.get("e").await.unwrap();
+    }));
+    let (written, ()) = tokio::join!(client.write(update("e").set("n", 1)), async {
+        let took = timed(reads.join_all()).await;
+        assert!(took < PROMPTLY, "{took:?}");
+        assert_eq!(fake.state().pings, pings + 2, "one probe, and one new session");
+        assert!(fake.state().model.log.is_empty());
+        fake.thaw(stalled);
+    });
+    written.unwrap();
+}
+
+#[tokio::test]
+async fn clients_leave_a_gateway_that_keeps_freezing_and_spread_over_the_others() {
+    let (fake, config) = start().await;
+    keep_freezing(&fake, 0);
+    let clients = JoinSet::from_iter((0..60).map(|number| {
+        let client = Client::new(config.clone());
+        async move {
+            client.ready().await.unwrap();
+            for round in 0..18 {
+                sleep(ms(150 + (number * 37 + round * 53) % 150)).await;
+                let took = timed(transact(&client)).await;
+                assert!(took < PROMPTLY, "{took:?}");
+            }
+        }
+    }));
+    sleep(ms(2_500)).await;
+    fake.state().calls.clear();
+    clients.join_all().await;
+    let calls_at = |gateway| fake.state().calls.iter().filter(|(at, _)| *at == gateway).count();
+    let [frozen, second, third] = [0, 1, 2].map(calls_at);
+    assert!(frozen * 50 < second + third && second > 0 && third > 0, "{frozen} {second} {third}");
+}
+
+#[tokio::test]
+async fn a_slow_cluster_moves_nobody_and_is_soon_not_even_pinged() {
+    let (fake, config) = start().await;
+    let client = Client::connect(config).await.unwrap();
+    fake.set(EAST, Mood::Slow);
+    let mut pings = Vec::new();
+    for _ in 0..20 {
+        tokio::join!(transact(&client), async {
+            sleep(ms(60)).await;
+            fake.release();
+        });
+        pings.push(fake.state().pings);
+    }
+    assert_eq!((fake.state().calls.len(), pings[19]), (20, pings[3]));
+}
+
+#[tokio::test]
+async fn when_every_gateway_stalls_few_are_dialled_and_no_call_is_sent_twice() {
+    let (fake, config) = start().await;
+    let client = Client::connect(config).await.unwrap();
+    let home = current(&fake, &client).await;
+    fake.state().calls.clear();
+    let pings = fake.state().pings;
+    for _ in 0..10 {
+        fake.set(EAST, Mood::Frozen);
+        tokio::join!(transact(&client), async {
+            sleep(ms(50)).await;
+            fake.thaw(home);
+        });
+        for _ in 0..8 {
+            transact(&client).await;
+        }
+    }
+    let dials = fake.state().pings - pings - 10;
+    assert!((1..=3 + 90 / 20).contains(&dials), "{dials}");
+    assert_eq!(fake.state().calls.len(), 90);
+}
+
+#[tokio::test]
+async fn a_client_that_is_always_stalled_runs_out_of_dials() {
+    let (fake, config) = start().await;
+    let client = Client::new(config);
+    let mut moves = 0;
+    for _ in 0..5 {
+        let stalled = current(&fake, &client).await;
+        fake.set([stalled], Mood::Frozen);
+        let (took, ()) = tokio::join!(timed(transact(&client)), async {
+            sleep(ms(100)).await;
+            fake.thaw(stalled);
+        });
+        moves += usize::from(took < PROMPTLY);
+    }
+    assert_eq!(moves, 3);
+}
+
+#[tokio::test]
+async fn a_regions_only_gateway_is_waited_for() {
+    let (fake, _) = start().await;
+    let client = Client::new(Config::new([fake.address(0)]).or_region([fake.address(3)]));
+    client.ready().await.unwrap();
+    fake.set([0], Mood::Frozen);
+    tokio::join!(transact(&client), async {
+        sleep(ms(100)).await;
+        fake.thaw(0);
+    });
+    assert_eq!(fake.state().calls.len(), 1);
+}
+
+#[tokio::test]
+async fn a_preferred_gateway_that_keeps_freezing_is_tried_less_and_less_but_not_given_up() {
+    let (fake, config) = start().await;
+    let client = Client::connect(config.prefer(fake.address(1))).await.unwrap();
+    let freezer = keep_freezing(&fake, 1);
+    let (mut returns, mut last) = (0, 1);
+    for _ in 0..300 {
+        sleep(ms(70)).await;
+        let gateway = current(&fake, &client).await;
+        returns += usize::from(gateway == 1 && last != 1);
+        last = gateway;
+    }
+    assert!(returns <= 2 && last != 1, "{returns}");
+    freezer.abort();
+    fake.thaw(1);
+    let began = Instant::now();
+    while current(&fake, &client).await != 1 {
+        assert!(began.elapsed() < Duration::from_secs(60), "it never went back");
+        sleep(ms(500)).await;
+    }
+}
