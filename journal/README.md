@@ -82,6 +82,7 @@ describes the code as it was then. [ARCHITECTURE.md](../ARCHITECTURE.md) describ
 - [simulator](simulator.md): the real roles in a fake world, and the bugs that it found.
 - [fuzzing](fuzzing.md): every decoder, and how far a peer is trusted.
 - [relays](relays.md): latency and cuts, applied from outside the nodes.
+- [progress-on-processes](progress-on-processes.md): sick machines and far regions, against the clock.
 - [benchmark](benchmark.md): where the obvious way to measure gives a wrong figure.
 - [checking-every-answer](checking-every-answer.md): the checker. *Holding the record in memory is superseded by the next.*
 - [checking-in-shares](checking-in-shares.md): checking in bounded memory, on many machines.
