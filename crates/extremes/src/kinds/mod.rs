@@ -111,12 +111,12 @@ fn barely_light(dice: &mut Dice, kinds: &[fn(&mut Dice) -> Plan]) -> Plan {
         let mut plan = dice.pick(kinds)(dice);
         let is_light = |count| match (plan.shape)(count, Turn::LAST) {
             Call::Write { entity, changes, .. } => {
-                cost::write(&Attributes::freight(), &entity, &changes) < cost::HEAVY
+                cost::write(&Attributes::freight(), &entity, &changes) < cost::HEAVY_CHANGE
             }
             // A token's prefixes are yet to be added.
-            call => call.cost() + prefixes().concat().len() < cost::HEAVY,
+            call => call.cost() + prefixes().concat().len() < cost::HEAVY_CHANGE,
         };
-        let counts = Vec::from_iter(1..=plan.count.min(cost::HEAVY));
+        let counts = Vec::from_iter(1..=plan.count.min(cost::HEAVY_CHANGE));
         plan.count = counts.partition_point(|count| is_light(*count));
         if plan.count > 0 {
             return Plan { in_flight: LIGHT, ..plan };
@@ -299,13 +299,14 @@ impl Ids {
     ];
 
     /// `family` keeps one plan's ids apart from another's.
-    fn stamp(self, family: usize, nth: usize) -> Option<Stamp> {
+    fn stamp(self, family: usize, Turn { nth, head, .. }: Turn) -> Option<Stamp> {
         let (client, sequence, settled_below) = match self {
             Self::None => return None,
             Self::NewClients => (nth, 1, 0),
             Self::NewCarefulClients => (nth, 2, 2),
             Self::OneClientBackwards => (0, u64::MAX - 1 - nth as u64, 0),
-            Self::Resent => (0, 1, 0),
+            // A request that was made at another time may differ, and needs an id of its own.
+            Self::Resent => (0, head.0, 0),
         };
         // A token's holder is put before the name, and counts towards its length.
         let client = format!("{family:08x}{}", name(client, limits::CLIENT_BYTES - 32)).into();

@@ -39,7 +39,7 @@ fn plan(dice: &mut Dice, parts: Vec<Part>) -> Plan {
     let plan = Plan::new(about, limits::ENTITIES, move |count, turn| {
         let mut transaction = Transaction::default();
         parts.iter().for_each(|part| (part.fill)(count, turn, &mut transaction));
-        Call::Transact { stamp: ids.stamp(family, turn.nth), transaction }
+        Call::Transact { stamp: ids.stamp(family, turn), transaction }
     });
     Plan { subjects, is_alike, ..plan }
 }

@@ -62,7 +62,7 @@ pub(super) fn client_ids(dice: &mut Dice) -> Plan {
     let (ids, family, transacts) = (dice.pick(&Ids::NEW), dice.below(1 << 32), dice.flip());
     let calls = if transacts { "transactions" } else { "writes" };
     let plan = Plan::new(format!("small {calls}, with ids of {ids:?}"), 1, move |_, turn| {
-        let (stamp, entity) = (ids.stamp(family, turn.nth), key('i', 0, 1));
+        let (stamp, entity) = (ids.stamp(family, turn), key('i', 0, 1));
         if !transacts {
             let changes = [("a", None)].into_iter().collect();
             return Call::Write { stamp, entity, changes, ack: Ack::Global };
