@@ -26,7 +26,10 @@ pub(crate) static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
         cipher_suite::TLS13_AES_256_GCM_SHA384,
         cipher_suite::TLS13_CHACHA20_POLY1305_SHA256,
     ];
-    Arc::new(CryptoProvider { cipher_suites, ..provider::default_provider() })
+    // The library's first choice is P-384, which is most of what a new connection then costs a node.
+    // It is left out, so that no caller can choose it. Every client of TLS 1.3 has P-256.
+    let kx_groups = vec![provider::kx_group::X25519, provider::kx_group::SECP256R1];
+    Arc::new(CryptoProvider { cipher_suites, kx_groups, ..provider::default_provider() })
 });
 
 /// A client's side of TLS. Cheap to clone.

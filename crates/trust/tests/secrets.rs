@@ -186,3 +186,27 @@ fn secrets_are_private_and_are_never_overwritten_or_shown() {
     let signature = credentials.token.reveal().rsplit('.').next().unwrap();
     assert!(!format!("{credentials:?} {proof:?}").contains(signature));
 }
+
+/// Anybody can start a handshake, and on a node of one core every role waits for it.
+#[tokio::test]
+async fn a_caller_cannot_choose_the_costly_key_exchange() {
+    use rustls::NamedGroup;
+    use rustls::pki_types::CertificateDer;
+    use rustls::pki_types::pem::PemObject;
+
+    let (site, mut roots) = (Site::new(), rustls::RootCertStore::empty());
+    roots.add(CertificateDer::from_pem_file(site.secrets.roots()).unwrap()).unwrap();
+    #[expect(deprecated, reason = "it is the provider that nodes use")]
+    let mut provider = rustls::crypto::ring::default_provider();
+    provider.kx_groups.sort_by_key(|group| group.name() != NamedGroup::secp384r1);
+    let config = rustls::ClientConfig::builder_with_provider(provider.into());
+    let config = config.with_safe_default_protocol_versions().unwrap();
+    let config = config.with_root_certificates(roots).with_no_client_auth();
+
+    let (node, (near, far)) = (site.node("east-1"), sockets().await);
+    let connector = tokio_rustls::TlsConnector::from(Arc::new(config));
+    let dialled = connector.connect("east-1.example".try_into().unwrap(), near);
+    let (near, _far) = tokio::try_join!(dialled, node.accept_client(far)).unwrap();
+    let agreed = near.get_ref().1.negotiated_key_exchange_group().unwrap();
+    assert_eq!(agreed.name(), NamedGroup::X25519);
+}
