@@ -133,6 +133,7 @@ fn status(cluster: &Cluster, index: usize, count: u64) -> NodeStatus {
             head: mark.position,
             waiting,
             queued: 0,
+            hedges: 0,
             undecided: Vec::new(),
         }),
     };

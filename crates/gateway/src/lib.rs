@@ -5,9 +5,11 @@
 //! what the caller has seen; it asks the stores, all at one position; it sends something to the log.
 
 mod admission;
+mod copies;
 mod evidence;
 mod formats;
 mod heavy;
+mod hedges;
 mod pages;
 mod queries;
 mod rack;
@@ -338,7 +340,7 @@ impl Gateway {
         let is_local = from.region() == self.me.region();
         match (from, message) {
             (Peer::Store { .. }, Message::Answers { applied, answers }) => {
-                self.queries.heard(from, applied);
+                self.queries.copies.heard(from, applied);
                 for (ticket, answer) in answers {
                     let ending = self.queries.answered(now, self.view.head(), from, ticket, answer);
                     if let Some((task, answer)) = ending {
@@ -438,7 +440,7 @@ impl Gateway {
             self.admission.review(self.view.round_trip());
             self.sendings.heartbeat(now, &self.view, effects);
             self.watch(now);
-            self.queries.heartbeat(self.view.head());
+            self.queries.copies.heartbeat(self.view.head());
             for lane in self.cluster.lanes() {
                 effects.send(Peer::Hub { region: self.me.region(), lane }, Message::Listen);
             }
@@ -492,14 +494,17 @@ impl Role for Gateway {
 
     fn wake_at(&self) -> Instant {
         let sweep = if self.tasks.is_empty() { Instant::NEVER } else { self.next_sweep };
-        self.next_heartbeat.min(sweep).min(self.sendings.wake_at())
+        self.next_heartbeat
+            .min(sweep)
+            .min(self.sendings.wake_at())
+            .min(self.queries.hedges.wake_at())
     }
 
     fn status(&self, now: Instant) -> Status {
         let (health, head) = (self.view.health(), self.view.head());
         let (waiting, queued) = (self.tasks.len() as u64, self.heavy.queued() as u64);
-        let undecided = self.undecided(now);
-        Status::Gateway(GatewayStatus { health, head, waiting, queued, undecided })
+        let (undecided, hedges) = (self.undecided(now), self.queries.hedges.count);
+        Status::Gateway(GatewayStatus { health, head, waiting, queued, undecided, hedges })
     }
 }
 

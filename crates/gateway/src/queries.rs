@@ -1,9 +1,8 @@
 //! Gets one answer from one shard, from whichever of its copies can give it.
 //!
-//! Every copy gives the same answer at a position, so a slow one is simply passed over: first for
-//! another in the region, and then for one abroad. It gets its traffic back once it has caught up.
-//! A bookmark may name any position, so a copy is not blamed for lacking one past the region's head.
-//! A copy in PostgreSQL is there for SQL, and is asked only when no other has answered.
+//! A get that is later than usual is [hedged](Hedges) to another copy in the region. Any query that
+//! misses a longer timeout goes to the next of the [`Copies`], here or abroad. A bookmark may name any
+//! position, so a copy is not blamed for lacking one past the region's head.
 //!
 //! A query that is slow through its own cost must not be taken to every copy. So it is first given a
 //! light [`Budget`]. If that runs out it waits for one of the [`Slots`] of the next, and stays with
@@ -13,14 +12,14 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use meridian_model::query::{Answer, AuditId, Budget, Query, QueryError};
-use meridian_model::{Cluster, Instant, Lookup, Peer, Position, Region, Shard, StoreKind, cost};
+use meridian_model::{Cluster, Instant, Peer, Position, Region, Shard, StoreKind, cost};
 use meridian_protocol::{Asked, Effect, Health, Message, SendTo, Ticket};
 
 use crate::TaskId;
+use crate::copies::Copies;
+use crate::hedges::Hedges;
 use crate::slots::Slots;
 
-/// How often a copy that is being passed over is given a query anyway, to see how it does.
-const PROBE_EVERY: Duration = Duration::from_millis(20);
 /// Added to the patience for a copy in another region.
 const ABROAD: Duration = Duration::from_millis(200);
 /// The least time before a query is repeated to a copy that is itself slow, or a costly one to any.
@@ -55,16 +54,8 @@ enum Phase {
 
 pub(crate) struct Queries {
     home: Region,
-    /// Each shard's copies, the region's own first.
-    copies: BTreeMap<(StoreKind, Shard), Vec<Peer>>,
-    /// The key-value copies that are in PostgreSQL.
-    spares: BTreeMap<Shard, Vec<Peer>>,
-    /// The copies being passed over, and when each was last probed.
-    slow: BTreeMap<Peer, Instant>,
-    /// How far each of the region's key-value copies had come when it last answered.
-    applied: Lookup<Peer, Position>,
-    /// The region's head at the last two heartbeats, older first.
-    heads: [Position; 2],
+    pub(crate) copies: Copies,
+    pub(crate) hedges: Hedges,
     next_ticket: Ticket,
     pending: BTreeMap<Ticket, Pending>,
     slots: Slots,
@@ -79,23 +70,10 @@ pub(crate) fn first_budget(query: &Query) -> Budget {
 
 impl Queries {
     pub(crate) fn new(cluster: &Cluster, home: Region, first: Ticket) -> Self {
-        let mut regions: Vec<Region> = cluster.regions().collect();
-        regions.sort_by_key(|region| region.0.abs_diff(home.0));
-        let shards =
-            StoreKind::ALL.map(|kind| cluster.shards(kind).map(move |shard| (kind, shard)));
-        let copies = |kind, shard, are_spare| {
-            let copies = regions.iter().flat_map(|region| cluster.copies(*region, kind, shard));
-            copies.filter(|copy| cluster.postgres(*copy).is_some() == are_spare).collect()
-        };
-        let with_copies = |(kind, shard)| ((kind, shard), copies(kind, shard, false));
-        let with_spares = |shard| (shard, copies(StoreKind::Kv, shard, true));
         Self {
             home,
-            copies: shards.into_iter().flatten().map(with_copies).collect(),
-            spares: cluster.shards(StoreKind::Kv).map(with_spares).collect(),
-            slow: BTreeMap::new(),
-            applied: Lookup::default(),
-            heads: [Position::ZERO; 2],
+            copies: Copies::new(cluster, home),
+            hedges: Hedges::new(),
             next_ticket: first,
             pending: BTreeMap::new(),
             slots: Slots::default(),
@@ -123,6 +101,9 @@ impl Queries {
             Pending { task, address, asked, deadline, last, asked_at, ask_again_at, phase };
         if budget == Budget::Light {
             pending.ask(now, copy, self.home, &mut self.outbox);
+            if once <= head && self.has_second_copy(&pending) {
+                self.hedges.watch(now, ticket);
+            }
         } else if once <= head {
             pending.queue(now, &mut self.slots);
         }
@@ -157,31 +138,13 @@ impl Queries {
         self.slots.tickets().map(|ticket| self.pending[&ticket].task)
     }
 
-    pub(crate) fn heartbeat(&mut self, head: Position) {
-        self.heads = [self.heads[1], head];
-    }
-
-    pub(crate) fn heard(&mut self, from: Peer, applied: Position) {
-        if applied >= self.heads[0] {
-            self.slow.remove(&from);
-        }
-        if matches!(from, Peer::Store { region, kind: StoreKind::Kv, .. } if region == self.home) {
-            self.applied.insert(from, applied);
-        }
-    }
-
     /// The latest position at which none of these parts should have to wait, as far as is known.
     pub(crate) fn at_hand(&self, parts: &[(Address, Query)]) -> Position {
-        let copies = parts.iter().flat_map(|(address, _)| match address {
-            Address::AnyCopy(kind, shard) => &self.copies[&(*kind, *shard)][..],
-            Address::Exactly(copy) => std::slice::from_ref(copy),
+        let each = parts.iter().filter_map(|(address, _)| match *address {
+            Address::AnyCopy(kind, shard) => self.copies.at_hand((kind, shard)),
+            Address::Exactly(_) => None,
         });
-        let local =
-            copies.filter(|copy| copy.region() == self.home && !self.slow.contains_key(copy));
-        local
-            .map(|copy| self.applied.get(copy).copied().unwrap_or_default())
-            .min()
-            .unwrap_or_default()
+        each.min().unwrap_or_default()
     }
 
     /// A task is also told when its query is over budget, which is not the end of it.
@@ -231,7 +194,7 @@ impl Queries {
     fn refused(&mut self, now: Instant, head: Position, from: Peer, ticket: Ticket) -> Option<()> {
         let pending = self.pending.get_mut(&ticket);
         if pending.as_ref().is_none_or(|pending| pending.asked.at <= head) {
-            self.slow.entry(from).or_insert(now);
+            self.copies.mark_slow(from, now);
         }
         let pending = pending.filter(|pending| pending.last.0 == from)?;
         pending.ask_again_at = now;
@@ -251,17 +214,11 @@ impl Queries {
                 Address::Exactly(copy) => copy,
                 Address::AnyCopy(kind, shard) => {
                     if pending.asked.at <= head {
-                        self.slow.entry(last).or_insert(Instant::ZERO);
+                        self.copies.mark_slow(last, Instant::ZERO);
                     }
-                    let reachable =
-                        |copy: &&Peer| health != Health::CutOff || copy.region() == self.home;
-                    let spares = self.spares.get(&shard).filter(|_| kind == StoreKind::Kv);
-                    let copies =
-                        self.copies[&(kind, shard)].iter().chain(spares.into_iter().flatten());
-                    let later = copies.clone().skip_while(|copy| **copy != last).skip(1);
-                    let next = *later.chain(copies).find(reachable).expect("a region has a copy");
+                    let next = self.copies.after((kind, shard), last, health);
                     // When every copy is slow, asking twice only adds to the cause.
-                    if self.slow.contains_key(&next) && now - pending.asked_at < BUSY_PATIENCE {
+                    if self.copies.is_slow(next) && now - pending.asked_at < BUSY_PATIENCE {
                         continue;
                     }
                     next
@@ -275,6 +232,7 @@ impl Queries {
         for (copy, tickets) in std::mem::take(&mut self.cancelled) {
             effects.send(copy, Message::Cancel(tickets));
         }
+        self.hedge(now);
         while let Some(ticket) = self.slots.grant(now) {
             let pending = self.pending.get_mut(&ticket).expect("it leaves the queue when it ends");
             pending.ask(now, pending.last.0, self.home, &mut self.outbox);
@@ -284,27 +242,41 @@ impl Queries {
         }
     }
 
-    /// Spreads queries over the region's copies, and probes any that it passes over.
-    fn first_choice(&mut self, now: Instant, address: Address, asked: &Asked) -> Peer {
-        let (kind, shard) = match address {
-            Address::Exactly(copy) => return copy,
-            Address::AnyCopy(kind, shard) => (kind, shard),
-        };
-        let copies = &self.copies[&(kind, shard)];
-        let (local, abroad) = copies.split_at(copies.partition_point(|c| c.region() == self.home));
-        let (skipped, rest) = local.split_at((asked.ticket.0 % local.len() as u64) as usize);
-        let candidates = rest.iter().chain(skipped).chain(abroad);
-        let choice =
-            *candidates.clone().find(|copy| !self.slow.contains_key(copy)).unwrap_or(&rest[0]);
-        for copy in candidates.take_while(|copy| **copy != choice) {
-            let probed = self.slow.get_mut(copy).expect("it was passed over for being slow");
-            if now - *probed >= PROBE_EVERY && asked.budget == Budget::Light {
-                *probed = now;
-                let probe = Asked { patience: ABROAD, ..asked.clone() };
-                self.outbox.entry(*copy).or_default().push(probe);
+    fn has_second_copy(&self, Pending { address, asked, last, .. }: &Pending) -> bool {
+        let is_get = matches!(asked.query, Query::Get(_)) && last.0.region() == self.home;
+        is_get
+            && matches!(*address, Address::AnyCopy(kind, shard) if self.copies.local((kind, shard)).len() > 1)
+    }
+
+    /// The first copy keeps its query, and its timeout; but it gets no new ones until it answers.
+    fn hedge(&mut self, now: Instant) {
+        let is_light = |pending: &&Pending| pending.asked.budget == Budget::Light;
+        let unanswered = |ticket| self.pending.get(&ticket).filter(is_light);
+        while let Some(ticket) = self.hedges.next_late(now, |ticket| unanswered(ticket).is_some()) {
+            let Pending { address, asked, last: (first, _), .. } = &self.pending[&ticket];
+            self.copies.mark_late(now, *first, asked.once);
+            if let Address::AnyCopy(kind, shard) = *address
+                && let Some(second) = self.copies.second((kind, shard), *first)
+                && self.hedges.spend()
+            {
+                self.outbox.entry(second).or_default().push(asked.clone());
             }
         }
-        choice
+    }
+
+    fn first_choice(&mut self, now: Instant, address: Address, asked: &Asked) -> Peer {
+        let probe = |copy| {
+            if asked.budget == Budget::Light {
+                let probe = Asked { patience: ABROAD, ..asked.clone() };
+                self.outbox.entry(copy).or_default().push(probe);
+            }
+        };
+        // Tickets are consecutive, so calls of an even number of parts would never change copies.
+        let turn = (asked.ticket.0.wrapping_mul(0x9e37_79b9_7f4a_7c15)) >> 32;
+        match address {
+            Address::Exactly(copy) => copy,
+            Address::AnyCopy(kind, shard) => self.copies.choose(now, (kind, shard), turn, probe),
+        }
     }
 }
 

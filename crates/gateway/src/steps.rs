@@ -142,7 +142,7 @@ impl Gateway {
         self.ask(now, task, at, plan)
     }
 
-    /// The gateway hears of a position a few hops before the key-value store has it. A caller whose
+    /// The gateway hears of a position a few hops before the stores have it. A caller whose
     /// bookmark says what it must see is given what the store has already, if that is recent. One
     /// with no bookmark may be looking for its own write, and is given the very latest; so is one that
     /// reads something hot, for which a few milliseconds are likely to make it stale.
@@ -153,7 +153,11 @@ impl Gateway {
             Call::Read { entities, .. } if entities.iter().any(|it| self.turns.is_hot(&it.0)) => {
                 return None;
             }
-            Call::Read { at: At::Recent, .. } if task.bookmark.position > Position::ZERO => None,
+            Call::Read { at: At::Recent, .. } | Call::Search { at: At::Recent, page: None, .. }
+                if task.bookmark.position > Position::ZERO =>
+            {
+                None
+            }
             Call::Transact { transaction, .. } => {
                 transaction.reads.iter().map(|it| it.position).max()
             }

@@ -83,6 +83,23 @@ fn next_query(gateway: &mut Gateway, millis: u64) -> Option<Asked> {
 }
 
 #[test]
+fn a_search_with_a_bookmark_does_not_wait_for_the_index_to_reach_the_head() {
+    let position = |bookmark: Option<u64>| {
+        let mut gateway = gateway(Health::Open, 0);
+        let from = Peer::Store { region: REGION, kind: StoreKind::Index, shard: Shard(0), copy: 0 };
+        let message = Message::Answers { applied: Position(15), answers: Vec::new() };
+        gateway.step(at(101), Input::Message { from, message }, &mut Vec::new());
+        let search = Search { text: "fish".into(), ..Search::default() };
+        let call = Call::Search { search, limit: 1, page: None, at: At::Recent };
+        let bookmark = bookmark.map(|position| Bookmark::at(ClusterId(1), Position(position)));
+        let timeout = Duration::from_secs(5);
+        gateway.call(at(102), CallId(1), Request { call, bookmark, timeout });
+        next_query(&mut gateway, 102).unwrap().at.0
+    };
+    assert_eq!([Some(5), Some(20), None].map(position), [15, 20, 30]);
+}
+
+#[test]
 fn once_a_position_is_gone_it_is_the_newest_that_the_store_has() {
     let mut gateway = gateway(Health::Open, 20);
     let Asked { ticket, at: first, .. } = start_read(&mut gateway, 102, Some(5)).unwrap();

@@ -34,7 +34,7 @@ pub(crate) enum Seat {
     Hub,
     Stripes(usize),
     Kv(usize),
-    /// The stores that no transaction waits for.
+    /// The stores that no transaction or search waits for.
     Back,
 }
 
@@ -61,6 +61,8 @@ impl Seat {
                 Peer::Hub { .. } => Some(Self::Hub),
                 Peer::Stripe { .. } => stripes.next(),
                 Peer::Store { kind: StoreKind::Kv, .. } => kvs.next(),
+                // Its work is all done on other threads, and a search would wait three long rounds.
+                Peer::Store { kind: StoreKind::Index, .. } => Some(Self::Kv(0)),
                 Peer::Store { .. } => Some(Self::Back),
             };
             seats.extend(cluster.hosted_by(host).zip(cluster.hosted_by(host).filter_map(seat)));

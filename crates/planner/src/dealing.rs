@@ -61,7 +61,7 @@ pub(crate) fn deal(brief: &Brief, shape: Shape, regions: usize, machines: &[Size
     let is_roomy = machines.len() >= MACHINES_TO_SPARE * usize::from(brief.replicas);
     for part in parts {
         let demand = model.demand(part);
-        for (role, friend) in roles(brief, shape, regions, part) {
+        for (role, friend) in roles(brief, shape, (regions, machines.len()), part) {
             let cost = |hand: &Hand| {
                 let after = pressure(&(hand.demand + demand), hand.size);
                 let added = after - pressure(&hand.demand, hand.size);
@@ -81,7 +81,7 @@ pub(crate) fn deal(brief: &Brief, shape: Shape, regions: usize, machines: &[Size
 fn roles(
     brief: &Brief,
     shape: Shape,
-    regions: usize,
+    (regions, machines): (usize, usize),
     part: Part,
 ) -> Vec<(RoleName, Option<RoleName>)> {
     let (distinct, each): (Vec<_>, u16) = match part {
@@ -96,7 +96,7 @@ fn roles(
             let shards = shape.shards.of(kind);
             let feed = |shard| RoleName::Stripe(Stripe(shard / (shards / shape.stripes)));
             let copy = |shard| (RoleName::Store(kind, Shard(shard)), Some(feed(shard)));
-            ((0..shards).map(copy).collect(), brief.copies_of(kind, regions).into())
+            ((0..shards).map(copy).collect(), brief.copies_of(kind, regions, machines).into())
         }
     };
     distinct.into_iter().flat_map(|role| std::iter::repeat_n(role, each.into())).collect()

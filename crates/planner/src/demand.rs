@@ -119,6 +119,7 @@ pub(crate) struct Model<'a> {
     shape: Shape,
     paces: Paces,
     regions: f64,
+    machines: usize,
     lanes: f64,
     /// The region's share of the calls.
     share: f64,
@@ -137,6 +138,7 @@ impl<'a> Model<'a> {
             shape,
             paces: Crowd { stripes, express, ordinary }.paces(),
             regions: regions as f64,
+            machines,
             lanes: brief.replicas.into(),
             share: brief.load.busiest_share.max(1.0 / regions as f64),
             scattered: 1.0 - 1.0 / machines as f64,
@@ -429,7 +431,7 @@ impl<'a> Model<'a> {
     }
 
     fn copies(&self, kind: StoreKind) -> f64 {
-        self.brief.copies_of(kind, self.regions as usize).into()
+        self.brief.copies_of(kind, self.regions as usize, self.machines).into()
     }
 
     fn stores(&self, kind: StoreKind) -> f64 {

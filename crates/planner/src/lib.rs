@@ -31,14 +31,18 @@ pub use strain::Limit;
 /// Plans whose busiest machines are this near each other are told apart by the cores they use.
 const ALIKE: f64 = 0.1;
 
+/// From this many machines on, one of them is stalling so often that reads need a way round it.
+const MACHINES_FOR_TWO_COPIES: usize = 6;
+
 /// Everything that a plan depends on, besides the machines.
 #[derive(Clone, Copy, Debug)]
 pub struct Brief {
     pub load: Load,
     pub costs: Costs,
-    /// Of each group, and of each key-value shard, in each region.
+    /// Of each group in each region.
     pub replicas: u8,
-    pub copies: u8,
+    /// Of each key-value shard in each region. `None` leaves it to the number of machines.
+    pub copies: Option<u8>,
     pub strategy: Strategy,
 }
 
@@ -81,19 +85,20 @@ pub enum PlanError {
 }
 
 impl Brief {
-    /// With three replicas, one copy, and the costs as measured.
+    /// With three replicas, and the costs as measured.
     pub fn new(load: Load) -> Self {
-        Self { load, costs: Costs::default(), replicas: 3, copies: 1, strategy: Strategy::Fit }
+        Self { load, costs: Costs::default(), replicas: 3, copies: None, strategy: Strategy::Fit }
     }
 
     /// With no other region to turn to, a lone copy would stop reads whenever its machine did.
-    fn copies_of(&self, kind: StoreKind, regions: usize) -> u8 {
+    fn copies_of(&self, kind: StoreKind, regions: usize, machines: usize) -> u8 {
         let least = if regions == 1 { self.replicas.min(2) } else { 1 };
-        if kind == StoreKind::Kv { self.copies.max(least) } else { least }
+        let usual = if machines >= MACHINES_FOR_TWO_COPIES { 2 } else { 1 };
+        if kind == StoreKind::Kv { self.copies.unwrap_or(usual).max(least) } else { least }
     }
 
     fn fewest_machines(&self) -> usize {
-        self.replicas.max(self.copies).into()
+        self.replicas.max(self.copies.unwrap_or(1)).into()
     }
 }
 

@@ -67,7 +67,7 @@ pub(crate) fn deal(brief: &Brief, shape: Shape, regions: usize, machines: &[Size
         (0..each).flat_map(round)
     });
     for (nth, (kind, shard)) in shards.enumerate() {
-        for copy in 0..brief.copies_of(kind, regions).into() {
+        for copy in 0..brief.copies_of(kind, regions, machines.len()).into() {
             give(worker(nth + copy), RoleName::Store(kind, shard), Part::Store(kind));
         }
     }

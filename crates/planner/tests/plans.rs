@@ -1,7 +1,7 @@
 use std::time::Duration;
 
 use meridian_model::cluster::{Node, RoleName};
-use meridian_model::{ClusterId, StoreKind};
+use meridian_model::{ClusterId, Peer, Region, StoreKind};
 use meridian_planner::{
     Brief, Hand, Limit, Load, Part, Plan, PlanError, Size, Strategy, machines_for, plan,
 };
@@ -126,6 +126,16 @@ fn eleven_machines_spread_are_three_hubs_and_eight_like_workers_whatever_the_loa
         let machines = vec![sized(&[4; 11]); 3];
         let plan = plan_regions(&spread(Load::PEAK.scaled(scale)), &machines).unwrap();
         assert!(plan.shape.stripes >= 8);
+        for shard in plan.cluster.shards(StoreKind::Kv) {
+            let (cluster, region) = (&plan.cluster, Region(0));
+            let stripe = cluster.shard_stripe(StoreKind::Kv, shard);
+            let copies = Vec::from_iter(cluster.copies(region, StoreKind::Kv, shard));
+            let feeds =
+                cluster.lanes().map(|lane| cluster.host(Peer::Stripe { region, stripe, lane }));
+            let feeding =
+                feeds.filter(|host| copies.iter().any(|copy| cluster.host(*copy) == *host));
+            assert_eq!((copies.len(), feeding.count()), (2, 2), "two copies, fed by two lanes");
+        }
         let (hubs, workers) = plan.cluster.nodes()[..11].split_at(3);
         assert!(hubs.iter().all(|node| node.roles == [RoleName::Hub]));
         for node in workers {
@@ -149,7 +159,7 @@ proptest! {
         regions in prop::collection::vec(3..24usize, 3),
         scale in prop_oneof![Just(0.0), 0.0..3.0],
         replicas in prop_oneof![Just(1u8), Just(3)],
-        copies in 1..=3u8,
+        copies in prop::option::of(1..=3u8),
     ) {
         let regions: Vec<_> = regions.iter().map(|count| sized(&vec![2; *count])).collect();
         let brief = Brief { replicas, copies, ..spread(Load::PEAK.scaled(scale)) };
@@ -164,7 +174,7 @@ proptest! {
         is_alone: bool,
         scale in prop_oneof![Just(0.0), 0.0..0.05, 0.0..3.0],
         replicas in prop_oneof![Just(1u8), Just(3)],
-        copies in 1..=3u8,
+        copies in prop::option::of(1..=3u8),
     ) {
         let regions: Vec<_> = regions.iter().map(|it| sized(it)).collect();
         let brief = Brief { replicas, copies, ..Brief::new(Load::PEAK.scaled(scale)) };

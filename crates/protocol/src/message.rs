@@ -90,6 +90,8 @@ pub enum Message {
     },
     /// Gateway to store: stop working on these queries.
     Cancel(Vec<Ticket>),
+    /// A store to the source of its paced feed: a query is waiting, so send the next records at once.
+    Hurry,
     /// I will never need the log through here again. A store says it to the replicas of its stripe,
     /// and a stripe replica to its region's hubs.
     Saved(Mark),

@@ -158,6 +158,8 @@ pub struct GatewayStatus {
     pub head: Position,
     /// Calls in progress.
     pub waiting: u64,
+    /// The gets that it has sent to a second copy because the first was late, since it started.
+    pub hedges: u64,
     /// Of those, the heavy writes and transactions that wait for others.
     pub queued: u64,
     pub undecided: Vec<Undecided>,

@@ -293,6 +293,11 @@ impl Follower {
         self.bars[0]
     }
 
+    /// The one that is being followed.
+    pub fn source(&self) -> Option<Peer> {
+        self.current
+    }
+
     /// The furthest that any live source goes.
     pub fn offered_head(&self, now: Instant) -> Option<Index> {
         self.alive(now).map(|known| known.head).max()

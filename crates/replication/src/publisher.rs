@@ -162,6 +162,11 @@ impl Publisher {
         }
     }
 
+    /// Ends the rest that a follower's [pace](Reel::pace) has begun.
+    pub fn hurry(&mut self, follower: Peer) {
+        self.cursors.entry(follower).and_modify(|cursor| cursor.rests_until = Instant::ZERO);
+    }
+
     pub fn tick(&mut self, now: Instant, reel: &mut impl Reel, effects: &mut Vec<Effect>) {
         self.cursors.retain(|_, cursor| now - cursor.heard < LEASE);
         self.wake_at = Instant::NEVER;

@@ -46,9 +46,9 @@ pub(super) struct Stated {
     /// Replicas of each group in each region: 3, or 1 for a trial
     #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u8).range(1..=3))]
     replicas: u8,
-    /// Copies of each key-value shard in each region
-    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u8).range(1..=8))]
-    copies: u8,
+    /// Copies of each key-value shard in each region. By default 2 on six machines or more, or else 1
+    #[arg(long, value_parser = clap::value_parser!(u8).range(1..=8))]
+    copies: Option<u8>,
     /// Use every machine, whatever the load. Of six or more, a region's first three are only hubs
     #[arg(long, conflicts_with = "size")]
     spread: bool,

@@ -88,11 +88,14 @@ impl Tenant for Store {
     fn dispatch(&mut self) {
         let Workshop { store, host, .. } = &*self.workshop;
         let is_kv = matches!(host.me, Peer::Store { kind: StoreKind::Kv, .. });
+        let is_index = matches!(host.me, Peer::Store { kind: StoreKind::Index, .. });
         let is_at_hand = is_kv && host.postgres.is_none();
         for job in self.role.jobs() {
             let started = host.clock.now();
             // Until a store has passed the first position, the smallest record may be an import.
-            let is_read = is_at_hand && store.applied().position > Position::ZERO;
+            let is_under_way =
+                (is_at_hand || is_index) && store.applied().position > Position::ZERO;
+            let is_read = is_at_hand && is_under_way;
             if is_read && job.is_small() && self.repaid_at <= started + OWN_THREAD_BURST {
                 self.workshop.run(job);
                 let cost = (host.clock.now() - started).div_f64(OWN_THREAD_SHARE);
@@ -102,7 +105,7 @@ impl Tenant for Store {
             let is_awaited = match job.desk() {
                 Desk::Urgent | Desk::Query | Desk::Costly(Budget::Medium) => true,
                 // If large applies gave way, a store that fell behind on a busy machine would stay so.
-                Desk::Apply => is_read,
+                Desk::Apply => is_read || (is_index && job.is_small() && is_under_way),
                 Desk::Save | Desk::Costly(_) | Desk::Digest | Desk::Checkpoint => false,
             };
             let pool = if is_awaited { Handle::current() } else { host.chores.clone() };

@@ -21,7 +21,8 @@ const CACHED: usize = 32;
 pub(crate) const CACHED_BYTES: usize = 8 << 20;
 /// What an empty record counts for against the size of one read.
 const RECORD_BYTES: usize = 512;
-/// Transactions read the key-value store. The others are fed less often, and so more cheaply.
+/// Transactions read the key-value store. The others are fed less often, and so more cheaply,
+/// unless they say that a query is waiting.
 const RELAXED_PACE: Duration = Duration::from_millis(20);
 
 type Cache = VecDeque<((Index, Buckets), Bytes)>;
@@ -39,6 +40,10 @@ impl Feed {
 
     pub(super) fn requested(&mut self, now: Instant, from: Peer, flow: &Flow) {
         self.publisher.requested(now, from, flow);
+    }
+
+    pub(super) fn hurry(&mut self, reader: Peer) {
+        self.publisher.hurry(reader);
     }
 
     pub(super) fn tick(

@@ -170,6 +170,7 @@ impl StripeReplica {
             (Peer::Store { .. }, Message::Flow(TapeId::Feed, flow)) => {
                 self.feed.requested(now, from, &flow);
             }
+            (Peer::Store { .. }, Message::Hurry) => self.feed.hurry(from),
             (_, Message::Flow(TapeId::Shares, flow @ Flow::Rebase { .. })) => {
                 self.rebase_shares(now, from, flow);
             }

@@ -58,6 +58,9 @@ pub struct Replica {
     siblings: Vec<Peer>,
     importer: Arc<Importer>,
     follower: Follower,
+    /// The last record that had arrived when it last asked for the next in a hurry. It is `None` if
+    /// it never does that: a key-value store's feed is prompt anyway, and the others' need not be.
+    hurried_after: Option<Index>,
     backlog: Backlog,
     applied: Mark,
     saved: Mark,
@@ -158,6 +161,7 @@ impl Replica {
             siblings,
             importer: Arc::new(Importer::new(recipes, cluster.shard_buckets(kind, shard))),
             follower,
+            hurried_after: (kind == StoreKind::Index).then_some(Index::ZERO),
             backlog: Backlog::after(store.applied()),
             applied: store.applied(),
             saved: store.saved(),
@@ -256,6 +260,7 @@ impl Replica {
             self.donor.expire(now);
         }
         self.queries.tick(now, self.applied.position, &mut self.jobs, effects);
+        self.hurry(effects);
         self.jobs.extend(self.donor.job());
         if now >= self.report_at {
             self.report_at = now + REPORT_EVERY;
@@ -278,6 +283,17 @@ impl Replica {
         if !self.saving && self.urge >= Urge::Due {
             self.saving = true;
             self.jobs.push(Job(Work::Save));
+        }
+    }
+
+    /// Asks once for each message of the feed, and only when it has nothing left to apply.
+    fn hurry(&mut self, effects: &mut Vec<Effect>) {
+        let is_starved = self.queries.are_parked() && !self.applying && self.backlog.bytes == 0;
+        if let Some(asked) = self.hurried_after.as_mut().filter(|it| **it != self.backlog.head)
+            && let Some(source) = self.follower.source().filter(|_| is_starved)
+        {
+            *asked = self.backlog.head;
+            effects.send(source, Message::Hurry);
         }
     }
 

@@ -150,6 +150,10 @@ impl Queries {
         self.remove(|_| true).iter().for_each(|waiting| self.refuse(waiting));
     }
 
+    pub(super) fn are_parked(&self) -> bool {
+        !self.parked.is_empty()
+    }
+
     pub(super) fn waiting(&self) -> usize {
         self.parked.len() + self.lines.values().map(|line| line.waiting.len()).sum::<usize>()
     }

@@ -1,5 +1,6 @@
 //! The role that runs one copy of a shard.
 
+mod hurry;
 mod seeding;
 mod world;
 

@@ -1,0 +1,163 @@
+//! Which copy of a shard to ask.
+//!
+//! Every copy gives the same answer at a position, so a slow one is simply passed over: first for
+//! another in the region, and then for one abroad. It gets its traffic back once it has caught up.
+//! A copy in PostgreSQL is there for SQL, and is asked only when no other has answered.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use meridian_model::{Cluster, Instant, Lookup, Peer, Position, Region, Shard, StoreKind};
+use meridian_protocol::Health;
+
+/// How often a copy that is being passed over is given a query anyway, to see how it does.
+const PROBE_EVERY: Duration = Duration::from_millis(20);
+
+pub(crate) type ShardId = (StoreKind, Shard);
+
+/// How readily a copy is asked. The first is best.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Preference {
+    Local,
+    /// It is milliseconds behind with an answer, so it is still nearer than any abroad.
+    Late,
+    Abroad,
+    Slow,
+}
+
+/// Why a copy is being passed over.
+#[derive(Default)]
+struct Doubt {
+    /// It has missed a whole timeout, or refused. Otherwise it is only late.
+    is_slow: bool,
+    /// The latest position at which it has been late.
+    owes: Position,
+    probed: Instant,
+}
+
+pub(crate) struct Copies {
+    home: Region,
+    /// Each shard's copies, the region's own first.
+    all: BTreeMap<ShardId, Vec<Peer>>,
+    /// The key-value copies that are in PostgreSQL.
+    spares: BTreeMap<Shard, Vec<Peer>>,
+    doubts: BTreeMap<Peer, Doubt>,
+    /// How far each of the region's copies had come when it last answered.
+    applied: Lookup<Peer, Position>,
+    /// The region's head at the last two heartbeats, older first.
+    heads: [Position; 2],
+}
+
+impl Copies {
+    pub(crate) fn new(cluster: &Cluster, home: Region) -> Self {
+        let mut regions: Vec<Region> = cluster.regions().collect();
+        regions.sort_by_key(|region| region.0.abs_diff(home.0));
+        let shards =
+            StoreKind::ALL.map(|kind| cluster.shards(kind).map(move |shard| (kind, shard)));
+        let copies = |kind, shard, are_spare| {
+            let copies = regions.iter().flat_map(|region| cluster.copies(*region, kind, shard));
+            copies.filter(|copy| cluster.postgres(*copy).is_some() == are_spare).collect()
+        };
+        let with_copies = |(kind, shard)| ((kind, shard), copies(kind, shard, false));
+        let with_spares = |shard| (shard, copies(StoreKind::Kv, shard, true));
+        Self {
+            home,
+            all: shards.into_iter().flatten().map(with_copies).collect(),
+            spares: cluster.shards(StoreKind::Kv).map(with_spares).collect(),
+            doubts: BTreeMap::new(),
+            applied: Lookup::default(),
+            heads: [Position::ZERO; 2],
+        }
+    }
+
+    pub(crate) fn heartbeat(&mut self, head: Position) {
+        self.heads = [self.heads[1], head];
+    }
+
+    pub(crate) fn heard(&mut self, from: Peer, applied: Position) {
+        let owed = |doubt: &Doubt| if doubt.is_slow { self.heads[0] } else { doubt.owes };
+        if self.doubts.get(&from).is_some_and(|doubt| applied >= owed(doubt)) {
+            self.doubts.remove(&from);
+        }
+        if from.region() == self.home {
+            self.applied.insert(from, applied);
+        }
+    }
+
+    /// It has not answered at `at` as soon as is usual.
+    pub(crate) fn mark_late(&mut self, now: Instant, copy: Peer, at: Position) {
+        let doubt = self.doubts.entry(copy).or_insert(Doubt { probed: now, ..Doubt::default() });
+        doubt.owes = doubt.owes.max(at);
+    }
+
+    /// If it was not in doubt before, it counts as last `probed` then.
+    pub(crate) fn mark_slow(&mut self, copy: Peer, probed: Instant) {
+        self.doubts.entry(copy).or_insert(Doubt { probed, ..Doubt::default() }).is_slow = true;
+    }
+
+    pub(crate) fn is_slow(&self, copy: Peer) -> bool {
+        self.preference(copy) == Preference::Slow
+    }
+
+    fn preference(&self, copy: Peer) -> Preference {
+        match self.doubts.get(&copy) {
+            Some(Doubt { is_slow: true, .. }) => Preference::Slow,
+            _ if copy.region() != self.home => Preference::Abroad,
+            Some(_) => Preference::Late,
+            None => Preference::Local,
+        }
+    }
+
+    pub(crate) fn local(&self, shard: ShardId) -> &[Peer] {
+        let copies = &self.all[&shard];
+        &copies[..copies.partition_point(|copy| copy.region() == self.home)]
+    }
+
+    /// The latest position that the copy to be chosen is known to have; `None` if that is abroad.
+    pub(crate) fn at_hand(&self, shard: ShardId) -> Option<Position> {
+        let applied = |copy| self.applied.get(copy).copied().unwrap_or_default();
+        let known = self.local(shard).iter().map(|copy| (self.preference(*copy), applied(copy)));
+        known.min().filter(|(preference, _)| *preference < Preference::Slow).map(|it| it.1)
+    }
+
+    /// Takes the region's best copies in turn. Shows `probe` any that is passed over and due for one.
+    pub(crate) fn choose(
+        &mut self,
+        now: Instant,
+        shard: ShardId,
+        turn: u64,
+        mut probe: impl FnMut(Peer),
+    ) -> Peer {
+        let (copies, local) = (&self.all[&shard], self.local(shard).len());
+        let (local, abroad) = copies.split_at(local);
+        let (skipped, rest) = local.split_at((turn % local.len() as u64) as usize);
+        if self.doubts.is_empty() {
+            return rest[0];
+        }
+        let candidates = rest.iter().chain(skipped).chain(abroad).copied();
+        let choice = candidates.clone().min_by_key(|it| self.preference(*it)).expect("it has one");
+        for copy in candidates.take_while(|copy| *copy != choice) {
+            let doubt = self.doubts.get_mut(&copy).expect("it was passed over for some reason");
+            if now - doubt.probed >= PROBE_EVERY {
+                doubt.probed = now;
+                probe(copy);
+            }
+        }
+        choice
+    }
+
+    /// The best copy in the region besides `first`, unless all those are slow.
+    pub(crate) fn second(&self, shard: ShardId, first: Peer) -> Option<Peer> {
+        let others = self.local(shard).iter().copied().filter(|copy| *copy != first);
+        others.min_by_key(|copy| self.preference(*copy)).filter(|copy| !self.is_slow(*copy))
+    }
+
+    /// The one after `last`, going round all that can be reached.
+    pub(crate) fn after(&self, (kind, shard): ShardId, last: Peer, health: Health) -> Peer {
+        let reachable = |copy: &&Peer| health != Health::CutOff || copy.region() == self.home;
+        let spares = self.spares.get(&shard).filter(|_| kind == StoreKind::Kv);
+        let copies = self.all[&(kind, shard)].iter().chain(spares.into_iter().flatten());
+        let later = copies.clone().skip_while(|copy| **copy != last).skip(1);
+        *later.chain(copies).find(reachable).expect("a region has a copy")
+    }
+}
