@@ -1,9 +1,9 @@
 #!/bin/bash
-# The whole audit on one machine: every story, on a plain cluster and on a secured one, and Porcupine.
+# The whole audit on one machine: every story, on both layouts, of which one is secured, and Porcupine.
 #
 #   audit/all.sh BINARY FOLDER [SEED]
 #
-# Four clusters run side by side, and want about eight cores and 12 GB between them.
+# Six clusters run side by side, and want about twenty cores and 20 GB between them.
 set -u
 audit=$(dirname "$0") binary=$1 folder=$(realpath -m "$2") seed=${3:-1}
 mkdir "$folder" || exit
@@ -16,16 +16,17 @@ run() {
     go run -C "$audit/porcupine" . "$out/pairs.jsonl" >> "$out.txt" 2>&1 && return $status
 }
 
+# The seed decides which of the two layouts is the secured one.
 jobs=()
-for part in 0 1; do
-    run "plain-$part" --seed "$seed" --part "$part/2" & jobs+=($!)
-    run "secured-$part" --seed "$((seed + 1))" --part "$part/2" --secure & jobs+=($!)
+for part in 0 1 2; do
+    run "plain-$part" --seed "$seed" --part "$part/3" --nodes $((seed % 2 ? 6 : 3)) & jobs+=($!)
+    run "secured-$part" --seed "$((seed + 1))" --part "$part/3" --nodes $((seed % 2 ? 3 : 6)) --secure & jobs+=($!)
 done
 verdict=PASSED
 for job in "${jobs[@]}"; do
     wait "$job" || verdict=FAILED
 done
-grep -E "NOT |[0-9] breaches|MISSED|planted|transactions: |PASSED|FAILED" "$folder"/*.txt
+grep -E "NOT |[0-9] breaches|MISSED|planted|worst stall|a stall of|transactions: |PASSED|FAILED" "$folder"/*.txt
 python3 "$audit/totals.py" "$folder"/*/record.jsonl.gz
 echo $verdict
 [ $verdict = PASSED ]

@@ -7,8 +7,10 @@ import time
 
 from clients import CHORES, FINAL, PREFIX, TRADES, Client, Town
 from lodgers import LODGING, Lodger
+from pulse import started
 from rivals import RIVALS, Rival
 from sticklers import STICKLERS, Stickler
+from tricksters import TRICKSTERS, Trickster
 
 ANSWER_PATIENCE = 30
 HEALTH_PATIENCE = 180
@@ -31,7 +33,10 @@ class Auditor:
         return self.record.add(kind, text=text, **fields)
 
     def node(self, *regions):
-        return self.random.choice(self.cluster.nodes(*regions))
+        return self.random.choice(self.cluster.machines(*regions))
+
+    def gateway(self, region):
+        return self.random.choice(self.cluster.nodes(region))
 
     def probe(self, region, kind=Client):
         name, alone = f"probe-{len(self.probes)}", Town([region], 0)
@@ -71,8 +76,9 @@ class Auditor:
         """Starts the clients, each in a thread."""
         self.town = Town(self.cluster.regions, self.cluster.status()["position"])
         trades = [(CLIENTS_PER_TRADE, {**trade, **CHORES}) for trade in TRADES.values()]
+        crowds = {Client: trades, Rival: RIVALS, Stickler: STICKLERS, Trickster: TRICKSTERS}
         for region in self.cluster.regions:
-            for kind, crowd in ((Client, trades), (Rival, RIVALS), (Stickler, STICKLERS)):
+            for kind, crowd in crowds.items():
                 for trade in (trade for count, trade in crowd for _ in range(count)):
                     self.hire(kind, region, Client.work, trade)
             for prefix in (PREFIX, f"{PREFIX}slot/"):
@@ -118,7 +124,7 @@ class Auditor:
         def hears():
             nonlocal through
             sent = {"after": through, "prefix": PREFIX, **part}
-            through = probe.line.watch(self.node(region), sent, lambda at: at >= head)["through"]
+            through = probe.line.watch(self.gateway(region), sent, lambda at: at >= head)["through"]
             return through >= head
 
         what = f"{region} gives {part.get('share', 'all')} of the log"
@@ -134,9 +140,3 @@ class Auditor:
             return got.get("agree")
 
         self.expect("the stores agree", 15, agree)
-
-
-def started(job, *arguments):
-    thread = threading.Thread(target=job, args=arguments, daemon=True)
-    thread.start()
-    return thread

@@ -9,7 +9,8 @@ from collections import Counter
 import checks
 import plants
 import terms
-from replay import Replay
+from replay import Replay, id_of
+from tricksters import CRATES
 
 SHOWN = 3
 
@@ -48,8 +49,26 @@ def describe(replay):
     errors = [got["error"]["message"] for got in verdicts if "error" in got]
     print(f"refusals at the door of a line: {sum('waiting to write' in it for it in errors)}")
     print(f"verifies: {sum('agree' in row['got'] for row in replay.of('verify'))}")
+    describe_tricks(replay)
+    if waits := [(wait, debt["bound"]) for debt, wait, _ in checks.stalls(replay) if wait]:
+        wait, bound = max(waits, key=lambda it: it[0] / it[1])
+        print(f"spans of owed progress: {len(waits)}; the worst stall: {wait:.2f} s of {bound}")
     if faults := Counter(row["fault"] for row in replay.of("fault")):
         print(f"faults: {dict(faults)}")
+
+
+def describe_tricks(replay):
+    for name, note in (("requests under a used id", "reuses"), ("twins", "is_twin")):
+        rows = (row for row in replay.of("write", "transact") if row.get(note))
+        print(f"{name}: {dict(Counter(row['status'] for row in rows).most_common())}")
+    pages = [row for row in replay.of(*checks.QUERIES) if row.get("bad") and "after_page" in row]
+    print(f"misused page tokens: {len(pages)}")
+    bare = [row for row in replay.of("transact") if row["got"].get("values_omitted")]
+    firsts = sum(len(replay.sends[id_of(row["sent"])]) == 1 for row in bare)
+    print(f"verdicts without their values: {len(bare)}, of which {firsts} had been sent only once")
+    conflicts = (row["got"].get("conflicts") for row in replay.of("transact"))
+    lone = sum(len(it) == 1 and it[0]["entity"] in CRATES for it in conflicts if it)
+    print(f"rejections for one attribute that is seldom written: {lone}")
 
 
 def straddles(replay):

@@ -53,9 +53,13 @@ def resends_run_once(r):
     for sends in r.sends.values():
         answers = [row for row in sends if row["status"] in FINAL]
         omits = any(row["got"].get("values_omitted") for row in answers)
-        outcomes = [gist(row["got"], omits) for row in answers]
-        if any(outcome != outcomes[0] for outcome in outcomes):
-            yield "one request had two outcomes", answers
+        # Only a global ack names its position.
+        firsts = {}
+        for row in answers:
+            outcome = gist(row["got"], omits)
+            if firsts.setdefault(row["sent"].get("ack", "global"), outcome) != outcome:
+                yield "one request had two outcomes", answers
+                break
     claims = defaultdict(list)
     for (client, _), sends in r.sends.items():
         if floor := sends[0]["sent"]["id"].get("settled_below"):
@@ -74,9 +78,30 @@ def used_ids_are_refused(r):
             yield "a different request under a used id was answered", row
 
 
+def twins_are_told_apart(r):
+    """The other checks see that each is told only of its own effect. These are the rules between them."""
+    families = defaultdict(list)
+    for request, sends in r.sends.items():
+        if sends[-1].get("is_twin"):
+            families[tuple(sends[-1]["sent"]["id"].values())].append(sends[-1])
+            if sends[-1]["status"] == 400 and request in r.logged:
+                yield "it took effect, and was called invalid", sends
+    for lasts in families.values():
+        ran = [row for row in lasts if row["status"] in FINAL]
+        tables = [row["kind"] == "write" and (row["region"], row["sent"]["entity"]) for row in ran]
+        if len(set(tables)) < len(tables):
+            yield "two ran, though the second could see the first", lasts
+        for row in (row for row in lasts if row["status"] == 400):
+            is_near = lambda it, row=row: row["kind"] == "transact" or it["region"] == row["region"]
+            if not any(it["kind"] == row["kind"] and is_near(it) for it in ran):
+                yield "it was called invalid, though nothing had its id", lasts
+
+
 def doubts_are_settled(r):
     for sends in r.sends.values():
         statuses = {row["status"] for row in sends}
+        if sends[-1].get("is_twin") and 400 in statuses:
+            continue
         if statuses & {None, 504} and not statuses & set(FINAL):
             yield "still unknown", sends[-1]
 
@@ -114,7 +139,7 @@ def rejections_are_needed(r):
         if got.get("values_omitted"):
             if sum(len(json.dumps(r.value(it, before))) + 8 for it in told) <= 1024:
                 yield "it leaves out values that are small", row
-        elif any(it["value"] != r.value(it, before) for it in told):
+        elif any(it.get("value") != r.value(it, before) for it in told):
             yield "it was told a value that the attribute did not have", row
 
 
@@ -200,6 +225,18 @@ def begins_with_an_entry(watch):
     return any(entry["position"] == watch["first"] for entry in watch["entries"][:1])
 
 
+def joined(pages):
+    """An entity may go on in the next page only if its page says so."""
+    given, unfinished = {}, None
+    for page in pages:
+        for key, state in page["entities"].items():
+            if key in given and (key != unfinished or given[key].keys() & state.keys()):
+                return None
+            given[key] = given.get(key, {}) | state
+        unfinished = next(reversed(page["entities"]), None) if page.get("partial") else None
+    return given
+
+
 def watches_are_complete(r):
     for row in r.of("watch"):
         sent, where = row["sent"], {**row, "entries": "..."}
@@ -208,9 +245,7 @@ def watches_are_complete(r):
         after = sent["after"] if "after" in sent else row["first"] - begins_with_an_entry(row)
         if row["snapshot"]:
             after = row["snapshot"][0]["position"]
-            given = {
-                key: state for part in row["snapshot"] for key, state in part["entities"].items()
-            }
+            given = joined(row["snapshot"])
             states = {key: r.state(key, after) for key in r.changed if is_watched(key, sent)}
             if given != {key: state for key, state in states.items() if state}:
                 yield f"the snapshot is not the state at {after}", where
@@ -272,8 +307,11 @@ def order_follows_real_time(r):
         position = r.logged.get(request) or max(row["got"].get("position") or 0 for row in sends)
         start = min((row["start"] for row in sends if row["status"] not in NO_EFFECT), default=0)
         floor = everywhere(start)
-        if request in r.logged and r.log[position]["origin"] in within:
-            floor = max(floor, within[r.log[position]["origin"]](start))
+        # A verdict that is no commit names no origin, but it is one of the regions that were asked.
+        origins = {row["region"] for row in sends if row["status"] not in NO_EFFECT}
+        origins = {r.log[position]["origin"]} if request in r.logged else origins
+        if origins and origins <= within.keys():
+            floor = max(floor, min(within[origin](start) for origin in origins))
         if position and position <= floor:
             yield f"it is at {position}, though {floor} was acked before it was sent", sends
     for row in r.answered(*QUERIES):
@@ -290,7 +328,7 @@ def bookmarks_are_honoured(r):
             covers[row["n"]] = tuple(map(max, *(covers[part] for part in row["parts"])))
             continue
         floor, at_risk, lost = covers[row["mark"]]
-        if row["status"] == 400 and not at_risk and not row.get("bad"):
+        if row["status"] == 400 and not (at_risk or row.get("bad") or row.get("is_twin")):
             yield "a good request was called invalid", row
         if row["status"] not in FINAL:
             continue
@@ -329,11 +367,38 @@ def progress_is_made(r):
         yield "a node stopped, or a command failed", row
 
 
+def stalls(r):
+    """For each span in which progress was owed, the longest that a beat waited within it."""
+    beats = list(r.of("beat"))
+    for debt in r.of("owed"):
+        since, until = debt["since"], debt["until"] or debt["end"]
+        waits = (
+            (min(it["end"], until) - max(it["start"], since), it)
+            for it in beats
+            if it["region"] in debt["regions"] and it["end"] > since and it["start"] < until
+        )
+        yield debt, *max(waits, key=lambda it: it[0], default=(None, None))
+
+
+def progress_is_prompt(r):
+    for debt, wait, beat in stalls(r):
+        if debt["regions"] and not beat:
+            yield "nobody took the pulse", debt
+        elif beat and wait > debt["bound"]:
+            start = max(beat["start"], debt["since"])
+            seconds = [it for it in r.of("machine") if start < it["end"] < start + wait + 1]
+            starved = sum(it["starved"] for it in seconds)
+            load = max((it["load"] for it in seconds), default=0)
+            machine = f"load {load:.0f}; the worst threads waited {starved:.2f} s for cores"
+            yield f"a stall of {wait:.2f} s, where {debt['bound']} are allowed ({machine})", beat
+
+
 CHECKS = [
     acks_are_durable,
     entries_are_whole,
     resends_run_once,
     used_ids_are_refused,
+    twins_are_told_apart,
     doubts_are_settled,
     commits_are_fresh,
     rejections_are_needed,
@@ -348,4 +413,5 @@ CHECKS = [
     bookmarks_are_honoured,
     bad_input_is_turned_away,
     progress_is_made,
+    progress_is_prompt,
 ]

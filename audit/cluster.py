@@ -22,7 +22,7 @@ class Cluster:
         self.binary, self.file = str(Path(binary).resolve()), Path(file)
         self.secrets = self.file.with_name("secrets")
         self.regions, self.homes, self.gateways, self.failed_at = [], {}, {}, {}
-        self.tls, self.tokens = None, {}
+        self.tls, self.tokens, self.roles, self.socket_timeout = None, {}, {}, SOCKET_TIMEOUT
 
     def load(self):
         file = tomllib.loads(self.file.read_text())
@@ -31,6 +31,7 @@ class Cluster:
                 raise RuntimeError(f"the audit needs {sorted(names)} to be {kind}")
         self.regions = file["regions"]
         self.homes = {node["name"]: node["region"] for node in file["nodes"]}
+        self.roles = {node["name"]: node["roles"] for node in file["nodes"]}
         self.gateways = {it["name"]: it["api"] for it in file["nodes"] if "gateway" in it["roles"]}
         if file.get("secure"):
             self.trust()
@@ -44,17 +45,25 @@ class Cluster:
         """Those that have a gateway."""
         return [name for name in self.gateways if not regions or self.homes[name] in regions]
 
+    def machines(self, *regions):
+        return [name for name, home in self.homes.items() if not regions or home in regions]
+
+    def hosts(self, role, region):
+        """Those that have a hub, say, or a replica of any stripe."""
+        has_role = lambda node: any(it.split("/")[0] == role for it in self.roles[node])
+        return list(filter(has_role, self.machines(region)))
+
     def answering(self, region):
         """As a load balancer would, it leaves out gateways that have just failed to answer."""
         nodes, since = self.nodes(region), time.monotonic() - SHUN_SECONDS
         return [node for node in nodes if self.failed_at.get(node, since) <= since] or nodes
 
     def connect(self, node):
-        address = self.gateways[node]
+        address, timeout = self.gateways[node], self.socket_timeout
         if self.tls:
-            line = http.client.HTTPSConnection(address, timeout=SOCKET_TIMEOUT, context=self.tls)
+            line = http.client.HTTPSConnection(address, timeout=timeout, context=self.tls)
         else:
-            line = http.client.HTTPConnection(address, timeout=SOCKET_TIMEOUT)
+            line = http.client.HTTPConnection(address, timeout=timeout)
         line.connect()
         return line
 

@@ -10,15 +10,18 @@ from cluster import Cluster
 from quirks import Quirks
 
 REGIONS = ["east", "central", "west"]
-NODES = [f"{region}-{number}" for region in REGIONS for number in (1, 2, 3)]
+# The longest between them.
+ROUND_TRIP_MS = 120
 START_PATIENCE = 180
 
 
 class Demo(Cluster):
-    def __init__(self, binary, folder, is_secure):
+    def __init__(self, binary, folder, is_secure, size):
         super().__init__(binary, Path(folder) / "cluster.toml")
         self.folder, self.process, self.revived = Path(folder), None, {}
-        self.quirks, self.flags = Quirks(self.folder / "quirks", NODES), ["--secure"] * is_secure
+        names = [f"{region}-{number + 1}" for region in REGIONS for number in range(size)]
+        self.quirks = Quirks(self.folder / "quirks", names)
+        self.flags = ["--nodes", str(size)] + ["--secure"] * is_secure
 
     def start(self):
         """Starts the demo, or resumes it from what its folder holds."""
@@ -67,7 +70,7 @@ class Demo(Cluster):
     def objects(self):
         """A digest of each whole object of each archive."""
         digests = {}
-        for node in NODES:
+        for node in self.machines():
             for path in (self.folder / node).glob("archive-*/objects/*.parquet"):
                 with contextlib.suppress(FileNotFoundError):
                     if (data := path.read_bytes())[4:].endswith(b"PAR1"):

@@ -6,14 +6,17 @@ import subprocess
 import threading
 import time
 
-from auditor import ANSWER_PATIENCE, Auditor, started
-from demo import REGIONS
+from auditor import ANSWER_PATIENCE, Auditor
+from demo import REGIONS, ROUND_TRIP_MS
 from lodgers import HOLDERS
+from pulse import started
 
 REFUSED = (429, 503)
 # Half of a call's timeout.
 PROMPT_SECONDS = 1
 FOR_EVER = 10**6
+# Promise 19: so many seconds, and so many round trips.
+STALL_SECONDS, STALL_TRIPS = 3, 5
 
 
 class Operator(Auditor):
@@ -21,21 +24,50 @@ class Operator(Auditor):
 
     def __init__(self, demo, record, seed):
         super().__init__(demo, record, seed)
-        self.demo = demo
+        self.demo, self.changed_at, self.debts = demo, 0, []
 
-    def fault(self, kind, target):
-        nodes = self.demo.ask("fault", kind, target)["faults"][0]["nodes"]
-        self.note(f"{kind} {target}", "fault", fault=kind, nodes=nodes)
+    @contextlib.contextmanager
+    def change(self):
+        """Each fault or repair is new trouble, and may cost a new stall."""
+        while self.debts:
+            self.debts.pop()["until"] = self.record.now()
+        yield
+        self.changed_at = self.record.now()
+
+    def owe(self, regions, trip_ms=ROUND_TRIP_MS):
+        """From the last change until the next, their pulses are held to the bound, which it gives."""
+        bound = STALL_SECONDS + STALL_TRIPS * trip_ms / 1000
+        terms = {"regions": regions, "bound": bound, "since": self.changed_at, "until": None}
+        self.debts.append(
+            self.note(f"owed within {bound} s: {', '.join(regions)}", "owed", **terms)
+        )
+        return bound
+
+    def expect_progress(self, *regions):
+        """For when promise 19 applies in full: nobody whom they need is catching up."""
+        self.owe(regions)
+        self.expect_answers(*regions)
+
+    def hold(self, *regions, trip_ms=ROUND_TRIP_MS):
+        """Changes nothing for long enough that a stall of theirs would be seen to pass the bound."""
+        time.sleep(self.owe(regions, trip_ms) + 1.5)
+
+    def fault(self, kind, target, ms=None):
+        words = [kind, target] + (["--ms", str(ms)] if ms else [])
+        with self.change():
+            nodes = self.demo.ask("fault", *words)["faults"][0]["nodes"]
+        self.note(" ".join(words), "fault", fault=kind, nodes=nodes)
         return nodes
 
     def heal(self):
         self.note("heal", "heal")
-        self.demo.heal()
+        with self.change():
+            self.demo.heal()
 
     def strain(self, fault, how, nodes, **fields):
-        self.note(
-            f"{fault} {how}on {', '.join(nodes)}", "fault", fault=fault, nodes=nodes, **fields
-        )
+        with self.change():
+            text = f"{fault} {how}on {', '.join(nodes)}"
+            self.note(text, "fault", fault=fault, nodes=nodes, **fields)
 
     def slow_disks(self, seconds, node):
         self.demo.quirks.slow_syncs(node, seconds)
@@ -44,7 +76,10 @@ class Operator(Auditor):
     def hang_disks(self, *nodes):
         for node in nodes:
             self.demo.quirks.slow_syncs(node, FOR_EVER)
-        spared = {region: len({*self.demo.nodes(region)} - {*nodes}) for region in REGIONS}
+        spared = {
+            kind: {region: len({*self.demo.hosts(role, region)} - {*nodes}) for region in REGIONS}
+            for kind, role in (("write", "stripe"), ("transact", "hub"))
+        }
         self.strain("hung disk", "", nodes, spared=spared)
 
     def shift_date(self, seconds, node):
@@ -70,14 +105,15 @@ class Operator(Auditor):
         yield
         is_over.set()
 
-    def mint(self, holder, rights=None, valid="1d"):
+    def mint(self, holder, rights=None, valid="1d", quota=()):
         words = [
             word
             for right, prefixes in HOLDERS[rights or holder].items()
             for prefix in prefixes
             for word in (f"--{right}", prefix.replace("audit", self.record.word))
         ]
-        self.demo.tokens[holder] = self.demo.ask("token", holder, "--valid", valid, *words)["token"]
+        words += ["--valid", valid, *quota]
+        self.demo.tokens[holder] = self.demo.ask("token", holder, *words)["token"]
 
     def mint_all(self):
         for holder in HOLDERS:
@@ -96,8 +132,9 @@ class Operator(Auditor):
 
     def revive(self, *nodes):
         self.note(f"start {', '.join(nodes)}")
-        for node in nodes:
-            self.demo.revive(node)
+        with self.change():
+            for node in nodes:
+                self.demo.revive(node)
 
     def wait(self, least, most):
         time.sleep(self.random.uniform(least, most))
@@ -158,13 +195,14 @@ class Operator(Auditor):
 def crashes_during_a_cut(op):
     a, b, c = op.regions()
     op.fault("cut", a)
+    op.owe([b, c])
     op.expect_cut_off(a)
     outside = op.fault("kill", op.random.choice([f"{b}/log", f"{c}/stripe", f"{b}/merger"]))
     inside = op.fault("kill", f"{a}/log")
-    op.expect_answers(b, c)
+    op.expect_progress(b, c)
     op.revive(*outside, *inside)
     op.expect_cut_off(a)
-    op.expect_answers(b, c)
+    op.expect_progress(b, c)
 
 
 def cuts_during_a_merge(op):
@@ -182,7 +220,7 @@ def cuts_during_a_merge(op):
 def links_break_in_turn(op):
     a, b, c = op.regions()
     op.fault("cut_link", f"{a}-{b}")
-    op.expect_answers(a, b, c)
+    op.expect_progress(a, b, c)
     op.fault("pause", "merger")
     op.wait(1, 3)
     op.fault("cut_link", f"{b}-{c}")
@@ -209,9 +247,9 @@ def a_cut_off_region_loses_power_and_a_disk(op):
     op.wait(2, 4)
     op.fault("kill", a)
     op.fault("wipe", op.node(a))
-    op.revive(*op.demo.nodes(a))
+    op.revive(*op.demo.machines(a))
     op.expect_cut_off(a, serves_reads=False)
-    op.expect_answers(b, c)
+    op.expect_progress(b, c)
 
 
 def bad_disks_in_turn(op):
@@ -257,7 +295,7 @@ def a_region_is_destroyed(op):
         op.fault("cut_link", f"{a}-{c}")
         op.wait(0, 2)
     destroyed_at = op.destroy(a)
-    op.expect_answers(b, c)
+    op.expect_progress(b, c)
     op.heal()
     op.rebuild(a, destroyed_at, b, interrupted=True)
     op.wait(0, 2)

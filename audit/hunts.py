@@ -62,16 +62,16 @@ def is_restocked(op, name):
     node = next((it for it in status.get("nodes", []) if it["name"] == name and it["up"]), None)
     roles = [role["status"] or {} for role in node["status"]["roles"]] if node else []
     has_problem = any(name in problem for problem in status.get("problems", []))
-    return any(role.get("restocked") for role in roles) and not has_problem
+    return roles and all(role and role.get("restocked", True) for role in roles) and not has_problem
 
 
 def the_only_other_copy_is_wiped_in_turn(op):
     """What `a` acks globally while `c` is away ends up on restocked disks of `b`, and nowhere else."""
     a, b, c = op.regions()
     op.fault("cut", c)
-    op.expect_answers(a, b)
+    op.expect_progress(a, b)
     op.wait(2, 3)
-    for node in op.demo.nodes(b):
+    for node in op.demo.machines(b):
         op.fault("wipe", node)
         op.revive(node)
         restocked = lambda node=node: is_restocked(op, node)

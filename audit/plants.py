@@ -9,8 +9,10 @@ import os
 
 import checks
 import terms
+from demo import REGIONS
 from replay import id_of
 from sticklers import LEDGER
+from tricksters import CRATES
 
 WORKERS = min(4, os.cpu_count())
 # The workers inherit these when they fork, since the record is too large to send to them.
@@ -404,7 +406,9 @@ def more_plants(r):
         altered(
             r.faults("hung disk"),
             bool,
-            lambda row: row.update(spared=dict.fromkeys(row["spared"], 1), end=0),
+            lambda row: row.update(
+                spared=dict.fromkeys(row["spared"], dict.fromkeys(REGIONS, 1)), end=0
+            ),
         ),
     )
     for status, name in ((401, "a bad token let in"), (403, "a token past its rights")):
@@ -431,9 +435,106 @@ def more_plants(r):
     )
 
 
+def trick_plants(r):
+    """For what the tricksters and the pulse are there to find."""
+    twins = [row for row in r.of("write", "transact") if row.get("is_twin")]
+    refused = lambda kind: lambda row: (row["kind"], row["status"]) == (kind, 400)
+    succeed = lambda row: row.update(status=200, got={"position": r.positions[0]})
+    is_alone = lambda row: len(r.sends[id_of(row["sent"])]) == 1
+    crate = lambda sent: next((it for it in sent.get("reads", []) if it["entity"] in CRATES), None)
+    history = lambda read: r.between(read["entity"], 0, read["position"])
+
+    def read_before_the_last_write(sent):
+        crate(sent).update(position=history(crate(sent))[-1][0] - 1)
+
+    def follow_a_later_regional_ack():
+        """An ack that really was given later is said to have come just before this was sent."""
+        verdict = next(filter(is_alone, filter(outcome("rejected"), r.answered("transact"))))
+        is_later = lambda row: (
+            (row["region"], row["got"]["position"]) == (verdict["region"], None)
+            and (r.position_of(row) or 0) > verdict["got"]["position"]
+        )
+        hasten = lambda row: row.update(end=verdict["start"] - 1e-6)
+        return altered(r.answered("write"), is_later, hasten)
+
+    def stall():
+        for debt, _, beat in checks.stalls(r):
+            if beat and (debt["until"] or 0) > (end := debt["since"] + debt["bound"] + 0.01):
+                return [{**beat, "start": debt["since"], "end": end}]
+        return []
+
+    yield (
+        "a twin told of another's effect",
+        checks.acks_are_durable,
+        altered(twins, refused("write"), succeed),
+    )
+    yield (
+        "twins that both ran",
+        checks.twins_are_told_apart,
+        altered(twins, refused("transact"), succeed),
+    )
+    yield (
+        "a twin that ran and was called invalid",
+        checks.twins_are_told_apart,
+        altered(twins, lambda row: row["status"] == 200, lambda row: row.update(status=400)),
+    )
+    yield (
+        "a resend taken for another request",
+        checks.bookmarks_are_honoured,
+        altered(
+            r.answered("write"),
+            lambda row: next(iter(row["sent"])) == "timeout_ms" and not row["mark"],
+            lambda row: row.update(status=400),
+        ),
+    )
+    yield (
+        "values left out in silence",
+        terms.omissions_are_declared,
+        answer(
+            r,
+            "transact",
+            lambda row: row["got"].get("values_omitted"),
+            lambda got: got.pop("values_omitted"),
+        ),
+    )
+    yield (
+        "a page token taken with another `at`",
+        checks.bad_input_is_turned_away,
+        altered(
+            r.of("search", "history"),
+            lambda row: row.get("bad") and {"page", "at"} <= row["sent"].keys(),
+            lambda row: row.update(status=200),
+        ),
+    )
+    yield (
+        "a commit past one plain write",
+        checks.commits_are_fresh,
+        request(
+            r,
+            lambda sent: crate(sent) and "attributes" not in crate(sent) and history(crate(sent)),
+            read_before_the_last_write,
+        ),
+    )
+    yield (
+        "a rejection ahead of a regional ack",
+        checks.order_follows_real_time,
+        follow_a_later_regional_ack(),
+    )
+    yield (
+        "an entity split between pages in silence",
+        checks.watches_are_complete,
+        altered(
+            r.of("watch"),
+            lambda row: row["through"] and any(it.get("partial") for it in row["snapshot"]),
+            lambda row: [page.pop("partial", None) for page in row["snapshot"]],
+        ),
+    )
+    yield "a stall just past the bound", checks.progress_is_prompt, stall()
+
+
 def try_all(r):
     """Each plant's name, and whether it was caught: None if it had no place."""
-    TRIALS[:] = [(r, *plant) for plant in (*plants(r), *more_plants(r))]
+    TRIALS[:] = [(r, *plant) for plant in (*plants(r), *more_plants(r), *trick_plants(r))]
     with multiprocessing.get_context("fork").Pool(WORKERS) as pool:
         return pool.map(try_one, range(len(TRIALS)), chunksize=1)
 

@@ -5,10 +5,17 @@ from bisect import bisect_right
 from collections import defaultdict
 
 from clients import FINAL, PREFIX
+from tricksters import TWINS, VARIANT
 
 
 def id_of(request):
-    return request.get("id") and (request["id"]["client"], request["id"]["sequence"])
+    """Different requests that were sent under one id on purpose count as having one each."""
+    if not request.get("id"):
+        return None
+    client = request["id"]["client"]
+    if client.endswith(TWINS):
+        client += f"/{request.get('writes', [request])[0]['set'][VARIANT]}"
+    return client, request["id"]["sequence"]
 
 
 def net(writes):

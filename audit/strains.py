@@ -1,12 +1,14 @@
 """Stories in which nothing has quite failed: half a link, a slow disk, a wrong clock, a crowd."""
 
+import itertools
 import time
 from collections import Counter
 
-from auditor import started
+from clients import PREFIX
 from demo import REGIONS
 from hunts import BLOWS, merger_leader
 from lodgers import LETTERBOX
+from pulse import started
 from rivals import GATE, Rival
 
 HALVES = ["mute", "deafen"]
@@ -14,6 +16,8 @@ BARS = ["bar_out", "bar_in"]
 MINUTE, HOUR, DAY, YEAR = 60, 3600, 86_400, 365 * 86_400
 CROWD = 20
 STOP_SECONDS = 2
+# What docs/security.md says that a MiB holds.
+QUOTA_CLIENTS = 2**20 // 384
 
 
 def leaders(op):
@@ -32,6 +36,7 @@ def leaders_are_half_cut(op):
         for leader in leaders(op):
             op.fault(kind, leader)
             op.wait(0.5, 2)
+            op.owe(others(op.demo.homes[leader]))
             op.expect_answers(*REGIONS)
             op.heal()
             op.wait(0, 1)
@@ -77,7 +82,7 @@ def a_leaders_disk_hangs(op):
         # The second time, whatever queues for that disk has had time to fill.
         for least, most in ((1, 2), (6, 9)):
             op.wait(least, most)
-            op.expect_answers(*REGIONS)
+            op.expect_progress(*REGIONS)
         if op.random.random() < 0.5:
             op.fault("kill", leader)
         op.recover()
@@ -86,11 +91,11 @@ def a_leaders_disk_hangs(op):
 def too_many_disks_hang(op):
     """An ack that came meanwhile would be one that had not been synced where it should be."""
     a, b, c = op.regions()
-    op.hang_disks(*op.random.sample(op.demo.nodes(a), 2))
+    op.hang_disks(*op.random.sample(op.demo.hosts(op.random.choice(["hub", "stripe"]), a), 2))
     op.wait(2, 3)
-    op.expect_answers(b, c)
+    op.expect_progress(b, c)
     op.recover()
-    op.hang_disks(*op.demo.nodes(b, c))
+    op.hang_disks(*op.demo.machines(b, c))
     op.wait(2, 3)
     op.expect_regional_acks(a)
     op.fault("kill", op.random.choice(["all", b]))
@@ -98,7 +103,7 @@ def too_many_disks_hang(op):
 
 def a_region_is_rebuilt_on_slow_disks(op):
     def slow_all():
-        for node in op.demo.nodes():
+        for node in op.demo.machines():
             op.slow_disks(op.random.uniform(0.01, 0.2), node)
 
     a, b, c = op.regions()
@@ -116,12 +121,12 @@ def a_region_is_rebuilt_on_slow_disks(op):
 def dates_jump(op):
     """The far ones are outside the life of any certificate or token."""
     a, b, c = op.regions()
-    for node in op.demo.nodes():
+    for node in op.demo.machines():
         op.shift_date(op.random.choice([-1, 1]) * op.random.choice([1, MINUTE, 12 * HOUR]), node)
     op.revive(*op.fault("kill", "merger"))
     op.expect_answers(a, b, c)
     op.expect_health()
-    for node in op.demo.nodes(a):
+    for node in op.demo.machines(a):
         op.shift_date(op.random.choice([-50 * YEAR, -2 * DAY, 40 * DAY, 30 * YEAR]), node)
     op.wait(1, 2)
     op.revive(*op.fault("kill", f"{a}/log"))
@@ -135,7 +140,7 @@ def clocks_leap_and_race(op):
         for leader in leaders(op):
             op.leap(seconds, leader)
             op.wait(0.2, 0.8)
-    op.leap(HOUR, *op.demo.nodes())
+    op.leap(HOUR, *op.demo.machines())
     op.expect_answers(*REGIONS)
     for leader in leaders(op):
         with op.racing_clock(leader):
@@ -145,7 +150,7 @@ def clocks_leap_and_race(op):
 
 def a_region_is_restarted_politely(op):
     """The demo would call a node that stops a crash, so each is first taken out of its hands."""
-    for node in op.demo.nodes(op.demo.homes[merger_leader(op)]):
+    for node in op.demo.machines(op.demo.homes[merger_leader(op)]):
         op.revive(*op.fault("kill", node))
         op.expect_health()
         op.note(f"terminate {node}", "fault", fault="terminate", nodes=[node])
@@ -181,6 +186,39 @@ def a_crowd_comes_to_the_gate(op):
     op.insist(what, 21, is_fair and 2 * crowded.total() >= calm.total() > 0)
 
 
+def a_token_uses_up_its_quota(op):
+    """It takes a new name for each write. Only it is refused, by the next leader too, and never a resend."""
+    region, numbers, acked = op.regions()[0], itertools.count(), []
+    op.mint("waster", rights="town", quota=["--ids-mib", "1"])
+    write = {"entity": f"{PREFIX}waste", "set": {"a": 1}, "ack": "regional"}
+
+    def waste(probe):
+        probe.line.holder, name = "waster", f"waster:audit-{next(numbers)}"
+        row = probe.call("write", {**write, "id": {"client": name, "sequence": 1}}, None, False)
+        if row["status"] in (200, None, 504):
+            (acked if row["status"] == 200 else probe.in_doubt).append(row)
+        return row["status"]
+
+    def fill(probe):
+        for _ in range(QUOTA_CLIENTS):
+            if waste(probe) == 429:
+                return
+
+    op.owe(REGIONS)
+    wasters = [op.probe(region) for _ in range(32)]
+    for thread in [started(fill, probe) for probe in wasters]:
+        thread.join()
+    is_fair = 0.9 * QUOTA_CLIENTS < len(acked) < 1.1 * QUOTA_CLIENTS
+    op.insist(f"its quota held {len(acked)} clients", 23, is_fair)
+    op.revive(*op.fault("kill", f"{region}/stripe"))
+    op.expect_progress(*REGIONS)
+    op.expect("it is still refused", 23, lambda: waste(wasters[0]) == 429)
+    op.expect("its resend is answered", 8, lambda: wasters[0].resend(acked[0]))
+    op.expect("others go on", 23, lambda: op.probe(region).submit("write", write)["status"] == 200)
+    op.mint("waster", rights="town", quota=["--ids-mib", "4"])
+    op.expect("a larger quota works", 23, lambda: waste(wasters[0]) == 200)
+
+
 def a_token_is_revoked(op):
     """One node hears of it only when it wakes, and another when it starts with an empty disk."""
     a, b, c = op.regions()
@@ -188,7 +226,7 @@ def a_token_is_revoked(op):
     probe, until = op.probe(c), op.record.now() + 60
     sent, is_late = {"prefix": LETTERBOX}, lambda _: op.record.now() > until
     watch = []
-    started(lambda: watch.append(probe.line.watch(op.node(c), sent, is_late, holder="leaver")))
+    started(lambda: watch.append(probe.line.watch(op.gateway(c), sent, is_late, holder="leaver")))
     op.fault("pause", op.node(a))
     op.fault("wipe", op.node(b))
     op.wait(1, 2)
@@ -227,4 +265,4 @@ STRAINS = [
     a_region_is_restarted_politely,
     a_crowd_comes_to_the_gate,
 ]
-SECURED = [a_token_is_revoked, the_authority_is_replaced]
+SECURED = [a_token_uses_up_its_quota, a_token_is_revoked, the_authority_is_replaced]

@@ -55,6 +55,13 @@ def errors_are_typed(r):
                 yield "it does not say when to try again", row
 
 
+def omissions_are_declared(r):
+    for row in r.answered("transact"):
+        told = row["got"].get("conflicts", row["got"].get("found", []))
+        if any(("value" in it) == row["got"].get("values_omitted", False) for it in told):
+            yield "it must have every value, or say so and have none", row
+
+
 def pages_keep_to_their_limits(r):
     for row in r.answered("search", "history"):
         if len(row["got"].get("entities") or row["got"].get("changes", [])) > row["sent"]["limit"]:
@@ -109,8 +116,8 @@ def acks_wait_for_disks(r):
         for sends in r.sends.values():
             if min(row["start"] for row in sends) > hang["end"]:
                 for row in (it for it in sends if it["status"] == 200 and it["end"] < until):
-                    able = {spared[it["region"]] >= 2 for it in sends}
-                    is_alone = sum(count > 0 for count in spared.values()) < 2
+                    able = {spared[it["kind"]][it["region"]] >= 2 for it in sends}
+                    is_alone = sum(count > 0 for count in spared[row["kind"]].values()) < 2
                     if not any(able) or (row["got"]["position"] and is_alone):
                         yield f"it was acked while {hang['nodes']} could sync nothing", row
 
@@ -138,6 +145,7 @@ TERMS = [
     values_keep_their_types,
     origins_are_true,
     errors_are_typed,
+    omissions_are_declared,
     pages_keep_to_their_limits,
     the_past_is_kept,
     stores_agree,
