@@ -35,6 +35,7 @@ describes the code as it was then. [ARCHITECTURE.md](../ARCHITECTURE.md) describ
 - [metering-a-backlog](metering-a-backlog.md): a backlog crosses at 3.5 times its own speed. *Doing without feedback is superseded by the next.*
 - [a-backlog-pays](a-backlog-pays.md): the backlog, and not the other regions, waits for whatever is slow.
 - [stalling-machines](stalling-machines.md): going round a machine that stalls for milliseconds.
+- [leadership](leadership.md): one rule moves every leader, and timeouts follow measured round trips. *It supersedes merger's placement and "no relay".*
 - [overload](overload.md): refuse bulk updates first.
 - [full-disks](full-disks.md): budgets come from the real disk, and a full one is waited out.
 - [memory](memory.md): adding up a node's limits.

@@ -19,6 +19,11 @@ fn a_sequencer_whose_leader_cannot_reach_a_stripe() {
 }
 
 #[test]
+fn a_gateway_that_cannot_reach_its_leaders() {
+    rides_out(Incident::GatewayWithoutLeaders);
+}
+
+#[test]
 fn two_distant_regions_with_the_third_away() {
     rides_out(Incident::TwoDistantRegions);
 }

@@ -2,8 +2,7 @@
 
 use std::time::Duration;
 
-use meridian_model::{Peer, Region};
-use meridian_protocol::status::{HubStatus, Status};
+use meridian_model::{Lane, Peer, Region};
 
 use super::Pattern;
 use super::owed::groups;
@@ -18,6 +17,8 @@ pub enum Incident {
     MergerWithoutBatches,
     /// A sequencer's leader keeps its quorum, but cannot reach two replicas of a stripe.
     SequencerWithoutStripe,
+    /// A gateway can reach neither its sequencer's leader nor its stripe's.
+    GatewayWithoutLeaders,
     /// One region is away, and the round trip between the others is 640 ms.
     TwoDistantRegions,
     /// 334 ms is added each way to every link of the merger's leader.
@@ -30,8 +31,8 @@ impl Incident {
     pub(super) async fn pattern(self, sim: &Sim) -> Pattern {
         let cluster = &sim.plan.cluster;
         let (mut pattern, regions) = (Pattern::default(), regions_of_nodes(cluster));
-        let merger = leader(sim, Region(0), |hub| hub.merger.leader).await;
-        let sequencer = leader(sim, merger.region(), |hub| hub.sequencer.leader).await;
+        let merger = leader(sim, Peer::Hub { region: Region(0), lane: Lane(0) }, 1).await;
+        let sequencer = leader(sim, merger, 0).await;
         let node = |peer| cluster.host(peer).expect("a leader is in the cluster");
         let stripe = &groups(cluster, merger.region())[1];
         let all: Vec<Node> = (0..regions.len()).collect();
@@ -48,6 +49,13 @@ impl Incident {
                 let (hub, lost) = ([node(sequencer), stripe[0]], &stripe[1..]);
                 pattern.sever(&hub, lost);
                 pattern.sever(lost, &hub);
+            }
+            Self::GatewayWithoutLeaders => {
+                let replica = cluster.hosted_by(stripe[0]).next().expect("it runs one");
+                let leaders = [sequencer, leader(sim, replica, 0).await].map(node);
+                let gateway = [node(cluster.gateways(merger.region())[0])];
+                pattern.sever(&gateway, &leaders);
+                pattern.sever(&leaders, &gateway);
             }
             Self::TwoDistantRegions => {
                 let away = all.iter().filter(|node| regions[**node] == Region(1));
@@ -68,11 +76,11 @@ impl Incident {
     }
 }
 
-/// As some hub of this region has it.
-async fn leader(sim: &Sim, region: Region, of: fn(&HubStatus) -> Option<Peer>) -> Peer {
-    let (hub, mut leader) = (Peer::Hub { region, lane: Default::default() }, None);
+/// Of a replica's own group, or with `nth` at 1, of the merger.
+async fn leader(sim: &Sim, replica: Peer, nth: usize) -> Peer {
+    let mut leader = None;
     sim.until(|world| {
-        leader = if let Some(Status::Hub(hub)) = world.status(hub) { of(hub) } else { None };
+        leader = world.status(replica).and_then(|status| status.groups().nth(nth)?.leader);
         leader.is_some()
     })
     .await;

@@ -1,0 +1,68 @@
+# A leader is judged by what it could get done
+
+**The problem.** An independent review stopped healthy regions with one or two sick machines, once hubs and stripes were on
+separate nodes. Each time some leader had its quorum and could not do its work. Five rules moved a leader (distance,
+starvation, lateness, a trailing disk, a full disk), each written for one incident, and none for these. Every timeout
+was also a constant, so two regions 640 ms apart could not elect anybody.
+
+**How we know now.** [The simulator](../crates/sim/src/grey/mod.rs) breaks and slows links in any pattern, on random layouts. It works
+out who is owed progress [from the pattern alone](../crates/sim/src/grey/owed.rs), and holds every such gateway to 3 s plus five round
+trips. On the old code 118 of the first 400 seeds failed, and 63 of those could not even found their cluster. Three of the review's four
+cases failed on 40 seeds of 40. The fourth, a leader 334 ms from everybody, failed on one.
+
+## Options
+
+Only the last was built.
+
+- **More rules.** The review's cases would have taken two, and the simulator's patterns an unknown number.
+- **Route every message round a broken link,** as overlay networks do, so that a partial partition is no partition. It needs link state among
+  all nodes and up to three hops, and does nothing for a slow leader or a full disk. And votes would reach a machine that has lost its address.
+- **One measure of [fitness](../crates/protocol/src/fitness.rs), and a relay for gateways alone.** Chosen.
+
+It is enough because quorums overlap. If some machines all reach each other and hold a quorum of each group, then any leader hears
+one of them, and that one has no obstacle. So the leader can always hand over in one step, and no replica needs to know the whole
+pattern. Gateways are the exception, since they are in no group: two may each reach replicas that the other cannot. They
+[find their own way](../crates/gateway/src/routes.rs), through another replica.
+
+Fitness is obstacles first (no quorum, a disk that cannot write, inputs that are missing), then latency, then lateness. For
+the merger, "missing" is measured by [the blocks that a voter could commit](../crates/log/src/shortfall.rs), so it covers causes that
+nobody has thought of. Stretching the paces of a late group is gone: it had never been measured apart.
+
+## Time
+
+Silence needs no scaling, since heartbeats come in a steady stream at any distance. Waits for an answer take
+[a measured round trip](../crates/replication/src/links.rs). But five round trips are few, and an election and its first commit took up to
+five by themselves. So:
+
+- a vote says where the voter's log ends, and the winner streams to it without probing;
+- the merger folds as soon as it is elected, from the last fold on its tape;
+- in a hand-over the successor checks that it is level, instead of the leader waiting to hear so;
+- a follower keeps its old source until the new one has sent something.
+
+A transaction's read must still be in the certifier's window when it is folded. At 2 s, through a store abroad, one expired
+twice running, so the window is 10 s instead of 5. Its limit of weight is the same. **At a load that fills that weight in less
+than about four round trips, distant transactions will still expire.**
+
+## Wrong guesses, each found by a seed
+
+- **That the nearest quorum is the one that commits.** Hubs that have lost their stripes answer pings and take no fold. Timed by them, each
+  leader resigned just before its first commit. The round trip is now to the nearest quorum that keeps up.
+- **That a leader may go back to work when its successor is late.** The successor then deposed it, and lacked the records to win. It now stops
+  inviting a round trip and a half before it stops waiting.
+- **That one pre-vote a round trip will do.** At 2 s, one that came a moment before a voter's loyalty ended cost a whole round.
+- **That a backlog should always wait for level voters.** With a distant one, a region stayed a round trip behind, and refused, for as long as the fault lasted.
+- **That a source should be given its own round trip to deliver.** A slow one then held up voters whose neighbours had the record.
+
+## Failover
+
+A leader is now replaced after 230 ms of silence, where it was 350 to 400. A heartbeat and a freeze of 100 ms make 200. In
+[the simulator](../crates/sim/tests/failover.rs), at 40 / 80 / 120 ms, the longest that a cold transaction waited after any one
+machine was killed or paused went from 651 ms to 424. About 80 ms of that came from one quirk: the library drops the whole of an append that starts among
+committed records. None of this has been timed on real machines.
+
+## What is left
+
+- A voter whose log ends in folds that no quorum can take refuses its vote to shorter logs. If it is needed for the only quorum,
+  nothing commits until their data can be had. That takes a lost region, a lost hub and a lost stripe replica at once, and no seed has drawn it.
+- "Reaches another region" is taken to mean that a quorum of each group reaches a quorum of its twin. One working link is not enough.
+- The bound does not cover machines of one region that reach each other only slowly. Their timeouts stretch too, but a call crosses such links more than five times.
