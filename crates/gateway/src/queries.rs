@@ -24,6 +24,8 @@ use crate::slots::Slots;
 const ABROAD: Duration = Duration::from_millis(200);
 /// The least time before a query is repeated to a copy that is itself slow, or a costly one to any.
 const BUSY_PATIENCE: Duration = Duration::from_millis(500);
+/// Enough for two copies in each of three regions.
+const BRISK_TRIES: u32 = 6;
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum Address {
@@ -302,7 +304,10 @@ impl Pending {
         });
         let journey = if copy.region() == home { Duration::ZERO } else { ABROAD };
         // Backing off keeps a store that is merely busy from being asked ever more often.
-        self.ask_again_at = now + patience * (1 << self.last.1.min(8)) + journey;
+        let backoff = patience * (1 << self.last.1.min(8)) + journey;
+        // But most copies may be out of reach, and the one that is not must have its turn soon.
+        let most = patience.max(BUSY_PATIENCE) * (1 << (self.last.1 / BRISK_TRIES).min(8));
+        self.ask_again_at = now + backoff.min(most);
         (self.last, self.asked_at, self.phase) = ((copy, self.last.1 + 1), now, Phase::Asked);
         let asked = Asked { patience: self.deadline - now, ..self.asked.clone() };
         outbox.entry(copy).or_default().push(asked);

@@ -25,7 +25,7 @@ pub struct Shortfall {
     voters: Vec<Peer>,
     electorate: Electorate,
     /// For each region.
-    reach: Vec<(BlockNumber, Lag)>,
+    reach: Vec<Lag>,
     /// For each voter and then each region: how it keeps up with what this one is ready for.
     lags: Vec<Vec<Lag>>,
 }
@@ -33,17 +33,25 @@ pub struct Shortfall {
 /// Times how long one place in a log takes to catch up with another.
 #[derive(Clone, Copy, Debug, Default)]
 struct Lag {
+    at: BlockNumber,
     goal: BlockNumber,
     since: Instant,
 }
 
 impl Lag {
-    fn measure(&mut self, now: Instant, behind: BlockNumber, ahead: BlockNumber) -> Duration {
+    /// A backlog comes to each voter at a pace of its own, so in one, any progress will do.
+    fn measure(
+        &mut self,
+        now: Instant,
+        [at, ahead]: [BlockNumber; 2],
+        is_backlog: bool,
+    ) -> Duration {
         // Whoever set the goal may since have lost what it had.
         self.goal = self.goal.min(ahead);
-        if behind >= self.goal {
-            *self = Self { goal: ahead, since: now };
+        if at >= self.goal || (is_backlog && at > self.at) {
+            (self.goal, self.since) = (ahead, now);
         }
+        self.at = at;
         now - self.since
     }
 }
@@ -62,7 +70,7 @@ impl Shortfall {
 
     /// For each region.
     pub fn reach(&self) -> Vec<BlockNumber> {
-        self.reach.iter().map(|(reach, _)| *reach).collect()
+        self.reach.iter().map(|reach| reach.at).collect()
     }
 
     /// Call it every heartbeat, with how far this voter is `ready` in each region's log.
@@ -80,27 +88,24 @@ impl Shortfall {
             report => report.map_or(&[][..], |report| &report.ready),
         };
         let all_ready: Vec<&[BlockNumber]> = (0..reports.len()).map(ready_of).collect();
-        let to_quorum = self.working_quorum(now, ready, &all_ready, links);
+        let to_quorum = self.working_quorum(now, ready, &all_ready, links, backlogs);
         let nearest = || self.electorate.round_trip(|at| links.round_trip(self.voters[at]));
         let patience = PATIENCE + to_quorum.or_else(nearest).unwrap_or_default();
 
         let mut missing = 0;
-        for ((region, (last, lag)), own) in (0..).map(Region).zip(&mut self.reach).zip(ready) {
+        for ((region, lag), own) in (0..).map(Region).zip(&mut self.reach).zip(ready) {
             let ready_at = |at: usize| all_ready[at].get(region.index()).map(|it| *it.min(own));
             let is_committable = |block: &BlockNumber| {
                 self.electorate.includes_quorum(|at| ready_at(at) >= Some(*block))
             };
             let reach = (0..reports.len()).filter_map(ready_at).filter(is_committable).max();
             let reach = reach.unwrap_or_default();
-            // A backlog comes to each region at a pace of its own, so any progress will do.
-            if reach > *last && region != self.me.region() && backlogs.has_backlog(region) {
-                *lag = Lag::default();
-            }
+            let is_backlog = region != self.me.region() && backlogs.has_backlog(region);
             let others = reports.iter().flatten().filter_map(|it| it.reach.get(region.index()));
             let best = others.copied().fold(*own, BlockNumber::max);
-            missing += u16::from(lag.measure(now, reach, best) >= patience);
-            *last = reach;
+            missing += u16::from(lag.measure(now, [reach, best], is_backlog) >= patience);
         }
+        let missing = missing.max(u16::from(to_quorum.is_none()));
         Inputs { missing, to_quorum, ..Inputs::default() }
     }
 
@@ -112,10 +117,14 @@ impl Shortfall {
         own: &[BlockNumber],
         all_ready: &[&[BlockNumber]],
         links: &Links,
+        backlogs: &Backlogs,
     ) -> Option<Duration> {
         let round_trip = |((voter, lags), theirs): ((&Peer, &mut Vec<Lag>), &&[BlockNumber])| {
-            let each = lags.iter_mut().zip(theirs.iter().zip(own));
-            let lag = each.map(|(lag, (theirs, own))| lag.measure(now, *theirs, *own)).max()?;
+            let each = (0..).map(Region).zip(lags).zip(theirs.iter().zip(own));
+            let lags = each.map(|((region, lag), (theirs, own))| {
+                lag.measure(now, [*theirs, *own], backlogs.has_backlog(region))
+            });
+            let lag = lags.max()?;
             links.round_trip(*voter).filter(|round_trip| lag < PATIENCE + *round_trip)
         };
         let voters = self.voters.iter().zip(&mut self.lags).zip(all_ready);

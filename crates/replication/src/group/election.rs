@@ -7,7 +7,7 @@
 //! A leader's heartbeats come in a steady stream however far away it is, so silence is timed alike
 //! at any distance. Whatever waits for an answer also allows for the measured round trip.
 
-use std::cmp::Reverse;
+use std::cmp::{Ordering, Reverse};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -202,13 +202,29 @@ impl Group {
             *first = (request.term, now);
         }
         let has_had_its_turn = now - first.1 > SILENCE + self.campaign_time();
-        let is_hopeless = |at: usize| self.members[at].fitness.obstacles.lacks_quorum;
-        if has_had_its_turn || (is_hopeless(rival) && !is_hopeless(self.me)) {
-            return self.step(request);
+        let theirs = self.members[rival].fitness.obstacles.cmp(&self.fitness().obstacles);
+        match theirs {
+            _ if has_had_its_turn || request.term <= self.term() => self.step(request),
+            // It will ask again, should nobody fitter be able to win.
+            Ordering::Greater => {}
+            Ordering::Less => {
+                self.step(request);
+                self.withdraw();
+                self.timer.awaits_votes_until = now + self.campaign_time();
+            }
+            Ordering::Equal => {
+                self.give_way(now, rival, &request);
+                self.step(request);
+                self.await_candidate(now);
+            }
         }
-        self.give_way(now, rival, &request);
-        self.step(request);
-        self.await_candidate(now);
+    }
+
+    fn withdraw(&mut self) {
+        let raft = &mut self.node.raft;
+        if raft.state == StateRole::PreCandidate {
+            raft.become_follower(raft.term, INVALID_ID);
+        }
     }
 
     /// If it has just granted a pre-vote. The candidate is silent until its own vote is synced, and
@@ -225,16 +241,13 @@ impl Group {
     /// Two that stand within a round trip of each other would both pass the pre-vote, and then
     /// split the vote. So the one with the worse log, or else the later place, withdraws.
     fn give_way(&mut self, now: Instant, rival: usize, request: &RaftMessage) {
-        let raft = &mut self.node.raft;
+        let raft = &self.node.raft;
         let mine = (raft.raft_log.last_term(), raft.raft_log.last_index(), Reverse(self.me));
-        if raft.state == StateRole::PreCandidate
-            && request.term > raft.term
-            && (request.log_term, request.index, Reverse(rival)) > mine
-        {
-            raft.become_follower(raft.term, INVALID_ID);
+        if (request.log_term, request.index, Reverse(rival)) > mine {
+            self.withdraw();
         }
         // The rival asks for votes only once it has synced its own, and may not need this one's.
-        let timer = &mut self.timer;
+        let (raft, timer) = (&self.node.raft, &mut self.timer);
         if raft.leader_id == INVALID_ID && request.term > raft.term.max(timer.yielded) {
             timer.yielded = request.term;
             timer.awaits_votes_until = timer.awaits_votes_until.max(now + 2 * timer.sync_time);

@@ -170,16 +170,15 @@ impl Group {
     /// How long a member must keep its advantage.
     fn patience(&self, advantage: Advantage, member: usize) -> Duration {
         let Member { round_trip, fitness, .. } = self.members[member];
-        STEADY
-            + match advantage {
-                // An obstacle may pass by itself in less time than a slower leader would cost.
-                Advantage::FewerObstacles => {
-                    round_trip.unwrap_or_default() / 2
-                        + fitness.latency.saturating_sub(self.fitness().latency)
-                }
-                // A change takes round trips, so at a distance it is seldom worth one.
-                Advantage::LessLatency | Advantage::MorePunctual => fitness.latency,
-            }
+        let more = match advantage {
+            // An obstacle may pass by itself in less time than a slower leader would cost.
+            // A latency is about four round trips.
+            Advantage::FewerObstacles => (round_trip.unwrap_or_default() / 2)
+                .saturating_add(fitness.latency.saturating_sub(self.fitness().latency) / 4),
+            // A change takes round trips, so at a distance it is seldom worth one.
+            Advantage::LessLatency | Advantage::MorePunctual => fitness.latency,
+        };
+        STEADY.saturating_add(more)
     }
 
     fn fitter_member(&self, now: Instant) -> Option<(Advantage, usize)> {

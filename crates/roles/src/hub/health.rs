@@ -10,8 +10,9 @@ use meridian_model::{BlockNumber, FoldNumber, Instant};
 use meridian_protocol::Health;
 
 const CUT_OFF_AFTER: Duration = Duration::from_millis(700);
-/// Each is a time and a number of round trips. This one is long enough for a change of leader.
-const BEHIND_AFTER: (Duration, u32) = (Duration::from_secs(2), 5);
+/// Each is a time and a number of round trips. This one outlasts a change of leader, and the
+/// measuring of a round trip that has suddenly grown to 2 s.
+const BEHIND_AFTER: (Duration, u32) = (Duration::from_millis(2_500), 5);
 /// Lower than `BEHIND_AFTER`, so that a region on the edge does not flap.
 const LEVEL_WITHIN: (Duration, u32) = (Duration::from_millis(500), 2);
 
