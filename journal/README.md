@@ -60,6 +60,7 @@ describes the code as it was then. [ARCHITECTURE.md](../ARCHITECTURE.md) describ
 - [transport-and-threads](transport-and-threads.md): a task for each role and link. *Beyond one core, superseded by seats-and-rounds.*
 - [wake-ups](wake-ups.md): half as many messages for each fold, block and batch. *Its paces were set again in the-tail.*
 - [seats-and-rounds](seats-and-rounds.md): a role keeps to one thread, and a busy thread works in rounds.
+- [gateway-threads](gateway-threads.md): a busy gateway spills its sessions to other threads, transactions last.
 - [the-tail](the-tail.md): what made the slowest transactions slow.
 - [hedged-gets](hedged-gets.md): two copies, a second try within milliseconds, and a feed that hurries for a search.
 - [cost-of-a-call](cost-of-a-call.md): a call costs the cold memory that it touches.

@@ -7,6 +7,7 @@
 #![allow(clippy::disallowed_methods, reason = "this crate does IO")]
 
 mod allowance;
+mod balancer;
 #[cfg(feature = "fake")]
 pub mod fake;
 mod gate;
@@ -24,6 +25,7 @@ mod watch;
 use std::sync::Arc;
 
 use axum::Router;
+pub use balancer::Balancer;
 pub use gate::Gate;
 pub use listen::{CONNECTION_BYTES, serve};
 use meridian_model::Cluster;

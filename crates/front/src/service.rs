@@ -15,6 +15,7 @@ use meridian_model::{Cluster, Key};
 use tokio::sync::oneshot;
 
 use crate::allowance::{Allowance, Charge, Fee, Postage, stamped};
+use crate::balancer::Balancer;
 use crate::offload::Offload;
 use crate::outbox::{self, Outbox};
 use crate::pass::Pass;
@@ -35,6 +36,11 @@ pub trait Service: Send + Sync + 'static {
 
     /// Hears of a call that was answered with an error, and never became a job.
     fn turned_away(&self, _call: &Call, _code: Code) {}
+
+    /// Without one, a session stays on the thread that accepted it.
+    fn balancer(&self) -> Option<&Balancer> {
+        None
+    }
 }
 
 impl<F: Fn(Job) + Send + Sync + 'static> Service for F {

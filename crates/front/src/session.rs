@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::task::Waker;
 
 use meridian_api::proto::SESSION_REQUESTS;
-use meridian_model::api::{Error, Request};
+use meridian_model::api::{Call, Error, Request};
 
 use crate::allowance::Postage;
 use crate::outbox::Outbox;
@@ -15,18 +15,22 @@ use crate::service::{Answer, Caller, Front, Job, Ping};
 
 /// Answers are gathered for one write until they have about this much.
 const MESSAGE_BYTES: usize = 64 << 10;
+/// A session runs transactions, if one was among its last so many calls.
+const RECENT_CALLS: u8 = 64;
 
 pub(crate) struct Session {
     pub front: Arc<Front>,
     unanswered: usize,
     /// A ping is with the service. Its answer will do for any that come meanwhile.
     pinged: bool,
+    calls_since_transaction: u8,
     outbox: Arc<Outbox>,
 }
 
 impl Session {
     pub(crate) fn new(front: Arc<Front>) -> Self {
-        Self { outbox: front.outbox(), front, unanswered: 0, pinged: false }
+        let (outbox, calls_since_transaction) = (front.outbox(), RECENT_CALLS);
+        Self { outbox, front, unanswered: 0, pinged: false, calls_since_transaction }
     }
 
     /// A full session should read on until it meets a request, so that pings get through.
@@ -38,10 +42,18 @@ impl Session {
         self.unanswered == 0 && !self.pinged
     }
 
+    pub(crate) fn runs_transactions(&self) -> bool {
+        self.calls_since_transaction < RECENT_CALLS
+    }
+
     pub(crate) fn start(&mut self, tag: u64, wire_bytes: usize, request: Result<Request, Error>) {
         self.unanswered += 1;
         match request {
             Ok(request) => {
+                self.calls_since_transaction = match request.call {
+                    Call::Transact { .. } => 0,
+                    _ => self.calls_since_transaction.saturating_add(1),
+                };
                 let caller = Caller::Session { outbox: self.outbox.clone(), tag };
                 self.front.submit(request, wire_bytes, caller);
             }

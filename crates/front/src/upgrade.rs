@@ -1,4 +1,5 @@
-//! A session on an upgraded HTTP/1.1 connection. The connection's own task runs all of it.
+//! A session on an upgraded HTTP/1.1 connection. One task runs all of it, on the thread that the
+//! [`Balancer`] gives it.
 
 use std::future::poll_fn;
 use std::mem::MaybeUninit;
@@ -22,8 +23,10 @@ use meridian_model::api::Error;
 use meridian_model::cost;
 use meridian_trust::Stream;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::task::JoinSet;
 
 use crate::allowance::{Charge, Postage};
+use crate::balancer::{Balancer, Spill};
 use crate::http::Failure;
 use crate::service::Front;
 use crate::session::Session;
@@ -54,6 +57,7 @@ pub(crate) async fn accept(
 
 impl Upgrade {
     pub(crate) async fn run(self) -> Result<(), BoxError> {
+        let service = Arc::clone(&self.front.service);
         let mut connection = {
             let parts = downcast::<TokioIo<Stream>>(self.connection.await?);
             let parts = parts.map_err(|_| "the connection is not one of ours")?;
@@ -61,7 +65,18 @@ impl Upgrade {
             connection.admit(&parts.read_buf)?;
             connection
         };
-        poll_fn(|context| connection.poll(context)).await
+        let Some(balancer) = service.balancer() else {
+            return poll_fn(|context| connection.poll(context)).await;
+        };
+        // The set stops its task if this one is stopped, which is how a connection is hung up on.
+        let (spill, mut task) = (balancer.deal(), JoinSet::new());
+        let mut next = Some(Box::new(connection));
+        while let Some(connection) = next {
+            let thread = connection.thread(balancer, spill);
+            task.spawn_on(connection.serve_on(thread, spill), balancer.runtime(thread));
+            next = task.join_next().await.expect("it has a task")??;
+        }
+        Ok(())
     }
 }
 
@@ -97,6 +112,27 @@ impl Connection {
             sent: 0,
             postage: Vec::new(),
         }
+    }
+
+    fn thread(&self, balancer: &Balancer, spill: Spill) -> usize {
+        balancer.thread_for(spill, self.session.runs_transactions())
+    }
+
+    /// Gives itself back if it is to go on elsewhere.
+    async fn serve_on(
+        mut self: Box<Self>,
+        thread: usize,
+        spill: Spill,
+    ) -> Result<Option<Box<Self>>, BoxError> {
+        let service = Arc::clone(&self.session.front.service);
+        let balancer = service.balancer().expect("it chose this thread");
+        // With no descriptor to spare it still works, but is woken through its last thread.
+        let _ = self.socket.move_here();
+        let is_moving = poll_fn(|context| match self.poll(context) {
+            Poll::Pending if self.thread(balancer, spill) != thread => Poll::Ready(Ok(true)),
+            polled => polled.map_ok(|()| false),
+        });
+        Ok(is_moving.await?.then_some(self))
     }
 
     fn poll(&mut self, context: &mut Context<'_>) -> Poll<Result<(), BoxError>> {

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use axum::Router;
-use meridian_front::{Gate, Job, Service};
+use meridian_front::{Balancer, Gate, Job, Service};
 use meridian_model::api::{Call, Code};
 use meridian_model::{Cluster, Peer};
 use meridian_protocol::Order;
@@ -198,7 +198,8 @@ fn start(
     Ok((Arc::new(Admin { cluster, index, transport, metrics, space, is_stopping, pages }), queues))
 }
 
-/// A connection stays with the front that accepted it, which is the first to have time.
+/// A connection stays with the front that accepted it, which is the first to have time. A session
+/// goes where the balancer says.
 fn serve_clients(
     admin: &Arc<Admin>,
     listener: TcpListener,
@@ -206,11 +207,11 @@ fn serve_clients(
     cores: usize,
     queues: Queues,
 ) -> Result<()> {
-    let (listener, routes) = (listener.into_std()?, routes(admin, console, queues));
-    let most = queues.clients / Seat::fronts(cores).count();
+    let (listener, routes) = (listener.into_std()?, routes(admin, console, cores, queues));
+    let most = queues.clients / Seat::acceptors(cores).len();
     let plain = || Gate::plain(&admin.cluster.nodes()[admin.index].api);
     let gate = admin.transport.keyring.clone().map_or_else(plain, Gate::secured);
-    for seat in Seat::fronts(cores) {
+    for seat in Seat::acceptors(cores) {
         let runtime = admin.transport.threads.runtime(seat);
         let _inside = runtime.enter();
         let listener = TcpListener::from_std(listener.try_clone()?)?;
@@ -219,12 +220,13 @@ fn serve_clients(
     Ok(())
 }
 
-fn routes(admin: &Arc<Admin>, console: Router, queues: Queues) -> Router {
+fn routes(admin: &Arc<Admin>, console: Router, cores: usize, queues: Queues) -> Router {
     let mut inboxes = admin.transport.inboxes.iter();
     let Some((_, gateway)) = inboxes.find(|(peer, _)| matches!(peer, Peer::Gateway { .. })) else {
         return admin.routes();
     };
-    let service = Desk { gateway: Arc::clone(gateway), calls: admin.metrics.calls.clone() };
+    let (calls, balancer) = (admin.metrics.calls.clone(), admin.transport.threads.balance(cores));
+    let service = Desk { gateway: Arc::clone(gateway), calls, balancer };
     let api = meridian_front::router(Arc::clone(&admin.cluster), service, queues.calls);
     admin.routes().merge(api).merge(console)
 }
@@ -233,6 +235,7 @@ fn routes(admin: &Arc<Admin>, console: Router, queues: Queues) -> Router {
 struct Desk {
     gateway: Arc<Inbox>,
     calls: CallMetrics,
+    balancer: Option<Arc<Balancer>>,
 }
 
 impl Service for Desk {
@@ -242,6 +245,10 @@ impl Service for Desk {
 
     fn turned_away(&self, call: &Call, code: Code) {
         self.calls.turned_away(call, code);
+    }
+
+    fn balancer(&self) -> Option<&Balancer> {
+        self.balancer.as_deref()
     }
 }
 

@@ -8,11 +8,15 @@
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 use std::io;
+use std::sync::Arc;
 use std::time::Duration;
 
+use meridian_front::Balancer;
 use meridian_model::{Cluster, Peer, StoreKind};
+use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
 use tokio::runtime::{Builder, Handle, Runtime};
+use tokio::time::{Instant, sleep};
 
 use crate::failure::spawn_thread;
 use crate::pace::Pace;
@@ -24,8 +28,13 @@ const FRONT_ROUND: Duration = Duration::from_micros(500);
 const KV_ROUND: Duration = Duration::from_millis(1);
 const STRIPE_ROUND: Duration = Duration::from_micros(1_500);
 const BACK_ROUND: Duration = Duration::from_millis(5);
-/// A node has a thread for client connections for every so many cores.
-const CORES_PER_FRONT: usize = 4;
+/// A gateway's own thread is full before this many others are, reading and writing for it.
+const MOST_SPARE_FRONTS: usize = 8;
+/// With more cores than this, the gateway's own thread accepts no connections, and so is spared
+/// handshakes, HTTP and gRPC. With fewer, the wake-ups would cost more than that gives.
+const FEW_CORES: usize = 4;
+/// How often the load on a gateway's own thread is looked at.
+const BALANCE_EVERY: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum Seat {
@@ -70,8 +79,14 @@ impl Seat {
         seats
     }
 
-    pub(crate) fn fronts(cores: usize) -> impl Iterator<Item = Self> {
-        (0..cores.div_ceil(CORES_PER_FRONT)).map(Self::Front)
+    /// Those besides the main one. They sleep until they are given connections.
+    fn spare_fronts(cores: usize) -> impl Iterator<Item = Self> {
+        (1..=(cores / 2).min(MOST_SPARE_FRONTS)).map(Self::Front)
+    }
+
+    /// The fronts that accept clients' connections.
+    pub(crate) fn acceptors(cores: usize) -> Vec<Self> {
+        if cores > FEW_CORES { Self::spare_fronts(cores).collect() } else { vec![Self::MAIN] }
     }
 
     pub(crate) fn runtime(self) -> io::Result<Runtime> {
@@ -107,7 +122,8 @@ impl Threads {
     pub(crate) fn start(cluster: &Cluster, host: usize, cores: usize) -> io::Result<Self> {
         let seats = Seat::plan(cluster);
         let mut running = BTreeMap::from([(Seat::MAIN, Handle::current())]);
-        for seat in cluster.hosted_by(host).map(|peer| seats[&peer]).chain(Seat::fronts(cores)) {
+        let roles = cluster.hosted_by(host).map(|peer| seats[&peer]);
+        for seat in roles.chain(Seat::spare_fronts(cores)) {
             if let Entry::Vacant(vacant) = running.entry(seat) {
                 let runtime = seat.runtime()?;
                 vacant.insert(runtime.handle().clone());
@@ -125,6 +141,25 @@ impl Threads {
     /// Of one of this node's seats.
     pub(crate) fn runtime(&self, seat: Seat) -> &Handle {
         &self.running[&seat]
+    }
+
+    /// Starts to share a gateway's sessions among the fronts, if there are several.
+    pub(crate) fn balance(&self, cores: usize) -> Option<Arc<Balancer>> {
+        let main = self.runtime(Seat::MAIN);
+        let spares = Seat::spare_fronts(cores).map(|seat| self.runtime(seat).clone());
+        let balancer = Arc::new(Balancer::new(main.clone(), spares)?);
+        main.spawn(report_load(Arc::clone(&balancer)));
+        Some(balancer)
+    }
+}
+
+/// Of the thread that it runs on. Waiting for a core is no load, since more threads would not help.
+async fn report_load(balancer: Arc<Balancer>) {
+    let cpu_time = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default();
+    loop {
+        let (since, used) = (Instant::now(), cpu_time());
+        sleep(BALANCE_EVERY).await;
+        balancer.observe(cpu_time().saturating_sub(used).div_duration_f64(since.elapsed()));
     }
 }
 

@@ -6,10 +6,11 @@ use std::time::Duration;
 use meridian_freight::Freight;
 use meridian_front::{Job, Responder};
 use meridian_gateway::CallId;
-use meridian_model::api::{Call, Code, Error};
+use meridian_model::api::{Call, Code, Error, Request};
 use meridian_model::{Instant, Lookup};
 use meridian_protocol::{Boot, Role};
 
+use super::backlog::Backlog;
 use super::{Clock, Host, Tenant};
 use crate::failure::Failure;
 use crate::inbox::Mail;
@@ -22,10 +23,20 @@ pub(super) struct Gateway {
     role: meridian_gateway::Gateway,
     /// The front bounds these, and the role finishes each by its timeout.
     callers: Lookup<u64, (Responder, CallKind, Instant)>,
+    backlog: Backlog<Responder>,
     calls: u64,
     check_at: Instant,
     clock: Clock,
     metrics: CallMetrics,
+}
+
+impl Gateway {
+    fn start(&mut self, now: Instant, came: Instant, request: Request, caller: Responder) {
+        self.calls += 1;
+        let holder = caller.holder();
+        self.callers.insert(self.calls, (caller, CallKind::of(&request.call), came));
+        self.role.call_as(now, CallId(self.calls), holder, request);
+    }
 }
 
 impl Tenant for Gateway {
@@ -37,6 +48,7 @@ impl Tenant for Gateway {
         Ok(Self {
             role,
             callers: Lookup::default(),
+            backlog: Backlog::new(),
             calls: 0,
             check_at: clock.now(),
             clock,
@@ -60,12 +72,20 @@ impl Tenant for Gateway {
                     self.metrics.turned_away(&request.call, Code::Invalid);
                     return caller.send(Err(Error::invalid(error.to_string())));
                 }
-                self.calls += 1;
-                let holder = caller.holder();
-                self.callers.insert(self.calls, (caller, CallKind::of(&request.call), now));
-                self.role.call_as(now, CallId(self.calls), holder, request);
+                if let Some((request, caller)) = self.backlog.offer(now, request, caller) {
+                    self.start(now, now, request, caller);
+                }
             }
         }
+    }
+
+    fn catch_up(&mut self, now: Instant) -> bool {
+        let mut backlog = std::mem::replace(&mut self.backlog, Backlog::new());
+        backlog
+            .take(now)
+            .for_each(|(came, request, caller)| self.start(now, came, request, caller));
+        self.backlog = backlog;
+        !self.backlog.is_empty()
     }
 
     fn dispatch(&mut self) {

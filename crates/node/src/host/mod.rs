@@ -1,5 +1,6 @@
 //! Runs one role: takes its mail, steps it, ticks it, and carries out its effects.
 
+mod backlog;
 mod gateway;
 mod replica;
 mod store;
@@ -54,6 +55,11 @@ trait Tenant: Send + Sized + 'static {
 
     /// Takes mail that only this kind of role is sent.
     fn take(&mut self, _now: Instant, _mail: Mail) {}
+
+    /// Takes up some of the mail that it has put off. True if there is more, for the next turn.
+    fn catch_up(&mut self, _now: Instant) -> bool {
+        false
+    }
 
     /// Passes on what a tick has produced besides effects.
     fn dispatch(&mut self) {}
@@ -256,8 +262,9 @@ fn turn(
             Mail::Call(_) | Mail::Done(_) => tenant.take(now, mail),
         }
     }
+    let has_more = tenant.catch_up(now);
     tenant.role().step(now, Input::Tick, effects);
-    tenant.role().wake_at()
+    if has_more { now } else { tenant.role().wake_at() }
 }
 
 async fn blocking<T: Send + 'static>(
