@@ -103,6 +103,20 @@ def leaders_lose_the_way_abroad(op):
         harm.endure()
 
 
+def stripes_are_held_back(op):
+    """First one leader is not heard abroad. Then none is, and the leaders change with batches in hand."""
+    harm, region = Harm(op), a_busy_region(op)
+    for other in others(region):
+        harm.part(leaders_in(op, region)[-1], other, "mute")
+    harm.endure()
+    for node, other in itertools.product(op.demo.hosts("stripe", region), others(region)):
+        op.fault("slow_link", f"{node}:{other}", 300)
+    for target in ("stripe", "log"):
+        op.wait(1, 2)
+        op.revive(*op.fault("kill", f"{region}/{target}"))
+        op.hold(*others(region))
+
+
 def leaders_fall_sick(op):
     """Half of the time another link fails in the same region."""
     ailments = [("slow_disk", 80), ("slow_disk", 700), ("slow_disk", 20_000), ("slow_link", 350)]
@@ -161,8 +175,15 @@ AILMENTS = [
     leaders_lose_some_neighbours,
     links_break_at_random,
     leaders_lose_the_way_abroad,
+    stripes_are_held_back,
     leaders_fall_sick,
     regions_drift_apart,
     a_region_is_destroyed_with_batches_held_back,
     a_region_is_restored_from_copies,
 ]
+# A regional ack lets its stripe's batches into a block at once, so with many of them none is ever held back.
+REGIONAL_SHARES = {
+    stripes_are_held_back: 0,
+    leaders_lose_the_way_abroad: 0.02,
+    a_region_is_destroyed_with_batches_held_back: 0.05,
+}

@@ -48,6 +48,8 @@ class Client:
     def submit(self, kind, sent, **notes):
         """Sends a new request. Some race a copy of themselves, and some are sent again later."""
         sent = {**sent, "id": self.stamp()}
+        if sent.get("ack") == "regional" and self.random.random() >= self.town.regional_share:
+            sent["ack"] = "global"
         twin = self.random.random() < 0.05 and self.race(kind, sent)
         row = self.call(kind, sent, **notes)
         self.first_sends.append({**row, "sent": sent})
@@ -240,6 +242,8 @@ class Town:
 
     def __init__(self, regions, opened_at):
         self.opened_at = self.position = opened_at
+        # Of the writes that would ask for a regional ack, how many do.
+        self.regional_share = 1
         self.board, self.closed, self.served_at = {}, threading.Event(), dict.fromkeys(regions, 0)
 
 

@@ -35,10 +35,11 @@ class Pulse:
         self.path = cluster.file.with_name("pulse.jsonl")
 
     @contextlib.contextmanager
-    def taken(self):
+    def taken(self, has_regional_acks):
         cluster, record = self.cluster, self.record
         orders = {"binary": cluster.binary, "file": str(cluster.file), "tokens": cluster.tokens}
         orders |= {"word": record.word, "began": record.began, "name": next(record.numbers)}
+        orders["services"] = [it for it in SERVICES if has_regional_acks or it != "regional"]
         with open(self.path, "a") as out:
             words = [sys.executable, __file__]
             process = subprocess.Popen(words, stdin=subprocess.PIPE, stdout=out, text=True)
@@ -163,7 +164,7 @@ def main():
     cluster.load()
     cluster.tokens, cluster.socket_timeout = orders["tokens"], TIMEOUT_SECONDS + 2
     threading.excepthook = lambda it: record.add("crash", text=f"a pulse: {it.exc_value!r}")
-    pairs = itertools.product(cluster.regions, SERVICES)
+    pairs = itertools.product(cluster.regions, orders["services"])
     callers = [Caller(cluster, record, orders["name"], *pair) for pair in pairs]
     threads = [started(caller.work, closed) for caller in callers]
     started(watch_the_machine, cluster.file.parent, record, closed)

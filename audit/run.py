@@ -8,7 +8,7 @@ import sys
 import tempfile
 from pathlib import Path
 
-from ailments import AILMENTS
+from ailments import AILMENTS, REGIONAL_SHARES
 from check import judge
 from demo import Demo
 from faults import STORIES, Operator
@@ -25,7 +25,8 @@ def tell_stories(op, stories, pulse):
     for story in stories:
         # A pulse could not follow a change of secrets.
         is_rekeyed = story is the_authority_is_replaced
-        with contextlib.nullcontext() if is_rekeyed else pulse.taken():
+        share = op.town.regional_share = REGIONAL_SHARES.get(story, 1)
+        with contextlib.nullcontext() if is_rekeyed else pulse.taken(share == 1):
             op.wait(1, 3)
             op.note(f"== {story.__name__}")
             story(op)
