@@ -7,7 +7,6 @@
 mod backlog;
 mod closings;
 mod formats;
-mod head_start;
 mod layout;
 mod merger;
 mod pacer;
@@ -19,7 +18,6 @@ mod witnesses;
 pub use backlog::Backlogs;
 pub use closings::Closings;
 pub use formats::describe_formats;
-pub use head_start::{BatchWait, HeadStart};
 pub use layout::{Case, Docket, Outline, lay_out};
 pub use merger::{MOST_FOLD_BYTES, Merger, Supply};
 pub use sequencer::{PROPOSALS_BYTES, Sequencer};

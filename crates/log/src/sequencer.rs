@@ -1,9 +1,7 @@
 //! Seals a region's blocks: the proposals that have arrived, and how far each stripe has grown.
 //!
-//! A block names only what its stripes have committed, so a sealed block is a durable prefix of
+//! A block names only what its stripes have committed and released, so a sealed block is a durable prefix of
 //! the regional log. A stripe that is silent simply does not grow, and holds nobody up.
-//!
-//! While there are transactions, batches are given a [`HeadStart`] on their block.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -14,14 +12,12 @@ use meridian_protocol::{Denial, Effect, Message, Report, SendTo, Submission, Tic
 use meridian_replication::{DiskQueue, Group};
 use serde::{Deserialize, Serialize};
 
+use crate::Outline;
 use crate::pacer::{self, Pacer};
-use crate::{HeadStart, Outline};
 
 /// The least time between blocks when somebody waits on a proposal, and when only stripes grew.
 const PACE: Duration = Duration::from_millis(3);
 const QUIET_PACE: Duration = Duration::from_millis(12);
-/// Batches are given their head start for this long after the last proposal.
-const BUSY_FOR: Duration = Duration::from_secs(1);
 const UNSEALED_BLOCKS: u64 = 4;
 /// A block takes proposals until they [cost](Outline::cost) this much.
 const BLOCK_BYTES: usize = 2 << 20;
@@ -76,34 +72,28 @@ impl Lead {
 struct StripeNews {
     /// What may be sealed.
     length: Length,
-    /// Later lengths, and when each will have had its head start.
-    ahead: VecDeque<(Instant, Length)>,
     /// Its leader, while a regional ack waits there; and what that leader was last told.
     awaiting: Option<(Peer, Option<Length>)>,
 }
 
 pub struct Sequencer {
     pub group: Group,
-    pub head_start: HeadStart,
     region: Region,
     applied: Index,
     sum: Sum,
     stripes: Vec<StripeNews>,
     lead: Option<Lead>,
-    busy_until: Instant,
 }
 
 impl Sequencer {
     pub fn new(group: Group, region: Region, stripes: usize) -> Self {
         let mut sequencer = Self {
             group,
-            head_start: HeadStart::default(),
             region,
             applied: Index::ZERO,
             sum: Sum { lengths: vec![Length::default(); stripes], ..Sum::default() },
             stripes: vec![StripeNews::default(); stripes],
             lead: None,
-            busy_until: Instant::ZERO,
         };
         sequencer.apply();
         sequencer
@@ -140,19 +130,17 @@ impl Sequencer {
         self.lead.as_ref().map(count).unwrap_or_default()
     }
 
-    pub fn on_report(&mut self, now: Instant, from: Peer, stripe: Stripe, report: &Report) {
+    pub fn on_report(&mut self, from: Peer, stripe: Stripe, report: &Report) {
         let news = &mut self.stripes[stripe.index()];
         // What is sealed is there for ever, so a length that no stripe can have is left out.
-        let Length { batches, writes, bytes, turnovers } = report.length;
-        let last = news.ahead.back().map_or(news.length, |(_, length)| *length);
+        let Length { batches, writes, bytes, turnovers } = report.released;
+        let last = news.length;
         let is_possible = writes >= last.writes
             && (last.bytes..MOST_STRIPE_BYTES).contains(&bytes)
             && writes.0 <= bytes
             && turnovers <= batches.0;
         if batches > last.batches && is_possible {
-            let head_start =
-                if now < self.busy_until { self.head_start.length() } else { Duration::ZERO };
-            news.ahead.push_back((now + head_start, report.length));
+            news.length = report.released;
         }
         if report.leads.is_some() {
             news.awaiting = report.awaits_seal.then_some((from, None));
@@ -202,11 +190,6 @@ impl Sequencer {
             let Sum { time, lengths, .. } = self.sum.clone();
             self.lead = term.map(|term| Lead { term, lengths, time, ..Lead::default() });
         }
-        for news in &mut self.stripes {
-            while let Some((_, length)) = news.ahead.pop_front_if(|(due, _)| *due <= now) {
-                news.length = length;
-            }
-        }
         while let Some(lead) = self.lead.as_mut().filter(|lead| now >= lead.next_release())
             && let Some((_, heavy)) = lead.pacer.release(now)
         {
@@ -255,8 +238,7 @@ impl Sequencer {
         } else if growth(&lead.lengths, &self.stripes).next().is_some() {
             lead.sealed_at + QUIET_PACE
         } else {
-            let due = self.stripes.iter().filter_map(|news| Some(news.ahead.front()?.0)).min();
-            due.unwrap_or(Instant::NEVER).max(lead.sealed_at + QUIET_PACE)
+            Instant::NEVER
         }
     }
 
@@ -270,9 +252,6 @@ impl Sequencer {
         {
             budget += u64::from(proposal.budget);
             proposals.push(proposal);
-        }
-        if !proposals.is_empty() {
-            self.busy_until = now + BUSY_FOR;
         }
         lead.sealed += proposals.len() as u64;
         lead.queue_bytes = lead.queue.iter().map(|proposal| proposal.budget as usize).sum();

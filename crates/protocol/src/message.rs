@@ -74,8 +74,6 @@ pub enum Message {
     Ping(Ping),
     /// Between all the merger's voters, every heartbeat.
     Readiness(Readiness),
-    /// To a region's hubs, from one abroad: lately a block of yours waited this long for its batches.
-    BatchesLate(Duration),
 
     /// Judge to screen.
     Ask(Ask),
@@ -299,6 +297,8 @@ pub struct Report {
     pub leads: Option<u64>,
     /// What the stripe has committed in this region.
     pub length: Length,
+    /// How much of that the sequencer may seal.
+    pub released: Length,
     /// A regional ack, or a lot of data, is waiting for a block.
     pub awaits_seal: bool,
     /// For each region, the batches that this replica has synced. Empty while it is superseded.

@@ -16,7 +16,6 @@ use meridian_protocol::disk::TapeId;
 use meridian_protocol::timing::{HEARTBEAT, SILENCE};
 use meridian_protocol::{Effect, Flow, Message, Offer, SendTo};
 
-use crate::race::Race;
 use crate::strain::Strain;
 use crate::{BACKLOG_RECORDS, Links};
 
@@ -49,11 +48,18 @@ pub struct Source {
     pub peer: Peer,
     pub rank: u8,
     pub rank_as_leader: u8,
+    /// It is told of each record's arrival at once, and not with the next heartbeat.
+    pub awaits_acks: bool,
 }
 
 impl Source {
     pub fn ranked(peer: Peer, rank: u8) -> Self {
-        Self { peer, rank, rank_as_leader: rank }
+        Self { peer, rank, rank_as_leader: rank, awaits_acks: false }
+    }
+
+    #[must_use]
+    pub fn or_as_leader(self, rank_as_leader: u8) -> Self {
+        Self { rank_as_leader, ..self }
     }
 }
 
@@ -71,8 +77,6 @@ struct Known {
     lags: bool,
     /// It has lagged, and is not relied on again before then.
     doubted_until: Instant,
-    /// It has made an offer since the last tick.
-    has_offered: bool,
 }
 
 impl Known {
@@ -111,7 +115,6 @@ struct Drawbacks {
     deaf_neighbours: usize,
     lags: bool,
     has_lagged: bool,
-    lost_the_race: bool,
     rank: u8,
 }
 
@@ -143,8 +146,6 @@ pub struct Follower {
     deaf: Vec<(Instant, Peer)>,
     strain: Strain,
     said_strained: bool,
-    race: Race,
-    races: bool,
 }
 
 impl Follower {
@@ -159,7 +160,6 @@ impl Follower {
             grew: Instant::ZERO,
             lags: false,
             doubted_until: Instant::ZERO,
-            has_offered: false,
         };
         Self {
             tape,
@@ -180,15 +180,7 @@ impl Follower {
             deaf: Vec::new(),
             strain: Strain::default(),
             said_strained: false,
-            race: Race::default(),
-            races: false,
         }
-    }
-
-    /// Has it leave a source that often stalls for a moment. That is for a tape that transactions
-    /// wait for, and that any source can afford to send.
-    pub fn race_sources(&mut self, races: bool) {
-        self.races = races;
     }
 
     /// Takes in which sources can be reached, and how soon. Call it every heartbeat.
@@ -199,7 +191,7 @@ impl Follower {
     /// Follows another tape from the same sources, knowing nothing of what they hold.
     pub(crate) fn retarget(&mut self, tape: TapeId) {
         let sources = self.sources.iter().map(|known| known.source);
-        *self = Self { races: self.races, ..Self::new(tape, sources) };
+        *self = Self::new(tape, sources);
     }
 
     /// Takes in a [`Message::Offers`]. Other tapes and other senders are ignored.
@@ -208,7 +200,6 @@ impl Follower {
         if let (Some(offer), Some(known)) = (offer, self.known(from)) {
             (known.leads, known.base) = (leads, offer.base);
             known.reach(now, offer.head);
-            known.has_offered = true;
         }
     }
 
@@ -249,7 +240,6 @@ impl Follower {
         self.sample(now);
         self.watch_delivery(now, head, done);
         self.watch_lags(now, head);
-        self.watch_race(now, head);
         let best = self.best(now, head);
         let switched = best != self.current;
         if switched {
@@ -266,7 +256,9 @@ impl Follower {
         let worth_an_ack = self.unacked_bytes >= ACK_BYTES || done - self.acked.1 >= ACK_RECORDS;
         let is_strained = self.strain.watch(now, head, done);
         let is_news = std::mem::replace(&mut self.said_strained, is_strained) != is_strained;
-        let is_due = is_news || now >= self.acked.0.next_beat(HEARTBEAT);
+        let is_awaited = self.unacked_bytes > 0
+            && self.known(source).is_some_and(|known| known.source.awaits_acks);
+        let is_due = is_news || is_awaited || now >= self.acked.0.next_beat(HEARTBEAT);
         if rewind || (worth_an_ack && done > self.acked.1) || is_due {
             let follow = Flow::Follow { after: head, done, rewind, is_strained };
             effects.send(source, Message::Flow(self.tape, follow));
@@ -381,20 +373,6 @@ impl Follower {
         }
     }
 
-    /// Offers are weighed only after all the mail, since records may be just behind them in it.
-    fn watch_race(&mut self, now: Instant, head: Index) {
-        for known in &mut self.sources {
-            match (std::mem::take(&mut known.has_offered), known.source.peer) {
-                (false, _) => {}
-                _ if !self.races || now < self.backlog_until => {}
-                (true, peer) if self.current == Some(peer) => {
-                    self.race.on_own_offer(known.head - head)
-                }
-                (true, rival) => self.race.on_rival_offer(now, rival, known.head - head),
-            }
-        }
-    }
-
     fn best(&self, now: Instant, head: Index) -> Option<Peer> {
         let drawbacks = |known: &&Known| {
             let peer = known.source.peer;
@@ -407,7 +385,6 @@ impl Follower {
                 deaf_neighbours: near.count(),
                 lags: known.lags,
                 has_lagged: now < known.doubted_until,
-                lost_the_race: self.race.favourite(now) != Some(peer),
                 rank: known.rank(),
             }
         };
@@ -416,7 +393,6 @@ impl Follower {
 
     fn switch_to(&mut self, next: Option<Peer>, effects: &mut Vec<Effect>) {
         self.owed = None;
-        self.race.restart();
         let mut left = [self.current.take(), self.previous.take()];
         let last_to_send = &mut left[usize::from(!self.has_current_sent)];
         self.previous = last_to_send.take_if(|peer| next.is_some_and(|next| next != *peer));

@@ -12,7 +12,6 @@ mod links;
 mod meter;
 mod mirror;
 mod publisher;
-mod race;
 mod read_ahead;
 mod retention;
 mod sessions;

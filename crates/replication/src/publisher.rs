@@ -114,6 +114,8 @@ pub struct Publisher {
     home: Option<Region>,
     /// How far the tape is known to be in the global log. Its owner keeps this up, for the meter.
     pub folded: Index,
+    /// The furthest that any follower abroad has received.
+    crossed: Index,
     wake_at: Instant,
 }
 
@@ -124,6 +126,7 @@ impl Publisher {
             cursors: BTreeMap::new(),
             home: None,
             folded: Index::ZERO,
+            crossed: Index::ZERO,
             wake_at: Instant::NEVER,
         }
     }
@@ -143,9 +146,13 @@ impl Publisher {
     pub fn requested(&mut self, now: Instant, from: Peer, flow: &Flow) {
         match *flow {
             Flow::Follow { after, done, rewind, is_strained } => {
-                let cursor = self.cursors.entry(from).or_insert_with(|| {
-                    let is_abroad = self.home.is_some_and(|home| home != from.region());
-                    Cursor { meter: is_abroad.then(Meter::new), ..Cursor::default() }
+                let is_abroad = self.home.is_some_and(|home| home != from.region());
+                if is_abroad {
+                    self.crossed = self.crossed.max(after);
+                }
+                let cursor = self.cursors.entry(from).or_insert_with(|| Cursor {
+                    meter: is_abroad.then(Meter::new),
+                    ..Cursor::default()
                 });
                 if rewind || after > cursor.sent {
                     cursor.sent = after;
@@ -177,6 +184,11 @@ impl Publisher {
             }
             self.wake_at = self.wake_at.min(cursor.due(reel));
         }
+    }
+
+    /// How far a metered tape is known to have been received in another region.
+    pub fn crossed(&self) -> Index {
+        self.crossed
     }
 
     /// The followers that say that they are.

@@ -4,6 +4,7 @@
 //! and those who read the tape in other regions need no memory of request ids.
 
 mod acks;
+mod holdback;
 mod places;
 pub mod testament;
 
@@ -26,6 +27,7 @@ use meridian_replication::{
 use serde::{Deserialize, Serialize};
 
 use self::acks::{Acks, Waiter};
+use self::holdback::HoldBack;
 use self::places::{Place, Places};
 use crate::Witnesses;
 use crate::pacer::{self, Pacer};
@@ -165,6 +167,7 @@ pub struct StripeLog {
     state: State,
     places: Places,
     acks: Acks,
+    holdback: HoldBack,
     /// How many of its bytes this replica has heard to be in blocks.
     sealed_bytes: u64,
     has_gaps: bool,
@@ -183,6 +186,7 @@ impl StripeLog {
             state,
             places,
             acks,
+            holdback: HoldBack::default(),
             sealed_bytes: 0,
             has_gaps: false,
             lead: None,
@@ -205,6 +209,18 @@ impl StripeLog {
     /// What is committed.
     pub fn length(&self) -> Length {
         self.state.length
+    }
+
+    /// What the sequencer may seal. See [`holdback`].
+    pub fn released(&self) -> Length {
+        self.holdback.released()
+    }
+
+    /// Call it after every tick, with how far the log is known to have `crossed` to another region.
+    /// A regional ack cannot wait for that, since the region may be cut off.
+    pub fn release(&mut self, crossed: Index) {
+        let all = self.state.length.batches;
+        self.holdback.release_through(if self.awaits_seal() { all } else { crossed.into() });
     }
 
     /// What is known to have its place in the global log.
@@ -374,6 +390,7 @@ impl StripeLog {
     pub fn succeed(&mut self, epoch: Epoch, now: Instant, disk: &mut DiskQueue) {
         self.group.succeed(epoch, now, disk);
         (self.state, self.places, self.acks, self.lead, self.sealed_bytes) = Default::default();
+        self.holdback = HoldBack::default();
         self.witnesses.start(0);
     }
 
@@ -424,6 +441,7 @@ impl StripeLog {
         let mut applied = Index::from(self.state.length.batches);
         if let Some(state) = batches.restore(&mut applied) {
             self.state = records::read(state);
+            self.holdback.hold(self.state.length);
         }
         for batch in batches.between(applied, batches.head()) {
             self.state.apply(&batch, |sessions, time, stamp, place| {
@@ -434,6 +452,7 @@ impl StripeLog {
                     lead.reservations.release(stamp, write.reservation);
                 }
             });
+            self.holdback.hold(self.state.length);
         }
     }
 

@@ -11,7 +11,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use meridian_model::{Instant, Peer};
+use meridian_model::{Index, Instant, Peer};
 use meridian_protocol::planted::Bug;
 use meridian_protocol::{Effect, Likeness, Lineage, Message, Offer, SendTo, Standing};
 
@@ -91,6 +91,11 @@ impl Group {
             self.copied = self.copied.max(copy.head);
             self.comparison.awaits_sequencer &= from.region() != self.config.me.region();
         }
+    }
+
+    /// The furthest that has been offered or sealed.
+    pub fn copied(&self) -> Index {
+        self.copied
     }
 
     /// Whether it lacks records that are known to be committed.

@@ -15,7 +15,7 @@ const ORIGIN: Peer = Peer::Hub { region: Region(1), lane: Lane(0) };
 /// Those that it follows between the second and the fifth second. At each heartbeat, `heads` gives
 /// the origin's, the near source's and its own. Both sources lead.
 fn followed(heads: impl Fn(u64) -> [u64; 3]) -> Vec<Peer> {
-    let near = Source { peer: NEAR, rank: 4, rank_as_leader: 0 };
+    let near = Source::ranked(NEAR, 4).or_as_leader(0);
     let mut follower = Follower::new(TAPE, [near, Source::ranked(ORIGIN, 1)]);
     let mut followed = BTreeSet::new();
     for beat in 1..50 {

@@ -6,9 +6,7 @@ use std::time::Duration;
 use meridian_model::{Instant, Peer};
 use meridian_protocol::disk::TapeId;
 use meridian_protocol::timing::HEARTBEAT;
-use meridian_protocol::{
-    Bulletin, Effect, Health, Leader, Message, Offer, Readiness, SendTo, Standing,
-};
+use meridian_protocol::{Bulletin, Effect, Leader, Message, Offer, Readiness, SendTo, Standing};
 use meridian_replication::{Decided, Inputs};
 
 use super::health::Signs;
@@ -22,7 +20,6 @@ impl Hub {
         self.vitals.check(now, self.signs(now));
         self.compare(now, effects);
         self.tell_closings(effects);
-        self.tell_of_late_batches(effects);
         self.name_hot_fields(now, effects);
         let leads = self.logs.sequencer.group.leading().is_some();
         let rulings = self.court.rulings().offer();
@@ -88,18 +85,6 @@ impl Hub {
             let hubs = self.cluster.lanes().map(|lane| Peer::Hub { region, lane });
             hubs.filter_map(|hub| self.links.round_trip(hub)).min()
         })
-    }
-
-    fn tell_of_late_batches(&mut self, effects: &mut Vec<Effect>) {
-        self.logs.sequencer.head_start.heartbeat(self.merger.group.leader());
-        for (region, wait) in self.cluster.regions().zip(&mut self.logs.batch_waits) {
-            let wait = wait.take();
-            // One that is catching up waits for everything.
-            if !wait.is_zero() && self.vitals.health() == Health::Open {
-                let theirs = self.cluster.lanes().map(|lane| Peer::Hub { region, lane });
-                theirs.for_each(|hub| effects.send(hub, Message::BatchesLate(wait)));
-            }
-        }
     }
 
     fn signs(&self, now: Instant) -> Signs {

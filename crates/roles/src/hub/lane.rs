@@ -144,6 +144,7 @@ mod tests {
             epoch: Epoch(0),
             leads: None,
             length: after(turnovers),
+            released: Length::default(),
             awaits_seal: false,
             held: vec![(Epoch(0), BatchNumber(7)); 3],
             is_checked: true,

@@ -1,6 +1,6 @@
 //! The blocks that a hub holds: its own region's as a sequencer replica, and the others' as mirrors.
 
-use meridian_log::{BatchWait, Sequencer};
+use meridian_log::Sequencer;
 use meridian_model::{BlockNumber, Cluster, Lane, Origin, Peer, Region};
 use meridian_protocol::disk::{Recovered, TapeId};
 use meridian_replication::{Decided, Group, Mirror, Publisher, Source, Tape};
@@ -15,7 +15,6 @@ pub(super) struct Logs {
     pub(super) mirrors: Vec<Option<Mirror>>,
     /// For each region, see [`meridian_log::Supply::ready`].
     pub(super) ready: Vec<BlockNumber>,
-    pub(super) batch_waits: Vec<BatchWait>,
 }
 
 impl Logs {
@@ -31,9 +30,7 @@ impl Logs {
             let blocks = TapeId::Blocks(Origin::first(region));
             let tape = Tape::open(blocks, disk, budget.tail_bytes);
             let sources = block_sources(cluster, home, lane, region);
-            let mut mirror = Mirror::new(tape, Publisher::metered(blocks, home), sources);
-            mirror.follower.race_sources(true);
-            mirror
+            Mirror::new(tape, Publisher::metered(blocks, home), sources)
         };
         let sequencer = Sequencer::new(sequencers, home, cluster.stripes().len());
         Self {
@@ -44,7 +41,6 @@ impl Logs {
                 .map(|region| (region != home).then(|| mirror(region)))
                 .collect(),
             ready: vec![BlockNumber::ZERO; cluster.regions().len()],
-            batch_waits: vec![BatchWait::default(); cluster.regions().len()],
         }
     }
 
@@ -73,12 +69,13 @@ impl Logs {
     }
 }
 
-/// A hub takes a foreign log from the hub in its own lane there. Failing that: its origin's other
+/// A hub takes a foreign log from the leader that seals it. Each block has waited for that machine
+/// already, and any other would be one more that might be stalling. Failing that: its origin's other
 /// hubs, a third region, and its own neighbours.
 fn block_sources(cluster: &Cluster, home: Region, lane: Lane, origin: Region) -> Vec<Source> {
     let me = Peer::Hub { region: home, lane };
     let source = |peer: Peer| match peer.region() {
-        region if region == origin => Source::ranked(peer, 1),
+        region if region == origin => Source::ranked(peer, 1).or_as_leader(0),
         region if region != home => Source::ranked(peer, 2),
         _ => Source::ranked(peer, 3),
     };

@@ -154,9 +154,6 @@ impl Hub {
                 self.listeners.wards.on_health(now, from, readiness.health);
                 self.backlogs.on_readiness(now, from, readiness)
             }
-            (Peer::Hub { .. }, Message::BatchesLate(wait)) => {
-                self.logs.sequencer.head_start.on_wait(from, wait);
-            }
             (Peer::Hub { .. }, Message::CheckTime(check)) => {
                 let boot = self.merger.group.status().boot;
                 effects.send(from, Message::Clock { check, boot, reading: now });
@@ -202,7 +199,7 @@ impl Hub {
             Message::Report(report)
                 if is_local && report.epoch == self.logs.sequencer.group.epoch() =>
             {
-                self.logs.sequencer.on_report(now, from, stripe, &report);
+                self.logs.sequencer.on_report(from, stripe, &report);
                 self.lane.on_report(now, stripe, lane, report);
             }
             Message::Screened(screened) => self.court.on_screened(stripe, screened),
@@ -272,7 +269,7 @@ impl Hub {
         logs.publisher.folded = self.court.layout().folded[self.me.region().index()].number.into();
         logs.publisher.tick(now, &mut logs.sequencer.group.decided(), effects);
         logs.mirrors.iter_mut().flatten().for_each(|mirror| mirror.tick(now, effects));
-        self.unfinished = self.find_ready(now);
+        self.unfinished = self.find_ready();
 
         let supply = |(region, blocks): (Region, _)| {
             let limit =
@@ -311,7 +308,7 @@ impl Hub {
 
     /// Moves each region's `ready` past the blocks whose batches this lane holds. Returns whether
     /// it stopped early. It starts again from the last ruling when a replica may have lost its disk.
-    fn find_ready(&mut self, now: Instant) -> bool {
+    fn find_ready(&mut self) -> bool {
         if self.lane.on_sealed(self.logs.sequencer.lengths()) {
             let abroad = self.logs.mirrors.iter().zip(&mut self.logs.ready);
             abroad
@@ -332,8 +329,6 @@ impl Hub {
                 ready += 1;
             }
             unfinished |= ready == most;
-            let head = blocks.head().into();
-            self.logs.batch_waits[region.index()].watch(now, ready, head);
             self.logs.ready[region.index()] = ready;
         }
         unfinished

@@ -61,6 +61,14 @@ impl Batches {
         }
     }
 
+    /// Lets the sequencer have the batches that another region has received, if there is another.
+    pub(super) fn release(&mut self) {
+        let group = &self.log.group;
+        let is_alone = self.mirrors.len() == 1;
+        let crossed = self.publisher.crossed().max(group.copied());
+        self.log.release(if is_alone { group.decided().head() } else { crossed });
+    }
+
     pub(super) fn of(&self, region: Region) -> Decided<'_> {
         match &self.mirrors[region.index()] {
             Some(mirror) => mirror.tape.decided(),

@@ -108,12 +108,11 @@ impl StripeReplica {
             replicas(&cluster, stripe, lane).filter(|peer| *peer != me).collect();
         let group = Group::open(config, &disk, now);
         let mut batches = Batches::open(&cluster, me, group, &peers, &disk, budget);
-        let mut shares = Mirror::new(
+        let shares = Mirror::new(
             Tape::open(TapeId::Shares, &disk, budget.tail_bytes),
             Publisher::new(TapeId::Shares),
             share_sources(&cluster, home, lane, &peers),
         );
-        shares.follower.race_sources(true);
         let milestones = Milestones::recover(&shares.tape, cluster.regions().len());
         let start = milestones.restart_after(shares.tape.decided());
         milestones.runs_through(start, home).for_each(|run| batches.log.on_placed(run));
@@ -226,7 +225,7 @@ impl StripeReplica {
         for mirror in self.batches.mirrors.iter_mut().flatten() {
             mirror.follower.offered(now, from, leads, offers);
         }
-        self.reports.heard(now, from, leads);
+        self.reports.heard(from, leads);
         if let Some(feed) = offers.iter().find(|offer| offer.tape == TapeId::Feed) {
             self.retention.heard(now, from, feed.head.into());
         }
@@ -269,6 +268,7 @@ impl StripeReplica {
 
     fn tick(&mut self, now: Instant, effects: &mut Vec<Effect>) {
         self.batches.log.tick(now, &mut self.disk, effects);
+        self.batches.release();
         self.notice_rebases();
         self.unfinished = self.advance();
         self.restock.tick(&self.batches.log, &self.disk);
@@ -348,6 +348,7 @@ impl StripeReplica {
             epoch: log.group.epoch(),
             leads: log.group.leading(),
             length: log.length(),
+            released: log.released(),
             awaits_seal: log.awaits_seal(),
             held: self.batches.mirrors.iter().filter(speaks).map(held).collect(),
             is_checked: log.group.is_checked(),
@@ -409,7 +410,8 @@ impl Role for StripeReplica {
             return Instant::ZERO;
         }
         let mirrors = mirrors.iter().flatten().chain([&self.shares]).map(Mirror::wake_at);
-        let stages = [log.wake_at(), publisher.wake_at(), self.feed.wake_at()];
+        let stages =
+            [log.wake_at(), publisher.wake_at(), self.feed.wake_at(), self.reports.wake_at()];
         mirrors.chain(stages).fold(self.next_heartbeat, Instant::min)
     }
 

@@ -29,11 +29,14 @@ pub(super) fn stores(cluster: &Cluster, stripe: Stripe) -> impl Iterator<Item = 
     })
 }
 
-/// Foreign batches cross to a region once, from leader to leader, and spread from there.
+/// Foreign batches cross to a region once, from leader to leader, and spread from there. Their
+/// origin holds them back from its blocks until it hears that they have arrived.
 pub(super) fn batch_source(peer: Peer, home: Region, origin: Region) -> Source {
     match peer.region() {
-        region if region == home => Source { peer, rank: 4, rank_as_leader: 0 },
-        region if region == origin => Source { peer, rank: 2, rank_as_leader: 1 },
+        region if region == home => Source::ranked(peer, 4).or_as_leader(0),
+        region if region == origin => {
+            Source { awaits_acks: true, ..Source::ranked(peer, 2).or_as_leader(1) }
+        }
         _ => Source::ranked(peer, 3),
     }
 }

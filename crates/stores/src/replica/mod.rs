@@ -145,12 +145,9 @@ impl Replica {
             let lanes = cluster.lanes().len();
             let turn =
                 if spread.is_multiple_of(2) { lane.index() } else { lanes - 1 - lane.index() };
-            Source { peer, rank: 1 + turn as u8, rank_as_leader: u8::MAX }
+            Source::ranked(peer, 1 + turn as u8).or_as_leader(u8::MAX)
         };
-        let mut follower = Follower::new(TapeId::Feed, cluster.lanes().map(source));
-        // A replica on this machine stalls when the store does.
-        let is_apart = cluster.lanes().all(|lane| source(lane).rank > 0);
-        follower.race_sources(kind == StoreKind::Kv && is_apart);
+        let follower = Follower::new(TapeId::Feed, cluster.lanes().map(source));
         let copies = cluster.regions().flat_map(|region| cluster.copies(region, kind, shard));
         let mut siblings: Vec<Peer> = copies.filter(|copy| *copy != me).collect();
         siblings.sort_by_key(|sibling| sibling.region() != region);
