@@ -85,7 +85,8 @@ impl Judge {
     /// Rules on the next fold, once every screen has answered.
     pub fn rule(&mut self, trial: Trial) -> Ruling {
         assert!(trial.unanswered().is_empty(), "a verdict needs every screen's answer");
-        let Trial { docket: Docket { layout, cases }, horizon, mut touches, charged, .. } = trial;
+        let Trial { docket: Docket { layout, cases, .. }, horizon, mut touches, charged, .. } =
+            trial;
         touches.sort_by_key(|(case, need, _)| (*case, *need));
         let mut touches = VecDeque::from(touches);
         self.recent.forget_through(horizon.position);

@@ -11,6 +11,7 @@ use meridian_protocol::planted::Bug;
 use meridian_protocol::records::{Evidence, Layout, Mark, Motion};
 use meridian_protocol::{Findings, Probe, Touch};
 
+use crate::WriteFilter;
 use crate::allowance::Allowance;
 
 /// Which of a transaction's dependencies a probe is for.
@@ -43,7 +44,8 @@ pub struct Trial {
 }
 
 impl Trial {
-    pub fn new(docket: Docket, horizon: Mark, cluster: &Cluster) -> Self {
+    /// The filter must have taken in this fold.
+    pub fn new(docket: Docket, horizon: Mark, cluster: &Cluster, filter: &WriteFilter) -> Self {
         let mut inquiries = vec![Inquiry::default(); cluster.stripes().len()];
         for (at, case) in docket.cases.iter().enumerate() {
             let Motion::Transact { transaction, evidence } = &case.proposal.motion else {
@@ -65,8 +67,13 @@ impl Trial {
                 Ok(())
             });
         }
-        let unanswered =
-            cluster.stripes().filter(|s| !inquiries[s.index()].probes.is_empty()).collect();
+        // A stripe is asked everything or nothing. Findings name probes by their place in the list,
+        // and may be a late answer to this judge's earlier self, whose filter knew something else.
+        let must_ask = |stripe: &Stripe| {
+            let mut probes = inquiries[stripe.index()].probes.iter();
+            probes.any(|probe| filter.may_be_written(*stripe, &probe.entity, probe.after))
+        };
+        let unanswered = cluster.stripes().filter(must_ask).collect();
         Self {
             docket,
             horizon,

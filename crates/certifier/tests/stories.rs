@@ -9,7 +9,7 @@ mod ids;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use meridian_certifier::{Judge, Reach, Screen, Trial, Window};
+use meridian_certifier::{Judge, Reach, Screen, Trial, Window, WriteFilter};
 use meridian_log::{Case, Docket};
 use meridian_model::api::Stamp;
 use meridian_model::cluster::ClusterFile;
@@ -98,10 +98,14 @@ impl Bench {
         }
         let case = |(position, proposal)| Case { position, origin: Region(0), proposal };
         let cases = (position.0..).map(Position).zip(proposals).map(case);
-        let docket = Docket { layout: self.layout.clone(), cases: cases.collect() };
+        let docket =
+            Docket { layout: self.layout.clone(), cases: cases.collect(), keys: Vec::new() };
         let horizon = self.window.horizon_for(&self.layout);
         self.window.advance(self.fold, &self.layout, horizon);
-        let mut trial = Trial::new(docket, horizon, &self.cluster);
+        // One that knows nothing, so that every question is asked.
+        let mut filter = WriteFilter::new(self.screens.len());
+        filter.skip_through(self.layout.through);
+        let mut trial = Trial::new(docket, horizon, &self.cluster, &filter);
         for stripe in trial.unanswered().to_vec() {
             let screen = &mut self.screens[stripe.index()];
             screen.forget_through(horizon.position);

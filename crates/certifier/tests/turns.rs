@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use meridian_certifier::{Judge, Trial, Turns};
+use meridian_certifier::{Judge, Trial, Turns, WriteFilter};
 use meridian_log::{Case, Docket};
 use meridian_model::api::Stamp;
 use meridian_model::cluster::ClusterFile;
@@ -96,9 +96,13 @@ impl Regions {
 
     fn rule(&mut self, cases: Vec<Case>) {
         let time = LogTime::ZERO + self.elapsed;
-        let docket =
-            Docket { layout: Layout { through: self.head, time, ..Layout::default() }, cases };
-        let ruling = self.judge.rule(Trial::new(docket, Mark::default(), &self.cluster));
+        let docket = Docket {
+            layout: Layout { through: self.head, time, ..Layout::default() },
+            cases,
+            keys: Vec::new(),
+        };
+        let filter = WriteFilter::new(self.cluster.stripes().len());
+        let ruling = self.judge.rule(Trial::new(docket, Mark::default(), &self.cluster, &filter));
         let now = Instant::ZERO + self.elapsed;
         self.turns.iter_mut().for_each(|turns| turns.learn(now, &ruling, &self.judge));
         self.listen();

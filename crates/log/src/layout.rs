@@ -1,6 +1,6 @@
 //! Turns folds into dense positions, from lengths alone.
 
-use meridian_model::{BlockId, Index, LogTime, Position, Region, codec};
+use meridian_model::{BlockId, Index, KeyHash, LogTime, Position, Region, codec};
 use meridian_protocol::records::{self, Block, Fold, Growth, Layout, Proposal, Run};
 use meridian_replication::Decided;
 
@@ -18,7 +18,7 @@ pub struct Outline {
 
 impl Outline {
     pub fn of(block: &[u8]) -> Self {
-        // A block's last field starts with its length. An empty record is an empty block.
+        // The list of proposals starts with its length. An empty record is an empty block.
         let (time, growth, budget, proposals) = codec::decode_prefix(block).unwrap_or_default();
         Self { time, growth, budget, proposals }
     }
@@ -48,6 +48,8 @@ pub struct Case {
 pub struct Docket {
     pub layout: Layout,
     pub cases: Vec<Case>,
+    /// For each run: see [`Block::keys`].
+    pub keys: Vec<Vec<KeyHash>>,
 }
 
 /// Lays out the fold that follows `previous`, given each region's blocks. `None` if one that it
@@ -64,7 +66,7 @@ pub fn lay_out(previous: &Layout, fold: &Fold, blocks: &[Decided<'_>]) -> Option
             return None;
         }
     }
-    let mut layout = Layout {
+    let layout = Layout {
         after: previous.through,
         through: previous.through,
         time: fold.time.max(previous.time),
@@ -75,26 +77,26 @@ pub fn lay_out(previous: &Layout, fold: &Fold, blocks: &[Decided<'_>]) -> Option
         weight: previous.weight,
         runs: Vec::new(),
     };
-    let mut cases = Vec::new();
+    let mut docket = Docket { layout, ..Docket::default() };
     for (region, last) in fold.through.iter().enumerate() {
-        let start = layout.through;
+        let start = docket.layout.through;
         for block in blocks[region].between(after(region), last.number.into()) {
-            place(&block, *last, &mut layout, &mut cases);
+            place(&block, *last, &mut docket);
         }
+        let layout = &mut docket.layout;
         layout.folded[region] = *last;
         layout.taken[region] += layout.through - start;
     }
+    let layout = &mut docket.layout;
     layout.weight += (layout.through - layout.after) * ENTRY_WEIGHT;
-    Some(Docket { layout, cases })
+    Some(docket)
 }
 
-fn place(
-    block: &[u8],
-    BlockId { origin, .. }: BlockId,
-    layout: &mut Layout,
-    cases: &mut Vec<Case>,
-) {
-    let Block { growth, budget, proposals, .. } = records::read(block);
+fn place(block: &[u8], BlockId { origin, .. }: BlockId, docket: &mut Docket) {
+    let Docket { layout, cases, .. } = docket;
+    let Block { growth, budget, proposals, mut keys, .. } = records::read(block);
+    keys.resize(growth.len(), Vec::new());
+    docket.keys.append(&mut keys);
     layout.weight += budget;
     for growth in growth {
         layout.runs.push(Run { origin, growth, first: layout.through.next() });

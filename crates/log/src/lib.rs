@@ -7,6 +7,7 @@
 mod backlog;
 mod closings;
 mod formats;
+mod keys;
 mod layout;
 mod merger;
 mod pacer;
@@ -18,6 +19,7 @@ mod witnesses;
 pub use backlog::Backlogs;
 pub use closings::Closings;
 pub use formats::describe_formats;
+use keys::RecentKeys;
 pub use layout::{Case, Docket, Outline, lay_out};
 pub use merger::{MOST_FOLD_BYTES, Merger, Supply};
 pub use sequencer::{PROPOSALS_BYTES, Sequencer};

@@ -12,8 +12,8 @@ use meridian_protocol::{Denial, Effect, Message, Report, SendTo, Submission, Tic
 use meridian_replication::{DiskQueue, Group};
 use serde::{Deserialize, Serialize};
 
-use crate::Outline;
 use crate::pacer::{self, Pacer};
+use crate::{Outline, RecentKeys};
 
 /// The least time between blocks when somebody waits on a proposal, and when only stripes grew.
 const PACE: Duration = Duration::from_millis(3);
@@ -72,6 +72,8 @@ impl Lead {
 struct StripeNews {
     /// What may be sealed.
     length: Length,
+    /// Of the last writes of that.
+    keys: RecentKeys,
     /// Its leader, while a regional ack waits there; and what that leader was last told.
     awaiting: Option<(Peer, Option<Length>)>,
 }
@@ -140,6 +142,7 @@ impl Sequencer {
             && writes.0 <= bytes
             && turnovers <= batches.0;
         if batches > last.batches && is_possible {
+            news.keys.extend(writes - last.writes, &report.keys);
             news.length = report.released;
         }
         if report.leads.is_some() {
@@ -246,6 +249,9 @@ impl Sequencer {
         let lead = self.lead.as_mut().expect("only a leader seals");
         let growth: Vec<Growth> = growth(&lead.lengths, &self.stripes).collect();
         growth.iter().for_each(|grown| lead.lengths[grown.stripe.index()] = grown.to);
+        let keys =
+            |grown: &Growth| self.stripes[grown.stripe.index()].keys.take_last(grown.writes());
+        let keys = growth.iter().map(keys).collect();
         let (mut proposals, mut budget) = (Vec::new(), 0);
         while budget as usize + proposals.len() * Proposal::FREE_BYTES < BLOCK_BYTES
             && let Some(proposal) = lead.queue.pop_front()
@@ -262,6 +268,7 @@ impl Sequencer {
             growth,
             budget,
             proposals,
+            keys,
         }));
         if !lead.barriers.is_empty() {
             lead.unsealed_barriers.push_back((index, std::mem::take(&mut lead.barriers)));

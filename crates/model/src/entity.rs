@@ -36,6 +36,18 @@ impl Bucket {
     }
 }
 
+/// Four bytes that tell nearly any two keys apart. It can show that a key is not among some others,
+/// and never that it is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct KeyHash([u8; 4]);
+
+impl KeyHash {
+    /// Part of the log's format. It shares no bits with the key's bucket.
+    pub fn of(key: &[u8]) -> Self {
+        Self(((xxhash_rust::xxh3::xxh3_64(key) >> 32) as u32).to_le_bytes())
+    }
+}
+
 /// The buckets from `start` up to, but not including, `end`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Buckets {

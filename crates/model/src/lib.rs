@@ -25,8 +25,8 @@ pub use access::{Credentials, Fence, Token};
 pub use bookmark::{BlockId, Bookmark};
 pub use cluster::{Attributes, Cluster, ClusterId, Peer, StoreKind};
 pub use entity::{
-    Bucket, Buckets, Changes, Entry, Field, FieldRef, Key, Name, RequestId, Selection, Value,
-    ValueRef, Write,
+    Bucket, Buckets, Changes, Entry, Field, FieldRef, Key, KeyHash, Name, RequestId, Selection,
+    Value, ValueRef, Write,
 };
 pub use fingerprint::Fingerprint;
 pub use format::{Format, Inventory, UnknownVersion};

@@ -6,8 +6,8 @@ use bytes::Bytes;
 use meridian_model::api::Ack;
 use meridian_model::query::{Answer, Budget, Query, QueryError};
 use meridian_model::{
-    BatchNumber, BlockId, BlockNumber, Epoch, Field, FoldNumber, Index, Instant, Key, Lane,
-    LogTime, Name, Origin, Outcome, Peer, Position, Selection, Value, codec,
+    BatchNumber, BlockId, BlockNumber, Epoch, Field, FoldNumber, Index, Instant, Key, KeyHash,
+    Lane, LogTime, Name, Origin, Outcome, Peer, Position, Selection, Value, codec,
 };
 use serde::{Deserialize, Serialize};
 
@@ -299,6 +299,8 @@ pub struct Report {
     pub length: Length,
     /// How much of that the sequencer may seal.
     pub released: Length,
+    /// The keys of the last so many writes of that, in order. Each is sent once.
+    pub keys: Vec<KeyHash>,
     /// A regional ack, or a lot of data, is waiting for a block.
     pub awaits_seal: bool,
     /// For each region, the batches that this replica has synced. Empty while it is superseded.

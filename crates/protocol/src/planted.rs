@@ -29,6 +29,8 @@ pub enum Bug {
     TrimUnshared,
     /// The certifier never looks at a transaction's second read.
     IgnoreRead,
+    /// A judge's filter takes writes whose keys it was not told for no writes at all.
+    TrustMissingKeys,
     /// The judge remembers a rejected transaction's writes.
     RejectedWriteConflicts,
     /// A store applies each batch twice.

@@ -13,8 +13,8 @@ use meridian_model::api::Stamp;
 use meridian_model::codec::Raw;
 use meridian_model::{
     Attributes, BatchNumber, BlockId, Changes, Conflict, Edit, Entry, Field, Fingerprint,
-    FoldNumber, Key, LogTime, Origin, Outcome, Position, Region, RequestId, Stripe, StripeOffset,
-    Transaction, Value, Write, codec, cost, limits,
+    FoldNumber, Key, KeyHash, LogTime, Origin, Outcome, Position, Region, RequestId, Stripe,
+    StripeOffset, Transaction, Value, Write, codec, cost, limits,
 };
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -143,6 +143,8 @@ pub struct Block {
     /// The proposals' budgets together, so that a fold can be sized without decoding them.
     pub budget: u64,
     pub proposals: Vec<Proposal>,
+    /// For each growth, its writes' keys in order; or none, if the sequencer did not know them all.
+    pub keys: Vec<Vec<KeyHash>>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -3,7 +3,7 @@
 //! Most of it cannot follow the size of the machine: what judges, screens and sessions remember
 //! decides answers, and so is the same everywhere.
 
-use meridian_certifier::TURNS_BYTES;
+use meridian_certifier::{FILTER_BYTES, TURNS_BYTES};
 use meridian_log::{LEADER_BYTES, MOST_FOLD_BYTES, MOST_GROWTH_BYTES, PROPOSALS_BYTES};
 use meridian_replication::{EARLY_BYTES, GATED_APPENDS, SESSIONS_BYTES, Tape};
 
@@ -26,7 +26,7 @@ impl Budget {
         let tapes = self.tape_memory() * (regions + 2);
         let gate = GATED_APPENDS * FOLDS_MESSAGE_BYTES as usize;
         // The folds on trial and their probes; and the next one's findings, its ruling and its record.
-        let trials = 2 * TRIALS_WEIGHT as usize + FOUND_BYTES + 3 * MOST_FOLD_BYTES;
+        let trials = 2 * TRIALS_WEIGHT as usize + FOUND_BYTES + FILTER_BYTES + 3 * MOST_FOLD_BYTES;
         let judge = self.reach.weight as usize + SESSIONS_BYTES + CHECKPOINT_BYTES + COPIES_BYTES;
         (tapes + PROPOSALS_BYTES + gate + trials + judge + shares::SPLIT_BYTES + TURNS_BYTES) as u64
     }

@@ -77,6 +77,11 @@ fn an_ignored_read() {
 }
 
 #[test]
+fn writes_whose_keys_are_missing_taken_for_none() {
+    assert_caught(Bug::TrustMissingKeys, "a serial scan");
+}
+
+#[test]
 fn a_rejected_write_counted_as_a_conflict() {
     assert_caught(Bug::RejectedWriteConflicts, "and a serial scan Ok(Committed");
 }

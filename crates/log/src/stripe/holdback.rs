@@ -10,8 +10,10 @@
 
 use std::collections::VecDeque;
 
-use meridian_model::BatchNumber;
+use meridian_model::{BatchNumber, KeyHash};
 use meridian_protocol::records::Length;
+
+use crate::RecentKeys;
 
 /// Past this many, the oldest are released only together with later ones.
 const BATCHES: usize = 4_096;
@@ -19,8 +21,10 @@ const BATCHES: usize = 4_096;
 #[derive(Debug, Default)]
 pub(super) struct HoldBack {
     released: Length,
-    /// The stripe's length after each later batch.
-    held: VecDeque<Length>,
+    /// Of the writes that have been released, and not yet reported.
+    keys: RecentKeys,
+    /// For each later batch: the stripe's length after it, and the keys of its writes if known.
+    held: VecDeque<(Length, Vec<KeyHash>)>,
 }
 
 impl HoldBack {
@@ -28,16 +32,22 @@ impl HoldBack {
         self.released
     }
 
+    /// Of the last writes released, in order.
+    pub(super) fn take_keys(&mut self) -> Vec<KeyHash> {
+        self.keys.take()
+    }
+
     /// Takes in a committed batch, which has brought the stripe to this length.
-    pub(super) fn hold(&mut self, length: Length) {
+    pub(super) fn hold(&mut self, length: Length, keys: Vec<KeyHash>) {
         if self.held.len() == BATCHES {
             self.held.pop_front();
         }
-        self.held.push_back(length);
+        self.held.push_back((length, keys));
     }
 
     pub(super) fn release_through(&mut self, last: BatchNumber) {
-        while let Some(length) = self.held.pop_front_if(|length| length.batches <= last) {
+        while let Some((length, keys)) = self.held.pop_front_if(|(it, _)| it.batches <= last) {
+            self.keys.extend(length.writes - self.released.writes, &keys);
             self.released = length;
         }
     }

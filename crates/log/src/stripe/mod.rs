@@ -12,13 +12,13 @@ use std::cmp::{max_by_key, min_by_key};
 use std::time::Duration;
 
 use bytes::Bytes;
-use meridian_model::api::{Ack, Stamp};
+use meridian_model::api::Ack;
 use meridian_model::{
-    Attributes, BlockId, Cluster, Epoch, Fingerprint, Index, Instant, LogTime, Lookup, Peer,
-    RequestId, StripeOffset, codec, cost, limits,
+    Attributes, BlockId, Cluster, Epoch, Fingerprint, Index, Instant, KeyHash, LogTime, Lookup,
+    Peer, RequestId, StripeOffset, codec, cost, limits,
 };
 use meridian_protocol::planted::Bug;
-use meridian_protocol::records::{self, Batch, Length, Run, Update};
+use meridian_protocol::records::{self, Batch, Length, LoggedUpdate, Run, Update};
 use meridian_protocol::status::IdsStatus;
 use meridian_protocol::{Denial, Effect, Paces, Receipt, Ticket, TimeCheck};
 use meridian_replication::{
@@ -76,7 +76,7 @@ impl State {
     fn apply(
         &mut self,
         record: &[u8],
-        mut remember: impl FnMut(&mut Sessions<Place>, LogTime, &Stamp, Place),
+        mut remember: impl FnMut(&mut Sessions<Place>, LogTime, &LoggedUpdate<'_>, Place),
     ) {
         let data = Batch::unpack(record);
         let (time, updates) = Batch::open(&data);
@@ -89,7 +89,7 @@ impl State {
         for update in updates {
             self.length.writes += 1;
             let place = Place::Regional(self.length.writes);
-            remember(&mut self.sessions, self.time, &update.stamp(), place);
+            remember(&mut self.sessions, self.time, &update, place);
         }
     }
 
@@ -214,6 +214,11 @@ impl StripeLog {
     /// What the sequencer may seal. See [`holdback`].
     pub fn released(&self) -> Length {
         self.holdback.released()
+    }
+
+    /// Of the last writes released. Only a leader has them, and gives each once.
+    pub fn take_keys(&mut self) -> Vec<KeyHash> {
+        self.holdback.take_keys()
     }
 
     /// Call it after every tick, with how far the log is known to have `crossed` to another region.
@@ -441,10 +446,13 @@ impl StripeLog {
         let mut applied = Index::from(self.state.length.batches);
         if let Some(state) = batches.restore(&mut applied) {
             self.state = records::read(state);
-            self.holdback.hold(self.state.length);
+            self.holdback.hold(self.state.length, Vec::new());
         }
         for batch in batches.between(applied, batches.head()) {
-            self.state.apply(&batch, |sessions, time, stamp, place| {
+            let mut keys = Vec::new();
+            self.state.apply(&batch, |sessions, time, update, place| {
+                let stamp = &update.stamp();
+                keys.extend(self.lead.is_some().then(|| KeyHash::of(update.entity.0)));
                 sessions.remember(time, stamp, place);
                 if let Some(lead) = &mut self.lead
                     && let Some(write) = lead.uncommitted.remove(&stamp.id)
@@ -452,7 +460,7 @@ impl StripeLog {
                     lead.reservations.release(stamp, write.reservation);
                 }
             });
-            self.holdback.hold(self.state.length);
+            self.holdback.hold(self.state.length, keys);
         }
     }
 

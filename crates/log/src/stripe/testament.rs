@@ -51,7 +51,8 @@ impl Draft {
         let enough = self.state.length.bytes.saturating_add(bytes);
         while self.state.length.batches < self.through && self.state.length.bytes < enough {
             let batch = batches.get(self.state.length.batches.next())?;
-            self.state.apply(&batch, |sessions, time, stamp, place| {
+            self.state.apply(&batch, |sessions, time, update, place| {
+                let stamp = &update.stamp();
                 if matches!(sessions.recall(stamp), Memory::New | Memory::TooOld) {
                     sessions.remember(time, stamp, place);
                 }

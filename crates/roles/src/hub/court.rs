@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use meridian_certifier::{Judge, Reach, Trial, Window};
+use meridian_certifier::{Judge, Reach, Trial, Window, WriteFilter};
 use meridian_log::lay_out;
 use meridian_model::{BlockId, Cluster, FoldNumber, Index, Instant, Peer, Position, Stripe, codec};
 use meridian_protocol::disk::{Recovered, SyncId, TapeId};
@@ -37,7 +37,9 @@ const COPIES: usize = 64;
 const TICK_WEIGHT: u64 = 4 << 20;
 /// Each new source sends a window of its own. Past this, they are dropped, to be sent again.
 pub(crate) const COPIES_BYTES: usize = 32 << 20;
-/// When a screen is this slow, the other screens of its stripe are asked too.
+/// Every later fold waits for a question too, so it is put to two screens at once; and to all of them
+/// when both are slow.
+const FIRST_SCREENS: usize = 2;
 const FIRST_PATIENCE: Duration = Duration::from_millis(20);
 const LATER_PATIENCE: Duration = Duration::from_millis(100);
 /// A costly question takes longer to answer, and to send again. It is given this much for each byte
@@ -67,6 +69,7 @@ pub(super) struct Court {
     publisher: Publisher,
     judge: Judge,
     window: Window,
+    filter: WriteFilter,
     /// Of the last ruling.
     layout: Layout,
     horizon: Mark,
@@ -97,6 +100,7 @@ impl Court {
             publisher: Publisher::new(TapeId::Rulings),
             judge: Judge::default(),
             window: Window::new(budget.reach),
+            filter: WriteFilter::new(cluster.stripes().len()),
             layout: Layout { taken: vec![0; start.len()], folded: start, ..Layout::default() },
             horizon: Mark::default(),
             trials: VecDeque::new(),
@@ -210,8 +214,9 @@ impl Court {
             let Some(docket) = lay_out(previous, &records::read(&next), blocks) else { return };
             let horizon = self.window.horizon_for(&docket.layout);
             self.window.extend(fold, &docket.layout);
+            self.filter.take_in(&docket);
             let (trial, is_committed) =
-                (Trial::new(docket, horizon, &self.cluster), fold <= committed);
+                (Trial::new(docket, horizon, &self.cluster, &self.filter), fold <= committed);
             self.trials.push_back(Pending { trial, term, is_committed, ask_again: None });
         }
     }
@@ -333,6 +338,7 @@ impl Court {
         if self.trials.pop_front().is_none_or(|pending| !pending.is_committed) {
             self.trials.clear();
             self.window.extend(fold, &layout);
+            self.filter.skip_through(layout.through);
         }
         self.take_in(fold, &ruling);
         Some((ruling, record))
@@ -362,13 +368,14 @@ impl Court {
             self.window.advance(fold, &ruling.layout, ruling.horizon);
             self.take_in(fold, &ruling);
         }
+        self.filter.skip_through(last.layout.through);
         (self.layout, self.horizon) = (last.layout, last.horizon);
     }
 
     fn ask_screens(&mut self, now: Instant, lane: &LaneView, effects: &mut Vec<Effect>) {
         for at in 0..self.trials.len() {
             let (screens, patience) = match self.trials[at].ask_again {
-                None => (1, FIRST_PATIENCE),
+                None => (FIRST_SCREENS, FIRST_PATIENCE),
                 Some(due) if due <= now => (usize::MAX, LATER_PATIENCE),
                 Some(_) => continue,
             };

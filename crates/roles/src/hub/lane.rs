@@ -145,6 +145,7 @@ mod tests {
             leads: None,
             length: after(turnovers),
             released: Length::default(),
+            keys: Vec::new(),
             awaits_seal: false,
             held: vec![(Epoch(0), BatchNumber(7)); 3],
             is_checked: true,

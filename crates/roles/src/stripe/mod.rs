@@ -336,7 +336,8 @@ impl StripeReplica {
         bytes >= ADVANCE_BYTES
     }
 
-    fn report(&self) -> Report {
+    fn report(&mut self) -> Report {
+        let keys = self.batches.log.take_keys();
         let log = &self.batches.log;
         let held = |mirror: &Option<Mirror>| match mirror {
             Some(mirror) => (mirror.tape.id().epoch(), BatchNumber::from(mirror.tape.synced())),
@@ -349,6 +350,7 @@ impl StripeReplica {
             leads: log.group.leading(),
             length: log.length(),
             released: log.released(),
+            keys,
             awaits_seal: log.awaits_seal(),
             held: self.batches.mirrors.iter().filter(speaks).map(held).collect(),
             is_checked: log.group.is_checked(),

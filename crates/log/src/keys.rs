@@ -1,0 +1,55 @@
+//! The hashed keys of a stripe's latest writes, on their way to a block.
+//!
+//! Judges use them to spare the screens most questions. They may be lost anywhere on the way, which
+//! costs only that. But a judge believes those that it gets, so **there is never a gap among them.**
+
+use meridian_model::KeyHash;
+
+/// A block that takes more of one stripe is a backlog's, and goes without them.
+const MOST: usize = 16_384;
+
+#[derive(Clone, Debug, Default)]
+pub(crate) struct RecentKeys(Vec<KeyHash>);
+
+impl RecentKeys {
+    /// The stripe has grown by so many `writes`, and its very last writes have these `keys`.
+    pub(crate) fn extend(&mut self, writes: u64, keys: &[KeyHash]) {
+        let new = &keys[keys.len().saturating_sub(writes as usize)..];
+        if (new.len() as u64) < writes || self.0.len() + new.len() > MOST {
+            self.0.clear();
+        }
+        self.0.extend(&new[new.len().saturating_sub(MOST)..]);
+    }
+
+    pub(crate) fn take(&mut self) -> Vec<KeyHash> {
+        std::mem::take(&mut self.0)
+    }
+
+    /// Of exactly the last so many writes; or else none.
+    pub(crate) fn take_last(&mut self, writes: u64) -> Vec<KeyHash> {
+        let mut keys = self.take();
+        keys.len().checked_sub(writes as usize).map(|old| keys.split_off(old)).unwrap_or_default()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn keys(offsets: std::ops::Range<u64>) -> Vec<KeyHash> {
+        offsets.map(|offset| KeyHash::of(&offset.to_le_bytes())).collect()
+    }
+
+    #[test]
+    fn a_repeat_is_left_out_and_a_gap_loses_all_before_it() {
+        let mut recent = RecentKeys::default();
+        recent.extend(3, &keys(0..3));
+        recent.extend(2, &keys(1..5));
+        assert_eq!(recent.clone().take_last(5), keys(0..5));
+        assert_eq!(recent.clone().take_last(2), keys(3..5));
+
+        recent.extend(4, &keys(6..9));
+        assert_eq!(recent.clone().take_last(3), keys(6..9));
+        assert_eq!(recent.take_last(4), []);
+    }
+}
