@@ -85,12 +85,21 @@ impl Listeners {
 
     pub(super) fn learn(&mut self, verdicts: Vec<Verdict>) {
         for Verdict { origin, caller, result, .. } in verdicts {
-            if origin == self.region
-                && let Some(listener) = self.gateways.get_mut(&caller.gateway)
-            {
-                listener.verdicts.push((caller.ticket, result));
+            if origin == self.region {
+                self.tell(caller.gateway, caller.ticket, result);
             }
         }
+    }
+
+    /// Returns whether that gateway is listening.
+    pub(super) fn tell(
+        &mut self,
+        gateway: u16,
+        ticket: Ticket,
+        verdict: Result<Outcome, Denial>,
+    ) -> bool {
+        let listener = self.gateways.get_mut(&gateway);
+        listener.map(|listener| listener.verdicts.push((ticket, verdict))).is_some()
     }
 
     pub(super) fn tick(

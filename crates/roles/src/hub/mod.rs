@@ -25,10 +25,10 @@ use meridian_certifier::Turns;
 use meridian_log::{Backlogs, Merger, Outline, Shortfall, Supply, Witnesses};
 use meridian_model::{BlockId, BlockNumber, Cluster, Instant, Lane, Origin, Peer, Region, Stripe};
 use meridian_protocol::disk::{Recovered, SyncId, TapeId};
-use meridian_protocol::records::Closing;
+use meridian_protocol::records::{Closing, Motion, Proposal};
 use meridian_protocol::status::{HubStatus, Status};
 use meridian_protocol::{
-    Boot, Effect, Flow, Input, Message, Offer, Order, Paces, Role, Room, SendTo,
+    Boot, Effect, Flow, Input, Message, Offer, Order, Paces, Role, Room, SendTo, Submission,
 };
 use meridian_replication::{Decided, DiskQueue, Group, GroupConfig, Links, Mirror, Retention};
 
@@ -219,11 +219,28 @@ impl Hub {
         match message {
             Message::Listen => self.listeners.renew(now, number),
             Message::Knocks(knocks) => self.on_knocks(now, number, knocks),
-            Message::Submit(epoch, submissions) if epoch == self.logs.sequencer.group.epoch() => {
+            Message::Submit(epoch, mut submissions)
+                if epoch == self.logs.sequencer.group.epoch() =>
+            {
+                submissions.retain(|submission| !self.answer_resend(number, submission));
                 let full = self.room() != Room::Ample;
                 self.logs.sequencer.submit(from, submissions, full, effects);
             }
             _ => {}
+        }
+    }
+
+    /// Gives a resent transaction its first outcome at once, if the judge has ruled on it. So a
+    /// client whose gateway stalls with the verdict can have it from another within milliseconds.
+    fn answer_resend(&mut self, gateway: u16, submission: &Submission) -> bool {
+        let Submission::Proposal(proposal) = submission else { return false };
+        let Proposal { caller, stamp, motion: Motion::Transact { .. }, .. } = &**proposal else {
+            return false;
+        };
+        // One that takes turns has its place in line by way of the log.
+        match self.court.judge().remembered(stamp).filter(|_| caller.bid.is_none()) {
+            Some(first @ Ok(_)) => self.listeners.tell(gateway, caller.ticket, first),
+            _ => false,
         }
     }
 
