@@ -70,15 +70,21 @@ pub struct LoggedUpdate<'a> {
 }
 
 impl Batch {
-    /// The time as its leaders alone `measured` it, and then its whole encoding, compressed. A
-    /// backlog is metered by that time, which goes on while the region is cut off.
-    pub fn pack(&self, measured: LogTime) -> Vec<u8> {
+    /// The time as its leaders alone `measured` it, whether it [`is_urgent`](Self::is_urgent), and
+    /// then its whole encoding, compressed. A backlog is metered by that time, which goes on while
+    /// the region is cut off.
+    pub fn pack(&self, measured: LogTime, is_urgent: bool) -> Vec<u8> {
         thread_local!(static ZSTD: RefCell<Compressor<'static>> =
             Compressor::new(ZSTD_LEVEL).expect("the level is a valid one").into());
         let plain = codec::encode(self);
         let packed =
             ZSTD.with_borrow_mut(|zstd| zstd.compress(&plain)).expect("any bytes compress");
-        codec::encode(&(measured, plain.len(), Raw(&packed))).into()
+        codec::encode(&(measured, is_urgent, plain.len(), Raw(&packed))).into()
+    }
+
+    /// Whether the batch in a record was to be sealed at once, and so has its block right behind it.
+    pub fn is_urgent(record: &[u8]) -> bool {
+        codec::decode_prefix(record).is_ok_and(|(_, is_urgent): (LogTime, bool)| is_urgent)
     }
 
     /// The encoding of the batch in a record. An empty record, which Raft added, stays empty.
@@ -87,7 +93,7 @@ impl Batch {
         if record.is_empty() {
             return Bytes::new();
         }
-        let (_, length, Raw(packed)): (LogTime, _, _) =
+        let (_, _, length, Raw(packed)): (LogTime, bool, _, _) =
             codec::decode(record).expect("a tape holds records of one type");
         let plain = ZSTD.with_borrow_mut(|zstd| zstd.decompress(packed, length));
         plain.expect("a tape holds records of one type").into()

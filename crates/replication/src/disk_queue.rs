@@ -17,7 +17,8 @@ const LINGER_BYTES: usize = 1 << 20;
 pub struct DiskQueue {
     changes: Vec<Change>,
     bytes: usize,
-    urgent: bool,
+    /// When somebody needs what has been pushed.
+    deadline: Option<Instant>,
     issued: SyncId,
     issued_at: Instant,
 }
@@ -39,13 +40,26 @@ impl DiskQueue {
 
     /// Somebody is waiting for what has been pushed.
     pub fn hurry(&mut self) {
-        self.urgent = true;
+        self.flush_by(Instant::ZERO);
+    }
+
+    /// Somebody will be waiting for it by then. Until then, it may share a sync with later changes.
+    pub fn flush_by(&mut self, deadline: Instant) {
+        self.deadline = Some(deadline.min(self.wake_at()));
+    }
+
+    pub fn wake_at(&self) -> Instant {
+        self.deadline.unwrap_or(Instant::NEVER)
     }
 
     /// Call it last on every tick.
     pub fn flush(&mut self, now: Instant, effects: &mut Vec<Effect>) {
         let due = self.bytes >= LINGER_BYTES || now - self.issued_at >= LINGER;
-        if (std::mem::take(&mut self.urgent) || due) && !self.changes.is_empty() {
+        if !due && now < self.wake_at() {
+            return;
+        }
+        self.deadline = None;
+        if !self.changes.is_empty() {
             self.issued.0 += 1;
             self.issued_at = now;
             self.bytes = 0;

@@ -70,7 +70,7 @@ fn records(formats: &mut impl Inventory) {
     let stamp = Stamp { id, settled_below: 40, fingerprint, quota_kib: Default::default() };
     let updates = vec![Update { stamp, entity, changes }];
     let batch = Batch { time: LogTime::from_micros(5), updates };
-    let packed = batch.pack(LogTime::from_micros(6));
+    let packed = batch.pack(LogTime::from_micros(6), true);
     assert_eq!(Batch::unpack(&packed), codec::encode(&batch));
     formats.sample(Format::Records, "packed batch", &packed);
 

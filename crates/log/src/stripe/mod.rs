@@ -493,7 +493,9 @@ impl StripeLog {
         lead.measured = lead.measured.advanced(now - lead.batched_at);
         (lead.batched_at, lead.is_probing) = (now, false);
         let updates = lead.queue.drain(..count).collect();
-        self.group.propose(Batch { time: lead.time, updates }.pack(lead.measured));
+        self.group.propose(
+            Batch { time: lead.time, updates }.pack(lead.measured, self.acks.awaits_seal()),
+        );
     }
 }
 

@@ -16,12 +16,13 @@ pub(crate) mod upkeep;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use meridian_model::{
     BatchNumber, Cluster, FoldNumber, Index, Instant, Lane, Origin, Peer, Position, Stripe,
 };
 use meridian_protocol::disk::{Recovered, SyncId, TapeId};
-use meridian_protocol::records::{Mark, Share};
+use meridian_protocol::records::{Batch, Mark, Share};
 use meridian_protocol::status::{Status, StripeStatus};
 use meridian_protocol::timing::HEARTBEAT;
 use meridian_protocol::{
@@ -46,6 +47,9 @@ use crate::relay::Relays;
 /// What one tick may put in order, when catching up.
 const ADVANCE_BYTES: u64 = 1 << 20;
 const SHARE_BYTES: u64 = 1 << 10;
+/// Another region's batch is a round trip ahead of the block that names it. So it can wait this long
+/// to share the sync of one of this region's own, which spares the disk two syncs in three.
+const FOREIGN_LINGER: Duration = Duration::from_millis(15);
 
 pub struct StripeReplica {
     cluster: Arc<Cluster>,
@@ -249,9 +253,11 @@ impl StripeReplica {
         if let Some(mirror) = mirrors.find(|mirror| mirror.tape.id() == tape) {
             let head = mirror.tape.head();
             mirror.receive(now, from, flow, &mut self.disk);
-            // The merger is waiting to hear that foreign batches are on disk.
-            if tape != TapeId::Shares && mirror.tape.head() != head {
-                self.disk.hurry();
+            let batches = mirror.tape.decided();
+            if tape != TapeId::Shares && batches.head() > head {
+                let mut new = batches.between(head.max(batches.base()), batches.head());
+                let is_urgent = new.any(|batch| Batch::is_urgent(&batch));
+                self.disk.flush_by(if is_urgent { now } else { now + FOREIGN_LINGER });
             }
         } else if tape == log.group.decided().offer().tape {
             publisher.requested(now, from, &flow);
@@ -412,8 +418,13 @@ impl Role for StripeReplica {
             return Instant::ZERO;
         }
         let mirrors = mirrors.iter().flatten().chain([&self.shares]).map(Mirror::wake_at);
-        let stages =
-            [log.wake_at(), publisher.wake_at(), self.feed.wake_at(), self.reports.wake_at()];
+        let stages = [
+            log.wake_at(),
+            publisher.wake_at(),
+            self.feed.wake_at(),
+            self.reports.wake_at(),
+            self.disk.wake_at(),
+        ];
         mirrors.chain(stages).fold(self.next_heartbeat, Instant::min)
     }
 

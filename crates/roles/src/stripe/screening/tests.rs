@@ -48,7 +48,7 @@ fn one_batch(writes: usize, first: u64) -> (Batches, Run) {
     let changes = [("n", Some(ValueRef::Integer(1)))].into_iter().collect();
     let updates = vec![Update { stamp, entity: "e".into(), changes }; writes];
     let mut tape = Tape::open(other, &empty, 1 << 20);
-    let batch = Batch { updates, ..Batch::default() }.pack(Default::default());
+    let batch = Batch { updates, ..Batch::default() }.pack(Default::default(), false);
     tape.extend([batch.into()], &mut DiskQueue::default());
     let mirrors = vec![None, Some(Mirror::new(tape, Publisher::new(other), []))];
 
