@@ -65,6 +65,8 @@ impl Lone {
             epoch: Epoch(0),
             leads: Some(1),
             length: Length { batches: BatchNumber(turnovers), turnovers, ..Length::default() },
+            released: Length { batches: BatchNumber(turnovers), turnovers, ..Length::default() },
+            keys: Vec::new(),
             awaits_seal: false,
             held: vec![(Epoch(0), BatchNumber(held)); 3],
             is_checked: true,
