@@ -27,4 +27,7 @@ a heavy one never. A preferred gateway is returned to after 3 s, and after twice
 | the slowest of 1,080 transactions, with one gateway of three frozen for 100 ms in every 300 | 99 ms at least | under 20 |
 | pings, once a client has made four transactions that each take 60 ms | none | none |
 
+**What it costs.** In one run of `peak.toml` at scale 0.02, on nine nodes and a crowded machine, the first 20,000 calls that
+could be hedged, from clients with no history, led to 3,892 pings and 91 dials. The next 60,000 led to 1,195 pings, 57 dials and 19 moves.
+
 **Not done.** The Python client speaks HTTP, which has no ping through the gateway's queue, and does not hedge.
