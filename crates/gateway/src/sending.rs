@@ -334,11 +334,11 @@ impl Outbox {
         let (term, leader) = (leader.term, replica(region, sending.stripe(), leader));
         sending.leaders_tried += u32::from(last != sending.leader);
         sending.unanswered += 1;
-        let patience = match sending.payload {
-            Payload::Write(_, Ack::Regional, _) | Payload::Barrier => RESEND,
-            _ => RESEND.max(RESEND_ROUND_TRIPS * view.round_trip()),
+        let commit = match sending.payload {
+            Payload::Write(_, Ack::Regional, _) | Payload::Barrier => Duration::ZERO,
+            _ => RESEND_ROUND_TRIPS * view.round_trip(),
         };
-        sending.resend_at = now + patience * sending.unanswered;
+        sending.resend_at = now + commit.max(RESEND * sending.unanswered);
         let submission = match &sending.payload {
             Payload::Write(_, ack, update) => {
                 return self.appends.entry((leader, term)).or_default().push((
