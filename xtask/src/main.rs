@@ -8,9 +8,11 @@ mod interop;
 use std::env;
 use std::path::{Path, PathBuf};
 use std::process::{Command, ExitCode};
+use std::thread::available_parallelism;
 use std::time::Instant;
 
-/// Each check's name, and its arguments to cargo. For `interop` that is only the first step.
+/// Each check's name, and its arguments to cargo. For `extremes` and `interop` that is only the
+/// first step.
 const CHECKS: &[(&str, &str)] = &[
     ("format", "fmt --all --check"),
     ("lint", "clippy --workspace --all-targets --locked -- -D warnings"),
@@ -20,6 +22,7 @@ const CHECKS: &[(&str, &str)] = &[
         "progress",
         "test --workspace --locked --test progress -- --ignored --test-threads 1 --nocapture",
     ),
+    ("extremes", "build --release --locked"),
     ("simulator", "run --release --locked -p meridian-sim -- 0..2000"),
     ("replacements", "run --release --locked -p meridian-sim -- 200000000..200000100"),
     ("links", "run --release --locked -p meridian-sim -- 750000000..750000400"),
@@ -67,10 +70,22 @@ fn passes(name: &str, arguments: &str) -> bool {
     let started = Instant::now();
     let passed = (!["tests", "interop"].contains(&name) || has_postgres())
         && succeeds(cargo().args(arguments.split_whitespace()))
+        && (name != "extremes" || withstands_extremes())
         && (name != "interop" || interop::passes());
     let verdict = if passed { "passed" } else { "FAILED" };
     eprintln!("== {name} {verdict} in {:.0?}", started.elapsed());
     passed
+}
+
+/// Its nine nodes plan on a core each. With fewer, it would time the machine and not the cluster.
+fn withstands_extremes() -> bool {
+    if !cfg!(target_os = "linux") || available_parallelism().is_ok_and(|cores| cores.get() < 10) {
+        eprintln!("NOT RUN: the extreme requests need Linux and ten cores");
+        return true;
+    }
+    let target = env::var_os("CARGO_TARGET_DIR").unwrap_or_else(|| "target".into());
+    let run = ["run", "--locked", "-p", "meridian-extremes", "--", "--binary"];
+    succeeds(cargo().args(run).arg(Path::new(&target).join("release/meridian")))
 }
 
 fn cargo() -> Command {

@@ -1,0 +1,47 @@
+# Extreme requests, beside innocent clients
+
+**The problem.** An independent review stopped every region in four ways, each with valid requests. No test had noticed: the fuzzer
+sends what is malformed, the simulator what is small, and the benchmark what is usual. Four scripts would have shown only that those
+four were mended.
+
+## Options
+
+| | for | against |
+|---|---|---|
+| more of it in the simulator | replays exactly | It has no memory, no threads and no front, which is where the costs were. |
+| the Rust client on both sides | little code | It resends and goes round trouble, which hides a refusal. It cannot stop halfway through a request. |
+| **real processes, and each spelling by hand** (chosen) | measures what the promise says | It goes by the clock, and needs the machine to itself. |
+
+A shape leaves one count open, which is lowered until the gateway's own decoder and checks accept it. So when a limit of 32,768
+attributes a request came in, the requests moved to it with no change to the generator.
+
+## What it found
+
+The build from before the budgets failed 16 of the first 22 kinds, at seed 0 and on a busy machine. One history took a node up by 407 MiB.
+One read kept a thread running for the 3 s that we watched. After 1.5 s of writes to new attributes, `verify` had not ended in eight minutes.
+
+Once large requests were paced, what was left was whatever lay just under each new line, or was no call at all:
+
+| sent | innocent's wait | what was done |
+|---|---|---|
+| 2,048 writes at once, each just under 16 KiB | 1.0 to 2.8 s, in 5 of 6 seeds | changes are paced from 4 KiB |
+| 16,384 requests at once for `/metrics` or the status | 1.0 to 1.5 s, in 3 of 3 | Those who ask together share one answer. The longest wait in 6 seeds was then 316 ms. |
+| a new TLS connection for every call | to 2 s | Over half of the thread's time was P-384, the library's first choice for agreeing on a key. It is now X25519. |
+
+## Wrong guesses
+
+- We first stopped a crowd when its requests *might* have logged 32 MiB a second. That let 24 transactions through, far too few for a burst.
+  It now stops when the disks have really grown.
+- A write whose bookmark has a position in the future does not wait at all. One that names another region's future block does.
+- Having the listener give up its thread after every 8 connections only moved the wait from old clients to new ones. Six runs of six
+  failed with it, and five of six without, so it was dropped.
+
+## What still fails
+
+All three are the same gap: light work is taken first come, first served, with no regard to whose it is.
+
+- A new client waits behind every handshake ahead of it. With 2,000 to 3,000 at one gateway that was 0.8 to 1.3 s, of which the
+  thread ran for about 0.9 (`--seed 3 --cluster tokens --seconds 3 --kind light-writes`).
+- Light writes can be sent faster than an index takes them (`--seed 2 --cluster plain --seconds 3 --kind light-writes`).
+- When calls are late, [admission](../crates/gateway/src/admission.rs) lets fewer run, and whoever has the most in progress keeps the places.
+  A client with one call was refused beside a session with 1,024 small writes, while syncs took 130 ms.
