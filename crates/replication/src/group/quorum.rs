@@ -137,11 +137,15 @@ mod tests {
 
     use super::*;
 
+    fn nine() -> Electorate {
+        let hub = |at: usize| Peer::Hub { region: Region(at as u8 / 3), lane: Lane(at as u8 % 3) };
+        Electorate::of((0..9).map(|at| (at, hub(at))))
+    }
+
     /// Every quorum of nine against every later one, with any one disk gone bad in between.
     #[test]
     fn any_two_quorums_share_a_good_disk() {
-        let hub = |at: usize| Peer::Hub { region: Region(at as u8 / 3), lane: Lane(at as u8 % 3) };
-        let nine = Electorate::of((0..9).map(|at| (at, hub(at))));
+        let nine = nine();
         let quorums = |bad: usize| -> Vec<u32> {
             let standing = |set: u32, member: usize| match set & (1u32 << member) {
                 0 => Standing::Blank,
@@ -157,5 +161,30 @@ mod tests {
                 assert!(earlier.iter().all(|set| set & later & !(1 << bad) != 0), "{later:09b}");
             }
         }
+    }
+
+    /// The model restarts too few of nine to need most of every region, so every mix is tried here.
+    #[test]
+    fn no_mix_of_restarts_and_copies_is_a_quorum_without_a_good_disk_of_each_earlier_one() {
+        use Standing::{Blank, Restored, Unvouched, Vouched};
+        let nine = nine();
+        let is_quorum = |set: &u32| nine.includes_quorum(|at| set >> at & 1 == 1);
+        let smallest: Vec<u32> =
+            (0..1 << 9).filter(is_quorum).filter(|set| set.count_ones() == 4).collect();
+        for mix in 0..1usize << 18 {
+            let standing = |at: usize| [Blank, Vouched, Unvouched, Restored][mix >> (2 * at) & 3];
+            if !nine.is_quorum(standing) {
+                continue;
+            }
+            let those = |it| (0..9).map(|at| u32::from(standing(at) == it) << at).sum::<u32>();
+            let (restarted, restored) = (those(Unvouched), those(Restored));
+            let all = those(Vouched) | restarted | restored;
+            let one_disk = (0..9).map(|at| (restarted | restored) & 1 << at);
+            let one_region = (0..3).map(|region| restored & 0b111 << (3 * region));
+            for bad in one_disk.chain(one_region) {
+                assert!(smallest.iter().all(|set| set & all & !bad != 0), "{all:09b} {bad:09b}");
+            }
+        }
+        assert!(nine.is_quorum(|at| if at % 3 == 0 { Blank } else { Restored }));
     }
 }
