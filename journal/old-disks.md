@@ -27,6 +27,8 @@ vouched hubs, or all three. Any two of its quorums meet in a region, and there o
 - A vote cast while unvouched may be a second vote in its term. It must stay doubtful even if the
   voter is vouched for before the votes are counted.
 - A blank replica that has caught up must sync that fact before it acts on it.
+- A vote says where the voter's log ends, and the winner takes that much as matched. A blank replica's answer must not say so. It has not entered
+  the term, so an earlier leader could still replace its records, and a heartbeat would then commit the wrong one. An independent review found this.
 - An acknowledgement, like a vote, must keep the standing that it was given with. An old disk could
   take a record from a deposed leader, be vouched for by the new one, and complete the old one's quorum.
 
@@ -41,8 +43,8 @@ a second round of messages for a doubtful quorum, and the pre-vote and the vouch
 **After a total power loss** a group of three needs all three, or two and a blank one: with one bad
 disk at a time, a blank neighbour proves the other two good. A candidate takes that proof, [for its own term](replaced-machines.md), only after two
 seconds without a leader, so that two bad disks at once do no harm while the rest can manage alone.
-The merger needs as much from each of two regions. So with a hub still down in two regions it waits, where
-any six of nine once did.
+The merger needs as much from each of two regions, or else [two hubs of every region](restored-regions.md). So with a region away and
+a hub still down in another, it waits.
 
 **A whole group of old disks** is outside the promises, and looks like a power loss. It elected a leader and
 forked its region's log, until a judge panicked. But other regions offer their copies at every heartbeat, and

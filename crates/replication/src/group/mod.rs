@@ -396,8 +396,11 @@ impl Group {
         let mut addressed = Vec::with_capacity(messages.len());
         for mut message in messages {
             let to = message.to as usize - 1;
-            if message.msg_type == MessageType::MsgRequestVoteResponse {
-                // See `start_streaming`.
+            // See `start_streaming`. A blank replica has not entered the candidate's term, so an
+            // earlier leader may yet replace its records.
+            if message.msg_type == MessageType::MsgRequestVoteResponse
+                && self.standing != Standing::Blank
+            {
                 let log = &self.node.raft.raft_log;
                 (message.index, message.log_term) = (log.last_index(), log.last_term());
             }
