@@ -47,6 +47,10 @@ than about four round trips, distant transactions will still expire.**
 
 - **That the nearest quorum is the one that commits.** Hubs that have lost their stripes answer pings and take no fold. Timed by them, each
   leader resigned just before its first commit. The round trip is now to the nearest quorum that keeps up.
+- **That a near voter counts.** Two that had restarted needed the third, 2 s away, and no leader waited that long.
+- **That whoever has the longest log should win.** One that could not work then cost a second election. Voters now ignore a candidate with more obstacles than
+  their own, until it has been asking for a round trip.
+- **That a read can try copy after copy with doubling patience.** One lost answer at home, and a gateway that could reach nothing abroad took seconds to ask again.
 - **That a leader may go back to work when its successor is late.** The successor then deposed it, and lacked the records to win. It now stops
   inviting a round trip and a half before it stops waiting.
 - **That one pre-vote a round trip will do.** At 2 s, one that came a moment before a voter's loyalty ended cost a whole round.

@@ -274,15 +274,25 @@ impl Group {
     }
 
     fn is_stalled(&mut self, now: Instant) -> bool {
-        let has_obstacles = self.fitness().obstacles != Obstacles::default();
-        let round_trips = STALL_ROUND_TRIPS - u32::from(has_obstacles);
         let log = &self.node.raft.raft_log;
         let lead = self.lead.as_mut().expect("only a leader stalls");
         if log.committed != lead.waiting.0 || log.committed == log.last_index() {
             lead.waiting = (log.committed, now);
         }
-        let waits = STALL_SYNCS * self.timer.sync_time() + round_trips * self.round_trip;
-        now - lead.waiting.1 >= STALL + waits && self.members.len() > 1
+        let waited = now - lead.waiting.1;
+        waited >= STALL && waited >= STALL + self.commit_time() && self.members.len() > 1
+    }
+
+    /// What a commit may fairly take.
+    fn commit_time(&self) -> Duration {
+        // Replicas that have restarted count for less, so the quorum may need the furthest as well.
+        let reached = || self.members.iter().filter(|member| member.round_trip.is_some());
+        let needs_all = reached().any(|member| member.standing != Standing::Vouched);
+        let furthest = reached().filter_map(|member| member.round_trip).max();
+        let round_trip = furthest.filter(|_| needs_all).unwrap_or_default().max(self.round_trip);
+        let has_obstacles = self.fitness().obstacles != Obstacles::default();
+        let round_trips = STALL_ROUND_TRIPS - u32::from(has_obstacles && !needs_all);
+        STALL_SYNCS * self.timer.sync_time() + round_trips * round_trip
     }
 
     fn progress(&mut self, member: usize) -> &mut Progress {
