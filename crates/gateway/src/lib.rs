@@ -352,7 +352,11 @@ impl Gateway {
             }
             _ if !is_local => {}
             (_, Message::RouteProbe(sent)) => self.sendings.on_probe(now, (from, None), sent),
-            (_, Message::Relay(Relay::From(leader), body)) if self.cluster.has(leader) => {
+            // Only a replica of the leader's own group carries its answers.
+            (_, Message::Relay(Relay::From(leader), body))
+                if self.cluster.has(leader)
+                    && from.lane().is_some_and(|lane| leader.in_lane(lane) == from) =>
+            {
                 match codec::decode(&body) {
                     Ok(Message::RouteProbe(sent)) => {
                         self.sendings.on_probe(now, (leader, from.lane()), sent);

@@ -8,16 +8,17 @@ use meridian_model::api::{Call, Code, Error, Reply, Request, Response};
 use meridian_model::cluster::ClusterFile;
 use meridian_model::{
     BlockId, Cluster, ClusterId, Edit, Epoch, Field, Instant, Intent, Lane, Outcome, Peer,
-    Position, Read, Region, Selection, Target, Transaction,
+    Position, Read, Region, Selection, Target, Transaction, codec,
 };
 use meridian_protocol::records::Caller;
 use meridian_protocol::turns::{Bid, Cue, Knock};
 use meridian_protocol::{
-    Boot, Bulletin, Effect, Health, Input, Leader, Message, Progress, Role, Room, Submission,
-    Ticket,
+    Boot, Bulletin, Denial, Effect, Health, Input, Leader, Message, Progress, Relay, Role, Room,
+    Submission, Ticket,
 };
 
 const REGION: Region = Region(0);
+const HUB: Peer = Peer::Hub { region: REGION, lane: Lane(0) };
 const HOT: &str = "container/1";
 const REJECTION: Outcome = Outcome::rejected(Position(7), Vec::new());
 
@@ -76,8 +77,11 @@ impl Pair {
     }
 
     fn hear(&mut self, message: Message) {
+        self.hear_from(HUB, message);
+    }
+
+    fn hear_from(&mut self, from: Peer, message: Message) {
         let (now, mut effects) = (Instant::ZERO + Duration::from_millis(self.ms), Vec::new());
-        let from = Peer::Hub { region: REGION, lane: Lane(0) };
         self.gateway.step(now, Input::Message { from, message }, &mut effects);
         self.gateway.step(now, Input::Tick, &mut effects);
         for effect in effects {
@@ -185,5 +189,16 @@ fn a_rejection_that_is_never_released_still_reaches_its_caller_in_time() {
         pair.reject(ticket);
         pair.term = term;
         assert_eq!(pair.rejected(), (ms, false));
+    }
+}
+
+#[test]
+fn only_a_replica_of_its_own_group_may_speak_for_the_leader() {
+    let neighbour = Peer::Gateway { region: REGION, number: 1 };
+    for (via, is_believed) in [(HUB.in_lane(Lane(1)), true), (neighbour, false)] {
+        let mut pair = Pair::new("slot", "truck");
+        let refusal = Message::Refused(vec![pair.logged[0].ticket], Denial::TooLarge);
+        pair.hear_from(via, Message::Relay(Relay::From(HUB), codec::encode(&refusal)));
+        assert_eq!(pair.gateway.finished().next().is_some(), is_believed, "through {via}");
     }
 }
