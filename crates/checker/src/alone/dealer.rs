@@ -155,7 +155,7 @@ impl<'a> Dealer<'a> {
     fn deal_scan(&mut self, frame: &Frame<'_>, findings: &Findings) {
         let mut body = frame.body;
         let (filter, after, limit, more): (Filter, Option<&str>, u32, bool) = body.take();
-        let (mut listed, mut previous) = (Vec::new(), after);
+        let (mut listed, mut previous, mut cells) = (Vec::new(), after, 0);
         for ((key, state), bytes) in body.spans::<(&str, StateRef<'_>)>() {
             if !state.exists() || Some(key) <= previous || !admits(&filter, key, Bucket::of(key)) {
                 let spot = frame.spot;
@@ -163,8 +163,9 @@ impl<'a> Dealer<'a> {
             }
             listed.push((self.share_of(key), key, bytes));
             previous = previous.max(Some(key));
+            cells += state.cells().count();
         }
-        check_length(frame, listed.len(), limit, more, findings);
+        check_length(frame, listed.len(), cells, limit, more, findings);
         findings.answer(|tally| &mut tally.reads);
         let through = more.then(|| previous.unwrap_or_default());
         listed.retain(|(_, key, _)| self.setup.sample.holds(key));

@@ -7,9 +7,11 @@ use meridian_model::{Position, codec, limits};
 use crate::findings::{Findings, breach};
 use crate::record::{Cursor, Frame, Kind, Page};
 
-/// A page that holds fewer bytes than this has no excuse for being short. A store counts an
-/// attribute as 96 bytes more than its name and value, and it may take five in the record.
-const ROOMY_BYTES: usize = limits::PAGE_BYTES / 32;
+/// A page that weighs less than this has no excuse for being short. A full one stops just before
+/// what would overfill it, and the record spells numbers in fewer bytes than a store counts.
+const ROOMY_BYTES: usize = limits::PAGE_BYTES / 2;
+/// What each hit, change or attribute weighs beyond its bytes.
+const ITEM_BYTES: usize = 96;
 
 pub(crate) struct Linked<'r> {
     pub frame: Frame<'r>,
@@ -44,7 +46,8 @@ pub(crate) fn link<'r>(mut frames: Vec<Frame<'r>>) -> Vec<Linked<'r>> {
 
 impl Linked<'_> {
     pub(crate) fn check_shape(&self, length: usize, all: &[Self], findings: &Findings) {
-        check_length(&self.frame, length, self.page.limit, self.page.next.is_some(), findings);
+        let Page { limit, next, .. } = self.page;
+        check_length(&self.frame, length, length, limit, next.is_some(), findings);
         if let Some(previous) = self.previous.map(|index| &all[index])
             && previous.position != self.position
         {
@@ -54,14 +57,17 @@ impl Linked<'_> {
     }
 }
 
+/// `items` is its length again, or for a scan the number of its attributes.
 pub(crate) fn check_length(
     page: &Frame<'_>,
     length: usize,
+    items: usize,
     limit: u32,
     more: bool,
     findings: &Findings,
 ) {
-    let short = more && length < limit as usize && page.body.bytes().len() < ROOMY_BYTES;
+    let weight = page.body.bytes().len() + ITEM_BYTES * items;
+    let short = more && length < limit as usize && weight < ROOMY_BYTES;
     if short || length > limit as usize {
         let rest = if more { "is not the last" } else { "is the last" };
         breach!(findings, WrongPage, [page.spot], "it has {length} of {limit}, and {rest}");

@@ -29,6 +29,18 @@ fn a_scan_omits_an_entity() {
     });
 }
 
+#[test]
+fn a_scan_is_short_though_it_is_only_a_tenth_full() {
+    let scan = |world: &mut World| {
+        world.write(0, 0, &"x".repeat(100_000), Global);
+        let (filter, at) = (Filter::default(), At::Latest);
+        world.send(0, Call::Scan { filter, after: None, after_attribute: None, limit: 99, at });
+    };
+    planted(WrongPage, scan, |world| {
+        part!(world.last(), Reply::Scan { entities, more, .. } => _ = (entities.pop(), *more = true));
+    });
+}
+
 fn last_hits(world: &mut World) -> &mut Vec<Key> {
     part!(world.last(), Reply::Search { entities, .. } => entities)
 }
