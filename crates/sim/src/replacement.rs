@@ -7,12 +7,12 @@ use std::time::Duration;
 
 use meridian_model::Peer;
 use meridian_protocol::Standing;
-use meridian_protocol::status::{GroupStatus, Status};
+use meridian_protocol::status::Status;
 
 use crate::dice::Dice;
 use crate::faults::{Nemesis, Scope};
 use crate::tasks::Sim;
-use crate::world::{Backup, Node};
+use crate::world::{Backup, Node, World};
 
 /// Time for the successor to hear from a leader, or to miss one.
 const SETTLING: Duration = Duration::from_secs(2);
@@ -53,16 +53,38 @@ pub(crate) async fn tell(sim: &Sim, nemesis: &Nemesis, victim: Node, span: Durat
 
 /// What the runbook says to do. The old machine may have taken its place back, and is now a lost
 /// member. If a fellow has restarted too, no quorum is left to vouch for the successor again.
+/// While every fellow is sound, the successor must catch up with no help.
 async fn restart_if_left_behind(sim: &Sim, peer: Peer, old: &Status) {
-    sim.sleep(SETTLING).await;
-    let is_level = |(new, old): (&GroupStatus, &GroupStatus)| {
-        new.standing == Standing::Vouched && new.leader.is_some() && new.committed >= old.last
+    let is_fellow = |other: &Peer| match (peer, *other) {
+        (Peer::Hub { .. }, Peer::Hub { .. }) => true,
+        _ => other.lane().is_some_and(|lane| peer.in_lane(lane) == *other),
     };
+    let fellows: Vec<Peer> =
+        sim.plan.cluster.peers().filter(|other| *other != peer && is_fellow(other)).collect();
+    let are_sound = |world: &World| {
+        let is_vouched = |it: &Status| it.groups().all(|it| it.standing == Standing::Vouched);
+        fellows.iter().all(|fellow| world.status(*fellow).is_some_and(is_vouched))
+    };
+    sim.sleep(SETTLING).await;
+    sim.until(|world| is_level(world, peer, old, &fellows) || !are_sound(world)).await;
     let mut world = sim.world();
-    if !world.status(peer).is_some_and(|new| new.groups().zip(old.groups()).all(is_level)) {
+    if !is_level(&world, peer, old, &fellows) {
         world.crash(peer);
         world.restart(peer);
     }
+}
+
+/// Whether the successor has decided all that the old machine had, or else all that its fellows have.
+fn is_level(world: &World, successor: Peer, old: &Status, fellows: &[Peer]) -> bool {
+    let Some(new) = world.status(successor) else { return false };
+    new.groups().zip(old.groups()).enumerate().all(|(nth, (new, old))| {
+        // A hub's first group is its own region's, and its second is the merger.
+        let members = fellows.iter().filter(|it| nth > 0 || it.region() == successor.region());
+        let last = |it: &Peer| Some(world.status(*it)?.groups().nth(nth)?.last);
+        let furthest = members.map(|it| last(it).unwrap_or(old.last)).max().unwrap_or(old.last);
+        let has_all = new.committed >= old.last.min(furthest);
+        new.standing == Standing::Vouched && new.leader.is_some() && has_all
+    })
 }
 
 /// One of the victim's fellows, and perhaps a second region, which the merger would need as well.
