@@ -16,7 +16,9 @@ use crate::facts::Facts;
 use crate::findings::{Findings, breach};
 use crate::piles::{Piles, Post, Set};
 use crate::rebuild::coverage::admits;
-use crate::rebuild::pages::{Linked, check_length, link};
+use crate::rebuild::pages::{
+    Fill, Linked, UNSEEN_BYTES, check_length, entity_bytes, hit_bytes, link,
+};
 use crate::rebuild::transactions::transaction_of;
 use crate::record::{EntryHead, Frame, Head, Id, Kind, Page, Record, StateRef, put_frame};
 use crate::{Report, Setup, rules};
@@ -155,17 +157,20 @@ impl<'a> Dealer<'a> {
     fn deal_scan(&mut self, frame: &Frame<'_>, findings: &Findings) {
         let mut body = frame.body;
         let (filter, after, limit, more): (Filter, Option<&str>, u32, bool) = body.take();
-        let (mut listed, mut previous, mut cells) = (Vec::new(), after, 0);
+        let (mut listed, mut previous, mut filled) = (Vec::new(), after, 0);
         for ((key, state), bytes) in body.spans::<(&str, StateRef<'_>)>() {
             if !state.exists() || Some(key) <= previous || !admits(&filter, key, Bucket::of(key)) {
                 let spot = frame.spot;
                 breach!(findings, WrongScan, [spot], "{key} does not belong after {previous:?}");
             }
             listed.push((self.share_of(key), key, bytes));
+            filled += entity_bytes(key, &state);
             previous = previous.max(Some(key));
-            cells += state.cells().count();
         }
-        check_length(frame, listed.len(), cells, limit, more, findings);
+        // The next entity of the shard that was full need not be the first of the next page.
+        let next = self.sketch.largest_scanned(frame).max(UNSEEN_BYTES);
+        let fill = Fill { items: listed.len(), bytes: filled + next };
+        check_length(frame, fill, limit, more, findings);
         findings.answer(|tally| &mut tally.reads);
         let through = more.then(|| previous.unwrap_or_default());
         listed.retain(|(_, key, _)| self.setup.sample.holds(key));
@@ -218,7 +223,9 @@ impl<'a> Dealer<'a> {
         let pages = link(record.frames().collect());
         let mut followed = vec![false; pages.len()];
         for page in &pages {
-            page.check_shape(hits(page).len(), &pages, &findings);
+            let hits = hits(page);
+            let fill = Fill { items: hits.len(), bytes: hits.into_iter().map(hit_bytes).sum() };
+            page.check_shape(fill, &pages, &findings);
             page.previous.into_iter().for_each(|previous| followed[previous] = true);
         }
         for (last, _) in pages.iter().zip(followed).filter(|(_, followed)| !followed) {

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::reuse::Suspects;
 use crate::rebuild::coverage::Watches;
+use crate::rebuild::pages::entity_bytes;
 use crate::rebuild::timeline::{Left, Timeline};
 use crate::rebuild::transactions::transaction_of;
 use crate::record::{Cursor, Frame, Id, Kind, Record};
@@ -23,6 +24,8 @@ pub(crate) struct Sketch {
     /// Kept whole, since a page must be linked to those before it.
     pub searches: Record,
     pub suspects: Suspects,
+    /// The size of the largest entity that scans have listed, for each position that has had one.
+    largest_scanned: BTreeMap<Position, usize>,
     /// Writes with a `from` target, encoded without it, and when each was first sent.
     wild: BTreeMap<Vec<u8>, Instant>,
     overview: Overview,
@@ -59,6 +62,7 @@ impl Sketch {
             Kind::Verify | Kind::Garbled => return,
             // Only an empty log takes an import, so no write can hide before it.
             Kind::Import => self.overview.watches.add(Filter::default(), Position::ZERO, position),
+            Kind::Scan => self.add_scan(frame, position),
             Kind::Search => self.searches.copy(frame),
             Kind::Events => {
                 let (filter, after) = delivered(&mut { frame.body }, position);
@@ -77,6 +81,23 @@ impl Sketch {
         }
         self.overview.top = self.overview.top.max(position);
         self.overview.end = self.overview.end.max(frame.head.closing.then_some(position));
+    }
+
+    fn add_scan(&mut self, frame: &Frame<'_>, position: Position) {
+        let mut body = frame.body;
+        body.take::<(Filter, Option<&str>, u32, bool)>();
+        let sizes = body.items().map(|(_, (key, state))| entity_bytes(key, &state));
+        self.note_scanned(position, sizes.max().unwrap_or(0));
+    }
+
+    fn note_scanned(&mut self, position: Position, bytes: usize) {
+        let largest = self.largest_scanned.entry(position).or_default();
+        *largest = bytes.max(*largest);
+    }
+
+    /// Among all the pages at this one's position.
+    pub(crate) fn largest_scanned(&self, page: &Frame<'_>) -> usize {
+        page.position().and_then(|at| self.largest_scanned.get(&at).copied()).unwrap_or(0)
     }
 
     /// Returns whether it was answered with a commit.
@@ -106,6 +127,7 @@ impl Sketch {
             sketch.searches.frames().for_each(|frame| sum.searches.copy(&frame));
             sketch.suspects.invalid.frames().for_each(|frame| sum.suspects.add(&frame));
             sketch.wild.into_iter().for_each(|(intent, sent)| sum.note_wild(intent, sent));
+            sketch.largest_scanned.into_iter().for_each(|(at, bytes)| sum.note_scanned(at, bytes));
             sum.overview.add(sketch.overview);
         }
         sum

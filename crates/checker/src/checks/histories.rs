@@ -7,7 +7,7 @@ use meridian_model::Position;
 use crate::findings::{Findings, breach};
 use crate::rebuild::coverage::Coverage;
 use crate::rebuild::log::Log;
-use crate::rebuild::pages::{Linked, link};
+use crate::rebuild::pages::{Fill, Linked, UNSEEN_BYTES, change_bytes, link};
 use crate::record::{Record, Spot, Written};
 
 /// One page, and the stretch of the log that it claims to show.
@@ -80,9 +80,15 @@ pub(crate) fn add_coverage(record: &Record, spots: &[Spot], coverage: &mut Cover
 
 pub(crate) fn check(log: &Log<'_>, spots: &[Spot], findings: &Findings) {
     let pages = linked(&log.record, spots);
-    for page in &pages {
+    let mut next_bytes = vec![UNSEEN_BYTES; pages.len()];
+    for (page, previous) in pages.iter().filter_map(|page| Some((page, page.previous?))) {
+        next_bytes[previous] = entries(page).1.first().map_or(0, |(_, it)| change_bytes(*it));
+    }
+    for (page, next) in pages.iter().zip(next_bytes) {
         let history = History::of(page, &pages);
-        page.check_shape(history.entries.len(), &pages, findings);
+        let filled: usize = history.entries.iter().map(|(_, it)| change_bytes(*it)).sum();
+        let fill = Fill { items: history.entries.len(), bytes: filled + next };
+        page.check_shape(fill, &pages, findings);
         history.check(page.frame.spot, log, findings);
         let start_is_known = page.page.token.is_none() || page.previous.is_some();
         findings.judged(start_is_known, |tally| &mut tally.histories);

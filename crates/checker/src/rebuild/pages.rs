@@ -1,17 +1,42 @@
 //! Links each page of a search or a history to the one before it, by its token.
 
 use foldhash::HashMap;
-use meridian_model::query::Search;
+use meridian_model::query::{CellRef, Search};
 use meridian_model::{Position, codec, limits};
 
 use crate::findings::{Findings, breach};
-use crate::record::{Cursor, Frame, Kind, Page};
+use crate::record::{Cursor, Frame, Kind, Page, StateRef, Written};
 
-/// A page that weighs less than this has no excuse for being short. A full one stops just before
-/// what would overfill it, and the record spells numbers in fewer bytes than a store counts.
-const ROOMY_BYTES: usize = limits::PAGE_BYTES / 2;
-/// What each hit, change or attribute weighs beyond its bytes.
-const ITEM_BYTES: usize = 96;
+/// What a page counts for each attribute of a scan, each hit and each change, beside its bytes. These
+/// are from the documentation, and not from the stores' code.
+const ATTRIBUTE_BYTES: usize = 96;
+const HIT_BYTES: usize = 32;
+const CHANGE_BYTES: usize = 64;
+
+/// The entity or change that did not fit may be missing from the record, if its client asked for no
+/// more pages. It is then taken to be this large.
+pub(crate) const UNSEEN_BYTES: usize = 16 << 10;
+
+pub(crate) fn entity_bytes(key: &str, state: &StateRef<'_>) -> usize {
+    let bytes = |(name, _, value): CellRef<'_>| Some(ATTRIBUTE_BYTES + name.len() + value?.size());
+    key.len() + state.cells().filter_map(bytes).sum::<usize>()
+}
+
+pub(crate) fn hit_bytes(key: &str) -> usize {
+    HIT_BYTES + key.len()
+}
+
+pub(crate) fn change_bytes(written: Written<'_>) -> usize {
+    CHANGE_BYTES + written.entity.len() + written.changes.len()
+}
+
+/// How full a page is.
+#[derive(Clone, Copy)]
+pub(crate) struct Fill {
+    pub items: usize,
+    /// With the next item, in the kinds of page that end before one that does not fit.
+    pub bytes: usize,
+}
 
 pub(crate) struct Linked<'r> {
     pub frame: Frame<'r>,
@@ -45,9 +70,8 @@ pub(crate) fn link<'r>(mut frames: Vec<Frame<'r>>) -> Vec<Linked<'r>> {
 }
 
 impl Linked<'_> {
-    pub(crate) fn check_shape(&self, length: usize, all: &[Self], findings: &Findings) {
-        let Page { limit, next, .. } = self.page;
-        check_length(&self.frame, length, length, limit, next.is_some(), findings);
+    pub(crate) fn check_shape(&self, fill: Fill, all: &[Self], findings: &Findings) {
+        check_length(&self.frame, fill, self.page.limit, self.page.next.is_some(), findings);
         if let Some(previous) = self.previous.map(|index| &all[index])
             && previous.position != self.position
         {
@@ -57,19 +81,16 @@ impl Linked<'_> {
     }
 }
 
-/// `items` is its length again, or for a scan the number of its attributes.
 pub(crate) fn check_length(
     page: &Frame<'_>,
-    length: usize,
-    items: usize,
+    Fill { items, bytes }: Fill,
     limit: u32,
     more: bool,
     findings: &Findings,
 ) {
-    let weight = page.body.bytes().len() + ITEM_BYTES * items;
-    let short = more && length < limit as usize && weight < ROOMY_BYTES;
-    if short || length > limit as usize {
+    let short = more && items < limit as usize && bytes < limits::PAGE_BYTES;
+    if short || items > limit as usize {
         let rest = if more { "is not the last" } else { "is the last" };
-        breach!(findings, WrongPage, [page.spot], "it has {length} of {limit}, and {rest}");
+        breach!(findings, WrongPage, [page.spot], "it has {items} of {limit}, and {rest}");
     }
 }

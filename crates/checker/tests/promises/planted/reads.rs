@@ -70,6 +70,51 @@ fn a_page_is_short_or_moves() {
     });
 }
 
+/// Plants nothing but a higher limit, in each call from `first` on. Their pages are then short.
+fn raise_limits(world: &mut World, first: usize) {
+    for op in &mut world.ops[first..] {
+        if let Call::Search { limit, .. } | Call::History { limit, .. } | Call::Scan { limit, .. } =
+            &mut op.call
+        {
+            *limit = limits::PAGE;
+        }
+    }
+}
+
+/// A page may be short with `enough` items, but not with one fewer.
+#[track_caller]
+fn is_full_at(enough: u32, writes: &[(String, Changes)], ask: impl Fn(&mut World, u32)) {
+    for (limit, breaches) in [(enough, &[][..]), (enough - 1, &[WrongPage])] {
+        let mut world = busy();
+        for (entity, changes) in writes.iter().cloned() {
+            let (stamp, entity) = (world.stamp(), entity.into());
+            world.send(0, Call::Write { stamp, entity, changes, ack: Global });
+        }
+        let first = world.ops.len();
+        ask(&mut world, limit);
+        raise_limits(&mut world, first);
+        world.shows(breaches);
+    }
+}
+
+#[test]
+fn a_page_is_short_although_it_has_room_for_one_more() {
+    let note = strings(&[("note", &"x".repeat(100_000))]);
+    let changes = vec![("diary".to_owned(), note.clone()); 12];
+    is_full_at(10, &changes, |world, limit| _ = world.history("diary", limit));
+
+    let entities = Vec::from_iter((10..22).map(|nth| (format!("a/{nth}"), note.clone())));
+    is_full_at(10, &entities, |world, limit| {
+        let (filter, at) = (Filter::default(), At::Latest);
+        world.send(0, Call::Scan { filter, after: None, after_attribute: None, limit, at });
+    });
+
+    // Each counts for 512 bytes.
+    let lost = strings(&[("status", "lost"), ("description", "fish")]);
+    let hits = Vec::from_iter((0..2_100).map(|nth| (format!("{nth:0480}"), lost.clone())));
+    is_full_at(2_048, &hits, |world, limit| _ = world.search("lost", "fish", limit));
+}
+
 /// Reads at position 4, and records that `at` was asked for.
 fn read_at_4(world: &mut World, client: u8, asked: At) {
     let op = world.read(client, "shipment/0", At::Exactly(Position(4)));
