@@ -20,6 +20,12 @@ is read back whole. Removed attributes do not count against a read, so emptying 
 **The index** had a fault of the same class. It noted every word of a fold before filing any, and made room only between folds. It now
 works in steps of 128 KiB, and may settle part of the fold in hand. A long search lets go of the writer's lock between steps.
 
+The pages of a fold's new words still stayed in memory until it ended, and 1.2 million of them (7 MB of text) passed a heap of 160 MiB. We
+guessed that the limit on a fold's cost kept them fewer. An independent review found that it does not: it counts a plain write by its bytes,
+and a fold takes its last block whole, which may have over 32 MiB for one stripe. A lower limit would have to count words in every stripe, and cut
+blocks. So the index now takes a large fold in parts of 512 KiB, and is saved between two if it is full. After a crash there, it is sent the
+fold again and skips what it has. 5.4 million words (35 MiB) now fit in that heap.
+
 **Measured.** With a heap of 160 MiB, `crates/stores/tests/large.rs` digests an entity of 200 MiB, and indexes 2 KB of text copied
 6,000 times in one fold. Both ran out of memory before. Reading three attributes counts the same work among 20,000 as among 200,000.
 
@@ -38,6 +44,6 @@ applying may be a little.
   one may open every row group of the entity; and there, removed attributes do count against a whole read. A history always works.
 - A settlement of the index reads every page of a zone, so text of ever new words makes it slower for good. Writes of long text are paced,
   but by a fixed rate, and not by how the index is doing.
-- The index cannot be saved in the middle of a fold, so the pages of a fold's new words stay in memory until it ends. 1.2 million of
-  them passed that heap of 160 MiB. Only the limit on what a fold may cost keeps them fewer.
+  One fold of 5.4 million new words took it 140 s of CPU, where 1.2 million took 7 s.
+- The index takes an entry whole, so the new words of one transaction, which may have 2 MiB of them, are in memory together.
 - In PostgreSQL each write to a split entity is a round trip, and its removal rewrites every row.

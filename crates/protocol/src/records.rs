@@ -294,7 +294,7 @@ pub struct Run {
     pub first: Position,
 }
 
-/// The end of a fold.
+/// The end of a fold. An index that has applied part of the next has a later `position`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Mark {
     pub fold: FoldNumber,

@@ -21,12 +21,13 @@ pub trait Store: Send + Sync {
     fn import(&self, dataset: &dyn Dataset, done: &AtomicU64) -> Result<(), StoreError>;
 
     /// Applies the batches of consecutive folds, starting at `first`. It ignores their `import`,
-    /// and waits for no save. Panics if it would skip or repeat: see [`assert_follows`].
+    /// and waits for no save, except that the index may make some in the middle of a large fold.
+    /// Panics if it would skip or repeat: see [`assert_follows`].
     fn apply(&self, first: FoldNumber, batches: &[FeedBatch]) -> Result<(), StoreError>;
 
     fn applied(&self) -> Mark;
 
-    /// Where the store would resume after a crash.
+    /// Where the store would resume after a crash. The position may be inside the next fold.
     fn saved(&self) -> Mark;
 
     fn urge(&self) -> Urge;

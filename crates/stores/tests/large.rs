@@ -212,9 +212,21 @@ fn one_fold_of_text_that_is_copied_to_many_entities_is_indexed_in_little_memory(
     assert_eq!(hits(&*store, "a"), 1_000);
 }
 
-/// The pages of its words stay in memory until the fold ends, so the limit on a fold bounds those.
+/// The pages of its words are more than the heap can hold, so some must be saved before it ends.
 #[test]
 fn so_is_one_of_words_that_are_all_different() {
+    index_new_words(48);
+}
+
+/// A stripe refuses writes once 32 MiB wait for a block, and one fold takes them all.
+#[test]
+#[ignore = "it takes minutes"]
+fn and_so_is_all_that_a_stripe_lets_wait_for_one_block() {
+    index_new_words(215);
+}
+
+/// One fold gives each entity 25,000 words of its own.
+fn index_new_words(entities: u32) {
     let (_turn, folder) = (TURNS.lock(), tempfile::tempdir().unwrap());
     let store = open_as(StoreKind::Index, folder.path());
     let write = |entity: u32| {
@@ -223,8 +235,8 @@ fn so_is_one_of_words_that_are_all_different() {
         let changes = Changes::from_iter([("description", Some(ValueRef::String(&text)))]);
         vec![Write { entity: entity.to_string().into(), removed: false, changes }]
     };
-    fold(&*store, (0..20).map(write));
-    assert_eq!(["0", "abcd", "fffff"].map(|word| hits(&*store, word)), [1, 1, 0]);
+    fold(&*store, (0..entities).map(write));
+    assert_eq!(["0", "abcde", "ffffff"].map(|word| hits(&*store, word)), [1, 1, 0]);
 }
 
 #[test]

@@ -1,11 +1,13 @@
 //! A [`Store`] made of an [`Engine`] and a [`Schema`].
 //!
 //! The schema says how entries become rows, and rows answers. This module does the rest:
-//! - A save is cut between two batches, and the engine's note holds the mark of that cut.
+//! - A save is cut between two batches, or two [`parts`] of one, and the engine's note holds the
+//!   mark of that cut.
 //! - Sweeps use the horizon that is *saved*, so a store that resumes keeps what it claims to.
 //! - The note says when an import or a restore is under way. Rows found with such a note are
 //!   thrown away.
 
+pub(crate) mod parts;
 pub(crate) mod transfer;
 
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -28,6 +30,9 @@ pub(crate) use transfer::Outgoing;
 ///
 /// `import`, `apply` and `seal` never overlap each other. `answer` overlaps all but `import`.
 pub trait Schema: Sized + Send + Sync + 'static {
+    /// If rows may be far larger than their writes: the size of the [`parts`] that it takes a fold in.
+    const PART_BYTES: Option<usize> = None;
+
     /// Takes up the rows that `engine` holds, which are none or those of a save.
     fn open(engine: Arc<dyn Engine>, spec: &Spec) -> Result<Self, StoreError>;
 
@@ -235,6 +240,34 @@ impl<S: Schema> EngineStore<S> {
         }
     }
 
+    /// Unless the last batch `ends_fold`, that fold is still to come.
+    fn apply_at_once(
+        &self,
+        first: FoldNumber,
+        batches: &[FeedBatch],
+        ends_fold: bool,
+    ) -> Result<(), StoreError> {
+        let (mut writer, schema) = (lock(&self.writer), self.schema());
+        let schema = schema.as_ref().expect("nothing is applied half way through a restore");
+        let (tuning, horizon) = (&self.spec.tuning, writer.header.horizon());
+        for (batch, nth) in batches.iter().zip(0..) {
+            writer.header.advance(first + nth, batch, tuning);
+            schema.apply(batch, horizon)?;
+        }
+        if !ends_fold {
+            writer.header.mark.fold = writer.header.mark.fold.previous();
+        }
+        writer.header.floor = writer.header.floor.max(schema.floor());
+        // An import is too costly to risk doing twice.
+        let imported = batches.iter().any(|batch| batch.import.is_some());
+        let urge =
+            self.urge_of(&writer, schema).max(if imported { Urge::Due } else { Urge::Content });
+        let mut standing = lock(&self.standing);
+        (standing.applied, standing.horizon) = (writer.header.mark, writer.header.horizon());
+        standing.urge = standing.urge.max(urge);
+        Ok(())
+    }
+
     /// Cuts the next save.
     fn seal(&self) -> Result<Option<Cut>, StoreError> {
         let mut writer = lock(&self.writer);
@@ -261,21 +294,19 @@ impl<S: Schema> Store for EngineStore<S> {
     }
 
     fn apply(&self, first: FoldNumber, batches: &[FeedBatch]) -> Result<(), StoreError> {
-        let (mut writer, schema) = (lock(&self.writer), self.schema());
-        let schema = schema.as_ref().expect("nothing is applied half way through a restore");
-        let (tuning, horizon) = (&self.spec.tuning, writer.header.horizon());
+        let has_large = |bytes: &usize| batches.iter().any(|batch| parts::is_over(batch, *bytes));
+        let Some(bytes) = S::PART_BYTES.filter(has_large) else {
+            return self.apply_at_once(first, batches, true);
+        };
         for (batch, nth) in batches.iter().zip(0..) {
-            writer.header.advance(first + nth, batch, tuning);
-            schema.apply(batch, horizon)?;
+            for part in parts::split(batch, bytes) {
+                let ends_fold = part.through == batch.through;
+                self.apply_at_once(first + nth, &[part], ends_fold)?;
+                if self.urge() == Urge::Full {
+                    self.save()?;
+                }
+            }
         }
-        writer.header.floor = writer.header.floor.max(schema.floor());
-        // An import is too costly to risk doing twice.
-        let imported = batches.iter().any(|batch| batch.import.is_some());
-        let urge =
-            self.urge_of(&writer, schema).max(if imported { Urge::Due } else { Urge::Content });
-        let mut standing = lock(&self.standing);
-        (standing.applied, standing.horizon) = (writer.header.mark, writer.header.horizon());
-        standing.urge = standing.urge.max(urge);
         Ok(())
     }
 

@@ -150,6 +150,8 @@ fn take_step<'a, 'b>(records: &mut &'a [Record<'b>]) -> (&'a [Record<'b>], usize
 }
 
 impl Schema for Index {
+    const PART_BYTES: Option<usize> = Some(4 * STEP_BYTES);
+
     fn open(engine: Arc<dyn Engine>, spec: &Spec) -> Result<Self, StoreError> {
         let (tuning, columns) = (spec.tuning.index, Columns::new(&spec.attributes));
         let saved = engine.get(&Table::Shape.key(0, 0))?;

@@ -14,6 +14,7 @@ use meridian_protocol::{Message, Ticket};
 use super::donor::{Cut, Cutting};
 use super::feed;
 use super::seeker::Progress;
+use crate::engine_store::parts;
 use crate::{AnswerError, Chunk, Gauge, Recipes, Store, StoreError, Urge};
 
 /// Answers to one gateway share a message until it is this large.
@@ -208,7 +209,8 @@ impl Job {
 fn apply(store: &dyn Store, records: &[Bytes], importer: &Importer) -> Result<bool, StoreError> {
     let mut reached = store.applied().position;
     let decode = |record: &Bytes| {
-        let batch = feed::decode(record).filter(|batch| is_sound(reached, batch))?;
+        let batch = parts::rest(feed::decode(record)?, reached);
+        let batch = Some(batch).filter(|batch| is_sound(reached, batch))?;
         reached = batch.through;
         Some(batch)
     };
@@ -287,5 +289,60 @@ impl Importer {
         store.import(&*dataset, &self.done)?;
         self.of.store(0, Relaxed);
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use meridian_model::{Attributes, Changes, Entry, Region, StoreKind, ValueRef, Write};
+
+    use super::*;
+    use crate::{Medium, MemoryDisk, Spec, Tuning};
+
+    /// One fold of 1.6 MB, in which each of ten entities is described twice.
+    fn large_fold() -> Bytes {
+        let entry = |nth: u64| {
+            let text = format!("word{nth} {}", "fish ".repeat(16_000));
+            let changes = Changes::from_iter([("description", Some(ValueRef::String(&text)))]);
+            let write = Write { entity: (nth % 10).to_string().into(), removed: false, changes };
+            Entry { position: Position(2 * nth), origin: Region(0), id: None, writes: vec![write] }
+        };
+        let entries = (1..=20).map(entry).collect();
+        codec::encode(&FeedBatch { through: Position(41), entries, ..FeedBatch::default() })
+    }
+
+    #[test]
+    fn an_index_that_crashes_in_the_middle_of_a_fold_takes_the_rest_of_it() {
+        let (attributes, mut tuning) = (Attributes::freight(), Tuning::tiny());
+        // So that some of the fold is settled into pages before each save.
+        tuning.index.recent_bytes = 1 << 10;
+        let spec = Spec { kind: StoreKind::Index, buckets: Buckets::ALL, attributes, tuning };
+        let open = |disk: &MemoryDisk| crate::open(&spec, Medium::Memory(disk)).unwrap();
+        let (fold, importer) = ([large_fold()], Importer::new(Recipes::default(), Buckets::ALL));
+        let state = |store: &dyn Store| {
+            let digest = store.answer(Position(41), &Query::digest(Position::ZERO));
+            (store.applied(), digest.unwrap())
+        };
+        let unharmed = open(&MemoryDisk::default());
+        assert!(apply(&*unharmed, &fold, &importer).unwrap());
+
+        let mut resumed_at = Vec::new();
+        for steps in 0.. {
+            let disk = MemoryDisk::default();
+            let store = open(&disk);
+            disk.fail_after(steps);
+            if apply(&*store, &fold, &importer).is_ok() {
+                break;
+            }
+            disk.mend();
+            let store = open(&disk);
+            resumed_at.push(store.applied().position.0);
+            if store.applied().fold != unharmed.applied().fold {
+                assert!(apply(&*store, &fold, &importer).unwrap());
+            }
+            assert_eq!(state(&*store), state(&*unharmed));
+        }
+        resumed_at.dedup();
+        assert_eq!(resumed_at, [0, 14, 28, 41]);
     }
 }

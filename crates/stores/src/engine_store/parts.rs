@@ -1,0 +1,47 @@
+//! Cuts a large fold into parts, so that a store can be saved before it has applied all of it.
+//!
+//! A fold may hold tens of megabytes, and the index makes rows of thirty times the size of new text.
+//! A store that stops between two parts has the mark of the fold before, with the position of the last
+//! entry that it applied. It is sent the fold again like any other, and takes the [`rest`].
+
+use meridian_model::{Entry, Position, Write};
+use meridian_protocol::records::FeedBatch;
+
+fn weight(entry: &Entry) -> usize {
+    entry.writes.iter().map(Write::weight).sum()
+}
+
+pub(super) fn is_over(batch: &FeedBatch, bytes: usize) -> bool {
+    batch.entries.iter().map(weight).sum::<usize>() > bytes
+}
+
+/// Each but the last ends with the entry that takes it to `bytes`. There is at least one.
+pub(super) fn split(batch: &FeedBatch, bytes: usize) -> Vec<FeedBatch> {
+    let FeedBatch { after, through, time, .. } = *batch;
+    let empty = |after| FeedBatch { after, through, time, ..FeedBatch::default() };
+    let (mut parts, mut sum) = (Vec::new(), 0);
+    let mut part = FeedBatch { import: batch.import.clone(), ..empty(after) };
+    for entry in &batch.entries {
+        if let Some(end) = part.entries.last().map(|last| last.position).filter(|_| sum >= bytes) {
+            parts.push(FeedBatch { through: end, ..std::mem::replace(&mut part, empty(end)) });
+            sum = 0;
+        }
+        sum += weight(entry);
+        part.entries.push(entry.clone());
+    }
+    parts.push(part);
+    parts
+}
+
+/// What is left of `batch` for a store that has `reached` the end of one of its parts. For any other
+/// store, that is all of it.
+pub(crate) fn rest(mut batch: FeedBatch, reached: Position) -> FeedBatch {
+    if batch.after < reached
+        && let Ok(last) = batch.entries.binary_search_by_key(&reached, |entry| entry.position)
+        && last + 1 < batch.entries.len()
+    {
+        batch.entries.drain(..=last);
+        (batch.after, batch.import) = (reached, None);
+    }
+    batch
+}
