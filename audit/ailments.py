@@ -128,15 +128,18 @@ def leaders_fall_sick(op):
         harm.endure()
 
 
-def regions_drift_apart(op):
-    a, b, c = op.regions()
-    trip = op.random.choice([400, 700, LONGEST_TRIP_MS])
+def regions_drift_apart(op, trip=None):
+    (a, b, c), trip = op.regions(), trip or op.random.choice([400, 700])
     for link in (f"{a}-{b}", f"{a}-{c}", f"{b}-{c}"):
         op.fault("round_trip", link, trip)
     op.hold(a, b, c, trip_ms=trip)
     lost = op.demo.homes[merger_leader(op)]
     op.fault(op.random.choice(["cut", "kill"]), lost)
     op.hold(*others(lost), trip_ms=trip)
+
+
+def regions_are_as_far_apart_as_they_may_be(op):
+    regions_drift_apart(op, LONGEST_TRIP_MS)
 
 
 def a_region_is_destroyed_with_batches_held_back(op):
@@ -178,6 +181,7 @@ AILMENTS = [
     stripes_are_held_back,
     leaders_fall_sick,
     regions_drift_apart,
+    regions_are_as_far_apart_as_they_may_be,
     a_region_is_destroyed_with_batches_held_back,
     a_region_is_restored_from_copies,
 ]

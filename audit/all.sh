@@ -3,7 +3,7 @@
 #
 #   audit/all.sh BINARY FOLDER [SEED]
 #
-# Six clusters run side by side, and want about twenty cores and 20 GB between them.
+# Eight clusters run side by side, and want about 24 cores and 30 GB between them.
 set -u
 audit=$(dirname "$0") binary=$1 folder=$(realpath -m "$2") seed=${3:-1}
 mkdir "$folder" || exit
@@ -18,9 +18,9 @@ run() {
 
 # The seed decides which of the two layouts is the secured one.
 jobs=()
-for part in 0 1 2; do
-    run "plain-$part" --seed "$seed" --part "$part/3" --nodes $((seed % 2 ? 6 : 3)) & jobs+=($!)
-    run "secured-$part" --seed "$((seed + 1))" --part "$part/3" --nodes $((seed % 2 ? 3 : 6)) --secure & jobs+=($!)
+for part in 0 1 2 3; do
+    run "plain-$part" --seed "$seed" --part "$part/4" --nodes $((seed % 2 ? 6 : 3)) & jobs+=($!)
+    run "secured-$part" --seed "$((seed + 1))" --part "$part/4" --nodes $((seed % 2 ? 3 : 6)) --secure & jobs+=($!)
 done
 verdict=PASSED
 for job in "${jobs[@]}"; do

@@ -15,6 +15,8 @@ REFUSED = (429, 503)
 # Half of a call's timeout.
 PROMPT_SECONDS = 1
 FOR_EVER = 10**6
+# About what a cluster without tokens has. The town settles few ids, and none may be forgotten for want of room.
+TOWN_IDS_MIB = 92
 # Promise 19: so many seconds, and so many round trips.
 STALL_SECONDS, STALL_TRIPS = 3, 5
 
@@ -117,7 +119,7 @@ class Operator(Auditor):
 
     def mint_all(self):
         for holder in HOLDERS:
-            self.mint(holder)
+            self.mint(holder, quota=["--ids-mib", str(TOWN_IDS_MIB)] * (holder == "town"))
 
     def mint_bad_tokens(self):
         tokens = self.demo.tokens
