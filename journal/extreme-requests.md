@@ -38,10 +38,12 @@ Once large requests were paced, what was left was whatever lay just under each n
 
 ## What still fails
 
-All three are the same gap: light work is taken first come, first served, with no regard to whose it is.
+Both are the same gap: light work is taken first come, first served, with no regard to whose it is.
 
 - A new client waits behind every handshake ahead of it. With 2,000 to 3,000 at one gateway that was 0.8 to 1.3 s, of which the
   thread ran for about 0.9 (`--seed 3 --cluster tokens --seconds 3 --kind light-writes`).
 - Light writes can be sent faster than an index takes them (`--seed 2 --cluster plain --seconds 3 --kind light-writes`).
-- When calls are late, [admission](../crates/gateway/src/admission.rs) lets fewer run, and whoever has the most in progress keeps the places.
-  A client with one call was refused beside a session with 1,024 small writes, while syncs took 130 ms.
+
+A third is mended for sessions. When calls are late, [admission](../crates/gateway/src/admission.rs) lets fewer run, and whoever had the most in
+progress kept the places: a client with one call was refused beside a session with 1,024 small writes. A session's writes past its first four now
+have places of their own. A caller that opens a connection for each write still looks like that many clients.

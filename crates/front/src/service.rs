@@ -76,7 +76,12 @@ pub struct Responder {
 
 pub(crate) enum Caller {
     Waiting(oneshot::Sender<Parcel>, Arc<Front>),
-    Session { outbox: Arc<Outbox>, tag: u64 },
+    /// With the session's calls that were unanswered when this one came.
+    Session {
+        outbox: Arc<Outbox>,
+        tag: u64,
+        ahead: usize,
+    },
 }
 
 impl Caller {
@@ -84,7 +89,7 @@ impl Caller {
         match self {
             // A caller that has hung up needs no answer.
             Self::Waiting(sender, front) => drop(sender.send(answer.and_then(|it| front.pack(it)))),
-            Self::Session { outbox, tag } => outbox.push(tag, answer),
+            Self::Session { outbox, tag, .. } => outbox.push(tag, answer),
         }
     }
 }
@@ -97,6 +102,11 @@ impl Responder {
             Some(Caller::Session { outbox, .. }) => outbox.is_closed(),
             None => true,
         }
+    }
+
+    /// How many calls its session had in progress already.
+    pub fn calls_ahead(&self) -> usize {
+        if let Some(Caller::Session { ahead, .. }) = self.caller { ahead } else { 0 }
     }
 
     /// Of the token that the call came with.

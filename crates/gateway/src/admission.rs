@@ -21,11 +21,15 @@ const LATE_REVIEWS: u32 = 2;
 /// Fewer late calls than this in a review say nothing.
 const LATE_CALLS: u32 = 4;
 const FEWEST: usize = 16;
+const PIPELINED: usize = 4;
 const MOST: usize = limits::CALLS;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Class {
     Update,
+    /// From a session that has several calls in progress already. These have places of their own, or
+    /// whoever sent the most would keep them all, and a depot with one write would be refused.
+    PipelinedUpdate,
     Read,
     Transaction,
     /// Watches, operators' calls and heavy changes, which wait by design.
@@ -33,8 +37,9 @@ pub(crate) enum Class {
 }
 
 impl Class {
-    pub(crate) fn of(call: &Call) -> Self {
+    pub(crate) fn of(call: &Call, calls_ahead: usize) -> Self {
         match call {
+            Call::Write { .. } if calls_ahead >= PIPELINED => Self::PipelinedUpdate,
             Call::Write { .. } => Self::Update,
             Call::Transact { .. } => Self::Transaction,
             Call::Read { .. } | Call::Search { .. } | Call::History { .. } | Call::Scan { .. } => {
@@ -44,9 +49,13 @@ impl Class {
         }
     }
 
+    fn is_update(self) -> bool {
+        matches!(self, Self::Update | Self::PipelinedUpdate)
+    }
+
     /// Updates are many, and a refusal costs nearly as much as a small one.
     fn retry_hint(self) -> Duration {
-        Duration::from_millis(if self == Self::Update { 1_000 } else { 400 })
+        Duration::from_millis(if self.is_update() { 1_000 } else { 400 })
     }
 }
 
@@ -92,7 +101,7 @@ impl Line {
 #[derive(Debug)]
 pub(crate) struct Admission {
     /// By class.
-    lines: [Line; 4],
+    lines: [Line; 5],
     late_after: Duration,
 }
 
@@ -100,7 +109,7 @@ impl Admission {
     pub(crate) fn new() -> Self {
         let (late, very_late) = Default::default();
         let open = Line { running: 0, limit: MOST, late, very_late };
-        Self { lines: [open; 4], late_after: LEAST_ROUND_TRIP + QUEUEING }
+        Self { lines: [open; 5], late_after: LEAST_ROUND_TRIP + QUEUEING }
     }
 
     pub(crate) fn enter(&mut self, class: Class) -> Result<(), Error> {
@@ -126,7 +135,7 @@ impl Admission {
     pub(crate) fn leave(&mut self, class: Class, served_in: Option<Duration>) {
         let line = &mut self.lines[class as usize];
         line.running -= 1;
-        let held = if class == Class::Update { WRITE_HELD } else { Duration::ZERO };
+        let held = if class.is_update() { WRITE_HELD } else { Duration::ZERO };
         if let Some(took) = served_in.map(|took| took.saturating_sub(held)) {
             line.late.count(took > self.late_after);
             line.very_late.count(took > 2 * self.late_after);
@@ -137,15 +146,19 @@ impl Admission {
     /// transactions only when that has not helped them.
     pub(crate) fn review(&mut self, round_trip: Duration) {
         self.late_after = round_trip.max(LEAST_ROUND_TRIP) + QUEUEING;
-        let [updates, reads, transactions, _] = &mut self.lines;
-        let mut is_any_late = updates.late.review();
-        updates.very_late.review();
+        let [updates, pipelined, reads, transactions, _] = &mut self.lines;
+        let mut is_any_late = false;
+        for line in [&mut *updates, &mut *pipelined] {
+            is_any_late |= line.late.review();
+            line.very_late.review();
+        }
         for line in [reads, transactions] {
             is_any_late |= line.late.review();
             let is_very_late = line.very_late.review();
             line.adjust(is_very_late);
         }
         updates.adjust(is_any_late);
+        pipelined.adjust(is_any_late);
     }
 }
 
@@ -177,6 +190,21 @@ mod tests {
         assert_eq!(admits(&mut admission), [false, false]);
         (0..20).for_each(|_| review(&mut admission, 90));
         assert_eq!(admits(&mut admission), [true, true]);
+    }
+
+    #[test]
+    fn a_session_that_floods_does_not_take_the_place_of_a_single_write() {
+        let (entity, changes) = Default::default();
+        let write = Call::Write { stamp: None, entity, changes, ack: Default::default() };
+        let mut admission = Admission::new();
+        let flood: Vec<Class> = (0..1_024).map(|ahead| Class::of(&write, ahead)).collect();
+        flood.iter().for_each(|class| admission.enter(*class).unwrap());
+        for late in flood.rchunks(10).take(20) {
+            late.iter().for_each(|class| admission.leave(*class, Some(Duration::from_secs(1))));
+            admission.review(ROUND_TRIP);
+        }
+        assert!(admission.enter(Class::of(&write, 824)).is_err());
+        assert!(admission.enter(Class::of(&write, 0)).is_ok());
     }
 
     #[test]

@@ -65,6 +65,15 @@ const RETRY_HINT: Duration = Duration::from_millis(250);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct CallId(pub u64);
 
+/// Who a call is from, as far as fairness needs to know.
+#[derive(Clone, Debug, Default)]
+pub struct Sender {
+    /// Of its token.
+    pub holder: Option<Key>,
+    /// The calls that its session already has in progress.
+    pub calls_ahead: usize,
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 struct TaskId(u64);
 
@@ -189,15 +198,15 @@ impl Gateway {
     /// Starts a call. Like any input, it is acted on at the next tick. Every call is
     /// [`Gateway::finished`] by its timeout.
     pub fn call(&mut self, now: Instant, caller: CallId, request: Request) {
-        self.call_as(now, caller, None, request);
+        self.call_as(now, caller, Sender::default(), request);
     }
 
-    /// The same, for a call that may have come with the token of some holder.
-    pub fn call_as(&mut self, now: Instant, caller: CallId, holder: Option<Key>, request: Request) {
+    /// The same, for a call of whose sender something is known.
+    pub fn call_as(&mut self, now: Instant, caller: CallId, sender: Sender, request: Request) {
         let Request { mut call, bookmark, timeout } = request;
         let bookmark = bookmark.unwrap_or_else(|| Bookmark::at(self.cluster.id(), Position::ZERO));
-        let bytes = call.memory();
-        if let Err(error) = self.admit(&call, bytes, &bookmark) {
+        let (bytes, class) = (call.memory(), Class::of(&call, sender.calls_ahead));
+        if let Err(error) = self.admit(&call, class, bytes, &bookmark) {
             if is_failure(&error) {
                 self.note_failure(now..now, &call);
             }
@@ -209,10 +218,10 @@ impl Gateway {
         let task = Task {
             id: self.next_task,
             caller,
-            holder,
+            holder: sender.holder,
             bytes,
             cost: heavy::cost_of(&call, self.cluster.attributes()),
-            class: Class::of(&call),
+            class,
             claim: None,
             call,
             bookmark,
@@ -239,7 +248,13 @@ impl Gateway {
         }
     }
 
-    fn admit(&mut self, call: &Call, bytes: usize, bookmark: &Bookmark) -> Result<(), Error> {
+    fn admit(
+        &mut self,
+        call: &Call,
+        class: Class,
+        bytes: usize,
+        bookmark: &Bookmark,
+    ) -> Result<(), Error> {
         call.validate(self.cluster.attributes())?;
         if bookmark.cluster != self.cluster.id() {
             return Err(Error::invalid("the bookmark is from another cluster"));
@@ -249,7 +264,7 @@ impl Gateway {
             return Err(Error::invalid("the bookmark names a region that does not exist"));
         }
         self.require_memory(0, bytes)?;
-        self.admission.enter(Class::of(call))
+        self.admission.enter(class)
     }
 
     /// Whether a task that `holds` so much may take `more`. A large one leaves room for small ones,

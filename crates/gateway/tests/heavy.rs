@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use meridian_gateway::{CallId, Gateway};
+use meridian_gateway::{CallId, Gateway, Sender};
 use meridian_model::api::{Ack, Call, Code, Request};
 use meridian_model::cluster::ClusterFile;
 use meridian_model::query::{Answer, Cell, EntityState, Query};
@@ -199,7 +199,8 @@ fn one_holders_queue_does_not_keep_anothers_call_of_the_same_size_waiting() {
     for (id, holder) in (0..).zip([["greedy"; 30].as_slice(), &["modest"]].concat()) {
         let call = Call::Transact { stamp: None, transaction: set(1 << 20) };
         let request = Request { call, bookmark: None, timeout: Duration::from_secs(5) };
-        rig.gateway.call_as(rig.now, CallId(id), Some(holder.into()), request);
+        let sender = Sender { holder: Some(holder.into()), calls_ahead: 0 };
+        rig.gateway.call_as(rig.now, CallId(id), sender, request);
     }
     for _ in 0..4 {
         rig.pass(20);

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use meridian_freight::Freight;
 use meridian_front::{Job, Responder};
-use meridian_gateway::CallId;
+use meridian_gateway::{CallId, Sender};
 use meridian_model::api::{Call, Code, Error, Request};
 use meridian_model::{Instant, Lookup};
 use meridian_protocol::{Boot, Role};
@@ -33,9 +33,9 @@ pub(super) struct Gateway {
 impl Gateway {
     fn start(&mut self, now: Instant, came: Instant, request: Request, caller: Responder) {
         self.calls += 1;
-        let holder = caller.holder();
+        let sender = Sender { holder: caller.holder(), calls_ahead: caller.calls_ahead() };
         self.callers.insert(self.calls, (caller, CallKind::of(&request.call), came));
-        self.role.call_as(now, CallId(self.calls), holder, request);
+        self.role.call_as(now, CallId(self.calls), sender, request);
     }
 }
 
