@@ -61,12 +61,15 @@ than about four round trips, distant transactions will still expire.**
 
 A leader is now replaced after 230 ms of silence, where it was 350 to 400. A heartbeat and a freeze of 100 ms make 200. In
 [the simulator](../crates/sim/tests/failover.rs), at 40 / 80 / 120 ms, the longest that a cold transaction waited after any one
-machine was killed or paused went from 651 ms to 424. About 80 ms of that came from one quirk: the library drops the whole of an append that starts among
-committed records. None of this has been timed on real machines.
+machine was killed or paused went from 651 ms to 437, in 144 outages. About 80 ms of that came from one quirk: the library drops the whole of an append that starts among
+committed records. A judge that had fallen a little behind also used to wait for copies from a far region, with the folds already in hand.
+None of this has been timed on real machines.
 
 ## What is left
 
 - A voter whose log ends in folds that no quorum can take refuses its vote to shorter logs. If it is needed for the only quorum,
   nothing commits until their data can be had. That takes a lost region, a lost hub and a lost stripe replica at once, and no seed has drawn it.
+- At 2 s between regions, a hub whose obstacles do not show until after its election can still win, and must then be replaced. One seed in
+  several thousand takes longer than the bound in that way (750022227, when this was written).
 - "Reaches another region" is taken to mean that a quorum of each group reaches a quorum of its twin. One working link is not enough.
 - The bound does not cover machines of one region that reach each other only slowly. Their timeouts stretch too, but a call crosses such links more than five times.

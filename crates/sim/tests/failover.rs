@@ -14,7 +14,7 @@ fn aftermaths(seeds: u64, pause: Option<Duration>, is_busy: bool) -> Vec<(u64, O
 }
 
 fn costs_under_half_a_second(pause: Option<Duration>) {
-    let all = aftermaths(2, pause, true);
+    let all = aftermaths(3, pause, true);
     let worst = all.iter().max_by_key(|(.., aftermath)| aftermath.longest_wait).unwrap();
     println!("{worst:?}");
     assert!(worst.2.longest_wait <= Duration::from_millis(500), "{worst:?}");

@@ -206,7 +206,7 @@ impl Court {
         let committed = FoldNumber::from(folds.decided().head());
         self.review_trials(folds, committed);
         // A tape that is behind the rulings may go on from other folds than those ruled on.
-        while self.trials.len() < TRIALS && !self.is_behind() && committed >= self.head().fold {
+        while self.trials.len() < TRIALS && !self.is_far_behind() && committed >= self.head().fold {
             let fold = self.head().fold + self.trials.len() as u64 + 1;
             let previous = self.trials.back().map_or(&self.layout, |last| last.trial.layout());
             let has_room = previous.weight - self.layout.weight < TRIALS_WEIGHT;
@@ -297,6 +297,12 @@ impl Court {
 
     fn checkpointed(&self) -> Index {
         self.tape.checkpoint().map_or(Index::ZERO, |(index, _)| *index)
+    }
+
+    /// After a hiccup it tries folds as well as asking for copies, which may be a long round trip away.
+    fn is_far_behind(&self) -> bool {
+        let head = self.tape.head();
+        head < self.checkpointed() || self.follower.bar() - head > 2 * TRIALS as u64
     }
 
     fn is_behind(&self) -> bool {
