@@ -9,8 +9,8 @@ use meridian_log::{StripeLog, Witnesses, testament};
 use meridian_model::api::{Ack, Stamp};
 use meridian_model::cluster::ClusterFile;
 use meridian_model::{
-    BatchNumber, BlockId, Cluster, ClusterId, Fingerprint, Index, Instant, Lane, Origin, Peer,
-    Position, Region, RequestId, Stripe, StripeOffset, ValueRef,
+    BatchNumber, BlockId, Cluster, ClusterId, Fingerprint, Index, Instant, KeyHash, Lane, Origin,
+    Peer, Position, Region, RequestId, Stripe, StripeOffset, ValueRef,
 };
 use meridian_protocol::disk::{Record, Recovered, Shelf, TapeId};
 use meridian_protocol::records::{Growth, Length, Run, Update};
@@ -317,4 +317,32 @@ fn no_copy_of_a_write_that_was_refused_for_its_quota_is_taken_when_there_is_room
     (leader.sequence, leader.ticket, leader.term) = (refused - 1, Ticket(99), leader.term - 1);
     leader.write(Ack::Global, 8);
     assert_eq!(leader.answers(), [Err(Denial::NotLeader)]);
+}
+
+#[test]
+fn a_batch_is_released_once_it_has_crossed() {
+    let mut leader = Leader::elected();
+    leader.write(Ack::Global, 10);
+    (0..3).for_each(|_| leader.commit());
+    let length = leader.log.length();
+    leader.log.release(length.batches.previous().into());
+    assert_eq!((length.writes, leader.log.released().writes), (StripeOffset(1), StripeOffset(0)));
+    leader.log.release(length.batches.into());
+    assert_eq!(leader.log.released(), length);
+    assert_eq!(leader.log.take_keys(), [KeyHash::of(b"shipment/1")]);
+}
+
+/// A follower knows nothing of who waits, so the log itself must say it. Nothing here calls `release`.
+#[test]
+fn a_regional_ack_releases_its_batch_by_way_of_the_log_even_for_a_resend() {
+    let mut leader = Leader::elected();
+    let mut released_after = |ack, sequence| {
+        leader.sequence = sequence;
+        leader.write(ack, 10);
+        (0..3).for_each(|_| leader.commit());
+        leader.log.released().writes.0
+    };
+    assert_eq!(released_after(Ack::Global, 0), 0);
+    assert_eq!(released_after(Ack::Regional, 0), 1);
+    assert_eq!(released_after(Ack::Regional, 1), 2);
 }

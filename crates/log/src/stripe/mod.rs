@@ -132,6 +132,8 @@ struct Lead {
     time: LogTime,
     measured: LogTime,
     batched_at: Instant,
+    /// Its last batch was urgent, and so has released all before it.
+    was_urgent: bool,
     /// A batch is wanted, even with no writes.
     is_probing: bool,
 }
@@ -447,6 +449,7 @@ impl StripeLog {
         if let Some(state) = batches.restore(&mut applied) {
             self.state = records::read(state);
             self.holdback.hold(self.state.length, Vec::new());
+            self.holdback.release_through(self.state.length.batches);
         }
         for batch in batches.between(applied, batches.head()) {
             let mut keys = Vec::new();
@@ -461,6 +464,10 @@ impl StripeLog {
                 }
             });
             self.holdback.hold(self.state.length, keys);
+            // Every replica releases it, since any may be the only one to reach the sequencer.
+            if Batch::is_urgent(&batch) {
+                self.holdback.release_through(self.state.length.batches);
+            }
         }
     }
 
@@ -474,6 +481,8 @@ impl StripeLog {
                 lead.batched_at + pace.max(self.paces.writes)
             }
             Some(lead) if lead.is_probing => lead.batched_at,
+            // A resend may want a regional ack for a write that is being held back.
+            Some(lead) if self.acks.awaits_seal() && !lead.was_urgent => lead.batched_at + PACE,
             Some(lead) if self.state.sessions.is_crowded() => lead.batched_at + IDLE_PACE,
             _ => Instant::NEVER,
         }
@@ -493,9 +502,8 @@ impl StripeLog {
         lead.measured = lead.measured.advanced(now - lead.batched_at);
         (lead.batched_at, lead.is_probing) = (now, false);
         let updates = lead.queue.drain(..count).collect();
-        self.group.propose(
-            Batch { time: lead.time, updates }.pack(lead.measured, self.acks.awaits_seal()),
-        );
+        lead.was_urgent = self.acks.awaits_seal();
+        self.group.propose(Batch { time: lead.time, updates }.pack(lead.measured, lead.was_urgent));
     }
 }
 
