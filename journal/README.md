@@ -34,7 +34,7 @@ describes the code as it was then. [ARCHITECTURE.md](../ARCHITECTURE.md) describ
 - [rebuilding-a-region](rebuilding-a-region.md): close its log, and start from a testament.
 - [metering-a-backlog](metering-a-backlog.md): a backlog crosses at 3.5 times its own speed. *Doing without feedback is superseded by the next.*
 - [a-backlog-pays](a-backlog-pays.md): the backlog, and not the other regions, waits for whatever is slow.
-- [stalling-machines](stalling-machines.md): going round a machine that stalls for milliseconds.
+- [stalling-machines](stalling-machines.md): going round a machine that stalls for milliseconds. *Its race and head start are superseded by holding-back.*
 - [leadership](leadership.md): one rule moves every leader, and timeouts follow measured round trips. *It supersedes merger's placement and "no relay".*
 - [overload](overload.md): refuse bulk updates first.
 - [full-disks](full-disks.md): budgets come from the real disk, and a full one is waited out.
@@ -62,6 +62,8 @@ describes the code as it was then. [ARCHITECTURE.md](../ARCHITECTURE.md) describ
 - [seats-and-rounds](seats-and-rounds.md): a role keeps to one thread, and a busy thread works in rounds.
 - [gateway-threads](gateway-threads.md): a busy gateway spills its sessions to other threads, transactions last.
 - [the-tail](the-tail.md): what made the slowest transactions slow.
+- [holding-back](holding-back.md): plain writes leave the transactions' path, and pay a round trip.
+- [write-filter](write-filter.md): a judge asks a screen only when it might find something.
 - [hedged-gets](hedged-gets.md): two copies, a second try within milliseconds, and a feed that hurries for a search.
 - [cost-of-a-call](cost-of-a-call.md): a call costs the cold memory that it touches.
 - [cold-misses](cold-misses.md): what was left of that, and how little it gave.

@@ -13,7 +13,7 @@ use crate::overloaded;
 
 /// A call is late if it takes this much longer than the round trip that a commit needs.
 const QUEUEING: Duration = Duration::from_millis(100);
-/// A plain write is also held on purpose: for its batch, and for that batch's head start.
+/// A plain write is also held on purpose: for its batch, and until that has reached another region.
 const WRITE_HELD: Duration = Duration::from_millis(100);
 const LEAST_ROUND_TRIP: Duration = Duration::from_millis(120);
 /// The calls that were held up by a change of leader all finish late, but in a single review.
