@@ -38,10 +38,14 @@ Once large requests were paced, what was left was whatever lay just under each n
 
 ## What still fails
 
-Both are the same gap: light work is taken first come, first served, with no regard to whose it is.
+Seed 0 passes. Of the 16 clusters of seeds 1 to 8, on a busy machine, 7 failed by a wait of 1.06 to 2.44 s: four at a new TLS
+connection, and three at a search. None failed in any other way.
+
+The two are the same gap: light work is taken first come, first served, with no regard to whose it is.
 
 - A new client waits behind every handshake ahead of it. With 2,000 to 3,000 at one gateway that was 0.8 to 1.3 s, of which the
-  thread ran for about 0.9 (`--seed 3 --cluster tokens --seconds 3 --kind light-writes`).
+  thread ran for about 0.9 (`--seed 3 --cluster tokens --seconds 3 --kind light-writes`). It is 1.5 s if each of them also brings a
+  request to decode (`--seed 1 --cluster tokens --kind middling-transactions`).
 - Light writes can be sent faster than an index takes them (`--seed 2 --cluster plain --seconds 3 --kind light-writes`).
 
 A third is mended for sessions. When calls are late, [admission](../crates/gateway/src/admission.rs) lets fewer run, and whoever had the most in
