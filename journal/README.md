@@ -62,6 +62,7 @@ describes the code as it was then. [ARCHITECTURE.md](../ARCHITECTURE.md) describ
 - [seats-and-rounds](seats-and-rounds.md): a role keeps to one thread, and a busy thread works in rounds.
 - [gateway-threads](gateway-threads.md): a busy gateway spills its sessions to other threads, transactions last.
 - [the-tail](the-tail.md): what made the slowest transactions slow.
+- [what-a-verdict-waits-for](what-a-verdict-waits-for.md): each wait, its share of the tail, and its way round.
 - [holding-back](holding-back.md): plain writes leave the transactions' path, and pay a round trip.
 - [write-filter](write-filter.md): a judge asks a screen only when it might find something.
 - [hedged-gets](hedged-gets.md): two copies, a second try within milliseconds, and a feed that hurries for a search.
