@@ -55,6 +55,10 @@ than about four round trips, distant transactions will still expire.**
   inviting a round trip and a half before it stops waiting.
 - **That one pre-vote a round trip will do.** At 2 s, one that came a moment before a voter's loyalty ended cost a whole round.
 - **That a backlog should always wait for level voters.** With a distant one, a region stayed a round trip behind, and refused, for as long as the fault lasted.
+- **That a winner with obstacles can simply hand over.** When a stripe lost its links abroad, its region's hubs looked fit until one had
+  won, and at 2 s its successor came too late. Stripe replicas now tell their hubs whether they reach another region. That alone took one such
+  pattern from 30 failures in 30 seeds to 18, since the news comes about when the first candidate stands. So a candidate whose obstacles
+  have grown since it stood also passes its win to a fitter voter.
 - **That a source should be given its own round trip to deliver.** A slow one then held up voters whose neighbours had the record.
 
 ## Failover
@@ -69,7 +73,7 @@ None of this has been timed on real machines.
 
 - A voter whose log ends in folds that no quorum can take refuses its vote to shorter logs. If it is needed for the only quorum,
   nothing commits until their data can be had. That takes a lost region, a lost hub and a lost stripe replica at once, and no seed has drawn it.
-- At 2 s between regions, a hub whose obstacles do not show until after its election can still win, and must then be replaced. One seed in
-  several thousand takes longer than the bound in that way (750022227, when this was written).
+- An obstacle that no link shows is found only by the blocks that go unfolded, which takes round trips. A hub that is elected meanwhile
+  must be replaced, and at 2 s between regions that would pass the bound. No seed has drawn it.
 - "Reaches another region" is taken to mean that a quorum of each group reaches a quorum of its twin. One working link is not enough.
 - The bound does not cover machines of one region that reach each other only slowly. Their timeouts stretch too, but a call crosses such links more than five times.

@@ -307,6 +307,8 @@ pub struct Report {
     pub held: Vec<(Epoch, BatchNumber)>,
     /// See [`Lineage`].
     pub is_checked: bool,
+    /// It has a working link to a replica of its stripe in another region.
+    pub reaches_abroad: bool,
     /// A key-value store that it feeds has more than it can do.
     pub is_strained: bool,
     pub room: Room,

@@ -70,6 +70,7 @@ impl Lone {
             awaits_seal: false,
             held: vec![(Epoch(0), BatchNumber(held)); 3],
             is_checked: true,
+            reaches_abroad: true,
             is_strained: false,
             room: Room::Ample,
         };

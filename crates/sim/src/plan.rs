@@ -260,11 +260,15 @@ impl Plan {
     pub(crate) fn for_incident(incident: Incident, dice: &mut Dice) -> Self {
         let mut file = ClusterFile::compact(ClusterId(1), &["east", "central", "west"], 3, 1);
         file.nodes = file.regions.iter().flat_map(|it| spread(&file, it, dice)).collect();
-        Self {
+        let mut plan = Self {
             cluster: Arc::new(Cluster::new(file).expect("the layout is complete")),
             scenario: Scenario::Grey(Some(incident)),
             ..Self::for_rush(Rush::default())
+        };
+        if matches!(incident, Incident::DistantStripeCutOff { .. }) {
+            plan.round_trips.1 = [Duration::from_secs(2); 3];
         }
+        plan
     }
 
     /// Some plan of three regions, with a disaster for its scenario.

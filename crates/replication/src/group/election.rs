@@ -19,7 +19,7 @@ use raft::{INVALID_ID, StateRole};
 use rand::{RngExt, SeedableRng};
 use rand_pcg::Pcg32;
 
-use super::Group;
+use super::{Group, Member};
 
 pub(super) const TICK: Duration = Duration::from_millis(50);
 /// For this long after hearing from a leader, a replica ignores candidates.
@@ -50,6 +50,8 @@ pub(super) struct Timer {
     sync_time: Duration,
     /// It has voted, pre-voted or stood, and leaves that campaign until then to finish.
     awaits_votes_until: Instant,
+    /// Its obstacles when it was last a follower, and so when it began to stand.
+    stood_with: Obstacles,
     /// The last term for which it left the field to another candidate.
     yielded: u64,
     /// The members that have asked for a pre-vote since it had a leader: for which term, and when first.
@@ -80,6 +82,7 @@ impl Timer {
             sits_out_until: now,
             sync_time: Duration::ZERO,
             awaits_votes_until: now,
+            stood_with: Obstacles::default(),
             yielded: 0,
             canvassers: BTreeMap::new(),
         }
@@ -95,10 +98,6 @@ impl Timer {
 
     pub(super) fn leaderless_for(&self, now: Instant) -> Duration {
         now - self.led_at
-    }
-
-    pub(super) fn sit_out(&mut self, from: Instant) {
-        self.sits_out_until = from + SIT_OUT;
     }
 }
 
@@ -116,6 +115,9 @@ impl Group {
         }
         self.examine_self(now);
         self.review_leadership(now);
+        if self.node.raft.state == StateRole::Follower {
+            self.timer.stood_with = self.fitness().obstacles;
+        }
         // After a pause the missed ticks stay missed: the leader's messages are probably waiting.
         self.timer.due = now.next_beat(TICK);
         let leader = self.leader_index();
@@ -218,6 +220,37 @@ impl Group {
                 self.await_candidate(now);
             }
         }
+    }
+
+    /// For a candidate that has a quorum of votes or pre-votes. If its obstacles have grown since it
+    /// stood, they were given on stale news, and it asks a fitter voter to stand in its place. To
+    /// lead and then hand over would take round trips more. Returns whether it did.
+    ///
+    /// Should that voter lose, this one stands again with its obstacles known, and keeps its win.
+    pub(super) fn stand_aside(&mut self, now: Instant) -> bool {
+        let mine = self.fitness().obstacles;
+        // An early voter, such as a neighbour, may since have met the same obstacles.
+        let is_fitter = |member: &Member| {
+            let theirs = member.fitness.obstacles;
+            matches!(member.grant, Some((_, Standing::Vouched)))
+                && now - member.heard_at <= SILENCE
+                && theirs < mine
+                && !theirs.lacks_quorum
+        };
+        let fitter = self.members.iter().enumerate().filter(|(_, member)| is_fitter(member));
+        let fittest = fitter.min_by_key(|(_, member)| member.fitness);
+        let Some((to, _)) = fittest.filter(|_| mine > self.timer.stood_with) else { return false };
+        self.ask_to_stand(to, self.committed.0);
+        self.members.iter_mut().for_each(|member| member.grant = None);
+        self.step_down(now);
+        true
+    }
+
+    /// Leaves the field to the others, for as long as one of them needs to be heard from.
+    pub(super) fn step_down(&mut self, now: Instant) {
+        let term = self.term();
+        self.node.raft.become_follower(term, INVALID_ID);
+        self.timer.sits_out_until = now + 2 * self.round_trip + SIT_OUT;
     }
 
     fn withdraw(&mut self) {

@@ -176,7 +176,7 @@ impl Group {
             _ if is_trusted(&at) => Standing::Vouched,
             vote => vote.unwrap_or(Standing::Blank),
         };
-        if self.electorate.is_quorum(weight) {
+        if self.electorate.is_quorum(weight) && !self.stand_aside(now) {
             self.win(now);
             self.trust(now, (0..votes.len()).filter(is_trusted));
         }

@@ -6,7 +6,7 @@ use meridian_model::{Index, Instant};
 use meridian_protocol::timing::SILENCE;
 use meridian_protocol::{Obstacles, Standing};
 use raft::eraftpb::{Message as RaftMessage, MessageType};
-use raft::{INVALID_ID, Progress, ProgressState, SnapshotStatus};
+use raft::{Progress, ProgressState, SnapshotStatus};
 
 use super::leadership::Transfer;
 use super::quorum::Claim;
@@ -121,9 +121,7 @@ impl Group {
         let may_be_stuck = self.wide_area || !self.electorate.is_quorum(standing);
         if self.is_stalled(now) && may_be_stuck {
             self.name_successor(now);
-            let term = self.term();
-            self.node.raft.become_follower(term, INVALID_ID);
-            self.timer.sit_out(now + 2 * self.round_trip);
+            self.step_down(now);
         }
     }
 

@@ -221,7 +221,7 @@ impl Group {
         self.ask_to_stand(to, self.node.raft.raft_log.last_index());
     }
 
-    fn ask_to_stand(&mut self, to: usize, once_it_has: u64) {
+    pub(super) fn ask_to_stand(&mut self, to: usize, once_it_has: u64) {
         let invitation = RaftMessage {
             msg_type: MessageType::MsgTimeoutNow,
             from: raft_id(self.me),

@@ -50,7 +50,7 @@ impl Hub {
         });
         self.logs.sequencer.group.survey(links, Inputs::from_groups(to_stripes));
         let mut inputs = self.shortfall.review(now, &self.logs.ready, links, &self.backlogs);
-        inputs.missing = inputs.missing.max(self.regions_out_of_reach());
+        inputs.missing = inputs.missing.max(self.regions_out_of_reach(now));
         self.merger.group.survey(links, inputs);
         self.logs.mirrors.iter_mut().flatten().for_each(|mirror| mirror.follower.survey(links));
         self.court.survey(links);
@@ -65,9 +65,9 @@ impl Hub {
         self.round_trip = to_leader.or(furthest).unwrap_or_default().max(voters.round_trip());
     }
 
-    /// The regions whose blocks it cannot become ready for, by its links alone. A shortfall would
-    /// show the same, but round trips later.
-    fn regions_out_of_reach(&self) -> u16 {
+    /// The regions whose blocks it cannot become ready for, by its own links and its stripes'. A
+    /// shortfall would show the same, but round trips later, when it might have been elected.
+    fn regions_out_of_reach(&self, now: Instant) -> u16 {
         let (region, lanes) = (self.me.region(), self.cluster.lanes());
         let hears_sequencer = self.links.to_most_of(lanes.clone().map(|it| self.me.in_lane(it)));
         let hears_of_batches = self.cluster.stripes().all(|stripe| {
@@ -76,7 +76,8 @@ impl Hub {
             in_lane.or(self.links.to_most_of(lanes.clone().map(replica))).is_some()
         });
         let abroad = self.cluster.regions().len() as u16 - 1;
-        u16::from(hears_sequencer.is_none()) + if hears_of_batches { 0 } else { abroad }
+        let gets_batches = hears_of_batches && !self.lane.has_isolated_stripe(now);
+        u16::from(hears_sequencer.is_none()) + if gets_batches { 0 } else { abroad }
     }
 
     /// To the nearest hub of each region.

@@ -16,6 +16,7 @@ struct Replica {
     /// The stripe's, as it had counted them when it said so.
     turnovers: u64,
     is_checked: bool,
+    reaches_abroad: bool,
     is_strained: bool,
     room: Room,
 }
@@ -53,11 +54,10 @@ impl LaneView {
     pub(super) fn on_report(&mut self, now: Instant, stripe: Stripe, lane: Lane, report: Report) {
         let leader = &mut self.leaders[stripe.index()];
         *leader = report.leads.map(|term| Leader { term, lane }).max(*leader);
-        let Report {
-            held, length: Length { turnovers, .. }, is_checked, is_strained, room, ..
-        } = report;
+        let Report { held, length, is_checked, reaches_abroad, is_strained, room, .. } = report;
+        let (heard, turnovers) = (Some(now), length.turnovers);
         self.replicas[stripe.index()][lane.index()] =
-            Replica { heard: Some(now), held, turnovers, is_checked, is_strained, room };
+            Replica { heard, held, turnovers, is_checked, reaches_abroad, is_strained, room };
     }
 
     /// Takes in how far each stripe is sealed. Returns whether a replica may have restarted, which
@@ -81,6 +81,12 @@ impl LaneView {
     /// Whether every stripe's log is known to be the one that the other regions have.
     pub(super) fn are_checked(&self) -> bool {
         self.replicas.iter().all(|stripe| stripe.iter().any(|replica| replica.is_checked))
+    }
+
+    /// Whether some stripe has no live replica that reaches another region.
+    pub(super) fn has_isolated_stripe(&self, now: Instant) -> bool {
+        let is_connected = |replica: &Replica| replica.is_alive(now) && replica.reaches_abroad;
+        self.replicas.iter().any(|stripe| !stripe.iter().any(is_connected))
     }
 
     pub(super) fn leaders(&self) -> &[Option<Leader>] {
@@ -149,6 +155,7 @@ mod tests {
             awaits_seal: false,
             held: vec![(Epoch(0), BatchNumber(7)); 3],
             is_checked: true,
+            reaches_abroad: true,
             is_strained: false,
             room: Room::Ample,
         };

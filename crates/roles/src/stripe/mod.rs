@@ -71,6 +71,8 @@ pub struct StripeReplica {
     reports: Reports,
     probe: Probe,
     links: Links,
+    /// See [`Report::reaches_abroad`]. As of the last heartbeat.
+    reaches_abroad: bool,
     relays: Relays,
     milestones: Milestones,
     succession: Succession,
@@ -135,6 +137,7 @@ impl StripeReplica {
             feed: Feed::new(cluster.clone()),
             reports: Reports::new(&cluster, home, lane),
             links: Links::new(me, peers.iter().copied().chain(hubs_of(&cluster, home))),
+            reaches_abroad: false,
             relays: Relays::new(cluster.clone(), me),
             probe: Probe::default(),
             milestones,
@@ -360,6 +363,7 @@ impl StripeReplica {
             awaits_seal: log.awaits_seal(),
             held: self.batches.mirrors.iter().filter(speaks).map(held).collect(),
             is_checked: log.group.is_checked(),
+            reaches_abroad: self.reaches_abroad,
             is_strained: self.feed.is_strained(),
             room: self.room(),
         }
@@ -368,6 +372,8 @@ impl StripeReplica {
     fn heartbeat(&mut self, now: Instant, effects: &mut Vec<Effect>) {
         self.next_heartbeat = now.next_beat(HEARTBEAT);
         self.links.heartbeat(now, effects);
+        self.reaches_abroad = replicas(&self.cluster, self.stripe, Lane(0))
+            .any(|peer| peer.region() != self.me.region() && self.links.round_trip(peer).is_some());
         let to_hubs = self.links.to_most_of(hubs_of(&self.cluster, self.me.region()));
         self.batches.log.group.survey(&self.links, Inputs::from_groups([to_hubs].into_iter()));
         for mirror in self.batches.mirrors.iter_mut().flatten().chain([&mut self.shares]) {

@@ -25,6 +25,10 @@ pub enum Incident {
     DistantLeader,
     /// Every round trip between regions jumps to 2 s at once.
     AllDistant,
+    /// Regions are 2 s apart. The merger's leader, and every replica of a stripe in its region, can
+    /// no longer send abroad, or receive from there, or both. The leader may pause as well. So its
+    /// neighbours stand first, and could not lead.
+    DistantStripeCutOff { outward: bool, inward: bool, pauses: bool },
 }
 
 impl Incident {
@@ -66,6 +70,14 @@ impl Incident {
                 for pair in [[0, 1], [0, 2], [1, 2]] {
                     pattern.reroute(pair.map(Region), Duration::from_secs(2));
                 }
+            }
+            Self::DistantStripeCutOff { outward, inward, pauses } => {
+                pattern.sick.extend(pauses.then_some((node(merger), Ailment::Paused)));
+                let lost = [&stripe[..], &[node(merger)]].concat();
+                let mut abroad = all;
+                abroad.retain(|node| regions[*node] != merger.region());
+                pattern.sever(if outward { &lost } else { &[] }, &abroad);
+                pattern.sever(if inward { &abroad } else { &[] }, &lost);
             }
             Self::DistantLeader => {
                 pattern.slow(&[node(merger)], &all, Duration::from_millis(334));
