@@ -1,7 +1,7 @@
 # What a cold transaction still waits for
 
 On eleven nodes a region, one machine is nearly always slow. So we listed everything between a read and its verdict, and asked of each whether it can leave
-the path or be gone round. [`workloads/tail.py`](../workloads/tail.py) prints a run's waits, and each hop's share of the slowest hundredth. Hops are timed apart and by
+the path or be gone round. [`tools/tail.py`](../tools/tail.py) prints a run's waits, and each hop's share of the slowest hundredth. Hops are timed apart and by
 every hub, not only the one whose verdict came first, so the shares are estimates, and they overstate what a quorum goes round.
 
 Shares are west's under stalls (each node frozen for 10 to 50 ms, 2% of the time), at `peak.toml --scale 0.1 --data-scale 0.01 --nodes 11`.

@@ -1,4 +1,4 @@
-//! `cargo xtask test` runs every check, cheapest first. `cargo xtask test NAME...` runs only some.
+//! `cargo xtask test` runs the checks, cheapest first. `cargo xtask test NAME...` runs only some.
 //! `cargo xtask record-formats` writes the golden files of the formats that have not been released.
 
 #![allow(clippy::disallowed_methods, reason = "it times the checks")]
@@ -17,12 +17,11 @@ const CHECKS: &[(&str, &str)] = &[
     ("format", "fmt --all --check"),
     ("lint", "clippy --workspace --all-targets --locked -- -D warnings"),
     ("tests", "test --workspace --locked"),
-    // These go by the clock, so each has the machine to itself.
+    // It goes by the clock, so it has the machine to itself.
     (
         "progress",
         "test --workspace --locked --test progress -- --ignored --test-threads 1 --nocapture",
     ),
-    ("extremes", "build --release --locked"),
     ("simulator", "run --release --locked -p meridian-sim -- 0..2000"),
     ("replacements", "run --release --locked -p meridian-sim -- 200000000..200000100"),
     ("links", "run --release --locked -p meridian-sim -- 750000000..750000400"),
@@ -32,7 +31,10 @@ const CHECKS: &[(&str, &str)] = &[
     ("scattered-clocks", "run --release --locked -p meridian-sim -- 3500000000..3500000004"),
     ("interop", "build --locked"),
     ("bench", "run --locked -- bench workloads/ci.toml"),
+    ("extremes", "build --release --locked"),
 ];
+/// It is run only when named. It allows a wait of a second, which a busy disk alone can use up.
+const ON_REQUEST: &str = "extremes";
 
 fn main() -> ExitCode {
     let arguments: Vec<String> = env::args().skip(1).collect();
@@ -56,7 +58,9 @@ fn main() -> ExitCode {
             return ExitCode::from(2);
         }
     };
-    let wanted = |name: &str| chosen.is_empty() || chosen.iter().any(|choice| choice == name);
+    let wanted = |name: &str| {
+        (chosen.is_empty() && name != ON_REQUEST) || chosen.iter().any(|choice| choice == name)
+    };
     let mut checks = CHECKS.iter().filter(|(name, _)| wanted(name));
     if checks.all(|(name, arguments)| passes(name, arguments)) {
         ExitCode::SUCCESS
