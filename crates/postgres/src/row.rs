@@ -19,7 +19,7 @@ pub(crate) const FOR_EVER: i64 = i64::MAX;
 /// Rows are sent once this much has gathered.
 const INSERT_BYTES: usize = 4 << 20;
 
-const INSERT: &str = "
+const INSERT: &str = "\
     INSERT INTO versions (since, until, bucket, key, name, split_at, attributes, state)
     SELECT since, until, bucket, key, name, split_at, attributes::jsonb, state
     FROM unnest($1::bigint[], $2::bigint[], $3::smallint[], $4::text[], $5::text[], $6::bigint[],
