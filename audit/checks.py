@@ -9,6 +9,7 @@ from clients import FINAL
 from lodgers import HOLDERS
 from meaning import effects, objections
 from replay import id_of, net
+from wire import SUFFIX_LETTERS
 
 QUERIES = ("read", "search", "history")
 CALLS = ("write", "transact", *QUERIES)
@@ -125,6 +126,11 @@ def commits_are_fresh(r):
                 yield f"it committed at {position}, in spite of {reasons}", row
 
 
+def size_on_the_wire(value):
+    text = json.dumps(value)
+    return len(text) + SUFFIX_LETTERS * text.count("audit")
+
+
 def rejections_are_needed(r):
     for row in r.answered("transact"):
         sent, got, before = row["sent"], row["got"], row["got"]["position"] - 1
@@ -137,7 +143,7 @@ def rejections_are_needed(r):
             yield f"it could be declined only for {objections(r, row, before)}", row
         told = got.get("conflicts", got.get("found", []))
         if got.get("values_omitted"):
-            if sum(len(json.dumps(r.value(it, before))) + 8 for it in told) <= 1024:
+            if sum(size_on_the_wire(r.value(it, before)) + 8 for it in told) <= 1024:
                 yield "it leaves out values that are small", row
         elif any(it.get("value") != r.value(it, before) for it in told):
             yield "it was told a value that the attribute did not have", row

@@ -12,18 +12,22 @@ import http.client
 import itertools
 import json
 import random
+import ssl
 import string
 import time
 from urllib.parse import urlencode
 
 TIMEOUT_MS = 2000
+SUFFIX_LETTERS = 6
 NETWORK_ERRORS = (OSError, http.client.HTTPException)
 
 
 class Record:
     def __init__(self):
         self.rows, self.numbers, self.began = [], itertools.count(), time.monotonic()
-        self.word = "audit" + "".join(random.SystemRandom().choices(string.ascii_lowercase, k=6))
+        self.word = "audit" + "".join(
+            random.SystemRandom().choices(string.ascii_lowercase, k=SUFFIX_LETTERS)
+        )
         self.entries = {}
 
     def now(self):
@@ -77,7 +81,7 @@ class Line:
             self.connections[node] = connection
         except NETWORK_ERRORS as error:
             # A connection from before a restart says nothing against the node as it is now.
-            if not (kept and isinstance(error, ConnectionError)):
+            if not (kept and isinstance(error, ConnectionError | ssl.SSLEOFError)):
                 self.cluster.failed_at[node] = time.monotonic()
         where = {"node": node, "region": self.cluster.homes[node]}
         return self.record.add(
