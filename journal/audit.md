@@ -139,8 +139,8 @@ We found no way to run a resend twice: a testament speaks only for what was fold
 - **The inside.** A replica that voted too early, or an archive object that was rewritten with the same
   content, shows only if an answer goes wrong.
 - **Whether `expired` or `refused` was needed.** It shows only that they had no effect.
-- **What it does not try:** gRPC, the client libraries, PostgreSQL and S3, imported entities, quotas, full disks, and overload beyond one
-  hot attribute. It does not time a held rejection. Its logs are too short to be trimmed much, and its tables are small.
+- **What it does not try:** gRPC, the client libraries, PostgreSQL and S3, imported entities, quotas of calls and connections, full disks, floods of
+  costly requests, two machines under one name, and overload beyond one hot attribute. It does not time a held rejection. Its logs are too short to be trimmed much, and its tables are small.
 
 ## A breach that was the audit's own
 
@@ -149,3 +149,41 @@ all along. The audit shunned a gateway for 5 s whenever a call to it failed, and
 restarted. One such call failed each time the shun lapsed, so every probe went to the muted node, which rightly refused. A stale connection no
 longer counts against a gateway (91e01bc), and an independent review found the test as strict. Earlier audits must have given restarted gateways
 less load than we meant.
+
+## The fourth audit
+
+Promises 8, 19 and 23 had been tightened, judges had gained a filter, and batches were held back. The audit still gave a region 30 s to answer, and knew one
+layout. Its clients also hid the new paths: their entities were written so often that a filter would always say "ask", and their regional acks let
+every batch go at once. So an independent review added [clients](../audit/tricksters.py), [stories](../audit/ailments.py) and a [pulse](../audit/pulse.py).
+
+**On 5c2d5d1, `audit/all.sh` with seed 51 found no breach.** It took seven minutes, with disks in memory. Four plain clusters had six nodes to a region, and four secured ones three.
+
+| | |
+|---|---|
+| calls | 1,480,504: 487,658 writes, 441,664 transactions, 456,417 reads, 74,214 pages of search, 20,551 of history |
+| log | 579,245 entries; 276 unmerged regional acks went with destroyed regions, as promise 1 allows |
+| faults | 503, of 23 kinds |
+| promise 19 | 122 spans in which progress was owed. The worst stalls were 1.74 s of 3.6 allowed; 3.10 of 6.5, with round trips of 700 ms; and 8.68 of 13, with 2 s. |
+| other waits | 5.7 s for a region's answers, and 8.7 s for health |
+| planted in the records | 55 kinds, and none missed; two records had a place for all |
+| Porcupine | 55,284 operations were linearizable; it refused all four plants, in each |
+
+**The run before it, with the same build and seed, failed twice, by the audit's own mistakes.** It had 1,296,781 calls, and no stall past the bound at a load of up to 350.
+
+- *East gave no answer for 30 s.* This was the last section's mistake again: under TLS a stale connection fails with another error, so two good gateways were
+  shunned and the probe asked the one that was cut off. East's pulse had 539 answers meanwhile, none later than 1.2 s.
+- *A resend left out values of 855 bytes,* though 1 KiB is remembered. On the wire, with the run's suffix, they were 1,143.
+
+**Two trials failed too.** The audit did not merge an entity that a snapshot had split between pages, as the API says to. And a token with the default quota, whose
+clients seldom settle their ids, got 321 `too_old`s, of which the first came after 193 s; 54 unknown outcomes could then never be settled. Each was at least 75 ids old, so promise 8
+allows it. But memory counts as short from an eighth of a quota, which is sooner than a reader would guess. The check is unchanged, and that token now has 92 MiB.
+
+**Would it see a real bug?** Each build was told one or two stories.
+
+| build | the audit |
+|---|---|
+| c448077, before fingerprints and the check of page tokens | 17 different requests answered under used ids, 11 sets of twins that both ran, 3 pages at the wrong position |
+| a filter that misses one write in 200 | 1 stale commit |
+| a filter that trusts a block without keys | 36 stale commits, and stores that differ |
+
+No build with a real stall was tried, so the bound is tested only by its plant. A pulse meets a stalled stripe a call or two late, and so may understate a stall by that much.
