@@ -346,3 +346,16 @@ fn a_regional_ack_releases_its_batch_by_way_of_the_log_even_for_a_resend() {
     assert_eq!(released_after(Ack::Regional, 0), 1);
     assert_eq!(released_after(Ack::Regional, 1), 2);
 }
+
+#[test]
+fn a_write_that_waits_while_its_position_is_skipped_is_not_told_too_old() {
+    let mut leader = Leader::elected();
+    leader.write(Ack::Global, 8);
+    leader.commit();
+    let from = leader.log.length();
+    leader.write(Ack::Global, 8);
+    leader.commit();
+    let growth = Growth { stripe: Stripe(0), from, to: leader.log.length() };
+    leader.log.on_placed(&Run { origin: Origin::default(), growth, first: Position(9) });
+    assert_eq!(leader.answers(), [Err(Denial::Deferred), Ok(Receipt::Global(Position(9)))]);
+}

@@ -61,7 +61,8 @@ impl Acks {
 
     pub(super) fn placed(&mut self, run: &Run) {
         while let Some((offset, waiter)) = next_through(&mut self.global, run.growth.to.writes) {
-            let position = position_in(run, offset).ok_or(Denial::TooOld);
+            // If this replica has skipped its run, a resend gets it once the gap has been filled.
+            let position = position_in(run, offset).ok_or(Denial::Deferred);
             self.answer(waiter, position.map(Receipt::Global));
         }
     }
