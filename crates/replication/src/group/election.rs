@@ -36,6 +36,14 @@ const SIT_OUT: Duration = Duration::from_millis(1_500);
 /// Timeouts allow for slow syncs, of up to this many ticks.
 const SLOWEST_SYNC: u32 = 60;
 
+/// When a rival has asked for pre-votes, in one campaign.
+#[derive(Clone, Copy, Debug)]
+struct Canvass {
+    term: u64,
+    first: Instant,
+    last: Instant,
+}
+
 #[derive(Debug)]
 pub(super) struct Timer {
     due: Instant,
@@ -54,8 +62,8 @@ pub(super) struct Timer {
     stood_with: Obstacles,
     /// The last term for which it left the field to another candidate.
     yielded: u64,
-    /// The members that have asked for a pre-vote since it had a leader: for which term, and when first.
-    canvassers: BTreeMap<usize, (u64, Instant)>,
+    /// The members that have asked for a pre-vote since it had a leader.
+    canvassers: BTreeMap<usize, Canvass>,
 }
 
 impl Timer {
@@ -199,11 +207,16 @@ impl Group {
     /// Answers a request for a pre-vote. A rival is deferred to for as long as it needs to win. One
     /// that cannot would otherwise keep everybody else from standing.
     pub(super) fn on_pre_vote(&mut self, now: Instant, rival: usize, request: RaftMessage) {
-        let first = self.timer.canvassers.entry(rival).or_insert((request.term, now));
-        if first.0 != request.term {
-            *first = (request.term, now);
+        let turn = SILENCE + self.campaign_time();
+        let fresh = Canvass { term: request.term, first: now, last: now };
+        let canvass = self.timer.canvassers.entry(rival).or_insert(fresh);
+        // After so long a silence it had withdrawn, and this is another campaign. If neither of two
+        // candidates deferred to the other, they would split the vote.
+        if canvass.term != request.term || now - canvass.last > turn {
+            *canvass = fresh;
         }
-        let has_had_its_turn = now - first.1 > SILENCE + self.campaign_time();
+        canvass.last = now;
+        let has_had_its_turn = now - canvass.first > turn;
         let theirs = self.members[rival].fitness.obstacles.cmp(&self.fitness().obstacles);
         match theirs {
             _ if has_had_its_turn || request.term <= self.term() => self.step(request),
