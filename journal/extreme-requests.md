@@ -46,6 +46,7 @@ The two are the same gap: light work is taken first come, first served, with no 
 - A new client waits behind every handshake ahead of it. With 2,000 to 3,000 at one gateway that was 0.8 to 1.3 s, of which the
   thread ran for about 0.9 (`--seed 3 --cluster tokens --seconds 3 --kind light-writes`). It is 1.5 s if each of them also brings a
   request to decode (`--seed 1 --cluster tokens --kind middling-transactions`).
+  It fails on a quiet machine too, where the new client's connection may be reset. So does `--seed 1 --cluster tokens --kind middling-transactions`, at 1.05 s.
 - Light writes can be sent faster than an index takes them (`--seed 2 --cluster plain --seconds 3 --kind light-writes`).
 
 A third is mended for sessions. When calls are late, [admission](../crates/gateway/src/admission.rs) lets fewer run, and whoever had the most in
