@@ -13,8 +13,10 @@ stalling 2% of the time, that hop had a p99 of 25 to 40 ms in east and west. Yet
 
 Only the last was built. [Measured together with holding back](holding-back.md), the screen's p99 under stalls fell to 1 ms or less.
 
-The hashes may be lost on the way from a stripe's leader to the sequencer, or left out of a backlog's blocks. The block then says so, and judges ask about
+The hashes may be lost on the way from a stripe's leader to the sequencer, or left out of a block that takes over 16,384 writes of one stripe. The block then says so, and judges ask about
 that stripe. A filter that has just started asks about everything. The simulator catches a planted filter that takes missing hashes for no writes.
+
+A cut-off region's blocks carry them too, so by arithmetic a backlog of 50 million adds 200 MB to each hub's disk. We have not run that.
 
 A workload whose transactions read entities that plain writes keep changing gains nothing, and sends twice the questions that it did.
 
