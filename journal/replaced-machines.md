@@ -28,8 +28,13 @@ and so are one old machine, one member restored from a backup and one that lags.
 never be retired, or an uncommitted voucher for its dead predecessor would silence it for good. Now the *candidate* counts that word, for its own campaign and term alone.
 So every vouched replica is a founder or has a voucher. `Order::Vouch`, which no command sent, went for the same reason.
 
-**Who wins.** A superseded process asks to be vouched for again, and the leader listens only while the successor is silent. We could have fenced it for good, but then a second
-process started by mistake would cost a member until somebody restarted the first. A voucher is proposed only for a boot that has acknowledged the last one,
+**Who wins.** A superseded process is fenced for as long as it runs. At first it could take its place back while the successor was silent, so that a second process
+started by mistake would cost nothing. But the simulator then stopped the old machine just as a fellow restarted, and the group waited for an operator with
+all three members running, against promise 19. The successor could not be counted: to those left it looked just like an old machine beside a member restored from a
+backup, where going on loses a record. So of taking a place back, that safety, and progress, a group can have any two. We gave up the first, which the model had never allowed.
+A delay before taking it back would only have made the stall rarer. The price is that whoever stops the *later* process must restart the earlier, as `status` says.
+
+A voucher is proposed only for a boot that has acknowledged the last one,
 so a late message from a dead boot retires nobody.
 
 ## Checked
@@ -50,6 +55,5 @@ Each row has no breach, and has one without the rule.
 - **A machine resumed from a snapshot of its memory,** unless its member has been vouched for since. It has the boot and the incarnation of a process that went on to
   promise more, and to a member that missed those promises it is that process. No protocol can tell; start it from its disk instead.
 - An old machine that is *restarted*, or had not caught up when it was replaced, is a bad disk like any other. It is the group's one for as long as it runs.
-- If the old machine takes its place back and is then stopped, that is a lost member. Should another member restart before the successor is vouched for again, the group waits
-  until the successor is restarted too. The simulator found this. To those left it looks just like an old machine beside a member restored from a backup, where going on loses a record.
+  If it is vouched for after its successor, it is the successor that is fenced, until it is restarted.
 - A group of one replica has nobody to tell the two apart.

@@ -175,7 +175,7 @@ impl Ailment {
             ),
             Self::Superseded => remedy(
                 "Two processes have run as {who}",
-                "Stop the one that should not be running. The other catches up by itself.",
+                "Stop the one that should not be running. If the other has lost its vote, restart it.",
                 "a-machine-is-replaced",
             ),
             Self::Restored => remedy(

@@ -209,7 +209,7 @@ pub enum Standing {
     /// It restarted, and its disk may be an old copy. A quorum that counts it needs one more.
     Unvouched,
     Vouched,
-    /// Another process has since started under its name. It has no say until it is vouched for again.
+    /// Another process has since started under its name. It has no say for as long as it runs.
     Superseded,
     /// It is unvouched, and its disk is known to be a copy. Only one such counts in a region.
     Restored,

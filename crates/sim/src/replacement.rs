@@ -12,10 +12,7 @@ use meridian_protocol::status::Status;
 use crate::dice::Dice;
 use crate::faults::{Nemesis, Scope};
 use crate::tasks::Sim;
-use crate::world::{Backup, Node, World};
-
-/// Time for the successor to hear from a leader, or to miss one.
-const SETTLING: Duration = Duration::from_secs(2);
+use crate::world::{Backup, Node};
 
 pub(crate) async fn tell(sim: &Sim, nemesis: &Nemesis, victim: Node, span: Duration) {
     let mut dice = sim.dice();
@@ -25,6 +22,8 @@ pub(crate) async fn tell(sim: &Sim, nemesis: &Nemesis, victim: Node, span: Durat
     if !nemesis.weaken(peer) {
         return;
     }
+    let is_vouched = |it: &Status| it.groups().all(|it| it.standing == Standing::Vouched);
+    let had_caught_up = sim.world().status(peer).is_some_and(is_vouched);
     let disk = if dice.chance(0.5) { sim.world().back_up(peer) } else { Backup::default() };
     sim.world().replace(peer, disk);
     let all = nemesis.nodes(Scope::Everything, victim);
@@ -46,45 +45,14 @@ pub(crate) async fn tell(sim: &Sim, nemesis: &Nemesis, victim: Node, span: Durat
         sim.world().route_to_old_machine(peer, old_side);
         nemesis.cut(&links, dice.millis(500..=2_500)).await;
     }
-    let last_word = sim.world().stop_old_machine(peer);
-    restart_if_left_behind(sim, peer, &last_word).await;
-    nemesis.await_recovery(peer).await;
-}
-
-/// What the runbook says to do. The old machine may have taken its place back, and is now a lost
-/// member. If a fellow has restarted too, no quorum is left to vouch for the successor again.
-/// While every fellow is sound, the successor must catch up with no help.
-async fn restart_if_left_behind(sim: &Sim, peer: Peer, old: &Status) {
-    let is_fellow = |other: &Peer| match (peer, *other) {
-        (Peer::Hub { .. }, Peer::Hub { .. }) => true,
-        _ => other.lane().is_some_and(|lane| peer.in_lane(lane) == *other),
-    };
-    let fellows: Vec<Peer> =
-        sim.plan.cluster.peers().filter(|other| *other != peer && is_fellow(other)).collect();
-    let are_sound = |world: &World| {
-        let is_vouched = |it: &Status| it.groups().all(|it| it.standing == Standing::Vouched);
-        fellows.iter().all(|fellow| world.status(*fellow).is_some_and(is_vouched))
-    };
-    sim.sleep(SETTLING).await;
-    sim.until(|world| is_level(world, peer, old, &fellows) || !are_sound(world)).await;
-    let mut world = sim.world();
-    if !is_level(&world, peer, old, &fellows) {
-        world.crash(peer);
-        world.restart(peer);
+    sim.world().stop_old_machine(peer);
+    // One that had yet to catch up was a second bad disk, which no promise covers. It may have been
+    // vouched for after its successor, and the runbook then says to restart that.
+    if !had_caught_up {
+        sim.world().crash(peer);
+        sim.world().restart(peer);
     }
-}
-
-/// Whether the successor has decided all that the old machine had, or else all that its fellows have.
-fn is_level(world: &World, successor: Peer, old: &Status, fellows: &[Peer]) -> bool {
-    let Some(new) = world.status(successor) else { return false };
-    new.groups().zip(old.groups()).enumerate().all(|(nth, (new, old))| {
-        // A hub's first group is its own region's, and its second is the merger.
-        let members = fellows.iter().filter(|it| nth > 0 || it.region() == successor.region());
-        let last = |it: &Peer| Some(world.status(*it)?.groups().nth(nth)?.last);
-        let furthest = members.map(|it| last(it).unwrap_or(old.last)).max().unwrap_or(old.last);
-        let has_all = new.committed >= old.last.min(furthest);
-        new.standing == Standing::Vouched && new.leader.is_some() && has_all
-    })
+    nemesis.await_recovery(peer).await;
 }
 
 /// One of the victim's fellows, and perhaps a second region, which the merger would need as well.

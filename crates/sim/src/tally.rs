@@ -122,9 +122,6 @@ impl Tally {
             (Standing::Blank, Standing::Vouched) if after.term > 0 && after.last.0 > 0 => {
                 self.note("recovery: blank replica vouched");
             }
-            (Standing::Superseded, Standing::Vouched) => {
-                self.note("recovery: superseded, and back")
-            }
             (Standing::Restored, Standing::Vouched) => self.note("recovery: restored disk vouched"),
             (Standing::Unvouched, Standing::Vouched) => self.note("recovery: restart vouched"),
             _ => {}

@@ -243,9 +243,11 @@ impl Group {
     }
 
     /// Logs the boot of a member that needs vouching for, once it is near enough to get it soon.
+    /// One that has been superseded stays so, or it could retire its own successor.
     fn vouch_for(&mut self, at: usize) {
         let Member { boot, standing, led, .. } = &self.members[at];
-        let Some(boot) = boot.filter(|_| *standing != Standing::Vouched) else { return };
+        let is_new = !matches!(standing, Standing::Vouched | Standing::Superseded);
+        let Some(boot) = boot.filter(|_| is_new) else { return };
         let is_near = led.acked > Index::ZERO && self.committed - led.acked <= NEARLY_LEVEL;
         // It must have run since the last voucher, or a dead boot's late word could retire a live one.
         let is_next = self

@@ -1,6 +1,6 @@
 //! The stories of `journal/replaced-machines.md`: a machine is replaced, and goes on running.
 
-use meridian_protocol::Standing::Vouched;
+use meridian_protocol::Standing::{Superseded, Vouched};
 use raft::eraftpb::MessageType::MsgAppendResponse;
 
 use crate::bench::{Bench, MERGER, Replica};
@@ -152,13 +152,31 @@ fn what_a_replaced_voter_holds_convinces_no_neighbour_of_a_commit() {
 }
 
 #[test]
-fn an_old_machine_takes_its_place_again_once_its_successor_is_gone() {
+fn the_successor_keeps_its_place_however_long_the_old_machine_is_heard_instead() {
     let mut bench = led_by_the_first(3);
     let old = replace(&mut bench, 2, Image::default(), ALL);
     bench.propose(0, "acked", &[0, 2]);
 
     let new = bench.reroute(2, old);
-    assert!(bench.reaches(ALL, |bench| bench.records(2) == ["acked"]));
+    assert!(bench.reaches(ALL, |bench| bench.standing(2) == Superseded));
+    bench.reaches(ALL, |bench| bench.standing(2) == Vouched);
+
+    // The old machine dies just as a fellow restarts.
+    bench.reroute(2, new);
+    bench.restart(1);
+    assert!(bench.elects(0, ALL));
+    bench.propose(0, "later", ALL);
+    assert!(bench.reaches(ALL, |bench| bench.records(2) == ["acked", "later"]));
+}
+
+#[test]
+fn a_superseded_process_has_a_say_again_once_it_is_restarted() {
+    let mut bench = led_by_the_first(3);
+    let old = replace(&mut bench, 2, Image::default(), ALL);
+    bench.propose(0, "acked", &[0, 2]);
+
+    let new = bench.reroute(2, old);
+    bench.restart(2);
     assert!(bench.reaches(ALL, |bench| bench.standing(2) == Vouched));
     bench.propose(0, "later", &[0, 2]);
     assert_eq!(bench.records(0), ["acked", "later"]);
@@ -168,7 +186,7 @@ fn an_old_machine_takes_its_place_again_once_its_successor_is_gone() {
 }
 
 #[test]
-fn but_not_while_the_leader_hears_them_both() {
+fn a_leader_that_hears_them_both_goes_on_with_the_successor() {
     let mut bench = led_by_the_first(3);
     let mut other = replace(&mut bench, 2, Image::default(), ALL);
     for _ in 0..20 {

@@ -1,7 +1,6 @@
 //! Two processes under one name: a machine that was replaced, and its successor.
 
 use meridian_model::Peer;
-use meridian_protocol::status::Status;
 
 use super::{Backup, Node, Pid, Process, World};
 
@@ -33,11 +32,9 @@ impl World {
         self.old_machines.get_mut(&peer).expect("it has been replaced").nodes = nodes;
     }
 
-    /// Returns what it last said of itself.
-    pub(crate) fn stop_old_machine(&mut self, peer: Peer) -> Status {
+    pub(crate) fn stop_old_machine(&mut self, peer: Peer) {
         let OldMachine { pid, .. } = self.old_machines.remove(&peer).expect("it has been replaced");
-        let gone = Process { down: 1, ..Process::new(&self.plan, peer) };
-        std::mem::replace(&mut self.processes[pid], gone).life.expect("it has run on").status
+        self.processes[pid] = Process { down: 1, ..Process::new(&self.plan, peer) };
     }
 
     /// The process that gets what `sender` sends to `to`; `None` if it talks to the sender's rival.
