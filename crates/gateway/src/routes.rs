@@ -1,13 +1,13 @@
 //! Finds a way to each leader: straight there, or else through another replica of its group.
 //!
 //! A gateway does not ping its leaders, which are many. It probes one only when a request has gone
-//! unanswered for a while: first directly, and then by every way at once. The first to answer wins.
+//! unanswered for a while: first directly, and then by every way at once. The first to answer wins,
+//! however long it has taken.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use meridian_model::{Cluster, Instant, Lane, Peer};
-use meridian_protocol::timing::SILENCE;
 use meridian_protocol::{Effect, Message};
 
 /// A way that has answered is not probed again for this long.
@@ -16,7 +16,8 @@ const TRUSTED_FOR: Duration = Duration::from_secs(1);
 #[derive(Debug, Default)]
 struct Route {
     via: Option<Lane>,
-    is_probing: bool,
+    /// An answer to an earlier probe has lost its race already.
+    probing_since: Option<Instant>,
     trusted_until: Instant,
 }
 
@@ -48,11 +49,11 @@ impl Routes {
         let route = self.routes.entry(leader).or_default();
         // A detour is left as soon as the direct way works again.
         if now < route.trusted_until || !(is_late || route.via.is_some()) {
-            route.is_probing = false;
+            route.probing_since = None;
             return;
         }
         out.push(Message::RouteProbe(now).sent_to(leader, None));
-        if std::mem::replace(&mut route.is_probing, true) {
+        if *route.probing_since.get_or_insert(now) < now {
             let others = self.lanes.iter().map(|lane| leader.in_lane(*lane));
             let probe = |via| Message::RouteProbe(now).sent_to(leader, Some(via));
             out.extend(others.filter(|via| *via != leader).map(probe));
@@ -67,11 +68,12 @@ impl Routes {
         sent: Instant,
     ) -> bool {
         let route = self.routes.get_mut(&leader);
-        let Some(route) = route.filter(|route| route.is_probing && now - sent < SILENCE) else {
+        let Some(route) = route.filter(|route| route.probing_since.is_some_and(|it| it <= sent))
+        else {
             return false;
         };
         let has_changed = route.via != via;
-        *route = Route { via, is_probing: false, trusted_until: now + TRUSTED_FOR };
+        *route = Route { via, probing_since: None, trusted_until: now + TRUSTED_FOR };
         has_changed
     }
 }
