@@ -1,5 +1,9 @@
 //! Each bug is planted in the real code, and must be caught by the check that is meant for it.
 
+use std::sync::OnceLock;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::{iter, thread};
+
 use meridian_protocol::planted::{Bug, plant};
 use meridian_sim::{
     COUPS, DISASTERS, Detail, HASTES, LAGS, REPLACEMENTS, ROLLBACKS, SCATTERED_HASTES, run,
@@ -7,17 +11,26 @@ use meridian_sim::{
 
 /// A small part of the sweep that every change must pass. The search stops at the first catch.
 const SEEDS: u64 = 200;
+const SEARCHERS: usize = 3;
 
 fn assert_caught(bug: Bug, complaint: &str) {
     assert_caught_from(0, bug, complaint);
 }
 
 fn assert_caught_from(first: u64, bug: Bug, complaint: &str) {
-    plant(Some(bug));
-    let mut failures = (first..first + SEEDS).filter_map(|seed| run(seed, Detail::Quiet).err());
-    let caught = failures.find(|failure| failure.message.contains(complaint));
-    let seed = caught.unwrap_or_else(|| panic!("no run complained of {complaint:?}")).seed;
-    plant(None);
+    let (next, caught) = (AtomicU64::new(first), OnceLock::new());
+    let search = || {
+        plant(Some(bug));
+        let seeds = iter::repeat_with(|| next.fetch_add(1, Ordering::Relaxed));
+        for seed in seeds.take_while(|seed| *seed < first + SEEDS && caught.get().is_none()) {
+            if run(seed, Detail::Quiet).is_err_and(|failure| failure.message.contains(complaint)) {
+                caught.get_or_init(|| seed);
+            }
+        }
+    };
+    thread::scope(|scope| (0..SEARCHERS).for_each(|_| drop(scope.spawn(search))));
+    let seed = *caught.get().unwrap_or_else(|| panic!("no run complained of {complaint:?}"));
+    println!("{bug:?} was caught after {} seeds", seed - first);
     assert_eq!(run(seed, Detail::Quiet).err(), None, "seed {seed} fails without the bug too");
 }
 
@@ -91,9 +104,11 @@ fn a_guess_from_a_fold_that_was_replaced() {
     assert_caught_from(COUPS, Bug::KeepWrongGuess, "a serial scan");
 }
 
+/// Only the judges on the losing side rule wrongly, and theirs is hardly ever the first ruling, which
+/// is the one that the serial scan checks. The others are checked against that.
 #[test]
 fn a_guess_about_the_successor_of_a_fold_that_was_replaced() {
-    assert_caught_from(COUPS, Bug::KeepLaterGuess, "wrong verdict");
+    assert_caught_from(COUPS, Bug::KeepLaterGuess, "of Rulings");
 }
 
 #[test]
