@@ -75,6 +75,9 @@ never leave, and the cut must end before the region starts copying rulings. A [c
 only to the losing side, and ends as the successor is elected. With the fix planted out, 32 of the first 60 seeds from 250000000 fail.
 Reading for its siblings found one: a late question from before a closing could make a replica panic. A unit test holds that.
 
+Its test then looked marginal: about 1 seed in 100 gave the complaint that it asked for, of a wrong verdict. But the serial scan sees only the first ruling of each fold,
+and the wrong judges are the late ones. About 4 seeds in 10 catch two judges ruling differently, and the test now asks for that.
+
 **In a quarter of the runs, clients hold tokens** ([`token.rs`](../crates/sim/src/clients/token.rs)). Their calls go through the real
 door, and they all use one name, so only their holders keep their ids apart. The oracle takes each fence from the token and not
 from the call. A judge that ignores a fence is caught by 10 of 200 seeds, and an index by 23.
@@ -99,6 +102,18 @@ from the call. A judge that ignores a fence is caught by 10 of 200 seeds, and an
 | A late echo, and a late bulletin, each made a cut-off region take transactions again. | e26ecce, 0e33d38 |
 
 The third was at first only narrowed; [request-ids.md](request-ids.md) says how it was closed.
+
+## Random stalls
+
+[One scenario](../crates/sim/src/stalls.rs) lays out eleven machines a region as the benchmark does, and freezes each for 10 to 50 ms, 2% of the time. Gateways are spared,
+since it is clients that go round them. [Its test](../crates/sim/tests/stalls.rs) pools four runs of 10 s, and plants out each remedy to show that it would be missed.
+
+| p99 | a transaction's read | from the read to the verdict, beyond the floor |
+|---|---|---|
+| as it is | 10 ms | 37 ms |
+| no hedged gets | **24 ms** | 42 ms |
+| no holding back | 10 ms | **56 ms** |
+| the test's limit | 15 ms | 45 ms |
 
 ## What it does not cover
 

@@ -13,6 +13,7 @@ use std::time::Duration;
 
 use meridian_model::query::{Answer, AuditId, Budget, Query, QueryError};
 use meridian_model::{Cluster, Instant, Peer, Position, Region, Shard, StoreKind, cost};
+use meridian_protocol::planted::Bug;
 use meridian_protocol::{Asked, Effect, Health, Message, SendTo, Ticket};
 
 use crate::TaskId;
@@ -247,6 +248,7 @@ impl Queries {
     fn has_second_copy(&self, Pending { address, asked, last, .. }: &Pending) -> bool {
         let is_get = matches!(asked.query, Query::Get(_)) && last.0.region() == self.home;
         is_get
+            && !Bug::NeverHedge.is_planted()
             && matches!(*address, Address::AnyCopy(kind, shard) if self.copies.local((kind, shard)).len() > 1)
     }
 

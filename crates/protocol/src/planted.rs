@@ -71,6 +71,10 @@ pub enum Bug {
     BelieveOwnClock,
     /// One witness is enough to confirm the leader's clock.
     BelieveAnyWitness,
+    /// A get waits for its first copy, however late that is.
+    NeverHedge,
+    /// A batch is sealed before it has crossed to another region.
+    NeverHoldBack,
 }
 
 #[cfg(feature = "planted-bugs")]

@@ -7,6 +7,7 @@ use std::cell::RefCell;
 use std::time::Duration;
 
 use meridian_model::Peer;
+use meridian_model::api::Ack;
 use meridian_protocol::status::Status;
 
 use crate::load::Load;
@@ -42,7 +43,7 @@ pub(crate) async fn tell(sim: &Sim, outage: Outage, found: &RefCell<Aftermath>) 
     let mut tasks = Vec::new();
     for region in cluster.regions().filter(|_| outage.is_busy) {
         tasks.extend([
-            sim.spawn(load.clone().write(region, 8)),
+            sim.spawn(load.clone().write(region, 8, Ack::Regional)),
             sim.spawn(load.clone().transact(region)),
         ]);
     }

@@ -24,6 +24,7 @@ mod rejoin;
 mod replacement;
 mod rollback;
 mod rush;
+mod stalls;
 mod story;
 mod sweep;
 mod tally;
@@ -42,6 +43,7 @@ pub use grey::Incident;
 use plan::Plan;
 pub use rejoin::{Hindrance, Toll};
 pub use rush::{Figures, Manner, Mishap, Rush};
+pub use stalls::Waits;
 use story::Findings;
 pub use sweep::{Sweep, sweep};
 pub use tally::Tally;
@@ -135,6 +137,13 @@ pub fn failover(seed: u64, outage: Outage) -> Result<Aftermath, Failure> {
     let findings = Findings::default();
     play(seed, Plan::for_failover(outage), Dice::new(seed), Detail::Quiet, findings.clone())?;
     Ok(findings.aftermath.take())
+}
+
+/// Runs eleven machines a region that all stall at random, on this thread. Gives each region's waits.
+pub fn stalls(seed: u64) -> Result<Vec<Waits>, Failure> {
+    let findings = Findings::default();
+    play(seed, Plan::for_stalls(), Dice::new(seed), Detail::Quiet, findings.clone())?;
+    Ok(findings.waits.take())
 }
 
 fn play(

@@ -27,12 +27,18 @@ pub(crate) struct Load {
     serial: Rc<Cell<i64>>,
     /// When each transaction began, and what it waited.
     waits: Rc<RefCell<Vec<(Duration, Duration)>>>,
+    reads: Rc<RefCell<Vec<Duration>>>,
 }
 
 impl Load {
     pub(crate) fn new(sim: &Sim) -> Self {
-        let (serial, waits) = Default::default();
-        Self { sim: sim.clone(), is_on: Rc::new(Cell::new(true)), serial, waits }
+        let (serial, waits, reads) = Default::default();
+        Self { sim: sim.clone(), is_on: Rc::new(Cell::new(true)), serial, waits, reads }
+    }
+
+    /// The same load, with its waits counted separately.
+    pub(crate) fn apart(&self) -> Self {
+        Self { waits: Rc::default(), reads: Rc::default(), ..self.clone() }
     }
 
     pub(crate) fn stop(&self) {
@@ -48,7 +54,14 @@ impl Load {
         waits
     }
 
-    pub(crate) async fn write(self, region: Region, bytes: u32) {
+    /// What the transactions' reads alone waited, sorted.
+    pub(crate) fn reads(&self) -> Vec<Duration> {
+        let mut reads = self.reads.borrow().clone();
+        reads.sort_unstable();
+        reads
+    }
+
+    pub(crate) async fn write(self, region: Region, bytes: u32, ack: Ack) {
         let mut dice = self.sim.dice();
         while self.is_on.get() {
             let filler: Vec<u8> = (0..bytes).map(|_| dice.any() as u8).collect();
@@ -57,7 +70,7 @@ impl Load {
                 [("photo", ValueRef::Bytes(&filler)), (SERIAL, ValueRef::Integer(serial))];
             let changes = changes.into_iter().map(|(name, value)| (name, Some(value))).collect();
             let entity = format!("shipment/{}", serial % 64).into();
-            let call = Call::Write { stamp: None, entity, changes, ack: Ack::Regional };
+            let call = Call::Write { stamp: None, entity, changes, ack };
             let request = Request { call, bookmark: None, timeout: TIMEOUT };
             self.sim.world().call(self.gateway(region), request, Context::default(), None);
             self.sim.sleep(Duration::from_secs(1) / WRITES_PER_S).await;
@@ -84,7 +97,9 @@ impl Load {
         let entity = Key::from(format!("shipment/cold-{serial}"));
         let attributes = Selection::only(["status"]);
         let entities = vec![(entity.clone(), attributes.clone())];
+        let began = self.sim.now();
         let look = self.call(region, Call::Read { entities, at: At::Recent }).await?;
+        self.reads.borrow_mut().push(self.sim.now() - began);
         let Reply::Read { position, .. } = look else { unreachable!("it was a read") };
         let transaction = Transaction {
             reads: vec![Read { entity: entity.clone(), attributes, position }],

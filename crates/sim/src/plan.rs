@@ -10,6 +10,7 @@ use std::time::Duration;
 use meridian_model::api::Ack;
 use meridian_model::cluster::{ClusterFile, Node, RoleName, Shards};
 use meridian_model::{Cluster, ClusterId, Region, Shard, StoreKind, Stripe};
+use meridian_planner::{Brief, Load, Size, Strategy};
 use meridian_roles::Budget;
 use meridian_stores::Tuning;
 
@@ -72,6 +73,8 @@ pub(crate) enum Scenario {
     Rejoin(Hindrance),
     /// One machine dies or freezes, to measure what transactions wait.
     Failover(Outage),
+    /// Every machine freezes briefly and often, to measure the same.
+    Stalls,
     /// A region is destroyed and rebuilt. With no other faults, the other regions may not stall.
     Disaster { faults: Vec<Fault> },
     /// The same, just after the only other copies of its log have been wiped in turn.
@@ -374,6 +377,21 @@ impl Plan {
         Self {
             cluster: Arc::new(Cluster::new(file).expect("the layout is complete")),
             scenario: Scenario::Failover(outage),
+            ..Self::for_rush(Rush::default())
+        }
+    }
+
+    /// The same again, laid out as the benchmark lays out a tenth of the peak on eleven nodes a region.
+    pub(crate) fn for_stalls() -> Self {
+        let size = Size { cores: 3, disk_gb: u32::MAX };
+        let machines = ["east", "central", "west"].map(|it| nodes(it, vec![Vec::new(); 11]));
+        let machines: Vec<_> = machines.into_iter().flatten().map(|node| (node, size)).collect();
+        let strategy = Strategy::Spread { fewest_stripes: 1 };
+        let brief = Brief { strategy, ..Brief::new(Load::PEAK.scaled(0.1)) };
+        let planned = meridian_planner::plan(ClusterId(1), &brief, &machines).expect("it fits");
+        Self {
+            cluster: Arc::new(planned.cluster),
+            scenario: Scenario::Stalls,
             ..Self::for_rush(Rush::default())
         }
     }

@@ -7,6 +7,7 @@
 use std::cell::RefCell;
 use std::time::Duration;
 
+use meridian_model::api::Ack;
 use meridian_model::{Lane, Peer, Region, StoreKind};
 use meridian_protocol::Health;
 use meridian_protocol::status::Status;
@@ -60,7 +61,7 @@ impl Toll {
 pub(crate) async fn tell(sim: &Sim, hindrance: Hindrance, toll: &RefCell<Toll>) -> Vec<Handle> {
     let load = Load::new(sim);
     let bytes = |region| if region == WEST { WRITE_BYTES } else { 8 };
-    let write = |region| sim.spawn(load.clone().write(region, bytes(region)));
+    let write = |region| sim.spawn(load.clone().write(region, bytes(region), Ack::Regional));
     let mut tasks: Vec<Handle> = sim.plan.cluster.regions().map(write).collect();
     tasks.extend([EAST, CENTRAL].map(|region| sim.spawn(load.clone().transact(region))));
     sim.world().await_within("the backlog to be merged", 2 * CALM + CUT + MERGE);

@@ -16,6 +16,7 @@ use crate::oracle::Context;
 use crate::plan::{Scenario, Weather};
 use crate::rejoin::{self, Toll};
 use crate::rush::{self, Figures};
+use crate::stalls::{self, Waits};
 use crate::tasks::{Handle, Sim};
 use crate::world::{World, regions_of_nodes};
 use crate::{disaster, fork, grey, haste, rollback};
@@ -34,6 +35,7 @@ pub(crate) struct Findings {
     pub(crate) figures: Rc<RefCell<Figures>>,
     pub(crate) aftermath: Rc<RefCell<Aftermath>>,
     pub(crate) toll: Rc<RefCell<Toll>>,
+    pub(crate) waits: Rc<RefCell<Vec<Waits>>>,
 }
 
 pub(crate) async fn tell(sim: Sim, findings: Findings) {
@@ -45,6 +47,7 @@ pub(crate) async fn tell(sim: Sim, findings: Findings) {
         Scenario::Storm { faults, gap, length } => storm(&sim, &faults, gap, length).await,
         Scenario::Rush(rush) => rush::tell(&sim, rush, findings.figures).await,
         Scenario::Failover(outage) => failover::tell(&sim, outage, &findings.aftermath).await,
+        Scenario::Stalls => stalls::tell(&sim, &findings.waits).await,
         Scenario::Rejoin(hindrance) => rejoin::tell(&sim, hindrance, &findings.toll).await,
         Scenario::Disaster { faults } => disaster::tell(&sim, &faults).await,
         Scenario::Erosion => disaster::erosion(&sim).await,

@@ -227,7 +227,8 @@ impl StripeLog {
     /// A regional ack cannot wait for that, since the region may be cut off.
     pub fn release(&mut self, crossed: Index) {
         let all = self.state.length.batches;
-        self.holdback.release_through(if self.awaits_seal() { all } else { crossed.into() });
+        let is_urgent = self.awaits_seal() || Bug::NeverHoldBack.is_planted();
+        self.holdback.release_through(if is_urgent { all } else { crossed.into() });
     }
 
     /// What is known to have its place in the global log.

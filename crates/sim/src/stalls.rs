@@ -1,0 +1,66 @@
+//! Every machine freezes now and then for some milliseconds, as those of a crowded host do, to
+//! measure what cold transactions wait.
+//!
+//! Gateways go on meanwhile: going round one is the client's business, and that is not simulated.
+
+use std::cell::RefCell;
+use std::time::Duration;
+
+use meridian_model::Peer;
+use meridian_model::api::Ack;
+
+use crate::faults::Nemesis;
+use crate::load::Load;
+use crate::tasks::{Handle, Sim};
+use crate::world::{Node, World};
+
+/// The merger's lead takes a moment to find the best region.
+const WARM_UP: Duration = Duration::from_millis(2_500);
+const LENGTH: Duration = Duration::from_secs(10);
+/// Each machine is frozen for 10 to 50 ms at a time, and for a fiftieth of its time in all.
+const STALL_MS: (u64, u64) = (10, 50);
+const SHARE: f64 = 0.02;
+
+/// What one region's transactions waited, each list sorted.
+#[derive(Clone, Debug, Default)]
+pub struct Waits {
+    pub reads: Vec<Duration>,
+    /// From the read to the verdict.
+    pub transactions: Vec<Duration>,
+}
+
+pub(crate) async fn tell(sim: &Sim, found: &RefCell<Vec<Waits>>) -> Vec<Handle> {
+    let (cluster, whole) = (&sim.plan.cluster, Load::new(sim));
+    sim.world().await_within("the stalls to end", 2 * (WARM_UP + LENGTH));
+    sim.sleep(WARM_UP).await;
+    let span = sim.now()..sim.now() + LENGTH;
+    let stall = |node| sim.spawn(stall_until(sim.clone(), node, span.end));
+    let mut tasks: Vec<Handle> = (0..cluster.nodes().len()).map(stall).collect();
+    let loads: Vec<Load> = cluster.regions().map(|_| whole.apart()).collect();
+    for (region, load) in cluster.regions().zip(&loads) {
+        tasks.push(sim.spawn(load.clone().write(region, 8, Ack::Global)));
+        tasks.push(sim.spawn(load.clone().transact(region)));
+    }
+    sim.sleep(LENGTH).await;
+    whole.stop();
+    sim.join(&tasks).await;
+
+    let waits = |load: &Load| Waits { reads: load.reads(), transactions: load.waits(span.clone()) };
+    found.replace(loads.iter().map(waits).collect());
+    Vec::new()
+}
+
+async fn stall_until(sim: Sim, node: Node, end: Duration) {
+    let (mut dice, nemesis, (least, most)) = (sim.dice(), Nemesis::new(&sim), STALL_MS);
+    let freezes = |peer: &Peer| !matches!(peer, Peer::Gateway { .. });
+    let peers: Vec<Peer> = sim.plan.cluster.hosted_by(node).filter(freezes).collect();
+    let mean_gap = Duration::from_millis((least + most) / 2).mul_f64((1.0 - SHARE) / SHARE);
+    loop {
+        let gap = mean_gap.mul_f64(-(1.0 - dice.fraction()).ln());
+        if sim.now() + gap >= end {
+            return;
+        }
+        sim.sleep(gap).await;
+        nemesis.hold(&peers, dice.millis(least..=most), World::pause, World::resume).await;
+    }
+}
