@@ -15,7 +15,7 @@ TOOLS = BINARY.parent.parent / "tools"
 
 def apt(command):
     """Test processes take turns, since apt will not wait for another of its kind."""
-    TOOLS.mkdir(exist_ok=True)
+    TOOLS.mkdir(parents=True, exist_ok=True)
     if os.geteuid() == 0 and shutil.which("apt-get"):
         with (TOOLS / "lock").open("w") as lock:
             fcntl.flock(lock, fcntl.LOCK_EX)
@@ -64,3 +64,7 @@ def browser_page(**screen):
         yield page
         browser.close()
     assert complaints == []
+
+
+if __name__ == "__main__":
+    print(chromium(), promtool())

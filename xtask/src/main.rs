@@ -1,120 +1,128 @@
-//! `cargo xtask test` runs the checks, cheapest first. `cargo xtask test NAME...` runs only some.
+//! `cargo xtask test` runs the checks. `cargo xtask test NAME...` runs only some.
+//! `cargo xtask quick` runs the quickest, which is enough between one edit and the next.
 //! `cargo xtask record-formats` writes the golden files of the formats that have not been released.
 
-#![allow(clippy::disallowed_methods, reason = "it times the checks")]
+#![allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "it runs and times checks")]
 
 mod interop;
+mod shell;
+mod tests;
 
-use std::env;
-use std::path::{Path, PathBuf};
-use std::process::{Command, ExitCode};
-use std::thread::available_parallelism;
-use std::time::Instant;
+use std::process::ExitCode;
+use std::time::{Duration, Instant};
+use std::{env, thread};
 
-/// Each check's name, and its arguments to cargo. For `extremes` and `interop` that is only the
-/// first step.
-const CHECKS: &[(&str, &str)] = &[
-    ("format", "fmt --all --check"),
-    ("lint", "clippy --workspace --all-targets --locked -- -D warnings"),
-    ("tests", "test --workspace --locked"),
-    // It goes by the clock, so it has the machine to itself.
-    (
-        "progress",
-        "test --workspace --locked --test progress -- --ignored --test-threads 1 --nocapture",
-    ),
-    ("simulator", "run --release --locked -p meridian-sim -- 0..2000"),
-    ("replacements", "run --release --locked -p meridian-sim -- 200000000..200000100"),
-    ("links", "run --release --locked -p meridian-sim -- 750000000..750000400"),
-    ("disasters", "run --release --locked -p meridian-sim -- 1000000000..1000000400"),
-    ("crowds", "run --release --locked -p meridian-sim -- 2000000000..2000000200"),
-    ("clocks", "run --release --locked -p meridian-sim -- 3000000000..3000000016"),
-    ("scattered-clocks", "run --release --locked -p meridian-sim -- 3500000000..3500000004"),
-    ("interop", "build --locked"),
-    ("bench", "run --locked -- bench workloads/ci.toml"),
-    ("extremes", "build --release --locked"),
+use crate::shell::{cargo, cores, in_background, succeeds, target};
+
+type Check = (&'static str, fn() -> bool);
+
+/// One stage follows another. On a large machine, the checks of a stage run side by side.
+const STAGES: &[&[Check]] = &[
+    &[("format", is_formatted)],
+    &[
+        ("lint", passes_lints),
+        ("tests", tests::pure),
+        ("simulator", passes_sweeps),
+        ("interop", interop::passes),
+    ],
+    // These go by the clock, so each has the machine to itself.
+    &[("processes", tests::with_clocks)],
+    &[("progress", tests::progress)],
+    &[("bench", passes_bench)],
 ];
 /// It is run only when named. It allows a wait of a second, which a busy disk alone can use up.
-const ON_REQUEST: &str = "extremes";
+const ON_REQUEST: Check = ("extremes", withstands_extremes);
+const QUICK: &[Check] =
+    &[("format", is_formatted), ("lint", passes_lints), ("tests", tests::quick)];
+const CORES_OF_A_LARGE_MACHINE: usize = 16;
+
+/// Mixed faults, replacements, links, disasters, crowds, and two kinds of racing clocks.
+const SWEEPS: &[&str] = &[
+    "0..2000",
+    "200000000..200000100",
+    "750000000..750000400",
+    "1000000000..1000000400",
+    "2000000000..2000000200",
+    "3000000000..3000000016",
+    "3500000000..3500000004",
+];
 
 fn main() -> ExitCode {
     let arguments: Vec<String> = env::args().skip(1).collect();
-    if arguments == ["record-formats"] {
-        let mut cargo = cargo();
-        cargo.args(["test", "--workspace", "--test", "golden"]).env("MERIDIAN_RECORD_FORMATS", "1");
-        return if succeeds(&mut cargo) { ExitCode::SUCCESS } else { ExitCode::FAILURE };
-    }
-    let names: Vec<&str> = CHECKS.iter().map(|(name, _)| *name).collect();
-    let chosen = match arguments.split_first() {
-        Some((task, chosen))
-            if task == "test" && chosen.iter().all(|name| names.contains(&name.as_str())) =>
-        {
-            chosen
+    let arguments: Vec<&str> = arguments.iter().map(String::as_str).collect();
+    let checks = [&STAGES.concat()[..], &[ON_REQUEST]].concat();
+    let find = |name: &&str| checks.iter().find(|check| check.0 == *name).copied();
+    let passed = match arguments[..] {
+        ["test"] => passes(STAGES.iter().copied()),
+        ["test", ref names @ ..] if names.iter().all(|name| find(name).is_some()) => {
+            passes(names.iter().filter_map(find).collect::<Vec<_>>().chunks(1))
+        }
+        ["quick"] => passes(QUICK.chunks(1)),
+        ["record-formats"] => {
+            succeeds(cargo("test --workspace --test golden").env("MERIDIAN_RECORD_FORMATS", "1"))
         }
         _ => {
-            eprintln!(
-                "usage: cargo xtask test [{}]...\n       cargo xtask record-formats",
-                names.join(" | ")
-            );
+            let names: Vec<&str> = checks.iter().map(|check| check.0).collect();
+            eprintln!("usage: cargo xtask test [{}]...", names.join(" | "));
+            eprintln!("       cargo xtask quick\n       cargo xtask record-formats");
             return ExitCode::from(2);
         }
     };
-    let wanted = |name: &str| {
-        (chosen.is_empty() && name != ON_REQUEST) || chosen.iter().any(|choice| choice == name)
-    };
-    let mut checks = CHECKS.iter().filter(|(name, _)| wanted(name));
-    if checks.all(|(name, arguments)| passes(name, arguments)) {
-        ExitCode::SUCCESS
-    } else {
-        ExitCode::FAILURE
-    }
+    if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
 
-fn passes(name: &str, arguments: &str) -> bool {
-    eprintln!("== {name}: cargo {arguments}");
-    let started = Instant::now();
-    let passed = (!["tests", "interop"].contains(&name) || has_postgres())
-        && succeeds(cargo().args(arguments.split_whitespace()))
-        && (name != "extremes" || withstands_extremes())
-        && (name != "interop" || interop::passes());
-    let verdict = if passed { "passed" } else { "FAILED" };
-    eprintln!("== {name} {verdict} in {:.0?}", started.elapsed());
+/// It stops after the first stage that fails.
+fn passes<'a>(stages: impl Iterator<Item = &'a [Check]>) -> bool {
+    let (started, mut results) = (Instant::now(), Vec::new());
+    let at_once = if cores() >= CORES_OF_A_LARGE_MACHINE { usize::MAX } else { 1 };
+    let passed = stages.flat_map(|stage| stage.chunks(at_once)).all(|checks| {
+        thread::scope(|scope| {
+            let running: Vec<_> = checks.iter().map(|check| scope.spawn(|| time(*check))).collect();
+            results.extend(running.into_iter().map(|check| check.join().expect("it reports")));
+        });
+        results.iter().all(|(_, passed, _)| *passed)
+    });
+    results.push(("all", passed, started.elapsed()));
+    for (name, passed, took) in results {
+        eprintln!("== {name} {} in {took:.0?}", if passed { "passed" } else { "FAILED" });
+    }
     passed
+}
+
+fn time((name, check): Check) -> (&'static str, bool, Duration) {
+    eprintln!("== {name}");
+    let started = Instant::now();
+    (name, check(), started.elapsed())
+}
+
+fn is_formatted() -> bool {
+    succeeds(&mut cargo("fmt --all --check"))
+}
+
+/// The second is for the binary as it ships, without the features that tests turn on. Both wait for
+/// the tests' build, which more is waiting for, since cargo does one thing at a time in a folder.
+fn passes_lints() -> bool {
+    let lints = ["clippy --workspace --all-targets --locked -- -D warnings", "check --locked"];
+    tests::are_built() && lints.iter().all(|line| succeeds(&mut in_background(&cargo(line))))
+}
+
+fn passes_sweeps() -> bool {
+    let sweep = |seeds| cargo(&format!("run --release --locked -p meridian-sim -- {seeds}"));
+    SWEEPS.iter().all(|seeds| succeeds(&mut in_background(&sweep(seeds))))
+}
+
+fn passes_bench() -> bool {
+    let mut bench = std::process::Command::new(target().join("debug/meridian"));
+    tests::are_built() && succeeds(bench.args(["bench", "workloads/ci.toml"]))
 }
 
 /// Its nine nodes plan on a core each. With fewer, it would time the machine and not the cluster.
 fn withstands_extremes() -> bool {
-    if !cfg!(target_os = "linux") || available_parallelism().is_ok_and(|cores| cores.get() < 10) {
+    if !cfg!(target_os = "linux") || cores() < 10 {
         eprintln!("NOT RUN: the extreme requests need Linux and ten cores");
         return true;
     }
-    let target = env::var_os("CARGO_TARGET_DIR").unwrap_or_else(|| "target".into());
-    let run = ["run", "--locked", "-p", "meridian-extremes", "--", "--binary"];
-    succeeds(cargo().args(run).arg(Path::new(&target).join("release/meridian")))
-}
-
-fn cargo() -> Command {
-    Command::new(env::var_os("CARGO").unwrap_or_else(|| "cargo".into()))
-}
-
-/// Debian keeps its programs off the path.
-fn has_postgres() -> bool {
-    let find = "command -v initdb || ls /usr/lib/postgresql/*/bin/initdb";
-    let install = "[ $(id -u) = 0 ] && apt-get update && apt-get install --yes postgresql";
-    let mut shell = Command::new("sh");
-    shell.args(["-c", &format!("({find}) >/dev/null 2>&1 || ({install})")]);
-    let has = succeeds(shell.env("DEBIAN_FRONTEND", "noninteractive"));
-    if !has {
-        eprintln!("install PostgreSQL 15 or later, and put its initdb on the path");
-    }
-    has
-}
-
-fn root() -> PathBuf {
-    Path::new(env!("CARGO_MANIFEST_DIR")).join("..")
-}
-
-fn succeeds(command: &mut Command) -> bool {
-    let status = command.current_dir(root()).status();
-    let program = command.get_program().display();
-    status.inspect_err(|why| eprintln!("cannot run {program}: {why}")).is_ok_and(|it| it.success())
+    let mut extremes = cargo("run --locked -p meridian-extremes -- --binary");
+    succeeds(&mut cargo("build --release --locked"))
+        && succeeds(extremes.arg(target().join("release/meridian")))
 }

@@ -1,0 +1,66 @@
+//! Running other programs, several at a time.
+
+use std::env;
+use std::io::{self, Read};
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::thread::available_parallelism;
+use std::time::Instant;
+
+pub(crate) fn root() -> &'static Path {
+    Path::new(env!("CARGO_MANIFEST_DIR")).parent().expect("it is in the workspace")
+}
+
+pub(crate) fn target() -> PathBuf {
+    root().join(env::var_os("CARGO_TARGET_DIR").unwrap_or_else(|| "target".into()))
+}
+
+pub(crate) fn cores() -> usize {
+    available_parallelism().map_or(1, usize::from)
+}
+
+pub(crate) fn cargo(arguments: &str) -> Command {
+    let mut cargo = Command::new(env::var_os("CARGO").unwrap_or_else(|| "cargo".into()));
+    cargo.args(arguments.split_whitespace());
+    cargo
+}
+
+/// The same, on only the cores that nothing else wants.
+pub(crate) fn in_background(command: &Command) -> Command {
+    let mut nice = Command::new("nice");
+    nice.args(["-n", "19"]).arg(command.get_program()).args(command.get_args());
+    nice.current_dir(command.get_current_dir().unwrap_or(root()));
+    nice
+}
+
+/// All that it prints is shown when it ends, so as not to be mixed with what others print.
+pub(crate) fn succeeds(command: &mut Command) -> bool {
+    let started = Instant::now();
+    let (passed, printed) = run(command).unwrap_or_else(|why| (false, format!("{why}\n")));
+    let words = [command.get_program()].into_iter().chain(command.get_args());
+    let line = words.map(|word| word.to_string_lossy()).collect::<Vec<_>>().join(" ");
+    let verdict = if passed { "passed" } else { "FAILED" };
+    eprintln!("{printed}-- {verdict} in {:.0?}: {line}", started.elapsed());
+    passed
+}
+
+fn run(command: &mut Command) -> io::Result<(bool, String)> {
+    if command.get_current_dir().is_none() {
+        command.current_dir(root());
+    }
+    // A file and not a pipe, which a process that a failed test left behind would keep open.
+    let mut log = tempfile::NamedTempFile::new()?;
+    let output = log.reopen()?;
+    let status = command.stdout(output.try_clone()?).stderr(output).status()?;
+    let mut printed = Vec::new();
+    log.read_to_end(&mut printed)?;
+    Ok((status.success(), String::from_utf8_lossy(&printed).into_owned()))
+}
+
+/// Installs these Debian packages, if it may, unless `is_there` succeeds in a shell.
+pub(crate) fn installs(is_there: &str, packages: &str) -> bool {
+    let install = format!("[ $(id -u) = 0 ] && apt-get update && apt-get install --yes {packages}");
+    let mut shell = Command::new("sh");
+    shell.args(["-c", &format!("({is_there}) >/dev/null 2>&1 || ({install})")]);
+    succeeds(shell.env("DEBIAN_FRONTEND", "noninteractive"))
+}
