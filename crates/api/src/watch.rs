@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use meridian_model::api::{At, Call, Error, Reply};
 use meridian_model::query::Filter;
-use meridian_model::{Bucket, Buckets, Key, Name, Position, Write, limits};
+use meridian_model::{Bucket, Buckets, Key, Name, Position};
 
 /// The entities asked for in one call.
 pub const PAGE: u32 = 1_000;
@@ -85,13 +85,10 @@ impl Cursor {
                 self.place = Place::Following { after: Some(*position) };
                 Ok(Duration::ZERO)
             }
-            (Place::Following { after }, Reply::Events { entries, through }) => {
+            (Place::Following { after }, Reply::Events { through, more, .. }) => {
                 // A gateway that is behind the subscriber must not take it back.
                 *after = (*after).max(Some(*through));
-                let writes = entries.iter().flat_map(|entry| &entry.writes);
-                let behind = entries.len() >= PAGE as usize / 2
-                    || writes.map(Write::weight).sum::<usize>() >= limits::PAGE_BYTES / 2;
-                Ok(if behind { Duration::ZERO } else { PACE })
+                Ok(if *more { Duration::ZERO } else { PACE })
             }
             _ => Err(Error::invalid("the gateway answered a watch with the wrong kind of reply")),
         }

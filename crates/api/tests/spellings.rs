@@ -134,7 +134,7 @@ fn a_frame_takes_the_same_bookmarks_as_text_does() {
 fn a_frame_hides_the_ids_that_gateways_make_up() {
     let events = |id| {
         let entry = Entry { position: Position(1), origin: Region(0), id, writes: Vec::new() };
-        let reply = Reply::Events { entries: vec![entry], through: Position(1) };
+        let reply = Reply::Events { entries: vec![entry], through: Position(1), more: false };
         Response { reply, bookmark: Bookmark::at(ClusterId(7), Position(1)) }
     };
     let made_up = RequestId { client: format!("{}g", RequestId::GATEWAY_PREFIX).into(), ..id() };
@@ -303,7 +303,7 @@ fn every_response_survives_protobuf_and_frames() {
             next_page: Some(PageToken("n".into())),
         },
         Reply::History { position, changes: vec![(Position(0), write)], next_page: None },
-        Reply::Events { entries: vec![entry], through: position },
+        Reply::Events { entries: vec![entry], through: position, more: true },
         Reply::Verify { position, copies: vec![copy] },
         Reply::Verifying { position, percent: 40, resume: PageToken("on".into()) },
         Reply::Import { position },

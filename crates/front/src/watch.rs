@@ -57,7 +57,7 @@ impl Watch {
             let (mut response, postage) = self.fetch(wait).await?;
             self.next_call = asked + self.cursor.advance(&response.reply)?;
             self.bookmark = Some(response.bookmark.clone());
-            if let Reply::Events { entries, through } = &mut response.reply {
+            if let Reply::Events { entries, through, .. } = &mut response.reply {
                 *through = self.cursor.through().unwrap_or(*through);
                 if entries.is_empty() && Instant::now() < self.next_mark {
                     continue;

@@ -15,6 +15,8 @@ use crate::unavailable;
 
 /// A page that is made from those of several shards takes no more items once it is this large.
 const MERGED_PAGE_BYTES: usize = 4 * limits::PAGE_BYTES;
+/// A page of events is divided no further, since all of them may come from one shard.
+const MOST_SHARES: usize = 16;
 
 /// How the answers will be put together.
 pub(crate) enum Plan {
@@ -105,6 +107,20 @@ pub(crate) fn plan_filtered(
     };
     let shards = cluster.shards(kind).filter(is_concerned);
     (Plan::Whole, shards.map(|shard| (Address::AnyCopy(kind, shard), query.clone())).collect())
+}
+
+/// The page is made from those of all the shards, so each is asked only for its share.
+pub(crate) fn plan_events(
+    cluster: &Cluster,
+    filter: &Filter,
+    after: Position,
+    limit: u32,
+) -> (Plan, Parts) {
+    let query = |limit| Query::Events { filter: filter.clone(), after, limit };
+    let (plan, mut parts) = plan_filtered(cluster, StoreKind::Stream, filter, &query(limit));
+    let share = limit.div_ceil(parts.len().clamp(1, MOST_SHARES) as u32);
+    parts.iter_mut().for_each(|(_, part)| *part = query(share));
+    (plan, parts)
 }
 
 pub(crate) fn plan_verify(

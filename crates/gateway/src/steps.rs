@@ -130,8 +130,7 @@ impl Gateway {
             Call::Events { after: None, .. } => return Ok(Some(no_events(task, at))),
             Call::Events { after: Some(after), .. } if *after >= at => return Ok(None),
             Call::Events { filter, after: Some(after), limit } => {
-                let query = Query::Events { filter: filter.clone(), after: *after, limit: *limit };
-                reading::plan_filtered(cluster, StoreKind::Stream, filter, &query)
+                reading::plan_events(cluster, filter, *after, *limit)
             }
             Call::Verify { .. } => match self.page(&task.call)?.map(|page| page.after) {
                 Some(After::Audit(audit, after)) => reading::plan_verify(cluster, audit, after),
@@ -296,7 +295,7 @@ impl Gateway {
             (Call::Events { limit, .. }, _) => {
                 let (entries, through) = reading::events(*limit, answers)?;
                 task.bookmark.position = task.bookmark.position.max(through);
-                return Ok(Some(Reply::Events { entries, through }));
+                return Ok(Some(Reply::Events { entries, through, more: through < at }));
             }
             (_, Plan::Verify { copies, audit, changes_after }) => {
                 match reading::still_digesting(&answers) {
@@ -413,5 +412,5 @@ impl Gateway {
 
 fn no_events(task: &mut Task, through: Position) -> Reply {
     task.bookmark.position = task.bookmark.position.max(through);
-    Reply::Events { entries: Vec::new(), through }
+    Reply::Events { entries: Vec::new(), through, more: false }
 }

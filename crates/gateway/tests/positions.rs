@@ -6,7 +6,7 @@ use std::time::Duration;
 use meridian_gateway::{CallId, Gateway};
 use meridian_model::api::{At, Call, Code, PageToken, Reply, Request};
 use meridian_model::cluster::{ClusterFile, Node};
-use meridian_model::query::{Answer, Ordinal, QueryError, Search};
+use meridian_model::query::{Answer, Filter, Ordinal, Query, QueryError, Search};
 use meridian_model::{
     BlockId, Bookmark, Changes, Cluster, ClusterId, Epoch, FoldNumber, Instant, Lane, Peer,
     Position, Region, Selection, Shard, StoreKind, Write,
@@ -246,4 +246,28 @@ fn a_page_token_continues_only_its_own_question_however_that_is_spelled() {
         assert_eq!(turn_page(other.clone()), Err(Code::Invalid), "{other:?}");
     }
     assert!(turn_page(search([HELD[1], HELD[0]], of_search, At::Recent)).is_ok());
+}
+
+#[test]
+fn each_shard_gives_its_share_of_a_page_of_events_which_says_whether_there_are_more() {
+    for (reached, more) in [(20, true), (30, false)] {
+        let file = ClusterFile::compact(ClusterId(1), &["east", "central", "west"], 1, 8);
+        let (mut gateway, mut effects) = (gateway_of(file, Health::Open, 30), Vec::new());
+        let call = Call::Events { filter: Filter::default(), after: Some(Position(5)), limit: 800 };
+        let request = Request { call, bookmark: None, timeout: Duration::from_secs(1) };
+        gateway.call(at(102), CallId(1), request);
+        gateway.step(at(102), Input::Tick, &mut effects);
+        let through = Position(reached);
+        for effect in effects {
+            let Effect::Send { to: from, message: Message::Queries(asked) } = effect else {
+                continue;
+            };
+            assert!(matches!(asked[0].query, Query::Events { limit: 100, .. }));
+            let answers = vec![(asked[0].ticket, Ok(Answer::Events { entries: vec![], through }))];
+            let message = Message::Answers { applied: Position(30), answers };
+            gateway.step(at(103), Input::Message { from, message }, &mut Vec::new());
+        }
+        let reply = gateway.finished().next().unwrap().1.unwrap().reply;
+        assert_eq!(reply, Reply::Events { entries: vec![], through, more });
+    }
 }

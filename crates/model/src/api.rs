@@ -125,6 +125,8 @@ pub enum Reply {
     Events {
         entries: Vec<Entry>,
         through: Position,
+        /// The log goes on past `through`, so the next call need not wait.
+        more: bool,
     },
     Verify {
         position: Position,

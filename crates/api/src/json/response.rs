@@ -72,9 +72,9 @@ impl Serialize for Body<'_> {
                 page(&mut map, *position, "entities", &bulk::entities(entities))?;
                 json!({"more": more, "partial": partial})
             }
-            Reply::Events { entries, through } => {
+            Reply::Events { entries, through, more } => {
                 page(&mut map, *through, "entries", &bulk::entries(entries, cluster))?;
-                json!({})
+                json!({"more": more})
             }
             Reply::Verify { position, copies } => verification(*position, copies, cluster),
             Reply::Verifying { position, percent, resume } => {
@@ -123,7 +123,7 @@ pub enum EventData<'a> {
 pub fn events<'a>(step: &'a Response, cluster: &'a Cluster) -> Vec<Event<'a>> {
     let bookmark = step.bookmark.to_string();
     match &step.reply {
-        Reply::Events { entries, through } if entries.is_empty() => {
+        Reply::Events { entries, through, .. } if entries.is_empty() => {
             let data = EventData::Progress { position: *through, bookmark };
             vec![Event { name: Some("progress"), id: Some(*through), data }]
         }

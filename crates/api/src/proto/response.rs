@@ -55,9 +55,10 @@ pub fn encode_response(response: Response, cluster: &Cluster) -> Wire {
             partial,
             bookmark,
         }),
-        Reply::Events { entries, through } => Wire::Events(v1::EventsResponse {
+        Reply::Events { entries, through, more } => Wire::Events(v1::EventsResponse {
             entries: entries::encode(&entries, cluster),
             through: through.0,
+            more,
             bookmark,
         }),
         Reply::Verify { position, copies } => Wire::Verify(v1::VerifyResponse {
@@ -113,8 +114,8 @@ fn decode_reply(wire: Option<Wire>) -> Result<Response, Error> {
             let entities = each(entities)?;
             (Reply::Scan { position: Position(position), entities, more, partial }, bookmark)
         }
-        Wire::Events(v1::EventsResponse { entries, through, bookmark }) => (
-            Reply::Events { entries: entries::decode(entries)?, through: Position(through) },
+        Wire::Events(v1::EventsResponse { entries, through, more, bookmark }) => (
+            Reply::Events { entries: entries::decode(entries)?, through: Position(through), more },
             bookmark,
         ),
         Wire::Verify(v1::VerifyResponse { position, unfinished: Some(it), bookmark, .. }) => {

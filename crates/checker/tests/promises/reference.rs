@@ -336,7 +336,7 @@ impl Reference {
                 let mut entries = self.log[after.0 as usize + 1..through.0 as usize + 1].to_vec();
                 entries.iter_mut().for_each(|it| it.writes.retain(|it| filter.matches(&it.entity)));
                 entries.retain(|entry| !entry.writes.is_empty());
-                Reply::Events { entries, through }
+                Reply::Events { entries, through, more: false }
             }
             _ => Reply::Verify { position: recent, copies: Vec::new() },
         }

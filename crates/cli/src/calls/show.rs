@@ -27,7 +27,7 @@ pub(super) fn response(response: &Response, cluster: &Cluster) -> String {
                 |(at, change): &(Position, Write)| format!("{:>10}  {}", at.0, write(change));
             changes.iter().map(line).chain([end]).collect()
         }
-        Reply::Events { entries, through } if entries.is_empty() => {
+        Reply::Events { entries, through, .. } if entries.is_empty() => {
             vec![format!("{:>10}  (progress)", through.0)]
         }
         Reply::Events { entries, .. } => entries.iter().flat_map(|e| entry(e, cluster)).collect(),

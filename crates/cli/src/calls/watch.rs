@@ -55,13 +55,15 @@ impl Watch {
         while Some(entries) != self.count {
             let reply = match watch.next().await? {
                 Event::Progress(_) if !self.progress => continue,
-                Event::Progress(through) => Reply::Events { entries: Vec::new(), through },
+                Event::Progress(through) => {
+                    Reply::Events { entries: Vec::new(), through, more: false }
+                }
                 Event::Snapshot { position, entities, more, partial } => {
                     Reply::Scan { position, entities, more, partial }
                 }
                 Event::Entry(entry) => {
                     entries += 1;
-                    Reply::Events { through: entry.position, entries: vec![entry] }
+                    Reply::Events { through: entry.position, entries: vec![entry], more: false }
                 }
             };
             if print(caller, reply).is_err() {

@@ -183,7 +183,7 @@ impl Model {
                 let after = self.kept(after.unwrap_or(self.last()))?;
                 let (entries, more) = cut(self.entries(filter, after), after, 0, *limit);
                 let through = more.and(entries.last()).map_or(self.last(), |last| last.position);
-                Reply::Events { entries, through }
+                Reply::Events { entries, through, more: through < self.last() }
             }
             _ => unreachable!("`run` answers every other call"),
         })

@@ -97,7 +97,7 @@ impl Oracle {
                 check_page(entities.len(), *limit, *more);
                 self.check_scan((filter, after.as_ref()), *position, entities, *more);
             }
-            (Call::Events { filter, after, limit }, Reply::Events { entries, through }) => {
+            (Call::Events { filter, after, limit }, Reply::Events { entries, through, .. }) => {
                 check_page(entries.len(), *limit, false);
                 self.check_events(filter, after.unwrap_or(*through), *through, entries);
             }

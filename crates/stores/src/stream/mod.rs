@@ -115,7 +115,7 @@ impl Stream {
         after: Position,
         through: Position,
         mut visit: impl FnMut(&Block, Position) -> Result<ControlFlow<()>, AnswerError>,
-    ) -> Result<(), AnswerError> {
+    ) -> Result<ControlFlow<()>, AnswerError> {
         view.check(after)?;
         let mut seen = after;
         while seen < through {
@@ -126,17 +126,17 @@ impl Stream {
             } else {
                 let next = tail.closed.partition_point(|block| block.last() <= Some(seen));
                 let Some(block) = tail.closed.get(next).cloned() else {
-                    return visit(&tail.open, seen).map(drop);
+                    return visit(&tail.open, seen);
                 };
                 drop(tail);
                 block
             };
             if visit(&block, seen)?.is_break() {
-                break;
+                return Ok(ControlFlow::Break(()));
             }
             seen = block.last().expect("a closed block has writes");
         }
-        Ok(())
+        Ok(ControlFlow::Continue(()))
     }
 
     /// The next block after `seen`, for a walk that began at `after`.
@@ -164,7 +164,7 @@ impl Stream {
         let (mut sum, mut done) = (0_u64, after);
         while done < view.at {
             view.gauge.show(done - after, view.at - after)?;
-            self.walk(view, done, view.at, |block, seen| {
+            let _ = self.walk(view, done, view.at, |block, seen| {
                 for record in block.select(Buckets::ALL, seen, view.at) {
                     sum = sum.wrapping_add(digest::write(record.position, &record.decode()?.0));
                 }
@@ -230,9 +230,10 @@ impl Schema for Stream {
         match query {
             Query::Events { filter, after, limit } => {
                 let newest = view.newest().max(*after);
-                let mut page = Page::new(filter, view.gauge, *limit, newest);
-                self.walk(view, *after, newest, |block, seen| page.gather(block, seen))?;
-                Ok(page.finish())
+                let mut page = Page::new(filter, view.gauge, *limit, (*after, newest));
+                let walked =
+                    self.walk(view, *after, newest, |block, seen| page.gather(block, seen));
+                page.finish(walked)
             }
             Query::Digest { changes_after, .. } => {
                 Ok(Answer::Digest(self.digest(view, *changes_after)?))

@@ -2,14 +2,11 @@
 
 use std::ops::ControlFlow;
 
-use meridian_model::query::{Answer, Filter};
+use meridian_model::query::{Answer, Budget, Filter, QueryError};
 use meridian_model::{Bucket, Buckets, Entry, Position, cost, limits};
 
 use super::block::Block;
 use crate::{AnswerError, Gauge, ITEM_WORK};
-
-/// An answer looks through no more blocks than this, however few of their writes match.
-const PAGE_BLOCKS: usize = 64;
 
 pub(super) struct Page<'a> {
     filter: &'a Filter,
@@ -20,20 +17,25 @@ pub(super) struct Page<'a> {
     newest: Position,
     entries: Vec<Entry>,
     bytes: usize,
-    blocks: usize,
-    /// Where it stopped, if that was short of `newest`.
-    stopped: Option<Position>,
+    after: Position,
+    /// It has every match through here.
+    through: Position,
 }
 
 impl<'a> Page<'a> {
-    pub(super) fn new(filter: &'a Filter, gauge: &'a Gauge, limit: u32, newest: Position) -> Self {
+    pub(super) fn new(
+        filter: &'a Filter,
+        gauge: &'a Gauge,
+        limit: u32,
+        (after, newest): (Position, Position),
+    ) -> Self {
         let Buckets { start, end } = filter.buckets;
         let buckets = match filter.entity.as_deref().map(Bucket::of) {
             Some(Bucket(only)) => Buckets { start: start.max(only), end: end.min(only + 1) },
             None => filter.buckets,
         };
         let (limit, entries) = (limit.max(1) as usize, Vec::new());
-        Self { filter, gauge, buckets, limit, newest, entries, bytes: 0, blocks: 0, stopped: None }
+        Self { filter, gauge, buckets, limit, newest, entries, bytes: 0, after, through: after }
     }
 
     /// Takes the matches in `block` that are after `after`. It has had all those before.
@@ -42,12 +44,9 @@ impl<'a> Page<'a> {
         block: &Block,
         after: Position,
     ) -> Result<ControlFlow<()>, AnswerError> {
-        if self.blocks == PAGE_BLOCKS {
-            return Ok(self.stop(after));
-        }
-        self.blocks += 1;
         let Filter { entity, prefix, .. } = self.filter;
         for record in block.select(self.buckets, after, self.newest) {
+            self.through = record.position.previous();
             self.gauge.spend(ITEM_WORK / 8)?;
             let (position, key) = (record.position, record.entity()?);
             if entity.as_ref().is_some_and(|only| only != key) || !key.starts_with(&**prefix) {
@@ -56,7 +55,7 @@ impl<'a> Page<'a> {
             let is_new = self.entries.last().is_none_or(|last| last.position != position);
             // An entry is never split, so the last may overfill the page.
             if is_new && (self.entries.len() == self.limit || self.bytes >= limits::PAGE_BYTES) {
-                return Ok(self.stop(position.previous()));
+                return Ok(ControlFlow::Break(()));
             }
             self.bytes += cost::PART + record.bytes();
             self.gauge.spend(ITEM_WORK + record.bytes()).and(self.gauge.hold(self.bytes))?;
@@ -66,15 +65,27 @@ impl<'a> Page<'a> {
                 None => self.entries.push(Entry { position, origin, id, writes: vec![write] }),
             }
         }
+        self.through = block.last().unwrap_or(after).clamp(after, self.newest);
         Ok(ControlFlow::Continue(()))
     }
 
-    fn stop(&mut self, through: Position) -> ControlFlow<()> {
-        self.stopped = Some(through);
-        ControlFlow::Break(())
-    }
-
-    pub(super) fn finish(self) -> Answer {
-        Answer::Events { entries: self.entries, through: self.stopped.unwrap_or(self.newest) }
+    /// A page can end anywhere, so one that has spent its budget gives what it has. But a light one
+    /// is too short for a subscriber to catch up by, and asks for more.
+    pub(super) fn finish(
+        mut self,
+        walked: Result<ControlFlow<()>, AnswerError>,
+    ) -> Result<Answer, AnswerError> {
+        let through = match walked {
+            Ok(ControlFlow::Continue(())) => self.newest,
+            Ok(ControlFlow::Break(())) => self.through,
+            Err(AnswerError::Query(QueryError::OverBudget(spent)))
+                if spent > Budget::Light && self.through > self.after =>
+            {
+                self.through
+            }
+            Err(error) => return Err(error),
+        };
+        self.entries.pop_if(|unfinished| unfinished.position > through);
+        Ok(Answer::Events { entries: self.entries, through })
     }
 }

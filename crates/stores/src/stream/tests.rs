@@ -3,12 +3,12 @@
 use std::fs;
 use std::time::Duration;
 
-use meridian_model::query::Filter;
+use meridian_model::query::{Budget, Filter};
 use meridian_model::{Attributes, Entry, Region, StoreKind, ValueRef, Write, limits};
 use rand::{Rng, SeedableRng};
 
 use super::*;
-use crate::{Medium, MemoryDisk, Store, Urge};
+use crate::{Gauge, Medium, MemoryDisk, Store, Urge};
 
 fn open(medium: Medium<'_>, save_bytes: usize, stream_bytes: u64) -> Arc<dyn Store> {
     let stream_retention = Duration::from_secs(3_600);
@@ -87,12 +87,26 @@ fn a_real_disk_gets_its_space_back() {
     assert!(kept(&*open(Medium::Folder(folder.path()), 128 << 10, BUDGET)) >= 380);
 }
 
+/// Larger budgets have one slot in a gateway, and one thread in a store, for all subscribers.
 #[test]
-fn an_answer_that_finds_nothing_still_stops_and_says_where() {
+fn a_subscriber_that_is_far_behind_needs_no_more_than_a_medium_budget() {
     let store = open(Medium::Memory(&MemoryDisk::default()), 8 << 10, u64::MAX);
-    fill(&*store, 100, 2_000);
-    assert_eq!(events(&*store, "slot/", 0), Ok((vec![], 64)));
-    assert_eq!(events(&*store, "slot/", 64), Ok((vec![], 100)));
+    fill(&*store, 200, 2_000);
+    fill(&*store, 20, 400_000);
+    for (prefix, matches) in [("slot/", 0), ("shipment/", 220)] {
+        let (mut after, mut found, mut pages) = (Position::ZERO, Vec::new(), 0);
+        while after < store.applied().position {
+            let filter = Filter { prefix: prefix.into(), ..Filter::default() };
+            let query = Query::Events { filter, after, limit: limits::PAGE };
+            let answer = store.answer_under(&Gauge::new(Budget::Medium), after, &query);
+            let Ok(Answer::Events { entries, through }) = answer else { panic!("{answer:?}") };
+            found.extend(entries.iter().map(|entry| entry.position.0));
+            assert!(through > after && found.last() <= Some(&through.0));
+            (after, pages) = (through, pages + 1);
+        }
+        assert!(found.into_iter().eq(1..=matches));
+        assert!((2..20).contains(&pages), "{pages} pages");
+    }
 }
 
 #[test]
