@@ -93,6 +93,8 @@ pub enum Message {
     /// I will never need the log through here again. A store says it to the replicas of its stripe,
     /// and a stripe replica to its region's hubs.
     Saved(Mark),
+    /// A stripe replica to a store in any region: I am short of space, so save this fold soon.
+    Save(FoldNumber),
     /// Between two copies of one shard.
     Seeding(Seeding),
 

@@ -3,6 +3,7 @@
 //! A [`Hub`] is a replica of its region's sequencer, a voter in the merger, and a judge. A
 //! [`StripeReplica`] is a replica of one stripe's log, a screen, and the source of a feed.
 
+mod cadence;
 mod formats;
 mod hub;
 mod memory;
@@ -33,7 +34,7 @@ pub struct Budget {
     pub most_records: u64,
     /// Of each tape, in memory.
     pub tail_bytes: usize,
-    /// How often state is written down, and the log trimmed.
+    /// How often state is written down, and the log trimmed, unless the space is wanted sooner.
     pub checkpoint_every: Duration,
     /// Of each region's runs, how many a stripe replica keeps for those that skip their shares.
     pub last_runs: usize,
@@ -57,13 +58,6 @@ impl Default for Budget {
 }
 
 impl Budget {
-    /// The time until the next checkpoint. A large one is written less often, while there is room.
-    fn checkpoint_interval(&self, checkpoint_bytes: usize, disk_bytes: u64) -> Duration {
-        let stretch =
-            if disk_bytes > self.retain_bytes { 1 } else { (checkpoint_bytes >> 20).clamp(1, 6) };
-        self.checkpoint_every * stretch as u32
-    }
-
     /// For a replica that may take `disk` bytes. A cut-off region fills it to `refuse_bytes`, and
     /// on its return must take in what the others retained for it before it can trim any of that.
     pub fn within(disk: u64) -> Self {

@@ -13,6 +13,7 @@ mod dice;
 mod disaster;
 mod failover;
 mod faults;
+mod flood;
 mod fork;
 mod grey;
 mod haste;
@@ -39,6 +40,7 @@ use std::time::Duration;
 
 use dice::Dice;
 pub use failover::{Aftermath, Outage};
+pub use flood::Flood;
 pub use grey::Incident;
 use plan::Plan;
 pub use rejoin::{Hindrance, Toll};
@@ -123,6 +125,12 @@ pub fn rejoin(seed: u64, hindrance: Hindrance) -> Result<Toll, Failure> {
     let findings = Findings::default();
     play(seed, Plan::for_rejoin(hindrance), Dice::new(seed), Detail::Quiet, findings.clone())?;
     Ok(findings.toll.take())
+}
+
+/// Runs large values onto small disks, on this thread.
+pub fn flood(seed: u64, flood: Flood) -> Result<(), Failure> {
+    play(seed, Plan::for_flood(flood), Dice::new(seed), Detail::Quiet, Findings::default())
+        .map(drop)
 }
 
 /// Runs one named pattern of grey failures, on this thread.

@@ -18,6 +18,7 @@ use crate::clients::Habit;
 use crate::dice::Dice;
 use crate::failover::Outage;
 use crate::faults::{Fault, Scope};
+use crate::flood::Flood;
 use crate::grey::Incident;
 use crate::laggards::Laggards;
 use crate::rejoin::Hindrance;
@@ -71,6 +72,8 @@ pub(crate) enum Scenario {
     Rush(Rush),
     /// A busy region returns from a long cut, to measure what its backlog costs the others.
     Rejoin(Hindrance),
+    /// Large values go to small disks, which may not run out of room.
+    Flood(Flood),
     /// One machine dies or freezes, to measure what transactions wait.
     Failover(Outage),
     /// Every machine freezes briefly and often, to measure the same.
@@ -366,6 +369,10 @@ impl Plan {
         Self { scenario: Scenario::Rejoin(hindrance), ..Self::for_rush(Rush::default()) }
     }
 
+    pub(crate) fn for_flood(flood: Flood) -> Self {
+        Self { scenario: Scenario::Flood(flood), ..Self::for_rush(Rush::default()) }
+    }
+
     /// The same again, with a machine for each lane, and the stores and gateway on a fourth.
     pub(crate) fn for_failover(outage: Outage) -> Self {
         let mut file = ClusterFile::compact(ClusterId(1), &["east", "central", "west"], 3, 2);
@@ -408,6 +415,9 @@ impl Plan {
     }
 
     pub(crate) fn budget(&self) -> Budget {
+        if let Scenario::Flood(flood) = self.scenario {
+            return flood.budget();
+        }
         match (self.tiny, self.cramped) {
             (true, true) => {
                 Budget { refuse_bytes: 2 * Budget::tiny().retain_bytes, ..Budget::tiny() }

@@ -19,7 +19,7 @@ use crate::rush::{self, Figures};
 use crate::stalls::{self, Waits};
 use crate::tasks::{Handle, Sim};
 use crate::world::{World, regions_of_nodes};
-use crate::{disaster, fork, grey, haste, rollback};
+use crate::{disaster, flood, fork, grey, haste, rollback};
 
 /// What a cluster with nothing broken is given to settle down, however badly it was broken before.
 pub(crate) const CONVERGENCE: Duration = Duration::from_secs(30);
@@ -49,6 +49,7 @@ pub(crate) async fn tell(sim: Sim, findings: Findings) {
         Scenario::Failover(outage) => failover::tell(&sim, outage, &findings.aftermath).await,
         Scenario::Stalls => stalls::tell(&sim, &findings.waits).await,
         Scenario::Rejoin(hindrance) => rejoin::tell(&sim, hindrance, &findings.toll).await,
+        Scenario::Flood(flood) => flood::tell(&sim, flood).await,
         Scenario::Disaster { faults } => disaster::tell(&sim, &faults).await,
         Scenario::Erosion => disaster::erosion(&sim).await,
         Scenario::Restoration => disaster::restoration(&sim).await,

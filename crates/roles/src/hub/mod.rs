@@ -40,6 +40,7 @@ use self::listeners::Listeners;
 use self::logs::Logs;
 use self::shares::Shares;
 use crate::Budget;
+use crate::cadence::Cadence;
 use crate::relay::Relays;
 
 /// Blocks looked at in one tick, when catching up.
@@ -72,7 +73,7 @@ pub struct Hub {
     hops: Hops,
     retention: Retention,
     next_heartbeat: Instant,
-    next_upkeep: Instant,
+    cadence: Cadence,
     /// Work was left for the next tick, so as not to make this one long.
     unfinished: bool,
 }
@@ -126,7 +127,7 @@ impl Hub {
             vitals: Vitals::new(now),
             hops: Hops::new(cluster.regions().len()),
             next_heartbeat: now,
-            next_upkeep: now + budget.checkpoint_every,
+            cadence: Cadence::new(now),
             unfinished: false,
             cluster,
         }
@@ -316,9 +317,7 @@ impl Hub {
         let bulletin = self.bulletin(now);
         self.listeners.tick(now, bulletin, &self.court, effects);
         self.give_cues(now, effects);
-        if now >= self.next_upkeep {
-            self.upkeep(now);
-        }
+        self.upkeep(now);
         self.time_hops(now, effects);
         self.disk.flush(now, effects);
     }

@@ -22,8 +22,10 @@ impl Hub {
     }
 
     pub(super) fn upkeep(&mut self, now: Instant) {
-        self.next_upkeep =
-            now + self.budget.checkpoint_interval(self.court.checkpoint_bytes(), self.disk_bytes());
+        let (log, checkpoint) = (self.disk_bytes(), self.court.checkpoint_bytes());
+        if !self.cadence.take_turn(now, &self.budget, log, checkpoint) {
+            return;
+        }
         self.logs.sequencer.checkpoint(&mut self.disk);
         self.merger.checkpoint(&mut self.disk);
         let Some(horizon) = self.court.checkpoint(&mut self.disk) else { return };

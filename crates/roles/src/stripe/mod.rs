@@ -42,6 +42,7 @@ use self::restock::Restock;
 use self::screening::Screening;
 use self::upkeep::Milestones;
 use crate::Budget;
+use crate::cadence::Cadence;
 use crate::relay::Relays;
 
 /// What one tick may put in order, when catching up.
@@ -81,7 +82,9 @@ pub struct StripeReplica {
     /// What every region's stores of this stripe have saved.
     saved: BTreeMap<Peer, FoldNumber>,
     next_heartbeat: Instant,
-    next_upkeep: Instant,
+    cadence: Cadence,
+    /// The size of its last checkpoint.
+    checkpoint_bytes: usize,
     /// Work was left for the next tick, so as not to make this one long.
     unfinished: bool,
 }
@@ -147,7 +150,8 @@ impl StripeReplica {
             shares,
             saved: BTreeMap::new(),
             next_heartbeat: now,
-            next_upkeep: now + budget.checkpoint_every,
+            cadence: Cadence::new(now),
+            checkpoint_bytes: 0,
             unfinished: false,
             cluster,
         }

@@ -128,7 +128,9 @@ impl StripeReplica {
 
     /// Call it on every tick. Returns whether it has left work for the next.
     pub(super) fn upkeep(&mut self, now: Instant, effects: &mut Vec<Effect>) -> bool {
-        if now >= self.next_upkeep && self.milestones.trimming.is_none() {
+        if self.milestones.trimming.is_none()
+            && self.cadence.take_turn(now, &self.budget, self.disk_bytes(), self.checkpoint_bytes)
+        {
             self.checkpoint(now, effects);
         }
         let is_drafting = self.advance_drafts();
@@ -142,8 +144,8 @@ impl StripeReplica {
         self.shed_runs();
         self.milestones.add(self.fed.fold, &mut self.shares.tape, &mut self.disk);
         let testament = self.batches.log.checkpoint(&mut self.disk);
-        self.next_upkeep =
-            now + self.budget.checkpoint_interval(testament.len(), self.disk_bytes());
+        self.checkpoint_bytes = testament.len();
+        self.ask_for_saves(effects);
         self.bequeath(&testament, effects);
         self.claim_positions(effects);
         let saved = Mark { fold: self.shares.tape.synced().into(), ..Mark::default() };
@@ -164,6 +166,17 @@ impl StripeReplica {
                 self.draft_testament(region, *through);
             }
             self.milestones.trimming = Some(milestone);
+        }
+    }
+
+    /// Stores save at their own pace until the space is wanted. Then none may keep more of the log
+    /// than the screen does.
+    fn ask_for_saves(&self, effects: &mut Vec<Effect>) {
+        if self.cramped || self.disk_bytes() > self.budget.refuse_bytes / 2 {
+            let fold = self.screening.keeps_after();
+            for (store, _) in self.saved.iter().filter(|(_, saved)| **saved < fold) {
+                effects.send(*store, Message::Save(fold));
+            }
         }
     }
 

@@ -65,6 +65,8 @@ pub struct Replica {
     applied: Mark,
     saved: Mark,
     urge: Urge,
+    /// The last fold that a stripe replica has asked to have saved.
+    wanted: FoldNumber,
     /// Whether a job is out at [`Desk::Apply`], and at [`Desk::Save`].
     applying: bool,
     saving: bool,
@@ -163,6 +165,7 @@ impl Replica {
             applied: store.applied(),
             saved: store.saved(),
             urge: store.urge(),
+            wanted: FoldNumber::ZERO,
             applying: false,
             saving: false,
             held: false,
@@ -197,6 +200,7 @@ impl Replica {
             }
             Outcome::Saved { mark, urge } => {
                 (self.saving, self.saved, self.urge) = (false, mark, urge);
+                self.report_at = now;
             }
             Outcome::Answered(desk) => self.queries.answered(desk),
             Outcome::AnsweredCostly(gauge) => self.queries.answered_costly(&gauge),
@@ -225,6 +229,7 @@ impl Replica {
                 }
             }
             Message::Queries(asked) => self.queries.admit(now, from, asked, self.applied.position),
+            Message::Save(fold) => self.wanted = fold,
             Message::Cancel(tickets) => self.queries.cancel(from, &tickets),
             Message::Seeding(seeding) if self.siblings.contains(&from) => match seeding {
                 Seeding::Pull { transfer, chunk, at_least } => {
@@ -277,7 +282,8 @@ impl Replica {
             let importer = Arc::clone(&self.importer);
             self.jobs.push(Job(Work::Apply { records: self.backlog.take(), importer }));
         }
-        if !self.saving && self.urge >= Urge::Due {
+        let is_wanted = self.saved.fold < self.wanted && self.wanted <= self.applied.fold;
+        if !self.saving && (self.urge >= Urge::Due || is_wanted) {
             self.saving = true;
             self.jobs.push(Job(Work::Save));
         }

@@ -1,0 +1,47 @@
+//! When a replica checkpoints, and so trims its log: by the clock, or sooner as the log grows.
+
+use meridian_model::Instant;
+
+use crate::Budget;
+
+/// A log grows by no more than this part of its budget between checkpoints.
+const GROWTH_PARTS: u64 = 32;
+/// A log that is over its budget has stopped growing, and is checked this many times as often.
+const HASTE: u32 = 10;
+
+#[derive(Debug)]
+pub(crate) struct Cadence {
+    last_at: Instant,
+    /// The log's least size since then.
+    least_bytes: u64,
+}
+
+impl Cadence {
+    pub(crate) fn new(now: Instant) -> Self {
+        Self { last_at: now, least_bytes: u64::MAX }
+    }
+
+    /// Whether to checkpoint now. A large checkpoint is written less often, while there is room.
+    pub(crate) fn take_turn(
+        &mut self,
+        now: Instant,
+        budget: &Budget,
+        log_bytes: u64,
+        checkpoint_bytes: usize,
+    ) -> bool {
+        let every = if log_bytes > budget.refuse_bytes {
+            budget.checkpoint_every / HASTE
+        } else if log_bytes > budget.retain_bytes {
+            budget.checkpoint_every
+        } else {
+            budget.checkpoint_every * (checkpoint_bytes >> 20).clamp(1, 6) as u32
+        };
+        self.least_bytes = self.least_bytes.min(log_bytes);
+        let step = (budget.refuse_bytes / GROWTH_PARTS).max(4 * checkpoint_bytes as u64);
+        let is_due = now - self.last_at >= every || log_bytes - self.least_bytes >= step;
+        if is_due {
+            *self = Self::new(now);
+        }
+        is_due
+    }
+}
