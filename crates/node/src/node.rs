@@ -315,5 +315,6 @@ pub fn memory_share(cores: usize) -> u64 {
     // It is given as 0 where /proc cannot be read, and a node with none would take no connection.
     let total = total.ok().filter(|total| *total > 0);
     let per_core = total.map_or(1 << 30, |total| total / machine_cores() as u64);
-    per_core.min(MEMORY_PER_CORE) * cores as u64
+    (per_core.min(MEMORY_PER_CORE) * cores as u64)
+        .min(crate::usage::memory_limit().unwrap_or(u64::MAX))
 }

@@ -33,3 +33,11 @@ impl Usage {
         })
     }
 }
+
+/// That of this process's control group, as a service manager sets it.
+pub(crate) fn memory_limit() -> Option<u64> {
+    let (pid, mut system) = (Pid::from_u32(std::process::id()), System::new().ok()?);
+    let (only, wanted) = (ProcessesToUpdate::Some(&[pid]), ProcessRefreshKind::nothing());
+    let _ = system.refresh_processes_specifics(only, true, wanted.without_tasks());
+    Some(system.process(pid)?.cgroup_limits()?.total_memory).filter(|limit| *limit > 0)
+}

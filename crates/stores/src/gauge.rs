@@ -15,6 +15,7 @@ pub const ITEM_WORK: usize = 256;
 /// Shared by the one thread that works on an answer and whoever waits for it.
 pub struct Gauge {
     budget: Budget,
+    may_wait: bool,
     spent: AtomicU64,
     percent: AtomicU8,
     is_abandoned: AtomicBool,
@@ -28,7 +29,18 @@ impl Default for Gauge {
 
 impl Gauge {
     pub fn new(budget: Budget) -> Self {
-        Self { budget, spent: 0.into(), percent: 0.into(), is_abandoned: false.into() }
+        let (spent, percent, is_abandoned) = Default::default();
+        Self { budget, may_wait: true, spent, percent, is_abandoned }
+    }
+
+    /// A lookup that would wait for the disk fails instead, in a store that can tell.
+    #[must_use]
+    pub fn without_waiting(self) -> Self {
+        Self { may_wait: false, ..self }
+    }
+
+    pub fn may_wait(&self) -> bool {
+        self.may_wait
     }
 
     /// To be called before the work is done. An error means: stop.

@@ -115,6 +115,9 @@ pub enum StoreError {
     /// The store is unharmed. Restore again from chunk 0.
     #[error("the checkpoint is malformed")]
     BadCheckpoint,
+    /// The store is unharmed. It says this only under [`Gauge::without_waiting`].
+    #[error("a read would have to wait for the disk")]
+    WouldBlock,
 }
 
 impl From<std::io::Error> for StoreError {

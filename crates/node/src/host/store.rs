@@ -2,7 +2,8 @@
 //!
 //! The role limits how many jobs are out, and each gets a thread at once, so none waits for another.
 //! The exception is a key-value store's gets and small applies, which take less time than waking a
-//! thread would. The role's own thread does those, for as long as they prove to be quick.
+//! thread would. The role's own thread does those, for as long as they prove to be quick. They
+//! never wait for the disk: a get that would comes back as a job for another thread.
 
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
@@ -103,7 +104,7 @@ impl Tenant for Store {
                 continue;
             }
             let is_awaited = match job.desk() {
-                Desk::Urgent | Desk::Query | Desk::Costly(Budget::Medium) => true,
+                Desk::Urgent | Desk::Disk | Desk::Query | Desk::Costly(Budget::Medium) => true,
                 // If large applies gave way, a store that fell behind on a busy machine would stay so.
                 Desk::Apply => is_read || (is_index && job.is_small() && is_under_way),
                 Desk::Save | Desk::Costly(_) | Desk::Digest | Desk::Checkpoint => false,
@@ -148,6 +149,7 @@ impl From<StoreError> for Failure {
             StoreError::Unreachable(why) => Self::Unreachable(why),
             StoreError::Damaged(why) => Self::Damaged(why),
             StoreError::BadCheckpoint => Self::Damaged(error.to_string()),
+            StoreError::WouldBlock => Self::Disk(error.to_string()),
         }
     }
 }

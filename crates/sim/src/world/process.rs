@@ -146,6 +146,9 @@ impl Process {
             Peer::Gateway { .. } => Hosted::Gateway(Box::new(Gateway::new(cluster, me, boot, now))),
             Peer::Store { kind, shard, .. } => {
                 let spec = Spec::new(&cluster, kind, shard, plan.tuning());
+                if plan.tiny && boot.0.is_multiple_of(2) {
+                    self.rows.stop_caching();
+                }
                 let store = meridian_stores::open(&spec, Medium::Memory(&self.rows))?;
                 let replica =
                     Replica::new(&cluster, me, boot, &*store, Recipes::new(imported), now);

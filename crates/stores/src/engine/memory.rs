@@ -9,7 +9,7 @@ use bytes::Bytes;
 use meridian_model::Position;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::{Engine, Fate, RESERVED, Reach, Row, Rows, Slice, Sweeper, Visit};
+use super::{Engine, Fate, Limits, RESERVED, Reach, Row, Rows, Slice, Sweeper, Visit};
 use crate::StoreError;
 
 type Files = Arc<BTreeMap<String, Bytes>>;
@@ -29,6 +29,7 @@ struct Platter {
     files: Files,
     steps: u64,
     fails_at: Option<u64>,
+    is_uncached: bool,
 }
 
 impl MemoryDisk {
@@ -43,6 +44,11 @@ impl MemoryDisk {
     pub fn fail_after(&self, steps: u64) {
         let mut platter = self.platter();
         platter.fails_at = Some(platter.steps + steps);
+    }
+
+    /// From now on, a lookup that comes to a saved row has to wait for it.
+    pub fn stop_caching(&self) {
+        self.platter().is_uncached = true;
     }
 
     pub fn mend(&self) {
@@ -77,6 +83,10 @@ impl MemoryDisk {
 }
 
 impl Platter {
+    fn must_read(&self, place: &Place) -> bool {
+        self.is_uncached && self.rows.contains_key(place)
+    }
+
     fn step(&mut self) -> Result<(), StoreError> {
         if self.fails_at == Some(self.steps) {
             return Err(StoreError::Disk("an injected failure".into()));
@@ -166,9 +176,18 @@ impl Live {
 }
 
 impl Engine for MemoryEngine {
-    fn versions(&self, key: &[u8], at: Position, visit: Visit<'_>) -> Result<(), StoreError> {
+    fn versions_within(
+        &self,
+        key: &[u8],
+        at: Position,
+        limits: &mut Limits,
+        visit: Visit<'_>,
+    ) -> Result<(), StoreError> {
         let places = (key.into(), Reverse(at))..=(key.into(), Reverse(Position::ZERO));
-        for ((_, Reverse(version)), value) in self.live().rows.range(places) {
+        for (place @ (_, Reverse(version)), value) in self.live().rows.range(places) {
+            if !limits.may_wait && self.disk.platter().must_read(place) {
+                return Err(StoreError::WouldBlock);
+            }
             if visit(*version, value)?.is_break() {
                 break;
             }

@@ -45,22 +45,28 @@ pub type Rows = Box<dyn Iterator<Item = Result<Row, StoreError>> + Send>;
 /// quick, and must not call the engine.
 pub type Visit<'a> = &'a mut dyn FnMut(Position, &[u8]) -> Result<ControlFlow<()>, DecodeError>;
 
+/// How far one lookup may go.
+pub struct Limits {
+    /// An engine that has to step over later rows takes one for each, and gives up when none is left.
+    pub steps: usize,
+    /// For the disk. If not, the lookup fails with [`StoreError::WouldBlock`].
+    pub may_wait: bool,
+}
+
 /// One thread at a time writes and seals. Meanwhile one more may save, and any number may read.
 pub trait Engine: Send + Sync {
     /// Shows `visit` the rows of `key` that are no later than `at`, newest first.
-    fn versions(&self, key: &[u8], at: Position, visit: Visit<'_>) -> Result<(), StoreError>;
+    fn versions(&self, key: &[u8], at: Position, visit: Visit<'_>) -> Result<(), StoreError> {
+        self.versions_within(key, at, &mut Limits { steps: usize::MAX, may_wait: true }, visit)
+    }
 
-    /// The same, but an engine that has to step over later rows takes one from `steps` for each,
-    /// and gives up when none is left.
     fn versions_within(
         &self,
         key: &[u8],
         at: Position,
-        _steps: &mut usize,
+        limits: &mut Limits,
         visit: Visit<'_>,
-    ) -> Result<(), StoreError> {
-        self.versions(key, at, visit)
-    }
+    ) -> Result<(), StoreError>;
 
     /// For a key that has no history.
     fn get(&self, key: &[u8]) -> Result<Option<Slice>, StoreError> {

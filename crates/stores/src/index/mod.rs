@@ -64,10 +64,11 @@ pub struct IndexTuning {
 
 impl IndexTuning {
     pub(crate) fn within(memory: usize) -> Self {
+        let recent_bytes = (2 * memory).min(512 << 20);
         Self {
             retention: Duration::from_secs(90),
-            recent_bytes: (2 * memory).min(512 << 20),
-            directory_bytes: memory / 2,
+            recent_bytes,
+            directory_bytes: memory / 2 * 5 - recent_bytes,
             settle_after: (1 << 14, 1 << 23),
             settle_pace: 1_024,
             shape: Shape::ROOMY,

@@ -132,8 +132,9 @@ impl Kv {
             return self.write_attributes(split, at, value);
         }
         let is_large = value.len() > self.split_bytes;
-        if is_large || (!write.removed && heat.wants_image(entity, at, value.len())) {
-            self.make_image(merge, (key, at), value)?;
+        if (is_large || (!write.removed && heat.wants_image(entity, at, value.len())))
+            && self.make_image(merge, (key, at), value, is_large)?
+        {
             heat.imaged(entity, value.len().min(self.split_bytes));
             if merge.bytes() > self.split_bytes {
                 let split = splits.begin(engine, entity, at);
@@ -145,23 +146,26 @@ impl Kv {
         Ok(())
     }
 
-    /// Turns `value`, the row that is about to be written, into an image of the whole entity.
+    /// Turns `value`, the row that is about to be written, into an image of the whole entity, and
+    /// says whether it has. Unless it `must`, it does not wait for the disk: a busy entity's next
+    /// write tries again, and finds its rows in the cache by then.
     fn make_image(
         &self,
         merge: &mut Merge,
         (key, at): (&[u8], Position),
         value: &mut Vec<u8>,
-    ) -> Result<(), StoreError> {
+        must: bool,
+    ) -> Result<bool, StoreError> {
+        let gauge = if must { Gauge::default() } else { Gauge::default().without_waiting() };
         merge.clear();
         merge.add(at, value, |_| true)?;
         if merge.wants_more()
-            && let Err(AnswerError::Store(error)) =
-                self.merge(merge, (key, at), &Gauge::default(), |_| true)
+            && let Err(AnswerError::Store(error)) = self.merge(merge, (key, at), &gauge, |_| true)
         {
-            return Err(error);
+            return if error == StoreError::WouldBlock { Ok(false) } else { Err(error) };
         }
         row::write_image(at, merge.removed_at, merge.cells(), value);
-        Ok(())
+        Ok(true)
     }
 
     /// Gives each cell of the row `value` a row of its own.

@@ -12,7 +12,7 @@ use super::merge::Merge;
 use super::row::{self, Attribute};
 use super::split::{self, SplitId};
 use super::{Few, Kv};
-use crate::engine::{Rows, Slice, prefix_end};
+use crate::engine::{Limits, Rows, Slice, prefix_end};
 use crate::{AnswerError, Gauge, ITEM_WORK, LOOKUP_WORK, View};
 
 /// Stepping over a row that is later than the position asked at.
@@ -33,13 +33,13 @@ impl Kv {
         gauge.spend(LOOKUP_WORK)?;
         // If it stops short, then it has counted more than is left, and the charge below fails.
         let (left, most_steps) = (gauge.left(), gauge.left() / STEP_WORK + 1);
-        let mut steps = most_steps;
-        self.engine.versions_within(key, at, &mut steps, &mut |position, value| {
+        let mut limits = Limits { steps: most_steps, may_wait: gauge.may_wait() };
+        self.engine.versions_within(key, at, &mut limits, &mut |position, value| {
             merge.add(position, value, &wanted)?;
             let goes_on = merge.wants_more() && merge.work <= left;
             Ok(if goes_on { ControlFlow::Continue(()) } else { ControlFlow::Break(()) })
         })?;
-        Ok(gauge.spend(merge.work + (most_steps - steps) * STEP_WORK)?)
+        Ok(gauge.spend(merge.work + (most_steps - limits.steps) * STEP_WORK)?)
     }
 
     pub(super) fn get(

@@ -13,6 +13,7 @@ use meridian_protocol::{Message, Ticket};
 
 use super::donor::{Cut, Cutting};
 use super::feed;
+use super::queries::Waiting;
 use super::seeker::Progress;
 use crate::engine_store::parts;
 use crate::{AnswerError, Chunk, Gauge, Recipes, Store, StoreError, Urge};
@@ -27,8 +28,10 @@ pub enum Desk {
     /// Applies, imports and restores.
     Apply,
     Save,
-    /// Light gets, which transactions wait for, and events.
+    /// Light gets, which transactions wait for, and events. No get waits for the disk here.
     Urgent,
+    /// The gets that have to, one to a job.
+    Disk,
     /// Light searches, histories and scans.
     Query,
     /// Queries of any kind that have needed this budget.
@@ -40,10 +43,11 @@ pub enum Desk {
 }
 
 impl Desk {
-    pub const ALL: [Self; 9] = [
+    pub const ALL: [Self; 10] = [
         Self::Apply,
         Self::Save,
         Self::Urgent,
+        Self::Disk,
         Self::Query,
         Self::Costly(Budget::Medium),
         Self::Costly(Budget::Heavy),
@@ -55,6 +59,8 @@ impl Desk {
     /// The most jobs that are ever out at once, and so the most threads worth having.
     pub fn width(self) -> usize {
         match self {
+            // Enough to keep a solid-state disk busy.
+            Self::Disk => 32,
             Self::Urgent => 4,
             Self::Query | Self::Costly(Budget::Medium) | Self::Digest => 2,
             Self::Apply | Self::Save | Self::Costly(_) | Self::Checkpoint => 1,
@@ -73,7 +79,7 @@ pub(super) enum Work {
     Save,
     Answer {
         desk: Desk,
-        questions: Vec<Question>,
+        questions: Vec<Waiting>,
     },
     /// One query, which the replica can watch and stop.
     AnswerCostly {
@@ -118,7 +124,8 @@ pub(super) enum Outcome {
         mark: Mark,
         urge: Urge,
     },
-    Answered(Desk),
+    /// With the gets that it left for [`Desk::Disk`].
+    Answered(Desk, Vec<Waiting>),
     AnsweredCostly(Arc<Gauge>),
     Audited(Arc<Gauge>, Response),
     Cut(Cut),
@@ -174,8 +181,9 @@ impl Job {
                 Outcome::Saved { mark: store.saved(), urge: store.urge() }
             }
             Work::Answer { desk, questions } => {
-                replies = answer(store, questions)?;
-                Outcome::Answered(desk)
+                let mut left = Vec::new();
+                replies = answer(store, desk, questions, &mut left)?;
+                Outcome::Answered(desk, left)
             }
             Work::AnswerCostly { question: Question { from, ticket, at, query, .. }, gauge } => {
                 let answers = vec![(ticket, for_asker(store.answer_under(&gauge, at, &query))?)];
@@ -247,12 +255,26 @@ fn for_asker(result: Result<Answer, AnswerError>) -> Result<Response, StoreError
     }
 }
 
-fn answer(store: &dyn Store, questions: Vec<Question>) -> Result<Vec<(Peer, Message)>, StoreError> {
+fn answer(
+    store: &dyn Store,
+    desk: Desk,
+    questions: Vec<Waiting>,
+    left: &mut Vec<Waiting>,
+) -> Result<Vec<(Peer, Message)>, StoreError> {
     let mut replies = Vec::new();
     let mut gathered = BTreeMap::<Peer, (Vec<_>, usize)>::new();
     let message = |answers| Message::Answers { applied: store.applied().position, answers };
-    for Question { from, ticket, at, budget, query } in questions {
-        let result = for_asker(store.answer_under(&Gauge::new(budget), at, &query))?;
+    for waiting in questions {
+        let Question { from, ticket, at, budget, ref query } = waiting.question;
+        let gauge = Gauge::new(budget);
+        let gauge = if desk == Desk::Urgent { gauge.without_waiting() } else { gauge };
+        let result = match for_asker(store.answer_under(&gauge, at, query)) {
+            Err(StoreError::WouldBlock) => {
+                left.push(waiting);
+                continue;
+            }
+            result => result?,
+        };
         let (answers, bytes) = gathered.entry(from).or_default();
         *bytes += codec::encoded_len(&result);
         answers.push((ticket, result));

@@ -47,8 +47,8 @@ const APPLY_RECORDS: usize = 1_024;
 
 /// The publisher's window keeps the backlog well below this. Records past it are asked for again.
 const BACKLOG_BYTES: usize = 32 << 20;
-/// The most that waits in a replica: its feed, its parked queries, and a line at each of five desks.
-pub const REPLICA_BYTES: usize = BACKLOG_BYTES + EARLY_BYTES + 6 * queries::QUEUE_BYTES;
+/// The most that waits in a replica: its feed, its parked queries, and a line at each of six desks.
+pub const REPLICA_BYTES: usize = BACKLOG_BYTES + EARLY_BYTES + 7 * queries::QUEUE_BYTES;
 /// The most chunks of checkpoints that it holds. It either seeds others or is seeded, and then has fewer.
 pub const SEEDING_CHUNKS: usize = donor::MAX_TRANSFERS * seeker::WINDOW as usize;
 
@@ -202,7 +202,7 @@ impl Replica {
                 (self.saving, self.saved, self.urge) = (false, mark, urge);
                 self.report_at = now;
             }
-            Outcome::Answered(desk) => self.queries.answered(desk),
+            Outcome::Answered(desk, left) => self.queries.answered(desk, left),
             Outcome::AnsweredCostly(gauge) => self.queries.answered_costly(&gauge),
             Outcome::Audited(gauge, response) => self.queries.audits.finished(&gauge, response),
             Outcome::Cut(cut) => self.donor.cut(cut, &mut self.outbox),

@@ -21,12 +21,11 @@ use crate::Gauge;
 /// What one queue may hold: some 25,000 small gets. Queries past it are refused.
 pub(super) const QUEUE_BYTES: usize = 8 << 20;
 
-/// Urgent queries share a job up to about 16 small gets. More would save few hand-offs, and would
-/// make more of them wait for one that has to read the disk.
+/// Urgent queries share a job up to about 16 small gets. More would save few hand-offs.
 const URGENT_JOB_BYTES: usize = 5 << 10;
 
-struct Waiting {
-    question: Question,
+pub(super) struct Waiting {
+    pub(super) question: Question,
     until: Instant,
     weight: usize,
 }
@@ -91,8 +90,9 @@ impl Queries {
         }
     }
 
-    pub(super) fn answered(&mut self, desk: Desk) {
+    pub(super) fn answered(&mut self, desk: Desk, left: Vec<Waiting>) {
         self.lines.entry(desk).or_default().jobs_out -= 1;
+        left.into_iter().for_each(|waiting| self.join(Desk::Disk, waiting));
     }
 
     pub(super) fn answered_costly(&mut self, gauge: &Arc<Gauge>) {
@@ -170,12 +170,16 @@ impl Queries {
     }
 
     fn line_up(&mut self, now: Instant, waiting: Waiting) {
+        match desk_of(&waiting.question) {
+            Desk::Digest if self.audits.ask(now, &waiting.question, waiting.until) => {}
+            Desk::Digest => self.refuse(&waiting),
+            desk => self.join(desk, waiting),
+        }
+    }
+
+    fn join(&mut self, desk: Desk, waiting: Waiting) {
         let Question { from, ticket, budget, .. } = waiting.question;
-        let line = match desk_of(&waiting.question) {
-            Desk::Digest if self.audits.ask(now, &waiting.question, waiting.until) => return,
-            Desk::Digest => return self.refuse(&waiting),
-            desk => self.lines.entry(desk).or_default(),
-        };
+        let line = self.lines.entry(desk).or_default();
         if budget > Budget::Light && line.askers().any(|asker| asker == (from, ticket)) {
             return;
         } else if line.bytes >= QUEUE_BYTES {
@@ -214,20 +218,21 @@ impl Line {
         if self.jobs_out == desk.width() {
             return None;
         }
-        let Waiting { question, until, weight } = self.pop(now)?;
+        let first = self.pop(now)?;
         self.jobs_out += 1;
         if let Desk::Costly(budget) = desk {
+            let Waiting { question, until, .. } = first;
             let (asker, gauge) = ((question.from, question.ticket), Arc::new(Gauge::new(budget)));
             self.running.push(Running { asker, until, gauge: Arc::clone(&gauge), spent: None });
             return Some(Job(Work::AnswerCostly { question, gauge }));
         }
-        let (mut questions, mut bytes) = (vec![question], weight);
+        let (mut bytes, mut questions) = (first.weight, vec![first]);
         while desk == Desk::Urgent
             && bytes < URGENT_JOB_BYTES
             && let Some(next) = self.pop(now)
         {
             bytes += next.weight;
-            questions.push(next.question);
+            questions.push(next);
         }
         Some(Job(Work::Answer { desk, questions }))
     }

@@ -86,6 +86,12 @@ pub trait Handle: Send + Sync {
     fn write(&mut self, at: u64, bytes: &[u8]) -> Result<()>;
     fn sync(&mut self) -> Result<()>;
 
+    /// Reads, and says true, unless that would wait for the disk. The disk may then be asked anyway,
+    /// so that a later read waits less.
+    fn read_cached(&self, at: u64, into: &mut [u8]) -> Result<bool> {
+        self.read(at, into).map(|()| true)
+    }
+
     /// A hint that nothing should be read ahead.
     fn expect_random_reads(&self) {}
 }
@@ -161,6 +167,17 @@ impl Handle for File {
     fn sync(&mut self) -> Result<()> {
         slow::wait();
         self.sync_data()
+    }
+
+    #[cfg(target_os = "linux")]
+    fn read_cached(&self, at: u64, into: &mut [u8]) -> Result<bool> {
+        use rustix::io::{Errno, ReadWriteFlags, preadv2};
+        match preadv2(self, &mut [std::io::IoSliceMut::new(into)], at, ReadWriteFlags::NOWAIT) {
+            Ok(read) => Ok(read == into.len()),
+            Err(Errno::AGAIN) => Ok(false),
+            // Not every file system can tell. A real failure will come again.
+            Err(_) => self.read_exact_at(into, at).map(|()| true),
+        }
     }
 
     #[cfg(target_os = "linux")]

@@ -4,7 +4,7 @@ use std::sync::{Arc, Mutex};
 
 use meridian_model::Position;
 use meridian_model::query::QueryError;
-use meridian_stores::engine::{Engine, Row, Rows, Slice, Sweeper, Visit};
+use meridian_stores::engine::{Engine, Limits, Row, Rows, Slice, Sweeper, Visit};
 use meridian_stores::{EngineStore, Index, Medium, MemoryDisk, StoreError, Tuning};
 
 use crate::tuned;
@@ -46,9 +46,15 @@ impl Engine for Ambush {
         self.engine.range(start, end)
     }
 
-    fn versions(&self, key: &[u8], at: Position, visit: Visit<'_>) -> Result<(), StoreError> {
+    fn versions_within(
+        &self,
+        key: &[u8],
+        at: Position,
+        limits: &mut Limits,
+        visit: Visit<'_>,
+    ) -> Result<(), StoreError> {
         self.reach(&Moment::Reading);
-        self.engine.versions(key, at, visit)
+        self.engine.versions_within(key, at, limits, visit)
     }
 
     forward! {

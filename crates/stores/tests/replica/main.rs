@@ -59,6 +59,29 @@ fn a_get_waits_for_its_position() {
 }
 
 #[test]
+fn gets_that_wait_for_the_disk_do_so_together_and_hold_up_nothing_else() {
+    let mut world = following(3);
+    world.run_for(1_000);
+    world.write(1);
+    world.until(|world| world.status(ME).saved.position == Position(4));
+    world.disks[&ME].stop_caching();
+    world.stuck = vec![Desk::Disk, Desk::Save];
+    // So many writes would make an image, if that needed no read.
+    (0..100).for_each(|_| world.write_to("entity/1"));
+    world.write(1);
+    world.catch_up();
+    world.ask(0..10, 105, &get("entity/2"));
+    world.ask([10], 105, &get("entity/105"));
+    world.run_for(10);
+    assert_eq!((world.answers().len(), found(&world, 10)), (1, Some(Value::Integer(105))));
+    assert_eq!(world.copies[&ME].jobs.iter().filter(|job| job.desk() == Desk::Disk).count(), 10);
+    world.stuck.clear();
+    world.ask([11], 105, &get("entity/1"));
+    world.until(|world| world.answers().len() == 12);
+    assert_eq!([0, 11].map(|it| found(&world, it)), [2, 104].map(|n| Some(Value::Integer(n))));
+}
+
+#[test]
 fn a_query_is_dropped_when_its_patience_ends() {
     let mut world = following(3);
     world.ask([1], 4, &get("entity/4"));

@@ -106,7 +106,7 @@ pub(crate) struct World {
     /// Everything that was sent: from, to, and what.
     pub(crate) sent: Vec<(Peer, Peer, Message)>,
     cluster: Cluster,
-    disks: BTreeMap<Peer, MemoryDisk>,
+    pub(crate) disks: BTreeMap<Peer, MemoryDisk>,
     stripes: BTreeMap<Peer, Publisher>,
     /// By when they arrive, their places in `sent`.
     in_flight: BTreeMap<Instant, Vec<usize>>,
@@ -151,12 +151,15 @@ impl World {
     /// Adds folds that each set `n` of `entity/P` to their one position, P.
     pub(crate) fn write(&mut self, folds: usize) {
         for _ in 0..folds {
-            let position = self.feed.position.next();
-            let (entity, changes) =
-                (format!("entity/{position}").into(), changes(position.0 as i64));
-            let writes = vec![Write { entity, removed: false, changes }];
-            self.fold(None, vec![Entry { position, origin: Region(0), id: None, writes }]);
+            self.write_to(&format!("entity/{}", self.feed.position.next()));
         }
+    }
+
+    pub(crate) fn write_to(&mut self, entity: &str) {
+        let position = self.feed.position.next();
+        let (entity, changes) = (entity.into(), changes(position.0 as i64));
+        let writes = vec![Write { entity, removed: false, changes }];
+        self.fold(None, vec![Entry { position, origin: Region(0), id: None, writes }]);
     }
 
     pub(crate) fn fold(&mut self, import: Option<&str>, entries: Vec<Entry>) {

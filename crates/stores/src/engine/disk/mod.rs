@@ -34,7 +34,7 @@ use std::time::Duration;
 use arc_swap::{ArcSwap, Guard};
 use meridian_model::Position;
 
-use super::{Engine, RESERVED, Row, Rows, Slice, Sweeper, Visit};
+use super::{Engine, Limits, RESERVED, Row, Rows, Slice, Sweeper, Visit};
 use crate::volume::{FileSystem, Haste, Volume};
 use crate::{Pace, StoreError, Tuning};
 use block::Change;
@@ -101,6 +101,7 @@ struct Search<'a> {
     print: Print,
     /// Versions from this one up are too new, or were given already.
     below: Position,
+    may_wait: bool,
     visit: Visit<'a>,
 }
 
@@ -109,7 +110,7 @@ type Flow = Result<ControlFlow<()>, StoreError>;
 
 impl<'a> Search<'a> {
     fn new(key: &'a [u8], at: Position, visit: Visit<'a>) -> Self {
-        Self { key, print: Print::of(key), below: at.next(), visit }
+        Self { key, print: Print::of(key), below: at.next(), may_wait: true, visit }
     }
 
     fn offer(&mut self, version: Position, value: Option<&[u8]>) -> Flow {
@@ -219,21 +220,18 @@ impl DiskEngine {
 }
 
 impl Engine for DiskEngine {
-    fn versions(&self, key: &[u8], at: Position, visit: Visit<'_>) -> Result<(), StoreError> {
-        self.versions_within(key, at, &mut { usize::MAX }, visit)
-    }
-
     fn versions_within(
         &self,
         key: &[u8],
         at: Position,
-        steps: &mut usize,
+        limits: &mut Limits,
         visit: Visit<'_>,
     ) -> Result<(), StoreError> {
         let (shape, mut search) = (self.shared.shape(), Search::new(key, at, visit));
+        search.may_wait = limits.may_wait;
         let buffer = &mut Vec::new();
         for layer in shape.layers() {
-            if layer.search(&mut search, steps, buffer)?.is_break() {
+            if layer.search(&mut search, &mut limits.steps, buffer)?.is_break() {
                 return Ok(());
             }
         }

@@ -55,6 +55,14 @@ impl Shelf {
         self.folder.join(number.to_string())
     }
 
+    /// Most reads are of one block, and a scan reads ahead for itself. What the kernel added would
+    /// only push other blocks out of its cache.
+    fn open(&self, number: u64) -> Result<Box<dyn Handle>, StoreError> {
+        let file = self.volume.open(&self.path(number))?;
+        file.expect_random_reads();
+        Ok(file)
+    }
+
     fn damaged(&self, number: u64) -> StoreError {
         StoreError::Damaged(format!("{} is not as it was written", self.path(number).display()))
     }
@@ -77,7 +85,7 @@ impl Label {
 
     /// Opens the file, and reads its summary.
     fn check(&self, shelf: &Shelf) -> Result<(Box<dyn Handle>, Vec<u8>), StoreError> {
-        let file = shelf.volume.open(&shelf.path(self.number))?;
+        let file = shelf.open(self.number)?;
         if file.bytes()? != self.bytes {
             return Err(shelf.damaged(self.number));
         }
@@ -120,13 +128,15 @@ impl Table {
         &self.summary.last_key
     }
 
-    fn read(&self, at: u64, into: &mut [u8]) -> Result<(), StoreError> {
-        match &self.file {
-            Some(file) => Ok(file.read(at, into)?),
-            None => {
-                Ok(self.shelf.volume.open(&self.shelf.path(self.label.number))?.read(at, into)?)
-            }
+    fn read(&self, at: u64, into: &mut [u8], may_wait: bool) -> Result<(), StoreError> {
+        let file = match &self.file {
+            Some(file) => file,
+            None => &self.shelf.open(self.label.number)?,
+        };
+        if may_wait {
+            return Ok(file.read(at, into)?);
         }
+        file.read_cached(at, into)?.then_some(()).ok_or(StoreError::WouldBlock)
     }
 
     /// Checks a block as it was stored, and uncompresses it by way of `buffer` if it has to.
@@ -159,7 +169,7 @@ impl Table {
             }
             let site = Site::in_index(&last)?;
             buffer.resize(site.bytes, 0);
-            self.read(site.at, buffer)?;
+            self.read(site.at, buffer, search.may_wait)?;
             let mut block = Probe::new(self.unpack(site, buffer, &mut plain)?, key);
             while let Some(change) = block.next()? {
                 if change.order.is_gt() {
@@ -256,7 +266,7 @@ impl Scan {
         let Some(last) = index.next()? else { return Ok(None) };
         let (site, passed) = (Site::in_index(&last)?, self.index.len() - index.rest.len());
         bytes::Buf::advance(&mut self.index, passed);
-        let stored = self.window.over(site, table.label, |at, into| table.read(at, into))?;
+        let stored = self.window.over(site, table.label, |at, into| table.read(at, into, true))?;
         table.unpack(site, stored, &mut self.plain).map(Some)
     }
 }
