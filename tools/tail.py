@@ -1,11 +1,12 @@
 #!/usr/bin/env python3
 """Runs a benchmark on this machine, and says in a few lines where its slowest transactions waited.
 
-    tail.py [--freeze NODE] [--hops] -- meridian bench WORKLOAD ...
+    tail.py [--freeze NODE] [--hops] [--seconds] -- meridian bench WORKLOAD ...
 
 `--freeze` stops that node for 100 ms in every 300, from when it starts. `--hops` adds, for each region,
 each hop's p50 and p99 and its share of the slowest hundredth. Hops are timed apart, so that share is
 an estimate: a hop's part of all the samples that were late by enough to put a transaction there.
+`--seconds` adds each second's cold p99, which shows how soon a fault is gone round.
 """
 
 import argparse
@@ -105,10 +106,17 @@ def print_waits(report):
     )
 
 
+def print_seconds(report):
+    for region in REGIONS:
+        waits = (second["cold_p99_ms"].get(region) for second in report["series"])
+        print(f"  {region[0]}:", *("-" if wait is None else round(wait) for wait in waits))
+
+
 def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("--freeze", metavar="NODE")
     parser.add_argument("--hops", action="store_true")
+    parser.add_argument("--seconds", action="store_true")
     parser.add_argument("command", nargs="+")
     args = parser.parse_args()
     with tempfile.NamedTemporaryFile("r") as report:
@@ -130,6 +138,8 @@ def main():
     print_waits(result)
     if scrapes:
         print_hops(*scrapes, result["transactions"]["cold"])
+    if args.seconds:
+        print_seconds(result)
     return run.returncode
 
 
