@@ -155,8 +155,22 @@ fn tune(socket: &TcpStream) -> io::Result<()> {
     socket.set_nodelay(true)?;
     let socket = SockRef::from(socket);
     socket.set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE))?;
+    #[cfg(target_os = "linux")]
+    avoid_bbr(&socket);
     // Once a connection is given up, the kernel must not deliver its backlog minutes later.
     socket.set_linger(Some(Duration::ZERO))
+}
+
+/// Every ten seconds BBR measures its path, and for 200 ms allows only four packets in flight. Between
+/// regions, that holds one message in fifty for up to a round trip. Any user may ask for Reno.
+#[cfg(target_os = "linux")]
+fn avoid_bbr(socket: &SockRef<'_>) {
+    if socket.tcp_congestion().is_ok_and(|name| name.starts_with(b"bbr")) {
+        let chosen = socket.set_tcp_congestion(b"cubic");
+        if let Err(error) = chosen.or_else(|_| socket.set_tcp_congestion(b"reno")) {
+            tracing::debug!("a connection keeps BBR: {error}");
+        }
+    }
 }
 
 fn seats(cluster: &Cluster, threads: &Threads, node: usize) -> BTreeSet<Seat> {

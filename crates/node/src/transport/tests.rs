@@ -489,3 +489,14 @@ async fn in_a_secured_cluster_a_node_speaks_only_as_its_certificate_says() {
     sent.iter().for_each(|message| a.send(A, B, message.clone()));
     assert!(receive(&b, sent.len()).await == sent);
 }
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn no_connection_uses_bbr() {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let stream = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+    // A kernel that refuses this would not have chosen it either.
+    let _ = SockRef::from(&stream).set_tcp_congestion(b"bbr");
+    tune(&stream).unwrap();
+    assert!(!SockRef::from(&stream).tcp_congestion().unwrap().starts_with(b"bbr"));
+}
