@@ -163,7 +163,13 @@ impl Queries {
             Err(QueryError::OverBudget(budget)) => self.raise_budget(now, from, ticket, budget),
             Err(QueryError::InProgress) => self.wait_longer(now, from, ticket).and(None),
             Err(QueryError::Unavailable) => self.refused(now, head, from, ticket).and(None),
-            _ => self.remove(ticket, Some(from)),
+            _ => {
+                let pending = self.pending.get(&ticket)?;
+                if self.has_second_copy(pending) {
+                    self.hedges.record(now - pending.asked_at);
+                }
+                self.remove(ticket, Some(from))
+            }
         };
         Some((task?, answer))
     }

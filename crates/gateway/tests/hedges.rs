@@ -71,14 +71,19 @@ fn news(tick: u64) -> [Message; 2] {
     [Message::Progress(progress), Message::Bulletin(bulletin)]
 }
 
-/// One get each millisecond, at the newest position. The gateway is ticked only when it asks to be.
+/// One get each millisecond.
 fn run(conduct: Conduct) -> Seen {
+    run_with_gaps(MS, conduct)
+}
+
+/// Gets are at the newest position. The gateway is ticked only when it asks to be.
+fn run_with_gaps(gap: u64, conduct: Conduct) -> Seen {
     let (mut gateway, mut due) = (gateway(), BTreeMap::<u64, Vec<(Peer, Message)>>::new());
     let (mut waits, mut sent, mut abroad) = (Vec::new(), 0, 0);
     for tick in 0..RUN {
         let (now, mut effects) = (Instant::from_micros(100 * tick), Vec::new());
         let mut mail = due.remove(&tick).unwrap_or_default();
-        let is_call = tick % MS == 0;
+        let is_call = tick % gap == 0;
         let hub = Peer::Hub { region: REGION, lane: Lane(0) };
         mail.extend(news(tick).into_iter().filter(|_| is_call).map(|message| (hub, message)));
         if mail.is_empty() && now < gateway.wake_at() {
@@ -109,7 +114,7 @@ fn run(conduct: Conduct) -> Seen {
         }
     }
     waits.sort_unstable();
-    let calls = RUN / MS;
+    let calls = RUN / gap;
     let (p99, second_tries) = (waits[waits.len() * 99 / 100], 100 * (sent - calls) / calls);
     println!("p99 {p99} ticks; {second_tries}% second tries; {abroad} abroad");
     Seen { p99, second_tries, abroad }
@@ -126,6 +131,14 @@ fn a_copy_that_freezes_or_whose_feed_does_is_gone_round_in_milliseconds() {
     // Either way it answers when the stall is over, since it lacks the position until then.
     let seen = run(|copy, sent| usual(if copy == 0 { after_stall(sent) } else { sent }));
     assert!(seen.p99 <= 4 * MS && seen.second_tries <= 8 && seen.abroad == 0);
+}
+
+/// So few gets go to it that the first of each stall are a good share of them all.
+#[test]
+fn a_copy_that_is_seldom_asked_is_gone_round_as_soon() {
+    let conduct = |copy, sent| usual(if copy == 0 { after_stall(sent) } else { sent });
+    let seen = run_with_gaps(9 * MS, conduct);
+    assert!(seen.p99 <= 7 * MS && seen.abroad == 0);
 }
 
 #[test]
