@@ -3,6 +3,9 @@
 //! A record is committed once most of the replicas in most of the regions have synced it. So the
 //! leader tells the other regions when its own has, and the replicas there tell each other. In a
 //! group of three the leader's word and a follower's own disk are enough.
+//!
+//! The leader's neighbours hear of a commit from the leader, and from their own lanes abroad. So a
+//! record needs the leader only on its way out, and not again a round trip later.
 
 use meridian_model::Peer;
 use meridian_protocol::planted::Bug;
@@ -44,22 +47,26 @@ impl Group {
         let (Some(news), Some(leader)) = (self.holding(), self.leader()) else { return };
         let last = self.announced.replace(news).filter(|last| last.term == news.term);
         let holds_more = last.is_none_or(|last| last.index != news.index);
+        let commits_more = last.is_none_or(|last| last.committed != news.committed);
         let me = self.members[self.me].peer;
         let tells_neighbours = match (me == leader, self.wide_area) {
-            (true, true) => last.is_none_or(|last| last.committed != news.committed),
+            (true, true) => commits_more,
             // Followers are told of a commit too if they cannot have worked it out.
-            (true, false) => {
-                let is_news = last.is_none_or(|last| last.committed != news.committed);
-                holds_more || (news.committed > news.index && is_news)
-            }
+            (true, false) => holds_more || (news.committed > news.index && commits_more),
             (false, _) => holds_more && me.region() != leader.region(),
         };
-        let tells_others = me == leader && last.is_none_or(|last| last.region != news.region);
-        for member in self.members.iter().filter(|member| member.peer != me) {
-            let is_neighbour = member.peer.region() == me.region();
-            if (is_neighbour && tells_neighbours) || (!is_neighbour && tells_others) {
-                effects.send(member.peer, Message::Holding(self.tape().id(), news));
+        let is_told = |peer: &Peer| {
+            if peer.region() == me.region() {
+                tells_neighbours && *peer != me
+            } else if me == leader {
+                last.is_none_or(|last| last.region != news.region)
+            } else {
+                let is_beside_leader = peer.region() == leader.region() && *peer != leader;
+                commits_more && is_beside_leader && peer.lane() == me.lane()
             }
+        };
+        for peer in self.members.iter().map(|member| member.peer).filter(is_told) {
+            effects.send(peer, Message::Holding(self.tape().id(), news));
         }
     }
 
