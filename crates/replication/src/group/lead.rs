@@ -96,9 +96,12 @@ impl Group {
     /// Whether a leader with at most `undecided` records outstanding may propose another.
     pub fn has_room(&self, undecided: u64) -> bool {
         let log = &self.node.raft.raft_log;
-        // A leader whose own disk is slow must not pile up what it has yet to sync.
-        let done = log.committed.min(log.persisted);
-        self.is_leader() && !self.is_handing_over() && log.last_index() - done < undecided
+        // Its followers can commit without its own disk, as long as that is not too far behind.
+        let is_pipeline_full = log.last_index() - log.committed >= undecided;
+        self.is_leader()
+            && !self.is_handing_over()
+            && !is_pipeline_full
+            && !self.tape().is_clogged()
     }
 
     /// Only after [`Group::has_room`].

@@ -20,11 +20,23 @@ fn a_leader_whose_disk_hangs_hands_over() {
     let mut bench = led_by_the_first();
     bench.replicas[0].sync_time = FOR_EVER;
     bench.propose(0, "a", &ALL);
-    assert!(!bench.replicas[0].group.has_room(1));
+    assert!(bench.replicas[0].group.has_room(1), "its followers commit without its disk");
 
-    let has_room = |bench: &Bench| bench.replicas.iter().any(|it| it.group.has_room(1));
+    let has_room = |bench: &Bench| bench.replicas[1..].iter().any(|it| it.group.has_room(1));
     assert!(bench.reaches(&ALL, has_room));
     assert_eq!(bench.records(1), ["a"]);
+}
+
+#[test]
+fn a_leader_whose_disk_hangs_does_not_pile_up_records_for_it() {
+    let mut bench = led_by_the_first();
+    bench.replicas[0].sync_time = FOR_EVER;
+    let mut proposed = 0;
+    while bench.replicas[0].group.has_room(1) {
+        bench.propose(0, &"a".repeat(8 << 20), &ALL);
+        proposed += 8;
+    }
+    assert!(bench.leads(0) && proposed <= 40, "{proposed} MiB wait for its disk");
 }
 
 #[test]
