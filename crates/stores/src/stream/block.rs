@@ -1,21 +1,28 @@
 //! The writes of consecutive entries, packed in much the same way in memory and on disk.
 //!
-//! Their buckets lie apart from the rest, so a subscriber passes over other people's writes at two
-//! bytes each, and decodes only its own.
+//! A *header* lists each write's bucket and position, so a subscriber passes over other people's
+//! writes at two bytes each. The writes themselves are divided by bucket among *partitions*, which
+//! are compressed apart, so one that has fallen behind unpacks little more than its own.
+
+use std::ops::Range;
 
 use meridian_model::codec::{self, DecodeError};
 use meridian_model::{Bucket, Buckets, Entry, Position, Region, RequestId, Write};
 
 use crate::varint;
 
+pub(super) const PARTITIONS: u8 = 16;
+
 /// In order of position. An entry's writes are never split between two blocks.
-#[derive(Default)]
 pub(super) struct Block {
+    shard: Buckets,
     buckets: Vec<Bucket>,
     positions: Vec<Position>,
-    /// Where each write's record ends.
-    ends: Vec<u32>,
-    records: Vec<u8>,
+    /// Where each write's record lies in its partition.
+    spans: Vec<Range<u32>>,
+    /// A block that was read from the disk has only those that were asked for.
+    partitions: [Vec<u8>; PARTITIONS as usize],
+    bytes: usize,
 }
 
 /// A write as it is stored: its entity comes first, and the rest only if that matches.
@@ -39,17 +46,33 @@ impl<'a> Record<'a> {
 }
 
 impl Block {
+    pub(super) fn new(shard: Buckets) -> Self {
+        let (buckets, positions, spans, partitions) = Default::default();
+        Self { shard, buckets, positions, spans, partitions, bytes: 0 }
+    }
+
+    fn partition_of(&self, Bucket(bucket): Bucket) -> usize {
+        let Buckets { start, end } = self.shard;
+        let offset = u32::from(bucket.clamp(start, end - 1) - start);
+        (offset * u32::from(PARTITIONS) / u32::from(end - start)) as usize
+    }
+
     pub(super) fn push(&mut self, entry: &Entry) {
+        let offset = |at: usize| u32::try_from(at).expect("an entry is a few megabytes");
         for write in &entry.writes {
-            codec::encode_into(&(write, entry.origin, &entry.id), &mut self.records);
-            self.buckets.push(Bucket::of(&write.entity));
+            let bucket = Bucket::of(&write.entity);
+            let records = &mut self.partitions[self.partition_of(bucket)];
+            let start = records.len();
+            codec::encode_into(&(write, entry.origin, &entry.id), records);
+            self.bytes += records.len() - start + size_of::<(Position, Range<u32>, Bucket)>();
+            self.spans.push(offset(start)..offset(records.len()));
+            self.buckets.push(bucket);
             self.positions.push(entry.position);
-            self.ends.push(self.records.len().try_into().expect("an entry is a few megabytes"));
         }
     }
 
     pub(super) fn bytes(&self) -> usize {
-        self.records.len() + self.ends.len() * size_of::<(Position, u32, Bucket)>()
+        self.bytes
     }
 
     /// `None` if it is empty.
@@ -67,57 +90,69 @@ impl Block {
         let edge = |edge| self.positions.partition_point(|position| *position <= edge);
         let (start, end) = (edge(after), edge(through.max(after)));
         let chosen = (start..).zip(&self.buckets[start..end]);
-        chosen.filter(move |(_, bucket)| buckets.contains(**bucket)).map(|(nth, _)| {
-            let start = nth.checked_sub(1).map_or(0, |before| self.ends[before]);
-            let bytes = &self.records[start as usize..self.ends[nth] as usize];
+        chosen.filter(move |(_, bucket)| buckets.contains(**bucket)).map(|(nth, bucket)| {
+            let Range { start, end } = self.spans[nth];
+            let bytes = &self.partitions[self.partition_of(*bucket)][start as usize..end as usize];
             Record { position: self.positions[nth], bytes }
         })
     }
 
-    /// The engine compresses and checksums it. Positions and ends are given as steps, which repeat.
-    pub(super) fn encode_into(&self, row: &mut Vec<u8>) {
+    /// The engine compresses and checksums it. Positions are given as steps, which repeat.
+    pub(super) fn encode_header(&self, row: &mut Vec<u8>) {
         codec::encode_into(&self.buckets, row);
-        put_steps(self.positions.iter().map(|position| position.0), row);
-        put_steps(self.ends.iter().map(|end| u64::from(*end)), row);
-        row.extend_from_slice(&self.records);
+        let mut last = Position::ZERO;
+        for (position, span) in self.positions.iter().zip(&self.spans) {
+            varint::put(*position - std::mem::replace(&mut last, *position), row);
+            varint::put(span.len() as u64, row);
+        }
+    }
+
+    /// Those that are not empty, with their numbers.
+    pub(super) fn partitions(&self) -> impl Iterator<Item = (u8, &Vec<u8>)> {
+        (0..).zip(&self.partitions).filter(|(_, records)| !records.is_empty())
     }
 
     /// Keeps its memory, unless a large entry has made that more than `most_bytes`.
     pub(super) fn clear(&mut self, most_bytes: usize) {
         self.buckets.clear();
         self.positions.clear();
-        self.ends.clear();
-        self.records.clear();
-        self.records.shrink_to(most_bytes);
-    }
-
-    pub(super) fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
-        let (buckets, mut rest): (Vec<Bucket>, _) =
-            postcard::take_from_bytes(bytes).map_err(|_| DecodeError::Malformed)?;
-        let positions = take_steps(buckets.len(), &mut rest, |sum| Some(Position(sum)))?;
-        let ends: Vec<u32> = take_steps(buckets.len(), &mut rest, |sum| sum.try_into().ok())?;
-        if ends.last().is_none_or(|end| *end as usize != rest.len()) {
-            return Err(DecodeError::Malformed);
+        self.spans.clear();
+        self.bytes = 0;
+        for records in &mut self.partitions {
+            records.clear();
+            records.shrink_to(most_bytes / usize::from(PARTITIONS));
         }
-        Ok(Self { buckets, positions, ends, records: rest.into() })
     }
-}
 
-/// `numbers` never fall.
-fn put_steps(numbers: impl Iterator<Item = u64>, row: &mut Vec<u8>) {
-    let mut last = 0;
-    numbers.for_each(|number| varint::put(number - std::mem::replace(&mut last, number), row));
-}
-
-fn take_steps<T>(
-    count: usize,
-    rest: &mut &[u8],
-    convert: impl Fn(u64) -> Option<T>,
-) -> Result<Vec<T>, DecodeError> {
-    let (mut numbers, mut sum) = (Vec::with_capacity(count), 0_u64);
-    for _ in 0..count {
-        sum = sum.checked_add(varint::take(rest)?).ok_or(DecodeError::Malformed)?;
-        numbers.push(convert(sum).ok_or(DecodeError::Malformed)?);
+    /// Has `read` fetch each partition that has writes to `wanted`, given its number and its size.
+    pub(super) fn decode<E: From<DecodeError>>(
+        header: &[u8],
+        shard: Buckets,
+        wanted: Buckets,
+        mut read: impl FnMut(u8, usize) -> Result<Vec<u8>, E>,
+    ) -> Result<Self, E> {
+        let (buckets, mut rest): (Vec<Bucket>, _) =
+            postcard::take_from_bytes(header).map_err(|_| DecodeError::Malformed)?;
+        let mut block = Self { buckets, ..Self::new(shard) };
+        let (mut position, mut sizes) = (0_u64, [(0_u32, false); PARTITIONS as usize]);
+        for &bucket in &block.buckets {
+            let (size, is_wanted) = &mut sizes[block.partition_of(bucket)];
+            let (step, bytes) = (varint::take(&mut rest)?, varint::take(&mut rest)?);
+            let end = u32::try_from(bytes).ok().and_then(|bytes| size.checked_add(bytes));
+            let ends = position.checked_add(step).zip(end).ok_or(DecodeError::Malformed)?;
+            block.positions.push(Position(ends.0));
+            block.spans.push(*size..ends.1);
+            (position, *size) = ends;
+            *is_wanted |= wanted.contains(bucket);
+        }
+        for ((number, records), (size, is_wanted)) in (0..).zip(&mut block.partitions).zip(sizes) {
+            if is_wanted {
+                *records = read(number, size as usize)?;
+                if records.len() != size as usize {
+                    return Err(DecodeError::Malformed.into());
+                }
+            }
+        }
+        Ok(block)
     }
-    Ok(numbers)
 }

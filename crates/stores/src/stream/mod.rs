@@ -1,6 +1,6 @@
 //! The event stream: the committed entries by position, for as long as time and bytes allow.
 //!
-//! Entries are packed into [`Block`]s, and each block is one row of the engine, keyed by its last
+//! Entries are packed into [`Block`]s, and each block is a few rows of the engine, keyed by its last
 //! position. The newest blocks also stay in memory, so a subscriber that keeps up never meets the
 //! engine. Old blocks go a whole table at a time, and only once a save has recorded that nobody
 //! may ask for them.
@@ -22,8 +22,10 @@ use meridian_model::{Buckets, Position};
 use meridian_protocol::records::FeedBatch;
 
 use crate::engine::{Engine, Sweeper};
-use crate::{AnswerError, Dataset, Horizon, Schema, Spec, StoreError, Tuning, View, digest};
-use block::Block;
+use crate::{
+    AnswerError, Dataset, Horizon, LOOKUP_WORK, Schema, Spec, StoreError, Tuning, View, digest,
+};
+use block::{Block, PARTITIONS};
 use ledger::Ledger;
 use page::Page;
 
@@ -41,28 +43,32 @@ fn block_key(last: Position) -> [u8; 9] {
     key
 }
 
+fn partition_key(block_key: &[u8], number: u8) -> Vec<u8> {
+    [block_key, &[number]].concat()
+}
+
 /// Each save ends with the ledger, right behind its last block. So keys only ever rise, and no
 /// table is rewritten.
 fn ledger_key(last: Position) -> Vec<u8> {
-    [&block_key(last)[..], &[0]].concat()
+    partition_key(&block_key(last), PARTITIONS)
 }
 
 pub(crate) struct Stream {
     engine: Arc<dyn Engine>,
+    buckets: Buckets,
     tuning: Tuning,
     ledger: Mutex<Ledger>,
     tail: RwLock<Tail>,
 }
 
 /// Every write after `after`.
-#[derive(Default)]
 struct Tail {
     after: Position,
     /// These are in the engine too.
     closed: VecDeque<Arc<Block>>,
     closed_bytes: usize,
     open: Block,
-    /// Where a block is encoded. Fresh memory costs more than filling it does.
+    /// Where a header is encoded. Fresh memory costs more than filling it does.
     row: Vec<u8>,
 }
 
@@ -90,11 +96,16 @@ impl Stream {
     /// Gives the open block to the engine.
     fn close(&self, tail: &mut Tail) {
         let Some(last) = tail.open.last() else { return };
-        let block = std::mem::take(&mut tail.open);
+        let block = std::mem::replace(&mut tail.open, Block::new(self.buckets));
         tail.row.clear();
-        block.encode_into(&mut tail.row);
-        self.ledger().add(last, tail.row.len() as u64, self.tuning.stream_bytes);
+        block.encode_header(&mut tail.row);
         self.engine.put(&block_key(last), &tail.row);
+        let mut bytes = tail.row.len();
+        for (number, records) in block.partitions() {
+            self.engine.put(&partition_key(&block_key(last), number), records);
+            bytes += records.len();
+        }
+        self.ledger().add(last, bytes as u64, self.tuning.stream_bytes);
         tail.closed_bytes += block.bytes();
         tail.closed.push_back(block.into());
         while tail.closed_bytes > self.tuning.save_bytes / 2
@@ -102,16 +113,17 @@ impl Stream {
         {
             tail.closed_bytes -= oldest.bytes();
             tail.after = oldest.last().expect("a closed block has writes");
-            tail.open = Arc::into_inner(oldest).unwrap_or_default();
+            tail.open = Arc::into_inner(oldest).unwrap_or_else(|| Block::new(self.buckets));
         }
         tail.open.clear(2 * BLOCK_BYTES);
     }
 
     /// Shows `visit` each block with writes after `after`, through `through`, together with the
-    /// position that it has been shown everything up to.
+    /// position that it has been shown everything up to. It may select only from `buckets`.
     fn walk(
         &self,
         view: &View<'_>,
+        buckets: Buckets,
         after: Position,
         through: Position,
         mut visit: impl FnMut(&Block, Position) -> Result<ControlFlow<()>, AnswerError>,
@@ -122,7 +134,7 @@ impl Stream {
             let tail = self.tail();
             let block = if seen < tail.after {
                 drop(tail);
-                self.stored_after(view, after, seen)?
+                self.stored_after(view, buckets, after, seen)?
             } else {
                 let next = tail.closed.partition_point(|block| block.last() <= Some(seen));
                 let Some(block) = tail.closed.get(next).cloned() else {
@@ -143,19 +155,25 @@ impl Stream {
     fn stored_after(
         &self,
         view: &View<'_>,
+        buckets: Buckets,
         after: Position,
         seen: Position,
     ) -> Result<Arc<Block>, AnswerError> {
-        view.gauge.spend(BLOCK_BYTES)?;
+        let missing = || StoreError::Damaged(format!("the stream has no block after {seen}"));
+        // A byte is unpacked, and then copied.
+        let charge = |bytes: usize| view.gauge.spend(LOOKUP_WORK + 2 * bytes);
         let mut rows = self.engine.range(&block_key(seen.next()), &AFTER_BLOCKS);
         // Had the next block been dropped just now, a later one would come in its place.
         view.check(after)?;
-        let row = rows.next().transpose()?;
-        view.gauge.spend(row.as_ref().map_or(0, |row| row.value.len()))?;
-        let block = row.map(|row| Block::decode(&row.value)).transpose()?;
-        let block = block.filter(|block| block.last() > Some(seen));
-        let missing = || StoreError::Damaged(format!("the stream has no block after {seen}"));
-        Ok(block.ok_or_else(missing)?.into())
+        let header = rows.next().transpose()?.ok_or_else(missing)?;
+        charge(LOOKUP_WORK + 2 * header.value.len())?;
+        let block = Block::decode(&header.value, self.buckets, buckets, |number, bytes| {
+            charge(bytes)?;
+            let records = self.engine.get(&partition_key(&header.key, number))?;
+            view.check(after)?;
+            Ok::<_, AnswerError>(records.ok_or_else(missing)?.to_vec())
+        })?;
+        Ok(Some(block).filter(|block| block.last() > Some(seen)).ok_or_else(missing)?.into())
     }
 
     /// Each block is a walk of its own, so the stream may drop those that have been read.
@@ -164,7 +182,7 @@ impl Stream {
         let (mut sum, mut done) = (0_u64, after);
         while done < view.at {
             view.gauge.show(done - after, view.at - after)?;
-            let _ = self.walk(view, done, view.at, |block, seen| {
+            let _ = self.walk(view, Buckets::ALL, done, view.at, |block, seen| {
                 for record in block.select(Buckets::ALL, seen, view.at) {
                     sum = sum.wrapping_add(digest::write(record.position, &record.decode()?.0));
                 }
@@ -181,8 +199,10 @@ impl Schema for Stream {
         let ledger = engine.last_saved_key().map_or(Ok(None), |key| engine.get(&key))?;
         let ledger = ledger.map(|row| codec::decode::<Ledger>(&row));
         let ledger = ledger.transpose()?.unwrap_or_default();
-        let tail = Tail { after: ledger.last(), ..Tail::default() };
-        Ok(Self { engine, tuning: spec.tuning, ledger: ledger.into(), tail: tail.into() })
+        let Spec { buckets, tuning, .. } = *spec;
+        let (open, (closed, row)) = (Block::new(buckets), Default::default());
+        let tail = Tail { after: ledger.last(), closed, closed_bytes: 0, open, row };
+        Ok(Self { engine, buckets, tuning, ledger: ledger.into(), tail: tail.into() })
     }
 
     /// The starting state is no event.
@@ -231,8 +251,9 @@ impl Schema for Stream {
             Query::Events { filter, after, limit } => {
                 let newest = view.newest().max(*after);
                 let mut page = Page::new(filter, view.gauge, *limit, (*after, newest));
-                let walked =
-                    self.walk(view, *after, newest, |block, seen| page.gather(block, seen));
+                let walked = self.walk(view, page.buckets, *after, newest, |block, seen| {
+                    page.gather(block, seen)
+                });
                 page.finish(walked)
             }
             Query::Digest { changes_after, .. } => {

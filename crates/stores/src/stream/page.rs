@@ -12,7 +12,7 @@ pub(super) struct Page<'a> {
     filter: &'a Filter,
     gauge: &'a Gauge,
     /// No write outside these can match.
-    buckets: Buckets,
+    pub(super) buckets: Buckets,
     limit: usize,
     newest: Position,
     entries: Vec<Entry>,

@@ -25,7 +25,8 @@ fn fill(store: &dyn Store, folds: u64, value_bytes: usize) {
         let (after, position) = (applied.position, applied.position.next());
         rand_pcg::Pcg64Mcg::seed_from_u64(position.0).fill_bytes(&mut value);
         let changes = [("photo", Some(ValueRef::Bytes(&value)))].into_iter().collect();
-        let writes = vec![Write { entity: "shipment/1".into(), removed: false, changes }];
+        let writes =
+            vec![Write { entity: format!("shipment/{position}").into(), removed: false, changes }];
         let entries = vec![Entry { position, origin: Region(0), id: None, writes }];
         let batch = FeedBatch { after, through: position, entries, ..FeedBatch::default() };
         store.apply(applied.fold.next(), &[batch]).unwrap();
@@ -91,9 +92,9 @@ fn a_real_disk_gets_its_space_back() {
 #[test]
 fn a_subscriber_that_is_far_behind_needs_no_more_than_a_medium_budget() {
     let store = open(Medium::Memory(&MemoryDisk::default()), 8 << 10, u64::MAX);
-    fill(&*store, 200, 2_000);
+    fill(&*store, 1_000, 2_000);
     fill(&*store, 20, 400_000);
-    for (prefix, matches) in [("slot/", 0), ("shipment/", 220)] {
+    for (prefix, matches) in [("slot/", 0), ("shipment/", 1_020)] {
         let (mut after, mut found, mut pages) = (Position::ZERO, Vec::new(), 0);
         while after < store.applied().position {
             let filter = Filter { prefix: prefix.into(), ..Filter::default() };
@@ -105,8 +106,29 @@ fn a_subscriber_that_is_far_behind_needs_no_more_than_a_medium_budget() {
             (after, pages) = (through, pages + 1);
         }
         assert!(found.into_iter().eq(1..=matches));
-        assert!((2..20).contains(&pages), "{pages} pages");
+        assert!((2..30).contains(&pages), "{pages} pages");
     }
+}
+
+#[test]
+fn subscribers_that_share_the_buckets_share_the_cost_of_catching_up() {
+    let store = open(Medium::Memory(&MemoryDisk::default()), 2 << 20, u64::MAX);
+    fill(&*store, 4_000, 1_000);
+    let work = |buckets| {
+        let (gauge, filter) = (Gauge::default(), Filter { buckets, ..Filter::default() });
+        let (mut after, mut found) = (Position::ZERO, 0);
+        while after < store.applied().position {
+            let query = Query::Events { filter: filter.clone(), after, limit: limits::PAGE };
+            let answer = store.answer_under(&gauge, after, &query);
+            let Ok(Answer::Events { entries, through }) = answer else { panic!("{answer:?}") };
+            (after, found) = (through, found + entries.len());
+        }
+        (found, gauge.spent())
+    };
+    let (_, alone) = work(Buckets::ALL);
+    let (found, together): (Vec<_>, Vec<_>) = (0..64).map(|it| work(Buckets::part(it, 64))).unzip();
+    assert_eq!(found.iter().sum::<usize>(), 4_000);
+    assert!(together.iter().sum::<u64>() < 8 * alone);
 }
 
 #[test]
