@@ -4,7 +4,6 @@ use std::borrow::Cow;
 use std::cmp::Ordering;
 use std::collections::BTreeSet;
 
-use bytes::Bytes;
 use meridian_model::{
     Changes, Condition, Decline, Edit, Fence, Field, FieldRef, Intent, Key, Name, Target, Test,
     Transaction, Value, Write, codec, cost, limits,
@@ -183,30 +182,25 @@ impl Inputs<'_> {
     }
 }
 
-/// One write for each entity, with what its last removal and its later steps leave. Every judge does
-/// this for every transaction, so the writes share one allocation.
+/// One write for each entity, with what its last removal and its later steps leave.
 fn pack(mut steps: Vec<Step<'_>>, bytes: usize) -> Vec<Write> {
-    let (mut packed, mut spans) = (Vec::with_capacity(bytes), Vec::with_capacity(steps.len()));
+    let (mut packed, mut writes) = (Vec::with_capacity(bytes), Vec::with_capacity(steps.len()));
     steps.sort_by_key(|step| step.entity);
     for steps in steps.chunk_by_mut(|a, b| a.entity == b.entity) {
-        let (entity, start) = (steps[0].entity, packed.len());
+        let entity = steps[0].entity.clone();
         let removal = steps.iter().rposition(|step| step.removes);
         let steps = &mut steps[removal.unwrap_or(0)..];
         steps.sort_by_key(Step::name);
+        packed.clear();
         for rivals in steps.chunk_by(|a, b| a.name() == b.name()) {
             if let Some((name, value)) = &rivals[rivals.len() - 1].change {
                 codec::encode_into(&(name, value), &mut packed);
             }
         }
-        spans.push((entity, removal.is_some(), start..packed.len()));
+        let changes = Changes::copy_logged_bytes(&packed);
+        writes.push(Write { entity, removed: removal.is_some(), changes });
     }
-    let packed = Bytes::from(packed);
-    let write = |(entity, removed, span): (&Key, _, _)| Write {
-        entity: entity.clone(),
-        removed,
-        changes: Changes::from_logged_bytes(packed.slice(span)),
-    };
-    spans.into_iter().map(write).collect()
+    writes
 }
 
 fn size<'a>(values: impl Iterator<Item = &'a Option<Value>>) -> usize {

@@ -92,7 +92,9 @@ impl Judge {
         self.recent.forget_through(horizon.position);
         self.lasting.closings.pass(&layout);
         self.lasting.outcomes.sweep(layout.time);
-        let mut ruling = Ruling { layout, horizon, verdicts: Vec::new(), import: None };
+        self.prefetch(&cases);
+        let verdicts = Vec::with_capacity(cases.len());
+        let mut ruling = Ruling { layout, horizon, verdicts, import: None };
         for (at, Case { position, origin, proposal }) in cases.into_iter().enumerate() {
             let count = touches.partition_point(|(case, ..)| *case == at);
             let screened = touches.drain(..count).map(|(_, need, touch)| (need, touch));
@@ -144,6 +146,18 @@ impl Judge {
     pub fn recall(&mut self, ruling: &Ruling) {
         self.recent.forget_through(ruling.horizon.position);
         ruling.verdicts.iter().for_each(|verdict| self.remember_writes(verdict));
+    }
+
+    /// Most of a verdict's time is spent waiting for memory. In a tight loop those waits overlap.
+    fn prefetch(&self, cases: &[Case]) {
+        for Case { proposal, .. } in cases {
+            if let Motion::Transact { transaction, .. } = &proposal.motion {
+                transaction.reads.iter().for_each(|read| self.recent.prefetch(&read.entity));
+            }
+        }
+        for Case { proposal, .. } in cases {
+            std::hint::black_box(self.remembered(&proposal.stamp));
+        }
     }
 
     fn remember_writes(&mut self, verdict: &Verdict) {

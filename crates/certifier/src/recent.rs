@@ -9,9 +9,9 @@ use meridian_protocol::Touch;
 
 use crate::allowance::{Allowance, Spent};
 
-/// Nearly every search goes back a fraction of a second, in which about this many writes come. The
-/// chains' heads then fit in a core's own cache.
-const CHAINS: usize = 1 << 15;
+/// Nearly every search goes back a fraction of a second, in which fewer writes than this come. So
+/// most searches end at their chain's head.
+const CHAINS: usize = 1 << 17;
 /// Links are kept in pages, so that no growth ever copies them.
 const PAGE: usize = 512;
 
@@ -95,6 +95,11 @@ impl Recent {
             self.heads[self.chain_of(&link.write.entity)] = link.previous;
             self.last -= 1;
         }
+    }
+
+    /// Brings the head of the entity's chain into the processor's cache.
+    pub(crate) fn prefetch(&self, entity: &str) {
+        std::hint::black_box(self.heads[self.chain_of(entity)]);
     }
 
     pub(crate) fn search(&self) -> Search<'_> {

@@ -46,34 +46,33 @@ pub struct Trial {
 impl Trial {
     /// The filter must have taken in this fold.
     pub fn new(docket: Docket, horizon: Mark, cluster: &Cluster, filter: &WriteFilter) -> Self {
-        let mut inquiries = vec![Inquiry::default(); cluster.stripes().len()];
-        for (at, case) in docket.cases.iter().enumerate() {
-            let Motion::Transact { transaction, evidence } = &case.proposal.motion else {
-                continue;
-            };
-            let needs = Needs::of(transaction, evidence.as_ref());
-            if needs.base().is_some_and(|base| base < horizon.position) {
-                continue;
-            }
-            let Ok(()) = needs.try_each::<Infallible>(|need, entity, attributes, after| {
-                if !cluster.attributes().are_transactional(attributes) {
-                    let (entity, attributes) = (entity.clone(), attributes.clone());
-                    let Inquiry { probes, owners } =
-                        &mut inquiries[cluster.stripe_of(&entity).index()];
-                    let (before, budget) = (case.position, case.proposal.budget);
-                    probes.push(Probe { entity, attributes, after, before, budget });
-                    owners.push((at, need));
-                }
-                Ok(())
-            });
-        }
+        let mut must_ask = vec![false; cluster.stripes().len()];
+        for_each_plain_read(&docket, horizon, cluster, |_, entity, _, after| {
+            let stripe = cluster.stripe_of(entity);
+            must_ask[stripe.index()] |= filter.may_be_written(stripe, entity, after);
+        });
+        let unanswered = Vec::from_iter(cluster.stripes().filter(|it| must_ask[it.index()]));
         // A stripe is asked everything or nothing. Findings name probes by their place in the list,
         // and may be a late answer to this judge's earlier self, whose filter knew something else.
-        let must_ask = |stripe: &Stripe| {
-            let mut probes = inquiries[stripe.index()].probes.iter();
-            probes.any(|probe| filter.may_be_written(*stripe, &probe.entity, probe.after))
-        };
-        let unanswered = cluster.stripes().filter(must_ask).collect();
+        let mut inquiries = vec![Inquiry::default(); must_ask.len()];
+        if !unanswered.is_empty() {
+            for_each_plain_read(&docket, horizon, cluster, |owner, entity, attributes, after| {
+                let stripe = cluster.stripe_of(entity).index();
+                if must_ask[stripe] {
+                    let (entity, attributes) = (entity.clone(), attributes.clone());
+                    let case = &docket.cases[owner.0];
+                    let (before, budget) = (case.position, case.proposal.budget);
+                    inquiries[stripe].probes.push(Probe {
+                        entity,
+                        attributes,
+                        after,
+                        before,
+                        budget,
+                    });
+                    inquiries[stripe].owners.push(owner);
+                }
+            });
+        }
         Self {
             docket,
             horizon,
@@ -108,6 +107,7 @@ impl Trial {
         self.docket.cases.iter().map(|case| case.proposal.budget).fold(0, u32::saturating_add)
     }
 
+    /// Empty for a stripe that need not be asked.
     pub fn probes(&self, stripe: Stripe) -> &[Probe] {
         &self.inquiries[stripe.index()].probes
     }
@@ -137,6 +137,29 @@ impl Trial {
                 self.touches.push((case, need, touch));
             }
         }
+    }
+}
+
+/// Visits whatever a fold's transactions depend on that a plain write could have touched: its case
+/// and need, its entity and attributes, and the position after which a write would matter.
+fn for_each_plain_read(
+    docket: &Docket,
+    horizon: Mark,
+    cluster: &Cluster,
+    mut visit: impl FnMut((usize, Need), &Key, &Selection, Position),
+) {
+    for (at, case) in docket.cases.iter().enumerate() {
+        let Motion::Transact { transaction, evidence } = &case.proposal.motion else { continue };
+        let needs = Needs::of(transaction, evidence.as_ref());
+        if needs.base().is_some_and(|base| base < horizon.position) {
+            continue;
+        }
+        let Ok(()) = needs.try_each::<Infallible>(|need, entity, attributes, after| {
+            if !cluster.attributes().are_transactional(attributes) {
+                visit((at, need), entity, attributes, after);
+            }
+            Ok(())
+        });
     }
 }
 

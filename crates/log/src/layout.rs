@@ -103,6 +103,7 @@ fn place(block: &[u8], BlockId { origin, .. }: BlockId, docket: &mut Docket) {
         layout.through += growth.writes();
         layout.weight += growth.bytes();
     }
+    cases.reserve(proposals.len());
     for proposal in proposals {
         layout.through += 1;
         cases.push(Case { position: layout.through, origin: origin.region, proposal });

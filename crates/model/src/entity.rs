@@ -4,7 +4,7 @@ use std::fmt;
 
 use bytes::Bytes;
 use compact_str::CompactString;
-use serde::{Deserialize, Deserializer, Serialize, de};
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
 use crate::{Position, Region, codec};
 
@@ -158,14 +158,22 @@ value_from!(f64 => Float, bool => Boolean, Bytes => Bytes);
 /// New values for some of an entity's attributes; `None` removes one.
 ///
 /// A write is copied to dozens of replicas and looked into by few, so it travels packed, and
-/// costs one allocation however many attributes it sets. The bytes are always well formed.
-#[derive(Clone, Default, PartialEq, Eq, Serialize)]
-#[serde(transparent)]
-pub struct Changes(Bytes);
+/// costs at most one allocation however many attributes it sets. The bytes are always well formed.
+#[derive(Clone)]
+pub struct Changes(Packed);
+
+#[derive(Clone)]
+enum Packed {
+    Shared(Bytes),
+    /// The first so many bytes. A transaction's usual write fits, and so needs no allocation.
+    Inline(u8, [u8; INLINE_BYTES]),
+}
+
+const INLINE_BYTES: usize = 38;
 
 impl Changes {
     pub fn iter(&self) -> impl Iterator<Item = (&str, Option<ValueRef<'_>>)> + Clone {
-        Self::unpack(&self.0)
+        Self::unpack(self.as_bytes())
     }
 
     /// [`Changes::iter`], for a copy of [`Changes::as_bytes`] that lies elsewhere.
@@ -179,24 +187,39 @@ impl Changes {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.as_bytes().is_empty()
     }
 
-    pub fn as_bytes(&self) -> &Bytes {
-        &self.0
+    #[inline]
+    pub fn as_bytes(&self) -> &[u8] {
+        match &self.0 {
+            Packed::Shared(bytes) => bytes,
+            Packed::Inline(length, bytes) => &bytes[..usize::from(*length)],
+        }
     }
 
     /// For bytes that were checked before they were logged. Were they malformed, the changes
     /// would only end early.
     pub fn from_logged_bytes(bytes: Bytes) -> Self {
-        Self(bytes)
+        Self(Packed::Shared(bytes))
+    }
+
+    /// The same, for bytes that it must copy.
+    pub fn copy_logged_bytes(bytes: &[u8]) -> Self {
+        let mut inline = [0; INLINE_BYTES];
+        match inline.get_mut(..bytes.len()) {
+            Some(start) => start.copy_from_slice(bytes),
+            None => return Self(Packed::Shared(Bytes::copy_from_slice(bytes))),
+        }
+        Self(Packed::Inline(bytes.len() as u8, inline))
     }
 
     /// The inverse of [`Changes::as_bytes`].
     pub fn from_bytes(bytes: Bytes) -> Result<Self, codec::DecodeError> {
         let mut unpacker = Unpacker::new(&bytes);
         unpacker.by_ref().for_each(drop);
-        if unpacker.rest.is_empty() { Ok(Self(bytes)) } else { Err(codec::DecodeError::Malformed) }
+        let is_whole = unpacker.rest.is_empty();
+        is_whole.then_some(Self(Packed::Shared(bytes))).ok_or(codec::DecodeError::Malformed)
     }
 }
 
@@ -264,7 +287,27 @@ impl<'a, N: AsRef<str>> FromIterator<(N, Option<ValueRef<'a>>)> for Changes {
                 change => codec::encode_into(&change, &mut packed),
             }
         }
-        Self(packed.into_boxed_slice().into())
+        Self::copy_logged_bytes(&packed)
+    }
+}
+
+impl Default for Changes {
+    fn default() -> Self {
+        Self::copy_logged_bytes(&[])
+    }
+}
+
+impl PartialEq for Changes {
+    fn eq(&self, other: &Self) -> bool {
+        self.as_bytes() == other.as_bytes()
+    }
+}
+
+impl Eq for Changes {}
+
+impl Serialize for Changes {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_bytes(self.as_bytes())
     }
 }
 

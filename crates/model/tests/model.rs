@@ -117,7 +117,7 @@ proptest! {
         for (name, kind, text) in &pairs {
             meridian_model::codec::encode_into(&(name, value(*kind, text)), &mut bytes);
         }
-        prop_assert_eq!(changes.as_bytes(), &bytes);
+        prop_assert_eq!(changes.as_bytes(), &bytes[..]);
         if let Some((at, byte)) = damage.filter(|_| !bytes.is_empty()) {
             *at.get_mut(&mut bytes) = byte;
         }

@@ -27,7 +27,7 @@ pub use self::quota::SESSIONS_BYTES;
 use self::quota::{Quota, Room};
 pub use self::refusals::Refusals;
 pub use self::reservations::{Reservation, Reservations};
-use self::session::{Entry, Session};
+use self::session::{Entry, SESSION_BYTES, Session};
 
 const SWEEP_EVERY: Duration = Duration::from_secs(60);
 
@@ -91,7 +91,9 @@ impl<T: Weighed> Sessions<T> {
     /// Whether a request that is [`Memory::New`] may be remembered with this ending.
     pub fn has_room(&self, stamp: &Stamp, ending: &T) -> bool {
         let (room, bytes) = (self.room(stamp, 0, 0), Entry::bytes_for(ending));
-        room.takes(self.growth(stamp, bytes, room), bytes)
+        // With room to spare, there is no need to look for its session.
+        room.is_ample_for(SESSION_BYTES + stamp.id.client.len() + bytes)
+            || room.takes(self.growth(stamp, bytes, room), bytes)
     }
 
     /// Notes how a request that was [`Memory::New`] ended. It has run, so this cannot fail.

@@ -53,7 +53,8 @@ impl<'a> Quota<'a> {
                 let bytes = SHARED_BYTES.min((kib.get() as usize) << 10);
                 Self { account: stamp.id.holder(), bytes }
             }
-            None => Self { account: "", bytes: SHARED_BYTES },
+            // Not `""`: that points at no memory, which makes `memcmp` a hundred times slower.
+            None => Self { account: &stamp.id.client[..0], bytes: SHARED_BYTES },
         }
     }
 
