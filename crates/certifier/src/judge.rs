@@ -9,7 +9,7 @@ use std::collections::VecDeque;
 use bytes::Bytes;
 use meridian_log::{Case, Closings, Docket};
 use meridian_model::api::Stamp;
-use meridian_model::{Field, FieldRef, Outcome, Position, Value, Write, codec};
+use meridian_model::{Field, FieldRef, Outcome, Position, Value, Write};
 use meridian_protocol::planted::Bug;
 use meridian_protocol::records::{self, Closing, Motion, Proposal, Ruling, Verdict};
 use meridian_protocol::status::IdsStatus;
@@ -58,8 +58,20 @@ impl Judge {
         Self { recent: Recent::default(), lasting: records::read(checkpoint) }
     }
 
-    pub fn checkpoint(&self) -> Bytes {
-        codec::encode(&self.lasting)
+    /// Starts a checkpoint of what it knows now, whatever it learns before that is finished.
+    pub fn start_checkpoint(&mut self) {
+        let Lasting { outcomes, imported, closings } = &mut self.lasting;
+        outcomes.start_snapshot(&(imported, closings));
+    }
+
+    /// One may be abandoned, once in a minute at most.
+    pub fn has_unfinished_checkpoint(&self) -> bool {
+        self.lasting.outcomes.has_snapshot()
+    }
+
+    /// Encodes about this much more of the checkpoint, and returns it if it is finished.
+    pub fn continue_checkpoint(&mut self, bytes: usize) -> Option<Bytes> {
+        self.lasting.outcomes.continue_snapshot(bytes).map(Bytes::from)
     }
 
     /// Oldest first.

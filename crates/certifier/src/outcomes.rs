@@ -96,6 +96,19 @@ impl Outcomes {
         self.sessions.sweep(time);
     }
 
+    /// Of its own encoding, followed by `more`.
+    pub(crate) fn start_snapshot(&mut self, more: &impl Serialize) {
+        self.sessions.start_snapshot(&(&self.refusals, more));
+    }
+
+    pub(crate) fn has_snapshot(&self) -> bool {
+        self.sessions.has_snapshot()
+    }
+
+    pub(crate) fn continue_snapshot(&mut self, bytes: usize) -> Option<Vec<u8>> {
+        self.sessions.continue_snapshot(bytes)
+    }
+
     pub(crate) fn status(&self) -> IdsStatus {
         self.sessions.status()
     }

@@ -34,6 +34,11 @@ struct Bench {
     asked_bytes: usize,
 }
 
+fn checkpoint(judge: &mut Judge) -> Vec<u8> {
+    judge.start_checkpoint();
+    judge.continue_checkpoint(usize::MAX).unwrap().into()
+}
+
 impl Bench {
     fn new() -> Self {
         let cluster = Cluster::new(ClusterFile::compact(ClusterId(1), &["east"], 1, 4)).unwrap();
@@ -114,7 +119,7 @@ impl Bench {
         }
         let ruling = self.judge.rule(trial);
         self.copyist.adopt(&ruling);
-        assert_eq!(self.judge.checkpoint(), self.copyist.checkpoint());
+        assert_eq!(checkpoint(&mut self.judge), checkpoint(&mut self.copyist));
         std::mem::swap(&mut self.judge, &mut self.copyist);
         ruling.verdicts
     }

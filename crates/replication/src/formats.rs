@@ -1,12 +1,11 @@
 //! What this crate encodes, for the tests that hold each format to its version.
 
-use bytes::Bytes;
 use meridian_model::{Format, Index, Inventory};
 
-use crate::tape::Base;
+use crate::tape::{Base, checkpoint_note};
 
 pub fn describe_formats(formats: &mut impl Inventory) {
     formats.shape::<Base>(Format::Checkpoints, "base");
-    formats.shape::<Option<(Index, Bytes)>>(Format::Checkpoints, "checkpoint");
+    formats.sample(Format::Checkpoints, "checkpoint", &checkpoint_note(Index(7), "state".into()));
     crate::group::store::describe_format(formats);
 }

@@ -71,7 +71,7 @@ impl Tape {
             tail_limit,
             synced: head,
             syncing: VecDeque::new(),
-            checkpoint: records::read(note(Note::Checkpoint)),
+            checkpoint: found.notes.get(&Note::Checkpoint).and_then(read_checkpoint),
             closed_bytes: base.stretches.iter().map(|(_, bytes)| bytes).sum(),
             open_bytes: 0,
             base,
@@ -130,8 +130,9 @@ impl Tape {
 
     /// Notes the state that the records through `index` lead to.
     pub fn set_checkpoint(&mut self, index: Index, state: Bytes, disk: &mut DiskQueue) {
-        self.checkpoint = Some((index, state));
-        self.put(Note::Checkpoint, &self.checkpoint, disk);
+        let value = checkpoint_note(index, state);
+        self.checkpoint = read_checkpoint(&value);
+        disk.push(Change::Put { tape: self.id, note: Note::Checkpoint, value });
     }
 
     /// Adds final records at the head.
@@ -204,7 +205,7 @@ impl Tape {
     pub(crate) fn erase(&mut self, epoch: Epoch, disk: &mut DiskQueue) {
         (self.id, self.checkpoint) = (self.id.in_epoch(epoch), None);
         self.rebase(Index::ZERO, 0, None, disk);
-        self.put(Note::Checkpoint, &self.checkpoint, disk);
+        disk.push(Change::Put { tape: self.id, note: Note::Checkpoint, value: Bytes::new() });
     }
 
     pub fn on_synced(&mut self, sync: SyncId) {
@@ -311,6 +312,20 @@ impl Tape {
             self.put(Note::Base, &self.base, disk);
         }
     }
+}
+
+/// The index goes last, so that a large state need not be copied.
+pub(crate) fn checkpoint_note(index: Index, state: Bytes) -> Bytes {
+    let (mut note, index) = (Vec::from(state), index.0.to_le_bytes());
+    note.reserve_exact(index.len());
+    note.extend(index);
+    note.into()
+}
+
+/// An empty note says that there is none.
+fn read_checkpoint(note: &Bytes) -> Option<(Index, Bytes)> {
+    let (state, index) = note.split_last_chunk()?;
+    Some((Index(u64::from_le_bytes(*index)), note.slice(..state.len())))
 }
 
 /// The first record, and those after it while they fit.

@@ -241,3 +241,36 @@ fn a_refusal_covers_its_own_ticket_and_nobody_elses_later_ones() {
         assert!(!refusals.covers(&of(holder), ticket));
     }
 }
+
+#[test]
+fn a_snapshot_is_the_table_as_it_was_however_that_changes_meanwhile() {
+    let mut sessions = Sessions::<Ending>::default();
+    let mut sequences = 1..;
+    let mut change = |sessions: &mut Sessions<Ending>| {
+        let sequence: u64 = sequences.next().unwrap();
+        // Holders and clients keep coming, and old ones come back in no order.
+        let [holder, client] = [5, 20]
+            .map(|salt| (codec::fingerprint(&(sequence, salt)) % (salt + sequence / 200)) as usize);
+        let stamp = held_by(holder, DEFAULT_KIB, stamp(client, sequence, sequence / 2));
+        assert!(run(sessions, &stamp, 0));
+    };
+    for step_bytes in [1, 100, 1_000, usize::MAX] {
+        (0..500).for_each(|_| change(&mut sessions));
+        let wanted = codec::encode(&(&sessions, "more"));
+        sessions.start_snapshot(&"more");
+        let mut steps = 0;
+        let snapshot = loop {
+            (0..3).for_each(|_| change(&mut sessions));
+            steps += 1;
+            if let Some(snapshot) = sessions.continue_snapshot(step_bytes) {
+                break snapshot;
+            }
+        };
+        assert_eq!(snapshot, wanted);
+        assert!(steps > wanted.len() / step_bytes.saturating_add(1_000), "{steps}");
+    }
+
+    sessions.start_snapshot(&());
+    sessions.sweep(LogTime::ZERO + Duration::from_secs(3_600));
+    assert!(!sessions.has_snapshot(), "its sessions are gone");
+}

@@ -36,6 +36,8 @@ pub struct Budget {
     pub tail_bytes: usize,
     /// How often state is written down, and the log trimmed, unless the space is wanted sooner.
     pub checkpoint_every: Duration,
+    /// How much of its checkpoint a judge encodes in one tick.
+    pub checkpoint_step_bytes: usize,
     /// Of each region's runs, how many a stripe replica keeps for those that skip their shares.
     pub last_runs: usize,
     /// Verdicts depend on it, so it is the same for every role of a cluster.
@@ -50,6 +52,7 @@ impl Default for Budget {
             most_records: MOST_RECORDS,
             tail_bytes: 4 << 20,
             checkpoint_every: Duration::from_secs(10),
+            checkpoint_step_bytes: 128 << 10,
             // About a second's at peak: more than can be on their way when a region fails.
             last_runs: 256,
             reach: Reach::default(),
@@ -86,6 +89,7 @@ impl Budget {
             most_records: MOST_RECORDS,
             tail_bytes: 1 << 10,
             checkpoint_every: Duration::from_millis(400),
+            checkpoint_step_bytes: 32,
             last_runs: 1,
             reach: Reach { time: Duration::from_millis(1_200), weight: 256 << 10 },
         }

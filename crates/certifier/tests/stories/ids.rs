@@ -31,7 +31,7 @@ fn a_different_transaction_under_a_used_id_is_denied_even_in_the_same_fold() {
     let results = Vec::from_iter(verdicts.iter().map(|it| (it.result.clone(), it.writes.len())));
     assert_eq!(results, [(first.clone(), 1), (Err(Denial::IdReused), 0), (first, 0)]);
 
-    bench.judge = Judge::restore(&bench.judge.checkpoint());
+    bench.judge = Judge::restore(&checkpoint(&mut bench.judge));
     let late = sent("us:desk", (1, 0), 2, "set=a.x:2");
     assert_eq!(bench.judge.remembered(&late.stamp), Some(Err(Denial::IdReused)));
 }

@@ -11,6 +11,7 @@ mod quota;
 mod refusals;
 mod reservations;
 mod session;
+mod snapshot;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -28,11 +29,12 @@ use self::quota::{Quota, Room};
 pub use self::refusals::Refusals;
 pub use self::reservations::{Reservation, Reservations};
 use self::session::{Entry, SESSION_BYTES, Session};
+use self::snapshot::Snapshot;
 
 const SWEEP_EVERY: Duration = Duration::from_secs(60);
 
 /// How a request ended, in 16 bytes and whatever those point to.
-pub trait Weighed {
+pub trait Weighed: Serialize {
     /// Roughly the memory that it points to. It must be the same on every machine, and never change.
     fn weight(&self) -> usize {
         0
@@ -66,12 +68,14 @@ pub struct Sessions<T> {
     /// Some account has been crowded since the last sweep.
     is_crowded: bool,
     swept: LogTime,
+    #[serde(skip)]
+    snapshot: Option<Snapshot>,
 }
 
 impl<T> Default for Sessions<T> {
     fn default() -> Self {
         let accounts = BTreeMap::new();
-        Self { accounts, holders_bytes: 0, is_crowded: false, swept: LogTime::ZERO }
+        Self { accounts, holders_bytes: 0, is_crowded: false, swept: LogTime::ZERO, snapshot: None }
     }
 }
 
@@ -108,6 +112,9 @@ impl<T: Weighed> Sessions<T> {
         let at =
             known.unwrap_or_else(|| account.clients.insert_full(client.clone(), Session::new()).0);
         let session = &mut account.clients[at];
+        if let Some(snapshot) = &mut self.snapshot {
+            snapshot.preserve(quota.account, at, (client, session));
+        }
         let before = known.map_or(0, |_| session.charge(client));
         session.add(time, stamp, ending, room);
         let after = session.charge(client);
@@ -123,7 +130,7 @@ impl<T: Weighed> Sessions<T> {
         if time - self.swept < SWEEP_EVERY {
             return;
         }
-        self.swept = time;
+        (self.swept, self.snapshot) = (time, None);
         for Account { clients, .. } in self.accounts.values_mut() {
             clients.retain(|_, session| time - session.active <= limits::RESEND_HORIZON);
             clients.shrink_to(2 * clients.len());

@@ -8,6 +8,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::task::Poll;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -80,6 +81,9 @@ pub(super) struct Court {
     copied_this_tick: usize,
     weight_this_tick: u64,
     is_busy: bool,
+    /// The head and the horizon when the judge's latest checkpoint was started.
+    checkpointing: (Index, FoldNumber),
+    checkpoint_step_bytes: usize,
 }
 
 impl Court {
@@ -108,6 +112,8 @@ impl Court {
             copied_this_tick: 0,
             weight_this_tick: 0,
             is_busy: false,
+            checkpointing: Default::default(),
+            checkpoint_step_bytes: budget.checkpoint_step_bytes,
             cluster,
         };
         court.recover();
@@ -279,12 +285,22 @@ impl Court {
         self.publisher.tick(now, &mut self.tape.decided(), effects);
     }
 
-    /// Returns the fold after which the rulings must be kept, to rebuild the window.
-    pub(super) fn checkpoint(&mut self, disk: &mut DiskQueue) -> Option<FoldNumber> {
-        (self.tape.head() > self.checkpointed()).then(|| {
-            self.tape.set_checkpoint(self.tape.head(), self.judge.checkpoint(), disk);
-            self.horizon.fold
-        })
+    /// Starts a checkpoint, or goes on with one. When it is written, returns the fold after which the
+    /// rulings must be kept, to rebuild the window.
+    pub(super) fn checkpoint(&mut self, disk: &mut DiskQueue) -> Poll<Option<FoldNumber>> {
+        if !self.judge.has_unfinished_checkpoint() {
+            if self.tape.head() <= self.checkpointed() {
+                return Poll::Ready(None);
+            }
+            self.judge.start_checkpoint();
+            self.checkpointing = (self.tape.head(), self.horizon.fold);
+        }
+        let Some(state) = self.judge.continue_checkpoint(self.checkpoint_step_bytes) else {
+            return Poll::Pending;
+        };
+        let (head, horizon) = self.checkpointing;
+        self.tape.set_checkpoint(head, state, disk);
+        Poll::Ready(Some(horizon))
     }
 
     pub(super) fn checkpoint_bytes(&self) -> usize {

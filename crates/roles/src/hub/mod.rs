@@ -74,6 +74,7 @@ pub struct Hub {
     retention: Retention,
     next_heartbeat: Instant,
     cadence: Cadence,
+    resume_checkpoint_at: Option<Instant>,
     /// Work was left for the next tick, so as not to make this one long.
     unfinished: bool,
 }
@@ -104,6 +105,7 @@ impl Hub {
         let voters = open(TapeId::Folds, hubs(&cluster).collect());
         let witnesses = Witnesses::among(hubs(&cluster), me);
         let court = Court::open(cluster.clone(), me, start.clone(), &disk, budget);
+        let lanes = cluster.lanes().len() as u32;
         let readers = others.chain(stripe_replicas(&cluster, home));
         Self {
             me,
@@ -127,7 +129,9 @@ impl Hub {
             vitals: Vitals::new(now),
             hops: Hops::new(cluster.regions().len()),
             next_heartbeat: now,
-            cadence: Cadence::new(now),
+            // A large checkpoint holds up a disk, so hubs that start together write theirs apart.
+            cadence: Cadence::new(now + budget.checkpoint_every / lanes * u32::from(lane.0)),
+            resume_checkpoint_at: None,
             unfinished: false,
             cluster,
         }
@@ -394,6 +398,7 @@ impl Role for Hub {
             self.shares.wake_at(),
             self.listeners.wake_at(),
             self.turns.wake_at(),
+            self.resume_checkpoint_at.unwrap_or(Instant::NEVER),
         ];
         let mirrors = mirrors.iter().flatten().map(Mirror::wake_at);
         mirrors.chain(stages).fold(self.next_heartbeat, Instant::min)

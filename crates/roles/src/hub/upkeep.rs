@@ -1,5 +1,8 @@
 //! A hub's checkpoints, and the trimming of its tapes behind them.
 
+use std::task::Poll;
+use std::time::Duration;
+
 use meridian_model::{FoldNumber, Instant, Peer};
 use meridian_protocol::Room;
 use meridian_protocol::planted::Bug;
@@ -7,6 +10,9 @@ use meridian_protocol::records::{self, Ruling};
 use meridian_replication::Decided;
 
 use super::{Hub, hubs};
+
+/// Between the steps of the judge's checkpoint. Each takes about half as long.
+const CHECKPOINT_PAUSE: Duration = Duration::from_millis(1);
 
 impl Hub {
     pub(super) fn room(&self) -> Room {
@@ -23,12 +29,19 @@ impl Hub {
 
     pub(super) fn upkeep(&mut self, now: Instant) {
         let (log, checkpoint) = (self.disk_bytes(), self.court.checkpoint_bytes());
-        if !self.cadence.take_turn(now, &self.budget, log, checkpoint) {
+        let is_due = match self.resume_checkpoint_at {
+            Some(at) => now >= at,
+            None => self.cadence.take_turn(now, &self.budget, log, checkpoint),
+        };
+        if !is_due {
             return;
         }
+        let written = self.court.checkpoint(&mut self.disk);
+        self.resume_checkpoint_at = written.is_pending().then(|| now + CHECKPOINT_PAUSE);
+        let Poll::Ready(horizon) = written else { return };
         self.logs.sequencer.checkpoint(&mut self.disk);
         self.merger.checkpoint(&mut self.disk);
-        let Some(horizon) = self.court.checkpoint(&mut self.disk) else { return };
+        let Some(horizon) = horizon else { return };
         let base = FoldNumber::from(self.court.rulings().base());
         let wanted = if self.cramped || self.disk_bytes() > self.budget.retain_bytes {
             self.retention.expendable(base.next())
