@@ -95,7 +95,7 @@ mod tests {
         let growth = Growth { stripe: STRIPE, from: Length::default(), to };
         let run = Run { origin: Origin::first(Region(0)), growth, first: Position(first) };
         let layout = Layout { runs: vec![run], ..Layout::default() };
-        Docket { layout, cases: Vec::new(), keys: vec![if names { keys } else { Vec::new() }] }
+        Docket { layout, keys: vec![if names { keys } else { Vec::new() }], ..Docket::default() }
     }
 
     fn asks(filter: &WriteFilter, shipment: u64, after: u64) -> bool {

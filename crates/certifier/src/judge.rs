@@ -7,7 +7,7 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use meridian_log::{Case, Closings, Docket};
+use meridian_log::{Case, Closings};
 use meridian_model::api::Stamp;
 use meridian_model::{Field, FieldRef, Outcome, Position, Value, Write};
 use meridian_protocol::planted::Bug;
@@ -22,6 +22,9 @@ use crate::outcomes::Outcomes;
 use crate::overtaken::Overtaken;
 use crate::recent::Recent;
 use crate::trial::{Need, Needs, Trial};
+
+/// The cases that are decoded together. They fit in a core's nearest cache.
+const PREFETCHED: usize = 16;
 
 /// What a judge cannot rebuild from the rulings inside its window.
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -97,47 +100,58 @@ impl Judge {
     /// Rules on the next fold, once every screen has answered.
     pub fn rule(&mut self, trial: Trial) -> Ruling {
         assert!(trial.unanswered().is_empty(), "a verdict needs every screen's answer");
-        let Trial { docket: Docket { layout, cases, .. }, horizon, mut touches, charged, .. } =
-            trial;
+        let Trial { mut docket, horizon, mut touches, charged, .. } = trial;
+        let layout = std::mem::take(&mut docket.layout);
         touches.sort_by_key(|(case, need, _)| (*case, *need));
         let mut touches = VecDeque::from(touches);
         self.recent.forget_through(horizon.position);
         self.lasting.closings.pass(&layout);
         self.lasting.outcomes.sweep(layout.time);
-        self.prefetch(&cases);
-        let verdicts = Vec::with_capacity(cases.len());
-        let mut ruling = Ruling { layout, horizon, verdicts, import: None };
-        for (at, Case { position, origin, proposal }) in cases.into_iter().enumerate() {
-            let count = touches.partition_point(|(case, ..)| *case == at);
-            let screened = touches.drain(..count).map(|(_, need, touch)| (need, touch));
-            let hearing = Hearing {
-                position,
-                horizon: horizon.position,
-                overdue: ruling.layout.time > proposal.deadline,
-                budget: proposal.budget,
-                screened: screened.collect(),
-                charged: charged.get(&at).copied().unwrap_or(0),
-            };
-            let (result, writes) = match self.decide(hearing, &proposal) {
-                Ok((outcome, writes)) => (Ok(outcome), writes),
-                Err(denial) => (Err(denial), Vec::new()),
-            };
-            if Bug::RejectedWriteConflicts.is_planted() {
-                self.remember_rejected(position, &proposal.motion, &result);
+        let count = docket.proposals.iter().map(|(.., it)| it.count as usize).sum();
+        let mut ruling =
+            Ruling { layout, horizon, verdicts: Vec::with_capacity(count), import: None };
+        let (mut cases, mut next) = (docket.cases(), Vec::with_capacity(count.min(PREFETCHED)));
+        while ruling.verdicts.len() < count {
+            next.extend(cases.by_ref().take(PREFETCHED));
+            self.prefetch(&next);
+            for case in next.drain(..) {
+                let at = ruling.verdicts.len();
+                let count = touches.partition_point(|(case, ..)| *case == at);
+                let screened = touches.drain(..count).map(|(_, need, touch)| (need, touch));
+                let hearing = Hearing {
+                    position: case.position,
+                    horizon: horizon.position,
+                    overdue: ruling.layout.time > case.proposal.deadline,
+                    budget: case.proposal.budget,
+                    screened: screened.collect(),
+                    charged: charged.get(&at).copied().unwrap_or(0),
+                };
+                self.add_verdict(case, hearing, &mut ruling);
             }
-            if let (Motion::Import { recipe }, true) =
-                (proposal.motion, result == Ok(Outcome::Committed { position }))
-            {
-                ruling.import = Some(recipe.clone());
-                self.lasting.imported = Some(recipe);
-            }
-            let (caller, stamp) = (proposal.caller, proposal.stamp);
-            let verdict = Verdict { position, origin, caller, stamp, result, writes };
-            self.remember_writes(&verdict);
-            self.lasting.outcomes.learn(ruling.layout.time, &verdict);
-            ruling.verdicts.push(verdict);
         }
         ruling
+    }
+
+    fn add_verdict(&mut self, case: Case, hearing: Hearing, ruling: &mut Ruling) {
+        let Case { position, origin, proposal } = case;
+        let (result, writes) = match self.decide(hearing, &proposal) {
+            Ok((outcome, writes)) => (Ok(outcome), writes),
+            Err(denial) => (Err(denial), Vec::new()),
+        };
+        if Bug::RejectedWriteConflicts.is_planted() {
+            self.remember_rejected(position, &proposal.motion, &result);
+        }
+        if let (Motion::Import { recipe }, true) =
+            (proposal.motion, result == Ok(Outcome::Committed { position }))
+        {
+            ruling.import = Some(recipe.clone());
+            self.lasting.imported = Some(recipe);
+        }
+        let (caller, stamp) = (proposal.caller, proposal.stamp);
+        let verdict = Verdict { position, origin, caller, stamp, result, writes };
+        self.remember_writes(&verdict);
+        self.lasting.outcomes.learn(ruling.layout.time, &verdict);
+        ruling.verdicts.push(verdict);
     }
 
     /// Takes in the next ruling, as if this judge had made it.

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 
-use meridian_log::Docket;
+use meridian_log::{Case, Docket};
 use meridian_model::{
     Cluster, FieldRef, Key, Position, Read, Selection, Stripe, Transaction, Value, cost,
 };
@@ -47,7 +47,7 @@ impl Trial {
     /// The filter must have taken in this fold.
     pub fn new(docket: Docket, horizon: Mark, cluster: &Cluster, filter: &WriteFilter) -> Self {
         let mut must_ask = vec![false; cluster.stripes().len()];
-        for_each_plain_read(&docket, horizon, cluster, |_, entity, _, after| {
+        for_each_plain_read(&docket, horizon, cluster, |_, _, entity, _, after| {
             let stripe = cluster.stripe_of(entity);
             must_ask[stripe.index()] |= filter.may_be_written(stripe, entity, after);
         });
@@ -56,22 +56,26 @@ impl Trial {
         // and may be a late answer to this judge's earlier self, whose filter knew something else.
         let mut inquiries = vec![Inquiry::default(); must_ask.len()];
         if !unanswered.is_empty() {
-            for_each_plain_read(&docket, horizon, cluster, |owner, entity, attributes, after| {
-                let stripe = cluster.stripe_of(entity).index();
-                if must_ask[stripe] {
-                    let (entity, attributes) = (entity.clone(), attributes.clone());
-                    let case = &docket.cases[owner.0];
-                    let (before, budget) = (case.position, case.proposal.budget);
-                    inquiries[stripe].probes.push(Probe {
-                        entity,
-                        attributes,
-                        after,
-                        before,
-                        budget,
-                    });
-                    inquiries[stripe].owners.push(owner);
-                }
-            });
+            for_each_plain_read(
+                &docket,
+                horizon,
+                cluster,
+                |case, owner, entity, attributes, after| {
+                    let stripe = cluster.stripe_of(entity).index();
+                    if must_ask[stripe] {
+                        let (entity, attributes) = (entity.clone(), attributes.clone());
+                        let (before, budget) = (case.position, case.proposal.budget);
+                        inquiries[stripe].probes.push(Probe {
+                            entity,
+                            attributes,
+                            after,
+                            before,
+                            budget,
+                        });
+                        inquiries[stripe].owners.push(owner);
+                    }
+                },
+            );
         }
         Self {
             docket,
@@ -104,7 +108,7 @@ impl Trial {
 
     /// Of all its transactions.
     pub fn budget(&self) -> u32 {
-        self.docket.cases.iter().map(|case| case.proposal.budget).fold(0, u32::saturating_add)
+        self.docket.budget.try_into().unwrap_or(u32::MAX)
     }
 
     /// Empty for a stripe that need not be asked.
@@ -140,15 +144,15 @@ impl Trial {
     }
 }
 
-/// Visits whatever a fold's transactions depend on that a plain write could have touched: its case
-/// and need, its entity and attributes, and the position after which a write would matter.
+/// Visits whatever a fold's transactions depend on that a plain write could have touched: its case,
+/// the case's index and its need, its entity and attributes, and the position after which a write would matter.
 fn for_each_plain_read(
     docket: &Docket,
     horizon: Mark,
     cluster: &Cluster,
-    mut visit: impl FnMut((usize, Need), &Key, &Selection, Position),
+    mut visit: impl FnMut(&Case, (usize, Need), &Key, &Selection, Position),
 ) {
-    for (at, case) in docket.cases.iter().enumerate() {
+    for (at, case) in docket.cases().enumerate() {
         let Motion::Transact { transaction, evidence } = &case.proposal.motion else { continue };
         let needs = Needs::of(transaction, evidence.as_ref());
         if needs.base().is_some_and(|base| base < horizon.position) {
@@ -156,7 +160,7 @@ fn for_each_plain_read(
         }
         let Ok(()) = needs.try_each::<Infallible>(|need, entity, attributes, after| {
             if !cluster.attributes().are_transactional(attributes) {
-                visit((at, need), entity, attributes, after);
+                visit(&case, (at, need), entity, attributes, after);
             }
             Ok(())
         });

@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use meridian_certifier::{Judge, Reach, Screen, Trial, Window, WriteFilter};
-use meridian_log::{Case, Docket};
+use meridian_log::Docket;
 use meridian_model::api::Stamp;
 use meridian_model::cluster::ClusterFile;
 use meridian_model::{
@@ -101,10 +101,8 @@ impl Bench {
                 update.clone().filter(|update| self.cluster.stripe_of(&update.entity) == stripe);
             screen.advance(mine.map(|update| (position, update)).into_iter());
         }
-        let case = |(position, proposal)| Case { position, origin: Region(0), proposal };
-        let cases = (position.0..).map(Position).zip(proposals).map(case);
-        let docket =
-            Docket { layout: self.layout.clone(), cases: cases.collect(), keys: Vec::new() };
+        let proposals = vec![(Region(0), position, proposals.into_iter().collect())];
+        let docket = Docket { layout: self.layout.clone(), proposals, ..Docket::default() };
         let horizon = self.window.horizon_for(&self.layout);
         self.window.advance(self.fold, &self.layout, horizon);
         // One that knows nothing, so that every question is asked.

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use meridian_certifier::{Judge, Trial, Turns, WriteFilter};
-use meridian_log::{Case, Docket};
+use meridian_log::Docket;
 use meridian_model::api::Stamp;
 use meridian_model::cluster::ClusterFile;
 use meridian_model::{
@@ -11,7 +11,7 @@ use meridian_model::{
     RequestId, Selection, Target, Transaction,
 };
 use meridian_protocol::Ticket;
-use meridian_protocol::records::{Caller, Evidence, Layout, Mark, Motion, Proposal};
+use meridian_protocol::records::{Caller, Evidence, Layout, Mark, Motion, Proposal, Proposals};
 use meridian_protocol::turns::{Bid, Cue, Knock, LineId};
 
 const HOT: &str = "container/1";
@@ -86,7 +86,7 @@ impl Regions {
             motion: Motion::Transact { transaction, evidence: seen },
         };
         self.head += 1;
-        self.rule(vec![Case { position: self.head, origin: Region((who % 3) as u8), proposal }]);
+        self.rule(vec![(Region((who % 3) as u8), self.head, [proposal].into_iter().collect())]);
     }
 
     fn wait(&mut self, ms: u64) {
@@ -94,12 +94,12 @@ impl Regions {
         self.rule(Vec::new());
     }
 
-    fn rule(&mut self, cases: Vec<Case>) {
+    fn rule(&mut self, proposals: Vec<(Region, Position, Proposals)>) {
         let time = LogTime::ZERO + self.elapsed;
         let docket = Docket {
             layout: Layout { through: self.head, time, ..Layout::default() },
-            cases,
-            keys: Vec::new(),
+            proposals,
+            ..Docket::default()
         };
         let filter = WriteFilter::new(self.cluster.stripes().len());
         let ruling = self.judge.rule(Trial::new(docket, Mark::default(), &self.cluster, &filter));

@@ -3,7 +3,7 @@
 use meridian_model::{Format, codec};
 use meridian_node::{Hello, open_frame};
 use meridian_protocol::disk::TapeId;
-use meridian_protocol::records::{Batch, Block, FeedBatch, Fold, Ruling, Share};
+use meridian_protocol::records::{Batch, Block, FeedBatch, Fold, Proposal, Ruling, Share};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -51,6 +51,7 @@ pub(crate) const RECORD: Target = Target {
         let kinds: [fn(&[u8]) -> bool; _] = [
             survives::<Batch>,
             survives::<Block>,
+            survives::<Proposal>,
             survives::<Fold>,
             survives::<Ruling>,
             survives::<Share>,

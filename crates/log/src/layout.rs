@@ -1,7 +1,7 @@
 //! Turns folds into dense positions, from lengths alone.
 
 use meridian_model::{BlockId, Index, KeyHash, LogTime, Position, Region, codec};
-use meridian_protocol::records::{self, Block, Fold, Growth, Layout, Proposal, Run};
+use meridian_protocol::records::{self, Block, Fold, Growth, Layout, Proposal, Proposals, Run};
 use meridian_replication::Decided;
 
 /// What an entry is taken to cost in a screen's or a judge's memory, beyond its bytes.
@@ -18,7 +18,7 @@ pub struct Outline {
 
 impl Outline {
     pub fn of(block: &[u8]) -> Self {
-        // The list of proposals starts with its length. An empty record is an empty block.
+        // The proposals start with their count. An empty record is an empty block.
         let (time, growth, budget, proposals) = codec::decode_prefix(block).unwrap_or_default();
         Self { time, growth, budget, proposals }
     }
@@ -47,9 +47,22 @@ pub struct Case {
 #[derive(Clone, Debug, Default)]
 pub struct Docket {
     pub layout: Layout,
-    pub cases: Vec<Case>,
+    /// Each block's proposals, with their region and the position of the first.
+    pub proposals: Vec<(Region, Position, Proposals)>,
+    /// Of those together.
+    pub budget: u64,
     /// For each run: see [`Block::keys`].
     pub keys: Vec<Vec<KeyHash>>,
+}
+
+impl Docket {
+    /// Decodes them afresh, one at a time.
+    pub fn cases(&self) -> impl Iterator<Item = Case> {
+        self.proposals.iter().flat_map(|(origin, first, proposals)| {
+            let placed = (first.0..).map(Position).zip(proposals.iter());
+            placed.map(|(position, proposal)| Case { position, origin: *origin, proposal })
+        })
+    }
 }
 
 /// Lays out the fold that follows `previous`, given each region's blocks. `None` if one that it
@@ -93,19 +106,18 @@ pub fn lay_out(previous: &Layout, fold: &Fold, blocks: &[Decided<'_>]) -> Option
 }
 
 fn place(block: &[u8], BlockId { origin, .. }: BlockId, docket: &mut Docket) {
-    let Docket { layout, cases, .. } = docket;
+    let layout = &mut docket.layout;
     let Block { growth, budget, proposals, mut keys, .. } = records::read(block);
     keys.resize(growth.len(), Vec::new());
     docket.keys.append(&mut keys);
     layout.weight += budget;
+    docket.budget += budget;
     for growth in growth {
         layout.runs.push(Run { origin, growth, first: layout.through.next() });
         layout.through += growth.writes();
         layout.weight += growth.bytes();
     }
-    cases.reserve(proposals.len());
-    for proposal in proposals {
-        layout.through += 1;
-        cases.push(Case { position: layout.through, origin: origin.region, proposal });
-    }
+    let first = layout.through.next();
+    layout.through += proposals.count;
+    docket.proposals.push((origin.region, first, proposals));
 }

@@ -252,14 +252,14 @@ impl Sequencer {
         let keys =
             |grown: &Growth| self.stripes[grown.stripe.index()].keys.take_last(grown.writes());
         let keys = growth.iter().map(keys).collect();
-        let (mut proposals, mut budget) = (Vec::new(), 0);
-        while budget as usize + proposals.len() * Proposal::FREE_BYTES < BLOCK_BYTES
-            && let Some(proposal) = lead.queue.pop_front()
+        let (mut count, mut budget) = (0, 0);
+        while budget as usize + count * Proposal::FREE_BYTES < BLOCK_BYTES
+            && let Some(proposal) = lead.queue.get(count)
         {
-            budget += u64::from(proposal.budget);
-            proposals.push(proposal);
+            (count, budget) = (count + 1, budget + u64::from(proposal.budget));
         }
-        lead.sealed += proposals.len() as u64;
+        let proposals = lead.queue.drain(..count).collect();
+        lead.sealed += count as u64;
         lead.queue_bytes = lead.queue.iter().map(|proposal| proposal.budget as usize).sum();
         lead.time = lead.time.advanced(now - lead.sealed_at);
         lead.sealed_at = now;

@@ -93,7 +93,8 @@ impl Leader {
         let (blocks, mut budgets) = (self.sequencer.group.decided(), Vec::new());
         for block in blocks.between(std::mem::replace(&mut self.read, blocks.head()), blocks.head())
         {
-            let own = records::read::<Block>(&block).proposals.into_iter().map(|it| it.budget);
+            let proposals = records::read::<Block>(&block).proposals;
+            let own = proposals.iter().map(|it| it.budget);
             assert_eq!(Outline::of(&block).budget, own.clone().map(u64::from).sum());
             budgets.extend(own);
         }

@@ -70,7 +70,7 @@ impl Cells {
     pub fn borrowed(&self) -> impl Iterator<Item = CellRef<'_>> {
         let mut rest = self.packed.as_deref().unwrap_or_default();
         let plain = self.unpacked.get().filter(|_| self.packed.is_none()).into_iter().flatten();
-        std::iter::from_fn(move || take(&mut rest)).chain(plain.map(Cell::as_ref))
+        std::iter::from_fn(move || codec::take(&mut rest).ok()).chain(plain.map(Cell::as_ref))
     }
 
     /// Roughly the memory that they take, for budgets. It unpacks nothing.
@@ -81,19 +81,12 @@ impl Cells {
     }
 }
 
-/// `None` if `rest` has ended, or makes no sense.
-fn take<'a, C: Deserialize<'a>>(rest: &mut &'a [u8]) -> Option<C> {
-    let cell;
-    (cell, *rest) = postcard::take_from_bytes(rest).ok()?;
-    Some(cell)
-}
-
 impl Deref for Cells {
     type Target = Vec<Cell>;
 
     fn deref(&self) -> &Vec<Cell> {
         let mut rest = self.packed.as_deref().unwrap_or_default();
-        self.unpacked.get_or_init(|| std::iter::from_fn(|| take(&mut rest)).collect())
+        self.unpacked.get_or_init(|| std::iter::from_fn(|| codec::take(&mut rest).ok()).collect())
     }
 }
 
@@ -162,7 +155,7 @@ impl<'de> Deserialize<'de> for Cells {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         let bytes = <&[u8]>::deserialize(deserializer)?;
         let mut rest = bytes;
-        while take::<CellRef<'_>>(&mut rest).is_some() {}
+        while codec::take::<CellRef<'_>>(&mut rest).is_ok() {}
         let malformed = || de::Error::custom(codec::DecodeError::Malformed);
         rest.is_empty().then(|| Self::packed(bytes)).ok_or_else(malformed)
     }

@@ -47,6 +47,13 @@ pub fn decode_prefix<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, Decod
     postcard::from_bytes(bytes).map_err(|_| DecodeError::Malformed)
 }
 
+/// Decodes the first of several values, and leaves `rest` at the next.
+pub fn take<'a, T: Deserialize<'a>>(rest: &mut &'a [u8]) -> Result<T, DecodeError> {
+    let value;
+    (value, *rest) = postcard::take_from_bytes(rest).map_err(|_| DecodeError::Malformed)?;
+    Ok(value)
+}
+
 /// Encodes `value` between its format's header and a checksum.
 ///
 /// No version may move the first byte or change the checksum: they are how every other version

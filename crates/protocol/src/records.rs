@@ -148,9 +148,36 @@ pub struct Block {
     pub growth: Vec<Growth>,
     /// The proposals' budgets together, so that a fold can be sized without decoding them.
     pub budget: u64,
-    pub proposals: Vec<Proposal>,
+    pub proposals: Proposals,
     /// For each growth, its writes' keys in order; or none, if the sequencer did not know them all.
     pub keys: Vec<Vec<KeyHash>>,
+}
+
+/// A block's proposals, end to end.
+///
+/// Decoded, each takes five times the memory, in ten pieces. A judge keeps a block for a round trip,
+/// by when those would have left the processor's cache: it is quicker to decode them again.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Proposals {
+    pub count: u64,
+    packed: Bytes,
+}
+
+impl Proposals {
+    /// # Panics
+    /// As [`read`] does.
+    pub fn iter(&self) -> impl Iterator<Item = Proposal> + Clone {
+        let mut rest = &self.packed[..];
+        (0..self.count).map(move |_| codec::take(&mut rest).expect("a leader packed them"))
+    }
+}
+
+impl FromIterator<Proposal> for Proposals {
+    fn from_iter<I: IntoIterator<Item = Proposal>>(proposals: I) -> Self {
+        let mut packed = Vec::new();
+        let count = proposals.into_iter().map(|it| codec::encode_into(&it, &mut packed)).count();
+        Self { count: count as u64, packed: packed.into() }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

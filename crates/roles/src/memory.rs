@@ -27,9 +27,7 @@ impl Budget {
         let gate = GATED_APPENDS * FOLDS_MESSAGE_BYTES as usize;
         // The folds on trial and their probes; and the next one's findings, its ruling and its record.
         let trials = 2 * TRIALS_WEIGHT as usize + FOUND_BYTES + FILTER_BYTES + 3 * MOST_FOLD_BYTES;
-        // The last checkpoint, and the one that is being made.
-        let sessions = SESSIONS_BYTES + 2 * CHECKPOINT_BYTES;
-        let judge = self.reach.weight as usize + sessions + COPIES_BYTES;
+        let judge = self.reach.weight as usize + SESSIONS_BYTES + CHECKPOINT_BYTES + COPIES_BYTES;
         (tapes + PROPOSALS_BYTES + gate + trials + judge + shares::SPLIT_BYTES + TURNS_BYTES) as u64
     }
 

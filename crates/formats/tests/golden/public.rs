@@ -11,7 +11,7 @@ use meridian_model::{
     Position, RequestId, StoreKind, Transaction, Value, ValueRef, codec,
 };
 use meridian_protocol::Message;
-use meridian_protocol::records::{Batch, Block, FeedBatch, Fold, Ruling, Share, Update};
+use meridian_protocol::records::{Batch, Block, FeedBatch, Fold, Proposal, Ruling, Share, Update};
 
 pub(crate) fn describe(formats: &mut impl Inventory) {
     formats.shape::<(Peer, Peer, Message)>(Format::Peer, "envelope");
@@ -57,6 +57,7 @@ pub(crate) fn changes() -> Changes {
 fn records(formats: &mut impl Inventory) {
     formats.shape::<Batch>(Format::Records, "batch");
     formats.shape::<Block>(Format::Records, "block");
+    formats.shape::<Proposal>(Format::Records, "proposal");
     formats.shape::<Fold>(Format::Records, "fold");
     formats.shape::<Ruling>(Format::Records, "ruling");
     formats.shape::<Share>(Format::Records, "share");

@@ -87,7 +87,7 @@ impl Log {
                     let writes = self.writes(ledger, origin, growth);
                     items.extend(writes.into_iter().map(|write| (region, Item::Write(write))));
                 }
-                items.extend(block.proposals.into_iter().map(|p| (region, Item::Proposal(p))));
+                items.extend(block.proposals.iter().map(|p| (region, Item::Proposal(p))));
             }
         }
         self.head += items.len() as u64;
