@@ -153,7 +153,9 @@ def rejections_tell_all(r):
     """A caller retries from the values in a rejection, so it must have every one that changed."""
     for row in r.answered("transact"):
         if row["got"].get("truncated"):
-            if len(json.dumps(row["got"]["conflicts"])) <= 4096:
+            # The values that a resend leaves out may be what cut the list.
+            is_short = len(json.dumps(row["got"]["conflicts"])) <= 4096
+            if is_short and not row["got"].get("values_omitted"):
                 yield "it was cut short within its limit", row
         elif row["got"]["outcome"] == "rejected":
             told = {

@@ -287,6 +287,7 @@ fn every_response_survives_protobuf_and_frames() {
         Reply::Transact(Outcome::Rejected {
             position,
             conflicts: Vec::new(),
+            truncated: true,
             values_omitted: true,
         }),
         Reply::Transact(Outcome::Declined {
@@ -388,6 +389,18 @@ fn a_fingerprint_is_of_what_is_asked_for_and_not_of_how() {
         let mut other = first.clone();
         change(&mut other);
         assert_ne!(of(&other), of(&first), "{other:?}");
+    }
+}
+
+#[test]
+fn a_list_that_was_cut_for_its_values_says_so_without_them() {
+    let (position, value) = (Position(9), Some("x".repeat(limits::VALUE_BYTES).into()));
+    let conflict = Conflict { entity: "a".into(), attribute: None, overtaken_at: position, value };
+    for (listed, is_cut) in [(1, false), (2, true)] {
+        let reply =
+            Reply::Transact(Outcome::rejected(position, vec![conflict.clone(); listed]).abridged());
+        let response = Response { reply, bookmark: Bookmark::at(ClusterId(7), position) };
+        assert_eq!(json::response(&response, &cluster())["truncated"] == true, is_cut);
     }
 }
 

@@ -26,7 +26,7 @@ impl Overtaken {
         }
     }
 
-    /// The last write to each attribute, sorted, and cut short as [`Conflict::are_complete`] says.
+    /// The last write to each attribute, sorted, and cut short as [`ListSize`] says.
     pub(crate) fn into_conflicts(self) -> Vec<Conflict> {
         let Self(mut found) = self;
         // A removal sorts before its entity's attributes, and a later write before an earlier one.

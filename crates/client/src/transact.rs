@@ -84,9 +84,12 @@ impl Client {
                     return Err(Error::Declined { position, reason, values_omitted });
                 }
                 last if spent(attempt.deadline) => return Err(Error::Contended { attempts, last }),
-                Outcome::Rejected { position, conflicts, values_omitted: false }
-                    if !read_again && Conflict::are_complete(&conflicts) =>
-                {
+                Outcome::Rejected {
+                    position,
+                    conflicts,
+                    truncated: false,
+                    values_omitted: false,
+                } if !read_again => {
                     attempt.move_to(position, conflicts);
                 }
                 Outcome::Rejected { .. } | Outcome::Expired { .. } => attempt.start_afresh(),

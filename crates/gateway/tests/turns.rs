@@ -20,7 +20,12 @@ use meridian_protocol::{
 const REGION: Region = Region(0);
 const HUB: Peer = Peer::Hub { region: REGION, lane: Lane(0) };
 const HOT: &str = "container/1";
-const REJECTION: Outcome = Outcome::rejected(Position(7), Vec::new());
+const REJECTION: Outcome = Outcome::Rejected {
+    position: Position(7),
+    conflicts: Vec::new(),
+    truncated: false,
+    values_omitted: false,
+};
 
 /// A gateway, and a hub that says nothing of turns unless it is told to.
 struct Pair {

@@ -9,11 +9,12 @@ pub enum Outcome {
     Committed {
         position: Position,
     },
-    /// Something it read was written after it read it. `conflicts` is sorted and never empty; it
-    /// lists every overtaken attribute if [`Conflict::are_complete`].
+    /// Something it read was written after it read it. `conflicts` is sorted and never empty.
     Rejected {
         position: Position,
         conflicts: Vec<Conflict>,
+        /// The list stopped at a [limit](ListSize), so other attributes may have been overtaken too.
+        truncated: bool,
         /// See [`Outcome::abridged`]. Every `value` is then `None`, which says nothing.
         values_omitted: bool,
     },
@@ -31,8 +32,10 @@ pub enum Outcome {
 }
 
 impl Outcome {
-    pub const fn rejected(position: Position, conflicts: Vec<Conflict>) -> Self {
-        Self::Rejected { position, conflicts, values_omitted: false }
+    pub fn rejected(position: Position, conflicts: Vec<Conflict>) -> Self {
+        let mut size = ListSize::default();
+        let truncated = !conflicts.iter().all(|conflict| size.add(conflict));
+        Self::Rejected { position, conflicts, truncated, values_omitted: false }
     }
 
     pub const fn declined(position: Position, reason: Decline) -> Self {
@@ -65,11 +68,11 @@ impl Outcome {
     #[must_use]
     pub fn abridged(&self) -> Self {
         match self {
-            Self::Rejected { position, conflicts, .. }
+            &Self::Rejected { position, ref conflicts, truncated, .. }
                 if are_large(conflicts.iter().map(|conflict| &conflict.value)) =>
             {
                 let conflicts = conflicts.iter().map(Conflict::without_value).collect();
-                Self::Rejected { position: *position, conflicts, values_omitted: true }
+                Self::Rejected { position, conflicts, truncated, values_omitted: true }
             }
             Self::Declined { position, reason, .. }
                 if let Some(reason) = reason.without_values() =>
@@ -98,13 +101,6 @@ impl Conflict {
         self.names_size() + self.value.as_ref().map_or(0, Value::size)
     }
 
-    /// A rejection's list stops at the first conflict that takes it past either of its limits, so a
-    /// list within them has left nothing out.
-    pub fn are_complete(conflicts: &[Self]) -> bool {
-        let mut size = ListSize::default();
-        conflicts.iter().all(|conflict| size.add(conflict))
-    }
-
     fn names_size(&self) -> usize {
         self.entity.len() + self.attribute.as_ref().map_or(0, Name::len)
     }
@@ -116,7 +112,8 @@ impl Conflict {
     }
 }
 
-/// Measures a list of conflicts as it grows.
+/// Measures a rejection's list as it grows. The list stops at the first conflict that takes it past
+/// either of its limits, so one that is within them has left nothing out.
 #[derive(Debug, Default)]
 pub struct ListSize {
     without_values: usize,

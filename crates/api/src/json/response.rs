@@ -154,12 +154,12 @@ fn outcome(outcome: &Outcome) -> Json {
     let mut json = match outcome {
         Outcome::Committed { position } => json!({"outcome": "committed", "position": position}),
         Outcome::Expired { position } => json!({"outcome": "expired", "position": position}),
-        Outcome::Rejected { position, conflicts, values_omitted } => {
+        Outcome::Rejected { position, conflicts, truncated, values_omitted } => {
             let listed = conflicts.iter().map(|one| conflict(one, *values_omitted));
             let listed = Json::from_iter(listed);
             let mut json =
                 json!({"outcome": "rejected", "position": position, "conflicts": listed});
-            if !Conflict::are_complete(conflicts) {
+            if *truncated {
                 json["truncated"] = true.into();
             }
             json

@@ -143,11 +143,13 @@ impl From<Outcome> for Verdict {
             Outcome::Declined { reason, values_omitted, .. } => {
                 Self::Declined(v1::Declined { reason: Some(reason.into()), values_omitted })
             }
-            Outcome::Rejected { conflicts, values_omitted, .. } => Self::Rejected(v1::Rejected {
-                truncated: !Conflict::are_complete(&conflicts),
-                values_omitted,
-                conflicts: conflicts.into_iter().map(Into::into).collect(),
-            }),
+            Outcome::Rejected { conflicts, truncated, values_omitted, .. } => {
+                Self::Rejected(v1::Rejected {
+                    truncated,
+                    values_omitted,
+                    conflicts: conflicts.into_iter().map(Into::into).collect(),
+                })
+            }
         }
     }
 }
@@ -157,8 +159,8 @@ pub(super) fn decode_outcome(position: u64, verdict: Option<Verdict>) -> Result<
     Ok(match required(verdict, "the outcome")? {
         Verdict::Committed(_) => Outcome::Committed { position },
         Verdict::Expired(_) => Outcome::Expired { position },
-        Verdict::Rejected(v1::Rejected { conflicts, values_omitted, .. }) => {
-            Outcome::Rejected { position, conflicts: each(conflicts)?, values_omitted }
+        Verdict::Rejected(v1::Rejected { conflicts, truncated, values_omitted }) => {
+            Outcome::Rejected { position, conflicts: each(conflicts)?, truncated, values_omitted }
         }
         Verdict::Declined(v1::Declined { reason, values_omitted }) => {
             let reason = required(reason, "the reason")?.try_into()?;

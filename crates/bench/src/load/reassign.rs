@@ -151,9 +151,12 @@ impl Running {
                 Outcome::Rejected { .. } if self.back_off().await || self.must_read_again => {
                     view = self.look(wanted).await?
                 }
-                Outcome::Rejected { position, conflicts, values_omitted: false } => {
-                    view.move_to(position, conflicts)
-                }
+                Outcome::Rejected {
+                    position,
+                    conflicts,
+                    truncated: false,
+                    values_omitted: false,
+                } => view.move_to(position, conflicts),
                 Outcome::Rejected { .. } | Outcome::Expired { .. } => {
                     view = self.look(wanted).await?
                 }

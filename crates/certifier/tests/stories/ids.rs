@@ -73,6 +73,17 @@ fn large_values_are_not_remembered_and_the_resend_says_so() {
 }
 
 #[test]
+fn a_resend_is_told_that_the_first_list_was_cut_for_its_values() {
+    let mut bench = Bench::new();
+    for key in ["a", "b", "c"] {
+        bench.run(&format!("write {key}.x:{}", "x".repeat(limits::VALUE_BYTES)));
+    }
+    let (_, again, _) = resent(&mut bench, &["read=a@0", "read=b@0", "read=c@0"]);
+    let Outcome::Rejected { conflicts, truncated, values_omitted, .. } = again else { panic!() };
+    assert_eq!((conflicts.len(), truncated, values_omitted), (2, true, true));
+}
+
+#[test]
 fn however_many_keys_an_outcome_names_it_is_remembered_in_a_few_kib() {
     let mut bench = Bench::new();
     let keys = Vec::from_iter((0..40).map(|n| format!("{n:0width$}", width = limits::KEY_BYTES)));
@@ -80,8 +91,8 @@ fn however_many_keys_an_outcome_names_it_is_remembered_in_a_few_kib() {
 
     let reads = Vec::from_iter(keys.iter().map(|key| format!("read={key}@0")));
     let (first, again, charged) = resent(&mut bench, &Vec::from_iter(reads.iter().map(|it| &**it)));
-    let Outcome::Rejected { conflicts, .. } = &first else { panic!("{first:?}") };
-    assert!(!Conflict::are_complete(conflicts) && again == first && charged < 6 << 10);
+    assert!(matches!(first, Outcome::Rejected { truncated: true, .. }), "{first:?}");
+    assert!(again == first && charged < 6 << 10);
 
     let tests = Vec::from_iter(keys.iter().map(|key| format!("{key}.x:null")));
     let (first, again, charged) = resent(&mut bench, &[&format!("if={}", tests.join("|"))]);

@@ -79,8 +79,8 @@ fn outcome(outcome: &Outcome) -> Vec<String> {
     };
     let (verdict, reasons) = match outcome {
         Outcome::Committed { .. } => ("committed", Vec::new()),
-        Outcome::Rejected { conflicts, .. } => {
-            let more = (!Conflict::are_complete(conflicts)).then(|| "and perhaps more".into());
+        Outcome::Rejected { conflicts, truncated, .. } => {
+            let more = truncated.then(|| "and perhaps more".into());
             ("rejected", conflicts.iter().map(|one| conflict(one, held)).chain(more).collect())
         }
         Outcome::Declined { reason, .. } => ("declined", decline(reason, held)),
