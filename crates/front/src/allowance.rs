@@ -6,7 +6,7 @@
 //! Whatever is large leaves [headroom](cost::headroom) for whatever is smaller.
 
 use std::collections::BTreeMap;
-use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -47,9 +47,9 @@ struct Pool {
     free: Arc<Semaphore>,
 }
 
-/// Hangs up one connection.
+/// Hangs up one connection, by aborting the task that has it.
 #[derive(Clone, Default)]
-pub(crate) struct Hook(Arc<OnceLock<AbortHandle>>);
+pub(crate) struct Hook(Arc<Mutex<Option<AbortHandle>>>);
 
 /// The answers that are charged for, oldest first.
 #[derive(Default)]
@@ -163,11 +163,19 @@ impl Purse {
 
 impl Hook {
     pub(crate) fn attach(&self, connection: AbortHandle) {
-        self.0.get_or_init(|| connection);
+        *self.task() = Some(connection);
     }
 
     pub(crate) fn hang_up(&self) {
-        self.0.get().into_iter().for_each(AbortHandle::abort);
+        self.task().take().iter().for_each(AbortHandle::abort);
+    }
+
+    pub(crate) fn is_attached(&self) -> bool {
+        self.task().is_some()
+    }
+
+    fn task(&self) -> MutexGuard<'_, Option<AbortHandle>> {
+        self.0.lock().expect("nothing panics while it holds the hook")
     }
 }
 

@@ -16,6 +16,7 @@ use meridian_api::proto::v1::meridian_server::SERVICE_NAME;
 use meridian_model::api::{Code, Error};
 use meridian_trust::{Keyring, Stream, host_of};
 use tokio::net::TcpStream;
+use tokio::runtime::Handle;
 use tokio::time::timeout;
 
 use crate::allowance::Hook;
@@ -30,7 +31,7 @@ pub struct Gate(Arc<Policy>);
 
 enum Policy {
     Plain { host: String },
-    Secured { keyring: Arc<Keyring>, accounts: Accounts },
+    Secured { keyring: Arc<Keyring>, accounts: Accounts, handshakes: Handle },
 }
 
 enum Need {
@@ -60,12 +61,22 @@ impl Gate {
         Self(Arc::new(Policy::Plain { host: host_of(address).to_owned() }))
     }
 
-    pub fn secured(keyring: Arc<Keyring>) -> Self {
-        Self(Arc::new(Policy::Secured { keyring, accounts: Accounts::default() }))
+    /// TLS handshakes run on `handshakes`. Anybody can start one, and it costs as much as several calls,
+    /// so that should be a runtime which serves nothing else.
+    pub fn secured(keyring: Arc<Keyring>, handshakes: Handle) -> Self {
+        Self(Arc::new(Policy::Secured { keyring, accounts: Accounts::default(), handshakes }))
     }
 
     pub(crate) fn is_secured(&self) -> bool {
         matches!(*self.0, Policy::Secured { .. })
+    }
+
+    /// Where to [open](Visit::open) a connection.
+    pub(crate) fn handshakes(&self) -> Handle {
+        match &*self.0 {
+            Policy::Plain { .. } => Handle::current(),
+            Policy::Secured { handshakes, .. } => handshakes.clone(),
+        }
     }
 
     pub(crate) fn visit(&self, socket: &TcpStream) -> Arc<Visit> {
@@ -114,7 +125,7 @@ impl Visit {
     pub(crate) fn admit<B>(&self, request: &mut Request<B>) -> Result<(), Error> {
         match &*self.gate.0 {
             Policy::Plain { host } => self.keep_out_pages(host, request)?,
-            Policy::Secured { keyring, accounts } => {
+            Policy::Secured { keyring, accounts, .. } => {
                 let need = Need::of(request.uri().path());
                 if let Need::Nothing = need {
                     return Ok(());

@@ -3,6 +3,10 @@
 //! A connection is a *stranger* until the gate knows it. Strangers are given little time, and give
 //! up their places first, so that no number of them can keep out a caller who has a token. One
 //! that still uses a token that has lapsed is closed, whatever others it has shown since.
+//!
+//! Each connection has two tasks in turn: one for its handshake, on another thread, and one that
+//! serves it here. The listener starts the second, a few at a time. Were it woken from that thread,
+//! thousands could queue ahead of the roles' own wake-ups from other threads.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::convert::Infallible;
@@ -11,12 +15,13 @@ use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use axum::{BoxError, Router};
-use futures_util::TryFutureExt;
 use futures_util::future::{Either, ok};
+use futures_util::{FutureExt, TryFutureExt};
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use hyper_util::server::conn::auto::Builder;
 use hyper_util::service::TowerToHyperService;
+use meridian_trust::Stream;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::{Id, JoinSet};
@@ -44,6 +49,9 @@ const KEEP_ALIVE: Duration = Duration::from_secs(30);
 /// After a failure to accept, such as running out of file descriptors.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
 
+/// What a task leaves to be served.
+type Opened = Option<(Stream, Arc<Visit>)>;
+
 /// Serves `router` until the future is dropped, which closes every connection. With `most` of them
 /// open, new ones take the places of strangers, or else wait in the kernel's queue.
 pub async fn serve(listener: TcpListener, router: Router, gate: Gate, most: usize) -> Infallible {
@@ -51,14 +59,21 @@ pub async fn serve(listener: TcpListener, router: Router, gate: Gate, most: usiz
     // Builds each route's service now, and not again for every request.
     let router = router.with_state(());
     let (mut connections, mut strangers) = (JoinSet::new(), Strangers::default());
-    let mut visits = BTreeMap::<Id, Weak<Visit>>::new();
+    let (mut visits, handshakes) = (BTreeMap::<Id, Weak<Visit>>::new(), gate.handshakes());
     let mut reviews = interval(REVIEW_EVERY);
     reviews.set_missed_tick_behavior(MissedTickBehavior::Delay);
     loop {
         let has_room = connections.len() < most || (connections.len() == most && strangers.any());
         tokio::select! {
             Some(ended) = connections.join_next_with_id() => {
-                visits.remove(&ended.map_or_else(|error| error.id(), |(id, ())| id));
+                let (id, opened): (Id, Opened) = ended.unwrap_or_else(|error| (error.id(), None));
+                visits.remove(&id);
+                if let Some((stream, visit)) = opened.filter(|(_, it)| it.hook.is_attached()) {
+                    let task = converse(stream, visit.clone(), builder.clone(), router.clone());
+                    let task = connections.spawn(task.map(|()| None));
+                    visits.insert(task.id(), Arc::downgrade(&visit));
+                    visit.hook.attach(task);
+                }
             }
             _ = reviews.tick(), if gate.is_secured() => {
                 visits.values().filter_map(Weak::upgrade).for_each(|visit| visit.review());
@@ -69,9 +84,7 @@ pub async fn serve(listener: TcpListener, router: Router, gate: Gate, most: usiz
                         strangers.close_oldest();
                     }
                     let visit = gate.visit(&socket);
-                    let task = converse(socket, visit.clone(), builder.clone(), router.clone());
-                    let task = connections.spawn(task);
-                    visits.insert(task.id(), Arc::downgrade(&visit));
+                    let task = connections.spawn_on(open(socket, visit.clone()), &handshakes);
                     visit.hook.attach(task);
                     strangers.push(Arc::downgrade(&visit), connections.len());
                 }
@@ -129,8 +142,18 @@ fn builder() -> Builder<TokioExecutor> {
     builder
 }
 
+async fn open(socket: TcpStream, visit: Arc<Visit>) -> Opened {
+    let opening = async {
+        socket.set_nodelay(true)?;
+        SockRef::from(&socket).set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEP_ALIVE))?;
+        visit.open(socket).await
+    };
+    let failed = |error: &_| tracing::debug!(%error, "a client's handshake failed");
+    Some((opening.await.inspect_err(failed).ok()?, visit))
+}
+
 async fn converse(
-    socket: TcpStream,
+    socket: Stream,
     visit: Arc<Visit>,
     builder: Arc<Builder<TokioExecutor>>,
     router: Router,
@@ -146,15 +169,12 @@ async fn converse(
 }
 
 async fn speak_http(
-    socket: TcpStream,
+    socket: Stream,
     visit: &Visit,
     builder: Arc<Builder<TokioExecutor>>,
     router: Router,
 ) -> Result<Option<Upgrade>, BoxError> {
-    socket.set_nodelay(true)?;
-    SockRef::from(&socket).set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEP_ALIVE))?;
-    let (socket, router) = (visit.open(socket).await?, TowerToHyperService::new(router));
-    let upgrade = Arc::new(OnceLock::new());
+    let (router, upgrade) = (TowerToHyperService::new(router), Arc::new(OnceLock::new()));
     let service = service_fn(|mut request| {
         if let Err(error) = visit.admit(&mut request) {
             return Either::Left(ok(turn_away(&request, error)));

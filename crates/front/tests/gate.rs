@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
-use futures_util::{StreamExt, stream};
+use futures_util::{FutureExt, StreamExt, stream};
 use http_body_util::BodyExt;
 use hyper::body::Incoming;
 use hyper::client::conn::http2;
@@ -23,7 +23,8 @@ use meridian_trust::{Authority, Dialler, Keyring, Quota, Rights, Secrets, Stream
 use tempfile::TempDir;
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::mpsc;
+use tokio::runtime::Handle;
+use tokio::sync::{mpsc, oneshot};
 use tokio::time::timeout;
 
 const LONG: Duration = Duration::from_secs(40);
@@ -47,10 +48,10 @@ struct Multiplexed(http2::SendRequest<axum::body::Body>);
 
 impl Secured {
     async fn start(connections: usize) -> Self {
-        Self::with(connections, ALLOWANCE).await
+        Self::with(connections, ALLOWANCE, Handle::current()).await
     }
 
-    async fn with(connections: usize, allowance: usize) -> Self {
+    async fn with(connections: usize, allowance: usize, handshakes: Handle) -> Self {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let mut file = ClusterFile::compact(ClusterId(1), &["east"], 1, 1);
         (file.secure, file.nodes[0].api) = (true, listener.local_addr().unwrap().to_string());
@@ -58,7 +59,7 @@ impl Secured {
         let secrets = Secrets::at(_dir.path());
         Authority::create(&cluster, &secrets).unwrap();
         let keyring = Keyring::open(secrets.clone(), cluster.id(), "east-1").unwrap();
-        let gate = Gate::secured(Arc::clone(&keyring));
+        let gate = Gate::secured(Arc::clone(&keyring), handshakes);
         let (hold, held) = mpsc::unbounded_channel();
         let service = move |job| match job {
             Job::Call(request, caller) if matches!(request.call, Call::Read { .. }) => {
@@ -236,6 +237,30 @@ async fn strangers_give_way_to_callers_and_are_soon_closed() {
 }
 
 #[tokio::test]
+async fn calls_do_not_wait_for_handshakes() {
+    let handshakes = tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(1)
+        .enable_time()
+        .build()
+        .unwrap();
+    let gateway = Secured::with(10, ALLOWANCE, handshakes.handle().clone()).await;
+    let (mut regular, token) = (gateway.connect().await, gateway.token("a", Quota::default()));
+    let ((release, stall), (stalled, is_stalled)) =
+        (std::sync::mpsc::channel(), oneshot::channel());
+    handshakes.spawn(async move { stalled.send(()).map(|()| stall.recv()) });
+    is_stalled.await.unwrap();
+
+    let mut newcomer = Box::pin(gateway.connect());
+    for _ in 0..20 {
+        assert!((&mut newcomer).now_or_never().is_none());
+        assert_eq!(regular.read(&token).await, 200);
+    }
+    release.send(()).unwrap();
+    assert_eq!(newcomer.await.read(&token).await, 200);
+    handshakes.shutdown_background();
+}
+
+#[tokio::test]
 async fn a_holder_keeps_to_its_connections_and_its_rate() {
     let gateway = Secured::start(10).await;
     let single = Quota { connections: NonZeroU32::new(1), ..Quota::default() };
@@ -357,7 +382,7 @@ async fn a_query_that_outwaits_its_token_is_not_answered() {
 
 #[tokio::test]
 async fn a_holder_leaves_half_of_a_large_gateways_calls_to_the_others() {
-    let mut gateway = Secured::with(100, 1 << 30).await;
+    let mut gateway = Secured::with(100, 1 << 30, Handle::current()).await;
     let call = Call::Events { filter: Filter::default(), after: None, limit: 1 };
     let (watch, mut sent) = (Request { call, bookmark: None, timeout: LONG }, Vec::new());
     (1..=1_000).for_each(|tag| frames::put_request(tag, &watch, LONG, &mut sent).unwrap());

@@ -96,7 +96,7 @@ fn gate(local: &LocalCluster, address: &str) -> Result<Gate> {
     }
     let secrets = Secrets::beside(local.cluster_file());
     let keyring = Keyring::open(secrets, cluster.id(), &cluster.nodes()[0].name)?;
-    let gate = Gate::secured(Arc::clone(&keyring));
+    let gate = Gate::secured(Arc::clone(&keyring), tokio::runtime::Handle::current());
     std::thread::Builder::new().name("keyring".into()).spawn(move || keyring.keep_fresh())?;
     Ok(gate)
 }

@@ -28,7 +28,7 @@ use crate::folder::{Folder, Provenance};
 use crate::host::{Clock, Host};
 use crate::inbox::{Inbox, Mail};
 use crate::metrics::{CallMetrics, Metrics};
-use crate::seats::{Seat, Threads, chores};
+use crate::seats::{Seat, Threads, chores, handshakes};
 use crate::transport::{Transport, most_connections};
 use crate::{chronicle, raise_open_file_limit};
 
@@ -209,8 +209,10 @@ fn serve_clients(
 ) -> Result<()> {
     let (listener, routes) = (listener.into_std()?, routes(admin, console, cores, queues));
     let most = queues.clients / Seat::acceptors(cores).len();
-    let plain = || Gate::plain(&admin.cluster.nodes()[admin.index].api);
-    let gate = admin.transport.keyring.clone().map_or_else(plain, Gate::secured);
+    let gate = match admin.transport.keyring.clone() {
+        Some(keyring) => Gate::secured(keyring, handshakes()?),
+        None => Gate::plain(&admin.cluster.nodes()[admin.index].api),
+    };
     for seat in Seat::acceptors(cores) {
         let runtime = admin.transport.threads.runtime(seat);
         let _inside = runtime.enter();

@@ -31,7 +31,7 @@ const BACK_ROUND: Duration = Duration::from_millis(5);
 /// A gateway's own thread is full before this many others are, reading and writing for it.
 const MOST_SPARE_FRONTS: usize = 8;
 /// With more cores than this, the gateway's own thread accepts no connections, and so is spared
-/// handshakes, HTTP and gRPC. With fewer, the wake-ups would cost more than that gives.
+/// HTTP and gRPC. With fewer, the wake-ups would cost more than that gives.
 const FEW_CORES: usize = 4;
 /// How often the load on a gateway's own thread is looked at.
 const BALANCE_EVERY: Duration = Duration::from_millis(100);
@@ -161,6 +161,15 @@ async fn report_load(balancer: Arc<Balancer>) {
         sleep(BALANCE_EVERY).await;
         balancer.observe(cpu_time().saturating_sub(used).div_duration_f64(since.elapsed()));
     }
+}
+
+/// A thread for clients' TLS handshakes, even on a node of one core. The kernel then shares that
+/// core, and no role's turn waits behind thousands of them.
+pub(crate) fn handshakes() -> io::Result<Handle> {
+    let runtime = Builder::new_current_thread().enable_time().build()?;
+    let handle = runtime.handle().clone();
+    spawn_thread("handshakes", move || runtime.block_on(std::future::pending()));
+    Ok(handle)
 }
 
 /// Threads for work that nobody is waiting for. They, and any that they start, give way to seats.

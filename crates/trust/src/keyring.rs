@@ -1,9 +1,10 @@
 //! A running node's secrets. They are read again when their files change, so that renewing,
 //! revoking and rotating need no restart. Files that do not make sense together change nothing.
 
+use std::collections::BTreeMap;
 use std::io;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result, anyhow};
@@ -33,6 +34,8 @@ const COMPLAINT_INTERVAL: Duration = Duration::from_secs(3_600);
 const EXPIRY_NOTICE: Duration = Duration::from_secs(30 * 24 * 3_600);
 /// By itself rustls reads 4 KiB at a time, which is too many calls for the traffic between nodes.
 const PEER_READ_BYTES: usize = 32 << 10;
+/// How many good tokens are remembered. Past that, all are forgotten.
+const GRANTS: usize = 256;
 
 pub struct Keyring {
     secrets: Secrets,
@@ -59,6 +62,9 @@ struct Keys {
     roots: Vec<CertificateDer<'static>>,
     certificate: CertificateDer<'static>,
     tokens: TokenRules,
+    /// What the tokens that have passed those rules say, by their hashes. A fleet shares one, and its
+    /// signature is a third of what a new connection costs the thread that serves it.
+    grants: Mutex<BTreeMap<String, Grant>>,
     for_clients: Arc<ServerConfig>,
     for_nodes: Arc<ServerConfig>,
     to_nodes: Arc<ClientConfig>,
@@ -138,14 +144,14 @@ impl Keyring {
 
     pub fn check(&self, token: Token) -> Result<Proof, Error> {
         let edition = self.edition.load(Ordering::Acquire).into();
-        Ok(Proof { grant: self.keys.load().tokens.check(&token, self.cluster)?, token, edition })
+        Ok(Proof { grant: self.keys.load().check(&token, self.cluster)?, token, edition })
     }
 
     /// Whether the token is still good. Unless the files have changed, that costs a look at the clock.
     pub fn confirm(&self, proof: &Proof) -> Result<(), Error> {
         let edition = self.edition.load(Ordering::Acquire);
         if proof.edition.load(Ordering::Relaxed) != edition {
-            self.keys.load().tokens.check(&proof.token, self.cluster)?;
+            self.keys.load().check(&proof.token, self.cluster)?;
             proof.edition.store(edition, Ordering::Relaxed);
         }
         proof.grant.check_expiry()
@@ -221,11 +227,26 @@ impl Keys {
             roots,
             certificate,
             tokens,
+            grants: Mutex::default(),
             for_clients: for_clients.into(),
             for_nodes: for_nodes.into(),
             to_nodes: to_nodes.into(),
             is_distrusted: Arc::default(),
         })
+    }
+
+    fn check(&self, token: &Token, cluster: ClusterId) -> Result<Grant, Error> {
+        let grants = || self.grants.lock().expect("nothing panics while it holds the grants");
+        let hash = tls::fingerprint(token.reveal().as_bytes());
+        if let Some(grant) = grants().get(&hash) {
+            return grant.check_expiry().map(|()| grant.clone());
+        }
+        let (grant, mut grants) = (self.tokens.check(token, cluster)?, grants());
+        if grants.len() == GRANTS {
+            grants.clear();
+        }
+        grants.insert(hash, grant.clone());
+        Ok(grant)
     }
 }
 
