@@ -245,6 +245,7 @@ async fn calls_do_not_wait_for_handshakes() {
         .unwrap();
     let gateway = Secured::with(10, ALLOWANCE, handshakes.handle().clone()).await;
     let (mut regular, token) = (gateway.connect().await, gateway.token("a", Quota::default()));
+    assert_eq!(regular.read(&token).await, 200);
     let ((release, stall), (stalled, is_stalled)) =
         (std::sync::mpsc::channel(), oneshot::channel());
     handshakes.spawn(async move { stalled.send(()).map(|()| stall.recv()) });
