@@ -6,7 +6,7 @@ use cap::Cap;
 use clap::Parser;
 use meridian_model::Cluster;
 use meridian_planner::{Brief, Load, PlanError};
-use meridian_sim::census::{Survey, as_planned, thousand_nodes};
+use meridian_sim::census::{Site, Survey, as_planned, spread_over, thousand_nodes};
 use mimalloc::MiMalloc;
 
 #[global_allocator]
@@ -20,6 +20,18 @@ struct Arguments {
     /// A thousand nodes, in place of those that the planner asks for
     #[arg(long)]
     thousand: bool,
+    /// Or this many in each region, as the benchmark lays them out
+    #[arg(long)]
+    nodes: Option<u16>,
+    /// The round trip within a region
+    #[arg(long, default_value_t = 2_500)]
+    round_trip_us: u64,
+    /// The round trips between regions: central and west, east and west, east and central
+    #[arg(long, num_args = 3, default_values_t = [80, 120, 40])]
+    abroad_ms: Vec<u64>,
+    /// The most that two clocks differ by
+    #[arg(long, default_value_t = 500)]
+    skew_us: u64,
     /// Mark no gateway as express
     #[arg(long)]
     no_express: bool,
@@ -31,14 +43,23 @@ struct Arguments {
 }
 
 fn main() -> Result<(), PlanError> {
-    let Arguments { scale, thousand, no_express, charge, millis } = Arguments::parse();
-    let brief @ Brief { load, mut costs, .. } = Brief::new(Load::PEAK.scaled(scale));
-    let cluster = if thousand { thousand_nodes() } else { as_planned(&brief)?.cluster };
+    let arguments @ Arguments { scale, no_express, charge, millis, .. } = &Arguments::parse();
+    let site = Site {
+        round_trip: Duration::from_micros(arguments.round_trip_us),
+        to_other_regions: [0, 1, 2].map(|nth| Duration::from_millis(arguments.abroad_ms[nth])),
+        clock_skew: Duration::from_micros(arguments.skew_us),
+    };
+    let brief @ Brief { load, mut costs, .. } = Brief::new(Load::PEAK.scaled(*scale));
+    let cluster = match arguments.nodes {
+        _ if arguments.thousand => thousand_nodes(),
+        Some(nodes) => spread_over(nodes, &brief)?.cluster,
+        None => as_planned(&brief)?.cluster,
+    };
     let mut file = cluster.file().clone();
     file.nodes.iter_mut().for_each(|node| node.express &= !no_express);
     (costs.message_us, costs.kilobyte_us) = (charge * costs.message_us, charge * costs.kilobyte_us);
-    let (cluster, span) = (Cluster::new(file)?, Duration::from_millis(millis));
-    let census = Survey { cluster, load, costs, span }.take(|| ALLOCATOR.allocated());
+    let (cluster, span) = (Cluster::new(file)?, Duration::from_millis(*millis));
+    let census = Survey { cluster, load, costs, site, span }.take(|| ALLOCATOR.allocated());
     print!("{census}");
     Ok(())
 }

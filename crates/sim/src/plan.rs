@@ -28,7 +28,7 @@ use crate::rush::Rush;
 pub(crate) struct Plan {
     pub(crate) cluster: Arc<Cluster>,
     /// Inside a region, and then between each pair, by the region that the pair leaves out.
-    round_trips: (Duration, [Duration; 3]),
+    pub(crate) round_trips: (Duration, [Duration; 3]),
     /// Checkpoints, trimming and forgetting come within seconds instead of hours.
     pub(crate) tiny: bool,
     /// Disks fill up within seconds, if a fault keeps the log from being trimmed.

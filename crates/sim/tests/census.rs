@@ -6,7 +6,7 @@ use std::time::Duration;
 use cap::Cap;
 use meridian_model::{Cluster, StoreKind};
 use meridian_planner::{Brief, Costs, Load, Part};
-use meridian_sim::census::{Census, Survey, as_planned, thousand_nodes};
+use meridian_sim::census::{Census, Site, Survey, as_planned, thousand_nodes};
 use mimalloc::MiMalloc;
 
 #[global_allocator]
@@ -16,8 +16,8 @@ static ALLOCATOR: Cap<MiMalloc> = Cap::new(MiMalloc, usize::MAX);
 fn take(cluster: Cluster, load: Load) -> Census {
     static ALONE: Mutex<()> = Mutex::new(());
     let _alone = ALONE.lock();
-    let survey =
-        Survey { cluster, load, costs: Costs::default(), span: Duration::from_millis(200) };
+    let (costs, site, span) = (Costs::default(), Site::default(), Duration::from_millis(200));
+    let survey = Survey { cluster, load, costs, site, span };
     let census = survey.take(|| ALLOCATOR.allocated());
     assert_eq!(census.failures, 0, "{census}");
     census

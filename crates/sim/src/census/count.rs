@@ -17,6 +17,8 @@ pub(super) struct Count {
     pub(super) bytes: u64,
     pub(super) machines: BTreeSet<usize>,
     pub(super) memory: usize,
+    pub(super) turns: u64,
+    pub(super) syncs: u64,
 }
 
 /// Each figure is the most that any role of one part came to.
@@ -43,6 +45,13 @@ pub struct Census {
     /// For each region, how long its transactions took, their reads included, in order.
     pub transactions: Vec<Vec<Duration>>,
     pub writes: Vec<Vec<Duration>>,
+    pub gets: Vec<Vec<Duration>>,
+    pub searches: Vec<Vec<Duration>>,
+    /// A second, in the whole cluster: the packets between machines, by topic.
+    pub packets: BTreeMap<&'static str, f64>,
+    /// The same of the roles' turns, and of their syncs.
+    pub turns: f64,
+    pub syncs: f64,
     /// Calls that ended in an error.
     pub failures: u64,
 }
@@ -52,7 +61,7 @@ const QUERIES: &str = "queries";
 
 pub(super) fn topic(message: &Message) -> &'static str {
     match message {
-        Message::Flow(_, Flow::Follow { .. }) => "heartbeats",
+        Message::Flow(_, Flow::Follow { .. }) => "follows",
         Message::Raft(tape, _) | Message::Holding(tape, _) | Message::Flow(tape, _) => match tape {
             TapeId::Batches(_) => "batches",
             TapeId::Blocks(_) => "blocks",
@@ -81,6 +90,12 @@ impl Census {
         };
         let rate = |count: u64| count as f64 / span.as_secs_f64();
         let topics: BTreeMap<_, _> = count.messages.iter().map(|(it, n)| (*it, rate(*n))).collect();
+        for (topic, rate) in topics.iter().filter(|(topic, _)| **topic != CLIENTS) {
+            // Its sender and its receiver have each counted it.
+            *self.packets.entry(topic).or_default() += rate / 2.0;
+        }
+        self.turns += rate(count.turns);
+        self.syncs += rate(count.syncs);
         let rounds = topics.iter().filter(|(topic, _)| ![CLIENTS, QUERIES].contains(topic));
         let (row, messages) = (self.rows.entry(part).or_default(), topics.values().sum());
         row.roles += 1;
@@ -91,6 +106,10 @@ impl Census {
         if messages > row.messages {
             (row.messages, row.topics) = (messages, topics);
         }
+    }
+
+    pub(super) fn waits_mut(&mut self) -> [&mut Vec<Vec<Duration>>; 4] {
+        [&mut self.transactions, &mut self.writes, &mut self.gets, &mut self.searches]
     }
 
     /// For each region. A region that finished none waited for ever.
@@ -111,10 +130,16 @@ impl fmt::Display for Census {
             topics.iter().try_for_each(|(topic, rate)| write!(f, " {topic} {rate:.0}"))?;
             writeln!(f)?;
         }
-        for (name, waits) in [("transactions", &self.transactions), ("writes", &self.writes)] {
+        let (Self { turns, syncs, .. }, packets) = (self, self.packets.values().sum::<f64>());
+        write!(f, "in all, a second: {turns:.0} turns, {syncs:.0} syncs, {packets:.0} packets:")?;
+        self.packets.iter().try_for_each(|(topic, rate)| write!(f, " {topic} {rate:.0}"))?;
+        writeln!(f)?;
+        let all = [&self.transactions, &self.writes, &self.gets, &self.searches];
+        let named = ["transactions", "writes", "gets", "searches"].into_iter().zip(all);
+        for (name, waits) in named.filter(|(_, waits)| waits.iter().all(|it| !it.is_empty())) {
             let [p50, p99] = [50, 99].map(|percent| Self::percentile(waits, percent));
             let count: usize = waits.iter().map(Vec::len).sum();
-            writeln!(f, "{count} {name}: p50 {p50:.0?}, p99 {p99:.0?}")?;
+            writeln!(f, "{count} {name}: p50 {p50:.1?}, p99 {p99:.1?}")?;
         }
         Ok(())
     }

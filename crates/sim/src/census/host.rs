@@ -1,6 +1,5 @@
 //! Runs the roles on machines that take time over each message, and counts the messages.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,6 +12,7 @@ use meridian_protocol::status::Status;
 use meridian_protocol::{Boot, Effect, Input, Message, Order};
 use meridian_stores::Job;
 
+use super::Site;
 use super::count::{CLIENTS, Census, Count, topic};
 use super::traffic::{Errand, POLL, Traffic};
 use crate::dice::Dice;
@@ -66,9 +66,11 @@ struct Seat {
 
 struct Machine {
     cores: f64,
-    /// Its clock is this far ahead, so that machines do not beat together.
+    /// Its clock is this far ahead.
     lead: Duration,
     busy_until: Duration,
+    /// When it last sent to each machine, in bulk or not. What leaves at one instant is one packet.
+    sent: Lookup<(usize, bool), Duration>,
 }
 
 pub(super) struct Host {
@@ -85,12 +87,14 @@ pub(super) struct Host {
 }
 
 impl Host {
-    pub(super) fn new(cluster: Arc<Cluster>, costs: Costs) -> Self {
-        let (plan, mut dice) = (Plan::calm(cluster), Dice::new(1));
+    pub(super) fn new(cluster: Arc<Cluster>, costs: Costs, site: Site) -> Self {
+        let (mut plan, mut dice) = (Plan::calm(cluster), Dice::new(1));
+        plan.round_trips = (site.round_trip, site.to_other_regions);
         let machine = |cores: Option<u16>| Machine {
             cores: cores.unwrap_or(1).into(),
-            lead: dice.micros(0..=1_000_000),
+            lead: dice.micros(0..=site.clock_skew.as_micros() as u64),
             busy_until: Duration::ZERO,
+            sent: Lookup::default(),
         };
         let machines: Vec<_> =
             plan.cluster.nodes().iter().map(|it| it.cores).map(machine).collect();
@@ -142,7 +146,7 @@ impl Host {
     pub(super) fn start_counting(&mut self) {
         self.seats.iter_mut().for_each(|seat| seat.count = Count::default());
         let waits = vec![Vec::new(); self.plan.cluster.regions().len()];
-        (self.census.transactions, self.census.writes) = (waits.clone(), waits);
+        self.census.waits_mut().into_iter().for_each(|it| it.clone_from(&waits));
     }
 
     pub(super) fn run_for(&mut self, span: Duration) {
@@ -175,7 +179,7 @@ impl Host {
         }
         census.nodes = machines.len();
         census.cores = machines.iter().map(|machine| machine.cores as u32).sum();
-        census.transactions.iter_mut().chain(&mut census.writes).for_each(|it| it.sort_unstable());
+        census.waits_mut().into_iter().flatten().for_each(|it| it.sort_unstable());
         census
     }
 
@@ -223,11 +227,11 @@ impl Host {
             self.take(pid, now, mail, &mut effects);
         }
         self.seats[pid].hosted.role().step(now, Input::Tick, &mut effects);
-        let mut links = BTreeSet::new();
+        self.seats[pid].count.turns += 1;
         for effect in effects {
             match effect {
                 Effect::Took(..) => {}
-                Effect::Send { to, message } => self.send(pid, to, message, &mut links),
+                Effect::Send { to, message } => self.send(pid, to, message),
                 Effect::Write { changes, sync } => {
                     let disk = &mut self.seats[pid].disk;
                     changes.iter().for_each(|change| disk.change(change));
@@ -280,8 +284,7 @@ impl Host {
         }
     }
 
-    /// `links` are those that this turn has sent on.
-    fn send(&mut self, pid: Pid, to: Peer, message: Message, links: &mut BTreeSet<(usize, bool)>) {
+    fn send(&mut self, pid: Pid, to: Peer, message: Message) {
         let (from, receiver) = (self.seats[pid].peer, self.pid(to));
         let (here, there) = (self.seats[pid].node, self.seats[receiver].node);
         // Encoded, so that each role's memory is its own.
@@ -297,7 +300,9 @@ impl Host {
         }
         let carrying = bytes.len() as f64 / 1e3 * self.costs.kilobyte_us;
         self.charge(pid, carrying);
-        let topic = links.insert((there, message.is_bulk())).then(|| topic(&message));
+        let (now, link) = (self.agenda.now(), (there, message.is_bulk()));
+        let is_first = self.machines[here].sent.insert(link, now) != Some(now);
+        let topic = is_first.then(|| topic(&message));
         let queued = match topic {
             Some(topic) => self.charge_for_message(pid, topic),
             None => self.charge(pid, 0.0),
@@ -313,6 +318,7 @@ impl Host {
             Hosted::Log(_) => {
                 if let Some(sync) = seat.disk.wanted().filter(|_| seat.syncing.is_none()) {
                     seat.syncing = Some(sync);
+                    seat.count.syncs += 1;
                     let (mail, queued) = (Mail::Input(Input::Synced(sync)), self.charge(pid, 0.0));
                     self.charge(pid, self.costs.sync_us);
                     self.agenda.after(queued + SYNC, Event::Arrive(pid, mail));
@@ -341,6 +347,8 @@ impl Host {
             (now + delay - started, self.traffic.as_mut().expect("it is on"));
         match (errand, traffic.follow(errand, reply)) {
             (Errand::Write, _) => self.census.writes[region].push(waited),
+            (Errand::Get, _) => self.census.gets[region].push(waited),
+            (Errand::Search, _) => self.census.searches[region].push(waited),
             (Errand::Commit, _) => self.census.transactions[region].push(waited),
             (Errand::Watch(_), Some((errand, call))) => {
                 let after = delay + POLL.saturating_sub(waited);

@@ -2,7 +2,7 @@
 
 use meridian_model::cluster::{ClusterFile, Node, RoleName, Shards};
 use meridian_model::{Attributes, Cluster, ClusterId, Shard, StoreKind, Stripe};
-use meridian_planner::{Brief, Plan, PlanError, machines_for, plan};
+use meridian_planner::{Brief, Plan, PlanError, Size, Strategy, machines_for, plan};
 
 const REGIONS: [&str; 3] = ["east", "central", "west"];
 const DISK_GB: u32 = 8;
@@ -14,6 +14,16 @@ pub fn as_planned(brief: &Brief) -> Result<Plan, PlanError> {
         (1..).zip(&sizes).map(move |(number, size)| (node(region, number, size.cores), *size))
     });
     plan(ClusterId(1), brief, &machines.collect::<Vec<_>>())
+}
+
+/// What `meridian bench --nodes` makes of so many machines in each region.
+pub fn spread_over(nodes: u16, brief: &Brief) -> Result<Plan, PlanError> {
+    let size = Size { cores: 3, disk_gb: u32::MAX };
+    let in_region =
+        |region| (1..=nodes).map(move |number| (node(region, number, size.cores), size));
+    let machines: Vec<_> = REGIONS.into_iter().flat_map(in_region).collect();
+    let strategy = Strategy::Spread { fewest_stripes: 1 };
+    plan(ClusterId(1), &Brief { strategy, ..*brief }, &machines)
 }
 
 /// A role to a machine, and 1,005 of them. It is split far more finely than the peak needs.

@@ -14,12 +14,34 @@ use std::time::Duration;
 
 pub use count::{Census, Row};
 use host::Host;
-pub use layout::{as_planned, thousand_nodes};
+pub use layout::{as_planned, spread_over, thousand_nodes};
 use meridian_model::Cluster;
 use meridian_planner::{Costs, Load};
 
 /// Long enough for the far region's first verdicts, and for the bursts that follow them.
 const WARM_UP: Duration = Duration::from_millis(400);
+
+/// Where the machines stand.
+#[derive(Clone, Copy, Debug)]
+pub struct Site {
+    /// Within a region.
+    pub round_trip: Duration,
+    /// Between the two regions other than the first, the second, and the third.
+    pub to_other_regions: [Duration; 3],
+    /// The most that two machines' clocks differ by.
+    pub clock_skew: Duration,
+}
+
+impl Default for Site {
+    /// Small virtual machines, with clocks set by NTP.
+    fn default() -> Self {
+        Self {
+            round_trip: Duration::from_micros(2_500),
+            to_other_regions: [80, 120, 40].map(Duration::from_millis),
+            clock_skew: Duration::from_micros(500),
+        }
+    }
+}
 
 /// What to count, and for how long.
 #[derive(Clone, Debug)]
@@ -27,6 +49,7 @@ pub struct Survey {
     pub cluster: Cluster,
     pub load: Load,
     pub costs: Costs,
+    pub site: Site,
     /// A whole number of heartbeats gives the truest count.
     pub span: Duration,
 }
@@ -34,7 +57,7 @@ pub struct Survey {
 impl Survey {
     /// `allocated` gives the bytes that this process holds; what a role's end frees was its memory.
     pub fn take(self, allocated: impl Fn() -> usize) -> Census {
-        let mut host = Host::new(Arc::new(self.cluster), self.costs);
+        let mut host = Host::new(Arc::new(self.cluster), self.costs, self.site);
         host.found();
         host.offer(self.load);
         host.run_for(WARM_UP);

@@ -22,7 +22,9 @@ pub(super) const POLL: Duration = Duration::from_millis(20);
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Errand {
     Write,
-    Query,
+    Get,
+    Search,
+    History,
     /// A transaction's read, and then its commit.
     Look,
     Commit,
@@ -74,12 +76,12 @@ impl Traffic {
         let (errand, call) = match drawn {
             Some(0) => (Errand::Write, self.write(entity)),
             Some(1) => (Errand::Look, self.look()),
-            Some(2) => (Errand::Query, Call::Read { entities: vec![(entity, Selection::All)], at }),
+            Some(2) => (Errand::Get, Call::Read { entities: vec![(entity, Selection::All)], at }),
             Some(3) => {
                 let search = self.freight.search_for(0, &mut self.random);
-                (Errand::Query, Call::Search { search, limit: PAGE, page: None, at })
+                (Errand::Search, Call::Search { search, limit: PAGE, page: None, at })
             }
-            _ => (Errand::Query, Call::History { entity, limit: PAGE, page: None, at }),
+            _ => (Errand::History, Call::History { entity, limit: PAGE, page: None, at }),
         };
         let gap = -(1.0 - self.random.random::<f64>()).ln() / total;
         (gap, (self.gateway(errand == Errand::Look), errand, call))
