@@ -1,5 +1,8 @@
 //! Which copy of a shard to ask.
 //!
+//! A gateway keeps to the copy on its own machine, if there is one. The other gateways divide
+//! themselves among the region's copies, so that their queries share packets.
+//!
 //! Every copy gives the same answer at a position, so a slow one is simply passed over: first for
 //! another in the region, and then for one abroad. It gets its traffic back once it has caught up.
 //! A copy in PostgreSQL is there for SQL, and is asked only when no other has answered.
@@ -37,7 +40,7 @@ struct Doubt {
 
 pub(crate) struct Copies {
     home: Region,
-    /// Each shard's copies, the region's own first.
+    /// Each shard's copies in the order that they are asked, which is the region's own first.
     all: BTreeMap<ShardId, Vec<Peer>>,
     /// The key-value copies that are in PostgreSQL.
     spares: BTreeMap<Shard, Vec<Peer>>,
@@ -49,7 +52,8 @@ pub(crate) struct Copies {
 }
 
 impl Copies {
-    pub(crate) fn new(cluster: &Cluster, home: Region) -> Self {
+    pub(crate) fn new(cluster: &Cluster, home: Region, gateway: u16) -> Self {
+        let here = cluster.host(Peer::Gateway { region: home, number: gateway });
         let mut regions: Vec<Region> = cluster.regions().collect();
         regions.sort_by_key(|region| region.0.abs_diff(home.0));
         let shards =
@@ -58,7 +62,14 @@ impl Copies {
             let copies = regions.iter().flat_map(|region| cluster.copies(*region, kind, shard));
             copies.filter(|copy| cluster.postgres(*copy).is_some() == are_spare).collect()
         };
-        let with_copies = |(kind, shard)| ((kind, shard), copies(kind, shard, false));
+        let with_copies = |(kind, shard)| {
+            let mut copies: Vec<Peer> = copies(kind, shard, false);
+            let local = copies.partition_point(|copy| copy.region() == home);
+            let beside = copies.iter().position(|copy| cluster.host(*copy) == here);
+            let turn = (usize::from(gateway) + shard.index()) % local.max(1);
+            copies[..local].rotate_left(beside.unwrap_or(turn));
+            ((kind, shard), copies)
+        };
         let with_spares = |shard| (shard, copies(StoreKind::Kv, shard, true));
         Self {
             home,
@@ -115,26 +126,18 @@ impl Copies {
 
     /// The latest position that the copy to be chosen is known to have; `None` if that is abroad.
     pub(crate) fn at_hand(&self, shard: ShardId) -> Option<Position> {
-        let applied = |copy| self.applied.get(copy).copied().unwrap_or_default();
-        let known = self.local(shard).iter().map(|copy| (self.preference(*copy), applied(copy)));
-        known.min().filter(|(preference, _)| *preference < Preference::Slow).map(|it| it.1)
+        let best = self.local(shard).iter().min_by_key(|copy| self.preference(**copy))?;
+        (!self.is_slow(*best)).then(|| self.applied.get(best).copied().unwrap_or_default())
     }
 
-    /// Takes the region's best copies in turn. Shows `probe` any that is passed over and due for one.
+    /// The first of the best. Shows `probe` any that is passed over and due for one.
     pub(crate) fn choose(
         &mut self,
         now: Instant,
         shard: ShardId,
-        turn: u64,
         mut probe: impl FnMut(Peer),
     ) -> Peer {
-        let (copies, local) = (&self.all[&shard], self.local(shard).len());
-        let (local, abroad) = copies.split_at(local);
-        let (skipped, rest) = local.split_at((turn % local.len() as u64) as usize);
-        if self.doubts.is_empty() {
-            return rest[0];
-        }
-        let candidates = rest.iter().chain(skipped).chain(abroad).copied();
+        let candidates = self.all[&shard].iter().copied();
         let choice = candidates.clone().min_by_key(|it| self.preference(*it)).expect("it has one");
         for copy in candidates.take_while(|copy| *copy != choice) {
             let doubt = self.doubts.get_mut(&copy).expect("it was passed over for some reason");

@@ -170,7 +170,7 @@ impl Gateway {
             heavy: HeavyCalls::default(),
             rooms: Rooms::new(&cluster),
             sendings: Sendings::new(&cluster, region, number, first_ticket),
-            queries: Queries::new(&cluster, region, first_ticket),
+            queries: Queries::new(&cluster, region, number, first_ticket),
             turns: Turns::default(),
             watchdog: Watchdog::new(&cluster),
             tasks: Rack::new(),

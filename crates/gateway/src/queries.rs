@@ -72,10 +72,10 @@ pub(crate) fn first_budget(query: &Query) -> Budget {
 }
 
 impl Queries {
-    pub(crate) fn new(cluster: &Cluster, home: Region, first: Ticket) -> Self {
+    pub(crate) fn new(cluster: &Cluster, home: Region, gateway: u16, first: Ticket) -> Self {
         Self {
             home,
-            copies: Copies::new(cluster, home),
+            copies: Copies::new(cluster, home, gateway),
             hedges: Hedges::new(),
             next_ticket: first,
             pending: BTreeMap::new(),
@@ -281,11 +281,9 @@ impl Queries {
                 self.outbox.entry(copy).or_default().push(probe);
             }
         };
-        // Tickets are consecutive, so calls of an even number of parts would never change copies.
-        let turn = (asked.ticket.0.wrapping_mul(0x9e37_79b9_7f4a_7c15)) >> 32;
         match address {
             Address::Exactly(copy) => copy,
-            Address::AnyCopy(kind, shard) => self.copies.choose(now, (kind, shard), turn, probe),
+            Address::AnyCopy(kind, shard) => self.copies.choose(now, (kind, shard), probe),
         }
     }
 }

@@ -36,8 +36,6 @@ const RESEND_IF_TURNED_AWAY: Duration = Duration::from_millis(15);
 const RESPITE: Duration = Duration::from_millis(100);
 /// Room for ids comes back as clients settle them, or else only after many minutes.
 const QUOTA_HINT: Duration = Duration::from_secs(1);
-/// The least time between messages to one stripe.
-const APPEND_PACE: Duration = Duration::from_millis(2);
 /// A message to a leader ends with the item that takes it past this.
 const MESSAGE_BYTES: usize = 1 << 20;
 
@@ -114,19 +112,15 @@ pub(crate) struct Sendings {
     first_resend: Instant,
     outbox: Outbox,
     routes: Routes,
-    /// For each stripe.
-    appended_at: Vec<Instant>,
-    append_pace: Duration,
-    submitted_at: Instant,
-    submit_pace: Duration,
+    stripes: u16,
+    appends_due: Instant,
+    beat: Duration,
     /// When each overloaded stripe's respite ends, and the sequencer's.
     respites: BTreeMap<Option<Stripe>, Instant>,
 }
 
 impl Sendings {
     pub(crate) fn new(cluster: &Cluster, region: Region, gateway: u16, first: Ticket) -> Self {
-        let (paces, me) = (Paces::of(cluster), Peer::Gateway { region, number: gateway });
-        let transacts = cluster.gateways_for(region, true).contains(&me);
         Self {
             region,
             gateway,
@@ -136,10 +130,9 @@ impl Sendings {
             first_resend: Instant::NEVER,
             outbox: Outbox::default(),
             routes: Routes::new(cluster),
-            appended_at: vec![Instant::ZERO; cluster.stripes().len()],
-            append_pace: APPEND_PACE.max(paces.writes),
-            submitted_at: Instant::ZERO,
-            submit_pace: if transacts { paces.proposals } else { paces.stray_proposals },
+            stripes: cluster.stripes().len() as u16,
+            appends_due: Instant::ZERO,
+            beat: Paces::of(cluster).beat,
             respites: BTreeMap::new(),
         }
     }
@@ -243,7 +236,7 @@ impl Sendings {
     pub(crate) fn heartbeat(&mut self, now: Instant, view: &View, effects: &mut Vec<Effect>) {
         let old = self.pending.values().take_while(|it| now - it.started >= DOUBT_AFTER);
         let late: BTreeSet<Option<Stripe>> = old.map(Sending::stripe).collect();
-        let stripes = (0..self.appended_at.len() as u16).map(|stripe| Some(Stripe(stripe)));
+        let stripes = (0..self.stripes).map(|stripe| Some(Stripe(stripe)));
         for group in stripes.chain([None]) {
             if let Some(leader) = view.leader(group) {
                 let leader = replica(self.region, group, leader);
@@ -291,32 +284,23 @@ impl Sendings {
     }
 
     pub(crate) fn flush(&mut self, now: Instant, epoch: Epoch, effects: &mut Vec<Effect>) {
-        if now - self.submitted_at >= self.submit_pace {
-            for (leader, submissions) in std::mem::take(&mut self.outbox.submissions) {
-                self.submitted_at = now;
-                for part in split(submissions, submission_bytes) {
-                    self.routes.send(leader, Message::Submit(epoch, part), effects);
-                }
+        for (leader, submissions) in std::mem::take(&mut self.outbox.submissions) {
+            for part in split(submissions, submission_bytes) {
+                self.routes.send(leader, Message::Submit(epoch, part), effects);
             }
         }
-        self.outbox.appends.retain(|&(leader, term), writes| {
-            let last = &mut self.appended_at[stripe_of(leader)];
-            let is_due = now - *last >= self.append_pace;
-            if is_due {
-                *last = now;
-                for writes in split(std::mem::take(writes), |(.., it)| write_bytes(it)) {
+        if now >= self.appends_due {
+            for ((leader, term), writes) in std::mem::take(&mut self.outbox.appends) {
+                self.appends_due = now.next_beat(self.beat);
+                for writes in split(writes, |(.., it)| write_bytes(it)) {
                     self.routes.send(leader, Message::Append { epoch, term, writes }, effects);
                 }
             }
-            !is_due
-        });
+        }
     }
 
     pub(crate) fn wake_at(&self) -> Instant {
-        let due =
-            |(leader, _): &(Peer, u64)| self.appended_at[stripe_of(*leader)] + self.append_pace;
-        let submits = self.outbox.submissions.keys().map(|_| self.submitted_at + self.submit_pace);
-        self.outbox.appends.keys().map(due).chain(submits).min().unwrap_or(Instant::NEVER)
+        if self.outbox.appends.is_empty() { Instant::NEVER } else { self.appends_due }
     }
 }
 
@@ -383,11 +367,6 @@ fn write_bytes(update: &Update) -> usize {
 /// With no stripe, the sequencer's.
 fn replica(region: Region, stripe: Option<Stripe>, Leader { lane, .. }: Leader) -> Peer {
     stripe.map_or(Peer::Hub { region, lane }, |stripe| Peer::Stripe { region, stripe, lane })
-}
-
-fn stripe_of(leader: Peer) -> usize {
-    let Peer::Stripe { stripe, .. } = leader else { unreachable!("appends go to stripes") };
-    stripe.index()
 }
 
 pub(crate) fn too_large() -> Error {

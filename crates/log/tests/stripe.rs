@@ -184,18 +184,16 @@ fn heavy_writes_are_taken_at_a_fixed_rate_and_never_get_light_ones_refused() {
 }
 
 #[test]
-fn a_batch_waits_longer_only_for_a_few_small_writes_that_can_wait() {
-    let is_batched_soon = |ack, writes, bytes| {
-        let mut leader = Leader::elected();
+fn a_lone_write_is_batched_at_once_and_a_stream_of_them_just_after_each_beat() {
+    let mut leader = Leader::elected();
+    let start = leader.now.next_beat(Duration::from_secs(1));
+    let is_batched = |millis: &u64| {
         let taken = leader.log.group.taken();
-        (0..writes).for_each(|_| leader.write(ack, bytes));
-        leader.log.tick(leader.now + Duration::from_millis(10), &mut leader.disk, &mut Vec::new());
+        leader.write(Ack::Global, 10);
+        leader.log.tick(start + Duration::from_millis(*millis), &mut leader.disk, &mut Vec::new());
         leader.log.group.taken() > taken
     };
-    assert!(!is_batched_soon(Ack::Global, 3, 10));
-    assert!(is_batched_soon(Ack::Regional, 3, 10));
-    assert!(is_batched_soon(Ack::Global, 100, 10));
-    assert!(is_batched_soon(Ack::Global, 3, 500_000));
+    assert_eq!(Vec::from_iter((6..30).filter(is_batched)), [6, 13, 23]);
 }
 
 #[test]

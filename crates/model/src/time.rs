@@ -52,8 +52,14 @@ impl Instant {
     /// wake it once between them, and their messages share packets.
     #[must_use]
     pub fn next_beat(self, period: Duration) -> Self {
-        let period = period.as_micros() as u64;
-        Self((self.0 / period + 1) * period)
+        self.next_beat_at(period, Duration::ZERO)
+    }
+
+    /// The next time that is `phase` after a multiple of `period`.
+    #[must_use]
+    pub fn next_beat_at(self, period: Duration, phase: Duration) -> Self {
+        let (period, phase) = (period.as_micros() as u64, phase.as_micros() as u64);
+        Self(self.0 + period - (self.0 + period - phase % period) % period)
     }
 }
 

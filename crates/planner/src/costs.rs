@@ -45,7 +45,6 @@ pub struct Costs {
     pub round_ms: f64,
     pub block_ms: f64,
     pub fold_ms: f64,
-    pub batch_ms: f64,
 }
 
 impl Default for Costs {
@@ -85,7 +84,6 @@ impl Default for Costs {
             round_ms: 1.0,
             block_ms: 3.0,
             fold_ms: 4.0,
-            batch_ms: 8.0,
         }
     }
 }

@@ -23,10 +23,9 @@ const KV_VERSIONS: Duration = Duration::from_secs(5 * 60);
 const HUB_DISK: f64 = 1.5e9;
 const STREAM_DISK: f64 = 0.5e9;
 const ROLE_MEMORY: f64 = 150e6;
-/// A second: of the slower stores' feeds, a subscriber's polls, and a hub's news to a gateway.
+/// A second: of the slower stores' feeds, and a subscriber's polls.
 const RELAXED_FEEDS: f64 = 50.0;
 const POLLS: f64 = 50.0;
-const QUIET_NEWS: f64 = 100.0;
 /// A backlog is shipped at this many times the speed that it was written.
 const BACKLOG_SPEED: f64 = 3.5;
 
@@ -362,14 +361,13 @@ impl<'a> Model<'a> {
     /// Of one gateway with one stripe's leader: its writes, and their acks.
     fn exchanges_with_stripe(&self) -> f64 {
         let writes = self.share * self.brief.load.writes() / self.writing() / self.stripes();
-        let pace = longer(self.brief.costs.batch_ms / 2.0, self.paces.writes);
-        paced(writes, pace) + paced(writes, pace.max(1.0 / self.batches()))
+        2.0 * paced(writes, self.paces.beat.as_secs_f64())
     }
 
     /// From one gateway that transacts, and from one hub to it.
     fn proposals(&self) -> f64 {
         let each = self.share * self.brief.load.transactions / self.transacting();
-        paced(each, longer(self.brief.costs.round_ms, self.paces.proposals))
+        paced(each, self.brief.costs.round_ms / 1e3)
     }
 
     fn verdicts(&self) -> f64 {
@@ -377,13 +375,13 @@ impl<'a> Model<'a> {
     }
 
     fn quiet_news(&self) -> f64 {
-        self.folds().min(QUIET_NEWS).min(1.0 / self.paces.progress.as_secs_f64())
+        self.folds().min(1.0 / self.paces.beat.as_secs_f64())
     }
 
     /// Of one stripe, in one region.
     fn batches(&self) -> f64 {
         let writes = self.share * self.brief.load.writes() / self.stripes();
-        paced(writes, longer(self.brief.costs.batch_ms, self.paces.writes))
+        paced(writes, self.paces.beat.as_secs_f64())
     }
 
     fn blocks(&self) -> f64 {

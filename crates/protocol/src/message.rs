@@ -148,6 +148,7 @@ impl Message {
     /// Whether it may be large or plentiful, and so must not queue ahead of a verdict.
     pub fn is_bulk(&self) -> bool {
         match self {
+            Self::Flow(_, Flow::Follow { .. } | Flow::Unfollow) => false,
             Self::Raft(tape, _) | Self::Holding(tape, _) | Self::Flow(tape, _) => {
                 matches!(tape, TapeId::Batches(_))
             }

@@ -2,32 +2,25 @@
 //!
 //! Some things go to many peers at once: a fold to every stripe and express gateway, a batch's acks
 //! to every gateway. Each round of those is given time in proportion to its peers, and so their
-//! messages a second stay level while each carries more. These are floors under the roles' own
-//! paces. With three machines to a region they are all too short to matter.
+//! messages a second stay level while each carries more. With up to a dozen machines
+//! to a region, they make no difference.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
 use meridian_model::{Cluster, Lane, Peer};
 
-use crate::timing::HEARTBEAT;
+use crate::timing::BEAT;
 
 /// For each message that a fold makes a hub exchange with a stripe or a gateway.
 const FOLD_SLOT: Duration = Duration::from_micros(120);
 /// A question, its answer, and a share.
 const FOLD_MESSAGES_PER_STRIPE: u32 = 3;
-/// For each stripe, whose every batch is reported to a hub in every region.
-const STRIPE_SLOT: Duration = Duration::from_millis(2);
-/// For each gateway that sends a stripe writes, and gets their acks.
-const WRITER_SLOT: Duration = Duration::from_micros(600);
-/// For each gateway that is told by a hub how far the log has come.
-const LISTENER_SLOT: Duration = Duration::from_millis(1);
-/// For each gateway that sends proposals.
-const PROPOSAL_SLOT: Duration = Duration::from_micros(300);
-/// A write waits for this twice, and any longer would be taken for overload.
-const LONGEST_WRITES: Duration = Duration::from_millis(32);
-/// What the smallest production cluster has, and needs no pace for.
-const FEW_GATEWAYS: u32 = 3;
+/// The beat is lengthened by one for each so many stripes, or gateways: every gateway sends every
+/// stripe writes on each beat. Past three, a write's wait would be taken for overload.
+const STRIPES_TO_A_BEAT: u32 = 8;
+const GATEWAYS_TO_A_BEAT: u32 = 20;
+const MOST_BEATS: u32 = 3;
 
 /// The peers of one hub.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -39,18 +32,18 @@ pub struct Crowd {
     pub ordinary: u32,
 }
 
-/// Each is the least time between two of its kind.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Paces {
+    /// The least time between folds.
     pub folds: Duration,
-    /// From one gateway to one stripe; and that stripe's batches.
-    pub writes: Duration,
-    /// From a gateway that is meant for transactions, to the sequencer.
-    pub proposals: Duration,
-    /// From any other gateway to the sequencer, and a hub's verdicts to it.
-    pub stray_proposals: Duration,
-    /// From a hub to a gateway that has no verdict coming.
-    pub progress: Duration,
+    /// Of plain writes, and of the hubs' news to gateways: a whole number of [`BEAT`]s.
+    pub beat: Duration,
+}
+
+impl Default for Paces {
+    fn default() -> Self {
+        Crowd::default().paces()
+    }
 }
 
 impl Crowd {
@@ -73,15 +66,11 @@ impl Crowd {
     pub fn paces(self) -> Paces {
         let Self { stripes, express, ordinary } = self;
         let transacting = if express == 0 { ordinary } else { express };
-        let writing = if ordinary == 0 { express } else { ordinary };
-        let many = |gateways: u32| gateways.saturating_sub(FEW_GATEWAYS);
-        let writes = (STRIPE_SLOT * stripes.saturating_sub(1)).max(WRITER_SLOT * many(writing));
+        let for_gateways = (express + ordinary).div_ceil(GATEWAYS_TO_A_BEAT);
+        let beats = stripes.div_ceil(STRIPES_TO_A_BEAT).max(for_gateways);
         Paces {
             folds: FOLD_SLOT * (FOLD_MESSAGES_PER_STRIPE * stripes + transacting),
-            writes: writes.min(LONGEST_WRITES),
-            proposals: PROPOSAL_SLOT * many(transacting),
-            stray_proposals: PROPOSAL_SLOT * many(express + ordinary),
-            progress: (LISTENER_SLOT * many(express + ordinary)).min(HEARTBEAT),
+            beat: BEAT * beats.clamp(1, MOST_BEATS),
         }
     }
 }
@@ -110,6 +99,6 @@ mod tests {
     #[test]
     fn ordinary_gateways_do_not_slow_the_transactions_of_express_ones() {
         let paces = |ordinary| Crowd { stripes: 8, express: 6, ordinary }.paces();
-        assert_eq!((paces(4).folds, paces(4).proposals), (paces(400).folds, paces(400).proposals));
+        assert_eq!(paces(4).folds, paces(400).folds);
     }
 }

@@ -2,6 +2,12 @@
 
 use std::time::Duration;
 
+/// Plain writes move on this beat, and so does all news that no transaction waits for. A stage that
+/// has been idle acts at once; a busy one acts at the next beat, on all that has gathered. Every
+/// machine takes the beat from its wall clock. So what a node has to say leaves in one wake-up and
+/// shares packets and syncs, and a write that has waited at one stage need not wait again at the next.
+pub const BEAT: Duration = Duration::from_millis(10);
+
 /// How often a role tells its peers that it is alive, and how far it has come.
 pub const HEARTBEAT: Duration = Duration::from_millis(100);
 

@@ -32,13 +32,8 @@ use self::places::{Place, Places};
 use crate::Witnesses;
 use crate::pacer::{self, Pacer};
 
-/// The least time between batches.
-const PACE: Duration = Duration::from_millis(7);
-/// The same while only a few small writes wait, and none for a regional ack. However small, a batch
-/// costs two dozen messages and eighteen syncs, with its block.
-const SPARSE_PACE: Duration = Duration::from_millis(20);
-const SPARSE_WRITES: usize = 16;
-const SPARSE_BYTES: usize = BATCH_BYTES / 4;
+/// Gateways send their writes on the beat. A batch is made this long after it, when they have come.
+const AFTER_BEAT: Duration = Duration::from_millis(3);
 /// Sessions are forgotten by log time. So while they are crowded, it is kept going with no writes.
 const IDLE_PACE: Duration = Duration::from_secs(5);
 /// How often a leader asks its witnesses for the time.
@@ -166,6 +161,8 @@ impl Lead {
 pub struct StripeLog {
     pub group: Group,
     pub witnesses: Witnesses,
+    /// A batch that is held back has several beats in hand, since the other regions are that far.
+    pub has_slack: bool,
     state: State,
     places: Places,
     acks: Acks,
@@ -185,6 +182,7 @@ impl StripeLog {
         let mut log = Self {
             group,
             witnesses,
+            has_slack: false,
             state,
             places,
             acks,
@@ -475,18 +473,19 @@ impl StripeLog {
     fn next_batch(&self) -> Instant {
         match &self.lead {
             _ if !self.group.has_room(UNCOMMITTED_BATCHES) => Instant::NEVER,
-            Some(lead) if !lead.queue.is_empty() => {
-                let is_little = lead.queue.len() < SPARSE_WRITES && lead.queue_bytes < SPARSE_BYTES;
-                let is_sparse = is_little && !self.acks.awaits_seal();
-                let pace = if is_sparse { SPARSE_PACE } else { PACE };
-                lead.batched_at + pace.max(self.paces.writes)
-            }
+            Some(lead) if !lead.queue.is_empty() => self.beat_after(lead.batched_at),
             Some(lead) if lead.is_probing => lead.batched_at,
             // A resend may want a regional ack for a write that is being held back.
-            Some(lead) if self.acks.awaits_seal() && !lead.was_urgent => lead.batched_at + PACE,
+            Some(lead) if self.acks.awaits_seal() && !lead.was_urgent => {
+                self.beat_after(lead.batched_at)
+            }
             Some(lead) if self.state.sessions.is_crowded() => lead.batched_at + IDLE_PACE,
             _ => Instant::NEVER,
         }
+    }
+
+    fn beat_after(&self, time: Instant) -> Instant {
+        time.next_beat_at(self.paces.beat, AFTER_BEAT)
     }
 
     fn batch(&mut self, now: Instant) {
@@ -505,6 +504,9 @@ impl StripeLog {
         let updates = lead.queue.drain(..count).collect();
         lead.was_urgent = self.acks.awaits_seal();
         self.group.propose(Batch { time: lead.time, updates }.pack(lead.measured, lead.was_urgent));
+        // The followers have no use for it until it is folded, so the news can go with the next.
+        let can_wait = self.has_slack && !lead.was_urgent;
+        self.group.put_off_news(if can_wait { self.beat_after(now) } else { now });
     }
 }
 

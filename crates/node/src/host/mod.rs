@@ -77,10 +77,10 @@ trait Tenant: Send + Sized + 'static {
 pub(crate) struct Clock(tokio::time::Instant);
 
 impl Clock {
-    /// Its zero is a whole second of the machine's clock, so that nodes that share a machine beat
-    /// together too, and each is woken once for the heartbeats of several.
+    /// Its zero is a whole second of the wall clock, so that all nodes beat together, as nearly as
+    /// their clocks agree. Nothing else is taken from that clock.
     pub(crate) fn start() -> Self {
-        let past_the_second = clock_gettime(ClockId::Monotonic).tv_nsec;
+        let past_the_second = clock_gettime(ClockId::Realtime).tv_nsec;
         Self(tokio::time::Instant::now() - Duration::from_nanos(past_the_second as u64))
     }
 

@@ -132,6 +132,8 @@ pub struct Group {
     comparison: Comparison,
     lead: Option<lead::Lead>,
     announced: Option<Holding>,
+    /// See [`Group::put_off_news`].
+    silent_until: Option<Instant>,
 }
 
 impl Group {
@@ -202,6 +204,7 @@ impl Group {
             comparison: Comparison::default(),
             lead: None,
             announced: None,
+            silent_until: None,
         }
     }
 
@@ -255,7 +258,8 @@ impl Group {
     }
 
     pub fn wake_at(&self) -> Instant {
-        if self.node.has_ready() { Instant::ZERO } else { self.timer.due() }
+        let news = self.silent_until.unwrap_or(Instant::NEVER);
+        if self.node.has_ready() { Instant::ZERO } else { self.timer.due().min(news) }
     }
 
     pub fn status(&self) -> GroupStatus {
@@ -329,7 +333,15 @@ impl Group {
         }
         self.claim_voucher(disk);
         self.adopt_disk(disk);
-        self.announce_holding(effects);
+        self.silent_until.take_if(|until| now >= *until);
+        if self.silent_until.is_none() {
+            self.announce_holding(effects);
+        }
+    }
+
+    /// Tells nobody what it holds before then, when that may share a packet with its next record.
+    pub fn put_off_news(&mut self, until: Instant) {
+        self.silent_until = Some(until);
     }
 
     /// Stores and sends what the library has produced. Call it again after proposing.

@@ -1,8 +1,7 @@
 //! The gateways that listen to this hub, and what each has yet to be told.
 //!
-//! Only a gateway that is meant for transactions hears of its verdicts at every fold. All other
-//! news is paced by the number of gateways, and spread over the heartbeat. Between heartbeats, each
-//! gateway is told it by [one hub alone](Wards).
+//! Every hub sends a gateway its verdicts at once. News with no verdict in it goes on the beat, and
+//! the hubs take a beat each in turn, so one that is silent costs only its own.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -13,12 +12,9 @@ use meridian_protocol::timing::HEARTBEAT;
 use meridian_protocol::{Boot, Bulletin, Denial, Effect, Message, Paces, Progress, SendTo, Ticket};
 
 use super::court::Court;
-use super::wards::Wards;
 
 /// A gateway not heard from for this long is forgotten.
 const LEASE: Duration = Duration::from_secs(1);
-/// The least time between reports of progress that carry no verdict.
-const QUIET_PACE: Duration = Duration::from_millis(10);
 /// How long a gateway is taken to be running transactions, after its last verdict.
 const ACTIVE_FOR: Duration = Duration::from_secs(5);
 /// So many gateways get their bulletins together, and the next as many this much earlier.
@@ -40,8 +36,10 @@ pub(super) struct Listeners {
     gateways: BTreeMap<u16, Listener>,
     /// Those that are meant for transactions.
     transacting: BTreeSet<Peer>,
-    pub(super) wards: Wards,
-    paces: Paces,
+    beat: Duration,
+    /// This hub's place among the region's, and how many they are.
+    lane: u32,
+    lanes: u32,
     bulletin: Option<Bulletin>,
     edition: (Boot, u64),
     wake_at: Instant,
@@ -54,8 +52,9 @@ impl Listeners {
             region,
             gateways: BTreeMap::new(),
             transacting: cluster.gateways_for(region, true).into_iter().collect(),
-            wards: Wards::new(cluster, me),
-            paces: Paces::of(cluster),
+            beat: Paces::of(cluster).beat,
+            lane: me.lane().map_or(0, |lane| lane.0.into()),
+            lanes: cluster.lanes().len() as u32,
             bulletin: None,
             edition: (boot, 0),
             wake_at: Instant::NEVER,
@@ -115,15 +114,15 @@ impl Listeners {
         self.edition.1 += u64::from(is_news);
         bulletin.edition = self.edition;
         let head = court.head();
+        let Self { beat, lane, lanes, .. } = *self;
         for (number, listener) in &mut self.gateways {
             let gateway = Peer::Gateway { region: self.region, number: *number };
             let is_due = is_news || now >= listener.next_bulletin;
             let (told, told_at) = listener.told;
             let tell_at = match listener.verdicts.is_empty() {
-                true if told == head || !self.wards.includes(now, gateway) => Instant::NEVER,
-                true => told_at + QUIET_PACE.max(self.paces.progress),
-                false if self.transacting.contains(&gateway) => now,
-                false => told_at + self.paces.stray_proposals,
+                true if told == head => Instant::NEVER,
+                true => (told_at + beat).next_beat_at(beat * lanes, beat * lane),
+                false => now,
             };
             if court.knows_head() && (is_due || now >= tell_at) {
                 listener.told = (head, now);

@@ -16,7 +16,6 @@ mod logs;
 pub(crate) mod shares;
 mod upkeep;
 mod usher;
-mod wards;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -156,7 +155,6 @@ impl Hub {
                 self.logs.sequencer.group.on_holding(from, holding)
             }
             (Peer::Hub { .. }, Message::Readiness(readiness)) => {
-                self.listeners.wards.on_health(now, from, readiness.health);
                 self.backlogs.on_readiness(now, from, readiness)
             }
             (Peer::Hub { .. }, Message::CheckTime(check)) => {

@@ -10,6 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use meridian_model::{Buckets, Cluster, FoldNumber, Index, Instant, Peer, StoreKind};
 use meridian_protocol::disk::TapeId;
+use meridian_protocol::timing::{BEAT, HEARTBEAT};
 use meridian_protocol::{Effect, Flow};
 use meridian_replication::{Decided, Publisher, Reel};
 
@@ -21,9 +22,6 @@ const CACHED: usize = 32;
 pub(crate) const CACHED_BYTES: usize = 8 << 20;
 /// What an empty record counts for against the size of one read.
 const RECORD_BYTES: usize = 512;
-/// Transactions read the key-value store. The others are fed less often, and so more cheaply,
-/// unless they say that a query is waiting.
-const RELAXED_PACE: Duration = Duration::from_millis(20);
 
 type Cache = VecDeque<((Index, Buckets), Bytes)>;
 
@@ -84,8 +82,14 @@ impl Reel for FeedReel<'_> {
         (self.shares.base(), self.fed.into())
     }
 
+    /// Transactions read the key-value store. The others are fed less often, and so more cheaply,
+    /// unless they say that a query is waiting.
     fn pace(&self, reader: Peer) -> Duration {
-        if is_urgent(reader) { Duration::ZERO } else { RELAXED_PACE }
+        match reader {
+            Peer::Store { kind: StoreKind::Kv, .. } => Duration::ZERO,
+            Peer::Store { kind: StoreKind::Archive, .. } => HEARTBEAT,
+            _ => 2 * BEAT,
+        }
     }
 
     fn read_for(&mut self, reader: Peer, first: Index, max_bytes: usize) -> Vec<Bytes> {

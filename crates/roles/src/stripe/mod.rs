@@ -51,6 +51,8 @@ const SHARE_BYTES: u64 = 1 << 10;
 /// Another region's batch is a round trip ahead of the block that names it. So it can wait this long
 /// to share the sync of one of this region's own, which spares the disk two syncs in three.
 const FOREIGN_LINGER: Duration = Duration::from_millis(15);
+/// With another region nearer than this, a block would catch its batches up, so they wait for nothing.
+const SLACK: Duration = Duration::from_millis(30);
 
 pub struct StripeReplica {
     cluster: Arc<Cluster>,
@@ -120,7 +122,7 @@ impl StripeReplica {
         let shares = Mirror::new(
             Tape::open(TapeId::Shares, &disk, budget.tail_bytes),
             Publisher::new(TapeId::Shares),
-            share_sources(&cluster, home, lane, &peers),
+            share_sources(&cluster, me, &peers),
         );
         let milestones = Milestones::recover(&shares.tape, cluster.regions().len());
         let start = milestones.restart_after(shares.tape.decided());
@@ -263,8 +265,12 @@ impl StripeReplica {
             let batches = mirror.tape.decided();
             if tape != TapeId::Shares && batches.head() > head {
                 let mut new = batches.between(head.max(batches.base()), batches.head());
-                let is_urgent = new.any(|batch| Batch::is_urgent(&batch));
-                self.disk.flush_by(if is_urgent { now } else { now + FOREIGN_LINGER });
+                if log.has_slack && !new.any(|batch| Batch::is_urgent(&batch)) {
+                    self.disk.flush_by(now + FOREIGN_LINGER);
+                } else {
+                    self.disk.hurry();
+                    self.reports.hurry_through(self.disk.so_far());
+                }
             }
         } else if tape == log.group.decided().offer().tape {
             publisher.requested(now, from, &flow);
@@ -274,6 +280,7 @@ impl StripeReplica {
     fn on_synced(&mut self, sync: SyncId, effects: &mut Vec<Effect>) {
         self.batches.log.group.on_synced(sync, effects);
         self.restock.on_synced(sync);
+        self.reports.on_synced(sync);
         for mirror in self.batches.mirrors.iter_mut().flatten().chain([&mut self.shares]) {
             mirror.tape.on_synced(sync);
         }
@@ -376,8 +383,11 @@ impl StripeReplica {
     fn heartbeat(&mut self, now: Instant, effects: &mut Vec<Effect>) {
         self.next_heartbeat = now.next_beat(HEARTBEAT);
         self.links.heartbeat(now, effects);
-        self.reaches_abroad = replicas(&self.cluster, self.stripe, Lane(0))
-            .any(|peer| peer.region() != self.me.region() && self.links.round_trip(peer).is_some());
+        let abroad = replicas(&self.cluster, self.stripe, Lane(0))
+            .filter(|peer| peer.region() != self.me.region());
+        let nearest = abroad.filter_map(|peer| self.links.round_trip(peer)).min();
+        self.reaches_abroad = nearest.is_some();
+        self.batches.log.has_slack = nearest >= Some(SLACK);
         let to_hubs = self.links.to_most_of(hubs_of(&self.cluster, self.me.region()));
         self.batches.log.group.survey(&self.links, Inputs::from_groups([to_hubs].into_iter()));
         for mirror in self.batches.mirrors.iter_mut().flatten().chain([&mut self.shares]) {

@@ -1,5 +1,7 @@
 //! Whom a stripe replica deals with, and from which of them it would rather take each tape.
 
+use std::collections::BTreeSet;
+
 use meridian_model::{Cluster, Lane, Peer, Region, Stripe};
 use meridian_replication::Source;
 
@@ -41,15 +43,69 @@ pub(super) fn batch_source(peer: Peer, home: Region, origin: Region) -> Source {
     }
 }
 
-/// Shares come from the nearest judge. Other replicas keep them for longer than judges do.
-pub(super) fn share_sources(
-    cluster: &Cluster,
-    home: Region,
-    lane: Lane,
-    peers: &[Peer],
-) -> Vec<Source> {
+/// Shares come from a judge. Other replicas keep them for longer than judges do.
+pub(super) fn share_sources(cluster: &Cluster, me: Peer, peers: &[Peer]) -> Vec<Source> {
+    let (home, lane) = (me.region(), feeding_hub(cluster, me));
     let hubs =
         lanes_from(cluster, lane).map(|lane| Source::ranked(Peer::Hub { region: home, lane }, 0));
     let replica = |peer: &Peer| Source::ranked(*peer, if peer.region() == home { 1 } else { 2 });
     hubs.chain(peers.iter().map(replica)).collect()
+}
+
+/// The hub that sends a replica its shares. A stripe's replicas each have a different one, so that a
+/// hub which stalls holds up only one copy of a shard. Within that, a machine's replicas have the
+/// same one, whose shares of a fold then come in one packet: its own, or else the next in turn.
+fn feeding_hub(cluster: &Cluster, me: Peer) -> Lane {
+    let is_replica =
+        |peer: &Peer| matches!(peer, Peer::Stripe { .. }) && peer.region() == me.region();
+    let machines: BTreeSet<_> =
+        cluster.peers().filter(is_replica).map(|it| cluster.host(it)).collect();
+    let mut taken = Vec::new();
+    for lane in cluster.lanes().take_while(|lane| Some(*lane) <= me.lane()) {
+        let machine = cluster.host(me.in_lane(lane));
+        let own = hubs_of(cluster, me.region()).position(|hub| cluster.host(hub) == machine);
+        let wanted = own.unwrap_or(machines.range(..machine).count() % cluster.lanes().len());
+        let free = lanes_from(cluster, Lane(wanted as u8)).find(|hub| !taken.contains(hub));
+        taken.extend(free);
+    }
+    taken.pop().expect("there is a hub for each replica")
+}
+
+#[cfg(test)]
+mod tests {
+    use meridian_model::ClusterId;
+    use meridian_model::cluster::{ClusterFile, Node, RoleName};
+
+    use super::*;
+
+    /// As many stripes as workers, each on three that are `step` apart.
+    fn ring(workers: u16, step: u16) -> Cluster {
+        let mut file = ClusterFile::compact(ClusterId(1), &["east"], 3, workers);
+        for node in &mut file.nodes {
+            node.roles.retain(|role| !matches!(role, RoleName::Stripe(_)));
+        }
+        file.nodes.extend((0..workers).map(|at| Node {
+            name: format!("worker-{at}"),
+            region: "east".into(),
+            roles:
+                (0..3).map(|nth| RoleName::Stripe(Stripe((at + nth * step) % workers))).collect(),
+            ..Node::default()
+        }));
+        Cluster::new(file).unwrap()
+    }
+
+    #[test]
+    fn a_stripe_is_fed_by_every_hub_and_a_machine_by_few() {
+        for (workers, step, most_packets) in [(7, 1, 10), (8, 1, 11), (9, 1, 9), (9, 3, 27)] {
+            let (cluster, mut packets) = (ring(workers, step), BTreeSet::new());
+            for stripe in cluster.stripes() {
+                let fed = replicas(&cluster, stripe, Lane(0))
+                    .map(|replica| (feeding_hub(&cluster, replica), cluster.host(replica)));
+                let fed: BTreeSet<_> = fed.collect();
+                assert!(fed.iter().map(|(hub, _)| *hub).eq(cluster.lanes()), "{fed:?}");
+                packets.extend(fed);
+            }
+            assert!(packets.len() <= most_packets, "{workers} workers: {packets:?}");
+        }
+    }
 }

@@ -1,17 +1,13 @@
 //! Tells the region's hubs what a stripe replica holds, with as few messages as will do.
 //!
-//! Every hub hears from every replica once a heartbeat. News goes at once only to those that are
-//! waiting for it: lengths to the sequencer's leader, and holdings to the hub in the same lane. The
-//! other hubs hear of holdings soon enough to go round their own lane's replica if that one stalls.
-
-use std::time::Duration;
+//! Every hub hears from every replica once a heartbeat. Lengths go at once to the sequencer's
+//! leader, which is waiting for them. A batch from abroad is a round trip ahead of its block, so
+//! news of that goes on every other beat, in one packet with that of the machine's other replicas.
 
 use meridian_model::{BatchNumber, Cluster, Epoch, Instant, Lane, Peer, Region};
+use meridian_protocol::disk::SyncId;
+use meridian_protocol::timing::BEAT;
 use meridian_protocol::{Effect, Message, Report, SendTo};
-
-/// Well within the round trip by which a batch is ahead of its block. Reports go on the beat, so
-/// that those of one machine's replicas travel together.
-const OTHER_LANES_PACE: Duration = Duration::from_millis(20);
 
 #[derive(Debug)]
 pub(super) struct Reports {
@@ -20,14 +16,25 @@ pub(super) struct Reports {
     /// For each lane, whether its hub leads the sequencer.
     hub_leads: Vec<bool>,
     last: Option<Report>,
-    /// When the other lanes are to hear of holdings that they have yet to.
-    others_due: Instant,
+    /// When all the hubs are to hear of holdings that they have yet to.
+    due: Instant,
+    /// Through this sync, its own lane's hub hears of them at once.
+    hurried: Option<SyncId>,
+    synced: SyncId,
 }
 
 impl Reports {
     pub(super) fn new(cluster: &Cluster, region: Region, lane: Lane) -> Self {
         let hub_leads = vec![false; cluster.lanes().len()];
-        Self { region, lane, hub_leads, last: None, others_due: Instant::NEVER }
+        Self {
+            region,
+            lane,
+            hub_leads,
+            last: None,
+            due: Instant::NEVER,
+            hurried: None,
+            synced: SyncId::default(),
+        }
     }
 
     pub(super) fn heard(&mut self, from: Peer, leads: bool) {
@@ -36,6 +43,15 @@ impl Reports {
         {
             self.hub_leads[lane.index()] = leads;
         }
+    }
+
+    /// A fold may be waiting for the batches that this sync makes durable.
+    pub(super) fn hurry_through(&mut self, sync: SyncId) {
+        self.hurried = Some(sync);
+    }
+
+    pub(super) fn on_synced(&mut self, sync: SyncId) {
+        self.synced = sync;
     }
 
     pub(super) fn tick(
@@ -49,27 +65,29 @@ impl Reports {
         let state = |report: &Report| {
             (report.leads, report.room, report.is_strained, report.length.turnovers)
         };
-        let for_all = is_heartbeat || state(last) != state(&report) || now >= self.others_due;
+        let for_all = is_heartbeat || state(last) != state(&report) || now >= self.due;
         let has_grown =
             last.released != report.released || (report.awaits_seal && !last.awaits_seal);
         let for_sequencer = report.leads.is_some() && has_grown;
         let holds_more = !self.held_abroad(last).eq(self.held_abroad(&report));
+        let for_lane = holds_more && self.hurried.is_some();
+        self.hurried.take_if(|sync| *sync <= self.synced);
         for (lane, leads) in (0..).map(Lane).zip(&self.hub_leads) {
-            if for_all || (for_sequencer && *leads) || (holds_more && lane == self.lane) {
+            if for_all || (for_sequencer && *leads) || (for_lane && lane == self.lane) {
                 let hub = Peer::Hub { region: self.region, lane };
                 effects.send(hub, Message::Report(report.clone()));
             }
         }
         if for_all {
-            self.others_due = Instant::NEVER;
-        } else if holds_more && self.hub_leads.len() > 1 {
-            self.others_due = self.others_due.min(now.next_beat(OTHER_LANES_PACE));
+            self.due = Instant::NEVER;
+        } else if holds_more {
+            self.due = self.due.min(now.next_beat(2 * BEAT));
         }
         self.last = Some(report);
     }
 
     pub(super) fn wake_at(&self) -> Instant {
-        self.others_due
+        self.due
     }
 
     fn held_abroad(&self, report: &Report) -> impl Iterator<Item = (Epoch, BatchNumber)> {

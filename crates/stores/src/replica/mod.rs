@@ -59,7 +59,7 @@ pub struct Replica {
     importer: Arc<Importer>,
     follower: Follower,
     /// The last record that had arrived when it last asked for the next in a hurry. It is `None` if
-    /// it never does that: a key-value store's feed is prompt anyway, and the others' need not be.
+    /// it never does that: a key-value store's feed is prompt anyway, and a stream's readers always wait.
     hurried_after: Option<Index>,
     backlog: Backlog,
     applied: Mark,
@@ -160,7 +160,8 @@ impl Replica {
             siblings,
             importer: Arc::new(Importer::new(recipes, cluster.shard_buckets(kind, shard))),
             follower,
-            hurried_after: (kind == StoreKind::Index).then_some(Index::ZERO),
+            hurried_after: matches!(kind, StoreKind::Index | StoreKind::Archive)
+                .then_some(Index::ZERO),
             backlog: Backlog::after(store.applied()),
             applied: store.applied(),
             saved: store.saved(),
