@@ -5,6 +5,7 @@
 //!
 //! A point read is one call to the kernel, for one block. The page cache is the only cache.
 
+use std::cell::RefCell;
 use std::ops::ControlFlow;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -14,6 +15,7 @@ use bytes::Bytes;
 use meridian_model::{Position, codec};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
+use zstd::bulk::Decompressor;
 
 use super::block::Probe;
 use super::summary::{Site, Summary, ends_early};
@@ -146,6 +148,8 @@ impl Table {
         stored: &'a [u8],
         buffer: &'a mut Vec<u8>,
     ) -> Result<&'a [u8], StoreError> {
+        // A new one asks the processor what it can do, which is slow in a virtual machine.
+        thread_local!(static ZSTD: RefCell<Decompressor<'static>> = RefCell::default());
         let damaged = || self.shelf.damaged(self.label.number);
         if !site.holds(stored) {
             return Err(damaged());
@@ -153,7 +157,8 @@ impl Table {
             return Ok(stored);
         }
         buffer.resize(site.plain_bytes, 0);
-        zstd::bulk::decompress_to_buffer(stored, &mut buffer[..]).map_err(|_| damaged())?;
+        ZSTD.with_borrow_mut(|zstd| zstd.decompress_to_buffer(stored, &mut buffer[..]))
+            .map_err(|_| damaged())?;
         Ok(buffer)
     }
 
