@@ -111,7 +111,7 @@ impl Tape {
 
     /// Whether its disk is so far behind that it should take nothing more.
     pub fn is_clogged(&self) -> bool {
-        self.synced < self.head && self.tail_bytes > self.tail_limit + UNSYNCED_BYTES
+        self.synced < self.head && self.tail_bytes > self.tail_limit.saturating_add(UNSYNCED_BYTES)
     }
 
     /// The whole tape, for one that only ever holds final records.
