@@ -49,7 +49,7 @@ impl KeyHash {
 }
 
 /// The buckets from `start` up to, but not including, `end`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Buckets {
     pub start: u16,
     pub end: u16,

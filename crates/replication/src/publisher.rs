@@ -196,6 +196,10 @@ impl Publisher {
         self.cursors.iter().filter(|(_, cursor)| cursor.is_strained).map(|(reader, _)| *reader)
     }
 
+    pub fn followers(&self) -> impl Iterator<Item = Peer> {
+        self.cursors.keys().copied()
+    }
+
     pub fn wake_at(&self) -> Instant {
         self.wake_at
     }

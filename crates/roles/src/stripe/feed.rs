@@ -3,7 +3,7 @@
 //! The feed is not stored. It is put together on demand from the shares and the batches, so a
 //! store that is twenty minutes behind reads the same records as one that is level.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -17,27 +17,35 @@ use meridian_replication::{Decided, Publisher, Reel};
 use super::Batches;
 use super::splice::splice;
 
-/// The latest records are kept, since shards of different kinds often cover the same buckets.
-const CACHED: usize = 32;
+/// The latest records are kept, for the stores that are fed less often.
+const CACHED: usize = 256;
 pub(crate) const CACHED_BYTES: usize = 8 << 20;
 /// What an empty record counts for against the size of one read.
 const RECORD_BYTES: usize = 512;
 
-type Cache = VecDeque<((Index, Buckets), Bytes)>;
+#[derive(Default)]
+struct Cache {
+    records: BTreeMap<(Index, Buckets), Bytes>,
+    bytes: usize,
+}
 
 pub(super) struct Feed {
     cluster: Arc<Cluster>,
     publisher: Publisher,
+    /// Those of its readers.
+    shards: BTreeSet<Buckets>,
     cache: Cache,
 }
 
 impl Feed {
     pub(super) fn new(cluster: Arc<Cluster>) -> Self {
-        Self { cluster, publisher: Publisher::new(TapeId::Feed), cache: Cache::new() }
+        let (shards, cache) = Default::default();
+        Self { cluster, publisher: Publisher::new(TapeId::Feed), shards, cache }
     }
 
     pub(super) fn requested(&mut self, now: Instant, from: Peer, flow: &Flow) {
         self.publisher.requested(now, from, flow);
+        self.shards = self.publisher.followers().map(|it| buckets_of(&self.cluster, it)).collect();
     }
 
     pub(super) fn hurry(&mut self, reader: Peer) {
@@ -52,8 +60,12 @@ impl Feed {
         batches: &Batches,
         effects: &mut Vec<Effect>,
     ) {
-        let (cluster, cache) = (&*self.cluster, &mut self.cache);
-        self.publisher.tick(now, &mut FeedReel { cluster, cache, shares, fed, batches }, effects);
+        let Self { cluster, publisher, shards, cache } = self;
+        publisher.tick(
+            now,
+            &mut FeedReel { cluster, shards, cache, shares, fed, batches },
+            effects,
+        );
     }
 
     pub(super) fn is_strained(&self) -> bool {
@@ -71,6 +83,7 @@ fn is_urgent(reader: Peer) -> bool {
 
 struct FeedReel<'a> {
     cluster: &'a Cluster,
+    shards: &'a BTreeSet<Buckets>,
     cache: &'a mut Cache,
     shares: Decided<'a>,
     fed: FoldNumber,
@@ -93,10 +106,7 @@ impl Reel for FeedReel<'_> {
     }
 
     fn read_for(&mut self, reader: Peer, first: Index, max_bytes: usize) -> Vec<Bytes> {
-        let Peer::Store { kind, shard, .. } = reader else { unreachable!("only stores are fed") };
-        let buckets = self.cluster.shard_buckets(kind, shard);
-        let is_whole_stripe = self.cluster.shards(kind).len() == self.cluster.stripes().len();
-        let buckets = if is_whole_stripe { Buckets::ALL } else { buckets };
+        let buckets = buckets_of(self.cluster, reader);
         let (mut records, mut bytes) = (Vec::new(), 0);
         for fold in (first.0..=self.fed.0).map(Index) {
             let record = self.record(fold, buckets);
@@ -112,18 +122,37 @@ impl Reel for FeedReel<'_> {
 
 impl FeedReel<'_> {
     fn record(&mut self, fold: Index, buckets: Buckets) -> Bytes {
-        if let Some((_, record)) = self.cache.iter().rfind(|(key, _)| *key == (fold, buckets)) {
+        if let Some(record) = self.cache.records.get(&(fold, buckets)) {
             return record.clone();
         }
+        // The other readers are about to want a new fold too. An old one is for one that is behind.
+        let is_new = self.cache.records.last_key_value().is_none_or(|((last, _), _)| *last < fold);
+        let others = self.shards.iter().copied().filter(|other| is_new && *other != buckets);
+        let shards = Vec::from_iter([buckets].into_iter().chain(others));
         let share = self.shares.get(fold).expect("the feed lies within the shares");
-        let record = splice(&share, |run| self.batches.in_run(run).collect(), buckets);
-        let mut bytes = record.len() + self.cache.iter().map(|(_, it)| it.len()).sum::<usize>();
-        while (self.cache.len() == CACHED || bytes > CACHED_BYTES)
-            && let Some((_, oldest)) = self.cache.pop_front()
-        {
-            bytes -= oldest.len();
-        }
-        self.cache.push_back(((fold, buckets), record.clone()));
-        record
+        let batches = |run: &_| self.batches.in_run(run).collect();
+        let records = splice(&share, batches, &shards, CACHED_BYTES);
+        let wanted = records[0].clone();
+        shards.into_iter().zip(records).for_each(|(shard, it)| self.cache.keep(fold, shard, it));
+        wanted
     }
+}
+
+impl Cache {
+    fn keep(&mut self, fold: Index, shard: Buckets, record: Bytes) {
+        self.bytes += record.len();
+        self.records.insert((fold, shard), record);
+        while (self.records.len() > CACHED || self.bytes > CACHED_BYTES)
+            && let Some((_, oldest)) = self.records.pop_first()
+        {
+            self.bytes -= oldest.len();
+        }
+    }
+}
+
+/// Which of its stripe's writes a store takes.
+fn buckets_of(cluster: &Cluster, reader: Peer) -> Buckets {
+    let Peer::Store { kind, shard, .. } = reader else { unreachable!("only stores are fed") };
+    let is_whole_stripe = cluster.shards(kind).len() == cluster.stripes().len();
+    if is_whole_stripe { Buckets::ALL } else { cluster.shard_buckets(kind, shard) }
 }

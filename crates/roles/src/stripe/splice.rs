@@ -1,7 +1,9 @@
-//! Makes a record of the feed out of a share and its batches.
+//! Makes the records of the feed out of a share and its batches.
 //!
-//! Every write passes through here once for each store, so its bytes go straight from one encoding
-//! into the other. The test has the obvious way, which decodes both.
+//! Every write passes through here, so it is decoded once for all the shards, and its bytes go
+//! straight from one encoding into the other. The test has the obvious way, which decodes both.
+
+use std::cell::LazyCell;
 
 use bytes::Bytes;
 use meridian_model::codec::{self, Raw};
@@ -44,32 +46,44 @@ struct RawWrite<'a> {
 
 type Piece<'a> = (Heading<'a>, RawWrite<'a>);
 
-/// The encoding of the `FeedBatch` for a shard that has `buckets`.
+/// The encoding of the `FeedBatch` for each of `shards`: the first, and as many more as fit in `most_bytes`.
 pub(super) fn splice(
     share: &[u8],
     batches: impl Fn(&Run) -> Vec<Bytes>,
-    buckets: Buckets,
-) -> Bytes {
+    shards: &[Buckets],
+    most_bytes: usize,
+) -> Vec<Bytes> {
     let RawShare { after, through, time, runs, entries, import, .. } =
         codec::decode(share).expect("a tape holds records of one type");
     let batches: Vec<Vec<Bytes>> = runs.iter().map(batches).collect();
-    let is_mine = |(_, write): &Piece<'_>| {
-        buckets == Buckets::ALL || buckets.contains(Bucket::of_bytes(write.entity.0))
-    };
     let mut pieces = Vec::with_capacity(runs.iter().map(|run| run.growth.writes() as usize).sum());
     for (run, batches) in runs.iter().zip(&batches) {
         let updates = batches.iter().flat_map(|batch| Batch::open(batch).1);
         let piece = |(position, update)| plain(Position(position), run.origin.region, update);
-        pieces.extend((run.first.0..).zip(updates).map(piece).filter(is_mine));
+        pieces.extend((run.first.0..).zip(updates).map(piece));
     }
     for (heading, writes) in entries {
-        pieces.extend(writes.into_iter().map(|write| (heading, write)).filter(is_mine));
+        pieces.extend(writes.into_iter().map(|write| (heading, write)));
     }
     pieces.sort_by_key(|(heading, _)| heading.position);
 
+    let buckets =
+        LazyCell::new(|| Vec::from_iter(pieces.iter().map(|it| Bucket::of_bytes(it.1.entity.0))));
+    let cut = |shard: &Buckets| {
+        let is_mine = |(at, _): &(usize, _)| *shard == Buckets::ALL || shard.contains(buckets[*at]);
+        let mine = pieces.iter().enumerate().filter(is_mine).map(|(_, piece)| piece);
+        encode((after, through, time, import), &Vec::from_iter(mine))
+    };
+    let fitting = most_bytes / (FRAMING_BYTES + pieces.iter().map(size).sum::<usize>());
+    shards.iter().take(fitting.max(1)).map(cut).collect()
+}
+
+/// `start` is all of a `FeedBatch` but its entries.
+fn encode(start: impl Serialize, pieces: &[&Piece<'_>]) -> Bytes {
     let entries = pieces.chunk_by(|a, b| a.0.position == b.0.position);
-    let mut record = Vec::with_capacity(FRAMING_BYTES + pieces.iter().map(size).sum::<usize>());
-    codec::encode_into(&(after, through, time, import, entries.clone().count()), &mut record);
+    let mut record =
+        Vec::with_capacity(FRAMING_BYTES + pieces.iter().copied().map(size).sum::<usize>());
+    codec::encode_into(&(start, entries.clone().count()), &mut record);
     for entry in entries {
         codec::encode_into(&(entry[0].0, entry.len()), &mut record);
         entry.iter().for_each(|(_, write)| codec::encode_into(write, &mut record));
@@ -134,7 +148,12 @@ mod tests {
             import: Some("recipe".into()),
             ..Share::default()
         };
-        for buckets in [Buckets::ALL, Buckets::part(0, 2), Buckets::part(5, 9)] {
+        let shards = [Buckets::part(0, 2), Buckets::ALL, Buckets::part(5, 9)];
+        let batches = |run: &Run| vec![batch(run.first.0), Bytes::new(), batch(run.first.0 + 5)];
+        let [first, all] =
+            [0, 1 << 20].map(|bytes| splice(&codec::encode(&share), batches, &shards, bytes));
+        assert_eq!((&first[..], all.len()), (&all[..1], shards.len()));
+        for (buckets, spliced) in shards.into_iter().zip(all) {
             let plain = (10..20).chain(21..31).map(|n| entry(n, vec![write(n)]));
             let mut entries: Vec<Entry> = plain.chain(share.entries.clone()).collect();
             entries
@@ -143,9 +162,6 @@ mod tests {
             entries.retain(|entry| !entry.writes.is_empty());
             entries.sort_by_key(|entry| entry.position);
             let Share { after, through, time, import, .. } = share.clone();
-            let batches =
-                |run: &Run| vec![batch(run.first.0), Bytes::new(), batch(run.first.0 + 5)];
-            let spliced = splice(&codec::encode(&share), batches, buckets);
             assert_eq!(
                 spliced,
                 codec::encode(&FeedBatch { after, through, time, import, entries })
