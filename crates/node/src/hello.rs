@@ -24,7 +24,7 @@ pub struct Hello {
 }
 
 /// Which of the messages between two nodes a connection is for.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Channel {
     pub(crate) from: Seat,
     pub(crate) to: Seat,

@@ -11,6 +11,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use foldhash::HashMap;
 use meridian_front::Balancer;
 use meridian_model::{Cluster, Peer, StoreKind};
 use rustix::time::{ClockId, clock_gettime};
@@ -36,7 +37,7 @@ const FEW_CORES: usize = 4;
 /// How often the load on a gateway's own thread is looked at.
 const BALANCE_EVERY: Duration = Duration::from_millis(100);
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(crate) enum Seat {
     /// Client connections. The first also has the gateway; and on a node of one core, every role.
     Front(usize),
@@ -113,7 +114,8 @@ impl Seat {
 
 /// The threads of one node. They last as long as the process.
 pub(crate) struct Threads {
-    seats: BTreeMap<Peer, Seat>,
+    /// Every role in the cluster, with its node. Each message is looked up here.
+    seats: HashMap<Peer, (usize, Seat)>,
     running: BTreeMap<Seat, Handle>,
 }
 
@@ -130,12 +132,18 @@ impl Threads {
                 spawn_thread(&seat.name(), move || runtime.block_on(std::future::pending()));
             }
         }
-        Ok(Self { seats, running })
+        let locate = |(peer, seat)| Some((peer, (cluster.host(peer)?, seat)));
+        Ok(Self { seats: seats.into_iter().filter_map(locate).collect(), running })
     }
 
     /// Of any role in the cluster.
     pub(crate) fn seat(&self, peer: Peer) -> Seat {
-        self.seats[&peer]
+        self.seats[&peer].1
+    }
+
+    /// The node and the seat of a role, if there is such a one.
+    pub(crate) fn locate(&self, peer: Peer) -> Option<(usize, Seat)> {
+        self.seats.get(&peer).copied()
     }
 
     /// Of one of this node's seats.

@@ -18,6 +18,7 @@ use bytes::Buf;
 use meridian_trust::Stream;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::sync::Notify;
+use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::Transport;
@@ -81,20 +82,37 @@ impl Line {
     }
 
     pub(super) async fn serve(
-        &self,
-        mut stream: Stream,
-        link: &Link,
+        self: &Arc<Self>,
+        stream: Stream,
+        link: &Arc<Link>,
         node: &Arc<Transport>,
+    ) -> Ending {
+        // Frames have a task of their own, so that none of the timers here or above is polled for
+        // each of them. The set ends that task when it is dropped.
+        let mut carrying = JoinSet::new();
+        carrying.spawn(Arc::clone(self).carry(stream, Arc::clone(link), Arc::clone(node)));
+        tokio::select! {
+            // If this process was paused, an answer and its deadline are both waiting. Sockets are
+            // polled before timers, so the answer is read first.
+            biased;
+            Some(Ok(ending)) = carrying.join_next() => ending,
+            () = self.outlast_silences(link, node) => Ending::lost("it has gone silent"),
+            never = self.remind() => match never {},
+        }
+    }
+
+    async fn carry(
+        self: Arc<Self>,
+        mut stream: Stream,
+        link: Arc<Link>,
+        node: Arc<Transport>,
     ) -> Ending {
         stream.delay_acks();
         let (reader, writer) = tokio::io::split(stream);
         tokio::select! {
-            // If this process was paused, an answer and its deadline are both waiting.
             biased;
-            Err(error) = self.write(writer, link, node) => error.into(),
-            Err(ending) = self.read(reader, link.way.host, node) => ending,
-            () = self.outlast_silences(link, node) => Ending::lost("it has gone silent"),
-            never = self.remind() => match never {},
+            Err(error) = self.write(writer, &link, &node) => error.into(),
+            Err(ending) = self.read(reader, link.way.host, &node) => ending,
         }
     }
 
@@ -217,7 +235,8 @@ async fn share_the_seat(bytes: usize) {
 
 fn admit(envelope: Envelope, host: usize, node: &Transport) -> Result<()> {
     let Envelope { from, to, message, bytes } = envelope;
-    ensure!(node.cluster.host(from) == Some(host), "it spoke for {from}, which it does not run");
+    let is_its = node.threads.locate(from).is_some_and(|(at, _)| at == host);
+    ensure!(is_its, "it spoke for {from}, which it does not run");
     let inbox = node.inboxes.get(&to);
     inbox.with_context(|| format!("{to} does not run here"))?.deliver(from, message, bytes);
     Ok(())

@@ -159,7 +159,7 @@ impl Link {
 
     /// Serves a connection that the other node has dialled.
     pub(super) async fn accept(
-        &self,
+        self: &Arc<Self>,
         stream: Stream,
         process: u64,
         node: &Arc<Transport>,

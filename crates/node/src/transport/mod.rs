@@ -22,6 +22,7 @@ use std::io;
 use std::sync::{Arc, RwLock, RwLockReadGuard};
 use std::time::Duration;
 
+use foldhash::HashMap;
 use meridian_model::{Cluster, Peer};
 use meridian_protocol::Message;
 use meridian_trust::Keyring;
@@ -53,7 +54,7 @@ pub(crate) struct Transport {
     pub(crate) keyring: Option<Arc<Keyring>>,
     pub(crate) inboxes: BTreeMap<Peer, Arc<Inbox>>,
     pub(crate) threads: Threads,
-    links: RwLock<BTreeMap<Way, Arc<Link>>>,
+    links: RwLock<HashMap<Way, Arc<Link>>>,
     sending: Arc<Backlog>,
     receiving: Pool,
     /// With this many strangers yet to say hello, others wait in the kernel's queue.
@@ -62,7 +63,7 @@ pub(crate) struct Transport {
 }
 
 /// What the messages on one link have in common.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
 struct Way {
     host: usize,
     channel: Channel,
@@ -96,13 +97,13 @@ impl Transport {
 
     pub(crate) fn send(self: &Arc<Self>, from: Peer, to: Peer, message: Message) {
         // An address may have come from the network, so one that names nobody is not a bug.
-        let Some(host) = self.cluster.host(to) else { return };
+        let Some((host, seat)) = self.threads.locate(to) else { return };
         if host == self.me {
             self.traffic.local_messages.inc();
             self.inboxes[&to].deliver(from, message, 0);
         } else {
-            let seat = |peer| self.threads.seat(peer);
-            let channel = Channel { from: seat(from), to: seat(to), is_bulk: message.is_bulk() };
+            let channel =
+                Channel { from: self.threads.seat(from), to: seat, is_bulk: message.is_bulk() };
             self.link(Way { host, channel }).push(from, to, &message);
         }
     }
@@ -112,7 +113,7 @@ impl Transport {
         self.links().values().map(|link| link.queued_bytes()).sum()
     }
 
-    fn links(&self) -> RwLockReadGuard<'_, BTreeMap<Way, Arc<Link>>> {
+    fn links(&self) -> RwLockReadGuard<'_, HashMap<Way, Arc<Link>>> {
         self.links.read().expect("a panic stops the process")
     }
 
