@@ -1,94 +1,103 @@
-//! Flow control: a sender may have outstanding what its receiver finishes within a **horizon**.
+//! Flow control: the rate at which a sender may add work to the log.
 //!
-//! Only finished work renews credit. With no queue on the path, work comes back sooner than the
-//! horizon, so the window grows. At the bottleneck's speed it stops growing, and by Little's law
-//! the queue there is the horizon less the round trip. That holds for a machine of any speed, which
-//! no window in bytes could do. A class of work with a shorter horizon gives way to one with a longer.
+//! Every stage says how long its **queue** is: the age of the oldest work that it has been given and
+//! has not finished. Time on a wide-area link is no part of that. A sender's **credit** is what it has
+//! been using, with more while the queue is shorter than its **window**, and less while it is longer.
+//! All senders go by the same queues, so the one with the smallest window gives way first.
+//!
+//! Credit is a rate, and not a count of bytes in flight, because the way to a store and back is ten
+//! times as long as the queue that a transaction can afford. See `journal/flow-control.md`.
 
 use std::time::Duration;
 
 use meridian_model::Instant;
 
-/// The receiver's speed is averaged over about this long.
-const MEMORY: Duration = Duration::from_millis(250);
+use crate::timing::HEARTBEAT;
 
-/// Amounts are in whatever unit the sender likes.
-#[derive(Clone, Copy, Debug, Default)]
+/// The windows.
+pub const BACKLOG: Duration = Duration::from_millis(10);
+pub const WRITES: Duration = Duration::from_millis(20);
+pub const READS: Duration = Duration::from_millis(100);
+pub const TRANSACTIONS: Duration = Duration::from_millis(200);
+
+/// What is past the window is drained in this long. Any faster, and the rate would swing: it takes a
+/// third of a second for a change to be heard of.
+const DRAIN: Duration = Duration::from_millis(500);
+/// Use is averaged over this long, so that a hiccup is soon made up.
+const AVERAGE: Duration = Duration::from_millis(800);
+/// What a sender may use on top of its average, as a share of that: the least, and the most that it
+/// can save up. Past that, headroom grows only while all of it is used.
+const HEADROOM: (f64, f64) = (0.02, 0.4);
+/// Each heartbeat with no queue past the window. One with such a queue halves it.
+const HEADROOM_GROWTH: f64 = 1.1;
+/// This much of the rate may be spent at once.
+const BURST: Duration = Duration::from_millis(25);
+
+/// A token bucket, in whatever unit its owner spends.
+#[derive(Clone, Debug)]
 pub struct Credit {
-    outstanding: u64,
-    /// What the receiver finished a second, as of `at`.
-    rate: f64,
-    at: Instant,
+    window: Duration,
+    per_s: f64,
+    used_per_s: f64,
+    headroom: f64,
+    /// What could be spent at that time. It is negative after an overdraft.
+    balance: (Instant, f64),
+    /// When it was last renewed, and what has been spent since.
+    spent: (Instant, f64),
 }
 
 impl Credit {
+    /// It has nothing until it is renewed.
+    pub fn new(window: Duration) -> Self {
+        let (balance, spent) = Default::default();
+        Self { window, per_s: 0.0, used_per_s: 0.0, headroom: HEADROOM.1, balance, spent }
+    }
+
+    /// Acts once a heartbeat, however often it is called. `least_per_s` is given whatever the queue.
+    /// Senders that are given the same come to equal shares.
+    pub fn renew(&mut self, now: Instant, queue: Duration, least_per_s: f64) {
+        let (renewed, spent) = self.spent;
+        if now < renewed.next_beat(HEARTBEAT) {
+            return;
+        }
+        let (balance, elapsed) = (self.balance(now), (now - renewed).max(HEARTBEAT / 2));
+        self.used_per_s +=
+            (spent / elapsed.as_secs_f64() - self.used_per_s) * HEARTBEAT.div_duration_f64(AVERAGE);
+        let most = if balance < self.burst() / 2.0 { f64::INFINITY } else { HEADROOM.1 };
+        let growth = if queue <= self.window { HEADROOM_GROWTH } else { 0.5 };
+        self.headroom = (self.headroom * growth).clamp(HEADROOM.0, most);
+        let room = (self.window.as_secs_f64() - queue.as_secs_f64()) / DRAIN.as_secs_f64();
+        self.per_s = self.used_per_s * (1.0 + self.headroom + room).max(0.0) + least_per_s;
+        (self.balance, self.spent) = ((now, balance), (now, 0.0));
+    }
+
+    pub fn per_s(&self) -> f64 {
+        self.per_s
+    }
+
+    pub fn available(&self, now: Instant) -> usize {
+        self.balance(now) as usize
+    }
+
     /// It may overdraw.
-    pub fn spend(&mut self, amount: u64) {
-        self.outstanding += amount;
+    pub fn spend(&mut self, now: Instant, amount: usize) {
+        self.balance = (now, self.balance(now) - amount as f64);
+        self.spent.1 += amount as f64;
     }
 
-    pub fn finish(&mut self, now: Instant, amount: u64) {
-        self.refund(amount);
-        (self.rate, self.at) = (self.rate(now) + amount as f64 / MEMORY.as_secs_f64(), now);
+    /// When any overdraft will have been paid off.
+    pub fn opens_at(&self) -> Instant {
+        let (at, balance) = self.balance;
+        Duration::try_from_secs_f64((-balance).max(0.0) / self.per_s)
+            .map_or(Instant::NEVER, |wait| at + wait)
     }
 
-    /// For work that was lost or given up, which says nothing of the receiver's speed.
-    pub fn refund(&mut self, amount: u64) {
-        self.outstanding -= amount;
+    fn balance(&self, now: Instant) -> f64 {
+        let (at, balance) = self.balance;
+        (balance + self.per_s * (now - at).as_secs_f64()).min(self.burst())
     }
 
-    pub fn outstanding(&self) -> u64 {
-        self.outstanding
-    }
-
-    /// What the receiver has lately finished in a second.
-    pub fn rate(&self, now: Instant) -> f64 {
-        self.rate * (-(now - self.at).div_duration_f64(MEMORY)).exp()
-    }
-
-    /// What may be spent now. `least` may be outstanding however little has been finished.
-    pub fn left(&self, now: Instant, horizon: Duration, least: u64) -> u64 {
-        let window = (self.rate(now) * horizon.as_secs_f64()) as u64 + least;
-        window.saturating_sub(self.outstanding)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use std::collections::VecDeque;
-
-    use super::*;
-
-    const ROUND_TRIP_MS: usize = 40;
-
-    /// Floods a receiver that can finish so much in each millisecond. Returns how much of that it
-    /// used in the tenth second, and its longest queue then, in milliseconds.
-    fn flood(capacity: u64, queue_ms: u64) -> (f64, u64) {
-        let horizon = Duration::from_millis(ROUND_TRIP_MS as u64 + queue_ms);
-        let (mut credit, mut acks) = (Credit::default(), VecDeque::from([0; ROUND_TRIP_MS]));
-        let (mut queued, mut finished, mut longest) = (0, 0, 0);
-        for ms in 0..10_000 {
-            let now = Instant::from_micros(ms * 1_000);
-            credit.finish(now, acks.pop_front().unwrap());
-            let sent = credit.left(now, horizon, 100);
-            credit.spend(sent);
-            let served = capacity.min(queued + sent);
-            queued = queued + sent - served;
-            acks.push_back(served);
-            if ms >= 9_000 {
-                (finished, longest) = (finished + served, longest.max(queued / capacity));
-            }
-        }
-        (finished as f64 / (1_000 * capacity) as f64, longest)
-    }
-
-    #[test]
-    fn a_receiver_of_any_speed_is_kept_busy_with_the_queue_that_the_horizon_allows() {
-        for capacity in [100, 10_000, 1_000_000] {
-            for queue_ms in [20, 100] {
-                let (used, longest) = flood(capacity, queue_ms);
-                assert!(used > 0.99 && longest.abs_diff(queue_ms) <= 2, "{used} and {longest}");
-            }
-        }
+    fn burst(&self) -> f64 {
+        self.per_s * BURST.as_secs_f64()
     }
 }

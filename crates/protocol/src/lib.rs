@@ -3,7 +3,7 @@
 //! A [`Role`] is a state machine with no IO of its own. A node hosts it with sockets, disks and
 //! timers; the simulator hosts the same code with fakes.
 
-mod credit;
+pub mod credit;
 pub mod disk;
 mod fitness;
 pub mod hop;
@@ -18,7 +18,6 @@ pub mod timing;
 mod trouble;
 pub mod turns;
 
-pub use credit::Credit;
 pub use fitness::{Advantage, Fitness, Obstacles};
 pub use message::{
     Appended, Ask, Asked, Bulletin, Denial, Findings, Flow, Health, Holding, Leader, Likeness,
