@@ -21,7 +21,7 @@ use std::time::Duration;
 use meridian_model::{BlockNumber, Instant, LogTime, Peer, Region};
 use meridian_protocol::records::Growth;
 use meridian_protocol::timing::SILENCE;
-use meridian_protocol::{Health, Readiness};
+use meridian_protocol::{Health, Readiness, credit};
 use meridian_replication::{Decided, Throttle};
 
 use crate::Outline;
@@ -104,7 +104,8 @@ impl Backlogs {
         let last = self.voters.get(&from);
         let level_at = (report.health == Health::Open).then_some(now);
         let level_at = level_at.or(last.and_then(|voter| voter.level_at));
-        let strained_since = (report.is_strained || report.health == Health::Behind)
+        let strained_since = (report.queue > credit::BACKLOG.mul_f64(2.3)
+            || report.health == Health::Behind)
             .then(|| last.and_then(|voter| voter.strained_since).unwrap_or(now));
         self.voters.insert(from, Voter { report, heard: now, level_at, strained_since });
         for region in (0..self.backlogs.len() as u8).map(Region) {
@@ -128,7 +129,7 @@ impl Backlogs {
     }
 
     /// What a voter said last, if that was lately.
-    pub(crate) fn readiness(&self, now: Instant, voter: Peer) -> Option<&Readiness> {
+    pub fn readiness(&self, now: Instant, voter: Peer) -> Option<&Readiness> {
         self.voters.get(&voter).filter(|it| now - it.heard < SILENCE).map(|it| &it.report)
     }
 

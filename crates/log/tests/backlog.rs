@@ -56,7 +56,7 @@ impl Leader {
             health: Health::Open,
             ready: vec![BlockNumber(0); 3],
             reach: Vec::new(),
-            is_strained: false,
+            queue: Duration::ZERO,
         };
         let reports = std::array::from_fn(|_| Some(report.clone()));
         let (backlogs, (folded, now)) = (Backlogs::new(3, 9), Default::default());
@@ -145,11 +145,11 @@ fn what_has_piled_up_is_folded_evenly_and_more_slowly_under_strain() {
     let mut leader = Leader::after_cut(60, BLOCKS);
     assert!(leader.speed_after(0) < 2.0, "it starts slowly");
     assert_eq!(leader.speed_after(2), 4.0);
-    leader.tell(0..2, |report| report.is_strained = true);
+    leader.tell(0..2, |report| report.queue = Duration::from_secs(1));
     assert_eq!(leader.speed_after(20), 1.25);
-    leader.tell(0..1, |report| report.is_strained = false);
+    leader.tell(0..1, |report| report.queue = Duration::ZERO);
     assert_eq!(leader.speed_after(6), 4.0, "one that is strained for long is passed over");
-    leader.tell(3..4, |report| report.is_strained = true);
+    leader.tell(3..4, |report| report.queue = Duration::from_secs(1));
     assert_eq!(leader.speed_after(1), 1.25);
 }
 

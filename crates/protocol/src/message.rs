@@ -312,8 +312,8 @@ pub struct Report {
     pub is_checked: bool,
     /// It has a working link to a replica of its stripe in another region.
     pub reaches_abroad: bool,
-    /// A key-value store that it feeds has more than it can do.
-    pub is_strained: bool,
+    /// The longest [queue](crate::credit) at a key-value store that it feeds, if it feeds any.
+    pub store_queue: Option<Duration>,
     pub room: Room,
 }
 
@@ -398,6 +398,8 @@ pub struct Progress {
     pub folded: Vec<BlockId>,
     /// See [`crate::records::Fold::closed`].
     pub closed: Vec<BlockId>,
+    /// Most lanes of the cluster have a [`Readiness::queue`] at least this long.
+    pub queue: Duration,
     pub verdicts: Vec<(Ticket, Result<Outcome, Denial>)>,
 }
 
@@ -428,8 +430,8 @@ pub struct Readiness {
     pub ready: Vec<BlockNumber>,
     /// And those that it could commit if it led, since a quorum that it reaches would take one too.
     pub reach: Vec<BlockNumber>,
-    /// A stripe replica in its lane, or a key-value store that one feeds, has more than it can do.
-    pub is_strained: bool,
+    /// The longest [queue](crate::credit) in its lane, from a ruling to a key-value store.
+    pub queue: Duration,
 }
 
 /// Which plain writes touched what the transactions of `fold` depend on? A judge asks as soon as it

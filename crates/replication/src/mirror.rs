@@ -52,12 +52,12 @@ impl Mirror {
     }
 
     pub fn tick(&mut self, now: Instant, effects: &mut Vec<Effect>) {
-        self.tick_after(now, self.tape.head(), effects);
+        self.tick_after(now, self.tape.synced(), effects);
     }
 
     /// Fetches no more than a window ahead of `used`.
     pub fn tick_after(&mut self, now: Instant, used: Index, effects: &mut Vec<Effect>) {
-        self.follower.tick(now, self.tape.head(), used.min(self.tape.synced()), effects);
+        self.follower.tick(now, self.tape.head(), used, effects);
         self.publisher.tick(now, &mut self.tape.decided(), effects);
     }
 

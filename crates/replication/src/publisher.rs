@@ -44,14 +44,15 @@ pub trait Reel {
 #[derive(Debug, Default)]
 struct Cursor {
     sent: Index,
-    /// The last index and the size of each message that the follower has not finished with.
-    in_flight: VecDeque<(Index, usize)>,
+    /// The last index, size and time of each message that the follower has not finished with.
+    in_flight: VecDeque<(Index, usize, Instant)>,
     in_flight_bytes: usize,
+    /// How old the first of those was when the follower was last heard.
+    queue: Duration,
     heard: Instant,
     spoke: Instant,
     /// The follower has said that it lacks something that was sent.
     lacking: bool,
-    is_strained: bool,
     rebased: Option<Instant>,
     meter: Option<Meter>,
     rests_until: Instant,
@@ -96,7 +97,7 @@ impl Cursor {
             if self.sent == head {
                 self.rests_until = now + reel.pace(reader);
             }
-            self.in_flight.push_back((self.sent, bytes));
+            self.in_flight.push_back((self.sent, bytes, now));
             self.in_flight_bytes += bytes;
             return Some(Flow::Records { first, records });
         }
@@ -156,12 +157,13 @@ impl Publisher {
                 });
                 if rewind || after > cursor.sent {
                     cursor.sent = after;
-                    cursor.in_flight.retain(|(last, _)| *last <= after);
+                    cursor.in_flight.retain(|(last, ..)| *last <= after);
                 }
-                cursor.in_flight.retain(|(last, _)| *last > done);
-                cursor.in_flight_bytes = cursor.in_flight.iter().map(|(_, bytes)| bytes).sum();
+                cursor.in_flight.retain(|(last, ..)| *last > done);
+                cursor.in_flight_bytes = cursor.in_flight.iter().map(|(_, bytes, _)| bytes).sum();
                 cursor.lacking = after < cursor.sent;
-                (cursor.heard, cursor.is_strained) = (now, is_strained);
+                cursor.queue = now - cursor.in_flight.front().map_or(now, |(.., sent)| *sent);
+                cursor.heard = now;
                 cursor.meter.iter_mut().for_each(|meter| meter.on_heard(now, is_strained));
             }
             Flow::Unfollow => drop(self.cursors.remove(&from)),
@@ -191,9 +193,10 @@ impl Publisher {
         self.crossed
     }
 
-    /// The followers that say that they are.
-    pub fn strained(&self) -> impl Iterator<Item = Peer> {
-        self.cursors.iter().filter(|(_, cursor)| cursor.is_strained).map(|(reader, _)| *reader)
+    /// Each follower's [queue](meridian_protocol::credit). Timed from here, it includes what waits in
+    /// sockets and for a busy thread; and for a follower abroad, the round trip.
+    pub fn queues(&self) -> impl Iterator<Item = (Peer, Duration)> {
+        self.cursors.iter().map(|(reader, cursor)| (*reader, cursor.queue))
     }
 
     pub fn followers(&self) -> impl Iterator<Item = Peer> {

@@ -71,7 +71,7 @@ impl Lone {
             held: vec![(Epoch(0), BatchNumber(held)); 3],
             is_checked: true,
             reaches_abroad: true,
-            is_strained: false,
+            store_queue: None,
             room: Room::Ample,
         };
         let replica = Peer::Stripe { region: HOME, stripe: Stripe(0), lane: Lane(0) };

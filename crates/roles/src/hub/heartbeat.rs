@@ -6,7 +6,9 @@ use std::time::Duration;
 use meridian_model::{Instant, Peer};
 use meridian_protocol::disk::TapeId;
 use meridian_protocol::timing::HEARTBEAT;
-use meridian_protocol::{Bulletin, Effect, Leader, Message, Offer, Readiness, SendTo, Standing};
+use meridian_protocol::{
+    Bulletin, Effect, Health, Leader, Message, Offer, Readiness, SendTo, Standing,
+};
 use meridian_replication::{Decided, Inputs};
 
 use super::health::Signs;
@@ -28,18 +30,37 @@ impl Hub {
             health: self.vitals.health(),
             ready: self.logs.ready.clone(),
             reach: self.shortfall.reach(),
-            is_strained: self.shares.is_strained() || self.lane.is_strained(now),
+            queue: self.lane_queue(now),
         };
         for hub in hubs(&self.cluster).filter(|hub| *hub != self.me && self.deals_with(*hub)) {
             effects.send(hub, Message::Offers { leads, tapes: tapes.clone() });
             effects.send(hub, Message::Readiness(readiness.clone()));
         }
         self.backlogs.on_readiness(now, self.me, readiness);
+        self.listeners.queue = self.cluster_queue(now);
         for replica in stripe_replicas(&self.cluster, self.me.region()) {
             let mut tapes = vec![Offer { tape: TapeId::Shares, ..rulings }];
             tapes.extend(self.sealed_of(replica).filter(|_| leads));
             effects.send(replica, Message::Offers { leads, tapes });
         }
+    }
+
+    /// See [`Readiness::queue`].
+    fn lane_queue(&self, now: Instant) -> Duration {
+        let local = self.shares.queues().filter(|(it, _)| it.region() == self.me.region());
+        let to_stores =
+            local.map(|(replica, queue)| queue.saturating_add(self.lane.store_queue(now, replica)));
+        to_stores.max().unwrap_or_default()
+    }
+
+    /// The median of the lanes' queues. So live traffic slows for no one store, machine or region, and
+    /// when it does slow, it does so in every region alike.
+    pub(super) fn cluster_queue(&self, now: Instant) -> Duration {
+        let heard = hubs(&self.cluster).filter_map(|hub| self.backlogs.readiness(now, hub));
+        let mut queues: Vec<Duration> =
+            heard.filter(|it| it.health == Health::Open).map(|it| it.queue).collect();
+        queues.sort_unstable();
+        queues.get(queues.len().saturating_sub(1) / 2).copied().unwrap_or_default()
     }
 
     /// Tells each part what the links are like, and each group what it would have to work with.

@@ -1,5 +1,7 @@
 //! What a hub knows of its region's stripe replicas.
 
+use std::time::Duration;
+
 use meridian_model::{BatchNumber, Cluster, Epoch, Instant, Lane, Origin, Peer, Region, Stripe};
 use meridian_protocol::planted::Bug;
 use meridian_protocol::records::{Growth, Length};
@@ -17,7 +19,7 @@ struct Replica {
     turnovers: u64,
     is_checked: bool,
     reaches_abroad: bool,
-    is_strained: bool,
+    store_queue: Option<Duration>,
     room: Room,
 }
 
@@ -54,10 +56,10 @@ impl LaneView {
     pub(super) fn on_report(&mut self, now: Instant, stripe: Stripe, lane: Lane, report: Report) {
         let leader = &mut self.leaders[stripe.index()];
         *leader = report.leads.map(|term| Leader { term, lane }).max(*leader);
-        let Report { held, length, is_checked, reaches_abroad, is_strained, room, .. } = report;
+        let Report { held, length, is_checked, reaches_abroad, store_queue, room, .. } = report;
         let (heard, turnovers) = (Some(now), length.turnovers);
         self.replicas[stripe.index()][lane.index()] =
-            Replica { heard, held, turnovers, is_checked, reaches_abroad, is_strained, room };
+            Replica { heard, held, turnovers, is_checked, reaches_abroad, store_queue, room };
     }
 
     /// Takes in how far each stripe is sealed. Returns whether a replica may have restarted, which
@@ -93,10 +95,14 @@ impl LaneView {
         &self.leaders
     }
 
-    /// Whether any replica in this hub's own lane says so.
-    pub(super) fn is_strained(&self, now: Instant) -> bool {
-        let mut own = self.replicas.iter().map(|stripe| &stripe[self.lanes[0].index()]);
-        own.any(|replica| replica.is_strained && replica.is_alive(now))
+    /// The queue at the key-value stores that a replica feeds. For one that feeds none, it is the
+    /// shortest that its neighbours know of.
+    pub(super) fn store_queue(&self, now: Instant, replica: Peer) -> Duration {
+        let Peer::Stripe { stripe, lane, .. } = replica else { return Duration::ZERO };
+        let replicas = &self.replicas[stripe.index()];
+        let queue = |replica: &Replica| replica.store_queue.filter(|_| replica.is_alive(now));
+        let shortest = || replicas.iter().filter_map(queue).min();
+        queue(&replicas[lane.index()]).or_else(shortest).unwrap_or_default()
     }
 
     /// For each stripe.
@@ -156,7 +162,7 @@ mod tests {
             held: vec![(Epoch(0), BatchNumber(7)); 3],
             is_checked: true,
             reaches_abroad: true,
-            is_strained: false,
+            store_queue: None,
             room: Room::Ample,
         };
         let to = Length { batches: BatchNumber(7), ..Length::default() };

@@ -40,6 +40,8 @@ pub(super) struct Listeners {
     /// This hub's place among the region's, and how many they are.
     lane: u32,
     lanes: u32,
+    /// See [`Progress::queue`].
+    pub(super) queue: Duration,
     bulletin: Option<Bulletin>,
     edition: (Boot, u64),
     wake_at: Instant,
@@ -55,6 +57,7 @@ impl Listeners {
             beat: Paces::of(cluster).beat,
             lane: me.lane().map_or(0, |lane| lane.0.into()),
             lanes: cluster.lanes().len() as u32,
+            queue: Duration::ZERO,
             bulletin: None,
             edition: (boot, 0),
             wake_at: Instant::NEVER,
@@ -135,6 +138,7 @@ impl Listeners {
                     fresh_from: court.fresh_from(),
                     folded: court.layout().folded.clone(),
                     closed: court.layout().closed.clone(),
+                    queue: self.queue,
                     verdicts: std::mem::take(&mut listener.verdicts),
                 };
                 effects.send(gateway, Message::Progress(progress));

@@ -155,7 +155,8 @@ impl Hub {
                 self.logs.sequencer.group.on_holding(from, holding)
             }
             (Peer::Hub { .. }, Message::Readiness(readiness)) => {
-                self.backlogs.on_readiness(now, from, readiness)
+                self.backlogs.on_readiness(now, from, readiness);
+                self.listeners.queue = self.cluster_queue(now);
             }
             (Peer::Hub { .. }, Message::CheckTime(check)) => {
                 let boot = self.merger.group.status().boot;

@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use meridian_model::{Cluster, FoldNumber, Index, Instant, Peer, Stripe, Write, codec};
@@ -52,8 +53,8 @@ impl Shares {
         self.publisher.tick(now, &mut reel, effects);
     }
 
-    pub(super) fn is_strained(&self) -> bool {
-        self.publisher.strained().next().is_some()
+    pub(super) fn queues(&self) -> impl Iterator<Item = (Peer, Duration)> {
+        self.publisher.queues()
     }
 
     pub(super) fn wake_at(&self) -> Instant {

@@ -68,8 +68,10 @@ impl Feed {
         );
     }
 
-    pub(super) fn is_strained(&self) -> bool {
-        self.publisher.strained().any(is_urgent)
+    /// Transactions do not wait for a copy in PostgreSQL.
+    pub(super) fn queue(&self) -> Option<Duration> {
+        let counts = |store: Peer| is_urgent(store) && self.cluster.postgres(store).is_none();
+        self.publisher.queues().filter(|(store, _)| counts(*store)).map(|(_, queue)| queue).max()
     }
 
     pub(super) fn wake_at(&self) -> Instant {

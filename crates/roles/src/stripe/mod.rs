@@ -375,7 +375,7 @@ impl StripeReplica {
             held: self.batches.mirrors.iter().filter(speaks).map(held).collect(),
             is_checked: log.group.is_checked(),
             reaches_abroad: self.reaches_abroad,
-            is_strained: self.feed.is_strained(),
+            store_queue: self.feed.queue(),
             room: self.room(),
         }
     }

@@ -62,9 +62,7 @@ impl Reports {
         effects: &mut Vec<Effect>,
     ) {
         let last = self.last.as_ref().unwrap_or(&report);
-        let state = |report: &Report| {
-            (report.leads, report.room, report.is_strained, report.length.turnovers)
-        };
+        let state = |report: &Report| (report.leads, report.room, report.length.turnovers);
         let for_all = is_heartbeat || state(last) != state(&report) || now >= self.due;
         let has_grown =
             last.released != report.released || (report.awaits_seal && !last.awaits_seal);
