@@ -59,14 +59,17 @@ pub struct Schedule<'a> {
 /// The depots, or the dispatchers, of one region.
 struct Group {
     region: usize,
-    /// Of each of its clients.
+    /// Of each of its clients, outside any burst: in all, and of updates.
     rate: f64,
+    update_rate: f64,
     operations: WeightedIndex<f64>,
 }
 
 struct Source {
     rng: Pcg64Mcg,
     now_s: f64,
+    /// The chance that its next operation is one that a burst of updates has added.
+    extra_updates: f64,
     number: u32,
     group: u32,
 }
@@ -90,15 +93,18 @@ impl<'a> Schedule<'a> {
                 clients.extend(numbers.clone().filter(|it| wanted(*it)).map(|number| Source {
                     rng: Pcg64Mcg::seed_from_u64(salt ^ u64::from(number)),
                     now_s: 0.0,
+                    extra_updates: 0.0,
                     number,
                     group: groups.len() as u32,
                 }));
-                let rate = operations.total_weight() * plan.shares[region] / *count as f64;
-                groups.push(Group { region, rate, operations });
+                let [rate, update_rate] =
+                    [operations.total_weight(), rates[Operation::Write as usize]]
+                        .map(|whole| whole * plan.shares[region] / *count as f64);
+                groups.push(Group { region, rate, update_rate, operations });
             }
         }
         let first = |(nth, client): (u32, &mut Source)| {
-            Some(Reverse((client.advance(plan, groups[client.group as usize].rate)?, nth)))
+            Some(Reverse((client.advance(plan, &groups[client.group as usize])?, nth)))
         };
         let next = (0..).zip(&mut clients).filter_map(first).collect();
         Self { plan, groups, clients, next }
@@ -108,11 +114,13 @@ impl<'a> Schedule<'a> {
 impl Source {
     /// Moves to its next operation, and gives the time in nanoseconds. A gap that crosses an edge
     /// is drawn afresh from that edge, which is exact because a Poisson process has no memory.
-    fn advance(&mut self, plan: &Plan, rate: f64) -> Option<u64> {
+    fn advance(&mut self, plan: &Plan, group: &Group) -> Option<u64> {
         let end_s = plan.duration.as_secs_f64();
         while self.now_s < end_s {
-            let (factor, edge_s) = factor_at(&plan.workload.bursts, self.now_s);
-            let gap_s = self.rng.sample::<f64, _>(Exp1) / (rate * factor);
+            let ([factor, for_updates], edge_s) = factors_at(&plan.workload.bursts, self.now_s);
+            let extra = group.update_rate * (for_updates - 1.0);
+            self.extra_updates = extra / (group.rate + extra);
+            let gap_s = self.rng.sample::<f64, _>(Exp1) / ((group.rate + extra) * factor);
             let limit_s = edge_s.min(end_s);
             self.now_s = limit_s.min(self.now_s + gap_s);
             if self.now_s < limit_s {
@@ -130,15 +138,20 @@ impl Iterator for Schedule<'_> {
         let mut first = self.next.peek_mut()?;
         let Reverse((due, nth)) = *first;
         let client = &mut self.clients[nth as usize];
-        let Group { region, rate, operations } = &self.groups[client.group as usize];
+        let group = &self.groups[client.group as usize];
+        let is_extra = client.extra_updates > 0.0 && client.rng.random_bool(client.extra_updates);
         let arrival = Arrival {
             due: Duration::from_nanos(due),
-            operation: Operation::ALL[client.rng.sample(operations)],
-            region: *region,
+            operation: if is_extra {
+                Operation::Write
+            } else {
+                Operation::ALL[client.rng.sample(&group.operations)]
+            },
+            region: group.region,
             client: client.number,
             seed: client.rng.next_u64(),
         };
-        match client.advance(self.plan, *rate) {
+        match client.advance(self.plan, group) {
             Some(due) => *first = Reverse((due, nth)),
             None => drop(PeekMut::pop(first)),
         }
@@ -146,10 +159,13 @@ impl Iterator for Schedule<'_> {
     }
 }
 
-/// What the rates are multiplied by now, and when that may next change.
-fn factor_at(bursts: &[Burst], now_s: f64) -> (f64, f64) {
-    let spans = bursts.iter().map(|burst| (burst.at_s..burst.at_s + burst.for_s, burst.factor));
-    let factor = spans.clone().filter(|(span, _)| span.contains(&now_s)).map(|(_, f)| f).product();
+/// What all rates are multiplied by now, and updates on top of that; and when those may next change.
+fn factors_at(bursts: &[Burst], now_s: f64) -> ([f64; 2], f64) {
+    let spans = bursts.iter().map(|burst| (burst.at_s..burst.at_s + burst.for_s, burst));
+    let mut factors = [1.0; 2];
+    for (_, burst) in spans.clone().filter(|(span, _)| span.contains(&now_s)) {
+        factors[usize::from(burst.updates_only)] *= burst.factor;
+    }
     let edges = spans.flat_map(|(span, _)| [span.start, span.end]);
-    (factor, edges.filter(|edge| *edge > now_s).fold(f64::INFINITY, f64::min))
+    (factors, edges.filter(|edge| *edge > now_s).fold(f64::INFINITY, f64::min))
 }

@@ -80,6 +80,17 @@ fn arrivals_keep_the_rates_through_a_burst() {
 }
 
 #[test]
+fn a_burst_of_updates_leaves_the_other_rates_alone() {
+    let plan = plan(&format!("{OVERLOAD}updates_only = true"), 0.01, 0.001);
+    let during = Schedule::new(&plan).filter(|it| (30..50).contains(&it.due.as_secs()));
+    let during: Vec<Operation> = during.map(|arrival| arrival.operation).collect();
+    for (kind, factor) in [(Operation::Write, 3.0), (Operation::Get, 1.0), (Operation::Cold, 1.0)] {
+        let per_s = during.iter().filter(|it| **it == kind).count() as f64 / 20.0;
+        assert!((per_s / plan.rate(kind) / factor - 1.0).abs() < 0.04, "{per_s} of {kind:?}");
+    }
+}
+
+#[test]
 fn with_no_rates_nothing_arrives() {
     let rates = ["1_500_000", "40_000", "100_000", "500", "50"];
     let idle = rates

@@ -24,7 +24,7 @@ use crate::tally::{Class, Tally, Work};
 use crate::waits::Waits;
 use crate::workload::Plan;
 pub use recovery::Recovery;
-pub use series::{Moment, NodeUse};
+pub use series::{Moment, NodeUse, Surge};
 
 /// If more than a hundredth of the operations start later than this, the generator is to blame
 /// for a noticeable part of the waits.
@@ -62,6 +62,7 @@ pub struct Report {
     pub reads: Reads,
     pub visible_p99_ms: BTreeMap<StoreKind, f64>,
     pub faults: Vec<Recovery>,
+    pub bursts: Vec<Surge>,
     /// Operations with no final answer, by cause.
     pub failures: BTreeMap<Cow<'static, str>, u64>,
     /// The same, by kind of operation.
@@ -188,6 +189,7 @@ impl Report {
             reads: figures.reads(),
             visible_p99_ms: lags.iter().map(|(kind, lags)| (*kind, p99_ms(lags))).collect(),
             faults: recovery::assess(&episodes, &sweeps, &tally),
+            bursts: series::surges(plan, &tally),
             run,
             generator,
             nodes,

@@ -10,7 +10,8 @@ use serde::Serialize;
 use super::{ByRegion, by_region};
 use crate::monitor::{Sighting, Sweep};
 use crate::tally::{Class, Second, Tally};
-use crate::workload::Plan;
+use crate::waits::Waits;
+use crate::workload::{Burst, Plan};
 
 const MIB: f64 = (1 << 20) as f64;
 
@@ -19,6 +20,8 @@ const MIB: f64 = (1 << 20) as f64;
 pub struct Moment {
     pub t_s: usize,
     pub attributes_acked: u64,
+    /// Of those that were due in it.
+    pub updates_acked: ByRegion,
     pub commits: u64,
     pub reads_answered: u64,
     pub failed: u64,
@@ -38,12 +41,37 @@ pub struct Moment {
     pub generator_late_max_ms: f64,
 }
 
+/// The cold transactions that were due in the seconds of one burst.
+#[derive(Clone, Debug, Serialize)]
+pub struct Surge {
+    pub at_s: f64,
+    pub cold_p50_ms: ByRegion,
+    pub cold_p99_ms: ByRegion,
+    pub cold_failed: u64,
+}
+
 #[derive(Clone, Debug, Serialize)]
 pub struct NodeUse {
     pub name: String,
     pub roles: Vec<RoleName>,
     pub cores: f64,
     pub peak_rss_mib: f64,
+}
+
+pub(super) fn surges(plan: &Plan, tally: &Tally) -> Vec<Surge> {
+    let surge = |&Burst { at_s, for_s, .. }: &Burst| {
+        let seconds = tally.seconds.iter().take((at_s + for_s).ceil() as usize).skip(at_s as usize);
+        let cold = |region| -> Waits {
+            seconds.clone().filter_map(|second| second.waits.get(&(Class::Cold, region))).collect()
+        };
+        Surge {
+            at_s,
+            cold_p50_ms: by_region(plan, |region| cold(region).quantile_ms(0.5)),
+            cold_p99_ms: by_region(plan, |region| cold(region).quantile_ms(0.99)),
+            cold_failed: (0..plan.regions().len()).map(|region| cold(region).failed()).sum(),
+        }
+    };
+    plan.workload.bursts.iter().map(surge).collect()
 }
 
 pub(super) fn node_use(cluster: &Cluster, sweeps: &[Sweep]) -> Vec<NodeUse> {
@@ -79,6 +107,10 @@ pub(super) fn moments(
         Moment {
             t_s,
             attributes_acked: second.done.attributes_acked,
+            updates_acked: by_region(plan, |region| {
+                let waits = second.waits.get(&(Class::Update, region));
+                waits.map_or(0, |waits| waits.count() - waits.failed()) as f64
+            }),
             commits: second.done.commits,
             reads_answered: second.reads_answered,
             failed: second.waits.values().map(|waits| waits.failed()).sum(),

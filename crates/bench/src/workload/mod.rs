@@ -98,13 +98,16 @@ pub struct Reads {
     pub subscribers: u64,
 }
 
-/// Multiplies every rate for a while. Bursts that overlap multiply each other.
+/// Multiplies rates for a while. Bursts that overlap multiply each other.
 #[derive(Clone, Copy, Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Burst {
     pub at_s: f64,
     pub for_s: f64,
     pub factor: f64,
+    /// Otherwise it multiplies every rate.
+    #[serde(default)]
+    pub updates_only: bool,
 }
 
 #[derive(Clone, Debug, Deserialize)]
@@ -185,6 +188,8 @@ impl Workload {
         for (at_s, for_s) in bursts.chain(self.faults.iter().map(|f| (f.at_s, f.for_s))) {
             numbers.extend([("at_s", at_s, MOST_SECONDS), ("for_s", for_s, MOST_SECONDS)]);
         }
+        let is_lull = |burst: &Burst| burst.updates_only && burst.factor < 1.0;
+        ensure!(!self.bursts.iter().any(is_lull), "with updates_only, bursts.factor is at least 1");
         for (key, value, most) in numbers {
             ensure!((0.0..=most).contains(&value), "{key} is {value}; it must be from 0 to {most}");
         }
