@@ -149,7 +149,7 @@ impl Pool {
 
 impl Share {
     pub(crate) fn half_of(bytes: usize) -> Self {
-        Self { purse: Purse::new(bytes / 2), calls: Semaphore::new(limits::CALLS / 2).into() }
+        Self { purse: Purse::new(bytes / 2), calls: Semaphore::new(limits::CALLS).into() }
     }
 }
 

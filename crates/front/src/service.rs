@@ -76,12 +76,7 @@ pub struct Responder {
 
 pub(crate) enum Caller {
     Waiting(oneshot::Sender<Parcel>, Arc<Front>),
-    /// With the session's calls that were unanswered when this one came.
-    Session {
-        outbox: Arc<Outbox>,
-        tag: u64,
-        ahead: usize,
-    },
+    Session { outbox: Arc<Outbox>, tag: u64 },
 }
 
 impl Caller {
@@ -89,7 +84,7 @@ impl Caller {
         match self {
             // A caller that has hung up needs no answer.
             Self::Waiting(sender, front) => drop(sender.send(answer.and_then(|it| front.pack(it)))),
-            Self::Session { outbox, tag, .. } => outbox.push(tag, answer),
+            Self::Session { outbox, tag } => outbox.push(tag, answer),
         }
     }
 }
@@ -104,9 +99,10 @@ impl Responder {
         }
     }
 
-    /// How many calls its session had in progress already.
-    pub fn calls_ahead(&self) -> usize {
-        if let Some(Caller::Session { ahead, .. }) = self.caller { ahead } else { 0 }
+    /// Tells its session from the others that are open, if it came in one.
+    pub fn session(&self) -> Option<u64> {
+        let Some(Caller::Session { outbox, .. }) = &self.caller else { return None };
+        Some(Arc::as_ptr(outbox).addr() as u64)
     }
 
     /// Of the token that the call came with.

@@ -54,11 +54,7 @@ impl Session {
                     Call::Transact { .. } => 0,
                     _ => self.calls_since_transaction.saturating_add(1),
                 };
-                let caller = Caller::Session {
-                    outbox: self.outbox.clone(),
-                    tag,
-                    ahead: self.unanswered - 1,
-                };
+                let caller = Caller::Session { outbox: self.outbox.clone(), tag };
                 self.front.submit(request, wire_bytes, caller);
             }
             Err(error) => self.outbox.push(tag, Err(error)),

@@ -389,7 +389,7 @@ async fn a_holder_leaves_half_of_a_large_gateways_calls_to_the_others() {
     (1..=1_000).for_each(|tag| frames::put_request(tag, &watch, LONG, &mut sent).unwrap());
     let [greedy, modest] = ["greedy", "modest"].map(|it| gateway.token(it, Quota::default()));
     let mut waiting = Vec::new();
-    for _ in 0..limits::CALLS / 2 / 1_000 {
+    for _ in 0..limits::CALLS / 1_000 {
         let mut session = gateway.connect().await;
         session.become_session(&greedy).await;
         session.0.write_all(&sent).await.and(session.0.flush().await).unwrap();

@@ -1,218 +1,185 @@
-//! Refuses work early when there is too much of it, bulk updates first.
+//! Starts calls as fast as the gateway's [`Credit`] allows, and has the rest wait.
 //!
-//! The bottleneck may be anywhere, so the gateway goes by the one thing that all of them cause:
-//! its own calls come back late. It then shrinks the number that it lets run at once, until the
-//! queues have drained. A stalled leader finishes nothing, and so is not mistaken for overload.
+//! They wait here, where no transaction is behind them, and their sessions take turns. A call is
+//! refused only once it has waited too long, so a hiccup or a short burst refuses nothing.
 
 use std::time::Duration;
 
 use meridian_model::api::{Call, Error};
-use meridian_model::limits;
+use meridian_model::{Instant, Position, limits};
+use meridian_protocol::credit::{self, Credit};
+use meridian_protocol::timing::HEARTBEAT;
 
-use crate::overloaded;
+use crate::fair_queue::{FairQueue, Flow};
+use crate::{Freshness, Gateway, RETRY_HINT, Stage, Task, TaskId, overloaded};
 
-/// A call is late if it takes this much longer than the round trip that a commit needs.
-const QUEUEING: Duration = Duration::from_millis(100);
-/// A plain write is also held on purpose: for its batch, and until that has reached another region.
-const WRITE_HELD: Duration = Duration::from_millis(100);
-const LEAST_ROUND_TRIP: Duration = Duration::from_millis(120);
-/// The calls that were held up by a change of leader all finish late, but in a single review.
-const LATE_REVIEWS: u32 = 2;
-/// Fewer late calls than this in a review say nothing.
-const LATE_CALLS: u32 = 4;
-const FEWEST: usize = 16;
-const PIPELINED: usize = 4;
-const MOST: usize = limits::CALLS;
+/// How long a call may wait: at first, and once its queue has stood for a while. A queue that does
+/// not drain serves nobody by being long.
+const PATIENCE: (Duration, Duration) = (Duration::from_secs(2), Duration::from_millis(250));
+const STANDING: Duration = Duration::from_secs(7);
+/// Whatever the queue, a gateway may start this much of an equal share of what the log takes.
+const GUARANTEED_SHARE: f64 = 0.1;
+const LEAST_PER_S: f64 = 10.0;
+const LONGEST_HINT: Duration = Duration::from_secs(10);
+/// One call may wait in each class for every so much of the gateway's memory for calls.
+const BYTES_PER_PLACE: usize = 8 << 10;
 
+/// In order of priority.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Class {
-    Update,
-    /// From a session that has several calls in progress already. These have places of their own, or
-    /// whoever sent the most would keep them all, and a depot with one write would be refused.
-    PipelinedUpdate,
-    Read,
     Transaction,
-    /// Watches, operators' calls and heavy changes, which wait by design.
-    Other,
+    Read,
+    Write,
 }
 
 impl Class {
-    pub(crate) fn of(call: &Call, calls_ahead: usize) -> Self {
+    /// `None` for watches and operators' calls, which need no credit.
+    pub(crate) fn of(call: &Call) -> Option<Self> {
         match call {
-            Call::Write { .. } if calls_ahead >= PIPELINED => Self::PipelinedUpdate,
-            Call::Write { .. } => Self::Update,
-            Call::Transact { .. } => Self::Transaction,
+            Call::Transact { .. } => Some(Self::Transaction),
             Call::Read { .. } | Call::Search { .. } | Call::History { .. } | Call::Scan { .. } => {
-                Self::Read
+                Some(Self::Read)
             }
-            Call::Events { .. } | Call::Verify { .. } | Call::Import { .. } => Self::Other,
+            Call::Write { .. } => Some(Self::Write),
+            Call::Events { .. } | Call::Verify { .. } | Call::Import { .. } => None,
         }
     }
-
-    fn is_update(self) -> bool {
-        matches!(self, Self::Update | Self::PipelinedUpdate)
-    }
-
-    /// Updates are many, and a refusal costs nearly as much as a small one.
-    fn retry_hint(self) -> Duration {
-        Duration::from_millis(if self.is_update() { 1_000 } else { 400 })
-    }
 }
 
-/// Whether most calls have been over some threshold, for several reviews in a row.
-#[derive(Clone, Copy, Debug, Default)]
-struct Lateness {
-    over: u32,
-    under: u32,
-    streak: u32,
-}
-
-impl Lateness {
-    fn count(&mut self, is_over: bool) {
-        *(if is_over { &mut self.over } else { &mut self.under }) += 1;
-    }
-
-    fn review(&mut self) -> bool {
-        let was_late = self.over > self.under && self.over >= LATE_CALLS;
-        *self = Self { streak: if was_late { self.streak + 1 } else { 0 }, ..Self::default() };
-        self.streak >= LATE_REVIEWS
-    }
-}
-
-#[derive(Clone, Copy, Debug)]
 struct Line {
-    running: usize,
-    limit: usize,
-    late: Lateness,
-    very_late: Lateness,
+    /// In calls.
+    credit: Credit,
+    waiting: FairQueue<()>,
+    /// When a call last found nobody waiting.
+    was_empty: Instant,
+    /// When those that have been refused since then will all have been served, if they come back.
+    booked_until: Instant,
 }
 
 impl Line {
-    fn adjust(&mut self, shrink: bool) {
-        let limit = if shrink {
-            self.limit.min(self.running) * 3 / 4
-        } else {
-            self.limit + self.limit / 16 + 2
-        };
-        self.limit = limit.clamp(FEWEST, MOST);
+    fn patience(&self, now: Instant) -> Duration {
+        let stood = (now - self.was_empty).div_duration_f64(STANDING).min(1.0);
+        PATIENCE.0 - (PATIENCE.0 - PATIENCE.1).mul_f64(stood)
+    }
+
+    /// Each is told to come back after all who wait, and all who were refused before it.
+    fn refuse(&mut self, now: Instant) -> Error {
+        let each = Duration::from_secs_f64(1.0 / self.credit.per_s().max(LEAST_PER_S));
+        let drained = now + RETRY_HINT.max(each * self.waiting.len() as u32);
+        self.booked_until = (self.booked_until.max(drained) + each).min(now + LONGEST_HINT);
+        overloaded().retry_after(self.booked_until - now)
     }
 }
 
-#[derive(Debug)]
 pub(crate) struct Admission {
     /// By class.
-    lines: [Line; 5],
-    late_after: Duration,
+    lines: [Line; 3],
+    /// In the whole cluster.
+    gateways: usize,
+    /// The log's head at the last heartbeat.
+    head: Position,
 }
 
 impl Admission {
-    pub(crate) fn new() -> Self {
-        let (late, very_late) = Default::default();
-        let open = Line { running: 0, limit: MOST, late, very_late };
-        Self { lines: [open; 5], late_after: LEAST_ROUND_TRIP + QUEUEING }
+    pub(crate) fn new(now: Instant, gateways: usize) -> Self {
+        let line = |window| {
+            let credit = Credit::open(window);
+            Line { credit, waiting: FairQueue::default(), was_empty: now, booked_until: now }
+        };
+        let lines = [credit::TRANSACTIONS, credit::READS, credit::WRITES].map(line);
+        Self { lines, gateways, head: Position::ZERO }
     }
 
-    pub(crate) fn enter(&mut self, class: Class) -> Result<(), Error> {
-        let line = &mut self.lines[class as usize];
-        if line.running >= line.limit {
-            return Err(overloaded().retry_after(class.retry_hint()));
-        }
-        line.running += 1;
-        Ok(())
-    }
-
-    /// A transaction that waits for its turn on a hot field is no load, and must not keep out the
-    /// cold ones.
-    pub(crate) fn step_aside(&mut self, class: Class) {
-        self.lines[class as usize].running -= 1;
-    }
-
-    pub(crate) fn step_back(&mut self, class: Class) {
-        self.lines[class as usize].running += 1;
-    }
-
-    /// `served_in` leaves out any wait for a bookmark. It is `None` for a call that failed.
-    pub(crate) fn leave(&mut self, class: Class, served_in: Option<Duration>) {
-        let line = &mut self.lines[class as usize];
-        line.running -= 1;
-        let held = if class.is_update() { WRITE_HELD } else { Duration::ZERO };
-        if let Some(took) = served_in.map(|took| took.saturating_sub(held)) {
-            line.late.count(took > self.late_after);
-            line.very_late.count(took > 2 * self.late_after);
+    /// Call it every heartbeat.
+    pub(crate) fn renew(&mut self, now: Instant, queue: Duration, head: Position) {
+        let last = std::mem::replace(&mut self.head, head);
+        let grown = if last == Position::ZERO { 0 } else { head - last };
+        let equal_share = grown as f64 / HEARTBEAT.as_secs_f64() / self.gateways as f64;
+        let least = LEAST_PER_S.max(GUARANTEED_SHARE * equal_share);
+        for line in &mut self.lines {
+            if !line.waiting.is_empty() {
+                line.credit.level(queue, equal_share);
+            }
+            line.credit.renew(now, queue, least);
         }
     }
 
-    /// Call it every heartbeat. Updates give way as soon as anything is late; reads and
-    /// transactions only when that has not helped them.
-    pub(crate) fn review(&mut self, round_trip: Duration) {
-        self.late_after = round_trip.max(LEAST_ROUND_TRIP) + QUEUEING;
-        let [updates, pipelined, reads, transactions, _] = &mut self.lines;
-        let mut is_any_late = false;
-        for line in [&mut *updates, &mut *pipelined] {
-            is_any_late |= line.late.review();
-            line.very_late.review();
-        }
-        for line in [reads, transactions] {
-            is_any_late |= line.late.review();
-            let is_very_late = line.very_late.review();
-            line.adjust(is_very_late);
-        }
-        updates.adjust(is_any_late);
-        pipelined.adjust(is_any_late);
+    pub(crate) fn cancel(&mut self, class: Class, flow: &Flow, task: TaskId) {
+        self.lines[class as usize].waiting.remove(flow, task);
+    }
+
+    pub(crate) fn refuse(&mut self, now: Instant, class: Class) -> Error {
+        self.lines[class as usize].refuse(now)
+    }
+
+    pub(crate) fn wake_at(&self) -> Instant {
+        let waiting = self.lines.iter().filter(|line| !line.waiting.is_empty());
+        waiting.map(|line| line.credit.opens_at()).min().unwrap_or(Instant::NEVER)
+    }
+
+    fn next(&mut self, now: Instant) -> Option<TaskId> {
+        self.lines.iter_mut().filter(|line| line.credit.opens_at() <= now).find_map(|line| {
+            let (task, ()) = line.waiting.pop()?;
+            line.credit.spend(now, 1);
+            Some(task)
+        })
     }
 }
 
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    const ROUND_TRIP: Duration = Duration::from_millis(120);
-
-    /// One review in which 200 calls of each class are running, and 50 transactions have finished.
-    fn review(admission: &mut Admission, transactions_took_ms: u64) {
-        admission.lines.iter_mut().for_each(|line| line.running = 200);
-        admission.lines[Class::Transaction as usize].running += 50;
-        let took = Duration::from_millis(transactions_took_ms);
-        (0..50).for_each(|_| admission.leave(Class::Transaction, Some(took)));
-        admission.review(ROUND_TRIP);
-    }
-
-    fn admits(admission: &mut Admission) -> [bool; 2] {
-        [Class::Update, Class::Transaction].map(|class| admission.enter(class).is_ok())
-    }
-
-    #[test]
-    fn updates_give_way_first_and_come_back_afterwards() {
-        let mut admission = Admission::new();
-        (0..2).for_each(|_| review(&mut admission, 300));
-        assert_eq!(admits(&mut admission), [false, true]);
-        (0..2).for_each(|_| review(&mut admission, 900));
-        assert_eq!(admits(&mut admission), [false, false]);
-        (0..20).for_each(|_| review(&mut admission, 90));
-        assert_eq!(admits(&mut admission), [true, true]);
-    }
-
-    #[test]
-    fn a_session_that_floods_does_not_take_the_place_of_a_single_write() {
-        let (entity, changes) = Default::default();
-        let write = Call::Write { stamp: None, entity, changes, ack: Default::default() };
-        let mut admission = Admission::new();
-        let flood: Vec<Class> = (0..1_024).map(|ahead| Class::of(&write, ahead)).collect();
-        flood.iter().for_each(|class| admission.enter(*class).unwrap());
-        for late in flood.rchunks(10).take(20) {
-            late.iter().for_each(|class| admission.leave(*class, Some(Duration::from_secs(1))));
-            admission.review(ROUND_TRIP);
+impl Gateway {
+    /// Returns whether the task must now wait for credit.
+    pub(crate) fn queue_for_credit(
+        &mut self,
+        now: Instant,
+        task: &mut Task,
+    ) -> Result<bool, Error> {
+        let Some(class) = task.unpaid.take() else { return Ok(false) };
+        let line = &mut self.admission.lines[class as usize];
+        if line.waiting.is_empty() {
+            (line.was_empty, line.booked_until) = (now, now);
+            if line.credit.opens_at() <= now {
+                line.credit.spend(now, 1);
+                return Ok(false);
+            }
         }
-        assert!(admission.enter(Class::of(&write, 824)).is_err());
-        assert!(admission.enter(Class::of(&write, 0)).is_ok());
+        let client = task.call.stamp_mut().map(|stamp| Flow::Named(stamp.id.client.clone()));
+        let flow = task.session.map(Flow::Session).or(client).unwrap_or(Flow::Alone(task.id));
+        // Those that flood it cannot keep out one that has nothing waiting.
+        let places = (self.most_task_bytes / BYTES_PER_PLACE).min(limits::QUEUED_CALLS);
+        if line.waiting.len() >= places && line.waiting.has(&flow) {
+            return Err(line.refuse(now));
+        }
+        line.waiting.push(flow.clone(), task.id, ());
+        self.abandon(task);
+        task.stage = Stage::Admitting(class, flow);
+        Ok(true)
     }
 
-    #[test]
-    fn the_calls_held_up_by_an_election_refuse_nobody() {
-        let mut admission = Admission::new();
-        for took_ms in [90, 900, 90, 900] {
-            review(&mut admission, took_ms);
-            assert_eq!(admits(&mut admission), [true, true]);
+    /// Starts the calls that there is now credit for.
+    pub(crate) fn start_admitted_calls(&mut self, now: Instant) {
+        while let Some(id) = self.admission.next(now) {
+            self.resume(now, id, |gateway, task| {
+                task.stage = Stage::Waiting(Freshness::Unknown);
+                gateway.start(now, task)
+            });
+        }
+    }
+
+    /// Refuses the calls that have waited too long. None waits so long that it would be started just
+    /// in time to end as `unknown`.
+    pub(crate) fn sweep_admission(&mut self, now: Instant) {
+        let lines = &self.admission.lines;
+        if lines.iter().all(|line| line.waiting.is_empty()) {
+            return;
+        }
+        let patience = lines.each_ref().map(|line| line.patience(now));
+        let is_overdue = |task: &&Task| {
+            let Stage::Admitting(class, _) = task.stage else { return false };
+            now - task.proceeded >= patience[class as usize].min(task.deadline - now)
+        };
+        let old = self.tasks.values().take_while(|task| now - task.started >= PATIENCE.1);
+        for id in Vec::from_iter(old.filter(is_overdue).map(|task| task.id)) {
+            self.resume(now, id, |gateway, task| gateway.time_out(now, task));
         }
     }
 }

@@ -5,13 +5,11 @@
 //! not grow stale, and can still be told `refused`. Within a class, the holders of different tokens
 //! take turns; or, where there are no tokens, the clients that give their names.
 
-use std::collections::BTreeMap;
-
 use meridian_model::api::Call;
-use meridian_model::{Attributes, Instant, Key, cost};
+use meridian_model::{Attributes, Instant, cost};
 use meridian_protocol::records::Proposal;
 
-use crate::admission::Class;
+use crate::fair_queue::{FairQueue, Flow};
 use crate::{Freshness, Gateway, Stage, Task, TaskId, overloaded};
 
 /// A class starts another call while those that it runs cost less: the rate times a round trip.
@@ -24,34 +22,11 @@ pub(crate) struct Claim {
     cost: usize,
 }
 
-/// Where a call waits. A round has one call of each caller, oldest first.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct QueuePosition {
-    class: usize,
-    round: u64,
-    task: TaskId,
-}
-
 #[derive(Default)]
 struct Queue {
     running: usize,
     /// With their costs.
-    waiting: BTreeMap<QueuePosition, usize>,
-    /// That of the last call to start; and of each caller's last call.
-    round: u64,
-    last_rounds: BTreeMap<Key, u64>,
-}
-
-impl Queue {
-    fn next_round(&mut self, caller: &Key) -> u64 {
-        // Most of those callers have gone. To forget the others too only lets each in a little early.
-        if self.last_rounds.len() > 2 * self.waiting.len() {
-            self.last_rounds.clear();
-        }
-        let round = self.last_rounds.entry(caller.clone()).or_default();
-        *round = self.round.max(*round) + 1;
-        *round
-    }
+    waiting: FairQueue<usize>,
 }
 
 #[derive(Default)]
@@ -63,8 +38,8 @@ impl HeavyCalls {
     }
 
     /// The call waits no longer.
-    pub(crate) fn cancel(&mut self, position: QueuePosition) {
-        self.0[position.class].waiting.remove(&position);
+    pub(crate) fn cancel(&mut self, class: usize, flow: &Flow, task: TaskId) {
+        self.0[class].waiting.remove(flow, task);
     }
 
     /// The call runs no longer.
@@ -75,9 +50,10 @@ impl HeavyCalls {
     }
 
     fn next(&mut self) -> Option<(TaskId, Claim)> {
-        self.0.iter_mut().filter(|queue| queue.running < RUNNING_COST).find_map(|queue| {
-            let (QueuePosition { class, round, task }, cost) = queue.waiting.pop_first()?;
-            (queue.round, queue.running) = (round, queue.running + cost);
+        let classes = self.0.iter_mut().enumerate();
+        classes.filter(|(_, queue)| queue.running < RUNNING_COST).find_map(|(class, queue)| {
+            let (task, cost) = queue.waiting.pop()?;
+            queue.running += cost;
             Some((task, Claim { class, cost }))
         })
     }
@@ -103,7 +79,7 @@ impl Gateway {
             return false;
         }
         self.heavy.release(&mut task.claim);
-        self.set_apart(task);
+        task.is_slow = true;
         let queue = &mut self.heavy.0[class];
         if queue.waiting.is_empty() && queue.running < RUNNING_COST {
             queue.running += cost;
@@ -111,19 +87,11 @@ impl Gateway {
             return false;
         }
         let client = task.call.stamp_mut().map(|stamp| stamp.id.client.clone());
-        let round = queue.next_round(&task.holder.clone().or(client).unwrap_or_default());
-        let position = QueuePosition { class, round, task: task.id };
-        queue.waiting.insert(position, cost);
-        self.abandon(&task.stage);
-        task.stage = Stage::Queued(position);
+        let flow = Flow::Named(task.holder.clone().or(client).unwrap_or_default());
+        queue.waiting.push(flow.clone(), task.id, cost);
+        self.abandon(task);
+        task.stage = Stage::Queued(class, flow);
         true
-    }
-
-    /// A heavy call is slow by design. That is no sign of overload, and it takes no light one's place.
-    pub(crate) fn set_apart(&mut self, task: &mut Task) {
-        self.admission.step_aside(task.class);
-        task.class = Class::Other;
-        self.admission.step_back(task.class);
     }
 
     /// Starts the calls that there is now room for.

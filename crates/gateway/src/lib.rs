@@ -1,12 +1,13 @@
 //! Turns clients' calls into messages to the log and the stores, and their answers into replies.
 //!
 //! A gateway keeps nothing that matters: it may crash at any moment, and its callers resend. Each
-//! call is a [`Task`] that takes up to three steps. It waits until the region has caught up with
-//! what the caller has seen; it asks the stores, all at one position; it sends something to the log.
+//! call is a [`Task`] that takes up to three steps. It waits for credit, and until the region has caught
+//! up with what the caller has seen; it asks the stores, all at one position; it sends something to the log.
 
 mod admission;
 mod copies;
 mod evidence;
+mod fair_queue;
 mod formats;
 mod heavy;
 mod hedges;
@@ -40,8 +41,9 @@ use serde::Serialize;
 use smallvec::SmallVec;
 
 use self::admission::{Admission, Class};
+use self::fair_queue::Flow;
 pub use self::formats::describe_formats;
-use self::heavy::{Claim, HeavyCalls, QueuePosition};
+use self::heavy::{Claim, HeavyCalls};
 use self::queries::Queries;
 use self::rack::Rack;
 use self::room::Rooms;
@@ -70,8 +72,8 @@ pub struct CallId(pub u64);
 pub struct Sender {
     /// Of its token.
     pub holder: Option<Key>,
-    /// The calls that its session already has in progress.
-    pub calls_ahead: usize,
+    /// Tells its session from the others that are open, if it came in one.
+    pub session: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -82,6 +84,7 @@ struct Task {
     caller: CallId,
     /// Of the token that it came with.
     holder: Option<Key>,
+    session: Option<u64>,
     call: Call,
     bookmark: Bookmark,
     started: Instant,
@@ -91,7 +94,10 @@ struct Task {
     bytes: usize,
     /// To the log and the stores. For a transaction it is revised when its evidence is known.
     cost: usize,
-    class: Class,
+    /// The credit that it has yet to ask for.
+    unpaid: Option<Class>,
+    /// It is heavy or costly, and so slow by design.
+    is_slow: bool,
     /// If it is heavy, and has been let through.
     claim: Option<Claim>,
     stage: Stage,
@@ -101,8 +107,10 @@ struct Task {
 enum Stage {
     /// For the region to catch up.
     Waiting(Freshness),
-    /// For other heavy calls.
-    Queued(QueuePosition),
+    /// For credit.
+    Admitting(Class, Flow),
+    /// For other heavy calls of its size class.
+    Queued(usize, Flow),
     Asking(Asking),
     Logging(Ticket),
     /// For its turn on a hot field.
@@ -163,10 +171,11 @@ impl Gateway {
         let Peer::Gateway { region, number } = me else { panic!("{me} is not a gateway") };
         // Verdicts for an earlier boot may still arrive, so its tickets must not be used again.
         let first_ticket = Ticket(boot.0 >> 2);
+        let gateways = cluster.peers().filter(|peer| matches!(peer, Peer::Gateway { .. })).count();
         Self {
             me,
             view: View::new(&cluster, region),
-            admission: Admission::new(),
+            admission: Admission::new(now, gateways),
             heavy: HeavyCalls::default(),
             rooms: Rooms::new(&cluster),
             sendings: Sendings::new(&cluster, region, number, first_ticket),
@@ -205,8 +214,8 @@ impl Gateway {
     pub fn call_as(&mut self, now: Instant, caller: CallId, sender: Sender, request: Request) {
         let Request { mut call, bookmark, timeout } = request;
         let bookmark = bookmark.unwrap_or_else(|| Bookmark::at(self.cluster.id(), Position::ZERO));
-        let (bytes, class) = (call.memory(), Class::of(&call, sender.calls_ahead));
-        if let Err(error) = self.admit(&call, class, bytes, &bookmark) {
+        let bytes = call.memory();
+        if let Err(error) = self.accept(&call, bytes, &bookmark) {
             if is_failure(&error) {
                 self.note_failure(now..now, &call);
             }
@@ -219,9 +228,11 @@ impl Gateway {
             id: self.next_task,
             caller,
             holder: sender.holder,
+            session: sender.session,
             bytes,
             cost: heavy::cost_of(&call, self.cluster.attributes()),
-            class,
+            unpaid: Class::of(&call),
+            is_slow: false,
             claim: None,
             call,
             bookmark,
@@ -248,13 +259,7 @@ impl Gateway {
         }
     }
 
-    fn admit(
-        &mut self,
-        call: &Call,
-        class: Class,
-        bytes: usize,
-        bookmark: &Bookmark,
-    ) -> Result<(), Error> {
+    fn accept(&self, call: &Call, bytes: usize, bookmark: &Bookmark) -> Result<(), Error> {
         call.validate(self.cluster.attributes())?;
         if bookmark.cluster != self.cluster.id() {
             return Err(Error::invalid("the bookmark is from another cluster"));
@@ -263,8 +268,7 @@ impl Gateway {
         if bookmark.unmerged.iter().any(|block| block.origin.region.index() >= regions) {
             return Err(Error::invalid("the bookmark names a region that does not exist"));
         }
-        self.require_memory(0, bytes)?;
-        self.admission.enter(class)
+        self.require_memory(0, bytes)
     }
 
     /// Whether a task that `holds` so much may take `more`. A large one leaves room for small ones,
@@ -291,14 +295,12 @@ impl Gateway {
         mut task: Task,
         step: impl FnOnce(&mut Self, &mut Task) -> Step,
     ) {
-        // One that waits for its bookmark, perhaps for ever, is no load and keeps nobody out.
-        if matches!(task.stage, Stage::Waiting(_)) && self.waiting.remove(&task.id) {
-            self.admission.step_back(task.class);
+        if matches!(task.stage, Stage::Waiting(_)) {
+            self.waiting.remove(&task.id);
         }
         let ending = step(self, &mut task).transpose();
         if ending.is_none() && matches!(task.stage, Stage::Waiting(_)) {
             self.waiting.insert(task.id);
-            self.admission.step_aside(task.class);
         }
         let Some(ending) = ending else {
             self.first_deadline = self.first_deadline.min(task.deadline);
@@ -306,14 +308,12 @@ impl Gateway {
             return;
         };
         self.note_ending(now, &task, &ending);
-        self.abandon(&task.stage);
+        self.abandon(&task);
         self.task_bytes -= task.bytes;
         self.heavy.release(&mut task.claim);
-        let is_timed = ending.is_ok() && !matches!(task.stage, Stage::Paused(_));
-        self.admission.leave(task.class, is_timed.then(|| now - task.proceeded));
         let hop = match ending {
             Ok(Reply::Read { .. }) => Some(Hop::Read),
-            Ok(Reply::Transact(_)) if is_timed => Some(Hop::Verdict),
+            Ok(Reply::Transact(_)) if !matches!(task.stage, Stage::Paused(_)) => Some(Hop::Verdict),
             _ => None,
         };
         self.timings.extend(hop.map(|hop| Effect::Took(hop, now - task.proceeded)));
@@ -333,19 +333,17 @@ impl Gateway {
         }
     }
 
-    /// Stops whatever a stage still has outstanding.
-    fn abandon(&mut self, stage: &Stage) {
-        match stage {
+    /// Stops whatever a task's stage still has outstanding.
+    fn abandon(&mut self, task: &Task) {
+        match &task.stage {
             Stage::Waiting(Freshness::Asked(ticket)) | Stage::Logging(ticket) => {
                 self.sendings.cancel(*ticket);
                 self.turns.forget(*ticket);
             }
-            Stage::Paused(pause) => {
-                self.turns.forget(pause.ticket);
-                self.admission.step_back(pause.class);
-            }
+            Stage::Paused(pause) => self.turns.forget(pause.ticket),
             Stage::Waiting(_) => {}
-            Stage::Queued(position) => self.heavy.cancel(*position),
+            Stage::Admitting(class, flow) => self.admission.cancel(*class, flow, task.id),
+            Stage::Queued(class, flow) => self.heavy.cancel(*class, flow, task.id),
             Stage::Asking(asking) => asking.tickets.iter().for_each(|t| self.queries.cancel(*t)),
         }
     }
@@ -437,7 +435,7 @@ impl Gateway {
         if self.view.enter(epoch) {
             self.sendings.drop_unsent();
             for id in self.tasks.keys().collect::<Vec<_>>() {
-                self.resume(now, id, |gateway, task| gateway.time_out(task));
+                self.resume(now, id, |gateway, task| gateway.time_out(now, task));
             }
         }
     }
@@ -454,9 +452,11 @@ impl Gateway {
 
     fn tick(&mut self, now: Instant, effects: &mut Vec<Effect>) {
         if now >= self.next_heartbeat {
+            // The gateway's own thread is a stage too, and what a timer waited for it is its queue.
+            let queue = self.view.queue().saturating_add(now - self.next_heartbeat);
+            self.admission.renew(now, queue, self.view.head());
             self.next_heartbeat = now.next_beat(HEARTBEAT);
             self.has_news |= self.view.check_health(now);
-            self.admission.review(self.view.round_trip());
             self.sendings.heartbeat(now, &self.view, effects);
             self.watch(now);
             self.queries.copies.heartbeat(self.view.head());
@@ -472,6 +472,7 @@ impl Gateway {
         if now >= self.next_sweep {
             self.sweep(now);
         }
+        self.start_admitted_calls(now);
         self.start_heavy_calls(now);
         self.sendings.flush(now, self.view.epoch(), effects);
         self.queries.flush(now, effects);
@@ -488,11 +489,12 @@ impl Gateway {
                 task.deadline <= now || is_isolated && now - task.started >= PATIENCE_IF_ISOLATED
             });
             for id in overdue.map(|task| task.id).collect::<Vec<_>>() {
-                self.resume(now, id, |gateway, task| gateway.time_out(task));
+                self.resume(now, id, |gateway, task| gateway.time_out(now, task));
             }
             let deadlines = self.tasks.values().map(|task| task.deadline);
             self.first_deadline = deadlines.min().unwrap_or(Instant::NEVER);
         }
+        self.sweep_admission(now);
         self.sweep_pauses(now);
         for ending in self.sendings.sweep(now, &self.view) {
             self.on_logged(now, Some(ending));
@@ -515,6 +517,7 @@ impl Role for Gateway {
         let sweep = if self.tasks.is_empty() { Instant::NEVER } else { self.next_sweep };
         self.next_heartbeat
             .min(sweep)
+            .min(self.admission.wake_at())
             .min(self.sendings.wake_at())
             .min(self.queries.hedges.wake_at())
     }

@@ -91,6 +91,9 @@ impl Gateway {
     /// Asks the stores at `at`, or goes straight to the log.
     fn proceed(&mut self, now: Instant, task: &mut Task, at: Position) -> Step {
         task.proceeded = now;
+        if self.queue_for_credit(now, task)? {
+            return Ok(None);
+        }
         let is_change = matches!(task.call, Call::Write { .. } | Call::Transact { .. });
         if self.knock(now, task) || (is_change && self.queue_if_heavy(task, task.cost)) {
             return Ok(None);
@@ -176,11 +179,11 @@ impl Gateway {
         if parts.is_empty() {
             return Err(Error::invalid("the page token is for a shard that does not exist"));
         }
-        self.abandon(&task.stage);
+        self.abandon(task);
         // A store has `S(0)` only once it has passed the import, if there is one, at position 1.
         let once = at.max(self.view.head().min(Position(1)));
         if parts.iter().any(|(_, query)| first_budget(query) > Budget::Light) {
-            self.set_apart(task);
+            task.is_slow = true;
         }
         let owner = (task.id, task.deadline);
         let positions = (at, once, self.view.head());
@@ -201,7 +204,7 @@ impl Gateway {
         let answer = match answer {
             Ok(answer) => answer,
             Err(QueryError::OverBudget(_)) => {
-                self.set_apart(task);
+                task.is_slow = true;
                 return Ok(None);
             }
             Err(error) => return self.on_failure(now, task, error),
@@ -351,7 +354,7 @@ impl Gateway {
     fn log(&mut self, now: Instant, task: &mut Task, payload: Payload) -> Step {
         self.rooms.require(payload.stripe())?;
         self.sendings.require_room(now, &payload)?;
-        self.abandon(&task.stage);
+        self.abandon(task);
         let ticket = self.sendings.start(now, task.id, payload, &self.view);
         if task.standing.bid().is_some() {
             self.turns.expect(ticket, task.id);
@@ -364,7 +367,7 @@ impl Gateway {
     pub(crate) fn conclude(&mut self, now: Instant, task: &mut Task, ending: Ending) -> Step {
         let (position, reply) = match (ending?, &task.call) {
             (Logged::Passed(block), _) if matches!(task.stage, Stage::Waiting(_)) => {
-                self.abandon(&task.stage);
+                self.abandon(task);
                 task.bookmark.cover(block);
                 task.stage = Stage::Waiting(Freshness::Known);
                 return self.start(now, task);
@@ -383,7 +386,7 @@ impl Gateway {
                 (outcome.position(), Reply::Transact(outcome))
             }
             (Logged::OverBudget, _) => {
-                self.set_apart(task);
+                task.is_slow = true;
                 return Ok(None);
             }
             _ => return Ok(None),
@@ -393,7 +396,7 @@ impl Gateway {
         Ok(self.hold(now, task, reply))
     }
 
-    pub(crate) fn time_out(&mut self, task: &mut Task) -> Step {
+    pub(crate) fn time_out(&mut self, now: Instant, task: &mut Task) -> Step {
         let known = self.view.head().max(task.bookmark.position);
         match (&task.stage, &task.call) {
             (Stage::Logging(ticket), _) => Err(self.sendings.overdue(*ticket, self.view.health())),
@@ -403,7 +406,8 @@ impl Gateway {
             (Stage::Waiting(_), _) => Err(unavailable(
                 "this region has not yet caught up with the request's bookmark or position",
             )),
-            (Stage::Queued(_), _) => Err(overloaded()),
+            (Stage::Admitting(class, _), _) => Err(self.admission.refuse(now, *class)),
+            (Stage::Queued(..), _) => Err(overloaded()),
             (Stage::Paused(pause), _) => pause.cut_short(),
             (Stage::Asking(_), _) => Err(unavailable("no copy of the store answered in time")),
         }

@@ -15,7 +15,6 @@ use meridian_model::{
 use meridian_protocol::turns::{Bid, Cue, Knock, LineId};
 use meridian_protocol::{Effect, Leader, Message, SendTo, Ticket};
 
-use crate::admission::Class;
 use crate::view::BULLETIN_LIFE;
 use crate::{Freshness, Gateway, RETRY_HINT, SWEEP, Stage, Step, Task, TaskId};
 
@@ -46,8 +45,6 @@ impl Standing {
 /// A task that waits for a cue, or for a time.
 pub(crate) struct Pause {
     pub(crate) ticket: Ticket,
-    /// Where it has given up its place meanwhile.
-    pub(crate) class: Class,
     /// Who is to give it.
     usher: Option<Leader>,
     until: Instant,
@@ -216,12 +213,11 @@ impl Gateway {
         until: Instant,
         answer: Option<Result<Outcome, Error>>,
     ) {
-        self.abandon(&task.stage);
+        self.abandon(task);
         self.turns.expect(ticket, task.id);
-        self.admission.step_aside(task.class);
         self.heavy.release(&mut task.claim);
-        let (class, usher) = (task.class, self.view.leader(None));
-        task.stage = Stage::Paused(Box::new(Pause { ticket, class, usher, until, answer }));
+        let usher = self.view.leader(None);
+        task.stage = Stage::Paused(Box::new(Pause { ticket, usher, until, answer }));
     }
 
     fn go_on(&mut self, now: Instant, task: &mut Task) -> Step {
@@ -229,7 +225,7 @@ impl Gateway {
         if pause.answer.is_some() {
             return pause.cut_short();
         }
-        self.abandon(&task.stage);
+        self.abandon(task);
         task.stage = Stage::Waiting(Freshness::Unknown);
         self.start(now, task)
     }

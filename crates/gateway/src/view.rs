@@ -44,6 +44,8 @@ pub(crate) struct View {
     /// Some hub has said that its position is not an old one.
     has_snapshot: bool,
     round_trip: Duration,
+    /// See [`Progress::queue`]. Any hub's will do.
+    queue: Duration,
     sequencer: Option<Leader>,
     stripes: Vec<Option<Leader>>,
 }
@@ -59,6 +61,7 @@ impl View {
             hubs: vec![None; cluster.lanes().len()],
             has_snapshot: false,
             round_trip: Duration::ZERO,
+            queue: Duration::ZERO,
             sequencer: None,
             stripes: vec![None; cluster.stripes().len()],
         }
@@ -91,6 +94,10 @@ impl View {
         self.round_trip
     }
 
+    pub(crate) fn queue(&self) -> Duration {
+        self.queue
+    }
+
     pub(crate) fn leader(&self, stripe: Option<Stripe>) -> Option<Leader> {
         stripe.map_or(self.sequencer, |stripe| self.stripes[stripe.index()])
     }
@@ -114,6 +121,7 @@ impl View {
 
     /// Returns whether it was news.
     pub(crate) fn on_progress(&mut self, now: Instant, progress: Progress) -> bool {
+        self.queue = progress.queue;
         let is_news = progress.head.fold > self.progress.0.head.fold;
         if is_news {
             // A new leader's first fold repeats the old time, however long the election took.

@@ -13,7 +13,6 @@ use meridian_protocol::status::Undecided;
 use meridian_protocol::timing::PROBE_PACE;
 use meridian_protocol::{Denial, Health, Leader, Ticket};
 
-use crate::admission::Class;
 use crate::sending::{Payload, is_over_quota};
 use crate::{Gateway, Stage, Task, TaskId};
 
@@ -103,9 +102,9 @@ impl Watchdog {
 }
 
 impl Task {
-    /// Whether its own request keeps it waiting: for a bookmark, for its turn, or because it is heavy.
+    /// Whether its own request keeps it waiting: for a bookmark, credit or its turn, or because it is heavy.
     fn waits_by_design(&self) -> bool {
-        self.class == Class::Other || !matches!(self.stage, Stage::Asking(_) | Stage::Logging(_))
+        self.is_slow || !matches!(self.stage, Stage::Asking(_) | Stage::Logging(_))
     }
 }
 
@@ -118,7 +117,7 @@ impl Gateway {
         }
         let is_own_doing = match task.stage {
             _ if now >= task.deadline => task.waits_by_design() || now - task.started < NOTABLE,
-            Stage::Waiting(_) => task.class == Class::Other,
+            Stage::Waiting(_) => task.is_slow,
             _ => task.waits_by_design(),
         };
         if !is_own_doing {

@@ -197,7 +197,7 @@ fn calls_that_wait_for_their_bookmarks_keep_out_no_other() {
     never.number.0 = u64::MAX;
     bookmark.cover(never);
     rig.bookmark = Some(bookmark);
-    (0..limits::CALLS).for_each(|_| _ = rig.read(["a".into()]));
+    (0..2 * limits::CALLS).for_each(|_| _ = rig.read(["a".into()]));
     rig.bookmark = None;
     assert_eq!((rig.costly(1, Budget::Light).len(), rig.endings()), (1, vec![]));
 }

@@ -199,7 +199,7 @@ fn one_holders_queue_does_not_keep_anothers_call_of_the_same_size_waiting() {
     for (id, holder) in (0..).zip([["greedy"; 30].as_slice(), &["modest"]].concat()) {
         let call = Call::Transact { stamp: None, transaction: set(1 << 20) };
         let request = Request { call, bookmark: None, timeout: Duration::from_secs(5) };
-        let sender = Sender { holder: Some(holder.into()), calls_ahead: 0 };
+        let sender = Sender { holder: Some(holder.into()), session: None };
         rig.gateway.call_as(rig.now, CallId(id), sender, request);
     }
     for _ in 0..4 {

@@ -24,8 +24,10 @@ pub const CONDITION_DEPTH: usize = 8;
 pub const SEARCH_TERMS: usize = 32;
 /// Those that one token may read; and counted apart, write.
 pub const PREFIXES: usize = 32;
-/// Those of one kind in progress at one gateway.
-pub const CALLS: usize = 50_000;
+/// Those that one token's holder may have in progress at one gateway.
+pub const CALLS: usize = 25_000;
+/// Those of one kind that may wait for credit at one gateway, besides one from each session.
+pub const QUEUED_CALLS: usize = 16_000;
 /// A rejection's list of conflicts stops once their keys and names pass this, so that all of it can
 /// be remembered for a resend. Each conflict counts for [`CONFLICT_BYTES`] more.
 pub const CONFLICTS_BYTES: usize = 4 << 10;

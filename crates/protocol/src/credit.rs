@@ -16,9 +16,9 @@ use crate::timing::HEARTBEAT;
 
 /// The windows.
 pub const BACKLOG: Duration = Duration::from_millis(10);
-pub const WRITES: Duration = Duration::from_millis(20);
-pub const READS: Duration = Duration::from_millis(100);
-pub const TRANSACTIONS: Duration = Duration::from_millis(200);
+pub const WRITES: Duration = Duration::from_millis(25);
+pub const READS: Duration = Duration::from_millis(400);
+pub const TRANSACTIONS: Duration = Duration::from_millis(800);
 
 /// What is past the window is drained in this long. Any faster, and the rate would swing: it takes a
 /// third of a second for a change to be heard of.
@@ -30,6 +30,10 @@ const AVERAGE: Duration = Duration::from_millis(800);
 const HEADROOM: (f64, f64) = (0.02, 0.4);
 /// Each heartbeat with no queue past the window. One with such a queue halves it.
 const HEADROOM_GROWTH: f64 = 1.1;
+/// The part of the way to a fair share that is gone in one step.
+const LEVELLING: f64 = 0.05;
+/// As good as no limit, for a headroom or a rate.
+const UNLIMITED: f64 = 1e6;
 /// This much of the rate may be spent at once.
 const BURST: Duration = Duration::from_millis(25);
 
@@ -40,6 +44,8 @@ pub struct Credit {
     per_s: f64,
     used_per_s: f64,
     headroom: f64,
+    /// The most that it can save up.
+    most_headroom: f64,
     /// What could be spent at that time. It is negative after an overdraft.
     balance: (Instant, f64),
     /// When it was last renewed, and what has been spent since.
@@ -49,12 +55,29 @@ pub struct Credit {
 impl Credit {
     /// It has nothing until it is renewed.
     pub fn new(window: Duration) -> Self {
-        let (balance, spent) = Default::default();
-        Self { window, per_s: 0.0, used_per_s: 0.0, headroom: HEADROOM.1, balance, spent }
+        let ((balance, spent), headroom) = (Default::default(), HEADROOM.1);
+        Self {
+            window,
+            per_s: 0.0,
+            used_per_s: 0.0,
+            headroom,
+            most_headroom: headroom,
+            balance,
+            spent,
+        }
+    }
+
+    /// For a sender that somebody is waiting for. It has no limit until it meets a queue, nor while it
+    /// uses next to nothing, nor once it has met none for some seconds.
+    pub fn open(window: Duration) -> Self {
+        let ([per_s, headroom, most_headroom], balance) =
+            ([UNLIMITED; 3], (Instant::ZERO, UNLIMITED));
+        Self { per_s, headroom, most_headroom, balance, ..Self::new(window) }
     }
 
     /// Acts once a heartbeat, however often it is called. `least_per_s` is given whatever the queue.
-    /// Senders that are given the same come to equal shares.
+    /// While there is
+    /// room it is given on top, so that a small sender soon grows.
     pub fn renew(&mut self, now: Instant, queue: Duration, least_per_s: f64) {
         let (renewed, spent) = self.spent;
         if now < renewed.next_beat(HEARTBEAT) {
@@ -63,12 +86,23 @@ impl Credit {
         let (balance, elapsed) = (self.balance(now), (now - renewed).max(HEARTBEAT / 2));
         self.used_per_s +=
             (spent / elapsed.as_secs_f64() - self.used_per_s) * HEARTBEAT.div_duration_f64(AVERAGE);
-        let most = if balance < self.burst() / 2.0 { f64::INFINITY } else { HEADROOM.1 };
-        let growth = if queue <= self.window { HEADROOM_GROWTH } else { 0.5 };
-        self.headroom = (self.headroom * growth).clamp(HEADROOM.0, most);
+        let most = if balance < self.burst() / 2.0 { UNLIMITED } else { self.most_headroom };
+        let (headroom, added) = match queue <= self.window {
+            true if self.used_per_s < 2.0 * least_per_s => (most, least_per_s),
+            true => (self.headroom * HEADROOM_GROWTH, least_per_s),
+            false => (self.headroom.min(HEADROOM.1) / 2.0, 0.0),
+        };
+        self.headroom = headroom.clamp(HEADROOM.0, most);
         let room = (self.window.as_secs_f64() - queue.as_secs_f64()) / DRAIN.as_secs_f64();
-        self.per_s = self.used_per_s * (1.0 + self.headroom + room).max(0.0) + least_per_s;
+        self.per_s = least_per_s.max((self.used_per_s + added) * (1.0 + self.headroom + room));
         (self.balance, self.spent) = ((now, balance), (now, 0.0));
+    }
+
+    /// Moves a sender that wants more, while there is no room, a step towards its fair share.
+    pub fn level(&mut self, queue: Duration, fair_per_s: f64) {
+        if queue > self.window {
+            self.used_per_s += (fair_per_s - self.used_per_s) * LEVELLING;
+        }
     }
 
     pub fn per_s(&self) -> f64 {

@@ -20,6 +20,7 @@ mod haste;
 mod laggards;
 mod load;
 mod oracle;
+mod overload;
 mod plan;
 mod rejoin;
 mod replacement;
@@ -42,6 +43,7 @@ use dice::Dice;
 pub use failover::{Aftermath, Outage};
 pub use flood::Flood;
 pub use grey::Incident;
+pub use overload::{Hiccup, Overload, Service};
 use plan::Plan;
 pub use rejoin::{Hindrance, Toll};
 pub use rush::{Figures, Manner, Mishap, Rush};
@@ -131,6 +133,13 @@ pub fn rejoin(seed: u64, hindrance: Hindrance) -> Result<Toll, Failure> {
 pub fn flood(seed: u64, flood: Flood) -> Result<(), Failure> {
     play(seed, Plan::for_flood(flood), Dice::new(seed), Detail::Quiet, Findings::default())
         .map(drop)
+}
+
+/// Runs plain writes at or past the stores' capacity, on this thread.
+pub fn overload(seed: u64, overload: Overload) -> Result<Service, Failure> {
+    let findings = Findings::default();
+    play(seed, Plan::for_overload(overload), Dice::new(seed), Detail::Quiet, findings.clone())?;
+    Ok(findings.service.take())
 }
 
 /// Runs one named pattern of grey failures, on this thread.

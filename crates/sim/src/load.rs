@@ -121,7 +121,7 @@ impl Load {
         gateways[self.serial.get() as usize % gateways.len()]
     }
 
-    fn next(&self) -> i64 {
+    pub(crate) fn next(&self) -> i64 {
         self.serial.replace(self.serial.get() + 1)
     }
 }

@@ -21,6 +21,7 @@ use crate::faults::{Fault, Scope};
 use crate::flood::Flood;
 use crate::grey::Incident;
 use crate::laggards::Laggards;
+use crate::overload::Overload;
 use crate::rejoin::Hindrance;
 use crate::rush::Rush;
 
@@ -74,6 +75,8 @@ pub(crate) enum Scenario {
     Rejoin(Hindrance),
     /// Large values go to small disks, which may not run out of room.
     Flood(Flood),
+    /// Plain writes at or past what the stores can apply, to measure who is served.
+    Overload(Overload),
     /// One machine dies or freezes, to measure what transactions wait.
     Failover(Outage),
     /// Every machine freezes briefly and often, to measure the same.
@@ -371,6 +374,10 @@ impl Plan {
 
     pub(crate) fn for_flood(flood: Flood) -> Self {
         Self { scenario: Scenario::Flood(flood), ..Self::for_rush(Rush::default()) }
+    }
+
+    pub(crate) fn for_overload(overload: Overload) -> Self {
+        Self { scenario: Scenario::Overload(overload), ..Self::for_rush(Rush::default()) }
     }
 
     /// The same again, with a machine for each lane, and the stores and gateway on a fourth.

@@ -13,6 +13,7 @@ use crate::clients::{self, probe};
 use crate::failover::{self, Aftermath};
 use crate::faults::{Fault, Nemesis, Scope};
 use crate::oracle::Context;
+use crate::overload::{self, Service};
 use crate::plan::{Scenario, Weather};
 use crate::rejoin::{self, Toll};
 use crate::rush::{self, Figures};
@@ -34,6 +35,7 @@ const RETURN: Duration = Duration::from_secs(2);
 pub(crate) struct Findings {
     pub(crate) figures: Rc<RefCell<Figures>>,
     pub(crate) aftermath: Rc<RefCell<Aftermath>>,
+    pub(crate) service: Rc<RefCell<Service>>,
     pub(crate) toll: Rc<RefCell<Toll>>,
     pub(crate) waits: Rc<RefCell<Vec<Waits>>>,
 }
@@ -50,6 +52,7 @@ pub(crate) async fn tell(sim: Sim, findings: Findings) {
         Scenario::Stalls => stalls::tell(&sim, &findings.waits).await,
         Scenario::Rejoin(hindrance) => rejoin::tell(&sim, hindrance, &findings.toll).await,
         Scenario::Flood(flood) => flood::tell(&sim, flood).await,
+        Scenario::Overload(it) => overload::tell(&sim, it, &findings.service).await,
         Scenario::Disaster { faults } => disaster::tell(&sim, &faults).await,
         Scenario::Erosion => disaster::erosion(&sim).await,
         Scenario::Restoration => disaster::restoration(&sim).await,

@@ -33,7 +33,7 @@ pub(super) struct Gateway {
 impl Gateway {
     fn start(&mut self, now: Instant, came: Instant, request: Request, caller: Responder) {
         self.calls += 1;
-        let sender = Sender { holder: caller.holder(), calls_ahead: caller.calls_ahead() };
+        let sender = Sender { holder: caller.holder(), session: caller.session() };
         self.callers.insert(self.calls, (caller, CallKind::of(&request.call), came));
         self.role.call_as(now, CallId(self.calls), sender, request);
     }

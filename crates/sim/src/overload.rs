@@ -1,0 +1,150 @@
+//! Plain writes at and past what the key-value stores can apply, beside cold transactions.
+//!
+//! A load that the stores can hold must not be refused, whatever hiccups it meets. One that they
+//! cannot must keep them busy, be shared fairly, and cost the transactions little.
+
+use std::cell::RefCell;
+use std::ops::Range;
+use std::rc::Rc;
+use std::time::Duration;
+
+use meridian_model::api::{Ack, Call, Request};
+use meridian_model::{Lane, Peer, Region, StoreKind, ValueRef};
+
+use crate::load::{Load, TRANSACTIONS_PER_S};
+use crate::oracle::{Context, SERIAL};
+use crate::story::CONVERGENCE;
+use crate::tasks::{Handle, Sim};
+
+/// The plain writes that every key-value store can apply in a second, besides the transactions.
+const CAPACITY: u32 = 1_200;
+const BEFORE: Duration = Duration::from_secs(3);
+/// What waits are given to be normal again.
+const RECOVERY: Duration = Duration::from_secs(3);
+const AFTER: Duration = Duration::from_secs(1);
+const TIMEOUT: Duration = Duration::from_secs(5);
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Overload {
+    /// What each region offers, as a share of the stores' capacity: before and after it, and during it.
+    pub usual: [f64; 3],
+    pub during: [f64; 3],
+    pub length: Duration,
+    pub hiccup: Option<Hiccup>,
+}
+
+/// It lasts as long as the overload.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Hiccup {
+    /// One machine stops, with its hub, stripe, stores and gateway.
+    Pause(Region, Lane),
+    /// All of a region's key-value stores apply at half the speed.
+    SlowStores(Region),
+}
+
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Service {
+    /// For each region, what it had acked during the overload, as a share of the stores' capacity.
+    pub acked: [f64; 3],
+    /// Writes, in the whole run.
+    pub refused: usize,
+    /// What the transactions waited during the overload, sorted. One that failed waited for ever.
+    pub waits: Vec<Duration>,
+    /// The longest that any write or transaction waited, of those that began after the recovery.
+    pub longest_afterwards: Duration,
+}
+
+/// A write's region, when it was sent, and when it was acked.
+type Writes = Rc<RefCell<Vec<(Region, Duration, Option<Duration>)>>>;
+
+pub(crate) async fn tell(sim: &Sim, overload: Overload, found: &RefCell<Service>) -> Vec<Handle> {
+    let (cluster, load, writes) = (&sim.plan.cluster, Load::new(sim), Writes::default());
+    sim.world().await_within("the overload to end", overload.length + CONVERGENCE);
+    cluster.regions().for_each(|region| limit_stores(sim, region, Some(1)));
+    // The merger's lead takes a moment to find the best region.
+    sim.sleep(BEFORE).await;
+    let during = sim.now() + BEFORE..sim.now() + BEFORE + overload.length;
+    let after = during.end + RECOVERY..during.end + RECOVERY + AFTER;
+    let mut tasks = Vec::new();
+    for region in cluster.regions() {
+        let (usual, burst) = (overload.usual[region.index()], overload.during[region.index()]);
+        let stages = [(usual, during.start), (burst, during.end), (usual, after.end)];
+        tasks.push(sim.spawn(write(sim.clone(), load.clone(), region, stages, writes.clone())));
+        tasks.push(sim.spawn(load.clone().transact(region)));
+    }
+    for (span, is_on) in [(BEFORE, true), (overload.length, false)] {
+        sim.sleep(span).await;
+        overload.hiccup.into_iter().for_each(|it| hiccup(sim, it, is_on));
+    }
+    sim.sleep(RECOVERY + AFTER).await;
+    load.stop();
+    sim.join(&tasks).await;
+    cluster.regions().for_each(|region| limit_stores(sim, region, None));
+    found.replace(assess(&load, &writes, during, after));
+    Vec::new()
+}
+
+fn assess(
+    load: &Load,
+    writes: &Writes,
+    during: Range<Duration>,
+    after: Range<Duration>,
+) -> Service {
+    let (writes, mut acked) = (writes.borrow(), [0.0; 3]);
+    for (region, ..) in writes.iter().filter(|(.., at)| at.is_some_and(|at| during.contains(&at))) {
+        acked[region.index()] += 1.0 / (during.end - during.start).as_secs_f64();
+    }
+    let late = writes.iter().filter(|(_, sent, _)| after.contains(sent));
+    let late = late.map(|(_, sent, acked)| acked.map_or(Duration::MAX, |at| at - *sent));
+    Service {
+        acked: acked.map(|per_s| per_s / f64::from(CAPACITY)),
+        refused: writes.iter().filter(|(.., acked)| acked.is_none()).count(),
+        waits: load.waits(during),
+        longest_afterwards: late.chain(load.waits(after.clone())).max().unwrap_or_default(),
+    }
+}
+
+/// Offers each stage's share of the capacity until that stage's end, open loop.
+async fn write(sim: Sim, load: Load, region: Region, stages: [(f64, Duration); 3], log: Writes) {
+    let (mut dice, mut calls) = (sim.dice(), Vec::new());
+    let gateways = sim.plan.cluster.gateways(region);
+    for (share, end) in stages {
+        while let Some(left) = end.checked_sub(sim.now()).filter(|left| !left.is_zero()) {
+            let gap = 2.0 * dice.fraction() / (share * f64::from(CAPACITY));
+            sim.sleep(Duration::from_secs_f64(gap.min(left.as_secs_f64() + 1e-3))).await;
+            let (serial, gateway) = (load.next(), dice.pick(&gateways));
+            let changes = [(SERIAL, Some(ValueRef::Integer(serial)))].into_iter().collect();
+            let entity = format!("shipment/{serial}").into();
+            let call = Call::Write { stamp: None, entity, changes, ack: Ack::Global };
+            let request = Request { call, bookmark: None, timeout: TIMEOUT };
+            let (caller, log, sent) = (sim.clone(), log.clone(), sim.now());
+            calls.push(sim.spawn(async move {
+                let (_, answer) = caller.call(gateway, request, Context::default()).await;
+                log.borrow_mut().push((region, sent, answer.is_ok().then(|| caller.now())));
+            }));
+        }
+    }
+    sim.join(&calls).await;
+}
+
+fn hiccup(sim: &Sim, hiccup: Hiccup, is_on: bool) {
+    let cluster = &sim.plan.cluster;
+    match hiccup {
+        Hiccup::SlowStores(region) => limit_stores(sim, region, Some(if is_on { 2 } else { 1 })),
+        Hiccup::Pause(region, lane) => {
+            let host = cluster.host(Peer::Hub { region, lane }).expect("it has three lanes");
+            for peer in cluster.hosted_by(host) {
+                if is_on { sim.world().pause(peer) } else { sim.world().resume(peer) }
+            }
+        }
+    }
+}
+
+fn limit_stores(sim: &Sim, region: Region, slowdown: Option<u32>) {
+    let speed = slowdown.map(|slowdown| (CAPACITY + 3 * TRANSACTIONS_PER_S) / slowdown);
+    for peer in sim.plan.cluster.peers().filter(|peer| peer.region() == region) {
+        if matches!(peer, Peer::Store { kind: StoreKind::Kv, .. }) {
+            sim.world().limit_speed(peer, speed);
+        }
+    }
+}

@@ -1,0 +1,63 @@
+//! Promise 21: a load that the stores can hold is never refused, and one that they cannot is shared
+//! fairly, behind the transactions.
+
+use std::time::Duration;
+
+use meridian_model::{Lane, Region};
+use meridian_sim::{Hiccup, Overload, Service, Toll, overload};
+
+/// With no overload, a write from the furthest region takes up to 200 ms, and a transaction 130.
+const NORMAL: Duration = Duration::from_millis(250);
+
+fn even(share: f64) -> [f64; 3] {
+    [share / 3.0; 3]
+}
+
+fn run(usual: [f64; 3], during: [f64; 3], seconds: u64, hiccup: Option<Hiccup>) -> Service {
+    let length = Duration::from_secs(seconds);
+    let service = overload(1, Overload { usual, during, length, hiccup }).unwrap();
+    let Service { acked, refused, waits, longest_afterwards } = &service;
+    println!(
+        "{during:.2?} {hiccup:?}: acked {acked:.2?}, {refused} refused; transactions {:.0?}; \
+         then {longest_afterwards:.0?}",
+        [50, 90, 99].map(|percent| Toll::percentile(waits, percent))
+    );
+    service
+}
+
+#[test]
+fn a_step_from_idle_is_not_refused() {
+    let service = run(even(0.0), even(0.8), 4, None);
+    assert!(service.refused == 0 && service.acked.iter().sum::<f64>() > 0.75);
+}
+
+#[test]
+fn nothing_is_refused_for_a_pause_of_any_machine() {
+    for (region, lane) in [(0, 0), (1, 0), (1, 1), (2, 2)] {
+        let pause = Hiccup::Pause(Region(region), Lane(lane));
+        let service = run(even(0.8), even(0.8), 1, Some(pause));
+        assert!(service.refused == 0 && service.longest_afterwards < NORMAL);
+    }
+}
+
+#[test]
+fn a_region_with_slow_stores_is_not_shed_and_slows_no_other() {
+    let service = run(even(0.8), even(0.8), 5, Some(Hiccup::SlowStores(Region(2))));
+    assert!(service.refused == 0 && service.acked.iter().all(|share| *share > 0.25));
+}
+
+#[test]
+fn a_burst_keeps_the_stores_busy_and_is_shared_evenly_behind_the_transactions() {
+    let service = run(even(0.7), even(2.0), 20, None);
+    assert!(service.acked.iter().all(|share| *share > 0.3) && service.longest_afterwards < NORMAL);
+    // The slowest are those of the first second, before the gateways have heard of the queue.
+    let [p90, p99] = [90, 99].map(|percent| Toll::percentile(&service.waits, percent));
+    assert!(p90 < NORMAL && p99 < 3 * NORMAL);
+}
+
+#[test]
+fn one_regions_flood_leaves_the_others_their_share() {
+    let service = run([1.5, 0.1, 0.1], [1.5, 1.5, 0.1], 15, None);
+    let [_, latecomer, modest] = service.acked;
+    assert!(latecomer > 0.25 && modest > 0.09);
+}
