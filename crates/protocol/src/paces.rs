@@ -17,7 +17,7 @@ const FOLD_SLOT: Duration = Duration::from_micros(120);
 /// A question, its answer, and a share.
 const FOLD_MESSAGES_PER_STRIPE: u32 = 3;
 /// The beat is lengthened by one for each so many stripes, or gateways: every gateway sends every
-/// stripe writes on each beat. Past three, a write's wait would be taken for overload.
+/// stripe writes on each beat. Past three, a write would wait too long.
 const STRIPES_TO_A_BEAT: u32 = 8;
 const GATEWAYS_TO_A_BEAT: u32 = 20;
 const MOST_BEATS: u32 = 3;
