@@ -3,16 +3,16 @@
 use anyhow::Result;
 use meridian_model::ClusterId;
 use meridian_model::cluster::{ClusterFile, Node};
-use meridian_planner::{Brief, Hand, Load, Size, Strategy, plan};
+use meridian_planner::{Brief, Load, Size, plan};
 use rand::RngExt;
 
 /// A region needs a node for each replica. Few, large nodes are the cheapest, because roles on one
 /// node talk without a socket.
 pub const FEWEST_NODES: u16 = 3;
 
-/// A node plans on enough cores for its roles to keep each this busy, and no more: on one core they
-/// share a thread, and wake no other.
-const BUSIEST_CORE: f64 = 0.4;
+/// A node plans on enough cores for its roles' work, without their rounds, to keep each this busy. It
+/// has no more: on one core they share a thread, and wake no other.
+const BUSIEST_CORE: f64 = 0.16;
 
 /// What a [`crate::LocalCluster`] is planned for.
 #[derive(Clone, Copy, Debug)]
@@ -49,12 +49,11 @@ impl<'a> Layout<'a> {
         };
         let machines =
             self.regions.iter().flat_map(|it| (1..=self.nodes).map(move |nth| machine(it, nth)));
-        let strategy = Strategy::Spread { fewest_stripes: self.fewest_stripes };
-        let brief = Brief { strategy, ..Brief::new(self.load) };
+        let brief =
+            Brief { spread: true, fewest_stripes: self.fewest_stripes, ..Brief::new(self.load) };
         let plan = plan(new_cluster_id(), &brief, &machines.collect::<Vec<_>>())?;
 
-        let work = |hand: &Hand| hand.roles.iter().map(|(_, part)| plan.demands[part].thread).sum();
-        let busiest = plan.hands.iter().map(work).fold(0.0, f64::max);
+        let busiest = plan.hands.iter().map(|hand| hand.demand.work).fold(0.0, f64::max);
         let cores = ((busiest / BUSIEST_CORE).ceil() as u16).clamp(1, size.cores);
         let mut file = plan.cluster.file().clone();
         file.nodes.iter_mut().for_each(|node| node.cores = Some(cores));

@@ -1,23 +1,27 @@
 //! Every measured number that a plan depends on.
+//!
+//! To refit them, keep the new reports in `journal/reports`, list those in `tests/reports.rs`, and run
+//! that test with `--nocapture`. Light loads decide the costs of rounds, and heavy ones the rest.
 
 use serde::{Deserialize, Serialize};
 
-/// Times are microseconds of CPU. A file of costs may give any of these, and leave out the rest.
+/// A file of costs may give any of these, and leave out the rest.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Costs {
-    /// To send or to receive one message: for the machine, and of that for the role's own thread.
-    pub message_us: f64,
-    pub message_thread_us: f64,
-    pub kilobyte_us: f64,
-    pub sync_us: f64,
-    /// What one connection carries between regions.
-    pub link_bytes_per_s: f64,
+    /// The cores that one role of a busy cluster spends on **rounds**: the messages, syncs and wake-ups
+    /// that come at a fixed pace, however much each carries.
+    pub hub_rounds: f64,
+    pub stripe_rounds: f64,
+    pub gateway_rounds: f64,
+    pub store_rounds: f64,
+    /// With this many writes and transactions a second, half of all rounds have something to carry.
+    pub half_busy_per_s: f64,
 
+    /// Microseconds of CPU, for the **work** itself.
     pub gateway_call_us: f64,
-    pub gateway_event_us: f64,
     pub hub_transaction_us: f64,
-    /// A write here is to one entity, by a plain write or a transaction, from any region.
+    /// A write here is to one entity, from any region.
     pub stripe_write_us: f64,
     pub kv_write_us: f64,
     pub kv_get_us: f64,
@@ -40,28 +44,20 @@ pub struct Costs {
     pub index_disk_bytes: f64,
     pub index_memory_bytes: f64,
     pub index_recent_bytes: f64,
-
-    /// The roles' own paces, under which [`meridian_protocol::Paces`] puts floors.
-    pub round_ms: f64,
-    pub block_ms: f64,
-    pub fold_ms: f64,
 }
 
 impl Default for Costs {
-    /// Messages, bytes, syncs and links were measured on one-core virtual machines, whose network is a
-    /// tunnel in user space; a real network card is several times cheaper. The rest were measured
-    /// on a shared 32-core machine, and the journal has each.
+    /// They count what the nodes' own processes take, and not the network's work outside those.
     fn default() -> Self {
         Self {
-            message_us: 80.0,
-            message_thread_us: 10.0,
-            kilobyte_us: 9.0,
-            sync_us: 450.0,
-            link_bytes_per_s: 18e6,
+            hub_rounds: 0.3,
+            stripe_rounds: 0.08,
+            gateway_rounds: 0.1,
+            store_rounds: 0.04,
+            half_busy_per_s: 4_000.0,
 
-            gateway_call_us: 20.0,
-            gateway_event_us: 1.0,
-            hub_transaction_us: 16.0,
+            gateway_call_us: 16.0,
+            hub_transaction_us: 5.0,
             stripe_write_us: 3.75,
             kv_write_us: 5.8,
             kv_get_us: 27.0,
@@ -80,10 +76,6 @@ impl Default for Costs {
             index_disk_bytes: 40.0,
             index_memory_bytes: 16.0,
             index_recent_bytes: 50_000.0,
-
-            round_ms: 1.0,
-            block_ms: 3.0,
-            fold_ms: 4.0,
         }
     }
 }

@@ -1,38 +1,28 @@
-//! Turns a load and a list of machines into a cluster file, or a load into a list of machines.
+//! Turns a load and a list of machines into a cluster file.
 //!
 //! Every region stores and applies the writes of all regions, so each is planned for all the data.
-//! [`Costs`] has the measurements, `demand` what follows from them for each role, `shaping` how
-//! many of each there are, and `dealing` where they run; or `spreading` does both, for a plan that
-//! is to use every machine. The same input gives the same plan.
+//! [`Costs`] has the measurements, `demand` what follows from them for each role, and `ring` how many
+//! of each there are and where they run. A plan is the smallest ring that has no [`Shortage`]. The same
+//! input gives the same plan.
 
 mod costs;
-mod dealing;
 mod demand;
 mod load;
-mod shaping;
+mod ring;
 mod shortage;
-mod sizing;
-mod spreading;
-mod strain;
-
-use std::collections::BTreeMap;
 
 pub use costs::Costs;
-pub use dealing::Hand;
 pub use demand::{Demand, Part, Shape};
 pub use load::Load;
-use meridian_model::cluster::{ClusterError, ClusterFile, Node};
-use meridian_model::{Attributes, Cluster, ClusterId, StoreKind};
+use meridian_model::cluster::{ClusterError, ClusterFile, Node, RoleName};
+use meridian_model::{Attributes, Cluster, ClusterId};
 use serde::Serialize;
-pub use shortage::Shortage;
-pub use sizing::machines_for;
-pub use strain::Limit;
+pub use shortage::{Limit, Shortage};
 
-/// Plans whose busiest machines are this near each other are told apart by the cores they use.
-const ALIKE: f64 = 0.1;
+use crate::ring::Ring;
 
-/// From this many machines on, one of them is stalling so often that reads need a way round it.
-const MACHINES_FOR_TWO_COPIES: usize = 6;
+/// In one region.
+const MOST_MACHINES: usize = 512;
 
 /// Everything that a plan depends on, besides the machines.
 #[derive(Clone, Copy, Debug)]
@@ -41,17 +31,11 @@ pub struct Brief {
     pub costs: Costs,
     /// Of each group in each region.
     pub replicas: u8,
-    /// Of each key-value shard in each region. `None` leaves it to the number of machines.
+    /// Of each key-value shard in each region. `None` leaves it to the machines and their disks.
     pub copies: Option<u8>,
-    pub strategy: Strategy,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Strategy {
-    /// Split the load no further than the machines call for. Some may be left idle.
-    Fit,
-    /// Use every machine whatever the load, and take all but the hubs' to be alike.
-    Spread { fewest_stripes: u16 },
+    pub fewest_stripes: u16,
+    /// Use every machine, though fewer would hold the load.
+    pub spread: bool,
 }
 
 /// A machine is taken to have 4 GiB of memory for each core.
@@ -61,12 +45,19 @@ pub struct Size {
     pub disk_gb: u32,
 }
 
+/// What one machine has been dealt.
+#[derive(Clone, Debug)]
+pub struct Hand {
+    pub size: Size,
+    pub roles: Vec<(RoleName, Part)>,
+    pub demand: Demand,
+}
+
 #[derive(Clone, Debug)]
 pub struct Plan {
+    /// It has only the machines that are needed.
     pub cluster: Cluster,
     pub shape: Shape,
-    /// Of one role of each part, in the first region.
-    pub demands: BTreeMap<Part, Demand>,
     /// One for each of the cluster's nodes.
     pub hands: Vec<Hand>,
     pub shortages: Vec<Shortage>,
@@ -76,6 +67,8 @@ pub struct Plan {
 pub enum PlanError {
     #[error("{0} needs {1} machines, one for each replica")]
     TooFew(String, usize),
+    #[error("{0} has more than {MOST_MACHINES} machines")]
+    TooMany(String),
     #[error("{0} has no cores, or no disk")]
     Empty(String),
     #[error("no number of such machines holds this load")]
@@ -87,14 +80,8 @@ pub enum PlanError {
 impl Brief {
     /// With three replicas, and the costs as measured.
     pub fn new(load: Load) -> Self {
-        Self { load, costs: Costs::default(), replicas: 3, copies: None, strategy: Strategy::Fit }
-    }
-
-    /// With no other region to turn to, a lone copy would stop reads whenever its machine did.
-    fn copies_of(&self, kind: StoreKind, regions: usize, machines: usize) -> u8 {
-        let least = if regions == 1 { self.replicas.min(2) } else { 1 };
-        let usual = if machines >= MACHINES_FOR_TWO_COPIES { 2 } else { 1 };
-        if kind == StoreKind::Kv { self.copies.unwrap_or(usual).max(least) } else { least }
+        let costs = Costs::default();
+        Self { load, costs, replicas: 3, copies: None, fewest_stripes: 1, spread: false }
     }
 
     fn fewest_machines(&self) -> usize {
@@ -115,28 +102,47 @@ pub fn plan(id: ClusterId, brief: &Brief, machines: &[(Node, Size)]) -> Result<P
     let within = |region| machines.iter().filter(move |(node, _)| node.region == region);
     let sizes = regions.iter().map(|region| within(region.clone()).map(|it| it.1).collect());
     let sizes: Vec<Vec<Size>> = sizes.collect();
-    let fewest = brief.fewest_machines();
-    if let Some((region, _)) = regions.iter().zip(&sizes).find(|(_, it)| it.len() < fewest) {
-        return Err(PlanError::TooFew(region.clone(), fewest));
+    for (region, sizes) in regions.iter().zip(&sizes) {
+        if sizes.len() < brief.fewest_machines() {
+            return Err(PlanError::TooFew(region.clone(), brief.fewest_machines()));
+        } else if sizes.len() > MOST_MACHINES {
+            return Err(PlanError::TooMany(region.clone()));
+        }
     }
     let (replicas, attributes) = (brief.replicas, Attributes::freight());
     // The shape of the cluster is checked before anything is worked out from it.
     let names: Vec<&str> = regions.iter().map(String::as_str).collect();
     Cluster::new(ClusterFile::compact(id, &names, replicas, 1))?;
 
-    let (shape, dealt) = arrange(brief, regions.len(), &sizes);
-    let hands = dealt.concat();
-    let nodes = regions.iter().flat_map(|region| within(region.clone())).zip(&hands);
-    let nodes: Vec<Node> = nodes.map(|((node, _), hand)| furnish(node, hand)).collect();
+    let fitted = if brief.spread { None } else { smallest_that_fits(brief, &sizes) };
+    let Dealt { shape, hands } = fitted.unwrap_or_else(|| on_every_machine(brief, &sizes));
+    let nodes = regions.iter().flat_map(|region| within(region.clone())).zip(hands);
+    let needed = nodes.filter(|(_, hand)| !hand.roles.is_empty());
+    let (nodes, hands): (Vec<Node>, Vec<Hand>) =
+        needed.map(|((node, _), hand)| (furnish(node, &hand), hand)).unzip();
     let named: Vec<_> = nodes.iter().map(|node| node.name.as_str()).zip(&hands).collect();
     let shortages = Shortage::all(&brief.load, &named);
-    let model = demand::Model::new(brief, shape, regions.len(), sizes[0].len());
-    let parts = dealt[0].iter().flat_map(|hand| &hand.roles);
-    let demands = parts.map(|(_, part)| (*part, model.demand(*part))).collect();
     let Shape { stripes, shards, .. } = shape;
     let file =
         ClusterFile { id, regions, replicas, stripes, shards, attributes, nodes, secure: false };
-    Ok(Plan { cluster: Cluster::new(file)?, shape, demands, hands, shortages })
+    Ok(Plan { cluster: Cluster::new(file)?, shape, hands, shortages })
+}
+
+/// The plan for as many machines of one size as the load needs, named `REGION-1` and so on.
+pub fn plan_for_size(
+    id: ClusterId,
+    brief: &Brief,
+    regions: &[impl AsRef<str>],
+    size: Size,
+) -> Result<Plan, PlanError> {
+    let machine = |region: &str, number| {
+        let (name, region) = (format!("{region}-{number}"), region.to_owned());
+        (Node { name, region, cores: Some(size.cores), ..Node::default() }, size)
+    };
+    let plenty =
+        regions.iter().flat_map(|it| (1..=MOST_MACHINES).map(|nth| machine(it.as_ref(), nth)));
+    let plan = plan(id, &Brief { spread: false, ..*brief }, &Vec::from_iter(plenty))?;
+    fits(&plan.hands).then_some(plan).ok_or(PlanError::TooLarge)
 }
 
 fn furnish(node: &Node, hand: &Hand) -> Node {
@@ -146,34 +152,54 @@ fn furnish(node: &Node, hand: &Hand) -> Node {
     Node { roles, express, ..node.clone() }
 }
 
-/// The best shape for some of `regions` regions, and each one's hands.
-fn arrange(brief: &Brief, regions: usize, machines: &[Vec<Size>]) -> (Shape, Vec<Vec<Hand>>) {
-    let smallest = machines.iter().min_by_key(|region| region.len()).expect("there is a region");
-    if let Strategy::Spread { fewest_stripes } = brief.strategy {
-        let shape = spreading::shape(brief, fewest_stripes, regions, smallest.len());
-        let hands = machines.iter().map(|region| spreading::deal(brief, shape, regions, region));
-        return (shape, hands.collect());
-    }
-    let deal = |shape| {
-        let hands = machines.iter().map(|region| dealing::deal(brief, shape, regions, region));
-        (shape, hands.collect::<Vec<_>>())
-    };
-    let options = shaping::Shaper::new(brief, regions, smallest).candidates().into_iter().map(deal);
-    let judged = options.map(|option| (faults(&option.1), option));
-    judged.min_by(|a, b| a.0.partial_cmp(&b.0).expect("costs are numbers")).expect("one is tried").1
+/// The hands of all regions, in the order of their machines.
+struct Dealt {
+    shape: Shape,
+    hands: Vec<Hand>,
 }
 
-/// How far past its limits it is; then how busy its busiest machine is; then the cores it uses.
-/// A hub that has its machine to itself cannot be helped, except by giving it fewer peers.
-fn faults(regions: &[Vec<Hand>]) -> [f64; 4] {
-    let hands = || regions.iter().flatten();
-    let worst = |limit: Limit| {
-        let counted = hands().filter(|hand| limit == Limit::Crowd || !hand.is_lone_hub());
-        counted.map(|hand| hand.strain(limit)).fold(0.0, f64::max)
+impl Dealt {
+    fn strain(&self, limit: Limit) -> f64 {
+        self.hands.iter().map(|hand| hand.strain(limit)).fold(0.0, f64::max)
+    }
+}
+
+/// A hub that has its machine to itself cannot be helped by any more of them.
+fn fits(hands: &[Hand]) -> bool {
+    let mut others = hands.iter().filter(|hand| !matches!(hand.roles[..], [(_, Part::Hub)]));
+    others.all(|hand| Limit::ALL.into_iter().all(|limit| hand.strain(limit) <= 1.0))
+}
+
+/// Past the smallest cluster, hubs run alone if they can, so that nothing is ahead of their syncs.
+fn smallest_that_fits(brief: &Brief, regions: &[Vec<Size>]) -> Option<Dealt> {
+    let most = regions.iter().map(Vec::len).min()?;
+    let counts = brief.fewest_machines()..=most;
+    let mut rings =
+        Vec::from_iter(counts.flat_map(|count| Ring::both(brief, regions.len(), count)));
+    rings[1..].sort_by_key(|ring| !ring.has_lone_hubs());
+    let dealt = rings.into_iter().map(|ring| {
+        let shape = ring.shape();
+        Dealt { shape, hands: regions.iter().flat_map(|sizes| ring.deal(shape, sizes)).collect() }
+    });
+    dealt.into_iter().find(|dealt| fits(&dealt.hands))
+}
+
+/// Here hubs share machines only if that relieves workers that are short of cores. Data comes before
+/// a second copy of it.
+fn on_every_machine(brief: &Brief, regions: &[Vec<Size>]) -> Dealt {
+    let deal = |ring: Ring<'_>| {
+        let shape = ring.shape();
+        let hands = regions.iter().flat_map(|sizes| ring.filling(sizes.len()).deal(shape, sizes));
+        Dealt { shape, hands: hands.collect() }
     };
-    let past = |limits: &[Limit]| limits.iter().map(|it| (worst(*it) - 1.0).max(0.0)).sum::<f64>();
-    let (grave, lesser) = Limit::ALL.split_at(Limit::Waits as usize);
-    let cores = hands().map(|hand| hand.demand.cores).sum();
-    let rounded = |strain: f64| (strain / ALIKE).ceil();
-    [rounded(past(grave)), rounded(past(lesser)), rounded(worst(Limit::Waits)), cores]
+    let within_disks = |ring: Ring<'_>| match deal(ring) {
+        dealt if dealt.strain(Limit::Disk) <= 1.0 => dealt,
+        _ => deal(ring.with_copies(1)),
+    };
+    let fewest = regions.iter().map(Vec::len).min().expect("there is a region");
+    let mut rings = Ring::both(brief, regions.len(), fewest);
+    rings.truncate(if brief.spread { 1 } else { 2 });
+    let short = |dealt: &Dealt| dealt.strain(Limit::Cores).max(1.0);
+    let best = rings.into_iter().map(within_disks).min_by(|a, b| short(a).total_cmp(&short(b)));
+    best.expect("the machines were counted")
 }

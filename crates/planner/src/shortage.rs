@@ -1,10 +1,90 @@
-//! Says in plain words what the machines lack.
+//! How near a machine is to each of its limits, and what it lacks, in plain words.
 
 use std::collections::BTreeSet;
 use std::fmt;
 
-use crate::strain::GIB;
-use crate::{Hand, Limit, Load, Part};
+use crate::{Hand, Load, Part};
+
+/// A queue's tail grows long well before its server is full. The idle half is also for bursts, for
+/// catching up after a cut, and for the network's own work.
+const BUSIEST_CORES: f64 = 0.5;
+/// How busy its work may keep a role's one thread, which has its rounds to do as well, and needs room
+/// to catch up at several times its usual rate.
+pub(crate) const BUSIEST_THREAD: f64 = 0.3;
+/// The rest of a disk is its reserve, and room to merge.
+const FULLEST_DISK: f64 = 14.0 / 16.0;
+/// A node gives its logs no more than this when it has other things to keep.
+const LOGS_BESIDE_STORES: f64 = 9.0 / 16.0;
+const MEMORY_PER_CORE: f64 = 4.0 * GIB;
+/// The rest of the memory is for caches.
+const FULLEST_MEMORY: f64 = 0.6;
+const GIB: f64 = (1u64 << 30) as f64;
+
+/// Worst first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Limit {
+    Disk,
+    Memory,
+    Cores,
+    Thread,
+    /// Its logs cannot be kept for the whole outage.
+    Backlog,
+}
+
+impl Limit {
+    pub const ALL: [Self; 5] = [Self::Disk, Self::Memory, Self::Cores, Self::Thread, Self::Backlog];
+}
+
+impl Hand {
+    /// 1 is at the limit.
+    pub fn strain(&self, limit: Limit) -> f64 {
+        let Self { demand, size, .. } = self;
+        let (cores, disk) = (f64::from(size.cores), f64::from(size.disk_gb) * GIB);
+        match limit {
+            Limit::Disk => demand.disk / (disk * FULLEST_DISK),
+            Limit::Memory => demand.memory / (cores * MEMORY_PER_CORE * FULLEST_MEMORY),
+            Limit::Cores => demand.cores / (cores * BUSIEST_CORES),
+            Limit::Thread => demand.thread / BUSIEST_THREAD,
+            // A disk that is already full is counted as having a little left.
+            Limit::Backlog => {
+                let left = disk * FULLEST_DISK - demand.disk;
+                demand.backlog / left.clamp(disk / 16.0, disk * LOGS_BESIDE_STORES)
+            }
+        }
+    }
+
+    fn account(&self, limit: Limit, load: &Load) -> String {
+        let (Self { demand, size, .. }, strain) = (self, self.strain(limit));
+        let (cores, has) = (demand.cores, size.cores);
+        match limit {
+            Limit::Disk => format!(
+                "needs {:.0} GiB of disk for its data and {} minutes of writes, and has {}",
+                (strain * f64::from(size.disk_gb)).ceil(),
+                load.span.as_secs() / 60,
+                size.disk_gb
+            ),
+            Limit::Memory => {
+                format!("needs {:.1} GiB of memory, and room for caches", demand.memory / GIB)
+            }
+            Limit::Cores if demand.work > f64::from(has) => {
+                format!("cannot keep up: it needs {cores:.1} cores, and has {has}")
+            }
+            Limit::Cores => {
+                format!("will have {cores:.1} of its {has} cores busy, so waits will be long")
+            }
+            Limit::Thread => format!(
+                "has a role whose work alone takes {:.0}% of its one thread, so waits will be long",
+                demand.thread * 100.0
+            ),
+            Limit::Backlog => format!(
+                "can keep the log for a cut of {:.1} minutes, not {}; after a longer one, the \
+                 returning region's stores are copied whole",
+                load.outage.as_secs_f64() / 60.0 / strain,
+                load.outage.as_secs() / 60
+            ),
+        }
+    }
+}
 
 /// One limit that some machines are past.
 #[derive(Clone, Debug, PartialEq)]
@@ -17,65 +97,18 @@ pub struct Shortage {
 }
 
 impl Shortage {
-    /// Worst first. A machine that cannot keep up at all is not also said to be slow.
+    /// Worst first.
     pub(crate) fn all(load: &Load, hands: &[(&str, &Hand)]) -> Vec<Self> {
         let shortage = |limit: Limit| {
-            let graver = match limit {
-                Limit::Waits | Limit::CatchingUp => Some(Limit::Cores),
-                Limit::Backlog => Some(Limit::Disk),
-                _ => None,
-            };
-            let is_told = |hand: &Hand| graver.is_some_and(|graver| hand.is_past(graver));
-            let past = hands.iter().filter(|(_, hand)| hand.is_past(limit) && !is_told(hand));
+            let past = hands.iter().filter(|(_, hand)| hand.strain(limit) > 1.0);
             let (name, hand) =
                 past.clone().max_by(|a, b| a.1.strain(limit).total_cmp(&b.1.strain(limit)))?;
             let parts: BTreeSet<Part> = hand.roles.iter().map(|(_, part)| *part).collect();
             let parts: Vec<String> = parts.iter().map(Part::to_string).collect();
             let worst = format!("{name} ({})", parts.join(", "));
-            Some(Self { limit, machines: past.count(), worst, account: account(limit, load, hand) })
+            Some(Self { limit, machines: past.count(), worst, account: hand.account(limit, load) })
         };
         Limit::ALL.into_iter().filter_map(shortage).collect()
-    }
-}
-
-fn account(limit: Limit, load: &Load, Hand { size, demand, .. }: &Hand) -> String {
-    let (cores, has, strain) = (demand.cores, size.cores, limit.strain(demand, *size));
-    match limit {
-        Limit::Cores => format!(
-            "cannot keep up: its work takes at least {:.1} cores, and it has {has}",
-            strain * f64::from(has)
-        ),
-        Limit::Disk => format!(
-            "needs {:.0} GiB of disk for its data and {} minutes of writes, and has {}",
-            (strain * f64::from(size.disk_gb)).ceil(),
-            load.span.as_secs() / 60,
-            size.disk_gb
-        ),
-        Limit::Memory => {
-            format!("needs {:.1} GiB of memory, and room for caches", demand.memory / GIB)
-        }
-        Limit::Waits => {
-            format!("will keep up, but with {cores:.1} of its {has} cores busy, waits will be long")
-        }
-        Limit::Thread => format!(
-            "has a role whose one thread would be {:.0}% busy, which only a faster core helps",
-            demand.thread * 100.0
-        ),
-        Limit::Crowd => format!(
-            "has so many peers that a transaction may wait {:.0?} for its fold; stripes and express \
-             gateways need larger machines, so that there are fewer of them",
-            demand.fold_pace
-        ),
-        Limit::CatchingUp => format!(
-            "would be slow to catch up after a cut: that takes {:.1} cores, and it has {has}",
-            strain * f64::from(has)
-        ),
-        Limit::Backlog => format!(
-            "can keep the log for a cut of {:.1} minutes, not {}; after a longer one, the returning \
-             region's stores are copied whole",
-            load.outage.as_secs_f64() / 60.0 / strain,
-            load.outage.as_secs() / 60
-        ),
     }
 }
 

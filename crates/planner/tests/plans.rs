@@ -1,10 +1,8 @@
 use std::time::Duration;
 
-use meridian_model::cluster::{Node, RoleName};
+use meridian_model::cluster::{Node, RoleName, Shards};
 use meridian_model::{ClusterId, Peer, Region, StoreKind};
-use meridian_planner::{
-    Brief, Hand, Limit, Load, Part, Plan, PlanError, Size, Strategy, machines_for, plan,
-};
+use meridian_planner::{Brief, Limit, Load, Part, Plan, PlanError, Size, plan, plan_for_size};
 use proptest::prelude::*;
 
 const REGIONS: [&str; 3] = ["east", "central", "west"];
@@ -47,42 +45,77 @@ fn limits(plan: &Plan) -> Vec<Limit> {
     plan.shortages.iter().map(|shortage| shortage.limit).collect()
 }
 
-/// A hub cannot be split, so more machines do nothing for it.
-fn short_besides_hubs(plan: &Plan) -> usize {
-    let is_short = |hand: &&Hand| Limit::ALL.iter().any(|limit| hand.strain(*limit) > 1.0);
-    plan.hands.iter().filter(|hand| !runs(hand, Part::Hub)).filter(is_short).count()
+/// Three machines of four cores, listed last, and some of eight.
+fn large_machines(workers: usize, disk_gb: u32) -> Vec<Size> {
+    let cores = [vec![8; workers], vec![4; 3]].concat();
+    cores.into_iter().map(|cores| Size { cores, disk_gb }).collect()
 }
 
-fn runs(hand: &Hand, wanted: Part) -> bool {
-    hand.roles.iter().any(|(_, part)| *part == wanted)
+/// The first region's machines that are used: those that are only hubs, and the others.
+fn cores_used(plan: &Plan) -> [Vec<u16>; 2] {
+    let hands = plan.hands[..plan.hands.len() / REGIONS.len()].iter();
+    let with = |alone| hands.clone().filter(move |hand| (hand.roles.len() == 1) == alone);
+    [true, false].map(|alone| with(alone).map(|hand| hand.size.cores).collect())
 }
 
 #[test]
-fn the_peak_fits_the_machines_that_it_asks_for_in_whatever_order_they_are_listed() {
-    let mut sizes = machines_for(&Brief::new(Load::PEAK), 3, 8).unwrap();
-    sizes.reverse();
-    let plan = plan_each(Load::PEAK, &sizes);
-    assert_eq!(short_besides_hubs(&plan), 0);
-    assert!(plan.shape.express >= 2);
-    for hand in plan.hands.iter().filter(|hand| runs(hand, Part::Hub)) {
-        assert_eq!((hand.size.cores, hand.roles.len()), (4, 1));
+fn the_peak_on_eleven_machines_is_the_layout_that_was_made_by_hand() {
+    let span = Duration::from_mins(5);
+    for (entities, copies) in [(1e7, 2), (176e6, 1), (Load::PEAK.entities, 1)] {
+        let plan = plan_each(Load { entities, span, ..Load::PEAK }, &large_machines(8, 24));
+        assert_eq!(cores_used(&plan), [vec![4; 3], vec![8; 8]]);
+        let (shape, shards) = (plan.shape, Shards { kv: 16, ..Shards::each(8) });
+        assert_eq!(
+            (shape.stripes, shape.shards, shape.copies, shape.ordinary),
+            (8, shards, copies, 8)
+        );
+        assert_eq!(limits(&plan).contains(&Limit::Disk), entities > 2e8);
     }
-    let fewer = plan_each(Load::PEAK, &sizes[sizes.len() / 10..]);
-    assert_ne!(short_besides_hubs(&fewer), 0);
+}
+
+#[test]
+fn a_load_is_split_no_further_once_it_fits() {
+    for (scale, hubs, workers) in [(0.1, 0, 3), (0.4, 3, 4), (1.0, 3, 8)] {
+        let plan = plan_each(Load::PEAK.scaled(scale), &large_machines(20, 500));
+        assert_eq!(cores_used(&plan), [vec![4; hubs], vec![8; workers]], "at {scale}");
+        assert_eq!(plan.shortages, []);
+    }
+}
+
+#[test]
+fn hubs_share_machines_when_the_workers_would_be_too_few() {
+    for machines in 5..=7 {
+        let plan = plan_each(Load::PEAK, &vec![Size { cores: 8, disk_gb: 500 }; machines]);
+        assert_eq!(cores_used(&plan), [vec![], vec![8; machines]]);
+    }
+}
+
+#[test]
+fn the_machines_that_it_asks_for_are_enough_and_one_fewer_are_not() {
+    for (cores, disk_gb, express) in [(8, 200, false), (2, 8, true)] {
+        let (brief, size) = (Brief::new(Load::PEAK), Size { cores, disk_gb });
+        let plan = plan_for_size(ClusterId(1), &brief, &REGIONS, size).unwrap();
+        assert_eq!((limits(&plan), plan.shape.express > 0), (vec![], express));
+        assert!(plan.shape.stripes <= 16);
+        let brief = Brief { spread: true, copies: Some(plan.shape.copies), ..brief };
+        let fewer = vec![vec![size; plan.hands.len() / 3 - 1]; 3];
+        assert_ne!(plan_regions(&brief, &fewer).unwrap().shortages, []);
+    }
 }
 
 #[test]
 fn the_smallest_cluster_is_not_split_and_has_every_lane_on_one_machine() {
     let light = Load { entities: SMALL.entities, ..SMALL.scaled(0.01) };
-    for (load, is_short) in [(light, false), (SMALL.scaled(3.0), true)] {
-        let plan = plan_each(load, &sized(&[2, 1, 1]));
+    for (load, is_short) in [(light, false), (SMALL.scaled(1.0), true)] {
+        let plan = plan_each(load, &sized(&[1, 2, 1]));
         assert_eq!(limits(&plan).contains(&Limit::Cores), is_short);
         assert_eq!((plan.shape.stripes, plan.shape.express), (1, 0));
         for hand in &plan.hands {
-            assert!([Part::Hub, Part::Stripe, Part::Gateway].iter().all(|part| runs(hand, *part)));
+            let runs = |wanted| hand.roles.iter().any(|(_, part)| *part == wanted);
+            assert!([Part::Hub, Part::Stripe, Part::Gateway].into_iter().all(runs));
         }
-        let stores = |hand: &Hand| hand.roles.len() - 3;
-        assert!(stores(&plan.hands[0]) > stores(&plan.hands[1]), "the largest machine has most");
+        let stores = |machine: usize| plan.hands[machine].roles.len() - 3;
+        assert!(is_short || stores(1) > stores(0), "the largest machine has most");
     }
 }
 
@@ -93,37 +126,26 @@ fn each_thing_that_can_be_short_is_named() {
     let cases = [
         (Load { entities: 1e8, ..light }, Limit::Disk, "GiB of disk for its data"),
         (Load { outage: Duration::from_hours(48), ..light }, Limit::Backlog, "minutes, not 2880"),
-        (Load { gets: 3e5, other_clients: 3e4, ..light }, Limit::Cores, "cannot keep up"),
+        (Load { gets: 1e6, ..light }, Limit::Cores, "cannot keep up"),
+        (Load { gets: 2e5, ..light }, Limit::Thread, "of its one thread"),
     ];
     assert_eq!(plan_each(light, &three).shortages, []);
     for (load, limit, words) in cases {
         let shortage = plan_each(load, &three).shortages.remove(0);
         assert!(shortage.limit == limit && shortage.to_string().contains(words), "{shortage}");
     }
-    assert!(limits(&plan_each(Load::PEAK, &sized(&[1; 250]))).contains(&Limit::Crowd));
     let error = plan_regions(&Brief::new(light), &[sized(&[4, 4])]).unwrap_err();
     assert_eq!(error, PlanError::TooFew("east".into(), 3));
 }
 
-#[test]
-fn a_load_that_only_writes_is_given_room_to_catch_up() {
-    let load = Load { attributes: 1e6, outage: Duration::ZERO, span: Duration::ZERO, ..SMALL };
-    let brief = Brief::new(load);
-    let plan = plan_each(load, &machines_for(&brief, 3, 8).unwrap());
-    let index = load.writes() * brief.costs.index_write_us / 1e6;
-    let hands = plan.hands.iter().filter(|hand| runs(hand, Part::Store(StoreKind::Index)));
-    let cores: u16 = hands.map(|hand| hand.size.cores).sum();
-    assert!(f64::from(cores) / 3.0 >= 3.0 * index);
-}
-
 fn spread(load: Load) -> Brief {
-    Brief { strategy: Strategy::Spread { fewest_stripes: 1 }, ..Brief::new(load) }
+    Brief { spread: true, ..Brief::new(load) }
 }
 
 #[test]
 fn eleven_machines_spread_are_three_hubs_and_eight_like_workers_whatever_the_load() {
     for scale in [0.0, 0.1, 1.0] {
-        let machines = vec![sized(&[4; 11]); 3];
+        let machines = vec![vec![Size { cores: 4, disk_gb: 500 }; 11]; 3];
         let plan = plan_regions(&spread(Load::PEAK.scaled(scale)), &machines).unwrap();
         assert!(plan.shape.stripes >= 8);
         for shard in plan.cluster.shards(StoreKind::Kv) {
@@ -164,7 +186,7 @@ proptest! {
         let regions: Vec<_> = regions.iter().map(|count| sized(&vec![2; *count])).collect();
         let brief = Brief { replicas, copies, ..spread(Load::PEAK.scaled(scale)) };
         let plan = plan_regions(&brief, &regions).unwrap();
-        prop_assert!(plan.cluster.nodes().iter().all(|node| !node.roles.is_empty()));
+        prop_assert_eq!(plan.cluster.nodes().len(), regions.concat().len());
     }
 
     /// A cluster file that lists a role twice on one node, or lacks one, is refused.

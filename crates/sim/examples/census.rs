@@ -6,7 +6,7 @@ use cap::Cap;
 use clap::Parser;
 use meridian_model::Cluster;
 use meridian_planner::{Brief, Load, PlanError};
-use meridian_sim::census::{Site, Survey, as_planned, spread_over, thousand_nodes};
+use meridian_sim::census::{Costs, Site, Survey, as_planned, spread_over, thousand_nodes};
 use mimalloc::MiMalloc;
 
 #[global_allocator]
@@ -49,7 +49,8 @@ fn main() -> Result<(), PlanError> {
         to_other_regions: [0, 1, 2].map(|nth| Duration::from_millis(arguments.abroad_ms[nth])),
         clock_skew: Duration::from_micros(arguments.skew_us),
     };
-    let brief @ Brief { load, mut costs, .. } = Brief::new(Load::PEAK.scaled(*scale));
+    let (load, mut costs) = (Load::PEAK.scaled(*scale), Costs::default());
+    let brief = Brief::new(load);
     let cluster = match arguments.nodes {
         _ if arguments.thousand => thousand_nodes(),
         Some(nodes) => spread_over(nodes, &brief)?.cluster,

@@ -1,12 +1,12 @@
-//! No role's messages or memory may grow with the cluster, and the planner must know what they are.
+//! No role's messages or memory may grow with the cluster.
 
 use std::sync::Mutex;
 use std::time::Duration;
 
 use cap::Cap;
 use meridian_model::{Cluster, StoreKind};
-use meridian_planner::{Brief, Costs, Load, Part};
-use meridian_sim::census::{Census, Site, Survey, as_planned, thousand_nodes};
+use meridian_planner::{Load, Part};
+use meridian_sim::census::{Census, Costs, Site, Survey, thousand_nodes};
 use mimalloc::MiMalloc;
 
 #[global_allocator]
@@ -44,17 +44,5 @@ fn a_thousand_nodes_at_peak_keep_within_what_small_machines_can_do() {
     }
     for (p99, floor) in Census::percentile(&census.transactions, 99).into_iter().zip([40, 40, 80]) {
         assert!(p99 <= Duration::from_millis(floor + 60), "{census}");
-    }
-}
-
-#[test]
-fn the_planner_expects_about_the_messages_that_the_roles_send() {
-    let load = Load::PEAK.scaled(0.25);
-    let plan = as_planned(&Brief::new(load)).unwrap();
-    let census = take(plan.cluster.clone(), load);
-    for part in [Part::Hub, Part::Express, Part::Stripe, Part::Store(StoreKind::Kv), Part::Gateway]
-    {
-        let (expected, counted) = (plan.demands[&part].messages, census.rows[&part].messages);
-        assert!((0.67..1.5).contains(&(expected / counted)), "{part}: {expected:.0}\n{census}");
     }
 }

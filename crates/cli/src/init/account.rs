@@ -10,6 +10,7 @@ const GIB: f64 = (1u64 << 30) as f64;
 
 pub(super) struct Account {
     shape: Shape,
+    busy_cores: f64,
     groups: Vec<Group>,
 }
 
@@ -23,7 +24,6 @@ struct Group {
     nodes: Vec<String>,
     /// Of the busiest among them.
     busy_cores: f64,
-    messages_per_s: f64,
     data_gb: f64,
 }
 
@@ -40,15 +40,14 @@ impl Account {
                 runs: describe(&parts),
                 nodes: Vec::new(),
                 busy_cores: 0.0,
-                messages_per_s: 0.0,
                 data_gb: 0.0,
             });
             group.nodes.push(node.name.clone());
             group.busy_cores = group.busy_cores.max(hand.demand.cores);
-            group.messages_per_s = group.messages_per_s.max(hand.demand.messages.round());
             group.data_gb = group.data_gb.max((hand.demand.disk + hand.demand.backlog) / GIB);
         }
-        Self { shape: plan.shape, groups: groups.into_values().collect() }
+        let busy_cores = plan.hands.iter().map(|hand| hand.demand.cores).sum();
+        Self { shape: plan.shape, busy_cores, groups: groups.into_values().collect() }
     }
 
     /// The first region's machines, as one would order them.
@@ -88,34 +87,32 @@ impl Serialize for Account {
 
 impl fmt::Display for Account {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Shape { stripes, shards, express, ordinary } = self.shape;
+        let Shape { stripes, shards, copies, express, ordinary, .. } = self.shape;
         let machines: usize = self.groups.iter().map(|group| group.nodes.len()).sum();
         let cores: usize =
             self.groups.iter().map(|it| it.nodes.len() * usize::from(it.size.cores)).sum();
+        let busy = self.busy_cores;
         writeln!(
             f,
-            "{machines} machines, {cores} cores. In {}: {}.",
+            "{machines} machines, {cores} cores, about {busy:.0} busy. In {}: {}.",
             self.groups[0].region,
             self.order()
         )?;
         writeln!(
             f,
-            "Stripes: {stripes}. Shards: {} kv, {} index, {} archive, {} stream. \
+            "Stripes: {stripes}. Shards: {} kv ({copies} of each), {} index, {} archive, {} stream. \
              Gateways: {express} express, {ordinary} ordinary.\n",
             shards.kv, shards.index, shards.archive, shards.stream
         )?;
-        writeln!(f, "  {:<18} CORES  BUSY  MESSAGES/S  DISK GIB  RUNS", "NODES")?;
-        for Group { size, runs, nodes, busy_cores, messages_per_s, data_gb, .. } in &self.groups {
+        writeln!(f, "  {:<18} CORES  BUSY  DISK GIB  RUNS", "NODES")?;
+        for Group { size, runs, nodes, busy_cores, data_gb, .. } in &self.groups {
             let names = match nodes.len() {
                 1 => nodes[0].clone(),
                 count => format!("{} +{}", nodes[0], count - 1),
             };
             let (cores, busy) = (size.cores, 100.0 * busy_cores / f64::from(size.cores));
             let disk = format!("{data_gb:.1} of {}", size.disk_gb);
-            writeln!(
-                f,
-                "  {names:<18} {cores:>5} {busy:>4.0}% {messages_per_s:>11} {disk:>9}  {runs}"
-            )?;
+            writeln!(f, "  {names:<18} {cores:>5} {busy:>4.0}% {disk:>9}  {runs}")?;
         }
         Ok(())
     }

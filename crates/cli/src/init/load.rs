@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use meridian_bench::workload::Workload;
-use meridian_planner::{Brief, Costs, Load, Strategy};
+use meridian_planner::{Brief, Costs, Load};
 
 /// The share of the peak that is assumed for any figure that is not stated.
 const UNSTATED_LOAD: f64 = 0.01;
@@ -46,13 +46,13 @@ pub(super) struct Stated {
     /// Replicas of each group in each region: 3, or 1 for a trial
     #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u8).range(1..=3))]
     replicas: u8,
-    /// Copies of each key-value shard in each region. By default 2 on six machines or more, or else 1
+    /// Copies of each key-value shard in each region. By default 2, on six machines or more whose disks hold them
     #[arg(long, value_parser = clap::value_parser!(u8).range(1..=8))]
     copies: Option<u8>,
-    /// Use every machine, whatever the load. Of six or more, a region's first three are only hubs
+    /// Use every machine, whatever the load. Of six or more in a region, three are only hubs
     #[arg(long, conflicts_with = "size")]
     spread: bool,
-    /// Your own measurements, in TOML, such as `message_us = 15`. See docs/sizing.md
+    /// Your own measurements, in TOML, such as `gateway_call_us = 10`. See docs/sizing.md
     #[arg(long, value_name = "FILE")]
     costs: Option<PathBuf>,
 }
@@ -78,9 +78,7 @@ impl Stated {
             [self.outage, self.span].map(|it| Duration::from_mins(it.into()));
         let costs = self.costs.as_ref().map(|path| read(path, parse_costs)).transpose()?;
         let (costs, replicas, copies) = (costs.unwrap_or_default(), self.replicas, self.copies);
-        let strategy =
-            if self.spread { Strategy::Spread { fewest_stripes: 1 } } else { Strategy::Fit };
-        Ok((Brief { load, costs, replicas, copies, strategy }, regions))
+        Ok((Brief { costs, replicas, copies, spread: self.spread, ..Brief::new(load) }, regions))
     }
 
     fn scaled(&self, load: &Load) -> Result<Load> {

@@ -22,7 +22,7 @@ pub(super) struct Listed {
     cores: Option<u16>,
     /// The data disk of each machine that does not state its own
     #[arg(long, default_value_t = 8, value_parser = clap::value_parser!(u32).range(1..))]
-    pub(super) disk_gb: u32,
+    disk_gb: u32,
     /// Name each node after its host, and not REGION-NUMBER
     #[arg(long)]
     name_by_host: bool,
@@ -52,6 +52,11 @@ impl Listed {
             nodes.push((Node { name, region, peer, api, cores, ..Node::default() }, size));
         }
         Ok(nodes)
+    }
+
+    /// Of a machine that does not state its own.
+    pub(super) fn usual_size(&self) -> Size {
+        Size { cores: self.cores.unwrap_or(UNSTATED_CORES), disk_gb: self.disk_gb }
     }
 
     pub(super) fn share_a_host(&self) -> bool {

@@ -12,9 +12,9 @@ use std::time::Duration;
 use anyhow::{Context as _, Result, ensure};
 use meridian_local::{Survey, found, new_cluster_id, wait_for};
 use meridian_model::Cluster;
-use meridian_model::cluster::{ClusterFile, Node};
+use meridian_model::cluster::ClusterFile;
 use meridian_node::write_durably;
-use meridian_planner::{Brief, Plan, Strategy, machines_for, plan};
+use meridian_planner::{Plan, plan, plan_for_size};
 use meridian_trust::{Authority, Secrets};
 use serde_json::json;
 
@@ -25,7 +25,7 @@ const PATIENCE: Duration = Duration::from_secs(30);
 
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
-  meridian init --size --workload workloads/peak.toml                           # what to order
+  meridian init --size --workload workloads/peak.toml --cores 8 --disk-gb 200   # what to order
   meridian init east=e1,e2,e3 central=c1,c2,c3 west=w1,w2,w3/8 --attributes-per-s 100000
   meridian start --cluster cluster.toml --node east-1 --dir /var/lib/meridian   # on each machine
   meridian init --found --cluster cluster.toml")]
@@ -33,7 +33,7 @@ pub(crate) struct Args {
     /// Found the groups of a new cluster whose nodes have all been started. Run it once
     #[arg(long, conflicts_with = "regions")]
     found: bool,
-    /// Say what machines the load needs in each of three regions, and write nothing
+    /// Say how many machines of --cores and --disk-gb the load needs, and write nothing
     #[arg(long, conflicts_with_all = ["regions", "found"])]
     size: bool,
     /// Make no certificates: the cluster will speak plain HTTP, and take calls with no token
@@ -53,7 +53,7 @@ pub(crate) async fn run(context: &Context, args: Args) -> Result<Exit> {
         context.print(&json!({"founded": true}), "The cluster is founded, and ready.");
     } else if args.size {
         let (brief, regions) = args.load.brief()?;
-        let plan = sized(&brief, &regions, args.machines.disk_gb)?;
+        let plan = plan_for_size(new_cluster_id(), &brief, &regions, args.machines.usual_size())?;
         let account = Account::of(&plan);
         let warnings = shortages(&plan);
         let json = json!({"shape": plan.shape, "machines": account, "warnings": warnings});
@@ -64,30 +64,26 @@ pub(crate) async fn run(context: &Context, args: Args) -> Result<Exit> {
     Ok(Exit::Success)
 }
 
-/// The plan for the machines that the load needs.
-fn sized(brief: &Brief, regions: &[String], disk_gb: u32) -> Result<Plan> {
-    let brief = &Brief { strategy: Strategy::Fit, ..*brief };
-    let sizes = machines_for(brief, regions.len(), disk_gb)?;
-    let machines = regions.iter().flat_map(|region| {
-        (1..).zip(&sizes).map(move |(number, size)| {
-            let (name, region) = (format!("{region}-{number}"), region.clone());
-            (Node { name, region, ..Node::default() }, *size)
-        })
-    });
-    Ok(plan(new_cluster_id(), brief, &machines.collect::<Vec<_>>())?)
-}
-
 fn write(context: &Context, args: &Args) -> Result<()> {
     let path = context.cluster.clone().unwrap_or_else(|| PathBuf::from("cluster.toml"));
     ensure!(!path.exists(), "{} exists; a new one would be a new cluster", path.display());
     let (brief, _) = args.load.brief()?;
-    let plan = plan(new_cluster_id(), &brief, &args.machines.nodes()?)?;
+    let machines = args.machines.nodes()?;
+    let plan = plan(new_cluster_id(), &brief, &machines)?;
     let mut warnings = shortages(&plan);
+    let largest = machines.iter().map(|(_, size)| *size).max().expect("a plan has machines");
     if !warnings.is_empty()
-        && let Ok(enough) = sized(&brief, &plan.cluster.file().regions, args.machines.disk_gb)
+        && let Ok(enough) =
+            plan_for_size(new_cluster_id(), &brief, &plan.cluster.file().regions, largest)
     {
         let needs = Account::of(&enough).order();
         warnings.push(format!("for this load, each region should have {needs}"));
+    }
+    let spare = machines.len() - plan.hands.len();
+    if spare > 0 {
+        warnings.push(format!(
+            "the load fits without {spare} of the machines, which are left out; --spread uses all"
+        ));
     }
     if args.machines.share_a_host() {
         warnings.push("some nodes share a machine, and will fail together".to_owned());

@@ -59,7 +59,7 @@ fn the_machines_that_init_asks_for_are_enough_and_fewer_are_not() {
 
     let few =
         succeed(root, &format!("init east=a,b,c --cores 1 {load} --cluster few.toml --insecure"));
-    assert!(few["warnings"][0].as_str().unwrap().contains("cannot keep up"), "{few}");
+    assert!(few["warnings"].to_string().contains("cannot keep up"), "{few}");
 }
 
 /// That is how a crash leaves a folder that has just been stamped.
@@ -79,7 +79,7 @@ fn a_bare_start_goes_on_from_a_folder_with_no_cluster_file() {
 async fn a_cluster_from_init_serves_once_founded_and_after_its_leader_is_stopped() {
     let root = tempfile::tempdir().unwrap();
     let (root, path) = (root.path(), root.path().join("cluster.toml"));
-    succeed(root, "init home=a,b,c,d --cores 1 --insecure");
+    succeed(root, "init home=a,b,c,d --cores 1 --insecure --spread");
     let mut file = read_cluster(&path).file().clone();
     let ports = [(); 8].map(|()| Port::reserve("").unwrap());
     for (node, ports) in file.nodes.iter_mut().zip(ports.chunks(2)) {

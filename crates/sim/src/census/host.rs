@@ -6,13 +6,13 @@ use std::time::Duration;
 use meridian_gateway::CallId;
 use meridian_model::api::{Call, Error, Request, Response};
 use meridian_model::{Bookmark, Cluster, Instant, Lookup, Peer, Position, codec, limits};
-use meridian_planner::{Costs, Load};
+use meridian_planner::Load;
 use meridian_protocol::disk::SyncId;
 use meridian_protocol::status::Status;
 use meridian_protocol::{Boot, Effect, Input, Message, Order};
 use meridian_stores::Job;
 
-use super::Site;
+use super::{Costs, Site};
 use super::count::{CLIENTS, Census, Count, topic};
 use super::traffic::{Errand, POLL, Traffic};
 use crate::dice::Dice;

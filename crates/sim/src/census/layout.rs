@@ -2,18 +2,14 @@
 
 use meridian_model::cluster::{ClusterFile, Node, RoleName, Shards};
 use meridian_model::{Attributes, Cluster, ClusterId, Shard, StoreKind, Stripe};
-use meridian_planner::{Brief, Plan, PlanError, Size, Strategy, machines_for, plan};
+use meridian_planner::{Brief, Plan, PlanError, Size, plan, plan_for_size};
 
 const REGIONS: [&str; 3] = ["east", "central", "west"];
-const DISK_GB: u32 = 8;
+const MACHINE: Size = Size { cores: 8, disk_gb: 200 };
 
 /// What `meridian init` would make of the machines that it asks for.
 pub fn as_planned(brief: &Brief) -> Result<Plan, PlanError> {
-    let sizes = machines_for(brief, REGIONS.len(), DISK_GB)?;
-    let machines = REGIONS.iter().flat_map(|region| {
-        (1..).zip(&sizes).map(move |(number, size)| (node(region, number, size.cores), *size))
-    });
-    plan(ClusterId(1), brief, &machines.collect::<Vec<_>>())
+    plan_for_size(ClusterId(1), brief, &REGIONS, MACHINE)
 }
 
 /// What `meridian bench --nodes` makes of so many machines in each region.
@@ -22,8 +18,7 @@ pub fn spread_over(nodes: u16, brief: &Brief) -> Result<Plan, PlanError> {
     let in_region =
         |region| (1..=nodes).map(move |number| (node(region, number, size.cores), size));
     let machines: Vec<_> = REGIONS.into_iter().flat_map(in_region).collect();
-    let strategy = Strategy::Spread { fewest_stripes: 1 };
-    plan(ClusterId(1), &Brief { strategy, ..*brief }, &machines)
+    plan(ClusterId(1), &Brief { spread: true, ..*brief }, &machines)
 }
 
 /// A role to a machine, and 1,005 of them. It is split far more finely than the peak needs.

@@ -16,7 +16,7 @@ pub use count::{Census, Row};
 use host::Host;
 pub use layout::{as_planned, spread_over, thousand_nodes};
 use meridian_model::Cluster;
-use meridian_planner::{Costs, Load};
+use meridian_planner::Load;
 
 /// Long enough for the far region's first verdicts, and for the bursts that follow them.
 const WARM_UP: Duration = Duration::from_millis(400);
@@ -40,6 +40,25 @@ impl Default for Site {
             to_other_regions: [80, 120, 40].map(Duration::from_millis),
             clock_skew: Duration::from_micros(500),
         }
+    }
+}
+
+/// What a machine charges, in microseconds of CPU.
+#[derive(Clone, Copy, Debug)]
+pub struct Costs {
+    /// To send or to receive one.
+    pub message_us: f64,
+    pub kilobyte_us: f64,
+    pub sync_us: f64,
+    /// The least time between a role's turns.
+    pub round_ms: f64,
+}
+
+impl Default for Costs {
+    /// As measured on one-core virtual machines, whose network is a tunnel in user space. A real
+    /// network card is several times cheaper.
+    fn default() -> Self {
+        Self { message_us: 80.0, kilobyte_us: 9.0, sync_us: 450.0, round_ms: 1.0 }
     }
 }
 
