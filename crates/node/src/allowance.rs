@@ -122,7 +122,7 @@ impl Allowance {
     }
 
     fn besides_stores(&self) -> u64 {
-        let Queues { inbox, sending, receiving, calls, clients, handshakes } = self.queues();
+        let Queues { inbox, sending, receiving, calls, clients, .. } = self.queues();
         let of_log =
             |role| self.budget(role).most_records * disk::INDEX_BYTES + disk::WRITER_BYTES as u64;
         let of_role = |&role: &Peer| match role {
@@ -137,7 +137,7 @@ impl Allowance {
         let stripe = self.roles.iter().find(|role| matches!(role, Peer::Stripe { .. }));
         let screens = stripe.map_or(0, |stripe| self.budget(*stripe).screens_memory());
         let connections = self.connections * transport::CONNECTION_BYTES
-            + (clients + handshakes) * meridian_front::CONNECTION_BYTES;
+            + clients * meridian_front::CONNECTION_BYTES;
         roles + screens + (sending + receiving + connections) as u64 + self.memory / 16 * SPARE
     }
 

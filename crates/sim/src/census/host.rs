@@ -12,9 +12,9 @@ use meridian_protocol::status::Status;
 use meridian_protocol::{Boot, Effect, Input, Message, Order};
 use meridian_stores::Job;
 
-use super::{Costs, Site};
 use super::count::{CLIENTS, Census, Count, topic};
 use super::traffic::{Errand, POLL, Traffic};
+use super::{Costs, Site};
 use crate::dice::Dice;
 use crate::plan::Plan;
 use crate::world::{Agenda, Disk, Hosted, Process};
