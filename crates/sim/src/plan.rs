@@ -10,7 +10,7 @@ use std::time::Duration;
 use meridian_model::api::Ack;
 use meridian_model::cluster::{ClusterFile, Node, RoleName, Shards};
 use meridian_model::{Cluster, ClusterId, Region, Shard, StoreKind, Stripe};
-use meridian_planner::{Brief, Load, Size, Strategy};
+use meridian_planner::{Brief, Load, Size};
 use meridian_roles::Budget;
 use meridian_stores::Tuning;
 
@@ -400,8 +400,7 @@ impl Plan {
         let size = Size { cores: 3, disk_gb: u32::MAX };
         let machines = ["east", "central", "west"].map(|it| nodes(it, vec![Vec::new(); 11]));
         let machines: Vec<_> = machines.into_iter().flatten().map(|node| (node, size)).collect();
-        let strategy = Strategy::Spread { fewest_stripes: 1 };
-        let brief = Brief { strategy, ..Brief::new(Load::PEAK.scaled(0.1)) };
+        let brief = Brief { spread: true, ..Brief::new(Load::PEAK.scaled(0.1)) };
         let planned = meridian_planner::plan(ClusterId(1), &brief, &machines).expect("it fits");
         Self {
             cluster: Arc::new(planned.cluster),
