@@ -1,7 +1,6 @@
 //! One machine dies or freezes under a stream of cold transactions, to measure what they wait.
 //!
-//! Each lane's hub and stripe replicas share a machine, so the one that fails may lead several groups.
-//! Gateways and stores are elsewhere: going round those is the business of clients and of reads.
+//! Gateways go on meanwhile: going round one is the client's business, and that is not simulated.
 
 use std::cell::RefCell;
 use std::time::Duration;
@@ -19,9 +18,16 @@ const WARM_UP: Duration = Duration::from_millis(2_500);
 const AFTERMATH: Duration = Duration::from_millis(1_500);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Machine {
+    /// One of nine that each run a lane's hub and stripe replicas, and so may lead several groups.
+    Lane(usize),
+    /// One of 24 that run stripe replicas and stores, beside nine that are only hubs.
+    Worker(usize),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Outage {
-    /// Which of the nine, in the order of their hubs.
-    pub machine: usize,
+    pub machine: Machine,
     /// With `None` it is killed. Otherwise it is paused for this long.
     pub pause: Option<Duration>,
     /// With no load, leaders are heard only at their heartbeats.
@@ -40,19 +46,23 @@ pub(crate) async fn tell(sim: &Sim, outage: Outage, found: &RefCell<Aftermath>) 
     let (cluster, load) = (&sim.plan.cluster, Load::new(sim));
     sim.world().await_within("the outage to end", 4 * (WARM_UP + AFTERMATH));
     sim.sleep(WARM_UP).await;
+    let (host, ack) = match outage.machine {
+        Machine::Lane(nth) => (hosts(sim, true).nth(nth), Ack::Regional),
+        Machine::Worker(nth) => (hosts(sim, false).nth(nth), Ack::Global),
+    };
     let mut tasks = Vec::new();
     for region in cluster.regions().filter(|_| outage.is_busy) {
         tasks.extend([
-            sim.spawn(load.clone().write(region, 8, Ack::Regional)),
+            sim.spawn(load.clone().write(region, 8, ack)),
             sim.spawn(load.clone().transact(region)),
         ]);
     }
     sim.sleep(sim.dice().millis(300..=400)).await;
 
-    let mut hubs = cluster.peers().filter(|peer| matches!(peer, Peer::Hub { .. }));
-    let host = hubs.nth(outage.machine).and_then(|hub| cluster.host(hub)).expect("there are nine");
     let on_machine = |lever: fn(&mut World, Peer)| {
-        cluster.hosted_by(host).for_each(|peer| lever(&mut sim.world(), peer));
+        let peers = cluster.hosted_by(host.expect("there are that many"));
+        let failing = peers.filter(|peer| !matches!(peer, Peer::Gateway { .. }));
+        failing.for_each(|peer| lever(&mut sim.world(), peer));
     };
     let terms_before = terms(sim);
     on_machine(if outage.pause.is_some() { World::pause } else { World::crash });
@@ -65,6 +75,13 @@ pub(crate) async fn tell(sim: &Sim, outage: Outage, found: &RefCell<Aftermath>) 
     let longest_wait = load.waits(Duration::ZERO..sim.now()).pop().unwrap_or_default();
     found.replace(Aftermath { longest_wait, elections: terms(sim) - terms_before });
     Vec::new()
+}
+
+/// The machines that run a hub, or those that do not.
+fn hosts(sim: &Sim, with_hub: bool) -> impl Iterator<Item = usize> {
+    let cluster = &sim.plan.cluster;
+    let has_hub = |node| cluster.hosted_by(node).any(|peer| matches!(peer, Peer::Hub { .. }));
+    (0..cluster.nodes().len()).filter(move |node| has_hub(*node) == with_hub)
 }
 
 /// Those of all the leaders, added up.

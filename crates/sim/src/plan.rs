@@ -16,7 +16,7 @@ use meridian_stores::Tuning;
 
 use crate::clients::Habit;
 use crate::dice::Dice;
-use crate::failover::Outage;
+use crate::failover::{Machine, Outage};
 use crate::faults::{Fault, Scope};
 use crate::flood::Flood;
 use crate::grey::Incident;
@@ -382,6 +382,9 @@ impl Plan {
 
     /// The same again, with a machine for each lane, and the stores and gateway on a fourth.
     pub(crate) fn for_failover(outage: Outage) -> Self {
+        if let Machine::Worker(_) = outage.machine {
+            return Self { scenario: Scenario::Failover(outage), ..Self::for_stalls() };
+        }
         let mut file = ClusterFile::compact(ClusterId(1), &["east", "central", "west"], 3, 2);
         let lane = vec![RoleName::Hub, RoleName::Stripe(Stripe(0)), RoleName::Stripe(Stripe(1))];
         let stores = StoreKind::ALL.map(|kind| [0, 1].map(|it| RoleName::Store(kind, Shard(it))));

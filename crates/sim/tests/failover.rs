@@ -2,12 +2,12 @@
 
 use std::time::Duration;
 
-use meridian_sim::{Aftermath, Outage, failover};
+use meridian_sim::{Aftermath, Machine, Outage, failover};
 
 /// Of each machine in turn. A seed fixes who leads, so each leader is among them.
 fn aftermaths(seeds: u64, pause: Option<Duration>, is_busy: bool) -> Vec<(u64, Outage, Aftermath)> {
     let run = |seed, machine| {
-        let outage = Outage { machine, pause, is_busy };
+        let outage = Outage { machine: Machine::Lane(machine), pause, is_busy };
         (seed, outage, failover(seed, outage).unwrap())
     };
     (0..seeds).flat_map(|seed| (0..9).map(move |machine| run(seed, machine))).collect()
@@ -29,6 +29,19 @@ fn a_machine_that_is_killed() {
 #[test]
 fn a_machine_that_is_paused() {
     costs_under_half_a_second(Some(Duration::from_millis(1_500)));
+}
+
+/// It may be the one through which its region receives a stripe's batches from the others.
+#[test]
+fn a_worker_that_is_paused() {
+    let pause = Some(Duration::from_millis(1_500));
+    let wait = |nth| {
+        let outage = Outage { machine: Machine::Worker(nth), pause, is_busy: true };
+        failover(nth as u64, outage).unwrap().longest_wait
+    };
+    let waits = [4, 10, 16, 18, 20].map(wait);
+    println!("{waits:?}");
+    assert!(waits.iter().all(|wait| *wait <= Duration::from_millis(500)), "{waits:?}");
 }
 
 #[test]
