@@ -19,6 +19,10 @@ earns 0.06 of a second try. Another region is asked no sooner than before, since
 Not built: asking both copies always, which doubles the gets; and a second copy of only what transactions read, which needs a new kind of store.
 The price is the key-value store's disk twice over. By the planner's figures the peak takes 660 cores instead of 600.
 
+**The 97th percentile was a mistake.** With a hub frozen for 100 ms in every 300, a third of the copies stall at once. A gateway asks each only
+some fifty times a second, so the first gets of each stall came to more than 3% of all, and the delay climbed to its limit of 25 ms within five seconds.
+That region's cold p99 climbed with it, from 65 to 85 ms. A get is now late at one and a half times the upper quartile, which stalls do not move.
+
 **Searches.** One with a bookmark is answered at what the index is known to have, as a get is, if that covers the bookmark and is recent.
 If a search must wait, the index tells its stripe, which sends the next records at once. So the feed is quick only while somebody waits.
 In `crates/stores/tests/replica/hurry.rs`, where each hop takes 1 ms, the longest wait fell from 23 ms to 5, and 21 searches a second took the

@@ -1,8 +1,8 @@
 //! Says when a get is late enough to be sent to a second copy too (a hedged request).
 //!
-//! That is once it has taken twice the upper quartile of recent ones. A higher percentile would
-//! follow the very stalls that it is meant to notice. Second tries are paid for by first ones, so that
-//! when every copy is slow they cannot add much to the cause.
+//! That is once it has taken half as long again as the upper quartile of recent ones. A higher
+//! percentile would follow the very stalls that it is meant to notice. Second tries are paid for by
+//! first ones, so that when every copy is slow they cannot add much to the cause.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -14,8 +14,8 @@ use meridian_protocol::Ticket;
 const SLOWER_SHARE: f64 = 0.25;
 /// How far one get can move that time. At this rate, a score of slow ones double it.
 const STEP: f64 = 1.0 / 24.0;
-/// Twice the least is a timer's grain. Past twice the most, a get is asked again anyway.
-const USUAL_TIMES: (Duration, Duration) = (Duration::from_micros(500), Duration::from_millis(12));
+/// The least is a timer's grain. Not long after the most, a get is asked again anyway.
+const USUAL_TIMES: (Duration, Duration) = (Duration::from_millis(1), Duration::from_millis(16));
 
 /// The second tries that one first try earns, and the most that can be saved up.
 const EARNED: f64 = 0.08;
@@ -33,7 +33,7 @@ pub(crate) struct Hedges {
 
 impl Hedges {
     pub(crate) fn new() -> Self {
-        Self { usual: USUAL_TIMES.0 * 4, saved: MOST_SAVED, sent: VecDeque::new(), count: 0 }
+        Self { usual: USUAL_TIMES.0 * 2, saved: MOST_SAVED, sent: VecDeque::new(), count: 0 }
     }
 
     pub(crate) fn watch(&mut self, now: Instant, ticket: Ticket) {
@@ -76,6 +76,6 @@ impl Hedges {
     }
 
     pub(crate) fn wake_at(&self) -> Instant {
-        self.sent.front().map_or(Instant::NEVER, |(sent, _)| *sent + 2 * self.usual)
+        self.sent.front().map_or(Instant::NEVER, |(sent, _)| *sent + self.usual * 3 / 2)
     }
 }
