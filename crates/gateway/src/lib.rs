@@ -176,7 +176,7 @@ impl Gateway {
             me,
             view: View::new(&cluster, region),
             admission: Admission::new(now, gateways),
-            heavy: HeavyCalls::default(),
+            heavy: HeavyCalls::new(),
             rooms: Rooms::new(&cluster),
             sendings: Sendings::new(&cluster, region, number, first_ticket),
             queries: Queries::new(&cluster, region, number, first_ticket),
@@ -455,6 +455,7 @@ impl Gateway {
             // The gateway's own thread is a stage too, and what a timer waited for it is its queue.
             let queue = self.view.queue().saturating_add(now - self.next_heartbeat);
             self.admission.renew(now, queue, self.view.head());
+            self.heavy.renew(now, queue);
             self.next_heartbeat = now.next_beat(HEARTBEAT);
             self.has_news |= self.view.check_health(now);
             self.sendings.heartbeat(now, &self.view, effects);
@@ -518,6 +519,7 @@ impl Role for Gateway {
         self.next_heartbeat
             .min(sweep)
             .min(self.admission.wake_at())
+            .min(self.heavy.wake_at())
             .min(self.sendings.wake_at())
             .min(self.queries.hedges.wake_at())
     }

@@ -91,11 +91,11 @@ impl Gateway {
     /// Asks the stores at `at`, or goes straight to the log.
     fn proceed(&mut self, now: Instant, task: &mut Task, at: Position) -> Step {
         task.proceeded = now;
-        if self.queue_for_credit(now, task)? {
-            return Ok(None);
-        }
         let is_change = matches!(task.call, Call::Write { .. } | Call::Transact { .. });
-        if self.knock(now, task) || (is_change && self.queue_if_heavy(task, task.cost)) {
+        if self.knock(now, task)
+            || (is_change && self.queue_if_heavy(now, task, task.cost))
+            || self.queue_for_credit(now, task)?
+        {
             return Ok(None);
         }
         let cluster = &*self.cluster;
@@ -322,7 +322,7 @@ impl Gateway {
         if let (Call::Transact { transaction, .. }, Some(evidence)) = (&task.call, &evidence) {
             task.cost = Proposal::budget_for(self.cluster.attributes(), transaction, Some(evidence))
                 as usize;
-            if self.queue_if_heavy(task, task.cost) {
+            if self.queue_if_heavy(now, task, task.cost) {
                 return Ok(None);
             }
         }

@@ -16,6 +16,7 @@ use crate::timing::HEARTBEAT;
 
 /// The windows.
 pub const BACKLOG: Duration = Duration::from_millis(10);
+pub const HEAVY_CHANGES: Duration = Duration::from_millis(15);
 pub const WRITES: Duration = Duration::from_millis(25);
 pub const READS: Duration = Duration::from_millis(400);
 pub const TRANSACTIONS: Duration = Duration::from_millis(800);
