@@ -1,46 +1,35 @@
-//! Keeps a backlog from holding up the folds and the verdicts that it shares with other traffic.
+//! Folds a backlog with the capacity that the other regions have left, and no more.
 //!
-//! A region with no voter that is level has a backlog, and three rules hold for it.
+//! A region with no voter that is level has a backlog, and two rules hold for it.
 //!
-//! - **It is folded only as far as the others have said that they are ready,** so no fold waits at
-//!   a gate for it. A voter that falls silent or behind is still waited for. Were it left behind,
-//!   it would have to make up a tape that already goes as fast as it may.
-//! - **It is folded evenly,** by its blocks' own clock. Whatever has piled up would otherwise bury
-//!   the key-value stores that transactions read.
-//! - **It slows down while the others are strained,** though never so far as to stop.
+//! - **It is folded only as far as a quorum in each other region is ready,** so no fold waits at a
+//!   gate for it. Its last round trip's worth is exempt, or it would stay that far behind for ever.
+//! - **It is folded on [credit](meridian_protocol::credit),** by the longest queue of any voter's lane.
 //!
-//! Its last round trip's worth is not waited for, or a region with a distant voter would stay that
-//! far behind for ever.
-//!
-//! So the backlog pays for whatever is slow. Only a lone straggler, or a voter that stays behind
-//! even with the backlog held for it, is passed over in the end.
+//! A voter that falls silent or behind in the meantime counts as a full queue, since it could never
+//! catch up with a log that goes as fast as its peers can take it. But one straggler is passed over
+//! in the end.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use meridian_model::{BlockNumber, Instant, LogTime, Peer, Region};
-use meridian_protocol::records::Growth;
+use meridian_model::{BlockNumber, Instant, Peer, Region};
 use meridian_protocol::timing::SILENCE;
 use meridian_protocol::{Health, Readiness, credit};
-use meridian_replication::{Decided, Throttle};
+use meridian_replication::{Decided, Replay};
 
 use crate::Outline;
 
 /// How long a voter is waited for. A region that was level this recently has had only a hiccup, and
 /// is not made to wait as long again for anyone.
 const PATIENCE: Duration = Duration::from_secs(10);
-/// A little faster than a backlog crosses, so that a wait is made up.
-const SPEED: f64 = 4.0;
-/// A thin stretch of the log goes at least this fast, however long it took to write.
-const LEAST_BYTES_PER_S: f64 = 1e6;
-/// The limit runs this far ahead of its pace, so that a late tick loses no time.
-const HEAD_START: Duration = Duration::from_millis(10);
 
 #[derive(Debug)]
 pub struct Backlogs {
     /// To the furthest voter. Its owner keeps this up.
     pub round_trip: Duration,
-    majority: usize,
+    /// Of one region's voters.
+    quorum: usize,
     voters: BTreeMap<Peer, Voter>,
     /// For each region.
     backlogs: Vec<Option<Backlog>>,
@@ -52,7 +41,8 @@ struct Voter {
     heard: Instant,
     /// When it last said that it was level.
     level_at: Option<Instant>,
-    strained_since: Option<Instant>,
+    /// When it last had room for more of a backlog.
+    had_room: Instant,
 }
 
 impl Voter {
@@ -60,42 +50,37 @@ impl Voter {
         self.report.health == Health::Open && now - self.heard < SILENCE
     }
 
-    /// Whether it was level long after a region last was, and so has a claim on that one's pace.
-    fn has_outlasted(&self, region_level_at: Option<Instant>) -> bool {
+    /// It is level, or lately was, long after the region with the backlog had ceased to be.
+    fn is_awaited(&self, now: Instant, region_level_at: Option<Instant>) -> bool {
         let is_later = self.level_at > region_level_at.map(|at| at + PATIENCE);
-        is_later && self.report.health != Health::CutOff
+        let may_return = is_recent(now, self.level_at) && self.report.health != Health::CutOff;
+        self.is_level(now) || (is_later && may_return)
     }
 
-    fn is_awaited(&self, now: Instant, region_level_at: Option<Instant>) -> bool {
-        self.is_level(now) || (is_recent(now, self.level_at) && self.has_outlasted(region_level_at))
+    fn queue(&self, now: Instant) -> Duration {
+        if self.is_level(now) { self.report.queue } else { PATIENCE }
     }
 }
 
 #[derive(Debug)]
 struct Backlog {
-    /// How far the voters that are waited for are ready; `None` if there are none.
+    /// How far the other regions are ready; `None` if none of them is waited for.
     ready: Option<BlockNumber>,
     /// How far its own region says that it goes.
     end: BlockNumber,
-    /// How far all but one of them were at the last two samples, older first.
-    bars: [BlockNumber; 2],
-    sampled: Instant,
-    throttle: Throttle,
-    /// The last block that the pace has let through, its log time, and when it is paid for.
-    paced: BlockNumber,
-    time: Option<LogTime>,
-    paid_until: Instant,
+    replay: Replay,
+    /// The last block that has been paid for.
+    paid: BlockNumber,
     wake_at: Instant,
 }
 
 impl Backlogs {
     pub fn new(regions: usize, voters: usize) -> Self {
-        let backlogs = (0..regions).map(|_| None).collect();
         Self {
             round_trip: Duration::ZERO,
-            majority: voters / 2 + 1,
+            quorum: voters / regions / 2 + 1,
             voters: BTreeMap::new(),
-            backlogs,
+            backlogs: (0..regions).map(|_| None).collect(),
         }
     }
 
@@ -104,10 +89,9 @@ impl Backlogs {
         let last = self.voters.get(&from);
         let level_at = (report.health == Health::Open).then_some(now);
         let level_at = level_at.or(last.and_then(|voter| voter.level_at));
-        let strained_since = (report.queue > credit::BACKLOG.mul_f64(2.3)
-            || report.health == Health::Behind)
-            .then(|| last.and_then(|voter| voter.strained_since).unwrap_or(now));
-        self.voters.insert(from, Voter { report, heard: now, level_at, strained_since });
+        let full = last.filter(|_| report.queue > credit::BACKLOG);
+        let had_room = full.map_or(now, |voter| voter.had_room);
+        self.voters.insert(from, Voter { report, heard: now, level_at, had_room });
         for region in (0..self.backlogs.len() as u8).map(Region) {
             self.review(now, region);
         }
@@ -124,8 +108,15 @@ impl Backlogs {
     ) -> Option<BlockNumber> {
         let backlog = self.backlogs[region.index()].as_mut()?;
         backlog.wake_at = Instant::NEVER;
-        folded.into_iter().for_each(|folded| backlog.pace(now, folded, blocks, self.round_trip));
-        Some(backlog.paced)
+        let (folded, ready) = folded.zip(backlog.ready)?;
+
+        let head = BlockNumber::from(blocks.head());
+        let time = |block| Some(Outline::of(&blocks.get(block).filter(|it| !it.is_empty())?).time);
+        let left = || time(head).zip(time(ready.next())).map(|(last, next)| last - next);
+        let is_near_the_end =
+            head >= backlog.end && left().is_some_and(|left| left <= self.round_trip + SILENCE);
+        backlog.pay(now, folded, if is_near_the_end { head } else { ready }, blocks);
+        Some(backlog.paid)
     }
 
     /// What a voter said last, if that was lately.
@@ -142,95 +133,53 @@ impl Backlogs {
     }
 
     fn review(&mut self, now: Instant, region: Region) {
-        let own = self.voters.iter().filter(|(peer, _)| peer.region() == region);
-        if own.clone().any(|(_, voter)| voter.is_level(now)) {
+        let voters_of = |region| {
+            self.voters.iter().filter(move |(peer, _)| peer.region() == region).map(|(_, it)| it)
+        };
+        if voters_of(region).any(|voter| voter.is_level(now)) {
             self.backlogs[region.index()] = None;
             return;
         }
-        let is_away = own.clone().all(|(_, voter)| now - voter.heard >= PATIENCE / 2);
-        let end = own.clone().filter_map(|(_, it)| it.report.ready.get(region.index())).max();
-        let end = end.copied().unwrap_or_default();
-        let level_at = own.filter_map(|(_, voter)| voter.level_at).max();
-        let awaited = self.voters.values().filter(|voter| voter.is_awaited(now, level_at));
-        let mut ready: Vec<BlockNumber> =
-            awaited.filter_map(|voter| voter.report.ready.get(region.index()).copied()).collect();
-        ready.sort_unstable();
-        let is_strained = self.is_strained(now, level_at);
+        let level_at = voters_of(region).filter_map(|voter| voter.level_at).max();
+        let is_awaited = |voter: &&Voter| voter.is_awaited(now, level_at);
+        let ready_of = |voter: &Voter| voter.report.ready.get(region.index()).copied();
+        let ready_in = |other| {
+            let mut ready: Vec<_> = voters_of(other).filter(is_awaited).map(ready_of).collect();
+            ready.sort_unstable();
+            ready.into_iter().nth_back(self.quorum - 1).flatten()
+        };
+        let ready = (0..self.backlogs.len() as u8).map(Region).filter_map(ready_in).min();
 
+        let mut awaited: Vec<&Voter> = self.voters.values().filter(is_awaited).collect();
+        awaited.sort_unstable_by_key(|voter| voter.queue(now));
+        awaited.pop_if(|worst| is_recent(now, level_at) || now - worst.had_room >= PATIENCE);
+        let queue = awaited.last().map_or(Duration::ZERO, |worst| worst.queue(now));
+
+        let end = voters_of(region).filter_map(ready_of).max().unwrap_or_default();
         let backlog = self.backlogs[region.index()].get_or_insert_with(Backlog::new);
-        backlog.end = end;
-        backlog.throttle.adjust(now, is_strained);
-        if is_away && !is_recent(now, level_at) {
-            backlog.throttle.close();
-        }
-        let all_but_one = ready.get(1).copied().filter(|_| ready.len() > self.majority);
-        if now - backlog.sampled >= PATIENCE / 2 {
-            backlog.bars = [backlog.bars[1], all_but_one.unwrap_or_default()];
-            backlog.sampled = now;
-        }
-        let all = ready.first().copied();
-        let skips_one = is_recent(now, level_at) || all < Some(backlog.bars[0]);
-        backlog.ready = all_but_one.filter(|_| skips_one).or(all);
-    }
-
-    /// One voter that has been strained for long has some other trouble, and reads go round it.
-    fn is_strained(&self, now: Instant, region_level_at: Option<Instant>) -> bool {
-        let counts = |it: &&Voter| now - it.heard < SILENCE && it.has_outlasted(region_level_at);
-        let mut strained = self.voters.values().filter(counts).filter_map(|it| it.strained_since);
-        strained.next().is_some_and(|since| now - since < PATIENCE || strained.next().is_some())
+        (backlog.ready, backlog.end) = (ready, end);
+        backlog.replay.renew(now, queue);
     }
 }
 
 impl Backlog {
     fn new() -> Self {
-        Self {
-            ready: None,
-            end: BlockNumber::ZERO,
-            bars: [BlockNumber::ZERO; 2],
-            sampled: Instant::ZERO,
-            throttle: Throttle::open(SPEED),
-            paced: BlockNumber::ZERO,
-            time: None,
-            paid_until: Instant::ZERO,
-            wake_at: Instant::NEVER,
-        }
+        let (end, paid) = Default::default();
+        Self { ready: None, end, replay: Replay::default(), paid, wake_at: Instant::NEVER }
     }
 
-    fn pace(
-        &mut self,
-        now: Instant,
-        folded: BlockNumber,
-        blocks: Decided<'_>,
-        round_trip: Duration,
-    ) {
-        let head = BlockNumber::from(blocks.head());
-        let time = |block| Some(Outline::of(&blocks.get(block).filter(|it| !it.is_empty())?).time);
-        let is_near_the_end = |ready: &BlockNumber| {
-            let left = time(head).zip(time(ready.next())).map(|(last, next)| last - next);
-            head >= self.end && left.is_some_and(|left| left <= round_trip + SILENCE)
-        };
-        let most = self.ready.filter(|ready| !is_near_the_end(ready)).unwrap_or(head);
-        self.paced = self.paced.min(most).max(folded);
-        while self.paced < most {
-            if self.paid_until > now + HEAD_START {
-                self.wake_at = self.paid_until;
+    /// For the blocks after `folded` and through `most`, while its credit lasts.
+    fn pay(&mut self, now: Instant, folded: BlockNumber, most: BlockNumber, blocks: Decided<'_>) {
+        self.paid = self.paid.min(most).max(folded);
+        while self.paid < most {
+            if now < self.replay.opens_at() {
+                self.wake_at = self.replay.opens_at();
                 return;
             }
-            let Some(block) = blocks.get(self.paced.next()) else { return };
-            self.paid_until = self.paid_until.max(now) + self.price(&block);
-            self.paced += 1;
+            let Some(block) = blocks.get(self.paid.next()) else { return };
+            self.replay.spend(now, &block, block.len() + Outline::of(&block).cost() as usize);
+            self.paid += 1;
         }
-    }
-
-    fn price(&mut self, block: &[u8]) -> Duration {
-        // Raft's own records are empty, and have no time.
-        if block.is_empty() {
-            return Duration::ZERO;
-        }
-        let Outline { time, growth, .. } = Outline::of(block);
-        let gap = time - self.time.replace(time).unwrap_or(time);
-        let bytes = block.len() as u64 + growth.iter().map(Growth::bytes).sum::<u64>();
-        self.throttle.time_for(gap).min(Duration::from_secs_f64(bytes as f64 / LEAST_BYTES_PER_S))
     }
 }
 

@@ -119,12 +119,11 @@ fn a_voter_that_falls_silent_or_behind_is_waited_for_but_not_for_ever() {
 }
 
 #[test]
-fn one_straggler_is_passed_over_in_the_end_and_two_are_not() {
-    for (stragglers, in_the_end) in [(1, 200), (2, 100)] {
+fn it_is_folded_as_far_as_a_quorum_in_each_region_is_ready() {
+    for (stragglers, folded) in [(1, 200), (2, 100)] {
         let mut leader = Leader::after_cut(60, 100);
         leader.tell(stragglers..6, |report| report.ready.fill(BlockNumber(200)));
-        assert_eq!(leader.run(4), 100);
-        assert_eq!(leader.run(12), in_the_end);
+        assert_eq!(leader.run(4), folded);
     }
 }
 
@@ -132,24 +131,32 @@ fn one_straggler_is_passed_over_in_the_end_and_two_are_not() {
 fn a_region_with_a_hiccup_waits_neither_for_a_straggler_nor_for_the_one_that_was_away() {
     let mut leader = Leader::after_cut(2, 100);
     leader.tell(0..1, |report| report.ready.fill(BlockNumber(50)));
-    assert_eq!(leader.run(1), 100);
+    assert_eq!(leader.run(2), 100);
 
     let mut leader = Leader::after_cut(60, 100);
     leader.tell(EAST, |report| report.health = Health::Behind);
-    leader.run(1);
+    leader.run(2);
     assert_eq!(leader.folded[0], BlockNumber(100));
 }
 
 #[test]
-fn what_has_piled_up_is_folded_evenly_and_more_slowly_under_strain() {
+fn it_gathers_speed_while_there_is_no_queue_and_never_goes_slower_than_it_was_written() {
     let mut leader = Leader::after_cut(60, BLOCKS);
     assert!(leader.speed_after(0) < 2.0, "it starts slowly");
-    assert_eq!(leader.speed_after(2), 4.0);
+    assert!(leader.speed_after(2) > 4.0);
     leader.tell(0..2, |report| report.queue = Duration::from_secs(1));
     assert_eq!(leader.speed_after(20), 1.25);
     leader.tell(0..1, |report| report.queue = Duration::ZERO);
-    assert_eq!(leader.speed_after(6), 4.0, "one that is strained for long is passed over");
+    assert!(leader.speed_after(6) > 2.0, "one whose queue has stood for long is passed over");
     leader.tell(3..4, |report| report.queue = Duration::from_secs(1));
+    assert_eq!(leader.speed_after(1), 1.25);
+}
+
+#[test]
+fn a_voter_that_falls_silent_counts_as_a_full_queue() {
+    let mut leader = Leader::after_cut(60, BLOCKS);
+    assert!(leader.speed_after(3) > 4.0);
+    leader.reports[0] = None;
     assert_eq!(leader.speed_after(1), 1.25);
 }
 
@@ -158,5 +165,6 @@ fn the_limit_goes_once_the_region_is_level() {
     let mut leader = Leader::after_cut(60, 100);
     leader.tell(8..9, |report| report.health = Health::Open);
     leader.run(1);
-    assert_eq!(leader.backlogs.limit(leader.now, Region(2), None, leader.blocks.decided()), None);
+    let (folded, blocks) = (Some(leader.folded[2]), leader.blocks.decided());
+    assert_eq!(leader.backlogs.limit(leader.now, Region(2), folded, blocks), None);
 }

@@ -26,8 +26,7 @@ pub const TRANSACTIONS: Duration = Duration::from_millis(800);
 const DRAIN: Duration = Duration::from_millis(500);
 /// Use is averaged over this long, so that a hiccup is soon made up.
 const AVERAGE: Duration = Duration::from_millis(800);
-/// What a sender may use on top of its average, as a share of that: the least, and the most that it
-/// can save up. Past that, headroom grows only while all of it is used.
+/// What a sender may use on top of its average, as a share of that: the least, and the most.
 const HEADROOM: (f64, f64) = (0.02, 0.4);
 /// Each heartbeat with no queue past the window. One with such a queue halves it.
 const HEADROOM_GROWTH: f64 = 1.1;
@@ -87,7 +86,7 @@ impl Credit {
         let (balance, elapsed) = (self.balance(now), (now - renewed).max(HEARTBEAT / 2));
         self.used_per_s +=
             (spent / elapsed.as_secs_f64() - self.used_per_s) * HEARTBEAT.div_duration_f64(AVERAGE);
-        let most = if balance < self.burst() / 2.0 { UNLIMITED } else { self.most_headroom };
+        let most = self.most_headroom;
         let (headroom, added) = match queue <= self.window {
             true if self.used_per_s < 2.0 * least_per_s => (most, least_per_s),
             true => (self.headroom * HEADROOM_GROWTH, least_per_s),
@@ -104,6 +103,11 @@ impl Credit {
         if queue > self.window {
             self.used_per_s += (fair_per_s - self.used_per_s) * LEVELLING;
         }
+    }
+
+    /// Until it is next renewed.
+    pub fn raise_to(&mut self, per_s: f64) {
+        self.per_s = self.per_s.max(per_s);
     }
 
     pub fn per_s(&self) -> f64 {

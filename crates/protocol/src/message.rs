@@ -263,8 +263,6 @@ pub enum Flow {
         after: Index,
         done: Index,
         rewind: bool,
-        /// Records come faster than I can finish with them.
-        is_strained: bool,
     },
     Unfollow,
     /// With no records, it only says how far the source has sent.

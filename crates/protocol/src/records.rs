@@ -71,8 +71,8 @@ pub struct LoggedUpdate<'a> {
 
 impl Batch {
     /// The time as its leaders alone `measured` it, whether it [`is_urgent`](Self::is_urgent), and
-    /// then its whole encoding, compressed. A backlog is metered by that time, which goes on while
-    /// the region is cut off.
+    /// then its whole encoding, compressed. That time goes on while the region is cut off, and
+    /// so says how fast a backlog was written.
     pub fn pack(&self, measured: LogTime, is_urgent: bool) -> Vec<u8> {
         thread_local!(static ZSTD: RefCell<Compressor<'static>> =
             Compressor::new(ZSTD_LEVEL).expect("the level is a valid one").into());
@@ -142,7 +142,7 @@ pub struct Length {
 /// One step of a regional log.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Block {
-    /// This sequencer's own log time, by which a backlog is paced.
+    /// This sequencer's own log time, which says how fast a backlog was written.
     pub time: LogTime,
     /// The stripes that grew since the last block, in order.
     pub growth: Vec<Growth>,

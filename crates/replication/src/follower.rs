@@ -16,7 +16,6 @@ use meridian_protocol::disk::TapeId;
 use meridian_protocol::timing::{HEARTBEAT, SILENCE};
 use meridian_protocol::{Effect, Flow, Message, Offer, SendTo};
 
-use crate::strain::Strain;
 use crate::{BACKLOG_RECORDS, Links};
 
 /// A source that lacks what another offered between one and two of these ago is not keeping up.
@@ -144,8 +143,6 @@ pub struct Follower {
     owed: Option<(Instant, Index)>,
     /// The sources that are being passed over, with when each was given up, the latest last.
     deaf: Vec<(Instant, Peer)>,
-    strain: Strain,
-    said_strained: bool,
 }
 
 impl Follower {
@@ -178,8 +175,6 @@ impl Follower {
             rewound: None,
             owed: None,
             deaf: Vec::new(),
-            strain: Strain::default(),
-            said_strained: false,
         }
     }
 
@@ -254,16 +249,14 @@ impl Follower {
             self.rewound.is_some_and(|(at, from)| from == head && now - at < patience);
         let rewind = switched || (std::mem::take(&mut self.saw_gap) && !asked_lately);
         let worth_an_ack = self.unacked_bytes >= ACK_BYTES || done - self.acked.1 >= ACK_RECORDS;
-        let is_strained = self.strain.watch(now, head, done);
-        let is_news = std::mem::replace(&mut self.said_strained, is_strained) != is_strained;
         let is_awaited = self.unacked_bytes > 0
             && self.known(source).is_some_and(|known| known.source.awaits_acks);
-        let is_due = is_news || is_awaited || now >= self.acked.0.next_beat(HEARTBEAT);
+        let is_due = is_awaited || now >= self.acked.0.next_beat(HEARTBEAT);
         if rewind || (worth_an_ack && done > self.acked.1) || is_due {
-            let follow = Flow::Follow { after: head, done, rewind, is_strained };
+            let follow = Flow::Follow { after: head, done, rewind };
             effects.send(source, Message::Flow(self.tape, follow));
             if let Some(previous) = self.previous {
-                let follow = Flow::Follow { after: head, done, rewind: false, is_strained };
+                let follow = Flow::Follow { after: head, done, rewind: false };
                 effects.send(previous, Message::Flow(self.tape, follow));
             }
             self.acked = (now, done);
@@ -283,6 +276,11 @@ impl Follower {
     /// A head that some source offered a moment ago. Whoever lacks it is falling behind.
     pub fn bar(&self) -> Index {
         self.bars[0]
+    }
+
+    /// Whether it is seconds behind, or has only just ceased to be.
+    pub(crate) fn has_backlog(&self, now: Instant) -> bool {
+        now < self.backlog_until
     }
 
     /// The one that is being followed.
@@ -361,10 +359,10 @@ impl Follower {
 
     fn watch_lags(&mut self, now: Instant, head: Index) {
         let bar = self.bar();
-        if bar - head > if now < self.backlog_until { 0 } else { BACKLOG_RECORDS } {
+        if bar - head > if self.has_backlog(now) { 0 } else { BACKLOG_RECORDS } {
             self.backlog_until = now + DOUBTED_FOR;
         }
-        let is_backlog = now < self.backlog_until;
+        let is_backlog = self.has_backlog(now);
         for known in &mut self.sources {
             known.lags = known.head < bar && !(is_backlog && known.is_relay(now, head));
             if known.lags {

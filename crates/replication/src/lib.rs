@@ -9,15 +9,13 @@ mod follower;
 mod formats;
 mod group;
 mod links;
-mod meter;
 mod mirror;
 mod publisher;
 mod read_ahead;
+mod replay;
 mod retention;
 mod sessions;
-mod strain;
 mod tape;
-mod throttle;
 
 pub use disk_queue::DiskQueue;
 pub use follower::{EARLY_BYTES, Follower, Source};
@@ -26,12 +24,12 @@ pub use group::{Electorate, GATED_APPENDS, Group, GroupConfig, Inputs};
 pub use links::Links;
 pub use mirror::Mirror;
 pub use publisher::{Publisher, Reel};
+pub use replay::Replay;
 pub use retention::Retention;
 pub use sessions::{
     Memory, Refusals, Reservation, Reservations, SESSIONS_BYTES, Sessions, Weighed,
 };
 pub use tape::{Decided, Tape};
-pub use throttle::Throttle;
 
 /// A follower that lacks more of a regional log than this is seconds behind, and has a backlog.
 const BACKLOG_RECORDS: u64 = 500;

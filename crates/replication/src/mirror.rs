@@ -3,7 +3,7 @@
 use meridian_model::{Epoch, Index, Instant, Peer};
 use meridian_protocol::{Boot, Effect, Flow, Likeness, Message};
 
-use crate::{DiskQueue, Follower, Publisher, Source, Tape};
+use crate::{DiskQueue, Follower, Links, Publisher, Source, Tape};
 
 pub struct Mirror {
     pub tape: Tape,
@@ -28,6 +28,10 @@ impl Mirror {
             Flow::Records { .. } if self.tape.is_clogged() => {}
             Flow::Records { first, records } => {
                 self.tape.extend(self.follower.received(now, from, head, first, records), disk);
+                // Its source would take any lingering for a queue at the disk.
+                if self.follower.has_backlog(now) {
+                    disk.hurry();
+                }
             }
             Flow::Rebase { base, checkpoint } => {
                 if self.follower.must_rebase(now, from, head, base) {
@@ -36,6 +40,12 @@ impl Mirror {
             }
             Flow::Follow { .. } | Flow::Unfollow => self.publisher.requested(now, from, &flow),
         }
+    }
+
+    /// Call it every heartbeat.
+    pub fn survey(&mut self, links: &Links) {
+        self.follower.survey(links);
+        self.publisher.survey(links);
     }
 
     /// The answer to a [`Message::Compare`].

@@ -11,7 +11,7 @@ use meridian_protocol::disk::TapeId;
 use meridian_protocol::timing::HEARTBEAT;
 use meridian_protocol::{Effect, Flow, Message, SendTo};
 
-use crate::meter::Meter;
+use crate::{BACKLOG_RECORDS, Links, Replay};
 
 /// What may be on its way to one follower. Over 120 ms this carries 30 MB/s.
 const WINDOW_BYTES: usize = 4 << 20;
@@ -19,6 +19,8 @@ const WINDOW_BYTES: usize = 4 << 20;
 const RECORD_BYTES: usize = 64;
 /// What one follower is sent in one tick, so that a catch-up never holds up its source for long.
 const CHUNK_BYTES: usize = 256 << 10;
+/// The least time between the messages of a backlog, each of which costs its follower a sync.
+const BACKLOG_PACE: Duration = Duration::from_millis(5);
 /// A follower not heard from for this long is forgotten.
 const LEASE: Duration = Duration::from_secs(1);
 
@@ -49,12 +51,15 @@ struct Cursor {
     in_flight_bytes: usize,
     /// How old the first of those was when the follower was last heard.
     queue: Duration,
+    /// Zero if nobody measures it.
+    round_trip: Duration,
     heard: Instant,
     spoke: Instant,
     /// The follower has said that it lacks something that was sent.
     lacking: bool,
     rebased: Option<Instant>,
-    meter: Option<Meter>,
+    /// From when it lacks a backlog until it has been sent all of that.
+    replay: Option<Replay>,
     rests_until: Instant,
 }
 
@@ -65,17 +70,11 @@ impl Cursor {
         if !(base..head).contains(&self.sent) || self.in_flight_bytes >= WINDOW_BYTES {
             return Instant::NEVER;
         }
-        self.meter.as_ref().map_or(self.rests_until, Meter::opens_at)
+        self.replay.as_ref().map_or(Instant::ZERO, Replay::opens_at).max(self.rests_until)
     }
 
     /// The next thing to send, if there is one.
-    fn advance(
-        &mut self,
-        now: Instant,
-        reader: Peer,
-        folded: Index,
-        reel: &mut impl Reel,
-    ) -> Option<Flow> {
+    fn advance(&mut self, now: Instant, reader: Peer, reel: &mut impl Reel) -> Option<Flow> {
         let (base, head) = reel.extent();
         let first = self.sent.next();
         if self.sent < base {
@@ -86,16 +85,15 @@ impl Cursor {
             });
         }
         if now >= self.due(reel) {
-            let allowed = self.meter.as_mut().map_or(usize::MAX, |meter| meter.allowance(now));
+            let allowed = self.replay.as_ref().map_or(usize::MAX, |replay| replay.available(now));
             let records = reel.read_for(reader, first, allowed.min(CHUNK_BYTES));
-            self.meter.iter_mut().for_each(|meter| meter.charge(&records, first <= folded));
             let bytes = records.iter().map(|record| record.len() + RECORD_BYTES).sum();
             self.sent += records.len() as u64;
-            if let Some(meter) = &mut self.meter {
-                meter.on_sent(now, if first <= folded { 0 } else { head - self.sent });
-            }
             if self.sent == head {
-                self.rests_until = now + reel.pace(reader);
+                (self.rests_until, self.replay) = (now + reel.pace(reader), None);
+            } else if let Some(replay) = &mut self.replay {
+                records.iter().for_each(|record| replay.spend(now, record, record.len()));
+                self.rests_until = now + BACKLOG_PACE;
             }
             self.in_flight.push_back((self.sent, bytes, now));
             self.in_flight_bytes += bytes;
@@ -111,9 +109,9 @@ impl Cursor {
 pub struct Publisher {
     tape: TapeId,
     cursors: BTreeMap<Peer, Cursor>,
-    /// Followers outside this region are metered.
+    /// Followers outside this region are sent a backlog on credit.
     home: Option<Region>,
-    /// How far the tape is known to be in the global log. Its owner keeps this up, for the meter.
+    /// How far the tape is known to be in the global log. Its owner keeps this up.
     pub folded: Index,
     /// The furthest that any follower abroad has received.
     crossed: Index,
@@ -143,18 +141,22 @@ impl Publisher {
         *self = Self { home: self.home, ..Self::new(tape) };
     }
 
+    /// Takes in how far away its followers are. Call it every heartbeat.
+    pub fn survey(&mut self, links: &Links) {
+        for (reader, cursor) in &mut self.cursors {
+            cursor.round_trip = links.round_trip(*reader).unwrap_or_default();
+        }
+    }
+
     /// Takes in a [`Flow::Follow`] or a [`Flow::Unfollow`].
     pub fn requested(&mut self, now: Instant, from: Peer, flow: &Flow) {
         match *flow {
-            Flow::Follow { after, done, rewind, is_strained } => {
+            Flow::Follow { after, done, rewind } => {
                 let is_abroad = self.home.is_some_and(|home| home != from.region());
                 if is_abroad {
                     self.crossed = self.crossed.max(after);
                 }
-                let cursor = self.cursors.entry(from).or_insert_with(|| Cursor {
-                    meter: is_abroad.then(Meter::new),
-                    ..Cursor::default()
-                });
+                let cursor = self.cursors.entry(from).or_default();
                 if rewind || after > cursor.sent {
                     cursor.sent = after;
                     cursor.in_flight.retain(|(last, ..)| *last <= after);
@@ -164,7 +166,9 @@ impl Publisher {
                 cursor.lacking = after < cursor.sent;
                 cursor.queue = now - cursor.in_flight.front().map_or(now, |(.., sent)| *sent);
                 cursor.heard = now;
-                cursor.meter.iter_mut().for_each(|meter| meter.on_heard(now, is_strained));
+                // A fold waits for such a disk twice: in the region of its block, and abroad.
+                let queue = 2 * cursor.queue.saturating_sub(cursor.round_trip);
+                cursor.replay.iter_mut().for_each(|replay| replay.renew(now, queue));
             }
             Flow::Unfollow => drop(self.cursors.remove(&from)),
             Flow::Records { .. } | Flow::Rebase { .. } => {}
@@ -179,8 +183,14 @@ impl Publisher {
     pub fn tick(&mut self, now: Instant, reel: &mut impl Reel, effects: &mut Vec<Effect>) {
         self.cursors.retain(|_, cursor| now - cursor.heard < LEASE);
         self.wake_at = Instant::NEVER;
+        let (_, head) = reel.extent();
         for (reader, cursor) in &mut self.cursors {
-            if let Some(flow) = cursor.advance(now, *reader, self.folded, reel) {
+            // Only a region that is catching up lacks what is folded, and it has nothing else to do.
+            let is_backlog = cursor.sent >= self.folded && head - cursor.sent > BACKLOG_RECORDS;
+            if is_backlog && self.home.is_some_and(|home| home != reader.region()) {
+                cursor.replay.get_or_insert_default();
+            }
+            if let Some(flow) = cursor.advance(now, *reader, reel) {
                 cursor.spoke = now;
                 effects.send(*reader, Message::Flow(self.tape, flow));
             }

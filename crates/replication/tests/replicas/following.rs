@@ -173,7 +173,7 @@ fn a_follower_that_finishes_nothing_is_sent_one_window() {
     let mut effects = Vec::new();
     for _ in 0..200 {
         let (after, done) = (Index::ZERO, Index::ZERO);
-        let follow = Flow::Follow { after, done, rewind: false, is_strained: false };
+        let follow = Flow::Follow { after, done, rewind: false };
         source.receive(chain.now, peer(1), follow, &mut disk.queue);
         source.tick(chain.now, &mut effects);
     }

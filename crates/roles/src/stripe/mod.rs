@@ -391,8 +391,9 @@ impl StripeReplica {
         let to_hubs = self.links.to_most_of(hubs_of(&self.cluster, self.me.region()));
         self.batches.log.group.survey(&self.links, Inputs::from_groups([to_hubs].into_iter()));
         for mirror in self.batches.mirrors.iter_mut().flatten().chain([&mut self.shares]) {
-            mirror.follower.survey(&self.links);
+            mirror.survey(&self.links);
         }
+        self.batches.publisher.survey(&self.links);
         self.probe.review(now, self.me, &self.batches.log);
         self.claim(now, effects);
         self.compare(now, effects);
