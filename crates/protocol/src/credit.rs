@@ -105,9 +105,9 @@ impl Credit {
         }
     }
 
-    /// Until it is next renewed.
+    /// Gives it this much whatever the queue, and lets it grow from there.
     pub fn raise_to(&mut self, per_s: f64) {
-        self.per_s = self.per_s.max(per_s);
+        (self.per_s, self.used_per_s) = (self.per_s.max(per_s), self.used_per_s.max(per_s));
     }
 
     pub fn per_s(&self) -> f64 {

@@ -4,7 +4,13 @@ use std::time::Duration;
 
 use meridian_sim::{Hindrance, Toll, rejoin};
 
-/// The cut is 30 s long, so an unhindered merge takes 12.
+/// A third of the cut. With room to spare, nearly all of that goes on gathering speed.
+const UNHINDERED_S: u64 = 10;
+/// Nothing need be merged during the stall of 4 s, or the 2 s that the machines are given to recover.
+const STALLED_S: u64 = UNHINDERED_S + 6;
+/// With room for twice what the west writes, using four fifths of that makes up the cut in this long.
+const SLOWED_S: u64 = 50;
+
 fn assert_merged(hindrance: Hindrance, within_s: u64) {
     let Toll { before, merging, merged_in } = rejoin(1, hindrance).unwrap();
     let [before, p99] = [&before, &merging].map(|waits| Toll::percentile(waits, 99));
@@ -20,41 +26,41 @@ fn assert_merged(hindrance: Hindrance, within_s: u64) {
 }
 
 #[test]
-fn an_unhindered_backlog_is_merged_in_half_the_length_of_its_cut() {
-    assert_merged(Hindrance::None, 15);
+fn an_unhindered_backlog_is_merged_in_a_third_of_the_length_of_its_cut() {
+    assert_merged(Hindrance::None, UNHINDERED_S);
 }
 
 #[test]
 fn it_waits_for_a_machine_that_has_stalled() {
-    assert_merged(Hindrance::Stall(1), 21);
+    assert_merged(Hindrance::Stall(1), STALLED_S);
 }
 
 #[test]
 fn it_waits_for_two_machines_that_have_stalled() {
-    assert_merged(Hindrance::Stall(2), 21);
+    assert_merged(Hindrance::Stall(2), STALLED_S);
 }
 
 #[test]
 fn it_waits_for_a_region_that_has_stalled() {
-    assert_merged(Hindrance::Stall(3), 21);
+    assert_merged(Hindrance::Stall(3), STALLED_S);
 }
 
 #[test]
 fn the_others_need_no_vote_from_its_region() {
-    assert_merged(Hindrance::StallAndSlowWest, 21);
+    assert_merged(Hindrance::StallAndSlowWest, STALLED_S);
 }
 
 #[test]
-fn it_does_not_wait_for_ever_for_one_hub() {
-    assert_merged(Hindrance::StuckHub, 30);
+fn it_does_not_wait_for_one_hub_that_is_stuck() {
+    assert_merged(Hindrance::StuckHub, UNHINDERED_S);
 }
 
 #[test]
 fn it_slows_for_the_stores_that_transactions_read() {
-    assert_merged(Hindrance::SlowStores, 60);
+    assert_merged(Hindrance::SlowStores, SLOWED_S);
 }
 
 #[test]
 fn it_slows_for_the_disks_that_it_shares() {
-    assert_merged(Hindrance::SlowDisks, 60);
+    assert_merged(Hindrance::SlowDisks, SLOWED_S);
 }
