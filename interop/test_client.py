@@ -77,6 +77,22 @@ def test_both_clients_have_the_same_calls():
     assert calls(meridian.Attempt) == calls(meridian.AsyncAttempt)
 
 
+def test_many_writes_each_have_their_own_result(client, own):
+    updates = [update(f"{own}/{n}").set(n=n) for n in range(200)]
+    updates[7] = update(own).set(holder="transactional")
+    ticket = client.prepare_write_many(updates)
+    results = client.settle(ticket)
+    assert isinstance(results[7], Invalid) and len(set(results)) == 200
+    assert client.get(f"{own}/199") == {"n": 199}
+    assert client.read(f"{own}/8", at=results[8])[f"{own}/8"] == {"n": 8}
+    assert client.read(f"{own}/8", at=results[8] - 1)[f"{own}/8"] == {}
+    assert client.settle(ticket) == results
+    assert client.write_many([update(own).set(a=1)], regional=True) == [None]
+    assert client.get(own) == {"a": 1}
+    with pytest.raises(Invalid):
+        client.write_many([update(own).set(a=1)] * 1001)
+
+
 def test_every_kind_of_value_comes_back_as_it_went(client, own):
     values = {"text": "å\0\n\n🚚", "big": 2**63 - 1, "real": 2.0, "flag": True, "raw": b"\0\xff"}
     first = client.write(update(own).set(values, gone=1))

@@ -40,6 +40,30 @@ paths:
         "503": {$ref: "#/components/responses/Refused"}
         "504": {$ref: "#/components/responses/Unknown"}
 
+  /v1/writes:
+    post:
+      operationId: writes
+      summary: Make up to 1,000 plain writes in one call
+      description: |
+        They are not atomic. Each is a request of its own, with its own `id` and result, and they may be
+        logged in any order. Any of them may be resent, together or alone. If all are refused, so is the call.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/WritesRequest"}
+            example: {writes: [{entity: shipment/1, set: {status: loaded}}, {entity: shipment/2, set: {status: held}}]}
+      responses:
+        "200":
+          description: How each write ended.
+          content: {application/json: {schema: {$ref: "#/components/schemas/WriteResults"}}}
+        "400": {$ref: "#/components/responses/Invalid"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "429": {$ref: "#/components/responses/Refused"}
+        "503": {$ref: "#/components/responses/Refused"}
+        "504": {$ref: "#/components/responses/Unknown"}
+
   /v1/transact:
     post:
       operationId: transact
@@ -337,11 +361,28 @@ components:
         entity: {$ref: "#/components/schemas/Key"}
         set: {$ref: "#/components/schemas/Changes", minProperties: 1}
         remove: {const: false, description: Only a transaction can remove a whole entity.}
-        ack:
-          enum: [global, regional]
-          default: global
-          description: A regional ack works in a cut-off region, but is lost if that is destroyed before it rejoins.
+        ack: {$ref: "#/components/schemas/Ack"}
         id: {$ref: "#/components/schemas/Id"}
+    WritesRequest:
+      type: object
+      allOf: [{$ref: "#/components/schemas/Request"}]
+      required: [writes]
+      unevaluatedProperties: false
+      properties:
+        writes: {type: array, minItems: 1, maxItems: 1000, items: {$ref: "#/components/schemas/PlainWrite"}}
+        ack: {$ref: "#/components/schemas/Ack"}
+    PlainWrite:
+      type: object
+      required: [entity, set]
+      additionalProperties: false
+      properties:
+        entity: {$ref: "#/components/schemas/Key"}
+        set: {$ref: "#/components/schemas/Changes", minProperties: 1}
+        id: {$ref: "#/components/schemas/Id"}
+    Ack:
+      enum: [global, regional]
+      default: global
+      description: A regional ack works in a cut-off region, but is lost if that is destroyed before it rejoins.
     TransactRequest:
       type: object
       allOf: [{$ref: "#/components/schemas/Request"}]
@@ -444,6 +485,21 @@ components:
       required: [position, bookmark]
       properties:
         position: {type: [integer, "null"], format: int64, description: "`null` for a regional ack."}
+        bookmark: {$ref: "#/components/schemas/Bookmark"}
+    WriteResults:
+      type: object
+      required: [results, bookmark]
+      properties:
+        results:
+          type: array
+          description: In the order asked.
+          items:
+            oneOf:
+              - type: object
+                required: [position]
+                properties:
+                  position: {type: [integer, "null"], format: int64, description: "`null` for a regional ack."}
+              - $ref: "#/components/schemas/Error"
         bookmark: {$ref: "#/components/schemas/Bookmark"}
     Reached:
       type: object

@@ -17,7 +17,10 @@ use meridian_model::{Position, limits};
 
 /// Whether a send of `call` that goes unanswered may have changed anything.
 pub fn has_effect(call: &Call) -> bool {
-    matches!(call, Call::Write { .. } | Call::Transact { .. } | Call::Import { .. })
+    matches!(
+        call,
+        Call::Write { .. } | Call::Writes { .. } | Call::Transact { .. } | Call::Import { .. }
+    )
 }
 
 /// The snapshot that at most one of `at`, `at_least` and `latest` chooses.

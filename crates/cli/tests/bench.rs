@@ -81,10 +81,12 @@ fn a_secured_and_watched_local_cluster_passes_every_check() {
 }
 
 #[test]
-fn a_local_cluster_with_hubs_on_nodes_of_their_own_passes_every_check() {
+fn a_local_cluster_with_hubs_on_nodes_of_their_own_and_many_writes_a_call_passes_every_check() {
     let dir = folder();
-    let (code, report) = finish(dir.path(), bench(dir.path(), WORKLOAD, &["--nodes", "6"]));
+    let workload = WORKLOAD.replace("[updates]", "[updates]\nwrites_per_call = 5");
+    let (code, report) = finish(dir.path(), bench(dir.path(), &workload, &["--nodes", "6"]));
     assert_eq!(code, Some(0));
+    assert!(report["checker"]["checked"]["writes"].as_u64() > Some(300), "{}", report["checker"]);
     assert_eq!(report["nodes"].as_array().unwrap().len(), 18);
 }
 

@@ -45,7 +45,7 @@ pub(crate) fn wrong_reply() -> Error {
 impl Client {
     /// A plain write. It returns once the write is in the global log, and on disk in two regions.
     pub async fn write(&self, update: Update) -> Result<Position, Error> {
-        match self.call(update.into_plain_write(Ack::Global)?).await?.reply {
+        match self.call(update.into_plain_write()?.into_call(Ack::Global)).await?.reply {
             Reply::Write { position: Some(position) } => Ok(position),
             _ => Err(wrong_reply()),
         }
@@ -54,7 +54,7 @@ impl Client {
     /// A plain write that returns once it is in the regional log. That works in a cut-off region,
     /// but the write is lost if the region is destroyed before it is merged.
     pub async fn write_regional(&self, update: Update) -> Result<(), Error> {
-        self.call(update.into_plain_write(Ack::Regional)?).await.map(drop)
+        self.call(update.into_plain_write()?.into_call(Ack::Regional)).await.map(drop)
     }
 
     /// Makes the updates if all the conditions hold where they commit. This is never rejected,

@@ -13,7 +13,7 @@ use crate::hedge::Hedger;
 use crate::link::Access;
 use crate::routes::Routes;
 use crate::ticket::Ledger;
-use crate::{Config, Error, Ticket, lock, resend};
+use crate::{Config, Error, Ticket, lock, resend, writes};
 
 /// About 95 bits, and short enough to be stored without an allocation.
 const RANDOM_NAME_CHARS: usize = 16;
@@ -109,13 +109,12 @@ impl Client {
 
     /// Gives a call the client's bookmark and timeout, and an id if it takes one and has none.
     pub fn prepare(&self, mut call: Call) -> Ticket {
-        let mut _claim = None;
-        if let Call::Write { stamp: unset @ None, .. }
-        | Call::Transact { stamp: unset @ None, .. } = &mut call
-        {
-            let (stamp, claim) = self.shared.ledger.stamp();
-            (*unset, _claim) = (Some(stamp), Some(claim));
-        }
+        let ledger = &self.shared.ledger;
+        let _claim = match &mut call {
+            Call::Write { stamp, .. } | Call::Transact { stamp, .. } => ledger.stamp([stamp]),
+            Call::Writes { writes, .. } => ledger.stamp(writes.iter_mut().map(|it| &mut it.stamp)),
+            _ => None,
+        };
         let request = Request { call, bookmark: self.bookmark(), timeout: self.timeout };
         Ticket { _claim, ..request.into() }
     }
@@ -123,18 +122,33 @@ impl Client {
     /// Sends the ticket's request, and resends it as needed until its timeout. After an `Unknown`
     /// error, or if this future is dropped, send the same ticket again to learn the outcome.
     pub async fn send(&self, ticket: &mut Ticket) -> Result<Response, api::Error> {
-        let response = resend::deliver(&self.shared.routes, &self.shared.hedger, ticket).await?;
+        let Shared { routes, hedger, .. } = &*self.shared;
+        let response = match ticket.request.call {
+            // Boxed, or every call's future would have room for it.
+            Call::Writes { .. } => Box::pin(writes::deliver(routes, hedger, ticket)).await?,
+            _ => resend::deliver(routes, hedger, ticket).await?,
+        };
         self.absorb(ticket.request.bookmark.as_ref(), &response.bookmark);
         Ok(response)
     }
 
     /// Prepares and sends any call. The reply has the call's name.
     pub async fn call(&self, call: Call) -> Result<Response, Error> {
+        self.call_keeping_ticket(call).await.map(|(response, _)| response)
+    }
+
+    pub(crate) async fn call_keeping_ticket(
+        &self,
+        call: Call,
+    ) -> Result<(Response, Ticket), Error> {
         let mut ticket = self.prepare(call);
-        self.send(&mut ticket).await.map_err(|cause| match ticket.may_have_run {
-            true => Error::Unknown { cause, ticket: Box::new(ticket) },
-            false => Error::Failed(cause),
-        })
+        match self.send(&mut ticket).await {
+            Ok(response) => Ok((response, ticket)),
+            Err(cause) if ticket.may_have_run => {
+                Err(Error::Unknown { cause, ticket: ticket.into() })
+            }
+            Err(cause) => Err(Error::Failed(cause)),
+        }
     }
 
     /// `answered` covers all that was `sent`. A block that it no longer lists has been merged, and

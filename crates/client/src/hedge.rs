@@ -46,7 +46,7 @@ impl Kind {
             Call::Search { .. } | Call::History { .. } | Call::Scan { .. } => Some(Self::Query),
             Call::Transact { stamp, .. } => stamp.as_ref().map(|_| Self::Transaction),
             Call::Write { .. } | Call::Events { .. } | Call::Verify { .. } => None,
-            Call::Import { .. } => None,
+            Call::Writes { .. } | Call::Import { .. } => None,
         }
     }
 }

@@ -40,6 +40,7 @@ mod ticket;
 mod transact;
 mod updates;
 mod watch;
+mod writes;
 
 pub use calls::{Snapshot, Verification};
 pub use client::Client;

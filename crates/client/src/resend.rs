@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use meridian_api::has_effect;
-use meridian_model::api::{Call, Code, Error, Response};
+use meridian_model::api::{Call, Code, Error, Reply, Response};
 use meridian_model::limits;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
@@ -22,7 +22,7 @@ use crate::routes::Routes;
 /// A gateway is told to finish this much early at most, so that its answer arrives in time.
 const MARGIN: Duration = Duration::from_millis(200);
 /// For a refusal that has no hint.
-const DEFAULT_HINT: Duration = Duration::from_millis(50);
+pub(crate) const DEFAULT_HINT: Duration = Duration::from_millis(50);
 /// A refusal with a hint this short is waited out once, before another gateway is tried.
 const BRIEF_HINT: Duration = Duration::from_millis(100);
 
@@ -52,12 +52,15 @@ pub(crate) async fn deliver(
     Err(match error.code {
         // The id has been forgotten, so there is no point in trying to settle it again.
         Code::TooOld if settling => error,
-        _ if ticket.may_have_run => {
-            Error::new(Code::Unknown, format!("it may yet take effect: {}", error.message))
-        }
+        _ if ticket.may_have_run => in_doubt(&error),
         Code::Unknown => Error { code: Code::Unavailable, ..error },
         _ => error,
     })
+}
+
+/// For an error of a request that an earlier send may have run.
+pub(crate) fn in_doubt(error: &Error) -> Error {
+    Error::new(Code::Unknown, format!("it may yet take effect: {}", error.message))
 }
 
 /// No other gateway would say otherwise.
@@ -90,12 +93,11 @@ impl Delivery<'_> {
     async fn run(&mut self) -> Result<Response, Error> {
         loop {
             let ticket = &*self.ticket;
-            let is_import = matches!(ticket.request.call, Call::Import { .. });
-            if ticket.may_have_run && ticket.id().is_none() && !is_import {
+            if ticket.may_have_run && !ticket.is_idempotent() {
                 let unsafe_resend = || Error::invalid("without an id it cannot be sent again");
                 return Err(self.failure.take().unwrap_or_else(unsafe_resend));
             }
-            let plain = matches!(ticket.request.call, Call::Write { .. });
+            let plain = matches!(ticket.request.call, Call::Write { .. } | Call::Writes { .. });
             let link = self.routes.link(ticket.gateway().filter(|_| plain), self.detours)?;
             let now = Instant::now();
             let due = self.due(&link).map_or(now, |due| due.max(now));
@@ -142,7 +144,12 @@ impl Delivery<'_> {
             self.hedger = None;
             return Err(no_answer());
         };
-        if answer.as_ref().is_err_and(|error| error.code != Code::Unknown) {
+        let leaves_no_doubt = match &answer {
+            // Each write's result says what this send did.
+            Ok(response) => matches!(response.reply, Reply::Writes(_)),
+            Err(error) => error.code != Code::Unknown,
+        };
+        if leaves_no_doubt {
             ticket.may_have_run = had_run;
         }
         Ok(answer)

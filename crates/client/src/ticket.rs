@@ -46,6 +46,15 @@ impl Ticket {
         }
     }
 
+    /// Whether it takes effect once however often it is sent. An import's recipe is its id.
+    pub(crate) fn is_idempotent(&self) -> bool {
+        match &self.request.call {
+            Call::Writes { writes, .. } => writes.iter().all(|write| write.stamp.is_some()),
+            Call::Import { .. } => true,
+            _ => self.id().is_some(),
+        }
+    }
+
     /// How many times it has been handed to a gateway.
     pub fn sends(&self) -> u32 {
         self.sends
@@ -96,14 +105,23 @@ impl Ledger {
         Arc::new(Self { client, sequences: Mutex::default() })
     }
 
-    pub(crate) fn stamp(self: &Arc<Self>) -> (Stamp, Claim) {
+    /// Fills in the stamps that are missing. `None` if there are none.
+    pub(crate) fn stamp<'a>(
+        self: &Arc<Self>,
+        stamps: impl IntoIterator<Item = &'a mut Option<Stamp>>,
+    ) -> Option<Claim> {
         let mut sequences = lock(&self.sequences);
-        sequences.last += 1;
-        let sequence = sequences.last;
-        let settled_below = sequences.claimed.first().copied().unwrap_or(sequence);
-        sequences.claimed.push(sequence);
-        let id = RequestId { client: self.client.clone(), sequence };
-        (Stamp::new(id, settled_below), Claim { ledger: self.clone(), sequence })
+        let first = sequences.last + 1;
+        let settled_below = sequences.claimed.first().copied().unwrap_or(first);
+        for stamp in stamps.into_iter().filter(|stamp| stamp.is_none()) {
+            sequences.last += 1;
+            let id = RequestId { client: self.client.clone(), sequence: sequences.last };
+            *stamp = Some(Stamp::new(id, settled_below));
+        }
+        (sequences.last >= first).then(|| {
+            sequences.claimed.push(first);
+            Claim { ledger: self.clone(), sequence: first }
+        })
     }
 }
 

@@ -1,6 +1,6 @@
 //! Builders for conditions and writes.
 
-use meridian_model::api::{Ack, Call, Error};
+use meridian_model::api::{Error, PlainWrite};
 use meridian_model::{Condition, Edit, Field, Intent, Key, Name, Target, Test, Value};
 
 /// A write to one entity. A plain write can `set` and `unset`; the rest needs a transaction.
@@ -47,7 +47,7 @@ impl Update {
         self
     }
 
-    pub(crate) fn into_plain_write(self, ack: Ack) -> Result<Call, Error> {
+    pub(crate) fn into_plain_write(self) -> Result<PlainWrite, Error> {
         let not_plain = || Error::invalid("only a transaction can add, copy or remove an entity");
         let Intent { target: Target::Key(entity), remove: false, edits } = self.0 else {
             return Err(not_plain());
@@ -57,7 +57,7 @@ impl Update {
             Edit::Remove => Ok((name, None)),
             Edit::Add(_) | Edit::Copy(_) => Err(not_plain()),
         });
-        Ok(Call::Write { stamp: None, entity, changes: changes.collect::<Result<_, _>>()?, ack })
+        Ok(PlainWrite { stamp: None, entity, changes: changes.collect::<Result<_, _>>()? })
     }
 }
 

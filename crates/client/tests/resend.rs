@@ -219,3 +219,40 @@ async fn concurrent_writes_each_land_once_through_a_failover() {
     }
     assert_eq!(fake.state().model.log.len(), 3_000);
 }
+
+#[tokio::test]
+async fn of_many_writes_only_the_open_ones_are_resent_and_doubt_is_kept_for_each() {
+    let (fake, client) = start().await;
+    fake.set(0..9, Mood::Slow);
+    let updates = ["acked", "refused", "lost", "barred"].map(|key| update(key).set("n", 1));
+    let writing = tokio::spawn(async move { client.write_many(updates, Ack::Global).await });
+    // `None` runs the write.
+    let answer = async |codes: &[Option<Code>]| {
+        fake.until(|state| state.held.len() == codes.len()).await;
+        let state = &mut *fake.state();
+        for ((gateway, request, responder), code) in state.held.drain(..).zip(codes) {
+            let failure = code.map(|code| Err(api::Error::new(code, "no")));
+            responder.send(failure.unwrap_or_else(|| state.model.run(region(gateway), &request)));
+        }
+    };
+    answer(&[None, Some(Code::Overloaded), Some(Code::Unknown), Some(Code::Overloaded)]).await;
+    answer(&[None, Some(Code::Forbidden), Some(Code::Forbidden)]).await;
+    let Err(Error::Unknown { mut ticket, .. }) = writing.await.unwrap() else { panic!() };
+
+    fake.set(0..9, Mood::Healthy);
+    let other = Client::new(Config::for_cluster(&fake.cluster, Region(0)).timeout(LONG));
+    let positions = [1, 2, 3, 4].map(|at| Ok(Some(Position(at))));
+    assert_eq!(other.send(&mut ticket).await.unwrap().reply, Reply::Writes(positions.into()));
+    assert_eq!(fake.state().model.log.len(), 4);
+    assert_eq!(regions_called(&fake).len(), 1);
+}
+
+#[tokio::test]
+async fn many_writes_to_a_gateway_that_pauses_take_effect_once() {
+    let (fake, client) = start().await;
+    fake.set([current(&fake, &client).await], Mood::PausesAfterRunning);
+    let updates = ["a", "b"].map(|key| update(key).set("n", 1));
+    let results = client.write_many(updates, Ack::Global).await.unwrap();
+    assert_eq!(results, [1, 2].map(|at| Ok(Some(Position(at)))));
+    assert_eq!(client.bookmark().unwrap().position, Position(2));
+}

@@ -67,7 +67,7 @@ pub(crate) struct Charge {
 /// For a call, until it is answered.
 pub(crate) struct Fee {
     _bytes: Charge,
-    _place: Option<OwnedSemaphorePermit>,
+    _places: Option<OwnedSemaphorePermit>,
 }
 
 /// For an answer, until it has been sent.
@@ -92,9 +92,10 @@ impl Allowance {
         self.take(|purse| &purse.bytes, bytes)
     }
 
-    pub(crate) fn fee(&self, bytes: usize) -> Option<Fee> {
-        let place = self.share.as_ref().map(|share| Arc::clone(&share.calls).try_acquire_owned());
-        Some(Fee { _place: place.transpose().ok()?, _bytes: self.charge(bytes)? })
+    pub(crate) fn fee(&self, calls: usize, bytes: usize) -> Option<Fee> {
+        let take = |share: &Share| Arc::clone(&share.calls).try_acquire_many_owned(calls as u32);
+        let places = self.share.as_ref().map(take);
+        Some(Fee { _places: places.transpose().ok()?, _bytes: self.charge(bytes)? })
     }
 
     /// Makes `postage` enough for so many `bytes`.

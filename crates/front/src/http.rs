@@ -38,7 +38,7 @@ pub(crate) fn routes(front: Arc<Front>) -> Router {
     let use_post = misdirected(StatusCode::METHOD_NOT_ALLOWED, "use POST, with a JSON body");
     let no_such_call = misdirected(
         StatusCode::NOT_FOUND,
-        "no such call; try write, transact, read, search, history or watch, under /v1/",
+        "no such call; try write, writes, transact, read, search, history or watch, under /v1/",
     );
     let mut router = Router::new()
         .route("/v1/watch", get(subscribe).fallback(use_get))

@@ -21,6 +21,7 @@ mod service;
 mod session;
 mod upgrade;
 mod watch;
+mod writes;
 
 use std::sync::Arc;
 

@@ -116,10 +116,13 @@ impl Outbox {
     }
 }
 
-/// What is sent in place of `reply`. A transaction has been judged, so it cannot be called refused.
+/// What is sent in place of `reply`. What has had its effect cannot be called refused.
 pub(crate) fn no_room(reply: &Reply) -> Error {
     let why = "too many earlier answers have not been read";
-    if let Reply::Transact(_) = reply { Error::new(Code::Unknown, why) } else { overloaded(why) }
+    match reply {
+        Reply::Transact(_) | Reply::Writes(_) => Error::new(Code::Unknown, why),
+        _ => overloaded(why),
+    }
 }
 
 /// Roughly the memory of an answer that may be dropped and asked for again; 0 for any other.
@@ -139,6 +142,10 @@ pub(crate) fn weight(reply: &Reply) -> usize {
         }
         Reply::Transact(outcome @ (Outcome::Rejected { .. } | Outcome::Declined { .. })) => {
             codec::encoded_len(outcome).saturating_sub(OUTCOME_BYTES)
+        }
+        Reply::Writes(results) => {
+            let messages = results.iter().filter_map(|it| Some(it.as_ref().err()?.message.len()));
+            (size_of_val(&results[..]) + messages.sum::<usize>()).saturating_sub(OUTCOME_BYTES)
         }
         Reply::Write { .. }
         | Reply::Transact(_)

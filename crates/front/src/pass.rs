@@ -172,7 +172,7 @@ impl Pass {
         // A query may have waited for minutes, and hold what was written after the token lapsed.
         if !matches!(
             response.reply,
-            Reply::Write { .. } | Reply::Transact(_) | Reply::Import { .. }
+            Reply::Write { .. } | Reply::Writes(_) | Reply::Transact(_) | Reply::Import { .. }
         ) {
             self.confirm()?;
         }

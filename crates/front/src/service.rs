@@ -10,8 +10,8 @@ use std::time::Duration;
 use axum::http::Extensions;
 use bytes::Bytes;
 use meridian_api::has_effect;
-use meridian_model::api::{Call, Code, Error, Request, Response};
-use meridian_model::{Cluster, Key};
+use meridian_model::api::{Ack, Call, Code, Error, PlainWrite, Request, Response};
+use meridian_model::{Bookmark, Cluster, Key, Position};
 use tokio::sync::oneshot;
 
 use crate::allowance::{Allowance, Charge, Fee, Postage, stamped};
@@ -19,6 +19,7 @@ use crate::balancer::Balancer;
 use crate::offload::Offload;
 use crate::outbox::{self, Outbox};
 use crate::pass::Pass;
+use crate::writes::Writes;
 
 /// What a call is charged on top of its size.
 const CALL_BYTES: usize = 2 << 10;
@@ -71,12 +72,18 @@ pub struct Responder {
     caller: Option<Caller>,
     has_effect: bool,
     pass: Option<Arc<Pass>>,
-    _fee: Fee,
+    /// One of many writes has none of its own.
+    _fee: Option<Fee>,
 }
 
 pub(crate) enum Caller {
     Waiting(oneshot::Sender<Parcel>, Arc<Front>),
-    Session { outbox: Arc<Outbox>, tag: u64 },
+    Session {
+        outbox: Arc<Outbox>,
+        tag: u64,
+    },
+    /// The write at this index, of many in one call.
+    Among(Arc<Writes>, usize),
 }
 
 impl Caller {
@@ -85,6 +92,7 @@ impl Caller {
             // A caller that has hung up needs no answer.
             Self::Waiting(sender, front) => drop(sender.send(answer.and_then(|it| front.pack(it)))),
             Self::Session { outbox, tag } => outbox.push(tag, answer),
+            Self::Among(writes, index) => writes.answer(index, answer),
         }
     }
 }
@@ -95,14 +103,21 @@ impl Responder {
         match &self.caller {
             Some(Caller::Waiting(sender, _)) => sender.is_closed(),
             Some(Caller::Session { outbox, .. }) => outbox.is_closed(),
+            Some(Caller::Among(writes, _)) => writes.responder().has_gone(),
             None => true,
         }
     }
 
-    /// Tells its session from the others that are open, if it came in one.
+    /// Tells its session from the others that are open, if it came in one. A call with many writes
+    /// counts as a session.
     pub fn session(&self) -> Option<u64> {
-        let Some(Caller::Session { outbox, .. }) = &self.caller else { return None };
-        Some(Arc::as_ptr(outbox).addr() as u64)
+        match self.caller.as_ref()? {
+            Caller::Session { outbox, .. } => Some(Arc::as_ptr(outbox).addr() as u64),
+            Caller::Among(writes, _) => {
+                writes.responder().session().or(Some(Arc::as_ptr(writes).addr() as u64))
+            }
+            Caller::Waiting(..) => None,
+        }
     }
 
     /// Of the token that the call came with.
@@ -207,29 +222,73 @@ impl Front {
     }
 
     pub(crate) fn submit(&self, mut request: Request, wire_bytes: usize, caller: Caller) {
-        let admitted = match &self.pass {
-            Some(pass) => pass.admit(&mut request.call),
+        let (admitted, calls) = match &request.call {
+            // Each write is admitted by itself, once all of them have been paid for.
+            call @ Call::Writes { writes, .. } => {
+                (call.validate(self.cluster.attributes()), writes.len())
+            }
+            _ => (self.admit(&mut request.call), 1),
+        };
+        let bytes = calls * CALL_BYTES + wire_bytes.max(request.call.memory());
+        let fee = || self.allowance.fee(calls, bytes).ok_or_else(too_many_calls);
+        let fee = match admitted.and_then(|()| fee()) {
+            Ok(fee) => fee,
+            Err(refusal) => return self.turn_away(&request.call, refusal, caller),
+        };
+        let responder = self.responder(&request.call, caller, Some(fee));
+        match request {
+            Request { call: Call::Writes { writes, ack }, bookmark, timeout } => {
+                self.submit_each(writes, (ack, bookmark, timeout), responder);
+            }
+            request => self.service.submit(Job::Call(request, responder)),
+        }
+    }
+
+    fn submit_each(
+        &self,
+        writes: Vec<PlainWrite>,
+        (ack, bookmark, timeout): (Ack, Option<Bookmark>, Duration),
+        responder: Responder,
+    ) {
+        let sent = bookmark.clone().unwrap_or(Bookmark::at(self.cluster.id(), Position::ZERO));
+        let all = Arc::new(Writes::new(writes.len(), sent, responder));
+        for (index, write) in writes.into_iter().enumerate() {
+            let (mut call, caller) = (write.into_call(ack), Caller::Among(all.clone(), index));
+            if let Err(refusal) = self.admit(&mut call) {
+                self.turn_away(&call, refusal, caller);
+                continue;
+            }
+            let responder = self.responder(&call, caller, None);
+            let request = Request { call, bookmark: bookmark.clone(), timeout };
+            self.service.submit(Job::Call(request, responder));
+        }
+    }
+
+    fn admit(&self, call: &mut Call) -> Result<(), Error> {
+        match &self.pass {
+            Some(pass) => pass.admit(call),
             // Were a way round the gate ever added, it would lead nowhere.
             None if self.cluster.is_secure() => Err(Error::new(Code::Unauthenticated, "no token")),
             None => {
                 // A session's frames have a place for it, and only a token may fill that.
-                request.call.stamp_mut().into_iter().for_each(|stamp| stamp.quota_kib = None);
+                call.stamp_mut().into_iter().for_each(|stamp| stamp.quota_kib = None);
                 Ok(())
             }
-        };
-        let bytes = CALL_BYTES + wire_bytes.max(request.call.memory());
-        let fee = || self.allowance.fee(bytes).ok_or_else(too_many_calls);
-        match admitted.and_then(|()| fee()) {
-            Ok(_fee) => {
-                let (has_effect, pass) = (has_effect(&request.call), self.pass.clone());
-                let responder = Responder { caller: Some(caller), has_effect, pass, _fee };
-                self.service.submit(Job::Call(request, responder));
-            }
-            Err(refusal) => {
-                self.service.turned_away(&request.call, refusal.code);
-                caller.answer(Err(refusal));
-            }
         }
+    }
+
+    fn responder(&self, call: &Call, caller: Caller, _fee: Option<Fee>) -> Responder {
+        Responder {
+            caller: Some(caller),
+            has_effect: has_effect(call),
+            pass: self.pass.clone(),
+            _fee,
+        }
+    }
+
+    fn turn_away(&self, call: &Call, refusal: Error, caller: Caller) {
+        self.service.turned_away(call, refusal.code);
+        caller.answer(Err(refusal));
     }
 
     pub(crate) async fn call(self: &Arc<Self>, request: Request, wire_bytes: usize) -> Parcel {

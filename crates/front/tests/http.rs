@@ -315,3 +315,37 @@ async fn a_body_that_seems_late_because_the_clock_leapt_may_be_sent_again() {
     socket.read_to_string(&mut heard).await.unwrap();
     assert!(heard.contains("HTTP/1.1 503") && heard.contains("retry_after_ms"), "{heard}");
 }
+
+#[tokio::test]
+async fn many_writes_succeed_or_fail_one_by_one_and_are_resent_safely() {
+    let fake = Fake::start().await;
+    let write = |sequence: u64, attribute: &str| {
+        let id = json!({"client": "depot", "sequence": sequence});
+        json!({"entity": format!("shipment/{sequence}"), "set": {attribute: 1}, "id": id})
+    };
+    let body = json!({"writes": [write(1, "n"), write(2, "holder"), write(3, "n")]});
+    for _ in 0..2 {
+        let (status, json) = post(&fake, "writes", &body).await;
+        let [first, second, third] = &json["results"].as_array().unwrap()[..] else { panic!() };
+        assert_eq!((status, first, third), (200, &json!({"position": 1}), &json!({"position": 2})));
+        assert_eq!(second["error"]["code"], "invalid");
+    }
+    assert_eq!(post(&fake, "write", write(3, "n")).await, (200, json!({"position": 2})));
+    let regional = json!({"writes": [write(4, "n")], "ack": "regional"});
+    assert_eq!(post(&fake, "writes", regional).await.1, json!({"results": [{"position": null}]}));
+
+    let calls = fake.state().calls.len();
+    let large = json!({"entity": "e", "set": {"n": "x".repeat(700_000)}});
+    let whole = [
+        json!({"writes": []}),
+        json!({"writes": vec![write(5, "n"); 1_001]}),
+        json!({"writes": vec![large; 3]}),
+        json!({"writes": [write(5, "n")], "id": {"client": "depot", "sequence": 5}}),
+    ];
+    for body in whole {
+        assert_eq!(post(&fake, "writes", body).await.0, 400);
+    }
+    assert_eq!(fake.state().calls.len(), calls);
+    fake.set([0], Mood::Refusing(Error::new(Code::Overloaded, "no")));
+    assert_eq!(post(&fake, "writes", body).await.0, 429);
+}

@@ -40,7 +40,7 @@ impl Class {
             Call::Read { .. } | Call::Search { .. } | Call::History { .. } | Call::Scan { .. } => {
                 Some(Self::Read)
             }
-            Call::Write { .. } => Some(Self::Write),
+            Call::Write { .. } | Call::Writes { .. } => Some(Self::Write),
             Call::Events { .. } | Call::Verify { .. } | Call::Import { .. } => None,
         }
     }

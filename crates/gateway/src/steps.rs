@@ -81,6 +81,7 @@ impl Gateway {
             }
             Call::Events { after, .. } => after.map_or(At::Recent, At::AtLeast),
             Call::Write { .. } | Call::Verify { .. } | Call::Import { .. } => At::Recent,
+            Call::Writes { .. } => return Err(Error::invalid("a gateway takes writes one by one")),
         })
     }
 
@@ -116,6 +117,7 @@ impl Gateway {
                     lookups => reading::plan_get(cluster, StoreKind::Kv, &lookups),
                 }
             }
+            Call::Writes { .. } => unreachable!("it wants no snapshot"),
             Call::Import { .. } => return self.propose(now, task, None),
             Call::Read { entities, .. } => reading::plan_get(cluster, StoreKind::Kv, entities),
             Call::Search { search, limit, .. } => {

@@ -90,7 +90,31 @@ pub enum Call {
     Import {
         recipe: String,
     },
+    /// Many plain writes, which succeed or fail one by one and in any order. The front door makes
+    /// a [`Call::Write`] of each, so nothing behind it sees this call.
+    Writes {
+        writes: Vec<PlainWrite>,
+        ack: Ack,
+    },
 }
+
+/// One of [`Call::Writes`].
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct PlainWrite {
+    pub stamp: Option<Stamp>,
+    pub entity: Key,
+    pub changes: Changes,
+}
+
+impl PlainWrite {
+    pub fn into_call(self, ack: Ack) -> Call {
+        let Self { stamp, entity, changes } = self;
+        Call::Write { stamp, entity, changes, ack }
+    }
+}
+
+/// How one of [`Call::Writes`] ended. No position for a regional ack.
+pub type Written = Result<Option<Position>, Error>;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Reply {
@@ -143,6 +167,8 @@ pub enum Reply {
     Import {
         position: Position,
     },
+    /// In the order asked.
+    Writes(Vec<Written>),
 }
 
 /// The sum over one copy of each of a store's shards.

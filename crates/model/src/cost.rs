@@ -79,6 +79,9 @@ impl Call {
     pub fn memory(&self) -> usize {
         match self {
             Self::Write { entity, changes, .. } => entity.len() + changes.as_bytes().len(),
+            Self::Writes { writes, .. } => {
+                writes.iter().map(|it| it.entity.len() + it.changes.as_bytes().len()).sum()
+            }
             _ => self.cost(),
         }
     }
@@ -87,6 +90,9 @@ impl Call {
     pub fn cost(&self) -> usize {
         match self {
             Self::Write { entity, changes, .. } => entity.len() + changes.cost(),
+            Self::Writes { writes, .. } => {
+                writes.iter().map(|it| it.entity.len() + it.changes.cost()).sum()
+            }
             Self::Transact { transaction, .. } => transaction.cost(),
             Self::Read { entities, .. } => entities.iter().map(|(key, it)| read(key, it)).sum(),
             Self::Search { search, .. } => search.cost(),

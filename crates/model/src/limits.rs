@@ -12,7 +12,7 @@ pub const REQUEST_BYTES: usize = 2 << 20;
 pub const ANSWER_BYTES: usize = 16 << 20;
 /// One shard's page of a scan, search, history or watch, unless its first item alone is larger.
 pub const PAGE_BYTES: usize = 1 << 20;
-/// Entities in a read; and reads, tests or writes in a transaction, each counted apart.
+/// Entities in a read; plain writes in one call; and reads, tests or writes in a transaction, each counted apart.
 pub const ENTITIES: usize = 1_000;
 /// Attributes named for one entity in one request.
 pub const ATTRIBUTES: usize = 1_024;

@@ -2,7 +2,7 @@
 
 use smallvec::SmallVec;
 
-use crate::api::{Call, Error, Stamp};
+use crate::api::{Call, Error, PlainWrite, Stamp};
 use crate::query::{Filter, Search, words};
 use crate::{
     Attributes, Bucket, Changes, Condition, Edit, Fence, Field, Intent, RequestId, Selection,
@@ -50,6 +50,11 @@ impl Call {
             Self::Events { filter, limit, .. } => page(*limit).and(check.filter(filter)),
             Self::Verify { .. } => Ok(()),
             Self::Import { recipe } => check.spend(recipe.len()),
+            // Only their sum. Whatever else is wrong with one of them fails that one alone.
+            Self::Writes { writes, .. } => {
+                count("writes in a call", writes.len(), 1, limits::ENTITIES)?;
+                writes.iter().try_for_each(|write| check.size_of_write(write))
+            }
         }
     }
 }
@@ -94,10 +99,21 @@ impl Check<'_> {
 
     fn name(&mut self, name: &str) -> Checked {
         count("bytes in an attribute's name", name.len(), 1, limits::NAME_BYTES)?;
+        self.spend_on_name(name)
+    }
+
+    fn spend_on_name(&mut self, name: &str) -> Checked {
         self.names += 1;
         let limit = limits::PARTS;
         require!(self.names <= limit, "the request names more than {limit} attributes in all");
         self.spend(name.len())
+    }
+
+    fn size_of_write(&mut self, write: &PlainWrite) -> Checked {
+        self.spend(write.entity.len())?;
+        write.changes.iter().try_for_each(|(name, value)| {
+            self.spend_on_name(name).and(self.spend(value.map_or(0, ValueRef::size)))
+        })
     }
 
     fn field(&mut self, field: &Field) -> Checked {

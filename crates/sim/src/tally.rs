@@ -68,7 +68,7 @@ impl Tally {
         }
         self.note(match answer.as_ref().map(|response| &response.reply).map_err(|e| e.code) {
             Ok(Reply::Write { position: None }) => "answer: regional ack",
-            Ok(Reply::Write { .. }) => "answer: global ack",
+            Ok(Reply::Write { .. } | Reply::Writes(_)) => "answer: global ack",
             Ok(Reply::Transact(_)) => "answer: verdict",
             Ok(Reply::Read { .. }) => "answer: read",
             Ok(Reply::Search { next_page: Some(_), .. }) => "answer: search, with more",

@@ -54,6 +54,7 @@ impl Rights {
     fn confine(&self, call: &mut Call) -> Result<(), Error> {
         match call {
             Call::Write { entity, .. } => self.require_write(entity),
+            Call::Writes { .. } => require(false, || "have writes checked together".into()),
             Call::Transact { transaction, .. } => self.confine_transaction(transaction),
             Call::Read { entities, .. } => {
                 entities.iter().try_for_each(|(key, _)| self.require_read(key))

@@ -10,7 +10,7 @@ import httpx
 
 from ._core import CALLS_AT_ONCE, Core, broken, page_fields
 from ._errors import TooOld
-from ._resend import CROWDED, Answer, Broken, Send, Steps, Ticket
+from ._resend import CROWDED, Answer, Broken, Send, Steps, Ticket, Written
 from ._transact import BaseAttempt
 from ._types import Change, Event, Outcome, Page, Snapshot, T, Transacted, Value
 from ._updates import Condition, Update
@@ -43,6 +43,11 @@ class AsyncClient(Core):
 
     async def write_regional(self, update: Update) -> None:
         await self.settle(self._write_regional(update))
+
+    async def write_many(
+        self, updates: Iterable[Update], *, regional: bool = False
+    ) -> list[Written]:
+        return await self.settle(self.prepare_write_many(updates, regional=regional))
 
     async def write_if(self, conditions: Iterable[Condition], updates: Iterable[Update]) -> Outcome:
         return await self.settle(self.prepare_write_if(conditions, updates))

@@ -9,7 +9,7 @@ from typing import Any, Self
 
 import httpx
 
-from ._resend import Broken, Ticket
+from ._resend import Broken, Ticket, Writes, Written
 from ._session import Session
 from ._types import (
     Change,
@@ -135,6 +135,13 @@ class Core:
     def prepare_write(self, update: Update) -> Ticket[int]:
         """A `write` for `settle` to send, for a caller that may be cancelled half way."""
         return Ticket(self._session, "write", update.json, lambda json: int(json["position"]))
+
+    def prepare_write_many(
+        self, updates: Iterable[Update], *, regional: bool = False
+    ) -> Ticket[list[Written]]:
+        """The same, for `write_many`."""
+        writes = [update.json for update in updates]
+        return Writes(self._session, writes, "regional" if regional else "global")
 
     def prepare_write_if(
         self, conditions: Iterable[Condition], updates: Iterable[Update]

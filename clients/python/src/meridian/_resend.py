@@ -34,6 +34,10 @@ PAUSE = 0.01
 DOUBLINGS = 5
 
 
+Written: TypeAlias = int | Error | None
+"""How one of many writes ended: its position, `None` for a regional ack, or its error."""
+
+
 class Ticket(Generic[T]):
     """A request, with all that must be remembered to resend it safely.
 
@@ -44,6 +48,8 @@ class Ticket(Generic[T]):
     def __init__(self, session: Session, call: str, body: Json, parse: Callable[[Json], T]) -> None:
         self._session, self._call, self._body, self._parse = session, call, body, parse
         self._claim = session.claim() if call in ("write", "transact") else None
+        if self._claim:
+            self._body = {**body, "id": self._claim.id}
         self._route: Route | None = None
         self._may_have_run = False
         self._answer: Json | None = None
@@ -59,6 +65,71 @@ class Ticket(Generic[T]):
             if self._claim:
                 self._session.release(self._claim)
         return self._parse(self._answer)
+
+
+class Writes(Ticket[list[Written]]):
+    """Many plain writes. Those that are refused or unknown are sent again, without the others."""
+
+    def __init__(self, session: Session, writes: list[Json], ack: str) -> None:
+        super().__init__(session, "writes", {"ack": ack}, lambda _: [])
+        self._claim = session.claim(len(writes))
+        first = self._claim.id
+        self._open = {
+            at: {**write, "id": {**first, "sequence": first["sequence"] + at}}
+            for at, write in enumerate(writes)
+        }
+        self._in_doubt: set[int] = set()
+        self._results: list[Written] = [None] * len(writes)
+
+    def _deliver(self, timeout: float) -> "Steps[list[Written]]":
+        deadline, failures = time.monotonic() + timeout, 0
+        while self._open:
+            self._body["writes"] = list(self._open.values())
+            delivery = _Delivery(self, deadline - time.monotonic())
+            # While a send is on its way, all its writes are in doubt: the caller may be cancelled.
+            in_doubt, self._in_doubt = self._in_doubt, set(self._open)
+            self._may_have_run = False
+            try:
+                answer = yield from delivery.run()
+            except Unknown:
+                raise
+            except Error as error:
+                self._in_doubt = in_doubt
+                if in_doubt:
+                    raise Unknown(f"some may yet take effect: {error}", self) from None
+                if len(self._open) == len(self._results):
+                    raise
+                for at in self._open:
+                    self._results[at] = error
+                self._open = {}
+                break
+            if not delivery.had_run:
+                self._in_doubt = in_doubt
+            hint = self._take(answer["results"])
+            if self._open:
+                yield max(0.0, min(pause(failures, hint), deadline - time.monotonic()))
+            failures += 1
+        if self._claim:
+            self._session.release(self._claim)
+        return self._results
+
+    def _take(self, results: list[Json]) -> float:
+        """Gives the least time to wait before the rest are sent again."""
+        hint = 0.0
+        for at, result in zip(list(self._open), results, strict=True):
+            error = result.get("error")
+            final = final_error(error) if error else None
+            if error and not final:
+                hint = max(hint, error.get("retry_after_ms", 0) / 1000)
+                if error["code"] == "unknown":
+                    self._in_doubt.add(at)
+                continue
+            if final and at in self._in_doubt and not isinstance(final, TooOld):
+                final = Unknown(f"it may yet take effect: {final}", self)
+            self._results[at] = final or result["position"]
+            self._in_doubt.discard(at)
+            del self._open[at]
+        return hint
 
 
 @dataclass(frozen=True)
@@ -128,6 +199,8 @@ class _Delivery(Generic[T]):
         self.patience = PATIENCE
         self.why = "no gateway answered in time"
         self.bookmark = ""
+        self.had_run = False
+        """Whether a send before the one that was answered may have run."""
 
     def run(self) -> Steps[Json]:
         ticket, settling = self.ticket, self.ticket._may_have_run
@@ -151,8 +224,6 @@ class _Delivery(Generic[T]):
         ticket, self.bookmark = self.ticket, self.session.bookmark
         millis = max(1, int((self.last_call - time.monotonic()) * 1000))
         body = {**ticket._body, "bookmark": self.bookmark, "timeout_ms": millis}
-        if ticket._claim:
-            body["id"] = ticket._claim.id
         try:
             written = json.dumps(body, allow_nan=False, ensure_ascii=False).encode()
         except ValueError as error:
@@ -171,7 +242,7 @@ class _Delivery(Generic[T]):
         if route.is_down and not (yield from self.is_running(route, gateway)):
             self.tour.failed(route, gateway, silent=True)
             return 0.0
-        ticket._route = route if ticket._call == "write" else None
+        ticket._route = route if ticket._call in ("write", "writes") else None
         result = yield Send(
             f"{gateway}/v1/{ticket._call}", self.deadline, self.patience, self.write
         )
@@ -196,6 +267,7 @@ class _Delivery(Generic[T]):
         }
         if not (error := body.get("error")):
             self.session.absorb(body["bookmark"], sent=self.bookmark)
+            self.had_run = had_run
             return body
         self.why = error["message"]
         if error["code"] != "unknown":

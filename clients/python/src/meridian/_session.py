@@ -88,12 +88,13 @@ class Session:
     def tour(self) -> Tour:
         return Tour(self._routes)
 
-    def claim(self) -> Claim:
+    def claim(self, count: int = 1) -> Claim:
+        """Of so many sequences in a row. Its id has the first."""
         with self._lock:
-            self._sequence += 1
-            oldest = next(iter(self._claims), self._sequence)
-            id = {"client": self.name, "sequence": self._sequence, "settled_below": oldest}
-            claim = self._claims[self._sequence] = Claim(id)
+            first, self._sequence = self._sequence + 1, self._sequence + max(count, 1)
+            oldest = next(iter(self._claims), first)
+            id = {"client": self.name, "sequence": first, "settled_below": oldest}
+            claim = self._claims[first] = Claim(id)
             return claim
 
     def release(self, claim: Claim) -> None:

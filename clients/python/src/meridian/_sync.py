@@ -10,7 +10,7 @@ import httpx
 
 from ._core import CALLS_AT_ONCE, Core, broken, page_fields
 from ._errors import TooOld
-from ._resend import CROWDED, Answer, Broken, Send, Steps, Ticket
+from ._resend import CROWDED, Answer, Broken, Send, Steps, Ticket, Written
 from ._transact import BaseAttempt
 from ._types import Change, Event, Outcome, Page, Snapshot, T, Transacted, Value
 from ._updates import Condition, Update
@@ -42,6 +42,14 @@ class Client(Core):
     def write_regional(self, update: Update) -> None:
         """Works in a cut-off region, but is lost if that is destroyed before it is merged."""
         self.settle(self._write_regional(update))
+
+    def write_many(self, updates: Iterable[Update], *, regional: bool = False) -> list[Written]:
+        """Up to 1,000 plain writes. Each succeeds or fails by itself, and in any order.
+
+        It returns each one's position or error. If any is still unknown at the timeout it raises
+        `Unknown`, and settling that gives them all.
+        """
+        return self.settle(self.prepare_write_many(updates, regional=regional))
 
     def write_if(self, conditions: Iterable[Condition], updates: Iterable[Update]) -> Outcome:
         """Makes the updates if all the conditions hold where they commit.

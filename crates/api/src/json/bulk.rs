@@ -2,6 +2,7 @@
 
 use base64::display::Base64Display;
 use base64::engine::general_purpose::STANDARD;
+use meridian_model::api::Written;
 use meridian_model::query::EntityState;
 use meridian_model::{Changes, Cluster, Entry, Key, Position, RequestId, ValueRef, Write};
 use serde::ser::SerializeMap;
@@ -48,6 +49,22 @@ pub(super) fn value(value: Option<ValueRef<'_>>) -> Option<ValueJson<'_>> {
 
 pub(super) fn changes(changes: &Changes) -> impl Serialize {
     Object(|| changes.iter().map(|(name, new)| (name, value(new))))
+}
+
+pub(super) fn results(results: &[Written]) -> impl Serialize {
+    #[derive(Serialize)]
+    #[serde(untagged)]
+    enum ResultJson {
+        Acked { position: Option<Position> },
+        Failed(serde_json::Value),
+    }
+
+    Array(|| {
+        results.iter().map(|result| match result {
+            Ok(position) => ResultJson::Acked { position: *position },
+            Err(error) => ResultJson::Failed(super::error(error)),
+        })
+    })
 }
 
 pub(super) fn entities(entities: &[(Key, EntityState)]) -> impl Serialize {

@@ -2,9 +2,11 @@
 
 use std::collections::BTreeSet;
 
-use meridian_model::api::{Ack, Call, Error, PageToken, Request, Stamp};
+use meridian_model::api::{Ack, Call, Error, PageToken, PlainWrite, Request, Stamp};
 use meridian_model::query::{Filter, Search};
-use meridian_model::{Bookmark, Buckets, Key, Position, RequestId, Selection, Transaction, limits};
+use meridian_model::{
+    Bookmark, Buckets, Changes, Key, Position, RequestId, Selection, Transaction, limits,
+};
 use serde::Deserialize;
 
 use super::strict::{ByName, List, Object, Scalar, entries, items, parse};
@@ -16,6 +18,7 @@ use crate::watch::{self, Cursor, Start};
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Endpoint {
     Write,
+    Writes,
     Transact,
     Read,
     Search,
@@ -25,8 +28,9 @@ pub enum Endpoint {
 }
 
 impl Endpoint {
-    pub const PATHS: [(&str, Self); 7] = [
+    pub const PATHS: [(&str, Self); 8] = [
         ("/v1/write", Self::Write),
+        ("/v1/writes", Self::Writes),
         ("/v1/transact", Self::Transact),
         ("/v1/read", Self::Read),
         ("/v1/search", Self::Search),
@@ -38,6 +42,7 @@ impl Endpoint {
     pub fn parse(self, body: &[u8]) -> Result<Request, Error> {
         match self {
             Self::Write => write(parse(body)?),
+            Self::Writes => writes(parse(body)?),
             Self::Transact => transact(parse(body)?),
             Self::Read => read(parse(body)?),
             Self::Search => search(parse(body)?),
@@ -111,17 +116,51 @@ fn write(body: WriteBody) -> Result<Request, Error> {
             r#"only a transaction can remove a whole entity: send {"writes": [{"entity": "...", "remove": true}]} to /v1/transact"#,
         ));
     }
-    let ack = match body.ack.as_deref() {
-        None | Some("global") => Ack::Global,
-        Some("regional") => Ack::Regional,
-        Some(_) => return Err(Error::invalid(r#"`ack` must be "global" or "regional""#)),
-    };
-    let ByName(set) = body.set.ok_or_else(|| Error::invalid("missing field `set`"))?;
-    let changes =
-        set.iter().map(|(name, value)| (name, value.as_ref().map(|value| value.0.as_ref())));
-    let stamp = body.id.map(Into::into);
-    let call = Call::Write { stamp, entity: body.entity, changes: changes.collect(), ack };
+    let ack = ack(body.ack)?;
+    let changes = changes(body.set.ok_or_else(|| Error::invalid("missing field `set`"))?);
+    let call = Call::Write { stamp: body.id.map(Into::into), entity: body.entity, changes, ack };
     request(call, body.bookmark, body.timeout_ms)
+}
+
+fn ack(word: Option<String>) -> Result<Ack, Error> {
+    match word.as_deref() {
+        None | Some("global") => Ok(Ack::Global),
+        Some("regional") => Ok(Ack::Regional),
+        Some(_) => Err(Error::invalid(r#"`ack` must be "global" or "regional""#)),
+    }
+}
+
+fn changes(ByName(set): ByName<Option<Scalar>>) -> Changes {
+    set.iter().map(|(name, value)| (name, value.as_ref().map(|it| it.0.as_ref()))).collect()
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct PlainWriteJson {
+    entity: Key,
+    set: ByName<Option<Scalar>>,
+    id: Option<Object<Id>>,
+}
+
+body!(WritesBody {
+    writes: List<Object<PlainWriteJson>>,
+    ack: Option<String>,
+    id: Option<Object<Id>>,
+});
+
+fn writes(body: WritesBody) -> Result<Request, Error> {
+    if body.id.is_some() {
+        return Err(Error::invalid(
+            "these writes are separate requests: give each an `id` of its own",
+        ));
+    }
+    let write = |Object(PlainWriteJson { entity, set, id })| PlainWrite {
+        stamp: id.map(Into::into),
+        entity,
+        changes: changes(set),
+    };
+    let writes = body.writes.0.into_iter().map(write).collect();
+    request(Call::Writes { writes, ack: ack(body.ack)? }, body.bookmark, body.timeout_ms)
 }
 
 body!(TransactBody {

@@ -55,6 +55,10 @@ impl Serialize for Body<'_> {
         let (Self(response, cluster), mut map) = (*self, serializer.serialize_map(None)?);
         let small = match &response.reply {
             Reply::Write { position } => json!({"position": position}),
+            Reply::Writes(results) => {
+                map.serialize_entry("results", &bulk::results(results))?;
+                json!({})
+            }
             Reply::Transact(verdict) => outcome(verdict),
             Reply::Read { position, entities } => {
                 page(&mut map, *position, "entities", &bulk::entities(entities))?;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use meridian_model::api::{Ack, Call, Error, PageToken, Request, Stamp};
+use meridian_model::api::{Ack, Call, Error, PageToken, PlainWrite, Request, Stamp};
 use meridian_model::query::Search;
 use meridian_model::{Bookmark, Name, Position, Transaction, Value, limits};
 
@@ -45,6 +45,7 @@ pub fn decode_watch(watch: v1::WatchRequest) -> Result<(Cursor, Option<Bookmark>
 fn envelope(wire: &mut Wire) -> (&mut String, &mut u32) {
     match wire {
         Wire::Write(v1::WriteRequest { bookmark, timeout_ms, .. })
+        | Wire::Writes(v1::WritesRequest { bookmark, timeout_ms, .. })
         | Wire::Transact(v1::TransactRequest { bookmark, timeout_ms, .. })
         | Wire::Read(v1::ReadRequest { bookmark, timeout_ms, .. })
         | Wire::Search(v1::SearchRequest { bookmark, timeout_ms, .. })
@@ -68,9 +69,21 @@ fn encode_call(call: &Call) -> Wire {
         Call::Write { stamp, entity, changes, ack } => Wire::Write(v1::WriteRequest {
             entity: entity.as_str().into(),
             set: encode_changes(changes),
-            ack: if *ack == Ack::Regional { v1::Ack::Regional } else { v1::Ack::Global }.into(),
+            ack: encode_ack(*ack),
             id: id(stamp),
             settled_below: settled(stamp),
+            ..Default::default()
+        }),
+        Call::Writes { writes, ack } => Wire::Writes(v1::WritesRequest {
+            writes: (writes.iter())
+                .map(|PlainWrite { stamp, entity, changes }| v1::PlainWrite {
+                    entity: entity.as_str().into(),
+                    set: encode_changes(changes),
+                    id: id(stamp),
+                    settled_below: settled(stamp),
+                })
+                .collect(),
+            ack: encode_ack(*ack),
             ..Default::default()
         }),
         Call::Transact { stamp, transaction } => Wire::Transact(v1::TransactRequest {
@@ -140,6 +153,14 @@ fn decode_call(wire: Wire) -> Result<Call, Error> {
             changes: decode_changes(&write.set)?,
             ack: decode_ack(write.ack)?,
         },
+        Wire::Writes(v1::WritesRequest { writes, ack, .. }) => {
+            let write = |v1::PlainWrite { entity, set, id, settled_below }| {
+                let (stamp, changes) = (stamp(id, settled_below), decode_changes(&set)?);
+                Ok(PlainWrite { stamp, entity: entity.into(), changes })
+            };
+            let writes = writes.into_iter().map(write).collect::<Result<_, Error>>()?;
+            Call::Writes { writes, ack: decode_ack(ack)? }
+        }
         Wire::Transact(transact) => Call::Transact {
             stamp: stamp(transact.id, transact.settled_below),
             transaction: Transaction {
@@ -186,6 +207,10 @@ fn decode_call(wire: Wire) -> Result<Call, Error> {
         Wire::Verify(verify) => Call::Verify { resume: verify.resume.map(PageToken) },
         Wire::Import(import) => Call::Import { recipe: import.recipe },
     })
+}
+
+fn encode_ack(ack: Ack) -> i32 {
+    if ack == Ack::Regional { v1::Ack::Regional } else { v1::Ack::Global }.into()
 }
 
 fn decode_ack(number: i32) -> Result<Ack, Error> {

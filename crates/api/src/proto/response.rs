@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use meridian_model::api::{Code, CopyDigest, Error, PageToken, Reply, Response};
+use meridian_model::api::{Code, CopyDigest, Error, PageToken, Reply, Response, Written};
 use meridian_model::query::Digest;
 use meridian_model::{Cluster, Position, StoreKind, Write};
 use prost::Message;
@@ -23,6 +23,10 @@ pub fn encode_response(response: Response, cluster: &Cluster) -> Wire {
         Reply::Write { position } => {
             Wire::Write(v1::WriteResponse { position: position.map(|at| at.0), bookmark })
         }
+        Reply::Writes(results) => Wire::Writes(v1::WritesResponse {
+            results: results.into_iter().map(Into::into).collect(),
+            bookmark,
+        }),
         Reply::Transact(outcome) => Wire::Transact(v1::TransactResponse {
             position: outcome.position().0,
             outcome: Some(outcome.into()),
@@ -95,6 +99,9 @@ fn decode_reply(wire: Option<Wire>) -> Result<Response, Error> {
         Wire::Write(v1::WriteResponse { position, bookmark }) => {
             (Reply::Write { position: position.map(Position) }, bookmark)
         }
+        Wire::Writes(v1::WritesResponse { results, bookmark }) => {
+            (Reply::Writes(results.into_iter().map(Into::into).collect()), bookmark)
+        }
         Wire::Transact(v1::TransactResponse { position, outcome, bookmark, .. }) => {
             (Reply::Transact(decode_outcome(position, outcome)?), bookmark)
         }
@@ -131,6 +138,21 @@ fn decode_reply(wire: Option<Wire>) -> Result<Response, Error> {
         Wire::Error(error) => return Err(error.into()),
     };
     Ok(Response { reply, bookmark: bookmark.parse()? })
+}
+
+impl From<Written> for v1::WriteResult {
+    fn from(result: Written) -> Self {
+        match result {
+            Ok(position) => Self { position: position.map(|at| at.0), error: None },
+            Err(error) => Self { position: None, error: Some(error.into()) },
+        }
+    }
+}
+
+impl From<v1::WriteResult> for Written {
+    fn from(v1::WriteResult { position, error }: v1::WriteResult) -> Self {
+        error.map_or(Ok(position.map(Position)), |error| Err(error.into()))
+    }
 }
 
 impl TryFrom<v1::Change> for (Position, Write) {

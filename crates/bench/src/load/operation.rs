@@ -5,8 +5,8 @@ use std::time::{Duration, Instant};
 
 use meridian_client::Ticket;
 use meridian_freight::{Entity, Kind, Popularity};
-use meridian_model::api::{Ack, At, Call, Code, Reply};
-use meridian_model::{Selection, limits};
+use meridian_model::api::{Ack, At, Call, Code, PlainWrite, Reply};
+use meridian_model::{Position, Selection, limits};
 use rand::{RngExt, SeedableRng};
 use rand_pcg::Pcg64Mcg;
 use tokio::time::{sleep, sleep_until};
@@ -16,7 +16,7 @@ use crate::caller::Caller;
 use crate::lock;
 use crate::schedule::{Arrival, Operation};
 use crate::tally::{Class, Sample, Tally, Work};
-use crate::workload::Plan;
+use crate::workload::{Plan, Updates};
 
 const OWN_WRITE_SHARE: f64 = 0.1;
 /// The hot containers whose commits are also counted apart.
@@ -200,11 +200,9 @@ impl Running {
         match self.member.caller.send(&mut ticket).await {
             Ok(response) => {
                 self.must_read_again = response.says_read_again();
-                let reply = response.reply;
-                if let (Reply::Write { position: None }, Some(id)) = (&reply, ticket.id()) {
-                    self.mix.notes.acked_regionally(id);
-                }
-                Ok(reply)
+                self.follow_regional_ack(&ticket, &response.reply);
+                self.unknown = leaves_unknown(&response.reply).then(|| Box::new(ticket));
+                Ok(response.reply)
             }
             Err(error) => {
                 self.unknown = (error.code == Code::Unknown).then(|| Box::new(ticket));
@@ -213,11 +211,46 @@ impl Running {
         }
     }
 
+    fn follow_regional_ack(&self, ticket: &Ticket, reply: &Reply) {
+        let stamp = match (&ticket.request().call, reply) {
+            (Call::Write { stamp, .. }, Reply::Write { position: None }) => stamp,
+            (Call::Writes { writes, .. }, Reply::Writes(results)) if results[0] == Ok(None) => {
+                &writes[0].stamp
+            }
+            _ => &None,
+        };
+        stamp.iter().for_each(|stamp| self.mix.notes.acked_regionally(&stamp.id));
+    }
+
     pub(super) fn outcome_is_unknown(&self) -> bool {
         self.unknown.is_some()
     }
 
+    /// Many writes count as one operation, which fails if any of them does.
     async fn write(&mut self) -> Result<(), Failure> {
+        let Updates { ack, writes_per_call, .. } = self.mix.plan.workload.updates;
+        if writes_per_call == 1 {
+            let (write, drawn) = self.draw_write();
+            let reply = self.call(write.into_call(ack)).await?;
+            let Reply::Write { position } = reply else { return Err(WRONG_REPLY) };
+            self.note_ack(drawn, position);
+            return Ok(());
+        }
+        let (writes, drawn): (_, Vec<_>) = (0..writes_per_call).map(|_| self.draw_write()).unzip();
+        let reply = self.call(Call::Writes { writes, ack }).await?;
+        let Reply::Writes(results) = reply else { return Err(WRONG_REPLY) };
+        let mut ending = Ok(());
+        for (drawn, result) in drawn.into_iter().zip(results) {
+            match result {
+                Ok(position) => self.note_ack(drawn, position),
+                Err(error) => ending = Err(error.code.name()),
+            }
+        }
+        ending
+    }
+
+    /// With its entity, and how many attributes it sets.
+    fn draw_write(&mut self) -> (PlainWrite, (Entity, u64)) {
         let updates = self.mix.plan.workload.updates;
         let on_container = self.rng.random_bool(updates.on_hot_containers);
         let entity = if on_container { self.hot_container() } else { self.popular_shipment() };
@@ -228,13 +261,14 @@ impl Running {
         let (least, most) = updates.attributes_per_write;
         let count = self.rng.random_range(least..=most).min(freight.plain_attributes(entity.kind));
         let changes = freight.update(entity.kind, count, &mut self.rng);
-        self.work.attributes_offered = count as u64;
-        let call = Call::Write { stamp: None, entity: entity.key(), changes, ack: updates.ack };
-        let Reply::Write { position } = self.call(call).await? else { return Err(WRONG_REPLY) };
+        self.work.attributes_offered += count as u64;
+        (PlainWrite { stamp: None, entity: entity.key(), changes }, (entity, count as u64))
+    }
+
+    fn note_ack(&mut self, (entity, attributes): (Entity, u64), position: Option<Position>) {
         position.into_iter().for_each(|position| self.mix.notes.acked(position));
-        self.work.attributes_acked = count as u64;
+        self.work.attributes_acked += attributes;
         *lock(&self.member.last_written) = Some(entity);
-        Ok(())
     }
 
     /// A plain get carries no bookmark, so that it never waits for the client's own write. Nor
@@ -272,11 +306,19 @@ impl Running {
         while !notes.has_given_up() {
             sleep_until((notes.began() + plan.calm_from(notes.began().elapsed())).into()).await;
             sleep(self.rng.random_range(RESEND_PAUSE)).await;
-            let answer = self.member.caller.send(&mut ticket).await;
-            if !answer.is_err_and(|error| error.code == Code::Unknown) {
+            let is_unknown = match self.member.caller.send(&mut ticket).await {
+                Ok(response) => leaves_unknown(&response.reply),
+                Err(error) => error.code == Code::Unknown,
+            };
+            if !is_unknown {
                 return;
             }
         }
         notes.left_unsettled();
     }
+}
+
+fn leaves_unknown(reply: &Reply) -> bool {
+    let Reply::Writes(results) = reply else { return false };
+    results.iter().any(|result| result.as_ref().is_err_and(|error| error.code == Code::Unknown))
 }

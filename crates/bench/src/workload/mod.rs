@@ -60,6 +60,12 @@ pub struct Updates {
     pub zipf: f64,
     pub on_hot_containers: f64,
     pub ack: Ack,
+    #[serde(default = "one")]
+    pub writes_per_call: usize,
+}
+
+fn one() -> usize {
+    1
 }
 
 #[derive(Clone, Debug, Deserialize)]
@@ -209,6 +215,11 @@ impl Workload {
         ensure!(
             1 <= least && least <= most && most <= attributes,
             "updates.attributes_per_write must be a range within 1 to {attributes}"
+        );
+        let most_writes = limits::ENTITIES.min(limits::PARTS / most);
+        ensure!(
+            (1..=most_writes).contains(&self.updates.writes_per_call),
+            "updates.writes_per_call must be from 1 to {most_writes}"
         );
         let (least, most) = self.transactions.entities;
         ensure!(

@@ -59,7 +59,8 @@ impl Plan {
         let transactions_per_s = |scale| scaled(transactions.per_s, scale);
         let rates = Operation::ALL.map(|operation| match operation {
             Operation::Write => {
-                scaled(updates.attributes_per_s, load) / attributes_per_write(&workload, &freight)
+                let per_write = attributes_per_write(&workload, &freight);
+                scaled(updates.attributes_per_s, load) / per_write / updates.writes_per_call as f64
             }
             Operation::Cold => transactions_per_s(load) * (1.0 - transactions.hot_share),
             Operation::Hot => transactions_per_s(hot_scale) * transactions.hot_share,

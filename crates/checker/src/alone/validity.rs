@@ -105,6 +105,7 @@ impl Request<'_> {
                 filter(only) && page(*limit) && *after <= Some(self.known)
             }
             Call::Verify { resume: None } => true,
+            Call::Writes { .. } => unreachable!("they are recorded one by one"),
             // Tokens and recipes are opaque.
             Call::Search { .. } | Call::History { .. } => false,
             Call::Verify { .. } | Call::Import { .. } => false,

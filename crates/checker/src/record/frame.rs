@@ -392,6 +392,7 @@ fn snapshot(call: &Call) -> Snapshot {
 fn position(reply: &Reply) -> Option<Position> {
     match reply {
         Reply::Write { position } => *position,
+        Reply::Writes(_) => None,
         Reply::Transact(outcome) => Some(outcome.position()),
         Reply::Read { position, .. }
         | Reply::Search { position, .. }

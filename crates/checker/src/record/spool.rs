@@ -12,6 +12,8 @@ use std::sync::mpsc::{self, Receiver, SyncSender};
 use std::sync::{Arc, Mutex};
 use std::thread::{self, JoinHandle};
 
+use meridian_model::api::{Ack, Call, PlainWrite, Reply, Response};
+
 use super::{BLOCK_BYTES, Delivery, Exchange, Packed, frame};
 use crate::{Sample, lock};
 
@@ -72,8 +74,29 @@ pub struct Recorder {
 
 impl Recorder {
     pub fn exchange(&mut self, exchange: &Exchange<'_>) {
+        if let Call::Writes { writes, ack } = exchange.call {
+            return self.each_write(exchange, writes, *ack);
+        }
         frame::put_exchange(exchange, self.intake.sample, &mut self.block);
         self.spill_past(BLOCK_BYTES);
+    }
+
+    /// Each is held to all that is promised of a single write. An answer that does not have one
+    /// result for each is recorded as the wrong kind of reply.
+    fn each_write(&mut self, exchange: &Exchange<'_>, writes: &[PlainWrite], ack: Ack) {
+        for (index, write) in writes.iter().enumerate() {
+            let result = exchange.result.and_then(|Response { reply, bookmark }| {
+                let reply = match reply {
+                    Reply::Writes(results) if results.len() == writes.len() => {
+                        Reply::Write { position: *results[index].as_ref()? }
+                    }
+                    _ => Reply::Writes(Vec::new()),
+                };
+                Ok(Response { reply, bookmark: bookmark.clone() })
+            });
+            let (call, result) = (&write.clone().into_call(ack), result.as_ref().map_err(|it| *it));
+            self.exchange(&Exchange { call, result, ..*exchange });
+        }
     }
 
     pub fn delivery(&mut self, delivery: &Delivery<'_>) {

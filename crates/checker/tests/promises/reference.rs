@@ -363,6 +363,7 @@ fn finds(search: &Search, entity: &EntityState) -> bool {
 
 pub(crate) fn position_of(reply: &Reply) -> Option<Position> {
     match reply {
+        Reply::Writes(_) => unreachable!("the reference takes writes one by one"),
         Reply::Write { position } => *position,
         Reply::Transact(outcome) => Some(outcome.position()),
         Reply::Read { position, .. }

@@ -5,12 +5,12 @@ use std::net::TcpListener;
 use std::thread;
 
 use meridian_checker::{BreachKind, Crew, Delivery, Sample, Spool};
-use meridian_model::api::Ack;
+use meridian_model::api::{Ack, Call, PlainWrite, Reply};
 use meridian_model::query::Filter;
 use meridian_model::{Instant, Position, Region};
 
 use crate::random::{Witness, run};
-use crate::world::{World, spool};
+use crate::world::{Op, World, spool};
 
 #[test]
 fn machines_are_merged_without_comparing_their_clocks() {
@@ -73,4 +73,33 @@ fn a_damaged_or_unfinished_file_is_refused() {
     let spool = Spool::create(&path, Sample::ALL).unwrap();
     let _in_use = spool.recorder();
     assert!(spool.finish().is_err());
+}
+
+#[test]
+fn each_of_many_writes_in_one_call_is_held_to_its_own_position() {
+    for is_swapped in [false, true] {
+        let mut world = World::new();
+        world.write(0, 0, "first", Ack::Global);
+        world.write(0, 1, "second", Ack::Global);
+        let ops = world.ops.split_off(world.ops.len() - 2);
+        let mut joined = Op { result: ops[1].result.clone(), ..ops[0].clone() };
+        let part = |op: Op| match (op.call, op.result.unwrap().reply) {
+            (Call::Write { stamp, entity, changes, .. }, Reply::Write { position }) => {
+                (PlainWrite { stamp, entity, changes }, Ok(position))
+            }
+            _ => unreachable!(),
+        };
+        let (writes, mut results): (_, Vec<_>) = ops.into_iter().map(part).unzip();
+        results.rotate_left(is_swapped.into());
+        joined.call = Call::Writes { writes, ack: Ack::Global };
+        joined.result.as_mut().unwrap().reply = Reply::Writes(results);
+        world.ops.push(joined);
+        world.close();
+        let report = world.report_on(1, 1);
+        assert_eq!(
+            (report.checked.writes, report.breaches.is_empty()),
+            (2, !is_swapped),
+            "{report}"
+        );
+    }
 }

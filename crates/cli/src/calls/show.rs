@@ -11,6 +11,7 @@ pub(super) fn response(response: &Response, cluster: &Cluster) -> String {
         Reply::Write { position: None } => {
             vec![format!("in the regional log; to read it: --bookmark {}", response.bookmark)]
         }
+        Reply::Writes(results) => results.iter().map(|result| format!("{result:?}")).collect(),
         Reply::Transact(verdict) => outcome(verdict),
         Reply::Read { position, entities }
         | Reply::Scan { position, entities, more: false, .. } => {

@@ -190,3 +190,21 @@ async fn a_weaker_token_cannot_fetch_the_values_in_a_stronger_ones_outcome() {
         assert!(code == due && !answer.to_string().contains(SECRET), "{answer}");
     }
 }
+
+#[tokio::test]
+async fn each_of_many_writes_is_held_to_the_token_and_has_its_holders_id() {
+    let (site, ours) = stocked().await;
+    let write = |key: &str, sequence: u64, n: u64| json!({"entity": key, "set": {"n": n}, "id": {"client": "depot", "sequence": sequence}});
+    let body = json!({"writes": [write("theirs/1", 1, 1), write("ours/5", 2, 1)]});
+    let (code, first) = site.post(&ours, "/v1/writes", &body).await;
+    assert_eq!((code, &first["results"][0]["error"]["code"]), (200, &json!("forbidden")));
+    assert_eq!(site.post(&ours, "/v1/writes", &body).await.1["results"], first["results"]);
+    assert_eq!(site.value("theirs/1", "n").await, Value::Null);
+
+    let other = json!({"writes": [write("ours/5", 2, 2)]});
+    let reused = site.post(&ours, "/v1/writes", &other).await.1;
+    assert_eq!(reused["results"][0]["error"]["code"], "invalid");
+    assert_eq!(site.value("ours/5", "n").await, 1);
+    site.post(site.operator(), "/v1/writes", &other).await;
+    assert_eq!(site.value("ours/5", "n").await, 2);
+}

@@ -75,6 +75,7 @@ pub(crate) const KINDS: &[Kind] = &[
     kind("light-writes", |dice| barely_light(dice, &[writes::large, writes::wide, writes::words])),
     kind("light-transactions", |dice| barely_light(dice, &[transactions::any])),
     Kind { shapes: MIXED, ..kind("mixture", mixture) },
+    kind("many-writes", writes::many),
     Kind { is_slow: true, shapes: MIXED, ..kind("archived-reads", queries::archived_reads) },
 ];
 

@@ -1,9 +1,9 @@
 //! Plain writes, and floods of request ids.
 
-use meridian_model::api::{Ack, Call};
+use meridian_model::api::{Ack, Call, PlainWrite};
 use meridian_model::{Edit, Intent, Target, Transaction, Value, limits};
 
-use super::{Ids, LIGHT, Plan};
+use super::{Ids, LIGHT, Plan, Turn};
 use crate::dice::{Dice, Filling, key, name};
 use crate::subjects::plain_write;
 
@@ -54,6 +54,32 @@ pub(super) fn words(dice: &mut Dice) -> Plan {
         let attributes = ["description", "status"].into_iter().take(1 + usize::from(is_exact_too));
         let change = |attribute: &str| (attribute.into(), Some(filling.value(bytes, turn.nth)));
         plain_write(key('t', turn.nth % entities, 1), &Vec::from_iter(attributes.map(change)))
+    })
+}
+
+/// The most writes in one call, each with its share of the bytes or of the attributes.
+pub(super) fn many(dice: &mut Dice) -> Plan {
+    let (ids, family) = (dice.pick(&Ids::ALL), dice.below(1 << 32));
+    let (entities, ack) = (dice.pick(&[1, usize::MAX]), dice.pick(&[Ack::Global, Ack::Regional]));
+    let filling = dice.pick(&Filling::OTHERS);
+    let (most_names, most_bytes) = (limits::PARTS, limits::REQUEST_BYTES);
+    let (names, bytes) = dice.pick(&[
+        (1, 1),
+        (most_names / limits::ENTITIES, 1),
+        (1, most_bytes / limits::ENTITIES),
+    ]);
+    let about = format!(
+        "{{}} writes of {names} values of {bytes} bytes, to one entity: {}, with ids of {ids:?}, {ack:?}",
+        entities == 1
+    );
+    Plan::new(about, limits::ENTITIES, move |count, turn| {
+        let write = |nth: usize| {
+            let value = filling.value(bytes, nth);
+            let changes = (0..names).map(|at| (name(at, 1), Some(value.as_ref()))).collect();
+            let stamp = ids.stamp(family, Turn { nth, ..turn });
+            PlainWrite { stamp, entity: key('m', nth % entities, 1), changes }
+        };
+        Call::Writes { writes: (turn.nth * count..).take(count).map(write).collect(), ack }
     })
 }
 

@@ -41,6 +41,7 @@ pub(super) fn encode(request: &Request) -> (String, Bytes) {
     let watch = |filter, start, bookmark| v1::WatchRequest { filter, start, bookmark };
     match call(request) {
         Call::Write(it) => message("Write", &it),
+        Call::Writes(it) => message("Writes", &it),
         Call::Transact(it) => message("Transact", &it),
         Call::Read(it) => message("Read", &it),
         Call::Search(it) => message("Search", &it),

@@ -6,7 +6,7 @@ use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use hyper_util::rt::TokioIo;
 use meridian_api::json::{self, BODY_BYTES};
-use meridian_model::api::{Ack, At, Call, Request, Stamp};
+use meridian_model::api::{At, Call, PlainWrite, Request, Stamp};
 use meridian_model::query::Filter;
 use meridian_model::{
     Bucket, Buckets, Condition, Edit, Field, Intent, Name, Read, Selection, Target, Test, Value,
@@ -19,9 +19,12 @@ use super::{ANSWERED, Encoded, Ending, Endpoint, Manner, drain, over};
 pub(super) fn encode(request: &Request) -> (String, Bytes) {
     let (call, mut body) = match &request.call {
         Call::Write { stamp, entity, changes, ack } => {
-            let ack = if *ack == Ack::Regional { "regional" } else { "global" };
             let set = json::changes(changes);
             ("write", json!({"entity": entity, "set": set, "ack": ack, "id": id(stamp)}))
+        }
+        Call::Writes { writes, ack } => {
+            let write = |PlainWrite { stamp, entity, changes }: &_| json!({"entity": entity, "set": json::changes(changes), "id": id(stamp)});
+            ("writes", json!({"writes": Json::from_iter(writes.iter().map(write)), "ack": ack}))
         }
         Call::Transact { stamp, transaction } => {
             let mut body = json!({"id": id(stamp)});

@@ -76,6 +76,10 @@ impl Meridian for Grpc {
         unary!(Write, call)
     }
 
+    async fn writes(&self, call: Request<v1::WritesRequest>) -> Answered<v1::WritesResponse> {
+        unary!(Writes, call)
+    }
+
     async fn transact(&self, call: Request<v1::TransactRequest>) -> Answered<v1::TransactResponse> {
         unary!(Transact, call)
     }

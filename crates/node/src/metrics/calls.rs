@@ -50,7 +50,7 @@ label!(Ending {
 impl Kind {
     pub(crate) fn of(call: &Call) -> Self {
         match call {
-            Call::Write { .. } => Self::Write,
+            Call::Write { .. } | Call::Writes { .. } => Self::Write,
             Call::Transact { .. } => Self::Transact,
             Call::Read { .. } => Self::Read,
             Call::Search { .. } => Self::Search,

@@ -287,6 +287,7 @@ impl Oracle {
 /// The latest position that a reply speaks of.
 pub(crate) fn position_in(reply: &Reply) -> Position {
     match reply {
+        Reply::Writes(_) => unreachable!("a gateway takes writes one by one"),
         Reply::Write { position } => position.unwrap_or_default(),
         Reply::Transact(outcome) => outcome.position(),
         Reply::Read { position, .. }

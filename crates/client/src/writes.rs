@@ -1,0 +1,118 @@
+//! Many plain writes in one call. Those that are refused or left unknown are sent again, without
+//! the others, by the rules for a single write.
+
+use std::time::Duration;
+
+use meridian_model::api::{self, Ack, Call, Code, PlainWrite, Reply, Request, Response, Written};
+use meridian_model::limits;
+use tokio::time::{Instant, sleep};
+
+use crate::calls::wrong_reply;
+use crate::hedge::Hedger;
+use crate::resend::{self, DEFAULT_HINT, in_doubt};
+use crate::routes::Routes;
+use crate::{Client, Error, Ticket, Update};
+
+impl Client {
+    /// Up to 1,000 plain writes. They are not atomic: each succeeds or fails by itself, and they
+    /// may be logged in any order. If any is left unknown, the error is [`Error::Unknown`], and
+    /// settling its ticket gives all the results.
+    ///
+    /// ```no_run
+    /// # use meridian_client::{Client, Error, model::api::Ack, update};
+    /// # async fn example(client: Client) -> Result<(), Error> {
+    /// let loaded = (1..=40).map(|n| update(format!("shipment/{n}")).set("status", "loaded"));
+    /// for result in client.write_many(loaded, Ack::Global).await? {
+    ///     println!("at {:?}", result?);
+    /// }
+    /// # Ok(())
+    /// # }
+    /// ```
+    pub async fn write_many(
+        &self,
+        updates: impl IntoIterator<Item = Update>,
+        ack: Ack,
+    ) -> Result<Vec<Written>, Error> {
+        let writes = updates.into_iter().map(Update::into_plain_write).collect::<Result<_, _>>()?;
+        let (response, ticket) = self.call_keeping_ticket(Call::Writes { writes, ack }).await?;
+        let Reply::Writes(results) = response.reply else { return Err(wrong_reply()) };
+        match results.iter().find(|result| is_unknown(result)) {
+            Some(Err(cause)) => Err(Error::Unknown { cause: cause.clone(), ticket: ticket.into() }),
+            _ => Ok(results),
+        }
+    }
+}
+
+pub(crate) async fn deliver(
+    routes: &Routes,
+    hedger: &Hedger,
+    ticket: &mut Ticket,
+) -> Result<Response, api::Error> {
+    let deadline = Instant::now() + ticket.request.timeout.min(limits::TIMEOUT);
+    let is_settling = ticket.may_have_run;
+    let mut response = resend::deliver(routes, hedger, ticket).await?;
+    let had_run = std::mem::replace(&mut ticket.may_have_run, true);
+    let (writes, ack, results) = match (&ticket.request.call, &mut response.reply) {
+        (Call::Writes { writes, ack }, Reply::Writes(results)) if writes.len() == results.len() => {
+            (writes, *ack, results)
+        }
+        _ => return Err(api::Error::new(Code::Unknown, "the gateway's answer is malformed")),
+    };
+    let mut open =
+        Vec::from_iter((0..writes.len()).filter(|at| is_open(&writes[*at], &results[*at])));
+    let mut hint = longest_hint(results);
+    for result in results.iter_mut().filter(|_| had_run) {
+        *result = doubted(result.clone(), is_settling);
+    }
+    for round in 0.. {
+        let pause = hint.saturating_mul(1 << round.min(4)).mul_f32(rand::random_range(1.0..1.25));
+        if open.is_empty() || Instant::now() + pause >= deadline {
+            break;
+        }
+        sleep(pause).await;
+        let call =
+            Call::Writes { writes: open.iter().map(|at| writes[*at].clone()).collect(), ack };
+        let (bookmark, timeout) = (ticket.request.bookmark.clone(), deadline - Instant::now());
+        let mut rest = Ticket::from(Request { call, bookmark, timeout });
+        rest.gateway.clone_from(&ticket.gateway);
+        let again = match resend::deliver(routes, hedger, &mut rest).await {
+            Ok(Response { reply: Reply::Writes(again), bookmark }) if again.len() == open.len() => {
+                response.bookmark.join(&bookmark);
+                again
+            }
+            Ok(_) => vec![Err(api::Error::new(Code::Unknown, "a malformed answer")); open.len()],
+            Err(error) => vec![Err(error); open.len()],
+        };
+        (ticket.sends, hint) = (ticket.sends + rest.sends, longest_hint(&again));
+        for (at, result) in std::mem::take(&mut open).into_iter().zip(again) {
+            open.extend(is_open(&writes[at], &result).then_some(at));
+            let had_run = rest.may_have_run || is_unknown(&results[at]);
+            results[at] = if had_run { doubted(result, is_settling) } else { result };
+        }
+    }
+    Ok(response)
+}
+
+fn is_unknown(result: &Written) -> bool {
+    result.as_ref().is_err_and(|error| error.code == Code::Unknown)
+}
+
+/// Whether another send is safe, and may end otherwise.
+fn is_open(write: &PlainWrite, result: &Written) -> bool {
+    result.as_ref().is_err_and(|error| error.code.is_refusal())
+        || (is_unknown(result) && write.stamp.is_some())
+}
+
+/// For a write that an earlier send may have run.
+fn doubted(result: Written, is_settling: bool) -> Written {
+    result.map_err(|error| match error.code {
+        Code::Unknown => error,
+        Code::TooOld if is_settling => error,
+        _ => in_doubt(&error),
+    })
+}
+
+fn longest_hint(results: &[Written]) -> Duration {
+    let hints = results.iter().filter_map(|result| result.as_ref().err()?.retry_after);
+    hints.fold(DEFAULT_HINT, Duration::max)
+}
