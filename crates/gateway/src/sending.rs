@@ -114,7 +114,8 @@ pub(crate) struct Sendings {
     routes: Routes,
     stripes: u16,
     appends_due: Instant,
-    beat: Duration,
+    submissions_due: Instant,
+    paces: Paces,
     /// When each overloaded stripe's respite ends, and the sequencer's.
     respites: BTreeMap<Option<Stripe>, Instant>,
 }
@@ -132,7 +133,8 @@ impl Sendings {
             routes: Routes::new(cluster),
             stripes: cluster.stripes().len() as u16,
             appends_due: Instant::ZERO,
-            beat: Paces::of(cluster).beat,
+            submissions_due: Instant::ZERO,
+            paces: Paces::of(cluster),
             respites: BTreeMap::new(),
         }
     }
@@ -284,14 +286,17 @@ impl Sendings {
     }
 
     pub(crate) fn flush(&mut self, now: Instant, epoch: Epoch, effects: &mut Vec<Effect>) {
-        for (leader, submissions) in std::mem::take(&mut self.outbox.submissions) {
-            for part in split(submissions, submission_bytes) {
-                self.routes.send(leader, Message::Submit(epoch, part), effects);
+        if now >= self.submissions_due {
+            for (leader, submissions) in std::mem::take(&mut self.outbox.submissions) {
+                self.submissions_due = now + self.paces.proposals;
+                for part in split(submissions, submission_bytes) {
+                    self.routes.send(leader, Message::Submit(epoch, part), effects);
+                }
             }
         }
         if now >= self.appends_due {
             for ((leader, term), writes) in std::mem::take(&mut self.outbox.appends) {
-                self.appends_due = now.next_beat(self.beat);
+                self.appends_due = now.next_beat(self.paces.beat);
                 for writes in split(writes, |(.., it)| write_bytes(it)) {
                     self.routes.send(leader, Message::Append { epoch, term, writes }, effects);
                 }
@@ -300,7 +305,9 @@ impl Sendings {
     }
 
     pub(crate) fn wake_at(&self) -> Instant {
-        if self.outbox.appends.is_empty() { Instant::NEVER } else { self.appends_due }
+        let appends = self.outbox.appends.keys().map(|_| self.appends_due);
+        let submissions = self.outbox.submissions.keys().map(|_| self.submissions_due);
+        appends.chain(submissions).min().unwrap_or(Instant::NEVER)
     }
 }
 

@@ -2,8 +2,8 @@
 //!
 //! Some things go to many peers at once: a fold to every stripe and express gateway, a batch's acks
 //! to every gateway. Each round of those is given time in proportion to its peers, and so their
-//! messages a second stay level while each carries more. With up to a dozen machines
-//! to a region, they make no difference.
+//! messages a second stay level while each carries more. With three machines to a region
+//! they make no difference.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -16,6 +16,9 @@ use crate::timing::BEAT;
 const FOLD_SLOT: Duration = Duration::from_micros(120);
 /// A question, its answer, and a share.
 const FOLD_MESSAGES_PER_STRIPE: u32 = 3;
+/// For each gateway that sends the sequencer's leader proposals, beyond the three of the smallest cluster.
+const PROPOSAL_SLOT: Duration = Duration::from_micros(300);
+const FEW_GATEWAYS: u32 = 3;
 /// The beat is lengthened by one for each so many stripes, or gateways: every gateway sends every
 /// stripe writes on each beat. Past three, a write would wait too long.
 const STRIPES_TO_A_BEAT: u32 = 8;
@@ -36,6 +39,8 @@ pub struct Crowd {
 pub struct Paces {
     /// The least time between folds.
     pub folds: Duration,
+    /// And between one gateway's messages to the sequencer.
+    pub proposals: Duration,
     /// Of plain writes, and of the hubs' news to gateways: a whole number of [`BEAT`]s.
     pub beat: Duration,
 }
@@ -70,6 +75,7 @@ impl Crowd {
         let beats = stripes.div_ceil(STRIPES_TO_A_BEAT).max(for_gateways);
         Paces {
             folds: FOLD_SLOT * (FOLD_MESSAGES_PER_STRIPE * stripes + transacting),
+            proposals: PROPOSAL_SLOT * transacting.saturating_sub(FEW_GATEWAYS),
             beat: BEAT * beats.clamp(1, MOST_BEATS),
         }
     }
@@ -99,6 +105,6 @@ mod tests {
     #[test]
     fn ordinary_gateways_do_not_slow_the_transactions_of_express_ones() {
         let paces = |ordinary| Crowd { stripes: 8, express: 6, ordinary }.paces();
-        assert_eq!(paces(4).folds, paces(400).folds);
+        assert_eq!((paces(4).folds, paces(4).proposals), (paces(400).folds, paces(400).proposals));
     }
 }
