@@ -1,7 +1,7 @@
 //! Which copy of a shard to ask.
 //!
-//! A gateway keeps to the copy on its own machine, if there is one. The other gateways divide
-//! themselves among the region's copies, so that their queries share packets.
+//! A gateway keeps to one copy of each shard, on as few machines as it can, so that its queries share
+//! packets. With two copies on neighbouring machines, that is its own machine and every second one.
 //!
 //! Every copy gives the same answer at a position, so a slow one is simply passed over: first for
 //! another in the region, and then for one abroad. It gets its traffic back once it has caught up.
@@ -65,9 +65,11 @@ impl Copies {
         let with_copies = |(kind, shard)| {
             let mut copies: Vec<Peer> = copies(kind, shard, false);
             let local = copies.partition_point(|copy| copy.region() == home);
-            let beside = copies.iter().position(|copy| cluster.host(*copy) == here);
-            let turn = (usize::from(gateway) + shard.index()) % local.max(1);
-            copies[..local].rotate_left(beside.unwrap_or(turn));
+            // Among copies that are placed alike, the gateways take turns.
+            copies[..local].rotate_left(usize::from(gateway) % local.max(1));
+            let distance =
+                |copy| cluster.host(copy).zip(here).map_or(0, |(it, here)| it.abs_diff(here));
+            copies[..local].sort_by_key(|copy| (distance(*copy) > 0, distance(*copy) % local));
             ((kind, shard), copies)
         };
         let with_spares = |shard| (shard, copies(StoreKind::Kv, shard, true));
@@ -162,5 +164,38 @@ impl Copies {
         let copies = self.all[&(kind, shard)].iter().chain(spares.into_iter().flatten());
         let later = copies.clone().skip_while(|copy| **copy != last).skip(1);
         *later.chain(copies).find(reachable).expect("a region has a copy")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use meridian_model::ClusterId;
+    use meridian_model::cluster::{ClusterFile, Node, RoleName};
+
+    use super::*;
+
+    #[test]
+    fn in_a_ring_a_gateway_asks_its_own_machine_and_every_second_one() {
+        let mut file = ClusterFile::compact(ClusterId(1), &["east"], 3, 8);
+        let kv = |shard: u16| RoleName::Store(StoreKind::Kv, Shard(shard % 8));
+        let is_workers =
+            |role: &_| matches!(role, RoleName::Gateway | RoleName::Store(StoreKind::Kv, _));
+        file.nodes.iter_mut().for_each(|node| node.roles.retain(|role| !is_workers(role)));
+        for at in 0..8 {
+            let (name, roles) =
+                (format!("worker-{at}"), vec![RoleName::Gateway, kv(at), kv(at + 1)]);
+            file.nodes.push(Node { name, roles, region: "east".into(), ..Node::default() });
+        }
+        let cluster = Cluster::new(file).unwrap();
+        let machines_asked = |gateway| {
+            let mut copies = Copies::new(&cluster, Region(0), gateway);
+            let first = |shard| copies.choose(Instant::ZERO, (StoreKind::Kv, shard), drop);
+            BTreeSet::from_iter(
+                cluster.shards(StoreKind::Kv).map(first).filter_map(|it| cluster.host(it)),
+            )
+        };
+        assert_eq!([2, 5].map(machines_asked), [[3, 5, 7, 9], [4, 6, 8, 10]].map(BTreeSet::from));
     }
 }
