@@ -20,6 +20,8 @@ pub(super) struct Batches {
     /// One for each region; `None` for this one.
     pub(super) mirrors: Vec<Option<Mirror>>,
     pub(super) unpacked: Unpacked,
+    /// At the last two heartbeats, older first.
+    pub(super) had_crossed: [Index; 2],
 }
 
 /// Whether the batches that some runs name can be read.
@@ -53,6 +55,7 @@ impl Batches {
         Self {
             publisher: Publisher::metered(tape_of(home).in_epoch(group.epoch()), home),
             unpacked: Unpacked::default(),
+            had_crossed: [Index::ZERO; 2],
             log: StripeLog::new(group, witnesses, Paces::of(cluster)).in_cluster(cluster),
             mirrors: cluster
                 .regions()
@@ -62,11 +65,20 @@ impl Batches {
     }
 
     /// Lets the sequencer have the batches that another region has received, if there is another.
+    /// A follower does so a heartbeat late. Only the leader has their keys, and if a block took them
+    /// without, the judges would have to ask the screens about every read of this stripe.
     pub(super) fn release(&mut self) {
-        let group = &self.log.group;
-        let is_alone = self.mirrors.len() == 1;
-        let crossed = self.publisher.crossed().max(group.copied());
-        self.log.release(if is_alone { group.decided().head() } else { crossed });
+        let leads = self.log.group.leading().is_some();
+        self.log.release(if leads { self.crossed() } else { self.had_crossed[0] });
+    }
+
+    pub(super) fn heartbeat(&mut self) {
+        self.had_crossed = [self.had_crossed[1], self.crossed()];
+    }
+
+    fn crossed(&self) -> Index {
+        let (group, is_alone) = (&self.log.group, self.mirrors.len() == 1);
+        if is_alone { group.decided().head() } else { self.publisher.crossed().max(group.copied()) }
     }
 
     pub(super) fn of(&self, region: Region) -> Decided<'_> {

@@ -383,6 +383,7 @@ impl StripeReplica {
     fn heartbeat(&mut self, now: Instant, effects: &mut Vec<Effect>) {
         self.next_heartbeat = now.next_beat(HEARTBEAT);
         self.links.heartbeat(now, effects);
+        self.batches.heartbeat();
         let abroad = replicas(&self.cluster, self.stripe, Lane(0))
             .filter(|peer| peer.region() != self.me.region());
         let nearest = abroad.filter_map(|peer| self.links.round_trip(peer)).min();

@@ -56,7 +56,7 @@ fn one_batch(writes: usize, first: u64) -> (Batches, Run) {
     let growth = Growth { stripe, from: Length::default(), to };
     let run = Run { origin, growth, first: Position(first) };
     let (publisher, unpacked) = (Publisher::new(own), Default::default());
-    (Batches { log, publisher, mirrors, unpacked }, run)
+    (Batches { log, publisher, mirrors, unpacked, had_crossed: Default::default() }, run)
 }
 
 /// Where `e` was written before `before`, given the runs of every fold from the first.
