@@ -5,18 +5,18 @@ use std::time::Duration;
 
 use cap::Cap;
 use meridian_model::{Cluster, StoreKind};
-use meridian_planner::{Load, Part};
-use meridian_sim::census::{Census, Costs, Site, Survey, thousand_nodes};
+use meridian_planner::{Brief, Load, Part};
+use meridian_sim::census::{Census, Costs, Site, Survey, spread_over, thousand_nodes};
 use mimalloc::MiMalloc;
 
 #[global_allocator]
 static ALLOCATOR: Cap<MiMalloc> = Cap::new(MiMalloc, usize::MAX);
 
 /// Memory is counted for the whole process, so only one census is taken at a time.
-fn take(cluster: Cluster, load: Load) -> Census {
+fn take(cluster: Cluster, load: Load, site: Site) -> Census {
     static ALONE: Mutex<()> = Mutex::new(());
     let _alone = ALONE.lock();
-    let (costs, site, span) = (Costs::default(), Site::default(), Duration::from_millis(200));
+    let (costs, span) = (Costs::default(), Duration::from_millis(200));
     let survey = Survey { cluster, load, costs, site, span };
     let census = survey.take(|| ALLOCATOR.allocated());
     assert_eq!(census.failures, 0, "{census}");
@@ -28,7 +28,7 @@ fn take(cluster: Cluster, load: Load) -> Census {
 fn a_thousand_nodes_at_peak_keep_within_what_small_machines_can_do() {
     // Every call of the peak, but with small writes, which take less time to simulate.
     let load = Load { attributes: Load::PEAK.writes(), attributes_per_write: 1.0, ..Load::PEAK };
-    let census = take(thousand_nodes(), load);
+    let census = take(thousand_nodes(), load, Site::default());
     assert!(census.nodes >= 1_000);
     for (part, row) in &census.rows {
         let (messages, in_rounds, megabytes) = match part {
@@ -44,5 +44,20 @@ fn a_thousand_nodes_at_peak_keep_within_what_small_machines_can_do() {
     }
     for (p99, floor) in Census::percentile(&census.transactions, 99).into_iter().zip([40, 40, 80]) {
         assert!(p99 <= Duration::from_millis(floor + 60), "{census}");
+    }
+}
+
+/// A write waits for one beat, and not for one at each stage. No plain write touches what a
+/// transaction reads, so a screen is asked only if some block has gone without its keys.
+#[test]
+fn on_eleven_nodes_a_region_writes_keep_the_beat_and_screens_are_not_asked() {
+    let load = Load::PEAK.scaled(0.1);
+    let cluster = spread_over(11, &Brief::new(load)).unwrap().cluster;
+    let census =
+        take(cluster, load, Site { round_trip: Duration::from_micros(200), ..Site::default() });
+    assert!(census.packets.values().sum::<f64>() <= 140_000.0, "{census}");
+    assert!(census.packets.get("screens").is_none_or(|rate| *rate < 100.0), "{census}");
+    for (p99, floor) in Census::percentile(&census.writes, 99).into_iter().zip([40, 40, 80]) {
+        assert!(p99 <= Duration::from_millis(2 * floor + 35), "{census}");
     }
 }
