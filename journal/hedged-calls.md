@@ -30,4 +30,8 @@ a heavy one never. A preferred gateway is returned to after 3 s, and after twice
 **What it costs.** In one run of `peak.toml` at scale 0.02, on nine nodes and a crowded machine, the first 20,000 calls that
 could be hedged, from clients with no history, led to 3,892 pings and 91 dials. The next 60,000 led to 1,195 pings, 57 dials and 19 moves.
 
+**A fleet that starts together.** A new client allowed a ping 2 ms, so in the first second of a load many dialled, each with a TLS handshake:
+2,113 and 3,747 of 5,850 clients, in two runs on a crowded machine. A client that has timed nothing now allows 10 ms, and its first
+round trip then stands in for its pings. That made it 479 and 648. Not hedging until the first answer was tried too, but a first call then sits out a stall.
+
 **Not done.** The Python client speaks HTTP, which has no ping through the gateway's queue, and does not hedge.

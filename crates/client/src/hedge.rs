@@ -23,6 +23,9 @@ use crate::routes::Routes;
 
 /// Nothing is overdue by less than this, however steady it has been. Timers are no finer.
 const MARGIN: Duration = Duration::from_millis(2);
+/// What a ping is allowed by a client that has timed nothing yet. With only the margin, a fleet that
+/// starts together would all dial at once, and its handshakes would be the stall.
+const FIRST_PATIENCE: Duration = Duration::from_millis(10);
 /// A client earns one more connection with every so many calls, so that hedging cannot feed an
 /// overload.
 const CALLS_PER_DIAL: u32 = 20;
@@ -59,8 +62,20 @@ pub(crate) struct Hedger(Mutex<State>);
 struct State {
     /// By kind.
     round_trips: [RoundTrips; 4],
+    has_timed: bool,
     /// The calls that must yet be answered to pay for past dials.
     debt: u32,
+}
+
+impl State {
+    fn record(&mut self, kind: Kind, took: Duration) {
+        self.round_trips[kind as usize].record(took);
+        // No call is quicker than a ping, so the first of anything will do for the pings not yet timed.
+        if !std::mem::replace(&mut self.has_timed, true) {
+            let first = self.round_trips[kind as usize].0[0];
+            self.round_trips[Kind::Ping as usize].0.fill(first);
+        }
+    }
 }
 
 impl Hedger {
@@ -87,7 +102,7 @@ impl Hedger {
             },
         };
         let mut state = lock(&self.0);
-        state.round_trips[kind as usize].record(sent.elapsed());
+        state.record(kind, sent.elapsed());
         state.debt = state.debt.saturating_sub(1);
         Some(answer)
     }
@@ -116,7 +131,7 @@ impl Hedger {
             never = second_try => never,
         };
         if is_first && news == News::Heard {
-            lock(&self.0).round_trips[Kind::Ping as usize].record(sent.elapsed());
+            lock(&self.0).record(Kind::Ping, sent.elapsed());
         }
         news
     }
@@ -133,7 +148,11 @@ impl Hedger {
     }
 
     fn patience(&self, kind: Kind) -> Duration {
-        lock(&self.0).round_trips[kind as usize].limit()
+        let state = lock(&self.0);
+        match kind {
+            Kind::Ping if !state.has_timed => FIRST_PATIENCE,
+            _ => state.round_trips[kind as usize].limit(),
+        }
     }
 
     fn spend(&self) -> bool {

@@ -118,6 +118,20 @@ async fn clients_leave_a_gateway_that_keeps_freezing_and_spread_over_the_others(
 }
 
 #[tokio::test]
+async fn a_new_client_stays_with_a_gateway_that_is_merely_busy() {
+    let (fake, config) = start().await;
+    let client = Client::connect(config.prefer(fake.address(0))).await.unwrap();
+    for _ in 0..3 {
+        fake.set([0], Mood::Frozen);
+        let (gateway, ()) = tokio::join!(current(&fake, &client), async {
+            sleep(ms(9)).await;
+            fake.thaw(0);
+        });
+        assert_eq!(gateway, 0);
+    }
+}
+
+#[tokio::test]
 async fn a_slow_cluster_moves_nobody_and_is_soon_not_even_pinged() {
     let (fake, config) = start().await;
     let client = Client::connect(config).await.unwrap();
