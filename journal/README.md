@@ -36,7 +36,8 @@ describes the code as it was then. [ARCHITECTURE.md](../ARCHITECTURE.md) describ
 - [a-backlog-pays](a-backlog-pays.md): the backlog, and not the other regions, waits for whatever is slow.
 - [stalling-machines](stalling-machines.md): going round a machine that stalls for milliseconds. *Its race and head start are superseded by holding-back.*
 - [leadership](leadership.md): one rule moves every leader, and timeouts follow measured round trips. *It supersedes merger's placement and "no relay".*
-- [overload](overload.md): refuse bulk updates first.
+- [overload](overload.md): refuse bulk updates first. *Superseded by flow-control.*
+- [flow-control](flow-control.md): stages report their queues, and calls and backlogs get credit by those.
 - [full-disks](full-disks.md): budgets come from the real disk, and a full one is waited out.
 - [memory](memory.md): adding up a node's limits.
 

@@ -72,7 +72,7 @@ the gateway was not enough, since a regional ack comes too soon to slow anybody.
 
 - The rate is a constant, and does not grow with the machines. A load made of heavy writes gets 8 MiB a second for each stripe and region.
 - A transaction with tens of thousands of `add`s is the dearest for its cost. Three regions full of them keep a good part of each hub's thread busy.
-- A flood of requests under 4 KiB is left to [the rules for overload](overload.md), which refuse without regard to who caused it.
+- A flood of requests under 4 KiB is left to [flow control](flow-control.md).
   Such writes can also hold more new words than an index keeps up with.
 - A transaction that turns out to be over its budget has been sent. If too many of its size are waiting, it ends as `unknown` and not `refused`.
 - Long text is charged 16 times, by its length and not by its words. A copy that has grown since its evidence is not charged so.

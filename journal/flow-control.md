@@ -1,0 +1,45 @@
+# One flow control: credit that follows the queues
+
+**The problem.** Four mechanisms each guessed at overload from lateness. On 33 machines, one region had most of its updates
+refused for 7 to 29 s while its machines were half idle.
+
+**What started it.** We guessed that the far region's long ack was taken for a queue. The runs' seconds say otherwise. In each,
+one region's *gets* took 200 to 600 ms in the first second, and that region was shed: east once, and west the other times.
+[Admission](overload.md) cut updates when any kind of call was late. But two thirds of what a region's stores apply comes from
+the other regions, which felt nothing, so the limit fell by a quarter each heartbeat to its floor of 16. It then needed seven
+seconds without one late review to grow back. The simulator showed the opposite fault too. With stores that apply half of what is offered,
+so few reads finished that none counted as late: no update was refused, and every transaction failed.
+
+**What a stage knows.** Its **queue**: the age of the oldest record that it has been sent and has not finished. The sender times it
+when the follower's heartbeat comes, so it includes sockets and a busy thread, and no wide-area link. A hub adds up the way from
+a ruling, through a stripe replica, to a key-value store, and tells the other hubs the longest in its lane. Gateways are told the *median*
+of the lanes, and add what their own timer waited for their thread. So no one store or region slows the others (promise 20), and all regions give way alike.
+
+**Options.** We tried these in a fluid model, with 150 ms from a gateway to a store and 100 to 150 ms back.
+
+| credit is | under twice the capacity |
+|---|---|
+| a fixed window of bytes, as in HTTP/2 | not tried: what is in flight is ten times the queue that we can afford, and machines differ twentyfold |
+| what was finished within a horizon (dd4e371) | on news that comes once a heartbeat, sends bunch up, and the queue swings between 0.4 and 4 s |
+| **a paced rate: what was used, more or less by the queue** | the queue stays at 45 ms |
+
+So it is [a rate](../crates/protocol/src/credit.rs), and each kind of work has a **window**, the queue that it may cause: a backlog the smallest, then
+heavy changes, plain writes, reads and transactions. Calls without credit [wait at the gateway](../crates/gateway/src/admission.rs), where sessions take turns.
+One is refused after 2 s, or after 250 ms once the queue has stood for 7 s, so a pause refuses nothing and a burst leaves little behind.
+Each refusal books the next free moment at the gateway's rate, and that is its hint.
+
+**Should credit be limited while there is no queue?** In the simulator, where the stores can apply a fixed number a second:
+
+| | a step from idle to 80% | a 1 s pause at 80% | cold p99 over a burst to 200% |
+|---|---|---|---|
+| at most 1.4 times what was used | 31 refused | 123 refused | 273 ms |
+| **no limit** | none | none | 977 ms; 530 once reads had a wide window |
+
+We chose never to hold back a load that can be held. The price is the first second of a burst, which gets in before its queue is heard of.
+Over that burst's 20 s the stores were 96% busy, each region had a third, and cold p90 was 190 ms.
+
+**What else failed.** An import is one long queue, and left credit at its floor when the load began: now a sender that uses next to nothing
+is unlimited as soon as the queue has gone. With only a fixed addition for small senders, a region that came late to a flood had 20% where its share
+was 45%; moving each gateway towards an equal share gave it 37% over the first 15 s.
+
+**The pacer stays.** It bounds how fast the certifier's window fills, which no queue shows.
