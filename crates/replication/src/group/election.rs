@@ -36,6 +36,20 @@ const SIT_OUT: Duration = Duration::from_millis(1_500);
 /// Timeouts allow for slow syncs, of up to this many ticks.
 const SLOWEST_SYNC: u32 = 60;
 
+/// Nobody votes for a candidate whose log ends before its own.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct LogEnd {
+    pub term: u64,
+    pub index: u64,
+}
+
+impl LogEnd {
+    /// The sender's, in a request for a vote or an answer to one.
+    pub(super) fn of(message: &RaftMessage) -> Self {
+        Self { term: message.log_term, index: message.index }
+    }
+}
+
 /// When a rival has asked for pre-votes, in one campaign.
 #[derive(Clone, Copy, Debug)]
 struct Canvass {
@@ -158,6 +172,11 @@ impl Group {
         }
     }
 
+    pub(super) fn log_end(&self) -> LogEnd {
+        let log = &self.node.raft.raft_log;
+        LogEnd { term: log.last_term(), index: log.last_index() }
+    }
+
     /// Whether it leads, or has heard from its leader lately.
     fn is_loyal(&self) -> bool {
         self.leader_index().is_some() && self.node.raft.election_elapsed < LOYALTY_TICKS
@@ -174,7 +193,8 @@ impl Group {
         // A campaign that it has voted in needs time, and the nearest voters may not be the ones that
         // carry it. A pre-vote is simply repeated, since late answers count.
         let raft = &self.node.raft;
-        let has_voted = raft.vote != INVALID_ID && raft.state != StateRole::PreCandidate;
+        let is_undecided = self.log_end().term < raft.term && raft.state != StateRole::PreCandidate;
+        let has_voted = raft.vote != INVALID_ID && is_undecided;
         let furthest = self.members.iter().filter_map(|member| member.round_trip).max();
         let for_votes = match self.leader_index() {
             None if has_voted => furthest.unwrap_or_default().min(FURTHEST).max(self.round_trip),
@@ -208,20 +228,30 @@ impl Group {
     /// that cannot would otherwise keep everybody else from standing.
     pub(super) fn on_pre_vote(&mut self, now: Instant, rival: usize, request: RaftMessage) {
         let turn = SILENCE + self.campaign_time();
+        // A rival may have withdrawn for the obstacles that this one stood with, so it goes by those.
+        let mut mine = self.fitness().obstacles;
+        if self.node.raft.state == StateRole::PreCandidate && !mine.lacks_quorum {
+            mine = mine.min(self.timer.stood_with);
+        }
+        let theirs = self.members[rival].fitness.obstacles.cmp(&mine);
+        self.members[rival].log_end = LogEnd::of(&request);
+        let has_my_log = self.members[rival].log_end >= self.log_end();
+        let would_support = theirs.is_le() && has_my_log;
         let fresh = Canvass { term: request.term, first: now, last: now };
         let canvass = self.timer.canvassers.entry(rival).or_insert(fresh);
         // After so long a silence it had withdrawn, and this is another campaign. If neither of two
-        // candidates deferred to the other, they would split the vote.
-        if canvass.term != request.term || now - canvass.last > turn {
+        // candidates deferred to the other, they would split the vote. But if one has the better log
+        // and the other fewer obstacles, they would take turns for ever.
+        if canvass.term != request.term || (would_support && now - canvass.last > turn) {
             *canvass = fresh;
         }
         canvass.last = now;
         let has_had_its_turn = now - canvass.first > turn;
-        let theirs = self.members[rival].fitness.obstacles.cmp(&self.fitness().obstacles);
         match theirs {
             _ if has_had_its_turn || request.term <= self.term() => self.step(request),
             // It will ask again, should nobody fitter be able to win.
             Ordering::Greater => {}
+            Ordering::Less if !has_my_log => self.step(request),
             Ordering::Less => {
                 self.step(request);
                 self.withdraw();
@@ -287,9 +317,7 @@ impl Group {
     /// Two that stand within a round trip of each other would both pass the pre-vote, and then
     /// split the vote. So the one with the worse log, or else the later place, withdraws.
     fn give_way(&mut self, now: Instant, rival: usize, request: &RaftMessage) {
-        let raft = &self.node.raft;
-        let mine = (raft.raft_log.last_term(), raft.raft_log.last_index(), Reverse(self.me));
-        if (request.log_term, request.index, Reverse(rival)) > mine {
+        if (LogEnd::of(request), Reverse(rival)) > (self.log_end(), Reverse(self.me)) {
             self.withdraw();
         }
         // The rival asks for votes only once it has synced its own, and may not need this one's.

@@ -9,7 +9,7 @@ use protobuf::Message as _;
 use raft::eraftpb::{EntryType, Message as RaftMessage, MessageType};
 use raft::{CAMPAIGN_ELECTION, StateRole, vote_resp_msg_type};
 
-use super::{GATED_APPENDS, Group, Member, raft_id, store};
+use super::{GATED_APPENDS, Group, LogEnd, Member, raft_id, store};
 
 /// Only a group that has been leaderless for this long takes a blank replica's word.
 const LAST_RESORT: Duration = Duration::from_secs(2);
@@ -38,7 +38,7 @@ impl Group {
                 self.say_blank(&message, effects);
             }
             MessageType::MsgTimeoutNow if blank => {}
-            MessageType::MsgTimeoutNow => self.invitation = Some(message),
+            MessageType::MsgTimeoutNow => self.invitation = Some((now, message)),
             MessageType::MsgRequestPreVote => self.on_pre_vote(now, sender, message),
             // The library never asks twice, so the candidate has forgotten a term that it may have
             // won. Leading it again, it could put other records at the same indexes.
@@ -50,6 +50,17 @@ impl Group {
                 if for_this_boot {
                     self.start_streaming(now, sender, &message);
                     self.count_vote(now, sender, message);
+                }
+            }
+            MessageType::MsgRequestVoteResponse if for_this_boot && self.is_leader() => {
+                self.start_streaming(now, sender, &message);
+                self.step(message);
+            }
+            MessageType::MsgRequestPreVoteResponse => {
+                self.members[sender].log_end = LogEnd::of(&message);
+                // Only to learn of a later term. The library would give up at a bare majority.
+                if message.term > self.term() {
+                    self.step(message);
                 }
             }
             MessageType::MsgAppendResponse
@@ -143,7 +154,7 @@ impl Group {
         member.heard_at = now;
         let known = member.boot.replace(raft.boot);
         if is_rival {
-            member.grant = None;
+            (member.grant, member.log_end) = (None, LogEnd::default());
             self.node.raft.msgs.retain(|message| message.to != raft_id(sender));
             self.gated.retain(|append| append.from != raft_id(sender));
         }

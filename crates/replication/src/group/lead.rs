@@ -148,8 +148,8 @@ impl Group {
         }
     }
 
-    /// A vote says where the voter's log ends. If that is within this leader's, records can go to it
-    /// at once. The library would spend a round trip or two on finding the place.
+    /// A vote, for or against, says where the voter's log ends. If that is within this leader's, records
+    /// can go to it at once. The library would spend a round trip or two on finding the place.
     pub(super) fn start_streaming(&mut self, now: Instant, voter: usize, vote: &RaftMessage) {
         let log = &self.node.raft.raft_log;
         let is_prefix = vote.log_term > 0 && log.match_term(vote.index, vote.log_term);

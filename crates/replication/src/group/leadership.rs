@@ -80,7 +80,9 @@ impl Group {
         let detour = DETOUR + 2 * self.round_trip;
         let to_audience: Duration =
             audience.iter().map(|it| it.unwrap_or(detour).min(detour)).sum();
-        let lacks_quorum = to_quorum.is_none() || !self.may_lead();
+        let would_vote = |it: &Member| it.round_trip.is_some() && it.log_end <= self.log_end();
+        let could_win = self.electorate.includes_quorum(|at| would_vote(&self.members[at]));
+        let lacks_quorum = !could_win || !self.may_lead();
         let fitness = &mut self.members[self.me].fitness;
         fitness.latency = self.round_trip + to_audience + inputs.round_trip;
         fitness.obstacles =
@@ -158,11 +160,15 @@ impl Group {
         }
     }
 
-    /// Stands at once if the leader has asked it to, and it has the records that the leader named.
-    /// If it has not, it will be asked again.
-    pub(super) fn answer_invitation(&mut self) {
+    /// Stands if the leader has asked it to, and it has the records that the leader named. If it has
+    /// not, it will be asked again. Records at its gate get a moment, since whoever has taken them
+    /// will not vote for it without.
+    pub(super) fn answer_invitation(&mut self, now: Instant) {
+        let is_due = |(at, _): &mut (Instant, _)| self.gated.is_empty() || now - *at >= SILENCE / 2;
         let last = self.node.raft.raft_log.last_index();
-        if let Some(invitation) = self.invitation.take().filter(|it| it.index <= last) {
+        if let Some((_, invitation)) = self.invitation.take_if(is_due)
+            && invitation.index <= last
+        {
             self.step(invitation);
         }
     }

@@ -34,7 +34,7 @@ use protobuf::Message as _;
 use raft::eraftpb::{Message as RaftMessage, MessageType};
 use raft::{RawNode, StateRole};
 
-use self::election::Timer;
+use self::election::{LogEnd, Timer};
 pub use self::leadership::Inputs;
 use self::lineage::Comparison;
 use self::punctuality::Punctuality;
@@ -78,6 +78,8 @@ struct Member {
     /// A vote for this replica, and its standing when it cast it. Being vouched for later does not
     /// make it any less likely to be a second vote.
     grant: Option<(RaftMessage, Standing)>,
+    /// As of its last request for a pre-vote, or refusal of one.
+    log_end: LogEnd,
     led: lead::Led,
 }
 
@@ -110,8 +112,8 @@ pub struct Group {
     cramped: bool,
     /// A commit index that its own disk had not reached, and since when.
     trailing: (u64, Instant),
-    /// The leader's request that it stand at once, until the next tick.
-    invitation: Option<RaftMessage>,
+    /// The leader's request that it stand, and when that came.
+    invitation: Option<(Instant, RaftMessage)>,
     /// As of the last tick, when the tape was brought level with the library.
     committed: Index,
     /// Appends whose records the gate has yet to admit.
@@ -165,6 +167,7 @@ impl Group {
             heard_at: Instant::ZERO,
             holding: None,
             grant: None,
+            log_end: LogEnd::default(),
             led: lead::Led::default(),
         };
         Self {
@@ -322,7 +325,7 @@ impl Group {
         effects: &mut Vec<Effect>,
     ) {
         self.admit(gate);
-        self.answer_invitation();
+        self.answer_invitation(now);
         self.keep_time(now);
         self.stand_down_if_unfit();
         self.oversee(now);
@@ -410,11 +413,11 @@ impl Group {
             let to = message.to as usize - 1;
             // See `start_streaming`. A blank replica has not entered the candidate's term, so an
             // earlier leader may yet replace its records.
-            if message.msg_type == MessageType::MsgRequestVoteResponse
+            use MessageType::{MsgRequestPreVoteResponse, MsgRequestVoteResponse};
+            if matches!(message.msg_type, MsgRequestVoteResponse | MsgRequestPreVoteResponse)
                 && self.standing != Standing::Blank
             {
-                let log = &self.node.raft.raft_log;
-                (message.index, message.log_term) = (log.last_index(), log.last_term());
+                LogEnd { term: message.log_term, index: message.index } = self.log_end();
             }
             if message.msg_type == MessageType::MsgSnapshot {
                 self.members[to].led.sent_snapshot();

@@ -111,3 +111,12 @@ fn the_lead_stays_put_when_all_stall_alike() {
     }
     assert_eq!(bench.replicas[0].group.term(), first_term);
 }
+
+#[test]
+fn the_only_replica_that_has_every_record_is_elected_though_another_is_fitter() {
+    let mut bench = led_by_the_first(3);
+    bench.propose(0, "acked", &[0, 1]);
+    bench.replicas[1].group.set_cramped(true);
+    bench.favourite = usize::MAX;
+    assert!(bench.reaches(&[1, 2], |bench| bench.records(2) == ["acked"]));
+}
