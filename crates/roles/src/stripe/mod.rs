@@ -53,6 +53,8 @@ const SHARE_BYTES: u64 = 1 << 10;
 const FOREIGN_LINGER: Duration = Duration::from_millis(15);
 /// With another region nearer than this, a block would catch its batches up, so they wait for nothing.
 const SLACK: Duration = Duration::from_millis(30);
+/// A replica that stands still for this long, while a neighbour has gone on, is not getting its inputs.
+const STARVED_AFTER: Duration = Duration::from_millis(500);
 
 pub struct StripeReplica {
     cluster: Arc<Cluster>,
@@ -65,6 +67,8 @@ pub struct StripeReplica {
     shares: Mirror,
     /// This replica has the shares through here, and every batch that they name.
     fed: Mark,
+    /// When a neighbour was first seen to be past `fed`.
+    overtaken: Option<Instant>,
     /// The share after `fed`, while it waits for its batches.
     next: Option<Share>,
     /// Each region's batches, as they were when last looked at: see [`Self::notice_rebases`].
@@ -137,6 +141,7 @@ impl StripeReplica {
             bases: batches.all().map(Decided::base).collect(),
             batches,
             fed: Mark { fold: start, position: Position::ZERO },
+            overtaken: None,
             next: None,
             screening: Screening::after(start),
             feed: Feed::new(cluster.clone()),
@@ -241,6 +246,9 @@ impl StripeReplica {
         self.reports.heard(from, leads);
         if let Some(feed) = offers.iter().find(|offer| offer.tape == TapeId::Feed) {
             self.retention.heard(now, from, feed.head.into());
+            if from.region() == self.me.region() && self.fed.fold < feed.head.into() {
+                self.overtaken.get_or_insert(now);
+            }
         }
     }
 
@@ -320,7 +328,7 @@ impl StripeReplica {
         }
         let base = FoldNumber::from(self.shares.tape.base());
         if base > self.fed.fold {
-            (self.fed.fold, self.next) = (base, None);
+            (self.fed.fold, self.next, self.overtaken) = (base, None, None);
             self.screening.skip_to(base);
         }
     }
@@ -348,7 +356,7 @@ impl StripeReplica {
                 }
             }
             bytes += SHARE_BYTES;
-            self.fed = Mark { fold, position: share.through };
+            (self.fed, self.overtaken) = (Mark { fold, position: share.through }, None);
         }
         if let Some(hole) = hole {
             self.shares.tape.trim(hole.into(), &mut self.disk);
@@ -390,7 +398,10 @@ impl StripeReplica {
         self.reaches_abroad = nearest.is_some();
         self.batches.log.has_slack = nearest >= Some(SLACK);
         let to_hubs = self.links.to_most_of(hubs_of(&self.cluster, self.me.region()));
-        self.batches.log.group.survey(&self.links, Inputs::from_groups([to_hubs].into_iter()));
+        // A leader gives a global ack only once it has been fed that far.
+        let is_starved = self.overtaken.is_some_and(|since| now - since >= STARVED_AFTER);
+        let inputs = Inputs::from_groups([to_hubs.filter(|_| !is_starved)].into_iter());
+        self.batches.log.group.survey(&self.links, inputs);
         for mirror in self.batches.mirrors.iter_mut().flatten().chain([&mut self.shares]) {
             mirror.survey(&self.links);
         }
