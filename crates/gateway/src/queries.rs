@@ -185,7 +185,10 @@ impl Queries {
         let is_current = |it: &&mut Pending| it.phase == Phase::Asked && it.asked.budget == spent;
         let pending = self.pending.get_mut(&ticket).filter(is_current)?;
         self.slots.leave(pending.asked_at, spent, ticket);
-        (pending.asked.budget, pending.last) = (spent.next(), (from, 0));
+        // Abroad, each try costs a long round trip, and the two largest budgets have as few slots.
+        let is_last_try = from.region() != self.home && spent > Budget::Light;
+        let budget = if is_last_try { Budget::Unlimited } else { spent.next() };
+        (pending.asked.budget, pending.last) = (budget, (from, 0));
         pending.queue(now, &mut self.slots);
         Some(pending.task)
     }
