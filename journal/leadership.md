@@ -61,6 +61,23 @@ than about four round trips, distant transactions will still expire.**
   have grown since it stood also passes its win to a fitter voter.
 - **That a source should be given its own round trip to deliver.** A slow one then held up voters whose neighbours had the record.
 
+## A wider reading
+
+The simulator at first excused slow and full disks, slow links inside a region, and any two regions whose quorums did not all reach each other. Now it
+finds for each gateway the least that it must put up with, and holds it to that. It also leaves a region only some of its links abroad, and starves a machine of one region's
+records while every link works. That found:
+
+- **Two replicas that deferred to each other for ever,** one with the longer log and the other with fewer obstacles. A rival now gets a second turn only
+  from those who would vote for it. And a log that is too short to win with is an obstacle, so its holder stops keeping others from standing.
+- **A stripe's leader that could not get another region's batches** gave no global ack, and kept the lead. That was 25 failures in 2,000 seeds. To stand still
+  while a neighbour's feed goes on is now an obstacle.
+- **A gateway that ignored every way round a broken link** that took over 230 ms.
+- Round trips lost in elections. Two candidates each withdrew for the other. A vote for a leader long dead was waited out like a fresh one. A successor stood a moment before it had
+  its leader's last folds. And a voter that had voted against the winner was probed, instead of being streamed to.
+
+We also tried owing progress wherever *one* hub reaches a quorum abroad. About 1 seed in 300 missed the bound, and with twice the bound one still failed, for good: the only hub that
+could lead had the shorter log. That is Raft's known limit, which Omni-Paxos avoids by letting the winner fetch the log. We did not build that.
+
 ## Failover
 
 A leader is now replaced after 230 ms of silence, where it was 350 to 400. A heartbeat and a freeze of 100 ms make 200. In
@@ -73,7 +90,8 @@ None of this has been timed on real machines.
 
 - A voter whose log ends in folds that no quorum can take refuses its vote to shorter logs. If it is needed for the only quorum,
   nothing commits until their data can be had. That takes a lost region, a lost hub and a lost stripe replica at once, and no seed has drawn it.
-- An obstacle that no link shows is found only by the blocks that go unfolded, which takes round trips. A hub that is elected meanwhile
-  must be replaced, and at 2 s between regions that would pass the bound. No seed has drawn it.
-- "Reaches another region" is taken to mean that a quorum of each group reaches a quorum of its twin. One working link is not enough.
-- The bound does not cover machines of one region that reach each other only slowly. Their timeouts stretch too, but a call crosses such links more than five times.
+- A hub's obstacle that no link shows is found only by the blocks that go unfolded, which takes a round trip and a half second. That is within an election, so
+  a starved successor stands aside in time, but only just.
+- "Reaches another region" is taken to mean that two hubs of each reach two of the other, and that each stripe has one link to its twin. One working link in all is not enough.
+- A region that cannot do without a slow link of its own, or a slow disk, goes on, but a call crosses those more than five times. It is allowed 20 such round trips, of up
+  to 1 s, and 10 such syncs.

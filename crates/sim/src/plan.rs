@@ -274,7 +274,10 @@ impl Plan {
             scenario: Scenario::Grey(Some(incident)),
             ..Self::for_rush(Rush::default())
         };
-        if matches!(incident, Incident::DistantStripeCutOff { .. }) {
+        if matches!(
+            incident,
+            Incident::DistantStripeCutOff { .. } | Incident::DistantSuccessorStarved
+        ) {
             plan.round_trips.1 = [Duration::from_secs(2); 3];
         }
         plan

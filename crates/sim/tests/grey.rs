@@ -24,6 +24,16 @@ fn a_gateway_that_cannot_reach_its_leaders() {
 }
 
 #[test]
+fn a_gateway_that_cannot_reach_its_leaders_and_is_far_from_their_fellows() {
+    rides_out(Incident::DistantGatewayWithoutLeaders);
+}
+
+#[test]
+fn a_stripe_whose_leader_gets_no_batches_from_one_region() {
+    rides_out(Incident::StripeLeaderStarved);
+}
+
+#[test]
 fn two_distant_regions_with_the_third_away() {
     rides_out(Incident::TwoDistantRegions);
 }
@@ -46,6 +56,11 @@ fn a_distant_merger_whose_leader_hears_nothing_from_abroad_and_nor_does_a_stripe
 #[test]
 fn a_distant_merger_whose_leader_pauses_while_a_stripe_can_send_nothing_abroad() {
     rides_out(Incident::DistantStripeCutOff { outward: true, inward: false, pauses: true });
+}
+
+#[test]
+fn a_distant_merger_whose_leader_pauses_while_the_next_in_line_is_starved() {
+    rides_out(Incident::DistantSuccessorStarved);
 }
 
 #[test]

@@ -41,7 +41,7 @@ pub(crate) async fn final_answers(sim: Sim, region: Region, end: Duration, needs
 }
 
 /// What a gateway may be owed under promise 19.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) enum Duty {
     /// To each stripe in turn.
     Writes(Ack),

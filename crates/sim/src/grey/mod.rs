@@ -10,17 +10,11 @@ mod stories;
 
 use std::time::Duration;
 
-use meridian_model::api::Ack;
-
 pub(crate) use self::pattern::Pattern;
 pub use self::stories::Incident;
 use crate::clients::{self, probe::Duty};
 use crate::story::CONVERGENCE;
 use crate::tasks::{Handle, Sim};
-
-/// Promise 19 allows a stall of this long, and so many round trips between regions.
-const STALL: Duration = Duration::from_secs(3);
-const ROUND_TRIPS: u32 = 5;
 
 /// With no `incident`, the pattern is drawn at random.
 pub(crate) async fn tell(sim: &Sim, incident: Option<Incident>) -> Vec<Handle> {
@@ -32,24 +26,18 @@ pub(crate) async fn tell(sim: &Sim, incident: Option<Incident>) -> Vec<Handle> {
         Some(incident) => incident.pattern(sim).await,
         None => Pattern::draw(sim),
     };
-    let round_trip = pattern.longest_round_trip(&sim.plan);
-    let stall = STALL + ROUND_TRIPS * round_trip;
-    let (mended, end) = (sim.now() + 2 * stall, sim.now() + 3 * stall);
-    sim.world().await_within("the clients to finish", 4 * stall + CONVERGENCE);
+    let claims = owed::claims(&sim.plan, &pattern);
+    let is_final = |claim: &owed::Claim| claim.duty == Duty::Transactions;
+    assert!(incident.is_none() || claims.iter().any(is_final), "nothing is owed");
+    let longest = claims.iter().map(|claim| claim.stall).fold(owed::STALL, Duration::max);
+    let (mended, end) = (sim.now() + 2 * longest, sim.now() + 3 * longest);
+    sim.world().await_within("the clients to finish", 4 * longest + CONVERGENCE);
 
     let mut tasks = clients::start(sim, mended);
-    let claims = owed::claims(&sim.plan, &pattern, round_trip);
-    assert!(incident.is_none() || claims.iter().any(|it| it.needs_positions), "nothing is owed");
-    for claim in claims {
-        sim.world().tell(format_args!("{claim:?} is owed within {stall:.2?}"));
+    for owed::Claim { gateway, duty, stall } in claims {
+        sim.world().tell(format_args!("{gateway} is owed {duty:?} within {stall:.2?}"));
         sim.world().tally.note("grey: gateway owed progress");
-        let mut duties = vec![Duty::Writes(Ack::Regional)];
-        if claim.needs_positions {
-            duties.extend([Duty::Writes(Ack::Global), Duty::Transactions]);
-            duties.extend(claim.reaches_stores.then_some(Duty::ReadThenCommit));
-        }
-        let probe = |duty| clients::probe::held_to(sim.clone(), claim.gateway, duty, stall, end);
-        tasks.extend(duties.into_iter().map(|duty| sim.spawn(probe(duty))));
+        tasks.push(sim.spawn(clients::probe::held_to(sim.clone(), gateway, duty, stall, end)));
     }
     pattern.hold(sim, mended - sim.now()).await;
     tasks

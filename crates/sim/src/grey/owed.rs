@@ -4,30 +4,58 @@
 //! quorum of each of its groups, and a copy of each shard that the call needs can be reached."
 //! Such machines are a **clique**. Every one is tried, and every gateway that could join it is owed.
 //!
-//! Where the words leave room, they are read so:
-//! - A machine that is paused or down, or whose disk is slow or full, is in no clique.
-//! - One region reaches another if each has a clique, and their hubs all reach each other, as do
-//!   their replicas of each stripe. No other link between them need work.
-//! - A link that is slower than the longest round trip between regions is as good as broken. So is
-//!   one inside a region that has been slowed at all. The bound does not grow with either.
+//! Where the words leave room, they are read as `docs/promises.md` says:
+//! - A machine that is paused or down is in no clique. One whose disk is full, or that is starved
+//!   of records, holds no part of a quorum and no copy. Its gateway is owed like any other.
+//! - One region reaches another if each has a clique, their hubs all reach each other, and each
+//!   stripe has one link to its twin.
+//! - Slow links and disks cost only time, and only to the calls that cannot do without them.
 //! - Regional writes need no other region (promise 5).
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
+use meridian_model::api::Ack;
 use meridian_model::{Cluster, Peer, Region, StoreKind};
 
 use super::Pattern;
+use super::pattern::{Ailment, FURTHEST};
+use crate::clients::probe::Duty;
 use crate::plan::Plan;
-use crate::world::{Node, regions_of_nodes};
+use crate::world::{Node, SLOW_DISK, regions_of_nodes};
 
-/// A gateway that must ack regional writes, and perhaps do more.
-#[derive(Debug)]
+/// Promise 19 allows a stall of this long, and so many round trips between regions.
+pub(super) const STALL: Duration = Duration::from_secs(3);
+const ROUND_TRIPS: u32 = 5;
+/// It names no bound for slow links inside a region, or for slow disks. An election, a hand-over and
+/// then a call can take nearly this many such round trips, and this many syncs.
+const ROUND_TRIPS_AT_HOME: u32 = 20;
+const SYNCS: u32 = 10;
+/// Any slower, and a transaction's read would leave the certifier's window before it was judged.
+const FURTHEST_AT_HOME: Duration = Duration::from_secs(1);
+
+/// A gateway must do this duty, and never take longer than `stall`.
+#[derive(Clone, Copy, Debug)]
 pub(super) struct Claim {
     pub gateway: Peer,
-    /// It must also give global acks and verdicts.
-    pub needs_positions: bool,
-    /// And answer reads.
-    pub reaches_stores: bool,
+    pub duty: Duty,
+    pub stall: Duration,
+}
+
+/// The worst that counts as working.
+#[derive(Clone, Copy, Debug)]
+struct Allowance {
+    /// A round trip between regions.
+    abroad: Duration,
+    /// What is added to a round trip inside one.
+    at_home: Duration,
+    sync: Duration,
+}
+
+impl Allowance {
+    fn stall(self) -> Duration {
+        STALL + ROUND_TRIPS * self.abroad + ROUND_TRIPS_AT_HOME * self.at_home + SYNCS * self.sync
+    }
 }
 
 /// The nodes of a quorum of each group: the hubs first, and then each stripe.
@@ -36,32 +64,44 @@ type Clique = Vec<Vec<Node>>;
 struct Graph<'a> {
     plan: &'a Plan,
     pattern: &'a Pattern,
-    regions: Vec<Region>,
-    longest: Duration,
+    regions: &'a [Region],
+    allowance: Allowance,
 }
 
-pub(super) fn claims(plan: &Plan, pattern: &Pattern, longest: Duration) -> Vec<Claim> {
-    let cluster = &plan.cluster;
-    let graph = Graph { plan, pattern, regions: regions_of_nodes(cluster), longest };
-    let cliques: Vec<Vec<Clique>> = cluster.regions().map(|it| graph.cliques(it)).collect();
-    let connected: Vec<Vec<&Clique>> = (cliques.iter().enumerate())
-        .map(|(home, own)| {
-            let abroad = cliques.iter().enumerate().filter(|(region, _)| *region != home);
-            let abroad = abroad.flat_map(|(_, cliques)| cliques);
-            let reaches = |own: &Clique| abroad.clone().any(|other| graph.are_paired(own, other));
-            own.iter().filter(|own| cliques.len() == 1 || reaches(own)).collect()
-        })
-        .collect();
-    let claim = |gateway: Peer| {
-        let (node, home) = (graph.host(gateway), gateway.region().index());
-        let joins = |clique: &Clique| graph.all_reach(&[node], &clique.concat());
-        cliques[home].iter().any(joins).then(|| Claim {
-            gateway,
-            needs_positions: connected[home].iter().any(|clique| joins(clique)),
-            reaches_stores: graph.reaches_stores(node, &connected),
-        })
-    };
-    cluster.regions().flat_map(|region| cluster.gateways(region)).filter_map(claim).collect()
+/// Each with the shortest stall that it could be held to.
+pub(super) fn claims(plan: &Plan, pattern: &Pattern) -> Vec<Claim> {
+    let regions = &regions_of_nodes(&plan.cluster);
+    let mut claims: Vec<Claim> = Vec::new();
+    for allowance in allowances(plan, pattern, regions) {
+        for (gateway, duty) in (Graph { plan, pattern, regions, allowance }).duties() {
+            if !claims.iter().any(|claim| (claim.gateway, claim.duty) == (gateway, duty)) {
+                claims.push(Claim { gateway, duty, stall: allowance.stall() });
+            }
+        }
+    }
+    claims
+}
+
+/// Every choice of what to count as working, the strictest first.
+fn allowances(plan: &Plan, pattern: &Pattern, regions: &[Region]) -> Vec<Allowance> {
+    let usual = pattern.longest_round_trip(plan);
+    let (mut abroad, mut at_home) = (BTreeSet::from([usual]), BTreeSet::from([Duration::ZERO]));
+    for &(one, other) in pattern.slowed.keys() {
+        let round_trip = pattern.round_trip(plan, regions, one, other);
+        if regions[one] == regions[other] {
+            at_home.extend((round_trip <= FURTHEST_AT_HOME).then_some(round_trip));
+        } else {
+            abroad.extend((usual..=FURTHEST).contains(&round_trip).then_some(round_trip));
+        }
+    }
+    let mut all = Vec::new();
+    for sync in [Duration::ZERO, SLOW_DISK] {
+        for &at_home in &at_home {
+            all.extend(abroad.iter().map(|&abroad| Allowance { abroad, at_home, sync }));
+        }
+    }
+    all.sort_by_key(|allowance| allowance.stall());
+    all
 }
 
 /// The nodes of a region's hubs, and then of each of its stripes.
@@ -75,6 +115,33 @@ pub(super) fn groups(cluster: &Cluster, region: Region) -> Vec<Vec<Node>> {
 }
 
 impl Graph<'_> {
+    fn duties(&self) -> Vec<(Peer, Duty)> {
+        let cluster = &self.plan.cluster;
+        let cliques: Vec<Vec<Clique>> = cluster.regions().map(|it| self.cliques(it)).collect();
+        let connected: Vec<Vec<&Clique>> = (cliques.iter().enumerate())
+            .map(|(home, own)| {
+                let abroad = cliques.iter().enumerate().filter(|(region, _)| *region != home);
+                let abroad = abroad.flat_map(|(_, cliques)| cliques);
+                let reaches = |own: &Clique| abroad.clone().any(|it| self.are_paired(own, it));
+                own.iter().filter(|own| cliques.len() == 1 || reaches(own)).collect()
+            })
+            .collect();
+        let mut duties = Vec::new();
+        for gateway in cluster.regions().flat_map(|region| cluster.gateways(region)) {
+            let (node, home) = (self.host(gateway), gateway.region().index());
+            let joins = |clique: &Clique| self.all_reach(&[node], &clique.concat());
+            let is_connected = connected[home].iter().any(|clique| joins(clique));
+            let owed = [
+                (Duty::Writes(Ack::Regional), cliques[home].iter().any(joins)),
+                (Duty::Writes(Ack::Global), is_connected),
+                (Duty::Transactions, is_connected),
+                (Duty::ReadThenCommit, is_connected && self.reaches_stores(node, &connected)),
+            ];
+            duties.extend(owed.into_iter().filter_map(|(it, is)| is.then_some((gateway, it))));
+        }
+        duties
+    }
+
     fn cliques(&self, region: Region) -> Vec<Clique> {
         let mut cliques = vec![Clique::new()];
         for group in groups(&self.plan.cluster, region) {
@@ -88,13 +155,20 @@ impl Graph<'_> {
                     .map(move |quorum| [&clique[..], std::slice::from_ref(quorum)].concat())
             };
             cliques = cliques.into_iter().flat_map(grow).collect();
-            cliques.retain(|clique| self.all_reach(&clique.concat(), &clique.concat()));
+            cliques.retain(|clique| {
+                let nodes = clique.concat();
+                nodes.iter().all(|node| self.can_write(*node)) && self.all_reach(&nodes, &nodes)
+            });
         }
         cliques
     }
 
     fn are_paired(&self, one: &Clique, other: &Clique) -> bool {
-        one.iter().zip(other).all(|(ours, theirs)| self.all_reach(ours, theirs))
+        let has_link = |ours: &[Node], theirs: &[Node]| {
+            ours.iter().any(|one| theirs.iter().any(|other| self.reaches(*one, *other)))
+        };
+        self.all_reach(&one[0], &other[0])
+            && one.iter().zip(other).all(|(ours, theirs)| has_link(ours, theirs))
     }
 
     /// Whether it reaches, of every key-value shard, a copy that a connected clique can feed.
@@ -107,6 +181,7 @@ impl Graph<'_> {
             copies.any(|copy| {
                 let (node, cliques) = (self.host(copy), &connected[copy.region().index()]);
                 self.reaches(gateway, node)
+                    && self.can_write(node)
                     && cliques.iter().any(|clique| self.all_reach(&[node], &clique[1 + stripe]))
             })
         })
@@ -117,15 +192,18 @@ impl Graph<'_> {
     }
 
     fn reaches(&self, one: Node, other: Node) -> bool {
-        let Self { plan, pattern, regions, longest } = self;
-        let both_ways = [(one, other), (other, one)];
-        let added: Duration = both_ways.iter().map(|it| pattern.delay(plan, regions, *it)).sum();
-        let is_prompt = added.is_zero()
-            || (regions[one] != regions[other]
-                && plan.round_trip(regions[one], regions[other]) + added <= *longest);
-        is_prompt
-            && both_ways.iter().all(|link| !pattern.broken.contains(link))
-            && [one, other].iter().all(|node| !pattern.sick.contains_key(node))
+        let Self { plan, pattern, regions, allowance } = self;
+        let most =
+            if regions[one] == regions[other] { allowance.at_home } else { allowance.abroad };
+        let runs = |node| !matches!(pattern.sick.get(node), Some(Ailment::Paused | Ailment::Down));
+        pattern.round_trip(plan, regions, one, other) <= most
+            && [(one, other), (other, one)].iter().all(|link| !pattern.broken.contains(link))
+            && [one, other].iter().all(runs)
+    }
+
+    fn can_write(&self, node: Node) -> bool {
+        let ailment = self.pattern.sick.get(&node);
+        ailment.is_none_or(|it| *it == Ailment::SlowDisk && self.allowance.sync >= SLOW_DISK)
     }
 
     fn host(&self, peer: Peer) -> Node {

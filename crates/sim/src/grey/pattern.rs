@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use meridian_model::{Cluster, Peer, Region};
+use meridian_model::{Cluster, Region};
 use meridian_protocol::status::Status;
 
 use crate::dice::Dice;
@@ -12,7 +12,7 @@ use crate::tasks::Sim;
 use crate::world::{Node, World, regions_of_nodes};
 
 /// The longest round trip between regions that promise 19 covers.
-const FURTHEST: Duration = Duration::from_secs(2);
+pub(super) const FURTHEST: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Ailment {
@@ -20,6 +20,8 @@ pub(super) enum Ailment {
     Down,
     SlowDisk,
     FullDisk,
+    /// It gets no records of this region's log, though every link works.
+    Starved(Region),
 }
 
 /// Links go from one node to another, so each direction fails by itself.
@@ -47,10 +49,12 @@ impl Pattern {
     fn add_fault(&mut self, targets: &Targets, dice: &mut Dice) {
         let victim = targets.victim(dice);
         let home = targets.regions[victim];
-        match dice.below(16) {
+        match dice.below(17) {
             0..=2 => {
-                use Ailment::{Down, FullDisk, Paused, SlowDisk};
-                self.sick.insert(victim, dice.pick(&[Paused, Paused, Down, SlowDisk, FullDisk]));
+                use Ailment::{Down, FullDisk, Paused, SlowDisk, Starved};
+                let starved = Starved(dice.pick(&targets.regions));
+                let ailments = [Paused, Paused, Down, SlowDisk, FullDisk, starved];
+                self.sick.insert(victim, dice.pick(&ailments));
             }
             3 => {
                 let ailment = dice.pick(&[Ailment::Paused, Ailment::Down]);
@@ -74,6 +78,17 @@ impl Pattern {
                 let delay = dice.up_to(Duration::from_secs(3));
                 self.slow(&near, &far, delay);
                 self.slow(&far, &near, if dice.chance(0.7) { delay } else { Duration::ZERO });
+            }
+            9 => {
+                // A region keeps only some of its links abroad.
+                let (own, share) = (targets.region(home), dice.pick(&[0.3, 0.5, 0.7]));
+                let mut abroad: Vec<Node> = (0..targets.regions.len()).collect();
+                abroad.retain(|node| !own.contains(node));
+                for node in own {
+                    let lost = dice.some(&abroad, share);
+                    self.sever(&[node], &lost);
+                    self.sever(&lost, &[node]);
+                }
             }
             _ => {
                 let (near, far) = (targets.side(victim, dice), targets.far_side(victim, dice));
@@ -104,8 +119,15 @@ impl Pattern {
         self.rerouted.values().copied().fold(plan.longest_round_trip(), Duration::max)
     }
 
+    /// Inside a region, only what has been added to it.
+    pub(super) fn round_trip(&self, plan: &Plan, regions: &[Region], a: Node, b: Node) -> Duration {
+        let added = self.delay(plan, regions, (a, b)) + self.delay(plan, regions, (b, a));
+        let is_abroad = regions[a] != regions[b];
+        if is_abroad { added + plan.round_trip(regions[a], regions[b]) } else { added }
+    }
+
     /// All that is added to the usual delay of a link.
-    pub(super) fn delay(&self, plan: &Plan, regions: &[Region], link: (Node, Node)) -> Duration {
+    fn delay(&self, plan: &Plan, regions: &[Region], link: (Node, Node)) -> Duration {
         let (from, to) = (regions[link.0], regions[link.1]);
         let detour = self.rerouted.get(&[from, to].into());
         let detour = detour.map(|trip| trip.saturating_sub(plan.round_trip(from, to)) / 2);
@@ -122,17 +144,21 @@ impl Pattern {
     }
 
     fn apply(&self, sim: &Sim, begins: bool) {
-        type Lever = fn(&mut World, Peer);
         let (plan, world) = (&sim.plan, &mut *sim.world());
         for (node, ailment) in &self.sick {
-            let (pull, release): (Lever, Lever) = match ailment {
-                Ailment::Paused => (World::pause, World::resume),
-                Ailment::Down => (World::crash, World::restart),
-                Ailment::SlowDisk => (World::slow_disk, World::restore_disk_speed),
-                Ailment::FullDisk => (World::fill_disk, World::free_disk),
-            };
-            let lever = if begins { pull } else { release };
-            plan.cluster.hosted_by(*node).for_each(|peer| lever(world, peer));
+            for peer in plan.cluster.hosted_by(*node) {
+                match (ailment, begins) {
+                    (Ailment::Paused, true) => world.pause(peer),
+                    (Ailment::Paused, false) => world.resume(peer),
+                    (Ailment::Down, true) => world.crash(peer),
+                    (Ailment::Down, false) => world.restart(peer),
+                    (Ailment::SlowDisk, true) => world.slow_disk(peer),
+                    (Ailment::SlowDisk, false) => world.restore_disk_speed(peer),
+                    (Ailment::FullDisk, true) => world.fill_disk(peer),
+                    (Ailment::FullDisk, false) => world.free_disk(peer),
+                    (Ailment::Starved(of), _) => world.starve(peer, begins.then_some(*of)),
+                }
+            }
         }
         let regions = regions_of_nodes(&plan.cluster);
         let all: Vec<Node> = (0..regions.len()).collect();

@@ -19,6 +19,10 @@ pub enum Incident {
     SequencerWithoutStripe,
     /// A gateway can reach neither its sequencer's leader nor its stripe's.
     GatewayWithoutLeaders,
+    /// The same, and it is 300 ms further from everything else.
+    DistantGatewayWithoutLeaders,
+    /// A stripe's leader is starved of another region's batches, which no link shows.
+    StripeLeaderStarved,
     /// One region is away, and the round trip between the others is 640 ms.
     TwoDistantRegions,
     /// 334 ms is added each way to every link of the merger's leader.
@@ -29,6 +33,9 @@ pub enum Incident {
     /// no longer send abroad, or receive from there, or both. The leader may pause as well. So its
     /// neighbours stand first, and could not lead.
     DistantStripeCutOff { outward: bool, inward: bool, pauses: bool },
+    /// Regions are 2 s apart. The merger's leader pauses, and its first neighbour in line is starved
+    /// of another region's blocks, which no link shows.
+    DistantSuccessorStarved,
 }
 
 impl Incident {
@@ -39,6 +46,9 @@ impl Incident {
         let sequencer = leader(sim, merger, 0).await;
         let node = |peer| cluster.host(peer).expect("a leader is in the cluster");
         let stripe = &groups(cluster, merger.region())[1];
+        let replica = cluster.hosted_by(stripe[0]).next().expect("it runs one");
+        let stripe_leader = leader(sim, replica, 0).await;
+        let other_region = Region((merger.region().0 + 1) % 3);
         let all: Vec<Node> = (0..regions.len()).collect();
         match self {
             Self::MergerWithoutBatches => {
@@ -54,12 +64,17 @@ impl Incident {
                 pattern.sever(&hub, lost);
                 pattern.sever(lost, &hub);
             }
-            Self::GatewayWithoutLeaders => {
-                let replica = cluster.hosted_by(stripe[0]).next().expect("it runs one");
-                let leaders = [sequencer, leader(sim, replica, 0).await].map(node);
+            Self::GatewayWithoutLeaders | Self::DistantGatewayWithoutLeaders => {
+                let leaders = [sequencer, stripe_leader].map(node);
                 let gateway = [node(cluster.gateways(merger.region())[0])];
                 pattern.sever(&gateway, &leaders);
                 pattern.sever(&leaders, &gateway);
+                if self == Self::DistantGatewayWithoutLeaders {
+                    pattern.slow(&gateway, &all, Duration::from_millis(300));
+                }
+            }
+            Self::StripeLeaderStarved => {
+                pattern.sick.insert(node(stripe_leader), Ailment::Starved(other_region));
             }
             Self::TwoDistantRegions => {
                 let away = all.iter().filter(|node| regions[**node] == Region(1));
@@ -78,6 +93,12 @@ impl Incident {
                 abroad.retain(|node| regions[*node] != merger.region());
                 pattern.sever(if outward { &lost } else { &[] }, &abroad);
                 pattern.sever(if inward { &abroad } else { &[] }, &lost);
+            }
+            Self::DistantSuccessorStarved => {
+                let mut neighbours = groups(cluster, merger.region()).swap_remove(0);
+                neighbours.retain(|it| *it != node(merger));
+                pattern.sick.insert(node(merger), Ailment::Paused);
+                pattern.sick.insert(neighbours[0], Ailment::Starved(other_region));
             }
             Self::DistantLeader => {
                 pattern.slow(&[node(merger)], &all, Duration::from_millis(334));

@@ -21,7 +21,7 @@ use crate::trace::headline;
 /// The most that a runnable process waits for a core. Whatever arrives meanwhile joins its batch.
 const SCHEDULING: Duration = Duration::from_micros(800);
 /// The most that a sync or a save takes on a slow disk.
-const SLOW_DISK: Duration = Duration::from_millis(800);
+pub(crate) const SLOW_DISK: Duration = Duration::from_millis(800);
 /// The share of messages that are encoded and decoded on their way.
 const ENCODED: f64 = 0.1;
 

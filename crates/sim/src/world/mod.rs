@@ -20,6 +20,7 @@ use std::time::Duration;
 
 pub(crate) use agenda::Agenda;
 pub(crate) use disk::Disk;
+pub(crate) use hosting::SLOW_DISK;
 pub(crate) use levers::Backup;
 use meridian_gateway::CallId;
 use meridian_model::Peer;
