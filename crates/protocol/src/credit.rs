@@ -33,7 +33,7 @@ const HEADROOM_GROWTH: f64 = 1.1;
 /// The part of the way to a fair share that is gone in one step.
 const LEVELLING: f64 = 0.05;
 /// As good as no limit, for a headroom or a rate.
-const UNLIMITED: f64 = 1e6;
+const UNLIMITED: f64 = 1e9;
 /// This much of the rate may be spent at once.
 const BURST: Duration = Duration::from_millis(25);
 
