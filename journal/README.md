@@ -72,7 +72,7 @@ describes the code as it was then. [ARCHITECTURE.md](../ARCHITECTURE.md) describ
 - [cold-misses](cold-misses.md): what was left of that, and how little it gave.
 - [fewer-packets](fewer-packets.md): what packets cost between machines, and sending fewer.
 - [a-thousand-nodes](a-thousand-nodes.md): wider paces and express gateways, counted in the simulator.
-- [planner](planner.md): sizing by messages and disks, and not only by work.
+- [planner](planner.md): one layout, and costs that are fitted to runs.
 
 ## Clients and operators
 - [client-transport](client-transport.md): a session on an upgraded connection. *Protobuf on it is superseded by cost-of-a-call.*

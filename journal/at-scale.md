@@ -28,7 +28,7 @@ one copy of a key-value shard on such a machine, and the load machines, which su
 
 The planner spreads a load as evenly as it can. Each further shard and gateway is another machine that a transaction may
 meet on a bad day, and fewer messages share a packet. It should stop splitting once the load fits, and should keep gateways off
-the hubs' machines. We have not changed it. Its estimate of the busiest machines, 78%, lay between the 48% that we saw from inside
+the hubs' machines. [It now stops](planner.md). Its estimate of the busiest machines, 78%, lay between the 48% that we saw from inside
 and what we take the outside figure to be.
 
 ## A ten-minute cut

@@ -1,30 +1,44 @@
-# The planner counts messages and disks, not only work
+# The planner has one layout, and costs that are fitted to runs
 
-**The problem.** `init` split a load by the roles' own CPU, and dealt the pieces to the least busy machine. But on small
-machines that work is the lesser part. The peak's data fills some 45 disks of 8 GiB in each region, a ten-minute cut needs
-ten stripes' worth of log, and messages take more cores than everything else together.
+**The problem.** On three 4-core and eight 8-core machines a region, the whole peak was laid out by hand, since the planner split it
+too finely. It expected 9.6 busy cores on a worker that had about 3. It had a formula for every message of every role, a search over
+shapes, a greedy dealer, and a second layout for the benchmark: 1,568 lines, which had to change whenever a pace did.
 
-**Chosen.** One [table of costs](../crates/planner/src/costs.rs), and a formula for each role's messages, bytes, syncs,
-disk and memory. A few dozen shapes are dealt greedily, and the one least past its limits wins. `--size` searches over that
-same planner, so the machines that it names are ones that `init` then accepts. It finds a good answer, not the best.
+## Options
 
-The [census](a-thousand-nodes.md) is the formulas' twin, and a test holds them within a factor of 1.5. At the peak:
+- *Refit the formulas* (they are last in the parent of 4ec634d). They did count messages within a factor of 1.5 of the
+  [census](a-thousand-nodes.md). But they charged each at 80 µs, and costed every replica as a leader. The dealer would still have
+  spread a load over every machine, and [that made the waits worse](at-scale.md#more-machines-made-it-worse).
+- **Keep only the ring, and fit the costs** (chosen). A role costs its share of the work, and a constant for its rounds. Work does not
+  depend on the layout and rounds grow with the roles, so the smallest ring that fits is also the cheapest, and there is nothing to search.
 
-| messages a second | hub | express gateway | stripe | key-value store | gateway |
-|---|---|---|---|---|---|
-| planned | 22,800 | 14,600 | 5,100 | 4,000 | 8,400 |
-| counted | 21,600 | 15,100 | 5,200 | 4,200 | 9,000 |
+On those eleven machines it gives the layout that was made by hand, and a second copy of each key-value shard if the disks hold one.
+On five to seven machines of eight cores, the hubs share three workers.
 
-**What we guessed wrong.**
-- We left out bytes. A stripe's leader moved 43 MB/s, which is a third of such a core or more.
-- Asked only for the fewest cores, it chose 18 stripes and 25 express gateways of one core each. Folds were then 12 ms
-  apart, and the census's p99 was 13 ms worse than with fewer and larger ones. The spacing of folds is now a limit too.
+## The fit
 
-**The benchmark and the demo use it too.** They had a planner of their own, with its own costs. What they need beyond `init` is to
-use every node whatever the load, and the greedy dealer cannot promise that: it leaves a machine idle if the load is light, and has
-no reason to give each a key-value shard. So `--spread` deals the same roles round a ring, and splits them by the same costs. On three
-nodes at a tenth of the peak that is the layout that the benchmark had before.
+The costs of work were measured on each role by itself, but for a call and a verdict, which were lowered to match whole runs.
+The five for rounds came from a coarse grid over runs of `peak.toml`, which [a test](../crates/planner/tests/reports.rs) holds within 30%.
+**So these are a fit, and not predictions.**
 
-**What is weak.** On separate machines it [splits a load too finely](at-scale.md). Every hub and stripe replica is costed as a leader, which is too
-gloomy for three machines to a region: it says that 12 cores cannot hold `small.toml`, which they do. Keys are taken to
-spread evenly, and gets to find their rows in the page cache.
+| of the peak | nodes | planned cores | measured |
+|---|---|---|---|
+| 0.02, twice | 9 | 3.7 | 3.1; 4.0 |
+| 0.03 | 9 | 4.7 | 5.6 |
+| 0.1 | 21 | 9.8 | 9.9 |
+| 0.25 | 33 | 25.8 | 30.3 |
+| 0.5 | 33 | 37.2 | 39.5 |
+| 1, with almost no plain writes | 33 | 31.1 | 33.0 |
+| 1 | 33 | 61.2 | 59.9 |
+
+Imported data takes 0.58 bytes of the key-value store for each byte of values. The planner had kept 1.15, from an older layout of that store.
+
+## What is weak
+
+- **It is twice too gloomy about `small.toml` on full one-core machines** (4.5 cores measured), where rounds lengthen and a dozen clients
+  send many calls in a packet. It expects about a third of what an almost idle cluster takes. No constants fitted those and the rest.
+- Workers are taken to be alike. Among mixed ones the smallest sets the limit, where the dealer gave each what it could take.
+- Every worker has a shard of every store, which suits a few dozen machines and not hundreds: the peak takes 729 of one core, where
+  the dealer asked for 660 cores. No ring of more than eight workers has been run.
+- Keys are taken to spread evenly, and gets to find their rows in the page cache. The network's work outside our processes is not counted,
+  and has to fit in the idle half of each machine.

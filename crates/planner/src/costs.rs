@@ -68,7 +68,7 @@ impl Default for Costs {
             stream_write_us: 1.6,
 
             log_bytes: 1.53,
-            kv_import_bytes: 1.15,
+            kv_import_bytes: 0.58,
             kv_write_bytes: 1.56,
             archive_import_bytes: 0.69,
             archive_write_bytes: 0.72,

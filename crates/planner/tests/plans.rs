@@ -61,7 +61,7 @@ fn cores_used(plan: &Plan) -> [Vec<u16>; 2] {
 #[test]
 fn the_peak_on_eleven_machines_is_the_layout_that_was_made_by_hand() {
     let span = Duration::from_mins(5);
-    for (entities, copies) in [(1e7, 2), (176e6, 1), (Load::PEAK.entities, 1)] {
+    for (entities, copies) in [(1e7, 2), (3e8, 1), (Load::PEAK.entities, 1)] {
         let plan = plan_each(Load { entities, span, ..Load::PEAK }, &large_machines(8, 24));
         assert_eq!(cores_used(&plan), [vec![4; 3], vec![8; 8]]);
         let (shape, shards) = (plan.shape, Shards { kv: 16, ..Shards::each(8) });
@@ -69,7 +69,7 @@ fn the_peak_on_eleven_machines_is_the_layout_that_was_made_by_hand() {
             (shape.stripes, shape.shards, shape.copies, shape.ordinary),
             (8, shards, copies, 8)
         );
-        assert_eq!(limits(&plan).contains(&Limit::Disk), entities > 2e8);
+        assert_eq!(limits(&plan).contains(&Limit::Disk), entities > 4e8);
     }
 }
 
