@@ -90,6 +90,7 @@ describes the code as it was then. [ARCHITECTURE.md](../ARCHITECTURE.md) describ
 - [simulator](simulator.md): the real roles in a fake world, and the bugs that it found.
 - [fuzzing](fuzzing.md): every decoder, and how far a peer is trusted.
 - [extreme-requests](extreme-requests.md): valid requests at the limits, beside innocent clients; and what still fails.
+- [a-flood-of-connections](a-flood-of-connections.md): handshakes have a thread of their own.
 - [relays](relays.md): latency and cuts, applied from outside the nodes.
 - [progress-on-processes](progress-on-processes.md): sick machines and far regions, against the clock.
 - [benchmark](benchmark.md): where the obvious way to measure gives a wrong figure.

@@ -19,5 +19,5 @@ that a burst of writes does not lengthen the turn that a transaction shares with
 
 **Express gateways stay.** They exist so that a hub tells few gateways of each fold, which threads do not change.
 
-**What is left.** The role itself has one thread. An HTTP or gRPC connection cannot move: on more than four cores the other threads
+**What is left.** The role itself has one thread. [Handshakes have another](a-flood-of-connections.md). An HTTP or gRPC connection cannot move: on more than four cores the other threads
 accept and keep those, and on fewer the role's thread does. The planner still counts a gateway as one thread.

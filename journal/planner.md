@@ -19,7 +19,7 @@ On five to seven machines of eight cores, the hubs share three workers.
 
 The costs of work were measured on each role by itself, but for a call and a verdict, which were lowered to match whole runs.
 The five for rounds came from a coarse grid over runs of `peak.toml`, which [a test](../crates/planner/tests/reports.rs) holds within 30%.
-**So these are a fit, and not predictions.**
+**So only the last two rows are predictions:** those runs were of later builds, with TLS, and had no part in the fit.
 
 | of the peak | nodes | planned cores | measured |
 |---|---|---|---|
@@ -30,6 +30,8 @@ The five for rounds came from a coarse grid over runs of `peak.toml`, which [a t
 | 0.5 | 33 | 37.2 | 39.5 |
 | 1, with almost no plain writes | 33 | 31.1 | 33.0 |
 | 1 | 33 | 61.2 | 59.9 |
+| 0.6, later | 33 | 47.8 | 52.6 |
+| 1, later | 33 | 68.4 | 66.8 |
 
 Imported data takes 0.58 bytes of the key-value store for each byte of values. The planner had kept 1.15, from an older layout of that store.
 

@@ -8,7 +8,7 @@ use meridian_planner::{Brief, Load, Part, Shape};
 use serde_json::Value;
 
 /// Runs of `peak.toml`, in `journal/reports`.
-const REPORTS: [&str; 8] = [
+const REPORTS: [&str; 10] = [
     "peak",
     "hour",
     "peak-0.03-machines",
@@ -17,6 +17,8 @@ const REPORTS: [&str; 8] = [
     "peak-0.5-33-machines",
     "peak-no-updates-33-machines",
     "peak-whole-33-machines",
+    "peak-0.6-tls-33-machines",
+    "peak-whole-tls-33-machines",
 ];
 
 #[test]
