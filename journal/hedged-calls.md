@@ -14,9 +14,9 @@ of silence, so it sat out every such stall, and stayed with a gateway that stall
 
 **When a call is overdue.** A dispatcher makes about four transactions a second, and one in twenty waits for a hot field, perhaps
 for seconds. So it has too few samples for a 95th percentile, and TCP's mean and deviation would follow the outliers. It
-keeps the last eight round trips of each kind of call, and of pings, and allows the upper quartile, plus the interquartile range, plus 2 ms.
+keeps the last eight round trips of each kind of call, and allows the upper quartile, plus the interquartile range, plus 2 ms.
 
-**The budget.** A client may dial three times, and once more for every twenty calls answered. A call is hedged once, and
+**The budget.** A client may dial three times, and once more for every fifty calls answered. A call is hedged once, and
 a heavy one never. A preferred gateway is returned to after 3 s, and after twice as long each time that it stalls again within 3 s.
 
 **Measured,** with real sockets and a clock that the test moves (`client/tests/hedge.rs`):
@@ -30,8 +30,10 @@ a heavy one never. A preferred gateway is returned to after 3 s, and after twice
 **What it costs.** In one run of `peak.toml` at scale 0.02, on nine nodes and a crowded machine, the first 20,000 calls that
 could be hedged, from clients with no history, led to 3,892 pings and 91 dials. The next 60,000 led to 1,195 pings, 57 dials and 19 moves.
 
-**A fleet that starts together.** A new client allowed a ping 2 ms, so in the first second of a load many dialled, each with a TLS handshake:
-2,113 and 3,747 of 5,850 clients, in two runs on a crowded machine. A client that has timed nothing now allows 10 ms, and its first
-round trip then stands in for its pings. That made it 479 and 648. Not hedging until the first answer was tried too, but a first call then sits out a stall.
+**That was too eager.** At first a ping was allowed only its own usual time, and twenty calls earned a dial. In the first second of a load, 2,113 and 3,747 of
+5,850 new clients dialled, in two runs. At the whole peak on 33 busy VMs, the gateways spent 0.9 cores on TLS handshakes for as long as the load lasted, and
+the clients that had moved sent their calls across the network. With hedging off, the nodes took 66 cores and not 70, and the generators kept up. So a stall
+is now sat out for as long as three reads may take, and for at least 10 ms, so a busy cluster is hedged less. Going by the link's own dial was tried: it halved
+the handshakes, but a client that had dialled during a stall was slow to leave the next.
 
 **Not done.** The Python client speaks HTTP, which has no ping through the gateway's queue, and does not hedge.

@@ -1,9 +1,9 @@
 //! Takes a read or a transaction round a gateway that has stalled, within milliseconds.
 //!
 //! A call that is overdue, by this client's own recent calls, has its gateway pinged. A pong means
-//! that the delay lies behind the gateway, where another would meet it too. If the pong is overdue
-//! as well, a second gateway is dialled, and the client goes on with whichever speaks first. So
-//! nobody moves because the client itself ran late, or to a gateway that is no better.
+//! that the delay lies behind the gateway, where another would meet it too. If there is no pong in
+//! the time that a few reads may take, a second gateway is dialled, and the client goes on with whichever
+//! speaks first. So nobody moves because the client itself ran late, or to a gateway that is no better.
 //!
 //! Plain writes and watches are never hedged. They finish on the link that they have, and the next
 //! ones follow the client.
@@ -23,19 +23,20 @@ use crate::routes::Routes;
 
 /// Nothing is overdue by less than this, however steady it has been. Timers are no finer.
 const MARGIN: Duration = Duration::from_millis(2);
-/// What a ping is allowed by a client that has timed nothing yet. With only the margin, a fleet that
-/// starts together would all dial at once, and its handshakes would be the stall.
-const FIRST_PATIENCE: Duration = Duration::from_millis(10);
+/// A stall is sat out for as long as this many reads may take. A dial takes as many round trips, and
+/// its TLS handshake costs both ends as much as a dozen calls.
+const READS_SAT_OUT: u32 = 3;
+/// But not for less, or more, than this.
+const SAT_OUT: (Duration, Duration) = (Duration::from_millis(10), Duration::from_millis(50));
 /// A client earns one more connection with every so many calls, so that hedging cannot feed an
 /// overload.
-const CALLS_PER_DIAL: u32 = 20;
+const CALLS_PER_DIAL: u32 = 50;
 /// It starts with this many, and saves up no more.
 const SAVED_DIALS: u32 = 3;
 
 /// Each has round trips of its own.
 #[derive(Clone, Copy)]
 pub(crate) enum Kind {
-    Ping,
     Read,
     Query,
     Transaction,
@@ -48,8 +49,8 @@ impl Kind {
             Call::Read { .. } => Some(Self::Read),
             Call::Search { .. } | Call::History { .. } | Call::Scan { .. } => Some(Self::Query),
             Call::Transact { stamp, .. } => stamp.as_ref().map(|_| Self::Transaction),
-            Call::Write { .. } | Call::Events { .. } | Call::Verify { .. } => None,
-            Call::Writes { .. } | Call::Import { .. } => None,
+            Call::Write { .. } | Call::Writes { .. } => None,
+            Call::Events { .. } | Call::Verify { .. } | Call::Import { .. } => None,
         }
     }
 }
@@ -61,21 +62,9 @@ pub(crate) struct Hedger(Mutex<State>);
 #[derive(Default)]
 struct State {
     /// By kind.
-    round_trips: [RoundTrips; 4],
-    has_timed: bool,
+    round_trips: [RoundTrips; 3],
     /// The calls that must yet be answered to pay for past dials.
     debt: u32,
-}
-
-impl State {
-    fn record(&mut self, kind: Kind, took: Duration) {
-        self.round_trips[kind as usize].record(took);
-        // No call is quicker than a ping, so the first of anything will do for the pings not yet timed.
-        if !std::mem::replace(&mut self.has_timed, true) {
-            let first = self.round_trips[kind as usize].0[0];
-            self.round_trips[Kind::Ping as usize].0.fill(first);
-        }
-    }
 }
 
 impl Hedger {
@@ -102,7 +91,7 @@ impl Hedger {
             },
         };
         let mut state = lock(&self.0);
-        state.record(kind, sent.elapsed());
+        state.round_trips[kind as usize].record(sent.elapsed());
         state.debt = state.debt.saturating_sub(1);
         Some(answer)
     }
@@ -116,24 +105,20 @@ impl Hedger {
     }
 
     async fn probe(&self, routes: &Routes, link: &Link) -> News {
-        let (sent, is_first) = (Instant::now(), link.ping());
+        let is_first = link.ping();
         // Of the calls that share a link, the one that sent the ping dials for all.
         let second_try = async {
             if is_first {
-                sleep(self.patience(Kind::Ping)).await;
+                sleep(self.sat_out()).await;
                 self.try_another(routes, link).await;
             }
             pending().await
         };
-        let news = tokio::select! {
+        tokio::select! {
             biased;
             news = link.news() => news,
             never = second_try => never,
-        };
-        if is_first && news == News::Heard {
-            lock(&self.0).record(Kind::Ping, sent.elapsed());
         }
-        news
     }
 
     /// Dropping this future closes the new connection.
@@ -148,11 +133,11 @@ impl Hedger {
     }
 
     fn patience(&self, kind: Kind) -> Duration {
-        let state = lock(&self.0);
-        match kind {
-            Kind::Ping if !state.has_timed => FIRST_PATIENCE,
-            _ => state.round_trips[kind as usize].limit(),
-        }
+        lock(&self.0).round_trips[kind as usize].limit()
+    }
+
+    fn sat_out(&self) -> Duration {
+        (READS_SAT_OUT * self.patience(Kind::Read)).clamp(SAT_OUT.0, SAT_OUT.1)
     }
 
     fn spend(&self) -> bool {
