@@ -2,7 +2,6 @@
 
 #![allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "commands do IO")]
 
-mod arms;
 mod bench;
 mod calls;
 mod context;
@@ -20,7 +19,7 @@ use clap::{CommandFactory, Parser, Subcommand};
 use crate::context::{Context, Exit};
 
 #[global_allocator]
-static ALLOCATOR: arms::Chosen = arms::Chosen;
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// Freed memory is kept this long. On a virtual machine a fresh page costs more than most calls.
 const MEMORY_KEPT_MS: std::ffi::c_long = 30_000;

@@ -55,7 +55,6 @@ impl<'a> Layout<'a> {
 
         let busiest = plan.hands.iter().map(|hand| hand.demand.work).fold(0.0, f64::max);
         let cores = ((busiest / BUSIEST_CORE).ceil() as u16).clamp(1, size.cores);
-        let cores = std::env::var("SY_CORES").map_or(cores, |it| it.parse().unwrap());
         let mut file = plan.cluster.file().clone();
         file.nodes.iter_mut().for_each(|node| node.cores = Some(cores));
         Ok(file)

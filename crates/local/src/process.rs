@@ -37,13 +37,6 @@ impl Process {
         command.args(["start", "--until-stdin-closes", "--node", name]);
         command.arg("--cluster").arg(cluster_file).arg("--dir").arg(&dir);
         command.env_remove("MERIDIAN_SECRETS");
-        if let Ok(arms) = std::env::var("SY_ARMS") {
-            let (region, number) = name.split_once('-').expect("it is a benchmark's node");
-            let region = ["east", "central", "west"].iter().position(|it| *it == region).unwrap_or(0);
-            let arms = Vec::from_iter(arms.split('/'));
-            let arm = arms[(region + number.parse::<usize>().unwrap_or(0)) % arms.len()];
-            command.env("SY_ARM", arm).envs(arm.split('+').filter_map(|it| it.split_once('=')));
-        }
         command.stdin(Stdio::piped()).stdout(Stdio::null()).process_group(0);
         Self { command, dir, log, child: None }
     }

@@ -63,14 +63,12 @@ impl Seat {
         let mut seats = BTreeMap::new();
         for (host, node) in cluster.nodes().iter().enumerate() {
             let cores = node.cores.map_or(usize::MAX, usize::from);
-            let turns = || (0..cores.div_ceil(std::env::var("SY_PER").map_or(2, |it| it.parse().unwrap())).max(1)).cycle();
+            let turns = || (0..cores.div_ceil(2).max(1)).cycle();
             let (mut stripes, mut kvs) = (turns().map(Self::Stripes), turns().map(Self::Kv));
             let seat = |peer| match peer {
                 _ if cores <= 1 => Some(Self::MAIN),
                 Peer::Gateway { .. } => Some(Self::MAIN),
                 Peer::Hub { .. } => Some(Self::Hub),
-                _ if std::env::var("SY_SEATS").is_ok_and(|it| it == "1") => Some(Self::Kv(0)),
-                Peer::Store { kind: StoreKind::Archive | StoreKind::Stream, .. } if std::env::var("SY_SEATS").is_ok() => Some(Self::Stripes(0)),
                 Peer::Stripe { .. } => stripes.next(),
                 Peer::Store { kind: StoreKind::Kv, .. } => kvs.next(),
                 // Its work is all done on other threads, and a search would wait three long rounds.
@@ -100,8 +98,6 @@ impl Seat {
             Self::Kv(_) => KV_ROUND,
             Self::Back => BACK_ROUND,
         };
-        let name = format!("SY_{}", &self.name()[..2]);
-        let round = std::env::var(name).map_or(round, |it| Duration::from_micros(it.parse().unwrap()));
         Pace::new(round).runtime()
     }
 

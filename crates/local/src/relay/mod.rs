@@ -144,7 +144,7 @@ struct Pump {
 impl Pump {
     fn run(mut self, stop: &AtomicBool) {
         let mut events = Events::with_capacity(256);
-        let mut pace = Pace::new(std::env::var("SY_re").map_or(ROUND, |it| Duration::from_micros(it.parse().unwrap())));
+        let mut pace = Pace::new(ROUND);
         while !stop.load(Ordering::SeqCst) {
             pace.before_waiting();
             self.wait(&mut events);

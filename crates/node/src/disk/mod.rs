@@ -8,7 +8,6 @@ mod catalog;
 mod directory;
 pub(crate) mod item;
 mod recovery;
-mod shared;
 mod tapes;
 #[cfg(test)]
 mod tests;
@@ -45,24 +44,11 @@ pub(crate) struct Disk {
     tapes: Arc<Tapes>,
     writes: Sender<(Vec<Change>, Option<SyncId>)>,
     writer: JoinHandle<()>,
-    owner: Option<u8>,
 }
 
 impl Disk {
     /// Blocks while it reads the folder. The writing thread `report`s each sync, and any damage.
     pub(crate) fn open(
-        dir: &Path,
-        space: &Arc<Space>,
-        metrics: DiskMetrics,
-        report: impl Fn(Result<SyncId, Failure>) + Send + 'static,
-    ) -> Result<(Self, Recovered), Failure> {
-        if std::env::var("SY_SHARE").is_ok() && !dir.ends_with("hub") {
-            return shared::open(dir, space, metrics, Box::new(report));
-        }
-        Self::open_own(dir, space, metrics, report)
-    }
-
-    fn open_own(
         dir: &Path,
         space: &Arc<Space>,
         metrics: DiskMetrics,
@@ -79,13 +65,10 @@ impl Disk {
                 halt(format!("cannot write to {}: {error}", dir.display()));
             }
         });
-        Ok((Self { tapes, writes, writer, owner: None }, found))
+        Ok((Self { tapes, writes, writer }, found))
     }
 
-    pub(crate) async fn write(&self, mut changes: Vec<Change>, mut sync: Option<SyncId>) {
-        if let Some(owner) = self.owner {
-            shared::tag(owner, &mut changes, &mut sync);
-        }
+    pub(crate) async fn write(&self, changes: Vec<Change>, sync: Option<SyncId>) {
         self.writes.send((changes, sync)).await.expect("the writer outlives its disk");
     }
 
@@ -107,15 +90,12 @@ fn write(
     metrics: &DiskMetrics,
     report: impl Fn(Result<SyncId, Failure>),
 ) -> std::io::Result<()> {
-    let linger = std::time::Duration::from_micros(std::env::var("SY_SHARE").map_or(0, |it| it.parse().unwrap()));
-    let first_is_shared = writer.is_shared();
     while let Some(first) = queue.blocking_recv() {
-        let (mut next, mut last_sync) = (Some(first), Vec::new());
-        if first_is_shared { std::thread::sleep(linger); }
+        let (mut next, mut last_sync) = (Some(first), None);
         writer.rescue_notes().unwrap_or_else(|failure| report(Err(failure)));
         while let Some((changes, sync)) = next {
             changes.into_iter().for_each(|change| writer.stage(change));
-            last_sync.extend(sync);
+            last_sync = last_sync.max(sync);
             next = (writer.staged_bytes() < BATCH_BYTES).then(|| queue.try_recv().ok()).flatten();
         }
         let started = Instant::now();

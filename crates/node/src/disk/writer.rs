@@ -95,10 +95,6 @@ impl Writer {
         }
     }
 
-    pub(super) fn is_shared(&self) -> bool {
- self.tapes.dir.path.ends_with("stripes")
-}
-
     pub(super) fn staged_bytes(&self) -> usize {
         self.staged.len()
     }
