@@ -4,9 +4,12 @@
 //! messages, and writes those that take its messages away. So a message wakes one thread at most,
 //! and no bulk work or crowd of clients is ever ahead of a hub. Seats follow from the cluster file
 //! alone, so a sender knows which of its messages can share a connection.
+//!
+//! A node has few seats, since a few busy threads cost less than many that are mostly asleep: the
+//! roles of one seat share its wake-ups and its packets.
 
-use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -28,7 +31,6 @@ const HUB_ROUND: Duration = Duration::from_micros(250);
 const FRONT_ROUND: Duration = Duration::from_micros(500);
 const KV_ROUND: Duration = Duration::from_millis(1);
 const STRIPE_ROUND: Duration = Duration::from_micros(1_500);
-const BACK_ROUND: Duration = Duration::from_millis(5);
 /// A gateway's own thread is full before this many others are, reading and writing for it.
 const MOST_SPARE_FRONTS: usize = 8;
 /// With more cores than this, the gateway's own thread accepts no connections, and so is spared
@@ -42,10 +44,10 @@ pub(crate) enum Seat {
     /// Client connections. The first also has the gateway; and on a node of one core, every role.
     Front(usize),
     Hub,
+    /// The first also has the archives and streams, which only hand out jobs there.
     Stripes(usize),
+    /// The first also has the indexes, likewise; and on a crowded node of two cores, the stripes' roles too.
     Kv(usize),
-    /// The stores that no transaction or search waits for.
-    Back,
 }
 
 impl Default for Seat {
@@ -63,21 +65,39 @@ impl Seat {
         let mut seats = BTreeMap::new();
         for (host, node) in cluster.nodes().iter().enumerate() {
             let cores = node.cores.map_or(usize::MAX, usize::from);
-            let turns = || (0..cores.div_ceil(2).max(1)).cycle();
-            let (mut stripes, mut kvs) = (turns().map(Self::Stripes), turns().map(Self::Kv));
-            let seat = |peer| match peer {
-                _ if cores <= 1 => Some(Self::MAIN),
-                Peer::Gateway { .. } => Some(Self::MAIN),
-                Peer::Hub { .. } => Some(Self::Hub),
-                Peer::Stripe { .. } => stripes.next(),
-                Peer::Store { kind: StoreKind::Kv, .. } => kvs.next(),
-                // Its work is all done on other threads, and a search would wait three long rounds.
-                Peer::Store { kind: StoreKind::Index, .. } => Some(Self::Kv(0)),
-                Peer::Store { .. } => Some(Self::Back),
-            };
-            seats.extend(cluster.hosted_by(host).zip(cluster.hosted_by(host).filter_map(seat)));
+            seats.extend(Self::share_out(&Vec::from_iter(cluster.hosted_by(host)), cores));
         }
         seats
+    }
+
+    /// For the roles of one node. Each kind of work that it does gets an equal part of its cores.
+    fn share_out(roles: &[Peer], cores: usize) -> impl Iterator<Item = (Peer, Self)> {
+        let kind = |peer: &Peer| match peer {
+            Peer::Gateway { .. } => "gateway",
+            Peer::Hub { .. } => "hub",
+            Peer::Stripe { .. } => "stripes",
+            Peer::Store { kind: StoreKind::Kv, .. } => "key-value stores",
+            Peer::Store { .. } => "other stores",
+        };
+        let kinds = roles.iter().map(kind).collect::<BTreeSet<_>>().len();
+        let (mut stripes, mut kvs) = (0, 0);
+        let next = move |seated: &mut usize| {
+            *seated += 1;
+            (*seated - 1) % cores.div_ceil(kinds)
+        };
+        roles.iter().map(move |&peer| {
+            let seat = match peer {
+                _ if cores <= 1 => Self::MAIN,
+                Peer::Gateway { .. } => Self::MAIN,
+                Peer::Hub { .. } => Self::Hub,
+                _ if cores == 2 && kinds > 2 => Self::Kv(0),
+                Peer::Stripe { .. } => Self::Stripes(next(&mut stripes)),
+                Peer::Store { kind: StoreKind::Kv, .. } => Self::Kv(next(&mut kvs)),
+                Peer::Store { kind: StoreKind::Index, .. } => Self::Kv(0),
+                Peer::Store { .. } => Self::Stripes(0),
+            };
+            (peer, seat)
+        })
     }
 
     /// Those besides the main one. They sleep until they are given connections.
@@ -96,7 +116,6 @@ impl Seat {
             Self::Hub => HUB_ROUND,
             Self::Stripes(_) => STRIPE_ROUND,
             Self::Kv(_) => KV_ROUND,
-            Self::Back => BACK_ROUND,
         };
         Pace::new(round).runtime()
     }
@@ -107,7 +126,6 @@ impl Seat {
             Self::Hub => "hub".to_owned(),
             Self::Stripes(number) => format!("stripes-{number}"),
             Self::Kv(number) => format!("kv-{number}"),
-            Self::Back => "back".to_owned(),
         }
     }
 }
@@ -191,5 +209,28 @@ pub fn give_way() {
     const NICENESS: i32 = 5;
     if cfg!(target_os = "linux") {
         let _ = rustix::process::nice(NICENESS);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use meridian_model::{Lane, Region, Shard, Stripe};
+
+    use super::*;
+
+    #[test]
+    fn a_kind_of_role_has_its_part_of_the_cores_and_no_more_threads() {
+        let region = Region(0);
+        let store = |kind, shard| Peer::Store { region, kind, shard: Shard(shard), copy: 0 };
+        let kvs = [0, 1, 2, 3].map(|shard| store(StoreKind::Kv, shard));
+        let stripes =
+            [0, 1, 2].map(|nth| Peer::Stripe { region, stripe: Stripe(nth), lane: Lane(0) });
+        let others = [Peer::Gateway { region, number: 0 }, store(StoreKind::Stream, 0)];
+        let worker = [&kvs[..], &stripes, &others].concat();
+        let threads = |roles, cores| {
+            Seat::share_out(roles, cores).map(|(_, seat)| seat).collect::<BTreeSet<_>>().len()
+        };
+        assert_eq!([1, 2, 4, 8, usize::MAX].map(|cores| threads(&worker, cores)), [1, 2, 3, 5, 8]);
+        assert_eq!([1, 2, 4, 8].map(|cores| threads(&kvs, cores)), [1, 2, 4, 4]);
     }
 }
