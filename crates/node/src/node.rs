@@ -124,7 +124,7 @@ impl Node {
             tracing::info!(node, version, %api, %peer, most_clients = queues.clients, "this node serves clients");
             tokio::spawn(chronicle::keep(Arc::clone(&admin)));
             tokio::spawn(Arc::clone(&admin.transport).listen(peers));
-            serve_clients(&admin, clients, console, cores, queues)?;
+            serve_clients(&admin, clients, console, queues)?;
             tokio::select! {
                 _ = terminate.recv() => {}
                 _ = interrupt.recv() => {}
@@ -204,16 +204,16 @@ fn serve_clients(
     admin: &Arc<Admin>,
     listener: TcpListener,
     console: Router,
-    cores: usize,
     queues: Queues,
 ) -> Result<()> {
-    let (listener, routes) = (listener.into_std()?, routes(admin, console, cores, queues));
-    let most = queues.clients / Seat::acceptors(cores).len();
+    let (listener, routes) = (listener.into_std()?, routes(admin, console, queues));
+    let acceptors = admin.transport.threads.acceptors();
+    let most = queues.clients / acceptors.len();
     let gate = match admin.transport.keyring.clone() {
         Some(keyring) => Gate::secured(keyring, handshakes()?),
         None => Gate::plain(&admin.cluster.nodes()[admin.index].api),
     };
-    for seat in Seat::acceptors(cores) {
+    for &seat in acceptors {
         let runtime = admin.transport.threads.runtime(seat);
         let _inside = runtime.enter();
         let listener = TcpListener::from_std(listener.try_clone()?)?;
@@ -222,12 +222,12 @@ fn serve_clients(
     Ok(())
 }
 
-fn routes(admin: &Arc<Admin>, console: Router, cores: usize, queues: Queues) -> Router {
+fn routes(admin: &Arc<Admin>, console: Router, queues: Queues) -> Router {
     let mut inboxes = admin.transport.inboxes.iter();
     let Some((_, gateway)) = inboxes.find(|(peer, _)| matches!(peer, Peer::Gateway { .. })) else {
         return admin.routes();
     };
-    let (calls, balancer) = (admin.metrics.calls.clone(), admin.transport.threads.balance(cores));
+    let (calls, balancer) = (admin.metrics.calls.clone(), admin.transport.threads.balance());
     let service = Desk { gateway: Arc::clone(gateway), calls, balancer };
     let api = meridian_front::router(Arc::clone(&admin.cluster), service, queues.calls);
     admin.routes().merge(api).merge(console)

@@ -33,9 +33,9 @@ const KV_ROUND: Duration = Duration::from_millis(1);
 const STRIPE_ROUND: Duration = Duration::from_micros(1_500);
 /// A gateway's own thread is full before this many others are, reading and writing for it.
 const MOST_SPARE_FRONTS: usize = 8;
-/// With more cores than this, the gateway's own thread accepts no connections, and so is spared
+/// With more others than this, the gateway's own thread accepts no connections, and so is spared
 /// HTTP and gRPC. With fewer, the wake-ups would cost more than that gives.
-const FEW_CORES: usize = 4;
+const FEW_SPARE_FRONTS: usize = 2;
 /// How often the load on a gateway's own thread is looked at.
 const BALANCE_EVERY: Duration = Duration::from_millis(100);
 
@@ -72,14 +72,7 @@ impl Seat {
 
     /// For the roles of one node. Each kind of work that it does gets an equal part of its cores.
     fn share_out(roles: &[Peer], cores: usize) -> impl Iterator<Item = (Peer, Self)> {
-        let kind = |peer: &Peer| match peer {
-            Peer::Gateway { .. } => "gateway",
-            Peer::Hub { .. } => "hub",
-            Peer::Stripe { .. } => "stripes",
-            Peer::Store { kind: StoreKind::Kv, .. } => "key-value stores",
-            Peer::Store { .. } => "other stores",
-        };
-        let kinds = roles.iter().map(kind).collect::<BTreeSet<_>>().len();
+        let kinds = kinds_of_work(roles);
         let (mut stripes, mut kvs) = (0, 0);
         let next = move |seated: &mut usize| {
             *seated += 1;
@@ -98,16 +91,6 @@ impl Seat {
             };
             (peer, seat)
         })
-    }
-
-    /// Those besides the main one. They sleep until they are given connections.
-    fn spare_fronts(cores: usize) -> impl Iterator<Item = Self> {
-        (1..=(cores / 2).min(MOST_SPARE_FRONTS)).map(Self::Front)
-    }
-
-    /// The fronts that accept clients' connections.
-    pub(crate) fn acceptors(cores: usize) -> Vec<Self> {
-        if cores > FEW_CORES { Self::spare_fronts(cores).collect() } else { vec![Self::MAIN] }
     }
 
     pub(crate) fn runtime(self) -> io::Result<Runtime> {
@@ -130,11 +113,24 @@ impl Seat {
     }
 }
 
+fn kinds_of_work(roles: &[Peer]) -> usize {
+    let kind = |peer: &Peer| match peer {
+        Peer::Gateway { .. } => "gateway",
+        Peer::Hub { .. } => "hub",
+        Peer::Stripe { .. } => "stripes",
+        Peer::Store { kind: StoreKind::Kv, .. } => "key-value stores",
+        Peer::Store { .. } => "other stores",
+    };
+    roles.iter().map(kind).collect::<BTreeSet<_>>().len().max(1)
+}
+
 /// The threads of one node. They last as long as the process.
 pub(crate) struct Threads {
     /// Every role in the cluster, with its node. Each message is looked up here.
     seats: HashMap<Peer, (usize, Seat)>,
     running: BTreeMap<Seat, Handle>,
+    /// The fronts besides the main one. They sleep until they are given connections.
+    spare_fronts: Vec<Seat>,
 }
 
 impl Threads {
@@ -142,8 +138,10 @@ impl Threads {
     pub(crate) fn start(cluster: &Cluster, host: usize, cores: usize) -> io::Result<Self> {
         let seats = Seat::plan(cluster);
         let mut running = BTreeMap::from([(Seat::MAIN, Handle::current())]);
-        let roles = cluster.hosted_by(host).map(|peer| seats[&peer]);
-        for seat in roles.chain(Seat::spare_fronts(cores)) {
+        let roles = Vec::from_iter(cluster.hosted_by(host));
+        let spares = cores.div_ceil(kinds_of_work(&roles)).min(cores / 2).min(MOST_SPARE_FRONTS);
+        let spare_fronts = Vec::from_iter((1..=spares).map(Seat::Front));
+        for &seat in roles.iter().map(|peer| &seats[peer]).chain(&spare_fronts) {
             if let Entry::Vacant(vacant) = running.entry(seat) {
                 let runtime = seat.runtime()?;
                 vacant.insert(runtime.handle().clone());
@@ -151,7 +149,7 @@ impl Threads {
             }
         }
         let locate = |(peer, seat)| Some((peer, (cluster.host(peer)?, seat)));
-        Ok(Self { seats: seats.into_iter().filter_map(locate).collect(), running })
+        Ok(Self { seats: seats.into_iter().filter_map(locate).collect(), running, spare_fronts })
     }
 
     /// Of any role in the cluster.
@@ -169,10 +167,15 @@ impl Threads {
         &self.running[&seat]
     }
 
+    /// The fronts that accept clients' connections.
+    pub(crate) fn acceptors(&self) -> &[Seat] {
+        if self.spare_fronts.len() > FEW_SPARE_FRONTS { &self.spare_fronts } else { &[Seat::MAIN] }
+    }
+
     /// Starts to share a gateway's sessions among the fronts, if there are several.
-    pub(crate) fn balance(&self, cores: usize) -> Option<Arc<Balancer>> {
+    pub(crate) fn balance(&self) -> Option<Arc<Balancer>> {
         let main = self.runtime(Seat::MAIN);
-        let spares = Seat::spare_fronts(cores).map(|seat| self.runtime(seat).clone());
+        let spares = self.spare_fronts.iter().map(|seat| self.runtime(*seat).clone());
         let balancer = Arc::new(Balancer::new(main.clone(), spares)?);
         main.spawn(report_load(Arc::clone(&balancer)));
         Some(balancer)
