@@ -184,16 +184,23 @@ fn heavy_writes_are_taken_at_a_fixed_rate_and_never_get_light_ones_refused() {
 }
 
 #[test]
-fn a_lone_write_is_batched_at_once_and_a_stream_of_them_just_after_each_beat() {
-    let mut leader = Leader::elected();
-    let start = leader.now.next_beat(Duration::from_secs(1));
-    let is_batched = |millis: &u64| {
-        let taken = leader.log.group.taken();
-        leader.write(Ack::Global, 10);
-        leader.log.tick(start + Duration::from_millis(*millis), &mut leader.disk, &mut Vec::new());
-        leader.log.group.taken() > taken
+fn the_first_write_is_batched_at_once_and_the_rest_after_each_beat_or_if_sparse_every_other() {
+    let batched_at = |ack, every_ms| {
+        let mut leader = Leader::elected();
+        let start = leader.now.next_beat(Duration::from_secs(1));
+        let is_batched = |millis: &u64| {
+            let (taken, now) = (leader.log.group.taken(), start + Duration::from_millis(*millis));
+            if millis.is_multiple_of(every_ms) {
+                leader.write(ack, 10);
+            }
+            leader.log.tick(now, &mut leader.disk, &mut Vec::new());
+            leader.log.group.taken() > taken
+        };
+        Vec::from_iter((8..30).filter(is_batched))
     };
-    assert_eq!(Vec::from_iter((6..30).filter(is_batched)), [6, 13, 23]);
+    assert_eq!(batched_at(Ack::Global, 1), [8, 13, 23]);
+    assert_eq!(batched_at(Ack::Global, 4), [8, 23]);
+    assert_eq!(batched_at(Ack::Regional, 4), [8, 13, 23]);
 }
 
 #[test]

@@ -20,6 +20,7 @@ use meridian_model::{
 use meridian_protocol::planted::Bug;
 use meridian_protocol::records::{self, Batch, Length, LoggedUpdate, Run, Update};
 use meridian_protocol::status::IdsStatus;
+use meridian_protocol::timing::BEAT;
 use meridian_protocol::{Denial, Effect, Paces, Receipt, Ticket, TimeCheck};
 use meridian_replication::{
     DiskQueue, Group, Memory, Refusals, Reservation, Reservations, Sessions,
@@ -34,6 +35,9 @@ use crate::pacer::{self, Pacer};
 
 /// Gateways send their writes on the beat. A batch is made this long after it, when they have come.
 const AFTER_BEAT: Duration = Duration::from_millis(3);
+/// Fewer writes than this wait one more beat, unless one wants a regional ack.
+/// However small, a batch costs two dozen messages and eighteen syncs, with its block.
+const SPARSE_WRITES: usize = 4;
 /// Sessions are forgotten by log time. So while they are crowded, it is kept going with no writes.
 const IDLE_PACE: Duration = Duration::from_secs(5);
 /// How often a leader asks its witnesses for the time.
@@ -473,7 +477,10 @@ impl StripeLog {
     fn next_batch(&self) -> Instant {
         match &self.lead {
             _ if !self.group.has_room(UNCOMMITTED_BATCHES) => Instant::NEVER,
-            Some(lead) if !lead.queue.is_empty() => self.beat_after(lead.batched_at),
+            Some(lead) if !lead.queue.is_empty() => {
+                let is_sparse = lead.queue.len() < SPARSE_WRITES && !self.acks.awaits_seal();
+                self.beat_after(lead.batched_at + BEAT * u32::from(is_sparse))
+            }
             Some(lead) if lead.is_probing => lead.batched_at,
             // A resend may want a regional ack for a write that is being held back.
             Some(lead) if self.acks.awaits_seal() && !lead.was_urgent => {
@@ -504,9 +511,13 @@ impl StripeLog {
         let updates = lead.queue.drain(..count).collect();
         lead.was_urgent = self.acks.awaits_seal();
         self.group.propose(Batch { time: lead.time, updates }.pack(lead.measured, lead.was_urgent));
-        // The followers have no use for it until it is folded, so the news can go with the next.
+        // The followers have no use for it until it is folded, and the next batch will tell them.
         let can_wait = self.has_slack && !lead.was_urgent;
-        self.group.put_off_news(if can_wait { self.beat_after(now) } else { now });
+        self.group.put_off_news(if can_wait {
+            now.next_beat_at(BEAT, AFTER_BEAT) + BEAT
+        } else {
+            now
+        });
     }
 }
 

@@ -342,7 +342,7 @@ impl Group {
         }
     }
 
-    /// Tells nobody what it holds before then, when that may share a packet with its next record.
+    /// Tells nobody what it holds before then. A leader's next record says what is committed too.
     pub fn put_off_news(&mut self, until: Instant) {
         self.silent_until = Some(until);
     }
