@@ -371,6 +371,7 @@ components:
       properties:
         writes: {type: array, minItems: 1, maxItems: 1000, items: {$ref: "#/components/schemas/PlainWrite"}}
         ack: {$ref: "#/components/schemas/Ack"}
+        id: {type: "null", description: The call has none. Each write has its own.}
     PlainWrite:
       type: object
       required: [entity, set]
