@@ -223,6 +223,19 @@ fn only_those_who_cannot_wait_are_refused_and_never_a_resend() {
 }
 
 #[test]
+fn those_who_find_the_line_overflowing_are_told_to_come_back_one_after_another() {
+    let mut regions = Regions::with_line(&Vec::from_iter(1..=30));
+    assert_eq!(regions.released(), [1]);
+    let hints =
+        Vec::from_iter((11..111).map(|nth| match regions.knock(3 * nth, Duration::from_secs(1)) {
+            Some(Cue::Full(hint)) => hint,
+            other => panic!("{other:?}"),
+        }));
+    assert!(hints[..20].is_sorted_by(|a, b| a < b), "{hints:?}");
+    assert_eq!(hints[99], Duration::from_secs(10));
+}
+
+#[test]
 fn conflicts_with_plain_writes_are_reported_but_make_nobody_wait() {
     let mut regions = Regions::cold();
     regions.fight_over("container/2", 0);

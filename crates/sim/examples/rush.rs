@@ -8,6 +8,9 @@ use meridian_sim::{Figures, Manner, Mishap, Rush, rush};
 
 fn main() {
     let usual = Rush::default();
+    // The patience of `peak.toml`, and the 20 ms that a loaded cluster adds to each turn.
+    let (deadline, think) = (Duration::from_secs(5), Duration::from_millis(20));
+    let peak = Rush { deadline, think, length: 3 * usual.length, ..usual };
     let storms = [
         ("the library", usual),
         ("jittered backoff", Rush { manner: Manner::Backoff, ..usual }),
@@ -18,6 +21,7 @@ fn main() {
         ("thinking for 50 ms", Rush { think: Duration::from_millis(50), ..usual }),
         ("thinking for 300 ms", Rush { think: Duration::from_millis(300), ..usual }),
         ("5 s of patience", Rush { deadline: Duration::from_secs(5), ..usual }),
+        ("as at the peak", peak),
         ("spread evenly", Rush { zipf: 0.0, ..usual }),
         ("five times the rate", Rush { per_s: 10_000.0, length: usual.length / 2, ..usual }),
         ("moving every 5 s", Rush { moves_every: Duration::from_secs(5), ..usual }),

@@ -280,7 +280,11 @@ impl Dispatcher {
                 (Manner::Stubborn, _) => {}
                 _ => {
                     let jitter = 1.0 + self.dice.fraction() / 4.0;
-                    self.sim.sleep(hint.mul_f64(jitter) * (1 << refusals.min(4))).await;
+                    let wait = hint.mul_f64(jitter) * (1 << refusals.min(4));
+                    if self.sim.now() + wait >= self.deadline {
+                        return None;
+                    }
+                    self.sim.sleep(wait).await;
                 }
             }
         }

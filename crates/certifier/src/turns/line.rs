@@ -20,9 +20,8 @@ use super::Cues;
 
 /// A line may be as long as its callers' patience, so a burst or a fixed crowd is served in order.
 /// But once it has overflowed, length commits no more and makes everyone late. It is then kept this
-/// short, until it has refused nobody for a while.
+/// short, until all whom it refused are due back.
 const SHORT_WAIT: Duration = Duration::from_millis(800);
-const SWAMPED_FOR: Duration = Duration::from_secs(1);
 /// Bounds the places, and also each of the door's two queues.
 const MOST_PLACES: usize = 128;
 /// What a turn is taken to last until one has been timed.
@@ -38,6 +37,7 @@ const LAPSES: u8 = 2;
 /// The longest that a newcomer waits at the door, or is expected in the log after it.
 const DOOR_LIMIT: Duration = Duration::from_millis(300);
 const LEAST_HINT: Duration = Duration::from_millis(150);
+const LONGEST_HINT: Duration = Duration::from_secs(10);
 
 /// Of one line's places and its door.
 #[expect(clippy::disallowed_methods, reason = "it only goes into the sum of a node's memory")]
@@ -93,7 +93,8 @@ pub(super) struct Line {
     door: VecDeque<Newcomer>,
     /// When each newcomer was let through that has no verdict yet.
     entering: VecDeque<Instant>,
-    swamped_until: Instant,
+    /// When the last caller who found it overflowing was told to come back.
+    booked_until: Instant,
 }
 
 impl Line {
@@ -109,7 +110,7 @@ impl Line {
             pace: FIRST_PACE,
             door: VecDeque::new(),
             entering: VecDeque::new(),
-            swamped_until: Instant::ZERO,
+            booked_until: Instant::ZERO,
         }
     }
 
@@ -229,26 +230,35 @@ impl Line {
     /// The hint for a newcomer whose turn would come too late.
     fn refusal(&mut self, now: Instant, patience: Duration) -> Option<Duration> {
         let (ahead, short) = (self.ahead(), SHORT_WAIT.max(4 * self.pace));
-        let patience = if now < self.swamped_until { patience.min(short) } else { patience };
+        let patience = if now < self.booked_until { patience.min(short) } else { patience };
         // Its own rejection and its own commit take a turn's time each.
         let needed = self.pace * (ahead as u32 + 2);
         if ahead == 0 || (ahead < MOST_PLACES && needed <= patience) {
             return None;
         }
-        if needed > short {
-            self.swamped_until = now + SWAMPED_FOR;
+        if needed <= short {
+            return Some((needed / 2).max(LEAST_HINT));
         }
-        Some((needed / 2).max(LEAST_HINT))
+        // Each is told to come back after those refused before it. Were they all to try again soon,
+        // the turns would go to callers who are late already.
+        let after_others = self.booked_until.max(now + needed / 2) + self.pace * self.rivals();
+        self.booked_until = after_others.min(now + LONGEST_HINT);
+        Some(self.booked_until - now)
     }
 
     /// How many would be served before a newcomer. The other regions in the line are taken to be
     /// letting in as many as this one, which it cannot see yet.
     fn ahead(&self) -> usize {
+        self.places.len() + self.rivals() as usize * (self.door.len() + self.entering.len())
+    }
+
+    /// How many regions are in the line, counting this one.
+    fn rivals(&self) -> u32 {
         let mut rivals: Vec<Region> = self.places.iter().map(|place| place.origin).collect();
         rivals.push(self.home);
         rivals.sort_unstable();
         rivals.dedup();
-        self.places.len() + rivals.len() * (self.door.len() + self.entering.len())
+        rivals.len() as u32
     }
 
     /// The turn, if it is this region's and its attempt has yet to come.
