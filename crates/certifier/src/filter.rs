@@ -54,8 +54,7 @@ impl WriteFilter {
     }
 
     /// `false` only if no plain write to the entity lies after that position.
-    pub(crate) fn may_be_written(&self, stripe: Stripe, entity: &str, after: Position) -> bool {
-        let key = KeyHash::of(entity.as_bytes());
+    pub(crate) fn may_be_written(&self, stripe: Stripe, key: KeyHash, after: Position) -> bool {
         let has_later = |generation: &Generation| {
             generation.through > after && generation.last_writes.get(&key) > Some(&after)
         };
@@ -99,7 +98,7 @@ mod tests {
     }
 
     fn asks(filter: &WriteFilter, shipment: u64, after: u64) -> bool {
-        filter.may_be_written(STRIPE, &key(shipment), Position(after))
+        filter.may_be_written(STRIPE, KeyHash::of(key(shipment).as_bytes()), Position(after))
     }
 
     #[test]
@@ -115,7 +114,7 @@ mod tests {
         let mut filter = WriteFilter::new(2);
         filter.take_in(&fold(10, [7, 8].into_iter(), false));
         assert!(asks(&filter, 9, 10) && !asks(&filter, 9, 11));
-        assert!(!filter.may_be_written(Stripe(0), &key(9), Position(0)));
+        assert!(!filter.may_be_written(Stripe(0), KeyHash::of(key(9).as_bytes()), Position(0)));
     }
 
     #[test]

@@ -10,6 +10,7 @@ use bytes::Bytes;
 use meridian_log::{Case, Closings};
 use meridian_model::api::Stamp;
 use meridian_model::{Field, FieldRef, Outcome, Position, Value, Write};
+use meridian_protocol::needs::{Need, Needs};
 use meridian_protocol::planted::Bug;
 use meridian_protocol::records::{self, Closing, Motion, Proposal, Ruling, Verdict};
 use meridian_protocol::status::IdsStatus;
@@ -21,7 +22,7 @@ use crate::evaluate::{Inputs, Obstacle};
 use crate::outcomes::Outcomes;
 use crate::overtaken::Overtaken;
 use crate::recent::Recent;
-use crate::trial::{Need, Needs, Trial};
+use crate::trial::Trial;
 
 /// The cases that are decoded together. They fit in a core's nearest cache.
 const PREFETCHED: usize = 16;

@@ -18,7 +18,7 @@ use meridian_model::{
     LogTime, Outcome, Position, Read, Region, RequestId, Selection, Target, Test, Transaction,
     Value, Write, codec,
 };
-use meridian_protocol::records::{Caller, Evidence, Layout, Motion, Proposal, Verdict};
+use meridian_protocol::records::{Caller, Evidence, Layout, Motion, Proposal, Proposals, Verdict};
 use meridian_protocol::{Denial, Ticket};
 
 struct Bench {
@@ -101,7 +101,8 @@ impl Bench {
                 update.clone().filter(|update| self.cluster.stripe_of(&update.entity) == stripe);
             screen.advance(mine.map(|update| (position, update)).into_iter());
         }
-        let proposals = vec![(Region(0), position, proposals.into_iter().collect())];
+        let proposals =
+            vec![(Region(0), position, Proposals::pack(proposals, self.cluster.attributes()))];
         let docket = Docket { layout: self.layout.clone(), proposals, ..Docket::default() };
         let horizon = self.window.horizon_for(&self.layout);
         self.window.advance(self.fold, &self.layout, horizon);

@@ -86,7 +86,8 @@ impl Regions {
             motion: Motion::Transact { transaction, evidence: seen },
         };
         self.head += 1;
-        self.rule(vec![(Region((who % 3) as u8), self.head, [proposal].into_iter().collect())]);
+        let proposals = Proposals::pack([proposal], self.cluster.attributes());
+        self.rule(vec![(Region((who % 3) as u8), self.head, proposals)]);
     }
 
     fn wait(&mut self, ms: u64) {

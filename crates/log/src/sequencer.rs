@@ -6,8 +6,10 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use meridian_model::{BlockId, Index, Instant, LogTime, Origin, Peer, Region, Stripe, codec, cost};
-use meridian_protocol::records::{self, Block, Closing, Growth, Length, Proposal};
+use meridian_model::{
+    Attributes, BlockId, Index, Instant, LogTime, Origin, Peer, Region, Stripe, codec, cost,
+};
+use meridian_protocol::records::{self, Block, Closing, Growth, Length, Proposal, Proposals};
 use meridian_protocol::{Denial, Effect, Message, Report, SendTo, Submission, Ticket};
 use meridian_replication::{DiskQueue, Group};
 use serde::{Deserialize, Serialize};
@@ -81,6 +83,7 @@ struct StripeNews {
 pub struct Sequencer {
     pub group: Group,
     region: Region,
+    attributes: Attributes,
     applied: Index,
     sum: Sum,
     stripes: Vec<StripeNews>,
@@ -88,10 +91,11 @@ pub struct Sequencer {
 }
 
 impl Sequencer {
-    pub fn new(group: Group, region: Region, stripes: usize) -> Self {
+    pub fn new(group: Group, region: Region, stripes: usize, attributes: Attributes) -> Self {
         let mut sequencer = Self {
             group,
             region,
+            attributes,
             applied: Index::ZERO,
             sum: Sum { lengths: vec![Length::default(); stripes], ..Sum::default() },
             stripes: vec![StripeNews::default(); stripes],
@@ -258,7 +262,7 @@ impl Sequencer {
         {
             (count, budget) = (count + 1, budget + u64::from(proposal.budget));
         }
-        let proposals = lead.queue.drain(..count).collect();
+        let proposals = Proposals::pack(lead.queue.drain(..count), &self.attributes);
         lead.sealed += count as u64;
         lead.queue_bytes = lead.queue.iter().map(|proposal| proposal.budget as usize).sum();
         lead.time = lead.time.advanced(now - lead.sealed_at);

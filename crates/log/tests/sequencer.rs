@@ -47,7 +47,8 @@ impl Leader {
             shelf: Arc::new(NoShelf),
             identity: Default::default(),
         };
-        let sequencer = Sequencer::new(Group::open(config, &empty, Instant::ZERO), Region(0), 1);
+        let group = Group::open(config, &empty, Instant::ZERO);
+        let sequencer = Sequencer::new(group, Region(0), 1, Default::default());
         let (disk, now, tickets, read) = Default::default();
         let mut leader = Self { sequencer, disk, now, tickets, read };
         leader.sequencer.group.order(Order::Found(Boot(1)), &mut leader.disk);

@@ -8,6 +8,7 @@ pub mod disk;
 mod fitness;
 pub mod hop;
 mod message;
+pub mod needs;
 mod paces;
 pub mod planted;
 pub mod rebuild;

@@ -12,7 +12,7 @@ use bytes::Bytes;
 use meridian_model::api::Stamp;
 use meridian_model::codec::Raw;
 use meridian_model::{
-    Attributes, BatchNumber, BlockId, Changes, Conflict, Edit, Entry, Field, Fingerprint,
+    Attributes, BatchNumber, BlockId, Bucket, Changes, Conflict, Edit, Entry, Field, Fingerprint,
     FoldNumber, Key, KeyHash, LogTime, Origin, Outcome, Position, Region, RequestId, Stripe,
     StripeOffset, Transaction, Value, Write, codec, cost, limits,
 };
@@ -20,6 +20,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use zstd::bulk::{Compressor, Decompressor};
 
+use crate::needs::Needs;
 use crate::turns::Bid;
 use crate::{Denial, Ticket};
 
@@ -156,27 +157,46 @@ pub struct Block {
 /// A block's proposals, end to end.
 ///
 /// Decoded, each takes five times the memory, in ten pieces. A judge keeps a block for a round trip,
-/// by when those would have left the processor's cache: it is quicker to decode them again.
+/// by when those would have left the processor's cache. So each is decoded only as it is judged.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Proposals {
     pub count: u64,
     packed: Bytes,
+    /// So that a judge can tell, without decoding them, that it need ask no screen.
+    pub plain_reads: Vec<PlainRead>,
+}
+
+/// Some proposal depends on an entity, where a plain write after this position could have changed it.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct PlainRead {
+    pub bucket: Bucket,
+    pub key: KeyHash,
+    pub after: Position,
 }
 
 impl Proposals {
+    pub fn pack(proposals: impl IntoIterator<Item = Proposal>, attributes: &Attributes) -> Self {
+        let (mut count, mut packed, mut plain_reads) = (0, Vec::new(), Vec::new());
+        for proposal in proposals {
+            count += 1;
+            codec::encode_into(&proposal, &mut packed);
+            let Motion::Transact { transaction, evidence } = &proposal.motion else { continue };
+            Needs::of(transaction, evidence.as_ref()).for_each_plain(
+                attributes,
+                |_, entity, _, after| {
+                    let (bucket, key) = (Bucket::of(entity), KeyHash::of(entity.as_bytes()));
+                    plain_reads.push(PlainRead { bucket, key, after });
+                },
+            );
+        }
+        Self { count, packed: packed.into(), plain_reads }
+    }
+
     /// # Panics
     /// As [`read`] does.
     pub fn iter(&self) -> impl Iterator<Item = Proposal> + Clone {
         let mut rest = &self.packed[..];
         (0..self.count).map(move |_| codec::take(&mut rest).expect("a leader packed them"))
-    }
-}
-
-impl FromIterator<Proposal> for Proposals {
-    fn from_iter<I: IntoIterator<Item = Proposal>>(proposals: I) -> Self {
-        let mut packed = Vec::new();
-        let count = proposals.into_iter().map(|it| codec::encode_into(&it, &mut packed)).count();
-        Self { count: count as u64, packed: packed.into() }
     }
 }
 

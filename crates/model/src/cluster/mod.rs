@@ -117,7 +117,11 @@ impl Cluster {
     }
 
     pub fn stripe_of(&self, key: &str) -> Stripe {
-        Stripe(Bucket::of(key).part(self.file.stripes))
+        self.stripe_of_bucket(Bucket::of(key))
+    }
+
+    pub fn stripe_of_bucket(&self, bucket: Bucket) -> Stripe {
+        Stripe(bucket.part(self.file.stripes))
     }
 
     pub fn shard_of(&self, kind: StoreKind, key: &str) -> Shard {

@@ -32,7 +32,8 @@ impl Logs {
             let sources = block_sources(cluster, home, lane, region);
             Mirror::new(tape, Publisher::metered(blocks, home), sources)
         };
-        let sequencer = Sequencer::new(sequencers, home, cluster.stripes().len());
+        let sequencer =
+            Sequencer::new(sequencers, home, cluster.stripes().len(), cluster.attributes().clone());
         Self {
             publisher: Publisher::metered(TapeId::Blocks(sequencer.origin()), home),
             sequencer,
