@@ -32,7 +32,9 @@ impl Screen {
     /// Takes in all of this stripe's plain writes in the next fold.
     pub fn advance(&mut self, writes: impl Iterator<Item = (Position, Write)>) {
         self.fold += 1;
-        writes.for_each(|(position, write)| self.recent.remember(position, write));
+        let writes = Vec::from_iter(writes);
+        writes.iter().for_each(|(_, write)| self.recent.prefetch(&write.entity));
+        writes.into_iter().for_each(|(position, write)| self.recent.remember(position, write));
     }
 
     /// Whether a write at `position` could come next.

@@ -23,6 +23,9 @@ use crate::{Pace, StoreError};
 pub const KEY_BYTES: usize = u16::MAX as usize;
 pub const RESERVED: u8 = 0xff;
 
+/// A key of the usual length needs no allocation.
+pub type KeyBuf = smallvec::SmallVec<[u8; 40]>;
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Row {
     pub key: Slice,
@@ -90,6 +93,9 @@ pub trait Engine: Send + Sync {
 
     /// The greatest key that is saved, which may have been deleted.
     fn last_saved_key(&self) -> Option<Slice>;
+
+    /// A hint that `keys` are about to be written.
+    fn prefetch(&self, _keys: &mut dyn Iterator<Item = KeyBuf>) {}
 
     /// Readers see it at once. `version` is no earlier than any that the key has had.
     fn put_version(&self, key: &[u8], version: Position, value: &[u8]);

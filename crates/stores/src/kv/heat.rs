@@ -34,6 +34,10 @@ impl Heat {
         Self { slots: vec![Slot::default(); (bytes / size_of::<Slot>()).max(1)], seed }
     }
 
+    pub(super) fn prefetch(&mut self, entity: &str) {
+        std::hint::black_box(self.slot(entity).0.tag);
+    }
+
     /// Counts a write of so many `bytes`, and says whether it should be an image.
     pub(super) fn wants_image(&mut self, entity: &str, position: Position, bytes: usize) -> bool {
         let writes = u16::try_from(1 + bytes / BYTES_PER_WRITE).unwrap_or(u16::MAX);

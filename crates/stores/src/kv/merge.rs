@@ -7,6 +7,7 @@ use std::ops::Range;
 use meridian_model::Position;
 use meridian_model::codec::DecodeError;
 use meridian_model::query::CellRef;
+use smallvec::SmallVec;
 
 use super::Few;
 use super::columns::{COLUMNS, Columns};
@@ -43,8 +44,8 @@ impl Settled {
 pub(super) struct Merge {
     settled: Settled,
     /// Each one's version, and where it has been copied to in `cells`.
-    winners: Vec<(Position, Range<usize>)>,
-    cells: Vec<u8>,
+    winners: Few<(Position, Range<usize>)>,
+    cells: SmallVec<[u8; 512]>,
     buffer: Vec<u8>,
     /// What its rows have cost, for a [`Gauge`](crate::Gauge).
     pub(super) work: usize,
@@ -55,12 +56,11 @@ pub(super) struct Merge {
 }
 
 impl Merge {
-    /// With room for a usual entity.
     pub(super) fn new() -> Self {
         Self {
             settled: Settled::new(),
-            winners: Vec::with_capacity(16),
-            cells: Vec::with_capacity(512),
+            winners: Few::new(),
+            cells: SmallVec::new(),
             buffer: Vec::new(),
             work: 0,
             split: None,

@@ -83,6 +83,10 @@ impl Schema for Kv {
 
     fn apply(&self, batch: &FeedBatch, _: Horizon) -> Result<(), StoreError> {
         let mut writer = self.writer.lock().expect("no holder panics");
+        // Each write misses the processor's cache twice. In a tight loop those waits overlap.
+        let entities = batch.entries.iter().flat_map(|it| &it.writes).map(|it| it.entity.as_str());
+        entities.clone().for_each(|entity| writer.heat.prefetch(entity));
+        self.engine.prefetch(&mut entities.map(row::key));
         for entry in &batch.entries {
             for write in &entry.writes {
                 self.write(&mut writer, entry.position, write)?;

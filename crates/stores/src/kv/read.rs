@@ -164,8 +164,10 @@ impl Kv {
             return Box::new(std::iter::empty());
         }
         let start = row::key(filter.entity.as_ref().unwrap_or(&filter.prefix));
-        let end =
-            filter.entity.as_ref().map_or_else(|| prefix_end(&start), |it| row::key_after(it));
+        let end = filter
+            .entity
+            .as_ref()
+            .map_or_else(|| prefix_end(&start).into(), |it| row::key_after(it));
         // No key lies between one that is too long and its first bytes.
         let after = after.map(|key| &key[..key.ceil_char_boundary(limits::KEY_BYTES)]);
         let resume = after.map(if includes_after { row::key } else { row::key_after });

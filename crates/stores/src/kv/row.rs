@@ -20,6 +20,7 @@ use meridian_model::{Key, Position, ValueRef};
 
 use super::columns::COLUMNS;
 use super::split::SplitId;
+use crate::engine::KeyBuf;
 use crate::varint;
 
 const ENTITY: u8 = 0;
@@ -38,13 +39,17 @@ pub(super) fn write_key(entity: &str, into: &mut Vec<u8>) {
     into.extend_from_slice(entity.as_bytes());
 }
 
-pub(super) fn key(entity: &str) -> Vec<u8> {
-    [&[ENTITY], entity.as_bytes()].concat()
+pub(super) fn key(entity: &str) -> KeyBuf {
+    let mut key = KeyBuf::from_slice(&[ENTITY]);
+    key.extend_from_slice(entity.as_bytes());
+    key
 }
 
 /// The first key after an entity's.
-pub(super) fn key_after(entity: &str) -> Vec<u8> {
-    [&[ENTITY], entity.as_bytes(), &[0]].concat()
+pub(super) fn key_after(entity: &str) -> KeyBuf {
+    let mut key = key(entity);
+    key.push(0);
+    key
 }
 
 pub(super) fn column_key(number: u8) -> [u8; 2] {

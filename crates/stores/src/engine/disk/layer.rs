@@ -17,13 +17,14 @@ use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::sync::{Arc, Mutex, OnceLock};
 
 use meridian_model::Position;
+use smallvec::SmallVec;
 
 use super::arena::{Arena, words};
 use super::block::{Builder, Change};
 use super::merged::{Blocks, Streams};
 use super::{Flow, Search, lock};
 use crate::StoreError;
-use crate::engine::Slice;
+use crate::engine::{KeyBuf, Slice};
 
 const HEADER_WORDS: usize = 3;
 const PREFIX_WORDS: usize = 3;
@@ -149,6 +150,13 @@ impl Layer {
 
     fn hash(&self, key: &[u8]) -> u32 {
         self.hasher.hash_one(key) as u32
+    }
+
+    pub(super) fn prefetch(&self, keys: impl Iterator<Item = KeyBuf>) {
+        let Heads(slots) = self.heads();
+        let places: SmallVec<[usize; 64]> =
+            keys.map(|key| self.hash(&key) as usize & (slots.len() - 1)).collect();
+        std::hint::black_box(places.iter().fold(0, |sum, at| sum ^ slots[*at].load(Relaxed)));
     }
 
     /// For one thread at a time.

@@ -34,7 +34,7 @@ use std::time::Duration;
 use arc_swap::{ArcSwap, Guard};
 use meridian_model::Position;
 
-use super::{Engine, Limits, RESERVED, Row, Rows, Slice, Sweeper, Visit};
+use super::{Engine, KeyBuf, Limits, RESERVED, Row, Rows, Slice, Sweeper, Visit};
 use crate::volume::{FileSystem, Haste, Volume};
 use crate::{Pace, StoreError, Tuning};
 use block::Change;
@@ -262,6 +262,10 @@ impl Engine for DiskEngine {
     fn last_saved_key(&self) -> Option<Slice> {
         let shape = self.shared.shape();
         shape.runs.values().filter_map(Run::last_key).max().map(Slice::from)
+    }
+
+    fn prefetch(&self, keys: &mut dyn Iterator<Item = KeyBuf>) {
+        self.shared.shape().active.prefetch(keys);
     }
 
     fn put_version(&self, key: &[u8], version: Position, value: &[u8]) {
