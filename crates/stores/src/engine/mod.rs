@@ -24,7 +24,7 @@ pub const KEY_BYTES: usize = u16::MAX as usize;
 pub const RESERVED: u8 = 0xff;
 
 /// A key of the usual length needs no allocation.
-pub type KeyBuf = smallvec::SmallVec<[u8; 40]>;
+pub type KeyBuf = smallvec::SmallVec<[u8; 32]>;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Row {
