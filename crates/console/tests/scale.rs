@@ -129,6 +129,8 @@ fn status(cluster: &Cluster, index: usize, count: u64) -> NodeStatus {
             })
         }
         Peer::Gateway { .. } => Status::Gateway(GatewayStatus {
+            admitting: 0,
+            queue: Default::default(),
             health,
             head: mark.position,
             waiting,

@@ -104,6 +104,10 @@ impl Admission {
         }
     }
 
+    pub(crate) fn waiting(&self) -> usize {
+        self.lines.iter().map(|line| line.waiting.len()).sum()
+    }
+
     pub(crate) fn cancel(&mut self, class: Class, flow: &Flow, task: TaskId) {
         self.lines[class as usize].waiting.remove(flow, task);
     }

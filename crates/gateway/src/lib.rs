@@ -163,6 +163,8 @@ pub struct Gateway {
     /// When the last message came, from anyone.
     heard: Instant,
     next_heartbeat: Instant,
+    /// Of the last two heartbeats.
+    lateness: [Duration; 2],
     next_sweep: Instant,
 }
 
@@ -193,6 +195,7 @@ impl Gateway {
             timings: Vec::new(),
             heard: now,
             next_heartbeat: now,
+            lateness: Default::default(),
             next_sweep: now,
             cluster,
         }
@@ -452,8 +455,8 @@ impl Gateway {
 
     fn tick(&mut self, now: Instant, effects: &mut Vec<Effect>) {
         if now >= self.next_heartbeat {
-            // The gateway's own thread is a stage too, and what a timer waited for it is its queue.
-            let queue = self.view.queue().saturating_add(now - self.next_heartbeat);
+            self.lateness = [self.lateness[1], now - self.next_heartbeat];
+            let queue = self.queue();
             self.admission.renew(now, queue, self.view.head());
             self.heavy.renew(now, queue);
             self.next_heartbeat = now.next_beat(HEARTBEAT);
@@ -480,6 +483,12 @@ impl Gateway {
         let usher = |Leader { lane, .. }| Peer::Hub { region: self.me.region(), lane };
         self.turns.flush(self.view.leader(None).map(usher), effects);
         effects.append(&mut self.timings);
+    }
+
+    /// The gateway's own thread is a stage too. A full one makes every heartbeat wait, and a stall
+    /// only one.
+    fn queue(&self) -> Duration {
+        self.view.queue().saturating_add(self.lateness[0].min(self.lateness[1]))
     }
 
     fn sweep(&mut self, now: Instant) {
@@ -528,7 +537,17 @@ impl Role for Gateway {
         let (health, head) = (self.view.health(), self.view.head());
         let (waiting, queued) = (self.tasks.len() as u64, self.heavy.queued() as u64);
         let (undecided, hedges) = (self.undecided(now), self.queries.hedges.count);
-        Status::Gateway(GatewayStatus { health, head, waiting, queued, undecided, hedges })
+        let (queue, admitting) = (self.queue(), self.admission.waiting() as u64);
+        Status::Gateway(GatewayStatus {
+            health,
+            head,
+            waiting,
+            queued,
+            admitting,
+            queue,
+            undecided,
+            hedges,
+        })
     }
 }
 

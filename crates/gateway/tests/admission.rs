@@ -151,3 +151,17 @@ fn those_who_come_back_when_they_were_told_to_are_served() {
     rig.pass(500);
     assert_eq!((rig.sent.len(), rig.hints.len()), (60, 0));
 }
+
+#[test]
+fn a_thread_that_stalls_is_not_taken_for_one_that_is_full() {
+    let mut rig = Rig::with_queue(Duration::ZERO);
+    rig.pass(50);
+    for _ in 0..50 {
+        rig.now = rig.now + 10 * STEP;
+        for _ in 0..20 {
+            (0..10).for_each(|session| rig.write(session, "bulk"));
+            rig.pass(10);
+        }
+    }
+    assert_eq!((rig.sent.len(), rig.hints.len()), (10_000, 0));
+}

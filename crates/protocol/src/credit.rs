@@ -26,7 +26,8 @@ pub const TRANSACTIONS: Duration = Duration::from_millis(800);
 const DRAIN: Duration = Duration::from_millis(500);
 /// Use is averaged over this long, so that a hiccup is soon made up.
 const AVERAGE: Duration = Duration::from_millis(800);
-/// What a sender may use on top of its average, as a share of that: the least, and the most.
+/// What a sender may use on top of its average, as a share of that: the least, and the most unless
+/// its credit is [open](Credit::open).
 const HEADROOM: (f64, f64) = (0.02, 0.4);
 /// Each heartbeat with no queue past the window. One with such a queue halves it.
 const HEADROOM_GROWTH: f64 = 1.1;
@@ -44,7 +45,6 @@ pub struct Credit {
     per_s: f64,
     used_per_s: f64,
     headroom: f64,
-    /// The most that it can save up.
     most_headroom: f64,
     /// What could be spent at that time. It is negative after an overdraft.
     balance: (Instant, f64),
@@ -76,8 +76,7 @@ impl Credit {
     }
 
     /// Acts once a heartbeat, however often it is called. `least_per_s` is given whatever the queue.
-    /// While there is
-    /// room it is given on top, so that a small sender soon grows.
+    /// While there is room it is given on top, so that a small sender soon grows.
     pub fn renew(&mut self, now: Instant, queue: Duration, least_per_s: f64) {
         let (renewed, spent) = self.spent;
         if now < renewed.next_beat(HEARTBEAT) {
@@ -98,10 +97,11 @@ impl Credit {
         (self.balance, self.spent) = ((now, balance), (now, 0.0));
     }
 
-    /// Moves a sender that wants more, while there is no room, a step towards its fair share.
+    /// Moves a sender that wants more, while there is no room, a step up towards its fair share. Those
+    /// that have more give way only as the queue makes them, since nobody else may want it.
     pub fn level(&mut self, queue: Duration, fair_per_s: f64) {
         if queue > self.window {
-            self.used_per_s += (fair_per_s - self.used_per_s) * LEVELLING;
+            self.used_per_s += (fair_per_s - self.used_per_s).max(0.0) * LEVELLING;
         }
     }
 

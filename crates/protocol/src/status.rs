@@ -158,10 +158,14 @@ pub struct GatewayStatus {
     pub head: Position,
     /// Calls in progress.
     pub waiting: u64,
-    /// The gets that it has sent to a second copy because the first was late, since it started.
-    pub hedges: u64,
     /// Of those, the heavy writes and transactions that wait for others.
     pub queued: u64,
+    /// And the light calls that wait for credit.
+    pub admitting: u64,
+    /// What its [credit](crate::credit) goes by.
+    pub queue: Duration,
+    /// The gets that it has sent to a second copy because the first was late, since it started.
+    pub hedges: u64,
     pub undecided: Vec<Undecided>,
 }
 

@@ -65,6 +65,9 @@ impl Gauges {
                     "Heavy writes and transactions that wait for others",
                     gateway.queued,
                 );
+                set("credit_queued", "Calls that wait for credit", gateway.admitting);
+                let help = "The queue that a gateway's credit goes by";
+                self.set("queue_seconds", help, &role, gateway.queue.as_secs_f64());
             }
             Status::Store(store) => {
                 set("waiting", waiting, store.waiting);
