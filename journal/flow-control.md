@@ -40,6 +40,24 @@ Over that burst's 20 s the stores were 96% busy, each region had a third, and co
 
 **What else failed.** An import is one long queue, and left credit at its floor when the load began: now a sender that uses next to nothing
 is unlimited as soon as the queue has gone. With only a fixed addition for small senders, a region that came late to a flood had 20% where its share
-was 45%; moving each gateway towards an equal share gave it 37% over the first 15 s.
+was 45%; raising each gateway towards an equal share gave it 31% over the first 15 s. Lowering the others too gave 37%, but would drain a lone busy gateway
+at every hiccup. A gateway whose thread stalled for a third of the time refused 87% of a light load, until only lateness that lasts two heartbeats counted.
+On shared cores, a lower priority for the stripes' threads and a window of 8 ms both refused or delayed more, and spared transactions nothing.
+
+**On processes.** [`tools/overload.py`](../tools/overload.py) on a quiet 32-core machine, with nine nodes sharing five cores. Each line is one run; the floor is 40 / 40 / 80 ms.
+Capacity is soft there: batches grow as the cores fill, so the tail passes its limit at about half the rate of updates that can be taken.
+
+| run | updates | cold transactions, p99 in ms |
+|---|---|---|
+| from idle to scale 0.04, and three pauses of 1 s | none refused | none refused, and normal within 2 s |
+| from 0.035, updates alone to 0.10 for 12 s | all acked, a third in each region | 96 / 110 / 138 |
+| from 0.042 to 0.12, with the old admission | 16,459 refused, and west's p99 3.6 s | 219 / 171 / 239 |
+| the same, with an early form of credit | none refused | 305 / 305 / 233 |
+| every rate tripled from 0.042, with that form | 0.10 of 0.126 acked | 490 / 385 / 520; commits rose from 1,600 a second to 4,500 |
+
+On 33 machines the whole peak, at which the old admission collapsed, had 99.9% of its updates acked; other savings of CPU came between those runs.
+
+**Weak.** A transaction crosses a dozen threads, so on shared cores it is 100 ms late when the queue is only 3 ms. Credit then keeps the cluster from collapsing, but does not
+hold the tail. The median hides one region whose hubs are full; their work is nearly all transactions, so slowing its writes would only starve it.
 
 **The pacer stays.** It bounds how fast the certifier's window fills, which no queue shows.
