@@ -174,7 +174,8 @@ fn start(
     }
     let queues = allowance.queues();
     let transport = Transport::new(Arc::clone(cluster), index, keyring, threads, queues, &metrics);
-    let clock = Clock::start();
+    let region = cluster.region_named(&cluster.nodes()[index].region);
+    let clock = Clock::start(cluster, region.expect("the cluster file has been checked"));
     for (&me, inbox) in &transport.inboxes {
         let host = Host {
             cluster: Arc::clone(cluster),

@@ -11,8 +11,9 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use meridian_model::{Cluster, Instant, Peer};
+use meridian_model::{Cluster, Instant, Peer, Region};
 use meridian_protocol::disk::Identity;
+use meridian_protocol::timing::BEAT;
 use meridian_protocol::{Boot, Effect, Input, Role};
 use meridian_stores::StoreError;
 use rustix::time::{ClockId, clock_gettime};
@@ -77,11 +78,13 @@ trait Tenant: Send + Sized + 'static {
 pub(crate) struct Clock(tokio::time::Instant);
 
 impl Clock {
-    /// Its zero is a whole second of the wall clock, so that all nodes beat together, as nearly as
-    /// their clocks agree. Nothing else is taken from that clock.
-    pub(crate) fn start() -> Self {
-        let past_the_second = clock_gettime(ClockId::Realtime).tv_nsec;
-        Self(tokio::time::Instant::now() - Duration::from_nanos(past_the_second as u64))
+    /// Its phase is the wall clock's, so that a region's nodes beat together, as nearly as their
+    /// clocks agree. Nothing else is taken from that clock. The regions take turns within a beat:
+    /// where they share a disk, a hub's sync would else queue behind those of every stripe at once.
+    pub(crate) fn start(cluster: &Cluster, region: Region) -> Self {
+        let past_the_second = Duration::from_nanos(clock_gettime(ClockId::Realtime).tv_nsec as u64);
+        let lead = BEAT * region.index() as u32 / cluster.regions().len() as u32;
+        Self(tokio::time::Instant::now() - past_the_second - lead)
     }
 
     fn now(self) -> Instant {
