@@ -7,7 +7,7 @@
 //! A leader's heartbeats come in a steady stream however far away it is, so silence is timed alike
 //! at any distance. Whatever waits for an answer also allows for the measured round trip.
 
-use std::cmp::{Ordering, Reverse};
+use std::cmp::Ordering;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -315,9 +315,11 @@ impl Group {
     }
 
     /// Two that stand within a round trip of each other would both pass the pre-vote, and then
-    /// split the vote. So the one with the worse log, or else the later place, withdraws.
+    /// split the vote. So the one with the worse log, or else the later place, withdraws. So does
+    /// one that the other cannot hear.
     fn give_way(&mut self, now: Instant, rival: usize, request: &RaftMessage) {
-        if (LogEnd::of(request), Reverse(rival)) > (self.log_end(), Reverse(self.me)) {
+        let comes_first = rival < self.me || self.members[rival].round_trip.is_none();
+        if (LogEnd::of(request), comes_first) > (self.log_end(), false) {
             self.withdraw();
         }
         // The rival asks for votes only once it has synced its own, and may not need this one's.
