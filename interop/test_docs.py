@@ -59,7 +59,7 @@ def test_api(demo):
     calls = re.findall(
         r"^(/v1/\w+) +(.*(?:\n {10,}\".*)*)", "".join(examples("api.md", "text")), re.M
     )
-    assert len(calls) == 5
+    assert len(calls) == 6
     for path, body in calls:
         now = demo.client("east").read("slot/7", latest=True).position
         body = json.loads(body.replace("812", str(now)))
