@@ -43,6 +43,9 @@ pub(crate) const COPIES_BYTES: usize = 32 << 20;
 const FIRST_SCREENS: usize = 2;
 const FIRST_PATIENCE: Duration = Duration::from_millis(20);
 const LATER_PATIENCE: Duration = Duration::from_millis(100);
+/// Only so many of the oldest unanswered trials are asked again. Slow screens are usually busy ones,
+/// and rulings are made in order, so repeating every question would only put them further behind.
+const REPEATED_TRIALS: usize = 8;
 /// A costly question takes longer to answer, and to send again. It is given this much for each byte
 /// of its transactions' budgets.
 const PATIENCE_PER_BYTE: Duration = Duration::from_nanos(20);
@@ -161,8 +164,10 @@ impl Court {
         if self.is_busy {
             return Instant::ZERO;
         }
-        let waiting = self.trials.iter().filter(|pending| !pending.trial.unanswered().is_empty());
-        waiting.filter_map(|pending| pending.ask_again).fold(self.publisher.wake_at(), Instant::min)
+        let repeated = self.unanswered().take(REPEATED_TRIALS);
+        repeated
+            .filter_map(|at| self.trials[at].ask_again)
+            .fold(self.publisher.wake_at(), Instant::min)
     }
 
     pub(super) fn offered(&mut self, now: Instant, from: Peer, offers: &[Offer]) {
@@ -207,10 +212,13 @@ impl Court {
         self.tape.on_synced(sync);
     }
 
-    /// Lays out as many folds as there is room for.
-    pub(super) fn open_trials(&mut self, folds: &Group, blocks: &[Decided<'_>]) {
+    /// Lays out as many folds as there is room for, unless it has a copy to go on with.
+    pub(super) fn open_trials(&mut self, folds: &Group, blocks: &[Decided<'_>], lane: &LaneView) {
         let committed = FoldNumber::from(folds.decided().head());
         self.review_trials(folds, committed);
+        if self.next_copy(lane).is_some() {
+            return;
+        }
         // A tape that is behind the rulings may go on from other folds than those ruled on.
         while self.trials.len() < TRIALS && !self.is_far_behind() && committed >= self.head().fold {
             let fold = self.head().fold + self.trials.len() as u64 + 1;
@@ -244,6 +252,8 @@ impl Court {
     /// Adds one ruling to the tape, if one can be had.
     pub(super) fn next_ruling(
         &mut self,
+        folds: &Group,
+        blocks: &[Decided<'_>],
         lane: &LaneView,
         disk: &mut DiskQueue,
     ) -> Option<(FoldNumber, Ruling)> {
@@ -253,7 +263,7 @@ impl Court {
         } else if self.weight_this_tick >= TICK_WEIGHT {
             return None;
         }
-        let (ruling, record) = self.rule(disk).or_else(|| self.copy(lane))?;
+        let (ruling, record) = self.rule(disk).or_else(|| self.copy(folds, blocks, lane))?;
         self.weight_this_tick += ruling.layout.weight.saturating_sub(self.layout.weight);
         self.copies.pop_front();
         self.window.settle(ruling.horizon);
@@ -348,19 +358,39 @@ impl Court {
 
     /// A region announces a position only when it holds the data, so that it can serve that
     /// snapshot even if it is cut off the next moment.
-    fn copy(&mut self, lane: &LaneView) -> Option<(Ruling, Bytes)> {
-        let record = self.copies.front().filter(|_| self.copied_this_tick < COPIES)?.clone();
-        let layout: Layout = codec::decode_prefix(&record).expect("a ruling starts with a layout");
-        if !layout.runs.iter().all(|run| lane.holds(run.origin, &run.growth)) {
-            return None;
-        }
+    fn next_copy(&self, lane: &LaneView) -> Option<(&Bytes, Layout)> {
+        let record = self.copies.front()?;
+        let layout: Layout = codec::decode_prefix(record).expect("a ruling starts with a layout");
+        layout
+            .runs
+            .iter()
+            .all(|run| lane.holds(run.origin, &run.growth))
+            .then_some((record, layout))
+    }
+
+    fn copy(
+        &mut self,
+        folds: &Group,
+        blocks: &[Decided<'_>],
+        lane: &LaneView,
+    ) -> Option<(Ruling, Bytes)> {
+        let (record, layout) = self.next_copy(lane).filter(|_| self.copied_this_tick < COPIES)?;
+        let record = record.clone();
         self.copied_this_tick += 1;
         let ruling: Ruling = records::read(&record);
         let fold = self.head().fold.next();
         if self.trials.pop_front().is_none_or(|pending| !pending.is_committed) {
             self.trials.clear();
             self.window.extend(fold, &layout);
-            self.filter.skip_through(layout.through);
+            // It will soon be trying folds again. With a gap in its filter, it would ask every screen
+            // about each of them, and so stay behind.
+            let is_near = self.knows_head() && !self.is_far_behind();
+            let own = is_near.then(|| folds.decided().get(fold)).flatten();
+            let docket = own.and_then(|own| lay_out(&self.layout, &records::read(&own), blocks));
+            match docket.filter(|docket| docket.layout == layout) {
+                Some(docket) => self.filter.take_in(&docket),
+                None => self.filter.skip_through(layout.through),
+            }
         }
         self.take_in(fold, &ruling);
         Some((ruling, record))
@@ -394,11 +424,16 @@ impl Court {
         (self.layout, self.horizon) = (last.layout, last.horizon);
     }
 
+    /// The indices of the trials that wait for a screen.
+    fn unanswered(&self) -> impl Iterator<Item = usize> {
+        (0..self.trials.len()).filter(|at| !self.trials[*at].trial.unanswered().is_empty())
+    }
+
     fn ask_screens(&mut self, now: Instant, lane: &LaneView, effects: &mut Vec<Effect>) {
-        for at in 0..self.trials.len() {
+        for (nth, at) in Vec::from_iter(self.unanswered()).into_iter().enumerate() {
             let (screens, patience) = match self.trials[at].ask_again {
                 None => (FIRST_SCREENS, FIRST_PATIENCE),
-                Some(due) if due <= now => (usize::MAX, LATER_PATIENCE),
+                Some(due) if due <= now && nth < REPEATED_TRIALS => (usize::MAX, LATER_PATIENCE),
                 Some(_) => continue,
             };
             let needed = PATIENCE_PER_BYTE * self.trials[at].trial.budget();

@@ -302,13 +302,15 @@ impl Hub {
         self.merger.tick(now, &supplies, &mut self.disk, effects);
 
         let blocks: Vec<Decided<'_>> = self.logs.all().collect();
-        self.court.open_trials(&self.merger.group, &blocks);
-        while let Some((fold, ruling)) = self.court.next_ruling(&self.lane, &mut self.disk) {
+        self.court.open_trials(&self.merger.group, &blocks, &self.lane);
+        while let Some((fold, ruling)) =
+            self.court.next_ruling(&self.merger.group, &blocks, &self.lane, &mut self.disk)
+        {
             self.shares.learn(fold, &ruling);
             self.turns.learn(now, &ruling, self.court.judge());
             self.listeners.learn(ruling.verdicts);
         }
-        self.court.open_trials(&self.merger.group, &blocks);
+        self.court.open_trials(&self.merger.group, &blocks, &self.lane);
         self.court.tick(now, &self.merger.group, &self.lane, effects);
         self.shares.tick(now, self.court.rulings(), effects);
         // Before anything goes by the judge's block numbers, which may now be of a later epoch.
