@@ -32,8 +32,8 @@ describes the code as it was then. [ARCHITECTURE.md](../ARCHITECTURE.md) describ
 - [replaced-machines](replaced-machines.md): a machine that runs on beside its successor has no say.
 - [forked-logs](forked-logs.md): a region that goes on from backups keeps its fork at home.
 - [rebuilding-a-region](rebuilding-a-region.md): close its log, and start from a testament.
-- [metering-a-backlog](metering-a-backlog.md): a backlog crosses at 3.5 times its own speed. *Doing without feedback is superseded by the next.*
-- [a-backlog-pays](a-backlog-pays.md): the backlog, and not the other regions, waits for whatever is slow.
+- [metering-a-backlog](metering-a-backlog.md): a backlog crosses at 3.5 times its own speed. *Superseded by [flow-control](flow-control.md).*
+- [a-backlog-pays](a-backlog-pays.md): the backlog, and not the other regions, waits for whatever is slow. *Its throttles are superseded by [flow-control](flow-control.md).*
 - [stalling-machines](stalling-machines.md): going round a machine that stalls for milliseconds. *Its race and head start are superseded by holding-back.*
 - [leadership](leadership.md): one rule moves every leader, and timeouts follow measured round trips. *It supersedes merger's placement and "no relay".*
 - [overload](overload.md): refuse bulk updates first. *Superseded by flow-control.*

@@ -1,5 +1,7 @@
 # A backlog crosses at 3.5 times its own speed
 
+*Superseded by [credit](flow-control.md).*
+
 **The problem.** A region that rejoins after ten minutes must be merged within five, without the others'
 stores falling behind, since transactions read from them.
 
