@@ -3,7 +3,7 @@
 use meridian_model::{Epoch, Index, Instant, Peer};
 use meridian_protocol::{Boot, Effect, Flow, Likeness, Message};
 
-use crate::{DiskQueue, Follower, Links, Publisher, Source, Tape};
+use crate::{DiskQueue, Follower, Publisher, Source, Tape};
 
 pub struct Mirror {
     pub tape: Tape,
@@ -40,12 +40,6 @@ impl Mirror {
             }
             Flow::Follow { .. } | Flow::Unfollow => self.publisher.requested(now, from, &flow),
         }
-    }
-
-    /// Call it every heartbeat.
-    pub fn survey(&mut self, links: &Links) {
-        self.follower.survey(links);
-        self.publisher.survey(links);
     }
 
     /// The answer to a [`Message::Compare`].

@@ -11,7 +11,7 @@ use meridian_protocol::disk::TapeId;
 use meridian_protocol::timing::HEARTBEAT;
 use meridian_protocol::{Effect, Flow, Message, SendTo};
 
-use crate::{BACKLOG_RECORDS, Links, Replay};
+use crate::{BACKLOG_RECORDS, Replay};
 
 /// What may be on its way to one follower. Over 120 ms this carries 30 MB/s.
 const WINDOW_BYTES: usize = 4 << 20;
@@ -51,8 +51,6 @@ struct Cursor {
     in_flight_bytes: usize,
     /// How old the first of those was when the follower was last heard.
     queue: Duration,
-    /// Zero if nobody measures it.
-    round_trip: Duration,
     heard: Instant,
     spoke: Instant,
     /// The follower has said that it lacks something that was sent.
@@ -71,6 +69,14 @@ impl Cursor {
             return Instant::NEVER;
         }
         self.replay.as_ref().map_or(Instant::ZERO, Replay::opens_at).max(self.rests_until)
+    }
+
+    /// The queue at the disk of a follower that has received this far, as the time between the first
+    /// message there and the last. Neither the round trip nor a lone sync is any part of that.
+    fn unsynced(&self, after: Index) -> Duration {
+        let received = self.in_flight.iter().filter(|(last, ..)| *last <= after);
+        let mut sent = received.map(|(.., sent)| *sent);
+        sent.next().zip(sent.next_back()).map_or(Duration::ZERO, |(first, last)| last - first)
     }
 
     /// The next thing to send, if there is one.
@@ -141,13 +147,6 @@ impl Publisher {
         *self = Self { home: self.home, ..Self::new(tape) };
     }
 
-    /// Takes in how far away its followers are. Call it every heartbeat.
-    pub fn survey(&mut self, links: &Links) {
-        for (reader, cursor) in &mut self.cursors {
-            cursor.round_trip = links.round_trip(*reader).unwrap_or_default();
-        }
-    }
-
     /// Takes in a [`Flow::Follow`] or a [`Flow::Unfollow`].
     pub fn requested(&mut self, now: Instant, from: Peer, flow: &Flow) {
         match *flow {
@@ -167,7 +166,7 @@ impl Publisher {
                 cursor.queue = now - cursor.in_flight.front().map_or(now, |(.., sent)| *sent);
                 cursor.heard = now;
                 // A fold waits for such a disk twice: in the region of its block, and abroad.
-                let queue = 2 * cursor.queue.saturating_sub(cursor.round_trip);
+                let queue = 2 * cursor.unsynced(after);
                 cursor.replay.iter_mut().for_each(|replay| replay.renew(now, queue));
             }
             Flow::Unfollow => drop(self.cursors.remove(&from)),

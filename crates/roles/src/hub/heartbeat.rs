@@ -73,8 +73,7 @@ impl Hub {
         let mut inputs = self.shortfall.review(now, &self.logs.ready, links, &self.backlogs);
         inputs.missing = inputs.missing.max(self.regions_out_of_reach(now));
         self.merger.group.survey(links, inputs);
-        self.logs.mirrors.iter_mut().flatten().for_each(|mirror| mirror.survey(links));
-        self.logs.publisher.survey(links);
+        self.logs.mirrors.iter_mut().flatten().for_each(|mirror| mirror.follower.survey(links));
         self.court.survey(links);
 
         let to_voters = hubs(&self.cluster).filter_map(|hub| links.round_trip(hub));

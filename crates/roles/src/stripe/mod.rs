@@ -403,9 +403,8 @@ impl StripeReplica {
         let inputs = Inputs::from_groups([to_hubs.filter(|_| !is_starved)].into_iter());
         self.batches.log.group.survey(&self.links, inputs);
         for mirror in self.batches.mirrors.iter_mut().flatten().chain([&mut self.shares]) {
-            mirror.survey(&self.links);
+            mirror.follower.survey(&self.links);
         }
-        self.batches.publisher.survey(&self.links);
         self.probe.review(now, self.me, &self.batches.log);
         self.claim(now, effects);
         self.compare(now, effects);
