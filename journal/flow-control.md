@@ -61,3 +61,53 @@ On 33 machines the whole peak, at which the old admission collapsed, had 99.9% o
 hold the tail. The median hides one region whose hubs are full; their work is nearly all transactions, so slowing its writes would only starve it.
 
 **The pacer stays.** It bounds how fast the certifier's window fills, which no queue shows.
+
+## A backlog
+
+It used to [cross at 3.5 times its own speed](metering-a-backlog.md), however idle the machines, and [slow down under strain](a-backlog-pays.md).
+Now it has [credit](../crates/replication/src/replay.rs) in two places. It crosses by the queue at the far disk, and [is folded](../crates/log/src/backlog.rs) by the
+longest queue in the other regions' lanes, as far as a quorum in each is ready. The rejoined region gets what the others did with no limit but the link's window.
+The old clock is left only as a floor: a backlog goes a quarter faster than it was written, or on machines that always have a queue it would never end.
+
+In [the simulator](../crates/sim/src/rejoin.rs), after a cut of 30 s, with one seed. The p99 before it is 55 ms. The old figures are from the earlier entry.
+
+| meanwhile | merged in, old | new | the others' p99, old | new |
+|---|---|---|---|---|
+| nothing | 14 s | 5.6 | 54 ms | 58 |
+| two of east's machines stop for 4 s | 20 | 12 | 55 | 58 |
+| one hub never gets the backlog | 17 | 5.6 | 54 | 59 |
+| the stores have room for twice west's writes, so 30 s is the least | 59 | 42 | 75 | 77 |
+| so have the disks | 55 | 38 | 65 | 73 |
+
+**What failed.**
+
+- *Headroom that grows for as long as it is used* merged the first line in 3.8 s. But it multiplies the rate many times over before a queue can be heard of. It stops at 40% now.
+- *The same window for a disk as for a store* gave 99 ms in the last line. A fold waits for such a disk at home and again abroad, so its queue counts twice.
+- *A far disk's queue as the age of its oldest message, less the round trip* (6227565) took every slow sync for a queue. On a starved machine it held one backlog
+  near its floor for 25 s, and that run never finished. It is now the time between the first and the last message that wait there.
+- *Leaving the key hashes out of a cut-off region's blocks* was not built. They are 4 bytes a write, and without them every transaction
+  would ask a screen all through the merge, when the stripes are busiest.
+
+**On processes,** with the cuts shortened, and before that last change to the far disk's queue. One run each, side by side on a 32-core machine whose host
+was short of three cores on average, so the waits are poor evidence. No breach in either.
+
+| | merged | all current in | the others' cold p99, before and during |
+|---|---|---|---|
+| `cut.toml --scale 0.02 --data-scale 0.002`, cut for 265 s | 440,000 | 14 s, where 3.5 times takes 106 | 70 and 73 ms |
+| `cut-one-machine.toml`, cut for 62 s, with a window of 20 ms | 5.2 million | 25 s | 100 and 190 ms |
+
+**So a large merge on one machine is not shown to be faster than it was, or gentler.** Fifty million in 150 s is five times their own speed. Held to that speed on a
+quieter machine, the longest queue was mostly 10 to 30 ms, which is about where credit settles.
+
+**The disk stalls.** A block trace of 25 s of that merge had no request over 23 ms. A probe that syncs a block every millisecond, with a longest wait of 7 to 14 ms on a busy machine, had this beside each suspect, in three runs:
+
+| beside | its longest wait, ms |
+|---|---|
+| 128 MB written in synced pieces, as a store writes; or cut short in steps | 7 to 11 |
+| nine files of 16 MB deleted at once, as a log's are | 7 to 11 |
+| a file of 128 MB deleted at once | 12 to 26 |
+| **128 MB left to the kernel, and written back at once** | **45 to 55** |
+
+No thread of a node wrote more than 516 KB at a time, and each synced what it wrote. The runs that had stalls of 65 to 550 ms shared their disk with other work,
+so we take those for somebody else's write-back. That is not proven. What a merge does cause is a steady load. Nine nodes put 340 MB a second on their one disk, and
+seven syncs in ten or more also wrote an inode, since a log that cannot be trimmed has no old files to reuse. A block's replication then took 5 to 8 ms at the median.

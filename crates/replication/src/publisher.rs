@@ -138,7 +138,7 @@ impl Publisher {
 
     /// For a tape whose records start with their log time, and whose backlog must not swamp the
     /// regions other than `home`.
-    pub fn metered(tape: TapeId, home: Region) -> Self {
+    pub fn regional(tape: TapeId, home: Region) -> Self {
         Self { home: Some(home), ..Self::new(tape) }
     }
 
@@ -197,7 +197,7 @@ impl Publisher {
         }
     }
 
-    /// How far a metered tape is known to have been received in another region.
+    /// How far a regional tape is known to have been received in another region.
     pub fn crossed(&self) -> Index {
         self.crossed
     }

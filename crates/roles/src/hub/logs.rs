@@ -30,12 +30,12 @@ impl Logs {
             let blocks = TapeId::Blocks(Origin::first(region));
             let tape = Tape::open(blocks, disk, budget.tail_bytes);
             let sources = block_sources(cluster, home, lane, region);
-            Mirror::new(tape, Publisher::metered(blocks, home), sources)
+            Mirror::new(tape, Publisher::regional(blocks, home), sources)
         };
         let sequencer =
             Sequencer::new(sequencers, home, cluster.stripes().len(), cluster.attributes().clone());
         Self {
-            publisher: Publisher::metered(TapeId::Blocks(sequencer.origin()), home),
+            publisher: Publisher::regional(TapeId::Blocks(sequencer.origin()), home),
             sequencer,
             mirrors: cluster
                 .regions()

@@ -47,13 +47,13 @@ impl Batches {
         let mirror = |origin| {
             Mirror::new(
                 Tape::open(tape_of(origin), disk, budget.tail_bytes),
-                Publisher::metered(tape_of(origin), home),
+                Publisher::regional(tape_of(origin), home),
                 peers.iter().map(|peer| batch_source(*peer, home, origin)),
             )
         };
         group.await_sequencer();
         Self {
-            publisher: Publisher::metered(tape_of(home).in_epoch(group.epoch()), home),
+            publisher: Publisher::regional(tape_of(home).in_epoch(group.epoch()), home),
             unpacked: Unpacked::default(),
             had_crossed: [Index::ZERO; 2],
             log: StripeLog::new(group, witnesses, Paces::of(cluster)).in_cluster(cluster),
