@@ -61,7 +61,8 @@ describes the code as it was then. [ARCHITECTURE.md](../ARCHITECTURE.md) describ
 - [congestion-control](congestion-control.md): BBR stalls every long link once in ten seconds.
 - [transport-and-threads](transport-and-threads.md): a task for each role and link. *Beyond one core, superseded by seats-and-rounds.*
 - [wake-ups](wake-ups.md): half as many messages for each fold, block and batch. *Its paces were set again in the-tail.*
-- [seats-and-rounds](seats-and-rounds.md): a role keeps to one thread, and a busy thread works in rounds.
+- [seats-and-rounds](seats-and-rounds.md): a role keeps to one thread, and a busy thread works in rounds. *Its count of threads was set again in what-a-node-costs.*
+- [what-a-node-costs](what-a-node-costs.md): fewer, busier threads; and why a node still has a log for each replica, and the same allocator.
 - [gateway-threads](gateway-threads.md): a busy gateway spills its sessions to other threads, transactions last.
 - [the-tail](the-tail.md): what made the slowest transactions slow.
 - [what-a-verdict-waits-for](what-a-verdict-waits-for.md): each wait, its share of the tail, and its way round.

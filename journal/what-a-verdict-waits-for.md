@@ -44,4 +44,4 @@ Single runs of 14 or 15 s, with no faults.
 
 - The merger's leader is crossed twice by central's transactions, since its neighbours hear of a commit only from it. Other regions' voters could tell them.
 - A stripe replica takes its shares from one hub, so a stalling hub holds back a third of the key-value copies. It could follow two.
-- The quiet tail is now syncs and the wait for a core. One sync for all of a node's logs, and fewer messages for each fold, should cut both.
+- The quiet tail is now syncs and the wait for a core: see [what a node costs](what-a-node-costs.md).
