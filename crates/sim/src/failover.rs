@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use meridian_model::Peer;
 use meridian_model::api::Ack;
+use meridian_protocol::Order;
 use meridian_protocol::status::Status;
 
 use crate::load::Load;
@@ -26,10 +27,17 @@ pub enum Machine {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Upset {
+    Kill,
+    Pause(Duration),
+    /// It hands over every group that it leads.
+    Resign,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Outage {
     pub machine: Machine,
-    /// With `None` it is killed. Otherwise it is paused for this long.
-    pub pause: Option<Duration>,
+    pub upset: Upset,
     /// With no load, leaders are heard only at their heartbeats.
     pub is_busy: bool,
 }
@@ -65,9 +73,19 @@ pub(crate) async fn tell(sim: &Sim, outage: Outage, found: &RefCell<Aftermath>) 
         failing.for_each(|peer| lever(&mut sim.world(), peer));
     };
     let terms_before = terms(sim);
-    on_machine(if outage.pause.is_some() { World::pause } else { World::crash });
-    sim.sleep(outage.pause.unwrap_or(AFTERMATH)).await;
-    on_machine(if outage.pause.is_some() { World::resume } else { World::restart });
+    match outage.upset {
+        Upset::Kill => {
+            on_machine(World::crash);
+            sim.sleep(AFTERMATH).await;
+            on_machine(World::restart);
+        }
+        Upset::Pause(length) => {
+            on_machine(World::pause);
+            sim.sleep(length).await;
+            on_machine(World::resume);
+        }
+        Upset::Resign => on_machine(|world, peer| world.order(peer, Order::Resign)),
+    }
     sim.sleep(AFTERMATH).await;
     load.stop();
     sim.join(&tasks).await;

@@ -40,7 +40,7 @@ use std::sync::{Arc, Once};
 use std::time::Duration;
 
 use dice::Dice;
-pub use failover::{Aftermath, Machine, Outage};
+pub use failover::{Aftermath, Machine, Outage, Upset};
 pub use flood::Flood;
 pub use grey::Incident;
 pub use overload::{Hiccup, Overload, Service};
