@@ -146,7 +146,7 @@ impl Group {
 
     fn start(config: GroupConfig, store: Store, now: Instant) -> Self {
         let ballot = store.ballot;
-        let GroupConfig { members, me, boot, message_bytes, wide_area, .. } = config.clone();
+        let GroupConfig { tape, members, me, boot, message_bytes, wide_area, .. } = config.clone();
         let me = members.iter().position(|peer| *peer == me).expect("a replica is in its group");
         let settings = raft::Config {
             id: raft_id(me),
@@ -189,7 +189,7 @@ impl Group {
             wide_area,
             timer: Timer::new(boot, now),
             round_trip: Duration::ZERO,
-            punctuality: Punctuality::default(),
+            punctuality: Punctuality::new(tape),
             cramped: false,
             trailing: (0, now),
             invitation: None,
