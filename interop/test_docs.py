@@ -57,7 +57,7 @@ def test_the_readme_from_what_the_demo_prints(tmp_path):
 
 def test_api(demo):
     calls = re.findall(
-        r"^(/v1/\w+) +(.*(?:\n {10,}\".*)*)", "".join(examples("api.md", "text")), re.M
+        r"^(/v1/\w+) +(.*(?:\n {10,}[\"{].*)*)", "".join(examples("api.md", "text")), re.M
     )
     assert len(calls) == 6
     for path, body in calls:
