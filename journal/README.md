@@ -95,6 +95,7 @@ describes the code as it was then. [ARCHITECTURE.md](../ARCHITECTURE.md) describ
 - [a-flood-of-connections](a-flood-of-connections.md): handshakes have a thread of their own.
 - [relays](relays.md): latency and cuts, applied from outside the nodes.
 - [progress-on-processes](progress-on-processes.md): sick machines and far regions, against the clock.
+- [ci-time](ci-time.md): the checks run side by side, unless they go by the clock.
 - [benchmark](benchmark.md): where the obvious way to measure gives a wrong figure.
 - [checking-every-answer](checking-every-answer.md): the checker. *Holding the record in memory is superseded by the next.*
 - [checking-in-shares](checking-in-shares.md): checking in bounded memory, on many machines.

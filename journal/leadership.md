@@ -95,3 +95,4 @@ None of this has been timed on real machines.
 - "Reaches another region" is taken to mean that two hubs of each reach two of the other, and that each stripe has one link to its twin. One working link in all is not enough.
 - A region that cannot do without a slow link of its own, or a slow disk, goes on, but a call crosses those more than five times. It is allowed 20 such round trips, of up
   to 1 s, and 10 such syncs.
+- Of the last 6,000 seeds, one missed the bound: 750006443 as they were then dealt, a read and commit among some eighty broken links, with regions 2 s apart. We have not found why.
