@@ -1,12 +1,15 @@
 //! Starts calls as fast as the gateway's [`Credit`] allows, and has the rest wait.
 //!
-//! They wait here, where no transaction is behind them, and their sessions take turns. A call is
-//! refused only once it has waited too long, so a hiccup or a short burst refuses nothing.
+//! They wait here, where no transaction is behind them, and take turns: first by token, and within
+//! a token by session. A call is refused only once it has waited too long, so a hiccup or a short
+//! burst refuses nothing.
 
+use std::collections::BTreeMap;
+use std::ops::Bound;
 use std::time::Duration;
 
 use meridian_model::api::{Call, Error};
-use meridian_model::{Instant, Position, limits};
+use meridian_model::{Instant, Key, Position, limits};
 use meridian_protocol::credit::{self, Credit};
 use meridian_protocol::timing::HEARTBEAT;
 
@@ -21,7 +24,7 @@ const STANDING: Duration = Duration::from_secs(7);
 const GUARANTEED_SHARE: f64 = 0.1;
 const LEAST_PER_S: f64 = 10.0;
 const LONGEST_HINT: Duration = Duration::from_secs(10);
-/// One call may wait in each class for every so much of the gateway's memory for calls.
+/// One call of each token may wait in each class, for every so much of the gateway's memory for calls.
 const BYTES_PER_PLACE: usize = 8 << 10;
 
 /// In order of priority.
@@ -49,10 +52,17 @@ impl Class {
 struct Line {
     /// In calls.
     credit: Credit,
-    waiting: FairQueue<()>,
+    /// For each token's holder that has a call waiting.
+    waiting: BTreeMap<Option<Key>, Waiting>,
+    last_served: Option<Key>,
     /// When a call last found nobody waiting.
     was_empty: Instant,
-    /// When those that have been refused since then will all have been served, if they come back.
+}
+
+#[derive(Default)]
+struct Waiting {
+    calls: FairQueue<()>,
+    /// When those that have been refused meanwhile will all have been served, if they come back.
     booked_until: Instant,
 }
 
@@ -62,12 +72,38 @@ impl Line {
         PATIENCE.0 - (PATIENCE.0 - PATIENCE.1).mul_f64(stood)
     }
 
-    /// Each is told to come back after all who wait, and all who were refused before it.
-    fn refuse(&mut self, now: Instant) -> Error {
-        let each = Duration::from_secs_f64(1.0 / self.credit.per_s().max(LEAST_PER_S));
-        let drained = now + RETRY_HINT.max(each * self.waiting.len() as u32);
-        self.booked_until = (self.booked_until.max(drained) + each).min(now + LONGEST_HINT);
-        overloaded().retry_after(self.booked_until - now)
+    /// Each is told to come back after all of its token who wait, or were refused before it.
+    fn refuse(&mut self, now: Instant, holder: &Option<Key>) -> Error {
+        let share = self.credit.per_s().max(LEAST_PER_S) / self.waiting.len() as f64;
+        let Some(Waiting { calls, booked_until }) = self.waiting.get_mut(holder) else {
+            return overloaded();
+        };
+        let each = Duration::from_secs_f64(1.0 / share);
+        let drained = now + RETRY_HINT.max(each * calls.len() as u32);
+        *booked_until = (drained.max(*booked_until) + each).min(now + LONGEST_HINT);
+        overloaded().retry_after(*booked_until - now)
+    }
+
+    fn pop(&mut self) -> Option<TaskId> {
+        let later = self.waiting.range((Bound::Excluded(&self.last_served), Bound::Unbounded));
+        let holder = later.chain(&self.waiting).next()?.0.clone();
+        let (task, ()) = self.take(&holder, FairQueue::pop)??;
+        self.last_served = holder;
+        Some(task)
+    }
+
+    /// Takes from a holder's calls, and forgets the holder if none is left.
+    fn take<T>(
+        &mut self,
+        holder: &Option<Key>,
+        take: impl FnOnce(&mut FairQueue<()>) -> T,
+    ) -> Option<T> {
+        let calls = &mut self.waiting.get_mut(holder)?.calls;
+        let taken = take(calls);
+        if calls.is_empty() {
+            self.waiting.remove(holder);
+        }
+        Some(taken)
     }
 }
 
@@ -84,7 +120,7 @@ impl Admission {
     pub(crate) fn new(now: Instant, gateways: usize) -> Self {
         let line = |window| {
             let credit = Credit::open(window);
-            Line { credit, waiting: FairQueue::default(), was_empty: now, booked_until: now }
+            Line { credit, waiting: BTreeMap::new(), last_served: None, was_empty: now }
         };
         let lines = [credit::TRANSACTIONS, credit::READS, credit::WRITES].map(line);
         Self { lines, gateways, head: Position::ZERO }
@@ -105,15 +141,15 @@ impl Admission {
     }
 
     pub(crate) fn waiting(&self) -> usize {
-        self.lines.iter().map(|line| line.waiting.len()).sum()
+        self.lines.iter().flat_map(|line| line.waiting.values()).map(|it| it.calls.len()).sum()
     }
 
-    pub(crate) fn cancel(&mut self, class: Class, flow: &Flow, task: TaskId) {
-        self.lines[class as usize].waiting.remove(flow, task);
+    pub(crate) fn cancel(&mut self, class: Class, flow: &Flow, task: &Task) {
+        self.lines[class as usize].take(&task.holder, |calls| calls.remove(flow, task.id));
     }
 
-    pub(crate) fn refuse(&mut self, now: Instant, class: Class) -> Error {
-        self.lines[class as usize].refuse(now)
+    pub(crate) fn refuse(&mut self, now: Instant, class: Class, task: &Task) -> Error {
+        self.lines[class as usize].refuse(now, &task.holder)
     }
 
     pub(crate) fn wake_at(&self) -> Instant {
@@ -123,7 +159,7 @@ impl Admission {
 
     fn next(&mut self, now: Instant) -> Option<TaskId> {
         self.lines.iter_mut().filter(|line| line.credit.opens_at() <= now).find_map(|line| {
-            let (task, ()) = line.waiting.pop()?;
+            let task = line.pop()?;
             line.credit.spend(now, 1);
             Some(task)
         })
@@ -140,7 +176,7 @@ impl Gateway {
         let Some(class) = task.unpaid.take() else { return Ok(false) };
         let line = &mut self.admission.lines[class as usize];
         if line.waiting.is_empty() {
-            (line.was_empty, line.booked_until) = (now, now);
+            line.was_empty = now;
             if line.credit.opens_at() <= now {
                 line.credit.spend(now, 1);
                 return Ok(false);
@@ -150,10 +186,11 @@ impl Gateway {
         let flow = task.session.map(Flow::Session).or(client).unwrap_or(Flow::Alone(task.id));
         // Those that flood it cannot keep out one that has nothing waiting.
         let places = (self.most_task_bytes / BYTES_PER_PLACE).min(limits::QUEUED_CALLS);
-        if line.waiting.len() >= places && line.waiting.has(&flow) {
-            return Err(line.refuse(now));
+        let calls = &mut line.waiting.entry(task.holder.clone()).or_default().calls;
+        if calls.len() >= places && calls.has(&flow) {
+            return Err(line.refuse(now, &task.holder));
         }
-        line.waiting.push(flow.clone(), task.id, ());
+        calls.push(flow.clone(), task.id, ());
         self.abandon(task);
         task.stage = Stage::Admitting(class, flow);
         Ok(true)

@@ -345,7 +345,7 @@ impl Gateway {
             }
             Stage::Paused(pause) => self.turns.forget(pause.ticket),
             Stage::Waiting(_) => {}
-            Stage::Admitting(class, flow) => self.admission.cancel(*class, flow, task.id),
+            Stage::Admitting(class, flow) => self.admission.cancel(*class, flow, task),
             Stage::Queued(class, flow) => self.heavy.cancel(*class, flow, task.id),
             Stage::Asking(asking) => asking.tickets.iter().for_each(|t| self.queries.cancel(*t)),
         }

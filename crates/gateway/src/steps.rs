@@ -408,7 +408,7 @@ impl Gateway {
             (Stage::Waiting(_), _) => Err(unavailable(
                 "this region has not yet caught up with the request's bookmark or position",
             )),
-            (Stage::Admitting(class, _), _) => Err(self.admission.refuse(now, *class)),
+            (Stage::Admitting(class, _), _) => Err(self.admission.refuse(now, *class, task)),
             (Stage::Queued(..), _) => Err(overloaded()),
             (Stage::Paused(pause), _) => pause.cut_short(),
             (Stage::Asking(_), _) => Err(unavailable("no copy of the store answered in time")),

@@ -24,6 +24,8 @@ struct Rig {
     now: Instant,
     queue: Duration,
     calls: u64,
+    /// Of the token that the next calls come with.
+    holder: Option<Key>,
     /// The entities of the writes that it has sent.
     sent: Vec<Key>,
     proposals: usize,
@@ -36,8 +38,8 @@ impl Rig {
         let cluster = Cluster::new(ClusterFile::compact(ClusterId(1), &["east"], 1, 1)).unwrap();
         let me = Peer::Gateway { region: REGION, number: 0 };
         let gateway = Gateway::new(Arc::new(cluster), me, Boot(1), Instant::ZERO);
-        let (now, sent, hints) = Default::default();
-        let mut rig = Self { gateway, now, queue, calls: 0, sent, proposals: 0, hints };
+        let (now, holder, sent, hints) = Default::default();
+        let mut rig = Self { gateway, now, queue, calls: 0, holder, sent, proposals: 0, hints };
         rig.pass(200);
         rig
     }
@@ -45,7 +47,7 @@ impl Rig {
     fn call(&mut self, session: u64, call: Call) {
         self.calls += 1;
         let request = Request { call, bookmark: None, timeout: Duration::from_secs(5) };
-        let sender = Sender { holder: None, session: Some(session) };
+        let sender = Sender { holder: self.holder.clone(), session: Some(session) };
         self.gateway.call_as(self.now, CallId(self.calls), sender, request);
     }
 
@@ -135,6 +137,17 @@ fn a_session_that_floods_keeps_its_order_and_does_not_take_the_place_of_a_single
     rig.pass(500);
     assert_eq!(rig.sent[..4], ["0", "1", "single", "2"].map(Key::from));
     assert_eq!(rig.hints.len(), 99);
+}
+
+#[test]
+fn a_token_with_many_sessions_does_not_take_the_turns_of_a_token_with_one() {
+    let mut rig = Rig::with_queue(LONG_QUEUE);
+    rig.holder = Some("flood".into());
+    (0..1_000).for_each(|session| rig.write(session, "bulk"));
+    rig.holder = Some("depot".into());
+    (0..2).for_each(|_| rig.write(1_000, "innocent"));
+    rig.pass(600);
+    assert_eq!(rig.sent.iter().filter(|entity| **entity == "innocent").count(), 2);
 }
 
 #[test]
