@@ -60,6 +60,10 @@ impl Oracle {
             .any(|(home, stripe, _)| (home, stripe) == (region, self.cluster().stripe_of(entity)))
     }
 
+    pub(super) fn has_a_lost_rival(&self, tag: &Tag) -> bool {
+        self.rivals(tag).any(|rival| self.lost_writes.contains(rival))
+    }
+
     /// Whether a transaction may be told that its id is another's. The scan sees to the verdict
     /// itself, but may not have come to it.
     pub(super) fn may_have_a_rival(&self, tag: &Tag) -> bool {

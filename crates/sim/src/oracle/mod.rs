@@ -100,6 +100,8 @@ pub(crate) struct Oracle {
     /// for one that was lost with the region.
     regional_acks: Vec<Vec<Option<Tag>>>,
     destroyed: BTreeSet<Origin>,
+    /// Those that a stripe has committed after its log was closed, not having heard.
+    lost_writes: BTreeSet<Tag>,
     forks: Forks,
     saved: Saved,
 }
@@ -123,6 +125,7 @@ impl Oracle {
             acked: Position::ZERO,
             regional_acks: vec![Vec::new(); regions],
             destroyed: BTreeSet::new(),
+            lost_writes: BTreeSet::new(),
             forks: Forks::default(),
             saved: Saved::default(),
         }
@@ -198,6 +201,12 @@ impl Oracle {
             "not durable: {holder} calls {index} of {tape:?} committed, but only {holders:?} have synced it"
         );
         match reel {
+            (TapeId::Batches(_), _) if self.ledger.is_lost(reel, index) => {
+                let batch: Batch = self.ledger.get(reel, index).expect("it was just decided");
+                let tags =
+                    batch.updates.iter().map(|it| Tag::of_write(Some(&it.stamp), &it.changes));
+                self.lost_writes.extend(tags.flatten());
+            }
             _ if self.ledger.is_lost(reel, index) => {}
             (TapeId::Batches(origin), Some(stripe)) => self.batch_is_final(origin, stripe, index),
             (TapeId::Blocks(origin), _) => {
