@@ -159,6 +159,9 @@ impl Backlogs {
         let backlog = self.backlogs[region.index()].get_or_insert_with(Backlog::new);
         (backlog.ready, backlog.end) = (ready, end);
         backlog.replay.renew(now, queue);
+        if is_recent(now, level_at) {
+            backlog.replay.hurry();
+        }
     }
 }
 

@@ -131,11 +131,11 @@ fn it_is_folded_as_far_as_a_quorum_in_each_region_is_ready() {
 fn a_region_with_a_hiccup_waits_neither_for_a_straggler_nor_for_the_one_that_was_away() {
     let mut leader = Leader::after_cut(2, 100);
     leader.tell(0..1, |report| report.ready.fill(BlockNumber(50)));
-    assert_eq!(leader.run(2), 100);
+    assert_eq!(leader.run(1), 100);
 
     let mut leader = Leader::after_cut(60, 100);
     leader.tell(EAST, |report| report.health = Health::Behind);
-    leader.run(2);
+    leader.run(1);
     assert_eq!(leader.folded[0], BlockNumber(100));
 }
 

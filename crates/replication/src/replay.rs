@@ -12,6 +12,8 @@ use meridian_protocol::timing::HEARTBEAT;
 
 /// Times the speed at which it was written. So a cut is made up in four times its length at worst.
 const SLOWEST: f64 = 1.25;
+/// The same after a mere hiccup, when callers are still waiting for it.
+const SLOWEST_AWAITED: f64 = 4.0;
 /// However thin the backlog is.
 const LEAST_BYTES_PER_S: f64 = 1e6;
 /// The speed at which it was written is taken over about this many records.
@@ -34,10 +36,18 @@ impl Default for Replay {
 
 impl Replay {
     pub fn renew(&mut self, now: Instant, queue: Duration) {
-        let (bytes, took) = self.written;
         self.credit.renew(now, queue, 0.0);
-        self.credit
-            .raise_to(LEAST_BYTES_PER_S.max(SLOWEST * bytes / took.max(HEARTBEAT).as_secs_f64()));
+        self.credit.raise_to(LEAST_BYTES_PER_S.max(SLOWEST * self.written_per_s()));
+    }
+
+    /// Until it is next renewed.
+    pub fn hurry(&mut self) {
+        self.credit.raise_to(SLOWEST_AWAITED * self.written_per_s());
+    }
+
+    fn written_per_s(&self) -> f64 {
+        let (bytes, took) = self.written;
+        bytes / took.max(HEARTBEAT).as_secs_f64()
     }
 
     /// A record starts with its log time, unless it is empty.
