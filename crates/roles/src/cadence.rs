@@ -6,8 +6,10 @@ use crate::Budget;
 
 /// A log grows by no more than this part of its budget between checkpoints.
 const GROWTH_PARTS: u64 = 32;
-/// A log that is over its budget has stopped growing, and is checked this many times as often.
-const HASTE: u32 = 10;
+/// A log that is over its budget has stopped growing, and is checked up to this many times as
+/// often: less by one for each `HASTE_BYTES` of its checkpoint, which holds up the replica.
+const HASTE: usize = 10;
+const HASTE_BYTES: usize = 128 << 10;
 
 #[derive(Debug)]
 pub(crate) struct Cadence {
@@ -30,18 +32,35 @@ impl Cadence {
         checkpoint_bytes: usize,
     ) -> bool {
         let every = if log_bytes > budget.refuse_bytes {
-            budget.checkpoint_every / HASTE
+            budget.checkpoint_every
+                / HASTE.saturating_sub(checkpoint_bytes / HASTE_BYTES).max(1) as u32
         } else if log_bytes > budget.retain_bytes {
             budget.checkpoint_every
         } else {
             budget.checkpoint_every * (checkpoint_bytes >> 20).clamp(1, 6) as u32
         };
         self.least_bytes = self.least_bytes.min(log_bytes);
-        let step = (budget.refuse_bytes / GROWTH_PARTS).max(4 * checkpoint_bytes as u64);
+        let step = (budget.refuse_bytes / GROWTH_PARTS).max(16 * checkpoint_bytes as u64);
         let is_due = now - self.last_at >= every || log_bytes - self.least_bytes >= step;
         if is_due {
             *self = Self::new(now);
         }
         is_due
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_log_that_stays_over_its_budget_hurries_only_small_checkpoints() {
+        let budget = Budget::default();
+        let turns = |checkpoint_bytes| {
+            let (mut cadence, log) = (Cadence::new(Instant::ZERO), budget.refuse_bytes + 1);
+            let seconds = (1..=60).map(|second| Instant::from_micros(second * 1_000_000));
+            seconds.filter(|now| cadence.take_turn(*now, &budget, log, checkpoint_bytes)).count()
+        };
+        assert_eq!([1 << 10, 2 << 20].map(turns), [60, 6]);
     }
 }

@@ -65,7 +65,7 @@ pub struct Replica {
     applied: Mark,
     saved: Mark,
     urge: Urge,
-    /// The last fold that a stripe replica has asked to have saved.
+    /// A fold that a stripe replica has asked to have saved.
     wanted: FoldNumber,
     /// Whether a job is out at [`Desk::Apply`], and at [`Desk::Save`].
     applying: bool,
@@ -230,7 +230,10 @@ impl Replica {
                 }
             }
             Message::Queries(asked) => self.queries.admit(now, from, asked, self.applied.position),
-            Message::Save(fold) => self.wanted = fold,
+            // A store that trails would never reach a fold that kept moving on.
+            Message::Save(fold) if self.wanted <= self.saved.fold || fold < self.wanted => {
+                self.wanted = fold;
+            }
             Message::Cancel(tickets) => self.queries.cancel(from, &tickets),
             Message::Seeding(seeding) if self.siblings.contains(&from) => match seeding {
                 Seeding::Pull { transfer, chunk, at_least } => {

@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use meridian_model::query::{Answer, AuditId, Budget, Filter, Query, QueryError};
-use meridian_model::{Index, Peer, Position, Region, Selection, Value, codec};
+use meridian_model::{FoldNumber, Index, Peer, Position, Region, Selection, Value, codec};
 use meridian_protocol::disk::TapeId;
 use meridian_protocol::records::FeedBatch;
 use meridian_protocol::status::Activity;
@@ -79,6 +79,18 @@ fn gets_that_wait_for_the_disk_do_so_together_and_hold_up_nothing_else() {
     world.ask([11], 105, &get("entity/1"));
     world.until(|world| world.answers().len() == 12);
     assert_eq!([0, 11].map(|it| found(&world, it)), [2, 104].map(|n| Some(Value::Integer(n))));
+}
+
+#[test]
+fn a_store_that_trails_what_it_is_asked_to_save_still_saves() {
+    let mut world = following(3);
+    for fold in [4, 9] {
+        let message = Message::Save(FoldNumber(fold));
+        world.input(ME, Input::Message { from: stripe(Region(1), 0), message });
+    }
+    world.write(1);
+    world.run_for(20);
+    assert_eq!(world.status(ME).saved.fold, FoldNumber(4));
 }
 
 #[test]
