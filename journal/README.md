@@ -39,6 +39,7 @@ describes the code as it was then. [ARCHITECTURE.md](../ARCHITECTURE.md) describ
 - [overload](overload.md): refuse bulk updates first. *Superseded by flow-control.*
 - [flow-control](flow-control.md): stages report their queues, and calls and backlogs get credit by those.
 - [full-disks](full-disks.md): budgets come from the real disk, and a full one is waited out.
+- [trimming-by-growth](trimming-by-growth.md): a log is trimmed, and stores save, when the space is wanted.
 - [memory](memory.md): adding up a node's limits.
 
 ## Stores
@@ -51,6 +52,9 @@ describes the code as it was then. [ARCHITECTURE.md](../ARCHITECTURE.md) describ
 - [stream-blocks](stream-blocks.md): blocks, and a tail served by scanning. *Leaving them uncompressed is superseded by fewer-bytes.*
 - [three-lean-stores](three-lean-stores.md): less CPU in the index, the archive and the stream. *It supersedes those entries' figures.*
 - [fewer-bytes](fewer-bytes.md): the stores write less, and more evenly.
+- [catching-up](catching-up.md): a subscriber that is behind unpacks only its share of the stream.
+- [beyond-memory](beyond-memory.md): a get that misses the page cache holds up nothing else.
+- [store-cpu](store-cpu.md): four tries at a flat profile, of which one was kept.
 - [long-verify](long-verify.md): a `verify` that outlasts its calls.
 - [query-budgets](query-budgets.md): a query is tried cheaply first, and costly ones wait only for each other.
 - [large-entities](large-entities.md): no limit on an entity's size, and a row for each attribute of a large one.

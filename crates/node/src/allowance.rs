@@ -14,7 +14,7 @@ use crate::{disk, transport};
 
 /// Sixteenths of the disk for logs: beside stores, and alone.
 const LOGS: [u64; 2] = [9, 14];
-/// Sixteenths for streams, and for their compaction as much again: beside other roles, and alone.
+/// Sixteenths for streams, before compression: beside other roles, and alone.
 const STREAMS: [u64; 2] = [1, 7];
 /// A large disk may be shared, and a stream soon takes all that it is given.
 const STREAMS_BESIDE_OTHERS: u64 = 1 << 30;
