@@ -162,7 +162,10 @@ impl Oracle {
         // When nothing is broken, nothing is late, and a gateway re-checks whatever is old. Only
         // the tiny budget forgets too soon for that.
         let calm = self.plan.scenario == Scenario::Calm;
-        let justified = before_import || (late && !calm) || (stale && (!calm || self.plan.tiny));
+        // Even then the network may keep the only copy of a proposal for seconds.
+        let may_be_late = !calm || self.plan.weather.stragglers > 0.0;
+        let justified =
+            before_import || (late && may_be_late) || (stale && (!calm || self.plan.tiny));
         assert!(justified, "needless expiry at {}: {:?}", self.scan.head, case.proposal);
     }
 
