@@ -8,7 +8,18 @@ import ssl
 import time
 
 import pytest
-from meridian import AsyncClient, Client, Contended, Denied, Entry, Refused, Unknown, update
+from meridian import (
+    AsyncClient,
+    Client,
+    Contended,
+    Denied,
+    Entry,
+    Invalid,
+    Refused,
+    Unknown,
+    update,
+)
+from meridian._resend import Answer, Broken, Send
 
 from harness import a_random_moment, eventually, repeating, settled
 from servers import Proxy, certified
@@ -187,3 +198,29 @@ def test_a_rejection_that_is_resent_without_its_values_is_not_taken_for_a_snapsh
         Client(east.address, timeout=30).transact(measure)
     assert answers[1]["values_omitted"] and answers[1]["position"] == answers[0]["position"]
     assert rival.read(own, latest=True)[own]["length"] == 4000
+
+
+def test_one_of_many_writes_that_is_denied_after_a_lost_send_can_still_be_settled():
+    client = Client("unused:1")
+    ticket = client.prepare_write_many(update(key).set(a=1) for key in ["ok", "bad", "denied"])
+
+    def answer(*results):
+        return Answer(200, json.dumps({"results": results, "bookmark": "b"}).encode())
+
+    def settle(*answers):
+        """Gives how many writes each send had, and how it ended."""
+        steps, left, sent, reply = ticket._deliver(30), list(answers), [], None
+        try:
+            while True:
+                step, reply = steps.send(reply), None
+                if isinstance(step, Send):
+                    sent.append(len(json.loads(step.write())["writes"]) if step.write else 0)
+                    reply = left.pop(0) if step.write else Answer(200, b"")
+        except (StopIteration, Unknown) as ending:
+            return [count for count in sent if count], ending
+
+    errors = [{"error": {"code": code, "message": ""}} for code in ["invalid", "forbidden"]]
+    sent, ending = settle(Broken("reset", True), answer({"position": 1}, *errors))
+    assert sent == [3, 3] and isinstance(ending, Unknown)
+    sent, ending = settle(answer({"position": 2}))
+    assert sent == [1] and ending.value[::2] == [1, 2] and isinstance(ending.value[1], Invalid)

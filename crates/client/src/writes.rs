@@ -61,8 +61,9 @@ pub(crate) async fn deliver(
     let mut open =
         Vec::from_iter((0..writes.len()).filter(|at| is_open(&writes[*at], &results[*at])));
     let mut hint = longest_hint(results);
+    let bookmark_is_good = results.iter().any(Result::is_ok);
     for result in results.iter_mut().filter(|_| had_run) {
-        *result = doubted(result.clone(), is_settling);
+        *result = doubted(result.clone(), is_settling, bookmark_is_good);
     }
     for round in 0.. {
         let pause = hint.saturating_mul(1 << round.min(4)).mul_f32(rand::random_range(1.0..1.25));
@@ -84,10 +85,12 @@ pub(crate) async fn deliver(
             Err(error) => vec![Err(error); open.len()],
         };
         (ticket.sends, hint) = (ticket.sends + rest.sends, longest_hint(&again));
+        let bookmark_is_good = again.iter().any(Result::is_ok);
         for (at, result) in std::mem::take(&mut open).into_iter().zip(again) {
             open.extend(is_open(&writes[at], &result).then_some(at));
             let had_run = rest.may_have_run || is_unknown(&results[at]);
-            results[at] = if had_run { doubted(result, is_settling) } else { result };
+            results[at] =
+                if had_run { doubted(result, is_settling, bookmark_is_good) } else { result };
         }
     }
     Ok(response)
@@ -104,10 +107,12 @@ fn is_open(write: &PlainWrite, result: &Written) -> bool {
 }
 
 /// For a write that an earlier send may have run.
-fn doubted(result: Written, is_settling: bool) -> Written {
+fn doubted(result: Written, is_settling: bool, bookmark_is_good: bool) -> Written {
     result.map_err(|error| match error.code {
         Code::Unknown => error,
         Code::TooOld if is_settling => error,
+        // Then it was invalid in every send.
+        Code::Invalid if bookmark_is_good => error,
         _ => in_doubt(&error),
     })
 }

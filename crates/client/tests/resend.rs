@@ -251,8 +251,9 @@ async fn of_many_writes_only_the_open_ones_are_resent_and_doubt_is_kept_for_each
 async fn many_writes_to_a_gateway_that_pauses_take_effect_once() {
     let (fake, client) = start().await;
     fake.set([current(&fake, &client).await], Mood::PausesAfterRunning);
-    let updates = ["a", "b"].map(|key| update(key).set("n", 1));
-    let results = client.write_many(updates, Ack::Global).await.unwrap();
+    let updates = ["a", "b", ""].map(|key| update(key).set("n", 1));
+    let mut results = client.write_many(updates, Ack::Global).await.unwrap();
+    assert_eq!(results.pop().unwrap().unwrap_err().code, Code::Invalid);
     assert_eq!(results, [1, 2].map(|at| Ok(Some(Position(at)))));
     assert_eq!(client.bookmark().unwrap().position, Position(2));
 }

@@ -115,7 +115,9 @@ class Writes(Ticket[list[Written]]):
 
     def _take(self, results: list[Json]) -> float:
         """Gives the least time to wait before the rest are sent again."""
-        hint = 0.0
+        hint, stuck = 0.0, []
+        # If the bookmark was good, a write that is invalid now was invalid in every send.
+        bookmark_is_good = any("error" not in result for result in results)
         for at, result in zip(list(self._open), results, strict=True):
             error = result.get("error")
             final = final_error(error) if error else None
@@ -124,11 +126,15 @@ class Writes(Ticket[list[Written]]):
                 if error["code"] == "unknown":
                     self._in_doubt.add(at)
                 continue
-            if final and at in self._in_doubt and not isinstance(final, TooOld):
-                final = Unknown(f"it may yet take effect: {final}", self)
+            settles = (TooOld, Invalid) if bookmark_is_good else (TooOld,)
+            if final and at in self._in_doubt and not isinstance(final, settles):
+                stuck.append(final)
+                continue
             self._results[at] = final or result["position"]
             self._in_doubt.discard(at)
             del self._open[at]
+        if stuck and len(stuck) == len(self._open):
+            raise Unknown(f"some may yet take effect: {stuck[0]}", self)
         return hint
 
 
