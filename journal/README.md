@@ -71,6 +71,7 @@ describes the code as it was then. [ARCHITECTURE.md](../ARCHITECTURE.md) describ
 - [the-tail](the-tail.md): what made the slowest transactions slow.
 - [what-a-verdict-waits-for](what-a-verdict-waits-for.md): each wait, its share of the tail, and its way round.
 - [holding-back](holding-back.md): plain writes leave the transactions' path, and pay a round trip.
+- [the-judges-thread](the-judges-thread.md): a verdict waits for memory; a checkpoint in steps; a judge that is behind does less.
 - [write-filter](write-filter.md): a judge asks a screen only when it might find something.
 - [hedged-gets](hedged-gets.md): two copies, a second try within milliseconds, and a feed that hurries for a search.
 - [cost-of-a-call](cost-of-a-call.md): a call costs the cold memory that it touches.
@@ -82,6 +83,7 @@ describes the code as it was then. [ARCHITECTURE.md](../ARCHITECTURE.md) describ
 
 ## Clients and operators
 - [client-transport](client-transport.md): a session on an upgraded connection. *Protobuf on it is superseded by cost-of-a-call.*
+- [many-writes](many-writes.md): one call, taken apart at the front door, with an id for each write.
 - [client-resends](client-resends.md): telling a slow gateway from a stopped one.
 - [hedged-calls](hedged-calls.md): a client goes round a stalled gateway within milliseconds.
 - [python-client](python-client.md): HTTP, and one set of rules for blocking and asyncio.

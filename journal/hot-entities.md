@@ -124,3 +124,28 @@ conditions are what we tell a starved caller to use, their p99 would be up to fo
 losing twice a second. A pointer's target and a plain write could not have been held back anyway.
 
 **Not done.** A transaction on several hot fields waits in one line only, and can be beaten on the others.
+
+## At the whole peak: the ceiling, and callers who come back
+
+Only 64% committed within a second at the whole peak, against 79% above. A field takes one commit for each turn, so at best the share is
+the sum over containers of the lesser of their rate and one a turn:
+
+| a turn takes | 40 ms: west starves | 53: the floor, shared fairly | 61: the simulator's | 81: a loaded cluster's | 110 |
+|---|---|---|---|---|---|
+| the ceiling | 83.2% | 80.5% | 79.2% | 76.4% | 73.4% |
+
+So a slow cluster explains only a few points. The rest was patience. `peak.toml`'s callers try for five seconds, and a refused one came back
+about four times, so most turns on the busiest containers went to callers who were late already. The simulator's "as at the peak" shows it.
+
+| | within 1 s | on the ten busiest, a second | refusals/s |
+|---|---|---|---|
+| before | 69.2% | 37 | 1,999 |
+| an overflowing line is kept to 500 ms, not 800 | 70.0% | 50 | 2,467 |
+| it is kept short for 30 s, not 1 | 69.2% | 37 | 1,999 |
+| each refused caller is told to come back after the one before it, within 2 s | 70.4% | 55 | 999 |
+| **the same, within 10 s** | 72.4% | 97 | 517 |
+
+A caller whose hint is past its deadline now fails at once, and not after five seconds. No more commit in all: the same turns go to
+callers who have waited less. Those with a second of patience lost about half a point (79.0% to 78.5%, with other changes between).
+
+On nine real hubs at 40,000 transactions a second it was 68.4% and 68.6% before this change. It has not been run on processes since.

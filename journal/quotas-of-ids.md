@@ -66,3 +66,4 @@ A full table used to defer a request until its caller was told `unknown`. To say
 - We made a full quota a problem in `status`, and the demo then would not start, since it waits for health. It is now reported, and not waited for.
 - With refusals forgotten on purpose, 200 simulator seeds found nothing: room seldom appears between two copies. Direct tests hold that rule.
 - A checkpoint is still encoded on its role's thread. A full table took 54 ms with 305,834 clients, and 255 ms with 52,711 of 65 ids each.
+  *A judge's is now [encoded in steps](the-judges-thread.md#checkpoints).*
