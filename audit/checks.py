@@ -153,9 +153,11 @@ def rejections_tell_all(r):
     """A caller retries from the values in a rejection, so it must have every one that changed."""
     for row in r.answered("transact"):
         if row["got"].get("truncated"):
+            told, before = row["got"]["conflicts"], row["got"]["position"] - 1
             # The values that a resend leaves out may be what cut the list.
-            is_short = len(json.dumps(row["got"]["conflicts"])) <= 4096
-            if is_short and not row["got"].get("values_omitted"):
+            if row["got"].get("values_omitted"):
+                told = [{**it, "value": r.value(it, before)} for it in told]
+            if len(json.dumps(told)) <= 4096:
                 yield "it was cut short within its limit", row
         elif row["got"]["outcome"] == "rejected":
             told = {

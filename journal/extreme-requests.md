@@ -38,16 +38,16 @@ Once large requests were paced, what was left was whatever lay just under each n
 
 ## What still fails
 
-Seed 0 passes. Of the 16 clusters of seeds 1 to 8, on a busy machine, 7 failed by a wait of 1.06 to 2.44 s: four at a new TLS
-connection, and three at a search. None failed in any other way.
+Of the 16 clusters of seeds 1 to 8, on a busy machine, 7 once failed by a wait of 1.06 to 2.44 s: four at a new TLS
+connection, and three at a search. None failed in any other way. [The first cause is mended](a-flood-of-connections.md). Since then:
 
-The two are the same gap: light work is taken first come, first served, with no regard to whose it is.
+| how it was run | passed | failed |
+|---|---|---|
+| three clusters at once, on ten cores each, with the host taking cores away | seeds 3 and 4 | once in each of 1, 2 and 5: a new connection at 1.36 s, and searches at 2.26 and 1.12 s. In each, some thread had waited 0.9 to 2 s for a core. |
+| later, on a shared machine, half a cluster's kinds at a time | seeds 6 and 7, and three quarters of 8, with a longest wait of 965 ms; and those three kinds by themselves | the rest of 8 was not run |
 
-- A new client waits behind every handshake ahead of it. With 2,000 to 3,000 at one gateway that was 0.8 to 1.3 s, of which the
-  thread ran for about 0.9 (`--seed 3 --cluster tokens --seconds 3 --kind light-writes`). It is 1.5 s if each of them also brings a
-  request to decode (`--seed 1 --cluster tokens --kind middling-transactions`).
-  It fails on a quiet machine too, where the new client's connection may be reset. So does `--seed 1 --cluster tokens --kind middling-transactions`, at 1.05 s.
-- Light writes can be sent faster than an index takes them (`--seed 2 --cluster plain --seconds 3 --kind light-writes`).
+**Light writes can be sent faster than an index takes them,** at least where the index is short of a core, and a search then waits.
+`--seed 2 --cluster plain --kind light-writes` gave 794 ms with `--seconds 3`, and 1.03 s with 12, on a crowded machine. A slow index does not slow writers.
 
 A third is mended for sessions. When calls are late, [admission](../crates/gateway/src/admission.rs) lets fewer run, and whoever had the most in
 progress kept the places: a client with one call was refused beside a session with 1,024 small writes. A session's writes past its first four now
