@@ -148,4 +148,5 @@ about four times, so most turns on the busiest containers went to callers who we
 A caller whose hint is past its deadline now fails at once, and not after five seconds. No more commit in all: the same turns go to
 callers who have waited less. Those with a second of patience lost about half a point (79.0% to 78.5%, with other changes between).
 
-On nine real hubs at 40,000 transactions a second it was 68.4% and 68.6% before this change. It has not been run on processes since.
+On real processes, with the whole storm but a fiftieth of the peak's other traffic, 75.1% committed within a second (one run of 20 s). Before this change,
+40,000 transactions a second and nothing else gave 68.4% and 68.6%, on a slower cluster. So those are no pair, and the whole peak is yet to be run.

@@ -24,7 +24,12 @@ that the usual rules for backing off and leaving a gateway apply.
 
 ## What it gives
 
-We have not timed it. `writes_per_call` in a workload file does that, at the same rate of attributes.
+A tenth of the peak's updates and almost nothing else, by `writes_per_call`; one run of 10 s each, on a busy machine.
+
+| writes a call | cores for the nodes | of which the gateways' threads | for the generator |
+|---|---|---|---|
+| 1 | 3.53 | 1.0 | 1.08 |
+| 50 | 2.64 | 0.3 | 0.40 |
 
 With ten writes a call, `ci.toml` and its eight faults had no breach, with either kind of ack. `many-writes` among the
 [extreme requests](../crates/extremes/README.md) passed three seeds of three; an innocent client's longest wait was 314 ms.

@@ -32,6 +32,8 @@ And `memcmp` on an empty string literal, the name of the account that has no tok
 **120,000 a second through a real hub has not been shown.** `meridian bench` cannot offer that on one 32-core machine: at 80,000 and
 120,000 its generator fell behind and most calls were refused, with the hubs' threads half idle. With nine real hubs, stripes and gateways, but no
 stores, reads, plain writes, TLS or latency, and only 72 client names, a hub's thread was 29 to 38% busy at 40,000 a second (one run, on a busy machine, before the last step).
+Offered 120,000 on an overloaded machine, that cluster gave 25,000 and 30,000 verdicts a second with its hubs under half busy, and the build from before
+these steps, and before admission by credit, gave 32,000 and 48,000. Something other than the hubs' threads limited both, and we did not find what.
 
 ## Checkpoints
 
