@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Runs a benchmark on this machine, and says in a few lines where its slowest transactions waited.
 
-    tail.py [--freeze NODE] [--hops] [--seconds] -- meridian bench WORKLOAD ...
+    tail.py [--freeze NODE] [--hops] [--seconds] [--keep REPORT] -- meridian bench WORKLOAD ...
 
 `--freeze` stops that node for 100 ms in every 300, from when it starts. `--hops` adds, for each region,
 each hop's p50 and p99 and its share of the slowest hundredth. Hops are timed apart, so that share is
@@ -117,6 +117,7 @@ def main():
     parser.add_argument("--freeze", metavar="NODE")
     parser.add_argument("--hops", action="store_true")
     parser.add_argument("--seconds", action="store_true")
+    parser.add_argument("--keep", metavar="REPORT", type=Path)
     parser.add_argument("command", nargs="+")
     args = parser.parse_args()
     with tempfile.NamedTemporaryFile("r") as report:
@@ -134,6 +135,8 @@ def main():
         run.wait()
         if not (text := Path(report.name).read_text()):
             sys.exit("".join(said[-5:]))
+    if args.keep:
+        args.keep.write_text(text)
     result = json.loads(text)
     print_waits(result)
     if scrapes:
