@@ -275,7 +275,9 @@ impl Group {
         // An early voter, such as a neighbour, may since have met the same obstacles.
         let is_fitter = |member: &Member| {
             let theirs = member.fitness.obstacles;
-            matches!(member.grant, Some((_, Standing::Vouched)))
+            // With a shorter log it would not have this replica's vote.
+            let is_level = |grant| LogEnd::of(grant) >= self.log_end();
+            matches!(&member.grant, Some((grant, Standing::Vouched)) if is_level(grant))
                 && now - member.heard_at <= SILENCE
                 && theirs < mine
                 && !theirs.lacks_quorum
