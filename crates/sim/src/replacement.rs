@@ -12,7 +12,10 @@ use meridian_protocol::status::Status;
 use crate::dice::Dice;
 use crate::faults::{Nemesis, Scope};
 use crate::tasks::Sim;
-use crate::world::{Backup, Node};
+use crate::world::{Backup, Node, World};
+
+/// Time for the successor to hear from a leader, or to miss one.
+const SETTLING: Duration = Duration::from_secs(2);
 
 pub(crate) async fn tell(sim: &Sim, nemesis: &Nemesis, victim: Node, span: Duration) {
     let mut dice = sim.dice();
@@ -45,14 +48,44 @@ pub(crate) async fn tell(sim: &Sim, nemesis: &Nemesis, victim: Node, span: Durat
         sim.world().route_to_old_machine(peer, old_side);
         nemesis.cut(&links, dice.millis(500..=2_500)).await;
     }
-    sim.world().stop_old_machine(peer);
-    // One that had yet to catch up was a second bad disk, which no promise covers. It may have been
-    // vouched for after its successor, and the runbook then says to restart that.
-    if !had_caught_up {
-        sim.world().crash(peer);
-        sim.world().restart(peer);
-    }
+    let last_word = sim.world().stop_old_machine(peer);
+    await_successor(sim, peer, &last_word, had_caught_up).await;
     nemesis.await_recovery(peer).await;
+}
+
+/// The successor must catch up with no help. But an old machine that had yet to catch up was a
+/// second bad disk, and may have been vouched for last. If the successor says so, it is restarted.
+async fn await_successor(sim: &Sim, peer: Peer, old: &Status, had_caught_up: bool) {
+    let is_fellow = |other: &Peer| match (peer, *other) {
+        (Peer::Hub { .. }, Peer::Hub { .. }) => true,
+        _ => other.lane().is_some_and(|lane| peer.in_lane(lane) == *other),
+    };
+    let fellows: Vec<Peer> =
+        sim.plan.cluster.peers().filter(|other| *other != peer && is_fellow(other)).collect();
+    let is_fenced = |world: &World| {
+        let mut groups = world.status(peer).into_iter().flat_map(Status::groups);
+        !had_caught_up && groups.any(|group| group.standing == Standing::Superseded)
+    };
+    sim.sleep(SETTLING).await;
+    sim.until(|world| is_level(world, peer, old, &fellows) || is_fenced(world)).await;
+    let mut world = sim.world();
+    if is_fenced(&world) {
+        world.crash(peer);
+        world.restart(peer);
+    }
+}
+
+/// Whether the successor has decided all that the old machine had, or else all that its fellows have.
+fn is_level(world: &World, successor: Peer, old: &Status, fellows: &[Peer]) -> bool {
+    let Some(new) = world.status(successor) else { return false };
+    new.groups().zip(old.groups()).enumerate().all(|(nth, (new, old))| {
+        // A hub's first group is its own region's, and its second is the merger.
+        let members = fellows.iter().filter(|it| nth > 0 || it.region() == successor.region());
+        let last = |it: &Peer| Some(world.status(*it)?.groups().nth(nth)?.last);
+        let furthest = members.map(|it| last(it).unwrap_or(old.last)).max().unwrap_or(old.last);
+        let has_all = new.committed >= old.last.min(furthest);
+        new.standing == Standing::Vouched && new.leader.is_some() && has_all
+    })
 }
 
 /// One of the victim's fellows, and perhaps a second region, which the merger would need as well.

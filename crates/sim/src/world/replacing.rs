@@ -1,6 +1,7 @@
 //! Two processes under one name: a machine that was replaced, and its successor.
 
 use meridian_model::Peer;
+use meridian_protocol::status::Status;
 
 use super::{Backup, Node, Pid, Process, World};
 
@@ -32,9 +33,11 @@ impl World {
         self.old_machines.get_mut(&peer).expect("it has been replaced").nodes = nodes;
     }
 
-    pub(crate) fn stop_old_machine(&mut self, peer: Peer) {
+    /// Returns what it last said of itself.
+    pub(crate) fn stop_old_machine(&mut self, peer: Peer) -> Status {
         let OldMachine { pid, .. } = self.old_machines.remove(&peer).expect("it has been replaced");
-        self.processes[pid] = Process { down: 1, ..Process::new(&self.plan, peer) };
+        let gone = Process { down: 1, ..Process::new(&self.plan, peer) };
+        std::mem::replace(&mut self.processes[pid], gone).life.expect("it has run on").status
     }
 
     /// The process that gets what `sender` sends to `to`; `None` if it talks to the sender's rival.
