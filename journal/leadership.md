@@ -93,6 +93,7 @@ None of this has been timed on real machines.
 - A hub's obstacle that no link shows is found only by the blocks that go unfolded, which takes a round trip and a half second. That is within an election, so
   a starved successor stands aside in time, but only just.
 - "Reaches another region" is taken to mean that two hubs of each reach two of the other, and that each stripe has one link to its twin. One working link in all is not enough.
-- A region that cannot do without a slow link of its own, or a slow disk, goes on, but a call crosses those more than five times. It is allowed 20 such round trips, of up
+- A region that cannot do without a slow link of its own, or a slow disk, goes on, but a call crosses those more than five times. So it misses the bound. The simulator allows it 20 such round trips, of up
   to 1 s, and 10 such syncs.
-- Of the last 6,000 seeds, one missed the bound: 750006443 as they were then dealt, a read and commit among some eighty broken links, with regions 2 s apart. We have not found why.
+- **About one link seed in a thousand or two still misses the bound.** Those that we looked at have regions 1.2 to 2 s apart and dozens of broken links, and need a second or third
+  election: two candidates that cannot hear each other split the vote, or the first winner cannot work. Granting one pre-vote at a time might cure the first.

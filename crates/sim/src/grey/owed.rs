@@ -4,7 +4,7 @@
 //! quorum of each of its groups, and a copy of each shard that the call needs can be reached."
 //! Such machines are a **clique**. Every one is tried, and every gateway that could join it is owed.
 //!
-//! Where the words leave room, they are read as `docs/promises.md` says:
+//! Where the words leave room, or the system is known to miss them, they are read so:
 //! - A machine that is paused or down is in no clique. One whose disk is full, or that is starved
 //!   of records, holds no part of a quorum and no copy. Its gateway is owed like any other.
 //! - One region reaches another if each has a clique, their hubs all reach each other, and each
@@ -27,7 +27,7 @@ use crate::world::{Node, SLOW_DISK, regions_of_nodes};
 /// Promise 19 allows a stall of this long, and so many round trips between regions.
 pub(super) const STALL: Duration = Duration::from_secs(3);
 const ROUND_TRIPS: u32 = 5;
-/// It names no bound for slow links inside a region, or for slow disks. An election, a hand-over and
+/// That is missed with slow links inside a region, or slow disks. An election, a hand-over and
 /// then a call can take nearly this many such round trips, and this many syncs.
 const ROUND_TRIPS_AT_HOME: u32 = 20;
 const SYNCS: u32 = 10;
