@@ -88,18 +88,22 @@ In [the simulator](../crates/sim/src/rejoin.rs), after a cut of 30 s, with one s
 - *Leaving the key hashes out of a cut-off region's blocks* was not built. They are 4 bytes a write, and without them every transaction
   would ask a screen all through the merge, when the stripes are busiest.
 
-**On processes,** with the cuts shortened, and before that last change to the far disk's queue. One run each, side by side on a 32-core machine whose host
-was short of three cores on average, so the waits are poor evidence. No breach in either.
+**On processes.** One run each, of the code of 8f55308, on a 32-core machine whose host kept one or two cores waiting on average, so the waits are
+worse than the system's own. The first two ran side by side, on 16 threads each, and had no breach.
 
-| | merged | all current in | the others' cold p99, before and during |
-|---|---|---|---|
-| `cut.toml --scale 0.02 --data-scale 0.002`, cut for 265 s | 440,000 | 14 s, where 3.5 times takes 106 | 70 and 73 ms |
-| `cut-one-machine.toml`, cut for 62 s, with a window of 20 ms | 5.2 million | 25 s | 100 and 190 ms |
+| run | caught up | the others' cold p99 |
+|---|---|---|
+| `cut.toml --scale 0.02 --data-scale 0.002` | 1.01 million entries. West committed transactions begun 20 s after the heal, and all was current in **28 s**, where it took 250 | 86 ms before, 153 during |
+| `lagging-archive.toml` at that scale, with a lag of 625 s, and the crash 3 s into the catch-up | 3.6 million positions in 22 s | 121 before, 101 during; but 54 just after |
+| `cut-one-machine.toml`, unscaled, with the cut at 20 s | 51 million in **145 s** by west's own count, where it took 265 | not known; the hubs' p99 for a verdict was over 125 |
 
-**So a large merge on one machine is not shown to be faster than it was, or gentler.** Fifty million in 150 s is five times their own speed. Held to that speed on a
-quieter machine, the longest queue was mostly 10 to 30 ms, which is about where credit settles.
+The last run met a time limit while its answers were being checked, so **it has no report, and was not checked.** An earlier one, cut for 62 s and with a window of
+20 ms, merged 5.2 million in 25 s with no breach, and its p99 went from 100 ms to 190.
 
-**The disk stalls.** A block trace of 25 s of that merge had no request over 23 ms. A probe that syncs a block every millisecond, with a longest wait of 7 to 14 ms on a busy machine, had this beside each suspect, in three runs:
+**So a backlog is merged much sooner, but the others' p99 is not within 1.5 times.** Credit watches the way from a ruling to a store, and settles where the longest queue is
+about 20 ms. It does not see the hubs' disks, or nodes that share cores with the rejoined region. An archive catches up on no credit at all.
+
+**The disk stalls.** A block trace of 25 s of the shorter merge had no request over 23 ms. A probe that syncs a block every millisecond, with a longest wait of 7 to 14 ms on a busy machine, had this beside each suspect, in three runs:
 
 | beside | its longest wait, ms |
 |---|---|
@@ -109,5 +113,7 @@ quieter machine, the longest queue was mostly 10 to 30 ms, which is about where 
 | **128 MB left to the kernel, and written back at once** | **45 to 55** |
 
 No thread of a node wrote more than 516 KB at a time, and each synced what it wrote. The runs that had stalls of 65 to 550 ms shared their disk with other work,
-so we take those for somebody else's write-back. That is not proven. What a merge does cause is a steady load. Nine nodes put 340 MB a second on their one disk, and
-seven syncs in ten or more also wrote an inode, since a log that cannot be trimmed has no old files to reuse. A block's replication then took 5 to 8 ms at the median.
+so we take those for somebody else's write-back. That is not proven. With the disk to itself, the whole merge of 51 million held such a probe for over 25 ms 69 times, and
+for 59 ms at most. The 18 worst came within four seconds, amid the usual mix of requests, and we do not know why.
+
+What a merge does cause is a steady load: the nine nodes read and wrote about 400 MB a second on their one disk. A third of that was stripe replicas reading old batches back.
