@@ -7,6 +7,7 @@ describes the code as it was then. [ARCHITECTURE.md](../ARCHITECTURE.md) describ
 - [baseline](baseline.md): the first whole version, and later ones measured against it.
 - [small-machines](small-machines.md): the smallest cluster, on nine crowded VMs.
 - [at-scale](at-scale.md): runs on separate machines, at growing sizes.
+- [whole-peak](whole-peak.md): the whole peak on 33 machines, run by run.
 - [fault-runs](fault-runs.md): cuts, kills, power loss and overload on real processes, with their [reports](reports/).
 
 ## The log

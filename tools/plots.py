@@ -30,10 +30,10 @@ plt.rcParams.update({
 })
 
 
-def read(pattern):
-    paths = sorted(REPORTS.glob(pattern))
+def read(*patterns):
+    paths = sorted(path for pattern in patterns for path in REPORTS.glob(pattern))
     if not paths:
-        raise SystemExit(f"no report matches {pattern}")
+        raise SystemExit(f"no report matches {patterns}")
     return [json.loads(path.read_text()) for path in paths]
 
 
@@ -52,9 +52,9 @@ def worst_over_floor(report):
 def against_load(name, label, figure_of, series):
     """Each run is a dot, and the line joins the medians."""
     figure, axes = plt.subplots(figsize=(6.4, 3.2))
-    for title, pattern in series.items():
+    for title, patterns in series.items():
         runs = collections.defaultdict(list)
-        for report in read(pattern):
+        for report in read(*patterns):
             runs[report["run"]["scale"]].append(figure_of(report))
         scales = sorted(runs)
         (line,) = axes.plot(scales, [statistics.median(runs[scale]) for scale in scales], label=title)
@@ -107,7 +107,7 @@ def whole_run(name, pattern):
 
 def faults(patterns):
     """A panel for each fault, which is shaded while it lasts. A gap is a second with refusals."""
-    cases = [(report, fault) for pattern in patterns for report in read(pattern) for fault in report["faults"]]
+    cases = [(report, fault) for report in read(*patterns) for fault in report["faults"]]
     rows = (len(cases) + 2) // 3
     figure, panels = plt.subplots(rows, 3, figsize=(9, 1.7 * rows + 0.6), squeeze=False)
     for axes, (report, fault) in zip(panels.flat, cases):
