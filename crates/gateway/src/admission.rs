@@ -26,6 +26,12 @@ const LEAST_PER_S: f64 = 10.0;
 const LONGEST_HINT: Duration = Duration::from_secs(10);
 /// One call of each token may wait in each class, for every so much of the gateway's memory for calls.
 const BYTES_PER_PLACE: usize = 8 << 10;
+/// Credit counts calls, and has no limit until it meets a queue, so a burst of writes of kilobytes each
+/// would all get into the log ahead of everybody else. Those that are running may therefore hold only
+/// one part in so many of that memory: a megabyte for each core, as for a class of heavy ones.
+const PARTS_FOR_WRITES: usize = 64;
+/// So much of each call is not counted, which leaves usual writes to credit alone.
+const USUAL_BYTES: usize = 256;
 
 /// In order of priority.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -52,6 +58,9 @@ impl Class {
 struct Line {
     /// In calls.
     credit: Credit,
+    /// The bytes of the calls that it has started and that have not ended, and the most of those.
+    running: usize,
+    most_running: usize,
     /// For each token's holder that has a call waiting.
     waiting: BTreeMap<Option<Key>, Waiting>,
     last_served: Option<Key>,
@@ -67,6 +76,10 @@ struct Waiting {
 }
 
 impl Line {
+    fn opens_at(&self) -> Instant {
+        if self.running < self.most_running { self.credit.opens_at() } else { Instant::NEVER }
+    }
+
     fn patience(&self, now: Instant) -> Duration {
         let stood = (now - self.was_empty).div_duration_f64(STANDING).min(1.0);
         PATIENCE.0 - (PATIENCE.0 - PATIENCE.1).mul_f64(stood)
@@ -118,12 +131,36 @@ pub(crate) struct Admission {
 
 impl Admission {
     pub(crate) fn new(now: Instant, gateways: usize) -> Self {
-        let line = |window| {
-            let credit = Credit::open(window);
-            Line { credit, waiting: BTreeMap::new(), last_served: None, was_empty: now }
+        let line = |window| Line {
+            credit: Credit::open(window),
+            running: 0,
+            most_running: usize::MAX,
+            waiting: BTreeMap::new(),
+            last_served: None,
+            was_empty: now,
         };
         let lines = [credit::TRANSACTIONS, credit::READS, credit::WRITES].map(line);
         Self { lines, gateways, head: Position::ZERO }
+    }
+
+    /// For a gateway that has this much for its calls.
+    pub(crate) fn keep_within(&mut self, bytes: usize) {
+        self.lines[Class::Write as usize].most_running = bytes.div_ceil(PARTS_FOR_WRITES);
+    }
+
+    fn start(&mut self, now: Instant, class: Class, task: &mut Task) {
+        let line = &mut self.lines[class as usize];
+        line.credit.spend(now, 1);
+        let bytes = task.bytes.saturating_sub(USUAL_BYTES);
+        line.running += bytes;
+        task.admitted = Some((class, bytes));
+    }
+
+    /// The call runs no longer.
+    pub(crate) fn release(&mut self, task: &mut Task) {
+        if let Some((class, bytes)) = task.admitted.take() {
+            self.lines[class as usize].running -= bytes;
+        }
     }
 
     /// Call it every heartbeat.
@@ -154,15 +191,11 @@ impl Admission {
 
     pub(crate) fn wake_at(&self) -> Instant {
         let waiting = self.lines.iter().filter(|line| !line.waiting.is_empty());
-        waiting.map(|line| line.credit.opens_at()).min().unwrap_or(Instant::NEVER)
+        waiting.map(Line::opens_at).min().unwrap_or(Instant::NEVER)
     }
 
     fn next(&mut self, now: Instant) -> Option<TaskId> {
-        self.lines.iter_mut().filter(|line| line.credit.opens_at() <= now).find_map(|line| {
-            let task = line.pop()?;
-            line.credit.spend(now, 1);
-            Some(task)
-        })
+        self.lines.iter_mut().filter(|line| line.opens_at() <= now).find_map(Line::pop)
     }
 }
 
@@ -177,8 +210,8 @@ impl Gateway {
         let line = &mut self.admission.lines[class as usize];
         if line.waiting.is_empty() {
             line.was_empty = now;
-            if line.credit.opens_at() <= now {
-                line.credit.spend(now, 1);
+            if line.opens_at() <= now {
+                self.admission.start(now, class, task);
                 return Ok(false);
             }
         }
@@ -200,6 +233,9 @@ impl Gateway {
     pub(crate) fn start_admitted_calls(&mut self, now: Instant) {
         while let Some(id) = self.admission.next(now) {
             self.resume(now, id, |gateway, task| {
+                if let Stage::Admitting(class, _) = task.stage {
+                    gateway.admission.start(now, class, task);
+                }
                 task.stage = Stage::Waiting(Freshness::Unknown);
                 gateway.start(now, task)
             });

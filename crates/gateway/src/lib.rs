@@ -96,6 +96,8 @@ struct Task {
     cost: usize,
     /// The credit that it has yet to ask for.
     unpaid: Option<Class>,
+    /// Once it has paid, the bytes that it counts for among those running.
+    admitted: Option<(Class, usize)>,
     /// It is heavy or costly, and so slow by design.
     is_slow: bool,
     /// If it is heavy, and has been let through.
@@ -203,7 +205,8 @@ impl Gateway {
 
     /// With this much for its calls, and what they have fetched.
     #[must_use]
-    pub fn within(self, bytes: usize) -> Self {
+    pub fn within(mut self, bytes: usize) -> Self {
+        self.admission.keep_within(bytes);
         Self { most_task_bytes: bytes, ..self }
     }
 
@@ -235,6 +238,7 @@ impl Gateway {
             bytes,
             cost: heavy::cost_of(&call, self.cluster.attributes()),
             unpaid: Class::of(&call),
+            admitted: None,
             is_slow: false,
             claim: None,
             call,
@@ -314,6 +318,7 @@ impl Gateway {
         self.abandon(&task);
         self.task_bytes -= task.bytes;
         self.heavy.release(&mut task.claim);
+        self.admission.release(&mut task);
         let hop = match ending {
             Ok(Reply::Read { .. }) => Some(Hop::Read),
             Ok(Reply::Transact(_)) if !matches!(task.stage, Stage::Paused(_)) => Some(Hop::Verdict),

@@ -178,3 +178,21 @@ fn a_thread_that_stalls_is_not_taken_for_one_that_is_full() {
     }
     assert_eq!((rig.sent.len(), rig.hints.len()), (10_000, 0));
 }
+
+#[test]
+fn a_burst_of_sizeable_writes_is_let_in_as_others_end_and_a_lone_write_passes_it() {
+    let mut rig = Rig::with_queue(Duration::ZERO);
+    rig.gateway = rig.gateway.within(4 << 20);
+    let value = Value::from("x".repeat(2 << 10));
+    for _ in 0..300 {
+        let changes = [("a", Some(value.as_ref()))].into_iter().collect();
+        rig.call(1, Call::Write { stamp: None, entity: "bulk".into(), changes, ack: Ack::Global });
+    }
+    rig.write(2, "lone");
+    rig.pass(10);
+    assert_eq!(rig.sent.len(), 37);
+
+    rig.pass(200);
+    assert_eq!((rig.sent.len(), rig.hints.len()), (301, 0));
+    assert!(rig.sent[..40].contains(&"lone".into()));
+}

@@ -1,10 +1,12 @@
 //! The plain writes that a gateway has yet to start.
 //!
 //! Nothing leaves a role until its turn ends, so a transaction waits for all that shares its turn.
-//! A turn therefore starts every other call, and only so many plain writes.
+//! A turn therefore starts every other call, and only so many plain writes. Those are taken round
+//! robin from their sessions, so that a lone write does not wait behind another caller's thousands.
 
 use std::collections::VecDeque;
 
+use foldhash::HashMap;
 use meridian_model::Instant;
 use meridian_model::api::{Call, Request};
 
@@ -13,40 +15,65 @@ const WRITES_PER_TURN: usize = 128;
 /// them, before they have taken the memory that transactions need too.
 const SHARE_PER_TURN: usize = 8;
 
-/// Oldest first, each with its caller. The front bounds them, by what it charges for each call.
-pub(super) struct Backlog<C>(VecDeque<(Instant, Request, C)>);
+/// The writes that came in no session count as one more.
+type Session = Option<u64>;
+
+/// The front bounds them, by what it charges for each call.
+pub(super) struct Backlog<C> {
+    /// Oldest first, each with when it came and its caller. None is empty.
+    queues: HashMap<Session, VecDeque<(Instant, Request, C)>>,
+    /// The keys of `queues`, in the order in which they are served.
+    order: VecDeque<Session>,
+    len: usize,
+}
 
 impl<C> Backlog<C> {
     pub(super) fn new() -> Self {
-        Self(VecDeque::new())
+        Self { queues: HashMap::default(), order: VecDeque::new(), len: 0 }
     }
 
     pub(super) fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.len == 0
     }
 
     /// Gives back a call that is to be started at once.
     pub(super) fn offer(
         &mut self,
         now: Instant,
+        session: Session,
         request: Request,
         caller: C,
     ) -> Option<(Request, C)> {
         if !matches!(request.call, Call::Write { .. }) {
             return Some((request, caller));
         }
-        self.0.push_back((now, request, caller));
+        let queue = self.queues.entry(session).or_default();
+        if queue.is_empty() {
+            self.order.push_back(session);
+        }
+        queue.push_back((now, request, caller));
+        self.len += 1;
         None
     }
 
-    /// One turn's worth, each with when it came, and with what is left of its timeout.
-    pub(super) fn take(&mut self, now: Instant) -> impl Iterator<Item = (Instant, Request, C)> {
-        let most = WRITES_PER_TURN.max(self.0.len() / SHARE_PER_TURN);
-        let due = self.0.drain(..self.0.len().min(most));
-        due.map(move |(came, request, caller)| {
-            let timeout = request.timeout.saturating_sub(now - came);
-            (came, Request { timeout, ..request }, caller)
-        })
+    /// How many to start in this turn.
+    pub(super) fn due(&self) -> usize {
+        self.len.min(WRITES_PER_TURN.max(self.len / SHARE_PER_TURN))
+    }
+
+    /// The next write, with when it came, and with what is left of its timeout.
+    pub(super) fn pop(&mut self, now: Instant) -> Option<(Instant, Request, C)> {
+        let session = self.order.pop_front()?;
+        let queue = self.queues.get_mut(&session).expect("it is in the order");
+        let (came, request, caller) = queue.pop_front().expect("no queue is empty");
+        if queue.is_empty() {
+            self.queues.remove(&session);
+        } else {
+            self.order.push_back(session);
+        }
+        self.len -= 1;
+        let timeout = request.timeout.saturating_sub(now - came);
+        Some((came, Request { timeout, ..request }, caller))
     }
 }
 
@@ -58,24 +85,46 @@ mod tests {
 
     use super::*;
 
+    const SECOND: Duration = Duration::from_secs(1);
+
+    fn request(call: Call) -> Request {
+        Request { call, bookmark: None, timeout: 5 * SECOND }
+    }
+
+    fn write(backlog: &mut Backlog<usize>, session: Session, caller: usize) {
+        let (entity, changes) = ("e".into(), Default::default());
+        let write = request(Call::Write { stamp: None, entity, changes, ack: Ack::Global });
+        assert!(backlog.offer(Instant::ZERO, session, write, caller).is_none());
+    }
+
+    /// Who is started in a turn one second later, and with what timeout.
+    fn turn(backlog: &mut Backlog<usize>) -> Vec<(usize, Duration)> {
+        let started = (0..backlog.due()).map(|_| backlog.pop(Instant::ZERO + SECOND).unwrap());
+        started.map(|(_, it, caller)| (caller, it.timeout)).collect()
+    }
+
     #[test]
     fn a_transaction_overtakes_a_burst_of_writes_which_keep_their_order_and_their_deadlines() {
-        let (mut backlog, second) = (Backlog::new(), Duration::from_secs(1));
-        let request = |call| Request { call, bookmark: None, timeout: 5 * second };
-        for caller in 0..1_000 {
-            let (entity, changes) = ("e".into(), Default::default());
-            let write = Call::Write { stamp: None, entity, changes, ack: Ack::Global };
-            assert!(backlog.offer(Instant::ZERO, request(write), caller).is_none());
-        }
+        let mut backlog = Backlog::new();
+        (0..1_000).for_each(|caller| write(&mut backlog, Some(1), caller));
         let transaction = Call::Transact { stamp: None, transaction: Default::default() };
-        assert!(backlog.offer(Instant::ZERO, request(transaction), 1_000).is_some());
+        assert!(backlog.offer(Instant::ZERO, Some(1), request(transaction), 1_000).is_some());
 
         let mut turns = Vec::new();
         while !backlog.is_empty() {
-            turns.push(Vec::from_iter(backlog.take(Instant::ZERO + second)));
+            turns.push(turn(&mut backlog));
         }
         assert_eq!(turns.len(), 1_000_usize.div_ceil(WRITES_PER_TURN));
-        let started = turns.into_iter().flatten().map(|(_, it, caller)| (caller, it.timeout));
-        assert!(started.eq((0..1_000).map(|caller| (caller, 4 * second))));
+        assert!(turns.into_iter().flatten().eq((0..1_000).map(|caller| (caller, 4 * SECOND))));
+    }
+
+    #[test]
+    fn a_lone_write_does_not_wait_behind_the_bursts_of_others() {
+        let mut backlog = Backlog::new();
+        (0..16_000).for_each(|caller| write(&mut backlog, Some(caller as u64 / 1_000), caller));
+        write(&mut backlog, None, 16_000);
+        write(&mut backlog, Some(16), 16_001);
+        let started = Vec::from_iter(turn(&mut backlog).into_iter().map(|(caller, _)| caller));
+        assert!(started.contains(&16_000) && started.contains(&16_001));
     }
 }

@@ -72,7 +72,8 @@ impl Tenant for Gateway {
                     self.metrics.turned_away(&request.call, Code::Invalid);
                     return caller.send(Err(Error::invalid(error.to_string())));
                 }
-                if let Some((request, caller)) = self.backlog.offer(now, request, caller) {
+                let session = caller.session();
+                if let Some((request, caller)) = self.backlog.offer(now, session, request, caller) {
                     self.start(now, now, request, caller);
                 }
             }
@@ -80,11 +81,10 @@ impl Tenant for Gateway {
     }
 
     fn catch_up(&mut self, now: Instant) -> bool {
-        let mut backlog = std::mem::replace(&mut self.backlog, Backlog::new());
-        backlog
-            .take(now)
-            .for_each(|(came, request, caller)| self.start(now, came, request, caller));
-        self.backlog = backlog;
+        for _ in 0..self.backlog.due() {
+            let (came, request, caller) = self.backlog.pop(now).expect("so many are waiting");
+            self.start(now, came, request, caller);
+        }
         !self.backlog.is_empty()
     }
 
