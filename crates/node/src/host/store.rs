@@ -105,8 +105,9 @@ impl Tenant for Store {
             }
             let is_awaited = match job.desk() {
                 Desk::Urgent | Desk::Disk | Desk::Query | Desk::Costly(Budget::Medium) => true,
-                // If large applies gave way, a store that fell behind on a busy machine would stay so.
-                Desk::Apply => is_read || (is_index && job.is_small() && is_under_way),
+                // Reads and searches wait for these. If the large ones gave way, a store that fell
+                // behind on a busy machine would stay so.
+                Desk::Apply => is_under_way,
                 Desk::Save | Desk::Costly(_) | Desk::Digest | Desk::Checkpoint => false,
             };
             let pool = if is_awaited { Handle::current() } else { host.chores.clone() };
