@@ -36,9 +36,34 @@ Once large requests were paced, what was left was whatever lay just under each n
 - Having the listener give up its thread after every 8 connections only moved the wait from old clients to new ones. Six runs of six
   failed with it, and five of six without, so it was dropped.
 
+## Eight seeds on a quiet machine
+
+Each run had 16 cores of 32, beside one other. Seeds 1, 2, 3, 4 and 7 passed. The other three failed once each:
+
+| seed and kind | the wait before | after |
+|---|---|---|
+| 8, `many-writes` | a new client's 1.05 s; and a write's 1.37 s, with that kind alone | 388 ms; and 394 and 514 ms alone |
+| 6, `light-writes` | a search's 1.02 s | 247, 538 and 688 ms |
+| 5, `mixture` | a search's 2.19 s | **not mended:** 1.02 and 1.66 s |
+
+After the changes seed 0 passed whole, with 357 ms at most. The other seeds were not run whole again. Seed 6's `mixture` had 339 and 792 ms,
+and once failed by a new client's 1.14 s, while a compiler had the same cores.
+
+**Many writes of 2 KB, to one entity.** We guessed that turns were too long, or unfair. A gateway did start writes in the order that they came, and now
+[takes them round robin](../crates/node/src/host/backlog.rs) by session, but that alone still gave 1.13 and 1.15 s. Credit counts calls and has no limit until it meets
+a queue, so tens of megabytes got in at each gateway, all for one stripe. [Admission](../crates/gateway/src/admission.rs) now also bounds the bytes of the writes that are running.
+With 4 MB a gateway no thread was full, and four runs still failed by 1.11 to 1.45 s: a stripe sends another region only 4 MB a round trip.
+It is 1 MB for each core, and the first 256 bytes of a write are not counted. The price is that writes of 1 to 4 KB go no faster than that in a round trip.
+
+**An index's large applies** ran at low priority, though searches wait for them, and no longer do. That seed failed only narrowly, so three passes are weak evidence.
+
 ## What still fails
 
-Of the 16 clusters of seeds 1 to 8, on a busy machine, 7 once failed by a wait of 1.06 to 2.44 s: four at a new TLS
+**Many `verify` calls, beside a flood of distinct words,** hold up a search for 1 to 2.2 s (`--seed 5`, with its earlier kinds; `mixture` alone passes). A profile shows digests
+filling all 16 cores, much of it in copying an index's recent changes. They do that at low priority under a lock that applies need, which is
+probably the cause. Never copying a zone at one go did not help (1.30 and 1.47 s), and was dropped. Digests at the usual priority would take cores from everything else, and were not tried.
+
+Earlier, of the 16 clusters of seeds 1 to 8, on a busy machine, 7 once failed by a wait of 1.06 to 2.44 s: four at a new TLS
 connection, and three at a search. None failed in any other way. [The first cause is mended](a-flood-of-connections.md). Since then:
 
 | how it was run | passed | failed |
