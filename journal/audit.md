@@ -188,5 +188,5 @@ allows it. But memory counts as short from an eighth of a quota, which is sooner
 
 No build with a real stall was tried, so the bound is tested only by its plant. A pulse meets a stalled stripe a call or two late, and so may understate a stall by that much.
 
-**Repeated on 04432c4,** after credit, the beat and the changes to elections, with each of the eight clusters on an 8-core VM of its own. Its 2.4 million
+**Repeated on ac3c8b1,** after credit, the beat and the changes to elections, with each of the eight clusters on an 8-core VM of its own. Its 2.4 million
 recorded lines had no breach, and Porcupine agreed. The worst stalls were 1.03 s of 3.6 allowed; 3.06 of 6.5; and 8.31 of 13. It does not call `/v1/writes` yet.

@@ -88,7 +88,7 @@ In [the simulator](../crates/sim/src/rejoin.rs), after a cut of 30 s, with one s
 - *Leaving the key hashes out of a cut-off region's blocks* was not built. They are 4 bytes a write, and without them every transaction
   would ask a screen all through the merge, when the stripes are busiest.
 
-**On processes.** One run each, of the code of 8f55308, on a 32-core machine whose host kept one or two cores waiting on average, so the waits are
+**On processes.** One run each, of the code of fdbad4c, on a 32-core machine whose host kept one or two cores waiting on average, so the waits are
 worse than the system's own. The first two ran side by side, on 16 threads each, and had no breach.
 
 | run | caught up | the others' cold p99 |

@@ -52,15 +52,15 @@ b64fb08 has neither the sparse wait nor the pace of proposals. We had judged the
 ## On real processes
 
 `peak.toml --scale 0.1`, 10 s, with a fifth or a third of the usual data, on one 32-thread machine. **Its host took about a core in most runs, and up to four, so the waits prove little.**
-West's p99 is left out: with so little data, it seems to have fallen among the transactions that were tried twice. df4dcbc has other work in it too, on threads and sockets.
+West's p99 is left out: with so little data, it seems to have fallen among the transactions that were tried twice. 964b096 has other work in it too, on threads and sockets.
 
 | nodes | | cores | east's cold p50 | p99 | updates' p99 | gets' | searches' |
 |---|---|---|---|---|---|---|---|
 | 11 | cb9ded7 | 19.0; 19.6; 19.2 | 57; 61; 53 | 89; 115; 63 | 136; 180; 128 | 8; 15; 7 | 11; 25; 12 |
 | 11 | the beat, shares and copies alone | 18.4; 17.9 | 59; 65 | 79; 97 | 138; 158 | 11; 15 | 14; 22 |
-| 11 | df4dcbc | 17.9; 17.4 | 57; 62 | 70; 84 | 128; 139 | 8; 12 | 15; 14 |
+| 11 | 964b096 | 17.9; 17.4 | 57; 62 | 70; 84 | 128; 139 | 8; 12 | 15; 14 |
 | 3 | cb9ded7 | 9.2; 9.0 | 51; 51 | 59; 55 | 113; 110 | 5; 5 | 7; 6 |
-| 3 | df4dcbc | 8.9 | 51 | 60 | 116 | 5 | 7 |
+| 3 | 964b096 | 8.9 | 51 | 60 | 116 | 5 | 7 |
 
 A fourth run of cb9ded7 on eleven nodes lost so much to the host that we leave it out. Eleven nodes still take twice the cores of three.
 **We expected more.** Packets fell by an eighth, but wake-ups did not: a busy thread is woken once a round, however little there is for it. Batches are now 10 ms

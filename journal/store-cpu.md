@@ -8,7 +8,7 @@ summed over three regions, of about 240 in all.
 
 | | key-value threads | other | |
 |---|---|---|---|
-| a fold's hash slots are prefetched, and a get allocates less (90ea6d6) | 43.8 → 41.9 | stripes 41.4 → 40.6 | kept |
+| a fold's hash slots are prefetched, and a get allocates less (ebee5ca) | 43.8 → 41.9 | stripes 41.4 → 40.6 | kept |
 | strings are packed only at import, as in 6b07fa1 | 45.1 → 40.4 | saves and merges 27.4 → 30.2 | no: under 1% before the first large merge, for twice the bytes |
 | abbreviated keys in a table's index, as in 5b2e1fa | the same samples, in another function | | no |
 | a batch's sessions are prefetched | | more samples than before | no |

@@ -15,7 +15,7 @@ Overwriting, allocating ahead and `O_DSYNC` all took three; only an append takes
 
 ## Fewer threads, and regions that take turns
 
-Single runs of 10 s on the quiet machine, after plain writes were put on one beat. Waits are east's. The experiments are in 58a1dd0.
+Single runs of 10 s on the quiet machine, after plain writes were put on one beat. Waits are east's. The experiments are in 2e5f3f1.
 
 | 11 nodes, scale 0.1 | cores | stripes' syncs a second | cold p50 | cold p99 |
 |---|---|---|---|---|

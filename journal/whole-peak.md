@@ -10,9 +10,9 @@ and called that machine's gateway. The hosts took up to two cores of some worker
 | 0b5e576 | 8 M; 60 s | 99.9% | 796 / 679 / 801 | 166 / 154 / 257 | 67 | [credit](flow-control.md) |
 | the same | 4 M; 50 s | 99.7% | 1,227 / 1,362 / 3,383 | 240 / 341 / 488 | 70 | clients hedge later |
 | the same | 4 M; 50 s | 100% | 928 / 1,477 / 3,015 | 184 / 218 / 868 | 66 | clients do not hedge |
-| 1acc12b | 42 M; 80 s | 99.6% | 565 / 450 / 696 | 144 / 109 / 183 | 69 | busy threads pinned for the last 30 s |
-| 1acc12b | 42 M; 60 s | 100% | 405 / 396 / 713 | 137 / 114 / 224 | 65 | one key-value copy; the same machines again |
-| **04432c4** | **168 M; 120 s** | **98.3%** | **407 / 342 / 598** | **150 / 145 / 220** | **76** | |
+| 9752d20 | 42 M; 80 s | 99.6% | 565 / 450 / 696 | 144 / 109 / 183 | 69 | busy threads pinned for the last 30 s |
+| 9752d20 | 42 M; 60 s | 100% | 405 / 396 / 713 | 137 / 114 / 224 | 65 | one key-value copy; the same machines again |
+| **ac3c8b1** | **168 M; 120 s** | **98.3%** | **407 / 342 / 598** | **150 / 145 / 220** | **76** | |
 
 On c448077, without TLS and with one key-value copy, the last line was 97%, 605 / 431 / 1,090 and 196 / 161 / 265, on 60 cores.
 
