@@ -138,7 +138,8 @@ impl Oracle {
                     && !self.forks.logs.contains(&log)
                     && self.is_open(log);
                 if is_exact {
-                    self.stripe_has_a_rival(tag, asked.region) || self.has_a_lost_rival(tag)
+                    self.stripe_has_a_rival(tag, asked.region)
+                        || self.stripe_has_a_lost_rival(tag, asked.region)
                 } else {
                     self.may_have_a_rival(tag)
                 }

@@ -60,8 +60,11 @@ impl Oracle {
             .any(|(home, stripe, _)| (home, stripe) == (region, self.cluster().stripe_of(entity)))
     }
 
-    pub(super) fn has_a_lost_rival(&self, tag: &Tag) -> bool {
-        self.rivals(tag).any(|rival| self.lost_writes.contains(rival))
+    /// The same, for one that was committed there after the region's log had been closed.
+    pub(super) fn stripe_has_a_lost_rival(&self, tag: &Tag, region: Region) -> bool {
+        let Call::Write { entity, .. } = &self.errands[tag].call else { return false };
+        let stripe = self.cluster().stripe_of(entity);
+        self.rivals(tag).any(|rival| self.lost_writes.contains(&(region, stripe, rival.clone())))
     }
 
     /// Whether a transaction may be told that its id is another's. The scan sees to the verdict

@@ -101,7 +101,7 @@ pub(crate) struct Oracle {
     regional_acks: Vec<Vec<Option<Tag>>>,
     destroyed: BTreeSet<Origin>,
     /// Those that a stripe has committed after its log was closed, not having heard.
-    lost_writes: BTreeSet<Tag>,
+    lost_writes: BTreeSet<(Region, Stripe, Tag)>,
     forks: Forks,
     saved: Saved,
 }
@@ -201,11 +201,11 @@ impl Oracle {
             "not durable: {holder} calls {index} of {tape:?} committed, but only {holders:?} have synced it"
         );
         match reel {
-            (TapeId::Batches(_), _) if self.ledger.is_lost(reel, index) => {
+            (TapeId::Batches(log), Some(stripe)) if self.ledger.is_lost(reel, index) => {
                 let batch: Batch = self.ledger.get(reel, index).expect("it was just decided");
                 let tags =
                     batch.updates.iter().map(|it| Tag::of_write(Some(&it.stamp), &it.changes));
-                self.lost_writes.extend(tags.flatten());
+                self.lost_writes.extend(tags.flatten().map(|tag| (log.region, stripe, tag)));
             }
             _ if self.ledger.is_lost(reel, index) => {}
             (TapeId::Batches(origin), Some(stripe)) => self.batch_is_final(origin, stripe, index),
