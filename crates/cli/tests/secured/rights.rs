@@ -1,9 +1,9 @@
 //! A token for `ours/` tries to learn, or to change, something about `theirs/`.
 
 use meridian_client::{Event, Start};
-use meridian_model::api::Code;
+use meridian_model::api::{At, Code};
 use meridian_model::query::Filter;
-use meridian_model::{Credentials, Position};
+use meridian_model::{Credentials, Position, Selection};
 use serde_json::{Value, json};
 
 use crate::Site;
@@ -107,7 +107,7 @@ async fn a_search_and_its_pages_are_as_if_theirs_did_not_exist() {
     let (_, guess) = search(&ours, json!({"text": SECRET, "limit": 1, "latest": true})).await;
     assert_eq!((&guess["entities"], &guess["next_page"]), (&json!([]), &Value::Null));
 
-    let loaded = |page: &Value| json!({"where": {"status": "loaded"}, "limit": 1, "page": page});
+    let loaded = |page: &Value| json!({"where": {"status": "loaded"}, "limit": 1, "page": page, "bookmark": guess["bookmark"]});
     let mut page = Value::Null;
     for left in (0..5).rev() {
         let (_, mut answer) = search(&ours, loaded(&page)).await;
@@ -123,6 +123,8 @@ async fn a_search_and_its_pages_are_as_if_theirs_did_not_exist() {
 async fn a_watch_shows_only_our_part_of_a_transaction() {
     let (site, ours) = stocked().await;
     let client = site.client(&ours);
+    // Another client wrote them, so only a bookmark promises that the snapshot has them.
+    client.read([("ours/5", Selection::All)], At::Latest).await.unwrap();
     let prefix = |prefix: &str| Filter { prefix: prefix.into(), ..Filter::default() };
     let theirs = Filter { entity: Some("theirs/1".into()), ..Filter::default() };
     for start in [Start::Snapshot, Start::After(Position::ZERO)] {
@@ -131,13 +133,18 @@ async fn a_watch_shows_only_our_part_of_a_transaction() {
             assert_eq!(refusal.code(), Some(Code::Forbidden));
         }
         let mut watch = client.watch(prefix("ours/"), start);
-        let seen = loop {
-            match watch.next().await.unwrap() {
-                Event::Snapshot { entities, .. } => break entities.len(),
-                Event::Entry(entry) => break entry.writes.len(),
-                Event::Progress(_) => {}
+        let mut seen = 0;
+        loop {
+            let event = watch.next().await.unwrap();
+            match &event {
+                Event::Snapshot { entities, .. } => seen += entities.len(),
+                Event::Entry(entry) => seen += entry.writes.len(),
+                Event::Progress(_) => continue,
             }
-        };
+            if event.resume_after().is_some() {
+                break;
+            }
+        }
         assert_eq!(seen, 5);
     }
 }
