@@ -42,6 +42,7 @@ describes the code as it was then. [ARCHITECTURE.md](../ARCHITECTURE.md) describ
 - [full-disks](full-disks.md): budgets come from the real disk, and a full one is waited out.
 - [trimming-by-growth](trimming-by-growth.md): a log is trimmed, and stores save, when the space is wanted.
 - [memory](memory.md): adding up a node's limits.
+- [prefaulted-heap](prefaulted-heap.md): huge pages, faulted in as a node starts.
 
 ## Stores
 - [store-trait](store-trait.md): one trait, and no second log.

@@ -12,9 +12,13 @@ use tokio::signal::unix::{SignalKind, signal};
 
 use crate::context::{Context, Exit};
 use crate::demo::nodes_in_a_region;
+use crate::heap;
 
 /// For the subscribers and the monitor. The load has threads of its own.
 const THREADS: usize = 3;
+/// A generator of this many clients would start late while it faulted in about this much heap.
+const MANY_CLIENTS: u64 = 2_000;
+const HEAP_BYTES: usize = 512 << 20;
 
 #[derive(Debug, clap::Args)]
 pub(crate) struct Args {
@@ -117,6 +121,9 @@ pub(crate) fn run(context: &Context, args: Args) -> Result<Exit> {
     let create = |path| File::create(&path).with_context(|| format!("cannot write {path:?}"));
     let file = report.map(create).transpose()?;
 
+    if plan.clients() >= MANY_CLIENTS {
+        heap::prefault(HEAP_BYTES);
+    }
     let runtime =
         tokio::runtime::Builder::new_multi_thread().worker_threads(THREADS).enable_all().build()?;
     let report = runtime.block_on(unless_stopped(meridian_bench::run(plan, options)));

@@ -6,6 +6,7 @@ mod bench;
 mod calls;
 mod context;
 mod demo;
+mod heap;
 mod init;
 mod rebuild;
 mod secrets;
@@ -17,12 +18,6 @@ use std::process::ExitCode;
 use clap::{CommandFactory, Parser, Subcommand};
 
 use crate::context::{Context, Exit};
-
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
-
-/// Freed memory is kept this long. On a virtual machine a fresh page costs more than most calls.
-const MEMORY_KEPT_MS: std::ffi::c_long = 30_000;
 
 /// Write an entity once, and read it back consistently from four stores in three regions.
 #[derive(Parser)]
@@ -64,7 +59,7 @@ enum Command {
 }
 
 fn main() -> ExitCode {
-    mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, MEMORY_KEPT_MS);
+    heap::configure();
     let Cli { context, command } = Cli::parse();
     // A survey has a connection to every node at once.
     meridian_node::raise_open_file_limit();

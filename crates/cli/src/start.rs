@@ -9,11 +9,12 @@ use meridian_console::Vantage;
 use meridian_local::control::Control;
 use meridian_local::{Survey, found, new_cluster_id, obey_parent, wait_for};
 use meridian_model::Cluster;
-use meridian_model::cluster::ClusterFile;
-use meridian_node::{Node, Protection, Provenance, cluster_of_folder, write_durably};
+use meridian_model::cluster::{self, ClusterFile};
+use meridian_node::{Node, Protection, Provenance, cluster_of_folder, memory_share, write_durably};
 use serde_json::json;
 
 use crate::context::{Context, Exit, START_DIR, read_cluster};
+use crate::heap;
 
 /// A store may have a long way to replay.
 const PATIENCE: Duration = Duration::from_secs(600);
@@ -70,6 +71,7 @@ pub(crate) fn run(context: &Context, args: Args) -> Result<Exit> {
                 (_, true) => Provenance::Moved,
                 _ => Provenance::Unknown,
             };
+            cluster.nodes().iter().filter(|node| node.name == name).for_each(prefault);
             let node =
                 Node::bind(Arc::clone(&cluster), &name, &dir, provenance, archive, protection)?;
             let demo = args.until_stdin_closes.then(|| Control::beside(file, cluster.id()));
@@ -79,6 +81,13 @@ pub(crate) fn run(context: &Context, args: Args) -> Result<Exit> {
         _ => return Ok(context.misuse("--cluster FILE and --node NAME go together")),
     }
     Ok(Exit::Success)
+}
+
+/// The plan takes a machine to have 4 GiB for each core, and this one may have less.
+fn prefault(node: &cluster::Node) {
+    let memory = memory_share(std::thread::available_parallelism().map_or(1, usize::from));
+    let planned = node.prefault_mib.map_or(0, |mib| u64::from(mib.get()) << 20);
+    heap::prefault(planned.min(memory / 8) as usize);
 }
 
 fn alone(

@@ -11,6 +11,8 @@ mod load;
 mod ring;
 mod shortage;
 
+use std::num::NonZeroU32;
+
 pub use costs::Costs;
 pub use demand::{Demand, Part, Shape};
 pub use load::Load;
@@ -23,6 +25,9 @@ use crate::ring::Ring;
 
 /// In one region.
 const MOST_MACHINES: usize = 512;
+/// The heap that a node soon has for each core of work.
+const HEAP_MIB_PER_CORE: f64 = 1024.0;
+const HEAP_STEP_MIB: u32 = 128;
 
 /// Everything that a plan depends on, besides the machines.
 #[derive(Clone, Copy, Debug)]
@@ -149,7 +154,8 @@ fn furnish(node: &Node, hand: &Hand) -> Node {
     let mut roles: Vec<_> = hand.roles.iter().map(|(role, _)| *role).collect();
     roles.sort_unstable();
     let express = hand.roles.iter().any(|(_, part)| *part == Part::Express);
-    Node { roles, express, ..node.clone() }
+    let steps = (hand.demand.work * HEAP_MIB_PER_CORE) as u32 / HEAP_STEP_MIB;
+    Node { roles, express, prefault_mib: NonZeroU32::new(steps * HEAP_STEP_MIB), ..node.clone() }
 }
 
 /// The hands of all regions, in the order of their machines.

@@ -116,6 +116,9 @@ pub struct Node {
     /// The GiB that the node's folder may take; by default, all that its file system has.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub disk_gb: Option<NonZeroU32>,
+    /// The MiB of heap that the node faults in as it starts, so that a sudden load need not.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub prefault_mib: Option<NonZeroU32>,
     pub roles: Vec<RoleName>,
     /// Its gateway is kept for clients that run transactions. It still takes any call.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]

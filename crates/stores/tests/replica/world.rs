@@ -48,6 +48,7 @@ fn cluster() -> Cluster {
         api: format!("node{nth}:2"),
         cores: None,
         disk_gb: None,
+        prefault_mib: None,
         express: false,
         postgres: None,
         roles: roles.split(' ').map(|role| role.to_owned().try_into().unwrap()).collect(),
