@@ -30,6 +30,7 @@ mod scrub;
 mod seats;
 mod single_flight;
 mod space;
+mod throttle;
 mod transport;
 mod usage;
 

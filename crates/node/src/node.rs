@@ -29,6 +29,7 @@ use crate::host::{Clock, Host};
 use crate::inbox::{Inbox, Mail};
 use crate::metrics::{CallMetrics, Metrics};
 use crate::seats::{Seat, Threads, chores, handshakes};
+use crate::throttle::Throttle;
 use crate::transport::{Transport, most_connections};
 use crate::{chronicle, raise_open_file_limit};
 
@@ -176,6 +177,7 @@ fn start(
     let transport = Transport::new(Arc::clone(cluster), index, keyring, threads, queues, &metrics);
     let region = cluster.region_named(&cluster.nodes()[index].region);
     let clock = Clock::start(cluster, region.expect("the cluster file has been checked"));
+    let digests = Throttle::new(cores.div_ceil(2));
     for (&me, inbox) in &transport.inboxes {
         let host = Host {
             cluster: Arc::clone(cluster),
@@ -190,6 +192,7 @@ fn start(
             inbox: Arc::clone(inbox),
             transport: Arc::clone(&transport),
             chores: chores.clone(),
+            digests: Arc::clone(&digests),
             turns: metrics.turns(me),
             disk: metrics.disk(me),
         };

@@ -184,12 +184,16 @@ impl Threads {
 
 /// Of the thread that it runs on. Waiting for a core is no load, since more threads would not help.
 async fn report_load(balancer: Arc<Balancer>) {
-    let cpu_time = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default();
     loop {
         let (since, used) = (Instant::now(), cpu_time());
         sleep(BALANCE_EVERY).await;
         balancer.observe(cpu_time().saturating_sub(used).div_duration_f64(since.elapsed()));
     }
+}
+
+/// All that this thread has used.
+pub(crate) fn cpu_time() -> Duration {
+    Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default()
 }
 
 /// A thread for clients' TLS handshakes, even on a node of one core. The kernel then shares that

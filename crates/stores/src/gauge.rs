@@ -3,6 +3,7 @@
 //! Work is counted and not timed, so that a simulation repeats. A byte that is read or copied counts
 //! as one unit, and the constants here are rough costs in nanoseconds.
 
+use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU64, Ordering::Relaxed};
 
 use meridian_model::query::{Budget, QueryError};
@@ -19,6 +20,7 @@ pub struct Gauge {
     spent: AtomicU64,
     percent: AtomicU8,
     is_abandoned: AtomicBool,
+    pause: OnceLock<Box<dyn Fn() + Send + Sync>>,
 }
 
 impl Default for Gauge {
@@ -29,8 +31,8 @@ impl Default for Gauge {
 
 impl Gauge {
     pub fn new(budget: Budget) -> Self {
-        let (spent, percent, is_abandoned) = Default::default();
-        Self { budget, may_wait: true, spent, percent, is_abandoned }
+        let (spent, percent, is_abandoned, pause) = Default::default();
+        Self { budget, may_wait: true, spent, percent, is_abandoned, pause }
     }
 
     /// A lookup that would wait for the disk fails instead, in a store that can tell.
@@ -69,8 +71,15 @@ impl Gauge {
         usize::try_from(self.budget.work() - self.spent()).unwrap_or(usize::MAX)
     }
 
-    /// For a digest to call every few milliseconds, with an estimate. An error means: stop.
+    /// Has [`Gauge::show`] call `pause`, which may wait.
+    pub(crate) fn throttle(&self, pause: impl Fn() + Send + Sync + 'static) {
+        self.pause.get_or_init(|| Box::new(pause));
+    }
+
+    /// For a digest to call every few milliseconds, with an estimate, and with no lock that an apply
+    /// or a query needs. An error means: stop.
     pub fn show(&self, done: u64, of: u64) -> Result<(), QueryError> {
+        self.pause.get().inspect(|pause| pause());
         let percent = u128::from(done) * 100 / u128::from(of.max(1));
         self.percent.fetch_max(percent.min(99) as u8, Relaxed);
         self.spend(0)

@@ -27,6 +27,7 @@ use crate::folder::set_aside;
 use crate::inbox::{Inbox, Mail};
 use crate::metrics::{DiskMetrics, TurnMetrics};
 use crate::space::{Level, Space};
+use crate::throttle::Throttle;
 use crate::transport::Transport;
 
 /// The longest that a role sleeps, whatever it asks for.
@@ -111,6 +112,8 @@ pub(crate) struct Host {
     pub(crate) inbox: Arc<Inbox>,
     pub(crate) transport: Arc<Transport>,
     pub(crate) chores: Handle,
+    /// Shared by all the stores of the node.
+    pub(crate) digests: Arc<Throttle>,
     pub(crate) turns: TurnMetrics,
     pub(crate) disk: DiskMetrics,
 }

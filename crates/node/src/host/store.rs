@@ -112,7 +112,10 @@ impl Tenant for Store {
             };
             let pool = if is_awaited { Handle::current() } else { host.chores.clone() };
             let workshop = Arc::clone(&self.workshop);
-            pool.spawn_blocking(move || workshop.run(job));
+            match job.desk() {
+                Desk::Digest => pool.spawn_blocking(move || workshop.run_throttled(job)),
+                _ => pool.spawn_blocking(move || workshop.run(job)),
+            };
         }
     }
 
@@ -124,6 +127,12 @@ impl Tenant for Store {
 }
 
 impl Workshop {
+    fn run_throttled(&self, job: Job) {
+        let throttle = Arc::clone(&self.host.digests);
+        job.throttle(move || throttle.pause());
+        self.host.digests.run(|| self.run(job));
+    }
+
     fn run(&self, job: Job) {
         let Host { me, transport, inbox, .. } = &*self.host;
         match job.run(&*self.store) {

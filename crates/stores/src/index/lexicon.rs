@@ -54,7 +54,11 @@ impl Lexicon {
         self.terms.get(term.as_bytes())
     }
 
-    /// A term keeps its place until `tidy`.
+    pub(super) fn len(&self) -> usize {
+        self.terms.len()
+    }
+
+    /// A term keeps its place until `tidy`, which may give it an earlier one.
     pub(super) fn nth(&self, nth: usize) -> Option<(&[u8], &Postings)> {
         self.terms.get_index(nth).map(|(term, postings)| (&**term, postings))
     }

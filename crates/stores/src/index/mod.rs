@@ -387,7 +387,7 @@ impl Index {
         }
         drop(self.kept(view)?);
         for (zone, pages) in (0..count).zip(zones) {
-            sum = sum.wrapping_add(self.digest_zone(zone, pages, entities)?);
+            sum = sum.wrapping_add(self.digest_zone(view, zone, pages, entities)?);
             view.gauge.show(u64::from(zone) + 1, count.into())?;
         }
         Ok(sum)
@@ -397,6 +397,7 @@ impl Index {
     fn amendment(&self, view: &View<'_>, zone: Zone) -> Result<Amendment, QueryError> {
         let mut amendment = Amendment::default();
         loop {
+            view.gauge.show(0, 1)?;
             let (shared, mut effort) = (self.kept(view)?, DIGEST_PACE * self.tuning.settle_pace);
             if shared.recent.as_of(view.at).gather(&mut amendment, self.shape, zone, &mut effort) {
                 return Ok(amendment);
@@ -406,15 +407,17 @@ impl Index {
 
     fn digest_zone(
         &self,
+        view: &View<'_>,
         zone: Zone,
         mut pages: Amended,
         entities: u32,
-    ) -> Result<u64, StoreError> {
+    ) -> Result<u64, AnswerError> {
         let mut keys = Keys::new(&*self.engine);
         let numbers = (self.shape.join(zone, 0)..entities).take(self.shape.zone_size());
         let keys = numbers.map(|entity| keys.get(entity)).collect::<Result<Vec<Key>, _>>()?;
         let mut sum = 0u64;
         while let Some(page) = pages.next_page()? {
+            view.gauge.show(0, 1)?;
             for columns in page.lists.chunk_by(|a, b| a.term == b.term) {
                 let mut offsets: Vec<_> = columns.iter().flat_map(|list| &list.offsets).collect();
                 offsets.sort();

@@ -44,8 +44,6 @@ pub(super) struct Recent {
     /// By column: the end of each entity's chain.
     latest: Vec<Lookup<Entity, Number>>,
     lexicon: Lexicon,
-    /// How often changes or terms have lost their places.
-    forgettings: u64,
 }
 
 impl Recent {
@@ -115,7 +113,6 @@ impl Recent {
                 self.latest[column as usize].remove(&entity);
             }
         }
-        self.forgettings += 1;
         self.len -= count;
         self.skipped += count;
         while self.skipped >= RUN {
@@ -126,7 +123,6 @@ impl Recent {
     }
 
     pub(super) fn tidy(&mut self) {
-        self.forgettings += 1;
         let first = self.first();
         self.lexicon.tidy(|posting| rank(posting.change, first) < 0);
     }
@@ -154,16 +150,20 @@ pub(super) struct AsOf<'a> {
 }
 
 /// What one zone's pages must lose and gain to show the state at some position.
-#[derive(Default)]
 pub(super) struct Amendment {
     pub(super) superseded: Superseded,
     /// By page.
     pub(super) added: BTreeMap<u64, Vec<List>>,
-    /// How many changes, and how many terms, it takes account of so far.
-    changes: usize,
+    /// It has yet to take account of the terms, and of the changes, whose places are below these.
     terms: usize,
-    /// As it was when this was begun.
-    forgettings: Option<u64>,
+    changes: usize,
+}
+
+impl Default for Amendment {
+    fn default() -> Self {
+        let (superseded, added) = Default::default();
+        Self { superseded, added, terms: usize::MAX, changes: usize::MAX }
+    }
 }
 
 impl<'a> AsOf<'a> {
@@ -203,8 +203,12 @@ impl<'a> AsOf<'a> {
         Some(postings.binary_search_by_key(&(nth as isize), |p| rank(p.change, first)).is_ok())
     }
 
-    /// Spends some `effort` on an amendment, and returns whether it is complete. If anything was
-    /// forgotten since the last call, it is made afresh and at one go, so that it cannot be put off.
+    /// Spends some `effort` on an amendment, and returns whether it is complete.
+    ///
+    /// Changes may be settled and forgotten between two calls, if the pages are read after the last.
+    /// That moves the rest to earlier places, so it goes backwards and misses none. It takes terms
+    /// before changes, so whatever it supersedes it has replaced. But it may then add a posting twice,
+    /// or one that the pages have.
     pub(super) fn gather(
         self,
         amendment: &mut Amendment,
@@ -212,25 +216,13 @@ impl<'a> AsOf<'a> {
         zone: Zone,
         effort: &mut usize,
     ) -> bool {
-        if *amendment.forgettings.get_or_insert(self.recent.forgettings) != self.recent.forgettings
-        {
-            *amendment = Amendment::default();
-            return self.gather(amendment, shape, zone, &mut { usize::MAX });
-        }
-        let Amendment { superseded, added, changes, terms, .. } = amendment;
+        let Amendment { superseded, added, terms, changes } = amendment;
+        (*terms, *changes) = (self.recent.lexicon.len().min(*terms), self.len.min(*changes));
         let offset_of = |entity| Some(shape.split(entity)).filter(|at| at.0 == zone).map(|at| at.1);
-        while *changes < self.len && *effort > 0 {
-            let (change, mut cost) = (self.recent.change(*changes), 1);
-            if let Some(offset) = offset_of(change.entity) {
-                let bitmap = superseded.entry(change.column).or_insert_with(|| Bitmap::new(shape));
-                bitmap.insert(offset);
-                cost = TAKING_EFFORT;
-            }
-            (*changes, *effort) = (*changes + 1, effort.saturating_sub(cost));
-        }
         let mut found = Vec::new();
-        while *effort > 0 {
-            let Some((term, postings)) = self.recent.lexicon.nth(*terms) else { return true };
+        while *terms > 0 && *effort > 0 {
+            *terms -= 1;
+            let (term, postings) = self.recent.lexicon.nth(*terms).expect("it has that many");
             found.clear();
             self.made(postings).for_each(|posting| {
                 let offset = offset_of(posting.entity);
@@ -243,10 +235,18 @@ impl<'a> AsOf<'a> {
                 // A term nearly always has a page to itself.
                 added.entry(shape.hash(term)).or_insert_with(|| Vec::with_capacity(1)).push(list);
             }
-            *terms += 1;
             *effort = effort.saturating_sub(postings.len() + (found.len() + 1) * TAKING_EFFORT);
         }
-        false
+        while *changes > 0 && *effort > 0 {
+            let (change, mut cost) = (self.recent.change(*changes - 1), 1);
+            if let Some(offset) = offset_of(change.entity) {
+                let bitmap = superseded.entry(change.column).or_insert_with(|| Bitmap::new(shape));
+                bitmap.insert(offset);
+                cost = TAKING_EFFORT;
+            }
+            (*changes, *effort) = (*changes - 1, effort.saturating_sub(cost));
+        }
+        (*terms, *changes) == (0, 0)
     }
 }
 
@@ -257,7 +257,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn an_amendment_made_in_steps_is_the_same_whenever_changes_are_forgotten() {
+    fn an_amendment_goes_on_in_small_steps_whenever_changes_are_forgotten() {
         let attributes = Attributes { text: ["notes".into()].into(), ..Attributes::default() };
         let words = Vec::from_iter((0..20).map(|nth| format!("word{nth}")));
         let records = Vec::from_iter((0..).zip(&words).map(|(entity, word)| {
@@ -268,15 +268,26 @@ mod tests {
             recent.as_of(Position(15)).gather(amendment, Shape::CRAMPED, 0, &mut effort)
         };
         for steps in 0..35 {
-            let (mut recent, mut stepped, mut whole) = <(Recent, _, _)>::default();
+            let (mut recent, mut amendment) = <(Recent, Amendment)>::default();
             recent.record(&records, &Columns::new(&attributes));
-            assert!((0..steps).all(|_| !gather(&recent, &mut stepped, 1)));
+            assert!((0..steps).all(|_| !gather(&recent, &mut amendment, 1)));
             recent.forget(5);
             recent.tidy();
-            while !gather(&recent, &mut stepped, 1) {}
-            assert!(gather(&recent, &mut whole, usize::MAX));
-            assert_eq!(stepped.added, whole.added);
-            assert!((0..20).all(|at| stepped.superseded[&0].contains(at) == (5..15).contains(&at)));
+            let more = (1..).find(|_| gather(&recent, &mut amendment, 1)).unwrap();
+            assert!((25..=35).contains(&(steps + more)), "{steps} steps and then {more}");
+            for (offset, word) in (0..).zip(&words) {
+                let is_it = |list: &List| {
+                    list.term == Term::word(word).as_bytes() && list.offsets == [offset]
+                };
+                let is_added = amendment.added.values().flatten().any(is_it);
+                let is_superseded = amendment.superseded[&0].contains(offset);
+                match offset {
+                    // The pages have these by now.
+                    ..5 => assert!(is_added || !is_superseded),
+                    5..15 => assert!(is_added && is_superseded),
+                    15.. => assert!(!is_added && !is_superseded),
+                }
+            }
         }
     }
 

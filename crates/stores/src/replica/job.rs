@@ -168,6 +168,13 @@ impl Job {
         }
     }
 
+    /// Has a digest call `pause` often, at points where it keeps nobody waiting.
+    pub fn throttle(&self, pause: impl Fn() + Send + Sync + 'static) {
+        if let Work::Audit { gauge, .. } = &self.0 {
+            gauge.throttle(pause);
+        }
+    }
+
     /// After an error, drop the replica and its store, and do what the error says.
     pub fn run(self, store: &dyn Store) -> Result<Done, StoreError> {
         let mut replies = Vec::new();
