@@ -30,7 +30,7 @@ use crate::inbox::{Inbox, Mail};
 use crate::metrics::{CallMetrics, Metrics};
 use crate::seats::{Seat, Threads, chores, handshakes};
 use crate::throttle::Throttle;
-use crate::transport::{Transport, most_connections};
+use crate::transport::{Transport, most_connections, widen_window};
 use crate::{chronicle, raise_open_file_limit};
 
 /// Connections waiting to be accepted. Thousands of clients may move to a gateway at once.
@@ -92,7 +92,7 @@ impl Node {
         let runtime = Seat::MAIN.runtime()?;
         let (peers, clients) = {
             let _inside = runtime.enter();
-            (listen(&node.peer, is_shy)?, listen(&node.api, is_shy)?)
+            (listen(&node.peer, is_shy, widen_window)?, listen(&node.api, is_shy, |_| Ok(()))?)
         };
         let folder = Folder::claim(dir, provenance, &cluster, index, archives.as_ref())?;
         Ok(Self { cluster, index, cores, keyring, folder, peers, clients, runtime })
@@ -125,6 +125,7 @@ impl Node {
             tracing::info!(node, version, %api, %peer, most_clients = queues.clients, "this node serves clients");
             tokio::spawn(chronicle::keep(Arc::clone(&admin)));
             tokio::spawn(Arc::clone(&admin.transport).listen(peers));
+            admin.transport.dial_ahead();
             serve_clients(&admin, clients, console, queues)?;
             tokio::select! {
                 _ = terminate.recv() => {}
@@ -292,7 +293,11 @@ async fn leaders(admin: &Admin) -> BTreeMap<(Peer, usize), Option<Peer>> {
     leaders
 }
 
-fn listen(address: &str, only_loopback: bool) -> Result<TcpListener> {
+fn listen(
+    address: &str,
+    only_loopback: bool,
+    tune: fn(&TcpSocket) -> std::io::Result<()>,
+) -> Result<TcpListener> {
     let bind = || {
         let address = address.to_socket_addrs()?.next().context("it names no address")?;
         ensure!(
@@ -302,6 +307,7 @@ fn listen(address: &str, only_loopback: bool) -> Result<TcpListener> {
         );
         let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
         socket.set_reuseaddr(true)?;
+        tune(&socket)?;
         socket.bind(address)?;
         anyhow::Ok(socket.listen(BACKLOG)?)
     };

@@ -4,13 +4,14 @@
 //! times a second, without waiting for the earlier ones. Nothing tells a lost attempt from a slow
 //! one, so most are given up soon, and every so often one is given long enough for any network.
 
+use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
 use meridian_trust::Stream;
 use tokio::io::AsyncWriteExt;
-use tokio::net::TcpStream;
+use tokio::net::{TcpSocket, TcpStream, lookup_host};
 use tokio::task::JoinSet;
 use tokio::time::error::Elapsed;
 use tokio::time::{Instant, sleep_until, timeout};
@@ -82,8 +83,22 @@ impl<'a> Dialler<'a> {
     }
 }
 
+/// Tries each address that the name has.
+async fn connect(address: &str) -> io::Result<TcpStream> {
+    let mut last_error = io::Error::other("it names no address");
+    for address in lookup_host(address).await? {
+        let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+        super::widen_window(&socket)?;
+        match socket.connect(address).await {
+            Ok(stream) => return Ok(stream),
+            Err(error) => last_error = error,
+        }
+    }
+    Err(last_error)
+}
+
 async fn attempt(way: Way, node: Arc<Transport>) -> Result<Reached> {
-    let mut stream = TcpStream::connect(node.address(way.host)).await?;
+    let mut stream = connect(node.address(way.host)).await?;
     super::tune(&stream)?;
     let ours = node.hello_to(node.name(way.host), way.channel);
     let mut stream = match &node.keyring {

@@ -221,11 +221,13 @@ impl Link {
         queue.carrier().inspect(|line| line.filled.notify_one());
     }
 
-    /// It makes no attempt while there is nothing to send.
+    /// Within a region it makes no attempt while there is nothing to send. Between regions a
+    /// handshake takes several long round trips, so the connection is kept ready.
     async fn dial(&self, node: &Arc<Transport>) -> Reached {
         let mut dialler = Dialler::new(self.way, node);
+        let is_kept_ready = node.is_in_another_region(self.way.host);
         loop {
-            let is_wanted = self.queued_bytes() > 0;
+            let is_wanted = is_kept_ready || self.queued_bytes() > 0;
             let reached = tokio::select! {
                 () = self.wanted.notified(), if !is_wanted => None,
                 reached = dialler.step(is_wanted) => reached,

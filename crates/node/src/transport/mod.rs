@@ -2,8 +2,8 @@
 //!
 //! A message may be lost, so every queue here drops when it is full and nothing ever waits. A
 //! connection joins one seat to another, so that no message is handed from thread to thread, and is
-//! dialled when there is first something to say. Bulk has connections of its own, so that it never
-//! queues ahead of a verdict.
+//! dialled when there is first something to say, or ahead of time if it leads to another region. Bulk
+//! has connections of its own, so that it never queues ahead of a verdict.
 //!
 //! In a secured cluster the dialler first says its hello in the clear, which only tells the other
 //! end whose certificate to expect. Then TLS begins, and everything is said again inside it.
@@ -19,7 +19,7 @@ mod tests;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
-use std::sync::{Arc, RwLock, RwLockReadGuard};
+use std::sync::{Arc, LazyLock, RwLock, RwLockReadGuard};
 use std::time::Duration;
 
 use foldhash::HashMap;
@@ -27,7 +27,7 @@ use meridian_model::{Cluster, Peer};
 use meridian_protocol::Message;
 use meridian_trust::Keyring;
 use socket2::{SockRef, TcpKeepalive};
-use tokio::net::TcpStream;
+use tokio::net::{TcpSocket, TcpStream};
 
 use self::intake::Pool;
 use self::line::Ending;
@@ -39,6 +39,8 @@ use crate::seats::{Seat, Threads};
 use crate::{Channel, Hello};
 
 /// The kernel probes a connection that has been idle this long, in case the other end has gone.
+/// As much as a tape may have in flight.
+const RECEIVE_BUFFER: u32 = 4 << 20;
 const KEEPALIVE: Duration = Duration::from_secs(10);
 /// A handshake takes three round trips with TLS, and each may take two seconds.
 const HANDSHAKE_PATIENCE: Duration = Duration::from_secs(8);
@@ -108,6 +110,31 @@ impl Transport {
         }
     }
 
+    /// Dials the other regions' replicas of each log that this node holds. Any of them may become a
+    /// leader or a source, and its first records should not wait for a handshake.
+    pub(crate) fn dial_ahead(self: &Arc<Self>) {
+        let log_of = |peer: Peer| match peer {
+            Peer::Hub { .. } => Some(None),
+            Peer::Stripe { stripe, .. } => Some(Some(stripe)),
+            Peer::Store { .. } | Peer::Gateway { .. } => None,
+        };
+        for mine in self.cluster.hosted_by(self.me).filter(|peer| log_of(*peer).is_some()) {
+            let remote = self.cluster.peers().filter(|peer| peer.region() != mine.region());
+            let replicas = remote.filter(|peer| log_of(*peer) == log_of(mine));
+            for (host, to) in replicas.filter_map(|peer| self.threads.locate(peer)) {
+                let channel = Channel { from: self.threads.seat(mine), to, is_bulk: false };
+                self.link(Way { host, channel });
+                if matches!(mine, Peer::Stripe { .. }) {
+                    self.link(Way { host, channel: Channel { is_bulk: true, ..channel } });
+                }
+            }
+        }
+    }
+
+    fn is_in_another_region(&self, host: usize) -> bool {
+        self.cluster.nodes()[host].region != self.cluster.nodes()[self.me].region
+    }
+
     /// The bytes waiting to be sent.
     pub(crate) fn queued_bytes(&self) -> usize {
         self.links().values().map(|link| link.queued_bytes()).sum()
@@ -149,6 +176,22 @@ impl Transport {
             }
         }
     }
+}
+
+/// Gives a socket that has yet to listen or connect a receive buffer for a long link at full speed.
+///
+/// Left to itself, the kernel starts with a window of 64 KiB and widens it over many round trips,
+/// so a load that starts suddenly is held up for a second (journal/receive-window.md). But asking
+/// turns that tuning off, so it is asked only where `net.core.rmem_max` allows the whole size.
+pub(crate) fn widen_window(socket: &TcpSocket) -> io::Result<()> {
+    static IS_ALLOWED: LazyLock<bool> = LazyLock::new(|| {
+        let granted = TcpSocket::new_v4().and_then(|trial| {
+            trial.set_recv_buffer_size(RECEIVE_BUFFER)?;
+            trial.recv_buffer_size()
+        });
+        granted.is_ok_and(|bytes| bytes >= RECEIVE_BUFFER)
+    });
+    if *IS_ALLOWED { socket.set_recv_buffer_size(RECEIVE_BUFFER) } else { Ok(()) }
 }
 
 /// For either end of a connection.

@@ -500,3 +500,16 @@ async fn no_connection_uses_bbr() {
     tune(&stream).unwrap();
     assert!(!SockRef::from(&stream).tcp_congestion().unwrap().starts_with(b"bbr"));
 }
+
+#[tokio::test]
+async fn another_regions_replicas_are_dialled_before_there_is_anything_to_say() {
+    let (listener, address) = bind().await;
+    let mut file = ClusterFile::compact(ClusterId(1), &["east", "central", "west"], 1, 1);
+    file.nodes[1].peer = address;
+    host(&Arc::new(Cluster::new(file).unwrap()), 0, None).dial_ahead();
+    let mut channels = std::collections::BTreeSet::new();
+    while channels.len() < 2 {
+        let (mut stream, _) = timeout(LONG, listener.accept()).await.expect("it dials").unwrap();
+        channels.extend(Hello::read(&mut stream).await.ok().map(|hello| hello.channel.is_bulk));
+    }
+}
