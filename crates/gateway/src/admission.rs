@@ -3,62 +3,107 @@
 //! They wait here, where no transaction is behind them, and take turns: first by token, and within
 //! a token by session. A call is refused only once it has waited too long, so a hiccup or a short
 //! burst refuses nothing.
+//!
+//! Heavy writes and transactions have a line for each size class. The log's leaders take them only at
+//! a fixed rate, so a gateway runs just enough to keep that up. The rest wait before they fetch or
+//! send anything, and so do not grow stale.
 
 use std::collections::BTreeMap;
 use std::ops::Bound;
 use std::time::Duration;
 
 use meridian_model::api::{Call, Error};
-use meridian_model::{Instant, Key, Position, limits};
+use meridian_model::{Attributes, Instant, Key, Position, cost, limits};
 use meridian_protocol::credit::{self, Credit};
+use meridian_protocol::records::Proposal;
 use meridian_protocol::timing::HEARTBEAT;
 
 use crate::fair_queue::{FairQueue, Flow};
 use crate::{Freshness, Gateway, RETRY_HINT, Stage, Task, TaskId, overloaded};
 
-/// How long a call may wait: at first, and once its queue has stood for a while. A queue that does
+/// How long a light call may wait: at first, and once its queue has stood for a while. A queue that does
 /// not drain serves nobody by being long.
 const PATIENCE: (Duration, Duration) = (Duration::from_secs(2), Duration::from_millis(250));
 const STANDING: Duration = Duration::from_secs(7);
 /// Whatever the queue, a gateway may start this much of an equal share of what the log takes.
 const GUARANTEED_SHARE: f64 = 0.1;
-const LEAST_PER_S: f64 = 10.0;
+/// And this much in any case: of light calls, and of each heavy class's cost.
+const LEAST_PER_S: (f64, f64) = (10.0, 500e3);
 const LONGEST_HINT: Duration = Duration::from_secs(10);
 /// One call of each token may wait in each class, for every so much of the gateway's memory for calls.
 const BYTES_PER_PLACE: usize = 8 << 10;
-/// Credit counts calls, and has no limit until it meets a queue, so a burst of writes of kilobytes each
-/// would all get into the log ahead of everybody else. Those that are running may therefore hold only
-/// one part in so many of that memory: a megabyte for each core, as for a class of heavy ones.
+/// Credit has no limit until it meets a queue, so a burst of large calls would all get into the log
+/// ahead of everybody else. A heavy line therefore starts a call only while those that it runs cost
+/// less than this: the leaders' rate times a round trip.
+const RUNNING_COST: usize = 1 << 20;
+/// Light writes may hold one part in so many of the gateway's memory for calls: a megabyte for each core.
 const PARTS_FOR_WRITES: usize = 64;
 /// So much of each call is not counted, which leaves usual writes to credit alone.
 const USUAL_BYTES: usize = 256;
 
-/// In order of priority.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Class {
+/// A line, in order of priority.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Class {
     Transaction,
     Read,
     Write,
+    /// With its size class.
+    Heavy(usize),
 }
 
 impl Class {
-    /// `None` for watches and operators' calls, which need no credit.
-    pub(crate) fn of(call: &Call) -> Option<Self> {
-        match call {
-            Call::Transact { .. } => Some(Self::Transaction),
-            Call::Read { .. } | Call::Search { .. } | Call::History { .. } | Call::Scan { .. } => {
-                Some(Self::Read)
-            }
-            Call::Write { .. } | Call::Writes { .. } => Some(Self::Write),
-            Call::Events { .. } | Call::Verify { .. } | Call::Import { .. } => None,
+    fn index(self) -> usize {
+        match self {
+            Self::Transaction => 0,
+            Self::Read => 1,
+            Self::Write => 2,
+            Self::Heavy(size) => 3 + size,
         }
     }
 }
 
+/// What a call needs of its line.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Claim {
+    class: Class,
+    /// In credit: one for a light call, and its cost for a heavy one.
+    price: usize,
+    /// What it counts for among those that are running.
+    weight: usize,
+}
+
+impl Claim {
+    /// `None` for watches and operators' calls, which need no credit.
+    fn of(task: &Task) -> Option<Self> {
+        let light = match task.call {
+            Call::Transact { .. } => Class::Transaction,
+            Call::Write { .. } | Call::Writes { .. } => Class::Write,
+            Call::Events { .. } | Call::Verify { .. } | Call::Import { .. } => return None,
+            Call::Read { .. } | Call::Search { .. } | Call::History { .. } | Call::Scan { .. } => {
+                Class::Read
+            }
+        };
+        Some(match cost::change_class(task.cost).filter(|_| light != Class::Read) {
+            Some(size) => Self { class: Class::Heavy(size), price: task.cost, weight: task.cost },
+            None => Self { class: light, price: 1, weight: task.bytes.saturating_sub(USUAL_BYTES) },
+        })
+    }
+}
+
+/// As far as that can be told before anything is fetched.
+pub(crate) fn cost_of(call: &Call, attributes: &Attributes) -> usize {
+    match call {
+        Call::Write { entity, changes, .. } => cost::write(attributes, entity, changes),
+        Call::Transact { transaction, .. } => {
+            Proposal::budget_for(attributes, transaction, None) as usize
+        }
+        other => other.cost(),
+    }
+}
+
 struct Line {
-    /// In calls.
     credit: Credit,
-    /// The bytes of the calls that it has started and that have not ended, and the most of those.
+    /// The weight of the calls that it has started and that have not ended, and the most of that.
     running: usize,
     most_running: usize,
     /// For each token's holder that has a call waiting.
@@ -70,7 +115,7 @@ struct Line {
 
 #[derive(Default)]
 struct Waiting {
-    calls: FairQueue<()>,
+    calls: FairQueue,
     /// When those that have been refused meanwhile will all have been served, if they come back.
     booked_until: Instant,
 }
@@ -86,12 +131,12 @@ impl Line {
     }
 
     /// Each is told to come back after all of its token who wait, or were refused before it.
-    fn refuse(&mut self, now: Instant, holder: &Option<Key>) -> Error {
-        let share = self.credit.per_s().max(LEAST_PER_S) / self.waiting.len() as f64;
+    fn refuse(&mut self, now: Instant, holder: &Option<Key>, price: usize) -> Error {
+        let share = self.credit.per_s() / self.waiting.len() as f64;
         let Some(Waiting { calls, booked_until }) = self.waiting.get_mut(holder) else {
             return overloaded();
         };
-        let each = Duration::from_secs_f64(1.0 / share);
+        let each = Duration::from_secs_f64(price as f64 / share);
         let drained = now + RETRY_HINT.max(each * calls.len() as u32);
         *booked_until = (drained.max(*booked_until) + each).min(now + LONGEST_HINT);
         overloaded().retry_after(*booked_until - now)
@@ -100,7 +145,7 @@ impl Line {
     fn pop(&mut self) -> Option<TaskId> {
         let later = self.waiting.range((Bound::Excluded(&self.last_served), Bound::Unbounded));
         let holder = later.chain(&self.waiting).next()?.0.clone();
-        let (task, ()) = self.take(&holder, FairQueue::pop)??;
+        let task = self.take(&holder, FairQueue::pop)??;
         self.last_served = holder;
         Some(task)
     }
@@ -109,7 +154,7 @@ impl Line {
     fn take<T>(
         &mut self,
         holder: &Option<Key>,
-        take: impl FnOnce(&mut FairQueue<()>) -> T,
+        take: impl FnOnce(&mut FairQueue) -> T,
     ) -> Option<T> {
         let calls = &mut self.waiting.get_mut(holder)?.calls;
         let taken = take(calls);
@@ -121,8 +166,8 @@ impl Line {
 }
 
 pub(crate) struct Admission {
-    /// By class.
-    lines: [Line; 3],
+    /// The light ones, and then the heavy ones.
+    lines: Vec<Line>,
     /// In the whole cluster.
     gateways: usize,
     /// The log's head at the last heartbeat.
@@ -131,35 +176,41 @@ pub(crate) struct Admission {
 
 impl Admission {
     pub(crate) fn new(now: Instant, gateways: usize) -> Self {
-        let line = |window| Line {
+        let line = |(window, most_running)| Line {
             credit: Credit::open(window),
             running: 0,
-            most_running: usize::MAX,
+            most_running,
             waiting: BTreeMap::new(),
             last_served: None,
             was_empty: now,
         };
-        let lines = [credit::TRANSACTIONS, credit::READS, credit::WRITES].map(line);
+        let light =
+            [credit::TRANSACTIONS, credit::READS, credit::WRITES].map(|it| (it, usize::MAX));
+        let heavy = [(credit::HEAVY_CHANGES, RUNNING_COST); cost::CHANGE_CLASSES];
+        let lines = light.into_iter().chain(heavy).map(line).collect();
         Self { lines, gateways, head: Position::ZERO }
+    }
+
+    fn line(&mut self, class: Class) -> &mut Line {
+        &mut self.lines[class.index()]
     }
 
     /// For a gateway that has this much for its calls.
     pub(crate) fn keep_within(&mut self, bytes: usize) {
-        self.lines[Class::Write as usize].most_running = bytes.div_ceil(PARTS_FOR_WRITES);
+        self.line(Class::Write).most_running = bytes.div_ceil(PARTS_FOR_WRITES);
     }
 
-    fn start(&mut self, now: Instant, class: Class, task: &mut Task) {
-        let line = &mut self.lines[class as usize];
-        line.credit.spend(now, 1);
-        let bytes = task.bytes.saturating_sub(USUAL_BYTES);
-        line.running += bytes;
-        task.admitted = Some((class, bytes));
+    fn start(&mut self, now: Instant, claim: Claim, task: &mut Task) {
+        let line = self.line(claim.class);
+        line.credit.spend(now, claim.price);
+        line.running += claim.weight;
+        task.claim = Some(claim);
     }
 
     /// The call runs no longer.
     pub(crate) fn release(&mut self, task: &mut Task) {
-        if let Some((class, bytes)) = task.admitted.take() {
-            self.lines[class as usize].running -= bytes;
+        if let Some(claim) = task.claim.take() {
+            self.line(claim.class).running -= claim.weight;
         }
     }
 
@@ -168,8 +219,10 @@ impl Admission {
         let last = std::mem::replace(&mut self.head, head);
         let grown = if last == Position::ZERO { 0 } else { head - last };
         let equal_share = grown as f64 / HEARTBEAT.as_secs_f64() / self.gateways as f64;
-        let least = LEAST_PER_S.max(GUARANTEED_SHARE * equal_share);
-        for line in &mut self.lines {
+        let least = LEAST_PER_S.0.max(GUARANTEED_SHARE * equal_share);
+        let (light, heavy) = self.lines.split_at_mut(Class::Heavy(0).index());
+        heavy.iter_mut().for_each(|line| line.credit.renew(now, queue, LEAST_PER_S.1));
+        for line in light {
             if !line.waiting.is_empty() {
                 line.credit.level(queue, equal_share);
             }
@@ -177,16 +230,19 @@ impl Admission {
         }
     }
 
-    pub(crate) fn waiting(&self) -> usize {
-        self.lines.iter().flat_map(|line| line.waiting.values()).map(|it| it.calls.len()).sum()
+    /// How many light calls wait, and how many heavy ones.
+    pub(crate) fn waiting(&self) -> [u64; 2] {
+        let (light, heavy) = self.lines.split_at(Class::Heavy(0).index());
+        let holders = [light, heavy].map(|it| it.iter().flat_map(|line| line.waiting.values()));
+        holders.map(|holders| holders.map(|it| it.calls.len() as u64).sum())
     }
 
-    pub(crate) fn cancel(&mut self, class: Class, flow: &Flow, task: &Task) {
-        self.lines[class as usize].take(&task.holder, |calls| calls.remove(flow, task.id));
+    pub(crate) fn cancel(&mut self, claim: Claim, flow: &Flow, task: &Task) {
+        self.line(claim.class).take(&task.holder, |calls| calls.remove(flow, task.id));
     }
 
-    pub(crate) fn refuse(&mut self, now: Instant, class: Class, task: &Task) -> Error {
-        self.lines[class as usize].refuse(now, &task.holder)
+    pub(crate) fn refuse(&mut self, now: Instant, claim: Claim, task: &Task) -> Error {
+        self.line(claim.class).refuse(now, &task.holder, claim.price)
     }
 
     pub(crate) fn wake_at(&self) -> Instant {
@@ -195,37 +251,42 @@ impl Admission {
     }
 
     fn next(&mut self, now: Instant) -> Option<TaskId> {
-        self.lines.iter_mut().filter(|line| line.opens_at() <= now).find_map(Line::pop)
+        let is_due = |line: &&mut Line| !line.waiting.is_empty() && line.opens_at() <= now;
+        self.lines.iter_mut().find(is_due)?.pop()
     }
 }
 
 impl Gateway {
-    /// Returns whether the task must now wait for credit.
+    /// Returns whether the task must now wait for credit. It asks once, and again if it turns out to be
+    /// heavier. After a wait it starts from the beginning, so whatever it has fetched is to be dropped.
     pub(crate) fn queue_for_credit(
         &mut self,
         now: Instant,
         task: &mut Task,
     ) -> Result<bool, Error> {
-        let Some(class) = task.unpaid.take() else { return Ok(false) };
-        let line = &mut self.admission.lines[class as usize];
+        let is_unpaid = |claim: &Claim| task.claim.is_none_or(|paid| paid.class < claim.class);
+        let Some(claim) = Claim::of(task).filter(is_unpaid) else { return Ok(false) };
+        self.admission.release(task);
+        task.is_slow |= matches!(claim.class, Class::Heavy(_));
+        let line = self.admission.line(claim.class);
         if line.waiting.is_empty() {
             line.was_empty = now;
             if line.opens_at() <= now {
-                self.admission.start(now, class, task);
+                self.admission.start(now, claim, task);
                 return Ok(false);
             }
         }
-        let client = task.call.stamp_mut().map(|stamp| Flow::Named(stamp.id.client.clone()));
+        let client = task.call.stamp_mut().map(|stamp| Flow::Client(stamp.id.client.clone()));
         let flow = task.session.map(Flow::Session).or(client).unwrap_or(Flow::Alone(task.id));
         // Those that flood it cannot keep out one that has nothing waiting.
         let places = (self.most_task_bytes / BYTES_PER_PLACE).min(limits::QUEUED_CALLS);
         let calls = &mut line.waiting.entry(task.holder.clone()).or_default().calls;
         if calls.len() >= places && calls.has(&flow) {
-            return Err(line.refuse(now, &task.holder));
+            return Err(line.refuse(now, &task.holder, claim.price));
         }
-        calls.push(flow.clone(), task.id, ());
+        calls.push(flow.clone(), task.id);
         self.abandon(task);
-        task.stage = Stage::Admitting(class, flow);
+        task.stage = Stage::Admitting(claim, flow);
         Ok(true)
     }
 
@@ -233,8 +294,8 @@ impl Gateway {
     pub(crate) fn start_admitted_calls(&mut self, now: Instant) {
         while let Some(id) = self.admission.next(now) {
             self.resume(now, id, |gateway, task| {
-                if let Stage::Admitting(class, _) = task.stage {
-                    gateway.admission.start(now, class, task);
+                if let Stage::Admitting(claim, _) = task.stage {
+                    gateway.admission.start(now, claim, task);
                 }
                 task.stage = Stage::Waiting(Freshness::Unknown);
                 gateway.start(now, task)
@@ -249,10 +310,13 @@ impl Gateway {
         if lines.iter().all(|line| line.waiting.is_empty()) {
             return;
         }
-        let patience = lines.each_ref().map(|line| line.patience(now));
         let is_overdue = |task: &&Task| {
-            let Stage::Admitting(class, _) = task.stage else { return false };
-            now - task.proceeded >= patience[class as usize].min(task.deadline - now)
+            let Stage::Admitting(claim, _) = task.stage else { return false };
+            let patience = match claim.class {
+                Class::Heavy(_) => Duration::MAX,
+                light => lines[light.index()].patience(now),
+            };
+            now - task.proceeded >= patience.min(task.deadline - now)
         };
         let old = self.tasks.values().take_while(|task| now - task.started >= PATIENCE.1);
         for id in Vec::from_iter(old.filter(is_overdue).map(|task| task.id)) {

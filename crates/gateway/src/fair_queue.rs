@@ -10,20 +10,19 @@ use crate::TaskId;
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Flow {
     Session(u64),
-    /// A token's holder, or a client.
-    Named(Key),
+    Client(Key),
     Alone(TaskId),
 }
 
 #[derive(Default)]
-pub(crate) struct FairQueue<T> {
+pub(crate) struct FairQueue {
     /// The keys of `flows`, in the order of their turns. One that has emptied stays until its turn.
     turns: VecDeque<Flow>,
-    flows: BTreeMap<Flow, VecDeque<(TaskId, T)>>,
+    flows: BTreeMap<Flow, VecDeque<TaskId>>,
     len: usize,
 }
 
-impl<T> FairQueue<T> {
+impl FairQueue {
     pub(crate) fn len(&self) -> usize {
         self.len
     }
@@ -36,16 +35,16 @@ impl<T> FairQueue<T> {
         self.flows.get(flow).is_some_and(|tasks| !tasks.is_empty())
     }
 
-    pub(crate) fn push(&mut self, flow: Flow, task: TaskId, value: T) {
+    pub(crate) fn push(&mut self, flow: Flow, task: TaskId) {
         let tasks = self.flows.entry(flow).or_insert_with_key(|flow| {
             self.turns.push_back(flow.clone());
             VecDeque::new()
         });
-        tasks.push_back((task, value));
+        tasks.push_back(task);
         self.len += 1;
     }
 
-    pub(crate) fn pop(&mut self) -> Option<(TaskId, T)> {
+    pub(crate) fn pop(&mut self) -> Option<TaskId> {
         loop {
             let flow = self.turns.pop_front()?;
             let tasks = self.flows.get_mut(&flow).expect("it has a turn");
@@ -65,7 +64,7 @@ impl<T> FairQueue<T> {
     /// If it is still waiting.
     pub(crate) fn remove(&mut self, flow: &Flow, task: TaskId) {
         if let Some(tasks) = self.flows.get_mut(flow)
-            && let Some(at) = tasks.iter().position(|(waiting, _)| *waiting == task)
+            && let Some(at) = tasks.iter().position(|waiting| *waiting == task)
         {
             tasks.remove(at);
             self.len -= 1;

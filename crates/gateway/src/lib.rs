@@ -9,7 +9,6 @@ mod copies;
 mod evidence;
 mod fair_queue;
 mod formats;
-mod heavy;
 mod hedges;
 mod pages;
 mod queries;
@@ -40,10 +39,9 @@ use meridian_protocol::{
 use serde::Serialize;
 use smallvec::SmallVec;
 
-use self::admission::{Admission, Class};
+use self::admission::{Admission, Claim};
 use self::fair_queue::Flow;
 pub use self::formats::describe_formats;
-use self::heavy::{Claim, HeavyCalls};
 use self::queries::Queries;
 use self::rack::Rack;
 use self::room::Rooms;
@@ -94,13 +92,9 @@ struct Task {
     bytes: usize,
     /// To the log and the stores. For a transaction it is revised when its evidence is known.
     cost: usize,
-    /// The credit that it has yet to ask for.
-    unpaid: Option<Class>,
-    /// Once it has paid, the bytes that it counts for among those running.
-    admitted: Option<(Class, usize)>,
     /// It is heavy or costly, and so slow by design.
     is_slow: bool,
-    /// If it is heavy, and has been let through.
+    /// Once it has had credit.
     claim: Option<Claim>,
     stage: Stage,
     standing: Standing,
@@ -110,9 +104,7 @@ enum Stage {
     /// For the region to catch up.
     Waiting(Freshness),
     /// For credit.
-    Admitting(Class, Flow),
-    /// For other heavy calls of its size class.
-    Queued(usize, Flow),
+    Admitting(Claim, Flow),
     Asking(Asking),
     Logging(Ticket),
     /// For its turn on a hot field.
@@ -144,7 +136,6 @@ pub struct Gateway {
     me: Peer,
     view: View,
     admission: Admission,
-    heavy: HeavyCalls,
     rooms: Rooms,
     sendings: Sendings,
     queries: Queries,
@@ -180,7 +171,6 @@ impl Gateway {
             me,
             view: View::new(&cluster, region),
             admission: Admission::new(now, gateways),
-            heavy: HeavyCalls::new(),
             rooms: Rooms::new(&cluster),
             sendings: Sendings::new(&cluster, region, number, first_ticket),
             queries: Queries::new(&cluster, region, number, first_ticket),
@@ -236,9 +226,7 @@ impl Gateway {
             holder: sender.holder,
             session: sender.session,
             bytes,
-            cost: heavy::cost_of(&call, self.cluster.attributes()),
-            unpaid: Class::of(&call),
-            admitted: None,
+            cost: admission::cost_of(&call, self.cluster.attributes()),
             is_slow: false,
             claim: None,
             call,
@@ -317,7 +305,6 @@ impl Gateway {
         self.note_ending(now, &task, &ending);
         self.abandon(&task);
         self.task_bytes -= task.bytes;
-        self.heavy.release(&mut task.claim);
         self.admission.release(&mut task);
         let hop = match ending {
             Ok(Reply::Read { .. }) => Some(Hop::Read),
@@ -350,8 +337,7 @@ impl Gateway {
             }
             Stage::Paused(pause) => self.turns.forget(pause.ticket),
             Stage::Waiting(_) => {}
-            Stage::Admitting(class, flow) => self.admission.cancel(*class, flow, task),
-            Stage::Queued(class, flow) => self.heavy.cancel(*class, flow, task.id),
+            Stage::Admitting(claim, flow) => self.admission.cancel(*claim, flow, task),
             Stage::Asking(asking) => asking.tickets.iter().for_each(|t| self.queries.cancel(*t)),
         }
     }
@@ -461,9 +447,7 @@ impl Gateway {
     fn tick(&mut self, now: Instant, effects: &mut Vec<Effect>) {
         if now >= self.next_heartbeat {
             self.lateness = [self.lateness[1], now - self.next_heartbeat];
-            let queue = self.queue();
-            self.admission.renew(now, queue, self.view.head());
-            self.heavy.renew(now, queue);
+            self.admission.renew(now, self.queue(), self.view.head());
             self.next_heartbeat = now.next_beat(HEARTBEAT);
             self.has_news |= self.view.check_health(now);
             self.sendings.heartbeat(now, &self.view, effects);
@@ -482,7 +466,6 @@ impl Gateway {
             self.sweep(now);
         }
         self.start_admitted_calls(now);
-        self.start_heavy_calls(now);
         self.sendings.flush(now, self.view.epoch(), effects);
         self.queries.flush(now, effects);
         let usher = |Leader { lane, .. }| Peer::Hub { region: self.me.region(), lane };
@@ -533,16 +516,15 @@ impl Role for Gateway {
         self.next_heartbeat
             .min(sweep)
             .min(self.admission.wake_at())
-            .min(self.heavy.wake_at())
             .min(self.sendings.wake_at())
             .min(self.queries.hedges.wake_at())
     }
 
     fn status(&self, now: Instant) -> Status {
         let (health, head) = (self.view.health(), self.view.head());
-        let (waiting, queued) = (self.tasks.len() as u64, self.heavy.queued() as u64);
+        let (waiting, queue) = (self.tasks.len() as u64, self.queue());
         let (undecided, hedges) = (self.undecided(now), self.queries.hedges.count);
-        let (queue, admitting) = (self.queue(), self.admission.waiting() as u64);
+        let [admitting, queued] = self.admission.waiting();
         Status::Gateway(GatewayStatus {
             health,
             head,

@@ -13,7 +13,7 @@ use crate::queries::first_budget;
 use crate::reading::{self, Parts, Plan};
 use crate::sending::{self, Ending, Logged, Payload};
 use crate::view::refusal;
-use crate::{Asking, Freshness, Gateway, Stage, Step, Task, evidence, overloaded, unavailable};
+use crate::{Asking, Freshness, Gateway, Stage, Step, Task, evidence, unavailable};
 
 impl Gateway {
     /// Waits, if it must, for the region to reach everything that the call refers to.
@@ -92,11 +92,7 @@ impl Gateway {
     /// Asks the stores at `at`, or goes straight to the log.
     fn proceed(&mut self, now: Instant, task: &mut Task, at: Position) -> Step {
         task.proceeded = now;
-        let is_change = matches!(task.call, Call::Write { .. } | Call::Transact { .. });
-        if self.knock(now, task)
-            || (is_change && self.queue_if_heavy(now, task, task.cost))
-            || self.queue_for_credit(now, task)?
-        {
+        if self.knock(now, task) || self.queue_for_credit(now, task)? {
             return Ok(None);
         }
         let cluster = &*self.cluster;
@@ -324,7 +320,7 @@ impl Gateway {
         if let (Call::Transact { transaction, .. }, Some(evidence)) = (&task.call, &evidence) {
             task.cost = Proposal::budget_for(self.cluster.attributes(), transaction, Some(evidence))
                 as usize;
-            if self.queue_if_heavy(now, task, task.cost) {
+            if self.queue_for_credit(now, task)? {
                 return Ok(None);
             }
         }
@@ -408,8 +404,7 @@ impl Gateway {
             (Stage::Waiting(_), _) => Err(unavailable(
                 "this region has not yet caught up with the request's bookmark or position",
             )),
-            (Stage::Admitting(class, _), _) => Err(self.admission.refuse(now, *class, task)),
-            (Stage::Queued(..), _) => Err(overloaded()),
+            (Stage::Admitting(claim, _), _) => Err(self.admission.refuse(now, *claim, task)),
             (Stage::Paused(pause), _) => pause.cut_short(),
             (Stage::Asking(_), _) => Err(unavailable("no copy of the store answered in time")),
         }

@@ -215,7 +215,7 @@ impl Gateway {
     ) {
         self.abandon(task);
         self.turns.expect(ticket, task.id);
-        self.heavy.release(&mut task.claim);
+        self.admission.release(task);
         let usher = self.view.leader(None);
         task.stage = Stage::Paused(Box::new(Pause { ticket, usher, until, answer }));
     }
