@@ -10,6 +10,7 @@ use meridian_model::{Peer, StoreKind};
 use meridian_roles::{Budget, Reach};
 use meridian_stores::{REPLICA_BYTES, SEEDING_CHUNKS, Tuning};
 
+use crate::log_pool::LogPool;
 use crate::{disk, transport};
 
 /// Sixteenths of the disk for logs: beside stores, and alone.
@@ -74,7 +75,12 @@ pub(crate) struct Allowance {
 }
 
 impl Allowance {
-    /// For a hub or a stripe replica.
+    pub(crate) fn log_pool(&self) -> LogPool {
+        let logs = self.roles.iter().filter(|role| role.lane().is_some());
+        LogPool::new(logs.map(|log| (*log, self.budget(*log))))
+    }
+
+    /// For a hub or a stripe replica, while all the node's logs are equally busy.
     pub(crate) fn budget(&self, me: Peer) -> Budget {
         let weight = |role: &Peer| match role {
             Peer::Hub { .. } => self.stripes,

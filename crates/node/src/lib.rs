@@ -22,6 +22,7 @@ mod formats;
 mod hello;
 mod host;
 mod inbox;
+mod log_pool;
 mod metrics;
 mod node;
 mod pace;

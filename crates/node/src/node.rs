@@ -179,6 +179,7 @@ fn start(
     let region = cluster.region_named(&cluster.nodes()[index].region);
     let clock = Clock::start(cluster, region.expect("the cluster file has been checked"));
     let digests = Throttle::new(cores.div_ceil(2));
+    let log_pool = Arc::new(allowance.log_pool());
     for (&me, inbox) in &transport.inboxes {
         let host = Host {
             cluster: Arc::clone(cluster),
@@ -189,6 +190,7 @@ fn start(
             postgres: meridian_postgres::Place::of(cluster, me)?,
             allowance: allowance.clone(),
             space: Arc::clone(&space),
+            log_pool: Arc::clone(&log_pool),
             clock,
             inbox: Arc::clone(inbox),
             transport: Arc::clone(&transport),

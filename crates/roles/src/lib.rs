@@ -17,11 +17,20 @@ pub use hub::Hub;
 pub use memory::MOST_RECORD_BYTES;
 pub use meridian_certifier::Reach;
 use meridian_model::{Cluster, Lane};
-use meridian_protocol::Room;
+use meridian_protocol::{Role, Room};
 pub use stripe::StripeReplica;
 
 /// Unless the host says otherwise.
 const MOST_RECORDS: u64 = 16 << 20;
+
+/// A hub or a stripe replica, whose host may share one disk among several.
+pub trait LogRole: Role {
+    /// What its tapes hold.
+    fn log_bytes(&self) -> u64;
+
+    /// Only its limits on the disk may differ from those that it began with.
+    fn set_budget(&mut self, budget: Budget);
+}
 
 /// What one role may use.
 #[derive(Clone, Copy, Debug)]

@@ -190,7 +190,8 @@ async fn a_backlog_that_reaches_its_budget_is_refused_and_then_merged_and_trimme
         }
         assert!(last_acked < 1_024, "more was acked than the disks can hold");
     }
-    assert!(last_acked > 80, "only {last_acked} writes fitted");
+    // They all went to one stripe, whose even share of the disk holds about 90.
+    assert!(last_acked > 160, "only {last_acked} writes fitted");
     is_refused(&west, "write", write.clone()).await;
     status_says(&demo, "as large as its budget").await;
     write_a_lot(&east).await;

@@ -25,6 +25,7 @@ use crate::disk::Disk;
 use crate::failure::{Failure, catch, halt};
 use crate::folder::set_aside;
 use crate::inbox::{Inbox, Mail};
+use crate::log_pool::LogPool;
 use crate::metrics::{DiskMetrics, TurnMetrics};
 use crate::space::{Level, Space};
 use crate::throttle::Throttle;
@@ -58,7 +59,7 @@ trait Tenant: Send + Sized + 'static {
     /// Takes mail that only this kind of role is sent.
     fn take(&mut self, _now: Instant, _mail: Mail) {}
 
-    /// Takes up some of the mail that it has put off. True if there is more, for the next turn.
+    /// Does what comes before a tick, such as mail that it has put off. True if there is more, for the next turn.
     fn catch_up(&mut self, _now: Instant) -> bool {
         false
     }
@@ -108,6 +109,7 @@ pub(crate) struct Host {
     pub(crate) postgres: Option<meridian_postgres::Place>,
     pub(crate) allowance: Allowance,
     pub(crate) space: Arc<Space>,
+    pub(crate) log_pool: Arc<LogPool>,
     pub(crate) clock: Clock,
     pub(crate) inbox: Arc<Inbox>,
     pub(crate) transport: Arc<Transport>,

@@ -2,10 +2,11 @@
 
 use std::sync::Arc;
 
-use meridian_model::Peer;
+use meridian_model::{Instant, Peer};
 use meridian_protocol::disk::Recovered;
+use meridian_protocol::timing::HEARTBEAT;
 use meridian_protocol::{Boot, Input, Role};
-use meridian_roles::{Hub, StripeReplica};
+use meridian_roles::{Hub, LogRole, StripeReplica};
 
 use super::{Host, Tenant};
 use crate::disk::Disk;
@@ -14,9 +15,11 @@ use crate::inbox::Mail;
 use crate::scrub::Scrubber;
 
 pub(super) struct Replica {
-    role: Box<dyn Role + Send>,
+    role: Box<dyn LogRole + Send>,
     disk: Disk,
     scrubber: Scrubber,
+    host: Arc<Host>,
+    next_budget: Instant,
 }
 
 impl Tenant for Replica {
@@ -29,14 +32,17 @@ impl Tenant for Replica {
         let found = Recovered { identity: host.identity, ..found };
         let (cluster, budget, now) =
             (Arc::clone(&host.cluster), host.allowance.budget(host.me), host.clock.now());
-        let role = catch(|| -> Box<dyn Role + Send> {
+        let role = catch(|| -> Box<dyn LogRole + Send> {
             match host.me {
                 Peer::Hub { .. } => Box::new(Hub::new(cluster, host.me, boot, found, budget, now)),
                 _ => Box::new(StripeReplica::new(cluster, host.me, boot, found, budget, now)),
             }
         });
         match role {
-            Ok(role) => Ok(Self { role, scrubber: disk.scrubber(&host.inbox), disk }),
+            Ok(role) => {
+                let scrubber = disk.scrubber(&host.inbox);
+                Ok(Self { role, disk, scrubber, host: Arc::clone(host), next_budget: now })
+            }
             // Its threads must have let go of the folder before that is set aside.
             Err(failure) => {
                 disk.close();
@@ -47,6 +53,14 @@ impl Tenant for Replica {
 
     fn role(&mut self) -> &mut dyn Role {
         &mut *self.role
+    }
+
+    fn catch_up(&mut self, now: Instant) -> bool {
+        if now >= self.next_budget {
+            self.next_budget = now + HEARTBEAT;
+            self.role.set_budget(self.host.log_pool.budget(self.host.me, self.role.log_bytes()));
+        }
+        false
     }
 
     fn disk(&mut self) -> Option<&Disk> {

@@ -10,9 +10,23 @@ use meridian_protocol::records::{self, Ruling};
 use meridian_replication::Decided;
 
 use super::{Hub, hubs};
+use crate::{Budget, LogRole};
 
 /// Between the steps of the judge's checkpoint. Each takes about half as long.
 const CHECKPOINT_PAUSE: Duration = Duration::from_millis(1);
+
+impl LogRole for Hub {
+    fn log_bytes(&self) -> u64 {
+        let mirrors = self.logs.mirrors.iter().flatten().map(|mirror| mirror.tape.bytes());
+        let own =
+            [self.logs.sequencer.group.bytes(), self.merger.group.bytes(), self.court.bytes()];
+        mirrors.chain(own).sum()
+    }
+
+    fn set_budget(&mut self, budget: Budget) {
+        self.budget = budget;
+    }
+}
 
 impl Hub {
     pub(super) fn room(&self) -> Room {
@@ -20,11 +34,8 @@ impl Hub {
     }
 
     fn disk_bytes(&self) -> u64 {
-        let mirrors = self.logs.mirrors.iter().flatten().map(|mirror| mirror.tape.bytes());
-        let own =
-            [self.logs.sequencer.group.bytes(), self.merger.group.bytes(), self.court.bytes()];
         let tapes = self.logs.all().chain([self.merger.group.decided(), self.court.rulings()]);
-        self.budget.weigh(mirrors.chain(own).sum(), tapes.map(Decided::count).sum())
+        self.budget.weigh(self.log_bytes(), tapes.map(Decided::count).sum())
     }
 
     pub(super) fn upkeep(&mut self, now: Instant) {

@@ -10,6 +10,7 @@ use meridian_replication::{Decided, DiskQueue, Tape};
 use serde::{Deserialize, Serialize};
 
 use super::{StripeReplica, stores};
+use crate::{Budget, LogRole};
 
 /// Past this many, every other milestone is dropped.
 const MILESTONES: usize = 1_024;
@@ -113,17 +114,25 @@ impl Milestones {
     }
 }
 
+impl LogRole for StripeReplica {
+    fn log_bytes(&self) -> u64 {
+        let mirrors = self.batches.mirrors.iter().flatten().chain([&self.shares]);
+        mirrors.map(|mirror| mirror.tape.bytes()).sum::<u64>() + self.batches.log.group.bytes()
+    }
+
+    fn set_budget(&mut self, budget: Budget) {
+        self.budget = budget;
+    }
+}
+
 impl StripeReplica {
     pub(super) fn room(&self) -> Room {
         self.budget.room(self.disk_bytes(), self.cramped)
     }
 
     fn disk_bytes(&self) -> u64 {
-        let mirrors = self.batches.mirrors.iter().flatten().chain([&self.shares]);
-        let bytes =
-            mirrors.map(|mirror| mirror.tape.bytes()).chain([self.batches.log.group.bytes()]);
         let tapes = self.batches.all().chain([self.shares.tape.decided()]);
-        self.budget.weigh(bytes.sum(), tapes.map(Decided::count).sum())
+        self.budget.weigh(self.log_bytes(), tapes.map(Decided::count).sum())
     }
 
     /// Call it on every tick. Returns whether it has left work for the next.

@@ -1,0 +1,66 @@
+//! The part of a node's disk that its logs share.
+//!
+//! Each log's budget is in proportion to what it holds. So they all reach their limits together, when
+//! the pool does, and one hot stripe can use what the others leave. Each counts as holding a little
+//! at least, so a neighbour that fills the pool does not stop one that is small.
+
+use std::collections::BTreeMap;
+use std::sync::Mutex;
+
+use meridian_model::Peer;
+use meridian_roles::Budget;
+
+/// A log is sure of one part in so many of the budget that it has when all are equally busy.
+const SURE_PARTS: u64 = 4;
+
+struct Member {
+    even: Budget,
+    bytes: u64,
+}
+
+impl Member {
+    fn claim(&self) -> u64 {
+        self.bytes.max(self.even.refuse_bytes / SURE_PARTS)
+    }
+}
+
+pub(crate) struct LogPool(Mutex<BTreeMap<Peer, Member>>);
+
+impl LogPool {
+    /// From each log's budget in an even split.
+    pub(crate) fn new(logs: impl Iterator<Item = (Peer, Budget)>) -> Self {
+        Self(Mutex::new(logs.map(|(log, even)| (log, Member { even, bytes: 0 })).collect()))
+    }
+
+    /// The budget of a log that now holds this much.
+    pub(crate) fn budget(&self, log: Peer, bytes: u64) -> Budget {
+        let mut members = self.0.lock().expect("nothing panics with it held");
+        members.entry(log).and_modify(|member| member.bytes = bytes);
+        let sum = |of: fn(&Member) -> u64| members.values().map(of).sum::<u64>() as f64;
+        let share = members[&log].claim() as f64 / sum(Member::claim);
+        Budget {
+            retain_bytes: (share * sum(|it| it.even.retain_bytes)) as u64,
+            refuse_bytes: (share * sum(|it| it.even.refuse_bytes)) as u64,
+            ..members[&log].even
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use meridian_model::{Lane, Region, Stripe};
+
+    use super::*;
+
+    #[test]
+    fn a_hot_log_takes_what_the_others_leave_and_together_they_keep_to_the_pool() {
+        let log = |it| Peer::Stripe { region: Region(0), stripe: Stripe(it), lane: Lane(0) };
+        let even = Budget { refuse_bytes: 1_000, ..Budget::default() };
+        let pool = LogPool::new((0..4).map(|it| (log(it), even)));
+        let fill =
+            |it| (0..).step_by(10).find(|held| *held > pool.budget(log(it), *held).refuse_bytes);
+        assert_eq!([0, 1, 2].map(fill), [3_260, 250, 250].map(Some));
+        pool.budget(log(0), 0);
+        assert_eq!(fill(1), Some(3_260));
+    }
+}
