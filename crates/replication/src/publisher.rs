@@ -37,6 +37,11 @@ pub trait Reel {
         Duration::ZERO
     }
 
+    /// The same for one that is behind, and has just been sent these.
+    fn pace_behind(&self, _reader: Peer, _records: &[Bytes]) -> Duration {
+        Duration::ZERO
+    }
+
     /// What a follower that starts from the base needs to know of the records before it.
     fn checkpoint(&self) -> Option<(Index, Bytes)> {
         None
@@ -100,6 +105,8 @@ impl Cursor {
             } else if let Some(replay) = &mut self.replay {
                 records.iter().for_each(|record| replay.spend(now, record, record.len()));
                 self.rests_until = now + BACKLOG_PACE;
+            } else {
+                self.rests_until = now + reel.pace_behind(reader, &records);
             }
             self.in_flight.push_back((self.sent, bytes, now));
             self.in_flight_bytes += bytes;
