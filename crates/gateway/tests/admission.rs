@@ -196,3 +196,17 @@ fn a_burst_of_sizeable_writes_is_let_in_as_others_end_and_a_lone_write_passes_it
     assert_eq!((rig.sent.len(), rig.hints.len()), (301, 0));
     assert!(rig.sent[..40].contains(&"lone".into()));
 }
+
+#[test]
+fn a_bulk_load_after_a_trickle_is_let_in_at_once() {
+    let mut rig = Rig::with_queue(Duration::ZERO);
+    for _ in 0..200 {
+        rig.write(1, "trickle");
+        rig.pass(30);
+    }
+    (0..10_000).for_each(|_| rig.write(2, "bulk"));
+    rig.pass(10);
+    let at_once = rig.sent.len() - 200;
+    rig.pass(3_000);
+    assert_eq!((at_once, rig.hints.len()), (10_000, 0));
+}
