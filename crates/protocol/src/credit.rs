@@ -44,8 +44,6 @@ pub struct Credit {
     window: Duration,
     per_s: f64,
     used_per_s: f64,
-    /// The most that it has ever used with no queue.
-    best_per_s: f64,
     headroom: f64,
     most_headroom: f64,
     /// What could be spent at that time. It is negative after an overdraft.
@@ -62,7 +60,6 @@ impl Credit {
             window,
             per_s: 0.0,
             used_per_s: 0.0,
-            best_per_s: 0.0,
             headroom,
             most_headroom: headroom,
             balance,
@@ -89,26 +86,14 @@ impl Credit {
         self.used_per_s +=
             (spent / elapsed.as_secs_f64() - self.used_per_s) * HEARTBEAT.div_duration_f64(AVERAGE);
         let most = self.most_headroom;
-        // Headroom that plain writes do not use is taken back, so that a burst has to ask for it.
-        let is_capped = self.window == WRITES && queue <= self.window;
-        let is_spare = is_capped && spent < 0.8 * self.per_s * elapsed.as_secs_f64();
         let (headroom, added) = match queue <= self.window {
             true if self.used_per_s < 2.0 * least_per_s => (most, least_per_s),
-            true if is_spare && self.headroom > HEADROOM.1 => {
-                ((self.headroom.min(8.0) / 2.0).max(HEADROOM.1), least_per_s)
-            }
             true => (self.headroom * HEADROOM_GROWTH, least_per_s),
             false => (self.headroom.min(HEADROOM.1) / 2.0, 0.0),
         };
         self.headroom = headroom.clamp(HEADROOM.0, most);
         let room = (self.window.as_secs_f64() - queue.as_secs_f64()) / DRAIN.as_secs_f64();
         self.per_s = least_per_s.max((self.used_per_s + added) * (1.0 + self.headroom + room));
-        if is_capped {
-            self.best_per_s = self.best_per_s.max(self.used_per_s);
-        }
-        if is_capped && self.headroom >= HEADROOM.1 {
-            self.per_s = self.per_s.max(self.best_per_s * (1.0 + HEADROOM.1));
-        }
         (self.balance, self.spent) = ((now, balance), (now, 0.0));
     }
 
