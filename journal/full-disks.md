@@ -10,15 +10,21 @@ The disk is the file system's size, or `disk_gb` if that is less (`node/allowanc
 
 | | beside other roles | alone |
 |---|---|---|
-| logs: a quarter for the hub's, the rest for the stripes' | 9/16 | 14/16 |
+| logs, which share it | 9/16 | 14/16 |
 | streams | 1/16, up to 1 GiB | 7/16 |
 | the other stores, compaction, re-seeding and the reserve | the rest | |
 
-A replica refuses at 55% of its share, and leaves slow readers behind at 40%. The gap to 100% is not
+A node's logs refuse when together they hold 55% of their part, and leave slow readers behind at 40%. The gap to 100% is not
 caution. A cut-off region's backlog lies in its oldest log files, and files are freed only from the
 front. So on its return it must write all that the others kept for it before it can free one byte:
 55 + 40 has to fit. For the same reason a group refuses when *any* live replica is over its budget,
 and not when most are.
+
+Each log used to have a fixed share, a quarter for the hub and the rest for the stripes, so one hot stripe was refused on a disk that was nearly empty.
+Now a log's budget is [in proportion to what it holds](../crates/node/src/log_pool.rs), and each counts as holding at least a quarter of its old limit, so
+a hot stripe cannot stop a small neighbour. On 256 MiB with two stripes, a cut-off region acked 266 writes of 256 KiB to one entity, where it had acked 119.
+We weighed two other rules on paper. Giving each log all that the others leave makes all of them ask for saves late, and retain 51% between them.
+A fixed floor with the rest in proportion lets the sum reach 68%. Neither leaves room for a return.
 
 Nodes that share a file system each plan on all of it. That keeps a local cluster's backlog large,
 and is safe because the budgets are not the only defence.
@@ -58,6 +64,8 @@ budget. Where it may not mount, it says so and tests only `disk_gb`.
 
 - If one region's nodes have far smaller disks than the others', the others may keep more for it than
   it can take in. It then waits, and says that its disk is full, until it is given room.
+- The same can happen if the regions put different stripes together on their nodes, and two hot ones share a node only in the region that is cut off.
+- The logs do not borrow what the stores leave empty, so beside stores they refuse at 31% of the disk.
 - Key-value, index and archive data has no budget: when it outgrows the disk, writes are refused.
 
 Memory has [its own page](memory.md).

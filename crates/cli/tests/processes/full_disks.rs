@@ -176,7 +176,8 @@ async fn nodes_that_start_on_full_disks_wait_for_room() {
 #[tokio::test]
 async fn a_backlog_that_reaches_its_budget_is_refused_and_then_merged_and_trimmed() {
     let demo = Demo::start();
-    let _disks = small_disks_in_the_west(&demo).await;
+    let disks = small_disks_in_the_west(&demo).await;
+    let fills_a_disk = if disks[0].is_real { 1_024 } else { 4_096 };
     let [east, _, west] = demo.gateways();
     demo.fault("cut west");
     let mut write = bulky("backlog", "regional");
@@ -188,10 +189,10 @@ async fn a_backlog_that_reaches_its_budget_is_refused_and_then_merged_and_trimme
         if answer["error"]["message"].as_str().is_some_and(|why| why.contains("no room")) {
             break;
         }
-        assert!(last_acked < 1_024, "more was acked than the disks can hold");
+        assert!(last_acked < fills_a_disk, "more was acked than the disks can hold");
     }
-    // They all went to one stripe, whose even share of the disk holds about 90.
-    assert!(last_acked > 160, "only {last_acked} writes fitted");
+    // They all went to one stripe, whose even share of the disk holds about 120.
+    assert!(last_acked > 200, "only {last_acked} writes fitted");
     is_refused(&west, "write", write.clone()).await;
     status_says(&demo, "as large as its budget").await;
     write_a_lot(&east).await;
