@@ -18,11 +18,11 @@ use rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime};
 use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
 use rustls::{ClientConfig, ServerConfig};
 use serde::{Deserialize, Serialize};
-use tokio::io::BufReader;
 use tokio::net::TcpStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use crate::secrets::read;
+use crate::stream::Socket;
 use crate::tls::{self, PROVIDER, node_identity};
 use crate::token::{TokenRules, unix_seconds};
 use crate::{Grant, Secrets, Stream};
@@ -272,6 +272,6 @@ fn fingerprint(files: &[String; 3]) -> String {
     tls::fingerprint(files.join("\0").as_bytes())
 }
 
-fn buffered(socket: TcpStream) -> BufReader<TcpStream> {
-    BufReader::with_capacity(PEER_READ_BYTES, socket)
+fn buffered(socket: TcpStream) -> Socket {
+    Socket::new(socket, PEER_READ_BYTES)
 }

@@ -26,9 +26,20 @@ enum Kind {
 
 #[derive(Debug)]
 struct Tls {
-    stream: TlsStream<BufReader<TcpStream>>,
+    stream: TlsStream<Socket>,
     /// Set once what vouched for the other end is no longer trusted.
     is_distrusted: Option<Arc<AtomicBool>>,
+}
+
+/// What lies under TLS.
+#[derive(Debug)]
+pub(crate) struct Socket(BufReader<TcpStream>);
+
+impl Socket {
+    /// A read passes by a buffer that is smaller than itself.
+    pub(crate) fn new(socket: TcpStream, buffer_bytes: usize) -> Self {
+        Self(BufReader::with_capacity(buffer_bytes, socket))
+    }
 }
 
 impl From<TcpStream> for Stream {
@@ -39,7 +50,7 @@ impl From<TcpStream> for Stream {
 
 impl Stream {
     pub(crate) fn tls(
-        stream: impl Into<TlsStream<BufReader<TcpStream>>>,
+        stream: impl Into<TlsStream<Socket>>,
         is_distrusted: Option<Arc<AtomicBool>>,
     ) -> Self {
         let tls = Box::new(Tls { stream: stream.into(), is_distrusted });
@@ -70,13 +81,13 @@ impl Stream {
     fn socket(&mut self) -> &mut TcpStream {
         match &mut self.kind {
             Kind::Plain(socket) => socket,
-            Kind::Tls(tls) => tls.stream.get_mut().0.get_mut(),
+            Kind::Tls(tls) => tls.stream.get_mut().0.0.get_mut(),
         }
     }
 }
 
 impl Tls {
-    fn trusted(&mut self) -> io::Result<Pin<&mut TlsStream<BufReader<TcpStream>>>> {
+    fn trusted(&mut self) -> io::Result<Pin<&mut TlsStream<Socket>>> {
         if self.is_distrusted.as_ref().is_some_and(|flag| flag.load(Ordering::Relaxed)) {
             return Err(io::Error::other("an authority has been retired since it was opened"));
         }
@@ -142,5 +153,49 @@ impl AsyncWrite for Stream {
 
     fn poll_shutdown(self: Pin<&mut Self>, context: &mut Context<'_>) -> Polled<()> {
         either!(self.poll_shutdown(context))
+    }
+}
+
+impl AsyncRead for Socket {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        buffer: &mut ReadBuf<'_>,
+    ) -> Polled<()> {
+        Pin::new(&mut self.0).poll_read(context, buffer)
+    }
+}
+
+impl AsyncWrite for Socket {
+    fn poll_write(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        bytes: &[u8],
+    ) -> Polled<usize> {
+        Pin::new(&mut self.0).poll_write(context, bytes)
+    }
+
+    /// Nearly every write is one record, and `send` is spared the file layer that `writev` goes through.
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        slices: &[IoSlice<'_>],
+    ) -> Polled<usize> {
+        match slices {
+            [record] => self.poll_write(context, record),
+            _ => Pin::new(&mut self.0).poll_write_vectored(context, slices),
+        }
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        true
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Polled<()> {
+        Pin::new(&mut self.0).poll_flush(context)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Polled<()> {
+        Pin::new(&mut self.0).poll_shutdown(context)
     }
 }

@@ -13,11 +13,10 @@ use rustls::pki_types::{CertificateDer, ServerName};
 use rustls::{
     ClientConfig, ConfigBuilder, ConfigSide, RootCertStore, WantsVerifier, WantsVersions,
 };
-use tokio::io::BufReader;
 use tokio::net::TcpStream;
 use tokio_rustls::TlsConnector;
 
-use crate::Stream;
+use crate::stream::{Socket, Stream};
 
 #[expect(deprecated, reason = "its successor is a much larger build")]
 pub(crate) static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
@@ -69,10 +68,9 @@ pub(crate) fn fingerprint(bytes: &[u8]) -> String {
     digest.as_ref()[..16].iter().map(|byte| format!("{byte:02x}")).collect()
 }
 
-/// Clients are many and their messages small, so their connections keep no buffer: a read
-/// passes by one that is smaller than itself.
-pub(crate) fn unbuffered(socket: TcpStream) -> BufReader<TcpStream> {
-    BufReader::with_capacity(1, socket)
+/// Clients are many and their messages small, so their connections keep no buffer.
+pub(crate) fn unbuffered(socket: TcpStream) -> Socket {
+    Socket::new(socket, 1)
 }
 
 /// The parser's own errors are left out, since they quote the text, and it may hold a key.
