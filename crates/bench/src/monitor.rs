@@ -9,7 +9,7 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use futures_util::future::join_all;
-use meridian_local::http::{self, Server};
+use meridian_local::http::{Connection, Server};
 use meridian_model::{Cluster, Peer, Position};
 use meridian_node::{NodeStatus, STATUS_PATH, Usage};
 use meridian_protocol::status::Status;
@@ -102,7 +102,8 @@ pub(crate) struct Monitor {
 /// This machine's nodes, and what it has seen of them.
 struct Beat {
     cluster: Arc<Cluster>,
-    nodes: Vec<usize>,
+    /// Each with the connection that was last used for it.
+    nodes: Vec<(usize, Mutex<Connection>)>,
     began: Instant,
     glimpses: Mutex<Vec<Glimpse>>,
 }
@@ -114,7 +115,8 @@ impl Monitor {
             let there = nodes.filter(move |(_, node)| node.region == cluster.region_name(region));
             there.enumerate().filter(move |(nth, _)| team.has(region.index(), *nth))
         });
-        let (nodes, glimpses) = (own.map(|(_, (index, _))| index).collect(), Mutex::default());
+        let nodes = own.map(|(_, (index, _))| (index, Mutex::default())).collect();
+        let glimpses = Mutex::default();
         let beat = Arc::new(Beat { cluster: Arc::clone(cluster), nodes, began, glimpses });
         let mut task = JoinSet::new();
         task.spawn(Arc::clone(&beat).keep_sweeping());
@@ -143,12 +145,14 @@ impl Beat {
     }
 
     async fn sweep(self: Arc<Self>, at: Duration) {
-        let ask = async |node: usize| {
+        let ask = async |node: usize, kept: &Mutex<Connection>| {
             let server = Server::of(&self.cluster, &self.cluster.nodes()[node]);
-            let status = http::get(server, STATUS_PATH, PATIENCE).await;
+            let mut connection = std::mem::take(&mut *lock(kept));
+            let status = connection.get(server, STATUS_PATH, PATIENCE).await;
+            *lock(kept) = connection;
             Some((node, Sighting::new(&status.ok()?, self.began.elapsed())))
         };
-        let asks: Vec<_> = self.nodes.iter().map(|node| ask(*node)).collect();
+        let asks: Vec<_> = self.nodes.iter().map(|(node, kept)| ask(*node, kept)).collect();
         let sightings = join_all(asks).await.into_iter().flatten().collect();
         lock(&self.glimpses).push((at, sightings));
     }

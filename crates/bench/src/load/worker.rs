@@ -23,7 +23,7 @@ use crate::schedule::Schedule;
 /// an operation, or in seeing an answer. Both count in the wait.
 const ROUND: Duration = Duration::from_micros(150);
 /// For a worker that has only depots, whose calls are many and wait for it only twice.
-const DEPOTS_ROUND: Duration = Duration::from_micros(500);
+const DEPOTS_ROUND: Duration = Duration::from_millis(2);
 /// A start that is further off than this is waited for on the async timer, and answers wake it.
 const TIMER_ERROR: Duration = Duration::from_millis(2);
 /// Operations started in one round, so that a worker that is behind still takes answers.
