@@ -70,7 +70,7 @@ describes the code as it was then. [ARCHITECTURE.md](../ARCHITECTURE.md) describ
 - [wake-ups](wake-ups.md): half as many messages for each fold, block and batch. *Its paces were set again in the-tail.*
 - [seats-and-rounds](seats-and-rounds.md): a role keeps to one thread, and a busy thread works in rounds. *Its count of threads was set again in what-a-node-costs.*
 - [what-a-node-costs](what-a-node-costs.md): fewer, busier threads; and why a node still has a log for each replica, and the same allocator.
-- [gateway-threads](gateway-threads.md): a busy gateway spills its sessions to other threads, transactions last.
+- [gateway-threads](gateway-threads.md): sessions that run no transactions have threads of their own; and what is left of a call's cost.
 - [the-tail](the-tail.md): what made the slowest transactions slow.
 - [what-a-verdict-waits-for](what-a-verdict-waits-for.md): each wait, its share of the tail, and its way round.
 - [holding-back](holding-back.md): plain writes leave the transactions' path, and pay a round trip.

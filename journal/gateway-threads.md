@@ -1,23 +1,53 @@
-# A busy gateway spills its sessions to other threads
+# Sessions that run no transactions have threads of their own
 
-**The problem.** At the whole peak on 33 machines, one thread took each gateway's bulk updates, gets and transactions
-alike, and was three quarters busy while the machine's other cores had little to do. [Half of a call's cost](cost-of-a-call.md)
-is its socket. A node had one such thread for every four cores, and a connection stayed on whichever had accepted it.
+**The problem.** At the whole peak a gateway takes 18,000 calls a second on 1,600 connections, and four in five are plain
+writes and gets. [Half of a call's cost](cost-of-a-call.md) is its socket. On one thread, a transaction waits behind all of those.
 
-**Options.** Only the last was built.
+**Options.**
 - *A gateway role on each core.* Each would be one more peer for every hub, stripe and store, and messages
-  between roles are already [what limits a large cluster](a-thousand-nodes.md).
-- *Always serve connections on other threads than the role's.* Each call would then cross threads twice, and
-  [a wake-up costs more than the work done in it](wake-ups.md). A quiet gateway would pay that for nothing.
-- *Have a session say that it is for transactions.* The gateway can see that for itself, and needs no client to be changed.
-- **Keep sessions on the role's thread while it has time, and spill them as it fills** (`front/src/balancer.rs`). Every 100 ms,
-  an eighth of the bulk sessions leave if the thread was over half busy, and an eighth come back if it was under a quarter.
-  Sessions that run transactions leave only after all the others. The threads that take them number the gateway's [part of the cores](what-a-node-costs.md): at most half, and at most eight.
+  between roles are already [what limits a large cluster](a-thousand-nodes.md). Not built.
+- *One thread for everything.* It is the cheapest, partly because it is full.
+- *A balancer* (until 271a51e) kept sessions on the role's thread while that was under half busy, and moved an eighth of them every
+  100 ms, those that run transactions last. At the peak the role alone is about that busy, so transactions could be moved too.
+  And each answer woke the other thread with a system call of its own.
+- **A plain rule** (`front/src/bulk.rs`). A session stays on the thread that accepted it if one of its last 64 calls was a
+  transaction. Otherwise it goes to a **bulk thread**, which works in rounds of 2 ms and takes its answers in batches.
 
-A turn of the role also starts every other call before any plain write, and only so many of those (`node/src/host/backlog.rs`), so
-that a burst of writes does not lengthen the turn that a transaction shares with it.
+## Measured
+One gateway with a twenty-fourth of `peak.toml`, among eleven nodes laid out as for the whole peak, with TLS and tokens, no distance between regions, and files
+in memory. Runs of 10 s, two at a time on 16 cores each; all are listed, in the same order in each column. The host was short of cores in
+the first of each, and less so in the second.
 
-**Express gateways stay.** They exist so that a hub tells few gateways of each fold, which threads do not change.
+| | gateway, in thousandths of a core | cold p99, ms |
+|---|---|---|
+| the balancer | 1,042, 1,140, 1,179 | 310, 113, 31 |
+| one thread | 772, 831 | 141, 106 |
+| **two bulk threads, rounds of 2 ms** | **1,021, 1,056, 1,032** | **122, 40, 16** |
+| rounds of 0.5 ms | 1,064, 1,174 | 135, 24 |
+| rounds of 4 ms | 1,000, 1,033 | 77, 25 |
+| one bulk thread, which leaves less slack | 985, 1,006 | 46, 25 |
+| rounds of 1 ms on the role's thread | 1,041, 1,046 | 65, 26 |
+| at twice the load: the balancer, and the rule | 1,419; 1,545 | 522; 24 |
+| at a quarter of the load: the same | 411, 418; 452, 456 | 15, 14; 14, 14 |
 
-**What is left.** The role itself has one thread. [Handshakes have another](a-flood-of-connections.md). An HTTP or gRPC connection cannot move: if there are more than two other threads, they
-accept and keep those, and otherwise the role's thread does. The planner still counts a gateway as one thread.
+So the rule has the shorter tail, and saves a twelfth of the cores at the peak. It costs a tenth more at light load, where a get's p99 rose from 5 ms to 9.
+A caller who waits for each answer would keep a thread napping, so a nap is now at most 16 times the work before it (`node/src/pace.rs`).
+
+**We guessed wrong** that long rounds would halve the cost. A call touches some twenty places that have [left the cache](cold-misses.md), however many calls share its round,
+and 57% of a bulk thread is the kernel's one receive and one send. Only fewer connections, or more writes in a call, change that.
+
+## The generator
+In the same runs it went from 1,204, 1,185 and 1,161 thousandths of a core to 983, 942 and 900. Threads that have only depots now work in
+rounds of 2 ms, which count in the waits of updates and gets. And its monitor used to dial every node ten times a second, with a
+look-up of its name and a TLS handshake; it now keeps a connection. Dispatchers' rounds stay at 0.15 ms: 0.5 would save 45, but a transaction waits for three.
+
+**Its bursts of lateness are waits for a core.** In the run of ac3c8b1 on [33 machines](whole-peak.md), the worst lateness in each ten seconds followed the worst machine's time
+in the run queue (correlation 0.87, of 11 points), and a machine's time in that queue followed what its host took from it (0.80, of 264).
+
+## What is left
+A turn of the role starts every other call, but only so many plain writes (`node/src/host/backlog.rs`), so that a burst of them does not
+lengthen the turn that a transaction shares with it. Express gateways stay: they exist so that a hub tells few gateways of each fold.
+
+The role has one thread, and it is over half busy at the peak. Of its packets two in three are to and from other nodes, most of them for gets. [Handshakes have another thread](a-flood-of-connections.md).
+An HTTP or gRPC connection cannot move: a gateway with more than two cores to spare accepts connections on as many other threads, and
+otherwise the role's thread does. The planner still counts a gateway as one thread.

@@ -7,7 +7,7 @@
 #![allow(clippy::disallowed_methods, reason = "this crate does IO")]
 
 mod allowance;
-mod balancer;
+mod bulk;
 #[cfg(feature = "fake")]
 pub mod fake;
 mod gate;
@@ -26,7 +26,7 @@ mod writes;
 use std::sync::Arc;
 
 use axum::Router;
-pub use balancer::Balancer;
+pub use bulk::BulkThreads;
 pub use gate::Gate;
 pub use listen::{CONNECTION_BYTES, serve};
 use meridian_model::Cluster;

@@ -15,7 +15,7 @@ use meridian_model::{Bookmark, Cluster, Key, Position};
 use tokio::sync::oneshot;
 
 use crate::allowance::{Allowance, Charge, Fee, Postage, stamped};
-use crate::balancer::Balancer;
+use crate::bulk::{Answers, BulkThreads};
 use crate::offload::Offload;
 use crate::outbox::{self, Outbox};
 use crate::pass::Pass;
@@ -38,8 +38,8 @@ pub trait Service: Send + Sync + 'static {
     /// Hears of a call that was answered with an error, and never became a job.
     fn turned_away(&self, _call: &Call, _code: Code) {}
 
-    /// Without one, a session stays on the thread that accepted it.
-    fn balancer(&self) -> Option<&Balancer> {
+    /// Without them, every session stays on the thread that accepted it.
+    fn bulk_threads(&self) -> Option<&BulkThreads> {
         None
     }
 }
@@ -81,6 +81,8 @@ pub(crate) enum Caller {
     Session {
         outbox: Arc<Outbox>,
         tag: u64,
+        /// The way to its bulk thread, if it is on one.
+        thread: Option<Answers>,
     },
     /// The write at this index, of many in one call.
     Among(Arc<Writes>, usize),
@@ -91,7 +93,7 @@ impl Caller {
         match self {
             // A caller that has hung up needs no answer.
             Self::Waiting(sender, front) => drop(sender.send(answer.and_then(|it| front.pack(it)))),
-            Self::Session { outbox, tag } => outbox.push(tag, answer),
+            Self::Session { outbox, tag, .. } => outbox.push(tag, answer),
             Self::Among(writes, index) => writes.answer(index, answer),
         }
     }
@@ -127,7 +129,13 @@ impl Responder {
 
     /// Never blocks, and leaves the encoding to the connection's task.
     pub fn send(mut self, answer: Result<Response, Error>) {
-        if let Some(caller) = self.caller.take() {
+        // The call's fee covers a small answer while it waits. A larger one must be paid for now.
+        if let Some(Caller::Session { thread, .. }) = &mut self.caller
+            && let Some(thread) = thread.take()
+            && answer.as_ref().map_or(0, |it| outbox::weight(&it.reply)) <= CALL_BYTES
+        {
+            drop(thread.send((self, answer)));
+        } else if let Some(caller) = self.caller.take() {
             caller.answer(match &self.pass {
                 Some(pass) => answer.and_then(|response| pass.release(response)),
                 None => answer,

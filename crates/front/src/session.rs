@@ -10,6 +10,7 @@ use meridian_api::proto::SESSION_REQUESTS;
 use meridian_model::api::{Call, Error, Request};
 
 use crate::allowance::Postage;
+use crate::bulk::Answers;
 use crate::outbox::Outbox;
 use crate::service::{Answer, Caller, Front, Job, Ping};
 
@@ -20,6 +21,8 @@ const RECENT_CALLS: u8 = 64;
 
 pub(crate) struct Session {
     pub front: Arc<Front>,
+    /// The way to its bulk thread, while it is on one.
+    pub thread: Option<Answers>,
     unanswered: usize,
     /// A ping is with the service. Its answer will do for any that come meanwhile.
     pinged: bool,
@@ -30,7 +33,7 @@ pub(crate) struct Session {
 impl Session {
     pub(crate) fn new(front: Arc<Front>) -> Self {
         let (outbox, calls_since_transaction) = (front.outbox(), RECENT_CALLS);
-        Self { outbox, front, unanswered: 0, pinged: false, calls_since_transaction }
+        Self { outbox, front, thread: None, unanswered: 0, pinged: false, calls_since_transaction }
     }
 
     /// A full session should read on until it meets a request, so that pings get through.
@@ -54,7 +57,8 @@ impl Session {
                     Call::Transact { .. } => 0,
                     _ => self.calls_since_transaction.saturating_add(1),
                 };
-                let caller = Caller::Session { outbox: self.outbox.clone(), tag };
+                let thread = self.thread.clone().filter(|_| !self.runs_transactions());
+                let caller = Caller::Session { outbox: self.outbox.clone(), tag, thread };
                 self.front.submit(request, wire_bytes, caller);
             }
             Err(error) => self.outbox.push(tag, Err(error)),

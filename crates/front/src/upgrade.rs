@@ -1,5 +1,5 @@
-//! A session on an upgraded HTTP/1.1 connection. One task runs all of it, on the thread that the
-//! [`Balancer`] gives it.
+//! A session on an upgraded HTTP/1.1 connection. One task runs all of it: on the thread that accepted
+//! it while it runs transactions, and otherwise on one of the [`BulkThreads`](crate::BulkThreads).
 
 use std::future::poll_fn;
 use std::mem::MaybeUninit;
@@ -26,7 +26,7 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::task::JoinSet;
 
 use crate::allowance::{Charge, Postage};
-use crate::balancer::{Balancer, Spill};
+use crate::bulk::Answers;
 use crate::http::Failure;
 use crate::service::Front;
 use crate::session::Session;
@@ -65,15 +65,18 @@ impl Upgrade {
             connection.admit(&parts.read_buf)?;
             connection
         };
-        let Some(balancer) = service.balancer() else {
+        let Some(threads) = service.bulk_threads() else {
             return poll_fn(|context| connection.poll(context)).await;
         };
         // The set stops its task if this one is stopped, which is how a connection is hung up on.
-        let (spill, mut task) = (balancer.deal(), JoinSet::new());
+        let ((thread, answers), mut task) = (threads.next(), JoinSet::new());
         let mut next = Some(Box::new(connection));
         while let Some(connection) = next {
-            let thread = connection.thread(balancer, spill);
-            task.spawn_on(connection.serve_on(thread, spill), balancer.runtime(thread));
+            if connection.session.runs_transactions() {
+                task.spawn(connection.serve_here(None));
+            } else {
+                task.spawn_on(connection.serve_here(Some(answers.clone())), thread);
+            }
             next = task.join_next().await.expect("it has a task")??;
         }
         Ok(())
@@ -114,22 +117,17 @@ impl Connection {
         }
     }
 
-    fn thread(&self, balancer: &Balancer, spill: Spill) -> usize {
-        balancer.thread_for(spill, self.session.runs_transactions())
-    }
-
-    /// Gives itself back if it is to go on elsewhere.
-    async fn serve_on(
+    /// Gives itself back if it is to go on elsewhere. `bulk` leads here, if this is a bulk thread.
+    async fn serve_here(
         mut self: Box<Self>,
-        thread: usize,
-        spill: Spill,
+        bulk: Option<Answers>,
     ) -> Result<Option<Box<Self>>, BoxError> {
-        let service = Arc::clone(&self.session.front.service);
-        let balancer = service.balancer().expect("it chose this thread");
+        let is_bulk = bulk.is_some();
+        self.session.thread = bulk;
         // With no descriptor to spare it still works, but is woken through its last thread.
         let _ = self.socket.move_here();
         let is_moving = poll_fn(|context| match self.poll(context) {
-            Poll::Pending if self.thread(balancer, spill) != thread => Poll::Ready(Ok(true)),
+            Poll::Pending if self.session.runs_transactions() == is_bulk => Poll::Ready(Ok(true)),
             polled => polled.map_ok(|()| false),
         });
         Ok(is_moving.await?.then_some(self))

@@ -1,26 +1,25 @@
-//! Which thread serves a session, as the gateway's own fills and empties.
+//! Which thread serves a session.
 
 #![allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "these tests do IO")]
 
 use std::collections::HashSet;
-use std::sync::Arc;
 use std::thread::{self, ThreadId};
 
 use meridian_api::frames::{self, Deframer, PATH, PROTOCOL};
-use meridian_front::{Balancer, Gate, Job, Responder, Service, router, serve};
+use meridian_front::{BulkThreads, Gate, Job, Responder, Service, router, serve};
 use meridian_model::api::{Ack, Call, Error, Request};
 use meridian_model::cluster::ClusterFile;
 use meridian_model::{Cluster, ClusterId, limits};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::runtime::{Builder, Handle};
+use tokio::runtime::Builder;
 use tokio::sync::mpsc;
 use tokio::task::JoinHandle;
 
 /// Hands each call to the test, with the thread that read it.
 struct Gateway {
     calls: mpsc::UnboundedSender<(ThreadId, Responder)>,
-    balancer: Arc<Balancer>,
+    bulk: BulkThreads,
 }
 
 impl Service for Gateway {
@@ -30,8 +29,8 @@ impl Service for Gateway {
         }
     }
 
-    fn balancer(&self) -> Option<&Balancer> {
-        Some(&self.balancer)
+    fn bulk_threads(&self) -> Option<&BulkThreads> {
+        Some(&self.bulk)
     }
 }
 
@@ -39,7 +38,6 @@ impl Service for Gateway {
 struct Node {
     address: String,
     calls: mpsc::UnboundedReceiver<(ThreadId, Responder)>,
-    balancer: Arc<Balancer>,
     server: JoinHandle<std::convert::Infallible>,
 }
 
@@ -51,15 +49,14 @@ impl Node {
             thread::spawn(move || runtime.block_on(std::future::pending::<()>()));
             handle
         });
-        let balancer = Arc::new(Balancer::new(Handle::current(), others).unwrap());
         let cluster = Cluster::new(ClusterFile::compact(ClusterId(7), &["east"], 3, 1)).unwrap();
         let (sender, calls) = mpsc::unbounded_channel();
-        let gateway = Gateway { calls: sender, balancer: balancer.clone() };
+        let gateway = Gateway { calls: sender, bulk: BulkThreads::new(others).unwrap() };
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let address = listener.local_addr().unwrap().to_string();
         let routes = router(cluster.into(), gateway, 64 << 20);
         let server = tokio::spawn(serve(listener, routes, Gate::plain(""), usize::MAX));
-        Self { address, calls, balancer, server }
+        Self { address, calls, server }
     }
 
     async fn session(&self) -> TcpStream {
@@ -73,10 +70,6 @@ impl Node {
             said.push(socket.read_u8().await.unwrap());
         }
         socket
-    }
-
-    fn observe(&self, busy: f64, times: usize) {
-        (0..times).for_each(|_| self.balancer.observe(busy));
     }
 
     /// Where each session is served, after calls that give it the chance to move. Those are
@@ -124,31 +117,23 @@ fn transaction() -> Call {
 }
 
 #[tokio::test]
-async fn bulk_sessions_leave_a_busy_gateways_thread_first_and_come_back_last() {
+async fn a_session_is_on_the_gateways_thread_only_while_it_runs_transactions() {
     let (mut node, mut sessions) = (Node::start().await, Vec::new());
-    for _ in 0..32 {
+    for _ in 0..8 {
         sessions.push(node.session().await);
     }
-    let (writers, dispatchers) = sessions.split_at_mut(16);
+    let (writers, dispatchers) = sessions.split_at_mut(4);
     let own = thread::current().id();
-    // How busy its thread is, and for how long; the writers and dispatchers on it; all threads used.
-    for (busy, times, expected) in [
-        (0.4, 50, (16, 16, 1)),
-        (0.9, 4, (8, 16, 3)),
-        (0.9, 4, (0, 16, 3)),
-        (0.4, 50, (0, 16, 3)),
-        (0.9, 50, (0, 0, 2)),
-        (0.1, 8, (0, 16, 3)),
-        (0.1, 8, (16, 16, 1)),
-    ] {
-        node.observe(busy, times);
-        // A session moves only when it has nothing to read, so it may take a few calls more.
+    // What the dispatchers call; the writers and dispatchers on its thread; all threads used.
+    for (call, expected) in [(write(), (0, 0, 2)), (transaction(), (0, 4, 3)), (write(), (0, 0, 2))]
+    {
+        // A session moves only when it has nothing to read, and forgets a transaction slowly.
         for tries in 1.. {
             let writing = node.threads(writers, write()).await;
-            let transacting = node.threads(dispatchers, transaction()).await;
+            let dispatching = node.threads(dispatchers, call.clone()).await;
             let at_home = |threads: &[ThreadId]| threads.iter().filter(|it| **it == own).count();
-            let used = HashSet::<_>::from_iter(writing.iter().chain(&transacting)).len();
-            let found = (at_home(&writing), at_home(&transacting), used);
+            let used = HashSet::<_>::from_iter(writing.iter().chain(&dispatching)).len();
+            let found = (at_home(&writing), at_home(&dispatching), used);
             if found == expected {
                 break;
             }
@@ -160,7 +145,6 @@ async fn bulk_sessions_leave_a_busy_gateways_thread_first_and_come_back_last() {
 #[tokio::test]
 async fn a_session_on_another_thread_ends_with_its_connections_task() {
     let mut node = Node::start().await;
-    node.observe(1.0, 50);
     let mut sessions = [node.session().await];
     assert_ne!(node.threads(&mut sessions, write()).await, [thread::current().id()]);
     node.server.abort();

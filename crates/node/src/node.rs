@@ -5,11 +5,12 @@ use std::net::{SocketAddr, ToSocketAddrs};
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::thread;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use axum::Router;
-use meridian_front::{Balancer, Gate, Job, Service};
+use meridian_front::{BulkThreads, Gate, Job, Service};
 use meridian_model::api::{Call, Code};
 use meridian_model::{Cluster, Peer};
 use meridian_protocol::Order;
@@ -28,7 +29,7 @@ use crate::folder::{Folder, Provenance};
 use crate::host::{Clock, Host};
 use crate::inbox::{Inbox, Mail};
 use crate::metrics::{CallMetrics, Metrics};
-use crate::seats::{Seat, Threads, chores, handshakes};
+use crate::seats::{Seat, Threads, bulk_threads, chores, handshakes};
 use crate::throttle::Throttle;
 use crate::transport::{Transport, most_connections, widen_window};
 use crate::{chronicle, raise_open_file_limit};
@@ -109,8 +110,21 @@ impl Node {
     }
 
     /// Serves until the process is told to stop, or `companion` ends. A gateway serves `console` too.
-    pub fn run(self, console: Router, companion: impl Future<Output = Result<()>>) -> Result<()> {
+    pub fn run(
+        self,
+        console: Router,
+        companion: impl Future<Output = Result<()>> + Send,
+    ) -> Result<()> {
         halt_on_panic();
+        // The process's own thread cannot be named without renaming the process.
+        thread::scope(|scope| {
+            let main = thread::Builder::new().name(Seat::MAIN.name());
+            let main = main.spawn_scoped(scope, || self.serve(console, companion))?;
+            main.join().expect("a panic stops the process")
+        })
+    }
+
+    fn serve(self, console: Router, companion: impl Future<Output = Result<()>>) -> Result<()> {
         let Self { cluster, index, cores, keyring, folder, peers, clients, runtime } = self;
         let chores = chores()?;
         if let Some(keyring) = keyring.clone() {
@@ -126,7 +140,7 @@ impl Node {
             tokio::spawn(chronicle::keep(Arc::clone(&admin)));
             tokio::spawn(Arc::clone(&admin.transport).listen(peers));
             admin.transport.dial_ahead();
-            serve_clients(&admin, clients, console, queues)?;
+            serve_clients(&admin, clients, routes(&admin, console, queues, cores)?, queues)?;
             tokio::select! {
                 _ = terminate.recv() => {}
                 _ = interrupt.recv() => {}
@@ -205,15 +219,14 @@ fn start(
     Ok((Arc::new(Admin { cluster, index, transport, metrics, space, is_stopping, pages }), queues))
 }
 
-/// A connection stays with the front that accepted it, which is the first to have time. A session
-/// goes where the balancer says.
+/// A connection stays with the front that accepted it, which is the first to have time.
 fn serve_clients(
     admin: &Arc<Admin>,
     listener: TcpListener,
-    console: Router,
+    routes: Router,
     queues: Queues,
 ) -> Result<()> {
-    let (listener, routes) = (listener.into_std()?, routes(admin, console, queues));
+    let listener = listener.into_std()?;
     let acceptors = admin.transport.threads.acceptors();
     let most = queues.clients / acceptors.len();
     let gate = match admin.transport.keyring.clone() {
@@ -229,22 +242,22 @@ fn serve_clients(
     Ok(())
 }
 
-fn routes(admin: &Arc<Admin>, console: Router, queues: Queues) -> Router {
+fn routes(admin: &Arc<Admin>, console: Router, queues: Queues, cores: usize) -> Result<Router> {
     let mut inboxes = admin.transport.inboxes.iter();
     let Some((_, gateway)) = inboxes.find(|(peer, _)| matches!(peer, Peer::Gateway { .. })) else {
-        return admin.routes();
+        return Ok(admin.routes());
     };
-    let (calls, balancer) = (admin.metrics.calls.clone(), admin.transport.threads.balance());
-    let service = Desk { gateway: Arc::clone(gateway), calls, balancer };
+    let bulk = bulk_threads(&admin.cluster, admin.index, cores)?;
+    let service = Desk { gateway: Arc::clone(gateway), calls: admin.metrics.calls.clone(), bulk };
     let api = meridian_front::router(Arc::clone(&admin.cluster), service, queues.calls);
-    admin.routes().merge(api).merge(console)
+    Ok(admin.routes().merge(api).merge(console))
 }
 
 /// Where the front leaves calls for the gateway.
 struct Desk {
     gateway: Arc<Inbox>,
     calls: CallMetrics,
-    balancer: Option<Arc<Balancer>>,
+    bulk: Option<BulkThreads>,
 }
 
 impl Service for Desk {
@@ -256,8 +269,8 @@ impl Service for Desk {
         self.calls.turned_away(call, code);
     }
 
-    fn balancer(&self) -> Option<&Balancer> {
-        self.balancer.as_deref()
+    fn bulk_threads(&self) -> Option<&BulkThreads> {
+        self.bulk.as_ref()
     }
 }
 

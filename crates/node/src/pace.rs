@@ -13,6 +13,9 @@ use tokio::runtime::{Builder, Runtime};
 
 /// About how many waits are averaged. A burst that is shorter than this is not paced.
 const WAITS: u32 = 8;
+/// A nap is at most this many times the work before it. So one caller who waits for each answer, and
+/// thereby keeps waking a thread that has next to nothing to do, does not wait a round for each.
+const NAP_PER_WORK: u32 = 16;
 
 /// It delays no event by more than one round.
 pub struct Pace {
@@ -58,8 +61,9 @@ impl Pace {
     }
 
     fn nap(&self, now: Instant) -> Duration {
-        let is_busy = self.usual_wait < self.round;
-        if is_busy { self.round.saturating_sub(now - self.woke) } else { Duration::ZERO }
+        let (is_busy, worked) = (self.usual_wait < self.round, now - self.woke);
+        let nap = self.round.saturating_sub(worked).min(worked * NAP_PER_WORK);
+        if is_busy { nap } else { Duration::ZERO }
     }
 }
 
@@ -80,6 +84,7 @@ mod tests {
         };
         assert_eq!(nap_after(5, 20, 100), Duration::ZERO);
         assert_eq!(nap_after(50, 20, 100), micros(900));
+        assert_eq!(nap_after(1, 20, 10), micros(160));
         assert_eq!(nap_after(1, 20, 1_500), Duration::ZERO);
         assert_eq!(nap_after(1, 100_000, 100), Duration::ZERO);
     }

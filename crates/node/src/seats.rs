@@ -11,16 +11,14 @@
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
-use std::sync::Arc;
 use std::time::Duration;
 
 use foldhash::HashMap;
-use meridian_front::Balancer;
+use meridian_front::BulkThreads;
 use meridian_model::{Cluster, Peer, StoreKind};
 use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
 use tokio::runtime::{Builder, Handle, Runtime};
-use tokio::time::{Instant, sleep};
 
 use crate::failure::spawn_thread;
 use crate::pace::Pace;
@@ -31,13 +29,13 @@ const HUB_ROUND: Duration = Duration::from_micros(250);
 const FRONT_ROUND: Duration = Duration::from_micros(500);
 const KV_ROUND: Duration = Duration::from_millis(1);
 const STRIPE_ROUND: Duration = Duration::from_micros(1_500);
+/// Nor does it wait for a bulk thread. A plain write does, but waits longer for the beat.
+const BULK_ROUND: Duration = Duration::from_millis(2);
 /// A gateway's own thread is full before this many others are, reading and writing for it.
-const MOST_SPARE_FRONTS: usize = 8;
-/// With more others than this, the gateway's own thread accepts no connections, and so is spared
-/// HTTP and gRPC. With fewer, the wake-ups would cost more than that gives.
-const FEW_SPARE_FRONTS: usize = 2;
-/// How often the load on a gateway's own thread is looked at.
-const BALANCE_EVERY: Duration = Duration::from_millis(100);
+const MOST_HELPERS: usize = 8;
+/// A gateway that can have more than this accepts connections on other threads, and so is spared HTTP
+/// and gRPC. With fewer, the wake-ups would cost more than that gives.
+const FEW_HELPERS: usize = 2;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(crate) enum Seat {
@@ -103,7 +101,7 @@ impl Seat {
         Pace::new(round).runtime()
     }
 
-    fn name(self) -> String {
+    pub(crate) fn name(self) -> String {
         match self {
             Self::Front(number) => format!("front-{number}"),
             Self::Hub => "hub".to_owned(),
@@ -129,8 +127,8 @@ pub(crate) struct Threads {
     /// Every role in the cluster, with its node. Each message is looked up here.
     seats: HashMap<Peer, (usize, Seat)>,
     running: BTreeMap<Seat, Handle>,
-    /// The fronts besides the main one. They sleep until they are given connections.
-    spare_fronts: Vec<Seat>,
+    /// The fronts that accept clients' connections.
+    acceptors: Vec<Seat>,
 }
 
 impl Threads {
@@ -139,17 +137,17 @@ impl Threads {
         let seats = Seat::plan(cluster);
         let mut running = BTreeMap::from([(Seat::MAIN, Handle::current())]);
         let roles = Vec::from_iter(cluster.hosted_by(host));
-        let spares = cores.div_ceil(kinds_of_work(&roles)).min(cores / 2).min(MOST_SPARE_FRONTS);
-        let spare_fronts = Vec::from_iter((1..=spares).map(Seat::Front));
-        for &seat in roles.iter().map(|peer| &seats[peer]).chain(&spare_fronts) {
+        let acceptors = match helpers(&roles, cores) {
+            0..=FEW_HELPERS => vec![Seat::MAIN],
+            many => (1..=many).map(Seat::Front).collect(),
+        };
+        for &seat in roles.iter().map(|peer| &seats[peer]).chain(&acceptors) {
             if let Entry::Vacant(vacant) = running.entry(seat) {
-                let runtime = seat.runtime()?;
-                vacant.insert(runtime.handle().clone());
-                spawn_thread(&seat.name(), move || runtime.block_on(std::future::pending()));
+                vacant.insert(drive(&seat.name(), seat.runtime()?));
             }
         }
         let locate = |(peer, seat)| Some((peer, (cluster.host(peer)?, seat)));
-        Ok(Self { seats: seats.into_iter().filter_map(locate).collect(), running, spare_fronts })
+        Ok(Self { seats: seats.into_iter().filter_map(locate).collect(), running, acceptors })
     }
 
     /// Of any role in the cluster.
@@ -167,28 +165,32 @@ impl Threads {
         &self.running[&seat]
     }
 
-    /// The fronts that accept clients' connections.
     pub(crate) fn acceptors(&self) -> &[Seat] {
-        if self.spare_fronts.len() > FEW_SPARE_FRONTS { &self.spare_fronts } else { &[Seat::MAIN] }
-    }
-
-    /// Starts to share a gateway's sessions among the fronts, if there are several.
-    pub(crate) fn balance(&self) -> Option<Arc<Balancer>> {
-        let main = self.runtime(Seat::MAIN);
-        let spares = self.spare_fronts.iter().map(|seat| self.runtime(*seat).clone());
-        let balancer = Arc::new(Balancer::new(main.clone(), spares)?);
-        main.spawn(report_load(Arc::clone(&balancer)));
-        Some(balancer)
+        &self.acceptors
     }
 }
 
-/// Of the thread that it runs on. Waiting for a core is no load, since more threads would not help.
-async fn report_load(balancer: Arc<Balancer>) {
-    loop {
-        let (since, used) = (Instant::now(), cpu_time());
-        sleep(BALANCE_EVERY).await;
-        balancer.observe(cpu_time().saturating_sub(used).div_duration_f64(since.elapsed()));
-    }
+/// How many threads may read and write for a gateway beside these roles: its part of the cores.
+fn helpers(roles: &[Peer], cores: usize) -> usize {
+    cores.div_ceil(kinds_of_work(roles)).min(cores / 2).min(MOST_HELPERS)
+}
+
+/// For a node that has a gateway. One with a single core has none.
+pub(crate) fn bulk_threads(
+    cluster: &Cluster,
+    host: usize,
+    cores: usize,
+) -> io::Result<Option<BulkThreads>> {
+    let start = |nth| Ok(drive(&format!("bulk-{nth}"), Pace::new(BULK_ROUND).runtime()?));
+    let threads = (0..helpers(&Vec::from_iter(cluster.hosted_by(host)), cores)).map(start);
+    Ok(BulkThreads::new(threads.collect::<io::Result<Vec<_>>>()?))
+}
+
+/// Gives a runtime a thread for life.
+fn drive(name: &str, runtime: Runtime) -> Handle {
+    let handle = runtime.handle().clone();
+    spawn_thread(name, move || runtime.block_on(std::future::pending()));
+    handle
 }
 
 /// All that this thread has used.
@@ -199,10 +201,7 @@ pub(crate) fn cpu_time() -> Duration {
 /// A thread for clients' TLS handshakes, even on a node of one core. The kernel then shares that
 /// core, and no role's turn waits behind thousands of them.
 pub(crate) fn handshakes() -> io::Result<Handle> {
-    let runtime = Builder::new_current_thread().enable_time().build()?;
-    let handle = runtime.handle().clone();
-    spawn_thread("handshakes", move || runtime.block_on(std::future::pending()));
-    Ok(handle)
+    Ok(drive("handshakes", Builder::new_current_thread().enable_time().build()?))
 }
 
 /// Threads for work that nobody is waiting for. They, and any that they start, give way to seats.

@@ -1,8 +1,9 @@
 //! The plain writes that a gateway has yet to start.
 //!
 //! Nothing leaves a role until its turn ends, so a transaction waits for all that shares its turn.
-//! A turn therefore starts every other call, and only so many plain writes. Those are taken round
-//! robin from their sessions, so that a lone write does not wait behind another caller's thousands.
+//! A turn therefore starts every other call, and only so many plain writes. The rest wait here,
+//! and are taken round robin from their sessions, so that a lone write does not wait behind another
+//! caller's thousands.
 
 use std::collections::VecDeque;
 
@@ -25,11 +26,13 @@ pub(super) struct Backlog<C> {
     /// The keys of `queues`, in the order in which they are served.
     order: VecDeque<Session>,
     len: usize,
+    /// The writes of this turn that were started as they came.
+    passed: usize,
 }
 
 impl<C> Backlog<C> {
     pub(super) fn new() -> Self {
-        Self { queues: HashMap::default(), order: VecDeque::new(), len: 0 }
+        Self { queues: HashMap::default(), order: VecDeque::new(), len: 0, passed: 0 }
     }
 
     pub(super) fn is_empty(&self) -> bool {
@@ -47,6 +50,10 @@ impl<C> Backlog<C> {
         if !matches!(request.call, Call::Write { .. }) {
             return Some((request, caller));
         }
+        if self.is_empty() && self.passed < WRITES_PER_TURN {
+            self.passed += 1;
+            return Some((request, caller));
+        }
         let queue = self.queues.entry(session).or_default();
         if queue.is_empty() {
             self.order.push_back(session);
@@ -56,9 +63,10 @@ impl<C> Backlog<C> {
         None
     }
 
-    /// How many to start in this turn.
-    pub(super) fn due(&self) -> usize {
-        self.len.min(WRITES_PER_TURN.max(self.len / SHARE_PER_TURN))
+    /// How many more to start, at the end of each turn.
+    pub(super) fn end_turn(&mut self) -> usize {
+        let share = WRITES_PER_TURN.max(self.len / SHARE_PER_TURN);
+        self.len.min(share - std::mem::take(&mut self.passed))
     }
 
     /// The next write, with when it came, and with what is left of its timeout.
@@ -91,22 +99,24 @@ mod tests {
         Request { call, bookmark: None, timeout: 5 * SECOND }
     }
 
-    fn write(backlog: &mut Backlog<usize>, session: Session, caller: usize) {
+    /// Whether it is started at once.
+    fn write(backlog: &mut Backlog<usize>, session: Session, caller: usize) -> bool {
         let (entity, changes) = ("e".into(), Default::default());
         let write = request(Call::Write { stamp: None, entity, changes, ack: Ack::Global });
-        assert!(backlog.offer(Instant::ZERO, session, write, caller).is_none());
+        backlog.offer(Instant::ZERO, session, write, caller).is_some()
     }
 
     /// Who is started in a turn one second later, and with what timeout.
     fn turn(backlog: &mut Backlog<usize>) -> Vec<(usize, Duration)> {
-        let started = (0..backlog.due()).map(|_| backlog.pop(Instant::ZERO + SECOND).unwrap());
+        let started = (0..backlog.end_turn()).map(|_| backlog.pop(Instant::ZERO + SECOND).unwrap());
         started.map(|(_, it, caller)| (caller, it.timeout)).collect()
     }
 
     #[test]
     fn a_transaction_overtakes_a_burst_of_writes_which_keep_their_order_and_their_deadlines() {
         let mut backlog = Backlog::new();
-        (0..1_000).for_each(|caller| write(&mut backlog, Some(1), caller));
+        let at_once = (0..1_000).filter(|caller| write(&mut backlog, Some(1), *caller));
+        assert!(at_once.eq(0..WRITES_PER_TURN));
         let transaction = Call::Transact { stamp: None, transaction: Default::default() };
         assert!(backlog.offer(Instant::ZERO, Some(1), request(transaction), 1_000).is_some());
 
@@ -115,13 +125,14 @@ mod tests {
             turns.push(turn(&mut backlog));
         }
         assert_eq!(turns.len(), 1_000_usize.div_ceil(WRITES_PER_TURN));
-        assert!(turns.into_iter().flatten().eq((0..1_000).map(|caller| (caller, 4 * SECOND))));
+        let later = (WRITES_PER_TURN..1_000).map(|caller| (caller, 4 * SECOND));
+        assert!(turns.into_iter().flatten().eq(later));
     }
 
     #[test]
     fn a_lone_write_does_not_wait_behind_the_bursts_of_others() {
         let mut backlog = Backlog::new();
-        (0..16_000).for_each(|caller| write(&mut backlog, Some(caller as u64 / 1_000), caller));
+        (0..16_000).for_each(|caller| _ = write(&mut backlog, Some(caller as u64 / 1_000), caller));
         write(&mut backlog, None, 16_000);
         write(&mut backlog, Some(16), 16_001);
         let started = Vec::from_iter(turn(&mut backlog).into_iter().map(|(caller, _)| caller));

@@ -81,7 +81,7 @@ impl Tenant for Gateway {
     }
 
     fn catch_up(&mut self, now: Instant) -> bool {
-        for _ in 0..self.backlog.due() {
+        for _ in 0..self.backlog.end_turn() {
             let (came, request, caller) = self.backlog.pop(now).expect("so many are waiting");
             self.start(now, came, request, caller);
         }
