@@ -41,31 +41,18 @@ const PARTS_FOR_WRITES: usize = 64;
 /// So much of each call is not counted, which leaves usual writes to credit alone.
 const USUAL_BYTES: usize = 256;
 
-/// A line, in order of priority.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+/// The lines, in order of priority. The last is followed by one for each larger size class.
 enum Class {
     Transaction,
     Read,
     Write,
-    /// With its size class.
-    Heavy(usize),
-}
-
-impl Class {
-    fn index(self) -> usize {
-        match self {
-            Self::Transaction => 0,
-            Self::Read => 1,
-            Self::Write => 2,
-            Self::Heavy(size) => 3 + size,
-        }
-    }
+    Heavy,
 }
 
 /// What a call needs of its line.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Claim {
-    class: Class,
+    line: usize,
     /// In credit: one for a light call, and its cost for a heavy one.
     price: usize,
     /// What it counts for among those that are running.
@@ -75,18 +62,17 @@ pub(crate) struct Claim {
 impl Claim {
     /// `None` for watches and operators' calls, which need no credit.
     fn of(task: &Task) -> Option<Self> {
-        let light = match task.call {
-            Call::Transact { .. } => Class::Transaction,
-            Call::Write { .. } | Call::Writes { .. } => Class::Write,
-            Call::Events { .. } | Call::Verify { .. } | Call::Import { .. } => return None,
-            Call::Read { .. } | Call::Search { .. } | Call::History { .. } | Call::Scan { .. } => {
-                Class::Read
+        let (bytes, cost) = (task.bytes.saturating_sub(USUAL_BYTES), task.cost);
+        let (line, price, weight) = match (&task.call, cost::change_class(cost)) {
+            (Call::Events { .. } | Call::Verify { .. } | Call::Import { .. }, _) => return None,
+            (Call::Transact { .. } | Call::Write { .. }, Some(size)) => {
+                (Class::Heavy as usize + size, cost, cost)
             }
+            (Call::Transact { .. }, None) => (Class::Transaction as usize, 1, bytes),
+            (Call::Write { .. }, None) => (Class::Write as usize, 1, bytes),
+            _ => (Class::Read as usize, 1, bytes),
         };
-        Some(match cost::change_class(task.cost).filter(|_| light != Class::Read) {
-            Some(size) => Self { class: Class::Heavy(size), price: task.cost, weight: task.cost },
-            None => Self { class: light, price: 1, weight: task.bytes.saturating_sub(USUAL_BYTES) },
-        })
+        Some(Self { line, price, weight })
     }
 }
 
@@ -125,23 +111,6 @@ impl Line {
         if self.running < self.most_running { self.credit.opens_at() } else { Instant::NEVER }
     }
 
-    fn patience(&self, now: Instant) -> Duration {
-        let stood = (now - self.was_empty).div_duration_f64(STANDING).min(1.0);
-        PATIENCE.0 - (PATIENCE.0 - PATIENCE.1).mul_f64(stood)
-    }
-
-    /// Each is told to come back after all of its token who wait, or were refused before it.
-    fn refuse(&mut self, now: Instant, holder: &Option<Key>, price: usize) -> Error {
-        let share = self.credit.per_s() / self.waiting.len() as f64;
-        let Some(Waiting { calls, booked_until }) = self.waiting.get_mut(holder) else {
-            return overloaded();
-        };
-        let each = Duration::from_secs_f64(price as f64 / share);
-        let drained = now + RETRY_HINT.max(each * calls.len() as u32);
-        *booked_until = (drained.max(*booked_until) + each).min(now + LONGEST_HINT);
-        overloaded().retry_after(*booked_until - now)
-    }
-
     fn pop(&mut self) -> Option<TaskId> {
         let later = self.waiting.range((Bound::Excluded(&self.last_served), Bound::Unbounded));
         let holder = later.chain(&self.waiting).next()?.0.clone();
@@ -166,7 +135,6 @@ impl Line {
 }
 
 pub(crate) struct Admission {
-    /// The light ones, and then the heavy ones.
     lines: Vec<Line>,
     /// In the whole cluster.
     gateways: usize,
@@ -191,17 +159,13 @@ impl Admission {
         Self { lines, gateways, head: Position::ZERO }
     }
 
-    fn line(&mut self, class: Class) -> &mut Line {
-        &mut self.lines[class.index()]
-    }
-
     /// For a gateway that has this much for its calls.
     pub(crate) fn keep_within(&mut self, bytes: usize) {
-        self.line(Class::Write).most_running = bytes.div_ceil(PARTS_FOR_WRITES);
+        self.lines[Class::Write as usize].most_running = bytes.div_ceil(PARTS_FOR_WRITES);
     }
 
     fn start(&mut self, now: Instant, claim: Claim, task: &mut Task) {
-        let line = self.line(claim.class);
+        let line = &mut self.lines[claim.line];
         line.credit.spend(now, claim.price);
         line.running += claim.weight;
         task.claim = Some(claim);
@@ -210,7 +174,7 @@ impl Admission {
     /// The call runs no longer.
     pub(crate) fn release(&mut self, task: &mut Task) {
         if let Some(claim) = task.claim.take() {
-            self.line(claim.class).running -= claim.weight;
+            self.lines[claim.line].running -= claim.weight;
         }
     }
 
@@ -220,7 +184,7 @@ impl Admission {
         let grown = if last == Position::ZERO { 0 } else { head - last };
         let equal_share = grown as f64 / HEARTBEAT.as_secs_f64() / self.gateways as f64;
         let least = LEAST_PER_S.0.max(GUARANTEED_SHARE * equal_share);
-        let (light, heavy) = self.lines.split_at_mut(Class::Heavy(0).index());
+        let (light, heavy) = self.lines.split_at_mut(Class::Heavy as usize);
         heavy.iter_mut().for_each(|line| line.credit.renew(now, queue, LEAST_PER_S.1));
         for line in light {
             if !line.waiting.is_empty() {
@@ -232,17 +196,23 @@ impl Admission {
 
     /// How many light calls wait, and how many heavy ones.
     pub(crate) fn waiting(&self) -> [u64; 2] {
-        let (light, heavy) = self.lines.split_at(Class::Heavy(0).index());
+        let (light, heavy) = self.lines.split_at(Class::Heavy as usize);
         let holders = [light, heavy].map(|it| it.iter().flat_map(|line| line.waiting.values()));
         holders.map(|holders| holders.map(|it| it.calls.len() as u64).sum())
     }
 
     pub(crate) fn cancel(&mut self, claim: Claim, flow: &Flow, task: &Task) {
-        self.line(claim.class).take(&task.holder, |calls| calls.remove(flow, task.id));
+        self.lines[claim.line].take(&task.holder, |calls| calls.remove(flow, task.id));
     }
 
+    /// Each is told to come back after all of its token who wait, or were refused before it.
     pub(crate) fn refuse(&mut self, now: Instant, claim: Claim, task: &Task) -> Error {
-        self.line(claim.class).refuse(now, &task.holder, claim.price)
+        let Line { credit, waiting, .. } = &mut self.lines[claim.line];
+        let each = Duration::from_secs_f64((claim.price * waiting.len()) as f64 / credit.per_s());
+        let Waiting { calls, booked_until } = waiting.get_mut(&task.holder).expect("calls wait");
+        let drained = now + RETRY_HINT.max(each * calls.len() as u32);
+        *booked_until = (drained.max(*booked_until) + each).min(now + LONGEST_HINT);
+        overloaded().retry_after(*booked_until - now)
     }
 
     pub(crate) fn wake_at(&self) -> Instant {
@@ -264,11 +234,12 @@ impl Gateway {
         now: Instant,
         task: &mut Task,
     ) -> Result<bool, Error> {
-        let is_unpaid = |claim: &Claim| task.claim.is_none_or(|paid| paid.class < claim.class);
+        let is_unpaid = |claim: &Claim| task.claim.is_none_or(|paid| paid.line < claim.line);
         let Some(claim) = Claim::of(task).filter(is_unpaid) else { return Ok(false) };
         self.admission.release(task);
-        task.is_slow |= matches!(claim.class, Class::Heavy(_));
-        let line = self.admission.line(claim.class);
+        let is_heavy = claim.line >= Class::Heavy as usize;
+        task.is_slow |= is_heavy;
+        let line = &mut self.admission.lines[claim.line];
         if line.waiting.is_empty() {
             line.was_empty = now;
             if line.opens_at() <= now {
@@ -282,11 +253,16 @@ impl Gateway {
         let places = (self.most_task_bytes / BYTES_PER_PLACE).min(limits::QUEUED_CALLS);
         let calls = &mut line.waiting.entry(task.holder.clone()).or_default().calls;
         if calls.len() >= places && calls.has(&flow) {
-            return Err(line.refuse(now, &task.holder, claim.price));
+            return Err(self.admission.refuse(now, claim, task));
         }
         calls.push(flow.clone(), task.id);
+        let stood = (now - line.was_empty).div_duration_f64(STANDING).min(1.0);
+        let patience = PATIENCE.0 - (PATIENCE.0 - PATIENCE.1).mul_f64(stood);
+        // Or a long queue would start each call just in time for it to end as `unknown`.
+        let half = (task.deadline - now) / 2;
+        let until = now + if is_heavy { half } else { half.min(patience) };
         self.abandon(task);
-        task.stage = Stage::Admitting(claim, flow);
+        task.stage = Stage::Admitting { claim, flow, until };
         Ok(true)
     }
 
@@ -294,33 +270,12 @@ impl Gateway {
     pub(crate) fn start_admitted_calls(&mut self, now: Instant) {
         while let Some(id) = self.admission.next(now) {
             self.resume(now, id, |gateway, task| {
-                if let Stage::Admitting(claim, _) = task.stage {
+                if let Stage::Admitting { claim, .. } = task.stage {
                     gateway.admission.start(now, claim, task);
                 }
                 task.stage = Stage::Waiting(Freshness::Unknown);
                 gateway.start(now, task)
             });
-        }
-    }
-
-    /// Refuses the calls that have waited too long. None waits so long that it would be started just
-    /// in time to end as `unknown`.
-    pub(crate) fn sweep_admission(&mut self, now: Instant) {
-        let lines = &self.admission.lines;
-        if lines.iter().all(|line| line.waiting.is_empty()) {
-            return;
-        }
-        let is_overdue = |task: &&Task| {
-            let Stage::Admitting(claim, _) = task.stage else { return false };
-            let patience = match claim.class {
-                Class::Heavy(_) => Duration::MAX,
-                light => lines[light.index()].patience(now),
-            };
-            now - task.proceeded >= patience.min(task.deadline - now)
-        };
-        let old = self.tasks.values().take_while(|task| now - task.started >= PATIENCE.1);
-        for id in Vec::from_iter(old.filter(is_overdue).map(|task| task.id)) {
-            self.resume(now, id, |gateway, task| gateway.time_out(now, task));
         }
     }
 }

@@ -100,11 +100,22 @@ struct Task {
     standing: Standing,
 }
 
+impl Task {
+    /// When it times out, if it stays in its stage.
+    fn due(&self) -> Instant {
+        if let Stage::Admitting { until, .. } = self.stage { until } else { self.deadline }
+    }
+}
+
 enum Stage {
     /// For the region to catch up.
     Waiting(Freshness),
-    /// For credit.
-    Admitting(Claim, Flow),
+    /// For credit. It is refused if it has none by that time.
+    Admitting {
+        claim: Claim,
+        flow: Flow,
+        until: Instant,
+    },
     Asking(Asking),
     Logging(Ticket),
     /// For its turn on a hot field.
@@ -142,7 +153,7 @@ pub struct Gateway {
     turns: Turns,
     watchdog: Watchdog,
     tasks: Rack<TaskId, Task>,
-    /// No task's deadline is sooner, so until then a sweep need not look at them.
+    /// No task is due sooner, so until then a sweep need not look at them.
     first_deadline: Instant,
     task_bytes: usize,
     most_task_bytes: usize,
@@ -298,7 +309,7 @@ impl Gateway {
             self.waiting.insert(task.id);
         }
         let Some(ending) = ending else {
-            self.first_deadline = self.first_deadline.min(task.deadline);
+            self.first_deadline = self.first_deadline.min(task.due());
             self.tasks.insert(task.id, task);
             return;
         };
@@ -337,7 +348,7 @@ impl Gateway {
             }
             Stage::Paused(pause) => self.turns.forget(pause.ticket),
             Stage::Waiting(_) => {}
-            Stage::Admitting(claim, flow) => self.admission.cancel(*claim, flow, task),
+            Stage::Admitting { claim, flow, .. } => self.admission.cancel(*claim, flow, task),
             Stage::Asking(asking) => asking.tickets.iter().for_each(|t| self.queries.cancel(*t)),
         }
     }
@@ -484,15 +495,14 @@ impl Gateway {
         let is_isolated = now - self.heard >= ISOLATED_AFTER;
         if is_isolated || now >= self.first_deadline {
             let overdue = self.tasks.values().filter(|task| {
-                task.deadline <= now || is_isolated && now - task.started >= PATIENCE_IF_ISOLATED
+                task.due() <= now || is_isolated && now - task.started >= PATIENCE_IF_ISOLATED
             });
             for id in overdue.map(|task| task.id).collect::<Vec<_>>() {
                 self.resume(now, id, |gateway, task| gateway.time_out(now, task));
             }
-            let deadlines = self.tasks.values().map(|task| task.deadline);
+            let deadlines = self.tasks.values().map(Task::due);
             self.first_deadline = deadlines.min().unwrap_or(Instant::NEVER);
         }
-        self.sweep_admission(now);
         self.sweep_pauses(now);
         for ending in self.sendings.sweep(now, &self.view) {
             self.on_logged(now, Some(ending));

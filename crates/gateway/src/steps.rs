@@ -404,7 +404,7 @@ impl Gateway {
             (Stage::Waiting(_), _) => Err(unavailable(
                 "this region has not yet caught up with the request's bookmark or position",
             )),
-            (Stage::Admitting(claim, _), _) => Err(self.admission.refuse(now, *claim, task)),
+            (Stage::Admitting { claim, .. }, _) => Err(self.admission.refuse(now, *claim, task)),
             (Stage::Paused(pause), _) => pause.cut_short(),
             (Stage::Asking(_), _) => Err(unavailable("no copy of the store answered in time")),
         }

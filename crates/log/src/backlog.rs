@@ -62,7 +62,7 @@ impl Voter {
     }
 }
 
-#[derive(Debug)]
+#[derive(Debug, Default)]
 struct Backlog {
     /// How far the other regions are ready; `None` if none of them is waited for.
     ready: Option<BlockNumber>,
@@ -71,7 +71,7 @@ struct Backlog {
     replay: Replay,
     /// The last block that has been paid for.
     paid: BlockNumber,
-    wake_at: Instant,
+    wake_at: Option<Instant>,
 }
 
 impl Backlogs {
@@ -107,7 +107,7 @@ impl Backlogs {
         blocks: Decided<'_>,
     ) -> Option<BlockNumber> {
         let backlog = self.backlogs[region.index()].as_mut()?;
-        backlog.wake_at = Instant::NEVER;
+        backlog.wake_at = None;
         let (folded, ready) = folded.zip(backlog.ready)?;
 
         let head = BlockNumber::from(blocks.head());
@@ -129,7 +129,7 @@ impl Backlogs {
     }
 
     pub fn wake_at(&self) -> Instant {
-        self.backlogs.iter().flatten().map(|it| it.wake_at).min().unwrap_or(Instant::NEVER)
+        self.backlogs.iter().flatten().filter_map(|it| it.wake_at).min().unwrap_or(Instant::NEVER)
     }
 
     fn review(&mut self, now: Instant, region: Region) {
@@ -156,27 +156,19 @@ impl Backlogs {
         let queue = awaited.last().map_or(Duration::ZERO, |worst| worst.queue(now));
 
         let end = voters_of(region).filter_map(ready_of).max().unwrap_or_default();
-        let backlog = self.backlogs[region.index()].get_or_insert_with(Backlog::new);
+        let backlog = self.backlogs[region.index()].get_or_insert_default();
         (backlog.ready, backlog.end) = (ready, end);
-        backlog.replay.renew(now, queue);
-        if is_recent(now, level_at) {
-            backlog.replay.hurry();
-        }
+        backlog.replay.renew(now, queue, is_recent(now, level_at));
     }
 }
 
 impl Backlog {
-    fn new() -> Self {
-        let (end, paid) = Default::default();
-        Self { ready: None, end, replay: Replay::default(), paid, wake_at: Instant::NEVER }
-    }
-
     /// For the blocks after `folded` and through `most`, while its credit lasts.
     fn pay(&mut self, now: Instant, folded: BlockNumber, most: BlockNumber, blocks: Decided<'_>) {
         self.paid = self.paid.min(most).max(folded);
         while self.paid < most {
-            if now < self.replay.opens_at() {
-                self.wake_at = self.replay.opens_at();
+            if now < self.replay.credit.opens_at() {
+                self.wake_at = Some(self.replay.credit.opens_at());
                 return;
             }
             let Some(block) = blocks.get(self.paid.next()) else { return };

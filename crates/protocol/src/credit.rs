@@ -39,7 +39,7 @@ const UNLIMITED: f64 = 1e9;
 const BURST: Duration = Duration::from_millis(25);
 
 /// A token bucket, in whatever unit its owner spends.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub struct Credit {
     window: Duration,
     per_s: f64,
@@ -55,16 +55,7 @@ pub struct Credit {
 impl Credit {
     /// It has nothing until it is renewed.
     pub fn new(window: Duration) -> Self {
-        let ((balance, spent), headroom) = (Default::default(), HEADROOM.1);
-        Self {
-            window,
-            per_s: 0.0,
-            used_per_s: 0.0,
-            headroom,
-            most_headroom: headroom,
-            balance,
-            spent,
-        }
+        Self { window, headroom: HEADROOM.1, most_headroom: HEADROOM.1, ..Self::default() }
     }
 
     /// For a sender that somebody is waiting for. It has no limit until it meets a queue, nor while it
@@ -133,10 +124,6 @@ impl Credit {
 
     fn balance(&self, now: Instant) -> f64 {
         let (at, balance) = self.balance;
-        (balance + self.per_s * (now - at).as_secs_f64()).min(self.burst())
-    }
-
-    fn burst(&self) -> f64 {
-        self.per_s * BURST.as_secs_f64()
+        (balance + self.per_s * (now - at).as_secs_f64()).min(self.per_s * BURST.as_secs_f64())
     }
 }

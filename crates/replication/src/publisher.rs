@@ -73,7 +73,7 @@ impl Cursor {
         if !(base..head).contains(&self.sent) || self.in_flight_bytes >= WINDOW_BYTES {
             return Instant::NEVER;
         }
-        self.replay.as_ref().map_or(Instant::ZERO, Replay::opens_at).max(self.rests_until)
+        self.replay.as_ref().map_or(Instant::ZERO, |it| it.credit.opens_at()).max(self.rests_until)
     }
 
     /// The queue at the disk of a follower that has received this far, as the time between the first
@@ -96,7 +96,8 @@ impl Cursor {
             });
         }
         if now >= self.due(reel) {
-            let allowed = self.replay.as_ref().map_or(usize::MAX, |replay| replay.available(now));
+            let allowed =
+                self.replay.as_ref().map_or(usize::MAX, |replay| replay.credit.available(now));
             let records = reel.read_for(reader, first, allowed.min(CHUNK_BYTES));
             let bytes = records.iter().map(|record| record.len() + RECORD_BYTES).sum();
             self.sent += records.len() as u64;
@@ -174,7 +175,7 @@ impl Publisher {
                 cursor.heard = now;
                 // A fold waits for such a disk twice: in the region of its block, and abroad.
                 let queue = 2 * cursor.unsynced(after);
-                cursor.replay.iter_mut().for_each(|replay| replay.renew(now, queue));
+                cursor.replay.iter_mut().for_each(|replay| replay.renew(now, queue, false));
             }
             Flow::Unfollow => drop(self.cursors.remove(&from)),
             Flow::Records { .. } | Flow::Rebase { .. } => {}

@@ -21,7 +21,7 @@ const RECORDS: f64 = 100.0;
 
 #[derive(Debug)]
 pub struct Replay {
-    credit: Credit,
+    pub credit: Credit,
     /// Of the last record.
     time: Option<LogTime>,
     /// The bytes in the last few records, and how long they took to write.
@@ -35,19 +35,11 @@ impl Default for Replay {
 }
 
 impl Replay {
-    pub fn renew(&mut self, now: Instant, queue: Duration) {
+    pub fn renew(&mut self, now: Instant, queue: Duration, is_awaited: bool) {
+        let written_per_s = self.written.0 / self.written.1.max(HEARTBEAT).as_secs_f64();
+        let speed = if is_awaited { SLOWEST_AWAITED } else { SLOWEST };
         self.credit.renew(now, queue, 0.0);
-        self.credit.raise_to(LEAST_BYTES_PER_S.max(SLOWEST * self.written_per_s()));
-    }
-
-    /// Until it is next renewed.
-    pub fn hurry(&mut self) {
-        self.credit.raise_to(SLOWEST_AWAITED * self.written_per_s());
-    }
-
-    fn written_per_s(&self) -> f64 {
-        let (bytes, took) = self.written;
-        bytes / took.max(HEARTBEAT).as_secs_f64()
+        self.credit.raise_to(LEAST_BYTES_PER_S.max(speed * written_per_s));
     }
 
     /// A record starts with its log time, unless it is empty.
@@ -58,13 +50,5 @@ impl Replay {
             let (earlier, took) = self.written;
             self.written = (earlier * kept + bytes as f64, took.mul_f64(kept) + gap);
         }
-    }
-
-    pub fn available(&self, now: Instant) -> usize {
-        self.credit.available(now)
-    }
-
-    pub fn opens_at(&self) -> Instant {
-        self.credit.opens_at()
     }
 }
