@@ -25,7 +25,7 @@ of the lanes, and add what their own timer waited for their thread. So no one st
 
 So it is [a rate](../crates/protocol/src/credit.rs), and each kind of work has a **window**, the queue that it may cause: a backlog the smallest, then
 heavy changes, plain writes, reads and transactions. Calls without credit [wait at the gateway](../crates/gateway/src/admission.rs), where sessions take turns.
-One is refused after 2 s, or after 250 ms once the queue has stood for 7 s, so a pause refuses nothing and a burst leaves little behind.
+Heavy calls have a line there for each size class. A light one is refused after 1.6 s, or after 250 ms once the queue has stood for 7 s, so a pause refuses nothing and a burst leaves little behind.
 Each refusal books the next free moment at the gateway's rate, and that is its hint.
 
 **Should credit be limited while there is no queue?** In the simulator, where the stores can apply a fixed number a second:
@@ -37,6 +37,17 @@ Each refusal books the next free moment at the gateway's rate, and that is its h
 
 We chose never to hold back a load that can be held. The price is the first second of a burst, which gets in before its queue is heard of.
 Over that burst's 20 s the stores were 96% busy, each region had a third, and cold p90 was 190 ms.
+
+We tried once more (59fd3a7), with plain writes held to a multiple of the best rate that their gateway had ever sustained. The multiple grew by a tenth each
+heartbeat in which it was used up with no queue, and an idle gateway had no limit. No step or pause was refused:
+
+| the multiple starts at | none | 1.8 | 1.4 | 1.25 | 1.4, growing twice as fast |
+|---|---|---|---|---|---|
+| cold p99 over the burst | 585 ms | 651 | 258 | 244 | 448 |
+
+But after a trickle of 33 writes a second, **an idle cluster refused 9,574 of a load of 10,000**, and that is what a small user does. So it went again. A gateway cannot tell that
+load from a burst unless the stores say how fast they could go, which is the next thing to try. Cutting credit harder at the first queue gave 532 ms, and a slower recovery from
+a pause. Letting reads lag further would not help a dispatcher, whose bookmark covers its last commit.
 
 **What else failed.** An import is one long queue, and left credit at its floor when the load began: now a sender that uses next to nothing
 is unlimited as soon as the queue has gone. With only a fixed addition for small senders, a region that came late to a flood had 20% where its share
@@ -59,6 +70,8 @@ On 33 machines the whole peak, at which the old admission collapsed, had 99.9% o
 
 **Weak.** A transaction crosses a dozen threads, so on shared cores it is 100 ms late when the queue is only 3 ms. Credit then keeps the cluster from collapsing, but does not
 hold the tail. The median hides one region whose hubs are full; their work is nearly all transactions, so slowing its writes would only starve it.
+
+With heavy calls in the same lines as light ones, and timed out as any other call is, credit takes 725 lines and 25 constants. The mechanisms before it took 737 and 26.
 
 **The pacer stays.** It bounds how fast the certifier's window fills, which no queue shows.
 

@@ -23,7 +23,7 @@ use crate::{Freshness, Gateway, RETRY_HINT, Stage, Task, TaskId, overloaded};
 
 /// How long a light call may wait: at first, and once its queue has stood for a while. A queue that does
 /// not drain serves nobody by being long.
-const PATIENCE: (Duration, Duration) = (Duration::from_secs(2), Duration::from_millis(250));
+const PATIENCE: (Duration, Duration) = (Duration::from_millis(1_600), Duration::from_millis(250));
 const STANDING: Duration = Duration::from_secs(7);
 /// Whatever the queue, a gateway may start this much of an equal share of what the log takes.
 const GUARANTEED_SHARE: f64 = 0.1;
