@@ -149,7 +149,8 @@ fn apply(store: &dyn Store, feed: Receiver<Bytes>, urges: SyncSender<()>, at: &P
     let (mut waits, mut disk) = (Histogram::new(3).unwrap(), Vec::new());
     for record in feed {
         let began = Instant::now();
-        store.apply(store.applied().fold.next(), &[decode_feed(&record).unwrap()]).unwrap();
+        let batch = decode_feed(&record, StoreKind::Kv).unwrap();
+        store.apply(store.applied().fold.next(), &[batch]).unwrap();
         match store.urge() {
             Urge::Content => {}
             Urge::Due => drop(urges.try_send(())),

@@ -61,7 +61,7 @@ impl Medium<'_> {
 /// Opens the store that `spec` describes, as it was last saved; or an empty one.
 pub fn open(spec: &Spec, medium: Medium<'_>) -> Result<Arc<dyn Store>, StoreError> {
     match spec.kind {
-        StoreKind::Kv => on_engine::<kv::Kv>(&kv::Kv::spec(spec), medium),
+        StoreKind::Kv => on_engine::<kv::Kv>(spec, medium),
         StoreKind::Index => on_engine::<Index>(&Index::spec(spec), medium),
         StoreKind::Archive => Ok(Arc::new(archive::Archive::open(spec, medium)?)),
         StoreKind::Stream => on_engine::<stream::Stream>(&stream::Stream::spec(spec), medium),

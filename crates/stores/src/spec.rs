@@ -54,8 +54,6 @@ pub struct Tuning {
     /// The keys that start with this byte or a greater one are *rising*: each is written once, beyond
     /// all that are saved, and they go from the front. An engine compresses them and never merges them.
     pub rising_from: u8,
-    /// Whether an engine compresses its oldest tables. A store may do better by itself.
-    pub compresses: bool,
     pub index: IndexTuning,
 }
 
@@ -75,7 +73,6 @@ impl Tuning {
             split_bytes: 64 << 10,
             seed: 0,
             rising_from: RESERVED,
-            compresses: true,
             index: IndexTuning::within(memory),
         }
     }
@@ -108,7 +105,6 @@ impl Tuning {
             split_bytes: 256,
             seed: 0,
             rising_from: RESERVED,
-            compresses: true,
             index: IndexTuning::tiny(),
         }
     }

@@ -23,7 +23,7 @@ use crate::space::Level;
 
 /// Jobs may take this share of the time of the role's own thread, and this much more in a burst.
 const OWN_THREAD_SHARE: f64 = 0.5;
-const OWN_THREAD_BURST: Duration = Duration::from_millis(2);
+const OWN_THREAD_BURST: Duration = Duration::from_millis(5);
 
 pub(super) struct Store {
     role: Replica,

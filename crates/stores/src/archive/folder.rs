@@ -12,8 +12,8 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use bytes::Bytes;
 
-use super::FOLDERS;
 use super::shelf::{Shelf, Upload, damaged};
+use super::{FOLDERS, object};
 use crate::StoreError;
 use crate::volume::{GentleWriter, Haste, Volume};
 
@@ -81,7 +81,8 @@ impl Shelf for Folder {
         // Even an import is made more slowly than a brisk writer takes it.
         let keeps_up = Arc::clone(&self.keeps_up);
         let haste = move || Haste::brisk_if(!keeps_up.load(Relaxed));
-        let file = GentleWriter::new(self.volume.create(&draft)?, haste);
+        let file = GentleWriter::new(self.volume.create(&draft)?, haste)
+            .seldom_read(path.starts_with(object::FOLDER));
         Ok(Box::new(Draft {
             volume: Arc::clone(&self.volume),
             file,

@@ -262,9 +262,8 @@ impl Schema for Index {
 }
 
 impl Index {
-    /// Pages do not compress.
     pub(crate) fn spec(spec: &Spec) -> Spec {
-        let tuning = Tuning { compresses: false, rising_from: Table::Spool as u8, ..spec.tuning };
+        let tuning = Tuning { rising_from: Table::Spool as u8, ..spec.tuning };
         Spec { tuning, ..spec.clone() }
     }
 

@@ -24,6 +24,9 @@ pub(super) const COLUMNS: usize = 127;
 const EXAMPLES_BYTES: usize = 16 << 10;
 const EXAMPLE_BYTES: usize = 512;
 
+/// Writes are packed in groups of about this size, which stay in the processor's nearest cache.
+const GROUP_BYTES: usize = 4 << 10;
+
 /// For readers, who take no lock.
 pub(super) struct Columns([OnceLock<Column>; COLUMNS]);
 
@@ -40,7 +43,42 @@ pub(super) struct Learner {
     /// In the order of their numbers.
     examples: IndexMap<Name, Examples, foldhash::fast::RandomState>,
     enough_bytes: usize,
-    buffer: Vec<u8>,
+}
+
+/// The cells of consecutive writes.
+pub(super) struct Cells {
+    bytes: Vec<u8>,
+    /// Where each write's cells end.
+    ends: Vec<usize>,
+}
+
+impl Cells {
+    /// For each write in turn.
+    pub(super) fn iter(&self) -> impl Iterator<Item = &[u8]> {
+        let starts = std::iter::once(&0).chain(&self.ends);
+        starts.zip(&self.ends).map(|(start, end)| &self.bytes[*start..*end])
+    }
+}
+
+/// A change on its way to becoming a cell.
+struct Pending<'a> {
+    attribute: Attribute<'a>,
+    value: Option<ValueRef<'a>>,
+    /// The packer has been given it.
+    is_packed: bool,
+}
+
+impl Pending<'_> {
+    #[inline]
+    fn write<'a>(self, codes: &mut impl Iterator<Item = &'a [u8]>, into: &mut Vec<u8>) {
+        let codes = if self.is_packed { codes.next() } else { None };
+        match (self.attribute, codes, self.value) {
+            (Attribute::Column(number), Some(codes), Some(text)) if codes.len() <= text.size() => {
+                row::put_packed_cell(number, codes, into);
+            }
+            _ => row::put_cell(self.attribute, self.value, into),
+        }
+    }
 }
 
 #[derive(Default)]
@@ -52,7 +90,7 @@ struct Examples {
 pub(super) fn open(engine: &dyn Engine, tuning: &Tuning) -> Result<(Columns, Learner), StoreError> {
     let columns = Columns(std::array::from_fn(|_| OnceLock::new()));
     let enough_bytes = EXAMPLES_BYTES.min(tuning.table_bytes / 16);
-    let mut learner = Learner { examples: IndexMap::default(), enough_bytes, buffer: Vec::new() };
+    let mut learner = Learner { examples: IndexMap::default(), enough_bytes };
     for (number, slot) in (0..).zip(&columns.0) {
         let Some(row) = engine.get(&row::column_key(number))? else { break };
         let (name, symbols): Stored = codec::decode(&row)?;
@@ -96,41 +134,66 @@ impl Columns {
 }
 
 impl Learner {
-    /// Appends a cell for each change, in any order.
-    pub(super) fn write_cells(
+    /// Makes a cell of each change of each of `writes`.
+    pub(super) fn cells<'a>(
         &mut self,
         (engine, columns): (&dyn Engine, &Columns),
-        changes: &Changes,
-        into: &mut Vec<u8>,
-    ) {
-        let mut buffer = std::mem::take(&mut self.buffer);
-        let (mut packer, mut packed) = (Packer::new(&mut buffer), Few::new());
-        for (name, value) in changes.iter() {
-            let Some(number) = self.number(engine, columns, name) else {
-                row::put_cell(Attribute::Spelled(name.as_bytes()), value, into);
-                continue;
-            };
-            let column = columns.column(number).expect("it has a number");
-            if let Some(ValueRef::String(text)) = value {
-                if let Some(symbols) = column.symbols.get() {
-                    packer.add(symbols, text.as_bytes());
-                    packed.push((number, text));
-                    continue;
+        writes: impl Iterator<Item = &'a Changes> + Clone,
+    ) -> Cells {
+        let (count, bytes) = writes
+            .clone()
+            .fold((0, 0), |(count, bytes), changes| (count + 1, bytes + changes.as_bytes().len()));
+        let mut cells = Cells { bytes: Vec::with_capacity(bytes), ends: Vec::with_capacity(count) };
+        let mut packer = Packer::with_capacity(bytes.min(GROUP_BYTES));
+        let mut pending = Vec::with_capacity(bytes.min(GROUP_BYTES) / 16);
+        let (mut writes, mut counts) = (writes.peekable(), Few::new());
+        while writes.peek().is_some() {
+            let mut taken = 0;
+            while taken < GROUP_BYTES
+                && let Some(changes) = writes.next()
+            {
+                let before = pending.len();
+                for change in changes.iter() {
+                    pending.push(self.take(engine, columns, change, &mut packer));
                 }
-                self.learn(engine, number, column, text);
+                counts.push(pending.len() - before);
+                taken += changes.as_bytes().len();
             }
-            row::put_cell(Attribute::Column(number), value, into);
+            let (mut codes, mut changes) = (packer.pack(), pending.drain(..));
+            for count in counts.drain(..) {
+                changes.by_ref().take(count).for_each(|it| it.write(&mut codes, &mut cells.bytes));
+                cells.ends.push(cells.bytes.len());
+            }
+            drop(codes);
+            packer.clear();
         }
-        packer.pack();
-        for (&(number, text), codes) in packed.iter().zip(packer.codes()) {
-            if codes.len() <= text.len() {
-                row::put_packed_cell(number, codes, into);
-            } else {
-                row::put_cell(Attribute::Column(number), Some(ValueRef::String(text)), into);
+        cells
+    }
+
+    /// Numbers the change's name, and either gives its string to `packer` or learns from it.
+    #[inline]
+    fn take<'a, 'b>(
+        &mut self,
+        engine: &dyn Engine,
+        columns: &'b Columns,
+        (name, value): (&'a str, Option<ValueRef<'a>>),
+        packer: &mut Packer<'b>,
+    ) -> Pending<'a> {
+        let Some(number) = self.number(engine, columns, name) else {
+            let attribute = Attribute::Spelled(name.as_bytes());
+            return Pending { attribute, value, is_packed: false };
+        };
+        let (column, mut is_packed) = (columns.column(number).expect("it has a number"), false);
+        if let Some(ValueRef::String(text)) = value {
+            match column.symbols.get() {
+                Some(symbols) => {
+                    packer.add(symbols, text.as_bytes());
+                    is_packed = true;
+                }
+                None => self.learn(engine, number, column, text),
             }
         }
-        drop(packer);
-        self.buffer = buffer;
+        Pending { attribute: Attribute::Column(number), value, is_packed }
     }
 
     #[inline]

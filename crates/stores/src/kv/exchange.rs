@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use meridian_model::codec::DecodeError;
 use meridian_model::query::{CellPacker, CellRef, EntityState};
-use meridian_model::{Format, Key, Position, StoreKind};
+use meridian_model::{Changes, Format, Key, Position, StoreKind};
 use serde::{Deserialize, Serialize};
 
 use super::Kv;
@@ -95,13 +95,10 @@ impl Packer {
             until.into_iter().for_each(|until| self.engine.put_version(&split.key(), until, &[]));
             row::write_split_image(state.removed_at, split, &mut image);
         } else {
-            let pack = |(name, version, value): CellRef<'_>| {
-                let (change, mut whole) = ([(name, value)].into_iter().collect(), Vec::new());
-                self.learner.write_cells((&self.engine, &self.columns), &change, &mut whole);
-                (version, whole)
-            };
-            let cells = Vec::from_iter(state.cells.borrowed().map(pack));
-            let cells = cells.iter().map(|(at, whole)| (*at, &whole[..]));
+            let change = |(name, _, value): CellRef<'_>| Changes::from_iter([(name, value)]);
+            let changes = Vec::from_iter(state.cells.borrowed().map(change));
+            let cells = self.learner.cells((&self.engine, &self.columns), changes.iter());
+            let cells = state.cells.borrowed().map(|(_, version, _)| version).zip(cells.iter());
             row::write_image(since, state.removed_at, cells, &mut image);
         }
         Row { version: since, ..Row::new(&row::key(&entity), &image) }
@@ -129,9 +126,8 @@ pub struct Landing {
 
 impl Landing {
     pub fn open(spec: &Spec, medium: Medium<'_>) -> Result<Self, StoreError> {
-        let spec = Kv::spec(spec);
         let engine = medium.engine(&spec.tuning)?;
-        let store = EngineStore::open(Arc::clone(&engine), &spec)?;
+        let store = EngineStore::open(Arc::clone(&engine), spec)?;
         Ok(Self { engine, store, tuning: spec.tuning })
     }
 

@@ -3,6 +3,7 @@
 //! It is only a guess, in fixed memory, and is not saved: any choice gives the same answers.
 
 use meridian_model::Position;
+use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// An entity that keeps its slot gets an image after this many writes.
@@ -34,8 +35,9 @@ impl Heat {
         Self { slots: vec![Slot::default(); (bytes / size_of::<Slot>()).max(1)], seed }
     }
 
-    pub(super) fn prefetch(&mut self, entity: &str) {
-        std::hint::black_box(self.slot(entity).0.tag);
+    pub(super) fn prefetch<'a>(&self, entities: impl Iterator<Item = &'a str>) {
+        let places: SmallVec<[usize; 64]> = entities.map(|entity| self.place(entity).0).collect();
+        std::hint::black_box(places.iter().fold(0, |sum, at| sum ^ self.slots[*at].tag));
     }
 
     /// Counts a write of so many `bytes`, and says whether it should be an image.
@@ -56,9 +58,14 @@ impl Heat {
     }
 
     fn slot(&mut self, entity: &str) -> (&mut Slot, u16) {
+        let (at, tag) = self.place(entity);
+        (&mut self.slots[at], tag)
+    }
+
+    /// The number of the entity's slot, and its tag.
+    fn place(&self, entity: &str) -> (usize, u16) {
         // With no seed, this would be the hash that chose the shard.
         let hash = xxh3_64_with_seed(entity.as_bytes(), 1);
-        let slots = self.slots.len();
-        (&mut self.slots[hash as usize % slots], (hash >> 48) as u16)
+        (hash as usize % self.slots.len(), (hash >> 48) as u16)
     }
 }

@@ -36,6 +36,9 @@ use heat::Heat;
 use merge::Merge;
 use split::{SplitId, Splits, Visible};
 
+/// An import packs this many entities together.
+const IMPORT_STEP: usize = 32;
+
 /// One for each attribute of an entity or a write, which as a rule fit on the stack.
 type Few<T> = smallvec::SmallVec<[T; 16]>;
 
@@ -72,27 +75,38 @@ impl Schema for Kv {
     fn import(&self, dataset: &dyn Dataset, done: &AtomicU64) -> Result<(), StoreError> {
         let Writer { learner, key, value, .. } =
             &mut *self.writer.lock().expect("no holder panics");
-        self.engine.load(&mut dataset.entities(self.buckets).map(|(entity, changes)| {
-            row::write_key(&entity, key);
-            row::begin_image(None, value);
-            learner.write_cells((&*self.engine, &self.columns), &changes, value);
-            done.fetch_add(1, Ordering::Relaxed);
-            Row::new(key, value)
-        }))
+        let mut entities = dataset.entities(self.buckets);
+        let next_rows = || {
+            let some = Vec::from_iter(entities.by_ref().take(IMPORT_STEP));
+            let changes = some.iter().map(|(_, changes)| changes);
+            let cells = learner.cells((&*self.engine, &self.columns), changes);
+            let rows = some.iter().zip(cells.iter()).map(|((entity, _), cells)| {
+                row::write_key(entity, key);
+                row::begin_image(None, value);
+                value.extend_from_slice(cells);
+                Row::new(key, value)
+            });
+            done.fetch_add(some.len() as u64, Ordering::Relaxed);
+            Some(Vec::from_iter(rows)).filter(|rows| !rows.is_empty())
+        };
+        self.engine.load(&mut std::iter::from_fn(next_rows).flatten())
     }
 
     fn apply(&self, batch: &FeedBatch, _: Horizon) -> Result<(), StoreError> {
         let mut writer = self.writer.lock().expect("no holder panics");
+        let writes = batch
+            .entries
+            .iter()
+            .flat_map(|entry| entry.writes.iter().map(|write| (entry.position, write)));
+        let changes = writes.clone().map(|(_, write)| &write.changes);
+        let cells = writer.learner.cells((&*self.engine, &self.columns), changes);
         // Each write misses the processor's cache twice. In a tight loop those waits overlap.
-        let entities = batch.entries.iter().flat_map(|it| &it.writes).map(|it| it.entity.as_str());
-        entities.clone().for_each(|entity| writer.heat.prefetch(entity));
+        let entities = writes.clone().map(|(_, write)| write.entity.as_str());
+        writer.heat.prefetch(entities.clone());
         self.engine.prefetch(&mut entities.map(row::key));
-        for entry in &batch.entries {
-            for write in &entry.writes {
-                self.write(&mut writer, entry.position, write)?;
-            }
-        }
-        Ok(())
+        writes
+            .zip(cells.iter())
+            .try_for_each(|((at, write), cells)| self.write(&mut writer, at, write, cells))
     }
 
     fn sweeper(&self, horizon: Horizon) -> Option<Sweeper> {
@@ -116,13 +130,15 @@ impl Schema for Kv {
 }
 
 impl Kv {
-    /// Its rows are compressed already.
-    pub(crate) fn spec(spec: &Spec) -> Spec {
-        Spec { tuning: Tuning { compresses: false, ..spec.tuning }, ..spec.clone() }
-    }
-
-    fn write(&self, writer: &mut Writer, at: Position, write: &Write) -> Result<(), StoreError> {
-        let Writer { learner, heat, splits, merge, key, value } = writer;
+    /// `cells` are those of the write's changes.
+    fn write(
+        &self,
+        writer: &mut Writer,
+        at: Position,
+        write: &Write,
+        cells: &[u8],
+    ) -> Result<(), StoreError> {
+        let Writer { heat, splits, merge, key, value, .. } = writer;
         let (engine, entity) = (&*self.engine, &write.entity);
         row::write_key(entity, key);
         if write.removed {
@@ -131,7 +147,7 @@ impl Kv {
         } else {
             row::begin_delta(value);
         }
-        learner.write_cells((engine, &self.columns), &write.changes, value);
+        value.extend_from_slice(cells);
         if let Some(split) = splits.of(entity) {
             return self.write_attributes(split, at, value);
         }

@@ -4,11 +4,7 @@
 //! The library finds the symbols. Its coder takes 160 KiB for each table and trusts what it reads,
 //! so the coding is done here, in 7 KiB, and is safe with any table and any codes.
 
-use std::ops::Range;
-
 use meridian_model::codec::DecodeError;
-
-use super::Few;
 
 const ESCAPE: u8 = u8::MAX;
 const SLOTS: usize = 2_048;
@@ -101,74 +97,72 @@ impl Symbols {
     }
 }
 
-/// Packs several strings at once.
+/// Packs many strings at once.
 ///
 /// Where a symbol starts depends on the one before it, and each takes three loads in a row to
 /// find. Taking a step of each string in turn lets the processor overlap those.
 pub(super) struct Packer<'a> {
     /// For each string: its text, eight zeros, and room for its codes. No symbol ends in a zero, so
     /// none can reach past the text.
-    buffer: &'a mut Vec<u8>,
-    used: usize,
-    unfinished: Few<Lane<'a>>,
-    codes: Few<Range<usize>>,
+    buffer: Vec<u8>,
+    lanes: Vec<Lane<'a>>,
+    /// The numbers of the lanes that have text left.
+    unfinished: Vec<usize>,
 }
 
-#[derive(Clone, Copy)]
+/// One string's places in the buffer.
 struct Lane<'a> {
     symbols: &'a Symbols,
-    nth: usize,
     read: usize,
     end: usize,
     written: usize,
 }
 
 impl<'a> Packer<'a> {
-    pub(super) fn new(buffer: &'a mut Vec<u8>) -> Self {
-        Self { buffer, used: 0, unfinished: Few::new(), codes: Few::new() }
+    const PADDING: usize = 8;
+
+    /// With room for about so many `bytes` of text.
+    pub(super) fn with_capacity(bytes: usize) -> Self {
+        let (lanes, unfinished) = (Vec::with_capacity(bytes / 16), Vec::with_capacity(bytes / 16));
+        Self { buffer: Vec::with_capacity(4 * bytes), lanes, unfinished }
     }
 
     #[inline]
     pub(super) fn add(&mut self, symbols: &'a Symbols, text: &[u8]) {
-        let (read, end, written) = (self.used, self.used + text.len(), self.used + text.len() + 8);
-        self.used = written + 2 * text.len();
-        if self.buffer.len() < self.used {
-            self.buffer.resize(self.used, 0);
-        }
-        self.buffer[read..end].copy_from_slice(text);
-        self.buffer[end..written].fill(0);
-        if read < end {
-            self.unfinished.push(Lane { symbols, nth: self.codes.len(), read, end, written });
-        }
-        self.codes.push(written..written);
+        let (read, end) = (self.buffer.len(), self.buffer.len() + text.len());
+        self.buffer.extend_from_slice(text);
+        self.buffer.resize(end + Self::PADDING + 2 * text.len(), 0);
+        self.unfinished.extend((read < end).then_some(self.lanes.len()));
+        self.lanes.push(Lane { symbols, read, end, written: end + Self::PADDING });
     }
 
-    pub(super) fn pack(&mut self) {
-        let (buffer, codes) = (&mut self.buffer[..], &mut self.codes[..]);
-        let mut lanes = &mut self.unfinished[..];
-        while !lanes.is_empty() {
-            let mut nth = 0;
-            while let Some(lane) = lanes.get_mut(nth) {
-                let word = u64::from_le_bytes(*buffer[lane.read..].first_chunk().expect("padded"));
-                let (code, length) = lane.symbols.longest(word);
-                buffer[lane.written..][..2].copy_from_slice(&[code, word as u8]);
-                lane.read += length;
-                lane.written += 1 + usize::from(code == ESCAPE);
-                if lane.read < lane.end {
-                    nth += 1;
-                } else {
-                    codes[lane.nth].end = lane.written;
-                    lanes[nth] = lanes[lanes.len() - 1];
-                    lanes.split_off_last_mut();
-                }
+    /// Gives each string's codes, in the order that they were added.
+    pub(super) fn pack(&mut self) -> impl Iterator<Item = &[u8]> {
+        let (buffer, lanes) = (&mut self.buffer[..], &mut self.lanes[..]);
+        let mut unfinished = &mut self.unfinished[..];
+        while !unfinished.is_empty() {
+            let mut left = 0;
+            for nth in 0..unfinished.len() {
+                let lane = &mut lanes[unfinished[nth]];
+                let Lane { symbols, read, end, written } = *lane;
+                let word = u64::from_le_bytes(*buffer[read..].first_chunk().expect("padded"));
+                let (code, length) = symbols.longest(word);
+                buffer[written..][..2].copy_from_slice(&[code, word as u8]);
+                lane.read = read + length;
+                lane.written = written + 1 + usize::from(code == ESCAPE);
+                // When a string ends is anyone's guess too.
+                unfinished[left] = unfinished[nth];
+                left += usize::from(read + length < end);
             }
+            unfinished = &mut unfinished[..left];
         }
         self.unfinished.clear();
+        self.lanes.iter().map(|lane| &self.buffer[lane.end + Self::PADDING..lane.written])
     }
 
-    /// Each packed string's codes, in the order that they were added.
-    pub(super) fn codes(&self) -> impl Iterator<Item = &[u8]> {
-        self.codes.iter().map(|codes| &self.buffer[codes.clone()])
+    pub(super) fn clear(&mut self) {
+        self.buffer.clear();
+        self.lanes.clear();
     }
 }
 
@@ -180,11 +174,9 @@ mod tests {
     use super::*;
 
     fn round_trip(symbols: &Symbols, text: &[u8]) -> usize {
-        let (texts, buffer) = ([&text[..text.len() / 2], text], &mut vec![7; 50]);
-        let mut packer = Packer::new(buffer);
+        let (texts, mut packer) = ([&text[..text.len() / 2], text], Packer::with_capacity(0));
         texts.iter().for_each(|text| packer.add(symbols, text));
-        packer.pack();
-        let codes = Vec::from_iter(packer.codes());
+        let codes = Vec::from_iter(packer.pack());
         for (codes, text) in codes.iter().zip(texts) {
             assert_eq!(symbols.unpack(codes, &mut Vec::new()), Ok(text));
         }

@@ -1,27 +1,55 @@
 //! Decodes a record of the feed, as the codec would, but leaves each write's changes where they lie.
 //!
-//! Four stores decode every write, and a copy for each was a large part of their allocations.
+//! Four stores decode every write, so this does no more than it must. Only the stream passes entries
+//! on as they came, so only it wants their ids, and their changes checked again. The others unpack
+//! the changes, which would only end early if they were malformed.
 
 use bytes::Bytes;
-use meridian_model::{Changes, Entry, Write};
+use meridian_model::{Changes, Entry, Key, Position, Region, RequestId, StoreKind, Write};
 use meridian_protocol::records::FeedBatch;
 use serde::Deserialize;
 
-/// `None` if it is malformed.
-pub fn decode(record: &Bytes) -> Option<FeedBatch> {
-    let rest = &mut &record[..];
+use crate::varint;
+
+/// For a store of this `kind`. `None` if it is malformed.
+pub fn decode(record: &Bytes, kind: StoreKind) -> Option<FeedBatch> {
+    let (rest, is_stream) = (&mut &record[..], kind == StoreKind::Stream);
     let write = |rest: &mut &[u8]| {
-        let (entity, removed, changes): (_, _, &[u8]) = take(rest)?;
-        let changes = Changes::from_bytes(record.slice_ref(changes)).ok()?;
+        let (entity, removed) = (Key::from_utf8(bytes(rest)?).ok()?, flag(rest)?);
+        let changes = record.slice_ref(bytes(rest)?);
+        let changes = if is_stream {
+            Changes::from_bytes(changes).ok()?
+        } else {
+            Changes::from_logged_bytes(changes)
+        };
         Some(Write { entity, removed, changes })
     };
     let entry = |rest: &mut &[u8]| {
-        let (position, origin, id) = take(rest)?;
+        let (position, origin) = (Position(number(rest)?), Region(*rest.split_off_first()?));
+        let id = if flag(rest)? { Some((bytes(rest)?, number(rest)?)) } else { None };
+        let id = match id.filter(|_| is_stream) {
+            Some((client, sequence)) => {
+                Some(RequestId { client: str::from_utf8(client).ok()?.into(), sequence })
+            }
+            None => None,
+        };
         Some(Entry { position, origin, id, writes: list(rest, write)? })
     };
     let (after, through, time, import) = take(rest)?;
     let entries = list(rest, entry)?;
     rest.is_empty().then_some(FeedBatch { after, through, time, import, entries })
+}
+
+fn number(rest: &mut &[u8]) -> Option<u64> {
+    varint::take(rest).ok()
+}
+
+fn bytes<'a>(rest: &mut &'a [u8]) -> Option<&'a [u8]> {
+    varint::take_bytes(rest).ok()
+}
+
+fn flag(rest: &mut &[u8]) -> Option<bool> {
+    rest.split_off_first().filter(|byte| **byte <= 1).map(|byte| *byte == 1)
 }
 
 fn take<'a, T: Deserialize<'a>>(rest: &mut &'a [u8]) -> Option<T> {
@@ -33,7 +61,7 @@ fn take<'a, T: Deserialize<'a>>(rest: &mut &'a [u8]) -> Option<T> {
 fn list<T>(rest: &mut &[u8], item: impl Fn(&mut &[u8]) -> Option<T>) -> Option<Vec<T>> {
     /// A count is not trusted with more room than this until its items have come.
     const MOST_RESERVED: usize = 1 << 10;
-    let count: usize = take(rest)?;
+    let count = number(rest)? as usize;
     let mut items = Vec::with_capacity(count.min(MOST_RESERVED));
     for _ in 0..count {
         items.push(item(rest)?);
@@ -43,7 +71,7 @@ fn list<T>(rest: &mut &[u8], item: impl Fn(&mut &[u8]) -> Option<T>) -> Option<V
 
 #[cfg(test)]
 mod tests {
-    use meridian_model::{Position, Region, RequestId, ValueRef, codec};
+    use meridian_model::{ValueRef, codec};
 
     use super::*;
 
@@ -58,10 +86,15 @@ mod tests {
         let (through, import) = (Position(3), Some("recipe".into()));
         let batch = FeedBatch { through, import, entries: vec![entry; 2], ..FeedBatch::default() };
         let record = codec::encode(&batch);
-        assert_eq!(decode(&record), Some(batch));
+        assert_eq!(decode(&record, StoreKind::Stream), Some(batch));
+        assert!((0..record.len()).all(|end| decode(&record.slice(..end), StoreKind::Kv).is_none()));
         for (at, byte) in (0..record.len()).flat_map(|at| [0, 1, 2, 0xff].map(|byte| (at, byte))) {
             let changed = Bytes::from([&record[..at], &[byte], &record[at + 1..]].concat());
-            assert_eq!(decode(&changed), codec::decode(&changed).ok());
+            let [whole, lean] = [StoreKind::Stream, StoreKind::Kv].map(|it| decode(&changed, it));
+            assert_eq!(whole, codec::decode(&changed).ok());
+            let Some(mut expected) = whole else { continue };
+            expected.entries.iter_mut().for_each(|entry| entry.id = None);
+            assert_eq!(lean, Some(expected));
         }
     }
 }

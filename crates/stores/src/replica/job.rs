@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use bytes::Bytes;
 use meridian_model::query::{Answer, Budget, Query, QueryError};
-use meridian_model::{Buckets, Peer, Position, codec, limits};
+use meridian_model::{Buckets, Peer, Position, StoreKind, codec, limits};
 use meridian_protocol::planted::Bug;
 use meridian_protocol::records::{FeedBatch, Mark};
 use meridian_protocol::{Message, Ticket};
@@ -20,7 +20,7 @@ use crate::{AnswerError, Chunk, Gauge, Recipes, Store, StoreError, Urge};
 
 /// Answers to one gateway share a message until it is this large.
 const MESSAGE_BYTES: usize = 1 << 20;
-const SMALL_APPLY_BYTES: usize = 64 << 10;
+const SMALL_APPLY_BYTES: usize = 192 << 10;
 
 /// Jobs at one desk must never wait for those at another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -74,6 +74,7 @@ pub(super) enum Work {
     /// The records that come next after what the store has applied.
     Apply {
         records: Vec<Bytes>,
+        kind: StoreKind,
         importer: Arc<Importer>,
     },
     Save,
@@ -179,8 +180,8 @@ impl Job {
     pub fn run(self, store: &dyn Store) -> Result<Done, StoreError> {
         let mut replies = Vec::new();
         let outcome = match self.0 {
-            Work::Apply { records, importer } => {
-                let whole = apply(store, &records, &importer)?;
+            Work::Apply { records, kind, importer } => {
+                let whole = apply(store, kind, &records, &importer)?;
                 Outcome::Applied { mark: store.applied(), whole, urge: store.urge() }
             }
             Work::Save => {
@@ -221,10 +222,15 @@ impl Job {
 }
 
 /// Whether every record was applied.
-fn apply(store: &dyn Store, records: &[Bytes], importer: &Importer) -> Result<bool, StoreError> {
+fn apply(
+    store: &dyn Store,
+    kind: StoreKind,
+    records: &[Bytes],
+    importer: &Importer,
+) -> Result<bool, StoreError> {
     let mut reached = store.applied().position;
     let decode = |record: &Bytes| {
-        let batch = parts::rest(feed::decode(record)?, reached);
+        let batch = parts::rest(feed::decode(record, kind)?, reached);
         let batch = Some(batch).filter(|batch| is_sound(reached, batch))?;
         reached = batch.through;
         Some(batch)
@@ -323,7 +329,7 @@ impl Importer {
 
 #[cfg(test)]
 mod tests {
-    use meridian_model::{Attributes, Changes, Entry, Region, StoreKind, ValueRef, Write};
+    use meridian_model::{Attributes, Changes, Entry, Region, ValueRef, Write};
 
     use super::*;
     use crate::{Medium, MemoryDisk, Spec, Tuning};
@@ -353,21 +359,21 @@ mod tests {
             (store.applied(), digest.unwrap())
         };
         let unharmed = open(&MemoryDisk::default());
-        assert!(apply(&*unharmed, &fold, &importer).unwrap());
+        assert!(apply(&*unharmed, spec.kind, &fold, &importer).unwrap());
 
         let mut resumed_at = Vec::new();
         for steps in 0.. {
             let disk = MemoryDisk::default();
             let store = open(&disk);
             disk.fail_after(steps);
-            if apply(&*store, &fold, &importer).is_ok() {
+            if apply(&*store, spec.kind, &fold, &importer).is_ok() {
                 break;
             }
             disk.mend();
             let store = open(&disk);
             resumed_at.push(store.applied().position.0);
             if store.applied().fold != unharmed.applied().fold {
-                assert!(apply(&*store, &fold, &importer).unwrap());
+                assert!(apply(&*store, spec.kind, &fold, &importer).unwrap());
             }
             assert_eq!(state(&*store), state(&*unharmed));
         }

@@ -53,6 +53,7 @@ pub const REPLICA_BYTES: usize = BACKLOG_BYTES + EARLY_BYTES + 7 * queries::QUEU
 pub const SEEDING_CHUNKS: usize = donor::MAX_TRANSFERS * seeker::WINDOW as usize;
 
 pub struct Replica {
+    kind: StoreKind,
     /// The replicas in every region: none trims what is not saved in two.
     stripe: Vec<Peer>,
     siblings: Vec<Peer>,
@@ -154,6 +155,7 @@ impl Replica {
         let mut siblings: Vec<Peer> = copies.filter(|copy| *copy != me).collect();
         siblings.sort_by_key(|sibling| sibling.region() != region);
         Self {
+            kind,
             stripe: (cluster.peers())
                 .filter(|peer| matches!(peer, Peer::Stripe { stripe: its, .. } if *its == stripe))
                 .collect(),
@@ -283,8 +285,8 @@ impl Replica {
         if !self.applying && !self.is_stopped() && self.urge < Urge::Full && self.backlog.bytes > 0
         {
             self.applying = true;
-            let importer = Arc::clone(&self.importer);
-            self.jobs.push(Job(Work::Apply { records: self.backlog.take(), importer }));
+            let (records, importer) = (self.backlog.take(), Arc::clone(&self.importer));
+            self.jobs.push(Job(Work::Apply { records, kind: self.kind, importer }));
         }
         let is_wanted = self.saved.fold < self.wanted && self.wanted <= self.applied.fold;
         if !self.saving && (self.urge >= Urge::Due || is_wanted) {

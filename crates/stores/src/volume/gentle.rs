@@ -40,13 +40,21 @@ pub struct GentleWriter<H> {
     file: Box<dyn Handle>,
     /// It is asked before each pause.
     haste: H,
+    is_seldom_read: bool,
     piece: Vec<u8>,
     last_piece_at: Option<Instant>,
 }
 
 impl<H: Fn() -> Haste> GentleWriter<H> {
     pub fn new(file: Box<dyn Handle>, haste: H) -> Self {
-        Self { file, haste, piece: Vec::new(), last_piece_at: None }
+        Self { file, haste, is_seldom_read: false, piece: Vec::new(), last_piece_at: None }
+    }
+
+    /// Each piece of such a file leaves the page cache once it is synced. The next then goes through
+    /// the same memory, and pushes out nothing that gets need.
+    #[must_use]
+    pub fn seldom_read(self, is_seldom_read: bool) -> Self {
+        Self { is_seldom_read, ..self }
     }
 }
 
@@ -67,6 +75,10 @@ impl<H: Fn() -> Haste> Write for GentleWriter<H> {
         self.last_piece_at = Some(Instant::now());
         self.file.append(&self.piece)?;
         self.piece.clear();
-        self.file.sync()
+        self.file.sync()?;
+        if self.is_seldom_read {
+            self.file.evict();
+        }
+        Ok(())
     }
 }

@@ -94,6 +94,9 @@ pub trait Handle: Send + Sync {
 
     /// A hint that nothing should be read ahead.
     fn expect_random_reads(&self) {}
+
+    /// A hint that what has been synced need not stay in the page cache.
+    fn evict(&self) {}
 }
 
 pub struct FileSystem;
@@ -183,6 +186,11 @@ impl Handle for File {
     #[cfg(target_os = "linux")]
     fn expect_random_reads(&self) {
         let _ = rustix::fs::fadvise(self, 0, None, rustix::fs::Advice::Random);
+    }
+
+    #[cfg(target_os = "linux")]
+    fn evict(&self) {
+        let _ = rustix::fs::fadvise(self, 0, None, rustix::fs::Advice::DontNeed);
     }
 }
 

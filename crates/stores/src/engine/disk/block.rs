@@ -25,7 +25,7 @@ pub(super) struct Change<'a> {
 }
 
 #[inline]
-fn shared_bytes(one: &[u8], other: &[u8]) -> usize {
+pub(super) fn shared_bytes(one: &[u8], other: &[u8]) -> usize {
     let words = one.as_chunks::<8>().0.iter().zip(other.as_chunks::<8>().0);
     let whole = 8 * words.take_while(|(one, other)| one == other).count();
     whole + one[whole..].iter().zip(&other[whole..]).take_while(|(one, other)| one == other).count()

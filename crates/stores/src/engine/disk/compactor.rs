@@ -12,7 +12,7 @@ use std::sync::{Condvar, Mutex};
 use super::block::Change;
 use super::census::Census;
 use super::merged::Merged;
-use super::scribe::{Age, Scribe};
+use super::scribe::Scribe;
 use super::{Shared, all_keys, lock};
 use crate::StoreError;
 use crate::engine::{Fate, Reach, Slice, Sweep};
@@ -129,10 +129,9 @@ impl Merge {
 
     /// Whether there is more to do.
     fn step(&mut self, engine: &Shared) -> Result<bool, StoreError> {
-        let age = if self.reach == Reach::Oldest { Age::Old } else { Age::Young };
         let haste =
             || Haste::brisk_if(engine.compactor.is_awaited() || engine.census().is_behind());
-        let mut scribe = Scribe::new(&engine.shelf, age, &haste);
+        let mut scribe = Scribe::new(&engine.shelf, &haste);
         let next = self.copy(STEP_TABLES * engine.shelf.tuning.table_bytes, &mut scribe)?;
         let done = self.from.clone()..next.clone().unwrap_or(all_keys().end);
         let tables = scribe.finish()?;

@@ -24,6 +24,7 @@ mod table;
 #[cfg(test)]
 mod tests;
 
+use std::cell::RefCell;
 use std::ops::{ControlFlow, Range};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::Ordering::SeqCst;
@@ -44,7 +45,7 @@ use layer::Layer;
 use manifest::{Manifest, Runs};
 use merged::{Merged, Streams};
 use run::Run;
-use scribe::{Age, Scribe};
+use scribe::Scribe;
 use summary::Print;
 use table::Shelf;
 
@@ -52,6 +53,9 @@ const TABLES_FOLDER: &str = "tables";
 
 /// How many milliseconds an old shape's readers are given to finish.
 const RETIRING_MS: usize = 10;
+
+/// The most that a thread keeps from one lookup to the next.
+const KEPT_BUFFER_BYTES: usize = 16 << 10;
 
 pub struct DiskEngine {
     shared: Arc<Shared>,
@@ -92,6 +96,20 @@ impl Shape {
     /// Newest first.
     fn layers(&self) -> impl Iterator<Item = &Arc<Layer>> {
         std::iter::once(&self.active).chain(self.sealed.iter().rev())
+    }
+
+    fn search(&self, search: &mut Search<'_>, steps: &mut usize, buffer: &mut Vec<u8>) -> Flow {
+        for layer in self.layers() {
+            if layer.search(search, steps, buffer)?.is_break() {
+                return Ok(ControlFlow::Break(()));
+            }
+        }
+        for run in self.runs.values().rev() {
+            if run.search(search, buffer)?.is_break() {
+                return Ok(ControlFlow::Break(()));
+            }
+        }
+        Ok(ControlFlow::Continue(()))
     }
 }
 
@@ -186,7 +204,7 @@ impl DiskEngine {
         // A load waits for a save that has no note.
         let is_behind = || note.is_none() || self.unsealed_bytes() >= shelf.tuning.save_bytes / 2;
         let haste = || Haste::brisk_if(is_behind());
-        let mut scribe = Scribe::new(shelf, Age::Young, &haste);
+        let mut scribe = Scribe::new(shelf, &haste);
         let mut changes = Merged::new(streams_of(sealed.iter().rev(), &Slice::default()));
         while let Some(change) = changes.advance()? {
             scribe.write(change)?;
@@ -229,18 +247,15 @@ impl Engine for DiskEngine {
     ) -> Result<(), StoreError> {
         let (shape, mut search) = (self.shared.shape(), Search::new(key, at, visit));
         search.may_wait = limits.may_wait;
-        let buffer = &mut Vec::new();
-        for layer in shape.layers() {
-            if layer.search(&mut search, &mut limits.steps, buffer)?.is_break() {
-                return Ok(());
+        // Memory that is used again and again stays in the processor's cache.
+        thread_local!(static BUFFER: RefCell<Vec<u8>> = RefCell::default());
+        BUFFER.with_borrow_mut(|buffer| {
+            let flow = shape.search(&mut search, &mut limits.steps, buffer);
+            if buffer.capacity() > KEPT_BUFFER_BYTES {
+                *buffer = Vec::new();
             }
-        }
-        for run in shape.runs.values().rev() {
-            if run.search(&mut search, buffer)?.is_break() {
-                break;
-            }
-        }
-        Ok(())
+            flow.map(drop)
+        })
     }
 
     fn range(&self, start: &[u8], end: &[u8]) -> Rows {
@@ -321,8 +336,7 @@ impl Engine for DiskEngine {
         compactor.wait_until(|| false)?;
         let mut rows = rows.peekable();
         let Some(first) = rows.peek() else { return Ok(()) };
-        let (run, mut scribe) =
-            (self.run_before(first)?, Scribe::new(shelf, Age::Old, &|| Haste::Hurried));
+        let (run, mut scribe) = (self.run_before(first)?, Scribe::new(shelf, &|| Haste::Hurried));
         for Row { key, version, value } in rows {
             scribe.write(Change { key: &key, version, value: Some(&value) })?;
         }

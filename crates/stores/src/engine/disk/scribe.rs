@@ -20,20 +20,12 @@ const COMPRESSED_BLOCK_BYTES: usize = 4 << 10;
 /// The fastest level that still shortens what it finds no match for.
 const ZSTD_LEVEL: i32 = 1;
 
-/// How long a table is expected to last.
-#[derive(Clone, Copy, PartialEq)]
-pub(super) enum Age {
-    Young,
-    /// It has the bulk of the data, and is rewritten so seldom that it may be worth compressing.
-    Old,
-}
-
 type Urgency<'a> = &'a dyn Fn() -> Haste;
 
 pub(super) struct Scribe<'a> {
     shelf: &'a Arc<Shelf>,
     haste: Urgency<'a>,
-    is_rising: bool,
+    /// From the first rising key on.
     compressor: Option<Compressor<'static>>,
     compressed: Vec<u8>,
     tables: Vec<Table>,
@@ -48,17 +40,12 @@ pub(super) struct Scribe<'a> {
     version: Position,
 }
 
-fn compressor() -> Compressor<'static> {
-    Compressor::new(ZSTD_LEVEL).expect("the level is valid")
-}
-
 impl<'a> Scribe<'a> {
-    pub(super) fn new(shelf: &'a Arc<Shelf>, age: Age, haste: Urgency<'a>) -> Self {
+    pub(super) fn new(shelf: &'a Arc<Shelf>, haste: Urgency<'a>) -> Self {
         Self {
             shelf,
             haste,
-            is_rising: false,
-            compressor: (age == Age::Old && shelf.tuning.compresses).then(compressor),
+            compressor: None,
             compressed: Vec::new(),
             tables: Vec::new(),
             file: None,
@@ -75,9 +62,9 @@ impl<'a> Scribe<'a> {
     pub(super) fn write(&mut self, change: Change<'_>) -> Result<(), StoreError> {
         let table_bytes = self.shelf.tuning.table_bytes;
         let most = if self.compressor.is_some() { COMPRESSED_BLOCK_BYTES } else { BLOCK_BYTES };
-        if !self.is_rising && self.shelf.tuning.is_rising(change.key) {
+        if self.compressor.is_none() && self.shelf.tuning.is_rising(change.key) {
             self.close_table()?;
-            (self.is_rising, self.compressor) = (true, Some(compressor()));
+            self.compressor = Some(Compressor::new(ZSTD_LEVEL).expect("the level is valid"));
         } else if self.plain_bytes >= table_bytes && change.key != self.builder.key {
             self.close_table()?;
         } else if self.block.len() + change.value.map_or(0, <[u8]>::len) > most.min(table_bytes / 8)
@@ -120,7 +107,10 @@ impl<'a> Scribe<'a> {
             none => {
                 let number = self.shelf.take_number();
                 let file = self.shelf.volume.create(&self.shelf.path(number))?;
-                none.insert((GentleWriter::new(file, self.haste), number))
+                none.insert((
+                    GentleWriter::new(file, self.haste).seldom_read(self.compressor.is_some()),
+                    number,
+                ))
             }
         };
         file.write_all(stored)?;

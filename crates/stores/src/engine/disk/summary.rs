@@ -4,6 +4,7 @@
 //! as their value a [`Site`]. Together they take about three bytes for each key.
 
 use std::cmp::Ordering;
+use std::ops::Range;
 
 use bytes::Bytes;
 use meridian_model::Position;
@@ -11,7 +12,7 @@ use meridian_model::codec::DecodeError;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use super::block::{Builder, Change, Probe, Sighting};
+use super::block::{Builder, Change, Cursor, Probe, Sighting, shared_bytes};
 use crate::varint;
 
 /// A key sets five bits of one word, so a lookup misses the processor's cache once. At this load,
@@ -95,12 +96,50 @@ impl Summary {
     }
 
     /// The index, from a little before the first block that reaches `key` at a version `below`.
-    pub(super) fn index_near(&self, key: &[u8], below: Position) -> &[u8] {
+    pub(super) fn index_near(&self, fences: &Fences, key: &[u8], below: Position) -> &[u8] {
         let from = |restart: &u32| &self.index[*restart as usize..];
-        let passed = self.restarts.partition_point(|restart| {
+        let unsure = fences.around(key);
+        let passed = self.restarts[unsure.clone()].partition_point(|restart| {
             matches!(Probe::new(from(restart), key).next(), Ok(Some(it)) if ends_early(&it, below))
         });
-        from(&self.restarts[passed.saturating_sub(1)])
+        from(&self.restarts[(unsure.start + passed).saturating_sub(1)])
+    }
+
+    pub(super) fn fences(&self) -> Result<Fences, DecodeError> {
+        let prefix = self.first_key.slice(..shared_bytes(&self.first_key, &self.last_key));
+        let mut cursor = Cursor::default();
+        let key = |restart: &u32| {
+            cursor.rewind();
+            cursor.advance(self.index.get(*restart as usize..).unwrap_or_default())?;
+            cursor.key.get(prefix.len()..).map(abbreviate).ok_or(DecodeError::Malformed)
+        };
+        Ok(Fences { keys: self.restarts.iter().map(key).collect::<Result<_, _>>()?, prefix })
+    }
+}
+
+/// The keys at an index's restarts, abbreviated and side by side, so that a search of them misses
+/// the processor's cache far less often than one of the index.
+pub(super) struct Fences {
+    /// All the table's keys start with it.
+    prefix: Bytes,
+    keys: Vec<u128>,
+}
+
+/// A lesser key never gives a greater number.
+fn abbreviate(key: &[u8]) -> u128 {
+    let (mut first, length) = ([0; 16], key.len().min(16));
+    first[..length].copy_from_slice(&key[..length]);
+    u128::from_be_bytes(first)
+}
+
+impl Fences {
+    /// Those before it are less than `key`, and those after it are greater.
+    fn around(&self, key: &[u8]) -> Range<usize> {
+        let Some(key) = key.strip_prefix(&*self.prefix).map(abbreviate) else {
+            return 0..self.keys.len();
+        };
+        let start = self.keys.partition_point(|fence| *fence < key);
+        start..start + self.keys[start..].iter().take_while(|fence| **fence == key).count()
     }
 }
 
@@ -159,6 +198,37 @@ impl Summarizer {
             filter: filter.into_iter().flat_map(u64::to_le_bytes).collect(),
             index: self.index.into_boxed_slice().into(),
             restarts: self.restarts,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn fences_lead_to_the_restart_that_whole_keys_would() {
+        // Some differ only past the bytes that a fence keeps, and some only by a zero at their end.
+        let stems = ["k/", "k/a", "k/a\0", "k/b, and more than sixteen bytes", "k/c"];
+        let key = |nth: usize| format!("{}{}", stems[nth % 5], "7".repeat(nth / 5)).into_bytes();
+        let mut keys = Vec::from_iter((0..100).map(key));
+        keys.sort();
+        let (mut summarizer, mut restarts) = (Summarizer::default(), Vec::new());
+        let blocks = keys.iter().flat_map(|key| (0..7).rev().map(move |at| (key, Position(at))));
+        for (nth, (key, version)) in blocks.enumerate() {
+            summarizer.add_row(key, version, true);
+            summarizer.add_block(key, version, Site::of(&[], 0, 0));
+            restarts.extend((nth % RESTART_EVERY == 0).then_some((key, version)));
+        }
+        let summary = summarizer.finish();
+        let fences = summary.fences().unwrap();
+        for key in (0..110).map(key).chain([vec![], b"k".into(), b"z".into()]) {
+            for below in (0..9).map(Position) {
+                let is_early = |it: &&(&Vec<u8>, Position)| (it.0, below) <= (&key, it.1);
+                let restart = restarts.iter().take_while(is_early).count().saturating_sub(1);
+                let expected = &summary.index[summary.restarts[restart] as usize..];
+                assert_eq!(summary.index_near(&fences, &key, below).len(), expected.len());
+            }
         }
     }
 }

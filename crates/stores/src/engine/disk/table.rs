@@ -18,7 +18,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use zstd::bulk::Decompressor;
 
 use super::block::Probe;
-use super::summary::{Site, Summary, ends_early};
+use super::summary::{Fences, Site, Summary, ends_early};
 use super::{Flow, Search};
 use crate::store::SCRUB_BYTES;
 use crate::volume::{Handle, Janitor, Volume};
@@ -105,6 +105,7 @@ pub(super) struct Table {
     shelf: Arc<Shelf>,
     pub(super) label: Label,
     pub(super) summary: Summary,
+    fences: Fences,
     file: Option<Box<dyn Handle>>,
     pub(super) is_listed: AtomicBool,
 }
@@ -116,10 +117,18 @@ impl Table {
         is_listed: bool,
     ) -> Result<Self, StoreError> {
         let (file, summary) = label.check(shelf)?;
-        let summary = codec::decode(&summary)?;
+        let summary: Summary = codec::decode(&summary)?;
+        let fences = summary.fences()?;
         let take = |open| (open < OPEN_FILES).then_some(open + 1);
         let file = shelf.open_files.fetch_update(SeqCst, SeqCst, take).ok().map(|_| file);
-        Ok(Self { shelf: Arc::clone(shelf), label, summary, file, is_listed: is_listed.into() })
+        Ok(Self {
+            shelf: Arc::clone(shelf),
+            label,
+            summary,
+            fences,
+            file,
+            is_listed: is_listed.into(),
+        })
     }
 
     pub(super) fn first_key(&self) -> &[u8] {
@@ -167,7 +176,7 @@ impl Table {
             return Ok(ControlFlow::Continue(()));
         }
         let (key, mut plain) = (search.key, Vec::new());
-        let mut index = Probe::new(self.summary.index_near(key, search.below), key);
+        let mut index = Probe::new(self.summary.index_near(&self.fences, key, search.below), key);
         while let Some(last) = index.next()? {
             if ends_early(&last, search.below) {
                 continue;
@@ -257,7 +266,8 @@ pub(super) struct Scan {
 impl Scan {
     /// From the first block that has a key from `start` on.
     pub(super) fn new(table: Arc<Table>, start: &[u8]) -> Result<Self, StoreError> {
-        let mut index = Probe::new(table.summary.index_near(start, Position(u64::MAX)), start);
+        let near = table.summary.index_near(&table.fences, start, Position(u64::MAX));
+        let mut index = Probe::new(near, start);
         let mut rest = index.rest;
         while index.next()?.is_some_and(|last| last.order.is_lt()) {
             rest = index.rest;

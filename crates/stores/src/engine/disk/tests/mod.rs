@@ -71,7 +71,7 @@ fn it_agrees_with_its_twin_through_saves_merges_and_crashes() {
     for seed in 0..2 {
         let (folder, platter) = (tempfile::tempdir().unwrap(), MemoryDisk::default());
         let (dice, mut now) = (&mut Pcg64Mcg::seed_from_u64(seed), Position::ZERO);
-        let tuning = Tuning { compresses: seed == 0, ..Tuning::tiny() };
+        let tuning = Tuning::tiny();
         for _ in 0..8 {
             let disk = DiskEngine::open(folder.path(), &tuning).unwrap();
             let twin = MemoryEngine::open(&platter);
