@@ -25,4 +25,7 @@ Alternating runs of 15 s on a quiet machine, `peak.toml --scale 0.2 --data-scale
 
 The host kept the machine waiting more in two of the three runs before, so the gain in the tail is less sure than it looks.
 
+**Our mistake.** The first version left the allocator its own first arena, which it prefers. On 33 VMs resident memory still grew by 14 GB in five seconds. With that
+arena filled by blocks that are never touched, nine VMs grew by 39 MB, where they had grown by 3.4 GB.
+
 **The price.** That memory is not given back to the page cache, a node starts a little later, and its resident size no longer shows a small leak.

@@ -22,4 +22,13 @@ Setting the buffer turns the kernel's tuning off, so where `net.core.rmem_max` i
 **Connections between regions are also dialled ahead.** They were opened by their first message, and a new leader's first batch waited for TCP, TLS and a greeting:
 four long round trips. A node now keeps one to every other region's replicas of its logs.
 
+Both together, on nine 8-core VMs at `peak.toml --scale 0.3`, in alternating runs of 12 s from a standing start. The new build also used its prefaulted heap sooner.
+
+| | cold p99 in the first second | over the run |
+|---|---|---|
+| before | 362 / 276 / 950; 492 / 651 / 1,139 | 269 / 262 / 671; 429 / 443 / 863 |
+| after | 110 / 330 / 158; 98 / 110 / 905 | 115 / 177 / 142; 83 / 95 / 550 |
+
+In the last of those, west was slow throughout, and a generator started 24 ms late at p99; we take that for a starved machine.
+
 **Left.** With packets of 1,500 bytes the congestion window starts at 14 KiB, and needs five round trips to reach these rates. These VMs' packets are 60,000 bytes, so we did not see that.
