@@ -19,9 +19,10 @@ const FOLD_MESSAGES_PER_STRIPE: u32 = 3;
 /// For each gateway that sends the sequencer's leader proposals, beyond the three of the smallest cluster.
 const PROPOSAL_SLOT: Duration = Duration::from_micros(300);
 const FEW_GATEWAYS: u32 = 3;
-/// The beat is lengthened by one for each so many stripes, or gateways: every gateway sends every
-/// stripe writes on each beat. Past three, a write would wait too long.
-const STRIPES_TO_A_BEAT: u32 = 8;
+/// On each beat every gateway sends every stripe writes, and every stripe syncs nine disks. So the beat
+/// is doubled past a few stripes, and lengthened by one for each so many gateways. Past three, a write
+/// would wait too long.
+const FEW_STRIPES: u32 = 4;
 const GATEWAYS_TO_A_BEAT: u32 = 20;
 const MOST_BEATS: u32 = 3;
 
@@ -41,8 +42,10 @@ pub struct Paces {
     pub folds: Duration,
     /// And between one gateway's messages to the sequencer.
     pub proposals: Duration,
-    /// Of plain writes, and of the hubs' news to gateways: a whole number of [`BEAT`]s.
+    /// Of plain writes: a whole number of [`BEAT`]s.
     pub beat: Duration,
+    /// The same, of the hubs' news to gateways. A transaction may have to wait for that.
+    pub news: Duration,
 }
 
 impl Default for Paces {
@@ -71,12 +74,12 @@ impl Crowd {
     pub fn paces(self) -> Paces {
         let Self { stripes, express, ordinary } = self;
         let transacting = if express == 0 { ordinary } else { express };
-        let for_gateways = (express + ordinary).div_ceil(GATEWAYS_TO_A_BEAT);
-        let beats = stripes.div_ceil(STRIPES_TO_A_BEAT).max(for_gateways);
+        let news = BEAT * (express + ordinary).div_ceil(GATEWAYS_TO_A_BEAT).clamp(1, MOST_BEATS);
         Paces {
             folds: FOLD_SLOT * (FOLD_MESSAGES_PER_STRIPE * stripes + transacting),
             proposals: PROPOSAL_SLOT * transacting.saturating_sub(FEW_GATEWAYS),
-            beat: BEAT * beats.clamp(1, MOST_BEATS),
+            beat: news.max(if stripes > FEW_STRIPES { 2 * BEAT } else { BEAT }),
+            news,
         }
     }
 }

@@ -279,7 +279,7 @@ impl Follower {
     }
 
     /// Whether it is seconds behind, or has only just ceased to be.
-    pub(crate) fn has_backlog(&self, now: Instant) -> bool {
+    pub fn has_backlog(&self, now: Instant) -> bool {
         now < self.backlog_until
     }
 

@@ -9,6 +9,8 @@ pub struct Mirror {
     pub tape: Tape,
     pub follower: Follower,
     publisher: Publisher,
+    /// The records after this one are not passed on before that time.
+    delayed: Option<(Index, Instant)>,
 }
 
 impl Mirror {
@@ -19,7 +21,7 @@ impl Mirror {
     ) -> Self {
         // Only the tape knows which epoch it is in.
         publisher.retarget(tape.id());
-        Self { follower: Follower::new(tape.id(), sources), tape, publisher }
+        Self { follower: Follower::new(tape.id(), sources), tape, publisher, delayed: None }
     }
 
     pub fn receive(&mut self, now: Instant, from: Peer, flow: Flow, disk: &mut DiskQueue) {
@@ -42,6 +44,12 @@ impl Mirror {
         }
     }
 
+    /// Passes on the records after `last` only at `time`, or with earlier ones that are due sooner.
+    pub fn delay_after(&mut self, last: Index, time: Instant) {
+        let (_, due) = self.delayed.get_or_insert((last, time));
+        *due = time.min(*due);
+    }
+
     /// The answer to a [`Message::Compare`].
     pub fn likeness(&self, boot: Boot) -> Message {
         let (tape, head) = (self.tape.id(), self.tape.head());
@@ -62,10 +70,12 @@ impl Mirror {
     /// Fetches no more than a window ahead of `used`.
     pub fn tick_after(&mut self, now: Instant, used: Index, effects: &mut Vec<Effect>) {
         self.follower.tick(now, self.tape.head(), used, effects);
-        self.publisher.tick(now, &mut self.tape.decided(), effects);
+        self.delayed.take_if(|(_, due)| now >= *due);
+        let last = self.delayed.map_or(self.tape.head(), |(last, _)| last);
+        self.publisher.tick(now, &mut self.tape.decided().through(last), effects);
     }
 
     pub fn wake_at(&self) -> Instant {
-        self.publisher.wake_at()
+        self.publisher.wake_at().min(self.delayed.map_or(Instant::NEVER, |(_, due)| due))
     }
 }

@@ -365,6 +365,11 @@ impl<'a> Decided<'a> {
         self.head
     }
 
+    /// Without the records after `last`.
+    pub(crate) fn through(self, last: Index) -> Self {
+        Self { head: last.min(self.head).max(self.base()), ..self }
+    }
+
     /// How many records are held.
     pub fn count(self) -> u64 {
         self.head - self.base()

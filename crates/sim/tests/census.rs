@@ -47,7 +47,7 @@ fn a_thousand_nodes_at_peak_keep_within_what_small_machines_can_do() {
     }
 }
 
-/// A write waits for one beat, and not for one at each stage. No plain write touches what a
+/// A write waits for one beat of 20 ms, and not for one at each stage. No plain write touches what a
 /// transaction reads, so a screen is asked only if some block has gone without its keys.
 #[test]
 fn on_eleven_nodes_a_region_writes_keep_the_beat_and_screens_are_not_asked() {
@@ -55,9 +55,9 @@ fn on_eleven_nodes_a_region_writes_keep_the_beat_and_screens_are_not_asked() {
     let cluster = spread_over(11, &Brief::new(load)).unwrap().cluster;
     let census =
         take(cluster, load, Site { round_trip: Duration::from_micros(200), ..Site::default() });
-    assert!(census.packets.values().sum::<f64>() <= 140_000.0, "{census}");
+    assert!(census.packets.values().sum::<f64>() <= 115_000.0, "{census}");
     assert!(census.packets.get("screens").is_none_or(|rate| *rate < 100.0), "{census}");
     for (p99, floor) in Census::percentile(&census.writes, 99).into_iter().zip([40, 40, 80]) {
-        assert!(p99 <= Duration::from_millis(2 * floor + 35), "{census}");
+        assert!(p99 <= Duration::from_millis(2 * floor + 45), "{census}");
     }
 }

@@ -491,7 +491,8 @@ impl StripeLog {
         }
     }
 
-    fn beat_after(&self, time: Instant) -> Instant {
+    /// When batches are next made.
+    pub fn beat_after(&self, time: Instant) -> Instant {
         time.next_beat_at(self.paces.beat, AFTER_BEAT)
     }
 
@@ -513,11 +514,7 @@ impl StripeLog {
         self.group.propose(Batch { time: lead.time, updates }.pack(lead.measured, lead.was_urgent));
         // The followers have no use for it until it is folded, and the next batch will tell them.
         let can_wait = self.has_slack && !lead.was_urgent;
-        self.group.put_off_news(if can_wait {
-            now.next_beat_at(BEAT, AFTER_BEAT) + BEAT
-        } else {
-            now
-        });
+        self.group.put_off_news(if can_wait { self.beat_after(now) + BEAT } else { now });
     }
 }
 

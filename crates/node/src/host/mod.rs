@@ -13,8 +13,7 @@ use std::time::Duration;
 
 use meridian_model::{Cluster, Instant, Peer, Region};
 use meridian_protocol::disk::Identity;
-use meridian_protocol::timing::BEAT;
-use meridian_protocol::{Boot, Effect, Input, Role};
+use meridian_protocol::{Boot, Effect, Input, Paces, Role};
 use meridian_stores::StoreError;
 use rustix::time::{ClockId, clock_gettime};
 use tokio::runtime::Handle;
@@ -85,7 +84,7 @@ impl Clock {
     /// where they share a disk, a hub's sync would else queue behind those of every stripe at once.
     pub(crate) fn start(cluster: &Cluster, region: Region) -> Self {
         let past_the_second = Duration::from_nanos(clock_gettime(ClockId::Realtime).tv_nsec as u64);
-        let lead = BEAT * region.index() as u32 / cluster.regions().len() as u32;
+        let lead = Paces::of(cluster).beat * region.index() as u32 / cluster.regions().len() as u32;
         Self(tokio::time::Instant::now() - past_the_second - lead)
     }
 

@@ -54,7 +54,7 @@ impl Listeners {
             region,
             gateways: BTreeMap::new(),
             transacting: cluster.gateways_for(region, true).into_iter().collect(),
-            beat: Paces::of(cluster).beat,
+            beat: Paces::of(cluster).news,
             lane: me.lane().map_or(0, |lane| lane.0.into()),
             lanes: cluster.lanes().len() as u32,
             queue: Duration::ZERO,

@@ -48,9 +48,9 @@ use crate::relay::Relays;
 /// What one tick may put in order, when catching up.
 const ADVANCE_BYTES: u64 = 1 << 20;
 const SHARE_BYTES: u64 = 1 << 10;
-/// Another region's batch is a round trip ahead of the block that names it. So it can wait this long
-/// to share the sync of one of this region's own, which spares the disk two syncs in three.
-const FOREIGN_LINGER: Duration = Duration::from_millis(15);
+/// Another region's batch is a round trip ahead of the block that names it. So it waits for this
+/// region's next batch, at most this long, and shares that one's sync and its packets to the followers.
+const FOREIGN_LINGER: Duration = Duration::from_millis(20);
 /// With another region nearer than this, a block would catch its batches up, so they wait for nothing.
 const SLACK: Duration = Duration::from_millis(30);
 /// A replica that stands still for this long, while a neighbour has gone on, is not getting its inputs.
@@ -272,13 +272,17 @@ impl StripeReplica {
             mirror.receive(now, from, flow, &mut self.disk);
             let batches = mirror.tape.decided();
             if tape != TapeId::Shares && batches.head() > head {
-                let mut new = batches.between(head.max(batches.base()), batches.head());
-                if log.has_slack && !new.any(|batch| Batch::is_urgent(&batch)) {
-                    self.disk.flush_by(now + FOREIGN_LINGER);
-                } else {
-                    self.disk.hurry();
+                let new = || batches.between(head.max(batches.base()), batches.head());
+                let can_wait = log.has_slack && !new().any(|batch| Batch::is_urgent(&batch));
+                if !can_wait {
                     self.reports.hurry_through(self.disk.so_far());
                 }
+                // One that a neighbour has passed on has done its waiting.
+                let is_from_abroad = from.region() != self.me.region();
+                let lingers = can_wait && is_from_abroad && !mirror.follower.has_backlog(now);
+                let due = if lingers { log.beat_after(now).min(now + FOREIGN_LINGER) } else { now };
+                self.disk.flush_by(due);
+                mirror.delay_after(head, due);
             }
         } else if tape == log.group.decided().offer().tape {
             publisher.requested(now, from, &flow);

@@ -2,7 +2,7 @@
 //!
 //! Every hub hears from every replica once a heartbeat. Lengths go at once to the sequencer's
 //! leader, which is waiting for them. A batch from abroad is a round trip ahead of its block, so
-//! news of that goes on every other beat, in one packet with that of the machine's other replicas.
+//! news of that goes on the beat, in one packet with that of the machine's other replicas.
 
 use meridian_model::{BatchNumber, Cluster, Epoch, Instant, Lane, Peer, Region};
 use meridian_protocol::disk::SyncId;
@@ -79,7 +79,7 @@ impl Reports {
         if for_all {
             self.due = Instant::NEVER;
         } else if holds_more {
-            self.due = self.due.min(now.next_beat(2 * BEAT));
+            self.due = self.due.min(now.next_beat(BEAT));
         }
         self.last = Some(report);
     }
