@@ -7,7 +7,7 @@ writes and gets. [Half of a call's cost](cost-of-a-call.md) is its socket. On on
 - *A gateway role on each core.* Each would be one more peer for every hub, stripe and store, and messages
   between roles are already [what limits a large cluster](a-thousand-nodes.md). Not built.
 - *One thread for everything.* It is the cheapest, partly because it is full.
-- *A balancer* (until 271a51e) kept sessions on the role's thread while that was under half busy, and moved an eighth of them every
+- *A balancer* (removed in 99c36a1) kept sessions on the role's thread while that was under half busy, and moved an eighth of them every
   100 ms, those that run transactions last. At the peak the role alone is about that busy, so transactions could be moved too.
   And each answer woke the other thread with a system call of its own.
 - **A plain rule** (`front/src/bulk.rs`). A session stays on the thread that accepted it if one of its last 64 calls was a
@@ -15,8 +15,8 @@ writes and gets. [Half of a call's cost](cost-of-a-call.md) is its socket. On on
 
 ## Measured
 One gateway with a twenty-fourth of `peak.toml`, among eleven nodes laid out as for the whole peak, with TLS and tokens, no distance between regions, and files
-in memory. Runs of 10 s, two at a time on 16 cores each; all are listed, in the same order in each column. The host was short of cores in
-the first of each, and less so in the second.
+in memory. Runs of 10 s, two at a time on 16 cores each; all are listed, in the same order in each column. Above the last two rows, the host was
+very short of cores in each first run, less so in each second, and hardly in the third.
 
 | | gateway, in thousandths of a core | cold p99, ms |
 |---|---|---|
@@ -33,8 +33,10 @@ the first of each, and less so in the second.
 So the rule has the shorter tail, and saves a twelfth of the cores at the peak. It costs a tenth more at light load, where a get's p99 rose from 5 ms to 9.
 A caller who waits for each answer would keep a thread napping, so a nap is now at most 16 times the work before it (`node/src/pace.rs`).
 
-**We guessed wrong** that long rounds would halve the cost. A call touches some twenty places that have [left the cache](cold-misses.md), however many calls share its round,
-and 57% of a bulk thread is the kernel's one receive and one send. Only fewer connections, or more writes in a call, change that.
+**We guessed wrong** that long rounds would halve the cost. What a call touches has [left the cache](cold-misses.md), however many calls share its round.
+The kernel is 57% of a bulk thread, at one receive and one send a call, and no read comes back empty. Only fewer connections, or more writes in a call,
+would change that much. Sending a lone TLS record with `send` and not `writev` is worth 3% by the profile; it came after these runs, and was not timed.
+A link's pings add 3% to depots' packets in a healthy cluster, which is not worth a slower failover.
 
 ## The generator
 In the same runs it went from 1,204, 1,185 and 1,161 thousandths of a core to 983, 942 and 900. Threads that have only depots now work in
@@ -48,6 +50,7 @@ in the run queue (correlation 0.87, of 11 points), and a machine's time in that 
 A turn of the role starts every other call, but only so many plain writes (`node/src/host/backlog.rs`), so that a burst of them does not
 lengthen the turn that a transaction shares with it. Express gateways stay: they exist so that a hub tells few gateways of each fold.
 
-The role has one thread, and it is over half busy at the peak. Of its packets two in three are to and from other nodes, most of them for gets. [Handshakes have another thread](a-flood-of-connections.md).
+The role has one thread, and it is over half busy at the peak. A third of its time, and two of its packets in three, go to its links with other nodes.
+Most of those carry a get or two to one thread of one machine, so fewer key-value threads would mean fewer packets. [Handshakes have another thread](a-flood-of-connections.md).
 An HTTP or gRPC connection cannot move: a gateway with more than two cores to spare accepts connections on as many other threads, and
 otherwise the role's thread does. The planner still counts a gateway as one thread.
