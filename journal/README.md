@@ -56,7 +56,7 @@ describes the code as it was then. [ARCHITECTURE.md](../ARCHITECTURE.md) describ
 - [fewer-bytes](fewer-bytes.md): the stores write less, and more evenly.
 - [catching-up](catching-up.md): a subscriber that is behind unpacks only its share of the stream.
 - [beyond-memory](beyond-memory.md): a get that misses the page cache holds up nothing else.
-- [store-cpu](store-cpu.md): four tries at a flat profile, of which one was kept.
+- [store-cpu](store-cpu.md): two rounds of tries at a flat profile, and the few that were kept.
 - [long-verify](long-verify.md): a `verify` that outlasts its calls.
 - [query-budgets](query-budgets.md): a query is tried cheaply first, and costly ones wait only for each other.
 - [large-entities](large-entities.md): no limit on an entity's size, and a row for each attribute of a large one.

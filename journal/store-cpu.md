@@ -16,3 +16,34 @@ summed over three regions, of about 240 in all.
 We expected more from taking the packing off the thread that answers gets. But each byte that is not packed is a byte of fresh
 memory, first in a layer and then in the page cache, and that costs half as much as packing it did. A second copy of the
 store repeats every apply, and is the larger cost.
+
+## A second look, at the whole peak
+
+There the stores took 34 of 76 cores, and we set out to halve that. **We did not.** Summed over 24 workers, the profile was as flat as before.
+The packing of strings was 8% of the stores' time, the allocator 6%, fresh pages 8% and zstd 5%; most of the rest was single loads that miss the cache.
+Writes were blind already, and a quarter of the applies went to the blocking pool only because a beat's batch was near the size that counted as small.
+
+Figures are CPU time from `kv_load`, side by side on a shared machine, at 20,000 writes a second.
+
+| | µs a write, to apply | µs a get, on the Zipf | |
+|---|---|---|---|
+| before, in two runs | 2.2, 2.0 | 11.5, 10.0 | |
+| the feed is decoded only as far as a store needs; blocks are found by abbreviated keys, and read into a buffer that is kept | 2.1 | 10.3 | kept |
+| and strings are packed 4 KiB at a time, not a write at a time (f956870) | 1.8, 1.7 | 10.7, 8.0 | kept |
+| symbols are matched by masks, with a third fewer instructions | 1.7 → 2.1 | | no |
+| a save touches all of each row before it copies any | saving: 0.52 → 0.62 | | no |
+| an image every 12 writes, not 32; 190 s | 2.4 → 2.7 | 16.1 → 12.5 | no: a copy has about ten writes for each such get |
+| a save every minute, not every 20 s; 190 s | in all: 3.2 → 3.2 | 16.1 → 15.5 | no: 82 bytes written for 151, but 460 MB of memory for 183, and three times the replay |
+
+The last four changed a few lines each, and were not committed. Abbreviated keys had failed before. These keep 16 bytes after the prefix that a table's keys share.
+
+The same commit has two changes that `kv_load` cannot show. An apply of up to 192 KiB stays on the store's thread. And the archive's objects and the rising tables
+leave the page cache as they are synced, so they take no fresh pages and push out no key-value block; a history, or a subscriber that is seconds behind, reads the disk.
+
+**What we guessed wrong.** We expected packing to be four times as quick without its chains of loads. It is bound by its instructions, about 75 a symbol.
+And we first stopped checking changes in all four stores. The fuzzer showed that a bad one then made the stream think that its disk was damaged, so the stream still checks.
+
+**Packing stays.** It halves the disk for about 0.6 µs a write. zstd on blocks costs the stream 0.9 µs a write, and every get would have to unpack a block.
+
+**What would halve it** is less work, not quicker work: a second copy that holds only what transactions read. It needs a filtered feed, import and digest, and
+gateways that route by attribute, and plain gets would lose their second copy in the region. It is not built.
