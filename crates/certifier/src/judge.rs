@@ -9,7 +9,7 @@ use std::collections::VecDeque;
 use bytes::Bytes;
 use meridian_log::{Case, Closings};
 use meridian_model::api::Stamp;
-use meridian_model::{Field, FieldRef, Outcome, Position, Value, Write};
+use meridian_model::{Field, FieldRef, Outcome, Position, Target, Value, Write};
 use meridian_protocol::needs::{Need, Needs};
 use meridian_protocol::planted::Bug;
 use meridian_protocol::records::{self, Closing, Motion, Proposal, Ruling, Verdict};
@@ -180,6 +180,11 @@ impl Judge {
         for Case { proposal, .. } in cases {
             if let Motion::Transact { transaction, .. } = &proposal.motion {
                 transaction.reads.iter().for_each(|read| self.recent.prefetch(&read.entity));
+                for intent in &transaction.writes {
+                    if let Target::Key(entity) = &intent.target {
+                        self.recent.prefetch(entity);
+                    }
+                }
             }
         }
         for Case { proposal, .. } in cases {

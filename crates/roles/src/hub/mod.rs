@@ -312,7 +312,6 @@ impl Hub {
         }
         self.court.open_trials(&self.merger.group, &blocks, &self.lane);
         self.court.tick(now, &self.merger.group, &self.lane, effects);
-        self.shares.tick(now, self.court.rulings(), effects);
         // Before anything goes by the judge's block numbers, which may now be of a later epoch.
         self.learn_own_closings(now);
 
@@ -321,6 +320,8 @@ impl Hub {
         }
         let bulletin = self.bulletin(now);
         self.listeners.tick(now, bulletin, &self.court, effects);
+        // After the verdicts, since messages leave in order.
+        self.shares.tick(now, self.court.rulings(), effects);
         self.give_cues(now, effects);
         self.upkeep(now);
         self.time_hops(now, effects);
