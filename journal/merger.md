@@ -8,8 +8,8 @@ and is acknowledged, and the leader announces the commit. By arithmetic that is 
 
 **Option 2, chosen: gate at the voter.** The leader folds what it holds itself. A voter takes the
 fold only once it holds the data too, so one acknowledgement covers both. A quorum is two of the three
-voters in each of two regions, for elections as for commits. (It was any five of nine at first.) The leader
-tells the other regions when its own region holds a fold, and the voters there tell each other. Each applies the
+voters in each of two regions, for elections as for commits. (It was any five of nine at first.) The voters in the leader's region
+tell the other regions when they hold a fold, and the voters there tell each other. Each applies the
 leader's own rule (a quorum holds the record, in the record's own term), so no other region waits to hear of the commit.
 
 We went straight to option 2, because option 1 would have needed its own messages for "two regions

@@ -408,8 +408,6 @@ pub struct Holding {
     /// See [`Raft::incarnation`].
     pub incarnation: Index,
     pub index: Index,
-    /// From a leader: how far a quorum of its own region has done the same.
-    pub region: Index,
     /// What the sender knows to be committed.
     pub committed: Index,
 }

@@ -1,13 +1,13 @@
 //! Lets a replica learn of a commit without waiting for the leader to announce it.
 //!
 //! A record is committed once most of the replicas in most of the regions have synced it. So the
-//! leader tells the other regions when its own has, and the replicas there tell each other. In a
-//! group of three the leader's word and a follower's own disk are enough.
+//! replicas in the leader's region tell the other regions when they have, and those there tell each
+//! other. In a group of three the leader's word and a follower's own disk are enough.
 //!
 //! The leader's neighbours hear of a commit from the leader, and from their own lanes abroad. So a
 //! record needs the leader only on its way out, and not again a round trip later.
 
-use meridian_model::Peer;
+use meridian_model::{Index, Peer};
 use meridian_protocol::planted::Bug;
 use meridian_protocol::{Effect, Holding, Message, SendTo, Standing};
 
@@ -31,13 +31,7 @@ impl Group {
         };
         let said = |at: usize| self.members[at].holding.filter(|holding| counts(at, holding));
         let told = (0..self.members.len()).filter_map(said).map(|holding| holding.committed).max();
-        let leader = self.leader_index();
-        let claim = |at: usize| {
-            let region = |at: usize| self.members[at].peer.region();
-            let spokesman = leader.filter(|leader| region(*leader) == region(at)).and_then(said);
-            let through = said(at).map(|own| own.index).max(spokesman.map(|its| its.region));
-            Claim::vouched(through.unwrap_or_default())
-        };
+        let claim = |at: usize| Claim::vouched(said(at).map_or(Index::ZERO, |it| it.index));
         let held = self.electorate.held(claim).max(told.unwrap_or_default());
         let held = held.min(self.tape().head());
         self.node.raft.raft_log.maybe_commit(held.0, term)
@@ -58,8 +52,8 @@ impl Group {
         let is_told = |peer: &Peer| {
             if peer.region() == me.region() {
                 tells_neighbours && *peer != me
-            } else if me == leader {
-                last.is_none_or(|last| last.region != news.region)
+            } else if me.region() == leader.region() {
+                holds_more
             } else {
                 let is_beside_leader = peer.region() == leader.region() && *peer != leader;
                 commits_more && is_beside_leader && peer.lane() == me.lane()
@@ -75,14 +69,8 @@ impl Group {
     fn holding(&self) -> Option<Holding> {
         let (term, index) = (self.term(), self.tape().synced());
         let current = index >= self.tape().base() && self.tape().term(index) == term;
-        let region = self.held_at_home();
-        let holding = Holding {
-            term,
-            incarnation: self.incarnation,
-            index,
-            region,
-            committed: self.committed,
-        };
+        let Self { incarnation, committed, .. } = *self;
+        let holding = Holding { term, incarnation, index, committed };
         let counts = self.standing() == Standing::Vouched || Bug::HoldUnvouched.is_planted();
         (current && counts).then_some(holding)
     }

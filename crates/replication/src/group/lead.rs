@@ -176,17 +176,6 @@ impl Group {
         }
     }
 
-    /// What a quorum of the leader's own region has acknowledged, as vouched replicas.
-    pub(super) fn held_at_home(&self) -> Index {
-        if self.lead.as_ref().is_none_or(|lead| lead.term != self.term()) {
-            return Index::ZERO;
-        }
-        self.neighbours.held(|member| match self.members[member].led.claim() {
-            claim if claim.standing == Standing::Vouched => claim,
-            _ => Claim::vouched(Index::ZERO),
-        })
-    }
-
     /// Call it before the library's tick. That deposes a leader which has not heard from a bare
     /// majority since its last roll call. A quorum may be fewer, and may miss one: a new leader
     /// cannot have heard from anybody yet.

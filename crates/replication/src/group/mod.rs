@@ -98,8 +98,6 @@ pub struct Group {
     node: RawNode<Store>,
     members: Vec<Member>,
     electorate: Electorate,
-    /// The members in this replica's own region.
-    neighbours: Electorate,
     me: usize,
     boot: Boot,
     /// Whether or not it is restored or superseded: see [`Group::standing`].
@@ -157,7 +155,6 @@ impl Group {
             ..Timer::config()
         };
         let quiet = slog::Logger::root(slog::Discard, slog::o!());
-        let all = members.iter().copied().enumerate();
         let unheard = |peer| Member {
             peer,
             boot: None,
@@ -179,10 +176,7 @@ impl Group {
                 (true, _) if Bug::IgnoreVouching.is_planted() => Standing::Vouched,
                 (true, _) => Standing::Unvouched,
             },
-            electorate: Electorate::of(all.clone()),
-            neighbours: Electorate::of(
-                all.filter(|(_, peer)| peer.region() == members[me].region()),
-            ),
+            electorate: Electorate::of(members.iter().copied().enumerate()),
             members: members.into_iter().map(unheard).collect(),
             me,
             boot,
