@@ -23,9 +23,8 @@ use tokio::runtime::{Builder, Handle, Runtime};
 use crate::failure::spawn_thread;
 use crate::pace::Pace;
 
-/// A verdict waits half a round at each busy seat that it crosses: seven times at a hub, four at a
-/// front, and once at a key-value store. It waits for no stripe.
-const HUB_ROUND: Duration = Duration::from_micros(250);
+/// A verdict waits half a round at each busy seat that it crosses: four times at a front, and once
+/// at a key-value store. It waits for no stripe.
 const FRONT_ROUND: Duration = Duration::from_micros(500);
 const KV_ROUND: Duration = Duration::from_millis(1);
 const STRIPE_ROUND: Duration = Duration::from_micros(1_500);
@@ -94,7 +93,8 @@ impl Seat {
     pub(crate) fn runtime(self) -> io::Result<Runtime> {
         let round = match self {
             Self::Front(_) => FRONT_ROUND,
-            Self::Hub => HUB_ROUND,
+            // A verdict crosses it seven times, and blocks and folds batch its work already.
+            Self::Hub => return Builder::new_current_thread().enable_all().build(),
             Self::Stripes(_) => STRIPE_ROUND,
             Self::Kv(_) => KV_ROUND,
         };
