@@ -19,6 +19,7 @@ sockets or disks. These are from a busy machine, with the versions of each row r
 | with that: small changes lie inline, four times as many chains, and lookups in a tight loop first | 10.4, 7.8 |
 | a block's proposals stay packed, and are decoded twice while the cache is warm | 7.8, 6.7 |
 | the sequencer lists what plain writes could overtake, so they are decoded once | 6.6, 5.6 |
+| on a quiet machine: one-byte fields are encoded without a `memcpy`, and the chains of written entities are prefetched too | 5.7, 5.0 |
 
 The example prints a digest of every ruling's bytes, and each step left it the same. The first two also left the traces of 170
 simulator seeds the same. No thread was added.
@@ -29,11 +30,31 @@ And `memcmp` on an empty string literal, the name of the account that has no tok
 
 ## On real processes
 
-**120,000 a second through a real hub has not been shown.** `meridian bench` cannot offer that on one 32-core machine: at 80,000 and
-120,000 its generator fell behind and most calls were refused, with the hubs' threads half idle. With nine real hubs, stripes and gateways, but no
-stores, reads, plain writes, TLS or latency, and only 72 client names, a hub's thread was 29 to 38% busy at 40,000 a second (one run, on a busy machine, before the last step).
-Offered 120,000 on an overloaded machine, that cluster gave 25,000 and 30,000 verdicts a second with its hubs under half busy, and the build from before
-these steps, and before admission by credit, gave 32,000 and 48,000. Something other than the hubs' threads limited both, and we did not find what.
+**120,000 a second has been shown for the hub alone, and not through real processes.** In the example, on a quiet machine, three hubs took 4.96 to 5.07 µs a verdict,
+or 60% of a thread, beside the peak's plain writes. Their longest turn was 2.7 ms, and their digests were those of the step before. That has no sockets, TLS or disks.
+
+A real hub's profile is the same, and flat: decoding is about a third, the allocator and `memcpy` a sixth, and the kernel a tenth. No second hog was hiding there.
+
+For a flood we took `peak.toml` with no hot transactions, a hundredth of its plain writes and next to no other reads, 200 to 600 transacting clients, and a million containers. A region had three hubs and six workers, all on one quiet
+32-thread machine. Each line is one run, from a standing start, over about its fifth to eighth seconds. The answers were not checked. Positions count resends too, and plain writes, of which 5,000 to 11,000 a second were offered.
+
+| regions | offered a second | positions ruled on | commits answered in time | busiest main thread | hubs' threads | mean read; mean verdict |
+|---|---|---|---|---|---|---|
+| 1 | 80,000 | 37,000 | 26,000 | 0.90 | 0.33, 0.42, 0.55 | 0.4 s; 2.4 s |
+| 1 | 120,000 | 59,000 | 16,000 | 0.93 | 0.36, 0.37, 0.63 | 1.4; 3.1 |
+| 1, before the last step | 120,000 | 52,000 | 29,000 | 0.93 | 0.35, 0.44, 0.55 | 0.5; 2.1 |
+| 1 | 180,000 | **74,000** | 18,000 | 0.91 | 0.43, 0.44, 0.75 | 1.9; 2.4 |
+| 3 | 80,000 | 39,000 | 4,500 in east | 0.55 | 0.34 to 0.61 | 0.3; 3.1 |
+
+So the most that real hubs have ruled on is 63,000 to 74,000 transactions a second. The followers took 6 or 7 µs for each, and the leader, which also decoded and packed every proposal, 10 to 12. With three regions a
+leader does that for a third of them, which makes 90 to 100% of a thread at 120,000. That is arithmetic, and not a run.
+
+**Why a flood gives so few answers.** In one region the gateways' threads fill first. A transaction then waits there twice, to read and to commit, for seconds each time, and is
+often sent on with less of its 5 s left than a verdict takes. The hub rules on it, and its caller has already been told `unknown`. Credit holds a queue, and does not look at
+deadlines. We take that for the reason why an earlier flood gave 25,000 and 30,000 verdicts a second with credit, and 32,000 and 48,000 before it, but did not run that pair again.
+In three regions no thread was full, yet a block took 133 ms to replicate and a vote 319; the 27 nodes shared one disk and 32 threads, and we did not find which was short.
+
+**This is not fixed.** A gateway should refuse a transaction that it cannot finish in time, before it reaches the log.
 
 ## Checkpoints
 

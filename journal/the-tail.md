@@ -55,7 +55,7 @@ of read-ahead that used to come from the page cache. A read now takes one record
 - **Reading at what the store has.** A gateway hears of a position a few hops before the key-value store has applied
   it, so a read at the very latest always waited. A caller with a bookmark now reads at the store's position, which
   is at most 25 ms older. Hot entities are still read at the latest.
-- **A shorter round for hubs.** A verdict crosses a hub's thread seven times. Its round is now 0.25 ms and not 1,
+- **A shorter round for hubs** ([since removed](what-a-verdict-waits-for.md)). A verdict crosses a hub's thread seven times. Its round became 0.25 ms and not 1,
   which is most of the gain in `replicate` and `vote`, and costs about 0.6 cores among nine hubs.
 
 ## Paces and rounds

@@ -65,8 +65,39 @@ machine's failure was 477 ms.
 and about ten hops between threads that share their cores with 32 other nodes. Three VMs at a light load have a median of 5 to 12 over it. Under stalls, the two leaders are each
 stopped for 2% of the time, and no second way round them exists.
 
+## Shortening the quiet path
+
+We tried each wait against its absence in the census, on eleven nodes, with rounds of 0.25 ms at hubs and 0.5 elsewhere. The first column is at a tenth of peak with 0.2 ms within a region,
+and the second at the whole peak with 2.5 ms. Each is one seed, and the phases of blocks and folds alone move a figure by about half a millisecond.
+
+| | cold p50, one machine | separate machines | packets there | |
+|---|---|---|---|---|
+| as it was | 48.7 / 48.2 / 88.6 | 63.6 / 60.2 / 104.2 | 351,000 | |
+| hubs take their work as it comes, with no rounds | 48.9 / 47.9 / 89.4 | 61.7 / 61.7 / 102.4 | 352,000 | **kept** |
+| the leader's neighbours tell other regions themselves that they hold a fold | 48.9 / 48.2 / 88.5 | 62.9 / 60.2 / 103.2 | 354,000 | **kept** |
+| blocks 1.5 ms apart | 48.3 / 47.6 / 88.3 | 63.7 / 60.2 / 103.8 | 358,000 | a fifth more syncs |
+| folds 2 ms apart | 48.6 / 48.0 / 88.5 | 63.3 / 60.0 / 103.7 | 360,000 | a tenth more syncs |
+| gateways send proposals at once | 48.8 / 48.1 / 88.5 | 63.4 / 59.8 / 103.7 | 362,000 | |
+
+The two that we kept each remove something: a constant, and the leader's count of what its region holds. The second saves one hop within a region, for twelve more messages a fold.
+
+On real processes, in runs of 8 s at a tenth of peak with `--data-scale 0.003`. The hops are east's means. The last three ran on a quiet machine, and the host took cores from the first three, most from the first two.
+
+| | cold p50 | cold p99 | `replicate` | `vote` | `verdict` | cores |
+|---|---|---|---|---|---|---|
+| before | 63.5 / 65.8 / 105.9 | 115 / 120 / 165 | 7.4 | 8.9 | 66.1 | 17.3 |
+| both | 62.0 / 62.9 / 104.4 | 130 / 135 / 192 | 9.1 | 10.4 | 71.3 | 16.5 |
+| the second alone | 56.5 / 57.8 / 97.9 | 76 / 74 / 154 | 3.3 | 3.8 | 54.1 | 17.3 |
+| before | 52.8 / 53.4 / 93.4 | 68 / 66 / 118 | 2.1 | 2.7 | 51.2 | 17.3 |
+| the second alone | 53.6 / 54.2 / 94.3 | 66 / 69 / 116 | 2.2 | 2.5 | 51.1 | 17.6 |
+| both | 52.3 / 52.6 / 92.8 | 71 / 69 / 117 | 1.6 | 1.9 | 49.4 | 17.3 |
+
+So a hub's naps cost a verdict about a millisecond, and saved no cores. **No gain in the p99 was shown.** We had guessed that the paces were the cheap thing to cut, and they are the dearest.
+
+**Folding a block that its region is still syncing** was not built. A voter would still have to wait to hear that the block is committed, since a new sequencer's leader could replace it.
+That saves 2 or 3 ms, but folds commit in order, so one region's slow disk would hold up the verdicts of all three.
+
 ## Next
 
-- Send a block abroad while its own region is still syncing it, and seal and fold in one step where one machine leads both.
 - A transaction could be sent straight to the merger's region, which is no further, and would meet one leader and not two. It would have to be ordered
   behind its own region's regional acks by some other means.
