@@ -15,7 +15,7 @@ use meridian_model::Instant;
 use meridian_protocol::timing::{HEARTBEAT, SILENCE};
 use meridian_protocol::{Boot, Obstacles, Standing};
 use raft::eraftpb::{Message as RaftMessage, MessageType};
-use raft::{INVALID_ID, StateRole};
+use raft::{CAMPAIGN_ELECTION, INVALID_ID, StateRole};
 use rand::{RngExt, SeedableRng};
 use rand_pcg::Pcg32;
 
@@ -72,6 +72,8 @@ pub(super) struct Timer {
     sync_time: Duration,
     /// It has voted, pre-voted or stood, and leaves that campaign until then to finish.
     awaits_votes_until: Instant,
+    /// It has voted, and grants no pre-vote until then, by when the winner will have been heard from.
+    pledged_until: Instant,
     /// Its obstacles when it was last a follower, and so when it began to stand.
     stood_with: Obstacles,
     /// The last term for which it left the field to another candidate.
@@ -104,6 +106,7 @@ impl Timer {
             sits_out_until: now,
             sync_time: Duration::ZERO,
             awaits_votes_until: now,
+            pledged_until: now,
             stood_with: Obstacles::default(),
             yielded: 0,
             canvassers: BTreeMap::new(),
@@ -195,12 +198,17 @@ impl Group {
         let raft = &self.node.raft;
         let is_undecided = self.log_end().term < raft.term && raft.state != StateRole::PreCandidate;
         let has_voted = raft.vote != INVALID_ID && is_undecided;
-        let furthest = self.members.iter().filter_map(|member| member.round_trip).max();
         let for_votes = match self.leader_index() {
-            None if has_voted => furthest.unwrap_or_default().min(FURTHEST).max(self.round_trip),
+            None if has_voted => self.voting_time(),
             _ => Duration::ZERO,
         };
         for_obstacles + for_votes.as_micros().div_ceil(TICK.as_micros()) as usize
+    }
+
+    /// How long any candidate may take to hear from its voters.
+    fn voting_time(&self) -> Duration {
+        let furthest = self.members.iter().filter_map(|member| member.round_trip).max();
+        furthest.unwrap_or_default().min(FURTHEST).max(self.round_trip)
     }
 
     /// How long a candidate takes to gather pre-votes, and to sync its own vote.
@@ -217,11 +225,35 @@ impl Group {
         let timer = &mut self.timer;
         timer.sync_time = timer.sync_time.saturating_sub(TICK / 10).max(TICK * waited);
         if is_loyal {
-            timer.awaits_votes_until = now;
+            (timer.awaits_votes_until, timer.pledged_until) = (now, now);
             timer.canvassers.clear();
         } else if waited > 0 && is_leaderless {
             timer.awaits_votes_until = timer.awaits_votes_until.max(now + 2 * timer.sync_time);
         }
+    }
+
+    /// Asks for votes.
+    pub(super) fn stand(&mut self, now: Instant) {
+        self.node.raft.campaign(CAMPAIGN_ELECTION);
+        self.pledge(now);
+    }
+
+    pub(super) fn on_vote_request(&mut self, now: Instant, request: RaftMessage) {
+        // Either this is a copy, or the candidate has forgotten a term that it may have won. Leading
+        // that again, it could put other records at the same indexes.
+        let wanted = (request.term, request.from);
+        if wanted == (self.term(), self.node.raft.vote) {
+            return;
+        }
+        self.step(request);
+        if wanted == (self.term(), self.node.raft.vote) {
+            self.pledge(now);
+        }
+    }
+
+    /// A pre-vote that it granted before the winner was heard from would let a rival depose that one.
+    fn pledge(&mut self, now: Instant) {
+        self.timer.pledged_until = now + self.voting_time() + 2 * self.timer.sync_time + TICK;
     }
 
     /// Answers a request for a pre-vote. A rival is deferred to for as long as it needs to win. One
@@ -235,6 +267,9 @@ impl Group {
         }
         let theirs = self.members[rival].fitness.obstacles.cmp(&mine);
         self.members[rival].log_end = LogEnd::of(&request);
+        if now < self.timer.pledged_until && request.term > self.term() {
+            return;
+        }
         let has_my_log = self.members[rival].log_end >= self.log_end();
         let would_support = theirs.is_le() && has_my_log;
         let fresh = Canvass { term: request.term, first: now, last: now };
@@ -298,7 +333,7 @@ impl Group {
         self.timer.sits_out_until = now + 2 * self.round_trip + SIT_OUT;
     }
 
-    fn withdraw(&mut self) {
+    pub(super) fn withdraw(&mut self) {
         let raft = &mut self.node.raft;
         if raft.state == StateRole::PreCandidate {
             raft.become_follower(raft.term, INVALID_ID);

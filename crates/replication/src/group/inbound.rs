@@ -7,7 +7,7 @@ use meridian_protocol::timing::SILENCE;
 use meridian_protocol::{Effect, Message, Raft, SendTo, Standing};
 use protobuf::Message as _;
 use raft::eraftpb::{EntryType, Message as RaftMessage, MessageType};
-use raft::{CAMPAIGN_ELECTION, StateRole, vote_resp_msg_type};
+use raft::{StateRole, vote_resp_msg_type};
 
 use super::{GATED_APPENDS, Group, LogEnd, Member, raft_id, store};
 
@@ -40,10 +40,7 @@ impl Group {
             MessageType::MsgTimeoutNow if blank => {}
             MessageType::MsgTimeoutNow => self.invitation = Some((now, message)),
             MessageType::MsgRequestPreVote => self.on_pre_vote(now, sender, message),
-            // The library never asks twice, so the candidate has forgotten a term that it may have
-            // won. Leading it again, it could put other records at the same indexes.
-            MessageType::MsgRequestVote
-                if (message.term, message.from) == (self.term(), self.node.raft.vote) => {}
+            MessageType::MsgRequestVote => self.on_vote_request(now, message),
             MessageType::MsgRequestVoteResponse | MessageType::MsgRequestPreVoteResponse
                 if !message.reject =>
             {
@@ -197,7 +194,7 @@ impl Group {
     fn win(&mut self, now: Instant) {
         let grants: Vec<_> = self.members.iter_mut().map(|member| member.grant.take()).collect();
         if self.node.raft.state == StateRole::PreCandidate {
-            return self.node.raft.campaign(CAMPAIGN_ELECTION);
+            return self.stand(now);
         }
         self.node.raft.become_leader();
         for (voter, grant) in grants.iter().enumerate() {

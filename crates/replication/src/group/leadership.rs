@@ -169,6 +169,10 @@ impl Group {
         if let Some((_, invitation)) = self.invitation.take_if(is_due)
             && invitation.index <= last
         {
+            // The library has only a follower accept.
+            if invitation.term >= self.term() {
+                self.withdraw();
+            }
             self.step(invitation);
         }
     }

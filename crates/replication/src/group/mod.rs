@@ -91,6 +91,8 @@ struct Unsynced {
     /// The ticks that it has waited.
     ticks: u32,
     messages: Vec<(Peer, Raft)>,
+    /// Some of them ask for votes, or give them.
+    has_votes: bool,
 }
 
 pub struct Group {
@@ -117,6 +119,8 @@ pub struct Group {
     /// Appends whose records the gate has yet to admit.
     gated: VecDeque<RaftMessage>,
     unsynced: VecDeque<Unsynced>,
+    /// Sent once more at the next tick of the timer, since one lost vote may cost an election.
+    repeats: Vec<(Peer, Raft)>,
     last_sync: SyncId,
     synced: SyncId,
     /// The index of the voucher that this boot has claimed.
@@ -190,6 +194,7 @@ impl Group {
             committed: ballot.commit,
             gated: VecDeque::new(),
             unsynced: VecDeque::new(),
+            repeats: Vec::new(),
             last_sync: SyncId::default(),
             synced: SyncId::default(),
             incarnation: Index::ZERO,
@@ -320,6 +325,11 @@ impl Group {
     ) {
         self.admit(gate);
         self.answer_invitation(now);
+        if now >= self.timer.due() {
+            for (to, raft) in self.repeats.drain(..) {
+                effects.send(to, Message::Raft(self.config.tape, raft));
+            }
+        }
         self.keep_time(now);
         self.stand_down_if_unfit();
         self.oversee(now);
@@ -355,6 +365,10 @@ impl Group {
                 effects.send(to, Message::Raft(tape, raft));
             }
             self.store(&mut ready, disk);
+            let has_votes = held.iter().any(|message| {
+                use MessageType::{MsgRequestVote, MsgRequestVoteResponse};
+                matches!(message.msg_type, MsgRequestVote | MsgRequestVoteResponse)
+            });
             let messages = self.address(held);
             let ready_number = ready.number();
             self.node.advance_append_async(ready);
@@ -366,6 +380,7 @@ impl Group {
                 ready: ready_number,
                 ticks: 0,
                 messages,
+                has_votes,
             });
             self.release(effects);
         }
@@ -395,6 +410,9 @@ impl Group {
         let synced = if Bug::AckBeforeSync.is_planted() { self.last_sync } else { self.synced };
         while let Some(done) = self.unsynced.pop_front_if(|round| round.sync <= synced) {
             self.node.on_persist_ready(done.ready);
+            if done.has_votes && self.wide_area {
+                self.repeats.extend(done.messages.iter().cloned());
+            }
             for (to, raft) in done.messages {
                 effects.send(to, Message::Raft(self.tape().id(), raft));
             }
