@@ -3,6 +3,7 @@
 //! Gateways go on meanwhile: going round one is the client's business, and that is not simulated.
 
 use std::cell::RefCell;
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use meridian_model::Peer;
@@ -72,7 +73,7 @@ pub(crate) async fn tell(sim: &Sim, outage: Outage, found: &RefCell<Aftermath>) 
         let failing = peers.filter(|peer| !matches!(peer, Peer::Gateway { .. }));
         failing.for_each(|peer| lever(&mut sim.world(), peer));
     };
-    let terms_before = terms(sim);
+    let leaders_before = leaders(sim);
     match outage.upset {
         Upset::Kill => {
             on_machine(World::crash);
@@ -91,7 +92,8 @@ pub(crate) async fn tell(sim: &Sim, outage: Outage, found: &RefCell<Aftermath>) 
     sim.join(&tasks).await;
 
     let longest_wait = load.waits(Duration::ZERO..sim.now()).pop().unwrap_or_default();
-    found.replace(Aftermath { longest_wait, elections: terms(sim) - terms_before });
+    let elections = leaders_before.difference(&leaders(sim)).count() as u64;
+    found.replace(Aftermath { longest_wait, elections });
     Vec::new()
 }
 
@@ -102,12 +104,13 @@ fn hosts(sim: &Sim, with_hub: bool) -> impl Iterator<Item = usize> {
     (0..cluster.nodes().len()).filter(move |node| has_hub(*node) == with_hub)
 }
 
-/// Those of all the leaders, added up.
-fn terms(sim: &Sim) -> u64 {
+/// Each with which of its groups it leads, and in what term.
+fn leaders(sim: &Sim) -> BTreeSet<(Peer, usize, u64)> {
     let world = sim.world();
     let led_by = |peer| {
-        let groups = world.status(peer).into_iter().flat_map(Status::groups);
-        groups.filter(move |group| group.leader == Some(peer)).map(|group| group.term)
+        let groups = world.status(peer).into_iter().flat_map(Status::groups).enumerate();
+        let led = groups.filter(move |(_, group)| group.leader == Some(peer));
+        led.map(move |(nth, group)| (peer, nth, group.term))
     };
-    sim.plan.cluster.peers().flat_map(led_by).sum()
+    sim.plan.cluster.peers().flat_map(led_by).collect()
 }

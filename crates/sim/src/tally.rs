@@ -115,7 +115,7 @@ impl Tally {
     }
 
     fn group(&mut self, peer: Peer, before: &GroupStatus, after: &GroupStatus, won: &'static str) {
-        if after.leader == Some(peer) && before.leader != after.leader && after.term > 1 {
+        if after.leader == Some(peer) && before.leader != after.leader && before.last.0 > 0 {
             self.note(won);
         }
         match (before.standing, after.standing) {

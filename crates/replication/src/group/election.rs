@@ -1,8 +1,11 @@
 //! When a replica stands for election.
 //!
-//! With nine voters a wide-area round trip apart, random timeouts would often split the vote. So
-//! the old leader's neighbours go first, one after the other: they are also the best placed.
-//! Those that could not do a leader's work go last.
+//! The old leader's neighbours go first, one after the other: they are the best placed. Those that
+//! could not do a leader's work go last.
+//!
+//! Within a region, rivals give way to each other so as not to split the vote. Across regions that
+//! takes round trips, and they may not even hear each other. So there each stands in a term of its
+//! own, like a ballot in Paxos, and the highest takes the votes of all.
 //!
 //! A leader's heartbeats come in a steady stream however far away it is, so silence is timed alike
 //! at any distance. Whatever waits for an answer also allows for the measured round trip.
@@ -232,23 +235,43 @@ impl Group {
         }
     }
 
-    /// Asks for votes.
+    /// Asks for votes. Across regions it skips terms, and the most if it has no obstacles.
     pub(super) fn stand(&mut self, now: Instant) {
+        if self.wide_area {
+            let is_fit = self.fitness().obstacles == Obstacles::default();
+            let rank = (1 + usize::from(is_fit)) * self.members.len() - 1 - self.me;
+            self.node.raft.term += rank as u64;
+        }
         self.node.raft.campaign(CAMPAIGN_ELECTION);
         self.pledge(now);
     }
 
-    pub(super) fn on_vote_request(&mut self, now: Instant, request: RaftMessage) {
+    pub(super) fn on_vote_request(&mut self, now: Instant, rival: usize, request: RaftMessage) {
         // Either this is a copy, or the candidate has forgotten a term that it may have won. Leading
         // that again, it could put other records at the same indexes.
         let wanted = (request.term, request.from);
         if wanted == (self.term(), self.node.raft.vote) {
             return;
         }
+        let outbids = self.should_outbid(rival, &request);
         self.step(request);
-        if wanted == (self.term(), self.node.raft.vote) {
+        if outbids {
+            self.stand(now);
+        } else if wanted == (self.term(), self.node.raft.vote) {
             self.pledge(now);
         }
+    }
+
+    /// Whether a rival with a shorter log is about to end its campaign. That one may well lose, and
+    /// has deposed any leader already, so another pre-vote would only waste a round trip.
+    fn should_outbid(&self, rival: usize, request: &RaftMessage) -> bool {
+        let mine = self.fitness().obstacles;
+        self.wide_area
+            && matches!(self.node.raft.state, StateRole::PreCandidate | StateRole::Candidate)
+            && request.term > self.term()
+            && LogEnd::of(request) < self.log_end()
+            && !mine.lacks_quorum
+            && mine <= self.members[rival].fitness.obstacles
     }
 
     /// A pre-vote that it granted before the winner was heard from would let a rival depose that one.
@@ -292,6 +315,7 @@ impl Group {
                 self.withdraw();
                 self.timer.awaits_votes_until = now + self.campaign_time();
             }
+            Ordering::Equal if self.wide_area => self.step(request),
             Ordering::Equal => {
                 self.give_way(now, rival, &request);
                 self.step(request);
@@ -341,7 +365,7 @@ impl Group {
     }
 
     /// If it has just granted a pre-vote. The candidate is silent until its own vote is synced, and
-    /// all who stood meanwhile would vote for themselves, which soon leaves no two regions to win.
+    /// all who stood meanwhile would vote for themselves.
     fn await_candidate(&mut self, now: Instant) {
         let is_grant = |answer: &RaftMessage| {
             answer.msg_type == MessageType::MsgRequestPreVoteResponse && !answer.reject

@@ -40,7 +40,7 @@ impl Group {
             MessageType::MsgTimeoutNow if blank => {}
             MessageType::MsgTimeoutNow => self.invitation = Some((now, message)),
             MessageType::MsgRequestPreVote => self.on_pre_vote(now, sender, message),
-            MessageType::MsgRequestVote => self.on_vote_request(now, message),
+            MessageType::MsgRequestVote => self.on_vote_request(now, sender, message),
             MessageType::MsgRequestVoteResponse | MessageType::MsgRequestPreVoteResponse
                 if !message.reject =>
             {

@@ -8,6 +8,7 @@ mod old_disks;
 mod placement;
 mod replaced;
 mod restored;
+mod rivals;
 mod slow_disks;
 mod stalls;
 mod tape;

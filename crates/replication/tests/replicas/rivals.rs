@@ -1,0 +1,23 @@
+//! Two candidates at once, in a group that spans regions.
+
+use raft::eraftpb::MessageType;
+
+use crate::bench::{Bench, MERGER};
+
+#[test]
+fn two_candidates_that_cannot_hear_each_other_do_not_split_the_vote() {
+    let mut bench = Bench::founded(MERGER);
+    // Each passes the pre-vote with the middle region, before anybody is asked for a vote.
+    for (candidate, side) in [(6, [3, 4, 6, 7]), (0, [0, 1, 3, 4])] {
+        bench.favourite = candidate;
+        bench.loses = |letter| letter.kind == Some(MessageType::MsgRequestVote);
+        assert!(bench.reaches(&side, |bench| bench.replicas[candidate].group.term() > 0));
+        (0..2).for_each(|_| bench.step(&[candidate]));
+    }
+    // The middle region hears them in different orders.
+    bench.loses = |letter| letter.kind == Some(MessageType::MsgRequestPreVote);
+    for (candidate, voter) in [(6, 7), (0, 1), (6, 3), (0, 4), (0, 3), (6, 4)] {
+        bench.replay(candidate, voter, MessageType::MsgRequestVote);
+    }
+    assert!(bench.leads(0));
+}
