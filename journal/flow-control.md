@@ -71,7 +71,7 @@ On 33 machines the whole peak, at which the old admission collapsed, had 99.9% o
 **Weak.** A transaction crosses a dozen threads, so on shared cores it is 100 ms late when the queue is only 3 ms. Credit then keeps the cluster from collapsing, but does not
 hold the tail. The median hides one region whose hubs are full; their work is nearly all transactions, so slowing its writes would only starve it.
 
-With heavy calls in the same lines as light ones, and timed out as any other call is, credit takes 725 lines and 25 constants. The mechanisms before it took 737 and 26.
+With heavy calls in the same lines as light ones, and timed out as any other call is, credit takes 725 lines and 25 constants, three of them pairs. The mechanisms before it took 737 and 26.
 
 **The pacer stays.** It bounds how fast the certifier's window fills, which no queue shows.
 
@@ -114,7 +114,14 @@ The last run met a time limit while its answers were being checked, so **it has 
 20 ms, merged 5.2 million in 25 s with no breach, and its p99 went from 100 ms to 190.
 
 **So a backlog is merged much sooner, but the others' p99 is not within 1.5 times.** Credit watches the way from a ruling to a store, and settles where the longest queue is
-about 20 ms. It does not see the hubs' disks, or nodes that share cores with the rejoined region. An archive catches up on no credit at all.
+about 20 ms. It does not see the hubs' disks, or nodes that share cores with the rejoined region.
+
+Part of that p99 may be no queue at all. A backlog's writes overtake reads, and once one transaction in a hundred needs a second try, p99 is twice the floor. With a cut of 25 s and a tenth
+or less of the data, one run had p99 at 100 ms before the cut, 55 during it and 114 in the merge. Its window was 5 ms, and it merged 2.1 million in 12 s; the run with 10 ms took 13, on a starved host.
+
+**A store that is behind.** An archive took 600,000 positions a second, and each second's cold p99 went from 54 ms to 72 and 81. No queue that credit watches passed its window, so credit
+would not have slowed it. At 320,000 to 400,000 a second it was no better. So a store that no transaction reads is [fed at its usual pace](../crates/replication/src/publisher.rs), or eight
+times as fast as its feed grows if that is more, as it is in a region that rejoins. Twenty minutes then take three to make up, while reads go round it.
 
 **The disk stalls.** A block trace of 25 s of the shorter merge had no request over 23 ms. A probe that syncs a block every millisecond, with a longest wait of 7 to 14 ms on a busy machine, had this beside each suspect, in three runs:
 

@@ -35,8 +35,6 @@ const HEADROOM_GROWTH: f64 = 1.1;
 const LEVELLING: f64 = 0.05;
 /// As good as no limit, for a headroom or a rate.
 const UNLIMITED: f64 = 1e9;
-/// This much of the rate may be spent at once.
-const BURST: Duration = Duration::from_millis(25);
 
 /// A token bucket, in whatever unit its owner spends.
 #[derive(Clone, Debug, Default)]
@@ -122,8 +120,9 @@ impl Credit {
             .map_or(Instant::NEVER, |wait| at + wait)
     }
 
+    /// What is spent at once must not itself be a queue that slows plain writes.
     fn balance(&self, now: Instant) -> f64 {
         let (at, balance) = self.balance;
-        (balance + self.per_s * (now - at).as_secs_f64()).min(self.per_s * BURST.as_secs_f64())
+        (balance + self.per_s * (now - at).as_secs_f64()).min(self.per_s * WRITES.as_secs_f64())
     }
 }

@@ -419,11 +419,3 @@ pub struct FeedBatch {
     pub import: Option<String>,
     pub entries: Vec<Entry>,
 }
-
-impl FeedBatch {
-    /// Of an encoded one.
-    pub fn time_of(data: &[u8]) -> LogTime {
-        let front = codec::decode_prefix::<(Position, Position, LogTime)>(data);
-        front.map(|(.., time)| time).unwrap_or_default()
-    }
-}

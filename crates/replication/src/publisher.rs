@@ -21,6 +21,9 @@ const RECORD_BYTES: usize = 64;
 const CHUNK_BYTES: usize = 256 << 10;
 /// The least time between the messages of a backlog, each of which costs its follower a sync.
 const BACKLOG_PACE: Duration = Duration::from_millis(5);
+/// A follower that is behind keeps to its pace, so that it does not take all of its source's thread and
+/// its own disk. But it may always go this many times as fast as the tape grows.
+const CATCH_UP_SPEED: u64 = 8;
 /// A follower not heard from for this long is forgotten.
 const LEASE: Duration = Duration::from_secs(1);
 
@@ -32,13 +35,8 @@ pub trait Reel {
     /// The record at `first`, and those after it while they fit in `max_bytes`.
     fn read_for(&mut self, reader: Peer, first: Index, max_bytes: usize) -> Vec<Bytes>;
 
-    /// The least time between messages to a reader that is level.
+    /// The least time between messages to a reader, unless it is behind and would then gain too little.
     fn pace(&self, _reader: Peer) -> Duration {
-        Duration::ZERO
-    }
-
-    /// The same for one that is behind, and has just been sent these.
-    fn pace_behind(&self, _reader: Peer, _records: &[Bytes]) -> Duration {
         Duration::ZERO
     }
 
@@ -64,6 +62,8 @@ struct Cursor {
     /// From when it lacks a backlog until it has been sent all of that.
     replay: Option<Replay>,
     rests_until: Instant,
+    /// That rest ends early when the tape has grown this far.
+    wakes_at: Option<Index>,
 }
 
 impl Cursor {
@@ -73,7 +73,12 @@ impl Cursor {
         if !(base..head).contains(&self.sent) || self.in_flight_bytes >= WINDOW_BYTES {
             return Instant::NEVER;
         }
-        self.replay.as_ref().map_or(Instant::ZERO, |it| it.credit.opens_at()).max(self.rests_until)
+        let rested = if self.wakes_at.is_some_and(|at| at <= head) {
+            Instant::ZERO
+        } else {
+            self.rests_until
+        };
+        self.replay.as_ref().map_or(Instant::ZERO, |it| it.credit.opens_at()).max(rested)
     }
 
     /// The queue at the disk of a follower that has received this far, as the time between the first
@@ -101,13 +106,14 @@ impl Cursor {
             let records = reel.read_for(reader, first, allowed.min(CHUNK_BYTES));
             let bytes = records.iter().map(|record| record.len() + RECORD_BYTES).sum();
             self.sent += records.len() as u64;
+            (self.rests_until, self.wakes_at) = (now + reel.pace(reader), None);
             if self.sent == head {
-                (self.rests_until, self.replay) = (now + reel.pace(reader), None);
+                self.replay = None;
             } else if let Some(replay) = &mut self.replay {
                 records.iter().for_each(|record| replay.spend(now, record, record.len()));
                 self.rests_until = now + BACKLOG_PACE;
             } else {
-                self.rests_until = now + reel.pace_behind(reader, &records);
+                self.wakes_at = Some(head + records.len() as u64 / CATCH_UP_SPEED);
             }
             self.in_flight.push_back((self.sent, bytes, now));
             self.in_flight_bytes += bytes;
@@ -222,5 +228,40 @@ impl Publisher {
 
     pub fn wake_at(&self) -> Instant {
         self.wake_at
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use meridian_model::Lane;
+
+    use super::*;
+
+    /// Eighty of its records make a message.
+    struct Paced(u64);
+
+    impl Reel for Paced {
+        fn extent(&self) -> (Index, Index) {
+            (Index::ZERO, Index(self.0))
+        }
+
+        fn read_for(&mut self, _: Peer, _: Index, _: usize) -> Vec<Bytes> {
+            vec![Bytes::new(); 80]
+        }
+
+        fn pace(&self, _: Peer) -> Duration {
+            HEARTBEAT
+        }
+    }
+
+    #[test]
+    fn a_follower_that_is_behind_keeps_to_its_pace_unless_the_tape_grows_fast() {
+        let (reader, mut cursor) =
+            (Peer::Hub { region: Region(0), lane: Lane(0) }, Cursor::default());
+        let mut is_sent = |(ms, head): (u64, u64)| {
+            cursor.advance(Instant::from_micros(ms * 1_000), reader, &mut Paced(head)).is_some()
+        };
+        let ticks = [(0, 1_000), (99, 1_009), (100, 1_009), (101, 1_018), (102, 1_019)];
+        assert_eq!(ticks.map(&mut is_sent), [true, false, true, false, true]);
     }
 }

@@ -10,7 +10,6 @@ use std::time::Duration;
 use bytes::Bytes;
 use meridian_model::{Buckets, Cluster, FoldNumber, Index, Instant, Peer, StoreKind};
 use meridian_protocol::disk::TapeId;
-use meridian_protocol::records::FeedBatch;
 use meridian_protocol::timing::{BEAT, HEARTBEAT};
 use meridian_protocol::{Effect, Flow};
 use meridian_replication::{Decided, Publisher, Reel};
@@ -23,10 +22,6 @@ const CACHED: usize = 256;
 pub(crate) const CACHED_BYTES: usize = 8 << 20;
 /// What an empty record counts for against the size of one read.
 const RECORD_BYTES: usize = 512;
-/// The rest after each message to a store that is behind, unless that would leave it slower than so
-/// many times the speed at which its feed was written.
-const CATCH_UP_REST: Duration = BEAT;
-const CATCH_UP_SPEED: u32 = 8;
 
 #[derive(Default)]
 struct Cache {
@@ -110,14 +105,6 @@ impl Reel for FeedReel<'_> {
             Peer::Store { kind: StoreKind::Archive, .. } => HEARTBEAT,
             _ => 2 * BEAT,
         }
-    }
-
-    /// Nor may they have the whole of this thread, and of their disk, to catch up with.
-    fn pace_behind(&self, reader: Peer, records: &[Bytes]) -> Duration {
-        let time = |record: &Bytes| FeedBatch::time_of(record);
-        let span =
-            records.last().zip(records.first()).map(|(last, first)| time(last) - time(first));
-        (span.unwrap_or_default() / CATCH_UP_SPEED).min(self.pace(reader)).min(CATCH_UP_REST)
     }
 
     fn read_for(&mut self, reader: Peer, first: Index, max_bytes: usize) -> Vec<Bytes> {
