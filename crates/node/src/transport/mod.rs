@@ -38,9 +38,9 @@ use crate::metrics::{Metrics, Traffic};
 use crate::seats::{Seat, Threads};
 use crate::{Channel, Hello};
 
-/// The kernel probes a connection that has been idle this long, in case the other end has gone.
 /// As much as a tape may have in flight.
 const RECEIVE_BUFFER: u32 = 4 << 20;
+/// The kernel probes a connection that has been idle this long, in case the other end has gone.
 const KEEPALIVE: Duration = Duration::from_secs(10);
 /// A handshake takes three round trips with TLS, and each may take two seconds.
 const HANDSHAKE_PATIENCE: Duration = Duration::from_secs(8);
