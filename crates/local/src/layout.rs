@@ -3,7 +3,7 @@
 use anyhow::Result;
 use meridian_model::ClusterId;
 use meridian_model::cluster::{ClusterFile, Node};
-use meridian_planner::{Brief, Load, Size, plan};
+use meridian_planner::{Brief, Load, Part, Size, plan};
 use rand::RngExt;
 
 /// A region needs a node for each replica. Few, large nodes are the cheapest, because roles on one
@@ -13,6 +13,8 @@ pub const FEWEST_NODES: u16 = 3;
 /// A node plans on enough cores for its roles' work, without their rounds, to keep each this busy. It
 /// has no more: on one core they share a thread, and wake no other.
 const BUSIEST_CORE: f64 = 0.16;
+/// Where the hubs have nodes of their own, no vote waits for a worker's thread, so it may be busier.
+const BUSIEST_CORE_OF_A_WORKER: f64 = 0.25;
 
 /// What a [`crate::LocalCluster`] is planned for.
 #[derive(Clone, Copy, Debug)]
@@ -54,7 +56,14 @@ impl<'a> Layout<'a> {
         let plan = plan(new_cluster_id(), &brief, &machines.collect::<Vec<_>>())?;
 
         let busiest = plan.hands.iter().map(|hand| hand.demand.work).fold(0.0, f64::max);
-        let cores = ((busiest / BUSIEST_CORE).ceil() as u16).clamp(1, size.cores);
+        let has_lone_hubs =
+            plan.hands.iter().any(|hand| matches!(hand.roles[..], [(_, Part::Hub)]));
+        let most = if has_lone_hubs && std::env::var("X_TWO").is_err() {
+            BUSIEST_CORE_OF_A_WORKER
+        } else {
+            BUSIEST_CORE
+        };
+        let cores = ((busiest / most).ceil() as u16).clamp(1, size.cores);
         let mut file = plan.cluster.file().clone();
         file.nodes.iter_mut().for_each(|node| node.cores = Some(cores));
         Ok(file)
@@ -77,7 +86,8 @@ mod tests {
         assert_eq!(cores(3, 0.1, 32), Some(3));
         assert_eq!(cores(3, 1.0, 32), Some(3));
         assert_eq!(cores(3, 1.0, 2), Some(1));
-        assert_eq!(cores(11, 0.1, 32), Some(2));
+        assert_eq!(cores(11, 0.1, 32), Some(1));
+        assert_eq!(cores(11, 0.2, 32), Some(2));
     }
 
     #[test]

@@ -38,7 +38,8 @@ const FEW_HELPERS: usize = 2;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(crate) enum Seat {
-    /// Client connections. The first also has the gateway; and on a node of one core, every role.
+    /// Client connections. The first also has the gateway; and on a node of one core, every role
+    /// but a hub that runs alone.
     Front(usize),
     Hub,
     /// The first also has the archives and streams, which only hand out jobs there.
@@ -77,6 +78,7 @@ impl Seat {
         };
         roles.iter().map(move |&peer| {
             let seat = match peer {
+                Peer::Hub { .. } if kinds == 1 => Self::Hub,
                 _ if cores <= 1 => Self::MAIN,
                 Peer::Gateway { .. } => Self::MAIN,
                 Peer::Hub { .. } => Self::Hub,
@@ -90,7 +92,20 @@ impl Seat {
         })
     }
 
-    pub(crate) fn runtime(self) -> io::Result<Runtime> {
+    /// For the main seat of a node. If that is a worker's only one, it keeps the stores' round.
+    pub(crate) fn main_runtime(cluster: &Cluster, host: usize) -> io::Result<Runtime> {
+        let has_one_core = cluster.nodes()[host].cores == Some(1);
+        let has = |is_it: fn(&Peer) -> bool| cluster.hosted_by(host).any(|peer| is_it(&peer));
+        let is_worker = has(|it| matches!(it, Peer::Stripe { .. }))
+            && !has(|it| matches!(it, Peer::Hub { .. }));
+        if has_one_core && is_worker && std::env::var("X_HALF").is_err() {
+            Self::Kv(0).runtime()
+        } else {
+            Self::MAIN.runtime()
+        }
+    }
+
+    fn runtime(self) -> io::Result<Runtime> {
         let round = match self {
             Self::Front(_) => FRONT_ROUND,
             // A verdict crosses it seven times, and blocks and folds batch its work already.
