@@ -58,11 +58,7 @@ impl<'a> Layout<'a> {
         let busiest = plan.hands.iter().map(|hand| hand.demand.work).fold(0.0, f64::max);
         let has_lone_hubs =
             plan.hands.iter().any(|hand| matches!(hand.roles[..], [(_, Part::Hub)]));
-        let most = if has_lone_hubs && std::env::var("X_TWO").is_err() {
-            BUSIEST_CORE_OF_A_WORKER
-        } else {
-            BUSIEST_CORE
-        };
+        let most = if has_lone_hubs { BUSIEST_CORE_OF_A_WORKER } else { BUSIEST_CORE };
         let cores = ((busiest / most).ceil() as u16).clamp(1, size.cores);
         let mut file = plan.cluster.file().clone();
         file.nodes.iter_mut().for_each(|node| node.cores = Some(cores));

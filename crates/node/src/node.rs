@@ -90,7 +90,7 @@ impl Node {
         raise_open_file_limit();
         let node = &cluster.nodes()[index];
         let cores = node.cores.map_or(usize::MAX, usize::from).clamp(1, machine_cores());
-        let runtime = Seat::main_runtime(&cluster, index)?;
+        let runtime = Seat::MAIN.runtime()?;
         let (peers, clients) = {
             let _inside = runtime.enter();
             (listen(&node.peer, is_shy, widen_window)?, listen(&node.api, is_shy, |_| Ok(()))?)

@@ -92,20 +92,7 @@ impl Seat {
         })
     }
 
-    /// For the main seat of a node. If that is a worker's only one, it keeps the stores' round.
-    pub(crate) fn main_runtime(cluster: &Cluster, host: usize) -> io::Result<Runtime> {
-        let has_one_core = cluster.nodes()[host].cores == Some(1);
-        let has = |is_it: fn(&Peer) -> bool| cluster.hosted_by(host).any(|peer| is_it(&peer));
-        let is_worker = has(|it| matches!(it, Peer::Stripe { .. }))
-            && !has(|it| matches!(it, Peer::Hub { .. }));
-        if has_one_core && is_worker && std::env::var("X_HALF").is_err() {
-            Self::Kv(0).runtime()
-        } else {
-            Self::MAIN.runtime()
-        }
-    }
-
-    fn runtime(self) -> io::Result<Runtime> {
+    pub(crate) fn runtime(self) -> io::Result<Runtime> {
         let round = match self {
             Self::Front(_) => FRONT_ROUND,
             // A verdict crosses it seven times, and blocks and folds batch its work already.

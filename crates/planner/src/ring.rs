@@ -71,9 +71,6 @@ impl<'a> Ring<'a> {
             express,
             ordinary: self.workers as u16 - express,
         };
-        if let Some(stripes) = std::env::var("X_STRIPES").ok().and_then(|it| it.parse().ok()) {
-            return Shape { shards: Shards::each(stripes), ..with(stripes) };
-        }
         let is_too_busy = |shape, part| self.brief.demand(shape, part).thread > BUSIEST_THREAD;
         let mut shape = with(self.brief.fewest_stripes.max(1).next_multiple_of(step));
         while is_too_busy(shape, Part::Stripe) && shape.stripes + step <= MOST_STRIPES {
@@ -104,12 +101,7 @@ impl<'a> Ring<'a> {
             give(nth, RoleName::Gateway, if is_express { Part::Express } else { Part::Gateway });
         }
         for stripe in 0..shape.stripes {
-            let leftmost = (if std::env::var("X_STRIPES").is_ok() {
-                usize::from(stripe) * self.workers / usize::from(shape.stripes)
-            } else {
-                usize::from(stripe) * stride
-            }) + self.workers
-                - replicas / 2;
+            let leftmost = usize::from(stripe) * stride + self.workers - replicas / 2;
             for nth in leftmost..leftmost + replicas {
                 give(nth, RoleName::Stripe(Stripe(stripe)), Part::Stripe);
             }
@@ -122,11 +114,6 @@ impl<'a> Ring<'a> {
         });
         for (nth, (kind, shard)) in shards.enumerate() {
             let copies = if kind == StoreKind::Kv { shape.copies } else { self.fewest_copies() };
-            let nth = if std::env::var("X_STRIPES").is_ok() {
-                nth * self.workers / usize::from(shape.stripes)
-            } else {
-                nth
-            };
             for copy in 0..usize::from(copies) {
                 give(nth + copy, RoleName::Store(kind, shard), Part::Store(kind));
             }
