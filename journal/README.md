@@ -81,6 +81,7 @@ describes the code as it was then. [ARCHITECTURE.md](../ARCHITECTURE.md) describ
 - [cold-misses](cold-misses.md): what was left of that, and how little it gave.
 - [fewer-packets](fewer-packets.md): what packets cost between machines, and sending fewer.
 - [one-beat](one-beat.md): a census of packets, one beat for plain writes, and which paces beat their own absence.
+- [a-longer-beat](a-longer-beat.md): 20 ms past four workers, foreign batches that share packets, and one thread for a light worker.
 - [a-thousand-nodes](a-thousand-nodes.md): wider paces and express gateways, counted in the simulator.
 - [planner](planner.md): one layout, and costs that are fitted to runs.
 

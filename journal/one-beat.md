@@ -66,7 +66,7 @@ A fourth run of cb9ded7 on eleven nodes lost so much to the host that we leave i
 **We expected more.** Packets fell by an eighth, but wake-ups did not: a busy thread is woken once a round, however little there is for it. Batches are now 10 ms
 apart and were 14, so stripes sync half as often again. On one machine the beat also makes every node sync at once, and we have not shown that the tail does not pay for that.
 
-One run each, not kept: a beat of 20 ms took 15.5 cores, and so did four stripes in place of eight, but both lost much to the host (the census gives the first 107,000 packets, and a write p99
+One run each, not kept then ([the first is now](a-longer-beat.md), and writes pay 10 ms for it): a beat of 20 ms took 15.5 cores, and so did four stripes in place of eight, but both lost much to the host (the census gives the first 107,000 packets, and a write p99
 of 116). Folds 5 ms apart and blocks 4 took 16.4, for about 3 ms of the cold median. Batches 5 ms after the beat, and small batches without Huffman codes, gave nothing that we could see.
 
 ## Not built

@@ -6,6 +6,7 @@ use std::time::Duration;
 /// has been idle acts at once; a busy one acts at the next beat, on all that has gathered. Every
 /// machine takes the beat from its wall clock. So what a node has to say leaves in one wake-up and
 /// shares packets and syncs, and a write that has waited at one stage need not wait again at the next.
+/// In a larger cluster, plain writes take [several](crate::Paces::beat) at a time.
 pub const BEAT: Duration = Duration::from_millis(10);
 
 /// How often a role tells its peers that it is alive, and how far it has come.
