@@ -65,6 +65,7 @@ budget. Where it may not mount, it says so and tests only `disk_gb`.
 - If one region's nodes have far smaller disks than the others', the others may keep more for it than
   it can take in. It then waits, and says that its disk is full, until it is given room.
 - The same can happen if the regions put different stripes together on their nodes, and two hot ones share a node only in the region that is cut off.
+- A log that is kept for a stalled store takes from the same pool, so its neighbours leave their own slow readers behind sooner than they would alone.
 - The logs do not borrow what the stores leave empty, so beside stores they refuse at 31% of the disk.
 - Key-value, index and archive data has no budget: when it outgrows the disk, writes are refused.
 

@@ -191,8 +191,8 @@ async fn a_backlog_that_reaches_its_budget_is_refused_and_then_merged_and_trimme
         }
         assert!(last_acked < fills_a_disk, "more was acked than the disks can hold");
     }
-    // They all went to one stripe, whose even share of the disk holds about 120.
-    assert!(last_acked > 200, "only {last_acked} writes fitted");
+    // They all went to one stripe, whose even share holds under an eighth of the disk.
+    assert!(last_acked > fills_a_disk / 5, "only {last_acked} writes fitted");
     is_refused(&west, "write", write.clone()).await;
     status_says(&demo, "as large as its budget").await;
     write_a_lot(&east).await;
