@@ -44,7 +44,7 @@ Each run had 16 cores of 32, beside one other. Seeds 1, 2, 3, 4 and 7 passed. Th
 |---|---|---|
 | 8, `many-writes` | a new client's 1.05 s; and a write's 1.37 s, with that kind alone | 388 ms; and 394 and 514 ms alone |
 | 6, `light-writes` | a search's 1.02 s | 247, 538 and 688 ms |
-| 5, `mixture` | a search's 2.19 s | **not mended:** 1.02 and 1.66 s |
+| 5, `mixture` | a search's 2.19 s | 1.02 and 1.66 s; [mended later](#verify-beside-a-flood-of-words) |
 
 After the changes seed 0 passed whole, with 357 ms at most. The other seeds were not run whole again. Seed 6's `mixture` had 339 and 792 ms,
 and once failed by a new client's 1.14 s, while a compiler had the same cores.
@@ -57,11 +57,26 @@ It is 1 MB for each core, and the first 256 bytes of a write are not counted. Th
 
 **An index's large applies** ran at low priority, though searches wait for them, and no longer do. That seed failed only narrowly, so three passes are weak evidence.
 
+## Verify, beside a flood of words
+
+Seed 5's `mixture`, after its earlier kinds, held up a search for 1 to 2.2 s. Digests filled all 16 cores, and we blamed them alone. Each line adds to the one before.
+All ran on busy machines, so the waits are only a guide.
+
+| change | the search's wait |
+|---|---|
+| A digest never copies a zone's recent changes at one go, and a node's digests [share half its cores](../crates/node/src/throttle.rs). | 1.13 and 1.12 s |
+| A stripe's leader counts the indexing of long text twice, which halves the rate at which it takes that. | 1.33 s |
+| A settlement is paced by the memory that is left, and so ends before that runs out. | 756 ms; and 621 ms, with all of seed 5 passing |
+
+What was left after the first was an apply that found memory full, and finished a whole settlement at one go: over 0.5 s of one thread's work. The pace had been set by the
+size of values, and a new word takes over thirty times its size. The last change was not tried without the second.
+
+Digests could have queued instead, but an index drops their position within 90 s.
+
 ## What still fails
 
-**Many `verify` calls, beside a flood of distinct words,** hold up a search for 1 to 2.2 s (`--seed 5`, with its earlier kinds; `mixture` alone passes). A profile shows digests
-filling all 16 cores, much of it in copying an index's recent changes. They do that at low priority under a lock that applies need, which is
-probably the cause. Never copying a zone at one go did not help (1.30 and 1.47 s), and was dropped. Digests at the usual priority would take cores from everything else, and were not tried.
+**Texts of 1 MB, all of distinct words,** enter the log at once at every stripe's leader, and an index then has over a second's work. Before the last two changes above, on busy machines, `words` or the
+kind after it failed in three of six runs, by 1.6 to 2.3 s. Nothing spreads out that first burst, so it may still.
 
 Earlier, of the 16 clusters of seeds 1 to 8, on a busy machine, 7 once failed by a wait of 1.06 to 2.44 s: four at a new TLS
 connection, and three at a search. None failed in any other way. [The first cause is mended](a-flood-of-connections.md). Since then:

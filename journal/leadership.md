@@ -78,6 +78,26 @@ records while every link works. That found:
 We also tried owing progress wherever *one* hub reaches a quorum abroad. About 1 seed in 300 missed the bound, and with twice the bound one still failed, for good: the only hub that
 could lead had the shorter log. That is Raft's known limit, which Omni-Paxos avoids by letting the winner fetch the log. We did not build that.
 
+## A term for each candidate
+
+About one link seed in a thousand missed the bound, with regions 1.2 to 2 s apart. Rivals that could not hear each other split the vote. Those that could waited a
+round trip for each other, in turn. To see more of it we forced such distances, and many broken links, on every pattern:
+
+| | runs | missed the bound | came within 1 s of it |
+|---|---|---|---|
+| as it was | 374 | 8 | 6 |
+| a voter grants no pre-vote until the winner could be heard from; votes are sent twice; one that is canvassing accepts a hand-over (ff731c2) | 391 | 2 | 7 |
+| and each candidate stands in a term of its own, as in Paxos | 380 | 2 | 6 |
+| and rivals abroad no longer wait for each other (chosen) | 380 | 3 | 1 |
+
+The counts are small, and the last three may not differ. Terms of their own let a candidate with a short log end a better one's campaign, so that one now stands again
+at once. That mended three of the three such misses that we read.
+
+**A seed's pattern is drawn after its warm-up,** so any change to the roles redraws it, and a seed that then passes shows nothing. With the change switched on only at the fault,
+both seeds that had failed pass, and so do seven of ten forced patterns that had. Without the wait for the winner, or without the terms, one of the two still failed.
+
+We also let a winner stand aside for a voter with a shorter log. That voter often could not win.
+
 ## Failover
 
 A leader is now replaced after 230 ms of silence, where it was 350 to 400. A heartbeat and a freeze of 100 ms make 200. In
@@ -95,5 +115,5 @@ None of this has been timed on real machines.
 - "Reaches another region" is taken to mean that two hubs of each reach two of the other, and that each stripe has one link to its twin. One working link in all is not enough.
 - A region that cannot do without a slow link of its own, or a slow disk, goes on, but a call crosses those more than five times. So it misses the bound. The simulator allows it 20 such round trips, of up
   to 1 s, and 10 such syncs.
-- **About one link seed in a thousand or two still misses the bound.** Those that we looked at have regions 1.2 to 2 s apart and dozens of broken links, and need a second or third
-  election: two candidates that cannot hear each other split the vote, or the first winner cannot work. Granting one pre-vote at a time might cure the first.
+- **A link seed may still miss the bound,** though none of the last 1,500 did. The forced patterns that do have regions 1.5 to 2 s apart and dozens of broken links. In them the first winner
+  cannot commit the folds that it inherited, or stands aside for an obstacle that passes within a second.

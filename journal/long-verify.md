@@ -10,7 +10,8 @@ one call, and a call lasts two minutes at most.
   only 90 s; and neither the index nor the stream is in key order.
 - *Read a snapshot between calls.* This is the only one that we built.
 
-Each store pins what it needs at the position, and reads it on a thread of low priority. A query waits a
+Each store pins what it needs at the position, and reads it on a thread of low priority. A node's
+digests [share half its cores](extreme-requests.md#verify-beside-a-flood-of-words). A query waits a
 second for the result, and is otherwise told a percentage. The gateway keeps nothing: it gives the client a
 token with the position and an id. The id keeps one `verify` from being given another's result. A store that
 is not asked for two minutes stops. If one restarts and has lost the position, all begin again at a later one.
@@ -21,5 +22,5 @@ took 9 ms at the median, and 45 ms at worst. The key-value store takes 2.9 µs a
 of the full data. In 300 seeds, the simulator's clients were told 527 times to ask again.
 
 **What is weak.** A snapshot keeps tables that a merge has replaced, until it has passed them. The index holds up
-its own applies while it copies each zone's recent changes. A copy that lags by more than a call's timeout still
+its own applies, a step at a time, while it copies each zone's recent changes. A copy that lags by more than a call's timeout still
 fails the call.

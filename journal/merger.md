@@ -31,7 +31,7 @@ wait, which for any triangle is the end of the shortest side that is nearer to t
 is down. Counting a broken link as an endless round trip does the same job with no new code: the lead
 moves to the region that reaches both others, and tapes find their own way round.
 
-**Elections.** Eight candidates with random timeouts, up to 120 ms apart, would often split the vote.
+**Elections.** *Candidates now have [terms of their own](leadership.md#a-term-for-each-candidate).* Eight candidates with random timeouts, up to 120 ms apart, would often split the vote.
 The old leader's two neighbours stand first, 150 ms apart, and the other regions only after them.
 A split is easier than it was, since candidates vote for themselves, and two in each of two regions can leave nobody a quorum. With syncs of
 1.6 s, nine replicas in a story split the vote for a minute. Now one that grants a pre-vote waits two of its own syncs for that candidate, and they elect in the second term.

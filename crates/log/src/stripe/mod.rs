@@ -260,7 +260,11 @@ impl StripeLog {
         full: bool,
     ) {
         for (ticket, ack, update) in writes {
-            let cost = cost::write(&self.attributes, &update.entity, &update.changes);
+            let mut cost = cost::write(&self.attributes, &update.entity, &update.changes);
+            // One index may follow the stripes of every region, so its work counts twice here.
+            if cost >= cost::HEAVY_CHANGE {
+                cost += cost.saturating_sub(update.entity.len() + update.changes.cost());
+            }
             let write = (ack, update);
             let write = match &mut self.lead {
                 Some(lead) if lead.term == term && !full => {

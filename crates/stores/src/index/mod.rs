@@ -93,6 +93,10 @@ const IDLE_PACE: usize = 64;
 /// For the pace of settling, a long value counts as a change for each this many of its bytes.
 const CHANGE_BYTES: usize = 32;
 
+/// Each byte of the last eighth of memory that is taken pays for this much effort. That is enough to
+/// settle all the rest, so no apply finds memory gone and has to finish a settlement at one go.
+const HURRY: usize = 10;
+
 /// A batch is applied in steps of this many bytes of values. Each word may take fifty times its size
 /// in memory, so room is made between steps; and searches get their turn.
 const STEP_BYTES: usize = 128 << 10;
@@ -208,12 +212,14 @@ impl Schema for Index {
             step.iter().for_each(|record| writer.spool.push(&*self.engine, *record));
             let mut shared = write(&self.shared);
             shared.entities = writer.directory.entities();
+            let before = shared.recent.bytes();
             shared.recent.record(step, &self.columns);
+            let grown = shared.recent.bytes().saturating_sub(before.max(self.nearly_full()));
             drop(shared);
 
             changes += step.len().max(bytes / CHANGE_BYTES);
             let whole = rest.first().map_or(batch.after, |next| next.position.previous());
-            let effort = std::mem::take(&mut changes) * self.tuning.settle_pace;
+            let effort = std::mem::take(&mut changes) * self.tuning.settle_pace + grown * HURRY;
             self.settle(writer, expired, whole, effort)?;
             if rest.is_empty() {
                 return Ok(());
@@ -363,11 +369,16 @@ impl Index {
         }
     }
 
+    /// From this size on, recent changes are settled whether or not their history has expired.
+    fn nearly_full(&self) -> usize {
+        self.tuning.recent_bytes / 8 * 7
+    }
+
     /// The position to settle through, if it is time to.
     fn due(&self, expired: Position, applied: Position) -> Option<Position> {
         let Shared { recent, entities, .. } = &*read(&self.shared);
         let (fewest, most) = self.tuning.settle_after;
-        if recent.len() > 0 && recent.bytes() > self.tuning.recent_bytes / 8 * 7 {
+        if recent.len() > 0 && recent.bytes() > self.nearly_full() {
             let through = recent.position(recent.len() / 3).max(expired).min(applied);
             (recent.as_of(through).len() > 0).then_some(through)
         } else {
