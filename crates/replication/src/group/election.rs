@@ -11,7 +11,7 @@
 //! at any distance. Whatever waits for an answer also allows for the measured round trip.
 
 use std::cmp::Ordering;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use meridian_model::Instant;
@@ -83,6 +83,8 @@ pub(super) struct Timer {
     yielded: u64,
     /// The members that have asked for a pre-vote since it had a leader.
     canvassers: BTreeMap<usize, Canvass>,
+    /// Those that it has outbid since then. It may be wrong that it can win, so it does that once.
+    outbid: BTreeSet<usize>,
 }
 
 impl Timer {
@@ -113,6 +115,7 @@ impl Timer {
             stood_with: Obstacles::default(),
             yielded: 0,
             canvassers: BTreeMap::new(),
+            outbid: BTreeSet::new(),
         }
     }
 
@@ -230,6 +233,7 @@ impl Group {
         if is_loyal {
             (timer.awaits_votes_until, timer.pledged_until) = (now, now);
             timer.canvassers.clear();
+            timer.outbid.clear();
         } else if waited > 0 && is_leaderless {
             timer.awaits_votes_until = timer.awaits_votes_until.max(now + 2 * timer.sync_time);
         }
@@ -253,7 +257,7 @@ impl Group {
         if wanted == (self.term(), self.node.raft.vote) {
             return;
         }
-        let outbids = self.should_outbid(rival, &request);
+        let outbids = self.should_outbid(rival, &request) && self.timer.outbid.insert(rival);
         self.step(request);
         if outbids {
             self.stand(now);
