@@ -96,7 +96,8 @@ at once. That mended three of the three such misses that we read.
 **A seed's pattern is drawn after its warm-up,** so any change to the roles redraws it, and a seed that then passes shows nothing. With the change switched on only at the fault,
 both seeds that had failed pass, and so do seven of ten forced patterns that had. Without the wait for the winner, or without the terms, one of the two still failed.
 
-We also let a winner stand aside for a voter with a shorter log. That voter often could not win.
+We also let a winner stand aside for a voter with a shorter log. That voter often could not win. And we had voters wait for the winner within a region too: with one
+slow disk, whose votes came too late, each new try then took over three seconds.
 
 ## Failover
 
@@ -115,5 +116,5 @@ None of this has been timed on real machines.
 - "Reaches another region" is taken to mean that two hubs of each reach two of the other, and that each stripe has one link to its twin. One working link in all is not enough.
 - A region that cannot do without a slow link of its own, or a slow disk, goes on, but a call crosses those more than five times. So it misses the bound. The simulator allows it 20 such round trips, of up
   to 1 s, and 10 such syncs.
-- **A link seed may still miss the bound,** though none of the last 1,500 did. The forced patterns that do have regions 1.5 to 2 s apart and dozens of broken links. In them the first winner
+- **A link seed may still miss the bound,** though that is now rarer. The forced patterns that do have regions 1.5 to 2 s apart and dozens of broken links. In them the first winner
   cannot commit the folds that it inherited, or stands aside for an obstacle that passes within a second.

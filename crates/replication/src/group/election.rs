@@ -279,8 +279,11 @@ impl Group {
     }
 
     /// A pre-vote that it granted before the winner was heard from would let a rival depose that one.
+    /// Within a region that is soon put right, and it would cost more to hold up a second try.
     fn pledge(&mut self, now: Instant) {
-        self.timer.pledged_until = now + self.voting_time() + 2 * self.timer.sync_time + TICK;
+        if self.wide_area {
+            self.timer.pledged_until = now + self.voting_time() + 2 * self.timer.sync_time + TICK;
+        }
     }
 
     /// Answers a request for a pre-vote. A rival is deferred to for as long as it needs to win. One
