@@ -68,6 +68,10 @@ Capacity is soft there: batches grow as the cores fill, so the tail passes its l
 
 On 33 machines the whole peak, at which the old admission collapsed, had 99.9% of its updates acked; other savings of CPU came between those runs.
 
+**A flood of transactions alone still collapses.** With 150,000 a second offered to nine nodes on eight cores, commits fell from 16,000 a second to none for five seconds, while the nodes stood idle.
+Bookings had run past ten seconds, so every caller was told the same ten. They now wrap round, and in one run commits then stayed mostly between 100 and 1,300, so that is not the whole cause.
+The callers that wait may fill the generator, which runs only so many operations at once.
+
 **Weak.** A transaction crosses a dozen threads, so on shared cores it is 100 ms late when the queue is only 3 ms. Credit then keeps the cluster from collapsing, but does not
 hold the tail. The median hides one region whose hubs are full; their work is nearly all transactions, so slowing its writes would only starve it.
 

@@ -210,9 +210,11 @@ impl Admission {
         let Line { credit, waiting, .. } = &mut self.lines[claim.line];
         let each = Duration::from_secs_f64((claim.price * waiting.len()) as f64 / credit.per_s());
         let Waiting { calls, booked_until } = waiting.get_mut(&task.holder).expect("calls wait");
-        let drained = now + RETRY_HINT.max(each * calls.len() as u32);
-        *booked_until = (drained.max(*booked_until) + each).min(now + LONGEST_HINT);
-        overloaded().retry_after(*booked_until - now)
+        let ahead = (each * calls.len() as u32).max(*booked_until - now).max(RETRY_HINT) + each;
+        // Bookings wrap round. If a crowd were all told the longest, nobody would come until then.
+        *booked_until =
+            now + Duration::from_secs_f64(ahead.as_secs_f64() % LONGEST_HINT.as_secs_f64());
+        overloaded().retry_after(RETRY_HINT.max(*booked_until - now))
     }
 
     pub(crate) fn wake_at(&self) -> Instant {

@@ -210,3 +210,12 @@ fn a_bulk_load_after_a_trickle_is_let_in_at_once() {
     rig.pass(3_000);
     assert_eq!((at_once, rig.hints.len()), (10_000, 0));
 }
+
+#[test]
+fn a_crowd_that_is_refused_is_not_all_told_to_come_back_at_once() {
+    let mut rig = Rig::with_queue(LONG_QUEUE);
+    (0..5_000).for_each(|session| rig.write(session, "crowd"));
+    rig.pass(2_000);
+    let soon = rig.hints.iter().filter(|due| **due < rig.now + Duration::from_secs(5)).count();
+    assert!(rig.hints.len() > 4_900 && (2_000..3_000).contains(&soon), "{soon}");
+}
