@@ -125,7 +125,7 @@ or less of the data, one run had p99 at 100 ms before the cut, 55 during it and 
 
 **A store that is behind.** An archive took 600,000 positions a second, and each second's cold p99 went from 54 ms to 72 and 81. No queue that credit watches passed its window, so credit
 would not have slowed it. At 320,000 to 400,000 a second it was no better. So a store that no transaction reads is [fed at its usual pace](../crates/replication/src/publisher.rs), or eight
-times as fast as its feed grows if that is more, as it is in a region that rejoins. Twenty minutes then take three to make up, while reads go round it.
+times as fast as its feed grows if that is more, as it is in a region that rejoins. Twenty minutes then take three to make up, while reads go round it. Once the log is short of room, the pace is ten times as quick.
 
 **The disk stalls.** A block trace of 25 s of the shorter merge had no request over 23 ms. A probe that syncs a block every millisecond, with a longest wait of 7 to 14 ms on a busy machine, had this beside each suspect, in three runs:
 

@@ -35,12 +35,14 @@ pub(super) struct Feed {
     /// Those of its readers.
     shards: BTreeSet<Buckets>,
     cache: Cache,
+    /// The log is so large that no store may catch up at leisure. Its owner keeps this up.
+    pub(super) is_pressed: bool,
 }
 
 impl Feed {
     pub(super) fn new(cluster: Arc<Cluster>) -> Self {
-        let (shards, cache) = Default::default();
-        Self { cluster, publisher: Publisher::new(TapeId::Feed), shards, cache }
+        let (shards, cache, is_pressed) = Default::default();
+        Self { cluster, publisher: Publisher::new(TapeId::Feed), shards, cache, is_pressed }
     }
 
     pub(super) fn requested(&mut self, now: Instant, from: Peer, flow: &Flow) {
@@ -60,10 +62,10 @@ impl Feed {
         batches: &Batches,
         effects: &mut Vec<Effect>,
     ) {
-        let Self { cluster, publisher, shards, cache } = self;
+        let Self { cluster, publisher, shards, cache, is_pressed } = self;
         publisher.tick(
             now,
-            &mut FeedReel { cluster, shards, cache, shares, fed, batches },
+            &mut FeedReel { cluster, shards, cache, shares, fed, batches, is_pressed: *is_pressed },
             effects,
         );
     }
@@ -90,6 +92,7 @@ struct FeedReel<'a> {
     shares: Decided<'a>,
     fed: FoldNumber,
     batches: &'a Batches,
+    is_pressed: bool,
 }
 
 impl Reel for FeedReel<'_> {
@@ -102,6 +105,7 @@ impl Reel for FeedReel<'_> {
     fn pace(&self, reader: Peer) -> Duration {
         match reader {
             Peer::Store { kind: StoreKind::Kv, .. } => Duration::ZERO,
+            _ if self.is_pressed => BEAT,
             Peer::Store { kind: StoreKind::Archive, .. } => HEARTBEAT,
             _ => 2 * BEAT,
         }

@@ -151,6 +151,7 @@ impl StripeReplica {
 
     fn checkpoint(&mut self, now: Instant, effects: &mut Vec<Effect>) {
         self.shed_runs();
+        self.feed.is_pressed = self.cramped || self.disk_bytes() > self.budget.retain_bytes;
         self.milestones.add(self.fed.fold, &mut self.shares.tape, &mut self.disk);
         let testament = self.batches.log.checkpoint(&mut self.disk);
         self.checkpoint_bytes = testament.len();
@@ -164,7 +165,7 @@ impl StripeReplica {
         let base = FoldNumber::from(self.shares.tape.base());
         let mut ahead = self.milestones.passed.iter().filter(|milestone| milestone.fold > base);
         let Some(nearest) = ahead.clone().next() else { return };
-        let wanted = if self.cramped || self.disk_bytes() > self.budget.retain_bytes {
+        let wanted = if self.feed.is_pressed {
             self.retention.expendable(nearest.fold)
         } else {
             self.retention.unneeded(now, base)
