@@ -40,6 +40,10 @@ The last four changed a few lines each, and were not committed. Abbreviated keys
 The same commit has two changes that `kv_load` cannot show. An apply of up to 192 KiB stays on the store's thread. And the archive's objects and the rising tables
 leave the page cache as they are synced, so they take no fresh pages and push out no key-value block; a history, or a subscriber that is seconds behind, reads the disk.
 
+**In a cluster** on one machine, at `--scale 0.25 --data-scale 0.015` for 24 s, in three alternating pairs, the stores' threads took 4.77, 4.45 and 4.24 cores before,
+and 4.17, 4.11 and 3.99 after. Only in the last pair did the host leave the cores alone. It shows 6% less, with 15.5 → 15.2 cores in all, and the same waits:
+cold p99 59 / 59 / 99 → 59 / 57 / 98 ms, and a history's 18 → 19. This has not run on separate machines.
+
 **What we guessed wrong.** We expected packing to be four times as quick without its chains of loads. It is bound by its instructions, about 75 a symbol.
 And we first stopped checking changes in all four stores. The fuzzer showed that a bad one then made the stream think that its disk was damaged, so the stream still checks.
 
