@@ -40,6 +40,10 @@ newer than its boot, so all those in a quorum were unvouched at one moment. Only
 records those are, so the merger's other voters count only the vouched. The other way that we saw was
 a second round of messages for a doubtful quorum, and the pre-vote and the voucher already are one.
 
+**That rule once stopped a stripe for good,** in one simulator seed of 22,000. All three replicas had restarted, and their vouchers were logged. A late message from a
+dead boot made the leader meet one of them afresh, so that its word counted only for later records, and nothing more is proposed before the first commit.
+The leader now logs an empty record for such a member. The same run, unchanged until that moment, then passes.
+
 **After a total power loss** a group of three needs all three, or two and a blank one: with one bad
 disk at a time, a blank neighbour proves the other two good. A candidate takes that proof, [for its own term](replaced-machines.md), only after two
 seconds without a leader, so that two bad disks at once do no harm while the rest can manage alone.

@@ -117,6 +117,7 @@ impl Group {
         self.pass_on_acks();
         for member in 0..self.members.len() {
             self.vouch_for(member);
+            self.renew_for(member);
             self.watch_snapshot(now, member);
         }
         // With one member blank and one unvouched, only an election can make a quorum again.
@@ -248,6 +249,18 @@ impl Group {
             .is_none_or(|last| last.boot != boot && last.index <= led.acked);
         if is_near && is_next && !self.is_handing_over() {
             let _ = self.node.propose(vouchers::context(at, boot), Vec::new());
+        }
+    }
+
+    /// A member that is not vouched for speaks only for records that are newer than its boot. If it
+    /// is level and there are none, it is given an empty one. Its voucher will not do if that was
+    /// logged before a late message from an earlier boot made this leader meet it again.
+    fn renew_for(&mut self, at: usize) {
+        let (log, led) = (&self.node.raft.raft_log, &self.members[at].led);
+        let claim = led.claim();
+        let is_mute = claim.after == claim.through && claim.through.0 == log.last_index();
+        if is_mute && log.committed < log.last_index() && !self.is_handing_over() {
+            let _ = self.node.propose(Vec::new(), Vec::new());
         }
     }
 
