@@ -38,6 +38,9 @@ const BYTES_PER_PLACE: usize = 8 << 10;
 const RUNNING_COST: usize = 1 << 20;
 /// Light writes may hold one part in so many of the gateway's memory for calls: a megabyte for each core.
 const PARTS_FOR_WRITES: usize = 64;
+/// The light transactions that may run at once: in the whole cluster, and at one gateway whatever its
+/// share. No stage reports the queue on the way to the sequencer, and this keeps it short of a resend.
+const RUNNING_TRANSACTIONS: (usize, usize) = (24_000, 2_000);
 /// So much of each call is not counted, which leaves usual writes to credit alone.
 const USUAL_BYTES: usize = 256;
 
@@ -68,7 +71,7 @@ impl Claim {
             (Call::Transact { .. } | Call::Write { .. }, Some(size)) => {
                 (Class::Heavy as usize + size, cost, cost)
             }
-            (Call::Transact { .. }, None) => (Class::Transaction as usize, 1, bytes),
+            (Call::Transact { .. }, None) => (Class::Transaction as usize, 1, 1),
             (Call::Write { .. }, None) => (Class::Write as usize, 1, bytes),
             _ => (Class::Read as usize, 1, bytes),
         };
@@ -152,8 +155,12 @@ impl Admission {
             last_served: None,
             was_empty: now,
         };
-        let light =
-            [credit::TRANSACTIONS, credit::READS, credit::WRITES].map(|it| (it, usize::MAX));
+        let transactions = RUNNING_TRANSACTIONS.1.max(RUNNING_TRANSACTIONS.0 / gateways);
+        let light = [
+            (credit::TRANSACTIONS, transactions),
+            (credit::READS, usize::MAX),
+            (credit::WRITES, usize::MAX),
+        ];
         let heavy = [(credit::HEAVY_CHANGES, RUNNING_COST); cost::CHANGE_CLASSES];
         let lines = light.into_iter().chain(heavy).map(line).collect();
         Self { lines, gateways, head: Position::ZERO }
@@ -175,6 +182,14 @@ impl Admission {
     pub(crate) fn release(&mut self, task: &mut Task) {
         if let Some(claim) = task.claim.take() {
             self.lines[claim.line].running -= claim.weight;
+        }
+    }
+
+    /// A light transaction that waits for its turn, or for its bookmark, keeps no other from running.
+    pub(crate) fn set_aside(&mut self, task: &mut Task) {
+        if let Some(claim) = task.claim.as_mut().filter(|it| it.line == Class::Transaction as usize)
+        {
+            self.lines[claim.line].running -= std::mem::take(&mut claim.weight);
         }
     }
 

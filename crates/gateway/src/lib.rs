@@ -309,6 +309,9 @@ impl Gateway {
             self.waiting.insert(task.id);
         }
         let Some(ending) = ending else {
+            if matches!(task.stage, Stage::Waiting(_) | Stage::Paused(_)) {
+                self.admission.set_aside(&mut task);
+            }
             self.first_deadline = self.first_deadline.min(task.due());
             self.tasks.insert(task.id, task);
             return;

@@ -219,3 +219,18 @@ fn a_crowd_that_is_refused_is_not_all_told_to_come_back_at_once() {
     let soon = rig.hints.iter().filter(|due| **due < rig.now + Duration::from_secs(5)).count();
     assert!(rig.hints.len() > 4_900 && (2_000..3_000).contains(&soon), "{soon}");
 }
+
+#[test]
+fn a_flood_of_transactions_is_refused_before_it_reaches_a_log_that_reports_no_queue() {
+    let mut rig = Rig::with_queue(Duration::ZERO);
+    let edits = vec![("a".into(), Edit::Set(Value::Integer(1)))];
+    let writes = vec![Intent { target: Target::Key("e".into()), remove: false, edits }];
+    let transaction = Transaction { writes, ..Transaction::default() };
+    for session in 0..30_000 {
+        rig.call(session, Call::Transact { stamp: None, transaction: transaction.clone() });
+    }
+    rig.pass(100);
+    let sent = rig.proposals;
+    rig.pass(2_000);
+    assert!(sent < 30_000 && sent + rig.hints.len() == 30_000);
+}
