@@ -46,15 +46,25 @@ For a flood we took `peak.toml` with no hot transactions, a hundredth of its pla
 | 1 | 180,000 | **74,000** | 18,000 | 0.91 | 0.43, 0.44, 0.75 | 1.9; 2.4 |
 | 3 | 80,000 | 39,000 | 4,500 in east | 0.55 | 0.34 to 0.61 | 0.3; 3.1 |
 
-So the most that real hubs have ruled on is 63,000 to 74,000 transactions a second. The followers took 6 or 7 µs for each, and the leader, which also decoded and packed every proposal, 10 to 12. With three regions a
+So those hubs ruled on at most 63,000 to 74,000 transactions a second. The followers took 6 or 7 µs for each, and the leader, which also decoded and packed every proposal, 10 to 12. With three regions a
 leader does that for a third of them, which makes 90 to 100% of a thread at 120,000. That is arithmetic, and not a run.
 
-**Why a flood gives so few answers.** In one region the gateways' threads fill first. A transaction then waits there twice, to read and to commit, for seconds each time, and is
-often sent on with less of its 5 s left than a verdict takes. The hub rules on it, and its caller has already been told `unknown`. Credit holds a queue, and does not look at
-deadlines. We take that for the reason why an earlier flood gave 25,000 and 30,000 verdicts a second with credit, and 32,000 and 48,000 before it, but did not run that pair again.
-In three regions no thread was full, yet a block took 133 ms to replicate and a vote 319; the 27 nodes shared one disk and 32 threads, and we did not find which was short.
+**Why a flood gave so few answers.** Nothing bounded the transactions on their way to the sequencer. Credit goes by the queue from a ruling to a store, which stayed under the
+transactions' window, so gateways sent all that came. Those then waited for seconds in links and at the leader, were sent again after 800 ms, and were ruled on when their callers had been told `unknown`.
+We first blamed the wait for credit, which was wrong. We did not run again an earlier pair, in which a flood gave 25,000 and 30,000 verdicts a second with credit, and 32,000 and 48,000 before it.
 
-**This is not fixed.** A gateway should refuse a transaction that it cannot finish in time, before it reaches the log.
+A gateway now [runs only so many transactions at once](../crates/gateway/src/admission.rs), and the rest wait where they can be refused. The same flood, with next to no plain writes, in single
+runs on a machine whose host took one to five cores. The later build has some other work in it too.
+
+| regions | offered a second | commits a second, without and with | `unknown` a second | mean verdict, s |
+|---|---|---|---|---|
+| 1 | 80,000 | 23,000; 62,000 | 18,000; 21 | 2.3; 0.4 |
+| 1 | 120,000 | 12,000; 62,000 | 112,000; 455 | 2.5; 0.4 |
+| 1 | 180,000 | not run; **14,000** | 4,200 | 1.2 |
+| 3 | 80,000 | 7,100; 14,000, in east alone | 13,000; 58 | 2.4; 0.8 |
+
+At 120,000 the hubs ruled on 75,000 a second, with their threads 51 to 78% busy. **At 180,000 commits still collapse.** Reads then wait 1.5 s, and the gateways' threads are full, we suppose with reads and refusals.
+A transaction that waits for a store keeps its place, so a shard with no copy can hold up transactions that do not need it.
 
 ## Checkpoints
 
