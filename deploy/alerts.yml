@@ -9,14 +9,14 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} does not answer."
-          runbook: docs/runbook.md#a-node-is-down
+          runbook: docs/operations/runbook.md#a-node-is-down
 
       - alert: MeridianNodeRestarting
         expr: changes(process_start_time_seconds{job="meridian"}[30m]) > 3
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} has restarted {{ $value }} times in half an hour."
-          runbook: docs/runbook.md#a-node-is-down
+          runbook: docs/operations/runbook.md#a-node-is-down
 
       # One hub that has lost its own network is not a region that is cut off.
       - alert: MeridianRegionCutOff
@@ -27,7 +27,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.region }} is cut off, and refuses transactions and global writes."
-          runbook: docs/runbook.md#a-region-is-cut-off
+          runbook: docs/operations/runbook.md#a-region-is-cut-off
 
       - alert: MeridianBacklogGrowing
         expr: |
@@ -38,7 +38,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.region }} has {{ $value | humanize }} entries that no other region is sure to have."
-          runbook: docs/runbook.md#a-region-is-cut-off
+          runbook: docs/operations/runbook.md#a-region-is-cut-off
 
       - alert: MeridianNoLeader
         expr: meridian_role_trouble{trouble="leaderless"}
@@ -46,7 +46,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.role }} on {{ $labels.instance }} knows of no leader."
-          runbook: docs/runbook.md#a-group-has-no-leader
+          runbook: docs/operations/runbook.md#a-group-has-no-leader
 
       # These two go by outcomes, whatever the cause. No single fault may stall a region for 15 s.
       - alert: MeridianTransactionsUndecided
@@ -56,7 +56,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "A gateway in {{ $labels.region }} has seen no transaction decided for {{ $value | humanizeDuration }}."
-          runbook: docs/runbook.md#nothing-is-being-decided
+          runbook: docs/operations/runbook.md#nothing-is-being-decided
 
       # By a gateway, by the stripe's leader, or by all its replicas. Any one of the others may merely be behind.
       - alert: MeridianWritesUndecided
@@ -70,7 +70,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "No {{ $labels.work }} in {{ $labels.region }} have been decided for {{ $value | humanizeDuration }}."
-          runbook: docs/runbook.md#nothing-is-being-decided
+          runbook: docs/operations/runbook.md#nothing-is-being-decided
 
       - alert: MeridianOldDisks
         expr: meridian_role_trouble{trouble=~"old_copies|forked"}
@@ -78,7 +78,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.role }} on {{ $labels.instance }} lacks some of its log that another region has."
-          runbook: docs/runbook.md#a-disk-is-damaged-lost-or-restored-from-a-backup
+          runbook: docs/operations/runbook.md#a-disk-is-damaged-lost-or-restored-from-a-backup
 
       - alert: MeridianRoleStuck
         expr: meridian_role_trouble{trouble="stuck"}
@@ -86,7 +86,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.role }} on {{ $labels.instance }} does not say how it is."
-          runbook: docs/runbook.md#a-node-is-slow-or-stuck
+          runbook: docs/operations/runbook.md#a-node-is-slow-or-stuck
 
       - alert: MeridianStillCatchingUp
         expr: max without (trouble) (meridian_role_trouble{trouble=~"blank|unvouched|superseded|restored|restocking|starting|seeding"})
@@ -94,7 +94,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.role }} on {{ $labels.instance }} has been catching up for half an hour."
-          runbook: docs/runbook.md#a-node-is-catching-up
+          runbook: docs/operations/runbook.md#a-node-is-catching-up
 
       # Measured in time, so that it means the same at any load.
       - alert: MeridianStoreBehind
@@ -105,7 +105,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.role }} on {{ $labels.instance }} is more than five minutes behind the log."
-          runbook: docs/runbook.md#a-store-is-behind
+          runbook: docs/operations/runbook.md#a-store-is-behind
 
       - alert: MeridianDiskFilling
         expr: meridian_disk_free_bytes / meridian_disk_size_bytes < 0.12
@@ -113,7 +113,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} has {{ $value | humanizePercentage }} of its disk left."
-          runbook: docs/runbook.md#a-disk-is-full
+          runbook: docs/operations/runbook.md#a-disk-is-full
 
       - alert: MeridianDiskFull
         expr: count by (instance) (meridian_role_trouble{trouble=~"cramped|halted|over_budget"})
@@ -121,14 +121,14 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "Roles on {{ $labels.instance }} have stopped for lack of disk space."
-          runbook: docs/runbook.md#a-disk-is-full
+          runbook: docs/operations/runbook.md#a-disk-is-full
 
       - alert: MeridianDiskDamaged
         expr: increase(meridian_damaged_disks_total[1h]) > 0
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.role }} on {{ $labels.instance }} found its files damaged, and started empty."
-          runbook: docs/runbook.md#a-disk-is-damaged-lost-or-restored-from-a-backup
+          runbook: docs/operations/runbook.md#a-disk-is-damaged-lost-or-restored-from-a-backup
 
       - alert: MeridianSlowDisk
         expr: histogram_quantile(0.99, sum by (instance, le) (rate(meridian_log_sync_seconds_bucket[5m]))) > 0.1
@@ -136,7 +136,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "One in a hundred syncs on {{ $labels.instance }} takes {{ $value | humanizeDuration }}."
-          runbook: docs/runbook.md#a-node-is-slow-or-stuck
+          runbook: docs/operations/runbook.md#a-node-is-slow-or-stuck
 
       # A rejection is a right answer, and is not counted.
       - alert: MeridianCallsFailing
@@ -150,7 +150,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $value | humanizePercentage }} of {{ $labels.call }} calls in {{ $labels.region }} fail."
-          runbook: docs/runbook.md#calls-are-refused-or-slow
+          runbook: docs/operations/runbook.md#calls-are-refused-or-slow
 
       # Set it to a few times the round trip to the nearest other region.
       - alert: MeridianSlowVerdicts
@@ -162,7 +162,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "One in a hundred verdicts in {{ $labels.region }} takes {{ $value | humanizeDuration }}."
-          runbook: docs/runbook.md#calls-are-refused-or-slow
+          runbook: docs/operations/runbook.md#calls-are-refused-or-slow
 
       - alert: MeridianHotEntity
         expr: sum by (entity, attribute) (meridian_hot_refusals_per_second) > 1
@@ -170,18 +170,18 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "More callers want {{ $labels.attribute }} of {{ $labels.entity }} than can take turns."
-          runbook: docs/runbook.md#transactions-on-some-entity-are-slow-or-refused
+          runbook: docs/operations/runbook.md#transactions-on-some-entity-are-slow-or-refused
 
       - alert: MeridianIdsNearQuota
         expr: max by (holder) (meridian_ids_used_ratio) > 0.9
         labels: {severity: warning}
         annotations:
           summary: "The request ids of {{ or $labels.holder \"all clients\" }} take {{ $value | humanizePercentage }} of their quota."
-          runbook: docs/runbook.md#a-quota-of-request-ids-is-used-up
+          runbook: docs/operations/runbook.md#a-quota-of-request-ids-is-used-up
 
       - alert: MeridianCertificateExpiring
         expr: meridian_certificate_expires_soon == 1
         labels: {severity: warning}
         annotations:
           summary: "The certificate of {{ $labels.instance }} has under 30 days left."
-          runbook: docs/runbook.md#replacing-secrets
+          runbook: docs/operations/runbook.md#replacing-secrets

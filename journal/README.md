@@ -99,6 +99,7 @@ describes the code as it was then. [ARCHITECTURE.md](../ARCHITECTURE.md) describ
 - [console](console.md): one node surveys the cluster, on a budget.
 
 ## How we know
+- [the-tree](the-tree.md): what ships, apart from what tests it.
 - [simulator](simulator.md): the real roles in a fake world, and the bugs that it found.
 - [fuzzing](fuzzing.md): every decoder, and how far a peer is trusted.
 - [extreme-requests](extreme-requests.md): valid requests at the limits, beside innocent clients; and what still fails.

@@ -20,7 +20,7 @@ A key-value store's large applies also ran at low priority, and no longer do. We
 
 ## In the simulator
 
-[A cut of 30 s](../crates/sim/src/rejoin.rs), one seed. The p99 before the cut is 54 ms. The old code was run with
+[A cut of 30 s](../testing/sim/src/rejoin.rs), one seed. The p99 before the cut is 54 ms. The old code was run with
 about half as many transactions again, which left the slow stores less room.
 
 | meanwhile | p99, old | p99, new | merged in, old | new |

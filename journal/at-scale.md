@@ -2,7 +2,7 @@
 
 The plan was to run at 0.03, 0.1 and 0.3 of the peak and then the whole. **We could get 34 VMs, with 110 cores,** over
 an hour of asking, and that bounded us at 0.1. The most that served one cluster was 30. The runs did not predict success at
-full size either: they held the load, and missed the p99. [The figures](../docs/performance.md) are kept with the documents.
+full size either: they held the load, and missed the p99. [The figures](../docs/internals/performance.md) are kept with the documents.
 
 ## Where the cores go
 

@@ -5,7 +5,7 @@ the one-round-trip [merger](merger.md). Later versions are measured against it w
 alternating runs on a quiet machine with 32 hardware threads:
 
 ```sh
-meridian bench workloads/peak.toml --scale 0.1 --data-scale 0.01 --duration 15
+meridian bench testing/workloads/peak.toml --scale 0.1 --data-scale 0.01 --duration 15
 ```
 
 Each version brings its own load generator and layout. Triples are east / central / west, in ms, and the floor is
@@ -25,7 +25,7 @@ The host was busy. The last column is how long it kept the run waiting for a cor
 | | 54 / 54 / 94 | 72 / 69 / 111 | 89 / 88 / 130 | 8.5 | 9.8 | 69 |
 
 Undisturbed, that is the same as ee1b80d: the work between them was for [small machines](fewer-packets.md) and
-[stalling ones](stalling-machines.md). [Higher scales](../docs/performance.md) are with the documents. Other triangles, at a quarter of
+[stalling ones](stalling-machines.md). [Higher scales](../docs/internals/performance.md) are with the documents. Other triangles, at a quarter of
 the peak, one run each: 30 / 60 / 70 gave a p99 of 63 / 60 / 96 over a floor of 30 / 30 / 60. With 80 / 80 / 80, on a disturbed host,
 the p50 was 106 / 105 / 101, the p99 498 / 400 / 442, and 1% of updates were refused.
 

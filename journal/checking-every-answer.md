@@ -9,7 +9,7 @@ two sizes that matter are 13 million exchanges in two minutes over 11 million im
 load generator almost nothing, to finish in well under the run's length, and to fit in about 25 GB.
 
 ## The design
-`crates/checker/README.md` maps each promise to its check. Five choices make it fit:
+`testing/checker/README.md` maps each promise to its check. Five choices make it fit:
 
 - **The record stays packed.** Each thread appends frames to its own buffer, and one more thread
   compresses and writes them. The checker loads the frames and points into them.

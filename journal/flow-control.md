@@ -24,7 +24,7 @@ of the lanes, and add what their own timer waited for their thread. So no one st
 | **a paced rate: what was used, more or less by the queue** | the queue stays at 45 ms |
 
 So it is [a rate](../crates/protocol/src/credit.rs), and each kind of work has a **window**, the queue that it may cause: a backlog the smallest, then
-heavy changes, plain writes, reads and transactions. Calls without credit [wait at the gateway](../crates/gateway/src/admission.rs), where sessions take turns.
+heavy changes, plain writes, reads and transactions. Calls without credit [wait at the gateway](../crates/roles/src/gateway/admission.rs), where sessions take turns.
 Heavy calls have a line there for each size class. A light one is refused after 1.6 s, or after 250 ms once the queue has stood for 7 s, so a pause refuses nothing and a burst leaves little behind.
 Each refusal books the next free moment at the gateway's rate, and that is its hint.
 
@@ -86,7 +86,7 @@ Now it has [credit](../crates/replication/src/replay.rs) in two places. It cross
 longest queue in the other regions' lanes, as far as a quorum in each is ready. The rejoined region gets what the others did with no limit but the link's window.
 The old clock is left only as a floor: a backlog goes a quarter faster than it was written, or on machines that always have a queue it would never end.
 
-In [the simulator](../crates/sim/src/rejoin.rs), after a cut of 30 s, with one seed. The p99 before it is 55 ms. The old figures are from the earlier entry.
+In [the simulator](../testing/sim/src/rejoin.rs), after a cut of 30 s, with one seed. The p99 before it is 55 ms. The old figures are from the earlier entry.
 
 | meanwhile | merged in, old | new | the others' p99, old | new |
 |---|---|---|---|---|

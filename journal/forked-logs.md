@@ -41,7 +41,7 @@ Backups of different machines are not of one moment, and that needed two more ru
 **What we got wrong.** At first a blank hub of a destroyed region heard nothing from abroad. But its refusal to vote is what lets
 the merger's other restarted voters vouch for themselves, and 5 of 150 disasters hung. It now still answers candidates.
 
-**Simulated** ([`fork.rs`](../crates/sim/src/fork.rs)). Of 300 disasters, 40 were such restorations: 27 forks were found by comparing,
+**Simulated** ([`fork.rs`](../testing/sim/src/fork.rs)). Of 300 disasters, 40 were such restorations: 27 forks were found by comparing,
 3 by being too short, and 10 were prevented. The other regions never stalled. The oracle is never told of a forked record, so
 any that is copied, folded or fed fails the usual checks.
 

@@ -5,7 +5,7 @@ review found that it had stayed 3 through three changes of shape. The encoding i
 check, and the node then panicked. Raising it would not have been safe either: a store took another version for damage, and
 was set aside; and a log whose first item had a new shape would have passed for a torn one.
 
-**Versions.** There are [fourteen formats](../docs/formats.md). Three *carry* others, and state their versions after their own: the
+**Versions.** There are [fourteen formats](../docs/internals/formats.md). Three *carry* others, and state their versions after their own: the
 folder's stamp, a log file and the hello. So a folder is refused before any role has started, and a peer before any message.
 Each role's files are checked too, since an archive on S3 or a copy in PostgreSQL has no stamp. We did not put a version on each
 record: rulings must match byte for byte, and the hot path would pay for what a file or a connection can say once.

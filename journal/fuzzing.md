@@ -3,7 +3,7 @@
 **The problem.** Random bytes stop at the first checksum or the first length, and a message means
 little to a role that has only just started. Both prove nothing.
 
-So `crates/fuzz` records a few seconds of a real nine-node cluster, and mutates what it finds there.
+So `testing/fuzz` records a few seconds of a real nine-node cluster, and mutates what it finds there.
 Checksums are made good again after the mutation. Roles are pure, so a role is replayed to any moment
 of the recording, given one senseless message, and run on until its next upkeep.
 

@@ -8,7 +8,7 @@ different lanes. A get that has taken longer than 97% of recent ones goes to the
 it answers at the position that it was late for; so a copy whose feed has stalled is passed over just as one that is frozen is. Each first try
 earns 0.06 of a second try. Another region is asked no sooner than before, since it could not answer sooner.
 
-`crates/gateway/tests/hedges.rs` sends a get each millisecond of fake time, to copies that answer in 0.5 to 2 ms.
+`crates/roles/tests/gateway/hedges.rs` sends a get each millisecond of fake time, to copies that answer in 0.5 to 2 ms.
 
 | | p99 without | p99 with | second tries without | with |
 |---|---|---|---|---|

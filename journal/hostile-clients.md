@@ -1,6 +1,6 @@
 # What a hostile client could still do
 
-**The problem.** The limits in [docs/security.md](../docs/security.md) had been tested only by whoever wrote them. A second
+**The problem.** The limits in [docs/operations/security.md](../docs/operations/security.md) had been tested only by whoever wrote them. A second
 reading went through every door, and wrote a failing test for each hole before closing it. It found no way to read or
 write outside a token's prefixes, to use another holder's ids, or to pose as a node. It found these.
 

@@ -1,6 +1,6 @@
 # Hot entities: the log is the line
 
-**The problem.** `workloads/hot.toml` offers 2,000 read-then-commit transactions a second to 10,000 containers. The
+**The problem.** `testing/workloads/hot.toml` offers 2,000 read-then-commit transactions a second to 10,000 containers. The
 busiest is offered 200, and a round trip allows it about 15, so a fifth cannot commit whatever is done. With no
 protection the commits did not collapse, because a rejection is cheap and carries fresh values. But each commit cost six
 logged attempts, the hopeless callers were left with `unknown` after a full second, and west won 3% of the busiest ten.
@@ -59,7 +59,7 @@ containers through every kind of fault. A thousand passed, with 91,188 turns tak
 
 ## On real processes
 
-`meridian bench workloads/NAME.toml --scale 0.05 --data-scale 0.005 --duration 20`, with disks in memory, at idle
+`meridian bench testing/workloads/NAME.toml --scale 0.05 --data-scale 0.005 --duration 20`, with disks in memory, at idle
 priority on a shared machine. Triples are east / central / west. No run had a breach.
 
 | | within 1 s | attempts | hot commits/s | shares | west on the ten busiest | cold p99, ms |

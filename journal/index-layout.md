@@ -6,7 +6,7 @@ about three postings and outdates as many. The engine's inserts cost microsecond
 a core a region or more, out of five for everything. Searches rarely fill their page (they average 7 hits in a third of
 the data), so each has to walk its whole intersection.
 
-All figures are from `crates/stores/examples/index_load.rs`, on a machine that was shared and heavily loaded. It applies
+All figures are from `testing/lab/examples/index_load.rs`, on a machine that was shared and heavily loaded. It applies
 freight traffic to one shard on a real disk, and divides the time spent by the log time covered. The data fitted in the page
 cache, and decoding the feed is not counted.
 

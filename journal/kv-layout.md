@@ -16,7 +16,7 @@ The figures here are from the first engine. Deltas and images stayed when it was
   gets an image every 32 writes, and any other write has one chance in 128 of being one. Compaction
   drops the attributes that a newer row hides.
 
-`cargo run --release -p meridian-stores --example kv_load -- --shipments 2000000 --seconds 80`: one
+`cargo run --release -p meridian-lab --example kv_load -- --shipments 2000000 --seconds 80`: one
 shard with 256 MiB, 50,000 writes a second (Zipf 0.9, 1 to 11 attributes), 10,000 gets a second, and
 15 s of versions. One run each, side by side. The machine was shared and badly overloaded (a load of
 about 90 on 32 cores), so gets are timed without their waits for a core. All files were in the page

@@ -5,8 +5,8 @@ separate nodes. Each time some leader had its quorum and could not do its work. 
 starvation, lateness, a trailing disk, a full disk), each written for one incident, and none for these. Every timeout
 was also a constant, so two regions 640 ms apart could not elect anybody.
 
-**How we know now.** [The simulator](../crates/sim/src/grey/mod.rs) breaks and slows links in any pattern, on random layouts. It works
-out who is owed progress [from the pattern alone](../crates/sim/src/grey/owed.rs), and holds every such gateway to 3 s plus five round
+**How we know now.** [The simulator](../testing/sim/src/grey/mod.rs) breaks and slows links in any pattern, on random layouts. It works
+out who is owed progress [from the pattern alone](../testing/sim/src/grey/owed.rs), and holds every such gateway to 3 s plus five round
 trips. On the old code 118 of the first 400 seeds failed, and 63 of those could not even found their cluster. Three of the review's four
 cases failed on 40 seeds of 40. The fourth, a leader 334 ms from everybody, failed on one.
 
@@ -22,7 +22,7 @@ Only the last was built.
 It is enough because quorums overlap. If some machines all reach each other and hold a quorum of each group, then any leader hears
 one of them, and that one has no obstacle. So the leader can always hand over in one step, and no replica needs to know the whole
 pattern. Gateways are the exception, since they are in no group: two may each reach replicas that the other cannot. They
-[find their own way](../crates/gateway/src/routes.rs), through another replica.
+[find their own way](../crates/roles/src/gateway/routes.rs), through another replica.
 
 Fitness is obstacles first (no quorum, a disk that cannot write, inputs that are missing), then latency, then lateness. For
 the merger, "missing" is measured by [the blocks that a voter could commit](../crates/log/src/shortfall.rs), so it covers causes that
@@ -102,7 +102,7 @@ slow disk, whose votes came too late, each new try then took over three seconds.
 ## Failover
 
 A leader is now replaced after 230 ms of silence, where it was 350 to 400. A heartbeat and a freeze of 100 ms make 200. In
-[the simulator](../crates/sim/tests/failover.rs), at 40 / 80 / 120 ms, the longest that a cold transaction waited after any one
+[the simulator](../testing/sim/tests/failover.rs), at 40 / 80 / 120 ms, the longest that a cold transaction waited after any one
 machine was killed or paused went from 651 ms to 437, in 144 outages. About 80 ms of that came from one quirk: the library drops the whole of an append that starts among
 committed records. A judge that had fallen a little behind also used to wait for copies from a far region, with the folds already in hand.
 None of this has been timed on real machines.

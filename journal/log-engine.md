@@ -14,7 +14,7 @@ and extents, and filled fresh pages of the cache.
 | overwrite | 0.42 | 0.63 |
 | **overwrite, bypassing the cache** | 0.36 | 0.50 |
 
-The engine can do neither safely, so [the log](../crates/node/src/disk) is now ours, in 800 lines, against 400 for the
+The engine can do neither safely, so [the log](../crates/storage/src/log) is now ours, in 800 lines, against 400 for the
 ways round the engine. Dead files are renamed and written over. Until there are any, a small write that makes a
 file longer takes 128 KB of zeros along. A checksum is salted for each use of a file, so that old contents cannot
 pass for new, even if a client chose them. Every boot starts a file, and each file says where the last one ended.

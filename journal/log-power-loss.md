@@ -12,7 +12,7 @@ the log's tests ran on a real one, where a kill loses nothing. The review also f
 `strace` shows the same real path before and after: one direct `pwrite64` and one `fdatasync` for each write. They now go through a
 dynamic call. We did not time it.
 
-[The test](../crates/node/src/disk/tests/crashes.rs) runs the writer's own loop over three boots, with files used again or deleted.
+[The test](../crates/storage/src/log/tests/crashes.rs) runs the writer's own loop over three boots, with files used again or deleted.
 At every step it kills the log or cuts its power, lets it recover and write, and cuts the power again at every step of that.
 Each of these was planted by hand, and failed a test:
 

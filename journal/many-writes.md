@@ -9,7 +9,7 @@ A depot that has fifty updates in hand paid that fifty times.
   requests, bookmarks, resends and the watchdog would each need a second form. Not built.
 - *Only in the clients,* which can already pipeline. That does nothing for HTTP.
 - **Chosen: at the front door.** It charges for the whole call, makes an ordinary write of each part, and gathers the answers
-  ([`front/writes.rs`](../crates/front/src/writes.rs)). Nothing behind it has changed, so whatever holds for one write holds for these.
+  ([`server/front/writes.rs`](../crates/server/src/front/writes.rs)). Nothing behind it has changed, so whatever holds for one write holds for these.
   The checker records them one by one too.
 
 ## Whose id?
@@ -32,6 +32,6 @@ A tenth of the peak's updates and almost nothing else, by `writes_per_call`; one
 | 50 | 2.64 | 0.3 | 0.40 |
 
 With ten writes a call, `ci.toml` and its eight faults had no breach, with either kind of ack. `many-writes` among the
-[extreme requests](../crates/extremes/README.md) passed three seeds of three; an innocent client's longest wait was 314 ms.
+[extreme requests](../testing/extremes/README.md) passed three seeds of three; an innocent client's longest wait was 314 ms.
 
 **Not done.** The command line has no form of it. The simulator never sees it, since it has no front door.

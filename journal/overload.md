@@ -1,7 +1,7 @@
 # Under overload, refuse bulk updates first
 
 **The problem.** At first a gateway refused only past 100,000 calls in progress. We ran
-`workloads/overload.toml` on an 8-core VM that the base load (scale 0.08) already filled. Commits fell
+`testing/workloads/overload.toml` on an 8-core VM that the base load (scale 0.08) already filled. Commits fell
 from 2,900 a second to **none** even before the burst, and never came back. Updates kept being acked,
 because they need one trip through the queues. A transaction needs two, and had always passed its
 deadline by the second.

@@ -23,7 +23,7 @@ its defaults, files in memory.
 
 **We kept only the store.** It is the one that proves the trait, it is fresher, and the cluster itself notices if it is
 wrong or behind. The follower was smaller on disk and easier to attach, but that did not pay for a second way to do one thing:
-whoever wants those can start from [the short follower](../docs/your-own-store.md#a-follower). Either takes about a tenth of the
+whoever wants those can start from [the short follower](../docs/guide/your-own-store.md#a-follower). Either takes about a tenth of the
 cluster's peak here. Whether more shards raise that in proportion has not been measured.
 
 **What it showed about the trait.** Applying, saving and answering needed no change. Three things around them did.

@@ -58,7 +58,7 @@ names a boot from before the epoch. The simulator runs a second command whose or
 
 **Measured,** in a debug build on one shared machine. In the demo the command took 0.9 to 1.2 s, three
 times of three; twice it was 14 s more until every store was re-seeded, and the archive is the slow
-one. `workloads/destroyed-region.toml` destroys two regions in turn: 24,536 answers were checked, with
+one. `testing/workloads/destroyed-region.toml` destroys two regions in turn: 24,536 answers were checked, with
 no breach. The other regions' longest stall was 0.13 s for west, and 1.6 s for central, which leads
 the merger.
 

@@ -16,7 +16,7 @@ round trip in each 120 ms, one run each:
 | **`SO_RCVBUF` of 4 MiB** | 207, 163, 129, 123, 123 | 208, 177, 126, 121, 121 |
 | 4 MiB of padding sent after the handshake | 168, 159, 123, 122, 121 | 168, 159, 123, 121, 121 |
 
-**Chosen.** [The buffer](../crates/node/src/transport/mod.rs). Padding is a little better, but would send hundreds of megabytes between regions at every restart.
+**Chosen.** [The buffer](../crates/server/src/transport/mod.rs). Padding is a little better, but would send hundreds of megabytes between regions at every restart.
 Setting the buffer turns the kernel's tuning off, so where `net.core.rmem_max` is too small for it, as on older kernels, nothing is set.
 
 **Connections between regions are also dialled ahead.** They were opened by their first message, and a new leader's first batch waited for TCP, TLS and a greeting:

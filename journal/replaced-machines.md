@@ -48,7 +48,7 @@ Each row has no breach, and has one without the rule.
 | 3 | 1 | 2 | 3 | 1 | 1,023,949 |
 | 3 | 1 | 2 | 2 | 2 | 553,124 |
 
-[The simulator](../crates/sim/src/replacement.rs) runs both processes, and splits the network between them. It catches the planted `CountSuperseded`.
+[The simulator](../testing/sim/src/replacement.rs) runs both processes, and splits the network between them. It catches the planted `CountSuperseded`.
 
 ## What is not covered
 

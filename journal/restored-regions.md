@@ -3,7 +3,7 @@
 **The problem.** Two regions commit a fold while the third lags. One of the two is restored from backups, and meets the third. Its three hubs look as they would
 after a power loss, so the two elect a leader and decide another fold. [Comparing logs](forked-logs.md) finds nothing if the region sealed no block after its backups, or if
 the copies that would show it are out of reach. We knew, and the runbook said never to do it; an independent review asked for a safe way.
-[A story](../crates/replication/tests/replicas/restored.rs) of nine real replicas lost the record, and with the defence off so do 16 of 16 [simulated runs](../crates/sim/src/rollback.rs).
+[A story](../crates/replication/tests/replicas/restored.rs) of nine real replicas lost the record, and with the defence off so do 16 of 16 [simulated runs](../testing/sim/src/rollback.rs).
 
 No protocol can tell that from a power loss with one region away, after which promise 19 says to go on. The knowledge has to come from outside.
 

@@ -23,7 +23,7 @@ stronger one's rejection, if the two had one holder. Outcomes are therefore chec
 
 ## Cost
 
-`bench workloads/peak.toml --scale 0.1 --data-scale 0.01 --duration 15`, with and without `--secure`, in turn. With it,
+`bench testing/workloads/peak.toml --scale 0.1 --data-scale 0.01 --duration 15`, with and without `--secure`, in turn. With it,
 the load has a token for three prefixes. The disks were in memory, and **the machine was shared, with these runs at
 the lowest priority**. Only the first pair had it fairly quiet throughout.
 
@@ -53,7 +53,7 @@ Later, on a quiet machine and on 4c186a8, with `--secure --watched`, which also 
 The median is 1 to 2% longer. The p99 is no longer in one pair, and 6 to 7% in the other. **The cores are 16 to 18% more.** Some of that is
 the benchmark's own monitor, which makes 90 handshakes a second; we have not found how much.
 
-`bench workloads/ci.toml --secure`, with its eight faults, checked 24,117 answers and found no breach.
+`bench testing/workloads/ci.toml --secure`, with its eight faults, checked 24,117 answers and found no breach.
 
 ## What went wrong
 

@@ -14,7 +14,7 @@ common (as `Estrange` and `Amnesia` are), and do not pin its seed.
 
 ## The design
 
-- **Each run has its own shape** ([`plan.rs`](../crates/sim/src/plan.rs)): regions, stripes, shards,
+- **Each run has its own shape** ([`plan.rs`](../testing/sim/src/plan.rs)): regions, stripes, shards,
   copies, layout, latencies, budgets, and a few of the kinds of fault and of call.
 - **Three scenarios.** In a *storm* (12 runs in 16) faults overlap, and only safety is promised until
   they end. With a *single* fault of five seconds (3 in 16), every region that it spares must answer
@@ -30,7 +30,7 @@ common (as `Estrange` and `Amnesia` are), and do not pin its seed.
   by a crash that happens to lose it. The oracle lays out the global log itself, runs the clients'
   own requests through a serial model, and compares every verdict, delivered or not, and every answer.
 - **The serial model is built unlike the judge.** Its first evaluator was nearly a copy, and would have
-  shared any mistake. The present one follows `docs/api.md`, and is given numbers at which integers and
+  shared any mistake. The present one follows `docs/guide/api.md`, and is given numbers at which integers and
   floats part ways. It found one difference: adding -0.0 to an absent attribute gave -0.0, and not 0.
 - **It takes two things on trust, within bounds.** A judge may say `expired`, but only for a deadline
   that has passed or a read from before a horizon that is a full window old. It may say `too_old`,
@@ -71,14 +71,14 @@ The next rarest are a kept tail (5 in about 120) and a kept guess (3 in about 60
 
 **One bug was found by reading, and the simulator could not find it.** A screen answered for one fold from what it had guessed
 about a rival's successor (e882a9c). Cutting leaders off was not enough. The rival folds must have the same runs, which brisk writers
-never leave, and the cut must end before the region starts copying rulings. A [coup](../crates/sim/src/coup.rs) sends plain writes
+never leave, and the cut must end before the region starts copying rulings. A [coup](../testing/sim/src/coup.rs) sends plain writes
 only to the losing side, and ends as the successor is elected. With the fix planted out, 32 of the first 60 seeds from 250000000 fail.
 Reading for its siblings found one: a late question from before a closing could make a replica panic. A unit test holds that.
 
 Its test then looked marginal: about 1 seed in 100 gave the complaint that it asked for, of a wrong verdict. But the serial scan sees only the first ruling of each fold,
 and the wrong judges are the late ones. About 4 seeds in 10 catch two judges ruling differently, and the test now asks for that.
 
-**In a quarter of the runs, clients hold tokens** ([`token.rs`](../crates/sim/src/clients/token.rs)). Their calls go through the real
+**In a quarter of the runs, clients hold tokens** ([`token.rs`](../testing/sim/src/clients/token.rs)). Their calls go through the real
 door, and they all use one name, so only their holders keep their ids apart. The oracle takes each fence from the token and not
 from the call. A judge that ignores a fence is caught by 10 of 200 seeds, and an index by 23.
 
@@ -105,8 +105,8 @@ The third was at first only narrowed; [request-ids.md](request-ids.md) says how 
 
 ## Random stalls
 
-[One scenario](../crates/sim/src/stalls.rs) lays out eleven machines a region as the benchmark does, and freezes each for 10 to 50 ms, 2% of the time. Gateways are spared,
-since it is clients that go round them. [Its test](../crates/sim/tests/stalls.rs) pools four runs of 10 s, and plants out each remedy to show that it would be missed.
+[One scenario](../testing/sim/src/stalls.rs) lays out eleven machines a region as the benchmark does, and freezes each for 10 to 50 ms, 2% of the time. Gateways are spared,
+since it is clients that go round them. [Its test](../testing/sim/tests/stalls.rs) pools four runs of 10 s, and plants out each remedy to show that it would be missed.
 
 | p99 | a transaction's read | from the read to the verdict, beyond the floor |
 |---|---|---|
@@ -127,8 +127,8 @@ since it is clients that go round them. [Its test](../crates/sim/tests/stalls.rs
 ## Rules that it could not see
 
 An independent review broke ten rules of the roles, one at a time, and four of those mutants survived. None is harmless. Three keep a *spare*, and do no harm until
-just the wrong machines fail as well. So the oracle now checks [each spare](../crates/sim/src/oracle/spares.rs) at the moment when it is relied on, and a
-[new fault](../crates/sim/src/laggards.rs) makes most copies of one thing lag together, which faults that strike machines seldom do.
+just the wrong machines fail as well. So the oracle now checks [each spare](../testing/sim/src/oracle/spares.rs) at the moment when it is relied on, and a
+[new fault](../testing/sim/src/laggards.rs) makes most copies of one thing lag together, which faults that strike machines seldom do.
 
 | the rule | without it | now caught by |
 |---|---|---|

@@ -19,4 +19,4 @@ process took as much CPU as the node. The merger was folding 200 times a second,
 - A one-way connection now delays its TCP acknowledgements. We did not measure that by itself.
 
 We beat the peers' median in east and west, and not their p99. [Fewer packets](fewer-packets.md) is what came next, and
-[the present figures](../docs/performance.md#beside-the-peers) have the peers beside them.
+[the present figures](../docs/internals/performance.md#beside-the-peers) have the peers beside them.

@@ -12,7 +12,7 @@ every region, to save. The same run then had no refusal. At the usual rates and 
 We did not simply look every second while a log is large: the regions that keep their logs for a cut-off one would write
 megabytes of checkpoints for as long as that lasted. Nor can a store go by its own disk, since it holds back logs on others.
 
-[Three simulated floods](../crates/sim/src/flood.rs) hold a log to a few seconds more than it must keep. All fail without the
+[Three simulated floods](../testing/sim/src/flood.rs) hold a log to a few seconds more than it must keep. All fail without the
 first rule, and one without the second.
 
 **What must still be kept** is two of the certifier's windows on a stripe replica, and one on a hub, which has each value

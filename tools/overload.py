@@ -27,7 +27,7 @@ from pathlib import Path
 
 from tail import REGIONS, nodes_under, print_waits
 
-PEAK = Path(__file__).parent.parent / "workloads/peak.toml"
+PEAK = Path(__file__).parent.parent / "testing/workloads/peak.toml"
 REFUSED = re.compile(r'^meridian_calls_total\{.*call="(\w+)",outcome="overloaded".*\} (\d+)', re.MULTILINE)
 WARM_UP_S = 5
 PAUSE_EVERY_S = 5

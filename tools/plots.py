@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Draws the plots in docs/performance.md, from the kept reports that docs/plots/plots.toml names.
+"""Draws the plots in docs/internals/performance.md, from the kept reports that docs/internals/plots/plots.toml names.
 
     pip install matplotlib && tools/plots.py
 """
@@ -13,7 +13,7 @@ from pathlib import Path
 import matplotlib.pyplot as plt
 
 ROOT = Path(__file__).resolve().parent.parent
-PLOTS = ROOT / "docs/plots"
+PLOTS = ROOT / "docs/internals/plots"
 REPORTS = ROOT / "journal/reports"
 FLOORS_MS = {"east": 40, "central": 40, "west": 80}
 # What is shown of a fault: from this long before it, until this long after its end.

@@ -1,4 +1,4 @@
-//! The checks in `interop/`, which need Python, PostgreSQL, an S3 server, Chromium and promtool.
+//! The checks in `testing/interop/`, which need Python, PostgreSQL, an S3 server, Chromium and promtool.
 //!
 //! The Python packages go in a virtual environment under the target folder. Everything is installed
 //! while the tests are being built. Whatever is missing is a failure.
@@ -10,13 +10,13 @@ use crate::shell::{installs, succeeds, target};
 use crate::tests;
 
 const PREPARATIONS: &[&str] = &[
-    "-m pip install --quiet --disable-pip-version-check -r interop/requirements.txt ./clients/python",
-    "-m ruff format --no-cache --check clients/python interop",
-    "-m ruff check --no-cache clients/python interop",
+    "-m pip install --quiet --disable-pip-version-check -r testing/interop/requirements.txt ./clients/python",
+    "-m ruff format --no-cache --check clients/python testing/interop",
+    "-m ruff check --no-cache clients/python testing/interop",
     "-m mypy --strict --cache-dir=/dev/null clients/python/src",
-    "interop/tools.py",
+    "testing/interop/tools.py",
 ];
-const TESTS: &str = "-m pytest interop -n auto --maxprocesses=4 --dist=loadfile";
+const TESTS: &str = "-m pytest testing/interop -n auto --maxprocesses=4 --dist=loadfile";
 
 pub(crate) fn passes() -> bool {
     let venv = target().join("interop");

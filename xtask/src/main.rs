@@ -8,11 +8,14 @@ mod interop;
 mod shell;
 mod tests;
 
+use std::path::Path;
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
 use std::{env, thread};
 
-use crate::shell::{cargo, cores, in_background, succeeds, target};
+use serde_json::Value;
+
+use crate::shell::{cargo, cores, in_background, root, succeeds, target};
 
 type Check = (&'static str, fn() -> bool);
 
@@ -99,11 +102,37 @@ fn is_formatted() -> bool {
     succeeds(&mut cargo("fmt --all --check"))
 }
 
-/// The second is for the binary as it ships, without the features that tests turn on. Both wait for
-/// the tests' build, which more is waiting for, since cargo does one thing at a time in a folder.
+/// The second is for the binary without the lab, and without the features that tests turn on. Both wait
+/// for the tests' build, which more is waiting for, since cargo does one thing at a time in a folder.
 fn passes_lints() -> bool {
-    let lints = ["clippy --workspace --all-targets --locked -- -D warnings", "check --locked"];
-    tests::are_built() && lints.iter().all(|line| succeeds(&mut in_background(&cargo(line))))
+    let lints = ["--workspace --all-targets", "--no-default-features"];
+    let clippy = |what| cargo(&format!("clippy {what} --locked -- -D warnings"));
+    needs_nothing_from_testing()
+        && tests::are_built()
+        && lints.iter().all(|what| succeeds(&mut in_background(&clippy(what))))
+}
+
+/// Only `cli` may use a crate from `testing/`, and only through a feature.
+fn needs_nothing_from_testing() -> bool {
+    let mut metadata = cargo("metadata --no-deps --format-version 1");
+    let printed = metadata.current_dir(root()).output().expect("cargo runs").stdout;
+    let metadata: Value = serde_json::from_slice(&printed).expect("cargo reads the workspace");
+    let list = |value: &Value| value.as_array().expect("it is a list").clone();
+    let is_in = |path: &Value, folder| {
+        path.as_str().is_some_and(|it| Path::new(it).starts_with(root().join(folder)))
+    };
+    let mut passed = true;
+    for user in
+        list(&metadata["packages"]).iter().filter(|it| is_in(&it["manifest_path"], "crates"))
+    {
+        for used in list(&user["dependencies"]).iter().filter(|it| is_in(&it["path"], "testing")) {
+            if user["name"] != "meridian-cli" || used["optional"] != true {
+                eprintln!("{} may not depend on {}", user["name"], used["name"]);
+                passed = false;
+            }
+        }
+    }
+    passed
 }
 
 fn passes_sweeps() -> bool {
@@ -113,7 +142,7 @@ fn passes_sweeps() -> bool {
 
 fn passes_bench() -> bool {
     let mut bench = std::process::Command::new(target().join("debug/meridian"));
-    tests::are_built() && succeeds(bench.args(["bench", "workloads/ci.toml"]))
+    tests::are_built() && succeeds(bench.args(["bench", "testing/workloads/ci.toml"]))
 }
 
 /// Its nine nodes plan on a core each. With fewer, it would time the machine and not the cluster.

@@ -14,11 +14,11 @@ use crate::shell::{cargo, cores, in_background, installs, root, succeeds};
 const PURE: &[&str] = &[
     "sim",
     "stores",
+    "storage",
     "replication",
     "fuzz",
     "checker",
     "certifier",
-    "gateway",
     "log",
     "roles",
     "planner",
@@ -28,7 +28,9 @@ const PURE: &[&str] = &[
     "protocol",
     "model",
 ];
-/// Of their tests, those that take more than a few seconds.
+/// The few of their tests that do.
+const IMPURE: &[&str] = &["stores/postgres", "api/secrets"];
+/// Of the rest, those that take more than a few seconds.
 const SLOW: &[&str] = &[
     "sim/planted",
     "sim/stalls",
@@ -41,6 +43,7 @@ const SLOW: &[&str] = &[
     "stores/contract",
     "stores/large",
     "stores/meridian_stores",
+    "storage/meridian_storage",
     "replication/model",
     "checker/promises",
 ];
@@ -68,11 +71,15 @@ impl Program {
 
     /// Its crate's place in [`PURE`].
     fn rank(&self) -> Option<usize> {
-        PURE.iter().position(|name| self.folder.ends_with(name))
+        PURE.iter().position(|name| self.folder.ends_with(name)).filter(|_| !self.is_in(IMPURE))
     }
 
     fn is_slow(&self) -> bool {
-        SLOW.iter().any(|name| self.folder.join(&self.name).ends_with(name))
+        self.is_in(SLOW)
+    }
+
+    fn is_in(&self, list: &[&str]) -> bool {
+        list.iter().any(|name| self.folder.join(&self.name).ends_with(name))
     }
 
     fn command(&self) -> Command {

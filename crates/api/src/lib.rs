@@ -1,12 +1,13 @@
 //! The spellings of [`meridian_model::api`]: protobuf for gRPC, JSON for HTTP, and frames for the
 //! Rust client.
 //!
-//! Decoding checks a request's shape, and the gateway then checks its content. Nothing here does
-//! IO, so servers and clients share all of it.
+//! Decoding checks a request's shape, and the gateway then checks its content. Servers and clients
+//! share all of it. Only [`trust`], which has their certificates and tokens, does IO.
 
 pub mod frames;
 pub mod json;
 pub mod proto;
+pub mod trust;
 pub mod verify;
 pub mod watch;
 

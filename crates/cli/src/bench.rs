@@ -6,8 +6,8 @@ use std::path::PathBuf;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context as _, Result, bail};
-use meridian_bench::workload::{Plan, Scale, Workload};
-use meridian_bench::{Muster, Options};
+use meridian_lab::bench::workload::{Plan, Scale, Workload};
+use meridian_lab::bench::{Muster, Options};
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::context::{Context, Exit};
@@ -22,7 +22,7 @@ const HEAP_BYTES: usize = 512 << 20;
 
 #[derive(Debug, clap::Args)]
 pub(crate) struct Args {
-    /// A workload file, such as workloads/peak.toml
+    /// A workload file, such as testing/workloads/peak.toml
     workload: PathBuf,
     /// Multiplies the workload's counts and rates
     #[arg(long, default_value_t = 1.0, value_name = "S")]
@@ -126,7 +126,7 @@ pub(crate) fn run(context: &Context, args: Args) -> Result<Exit> {
     }
     let runtime =
         tokio::runtime::Builder::new_multi_thread().worker_threads(THREADS).enable_all().build()?;
-    let report = runtime.block_on(unless_stopped(meridian_bench::run(plan, options)));
+    let report = runtime.block_on(unless_stopped(meridian_lab::bench::run(plan, options)));
     runtime.shutdown_background();
     let report = report?;
 

@@ -5,8 +5,8 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::{Context as _, Result};
+use meridian_api::trust::Secrets;
 use meridian_model::{Cluster, Token};
-use meridian_trust::Secrets;
 use serde_json::json;
 use tracing_subscriber::EnvFilter;
 

@@ -2,9 +2,11 @@
 
 #![allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "commands do IO")]
 
+#[cfg(feature = "lab")]
 mod bench;
 mod calls;
 mod context;
+#[cfg(feature = "lab")]
 mod demo;
 mod heap;
 mod init;
@@ -32,6 +34,7 @@ struct Cli {
 #[derive(Subcommand)]
 enum Command {
     /// Run three regions on this machine, with latency between them and freight data.
+    #[cfg(feature = "lab")]
     Demo(demo::Args),
     /// Run one node; or with no arguments, a whole cluster in one process.
     Start(start::Args),
@@ -49,10 +52,13 @@ enum Command {
     /// Start a destroyed region again, from the other two.
     Rebuild(rebuild::Args),
     /// Break part of a demo, until it is healed.
+    #[cfg(feature = "lab")]
     Fault(demo::control::FaultArgs),
     /// End every fault in a demo.
+    #[cfg(feature = "lab")]
     Heal,
     /// Offer a workload to a cluster, measure every wait, and check every answer.
+    #[cfg(feature = "lab")]
     Bench(bench::Args),
     /// Print a script that completes these commands in a shell.
     Completions { shell: clap_complete::Shell },
@@ -62,8 +68,9 @@ fn main() -> ExitCode {
     heap::configure();
     let Cli { context, command } = Cli::parse();
     // A survey has a connection to every node at once.
-    meridian_node::raise_open_file_limit();
+    meridian_server::raise_open_file_limit();
     let result = match command {
+        #[cfg(feature = "lab")]
         Command::Demo(args) => context::block_on(demo::run(&context, args)),
         Command::Start(args) => start::run(&context, args),
         Command::Init(args) => context::block_on(init::run(&context, args)),
@@ -72,8 +79,11 @@ fn main() -> ExitCode {
         Command::Call(call) => context::block_on(calls::run(&context, *call)),
         Command::Status => context::block_on(status::run(&context)),
         Command::Rebuild(args) => context::block_on(rebuild::run(&context, args)),
+        #[cfg(feature = "lab")]
         Command::Fault(args) => context::block_on(demo::control::run(&context, Some(args))),
+        #[cfg(feature = "lab")]
         Command::Heal => context::block_on(demo::control::run(&context, None)),
+        #[cfg(feature = "lab")]
         Command::Bench(args) => bench::run(&context, args),
         Command::Completions { shell } => completions(shell),
     };

@@ -10,7 +10,7 @@ use crate::context::{Context, Exit};
 
 #[derive(clap::Args)]
 #[command(after_help = "First start all of the region's nodes, with empty folders. Regional acks \
-that it had not yet merged are lost for ever; nothing else is. See docs/runbook.md.")]
+that it had not yet merged are lost for ever; nothing else is. See docs/operations/runbook.md.")]
 pub(crate) struct Args {
     region: String,
     /// How long to wait for any one step. If it gives up, it is safe to run it again
@@ -29,7 +29,7 @@ pub(crate) async fn run(context: &Context, Args { region: name, patience }: Args
         }
     };
     let patience = Duration::from_secs(patience);
-    let epoch = meridian_local::rebuild(&cluster, region, patience, progress).await?;
+    let epoch = meridian_admin::rebuild(&cluster, region, patience, progress).await?;
     let text = format!(
         "{name} is open, in epoch {epoch}. Its stores refill by themselves; `meridian status` shows \
          how far they are."

@@ -5,9 +5,9 @@ use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Result, ensure};
-use meridian_local::Survey;
+use meridian_admin::Survey;
+use meridian_api::trust::{Authority, Quota, Rights, Secrets};
 use meridian_model::Key;
-use meridian_trust::{Authority, Quota, Rights, Secrets};
 use serde_json::json;
 
 use crate::context::{Context, Exit, block_on, read_cluster};

@@ -5,12 +5,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context as _, Result, ensure};
-use meridian_console::Vantage;
-use meridian_local::control::Control;
-use meridian_local::{Survey, found, new_cluster_id, obey_parent, wait_for};
+use meridian_admin::console::Vantage;
+use meridian_admin::{Survey, found, new_cluster_id, wait_for};
+#[cfg(feature = "lab")]
+use meridian_lab::local::{control::Control, obey_parent};
 use meridian_model::Cluster;
 use meridian_model::cluster::{self, ClusterFile};
-use meridian_node::{Node, Protection, Provenance, cluster_of_folder, memory_share, write_durably};
+use meridian_server::{
+    Node, Protection, Provenance, cluster_of_folder, memory_share, write_durably,
+};
 use serde_json::json;
 
 use crate::context::{Context, Exit, START_DIR, read_cluster};
@@ -48,6 +51,7 @@ pub(crate) struct Args {
     #[arg(long)]
     insecure: bool,
     /// For a parent process that must not leave this one behind
+    #[cfg(feature = "lab")]
     #[arg(long, hide = true, requires = "node")]
     until_stdin_closes: bool,
 }
@@ -60,6 +64,7 @@ pub(crate) fn run(context: &Context, args: Args) -> Result<Exit> {
     match (args.node, &context.cluster) {
         (None, None) => alone(context, &dir, args.listen, archive, plain)?,
         (Some(name), Some(file)) => {
+            #[cfg(feature = "lab")]
             if args.until_stdin_closes {
                 std::thread::spawn(obey_parent);
             }
@@ -74,9 +79,13 @@ pub(crate) fn run(context: &Context, args: Args) -> Result<Exit> {
             cluster.nodes().iter().filter(|node| node.name == name).for_each(prefault);
             let node =
                 Node::bind(Arc::clone(&cluster), &name, &dir, provenance, archive, protection)?;
-            let demo = args.until_stdin_closes.then(|| Control::beside(file, cluster.id()));
+            #[cfg(feature = "lab")]
+            let demo =
+                args.until_stdin_closes.then(|| Box::new(Control::beside(file, cluster.id())) as _);
+            #[cfg(not(feature = "lab"))]
+            let demo = None;
             let vantage = Vantage { cluster, node: node.index(), secrets, demo };
-            node.run(meridian_console::routes(vantage), std::future::pending())?;
+            node.run(meridian_admin::console::routes(vantage), std::future::pending())?;
         }
         _ => return Ok(context.misuse("--cluster FILE and --node NAME go together")),
     }
@@ -118,7 +127,7 @@ fn alone(
     }
 
     let vantage = Vantage { cluster: Arc::clone(&cluster), node: 0, secrets: None, demo: None };
-    node.run(meridian_console::routes(vantage), async {
+    node.run(meridian_admin::console::routes(vantage), async {
         let survey = wait_for(&cluster, PATIENCE, Survey::is_complete).await?;
         if !survey.has_history() {
             found(&survey).await.context("cannot found the cluster")?;

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use anyhow::Result;
-use meridian_local::{Finding, Survey, diagnose};
+use meridian_admin::{Finding, Survey, diagnose};
 use meridian_model::{Lane, Peer, Position, Region, StoreKind};
 use meridian_protocol::Health;
 use meridian_protocol::status::Hotspot;

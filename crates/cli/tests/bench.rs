@@ -13,17 +13,17 @@ use std::path::Path;
 use std::process::{Child, Command, Stdio};
 use std::time::Duration;
 
-use meridian_bench::schedule::{Operation, Schedule};
-use meridian_bench::workload::{Plan, Scale, Workload};
 use meridian_client::{Client, Config, update};
-use meridian_local::{Layout, LocalCluster, Options};
+use meridian_lab::bench::schedule::{Operation, Schedule};
+use meridian_lab::bench::workload::{Plan, Scale, Workload};
+use meridian_lab::local::{Layout, LocalCluster, Options};
 use meridian_model::{Position, Region};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 use tempfile::TempDir;
 
 const BINARY: &str = env!("CARGO_BIN_EXE_meridian");
-const WORKLOAD: &str = include_str!("../../../workloads/ci.toml");
+const WORKLOAD: &str = include_str!("../../../testing/workloads/ci.toml");
 const POLL: Duration = Duration::from_millis(20);
 
 /// Beside the build, which is on a real disk even where the temporary folder is not.

@@ -2,10 +2,10 @@
 
 #![allow(clippy::disallowed_methods, reason = "these tests do IO")]
 
-use meridian_front::fake::{Fake, Mood, region};
 use meridian_model::api::CopyDigest;
 use meridian_model::query::Digest;
 use meridian_model::{Region, StoreKind};
+use meridian_server::front::fake::{Fake, Mood, region};
 use serde_json::{Value as Json, json};
 use tempfile::TempDir;
 use tokio::process::Command;

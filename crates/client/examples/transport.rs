@@ -11,17 +11,18 @@
 use std::collections::VecDeque;
 use std::io::BufRead;
 use std::process::{Command, Stdio};
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
 use meridian_api::proto::v1::meridian_client::MeridianClient;
 use meridian_api::proto::{encode_request, v1};
 use meridian_client::{Client, Config};
-use meridian_front::Job;
 use meridian_model::api::{Ack, Call, Reply, Response};
 use meridian_model::cluster::ClusterFile;
 use meridian_model::{Bookmark, Cluster, ClusterId, Position, ValueRef};
+use meridian_server::front::Job;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpSocket, TcpStream};
 use tokio::sync::oneshot;
@@ -99,8 +100,15 @@ async fn serve(transport: &str) -> Fallible {
         }
     });
     let cluster = Arc::new(Cluster::new(ClusterFile::compact(ClusterId(1), &["east"], 1, 1))?);
-    let router = meridian_front::router(cluster, move |job| drop(gateway.send(job)), 256 << 20);
-    match meridian_front::serve(listener, router, meridian_front::Gate::plain(""), usize::MAX).await {}
+    let router =
+        meridian_server::front::router(cluster, move |job| drop(gateway.send(job)), 256 << 20);
+    match meridian_server::front::serve(
+        listener,
+        router,
+        meridian_server::front::Gate::plain(""),
+        usize::MAX,
+    )
+    .await {}
 }
 
 async fn serve_bare(mut socket: TcpStream, gateway: mpsc::Sender<oneshot::Sender<()>>) -> Fallible {

@@ -2,7 +2,7 @@
 //!
 //! A client has at most one link to each region, and as a rule only the one at home. It stays with
 //! a gateway until that fails, then takes the next; or until it stalls, and [another answers
-//! sooner](crate::hedge). A region is *down* once all its gateways have failed in a row; it is still
+//! sooner](meridian_client::hedge). A region is *down* once all its gateways have failed in a row; it is still
 //! dialled, and used again as soon as a gateway answers. So is a gateway that the client prefers.
 
 use std::sync::Mutex;

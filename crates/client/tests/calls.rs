@@ -5,10 +5,10 @@
 use std::time::Duration;
 
 use meridian_client::{Client, Config, Error, Event, Start, remove, update, when};
-use meridian_front::fake::{Fake, Mood};
 use meridian_model::api::{At, Call, Code};
 use meridian_model::query::{Filter, Search};
 use meridian_model::{Bookmark, ClusterId, Position, Region, Selection, Value};
+use meridian_server::front::fake::{Fake, Mood};
 use tokio::task::JoinSet;
 
 fn client(fake: &Fake, region: u8) -> Client {

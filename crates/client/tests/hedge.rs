@@ -7,8 +7,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use meridian_client::{Client, Config, update};
-use meridian_front::fake::{Fake, Mood};
 use meridian_model::Region;
+use meridian_server::front::fake::{Fake, Mood};
 use tokio::task::{JoinSet, yield_now};
 use tokio::time::{Instant, advance, pause, sleep};
 

@@ -6,9 +6,9 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use meridian_client::{Client, Config, Error, Ticket, update};
-use meridian_front::fake::{Fake, Mood, region};
 use meridian_model::api::{self, Ack, Call, Code, Reply, Request};
 use meridian_model::{Position, Region, ValueRef};
+use meridian_server::front::fake::{Fake, Mood, region};
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 

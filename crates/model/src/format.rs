@@ -1,7 +1,7 @@
 //! Every format that outlives a process or passes between two, each with a version of its own.
 //!
 //! A build reads only the versions that it writes. It refuses any other by name, and never takes
-//! one for damage. Tests hold each version's shape and bytes: `docs/formats.md` says how to change one.
+//! one for damage. Tests hold each version's shape and bytes: `docs/internals/formats.md` says how to change one.
 
 use serde::{Deserialize, Serialize};
 

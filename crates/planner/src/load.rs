@@ -31,7 +31,7 @@ pub struct Load {
 }
 
 impl Load {
-    /// Marlowe Freight's, as in `workloads/peak.toml`.
+    /// Marlowe Freight's, as in `testing/workloads/peak.toml`.
     pub const PEAK: Self = Self {
         attributes: 1.5e6,
         attributes_per_write: 6.0,

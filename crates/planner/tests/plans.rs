@@ -7,7 +7,7 @@ use proptest::prelude::*;
 
 const REGIONS: [&str; 3] = ["east", "central", "west"];
 
-/// The load of `workloads/small.toml`.
+/// The load of `testing/workloads/small.toml`.
 const SMALL: Load = Load {
     attributes: 200_000.0,
     transactions: 5_333.0,

@@ -2,8 +2,10 @@
 
 use meridian_model::{Format, Inventory};
 
+use crate::gateway::pages::Page;
 use crate::stripe::upkeep::Checkpoint;
 
 pub fn describe_formats(formats: &mut impl Inventory) {
     formats.shape::<Checkpoint>(Format::Checkpoints, "shares");
+    formats.shape::<Page>(Format::PageToken, "page");
 }

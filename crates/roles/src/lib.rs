@@ -1,10 +1,12 @@
-//! The two roles that hold the log, each put together from the parts that talk most.
+//! The roles that take calls and hold the log, each put together from the parts that talk most.
 //!
 //! A [`Hub`] is a replica of its region's sequencer, a voter in the merger, and a judge. A
-//! [`StripeReplica`] is a replica of one stripe's log, a screen, and the source of a feed.
+//! [`StripeReplica`] is a replica of one stripe's log, a screen, and the source of a feed. A
+//! [`gateway`] sends clients' calls to them, and to the stores.
 
 mod cadence;
 mod formats;
+pub mod gateway;
 mod hub;
 mod memory;
 mod relay;

@@ -3,16 +3,12 @@
 use bytes::Bytes;
 use meridian_model::{Format, Inventory, Region, RequestId, StoreKind, Write};
 
-use crate::engine::disk::{manifest, summary};
 use crate::{archive, engine_store, index, kv, replica, stream};
 
 pub fn describe_formats(formats: &mut impl Inventory) {
     let [kv, index, stream] =
         [StoreKind::Kv, StoreKind::Index, StoreKind::Stream].map(Format::Store);
     formats.shape::<(replica::donor::Edition, Bytes)>(Format::Peer, "chunk");
-
-    formats.shape::<manifest::Stored>(Format::Tables, "manifest");
-    formats.shape::<summary::Summary>(Format::Tables, "summary");
 
     for format in [kv, index, stream] {
         formats.shape::<engine_store::transfer::Body<'_>>(format, "chunk");

@@ -6,40 +6,42 @@
 mod archive;
 mod dataset;
 pub mod digest;
-pub mod engine;
 mod engine_store;
 mod formats;
 mod gauge;
 mod index;
 mod kv;
+#[cfg(feature = "postgres")]
+pub mod postgres;
 mod replica;
+#[cfg(feature = "s3")]
+pub mod s3;
 mod spec;
 mod store;
 mod stream;
 mod terms;
 mod timeline;
-mod varint;
-pub mod volume;
 
 use std::path::Path;
 use std::sync::Arc;
 
 pub use archive::{MANIFEST, Shelf, Upload};
 pub use dataset::{Dataset, Recipes};
-pub use engine::MemoryDisk;
 pub use engine_store::{EngineStore, Header, Horizon, Schema, View};
 pub use formats::describe_formats;
 pub use gauge::{Gauge, ITEM_WORK, LOOKUP_WORK};
 pub use index::{Index, IndexTuning};
 pub use kv::{answers, exchange};
+pub use meridian_storage::engine::MemoryDisk;
+pub use meridian_storage::{Pace, StoreError};
 pub use replica::{Desk, Done, Job, REPLICA_BYTES, Replica, SEEDING_CHUNKS, decode_feed};
 pub use spec::{Spec, Tuning};
-pub use store::{AnswerError, Checkpoint, Chunk, Pace, Store, StoreError, Urge, assert_follows};
+pub use store::{AnswerError, Checkpoint, Chunk, Store, Urge, assert_follows};
 pub use terms::Term;
 pub use timeline::Timeline;
 
-use engine::{DiskEngine, Engine, MemoryEngine};
 use meridian_model::StoreKind;
+use meridian_storage::engine::{DiskEngine, Engine, MemoryEngine};
 
 /// Where a store keeps its data.
 #[derive(Clone, Copy)]
@@ -52,7 +54,7 @@ pub enum Medium<'a> {
 impl Medium<'_> {
     pub fn engine(self, tuning: &Tuning) -> Result<Arc<dyn Engine>, StoreError> {
         Ok(match self {
-            Self::Folder(path) => Arc::new(DiskEngine::open(path, tuning)?),
+            Self::Folder(path) => Arc::new(DiskEngine::open(path, &tuning.engine())?),
             Self::Memory(disk) => Arc::new(MemoryEngine::open(disk)),
         })
     }
@@ -78,5 +80,5 @@ fn on_engine<S: Schema>(spec: &Spec, medium: Medium<'_>) -> Result<Arc<dyn Store
 }
 
 #[cfg(doctest)]
-#[doc = include_str!("../../../docs/your-own-store.md")]
+#[doc = include_str!("../../../docs/guide/your-own-store.md")]
 struct YourOwnStore;

@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use meridian_model::{Attributes, Buckets, Cluster, Format, Shard, StoreKind};
+use meridian_storage::engine::{EngineTuning, RESERVED};
 
 use crate::IndexTuning;
-use crate::engine::RESERVED;
 
 #[derive(Clone, Debug)]
 pub struct Spec {
@@ -51,8 +51,7 @@ pub struct Tuning {
     pub split_bytes: usize,
     /// For choices that are made by chance, so that no client can foresee them.
     pub seed: u64,
-    /// The keys that start with this byte or a greater one are *rising*: each is written once, beyond
-    /// all that are saved, and they go from the front. An engine compresses them and never merges them.
+    /// See [`EngineTuning::rising_from`].
     pub rising_from: u8,
     pub index: IndexTuning,
 }
@@ -86,8 +85,9 @@ impl Tuning {
         Self { save_bytes, save_every: self.save_every.mul_f64(share), seed: luck, ..self }
     }
 
-    pub(crate) fn is_rising(&self, key: &[u8]) -> bool {
-        key.first() >= Some(&self.rising_from)
+    pub(crate) fn engine(&self) -> EngineTuning {
+        let Self { save_bytes, table_bytes, rising_from, .. } = *self;
+        EngineTuning { save_bytes, table_bytes, rising_from }
     }
 
     /// Makes everything that is rare happen often, for tests and the simulator.

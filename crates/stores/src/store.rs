@@ -8,10 +8,10 @@ use std::sync::atomic::AtomicU64;
 use bytes::Bytes;
 use meridian_model::codec::DecodeError;
 use meridian_model::query::{Answer, Query, QueryError};
-use meridian_model::{FoldNumber, Position, UnknownVersion};
+use meridian_model::{FoldNumber, Position};
 use meridian_protocol::records::{FeedBatch, Mark};
 
-use crate::{Dataset, Gauge};
+use crate::{Dataset, Gauge, Pace, StoreError};
 
 /// One thread at a time calls `import`, `apply` or `restore`. Meanwhile one more may `save`, and
 /// any number may do the rest.
@@ -64,11 +64,6 @@ pub trait Store: Send + Sync {
     fn scrub(&self, pace: Pace<'_>) -> Result<(), StoreError>;
 }
 
-/// Is told of each piece that a scrub has read. It may wait, and says whether to go on.
-pub type Pace<'a> = &'a mut dyn FnMut(usize) -> bool;
-
-pub(crate) const SCRUB_BYTES: usize = 256 << 10;
-
 /// How much a store wants saving.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Urge {
@@ -93,55 +88,6 @@ pub struct Chunk {
     pub number: u64,
     pub data: Bytes,
     pub last: bool,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum StoreError {
-    /// A failed write is never retried. Drop the store, and open it again when the disk is well.
-    #[error("the store's disk failed: {0}")]
-    Disk(String),
-    /// Drop the store and open it again, which clears away what was half written.
-    #[error("the store's disk is full")]
-    Full,
-    /// Drop the store and open it again, which finds out whether the last request took effect.
-    #[error("the store's server failed: {0}")]
-    Unreachable(String),
-    /// Drop the store and open an empty one, which a sibling will seed.
-    #[error("the store's data is damaged: {0}")]
-    Damaged(String),
-    /// Another build wrote it. It is sound, so leave it as it is.
-    #[error(transparent)]
-    Version(#[from] UnknownVersion),
-    /// The store is unharmed. Restore again from chunk 0.
-    #[error("the checkpoint is malformed")]
-    BadCheckpoint,
-    /// The store is unharmed. It says this only under [`Gauge::without_waiting`].
-    #[error("a read would have to wait for the disk")]
-    WouldBlock,
-}
-
-impl From<std::io::Error> for StoreError {
-    fn from(error: std::io::Error) -> Self {
-        use std::io::ErrorKind::{
-            InvalidData, InvalidInput, NotFound, QuotaExceeded, StorageFull, UnexpectedEof,
-        };
-        match error.kind() {
-            StorageFull | QuotaExceeded => Self::Full,
-            InvalidData | InvalidInput | NotFound | UnexpectedEof => {
-                Self::Damaged(error.to_string())
-            }
-            _ => Self::Disk(error.to_string()),
-        }
-    }
-}
-
-impl From<DecodeError> for StoreError {
-    fn from(error: DecodeError) -> Self {
-        match error {
-            DecodeError::Version(why) => Self::Version(why),
-            DecodeError::Checksum | DecodeError::Malformed => Self::Damaged(error.to_string()),
-        }
-    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

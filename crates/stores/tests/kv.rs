@@ -11,7 +11,7 @@ use meridian_model::{
     UnknownVersion, ValueRef, Write,
 };
 use meridian_protocol::records::FeedBatch;
-use meridian_stores::engine::{Engine, MemoryEngine};
+use meridian_storage::engine::{Engine, MemoryEngine};
 use meridian_stores::{AnswerError, Medium, MemoryDisk, Spec, Store, StoreError, Tuning, Urge};
 
 fn open(medium: Medium<'_>) -> Result<Arc<dyn Store>, StoreError> {

@@ -1,8 +1,8 @@
 //! `meridian fault` and `meridian heal`.
 
 use anyhow::Result;
-use meridian_local::control::Control;
-use meridian_local::{Fault, FaultKind, Lever, Target};
+use meridian_lab::local::control::Control;
+use meridian_lab::local::{Fault, FaultKind, Lever, Target};
 use serde_json::json;
 
 use crate::context::{Context, Exit};

@@ -1,7 +1,6 @@
 //! `meridian demo`: three regions on this machine, to be tried and to be broken.
 
 pub(crate) mod control;
-mod traffic;
 
 use std::collections::BTreeSet;
 use std::convert::Infallible;
@@ -11,10 +10,12 @@ use std::time::Duration;
 
 use anyhow::{Context as _, Result, ensure};
 use clap::builder::RangedI64ValueParser;
+use meridian_admin::Survey;
 use meridian_client::{Client, Config, Error};
 use meridian_freight::{Freight, Recipe};
-use meridian_local::control::Control;
-use meridian_local::{FEWEST_NODES, Layout, LocalCluster, Options, Survey};
+use meridian_lab::local::control::Control;
+use meridian_lab::local::{FEWEST_NODES, Layout, LocalCluster, Options};
+use meridian_lab::traffic;
 use meridian_model::api::Code;
 use meridian_model::cluster::{ClusterFile, Node, RoleName};
 use meridian_model::{Cluster, Position, Region, Shard, StoreKind};
@@ -135,7 +136,7 @@ fn layout(args: &Args) -> Result<ClusterFile> {
 async fn check_database(layout: &ClusterFile) -> Result<()> {
     let cluster = Cluster::new(layout.clone())?;
     for peer in cluster.peers() {
-        if let Some(place) = meridian_postgres::Place::of(&cluster, peer)? {
+        if let Some(place) = meridian_stores::postgres::Place::of(&cluster, peer)? {
             let checked = tokio::task::spawn_blocking(move || place.check()).await?;
             checked.context("cannot use that database")?;
         }

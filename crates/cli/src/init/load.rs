@@ -5,7 +5,6 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use meridian_bench::workload::Workload;
 use meridian_planner::{Brief, Costs, Load};
 
 /// The share of the peak that is assumed for any figure that is not stated.
@@ -16,15 +15,9 @@ const REGIONS: [&str; 3] = ["east", "central", "west"];
 #[derive(clap::Args)]
 #[command(next_help_heading = "The load, in all regions together")]
 pub(super) struct Stated {
-    /// Plan for this workload file. The figures below override it
-    #[arg(long, value_name = "FILE")]
-    workload: Option<PathBuf>,
-    /// Multiplies the workload's counts and rates
-    #[arg(long, value_name = "S", requires = "workload")]
-    scale: Option<f64>,
-    /// Overrides --scale for the entities stored
-    #[arg(long, value_name = "D", requires = "workload")]
-    data_scale: Option<f64>,
+    #[cfg(feature = "lab")]
+    #[command(flatten)]
+    workload: super::workload::Named,
     /// Attribute updates a second [default: 15000]
     #[arg(long, value_name = "N")]
     attributes_per_s: Option<u32>,
@@ -52,7 +45,7 @@ pub(super) struct Stated {
     /// Use every machine, whatever the load. Of six or more in a region, three are only hubs
     #[arg(long, conflicts_with = "size")]
     spread: bool,
-    /// Your own measurements, in TOML, such as `gateway_call_us = 10`. See docs/sizing.md
+    /// Your own measurements, in TOML, such as `gateway_call_us = 10`. See docs/operations/sizing.md
     #[arg(long, value_name = "FILE")]
     costs: Option<PathBuf>,
 }
@@ -60,16 +53,7 @@ pub(super) struct Stated {
 impl Stated {
     /// And the regions, for when no machines are listed.
     pub(super) fn brief(&self) -> Result<(Brief, Vec<String>)> {
-        let (mut load, regions) = match &self.workload {
-            Some(path) => {
-                let workload = read(path, Workload::parse)?;
-                (self.scaled(&workload.load(workload.highest_burst()))?, workload.regions.names)
-            }
-            None => {
-                let load = Load { entities: UNSTATED_ENTITIES, ..Load::PEAK.scaled(UNSTATED_LOAD) };
-                (load, REGIONS.map(str::to_owned).into())
-            }
-        };
+        let (mut load, regions) = self.before_figures()?;
         load.attributes = self.attributes_per_s.map_or(load.attributes, f64::from);
         load.transactions = self.transactions_per_s.map_or(load.transactions, f64::from);
         load.gets = self.gets_per_s.map_or(load.gets, f64::from);
@@ -81,15 +65,17 @@ impl Stated {
         Ok((Brief { costs, replicas, copies, spread: self.spread, ..Brief::new(load) }, regions))
     }
 
-    fn scaled(&self, load: &Load) -> Result<Load> {
-        let scale = self.scale.unwrap_or(1.0);
-        let data = self.data_scale.unwrap_or(scale);
-        ensure!([scale, data].iter().all(|it| *it > 0.0 && *it <= 1e3), "a scale must be above 0");
-        Ok(Load { entities: load.entities * data, ..load.scaled(scale) })
+    fn before_figures(&self) -> Result<(Load, Vec<String>)> {
+        #[cfg(feature = "lab")]
+        if let Some(named) = self.workload.load()? {
+            return Ok(named);
+        }
+        let load = Load { entities: UNSTATED_ENTITIES, ..Load::PEAK.scaled(UNSTATED_LOAD) };
+        Ok((load, REGIONS.map(str::to_owned).into()))
     }
 }
 
-fn read<T>(path: &Path, parse: impl Fn(&str) -> Result<T>) -> Result<T> {
+pub(super) fn read<T>(path: &Path, parse: impl Fn(&str) -> Result<T>) -> Result<T> {
     let text = fs::read_to_string(path).map_err(anyhow::Error::from);
     text.and_then(|text| parse(&text)).with_context(|| path.display().to_string())
 }

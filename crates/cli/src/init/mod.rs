@@ -4,18 +4,20 @@
 mod account;
 mod load;
 mod machines;
+#[cfg(feature = "lab")]
+mod workload;
 
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context as _, Result, ensure};
-use meridian_local::{Survey, found, new_cluster_id, wait_for};
+use meridian_admin::{Survey, found, new_cluster_id, wait_for};
+use meridian_api::trust::{Authority, Secrets};
 use meridian_model::Cluster;
 use meridian_model::cluster::ClusterFile;
-use meridian_node::write_durably;
 use meridian_planner::{Plan, plan, plan_for_size};
-use meridian_trust::{Authority, Secrets};
+use meridian_server::write_durably;
 use serde_json::json;
 
 use self::account::Account;
@@ -25,7 +27,7 @@ const PATIENCE: Duration = Duration::from_secs(30);
 
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
-  meridian init --size --workload workloads/peak.toml --cores 8 --disk-gb 200   # what to order
+  meridian init --size --workload testing/workloads/peak.toml --cores 8 --disk-gb 200   # what to order
   meridian init east=e1,e2,e3 central=c1,c2,c3 west=w1,w2,w3/8 --attributes-per-s 100000
   meridian start --cluster cluster.toml --node east-1 --dir /var/lib/meridian   # on each machine
   meridian init --found --cluster cluster.toml")]

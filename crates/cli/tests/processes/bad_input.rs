@@ -7,11 +7,11 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::Duration;
 
+use meridian_admin::http;
 use meridian_client::{Client, Config};
-use meridian_local::http;
 use meridian_model::cluster::ClusterFile;
 use meridian_model::{Cluster, ClusterId, limits};
-use meridian_node::Hello;
+use meridian_server::Hello;
 use rand::RngExt;
 use serde_json::json;
 
@@ -82,7 +82,7 @@ async fn garbage_on_every_port_harms_nothing() {
 #[tokio::test]
 async fn idle_connections_cannot_take_the_files_that_a_node_needs_for_its_disk() {
     const FILES: usize = 1_024;
-    meridian_node::raise_open_file_limit();
+    meridian_server::raise_open_file_limit();
     let root = tempfile::tempdir().unwrap();
     let mut command = Command::new("sh");
     let script = format!("ulimit -n {FILES} && exec \"$0\" start --listen 127.0.0.1:0 --json");

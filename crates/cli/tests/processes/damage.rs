@@ -5,7 +5,7 @@ use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
-use meridian_local::Survey;
+use meridian_admin::Survey;
 use meridian_model::Peer;
 use meridian_protocol::status::Status;
 use serde_json::json;

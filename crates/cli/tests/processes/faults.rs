@@ -5,7 +5,7 @@ use std::net::TcpStream;
 use std::time::{Duration, Instant};
 
 use futures_util::future::{join, join_all};
-use meridian_local::{Survey, wait_for};
+use meridian_admin::{Survey, wait_for};
 use meridian_model::StoreKind;
 use rustix::process::Signal;
 use serde_json::{Value, json};

@@ -7,7 +7,7 @@ use std::path::PathBuf;
 use std::process::Command;
 use std::time::{Duration, Instant};
 
-use meridian_local::{Survey, wait_for};
+use meridian_admin::{Survey, wait_for};
 use meridian_model::Cluster;
 use serde_json::{Value, json};
 

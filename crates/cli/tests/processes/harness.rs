@@ -6,7 +6,7 @@ use std::process::{Child, Command, Stdio};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use meridian_local::{Survey, http, wait_for};
+use meridian_admin::{Survey, http, wait_for};
 use meridian_model::Cluster;
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};

@@ -3,7 +3,7 @@
 use std::cell::Cell;
 
 use futures_util::future::{join, join_all};
-use meridian_local::http;
+use meridian_admin::http;
 use serde_json::{Value, json};
 
 use crate::harness::{Demo, Gateway, PATIENCE, eventually};

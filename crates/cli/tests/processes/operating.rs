@@ -1,6 +1,7 @@
 //! Starting, founding, watching and stopping.
 
-use meridian_local::{Port, Survey, http, wait_for};
+use meridian_admin::{Survey, http, wait_for};
+use meridian_lab::local::Port;
 use meridian_model::Cluster;
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
@@ -43,7 +44,7 @@ async fn a_bare_start_founds_itself_serves_and_resumes() {
 fn the_machines_that_init_asks_for_are_enough_and_fewer_are_not() {
     let root = tempfile::tempdir().unwrap();
     let root = root.path();
-    std::fs::write(root.join("peak.toml"), include_str!("../../../../workloads/peak.toml"))
+    std::fs::write(root.join("peak.toml"), include_str!("../../../../testing/workloads/peak.toml"))
         .unwrap();
     let load = "--workload peak.toml --scale 0.1";
     let mut listed = Vec::new();
@@ -117,7 +118,10 @@ async fn a_cluster_from_init_serves_once_founded_and_after_its_leader_is_stopped
     assert!(Survey::take(&cluster).await.merger_leader().is_some(), "nobody waits for an election");
     let status = succeed(root, "status");
     assert!(status["problems"][0].as_str().unwrap().contains("does not answer"), "{status}");
-    assert_eq!(status["findings"][0]["runbook"], "docs/runbook.md#a-node-is-down", "{status}");
+    assert_eq!(
+        status["findings"][0]["runbook"], "docs/operations/runbook.md#a-node-is-down",
+        "{status}"
+    );
     Gateway(status["regions"][0]["http"].as_str().unwrap().replace("http://", ""))
         .commit_something()
         .await;

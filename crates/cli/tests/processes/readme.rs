@@ -1,4 +1,4 @@
-//! The README's example in Rust. `interop/test_docs.py` runs the others.
+//! The README's example in Rust. `testing/interop/test_docs.py` runs the others.
 
 use meridian_client::{Client, Config, Error, update};
 

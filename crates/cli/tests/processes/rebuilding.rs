@@ -1,6 +1,6 @@
 //! A destroyed region is rebuilt with one command, and loses only what the promises allow.
 
-use meridian_local::{Survey, wait_for};
+use meridian_admin::{Survey, wait_for};
 use serde_json::{Value, json};
 
 use crate::faults::{Load, others_commit};

@@ -2,8 +2,9 @@
 
 use std::process::{Command, Stdio};
 
-use meridian_local::{Survey, wait_for};
-use meridian_protocol::Standing::{self, Restored, Unvouched};
+use meridian_admin::{Survey, wait_for};
+use meridian_protocol::Standing;
+use meridian_protocol::Standing::{Restored, Unvouched};
 use rustix::process::Signal;
 use serde_json::json;
 

@@ -1,6 +1,6 @@
 //! `status` and the metrics tell of a stall whose cause they know nothing of, before any client has met it.
 
-use meridian_local::http;
+use meridian_admin::http;
 use meridian_protocol::timing::PROBE_PACE;
 use serde_json::Value;
 

@@ -3,8 +3,9 @@
 use std::time::{Duration, Instant};
 
 use futures_util::future::{join, join_all};
+use meridian_admin::{Survey, diagnose, order};
 use meridian_client::{Client, Config, update, when};
-use meridian_local::{Layout, Lever, LocalCluster, Options, Survey, diagnose, order};
+use meridian_lab::local::{Layout, Lever, LocalCluster, Options};
 use meridian_model::api::{Ack, Call, Reply};
 use meridian_model::cluster::{ClusterFile, Node, RoleName};
 use meridian_model::{

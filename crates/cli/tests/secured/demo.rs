@@ -5,9 +5,9 @@ use std::io::{BufRead, BufReader};
 use std::os::unix::fs::MetadataExt;
 use std::process::{Child, Command, Stdio};
 
-use meridian_local::http::{self, Server};
+use meridian_admin::http::{self, Server};
+use meridian_api::trust::Secrets;
 use meridian_model::{Cluster, Credentials};
-use meridian_trust::Secrets;
 use serde_json::{Value, json};
 use tempfile::TempDir;
 

@@ -10,14 +10,14 @@ use hyper::body::Incoming;
 use hyper::client::conn::{http1, http2};
 use hyper::{Request, Response};
 use hyper_util::rt::{TokioExecutor, TokioIo};
+use meridian_admin::http;
 use meridian_api::frames;
 use meridian_api::json::Endpoint;
+use meridian_api::trust::{Authority, Dialler, Secrets, Stream};
 use meridian_client::{Client, Config, Start, update};
-use meridian_local::http;
 use meridian_model::api::Code;
 use meridian_model::query::Filter;
 use meridian_model::{Credentials, Token};
-use meridian_trust::{Authority, Dialler, Secrets, Stream};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
 

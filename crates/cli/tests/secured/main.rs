@@ -11,12 +11,13 @@ use std::path::Path;
 use std::process::Command;
 use std::time::{Duration, Instant, SystemTime};
 
+use meridian_admin::http::{self, Server};
+use meridian_admin::new_cluster_id;
+use meridian_api::trust::{Authority, Quota, Rights, Secrets};
 use meridian_client::{Client, Config};
-use meridian_local::http::{self, Server};
-use meridian_local::{LocalCluster, Options, new_cluster_id};
+use meridian_lab::local::{LocalCluster, Options};
 use meridian_model::cluster::ClusterFile;
 use meridian_model::{Credentials, Region};
-use meridian_trust::{Authority, Quota, Rights, Secrets};
 use serde_json::Value;
 use tempfile::TempDir;
 

@@ -1,8 +1,8 @@
 //! A token that makes the cluster remember too much is refused, and no other is.
 
 use futures_util::future::join_all;
-use meridian_local::http::{self, Server};
-use meridian_local::{Survey, wait_for};
+use meridian_admin::http::{self, Server};
+use meridian_admin::{Survey, wait_for};
 use meridian_model::Credentials;
 use serde_json::{Value, json};
 

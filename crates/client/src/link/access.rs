@@ -1,8 +1,8 @@
 //! How a link is let in: as it is, or over TLS and with a token.
 
+use meridian_api::trust::{Dialler, Stream};
 use meridian_model::api::{Code, Error};
 use meridian_model::{Credentials, Token};
-use meridian_trust::{Dialler, Stream};
 use tokio::net::TcpStream;
 
 #[derive(Clone, Debug)]

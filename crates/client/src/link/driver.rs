@@ -13,8 +13,8 @@ use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use meridian_api::frames::{self, Deframer, PATH, PING, PROTOCOL};
+use meridian_api::trust::Stream;
 use meridian_model::api::{Code, Error};
-use meridian_trust::Stream;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::task::AbortHandle;

@@ -4,13 +4,13 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use meridian_model::codec;
+use meridian_storage::SCRUB_BYTES;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::FORMAT;
 use super::shelf::{Shelf, damaged};
-use crate::store::SCRUB_BYTES;
 use crate::{Pace, StoreError};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -8,14 +8,15 @@ use std::io::{self, Write};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
+use meridian_storage::volume::{GentleWriter, Haste, Volume};
 
 use super::shelf::{Shelf, Upload, damaged};
 use super::{FOLDERS, object};
 use crate::StoreError;
-use crate::volume::{GentleWriter, Haste, Volume};
 
 /// It ends a draft's name, so that no outside reader takes one for an object.
 const DRAFT: &str = "#draft";

@@ -35,23 +35,23 @@ use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
 
-use meridian_model::query::{Answer, Query, QueryError};
-use meridian_model::{FoldNumber, Format, Inventory, LogTime, Position, StoreKind, Write};
-use meridian_protocol::records::{FeedBatch, Mark};
-
-use crate::volume::FileSystem;
-use crate::{
-    AnswerError, Checkpoint, Chunk, Dataset, Gauge, Medium, Pace, Spec, Store, StoreError, Urge,
-    assert_follows,
-};
 pub use catalog::MANIFEST;
 use catalog::{Catalog, Sizes};
 use folder::Folder;
+use meridian_model::query::{Answer, Query, QueryError};
+use meridian_model::{FoldNumber, Format, Inventory, LogTime, Position, StoreKind, Write};
+use meridian_protocol::records::{FeedBatch, Mark};
+use meridian_storage::volume::FileSystem;
 use postings::Merge;
 pub use shelf::{Shelf, Upload};
 use snapshot::Snapshot;
 use transfer::{Incoming, Outgoing, Piece};
 use unsaved::{Spares, Unsaved};
+
+use crate::{
+    AnswerError, Checkpoint, Chunk, Dataset, Gauge, Medium, Pace, Spec, Store, StoreError, Urge,
+    assert_follows,
+};
 
 const FORMAT: Format = Format::Store(StoreKind::Archive);
 const FOLDERS: [&str; 3] = [object::FOLDER, postings::FOLDER, catalog::PAGE_FOLDER];

@@ -7,6 +7,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use meridian_model::query::EntityState;
 use meridian_model::{Attributes, Buckets, Changes, Entry, Region, Selection, StoreKind, ValueRef};
+use meridian_storage::volume::platter::{Platter, State};
 use parquet::file::reader::{FileReader, SerializedFileReader};
 use parquet::record::RowAccessor;
 use rand::{RngExt, SeedableRng};
@@ -14,7 +15,6 @@ use rand_pcg::Pcg64Mcg;
 
 use super::shelf::Upload;
 use super::*;
-use crate::volume::platter::{Platter, State};
 use crate::{MemoryDisk, Tuning};
 
 fn spec(tuning: Tuning) -> Spec {

@@ -16,15 +16,15 @@ use std::sync::{Arc, Mutex, MutexGuard, RwLock, RwLockReadGuard};
 use meridian_model::query::{Answer, Query, QueryError};
 use meridian_model::{FoldNumber, LogTime, Position, codec};
 use meridian_protocol::records::{FeedBatch, Mark};
+use meridian_storage::engine::{Engine, Sweeper};
 use serde::{Deserialize, Serialize};
+use transfer::Incoming;
+pub(crate) use transfer::Outgoing;
 
-use crate::engine::{Engine, Sweeper};
 use crate::{
     AnswerError, Checkpoint, Chunk, Dataset, Gauge, Pace, Spec, Store, StoreError, Timeline,
     Tuning, Urge, assert_follows,
 };
-use transfer::Incoming;
-pub(crate) use transfer::Outgoing;
 
 /// How one kind of store lays itself out in rows.
 ///

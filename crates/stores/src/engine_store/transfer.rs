@@ -3,10 +3,10 @@
 use bytes::Bytes;
 use meridian_model::{Format, Position, codec};
 use meridian_protocol::records::Mark;
+use meridian_storage::engine::{KEY_BYTES, RESERVED, Row, Rows};
 use serde::{Deserialize, Serialize, Serializer};
 
 use super::Header;
-use crate::engine::{KEY_BYTES, RESERVED, Row, Rows};
 use crate::{Checkpoint, Chunk, StoreError};
 
 #[derive(Serialize, Deserialize)]

@@ -10,10 +10,10 @@ use std::sync::{Mutex, MutexGuard};
 
 use meridian_model::Position;
 use meridian_model::codec::DecodeError;
+use meridian_storage::engine::{Engine, Slice};
 
 use super::rows::{Shape, Table, Zone};
 use crate::StoreError;
-use crate::engine::{Engine, Slice};
 
 /// A page is kept if it is at least this share of a bitmap.
 const LEAST_SHARE: usize = 4;

@@ -9,11 +9,11 @@ use std::hint::black_box;
 use std::sync::Arc;
 
 use meridian_model::Key;
+use meridian_storage::engine::Engine;
 
 use super::rows::{Entity, Shape, Table, damaged, group_in};
 use super::sheet::{self, KEYS_PER_SHEET, Keys, place};
 use crate::StoreError;
-use crate::engine::Engine;
 
 /// Two bytes of a key's hash, and its entity.
 pub(super) type Pointer = [u8; 6];

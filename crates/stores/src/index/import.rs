@@ -7,13 +7,13 @@ use std::collections::BTreeMap;
 
 use indexmap::IndexMap;
 use meridian_model::{Changes, Key, ValueRef};
+use meridian_storage::engine::{Engine, Row};
 
 use super::columns::Columns;
 use super::directory::{self, Pointer};
 use super::page::{self, List, Superseded};
 use super::rows::{Column, Offset, Shape, Table};
 use super::sheet::{self, KEYS_PER_SHEET};
-use crate::engine::{Engine, Row};
 use crate::{StoreError, Term};
 
 /// What a list takes in memory beside its term and its offsets.

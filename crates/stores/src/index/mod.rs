@@ -26,24 +26,24 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, RwLock, RwLockReadGuard, RwLockWriteGuard};
 use std::time::Duration;
 
-use meridian_model::query::{Answer, Digest, Query, QueryError, Search};
-use meridian_model::{Buckets, Key, Position, ValueRef, codec};
-use meridian_protocol::records::FeedBatch;
-
-use crate::engine::{Engine, Sweeper};
-use crate::{
-    AnswerError, Dataset, Horizon, Schema, Spec, StoreError, Timeline, Tuning, View, digest,
-};
 use columns::Columns;
 use common::CommonPages;
 use directory::Directory;
 use import::Importer;
+use meridian_model::query::{Answer, Digest, Query, QueryError, Search};
+use meridian_model::{Buckets, Key, Position, ValueRef, codec};
+use meridian_protocol::records::FeedBatch;
+use meridian_storage::engine::{Engine, Sweeper};
 use recent::{Amendment, Recent};
 use rows::{Shape, Table, Zone, damaged};
 use search::{Hits, Searcher};
 use settle::{Amended, Settlement};
 use sheet::Keys;
 use spool::{Record, Spool};
+
+use crate::{
+    AnswerError, Dataset, Horizon, Schema, Spec, StoreError, Timeline, Tuning, View, digest,
+};
 
 /// The index's part of [`Tuning`].
 #[derive(Clone, Copy, Debug)]

@@ -1,10 +1,10 @@
 //! The keys of the index's rows, and the two numbers that shape them.
 
+use meridian_storage::engine::{Engine, Rows, prefix_end};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::StoreError;
-use crate::engine::{Engine, Rows, prefix_end};
 
 /// An entity's number in this shard, which is its ordinal.
 pub(super) type Entity = u32;

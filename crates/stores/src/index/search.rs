@@ -11,6 +11,7 @@ use std::cell::OnceCell;
 use meridian_model::query::{Answer, Budget, Ordinal, QueryError};
 use meridian_model::{Fence, Key, limits};
 use meridian_protocol::planted::Bug;
+use meridian_storage::engine::Engine;
 
 use super::common::CommonPages;
 use super::lexicon::{Posting, Postings};
@@ -18,7 +19,6 @@ use super::page::{self, Bitmap, Packed};
 use super::recent::AsOf;
 use super::rows::{Column, Entity, Offset, Shape, Zone};
 use super::sheet::Keys;
-use crate::engine::Engine;
 use crate::{AnswerError, Gauge, ITEM_WORK, LOOKUP_WORK, Term};
 
 /// Checking a candidate exactly costs about as much as passing over this many recent postings.

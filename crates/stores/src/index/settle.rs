@@ -12,13 +12,13 @@ use std::iter::Peekable;
 use std::sync::RwLock;
 
 use meridian_model::Position;
+use meridian_storage::engine::{Engine, Rows, Slice};
 
 use super::page::{self, List};
 use super::recent::Amendment;
 use super::rows::{Shape, Table, Zone, number_in};
 use super::{Shared, read, write};
 use crate::StoreError;
-use crate::engine::{Engine, Rows, Slice};
 
 /// What visiting a page, and forgetting a change, count for against a step's bytes.
 const PAGE_EFFORT: usize = 256;

@@ -5,10 +5,10 @@
 //! ```
 
 use meridian_model::Key;
+use meridian_storage::engine::Engine;
 
 use super::rows::{Entity, Table, damaged};
 use crate::StoreError;
-use crate::engine::Engine;
 
 pub(super) const KEYS_PER_SHEET: u32 = 64;
 

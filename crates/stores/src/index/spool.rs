@@ -12,10 +12,11 @@
 
 use meridian_model::codec::{self, DecodeError};
 use meridian_model::{Position, ValueRef};
+use meridian_storage::engine::{Engine, RESERVED};
+use meridian_storage::varint;
 
 use super::rows::{Column, Entity, Table, damaged};
-use crate::engine::{Engine, RESERVED};
-use crate::{StoreError, varint};
+use crate::StoreError;
 
 /// Large enough that a common value is met many times in one row.
 const ROW_BYTES: usize = 256 << 10;

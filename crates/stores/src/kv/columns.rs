@@ -10,11 +10,11 @@ use std::sync::OnceLock;
 use indexmap::IndexMap;
 use meridian_model::codec::{self, DecodeError};
 use meridian_model::{Changes, Name, ValueRef};
+use meridian_storage::engine::Engine;
 
 use super::Few;
 use super::row::{self, Attribute, Cell, Form};
 use super::symbols::{Packer, Symbols};
-use crate::engine::Engine;
 use crate::{StoreError, Tuning};
 
 /// Later names are spelled out in every cell.

@@ -10,6 +10,7 @@ use std::sync::Arc;
 use meridian_model::codec::DecodeError;
 use meridian_model::query::{CellPacker, CellRef, EntityState};
 use meridian_model::{Changes, Format, Key, Position, StoreKind};
+use meridian_storage::engine::{Engine, MemoryEngine, Row, Rows};
 use serde::{Deserialize, Serialize};
 
 use super::Kv;
@@ -17,7 +18,6 @@ use super::columns::{self, Columns, Learner};
 use super::merge::Merge;
 use super::row::{self, Attribute};
 use super::split::{self, SplitId};
-use crate::engine::{Engine, MemoryEngine, Row, Rows};
 use crate::engine_store::Outgoing;
 use crate::{
     Checkpoint, Chunk, EngineStore, Header, Medium, MemoryDisk, Spec, Store, StoreError, Tuning,

@@ -25,16 +25,16 @@ mod symbols;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
 
-use meridian_model::query::{Answer, Query, QueryError};
-use meridian_model::{Attributes, Buckets, Position, Write};
-use meridian_protocol::records::FeedBatch;
-
-use crate::engine::{Engine, Row, Sweeper};
-use crate::{AnswerError, Dataset, Gauge, Horizon, Schema, Spec, StoreError, Tuning, View};
 use columns::{Columns, Learner};
 use heat::Heat;
 use merge::Merge;
+use meridian_model::query::{Answer, Query, QueryError};
+use meridian_model::{Attributes, Buckets, Position, Write};
+use meridian_protocol::records::FeedBatch;
+use meridian_storage::engine::{Engine, Row, Sweeper};
 use split::{SplitId, Splits, Visible};
+
+use crate::{AnswerError, Dataset, Gauge, Horizon, Schema, Spec, StoreError, Tuning, View};
 
 /// An import packs this many entities together.
 const IMPORT_STEP: usize = 32;

@@ -6,13 +6,13 @@ use std::ops::ControlFlow;
 
 use meridian_model::query::{Answer, Budget, CellRef, Filter};
 use meridian_model::{Key, Name, Position, Selection, limits};
+use meridian_storage::engine::{Limits, Rows, Slice, prefix_end};
 
 use super::answers::{self, Found, Page, Sums, Wanted};
 use super::merge::Merge;
 use super::row::{self, Attribute};
 use super::split::{self, SplitId};
 use super::{Few, Kv};
-use crate::engine::{Limits, Rows, Slice, prefix_end};
 use crate::{AnswerError, Gauge, ITEM_WORK, LOOKUP_WORK, View};
 
 /// Stepping over a row that is later than the position asked at.

@@ -17,11 +17,11 @@
 
 use meridian_model::codec::{self, DecodeError};
 use meridian_model::{Key, Position, ValueRef};
+use meridian_storage::engine::KeyBuf;
+use meridian_storage::varint;
 
 use super::columns::COLUMNS;
 use super::split::SplitId;
-use crate::engine::KeyBuf;
-use crate::varint;
 
 const ENTITY: u8 = 0;
 const COLUMN: u8 = 1;

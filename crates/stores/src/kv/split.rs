@@ -13,10 +13,10 @@ use std::sync::{Arc, Mutex, MutexGuard};
 
 use meridian_model::codec::DecodeError;
 use meridian_model::{Key, Lookup, Position};
+use meridian_storage::engine::{Engine, Rows};
 
 use super::row::{ATTRIBUTE, SPLIT};
 use crate::StoreError;
-use crate::engine::{Engine, Rows};
 
 /// No id is used twice.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]

@@ -11,12 +11,12 @@
 
 use meridian_model::Position;
 use meridian_model::codec::DecodeError;
+use meridian_storage::engine::{Fate, Reach, Sweep};
 
 use super::merge::Settled;
 use super::row::{self, Form, Version};
 use super::split::{SplitId, Visible};
 use crate::Horizon;
-use crate::engine::{Fate, Reach, Sweep};
 
 pub(super) struct OldVersions {
     horizon: Horizon,

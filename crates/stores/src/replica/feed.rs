@@ -7,9 +7,8 @@
 use bytes::Bytes;
 use meridian_model::{Changes, Entry, Key, Position, Region, RequestId, StoreKind, Write};
 use meridian_protocol::records::FeedBatch;
+use meridian_storage::varint;
 use serde::Deserialize;
-
-use crate::varint;
 
 /// For a store of this `kind`. `None` if it is malformed.
 pub fn decode(record: &Bytes, kind: StoreKind) -> Option<FeedBatch> {

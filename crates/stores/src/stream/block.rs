@@ -8,8 +8,7 @@ use std::ops::Range;
 
 use meridian_model::codec::{self, DecodeError};
 use meridian_model::{Bucket, Buckets, Entry, Position, Region, RequestId, Write};
-
-use crate::varint;
+use meridian_storage::varint;
 
 pub(super) const PARTITIONS: u8 = 16;
 

@@ -16,18 +16,17 @@ use std::ops::ControlFlow;
 use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, Mutex, MutexGuard, RwLock, RwLockReadGuard, RwLockWriteGuard};
 
-use meridian_model::codec;
+use block::{Block, PARTITIONS};
+use ledger::Ledger;
 use meridian_model::query::{Answer, Digest, Query, QueryError};
-use meridian_model::{Buckets, Position};
+use meridian_model::{Buckets, Position, codec};
 use meridian_protocol::records::FeedBatch;
+use meridian_storage::engine::{Engine, Sweeper};
+use page::Page;
 
-use crate::engine::{Engine, Sweeper};
 use crate::{
     AnswerError, Dataset, Horizon, LOOKUP_WORK, Schema, Spec, StoreError, Tuning, View, digest,
 };
-use block::{Block, PARTITIONS};
-use ledger::Ledger;
-use page::Page;
 
 const BLOCK_TAG: u8 = b'b';
 const AFTER_BLOCKS: [u8; 1] = [BLOCK_TAG + 1];

@@ -4,7 +4,7 @@ use std::sync::{Arc, Mutex};
 
 use meridian_model::Position;
 use meridian_model::query::QueryError;
-use meridian_stores::engine::{Engine, Limits, Row, Rows, Slice, Sweeper, Visit};
+use meridian_storage::engine::{Engine, Limits, Row, Rows, Slice, Sweeper, Visit};
 use meridian_stores::{EngineStore, Index, Medium, MemoryDisk, StoreError, Tuning};
 
 use crate::tuned;

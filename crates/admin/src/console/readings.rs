@@ -1,0 +1,114 @@
+//! Turns counts that only grow into rates, and into the waits of the last few seconds.
+//!
+//! Each node is compared only with itself, so it does not matter how often each is asked.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::{Duration, Instant};
+
+use meridian_model::Position;
+use meridian_server::{Spread, Tallies};
+use serde::Serialize;
+
+use crate::Survey;
+
+/// Rates and waits are over this long, or over the time between two readings if that is longer.
+const WINDOW: Duration = Duration::from_secs(4);
+
+pub(crate) struct Readings {
+    head: Window<Position>,
+    nodes: Vec<NodeReadings>,
+}
+
+#[derive(Default)]
+struct NodeReadings {
+    asked: usize,
+    /// Of one run of its process.
+    tallies: Window<Tallies>,
+}
+
+/// What some nodes have been doing lately.
+#[derive(Default, Serialize)]
+pub(crate) struct Activity {
+    /// Calls a second that were not refused, by kind.
+    calls: BTreeMap<String, f64>,
+    refusals_per_s: f64,
+    hops: BTreeMap<String, Wait>,
+}
+
+#[derive(Serialize)]
+struct Wait {
+    p50_ms: f64,
+    p99_ms: f64,
+}
+
+impl Readings {
+    pub(crate) fn new(nodes: usize) -> Self {
+        Self { head: Window::default(), nodes: (0..nodes).map(|_| Default::default()).collect() }
+    }
+
+    /// Takes the tallies out of the answers of the nodes just `asked`.
+    pub(crate) fn note(&mut self, now: Instant, survey: &mut Survey, asked: &[usize]) {
+        self.head.push(now, survey.head());
+        for &node in asked {
+            let NodeReadings { asked, tallies: window } = &mut self.nodes[node];
+            *asked += 1;
+            let tallies = survey.nodes[node].as_mut().ok().and_then(|it| it.tallies.take());
+            let started = |tallies: &Tallies| tallies.started_ms;
+            if window.0.back().map(|(_, last)| started(last)) != tallies.as_ref().map(started) {
+                window.0.clear();
+            }
+            tallies.into_iter().for_each(|tallies| window.push(now, tallies));
+        }
+    }
+
+    pub(crate) fn times_asked(&self, node: usize) -> usize {
+        self.nodes[node].asked
+    }
+
+    pub(crate) fn positions_per_s(&self) -> Option<f64> {
+        let (before, after, seconds) = self.head.ends()?;
+        Some(after.0.saturating_sub(before.0) as f64 / seconds)
+    }
+
+    pub(crate) fn activity(&self, nodes: &[usize]) -> Activity {
+        let (mut activity, mut hops) = (Activity::default(), BTreeMap::<&str, Spread>::new());
+        let windows = nodes.iter().filter_map(|node| self.nodes[*node].tallies.ends());
+        for (before, after, seconds) in windows {
+            let rate = |before: u64, after: u64| after.saturating_sub(before) as f64 / seconds;
+            activity.refusals_per_s += rate(before.refusals, after.refusals);
+            for (call, count) in &after.calls {
+                let before = before.calls.get(call).copied().unwrap_or(0);
+                *activity.calls.entry(call.clone()).or_default() += rate(before, *count);
+            }
+            for (hop, spread) in &after.hops {
+                let none = Spread::default();
+                let before = before.hops.get(hop).unwrap_or(&none);
+                hops.entry(hop).or_default().add_growth(before, spread);
+            }
+        }
+        let wait = |(hop, spread): (&str, Spread)| {
+            let millis = |share| Some(spread.quantile(share)?.as_micros() as f64 / 1e3);
+            Some((hop.to_owned(), Wait { p50_ms: millis(0.5)?, p99_ms: millis(0.99)? }))
+        };
+        Activity { hops: hops.into_iter().filter_map(wait).collect(), ..activity }
+    }
+}
+
+/// The readings of the last [`WINDOW`], and the one before them.
+#[derive(Default)]
+struct Window<T>(VecDeque<(Instant, T)>);
+
+impl<T> Window<T> {
+    fn push(&mut self, now: Instant, reading: T) {
+        self.0.push_back((now, reading));
+        while self.0.get(1).is_some_and(|(time, _)| now - *time >= WINDOW) {
+            self.0.pop_front();
+        }
+    }
+
+    /// The oldest, the newest, and the seconds between them.
+    fn ends(&self) -> Option<(&T, &T, f64)> {
+        let ((start, first), (end, last)) = (self.0.front()?, self.0.back()?);
+        (start < end).then(|| (first, last, (*end - *start).as_secs_f64()))
+    }
+}

@@ -1,0 +1,302 @@
+//! What is wrong with a cluster, and what to do about it.
+//!
+//! A **symptom** is one sentence about one node or role, and one cause can make hundreds. A
+//! **finding** gathers a region's symptoms that have the same remedy.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use meridian_model::{Cluster, Region};
+use meridian_protocol::Trouble;
+use serde::Serialize;
+
+const LISTED_DETAILS: usize = 8;
+const UNDECIDED: &str = "If nothing else here explains it, look at the links between these nodes and \
+    the leaders below, and restart any leader that they cannot reach.";
+
+/// Causes come before what they cause.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Ailment {
+    Unfounded,
+    Destroyed,
+    Forked,
+    OldCopies,
+    Superseded,
+    Restored,
+    CutOff,
+    Silent,
+    FullDisk,
+    OverBudget,
+    Leaderless,
+    UndecidedTransactions,
+    UndecidedWrites,
+    Stuck,
+    Backlog,
+    Held,
+    Recovering,
+    Lagging,
+    IdsFull,
+    Certificate,
+}
+
+#[derive(Clone, Debug)]
+pub struct Symptom {
+    pub(crate) ailment: Ailment,
+    pub(crate) region: Option<Region>,
+    pub node: Option<usize>,
+    pub text: String,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Finding {
+    pub headline: String,
+    pub advice: String,
+    /// A path in the repository, with an anchor.
+    pub runbook: String,
+    /// Some calls are failing, or would with one more fault.
+    pub is_grave: bool,
+    /// The first few of `count` symptoms.
+    pub details: Vec<String>,
+    pub count: usize,
+}
+
+pub fn diagnose(cluster: &Cluster, symptoms: Vec<Symptom>) -> Vec<Finding> {
+    let mut groups = BTreeMap::<_, Vec<Symptom>>::new();
+    for symptom in symptoms {
+        groups.entry((symptom.ailment, symptom.region)).or_default().push(symptom);
+    }
+    let is_explained = |ailment: Ailment, region| {
+        ailment.causes().iter().any(|cause| groups.contains_key(&(*cause, region)))
+    };
+    let roots = groups.iter().filter(|((ailment, region), _)| !is_explained(*ailment, *region));
+    roots.map(|(&(ailment, region), group)| finding(cluster, ailment, region, group)).collect()
+}
+
+fn finding(
+    cluster: &Cluster,
+    ailment: Ailment,
+    region: Option<Region>,
+    symptoms: &[Symptom],
+) -> Finding {
+    let region = region.map_or("", |region| cluster.region_name(region));
+    let nodes: BTreeSet<usize> = symptoms.iter().filter_map(|symptom| symptom.node).collect();
+    let in_region = cluster.nodes().iter().filter(|node| node.region == region).count();
+    let who = match nodes.first() {
+        Some(node) if nodes.len() == 1 => cluster.nodes()[*node].name.clone(),
+        _ if nodes.len() == in_region => format!("every node of {region}"),
+        _ => format!("{} nodes of {region}", nodes.len()),
+    };
+    let Remedy { headline, advice, anchor } = ailment.remedy();
+    let fill = |text: &str| text.replace("{who}", &who).replace("{region}", region);
+    Finding {
+        headline: fill(headline),
+        advice: fill(advice),
+        runbook: format!("docs/operations/runbook.md#{anchor}"),
+        is_grave: ailment <= Ailment::UndecidedWrites,
+        details: symptoms.iter().take(LISTED_DETAILS).map(|it| it.text.clone()).collect(),
+        count: symptoms.len(),
+    }
+}
+
+struct Remedy {
+    headline: &'static str,
+    advice: &'static str,
+    anchor: &'static str,
+}
+
+impl From<Trouble> for Ailment {
+    fn from(trouble: Trouble) -> Self {
+        match trouble {
+            Trouble::Stuck => Self::Stuck,
+            Trouble::Forked => Self::Forked,
+            Trouble::OldCopies => Self::OldCopies,
+            Trouble::Superseded => Self::Superseded,
+            Trouble::Restored => Self::Restored,
+            Trouble::OverBudget => Self::OverBudget,
+            Trouble::Cramped | Trouble::Halted => Self::FullDisk,
+            Trouble::CutOff => Self::CutOff,
+            Trouble::Leaderless => Self::Leaderless,
+            Trouble::Behind => Self::Backlog,
+            Trouble::Held => Self::Held,
+            Trouble::Lagging => Self::Lagging,
+            Trouble::Blank
+            | Trouble::Unvouched
+            | Trouble::Restocking
+            | Trouble::Starting
+            | Trouble::Seeding
+            | Trouble::Importing => Self::Recovering,
+        }
+    }
+}
+
+impl Ailment {
+    /// Beside any of these in the same region, it needs no remedy of its own.
+    fn causes(self) -> &'static [Self] {
+        match self {
+            Self::Lagging => {
+                &[Self::Destroyed, Self::Forked, Self::CutOff, Self::Backlog, Self::Recovering]
+            }
+            Self::Leaderless
+            | Self::UndecidedTransactions
+            | Self::UndecidedWrites
+            | Self::Backlog => &[Self::Destroyed, Self::Forked, Self::OldCopies, Self::CutOff],
+            Self::Recovering => &[Self::Destroyed, Self::Forked, Self::OldCopies],
+            Self::OldCopies => &[Self::Forked],
+            Self::Restored => &[Self::Forked, Self::OldCopies],
+            Self::CutOff => &[Self::Destroyed],
+            _ => &[],
+        }
+    }
+
+    fn remedy(self) -> Remedy {
+        let remedy = |headline, advice, anchor| Remedy { headline, advice, anchor };
+        match self {
+            Self::Unfounded => remedy(
+                "The cluster has not been founded",
+                "If it is new, run `meridian init --found`.",
+                "bringing-up-a-secured-cluster",
+            ),
+            Self::Destroyed => remedy(
+                "{region} looks destroyed",
+                "Make sure that its disks are really gone, then run `meridian rebuild {region}`.",
+                "a-region-is-destroyed",
+            ),
+            Self::Forked => remedy(
+                "{region} went on from old disks, and its log has been stopped",
+                "Nothing from it has reached the other regions. Stop {region}, empty its folders, \
+                 start it, and run `meridian rebuild {region}`. The regional acks that it gave \
+                 meanwhile are lost.",
+                "a-disk-is-damaged-lost-or-restored-from-a-backup",
+            ),
+            Self::OldCopies => remedy(
+                "Old disks on {who}",
+                "If a whole group stays so, its disks are old copies: stop {region}, empty its \
+                 folders, start it, and run `meridian rebuild {region}`.",
+                "a-disk-is-damaged-lost-or-restored-from-a-backup",
+            ),
+            Self::Superseded => remedy(
+                "Two processes have run as {who}",
+                "Stop the one that should not be running. If the other has lost its vote, restart it.",
+                "a-machine-is-replaced",
+            ),
+            Self::Restored => remedy(
+                "Copied or restored disks on {who}",
+                "They are checked against their peers, or if all are copies, against every hub and \
+                 stripe replica of the other regions. Start those, with empty folders if need be.",
+                "a-disk-is-damaged-lost-or-restored-from-a-backup",
+            ),
+            Self::CutOff => remedy(
+                "{region} is cut off from the other regions",
+                "It still takes regional writes and serves its last snapshot. Mend the network, \
+                 and its backlog merges by itself.",
+                "a-region-is-cut-off",
+            ),
+            Self::Silent => remedy(
+                "No answer from {who}",
+                "Start whatever has stopped, or mend the network to it. It catches up by itself.",
+                "a-node-is-down",
+            ),
+            Self::FullDisk => remedy(
+                "Too little disk space on {who}",
+                "Free some. Nothing needs restarting.",
+                "a-disk-is-full",
+            ),
+            Self::OverBudget => remedy(
+                "The log has used its share of the disk on {who}",
+                "Bring back the region or the store that it is being kept for.",
+                "a-disk-is-full",
+            ),
+            Self::Leaderless => remedy(
+                "No leader is known on {who}",
+                "An election takes a moment. If this lasts, start the group's other replicas.",
+                "a-group-has-no-leader",
+            ),
+            Self::UndecidedTransactions => remedy(
+                "Transactions are not being decided in {region}",
+                UNDECIDED,
+                "nothing-is-being-decided",
+            ),
+            Self::UndecidedWrites => remedy(
+                "Writes are not being decided in {region}",
+                UNDECIDED,
+                "nothing-is-being-decided",
+            ),
+            Self::Stuck => remedy(
+                "A role is starting or stuck on {who}",
+                "Opening a large disk takes a while. If this lasts, read the node's log.",
+                "a-node-is-slow-or-stuck",
+            ),
+            Self::Backlog => remedy(
+                "{region} is catching up",
+                "Wait: it takes transactions again once its backlog has been merged.",
+                "a-region-is-cut-off",
+            ),
+            Self::Held => remedy(
+                "A store is being held back on {who}",
+                "Other copies answer for it. `meridian heal` lets it go on from its exact position.",
+                "a-store-is-behind",
+            ),
+            Self::Recovering => remedy(
+                "Catching up on {who}",
+                "Wait, and take nothing else down meanwhile.",
+                "a-node-is-catching-up",
+            ),
+            Self::Lagging => remedy(
+                "Behind the log on {who}",
+                "Reads go round it. If the gap grows, look at the node's CPU and disk.",
+                "a-store-is-behind",
+            ),
+            Self::IdsFull => remedy(
+                "Request ids have nearly used up a quota, past which new clients are refused",
+                "Have its clients keep their names and send `settled_below`, or give their token \
+                 a larger `--ids-mib`. A silent client is forgotten after 35 minutes.",
+                "a-quota-of-request-ids-is-used-up",
+            ),
+            Self::Certificate => remedy(
+                "The certificate expires soon on {who}",
+                "Run `meridian secrets renew`, and copy the new files to the nodes.",
+                "replacing-secrets",
+            ),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use meridian_model::ClusterId;
+    use meridian_model::cluster::ClusterFile;
+
+    use super::Ailment::*;
+    use super::*;
+
+    fn findings(symptoms: &[(Ailment, usize)]) -> Vec<Finding> {
+        let file = ClusterFile::compact(ClusterId(1), &["east", "central", "west"], 3, 1);
+        let symptom = |&(ailment, node): &(Ailment, usize)| {
+            let region = Some(Region(node as u8 / 3));
+            Symptom { ailment, region, node: Some(node), text: String::new() }
+        };
+        diagnose(&Cluster::new(file).unwrap(), symptoms.iter().map(symptom).collect())
+    }
+
+    #[test]
+    fn a_cause_is_told_first_and_once_and_explains_only_its_own_region() {
+        let found =
+            findings(&[(Lagging, 0), (Lagging, 6), (Leaderless, 7), (CutOff, 6), (CutOff, 7)]);
+        let headlines: Vec<_> = found.iter().map(|it| (it.headline.as_str(), it.count)).collect();
+        let cut = "west is cut off from the other regions";
+        assert_eq!(headlines, [(cut, 2), ("Behind the log on east-1", 1)]);
+    }
+
+    #[test]
+    fn every_remedy_has_its_entry_in_the_runbook() {
+        let headings = include_str!("../../../docs/operations/runbook.md").lines();
+        let headings = headings.filter_map(|line| line.strip_prefix("## "));
+        let anchor = |it: &str| it.to_lowercase().replace(',', "").replace(' ', "-");
+        let anchors: Vec<String> = headings.map(anchor).collect();
+        let grave = [Unfounded, Destroyed, Forked, OldCopies, CutOff, Silent, FullDisk, OverBudget];
+        let others = [Leaderless, Stuck, Backlog, Held, Recovering, Lagging, IdsFull, Certificate];
+        let undecided = [UndecidedTransactions, UndecidedWrites];
+        for ailment in grave.into_iter().chain(others).chain(undecided) {
+            assert!(anchors.iter().any(|it| it == ailment.remedy().anchor), "{ailment:?}");
+        }
+    }
+}

@@ -1,0 +1,131 @@
+//! Just enough of an HTTP client for a node's admin calls.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use bytes::Bytes;
+use http_body_util::{BodyExt, Full, Limited};
+use hyper::client::conn::http1::{self, SendRequest};
+use hyper::{Method, Request};
+use hyper_util::rt::TokioIo;
+use meridian_api::trust::Dialler;
+use meridian_model::cluster::Node;
+use meridian_model::{Cluster, Credentials};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tokio::net::TcpStream;
+
+const ANSWER_BYTES: usize = 64 << 20;
+
+/// A `host:port`; and if it is secured, what to show there.
+#[derive(Clone, Copy)]
+pub struct Server<'a> {
+    pub address: &'a str,
+    pub credentials: Option<&'a Credentials>,
+}
+
+impl<'a> Server<'a> {
+    pub fn of(cluster: &'a Cluster, node: &'a Node) -> Self {
+        Self { address: &node.api, credentials: cluster.credentials() }
+    }
+}
+
+impl<'a, A: AsRef<str> + ?Sized> From<&'a A> for Server<'a> {
+    fn from(address: &'a A) -> Self {
+        Self { address: address.as_ref(), credentials: None }
+    }
+}
+
+pub async fn get<T: DeserializeOwned>(
+    server: impl Into<Server<'_>>,
+    path: &str,
+    patience: Duration,
+) -> Result<T> {
+    parse(request(server, path, None, patience).await?)
+}
+
+pub async fn post<T: DeserializeOwned>(
+    server: impl Into<Server<'_>>,
+    path: &str,
+    body: &impl Serialize,
+    patience: Duration,
+) -> Result<T> {
+    parse(request(server, path, Some(serde_json::to_vec(body)?), patience).await?)
+}
+
+/// A `POST` if there is a body, and otherwise a `GET`. Gives the status code and the answer.
+pub async fn request(
+    server: impl Into<Server<'_>>,
+    path: &str,
+    body: Option<Vec<u8>>,
+    patience: Duration,
+) -> Result<(u16, Bytes)> {
+    Connection::default().request(server.into(), path, body, patience).await
+}
+
+/// For many requests to one server, since a handshake costs both ends far more than a request does.
+/// It connects when it is first used, and again after any failure.
+#[derive(Default)]
+pub struct Connection(Option<SendRequest<Full<Bytes>>>);
+
+impl Connection {
+    pub async fn get<T: DeserializeOwned>(
+        &mut self,
+        server: Server<'_>,
+        path: &str,
+        patience: Duration,
+    ) -> Result<T> {
+        parse(self.request(server, path, None, patience).await?)
+    }
+
+    async fn request(
+        &mut self,
+        server: Server<'_>,
+        path: &str,
+        body: Option<Vec<u8>>,
+        patience: Duration,
+    ) -> Result<(u16, Bytes)> {
+        let mut request = Request::builder()
+            .method(if body.is_some() { Method::POST } else { Method::GET })
+            .uri(path)
+            .header("host", server.address)
+            .header("content-type", "application/json");
+        if let Some(Credentials { token, .. }) = server.credentials {
+            request = request.header("authorization", format!("Bearer {}", token.reveal()));
+        }
+        let request = request.body(Full::new(Bytes::from(body.unwrap_or_default())))?;
+        let exchange = async {
+            let mut sender = match self.0.take().filter(SendRequest::is_ready) {
+                Some(sender) => sender,
+                None => connect(server).await?,
+            };
+            let (head, body) = sender.send_request(request).await?.into_parts();
+            let body = Limited::new(body, ANSWER_BYTES).collect().await;
+            let body = body.map_err(anyhow::Error::from_boxed)?.to_bytes();
+            self.0 = Some(sender);
+            Ok((head.status.as_u16(), body))
+        };
+        let answer = tokio::time::timeout(patience, exchange).await;
+        answer.ok().with_context(|| format!("no answer within {patience:?}"))?
+    }
+}
+
+async fn connect(Server { address, credentials }: Server<'_>) -> Result<SendRequest<Full<Bytes>>> {
+    let socket = TcpStream::connect(address).await?;
+    socket.set_nodelay(true)?;
+    let stream = TokioIo::new(match credentials {
+        Some(it) => Dialler::new(&it.roots)?.secure(address, socket).await?,
+        None => socket.into(),
+    });
+    let (sender, connection) = http1::handshake(stream).await?;
+    tokio::spawn(connection);
+    Ok(sender)
+}
+
+fn parse<T: DeserializeOwned>((code, body): (u16, Bytes)) -> Result<T> {
+    if code != 200 {
+        let json: serde_json::Value = serde_json::from_slice(&body).unwrap_or_default();
+        bail!("{}", json["error"]["message"].as_str().unwrap_or(&String::from_utf8_lossy(&body)));
+    }
+    Ok(serde_json::from_slice(&body)?)
+}

@@ -1,0 +1,343 @@
+//! Asks every node of a cluster how it is, and founds a cluster that is new.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use futures_util::StreamExt;
+use futures_util::future::try_join_all;
+use futures_util::stream::FuturesUnordered;
+use meridian_model::cluster::{Node, RoleName};
+use meridian_model::{Cluster, Credentials, Peer, Position, Region};
+use meridian_protocol::rebuild::looks_destroyed;
+use meridian_protocol::records::Mark;
+use meridian_protocol::status::{GroupStatus, Hotspot, HubStatus, QuotaUse, Status};
+use meridian_protocol::{Order, Standing, Trouble};
+use meridian_server::{Level, NodeStatus, ORDER_PATH, OrderRequest, STATUS_PATH, TALLIED_PATH};
+use tokio::time::timeout_at;
+
+use crate::diagnosis::{Ailment, Symptom};
+use crate::http::{self, Server};
+
+/// For a node's answer, beside the round trips: one to connect, one for TLS and one to ask.
+const PATIENCE: Duration = Duration::from_secs(1);
+const ROUND_TRIPS_TO_ASK: u32 = 3;
+const LONGEST_PATIENCE: Duration = Duration::from_secs(8);
+pub const POLL: Duration = Duration::from_millis(50);
+/// A role this many folds behind the foremost judge is some seconds behind.
+const LAGGING_FOLDS: u64 = 1_000;
+const LISTED_HOTSPOTS: usize = 10;
+const IDS_NEARLY_FULL: f64 = 0.95;
+
+/// What every node said at about one time.
+#[derive(Clone, Debug)]
+pub struct Survey {
+    pub cluster: Arc<Cluster>,
+    /// In the order of the cluster file: each node's answer, or why there was none.
+    pub nodes: Vec<Result<NodeStatus, String>>,
+    /// For each node, how far the log had come when it was asked.
+    fronts: Vec<Mark>,
+}
+
+impl Survey {
+    pub async fn take(cluster: &Arc<Cluster>) -> Self {
+        Self::take_of(cluster, |_| true).await
+    }
+
+    /// Asks only the nodes whose index is `wanted`, so as not to wait for one known to be paused.
+    pub async fn take_of(cluster: &Arc<Cluster>, wanted: impl Fn(usize) -> bool) -> Self {
+        let wanted: Vec<usize> = (0..cluster.nodes().len()).filter(|at| wanted(*at)).collect();
+        let mut survey = Self::unasked(cluster);
+        survey.ask(&wanted, STATUS_PATH, cluster.credentials()).await;
+        survey
+    }
+
+    pub fn unasked(cluster: &Arc<Cluster>) -> Self {
+        let count = cluster.nodes().len();
+        let nodes = vec![Err("it was not asked".to_owned()); count];
+        Self { cluster: Arc::clone(cluster), nodes, fronts: vec![Mark::default(); count] }
+    }
+
+    /// Asks these nodes again, for their tallies too, and keeps what the others last said. Include
+    /// the hubs, since lag is measured from them.
+    pub async fn renew(&mut self, nodes: &[usize], credentials: Option<&Credentials>) {
+        self.ask(nodes, TALLIED_PATH, credentials).await;
+    }
+
+    async fn ask(&mut self, nodes: &[usize], path: &str, credentials: Option<&Credentials>) {
+        let (cluster, started) = (Arc::clone(&self.cluster), tokio::time::Instant::now());
+        let ask =
+            async |at: usize| (at, ask(&cluster, &cluster.nodes()[at], path, credentials).await);
+        let mut asks: FuturesUnordered<_> = nodes.iter().map(|at| ask(*at)).collect();
+        let (mut unanswered, mut patience) = (BTreeSet::from_iter(nodes), PATIENCE);
+        while let Ok(Some((at, answer))) = timeout_at(started + patience, asks.next()).await {
+            // The hubs nearby answer first, and know how far away the other regions are.
+            let round_trip = answer.as_ref().map_or(Duration::ZERO, longest_round_trip);
+            patience = patience.max(PATIENCE + ROUND_TRIPS_TO_ASK * round_trip);
+            self.nodes[at] = answer.map_err(|error| format!("{error:#}"));
+            unanswered.remove(&at);
+        }
+        for at in unanswered {
+            self.nodes[*at] = Err(format!("no answer within {patience:.1?}"));
+        }
+        let fold = self.roles().filter_map(|(_, status)| Some(status.mark()?.fold)).max();
+        let front = Mark { fold: fold.unwrap_or_default(), position: self.head() };
+        nodes.iter().for_each(|at| self.fronts[*at] = front);
+    }
+
+    /// Every role that answered.
+    pub fn roles(&self) -> impl Iterator<Item = (Peer, &Status)> {
+        let roles = self.nodes.iter().flatten().flat_map(|node| &node.roles);
+        roles.filter_map(|role| Some((role.peer, role.status.as_ref()?)))
+    }
+
+    /// Those of a region that answered.
+    pub fn hubs(&self, region: Region) -> impl Iterator<Item = &HubStatus> {
+        self.roles().filter_map(move |(peer, status)| match status {
+            Status::Hub(hub) if peer.region() == region => Some(hub),
+            _ => None,
+        })
+    }
+
+    /// Every hub sees all the conflicts, and only the refusals that it gave itself.
+    pub fn hottest(&self) -> Vec<Hotspot> {
+        let mut spots: Vec<Hotspot> = Vec::new();
+        let hubs = self.cluster.regions().flat_map(|region| self.hubs(region));
+        for spot in hubs.flat_map(|hub| &hub.hottest) {
+            let is_same =
+                |it: &&mut Hotspot| it.entity == spot.entity && it.attribute == spot.attribute;
+            match spots.iter_mut().find(is_same) {
+                Some(known) => known.refusals_per_s += spot.refusals_per_s,
+                None => spots.push(spot.clone()),
+            }
+        }
+        let pressure = |spot: &Hotspot| spot.conflicts_per_s + spot.refusals_per_s;
+        spots.sort_by(|a, b| pressure(b).total_cmp(&pressure(a)));
+        spots.truncate(LISTED_HOTSPOTS);
+        spots
+    }
+
+    /// How many positions a role on this node was behind, when it answered.
+    pub fn lag(&self, node: usize, status: &Status) -> u64 {
+        self.fronts[node].position - status.position()
+    }
+
+    /// What a role on this node says of itself, or else whether it is far behind.
+    pub fn trouble(&self, node: usize, status: &Status) -> Option<Trouble> {
+        let is_far = |mark: Mark| self.fronts[node].fold - mark.fold > LAGGING_FOLDS;
+        status.trouble().or(status.mark().is_some_and(is_far).then_some(Trouble::Lagging))
+    }
+
+    /// The furthest position that any judge has ruled on.
+    pub fn head(&self) -> Position {
+        self.roles().map(|(_, status)| status.position()).max().unwrap_or_default()
+    }
+
+    /// Whether this node answers, is well, and has every role at or past `position`.
+    pub fn is_current(&self, node: usize, position: Position) -> bool {
+        self.nodes[node].as_ref().is_ok_and(|node| {
+            node.roles.iter().all(|role| {
+                (role.status.as_ref()).is_some_and(|status| {
+                    status.trouble().is_none() && status.position() >= position
+                })
+            })
+        })
+    }
+
+    /// The leader of the group that `view` picks out of a role's status. Only a replica's claim
+    /// for itself counts, and of two claims the one with the later term.
+    pub fn leader(&self, view: impl Fn(Peer, &Status) -> Option<&GroupStatus>) -> Option<Peer> {
+        let views = self.roles().filter_map(|(peer, status)| Some((peer, view(peer, status)?)));
+        let claims = views.filter(|(peer, group)| group.leader == Some(*peer));
+        claims.max_by_key(|(_, group)| group.term).map(|(peer, _)| peer)
+    }
+
+    pub fn merger_leader(&self) -> Option<Peer> {
+        self.leader(|_, status| match status {
+            Status::Hub(hub) => Some(&hub.merger),
+            _ => None,
+        })
+    }
+
+    /// The leader of the sequencer or the stripe that `replica` belongs to.
+    pub fn leader_beside(&self, replica: Peer) -> Option<Peer> {
+        let group = |peer: Peer| (peer.region(), RoleName::from(peer));
+        self.leader(|peer, status| status.groups().next().filter(|_| group(peer) == group(replica)))
+    }
+
+    /// Whether any replica has ever been part of a group with a leader.
+    pub fn has_history(&self) -> bool {
+        self.roles().any(|(_, status)| {
+            status.position() > Position::ZERO || status.groups().any(|group| group.last.0 > 0)
+        })
+    }
+
+    /// Everything that is wrong with the cluster itself, as sentences. A healthy one has none. A
+    /// quota that its clients have used up is left out, so that nobody waits for it to start or heal.
+    pub fn problems(&self) -> Vec<String> {
+        let own = self.symptoms().into_iter().filter(|it| it.ailment != Ailment::IdsFull);
+        own.map(|symptom| symptom.text).collect()
+    }
+
+    pub fn symptoms(&self) -> Vec<Symptom> {
+        let mut groups = self.roles().flat_map(|(_, status)| status.groups());
+        if self.is_complete() && groups.all(|group| group.standing == Standing::Blank) {
+            let text = "the cluster has not been founded: run `meridian init --found`".into();
+            return vec![Symptom { ailment: Ailment::Unfounded, region: None, node: None, text }];
+        }
+        let mut symptoms = self.destroyed_regions();
+        symptoms.extend((0..self.nodes.len()).flat_map(|node| self.symptoms_of(node)));
+        if let Some((peer, used)) = self.fullest_ids().filter(|it| it.1.ratio() >= IDS_NEARLY_FULL)
+        {
+            let text = format!("request ids take {used}, in {}", self.describe(peer));
+            symptoms.push(Symptom { ailment: Ailment::IdsFull, region: None, node: None, text });
+        }
+        symptoms.extend(self.stalls());
+        symptoms.sort_by_key(|symptom| symptom.ailment);
+        symptoms
+    }
+
+    fn symptoms_of(&self, node: usize) -> Vec<Symptom> {
+        let Node { name, region, .. } = &self.cluster.nodes()[node];
+        let region = self.cluster.region_named(region);
+        let symptom = |ailment, text| Symptom { ailment, region, node: Some(node), text };
+        let NodeStatus { disk, secrets, roles, .. } = match &self.nodes[node] {
+            Ok(answer) => answer,
+            Err(why) => {
+                return vec![symptom(Ailment::Silent, format!("{name} does not answer: {why}"))];
+            }
+        };
+        let mut symptoms = Vec::new();
+        if disk.level > Level::Ample {
+            let (free, of) = (disk.free_bytes >> 20, disk.bytes >> 20);
+            let text = format!("{name} has a full disk: {free} of {of} MiB are free");
+            symptoms.push(symptom(Ailment::FullDisk, text));
+        }
+        if secrets.as_ref().is_some_and(|secrets| secrets.expires_soon) {
+            let text = format!("{name}'s certificate expires soon: run `meridian secrets renew`");
+            symptoms.push(symptom(Ailment::Certificate, text));
+        }
+        for role in roles {
+            let status = role.status.as_ref();
+            let trouble = status.map_or(role.trouble(), |status| self.trouble(node, status));
+            let Some(trouble) = trouble else { continue };
+            let mut text = format!("{} {trouble}", self.describe(role.peer));
+            if let (Trouble::Lagging | Trouble::Held, Some(status)) = (trouble, status) {
+                text += &format!(", with {} positions to go", self.lag(node, status));
+            }
+            symptoms.push(symptom(trouble.into(), text));
+        }
+        symptoms
+    }
+
+    /// Of all the tables of request ids, the one in which a quota is nearest to being used up.
+    pub fn fullest_ids(&self) -> Option<(Peer, &QuotaUse)> {
+        let tables = self.roles().filter_map(|(peer, status)| Some((peer, &status.ids()?.fullest)));
+        tables.max_by(|(_, a), (_, b)| a.ratio().total_cmp(&b.ratio()))
+    }
+
+    /// Whether every role answered.
+    pub fn is_complete(&self) -> bool {
+        self.absentees().is_empty()
+    }
+
+    pub fn is_healthy(&self) -> bool {
+        self.problems().is_empty()
+    }
+
+    pub fn host_name(&self, peer: Peer) -> &str {
+        self.cluster.host(peer).map_or("?", |host| &self.cluster.nodes()[host].name)
+    }
+
+    pub(crate) fn describe(&self, peer: Peer) -> String {
+        format!("{} on {}", RoleName::from(peer), self.host_name(peer))
+    }
+
+    fn destroyed_regions(&self) -> Vec<Symptom> {
+        let (cluster, roll) = (&self.cluster, self.roles().collect());
+        let destroyed = cluster.regions().filter(|region| looks_destroyed(cluster, &roll, *region));
+        let symptom = |region| {
+            let name = cluster.region_name(region);
+            let text = format!(
+                "{name} looks destroyed: no hub there holds its log; run `meridian rebuild {name}`"
+            );
+            Symptom { ailment: Ailment::Destroyed, region: Some(region), node: None, text }
+        };
+        destroyed.map(symptom).collect()
+    }
+
+    fn absentees(&self) -> Vec<String> {
+        let symptoms = (0..self.nodes.len()).flat_map(|node| self.symptoms_of(node));
+        let absent = symptoms.filter(|it| matches!(it.ailment, Ailment::Silent | Ailment::Stuck));
+        absent.map(|symptom| symptom.text).collect()
+    }
+
+    pub fn give_up_after(&self, started: Instant, patience: Duration) -> Result<()> {
+        ensure!(
+            started.elapsed() < patience,
+            "not ready after {patience:?}: {}",
+            self.problems().join("; ")
+        );
+        Ok(())
+    }
+}
+
+/// To any region that a hub on this node can reach.
+pub(crate) fn longest_round_trip(node: &NodeStatus) -> Duration {
+    let trips = node.roles.iter().filter_map(|role| match &role.status {
+        Some(Status::Hub(hub)) => hub.round_trips.iter().flatten().max(),
+        _ => None,
+    });
+    trips.max().copied().unwrap_or_default()
+}
+
+async fn ask(
+    cluster: &Cluster,
+    node: &Node,
+    path: &str,
+    credentials: Option<&Credentials>,
+) -> Result<NodeStatus> {
+    let server = Server { address: &node.api, credentials };
+    let status: NodeStatus = http::get(server, path, LONGEST_PATIENCE).await?;
+    ensure!(status.cluster == cluster.id(), "{} belongs to another cluster", node.api);
+    ensure!(status.name == node.name, "{} is the node {}", node.api, status.name);
+    Ok(status)
+}
+
+/// Hands `order` to a role.
+pub async fn order(cluster: &Cluster, to: Peer, order: Order) -> Result<()> {
+    let node = &cluster.nodes()[cluster.host(to).context("the cluster has no such role")?];
+    let request = OrderRequest { cluster: cluster.id(), to, order };
+    let sent = http::post(Server::of(cluster, node), ORDER_PATH, &request, LONGEST_PATIENCE).await;
+    sent.with_context(|| format!("{} did not take an order", node.name))
+}
+
+/// Founds every group. It refuses unless every role answers, and none has any history: founding
+/// beside a replica that holds data could fork the log.
+pub async fn found(survey: &Survey) -> Result<()> {
+    let absent = survey.absentees();
+    ensure!(absent.is_empty(), "every node must be up to found a cluster: {}", absent.join("; "));
+    ensure!(!survey.has_history(), "this cluster was founded before; nothing was changed");
+    let orders = survey.roles().filter_map(|(peer, status)| {
+        Some(order(&survey.cluster, peer, Order::Found(status.groups().next()?.boot)))
+    });
+    try_join_all(orders.collect::<Vec<_>>()).await.map(drop)
+}
+
+/// Surveys the cluster until it is `done`; or fails, saying what is wrong with it.
+pub async fn wait_for(
+    cluster: &Arc<Cluster>,
+    patience: Duration,
+    done: impl Fn(&Survey) -> bool,
+) -> Result<Survey> {
+    let started = Instant::now();
+    loop {
+        let survey = Survey::take(cluster).await;
+        if done(&survey) {
+            return Ok(survey);
+        }
+        survey.give_up_after(started, patience)?;
+        tokio::time::sleep(POLL).await;
+    }
+}

@@ -1,0 +1,196 @@
+//! The overview of a large cluster, whose nodes are stand-ins that count how often they are asked.
+
+#![allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "it does IO")]
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
+
+use axum::routing::get;
+use axum::{Json, Router};
+use futures_util::future::join_all;
+use meridian_admin::console::{OVERVIEW_PATH, Vantage};
+use meridian_admin::http;
+use meridian_model::cluster::{ClusterFile, Node, RoleName};
+use meridian_model::{Cluster, ClusterId, Epoch, FoldNumber, Index, Peer, Position};
+use meridian_protocol::records::Mark;
+use meridian_protocol::status::*;
+use meridian_protocol::{Boot, Health, Lineage, Room, Standing};
+use meridian_server::{DiskStatus, Level, NodeStatus, RoleStatus, STATUS_PATH, Tallies};
+use serde_json::{Value, json};
+use tokio::net::TcpListener;
+
+const STRIPES: u16 = 16;
+const GATEWAYS: usize = 8;
+/// Each gateway's, and the log's in positions and in folds.
+const PER_SECOND: f64 = 10_000.0;
+const MOST_ASKED_IN_A_ROUND: u64 = 9 + 16 + 32;
+
+struct Stage {
+    cluster: Arc<Cluster>,
+    console: String,
+    asks: Arc<AtomicU64>,
+}
+
+impl Stage {
+    /// Every role has a node to itself. Those in `silent` regions accept, and never answer.
+    async fn set(silent: &[&str]) -> Self {
+        meridian_server::raise_open_file_limit();
+        let mut file = ClusterFile::compact(ClusterId(1), &["east", "central", "west"], 3, STRIPES);
+        let mut listeners = Vec::new();
+        for node in std::mem::take(&mut file.nodes) {
+            let more = vec![RoleName::Gateway; GATEWAYS - 1];
+            for role in node.roles.iter().copied().chain(more) {
+                let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+                let api = listener.local_addr().unwrap().to_string();
+                let name = format!("node-{}", listeners.len());
+                file.nodes.push(Node { name, api, roles: vec![role], ..node.clone() });
+                listeners.push(listener);
+            }
+        }
+        let cluster = Arc::new(Cluster::new(file).unwrap());
+        let (asks, started) = (Arc::new(AtomicU64::new(0)), Instant::now());
+        for (index, listener) in listeners.into_iter().enumerate() {
+            let is_silent = silent.contains(&cluster.nodes()[index].region.as_str());
+            let (cluster, asks) = (Arc::clone(&cluster), Arc::clone(&asks));
+            let answer = move || async move {
+                asks.fetch_add(1, Relaxed);
+                if is_silent {
+                    std::future::pending::<()>().await;
+                }
+                Json(status(&cluster, index, (started.elapsed().as_secs_f64() * PER_SECOND) as u64))
+            };
+            serve(listener, Router::new().route(STATUS_PATH, get(answer)));
+        }
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let console = listener.local_addr().unwrap().to_string();
+        let vantage = Vantage { cluster: Arc::clone(&cluster), node: 0, secrets: None, demo: None };
+        serve(listener, meridian_admin::console::routes(vantage));
+        Self { cluster, console, asks }
+    }
+
+    async fn overview(&self) -> Value {
+        http::get(&self.console, OVERVIEW_PATH, Duration::from_secs(60)).await.unwrap()
+    }
+}
+
+fn serve(listener: TcpListener, routes: Router) {
+    tokio::spawn(axum::serve(listener, routes).into_future());
+}
+
+/// Of a node that is well, and that everything has happened `count` times to.
+fn status(cluster: &Cluster, index: usize, count: u64) -> NodeStatus {
+    let peer = cluster.hosted_by(index).next().unwrap();
+    let mark = Mark { fold: FoldNumber(count), position: Position(count) };
+    let (health, room, waiting) = (Health::Open, Room::Ample, 0);
+    let group = GroupStatus {
+        boot: Boot(1),
+        epoch: Epoch::default(),
+        standing: Standing::Vouched,
+        abandoned: false,
+        outrun: false,
+        lineage: Lineage::Checked,
+        term: 9,
+        leader: Some(peer),
+        base: Index(0),
+        committed: Index(1),
+        last: Index(1),
+    };
+    let status = match peer {
+        Peer::Hub { .. } => Status::Hub(HubStatus {
+            ids: Default::default(),
+            health,
+            sequencer: group.clone(),
+            merger: group,
+            blocks: Vec::new(),
+            ruled: mark,
+            backlog: 0,
+            round_trips: Vec::new(),
+            room,
+            hottest: Vec::new(),
+        }),
+        Peer::Stripe { .. } => Status::Stripe(StripeStatus {
+            ids: Default::default(),
+            group,
+            fed: mark,
+            restocked: true,
+            waiting,
+            undecided: None,
+            room,
+        }),
+        Peer::Store { .. } => {
+            let activity = Activity::Following;
+            Status::Store(StoreStatus {
+                applied: mark,
+                saved: mark,
+                activity,
+                waiting,
+                seedings: 0,
+            })
+        }
+        Peer::Gateway { .. } => Status::Gateway(GatewayStatus {
+            admitting: 0,
+            queue: Default::default(),
+            health,
+            head: mark.position,
+            waiting,
+            queued: 0,
+            hedges: 0,
+            undecided: Vec::new(),
+        }),
+    };
+    let writes = matches!(peer, Peer::Gateway { .. }).then(|| ("write".to_owned(), count));
+    NodeStatus {
+        name: cluster.nodes()[index].name.clone(),
+        cluster: cluster.id(),
+        usage: Default::default(),
+        disk: DiskStatus { bytes: 1, free_bytes: 1, level: Level::Ample },
+        secrets: None,
+        roles: vec![RoleStatus { peer, status: Some(status) }],
+        tallies: Some(Tallies { calls: writes.into_iter().collect(), ..Tallies::default() }),
+    }
+}
+
+fn regions(overview: &Value) -> impl Iterator<Item = &Value> {
+    overview["regions"].as_array().unwrap().iter()
+}
+
+#[tokio::test]
+async fn a_crowd_of_readers_sees_hundreds_of_nodes_for_a_fixed_number_of_asks_a_second() {
+    let stage = Stage::set(&[]).await;
+    assert!(stage.cluster.nodes().len() > 400);
+    assert_eq!(stage.asks.load(Relaxed), 0, "with no reader, nobody is asked");
+    let started = Instant::now();
+    let overview = loop {
+        let overview = join_all([(); 20].map(|()| stage.overview())).await.remove(0);
+        let nodes = regions(&overview).flat_map(|it| it["nodes"].as_array().unwrap());
+        if nodes.filter(|node| node["state"] == "unseen").count() == 0 {
+            break overview;
+        }
+        let is_silent = |finding: &Value| finding["details"].to_string().contains("not asked");
+        assert!(!overview["findings"].as_array().unwrap().iter().any(is_silent), "{overview}");
+        assert!(started.elapsed() < Duration::from_secs(60), "some nodes are never asked");
+    };
+    let rounds = started.elapsed().as_secs() + 1;
+    assert!(stage.asks.load(Relaxed) <= rounds * MOST_ASKED_IN_A_ROUND);
+
+    for region in regions(&overview) {
+        assert_eq!(region["is_measured"], true);
+        let share = region["calls"]["write"].as_f64().unwrap() / PER_SECOND / (3 * GATEWAYS) as f64;
+        assert!((0.75..1.25).contains(&share), "{share}");
+        // Most answers are many seconds old, which is not the same as being that far behind.
+        let behind = region["stages"]["kv"]["behind"].as_f64().unwrap();
+        assert!(behind < 2.0 * PER_SECOND, "{behind}");
+    }
+}
+
+#[tokio::test]
+async fn a_region_that_hears_no_other_still_sees_itself_move() {
+    let stage = Stage::set(&["central", "west"]).await;
+    let (before, after) = (stage.overview().await, stage.overview().await);
+    let healths: Vec<_> = regions(&after).map(|region| &region["health"]).collect();
+    assert_eq!(healths, [&json!("open"), &Value::Null, &Value::Null]);
+    assert!(after["position"].as_u64() > before["position"].as_u64());
+    assert!(after["findings"][0]["headline"].as_str().unwrap().contains("nodes of central"));
+}

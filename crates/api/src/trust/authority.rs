@@ -1,0 +1,245 @@
+//! Makes a cluster's certificates and tokens.
+//!
+//! An authority is replaced in three steps, each of which is to reach every node before the next
+//! begins: [`Authority::rotate`] has both trusted, [`Authority::renew`] moves the nodes to the new
+//! one, and [`Authority::retire`] drops the old. Every file is replaced whole or not at all.
+
+use std::fs::{self, DirBuilder, File};
+use std::io::Write;
+use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
+use std::path::Path;
+use std::time::{Duration, SystemTime};
+
+use anyhow::{Context, Result, anyhow, ensure};
+use base64::Engine;
+use base64::prelude::BASE64_URL_SAFE_NO_PAD as BASE64;
+use meridian_model::cluster::Node;
+use meridian_model::{Cluster, RequestId, Token, limits};
+use rcgen::{
+    BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
+    KeyUsagePurpose, PKCS_ECDSA_P256_SHA256, PKCS_ED25519, SigningKey,
+};
+use rustls::pki_types::PrivatePkcs8KeyDer;
+use rustls::pki_types::pem::PemObject;
+
+use super::keyring::vouch;
+use super::secrets::read;
+use super::tls::{certificates, fingerprint, host_of, node_identity};
+use super::token::{TokenRules, unix_seconds};
+use super::{Grant, Quota, Rights, Secrets};
+
+const DAY: Duration = Duration::from_secs(24 * 3_600);
+const ROOT_LIFE: Duration = DAY.saturating_mul(3_650);
+/// Of a node's certificate, and of the operator's token, which is renewed with it.
+const NODE_LIFE: Duration = DAY.saturating_mul(730);
+/// Certificates start this much early, for machines whose clocks are behind.
+const CLOCK_SKEW: Duration = DAY;
+const HOLDER_BYTES: usize = 32;
+/// A token is sent with every HTTP call, and its prefixes are logged with some transactions.
+const TOKEN_BYTES: usize = 4 << 10;
+const TOKEN_HEADER: &str = r#"{"alg":"EdDSA","typ":"JWT"}"#;
+const PEM_END: &str = "-----END CERTIFICATE-----\n";
+const PUBLIC: u32 = 0o644;
+const PRIVATE: u32 = 0o600;
+
+pub struct Authority<'a> {
+    cluster: &'a Cluster,
+    secrets: &'a Secrets,
+    certificate_key: KeyPair,
+    token_key: KeyPair,
+    /// Held until it is dropped, so that two commands cannot undo each other's changes.
+    _lock: File,
+}
+
+impl<'a> Authority<'a> {
+    /// The holder of the token that is kept with the secrets.
+    pub const OPERATOR: &'static str = "admin";
+
+    /// Fills a new folder with all that the cluster needs.
+    pub fn create(cluster: &'a Cluster, secrets: &'a Secrets) -> Result<Self> {
+        let dir = secrets.dir().display();
+        ensure!(
+            !secrets.roots().exists(),
+            "{dir} holds another cluster's secrets; remove it, or choose a new --secrets"
+        );
+        let made =
+            DirBuilder::new().recursive(true).mode(0o700).create(secrets.dir().join("nodes"));
+        made.with_context(|| format!("cannot create {dir}"))?;
+        // Any of these may have gained a folder, unless it is closed to us.
+        for above in std::path::absolute(secrets.dir())?.ancestors() {
+            let _ = File::open(above).and_then(|above| above.sync_all());
+        }
+        let (_lock, [certificate_key, token_key]) = (lock(secrets)?, new_keys()?);
+        let authority = Self { cluster, secrets, certificate_key, token_key, _lock };
+        authority.publish("", TokenRules::default())?;
+        authority.renew()?;
+        Ok(authority)
+    }
+
+    pub fn open(cluster: &'a Cluster, secrets: &'a Secrets) -> Result<Self> {
+        let (_lock, path) = (lock(secrets)?, secrets.authority());
+        let pem = read(&path).context("this must be run where the authority's key is kept")?;
+        let keys = PrivatePkcs8KeyDer::pem_slice_iter(pem.as_bytes());
+        let keys: Vec<_> = keys.filter_map(|key| KeyPair::try_from(&key.ok()?).ok()).collect();
+        let [certificate_key, token_key] =
+            keys.try_into().map_err(|_| anyhow!("{} is malformed", path.display()))?;
+        Ok(Self { cluster, secrets, certificate_key, token_key, _lock })
+    }
+
+    pub fn token(
+        &self,
+        holder: &str,
+        rights: Rights,
+        quota: Quota,
+        expires: SystemTime,
+    ) -> Result<Token> {
+        check_holder(holder)?;
+        let most = limits::PREFIXES;
+        let are_few = rights.read.len().max(rights.write.len()) <= most;
+        ensure!(are_few, "a token may read {most} prefixes, and write as many");
+        let grant = Grant {
+            holder: holder.into(),
+            expires: unix_seconds(expires),
+            rights,
+            quota,
+            cluster: self.cluster.id().0.to_string(),
+            generation: self.rules()?.generation(holder),
+        };
+        let claims = serde_json::to_vec(&grant)?;
+        let signed = format!("{}.{}", BASE64.encode(TOKEN_HEADER), BASE64.encode(claims));
+        let token = format!("{signed}.{}", BASE64.encode(self.token_key.sign(signed.as_bytes())?));
+        ensure!(token.len() <= TOKEN_BYTES, "the token would be too long; shorten its prefixes");
+        Ok(token.parse()?)
+    }
+
+    /// Ends every token that has been made for `holder`. Later ones will work.
+    pub fn revoke(&self, holder: &str) -> Result<()> {
+        check_holder(holder)?;
+        let mut rules = self.rules()?;
+        *rules.revoked.entry(holder.into()).or_default() += 1;
+        self.write_rules(&rules)
+    }
+
+    /// Gives each node in the cluster file a new key and certificate, and the operator a new token.
+    pub fn renew(&self) -> Result<()> {
+        let issuer = Issuer::new(self.root(), &self.certificate_key);
+        for node in self.cluster.nodes() {
+            ensure!(!node.name.contains('/'), "{:?} cannot name a file", node.name);
+            let key = certificate_key()?;
+            let certificate = leaf(node)?.signed_by(&key, &issuer)?;
+            let pem = key.serialize_pem() + &certificate.pem();
+            replace(&self.secrets.node(&node.name), &pem, PRIVATE)?;
+        }
+        let expires = SystemTime::now() + NODE_LIFE;
+        let token = self.token(Self::OPERATOR, Rights::admin(), Quota::default(), expires)?;
+        replace(&self.secrets.admin_token(), &format!("{}\n", token.reveal()), PRIVATE)
+    }
+
+    /// Signs with new keys from now on. What the old ones signed stays good.
+    pub fn rotate(&mut self) -> Result<()> {
+        [self.certificate_key, self.token_key] = new_keys()?;
+        self.publish(&read(&self.secrets.roots())?, self.rules()?)
+    }
+
+    /// Ends every certificate and token that earlier keys signed.
+    pub fn retire(&self) -> Result<()> {
+        let roots = read(&self.secrets.roots())?;
+        let newest = roots.split_inclusive(PEM_END).next().unwrap_or_default();
+        let trusted = certificates(newest)?;
+        for Node { name, .. } in self.cluster.nodes() {
+            let own = certificates(&read(&self.secrets.node(name))?)?;
+            ensure!(
+                vouch(&trusted, &own[0], name, SystemTime::now()).is_ok(),
+                "{name} would be locked out; run `meridian secrets renew` first"
+            );
+        }
+        self.write_rules(&TokenRules { keys: vec![self.public_token_key()], ..self.rules()? })?;
+        replace(&self.secrets.roots(), newest, PUBLIC)
+    }
+
+    /// The keys are saved last, so that nothing is ever signed with one that is not trusted.
+    fn publish(&self, older_roots: &str, mut rules: TokenRules) -> Result<()> {
+        rules.keys.insert(0, self.public_token_key());
+        self.write_rules(&rules)?;
+        let root = self.root().self_signed(&self.certificate_key)?;
+        replace(&self.secrets.roots(), &(root.pem() + older_roots), PUBLIC)?;
+        let keys = self.certificate_key.serialize_pem() + &self.token_key.serialize_pem();
+        replace(&self.secrets.authority(), &keys, PRIVATE)
+    }
+
+    fn root(&self) -> CertificateParams {
+        let name = format!("Meridian {}", fingerprint(self.certificate_key.public_key_raw()));
+        let mut root = dated(CertificateParams::default(), &name, ROOT_LIFE);
+        root.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+        root.key_usages = vec![KeyUsagePurpose::KeyCertSign];
+        root
+    }
+
+    fn public_token_key(&self) -> String {
+        BASE64.encode(self.token_key.public_key_raw())
+    }
+
+    fn rules(&self) -> Result<TokenRules> {
+        let path = self.secrets.token_rules();
+        toml::from_str(&read(&path)?).map_err(|_| anyhow!("{} is malformed", path.display()))
+    }
+
+    fn write_rules(&self, rules: &TokenRules) -> Result<()> {
+        replace(&self.secrets.token_rules(), &toml::to_string(rules)?, PUBLIC)
+    }
+}
+
+/// Nodes check the first name in it, and clients the second.
+fn leaf(node: &Node) -> Result<CertificateParams> {
+    let names = [node_identity(&node.name).to_str().into(), host_of(&node.api).into()];
+    let mut leaf = dated(CertificateParams::new(names)?, &node.name, NODE_LIFE);
+    leaf.key_usages = vec![KeyUsagePurpose::DigitalSignature];
+    leaf.extended_key_usages =
+        vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
+    leaf.use_authority_key_identifier_extension = true;
+    Ok(leaf)
+}
+
+fn dated(mut certificate: CertificateParams, name: &str, life: Duration) -> CertificateParams {
+    let now = SystemTime::now();
+    certificate.not_before = (now - CLOCK_SKEW).into();
+    certificate.not_after = (now + life).into();
+    certificate.distinguished_name.push(DnType::CommonName, name);
+    certificate
+}
+
+fn new_keys() -> Result<[KeyPair; 2]> {
+    Ok([certificate_key()?, KeyPair::generate_for(&PKCS_ED25519)?])
+}
+
+/// The library's default is P-384, whose every handshake holds up a gateway for milliseconds.
+fn certificate_key() -> Result<KeyPair> {
+    Ok(KeyPair::generate_for(&PKCS_ECDSA_P256_SHA256)?)
+}
+
+fn check_holder(holder: &str) -> Result<()> {
+    let is_plain = |c: char| c.is_ascii_graphic() && c != RequestId::SCOPE;
+    ensure!(
+        (1..=HOLDER_BYTES).contains(&holder.len()) && holder.chars().all(is_plain),
+        "a holder's name is 1 to {HOLDER_BYTES} characters of ASCII, with no space or colon"
+    );
+    Ok(())
+}
+
+fn lock(secrets: &Secrets) -> Result<File> {
+    let locked = File::open(secrets.dir()).and_then(|dir| dir.lock().map(|()| dir));
+    locked.with_context(|| format!("cannot open {}", secrets.dir().display()))
+}
+
+fn replace(path: &Path, text: &str, mode: u32) -> Result<()> {
+    let write = || {
+        let draft = path.with_added_extension("new");
+        let mut file =
+            File::options().write(true).create(true).truncate(true).mode(mode).open(&draft)?;
+        file.write_all(text.as_bytes())?;
+        file.sync_all()?;
+        fs::rename(draft, path)?;
+        path.parent().map_or(Ok(()), |dir| File::open(dir)?.sync_all())
+    };
+    write().with_context(|| format!("cannot write {}", path.display()))
+}

@@ -1,0 +1,277 @@
+//! A running node's secrets. They are read again when their files change, so that renewing,
+//! revoking and rotating need no restart. Files that do not make sense together change nothing.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant, SystemTime};
+
+use anyhow::{Context, Result, anyhow};
+use arc_swap::ArcSwap;
+use meridian_model::api::Error;
+use meridian_model::{ClusterId, Token};
+use rustls::client::danger::ServerCertVerifier;
+use rustls::client::{Resumption, WebPkiServerVerifier, verify_server_name};
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime};
+use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
+use rustls::{ClientConfig, ServerConfig};
+use serde::{Deserialize, Serialize};
+use tokio::net::TcpStream;
+use tokio_rustls::{TlsAcceptor, TlsConnector};
+
+use super::secrets::read;
+use super::stream::Socket;
+use super::tls::{self, PROVIDER, node_identity};
+use super::token::{TokenRules, unix_seconds};
+use super::{Grant, Secrets, Stream};
+
+const RELOAD_INTERVAL: Duration = Duration::from_secs(1);
+/// Trouble with the files is logged again this often.
+const COMPLAINT_INTERVAL: Duration = Duration::from_secs(3_600);
+/// A node warns this long before its certificate expires.
+const EXPIRY_NOTICE: Duration = Duration::from_secs(30 * 24 * 3_600);
+/// By itself rustls reads 4 KiB at a time, which is too many calls for the traffic between nodes.
+const PEER_READ_BYTES: usize = 32 << 10;
+/// How many good tokens are remembered. Past that, all are forgotten.
+const GRANTS: usize = 256;
+
+pub struct Keyring {
+    secrets: Secrets,
+    cluster: ClusterId,
+    node: String,
+    keys: ArcSwap<Keys>,
+    /// Rises after each change of `keys`.
+    edition: AtomicU64,
+    expires_soon: AtomicBool,
+}
+
+/// What a node tells its operator of its secrets.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KeyringStatus {
+    /// A hash of the files that it is working from.
+    pub fingerprint: String,
+    /// Its certificate has under 30 days left.
+    pub expires_soon: bool,
+}
+
+struct Keys {
+    /// Of the files that it was made from.
+    fingerprint: String,
+    roots: Vec<CertificateDer<'static>>,
+    certificate: CertificateDer<'static>,
+    tokens: TokenRules,
+    /// What the tokens that have passed those rules say, by their hashes. A fleet shares one, and its
+    /// signature is a third of what a new connection costs the thread that serves it.
+    grants: Mutex<BTreeMap<String, Grant>>,
+    for_clients: Arc<ServerConfig>,
+    for_nodes: Arc<ServerConfig>,
+    to_nodes: Arc<ClientConfig>,
+    /// Shared by the connections between nodes that were opened since a root was last dropped.
+    is_distrusted: Arc<AtomicBool>,
+}
+
+/// A token whose signature has been checked. It can lapse: ask [`Keyring::confirm`] at each use.
+#[derive(Debug)]
+pub struct Proof {
+    pub token: Token,
+    pub grant: Grant,
+    edition: AtomicU64,
+}
+
+impl Keyring {
+    pub fn open(secrets: Secrets, cluster: ClusterId, node: &str) -> Result<Arc<Self>> {
+        let keys = ArcSwap::from_pointee(Keys::new(&secrets, node, files(&secrets, node)?)?);
+        let (edition, expires_soon) = Default::default();
+        Ok(Arc::new(Self { secrets, cluster, node: node.into(), keys, edition, expires_soon }))
+    }
+
+    /// Takes up the files if they have changed, and says whether they had.
+    pub fn reload(&self) -> Result<bool> {
+        let (old, files) = (self.keys.load_full(), files(&self.secrets, &self.node)?);
+        if old.fingerprint == fingerprint(&files) {
+            return Ok(false);
+        }
+        let mut new = Keys::new(&self.secrets, &self.node, files)?;
+        let drops_a_root = old.roots.iter().any(|root| !new.roots.contains(root));
+        if !drops_a_root {
+            new.is_distrusted = Arc::clone(&old.is_distrusted);
+        }
+        self.keys.store(Arc::new(new));
+        old.is_distrusted.store(drops_a_root, Ordering::Relaxed);
+        self.edition.fetch_add(1, Ordering::Release);
+        Ok(true)
+    }
+
+    /// Reloads for ever, so give it a thread of its own.
+    pub fn keep_fresh(&self) -> ! {
+        let mut complained: Option<(String, Instant)> = None;
+        loop {
+            let reloaded = self.reload();
+            let expires_soon = self.is_expired_at(SystemTime::now() + EXPIRY_NOTICE);
+            self.expires_soon.store(expires_soon, Ordering::Relaxed);
+            let trouble = match reloaded {
+                Ok(true) => {
+                    tracing::info!("this node has taken up its new secrets");
+                    None
+                }
+                Ok(false) => expires_soon
+                    .then(|| "this node's certificate expires within 30 days; renew it".into()),
+                Err(error) => Some(format!("this node keeps its old secrets: {error:#}")),
+            };
+            let is_news = |trouble: &String| {
+                (complained.as_ref())
+                    .is_none_or(|(last, at)| last != trouble || at.elapsed() > COMPLAINT_INTERVAL)
+            };
+            if let Some(trouble) = trouble.filter(is_news) {
+                tracing::warn!("{trouble}");
+                complained = Some((trouble, Instant::now()));
+            }
+            std::thread::sleep(RELOAD_INTERVAL);
+        }
+    }
+
+    pub fn is_expired_at(&self, time: SystemTime) -> bool {
+        let keys = self.keys.load();
+        vouch(&keys.roots, &keys.certificate, &self.node, time).is_err()
+    }
+
+    pub fn status(&self) -> KeyringStatus {
+        let fingerprint = self.keys.load().fingerprint.clone();
+        KeyringStatus { fingerprint, expires_soon: self.expires_soon.load(Ordering::Relaxed) }
+    }
+
+    pub fn check(&self, token: Token) -> Result<Proof, Error> {
+        let edition = self.edition.load(Ordering::Acquire).into();
+        Ok(Proof { grant: self.keys.load().check(&token, self.cluster)?, token, edition })
+    }
+
+    /// Whether the token is still good. Unless the files have changed, that costs a look at the clock.
+    pub fn confirm(&self, proof: &Proof) -> Result<(), Error> {
+        let edition = self.edition.load(Ordering::Acquire);
+        if proof.edition.load(Ordering::Relaxed) != edition {
+            self.keys.load().check(&proof.token, self.cluster)?;
+            proof.edition.store(edition, Ordering::Relaxed);
+        }
+        proof.grant.check_expiry()
+    }
+
+    pub async fn accept_client(&self, socket: TcpStream) -> io::Result<Stream> {
+        let acceptor = TlsAcceptor::from(Arc::clone(&self.keys.load().for_clients));
+        Ok(Stream::tls(acceptor.accept(tls::unbuffered(socket)).await?, None))
+    }
+
+    /// Fails unless the dialler has the certificate of the node called `name`.
+    pub async fn accept_node(&self, name: &str, socket: TcpStream) -> io::Result<Stream> {
+        let (keys, socket) = (self.keys.load_full(), buffered(socket));
+        let stream = TlsAcceptor::from(Arc::clone(&keys.for_nodes)).accept(socket).await?;
+        let theirs = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
+        let theirs = theirs.and_then(|certificate| ParsedCertificate::try_from(certificate).ok());
+        if theirs.is_none_or(|it| verify_server_name(&it, &node_identity(name)).is_err()) {
+            return Err(io::Error::other("its certificate is another node's"));
+        }
+        Ok(Stream::tls(stream, Some(Arc::clone(&keys.is_distrusted))))
+    }
+
+    /// Fails unless the other end has the certificate of the node called `name`.
+    pub async fn dial_node(&self, name: &str, socket: TcpStream) -> io::Result<Stream> {
+        let keys = self.keys.load_full();
+        let connector = TlsConnector::from(Arc::clone(&keys.to_nodes));
+        let stream = connector.connect(node_identity(name), buffered(socket)).await?;
+        Ok(Stream::tls(stream, Some(Arc::clone(&keys.is_distrusted))))
+    }
+}
+
+impl Secrets {
+    /// What `node` will report, once it is working from these files.
+    pub fn fingerprint(&self, node: &str) -> Result<String> {
+        Ok(fingerprint(&files(self, node)?))
+    }
+}
+
+impl Keys {
+    fn new(secrets: &Secrets, node: &str, files: [String; 3]) -> Result<Self> {
+        let [roots, tokens, own] = &files;
+        let [roots_path, tokens_path, own_path] =
+            [secrets.roots(), secrets.token_rules(), secrets.node(node)]
+                .map(|path| path.display().to_string());
+        let roots = tls::certificates(roots).context(roots_path)?;
+        // The parser quotes what it cannot read, and a key may have been copied there by mistake.
+        let tokens = toml::from_str(tokens).map_err(|_| anyhow!("{tokens_path} is malformed"))?;
+        let chain = tls::certificates(own).with_context(|| own_path.clone())?;
+        let key = PrivateKeyDer::from_pem_slice(own.as_bytes());
+        let key = key.ok().with_context(|| format!("{own_path} holds no key"))?;
+        let certificate = chain[0].clone();
+        vouch(&roots, &certificate, node, SystemTime::now())
+            .with_context(|| format!("{own_path} is not a good certificate for {node}"))?;
+
+        let store = tls::root_store(&roots)?;
+        let server = |verifier| {
+            let builder = tls::only_tls13(ServerConfig::builder_with_provider(PROVIDER.clone()));
+            let builder = builder.with_client_cert_verifier(verifier);
+            let config = builder.with_single_cert(chain.clone(), key.clone_key());
+            config.map(|mut config| {
+                config.send_tls13_tickets = 0;
+                config
+            })
+        };
+        let mut for_clients = server(WebPkiClientVerifier::no_client_auth())?;
+        for_clients.alpn_protocols = vec![b"h2".into(), b"http/1.1".into()];
+        let nodes = WebPkiClientVerifier::builder_with_provider(store.clone(), PROVIDER.clone());
+        let for_nodes = server(nodes.build()?)?;
+        let mut to_nodes = tls::client_config(store).with_client_auth_cert(chain, key)?;
+        to_nodes.resumption = Resumption::disabled();
+        Ok(Self {
+            fingerprint: fingerprint(&files),
+            roots,
+            certificate,
+            tokens,
+            grants: Mutex::default(),
+            for_clients: for_clients.into(),
+            for_nodes: for_nodes.into(),
+            to_nodes: to_nodes.into(),
+            is_distrusted: Arc::default(),
+        })
+    }
+
+    fn check(&self, token: &Token, cluster: ClusterId) -> Result<Grant, Error> {
+        let grants = || self.grants.lock().expect("nothing panics while it holds the grants");
+        let hash = tls::fingerprint(token.reveal().as_bytes());
+        if let Some(grant) = grants().get(&hash) {
+            return grant.check_expiry().map(|()| grant.clone());
+        }
+        let (grant, mut grants) = (self.tokens.check(token, cluster)?, grants());
+        if grants.len() == GRANTS {
+            grants.clear();
+        }
+        grants.insert(hash, grant.clone());
+        Ok(grant)
+    }
+}
+
+/// Whether one of `roots` says that at `time` this is the certificate of `node`.
+pub(crate) fn vouch(
+    roots: &[CertificateDer<'static>],
+    certificate: &CertificateDer<'_>,
+    node: &str,
+    time: SystemTime,
+) -> Result<()> {
+    let verifier =
+        WebPkiServerVerifier::builder_with_provider(tls::root_store(roots)?, PROVIDER.clone());
+    let time = UnixTime::since_unix_epoch(Duration::from_secs(unix_seconds(time)));
+    verifier.build()?.verify_server_cert(certificate, &[], &node_identity(node), &[], time)?;
+    Ok(())
+}
+
+fn files(secrets: &Secrets, node: &str) -> Result<[String; 3]> {
+    Ok([read(&secrets.roots())?, read(&secrets.token_rules())?, read(&secrets.node(node))?])
+}
+
+fn fingerprint(files: &[String; 3]) -> String {
+    tls::fingerprint(files.join("\0").as_bytes())
+}
+
+fn buffered(socket: TcpStream) -> Socket {
+    Socket::new(socket, PEER_READ_BYTES)
+}

@@ -1,0 +1,26 @@
+//! Who may talk to a secured cluster, and what they may do there.
+//!
+//! An `Authority` fills a folder of [`Secrets`], and stays with the operator. A node's [`Keyring`]
+//! holds its own certificate and the authority's public keys, so **a node can check a token or
+//! another node, and can forge neither.** A token carries a [`Grant`], whose [`Rights`] every call
+//! is held to. Nothing here prints a key or a token, in an error or through `Debug`.
+
+#![allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "this module does IO")]
+
+#[cfg(feature = "authority")]
+mod authority;
+mod keyring;
+mod rights;
+mod secrets;
+mod stream;
+mod tls;
+mod token;
+
+#[cfg(feature = "authority")]
+pub use authority::Authority;
+pub use keyring::{Keyring, KeyringStatus, Proof};
+pub use rights::Rights;
+pub use secrets::Secrets;
+pub use stream::Stream;
+pub use tls::{Dialler, host_of};
+pub use token::{Grant, Quota};

@@ -1,0 +1,161 @@
+//! What a token allows, call by call.
+//!
+//! **A call needs the right to read every entity that its answer or its effect depends on.** So a
+//! condition, a copy, an `add` and the pointer of a `from` are all reads. Two things cannot be known
+//! at the door: which entities a search will find, and which a `from` will point to. Those calls
+//! carry the prefixes with them, to the index and to the judge.
+
+use meridian_model::api::{Call, Code, Error, Reply};
+use meridian_model::query::Filter;
+use meridian_model::{Decline, Fence, Key, Outcome, RequestId, Target, Transaction};
+use serde::{Deserialize, Serialize};
+
+use super::{Grant, Quota};
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Rights {
+    /// Prefixes of keys. The empty prefix is every key.
+    pub read: Vec<Key>,
+    pub write: Vec<Key>,
+    /// Status and metrics, which name the hottest entities whatever their keys.
+    pub monitor: bool,
+    /// All of the above; and founding, rebuilding, `import` and `verify`.
+    pub admin: bool,
+}
+
+impl Rights {
+    pub fn admin() -> Self {
+        Self { admin: true, ..Self::default() }
+    }
+
+    pub fn require_admin(&self) -> Result<(), Error> {
+        require(self.admin, || "make an administrator's calls".into())
+    }
+
+    pub fn require_monitor(&self) -> Result<(), Error> {
+        require(self.monitor || self.admin, || "see status or metrics".into())
+    }
+
+    fn require_read(&self, key: &str) -> Result<(), Error> {
+        require(covers(&self.read, key), || format!("read {key:.80?}"))
+    }
+
+    fn require_write(&self, key: &str) -> Result<(), Error> {
+        require(covers(&self.write, key), || format!("write {key:.80?}"))
+    }
+
+    /// A filter is refused and not narrowed, so that nobody takes a part of the log for all of it.
+    fn require_filter(&self, Filter { entity, prefix, .. }: &Filter) -> Result<(), Error> {
+        let is_inside = entity.iter().chain([prefix]).any(|start| covers(&self.read, start));
+        require(is_inside, || format!("follow keys outside the prefixes {:?}", self.read))
+    }
+
+    fn confine(&self, call: &mut Call) -> Result<(), Error> {
+        match call {
+            Call::Write { entity, .. } => self.require_write(entity),
+            Call::Writes { .. } => require(false, || "have writes checked together".into()),
+            Call::Transact { transaction, .. } => self.confine_transaction(transaction),
+            Call::Read { entities, .. } => {
+                entities.iter().try_for_each(|(key, _)| self.require_read(key))
+            }
+            Call::Search { search, .. } => {
+                search.fence = fence(&self.read);
+                require(!self.read.is_empty(), || "read anything".into())
+            }
+            Call::History { entity, .. } => self.require_read(entity),
+            Call::Scan { filter, .. } | Call::Events { filter, .. } => self.require_filter(filter),
+            Call::Verify { .. } | Call::Import { .. } => self.require_admin(),
+        }
+    }
+
+    fn confine_transaction(&self, transaction: &mut Transaction) -> Result<(), Error> {
+        // Even one that writes nothing takes a place in the log.
+        require(!self.write.is_empty(), || "write anything".into())?;
+        transaction.reads.iter().try_for_each(|read| self.require_read(&read.entity))?;
+        let mut inputs = transaction.inputs_as_named();
+        inputs.dedup_by_key(|field| field.entity);
+        inputs.iter().try_for_each(|field| self.require_read(field.entity))?;
+        let mut is_indirect = false;
+        for intent in &transaction.writes {
+            match &intent.target {
+                Target::Key(key) => self.require_write(key)?,
+                Target::From(_) => is_indirect = true,
+            }
+        }
+        transaction.fence = if is_indirect { fence(&self.write) } else { Fence::Open };
+        Ok(())
+    }
+
+    /// A resend gets its first outcome, and the first may have been sent with a stronger token.
+    fn require_outcome(&self, outcome: &Outcome) -> Result<(), Error> {
+        let may_see = |key: &Key| covers(&self.read, key);
+        let is_readable = match outcome {
+            Outcome::Committed { .. } | Outcome::Expired { .. } => true,
+            Outcome::Rejected { conflicts, .. } => conflicts.iter().all(|it| may_see(&it.entity)),
+            Outcome::Declined { reason, .. } => match reason {
+                Decline::Condition { found, .. } => found.iter().all(|it| may_see(&it.0.entity)),
+                Decline::WrongType { field, .. } | Decline::Overflow { field, .. } => {
+                    may_see(&field.entity)
+                }
+            },
+        };
+        require(is_readable, || "see the outcome of the earlier request with that id".into())
+    }
+}
+
+impl Grant {
+    /// Refuses the call, or makes it one that can do only what the token allows.
+    pub fn confine(&self, call: &mut Call) -> Result<(), Error> {
+        if !self.rights.admin {
+            self.rights.confine(call)?;
+        }
+        if let Some(stamp) = call.stamp_mut() {
+            self.scope(&mut stamp.id);
+            stamp.quota_kib =
+                Some(self.quota.ids_kib.unwrap_or(Quota::ids_kib_by_default(&self.rights)));
+        }
+        Ok(())
+    }
+
+    /// Makes the reply to a confined call fit for the holder to see.
+    pub fn release(&self, reply: &mut Reply) -> Result<(), Error> {
+        match reply {
+            Reply::Transact(outcome) if !self.rights.admin => self.rights.require_outcome(outcome),
+            Reply::Events { entries, .. } => {
+                entries.iter_mut().flat_map(|entry| &mut entry.id).for_each(|id| self.unscope(id));
+                Ok(())
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Each holder has ids of its own, so none can resend, settle or pre-empt another's request.
+    fn scope(&self, id: &mut RequestId) {
+        let mut scoped = Key::with_capacity(self.holder.len() + 1 + id.client.len());
+        scoped.push_str(&self.holder);
+        scoped.push(RequestId::SCOPE);
+        scoped.push_str(&id.client);
+        id.client = scoped;
+    }
+
+    fn unscope(&self, id: &mut RequestId) {
+        let rest = id.client.strip_prefix(self.holder.as_str());
+        if let Some(client) = rest.and_then(|rest| rest.strip_prefix(RequestId::SCOPE)) {
+            id.client = client.into();
+        }
+    }
+}
+
+fn covers(prefixes: &[Key], key: &str) -> bool {
+    prefixes.iter().any(|prefix| key.starts_with(prefix.as_str()))
+}
+
+fn fence(prefixes: &[Key]) -> Fence {
+    if covers(prefixes, "") { Fence::Open } else { Fence::Around(prefixes.into()) }
+}
+
+fn require(is_allowed: bool, deed: impl FnOnce() -> String) -> Result<(), Error> {
+    let refusal = || Error::new(Code::Forbidden, format!("this token may not {}", deed()));
+    is_allowed.then_some(()).ok_or_else(refusal)
+}

@@ -1,0 +1,103 @@
+//! A token is a JSON Web Token signed with Ed25519. Its header is never read, so it cannot choose
+//! how it is checked; and nothing in it is parsed until its signature has been.
+
+use std::collections::BTreeMap;
+use std::num::NonZeroU32;
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use base64::Engine;
+use base64::prelude::BASE64_URL_SAFE_NO_PAD as BASE64;
+use meridian_model::api::{Code, Error};
+use meridian_model::{ClusterId, Key, RequestId, Token};
+use ring::signature::{ED25519, UnparsedPublicKey};
+use serde::{Deserialize, Serialize};
+
+use super::Rights;
+
+/// What a token says. A claim that this build does not know may be a restriction, and is refused.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Grant {
+    /// Tokens with one holder share their request ids and their quota.
+    #[serde(rename = "sub")]
+    pub holder: Key,
+    /// In seconds since 1970.
+    #[serde(rename = "exp")]
+    pub expires: u64,
+    pub rights: Rights,
+    pub quota: Quota,
+    #[serde(rename = "aud")]
+    pub(crate) cluster: String,
+    /// How many times its holder had been revoked when it was made.
+    pub generation: u32,
+}
+
+/// What a holder may take of each node.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Quota {
+    /// `None`, here and for calls, is as many as the node can take.
+    pub connections: Option<NonZeroU32>,
+    pub calls_per_s: Option<NonZeroU32>,
+    /// Of each table of request ids. `None` is [`Quota::ids_kib_by_default`].
+    pub ids_kib: Option<NonZeroU32>,
+}
+
+impl Quota {
+    /// 16 MiB holds 43,000 clients that settle their ids. An administrator has four times that.
+    pub fn ids_kib_by_default(rights: &Rights) -> NonZeroU32 {
+        NonZeroU32::new(if rights.admin { 64 << 10 } else { 16 << 10 }).expect("neither is zero")
+    }
+}
+
+/// What decides whether a token is good.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct TokenRules {
+    /// Public keys in base64, newest first.
+    pub keys: Vec<String>,
+    /// How many times each holder has been revoked.
+    pub revoked: BTreeMap<Key, u32>,
+}
+
+impl TokenRules {
+    pub(crate) fn check(&self, token: &Token, cluster: ClusterId) -> Result<Grant, Error> {
+        let grant = self.open(token).filter(|grant| grant.cluster == cluster.0.to_string());
+        let grant = grant.ok_or_else(|| refusal("the token is not one of this cluster's"))?;
+        if grant.generation < self.generation(&grant.holder) {
+            return Err(refusal("the token has been revoked"));
+        }
+        grant.check_expiry().map(|()| grant)
+    }
+
+    pub(crate) fn generation(&self, holder: &str) -> u32 {
+        self.revoked.get(holder).copied().unwrap_or_default()
+    }
+
+    fn open(&self, token: &Token) -> Option<Grant> {
+        let (signed, signature) = token.reveal().rsplit_once('.')?;
+        let signature = BASE64.decode(signature).ok()?;
+        let mut keys = self.keys.iter().filter_map(|key| BASE64.decode(key).ok());
+        keys.find(|key| {
+            UnparsedPublicKey::new(&ED25519, key).verify(signed.as_bytes(), &signature).is_ok()
+        })?;
+        let grant: Grant =
+            serde_json::from_slice(&BASE64.decode(signed.split_once('.')?.1).ok()?).ok()?;
+        (!grant.holder.contains(RequestId::SCOPE)).then_some(grant)
+    }
+}
+
+impl Grant {
+    pub(crate) fn check_expiry(&self) -> Result<(), Error> {
+        let is_live = unix_seconds(SystemTime::now()) < self.expires;
+        is_live.then_some(()).ok_or_else(|| refusal("the token has expired"))
+    }
+}
+
+pub(crate) fn unix_seconds(time: SystemTime) -> u64 {
+    time.duration_since(UNIX_EPOCH).unwrap_or_default().as_secs()
+}
+
+fn refusal(why: &str) -> Error {
+    Error::new(Code::Unauthenticated, why)
+}

@@ -1,0 +1,212 @@
+//! Tokens and certificates through their lives, as one node sees them.
+
+#![allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "these tests do IO")]
+
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use base64::Engine;
+use base64::prelude::BASE64_URL_SAFE_NO_PAD as BASE64;
+use meridian_api::trust::{Authority, Dialler, Keyring, Quota, Rights, Secrets, Stream};
+use meridian_model::cluster::ClusterFile;
+use meridian_model::{Cluster, ClusterId, Token};
+use tempfile::TempDir;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
+
+struct Site {
+    cluster: Cluster,
+    secrets: Secrets,
+    _dir: TempDir,
+}
+
+impl Site {
+    fn new() -> Self {
+        let mut file = ClusterFile::compact(ClusterId(1), &["east"], 3, 1);
+        file.nodes.iter_mut().for_each(|node| node.api = format!("{}.example:7400", node.name));
+        let (cluster, _dir) = (Cluster::new(file).unwrap(), tempfile::tempdir().unwrap());
+        let secrets = Secrets::at(_dir.path().join("secrets"));
+        Authority::create(&cluster, &secrets).unwrap();
+        Self { cluster, secrets, _dir }
+    }
+
+    fn authority(&self) -> Authority<'_> {
+        Authority::open(&self.cluster, &self.secrets).unwrap()
+    }
+
+    fn node(&self, name: &str) -> Arc<Keyring> {
+        Keyring::open(self.secrets.clone(), self.cluster.id(), name).unwrap()
+    }
+
+    fn token(&self, holder: &str) -> Token {
+        let expires = SystemTime::now() + Duration::from_secs(3_600);
+        self.authority().token(holder, Rights::default(), Quota::default(), expires).unwrap()
+    }
+}
+
+async fn sockets() -> (TcpStream, TcpStream) {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let near = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+    (near, listener.accept().await.unwrap().0)
+}
+
+/// Each end is given the name that the other expects of it.
+async fn join(from: (&Keyring, &str), to: (&Keyring, &str)) -> Option<(Stream, Stream)> {
+    let (near, far) = sockets().await;
+    tokio::try_join!(from.0.dial_node(to.1, near), to.0.accept_node(from.1, far)).ok()
+}
+
+async fn carries((near, far): &mut (Stream, Stream)) -> bool {
+    near.write_u8(7).await.is_ok() && far.read_u8().await.is_ok_and(|byte| byte == 7)
+}
+
+#[test]
+fn only_a_token_that_this_authority_signed_for_this_cluster_is_good() {
+    let (site, other) = (Site::new(), Site::new());
+    let (node, token) = (site.node("east-1"), site.token("depot"));
+    assert_eq!(node.check(token.clone()).unwrap().grant.holder, "depot");
+
+    let [header, claims, signature] = token.reveal().split('.').collect::<Vec<_>>()[..] else {
+        panic!("a token has three parts");
+    };
+    let promoted = String::from_utf8(BASE64.decode(claims).unwrap()).unwrap();
+    let promoted = BASE64.encode(promoted.replace(r#""admin":false"#, r#""admin":true"#));
+    let forgeries = [
+        other.token("depot").reveal().to_owned(),
+        format!("{header}.{promoted}.{signature}"),
+        format!("{}.{claims}.", BASE64.encode(r#"{"alg":"none"}"#)),
+        format!("{header}.{claims}"),
+        "..".to_owned(),
+    ];
+    for forgery in forgeries {
+        let refusal = node.check(forgery.parse().unwrap()).unwrap_err();
+        assert_eq!(refusal.message, "the token is not one of this cluster's");
+    }
+    let twin = Keyring::open(site.secrets.clone(), ClusterId(2), "east-1").unwrap();
+    assert!(twin.check(token).is_err());
+}
+
+#[test]
+fn revoking_ends_one_holders_tokens_and_not_its_later_ones() {
+    let site = Site::new();
+    let node = site.node("east-1");
+    let [stolen, bystander] = ["depot", "port"].map(|it| node.check(site.token(it)).unwrap());
+    site.authority().revoke("depot").unwrap();
+    assert!(node.reload().unwrap());
+    for _ in 0..2 {
+        assert_eq!(node.confirm(&stolen).unwrap_err().message, "the token has been revoked");
+    }
+    node.confirm(&bystander).unwrap();
+    node.check(site.token("depot")).unwrap();
+}
+
+#[tokio::test]
+async fn a_node_is_believed_only_as_the_one_that_its_certificate_names() {
+    let (site, other) = (Site::new(), Site::new());
+    let [one, two, three] = ["east-1", "east-2", "east-3"].map(|name| site.node(name));
+    assert!(carries(&mut join((&one, "east-1"), (&two, "east-2")).await.unwrap()).await);
+    for impostor in [three, other.node("east-1"), other.node("east-2")] {
+        assert!(join((&impostor, "east-1"), (&two, "east-2")).await.is_none());
+        assert!(join((&one, "east-1"), (&impostor, "east-2")).await.is_none());
+    }
+
+    let client = Dialler::new(&site.secrets.credentials(None).unwrap().roots).unwrap();
+    let (near, far) = sockets().await;
+    let bare = client.secure("east-2.example:1", near);
+    assert!(tokio::try_join!(bare, two.accept_node("east-1", far)).is_err());
+    for (server, is_believed) in [(two, true), (one, false), (other.node("east-2"), false)] {
+        let (near, far) = sockets().await;
+        let met =
+            tokio::try_join!(client.secure("east-2.example:1", near), server.accept_client(far));
+        assert_eq!(met.is_ok(), is_believed);
+    }
+}
+
+#[tokio::test]
+async fn a_rotation_breaks_nothing_until_the_old_keys_are_retired() {
+    let site = Site::new();
+    let [one, two, thief] = ["east-1", "east-2", "east-3"].map(|name| site.node(name));
+    let old_token = one.check(site.token("depot")).unwrap();
+    let mut stolen_line = join((&thief, "east-3"), (&one, "east-1")).await.unwrap();
+    let reload_in_turn = async || {
+        for node in [&one, &two] {
+            assert!(node.reload().unwrap());
+            assert!(join((&one, "east-1"), (&two, "east-2")).await.is_some());
+        }
+    };
+
+    site.authority().rotate().unwrap();
+    reload_in_turn().await;
+    let new_token = one.check(site.token("depot")).unwrap();
+    assert!(site.authority().retire().unwrap_err().to_string().contains("locked out"));
+    site.authority().renew().unwrap();
+    reload_in_turn().await;
+    assert!(carries(&mut stolen_line).await && one.confirm(&old_token).is_ok());
+
+    site.authority().retire().unwrap();
+    reload_in_turn().await;
+    assert!(!carries(&mut stolen_line).await && one.confirm(&old_token).is_err());
+    assert!(join((&thief, "east-3"), (&one, "east-1")).await.is_none());
+    one.confirm(&new_token).unwrap();
+}
+
+#[test]
+fn files_that_make_no_sense_change_nothing_and_are_not_quoted() {
+    let site = Site::new();
+    let (node, secrets) = (site.node("east-1"), &site.secrets);
+    let key = fs::read_to_string(secrets.authority()).unwrap();
+    let siblings = fs::read_to_string(secrets.node("east-2")).unwrap();
+    for path in [secrets.roots(), secrets.token_rules(), secrets.node("east-1")] {
+        let good = fs::read(&path).unwrap();
+        for bad in ["", &key, &key.replace('\n', " "), &siblings[..300], &siblings] {
+            fs::write(&path, bad).unwrap();
+            let error = format!("{:?}", node.reload().unwrap_err());
+            assert!(!error.contains("BEGIN") && !error.contains(&key[30..90]), "{error}");
+        }
+        fs::write(&path, good).unwrap();
+        assert!(!node.reload().unwrap());
+    }
+    assert_eq!(node.status().fingerprint, secrets.fingerprint("east-1").unwrap());
+    let in_days = |days: u64| SystemTime::now() + Duration::from_secs(days * 24 * 3_600);
+    assert!(!node.is_expired_at(in_days(729)) && node.is_expired_at(in_days(731)));
+}
+
+#[test]
+fn secrets_are_private_and_are_never_overwritten_or_shown() {
+    let site = Site::new();
+    let secrets = &site.secrets;
+    for path in [secrets.authority(), secrets.admin_token(), secrets.node("east-1")] {
+        assert_eq!(fs::metadata(path).unwrap().permissions().mode() & 0o077, 0);
+    }
+    assert!(Authority::create(&site.cluster, secrets).is_err());
+    let credentials = secrets.credentials(None).unwrap();
+    let proof = site.node("east-1").check(credentials.token.clone()).unwrap();
+    let signature = credentials.token.reveal().rsplit('.').next().unwrap();
+    assert!(!format!("{credentials:?} {proof:?}").contains(signature));
+}
+
+/// Anybody can start a handshake, and on a node of one core every role waits for it.
+#[tokio::test]
+async fn a_caller_cannot_choose_the_costly_key_exchange() {
+    use rustls::NamedGroup;
+    use rustls::pki_types::CertificateDer;
+    use rustls::pki_types::pem::PemObject;
+
+    let (site, mut roots) = (Site::new(), rustls::RootCertStore::empty());
+    roots.add(CertificateDer::from_pem_file(site.secrets.roots()).unwrap()).unwrap();
+    #[expect(deprecated, reason = "it is the provider that nodes use")]
+    let mut provider = rustls::crypto::ring::default_provider();
+    provider.kx_groups.sort_by_key(|group| group.name() != NamedGroup::secp384r1);
+    let config = rustls::ClientConfig::builder_with_provider(provider.into());
+    let config = config.with_safe_default_protocol_versions().unwrap();
+    let config = config.with_root_certificates(roots).with_no_client_auth();
+
+    let (node, (near, far)) = (site.node("east-1"), sockets().await);
+    let connector = tokio_rustls::TlsConnector::from(Arc::new(config));
+    let dialled = connector.connect("east-1.example".try_into().unwrap(), near);
+    let (near, _far) = tokio::try_join!(dialled, node.accept_client(far)).unwrap();
+    let agreed = near.get_ref().1.negotiated_key_exchange_group().unwrap();
+    assert_eq!(agreed.name(), NamedGroup::X25519);
+}

@@ -1,9 +1,0 @@
-//! What this crate encodes, for the tests that hold each format to its version.
-
-use meridian_model::{Format, Inventory};
-
-use crate::pages::Page;
-
-pub fn describe_formats(formats: &mut impl Inventory) {
-    formats.shape::<Page>(Format::PageToken, "page");
-}

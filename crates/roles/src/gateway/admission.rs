@@ -1,0 +1,298 @@
+//! Starts calls as fast as the gateway's [`Credit`] allows, and has the rest wait.
+//!
+//! They wait here, where no transaction is behind them, and take turns: first by token, and within
+//! a token by session. A call is refused only once it has waited too long, so a hiccup or a short
+//! burst refuses nothing.
+//!
+//! Heavy writes and transactions have a line for each size class. The log's leaders take them only at
+//! a fixed rate, so a gateway runs just enough to keep that up. The rest wait before they fetch or
+//! send anything, and so do not grow stale.
+
+use std::collections::BTreeMap;
+use std::ops::Bound;
+use std::time::Duration;
+
+use meridian_model::api::{Call, Error};
+use meridian_model::{Attributes, Instant, Key, Position, cost, limits};
+use meridian_protocol::credit::{self, Credit};
+use meridian_protocol::records::Proposal;
+use meridian_protocol::timing::HEARTBEAT;
+
+use super::fair_queue::{FairQueue, Flow};
+use super::{Freshness, Gateway, RETRY_HINT, Stage, Task, TaskId, overloaded};
+
+/// How long a light call may wait: at first, and once its queue has stood for a while. A queue that does
+/// not drain serves nobody by being long.
+const PATIENCE: (Duration, Duration) = (Duration::from_millis(1_600), Duration::from_millis(250));
+const STANDING: Duration = Duration::from_secs(7);
+/// Whatever the queue, a gateway may start this much of an equal share of what the log takes.
+const GUARANTEED_SHARE: f64 = 0.1;
+/// And this much in any case: of light calls, and of each heavy class's cost.
+const LEAST_PER_S: (f64, f64) = (10.0, 500e3);
+const LONGEST_HINT: Duration = Duration::from_secs(10);
+/// One call of each token may wait in each class, for every so much of the gateway's memory for calls.
+const BYTES_PER_PLACE: usize = 8 << 10;
+/// Credit has no limit until it meets a queue, so a burst of large calls would all get into the log
+/// ahead of everybody else. A heavy line therefore starts a call only while those that it runs cost
+/// less than this: the leaders' rate times a round trip.
+const RUNNING_COST: usize = 1 << 20;
+/// Light writes may hold one part in so many of the gateway's memory for calls: a megabyte for each core.
+const PARTS_FOR_WRITES: usize = 64;
+/// The light transactions that may run at once: in the whole cluster, and at one gateway whatever its
+/// share. No stage reports the queue on the way to the sequencer, and this keeps it short of a resend.
+const RUNNING_TRANSACTIONS: (usize, usize) = (24_000, 2_000);
+/// So much of each call is not counted, which leaves usual writes to credit alone.
+const USUAL_BYTES: usize = 256;
+
+/// The lines, in order of priority. The last is followed by one for each larger size class.
+enum Class {
+    Transaction,
+    Read,
+    Write,
+    Heavy,
+}
+
+/// What a call needs of its line.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Claim {
+    line: usize,
+    /// In credit: one for a light call, and its cost for a heavy one.
+    price: usize,
+    /// What it counts for among those that are running.
+    weight: usize,
+}
+
+impl Claim {
+    /// `None` for watches and operators' calls, which need no credit.
+    fn of(task: &Task) -> Option<Self> {
+        let (bytes, cost) = (task.bytes.saturating_sub(USUAL_BYTES), task.cost);
+        let (line, price, weight) = match (&task.call, cost::change_class(cost)) {
+            (Call::Events { .. } | Call::Verify { .. } | Call::Import { .. }, _) => return None,
+            (Call::Transact { .. } | Call::Write { .. }, Some(size)) => {
+                (Class::Heavy as usize + size, cost, cost)
+            }
+            (Call::Transact { .. }, None) => (Class::Transaction as usize, 1, 1),
+            (Call::Write { .. }, None) => (Class::Write as usize, 1, bytes),
+            _ => (Class::Read as usize, 1, bytes),
+        };
+        Some(Self { line, price, weight })
+    }
+}
+
+/// As far as that can be told before anything is fetched.
+pub(super) fn cost_of(call: &Call, attributes: &Attributes) -> usize {
+    match call {
+        Call::Write { entity, changes, .. } => cost::write(attributes, entity, changes),
+        Call::Transact { transaction, .. } => {
+            Proposal::budget_for(attributes, transaction, None) as usize
+        }
+        other => other.cost(),
+    }
+}
+
+struct Line {
+    credit: Credit,
+    /// The weight of the calls that it has started and that have not ended, and the most of that.
+    running: usize,
+    most_running: usize,
+    /// For each token's holder that has a call waiting.
+    waiting: BTreeMap<Option<Key>, Waiting>,
+    last_served: Option<Key>,
+    /// When a call last found nobody waiting.
+    was_empty: Instant,
+}
+
+#[derive(Default)]
+struct Waiting {
+    calls: FairQueue,
+    /// When those that have been refused meanwhile will all have been served, if they come back.
+    booked_until: Instant,
+}
+
+impl Line {
+    fn opens_at(&self) -> Instant {
+        if self.running < self.most_running { self.credit.opens_at() } else { Instant::NEVER }
+    }
+
+    fn pop(&mut self) -> Option<TaskId> {
+        let later = self.waiting.range((Bound::Excluded(&self.last_served), Bound::Unbounded));
+        let holder = later.chain(&self.waiting).next()?.0.clone();
+        let task = self.take(&holder, FairQueue::pop)??;
+        self.last_served = holder;
+        Some(task)
+    }
+
+    /// Takes from a holder's calls, and forgets the holder if none is left.
+    fn take<T>(
+        &mut self,
+        holder: &Option<Key>,
+        take: impl FnOnce(&mut FairQueue) -> T,
+    ) -> Option<T> {
+        let calls = &mut self.waiting.get_mut(holder)?.calls;
+        let taken = take(calls);
+        if calls.is_empty() {
+            self.waiting.remove(holder);
+        }
+        Some(taken)
+    }
+}
+
+pub(super) struct Admission {
+    lines: Vec<Line>,
+    /// In the whole cluster.
+    gateways: usize,
+    /// The log's head at the last heartbeat.
+    head: Position,
+}
+
+impl Admission {
+    pub(super) fn new(now: Instant, gateways: usize) -> Self {
+        let line = |(window, most_running)| Line {
+            credit: Credit::open(window),
+            running: 0,
+            most_running,
+            waiting: BTreeMap::new(),
+            last_served: None,
+            was_empty: now,
+        };
+        let transactions = RUNNING_TRANSACTIONS.1.max(RUNNING_TRANSACTIONS.0 / gateways);
+        let light = [
+            (credit::TRANSACTIONS, transactions),
+            (credit::READS, usize::MAX),
+            (credit::WRITES, usize::MAX),
+        ];
+        let heavy = [(credit::HEAVY_CHANGES, RUNNING_COST); cost::CHANGE_CLASSES];
+        let lines = light.into_iter().chain(heavy).map(line).collect();
+        Self { lines, gateways, head: Position::ZERO }
+    }
+
+    /// For a gateway that has this much for its calls.
+    pub(super) fn keep_within(&mut self, bytes: usize) {
+        self.lines[Class::Write as usize].most_running = bytes.div_ceil(PARTS_FOR_WRITES);
+    }
+
+    fn start(&mut self, now: Instant, claim: Claim, task: &mut Task) {
+        let line = &mut self.lines[claim.line];
+        line.credit.spend(now, claim.price);
+        line.running += claim.weight;
+        task.claim = Some(claim);
+    }
+
+    /// The call runs no longer.
+    pub(super) fn release(&mut self, task: &mut Task) {
+        if let Some(claim) = task.claim.take() {
+            self.lines[claim.line].running -= claim.weight;
+        }
+    }
+
+    /// A light transaction that waits for its turn, or for its bookmark, keeps no other from running.
+    pub(super) fn set_aside(&mut self, task: &mut Task) {
+        if let Some(claim) = task.claim.as_mut().filter(|it| it.line == Class::Transaction as usize)
+        {
+            self.lines[claim.line].running -= std::mem::take(&mut claim.weight);
+        }
+    }
+
+    /// Call it every heartbeat.
+    pub(super) fn renew(&mut self, now: Instant, queue: Duration, head: Position) {
+        let last = std::mem::replace(&mut self.head, head);
+        let grown = if last == Position::ZERO { 0 } else { head - last };
+        let equal_share = grown as f64 / HEARTBEAT.as_secs_f64() / self.gateways as f64;
+        let least = LEAST_PER_S.0.max(GUARANTEED_SHARE * equal_share);
+        let (light, heavy) = self.lines.split_at_mut(Class::Heavy as usize);
+        heavy.iter_mut().for_each(|line| line.credit.renew(now, queue, LEAST_PER_S.1));
+        for line in light {
+            if !line.waiting.is_empty() {
+                line.credit.level(queue, equal_share);
+            }
+            line.credit.renew(now, queue, least);
+        }
+    }
+
+    /// How many light calls wait, and how many heavy ones.
+    pub(super) fn waiting(&self) -> [u64; 2] {
+        let (light, heavy) = self.lines.split_at(Class::Heavy as usize);
+        let holders = [light, heavy].map(|it| it.iter().flat_map(|line| line.waiting.values()));
+        holders.map(|holders| holders.map(|it| it.calls.len() as u64).sum())
+    }
+
+    pub(super) fn cancel(&mut self, claim: Claim, flow: &Flow, task: &Task) {
+        self.lines[claim.line].take(&task.holder, |calls| calls.remove(flow, task.id));
+    }
+
+    /// Each is told to come back after all of its token who wait, or were refused before it.
+    pub(super) fn refuse(&mut self, now: Instant, claim: Claim, task: &Task) -> Error {
+        let Line { credit, waiting, .. } = &mut self.lines[claim.line];
+        let each = Duration::from_secs_f64((claim.price * waiting.len()) as f64 / credit.per_s());
+        let Waiting { calls, booked_until } = waiting.get_mut(&task.holder).expect("calls wait");
+        let ahead = (each * calls.len() as u32).max(*booked_until - now).max(RETRY_HINT) + each;
+        // Bookings wrap round. If a crowd were all told the longest, nobody would come until then.
+        *booked_until =
+            now + Duration::from_secs_f64(ahead.as_secs_f64() % LONGEST_HINT.as_secs_f64());
+        overloaded().retry_after(RETRY_HINT.max(*booked_until - now))
+    }
+
+    pub(super) fn wake_at(&self) -> Instant {
+        let waiting = self.lines.iter().filter(|line| !line.waiting.is_empty());
+        waiting.map(Line::opens_at).min().unwrap_or(Instant::NEVER)
+    }
+
+    fn next(&mut self, now: Instant) -> Option<TaskId> {
+        let is_due = |line: &&mut Line| !line.waiting.is_empty() && line.opens_at() <= now;
+        self.lines.iter_mut().find(is_due)?.pop()
+    }
+}
+
+impl Gateway {
+    /// Returns whether the task must now wait for credit. It asks once, and again if it turns out to be
+    /// heavier. After a wait it starts from the beginning, so whatever it has fetched is to be dropped.
+    pub(super) fn queue_for_credit(
+        &mut self,
+        now: Instant,
+        task: &mut Task,
+    ) -> Result<bool, Error> {
+        let is_unpaid = |claim: &Claim| task.claim.is_none_or(|paid| paid.line < claim.line);
+        let Some(claim) = Claim::of(task).filter(is_unpaid) else { return Ok(false) };
+        self.admission.release(task);
+        let is_heavy = claim.line >= Class::Heavy as usize;
+        task.is_slow |= is_heavy;
+        let line = &mut self.admission.lines[claim.line];
+        if line.waiting.is_empty() {
+            line.was_empty = now;
+            if line.opens_at() <= now {
+                self.admission.start(now, claim, task);
+                return Ok(false);
+            }
+        }
+        let client = task.call.stamp_mut().map(|stamp| Flow::Client(stamp.id.client.clone()));
+        let flow = task.session.map(Flow::Session).or(client).unwrap_or(Flow::Alone(task.id));
+        // Those that flood it cannot keep out one that has nothing waiting.
+        let places = (self.most_task_bytes / BYTES_PER_PLACE).min(limits::QUEUED_CALLS);
+        let calls = &mut line.waiting.entry(task.holder.clone()).or_default().calls;
+        if calls.len() >= places && calls.has(&flow) {
+            return Err(self.admission.refuse(now, claim, task));
+        }
+        calls.push(flow.clone(), task.id);
+        let stood = (now - line.was_empty).div_duration_f64(STANDING).min(1.0);
+        let patience = PATIENCE.0 - (PATIENCE.0 - PATIENCE.1).mul_f64(stood);
+        // Or a long queue would start each call just in time for it to end as `unknown`.
+        let half = (task.deadline - now) / 2;
+        let until = now + if is_heavy { half } else { half.min(patience) };
+        self.abandon(task);
+        task.stage = Stage::Admitting { claim, flow, until };
+        Ok(true)
+    }
+
+    /// Starts the calls that there is now credit for.
+    pub(super) fn start_admitted_calls(&mut self, now: Instant) {
+        while let Some(id) = self.admission.next(now) {
+            self.resume(now, id, |gateway, task| {
+                if let Stage::Admitting { claim, .. } = task.stage {
+                    gateway.admission.start(now, claim, task);
+                }
+                task.stage = Stage::Waiting(Freshness::Unknown);
+                gateway.start(now, task)
+            });
+        }
+    }
+}

@@ -1,0 +1,201 @@
+//! Which copy of a shard to ask.
+//!
+//! A gateway keeps to one copy of each shard, on as few machines as it can, so that its queries share
+//! packets. With two copies on neighbouring machines, that is its own machine and every second one.
+//!
+//! Every copy gives the same answer at a position, so a slow one is simply passed over: first for
+//! another in the region, and then for one abroad. It gets its traffic back once it has caught up.
+//! A copy in PostgreSQL is there for SQL, and is asked only when no other has answered.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use meridian_model::{Cluster, Instant, Lookup, Peer, Position, Region, Shard, StoreKind};
+use meridian_protocol::Health;
+
+/// How often a copy that is being passed over is given a query anyway, to see how it does.
+const PROBE_EVERY: Duration = Duration::from_millis(20);
+
+pub(super) type ShardId = (StoreKind, Shard);
+
+/// How readily a copy is asked. The first is best.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Preference {
+    Local,
+    /// It is milliseconds behind with an answer, so it is still nearer than any abroad.
+    Late,
+    Abroad,
+    Slow,
+}
+
+/// Why a copy is being passed over.
+#[derive(Default)]
+struct Doubt {
+    /// It has missed a whole timeout, or refused. Otherwise it is only late.
+    is_slow: bool,
+    /// The latest position at which it has been late.
+    owes: Position,
+    probed: Instant,
+}
+
+pub(super) struct Copies {
+    home: Region,
+    /// Each shard's copies in the order that they are asked, which is the region's own first.
+    all: BTreeMap<ShardId, Vec<Peer>>,
+    /// The key-value copies that are in PostgreSQL.
+    spares: BTreeMap<Shard, Vec<Peer>>,
+    doubts: BTreeMap<Peer, Doubt>,
+    /// How far each of the region's copies had come when it last answered.
+    applied: Lookup<Peer, Position>,
+    /// The region's head at the last two heartbeats, older first.
+    heads: [Position; 2],
+}
+
+impl Copies {
+    pub(super) fn new(cluster: &Cluster, home: Region, gateway: u16) -> Self {
+        let here = cluster.host(Peer::Gateway { region: home, number: gateway });
+        let mut regions: Vec<Region> = cluster.regions().collect();
+        regions.sort_by_key(|region| region.0.abs_diff(home.0));
+        let shards =
+            StoreKind::ALL.map(|kind| cluster.shards(kind).map(move |shard| (kind, shard)));
+        let copies = |kind, shard, are_spare| {
+            let copies = regions.iter().flat_map(|region| cluster.copies(*region, kind, shard));
+            copies.filter(|copy| cluster.postgres(*copy).is_some() == are_spare).collect()
+        };
+        let with_copies = |(kind, shard)| {
+            let mut copies: Vec<Peer> = copies(kind, shard, false);
+            let local = copies.partition_point(|copy| copy.region() == home);
+            // Among copies that are placed alike, the gateways take turns.
+            copies[..local].rotate_left(usize::from(gateway) % local.max(1));
+            let distance =
+                |copy| cluster.host(copy).zip(here).map_or(0, |(it, here)| it.abs_diff(here));
+            copies[..local].sort_by_key(|copy| (distance(*copy) > 0, distance(*copy) % local));
+            ((kind, shard), copies)
+        };
+        let with_spares = |shard| (shard, copies(StoreKind::Kv, shard, true));
+        Self {
+            home,
+            all: shards.into_iter().flatten().map(with_copies).collect(),
+            spares: cluster.shards(StoreKind::Kv).map(with_spares).collect(),
+            doubts: BTreeMap::new(),
+            applied: Lookup::default(),
+            heads: [Position::ZERO; 2],
+        }
+    }
+
+    pub(super) fn heartbeat(&mut self, head: Position) {
+        self.heads = [self.heads[1], head];
+    }
+
+    pub(super) fn heard(&mut self, from: Peer, applied: Position) {
+        let owed = |doubt: &Doubt| if doubt.is_slow { self.heads[0] } else { doubt.owes };
+        if self.doubts.get(&from).is_some_and(|doubt| applied >= owed(doubt)) {
+            self.doubts.remove(&from);
+        }
+        if from.region() == self.home {
+            self.applied.insert(from, applied);
+        }
+    }
+
+    /// It has not answered at `at` as soon as is usual.
+    pub(super) fn mark_late(&mut self, now: Instant, copy: Peer, at: Position) {
+        let doubt = self.doubts.entry(copy).or_insert(Doubt { probed: now, ..Doubt::default() });
+        doubt.owes = doubt.owes.max(at);
+    }
+
+    /// If it was not in doubt before, it counts as last `probed` then.
+    pub(super) fn mark_slow(&mut self, copy: Peer, probed: Instant) {
+        self.doubts.entry(copy).or_insert(Doubt { probed, ..Doubt::default() }).is_slow = true;
+    }
+
+    pub(super) fn is_slow(&self, copy: Peer) -> bool {
+        self.preference(copy) == Preference::Slow
+    }
+
+    fn preference(&self, copy: Peer) -> Preference {
+        match self.doubts.get(&copy) {
+            Some(Doubt { is_slow: true, .. }) => Preference::Slow,
+            _ if copy.region() != self.home => Preference::Abroad,
+            Some(_) => Preference::Late,
+            None => Preference::Local,
+        }
+    }
+
+    pub(super) fn local(&self, shard: ShardId) -> &[Peer] {
+        let copies = &self.all[&shard];
+        &copies[..copies.partition_point(|copy| copy.region() == self.home)]
+    }
+
+    /// The latest position that the copy to be chosen is known to have; `None` if that is abroad.
+    pub(super) fn at_hand(&self, shard: ShardId) -> Option<Position> {
+        let best = self.local(shard).iter().min_by_key(|copy| self.preference(**copy))?;
+        (!self.is_slow(*best)).then(|| self.applied.get(best).copied().unwrap_or_default())
+    }
+
+    /// The first of the best. Shows `probe` any that is passed over and due for one.
+    pub(super) fn choose(
+        &mut self,
+        now: Instant,
+        shard: ShardId,
+        mut probe: impl FnMut(Peer),
+    ) -> Peer {
+        let candidates = self.all[&shard].iter().copied();
+        let choice = candidates.clone().min_by_key(|it| self.preference(*it)).expect("it has one");
+        for copy in candidates.take_while(|copy| *copy != choice) {
+            let doubt = self.doubts.get_mut(&copy).expect("it was passed over for some reason");
+            if now - doubt.probed >= PROBE_EVERY {
+                doubt.probed = now;
+                probe(copy);
+            }
+        }
+        choice
+    }
+
+    /// The best copy in the region besides `first`, unless all those are slow.
+    pub(super) fn second(&self, shard: ShardId, first: Peer) -> Option<Peer> {
+        let others = self.local(shard).iter().copied().filter(|copy| *copy != first);
+        others.min_by_key(|copy| self.preference(*copy)).filter(|copy| !self.is_slow(*copy))
+    }
+
+    /// The one after `last`, going round all that can be reached.
+    pub(super) fn after(&self, (kind, shard): ShardId, last: Peer, health: Health) -> Peer {
+        let reachable = |copy: &&Peer| health != Health::CutOff || copy.region() == self.home;
+        let spares = self.spares.get(&shard).filter(|_| kind == StoreKind::Kv);
+        let copies = self.all[&(kind, shard)].iter().chain(spares.into_iter().flatten());
+        let later = copies.clone().skip_while(|copy| **copy != last).skip(1);
+        *later.chain(copies).find(reachable).expect("a region has a copy")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use meridian_model::ClusterId;
+    use meridian_model::cluster::{ClusterFile, Node, RoleName};
+
+    use super::*;
+
+    #[test]
+    fn in_a_ring_a_gateway_asks_its_own_machine_and_every_second_one() {
+        let mut file = ClusterFile::compact(ClusterId(1), &["east"], 3, 8);
+        let kv = |shard: u16| RoleName::Store(StoreKind::Kv, Shard(shard % 8));
+        let is_workers =
+            |role: &_| matches!(role, RoleName::Gateway | RoleName::Store(StoreKind::Kv, _));
+        file.nodes.iter_mut().for_each(|node| node.roles.retain(|role| !is_workers(role)));
+        for at in 0..8 {
+            let (name, roles) =
+                (format!("worker-{at}"), vec![RoleName::Gateway, kv(at), kv(at + 1)]);
+            file.nodes.push(Node { name, roles, region: "east".into(), ..Node::default() });
+        }
+        let cluster = Cluster::new(file).unwrap();
+        let machines_asked = |gateway| {
+            let mut copies = Copies::new(&cluster, Region(0), gateway);
+            let first = |shard| copies.choose(Instant::ZERO, (StoreKind::Kv, shard), drop);
+            BTreeSet::from_iter(
+                cluster.shards(StoreKind::Kv).map(first).filter_map(|it| cluster.host(it)),
+            )
+        };
+        assert_eq!([2, 5].map(machines_asked), [[3, 5, 7, 9], [4, 6, 8, 10]].map(BTreeSet::from));
+    }
+}

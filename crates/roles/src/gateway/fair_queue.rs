@@ -1,0 +1,78 @@
+//! Tasks that wait, served round robin among their callers.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use meridian_model::Key;
+
+use super::TaskId;
+
+/// Whose share a call comes out of.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Flow {
+    Session(u64),
+    Client(Key),
+    Alone(TaskId),
+}
+
+#[derive(Default)]
+pub(super) struct FairQueue {
+    /// The keys of `flows`, in the order of their turns. One that has emptied stays until its turn.
+    turns: VecDeque<Flow>,
+    flows: BTreeMap<Flow, VecDeque<TaskId>>,
+    len: usize,
+}
+
+impl FairQueue {
+    pub(super) fn len(&self) -> usize {
+        self.len
+    }
+
+    pub(super) fn is_empty(&self) -> bool {
+        self.len == 0
+    }
+
+    pub(super) fn has(&self, flow: &Flow) -> bool {
+        self.flows.get(flow).is_some_and(|tasks| !tasks.is_empty())
+    }
+
+    pub(super) fn push(&mut self, flow: Flow, task: TaskId) {
+        let tasks = self.flows.entry(flow).or_insert_with_key(|flow| {
+            self.turns.push_back(flow.clone());
+            VecDeque::new()
+        });
+        tasks.push_back(task);
+        self.len += 1;
+    }
+
+    pub(super) fn pop(&mut self) -> Option<TaskId> {
+        loop {
+            let flow = self.turns.pop_front()?;
+            let tasks = self.flows.get_mut(&flow).expect("it has a turn");
+            let next = tasks.pop_front();
+            if tasks.is_empty() {
+                self.flows.remove(&flow);
+            } else {
+                self.turns.push_back(flow);
+            }
+            if next.is_some() {
+                self.len -= 1;
+                return next;
+            }
+        }
+    }
+
+    /// If it is still waiting.
+    pub(super) fn remove(&mut self, flow: &Flow, task: TaskId) {
+        if let Some(tasks) = self.flows.get_mut(flow)
+            && let Some(at) = tasks.iter().position(|waiting| *waiting == task)
+        {
+            tasks.remove(at);
+            self.len -= 1;
+        }
+        // Or the flows of calls that time out faster than others are served would pile up.
+        if self.flows.len() > 2 * self.len {
+            self.flows.retain(|_, tasks| !tasks.is_empty());
+            self.turns.retain(|flow| self.flows.contains_key(flow));
+        }
+    }
+}

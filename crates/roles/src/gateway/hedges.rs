@@ -1,0 +1,81 @@
+//! Says when a get is late enough to be sent to a second copy too (a hedged request).
+//!
+//! That is once it has taken half as long again as the upper quartile of recent ones. A higher
+//! percentile would follow the very stalls that it is meant to notice. Second tries are paid for by
+//! first ones, so that when every copy is slow they cannot add much to the cause.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use meridian_model::Instant;
+use meridian_protocol::Ticket;
+
+/// The share of gets that take longer than the usual time.
+const SLOWER_SHARE: f64 = 0.25;
+/// How far one get can move that time. At this rate, a score of slow ones double it.
+const STEP: f64 = 1.0 / 24.0;
+/// The least is a timer's grain. Not long after the most, a get is asked again anyway.
+const USUAL_TIMES: (Duration, Duration) = (Duration::from_millis(1), Duration::from_millis(16));
+
+/// The second tries that one first try earns, and the most that can be saved up.
+const EARNED: f64 = 0.08;
+const MOST_SAVED: f64 = 100.0;
+
+pub(super) struct Hedges {
+    /// The upper quartile.
+    usual: Duration,
+    saved: f64,
+    /// The first tries, each with when it was sent, oldest first. Some have been answered.
+    sent: VecDeque<(Instant, Ticket)>,
+    /// How many second tries there have been.
+    pub(super) count: u64,
+}
+
+impl Hedges {
+    pub(super) fn new() -> Self {
+        Self { usual: USUAL_TIMES.0 * 2, saved: MOST_SAVED, sent: VecDeque::new(), count: 0 }
+    }
+
+    pub(super) fn watch(&mut self, now: Instant, ticket: Ticket) {
+        self.saved = (self.saved + EARNED).min(MOST_SAVED);
+        self.sent.push_back((now, ticket));
+    }
+
+    pub(super) fn record(&mut self, took: Duration) {
+        // The steps up and down cancel out just when that share is slower.
+        let step = STEP * (f64::from(u8::from(took > self.usual)) - SLOWER_SHARE);
+        self.usual = self.usual.mul_f64(1.0 + step).clamp(USUAL_TIMES.0, USUAL_TIMES.1);
+    }
+
+    /// The next get that is late. Each is given once.
+    pub(super) fn next_late(
+        &mut self,
+        now: Instant,
+        is_unanswered: impl Fn(Ticket) -> bool,
+    ) -> Option<Ticket> {
+        loop {
+            let &(_, ticket) = self.sent.front()?;
+            let is_late = is_unanswered(ticket);
+            if is_late && now < self.wake_at() {
+                return None;
+            }
+            self.sent.pop_front();
+            if is_late {
+                return Some(ticket);
+            }
+        }
+    }
+
+    /// Pays for a second try, if it can.
+    pub(super) fn spend(&mut self) -> bool {
+        let can = self.saved >= 1.0;
+        if can {
+            (self.saved, self.count) = (self.saved - 1.0, self.count + 1);
+        }
+        can
+    }
+
+    pub(super) fn wake_at(&self) -> Instant {
+        self.sent.front().map_or(Instant::NEVER, |(sent, _)| *sent + self.usual * 3 / 2)
+    }
+}

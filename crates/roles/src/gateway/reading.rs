@@ -1,0 +1,286 @@
+//! Splits a read among shards, and puts their answers back together.
+
+use std::collections::BTreeMap;
+
+use meridian_model::api::{CopyDigest, Error, Reply};
+use meridian_model::query::{Answer, AuditId, Digest, EntityState, Filter, Query, Search};
+use meridian_model::{
+    Cluster, Entry, Key, Peer, Position, Selection, Shard, StoreKind, Write, cost, limits,
+};
+use smallvec::{SmallVec, smallvec};
+
+use super::pages::{After, Page};
+use super::queries::Address;
+use super::unavailable;
+
+/// A page that is made from those of several shards takes no more items once it is this large.
+const MERGED_PAGE_BYTES: usize = 4 * limits::PAGE_BYTES;
+/// A page of events is divided no further, since all of them may come from one shard.
+const MOST_SHARES: usize = 16;
+
+/// How the answers will be put together.
+pub(super) enum Plan {
+    /// For each entity asked for, the part that has it.
+    Get {
+        kind: StoreKind,
+        parts: SmallVec<[u16; 8]>,
+    },
+    Search {
+        first: Shard,
+    },
+    Whole,
+    /// The copy behind each part.
+    Verify {
+        copies: Vec<Peer>,
+        audit: AuditId,
+        changes_after: Position,
+    },
+}
+
+pub(super) type Parts = SmallVec<[(Address, Query); 1]>;
+
+pub(super) fn plan_get(
+    cluster: &Cluster,
+    kind: StoreKind,
+    entities: &[(Key, Selection)],
+) -> (Plan, Parts) {
+    let mut shards = SmallVec::<[(Shard, Vec<(Key, Selection)>); 4]>::new();
+    let mut parts = SmallVec::with_capacity(entities.len());
+    for entity in entities {
+        let shard = cluster.shard_of(kind, &entity.0);
+        let part = shards.iter().position(|(known, _)| *known == shard).unwrap_or_else(|| {
+            shards.push((shard, Vec::new()));
+            shards.len() - 1
+        });
+        shards[part].1.push(entity.clone());
+        parts.push(part as u16);
+    }
+    let part = |(shard, entities)| (Address::AnyCopy(kind, shard), Query::Get(entities));
+    (Plan::Get { kind, parts }, shards.into_iter().map(part).collect())
+}
+
+/// Hits come shard by shard, so a later page leaves out the shards that are done.
+pub(super) fn plan_search(
+    cluster: &Cluster,
+    search: &Search,
+    limit: u32,
+    page: Option<Page>,
+) -> (Plan, Parts) {
+    let (first, resume) = match page.map(|page| page.after) {
+        Some(After::Hit(shard, ordinal)) => (shard, Some(ordinal)),
+        _ => (Shard(0), None),
+    };
+    let part = |shard| {
+        let after = resume.filter(|_| shard == first);
+        let query = Query::Search { search: search.clone(), after, limit };
+        (Address::AnyCopy(StoreKind::Index, shard), query)
+    };
+    let shards = cluster.shards(StoreKind::Index).filter(|shard| *shard >= first);
+    (Plan::Search { first }, shards.map(part).collect())
+}
+
+pub(super) fn plan_history(
+    cluster: &Cluster,
+    entity: &Key,
+    limit: u32,
+    page: Option<Page>,
+) -> (Plan, Parts) {
+    let after = match page.map(|page| page.after) {
+        Some(After::Change(position)) => Some(position),
+        _ => None,
+    };
+    let address =
+        Address::AnyCopy(StoreKind::Archive, cluster.shard_of(StoreKind::Archive, entity));
+    (Plan::Whole, smallvec![(address, Query::History { entity: entity.clone(), after, limit })])
+}
+
+/// The same query for every shard that may hold something that passes `filter`.
+pub(super) fn plan_filtered(
+    cluster: &Cluster,
+    kind: StoreKind,
+    filter: &Filter,
+    query: &Query,
+) -> (Plan, Parts) {
+    let is_concerned = |shard: &Shard| match &filter.entity {
+        Some(entity) => cluster.shard_of(kind, entity) == *shard,
+        None => cluster.shard_buckets(kind, *shard).overlaps(filter.buckets),
+    };
+    let shards = cluster.shards(kind).filter(is_concerned);
+    (Plan::Whole, shards.map(|shard| (Address::AnyCopy(kind, shard), query.clone())).collect())
+}
+
+/// The page is made from those of all the shards, so each is asked only for its share.
+pub(super) fn plan_events(
+    cluster: &Cluster,
+    filter: &Filter,
+    after: Position,
+    limit: u32,
+) -> (Plan, Parts) {
+    let query = |limit| Query::Events { filter: filter.clone(), after, limit };
+    let (plan, mut parts) = plan_filtered(cluster, StoreKind::Stream, filter, &query(limit));
+    let share = limit.div_ceil(parts.len().clamp(1, MOST_SHARES) as u32);
+    parts.iter_mut().for_each(|(_, part)| *part = query(share));
+    (plan, parts)
+}
+
+pub(super) fn plan_verify(
+    cluster: &Cluster,
+    audit: AuditId,
+    changes_after: Position,
+) -> (Plan, Parts) {
+    let copies: Vec<Peer> =
+        cluster.peers().filter(|peer| matches!(peer, Peer::Store { .. })).collect();
+    let part = |copy: &Peer| (Address::Exactly(*copy), Query::Digest { audit, changes_after });
+    let parts = copies.iter().map(part).collect();
+    (Plan::Verify { copies, audit, changes_after }, parts)
+}
+
+/// No store of this version does that, but a peer's bytes must not be able to crash a gateway.
+fn mismatch() -> Error {
+    unavailable("a store answered a different question")
+}
+
+/// The entities in the order asked, and the position after which all their removals are known.
+pub(super) fn entities(
+    parts: &[u16],
+    answers: Vec<Answer>,
+) -> Result<(Vec<EntityState>, Position), Error> {
+    let (mut shards, mut known_after) = (SmallVec::<[_; 4]>::new(), Position::ZERO);
+    for answer in answers {
+        let Answer::Entities { entities, removals_after, .. } = answer else {
+            return Err(mismatch());
+        };
+        shards.push(entities.into_iter());
+        known_after = known_after.max(removals_after);
+    }
+    let states = parts.iter().map(|part| shards[usize::from(*part)].next()).collect::<Option<_>>();
+    Ok((states.ok_or_else(mismatch)?, known_after))
+}
+
+/// One page of hits, and what the next comes after if there is one.
+pub(super) fn hits(
+    first: Shard,
+    limit: u32,
+    answers: Vec<Answer>,
+) -> Result<(Vec<Key>, Option<After>), Error> {
+    let (mut keys, mut last) = (Vec::new(), None);
+    for (shard, answer) in (first.0..).map(Shard).zip(answers) {
+        let Answer::Hits { hits, more } = answer else { return Err(mismatch()) };
+        for (ordinal, key) in hits {
+            if keys.len() == limit as usize {
+                return Ok((keys, last));
+            }
+            keys.push(key);
+            last = Some(After::Hit(shard, ordinal));
+        }
+        if more {
+            return Ok((keys, last));
+        }
+    }
+    Ok((keys, None))
+}
+
+pub(super) fn history(
+    position: Position,
+    answers: Vec<Answer>,
+    page: impl Fn(After) -> Page,
+) -> Result<Reply, Error> {
+    let Some(Answer::History { changes, more }) = answers.into_iter().next() else {
+        return Err(mismatch());
+    };
+    let last = changes.last().filter(|_| more).map(|(position, _)| After::Change(*position));
+    let next_page = last.map(|after| page(after).token());
+    Ok(Reply::History { position, changes, next_page })
+}
+
+/// The keys are complete only up to the first one at which some shard stopped short.
+pub(super) fn scan(position: Position, limit: u32, answers: Vec<Answer>) -> Result<Reply, Error> {
+    let (mut all, mut complete_through) = (Vec::new(), None::<(Key, bool)>);
+    for answer in answers {
+        let Answer::Scanned { entities, more, partial } = answer else { return Err(mismatch()) };
+        let stop = entities.last().filter(|_| more).map(|(key, _)| (key.clone(), partial));
+        complete_through = complete_through.into_iter().chain(stop).min();
+        all.extend(entities);
+    }
+    all.retain(|(key, _)| complete_through.as_ref().is_none_or(|(last, _)| key <= last));
+    all.sort_by(|(a, _), (b, _)| a.cmp(b));
+    let cells = |state: &EntityState| -> usize {
+        state.cells.borrowed().map(|(name, _, value)| cost::attribute(name, value)).sum()
+    };
+    let fitting = fitting(limit, all.iter().map(|(key, state)| key.len() + cells(state)));
+    let is_cut = fitting < all.len();
+    all.truncate(fitting);
+    let partial = !is_cut && complete_through.as_ref().is_some_and(|(_, partial)| *partial);
+    Ok(Reply::Scan { position, entities: all, more: is_cut || complete_through.is_some(), partial })
+}
+
+/// How many items of these sizes make a page. It has the first, whatever its size.
+fn fitting(limit: u32, sizes: impl Iterator<Item = usize>) -> usize {
+    let before = sizes.scan(0, |sum, size| Some(std::mem::replace(sum, *sum + size)));
+    before.take(limit as usize).take_while(|before| *before < MERGED_PAGE_BYTES).count()
+}
+
+/// Goes only as far as every shard has, so that a transaction's writes come in one entry.
+pub(super) fn events(limit: u32, answers: Vec<Answer>) -> Result<(Vec<Entry>, Position), Error> {
+    let (mut parts, mut through) = (Vec::new(), Position(u64::MAX));
+    for answer in answers {
+        let Answer::Events { entries, through: reached } = answer else { return Err(mismatch()) };
+        parts.extend(entries);
+        through = through.min(reached);
+    }
+    parts.retain(|entry| entry.position <= through);
+    parts.sort_by_key(|entry| entry.position);
+    parts.dedup_by(|part, whole| {
+        let is_same = part.position == whole.position;
+        if is_same {
+            whole.writes.append(&mut part.writes);
+            whole.writes.sort_by(|a, b| a.entity.cmp(&b.entity));
+        }
+        is_same
+    });
+    let fitting = fitting(limit, parts.iter().map(|it| it.writes.iter().map(Write::weight).sum()));
+    if let Some(first_left_out) = parts.get(fitting) {
+        through = first_left_out.position.previous();
+        parts.truncate(fitting);
+    }
+    Ok((parts, through))
+}
+
+/// How far the slowest copy has got, unless all have finished.
+pub(super) fn still_digesting(answers: &[Answer]) -> Option<u8> {
+    let percent = |answer: &Answer| match answer {
+        Answer::Digesting { percent } => Some(*percent),
+        _ => None,
+    };
+    answers.iter().filter_map(percent).min()
+}
+
+/// Where one shard has fewer copies than another, its last copy stands in for the missing ones.
+pub(super) fn digests(copies: &[Peer], answers: Vec<Answer>) -> Result<Vec<CopyDigest>, Error> {
+    let mut stores: BTreeMap<_, BTreeMap<Shard, Vec<Digest>>> = BTreeMap::new();
+    for (copy, answer) in copies.iter().zip(answers) {
+        let (Peer::Store { region, kind, shard, .. }, Answer::Digest(digest)) = (*copy, answer)
+        else {
+            return Err(mismatch());
+        };
+        stores.entry((region, kind)).or_default().entry(shard).or_default().push(digest);
+    }
+    let mut sums = Vec::new();
+    for ((region, kind), shards) in stores {
+        for copy in 0..shards.values().map(Vec::len).max().unwrap_or(0) {
+            let parts = shards.values().map(|copies| copies[copy.min(copies.len() - 1)]);
+            let digest = parts.reduce(add).unwrap_or_default();
+            sums.push(CopyDigest { region, kind, copy: copy as u8, digest });
+        }
+    }
+    Ok(sums)
+}
+
+fn add(a: Digest, b: Digest) -> Digest {
+    let sum = |a: Option<u64>, b: Option<u64>| Some(a?.wrapping_add(b?));
+    Digest {
+        state: sum(a.state, b.state),
+        terms: sum(a.terms, b.terms),
+        changes: sum(a.changes, b.changes),
+    }
+}

@@ -1,0 +1,424 @@
+//! Gets writes, proposals and barriers into the log, whoever leads it.
+//!
+//! Everything sent carries an id, so it can be sent again whenever there is doubt. A caller is told
+//! `refused` only if no copy was sent. A leader's denial proves nothing, because the network may
+//! have repeated that copy; so an overloaded leader is spared by refusing the calls that come next.
+//! The exception is a denial for a token's quota, which is made to hold for every copy.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use meridian_model::api::{Ack, Code, Error, Stamp};
+use meridian_model::{
+    BlockId, Cluster, Epoch, Instant, Key, Lane, Outcome, Peer, Region, RequestId, Stripe, cost,
+    limits,
+};
+use meridian_protocol::records::{Caller, Proposal, Update};
+use meridian_protocol::turns::Bid;
+use meridian_protocol::{
+    Denial, Effect, Health, Leader, Message, Paces, Receipt, Submission, Ticket,
+};
+
+use super::rack::Rack;
+use super::routes::Routes;
+use super::view::{View, refusal};
+use super::{TaskId, overloaded};
+
+/// Without a change of leader, a resend is only for a lost message, so it can wait: this long, or
+/// for as many round trips as a commit may take.
+const RESEND: Duration = Duration::from_millis(800);
+const RESEND_ROUND_TRIPS: u32 = 2;
+/// A request that has waited this long raises doubt of the way to its leader.
+const DOUBT_AFTER: Duration = Duration::from_millis(300);
+/// A new leader takes nothing until it has committed its first record.
+const RESEND_IF_TURNED_AWAY: Duration = Duration::from_millis(15);
+/// After a leader says that it is overloaded, it is sent nothing new for this long.
+const RESPITE: Duration = Duration::from_millis(100);
+/// Room for ids comes back as clients settle them, or else only after many minutes.
+const QUOTA_HINT: Duration = Duration::from_secs(1);
+/// A message to a leader ends with the item that takes it past this.
+const MESSAGE_BYTES: usize = 1 << 20;
+
+pub(super) enum Payload {
+    Write(Stripe, Ack, Update),
+    Proposal(Box<Proposal>),
+    Barrier,
+}
+
+impl Payload {
+    /// `None` if it is for the sequencer.
+    pub(super) fn stripe(&self) -> Option<Stripe> {
+        match self {
+            Self::Write(stripe, ..) => Some(*stripe),
+            Self::Proposal(_) | Self::Barrier => None,
+        }
+    }
+}
+
+pub(super) enum Logged {
+    Written(Receipt),
+    Ruled(Outcome),
+    Passed(BlockId),
+    /// It is being sent again, with a larger budget.
+    OverBudget,
+}
+
+pub(super) type Ending = Result<Logged, Error>;
+
+struct Sending {
+    task: TaskId,
+    payload: Payload,
+    started: Instant,
+    /// How many leaders it has been sent to.
+    leaders_tried: u32,
+    /// Copies sent since one was last turned away.
+    unanswered: u32,
+    leader: Option<Leader>,
+    resend_at: Instant,
+}
+
+impl Sending {
+    fn stripe(&self) -> Option<Stripe> {
+        self.payload.stripe()
+    }
+
+    /// The error for giving up now, where `refusal` would be right if nothing had been sent.
+    fn giving_up(&self, refusal: Error) -> Error {
+        if self.leaders_tried == 0 || matches!(self.payload, Payload::Barrier) {
+            return refusal;
+        }
+        let advice = "it may yet take effect; resend it with the same id to find out";
+        Error::new(Code::Unknown, format!("there was no answer in time, and {advice}"))
+    }
+}
+
+type Writes = Vec<(Ticket, Ack, Update)>;
+
+#[derive(Default)]
+struct Outbox {
+    submissions: BTreeMap<Peer, Vec<Submission>>,
+    /// By leader and term.
+    appends: BTreeMap<(Peer, u64), Writes>,
+}
+
+pub(super) struct Sendings {
+    region: Region,
+    gateway: u16,
+    /// The client name for requests that came without an id.
+    alias: Key,
+    next_ticket: Ticket,
+    pending: Rack<Ticket, Sending>,
+    /// Nothing is due to be resent sooner.
+    first_resend: Instant,
+    outbox: Outbox,
+    routes: Routes,
+    stripes: u16,
+    appends_due: Instant,
+    submissions_due: Instant,
+    paces: Paces,
+    /// When each overloaded stripe's respite ends, and the sequencer's.
+    respites: BTreeMap<Option<Stripe>, Instant>,
+}
+
+impl Sendings {
+    pub(super) fn new(cluster: &Cluster, region: Region, gateway: u16, first: Ticket) -> Self {
+        Self {
+            region,
+            gateway,
+            alias: format!("{}{:x}", RequestId::GATEWAY_PREFIX, first.0).into(),
+            next_ticket: first,
+            pending: Rack::new(),
+            first_resend: Instant::NEVER,
+            outbox: Outbox::default(),
+            routes: Routes::new(cluster),
+            stripes: cluster.stripes().len() as u16,
+            appends_due: Instant::ZERO,
+            submissions_due: Instant::ZERO,
+            paces: Paces::of(cluster),
+            respites: BTreeMap::new(),
+        }
+    }
+
+    /// For the next payload.
+    pub(super) fn caller(&self, bid: Option<Bid>) -> Caller {
+        Caller { gateway: self.gateway, ticket: self.next_ticket, bid }
+    }
+
+    /// One that no payload will have.
+    pub(super) fn spare_ticket(&mut self) -> Ticket {
+        self.next_ticket.0 += 1;
+        Ticket(self.next_ticket.0 - 1)
+    }
+
+    /// For the next payload, if its client gave no id.
+    pub(super) fn stamp(&self) -> Stamp {
+        let oldest = self.pending.keys().next().unwrap_or(self.next_ticket);
+        let id = RequestId { client: self.alias.clone(), sequence: self.next_ticket.0 };
+        Stamp::new(id, oldest.0)
+    }
+
+    pub(super) fn require_room(&self, now: Instant, payload: &Payload) -> Result<(), Error> {
+        let is_spared = self.respites.get(&payload.stripe()).is_some_and(|end| now < *end);
+        if is_spared { Err(overloaded()) } else { Ok(()) }
+    }
+
+    pub(super) fn start(
+        &mut self,
+        now: Instant,
+        task: TaskId,
+        payload: Payload,
+        view: &View,
+    ) -> Ticket {
+        let ticket = self.next_ticket;
+        self.next_ticket.0 += 1;
+        let mut sending = Sending {
+            task,
+            payload,
+            started: now,
+            leaders_tried: 0,
+            unanswered: 0,
+            leader: None,
+            resend_at: now,
+        };
+        self.outbox.send(now, self.region, ticket, &mut sending, view);
+        self.first_resend = self.first_resend.min(sending.resend_at);
+        self.pending.insert(ticket, sending);
+        ticket
+    }
+
+    pub(super) fn cancel(&mut self, ticket: Ticket) {
+        self.pending.remove(ticket);
+    }
+
+    /// What to tell a caller whose time has run out.
+    pub(super) fn overdue(&self, ticket: Ticket, health: Health) -> Error {
+        self.pending.get(ticket).expect("its task is logging").giving_up(refusal(health))
+    }
+
+    /// A leader's answer to one copy, or a judge's verdict on one. Every judge sends it.
+    pub(super) fn answered(
+        &mut self,
+        now: Instant,
+        ticket: Ticket,
+        result: Result<Logged, Denial>,
+    ) -> Option<(TaskId, Ending)> {
+        let sending = self.pending.get_mut(ticket)?;
+        let wait = match result {
+            Ok(logged) => return Some((sending.task, Ok(logged))),
+            Err(Denial::OverBudget(budget)) => {
+                let Payload::Proposal(proposal) = &mut sending.payload else { return None };
+                // Each judge says so, and of every copy.
+                if budget <= proposal.budget {
+                    return None;
+                }
+                proposal.budget = budget;
+                (sending.unanswered, sending.resend_at, self.first_resend) = (0, now, now);
+                return Some((sending.task, Ok(Logged::OverBudget)));
+            }
+            Err(Denial::NotLeader) => RESEND_IF_TURNED_AWAY,
+            Err(Denial::Deferred) => RESPITE,
+            Err(Denial::Overloaded) => {
+                self.respites.insert(sending.stripe(), now + RESPITE);
+                RESPITE
+            }
+            Err(denial) => return Some((sending.task, Err(explain(denial, sending)))),
+        };
+        sending.unanswered = 0;
+        sending.resend_at = sending.resend_at.min(now + wait);
+        self.first_resend = self.first_resend.min(sending.resend_at);
+        None
+    }
+
+    /// Has the next sweep look at everything, because a leader has changed.
+    pub(super) fn look_again(&mut self, now: Instant) {
+        self.first_resend = now;
+    }
+
+    /// Looks for a better way to the leaders that have kept requests waiting.
+    pub(super) fn heartbeat(&mut self, now: Instant, view: &View, effects: &mut Vec<Effect>) {
+        let old = self.pending.values().take_while(|it| now - it.started >= DOUBT_AFTER);
+        let late: BTreeSet<Option<Stripe>> = old.map(Sending::stripe).collect();
+        let stripes = (0..self.stripes).map(|stripe| Some(Stripe(stripe)));
+        for group in stripes.chain([None]) {
+            if let Some(leader) = view.leader(group) {
+                let leader = replica(self.region, group, leader);
+                self.routes.tend(now, leader, late.contains(&group), effects);
+            }
+        }
+    }
+
+    /// What went by the old way is sent again by the new.
+    pub(super) fn on_probe(&mut self, now: Instant, way: (Peer, Option<Lane>), sent: Instant) {
+        if self.routes.on_probe(now, way, sent) {
+            self.first_resend = now;
+            self.pending.for_each_mut(|_, sending| {
+                if sending.leader.map(|it| replica(self.region, sending.stripe(), it))
+                    == Some(way.0)
+                {
+                    (sending.resend_at, sending.unanswered) = (now, 0);
+                }
+            });
+        }
+    }
+
+    /// Resends what is due, and gives up on what a cut-off region cannot finish, so that its
+    /// caller can try another.
+    pub(super) fn sweep(&mut self, now: Instant, view: &View) -> Vec<(TaskId, Ending)> {
+        let mut endings = Vec::new();
+        if now < self.first_resend && view.health() != Health::CutOff {
+            return endings;
+        }
+        self.first_resend = Instant::NEVER;
+        self.pending.for_each_mut(|ticket, sending| {
+            let is_regional = matches!(sending.payload, Payload::Write(_, Ack::Regional, _));
+            if view.health() == Health::CutOff && !is_regional {
+                endings.push((sending.task, Err(sending.giving_up(refusal(Health::CutOff)))));
+            } else if now >= sending.resend_at || sending.leader != view.leader(sending.stripe()) {
+                self.outbox.send(now, self.region, ticket, sending, view);
+            }
+            self.first_resend = self.first_resend.min(sending.resend_at);
+        });
+        endings
+    }
+
+    pub(super) fn drop_unsent(&mut self) {
+        self.outbox = Outbox::default();
+    }
+
+    pub(super) fn flush(&mut self, now: Instant, epoch: Epoch, effects: &mut Vec<Effect>) {
+        if now >= self.submissions_due {
+            for (leader, submissions) in std::mem::take(&mut self.outbox.submissions) {
+                self.submissions_due = now + self.paces.proposals;
+                for part in split(submissions, submission_bytes) {
+                    self.routes.send(leader, Message::Submit(epoch, part), effects);
+                }
+            }
+        }
+        if now >= self.appends_due {
+            for ((leader, term), writes) in std::mem::take(&mut self.outbox.appends) {
+                self.appends_due = now.next_beat(self.paces.beat);
+                for writes in split(writes, |(.., it)| write_bytes(it)) {
+                    self.routes.send(leader, Message::Append { epoch, term, writes }, effects);
+                }
+            }
+        }
+    }
+
+    pub(super) fn wake_at(&self) -> Instant {
+        let appends = self.outbox.appends.keys().map(|_| self.appends_due);
+        let submissions = self.outbox.submissions.keys().map(|_| self.submissions_due);
+        appends.chain(submissions).min().unwrap_or(Instant::NEVER)
+    }
+}
+
+impl Outbox {
+    fn send(
+        &mut self,
+        now: Instant,
+        region: Region,
+        ticket: Ticket,
+        sending: &mut Sending,
+        view: &View,
+    ) {
+        let last = std::mem::replace(&mut sending.leader, view.leader(sending.payload.stripe()));
+        let Some(leader) = sending.leader else { return };
+        let (term, leader) = (leader.term, replica(region, sending.stripe(), leader));
+        sending.leaders_tried += u32::from(last != sending.leader);
+        sending.unanswered += 1;
+        let commit = match sending.payload {
+            Payload::Write(_, Ack::Regional, _) | Payload::Barrier => Duration::ZERO,
+            _ => RESEND_ROUND_TRIPS * view.round_trip(),
+        };
+        sending.resend_at = now + commit.max(RESEND * sending.unanswered);
+        let submission = match &sending.payload {
+            Payload::Write(_, ack, update) => {
+                return self.appends.entry((leader, term)).or_default().push((
+                    ticket,
+                    *ack,
+                    update.clone(),
+                ));
+            }
+            Payload::Proposal(proposal) => Submission::Proposal(proposal.clone()),
+            Payload::Barrier => Submission::Barrier(ticket),
+        };
+        self.submissions.entry(leader).or_default().push(submission);
+    }
+}
+
+/// A new leader is sent everything that is pending, which may be more than one message can hold.
+fn split<T>(mut items: Vec<T>, bytes: impl Fn(&T) -> usize) -> Vec<Vec<T>> {
+    let (mut parts, mut sum) = (Vec::new(), 0);
+    for at in (1..items.len()).rev() {
+        sum += bytes(&items[at]);
+        if sum >= MESSAGE_BYTES {
+            parts.push(items.split_off(at));
+            sum = 0;
+        }
+    }
+    parts.push(items);
+    parts.reverse();
+    parts
+}
+
+fn submission_bytes(submission: &Submission) -> usize {
+    match submission {
+        Submission::Proposal(proposal) => cost::PART + proposal.budget as usize,
+        Submission::Barrier(_) => cost::PART,
+    }
+}
+
+fn write_bytes(update: &Update) -> usize {
+    cost::PART + update.entity.len() + update.changes.as_bytes().len()
+}
+
+/// With no stripe, the sequencer's.
+fn replica(region: Region, stripe: Option<Stripe>, Leader { lane, .. }: Leader) -> Peer {
+    stripe.map_or(Peer::Hub { region, lane }, |stripe| Peer::Stripe { region, stripe, lane })
+}
+
+pub(super) fn too_large() -> Error {
+    let most = limits::REQUEST_BYTES >> 20;
+    Error::invalid(format!("the values that it needs or would write pass {most} MiB; split it up"))
+}
+
+const OVER_QUOTA: &str = "the quota of remembered request ids is used up, for this token or for all; \
+               keep to the same client names, and send `settled_below`";
+
+fn over_quota() -> Error {
+    Error::new(Code::Overloaded, OVER_QUOTA).retry_after(QUOTA_HINT)
+}
+
+pub(super) fn is_over_quota(error: &Error) -> bool {
+    error.message == OVER_QUOTA
+}
+
+fn explain(denial: Denial, sending: &Sending) -> Error {
+    let has_own_id = match &sending.payload {
+        Payload::Write(.., update) => update.stamp.id.public().is_some(),
+        Payload::Proposal(proposal) => proposal.stamp.id.public().is_some(),
+        Payload::Barrier => false,
+    };
+    match denial {
+        Denial::NotLeader | Denial::Overloaded | Denial::Deferred | Denial::OverBudget(_) => {
+            overloaded()
+        }
+        Denial::TooOld if has_own_id => Error::new(
+            Code::TooOld,
+            "this client has moved so far on that the id is forgotten; it was not run again",
+        ),
+        Denial::TooOld => {
+            Error::new(Code::Unknown, "the outcome was lost; send an id to avoid this")
+        }
+        Denial::IdReused => Error::invalid(
+            "this id has been used for a different request; this one had no effect, and needs a new id",
+        ),
+        // One leader of a stripe cannot speak for the copies that another was sent.
+        Denial::OverQuota if sending.stripe().is_some() && sending.leaders_tried > 1 => {
+            sending.giving_up(over_quota())
+        }
+        Denial::OverQuota => over_quota(),
+        Denial::Malformed => Error::invalid("a read's position is past the end of the log"),
+        Denial::TooLarge => too_large(),
+        Denial::NotEmpty => Error::invalid("data can be imported only into an empty cluster"),
+    }
+}

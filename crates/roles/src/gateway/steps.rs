@@ -1,0 +1,417 @@
+//! The steps of a task, from its call to its reply.
+
+use meridian_model::api::{Ack, At, Call, Code, Error, Reply};
+use meridian_model::query::{Answer, Budget, Query, QueryError};
+use meridian_model::{Instant, Outcome, Position, StoreKind, limits};
+use meridian_protocol::planted::Bug;
+use meridian_protocol::records::{Evidence, Motion, Proposal, Update};
+use meridian_protocol::{Health, Receipt, Ticket};
+use smallvec::SmallVec;
+
+use super::pages::{After, Page};
+use super::queries::first_budget;
+use super::reading::{self, Parts, Plan};
+use super::sending::{self, Ending, Logged, Payload};
+use super::view::refusal;
+use super::{Asking, Freshness, Gateway, Stage, Step, Task, evidence, unavailable};
+
+impl Gateway {
+    /// Waits, if it must, for the region to reach everything that the call refers to.
+    pub(super) fn start(&mut self, now: Instant, task: &mut Task) -> Step {
+        let Stage::Waiting(freshness) = task.stage else { unreachable!("it has started") };
+        let at = self.snapshot_wanted(&task.call)?;
+        let is_write =
+            matches!(task.call, Call::Write { .. } | Call::Transact { .. } | Call::Import { .. });
+        match task.call {
+            Call::Write { ack: Ack::Regional, .. } => {}
+            _ if is_write => self.view.require_open().and(self.view.require_snapshot())?,
+            _ => self.view.require_snapshot()?,
+        }
+        self.view.settle(&mut task.bookmark);
+        let known = self.view.head().max(task.bookmark.position);
+        let is_vouched_for = match at {
+            At::Recent => true,
+            At::Exactly(position) | At::AtLeast(position) => position <= known,
+            At::Latest => Bug::StaleLatest.is_planted(),
+        };
+        // No store here will reach such a bookmark, and its caller had better try another region.
+        let reads_at_bookmark = !is_write && !matches!(at, At::Exactly(_));
+        if reads_at_bookmark && known > self.view.head() && self.view.health() == Health::CutOff {
+            return Err(refusal(Health::CutOff));
+        }
+        // A position that the gateway has not heard of may be new, or may not exist. A barrier
+        // tells which, and is also all that `latest` needs.
+        let must_wait = match freshness {
+            Freshness::Unknown | Freshness::Asked(_) if !is_vouched_for => true,
+            Freshness::Known if !is_vouched_for => self.view.must_wait(&task.bookmark, false)?,
+            _ if matches!(at, At::Exactly(_)) => false,
+            _ => self.view.must_wait(&task.bookmark, is_write)?,
+        };
+        if must_wait {
+            self.view.require_open()?;
+            if !is_vouched_for && freshness == Freshness::Unknown {
+                let ticket = self.sendings.start(now, task.id, Payload::Barrier, &self.view);
+                task.stage = Stage::Waiting(Freshness::Asked(ticket));
+            }
+            return Ok(None);
+        }
+        match at {
+            At::Exactly(position) | At::AtLeast(position) if !is_vouched_for => {
+                Err(Error::invalid(format!(
+                    "position {position} is in the future; the log ends at {known}"
+                )))
+            }
+            At::Exactly(position) => self.proceed(now, task, position),
+            _ => self.proceed(now, task, known),
+        }
+    }
+
+    fn snapshot_wanted(&self, call: &Call) -> Result<At, Error> {
+        if let Some(page) = self.page(call)? {
+            return Ok(At::Exactly(page.at));
+        }
+        Ok(match call {
+            Call::Read { at, .. }
+            | Call::Search { at, .. }
+            | Call::History { at, .. }
+            | Call::Scan { at, .. } => *at,
+            Call::Transact { transaction, .. } => {
+                let positions = transaction.reads.iter().map(|read| read.position);
+                positions.max().map_or(At::Recent, At::AtLeast)
+            }
+            Call::Events { after, .. } => after.map_or(At::Recent, At::AtLeast),
+            Call::Write { .. } | Call::Verify { .. } | Call::Import { .. } => At::Recent,
+            Call::Writes { .. } => return Err(Error::invalid("a gateway takes writes one by one")),
+        })
+    }
+
+    fn page(&self, call: &Call) -> Result<Option<Page>, Error> {
+        Page::asked_for(call, self.cluster.id())
+    }
+
+    /// Asks the stores at `at`, or goes straight to the log.
+    fn proceed(&mut self, now: Instant, task: &mut Task, at: Position) -> Step {
+        task.proceeded = now;
+        if self.knock(now, task) || self.queue_for_credit(now, task)? {
+            return Ok(None);
+        }
+        let cluster = &*self.cluster;
+        let plan = match &task.call {
+            Call::Write { stamp, entity, changes, ack } => {
+                let stamp = stamp.clone().unwrap_or_else(|| self.sendings.stamp());
+                let update = Update { stamp, entity: entity.clone(), changes: changes.clone() };
+                return self.log(
+                    now,
+                    task,
+                    Payload::Write(cluster.stripe_of(entity), *ack, update),
+                );
+            }
+            Call::Transact { transaction, .. } => {
+                let recheck = evidence::has_stale_read(transaction, self.view.fresh_from());
+                match evidence::lookups(transaction, recheck) {
+                    lookups if lookups.is_empty() => return self.propose(now, task, None),
+                    lookups => reading::plan_get(cluster, StoreKind::Kv, &lookups),
+                }
+            }
+            Call::Writes { .. } => unreachable!("it wants no snapshot"),
+            Call::Import { .. } => return self.propose(now, task, None),
+            Call::Read { entities, .. } => reading::plan_get(cluster, StoreKind::Kv, entities),
+            Call::Search { search, limit, .. } => {
+                reading::plan_search(cluster, search, *limit, self.page(&task.call)?)
+            }
+            Call::History { entity, limit, .. } => {
+                reading::plan_history(cluster, entity, *limit, self.page(&task.call)?)
+            }
+            Call::Scan { filter, after, after_attribute, limit, .. } => {
+                let (after, after_attribute) = (after.clone(), after_attribute.clone());
+                let query =
+                    Query::Scan { filter: filter.clone(), after, after_attribute, limit: *limit };
+                reading::plan_filtered(cluster, StoreKind::Kv, filter, &query)
+            }
+            Call::Events { after: None, .. } => return Ok(Some(no_events(task, at))),
+            Call::Events { after: Some(after), .. } if *after >= at => return Ok(None),
+            Call::Events { filter, after: Some(after), limit } => {
+                reading::plan_events(cluster, filter, *after, *limit)
+            }
+            Call::Verify { .. } => match self.page(&task.call)?.map(|page| page.after) {
+                Some(After::Audit(audit, after)) => reading::plan_verify(cluster, audit, after),
+                _ => reading::plan_verify(cluster, self.queries.new_audit(), Position::ZERO),
+            },
+        };
+        let at = self.without_waiting(now, task, &plan.1).map_or(at, |earlier| earlier.min(at));
+        self.ask(now, task, at, plan)
+    }
+
+    /// The gateway hears of a position a few hops before the stores have it. A caller whose
+    /// bookmark says what it must see is given what the store has already, if that is recent. One
+    /// with no bookmark may be looking for its own write, and is given the very latest; so is one that
+    /// reads something hot, for which a few milliseconds are likely to make it stale.
+    fn without_waiting(&self, now: Instant, task: &Task, parts: &Parts) -> Option<Position> {
+        let least = match &task.call {
+            // The store has just said that an earlier position is gone.
+            _ if matches!(task.stage, Stage::Asking(_)) => return None,
+            Call::Read { entities, .. } if entities.iter().any(|it| self.turns.is_hot(&it.0)) => {
+                return None;
+            }
+            Call::Read { at: At::Recent, .. } | Call::Search { at: At::Recent, page: None, .. }
+                if task.bookmark.position > Position::ZERO =>
+            {
+                None
+            }
+            Call::Transact { transaction, .. } => {
+                transaction.reads.iter().map(|it| it.position).max()
+            }
+            _ => return None,
+        };
+        let recent = self.queries.at_hand(parts).max(self.view.oldest_recent(now));
+        Some(recent.max(task.bookmark.position).max(least.unwrap_or_default()))
+    }
+
+    fn ask(
+        &mut self,
+        now: Instant,
+        task: &mut Task,
+        at: Position,
+        (plan, parts): (Plan, Parts),
+    ) -> Step {
+        if parts.is_empty() {
+            return Err(Error::invalid("the page token is for a shard that does not exist"));
+        }
+        self.abandon(task);
+        // A store has `S(0)` only once it has passed the import, if there is one, at position 1.
+        let once = at.max(self.view.head().min(Position(1)));
+        if parts.iter().any(|(_, query)| first_budget(query) > Budget::Light) {
+            task.is_slow = true;
+        }
+        let owner = (task.id, task.deadline);
+        let positions = (at, once, self.view.head());
+        let start = |(address, query)| self.queries.start(now, owner, address, positions, query);
+        let tickets: SmallVec<_> = parts.into_iter().map(start).collect();
+        let answers = vec![None; tickets.len()];
+        task.stage = Stage::Asking(Asking { at, plan, tickets, answers, found: 0 });
+        Ok(None)
+    }
+
+    pub(super) fn on_answer(
+        &mut self,
+        now: Instant,
+        task: &mut Task,
+        ticket: Ticket,
+        answer: Result<Answer, QueryError>,
+    ) -> Step {
+        let answer = match answer {
+            Ok(answer) => answer,
+            Err(QueryError::OverBudget(_)) => {
+                task.is_slow = true;
+                return Ok(None);
+            }
+            Err(error) => return self.on_failure(now, task, error),
+        };
+        let Stage::Asking(asking) = &mut task.stage else { unreachable!("it was not abandoned") };
+        if let Answer::Entities { bytes, .. } = answer {
+            asking.found = asking.found.saturating_add(bytes);
+        }
+        if asking.found > limits::ANSWER_BYTES {
+            return self.on_failure(now, task, QueryError::TooLarge);
+        } else if asking.answers.iter().filter(|answer| answer.is_none()).count() > 1 {
+            self.charge(task, &answer)?;
+        }
+        let Stage::Asking(asking) = &mut task.stage else { unreachable!("it is still asking") };
+        let part = asking.tickets.iter().position(|asked| *asked == ticket);
+        asking.answers[part.expect("the ticket is this task's")] = Some(answer);
+        if asking.answers.iter().any(Option::is_none) {
+            return Ok(None);
+        }
+        let stage = std::mem::replace(&mut task.stage, Stage::Waiting(Freshness::Unknown));
+        let Stage::Asking(Asking { at, plan, answers, .. }) = stage else { unreachable!() };
+        self.assemble(now, task, at, plan, answers.into_iter().flatten().collect())
+    }
+
+    fn on_failure(&mut self, now: Instant, task: &mut Task, error: QueryError) -> Step {
+        let Stage::Asking(Asking { at, plan, .. }) = &task.stage else {
+            unreachable!("it was asking")
+        };
+        let (at, is_fixed) = (*at, matches!(self.snapshot_wanted(&task.call)?, At::Exactly(_)));
+        let (oldest, newest) = match (error, &task.call) {
+            (QueryError::TooOld { oldest, newest }, _) => (oldest, newest),
+            (QueryError::TooLarge, Call::Transact { .. }) => return self.propose(now, task, None),
+            (error @ QueryError::TooLarge, _) => return Err(Error::invalid(error.to_string())),
+            (error, _) => return Err(unavailable(&error.to_string())),
+        };
+        match (&task.call, plan) {
+            // The archive keeps every position.
+            (Call::Read { entities, .. }, Plan::Get { kind: StoreKind::Kv, .. }) if is_fixed => {
+                let plan = reading::plan_get(&self.cluster, StoreKind::Archive, entities);
+                self.ask(now, task, at, plan)
+            }
+            // The stream has dropped its oldest events, and will drop more while this runs.
+            (_, &Plan::Verify { audit, changes_after, .. }) if oldest <= at => {
+                let changes_after = changes_after.max(oldest + (at - oldest) / 2);
+                self.ask(now, task, at, reading::plan_verify(&self.cluster, audit, changes_after))
+            }
+            // A store did not begin in time, or has restarted since. They all start over.
+            (_, &Plan::Verify { audit, .. }) if newest > at => {
+                let plan = reading::plan_verify(&self.cluster, audit, Position::ZERO);
+                self.ask(now, task, newest, plan)
+            }
+            (call, _) if !is_fixed && newest > at && !matches!(call, Call::Events { .. }) => {
+                self.proceed(now, task, newest)
+            }
+            _ => {
+                let message = format!("that position is gone; {oldest} to {newest} are kept");
+                Err(Error { kept: Some((oldest, newest)), ..Error::new(Code::TooOld, message) })
+            }
+        }
+    }
+
+    fn assemble(
+        &mut self,
+        now: Instant,
+        task: &mut Task,
+        at: Position,
+        plan: Plan,
+        answers: Vec<Answer>,
+    ) -> Step {
+        let page = |call, after| Page::following(call, self.cluster.id(), at, after);
+        let reply = match (&mut task.call, plan) {
+            (Call::Transact { transaction, .. }, Plan::Get { parts, .. }) => {
+                let (found, removals_after) = reading::entities(&parts, answers)?;
+                let evidence = evidence::gather(transaction, at, &found, removals_after);
+                return self.propose(now, task, evidence);
+            }
+            (Call::Read { entities, .. }, Plan::Get { parts, .. }) => {
+                let (states, _) = reading::entities(&parts, answers)?;
+                let keys = entities.drain(..).map(|(key, _)| key);
+                Reply::Read { position: at, entities: keys.zip(states).collect() }
+            }
+            (Call::Search { limit, .. }, Plan::Search { first }) => {
+                let (entities, last) = reading::hits(first, *limit, answers)?;
+                let next_page = last.map(|after| page(&task.call, after).token());
+                Reply::Search { position: at, entities, next_page }
+            }
+            (Call::History { .. }, _) => {
+                reading::history(at, answers, |after| page(&task.call, after))?
+            }
+            (Call::Scan { limit, .. }, _) => reading::scan(at, *limit, answers)?,
+            (Call::Events { limit, .. }, _) => {
+                let (entries, through) = reading::events(*limit, answers)?;
+                task.bookmark.position = task.bookmark.position.max(through);
+                return Ok(Some(Reply::Events { entries, through, more: through < at }));
+            }
+            (_, Plan::Verify { copies, audit, changes_after }) => {
+                match reading::still_digesting(&answers) {
+                    Some(percent) => {
+                        let after = After::Audit(audit, changes_after);
+                        let resume = page(&task.call, after).token();
+                        Reply::Verifying { position: at, percent, resume }
+                    }
+                    None => {
+                        Reply::Verify { position: at, copies: reading::digests(&copies, answers)? }
+                    }
+                }
+            }
+            _ => unreachable!("the plan was made for this call"),
+        };
+        task.bookmark.position = task.bookmark.position.max(at);
+        Ok(Some(reply))
+    }
+
+    fn propose(&mut self, now: Instant, task: &mut Task, evidence: Option<Evidence>) -> Step {
+        if let (Call::Transact { transaction, .. }, Some(evidence)) = (&task.call, &evidence) {
+            task.cost = Proposal::budget_for(self.cluster.attributes(), transaction, Some(evidence))
+                as usize;
+            if self.queue_for_credit(now, task)? {
+                return Ok(None);
+            }
+        }
+        self.charge(task, &evidence)?;
+        let (stamp, motion) = match &mut task.call {
+            // One with an id may be the resend of one that committed, which only a judge knows.
+            Call::Transact { stamp: None, transaction }
+                if evidence.is_none() && !transaction.inputs_as_named().is_empty() =>
+            {
+                return Err(sending::too_large());
+            }
+            Call::Transact { stamp, transaction } => (
+                stamp.take(),
+                Motion::Transact { transaction: std::mem::take(transaction), evidence },
+            ),
+            Call::Import { recipe } => (None, Motion::Import { recipe: std::mem::take(recipe) }),
+            _ => unreachable!("no other call is proposed"),
+        };
+        let proposal = Proposal {
+            caller: self.sendings.caller(task.standing.bid()),
+            stamp: stamp.unwrap_or_else(|| self.sendings.stamp()),
+            deadline: self.view.log_time(task.deadline),
+            budget: task.cost as u32,
+            motion,
+        };
+        self.log(now, task, Payload::Proposal(Box::new(proposal)))
+    }
+
+    fn log(&mut self, now: Instant, task: &mut Task, payload: Payload) -> Step {
+        self.rooms.require(payload.stripe())?;
+        self.sendings.require_room(now, &payload)?;
+        self.abandon(task);
+        let ticket = self.sendings.start(now, task.id, payload, &self.view);
+        if task.standing.bid().is_some() {
+            self.turns.expect(ticket, task.id);
+        }
+        task.stage = Stage::Logging(ticket);
+        Ok(None)
+    }
+
+    /// Takes the log's answer.
+    pub(super) fn conclude(&mut self, now: Instant, task: &mut Task, ending: Ending) -> Step {
+        let (position, reply) = match (ending?, &task.call) {
+            (Logged::Passed(block), _) if matches!(task.stage, Stage::Waiting(_)) => {
+                self.abandon(task);
+                task.bookmark.cover(block);
+                task.stage = Stage::Waiting(Freshness::Known);
+                return self.start(now, task);
+            }
+            (Logged::Written(Receipt::Regional(block)), Call::Write { ack: Ack::Regional, .. }) => {
+                task.bookmark.cover(block);
+                return Ok(Some(Reply::Write { position: None }));
+            }
+            (Logged::Written(Receipt::Global(position)), Call::Write { ack, .. }) => {
+                (position, Reply::Write { position: (*ack == Ack::Global).then_some(position) })
+            }
+            (Logged::Ruled(Outcome::Committed { position }), Call::Import { .. }) => {
+                (position, Reply::Import { position })
+            }
+            (Logged::Ruled(outcome), Call::Transact { .. }) => {
+                (outcome.position(), Reply::Transact(outcome))
+            }
+            (Logged::OverBudget, _) => {
+                task.is_slow = true;
+                return Ok(None);
+            }
+            _ => return Ok(None),
+        };
+        self.view.on_acked(position);
+        task.bookmark.position = task.bookmark.position.max(position);
+        Ok(self.hold(now, task, reply))
+    }
+
+    pub(super) fn time_out(&mut self, now: Instant, task: &mut Task) -> Step {
+        let known = self.view.head().max(task.bookmark.position);
+        match (&task.stage, &task.call) {
+            (Stage::Logging(ticket), _) => Err(self.sendings.overdue(*ticket, self.view.health())),
+            (Stage::Waiting(_), Call::Events { after: Some(after), .. }) if *after <= known => {
+                Ok(Some(no_events(task, *after)))
+            }
+            (Stage::Waiting(_), _) => Err(unavailable(
+                "this region has not yet caught up with the request's bookmark or position",
+            )),
+            (Stage::Admitting { claim, .. }, _) => Err(self.admission.refuse(now, *claim, task)),
+            (Stage::Paused(pause), _) => pause.cut_short(),
+            (Stage::Asking(_), _) => Err(unavailable("no copy of the store answered in time")),
+        }
+    }
+}
+
+fn no_events(task: &mut Task, through: Position) -> Reply {
+    task.bookmark.position = task.bookmark.position.max(through);
+    Reply::Events { entries: Vec::new(), through, more: false }
+}

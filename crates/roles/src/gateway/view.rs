@@ -1,0 +1,216 @@
+//! What a gateway knows of its region, put together from all of the region's hubs.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use meridian_model::api::Error;
+use meridian_model::{
+    BlockId, Bookmark, Cluster, Epoch, Instant, Lane, LogTime, Origin, Position, Region, Stripe,
+};
+use meridian_protocol::planted::Bug;
+use meridian_protocol::{Boot, Bulletin, Health, Leader, Progress};
+
+use super::unavailable;
+
+/// A hub's word on the region's health is good for this long.
+pub(super) const BULLETIN_LIFE: Duration = Duration::from_secs(1);
+/// The gateway's idea of log time runs behind by up to an idle fold, and by the trips that the
+/// fold and its ruling have made.
+const DEADLINE_SLACK: Duration = Duration::from_secs(1);
+
+/// A read may leave out what the gateway has heard of within this long, rather than wait for it.
+const LEEWAY: Duration = Duration::from_millis(25);
+
+/// What one hub said last.
+#[derive(Clone, Copy)]
+struct Word {
+    edition: (Boot, u64),
+    health: Health,
+    round_trip: Duration,
+    heard: Instant,
+}
+
+pub(super) struct View {
+    /// The region's log, in the latest epoch that any hub has named.
+    home: Origin,
+    /// The furthest that any judge has come, and when its log time was first heard.
+    progress: (Progress, Instant),
+    /// Where the judges had come to before each recent piece of news, and when that came.
+    trail: VecDeque<(Instant, Position)>,
+    /// The latest position given to any caller.
+    acked: Position,
+    health: Health,
+    hubs: Vec<Option<Word>>,
+    /// Some hub has said that its position is not an old one.
+    has_snapshot: bool,
+    round_trip: Duration,
+    /// See [`Progress::queue`]. Any hub's will do.
+    queue: Duration,
+    sequencer: Option<Leader>,
+    stripes: Vec<Option<Leader>>,
+}
+
+impl View {
+    pub(super) fn new(cluster: &Cluster, home: Region) -> Self {
+        Self {
+            home: Origin::first(home),
+            progress: Default::default(),
+            trail: VecDeque::new(),
+            acked: Position::ZERO,
+            health: Health::Starting,
+            hubs: vec![None; cluster.lanes().len()],
+            has_snapshot: false,
+            round_trip: Duration::ZERO,
+            queue: Duration::ZERO,
+            sequencer: None,
+            stripes: vec![None; cluster.stripes().len()],
+        }
+    }
+
+    pub(super) fn head(&self) -> Position {
+        self.progress.0.head.position.max(self.acked)
+    }
+
+    /// The oldest position that still counts as recent. It is past the import, if the log is.
+    pub(super) fn oldest_recent(&self, now: Instant) -> Position {
+        let before = self.trail.iter().find(|(heard, _)| now - *heard < LEEWAY);
+        let before = before.map(|(_, position)| *position).filter(|it| *it > Position::ZERO);
+        before.unwrap_or(self.head())
+    }
+
+    pub(super) fn epoch(&self) -> Epoch {
+        self.home.epoch
+    }
+
+    pub(super) fn fresh_from(&self) -> Position {
+        self.progress.0.fresh_from
+    }
+
+    pub(super) fn health(&self) -> Health {
+        self.health
+    }
+
+    pub(super) fn round_trip(&self) -> Duration {
+        self.round_trip
+    }
+
+    pub(super) fn queue(&self) -> Duration {
+        self.queue
+    }
+
+    pub(super) fn leader(&self, stripe: Option<Stripe>) -> Option<Leader> {
+        stripe.map_or(self.sequencer, |stripe| self.stripes[stripe.index()])
+    }
+
+    /// A log time that is certainly not before `deadline`.
+    pub(super) fn log_time(&self, deadline: Instant) -> LogTime {
+        let (progress, heard) = &self.progress;
+        progress.time + (deadline - *heard) + DEADLINE_SLACK + 2 * self.round_trip
+    }
+
+    /// Returns whether the epoch is a new one.
+    pub(super) fn enter(&mut self, epoch: Epoch) -> bool {
+        let is_new = epoch > self.home.epoch;
+        self.home.epoch = epoch.max(self.home.epoch);
+        is_new
+    }
+
+    pub(super) fn on_acked(&mut self, position: Position) {
+        self.acked = self.acked.max(position);
+    }
+
+    /// Returns whether it was news.
+    pub(super) fn on_progress(&mut self, now: Instant, progress: Progress) -> bool {
+        self.queue = progress.queue;
+        let is_news = progress.head.fold > self.progress.0.head.fold;
+        if is_news {
+            // A new leader's first fold repeats the old time, however long the election took.
+            let heard = if progress.time > self.progress.0.time { now } else { self.progress.1 };
+            while self.trail.pop_front_if(|(heard, _)| now - *heard >= LEEWAY).is_some() {}
+            self.trail.push_back((now, self.progress.0.head.position));
+            self.progress = (progress, heard);
+        }
+        is_news
+    }
+
+    /// Returns whether a leader has changed.
+    pub(super) fn on_bulletin(&mut self, now: Instant, lane: Lane, bulletin: Bulletin) -> bool {
+        let (Bulletin { edition, health, .. }, last) = (&bulletin, &mut self.hubs[lane.index()]);
+        if last.is_some_and(|last| last.edition.0 == edition.0 && last.edition.1 > edition.1) {
+            return false;
+        }
+        let round_trip = bulletin.round_trip.min(Duration::from_secs(10));
+        *last = Some(Word { edition: *edition, health: *health, round_trip, heard: now });
+        let known = self.stripes.iter_mut().zip(bulletin.stripes);
+        let mut changed = false;
+        for (known, claimed) in known.chain([(&mut self.sequencer, bulletin.sequencer)]) {
+            changed |= claimed > *known;
+            *known = claimed.max(*known);
+        }
+        if bulletin.health < self.health {
+            self.check_health(now);
+        }
+        changed
+    }
+
+    /// Returns whether it has changed.
+    pub(super) fn check_health(&mut self, now: Instant) -> bool {
+        let current = self.hubs.iter().flatten().filter(|word| now - word.heard < BULLETIN_LIFE);
+        let best = current.map(|word| (word.health, word.round_trip)).min();
+        let (best, round_trip) = best.unwrap_or((Health::Starting, self.round_trip));
+        self.round_trip = round_trip;
+        self.has_snapshot |= best != Health::Starting && !self.progress.0.folded.is_empty();
+        std::mem::replace(&mut self.health, best) != best
+    }
+
+    pub(super) fn require_snapshot(&self) -> Result<(), Error> {
+        if self.has_snapshot { Ok(()) } else { Err(refusal(Health::Starting)) }
+    }
+
+    /// For whatever needs a new position.
+    pub(super) fn require_open(&self) -> Result<(), Error> {
+        if self.health == Health::Open { Ok(()) } else { Err(refusal(self.health)) }
+    }
+
+    /// Replaces the bookmark's blocks that have been folded with a position that covers them.
+    pub(super) fn settle(&self, bookmark: &mut Bookmark) {
+        if bookmark.unmerged.extract_if(.., |block| self.is_folded(*block)).count() > 0 {
+            bookmark.position = bookmark.position.max(self.progress.0.head.position);
+        }
+    }
+
+    pub(super) fn is_folded(&self, block: BlockId) -> bool {
+        let Progress { folded, closed, .. } = &self.progress.0;
+        let mut ends = folded.iter().chain(closed);
+        ends.any(|last| last.origin == block.origin && last.number >= block.number)
+    }
+
+    /// Whether a settled bookmark still has blocks that must be waited for. The region's own log
+    /// puts a new write after its earlier blocks, so a write need not wait for those.
+    pub(super) fn must_wait(&self, bookmark: &Bookmark, is_write: bool) -> Result<bool, Error> {
+        let closed = &self.progress.0.closed;
+        let is_lost = |block: &BlockId| closed.iter().any(|last| last.origin == block.origin);
+        if bookmark.unmerged.iter().any(is_lost) {
+            if Bug::IgnoreLoss.is_planted() {
+                return Ok(false);
+            }
+            return Err(Error::invalid(
+                "the bookmark covers regional writes that were lost when their region was \
+                 destroyed; go on without it",
+            ));
+        }
+        if Bug::IgnoreBookmark.is_planted() {
+            return Ok(false);
+        }
+        Ok(bookmark.unmerged.iter().any(|block| !is_write || block.origin != self.home))
+    }
+}
+
+pub(super) fn refusal(health: Health) -> Error {
+    unavailable(match health {
+        Health::CutOff => "this region is cut off from the others",
+        Health::Behind => "this region is catching up with the global log",
+        Health::Starting => "this region is starting, or its cluster has not been founded",
+        Health::Open => "this region is choosing a leader",
+    })
+}

@@ -1,0 +1,59 @@
+//! A gateway that is cut off from its own region lets its callers go, to try another.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use meridian_model::api::{Ack, Call, Code, Request};
+use meridian_model::cluster::ClusterFile;
+use meridian_model::{BlockId, Cluster, ClusterId, Epoch, Instant, Lane, Peer, Region, ValueRef};
+use meridian_protocol::{Boot, Bulletin, Health, Input, Leader, Message, Progress, Role, Room};
+use meridian_roles::gateway::{CallId, Gateway};
+
+const REGION: Region = Region(0);
+const TIMEOUT: Duration = Duration::from_secs(5);
+
+/// Sends a write that is never answered, while a hub is heard for `heard_ms`. Gives the time at
+/// which the write ended, in ms.
+fn unknown_after(heard_ms: u64) -> u64 {
+    let cluster = Cluster::new(ClusterFile::compact(ClusterId(1), &["east"], 3, 1)).unwrap();
+    let me = Peer::Gateway { region: REGION, number: 0 };
+    let mut gateway = Gateway::new(Arc::new(cluster), me, Boot(1), Instant::ZERO);
+    let leader = Some(Leader { term: 1, lane: Lane(0) });
+    let bulletin = Bulletin {
+        edition: (Boot(0), 0),
+        epoch: Epoch(0),
+        health: Health::Open,
+        round_trip: Duration::ZERO,
+        sequencer: leader,
+        stripes: vec![leader],
+        room: Room::Ample,
+        stripe_room: Vec::new(),
+    };
+    let mut progress = Progress { folded: vec![BlockId::default()], ..Progress::default() };
+    progress.head.fold.0 = 1;
+    let changes = [("status", Some(ValueRef::String("loaded")))].into_iter().collect();
+    let call = Call::Write { stamp: None, entity: "shipment/1".into(), changes, ack: Ack::Global };
+    let mut request = Some(Request { call, bookmark: None, timeout: TIMEOUT });
+
+    for ms in (0..10_000).step_by(100) {
+        let now = Instant::ZERO + Duration::from_millis(ms);
+        let news = [Message::Progress(progress.clone()), Message::Bulletin(bulletin.clone())];
+        for message in news.into_iter().filter(|_| ms <= heard_ms) {
+            let from = Peer::Hub { region: REGION, lane: Lane(0) };
+            gateway.step(now, Input::Message { from, message }, &mut Vec::new());
+        }
+        request.take().into_iter().for_each(|request| gateway.call(now, CallId(1), request));
+        gateway.step(now, Input::Tick, &mut Vec::new());
+        if let Some((_, ending)) = gateway.finished().next() {
+            assert_eq!(ending.unwrap_err().code, Code::Unknown);
+            return ms;
+        }
+    }
+    panic!("the call outlived its timeout");
+}
+
+#[test]
+fn a_call_is_given_up_early_only_when_nobody_is_heard() {
+    assert_eq!(unknown_after(0), 600);
+    assert_eq!(unknown_after(u64::MAX), 5_000);
+}

@@ -1,0 +1,12 @@
+//! The gateway role by itself. Each test plays its peers.
+
+mod admission;
+mod budgets;
+mod heavy;
+mod hedges;
+mod isolation;
+mod memory;
+mod positions;
+mod quotas;
+mod turns;
+mod watchdog;

@@ -1,0 +1,67 @@
+//! Small things about files that the standard library leaves to its caller.
+
+use std::io;
+use std::path::Path;
+
+use meridian_storage::volume::{FileSystem, Volume};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+
+/// Replaces a file, so that a crash leaves the old contents or the new. Its folders may be new too.
+pub fn write_durably(path: &Path, contents: &[u8]) -> io::Result<()> {
+    write_durably_on(&FileSystem, path, contents)
+}
+
+fn write_durably_on(volume: &dyn Volume, path: &Path, contents: &[u8]) -> io::Result<()> {
+    volume.replace(path, contents)?;
+    path.parent().map_or(Ok(()), |folder| volume.sync_ancestors(folder))
+}
+
+pub(crate) fn open_file_limit() -> usize {
+    getrlimit(Resource::Nofile).current.map_or(usize::MAX, |limit| limit as usize)
+}
+
+/// Every client has a connection, and the usual limit is a thousand.
+pub fn raise_open_file_limit() {
+    let Rlimit { maximum, .. } = getrlimit(Resource::Nofile);
+    // macOS reports no maximum, and then refuses anything above its own.
+    let raised = [maximum, Some(10_240)]
+        .into_iter()
+        .any(|current| setrlimit(Resource::Nofile, Rlimit { current, maximum }).is_ok());
+    if !raised {
+        tracing::warn!("cannot raise the limit on open files");
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use meridian_storage::volume::platter::{Platter, State};
+
+    use super::*;
+
+    #[test]
+    fn a_file_in_new_folders_outlives_a_power_loss_and_is_never_half_replaced() {
+        let (platter, path) = (Platter::new(State::default(), None), Path::new("/a/b/c/stamp"));
+        for folder in ["/a", "/a/b", "/a/b/c"] {
+            platter.create_folder(folder.as_ref()).unwrap();
+        }
+        write_durably_on(&platter, path, b"old").unwrap();
+        let since = platter.steps();
+        write_durably_on(&platter, path, b"new").unwrap();
+        let left = |state: &State, mut luck: u8| {
+            let state = state.after_power_loss(|| {
+                luck = luck.rotate_right(1);
+                luck > 127
+            });
+            Platter::new(state, None).read_whole(path).unwrap()
+        };
+        let states = platter.states();
+        for luck in 0..=u8::MAX {
+            assert!(
+                states[since..]
+                    .iter()
+                    .all(|it| [b"old", b"new"].map(Vec::from).contains(&left(it, luck)))
+            );
+            assert_eq!(left(&states[platter.steps()], luck), b"new");
+        }
+    }
+}

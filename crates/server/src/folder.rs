@@ -1,0 +1,206 @@
+//! A node's folder: locked while the node runs, and stamped with whose it is.
+
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::fs::{DirBuilderExt, MetadataExt};
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex};
+use std::time::UNIX_EPOCH;
+
+use anyhow::{Context, Result, bail, ensure};
+use meridian_model::codec::{self, DecodeError};
+use meridian_model::{Cluster, ClusterId, Format, Peer, StoreKind};
+use meridian_protocol::disk::Identity;
+use meridian_storage::failure::Failure;
+use meridian_storage::space::{DAMAGED, Space, discard_damaged, size_of_folder};
+use meridian_storage::volume::{FileSystem, Volume};
+use serde::{Deserialize, Serialize};
+
+use crate::files::write_durably;
+
+const STAMP: &str = "node.stamp";
+
+#[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Stamp {
+    cluster: ClusterId,
+    charter: u64,
+    node: String,
+    region: String,
+    /// Reordering the nodes in a cluster file moves replicas to other lanes, and a replica that
+    /// woke in another's lane would vote twice.
+    replicas: Vec<Peer>,
+}
+
+/// What the operator says of where a folder has come from.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Provenance {
+    /// Nothing. It is taken for a restored one if its stamp is no longer the same file.
+    #[default]
+    Unknown,
+    /// A backup, such as a snapshot of the whole disk, which looks just like the original.
+    Restored,
+    /// A copy of all that the node had when it last stopped.
+    Moved,
+}
+
+pub(crate) struct Folder {
+    path: PathBuf,
+    pub(crate) identity: Identity,
+    pub(crate) space: Arc<Space>,
+    /// Where the node's archives are, if not here.
+    archives: Option<meridian_stores::s3::Folder>,
+    _lock: File,
+}
+
+impl Folder {
+    /// Checks, without changing anything, that this node may use the folder.
+    pub(crate) fn check(path: &Path, cluster: &Cluster, node: usize) -> Result<()> {
+        let (ours, dir) = (Stamp::of(cluster, node), path.display());
+        let bytes = match fs::read(path.join(STAMP)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return check_is_unused(path),
+            bytes => bytes.with_context(|| format!("cannot read the folder {dir}"))?,
+        };
+        if is_damaged(&bytes) {
+            return Ok(());
+        }
+        let found = codec::unseal(Format::Folder, &bytes);
+        if let Err(DecodeError::Version(why)) = found {
+            bail!("cannot use {dir}: {}", Failure::Version(why));
+        }
+        let found: Stamp = found.with_context(|| {
+            format!(
+                "cannot tell whose folder {dir} is; empty it, and the node's peers will refill it"
+            )
+        })?;
+        let Stamp { node, region, .. } = &found;
+        ensure!(found.cluster == ours.cluster, "{dir} belongs to {node} of another cluster");
+        ensure!(*node == ours.node, "{dir} belongs to the node {node}, not to {}", ours.node);
+        ensure!(
+            found.charter == ours.charter && *region == ours.region,
+            "{dir} was made from a cluster file with other regions, counts or attributes; \
+             those cannot be changed"
+        );
+        ensure!(
+            found.replicas == ours.replicas,
+            "{dir} holds other replicas than the cluster file gives {node}; were nodes reordered?"
+        );
+        Ok(())
+    }
+
+    pub(crate) fn claim(
+        path: &Path,
+        provenance: Provenance,
+        cluster: &Cluster,
+        node: usize,
+        archives: Option<&meridian_stores::s3::Folder>,
+    ) -> Result<Self> {
+        let dir = path.display();
+        // Its files hold every key's values, whatever a token may read.
+        let mut private = fs::DirBuilder::new();
+        private
+            .recursive(true)
+            .mode(0o700)
+            .create(path)
+            .with_context(|| format!("cannot create the folder {dir}"))?;
+        let lock = File::open(path)?;
+        ensure!(lock.try_lock().is_ok(), "{dir} is in use by another running node");
+        Self::check(path, cluster, node)?;
+        let space = Space::watch(path, cluster.nodes()[node].disk_gb)?;
+        let is_lost = fs::read(path.join(STAMP)).is_ok_and(|bytes| is_damaged(&bytes));
+        if is_lost {
+            // Nothing shows whose they are. The stamp is replaced last, so a crash trusts none.
+            tracing::error!("{dir}/{STAMP} is damaged, so every role starts empty");
+            let roles = cluster.hosted_by(node).map(|peer| path.join(folder_name(peer)));
+            for role in roles.filter(|role| role.exists()) {
+                set_aside(&role, &space)?;
+            }
+        }
+        if is_lost || provenance == Provenance::Restored || !path.join(STAMP).exists() {
+            // Each try writes and syncs a new file.
+            let stamp = codec::seal(Format::Folder, &Stamp::of(cluster, node));
+            space.insist(|| write_durably(&path.join(STAMP), &stamp))?;
+        }
+        let archives = crate::archives::locate(path, cluster, node, archives)?;
+        // The process that wrote those files, or made this folder, may have been killed just then.
+        FileSystem.sync_ancestors(&path.join(STAMP))?;
+        let id = file_id(&path.join(STAMP))?;
+        let identity = Identity { id, is_complete: provenance == Provenance::Moved };
+        Ok(Self { path: path.to_owned(), identity, space, archives, _lock: lock })
+    }
+
+    /// The folder of one role.
+    pub(crate) fn of(&self, peer: Peer) -> PathBuf {
+        self.path.join(folder_name(peer))
+    }
+
+    /// What takes its place, if the role is an archive that is kept on a server.
+    pub(crate) fn on_server(&self, peer: Peer) -> Option<meridian_stores::s3::Folder> {
+        let is_archive = matches!(peer, Peer::Store { kind: StoreKind::Archive, .. });
+        self.archives.as_ref().filter(|_| is_archive).map(|node| node.join(&folder_name(peer)))
+    }
+}
+
+/// The cluster whose node has stamped this folder, if that can be read.
+pub fn cluster_of_folder(path: &Path) -> Option<ClusterId> {
+    let stamp: Stamp = codec::unseal(Format::Folder, &fs::read(path.join(STAMP)).ok()?).ok()?;
+    Some(stamp.cluster)
+}
+
+/// The moment at which a file was made, or failing that its inode. A copy has another, whatever
+/// tool made it, while a rename, a remount or a change of owner leaves it alone.
+fn file_id(path: &Path) -> io::Result<u64> {
+    let metadata = fs::metadata(path)?;
+    let born = metadata.created().ok().and_then(|at| at.duration_since(UNIX_EPOCH).ok());
+    Ok(born.map_or(metadata.ino(), |born| born.as_nanos() as u64))
+}
+
+fn folder_name(peer: Peer) -> String {
+    meridian_model::cluster::RoleName::from(peer).to_string().replace('/', "-")
+}
+
+/// Moves a damaged folder to where a person can study it, in place of the node's last. One that is
+/// larger than the reserve is not kept, since its role is about to need as much again.
+pub(crate) fn set_aside(dir: &Path, space: &Space) -> io::Result<Option<PathBuf>> {
+    static ONE_AT_A_TIME: Mutex<()> = Mutex::new(());
+    let _turn = ONE_AT_A_TIME.lock();
+    let (node, aside) = (dir.with_file_name(""), dir.with_added_extension(DAMAGED));
+    let is_kept = size_of_folder(dir) <= space.reserve();
+    discard_damaged(&node);
+    // It is renamed in any case, so that a crash cannot leave the role half of it.
+    space.insist(|| fs::rename(dir, &aside))?;
+    FileSystem.sync_parent(dir)?;
+    if !is_kept {
+        discard_damaged(&node);
+    }
+    Ok(is_kept.then_some(aside))
+}
+
+/// A sound stamp of another format is not damaged: an upgrade must never empty every node.
+fn is_damaged(stamp: &[u8]) -> bool {
+    stamp.len() <= size_of::<u32>()
+        || codec::unseal::<Stamp>(Format::Folder, stamp) == Err(DecodeError::Checksum)
+}
+
+/// Other files may lie beside a node's, but role folders with no stamp could be anyone's.
+fn check_is_unused(path: &Path) -> Result<()> {
+    for entry in fs::read_dir(path).into_iter().flatten() {
+        let entry = entry?;
+        if entry.file_type()?.is_dir() && entry.file_name() != "lost+found" {
+            bail!("{} is not a node's folder, and is not empty", path.display());
+        }
+    }
+    Ok(())
+}
+
+impl Stamp {
+    fn of(cluster: &Cluster, index: usize) -> Self {
+        let node = &cluster.nodes()[index];
+        Self {
+            cluster: cluster.id(),
+            charter: cluster.charter(),
+            node: node.name.clone(),
+            region: node.region.clone(),
+            replicas: cluster.hosted_by(index).filter(|peer| peer.lane().is_some()).collect(),
+        }
+    }
+}

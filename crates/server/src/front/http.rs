@@ -1,0 +1,174 @@
+//! The HTTP calls, and a watch as server-sent events.
+
+use std::convert::Infallible;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Router;
+use axum::body::Body;
+use axum::extract::rejection::QueryRejection;
+use axum::extract::{Query, Request, State};
+use axum::http::header::{CACHE_CONTROL, CONTENT_TYPE, RETRY_AFTER, WWW_AUTHENTICATE};
+use axum::http::{Extensions, HeaderMap, HeaderValue, StatusCode};
+use axum::response::{IntoResponse, Response};
+use axum::routing::{any, get, post};
+use bytes::Bytes;
+use futures_util::{StreamExt, stream};
+use meridian_api::frames;
+use meridian_api::json::{self, BODY_BYTES, Endpoint, Event, WatchQuery};
+use meridian_model::Cluster;
+use meridian_model::api::{self, Code, Error};
+
+use super::allowance::Charge;
+use super::service::Front;
+use super::{upgrade, watch};
+
+/// A body must arrive within this long.
+const BODY_TIMEOUT: Duration = Duration::from_secs(30);
+/// A body that is too large, or has no room, is still read this far. Most clients would otherwise fail while they
+/// are sending, and never see the error.
+const DRAIN_BYTES: usize = 8 * BODY_BYTES;
+
+pub(crate) fn routes(front: Arc<Front>) -> Router {
+    let misdirected = |status: StatusCode, advice: &'static str| {
+        async move || json_response(status.as_u16(), error_text(&Error::invalid(advice)))
+    };
+    let use_get = misdirected(StatusCode::METHOD_NOT_ALLOWED, "use GET");
+    let use_post = misdirected(StatusCode::METHOD_NOT_ALLOWED, "use POST, with a JSON body");
+    let no_such_call = misdirected(
+        StatusCode::NOT_FOUND,
+        "no such call; try write, writes, transact, read, search, history or watch, under /v1/",
+    );
+    let mut router = Router::new()
+        .route("/v1/watch", get(subscribe).fallback(use_get))
+        .route("/v1/openapi.yaml", get(description).fallback(use_get))
+        .route(frames::PATH, get(upgrade::accept).fallback(use_get))
+        .route("/v1/{*unknown}", any(no_such_call));
+    for (path, endpoint) in Endpoint::PATHS {
+        let handler = move |State(front), request| call(front, endpoint, request);
+        router = router.route(path, post(handler).fallback(use_post));
+    }
+    router.with_state(front)
+}
+
+async fn description() -> impl IntoResponse {
+    ([(CONTENT_TYPE, "application/yaml")], include_str!("../../../../proto/openapi.yaml"))
+}
+
+pub(crate) struct Failure(Error);
+
+impl From<Error> for Failure {
+    fn from(error: Error) -> Self {
+        Self(error)
+    }
+}
+
+impl IntoResponse for Failure {
+    fn into_response(self) -> Response {
+        let mut response = json_response(json::error_status(&self.0), error_text(&self.0));
+        if self.0.code.is_refusal() {
+            let seconds = self.0.retry_after.unwrap_or_default().as_millis().div_ceil(1_000).max(1);
+            response.headers_mut().insert(RETRY_AFTER, (seconds as u64).into());
+        } else if self.0.code == Code::Unauthenticated {
+            response.headers_mut().insert(WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"));
+        }
+        response
+    }
+}
+
+fn json_response(status: u16, body: Bytes) -> Response {
+    let status = StatusCode::from_u16(status).expect("every status in the API is a valid one");
+    (status, [(CONTENT_TYPE, "application/json")], body).into_response()
+}
+
+fn error_text(error: &Error) -> Bytes {
+    format!("{}\n", json::error(error)).into()
+}
+
+fn write_body(
+    response: &api::Response,
+    cluster: &Cluster,
+    to: &mut dyn io::Write,
+) -> io::Result<()> {
+    serde_json::to_writer(&mut *to, &json::Body(response, cluster))?;
+    to.write_all(b"\n")
+}
+
+/// Takes any content type, since `curl -d` calls every body a form.
+async fn call(
+    front: Arc<Front>,
+    endpoint: Endpoint,
+    request: Request,
+) -> Result<Response, Failure> {
+    let (front, body) = (front.for_caller(request.extensions()), request.into_body());
+    let body = tokio::time::timeout(BODY_TIMEOUT, receive(&front, body)).await;
+    // It may be this node that was paused, or whose clock leapt, so the request is not to blame.
+    let late = || Error::new(Code::Unavailable, "the body took too long to arrive");
+    let (body, charge) = body.map_err(|_| late().retry_after(Duration::ZERO))??;
+    let bytes = body.len();
+    let request = front.offload.run(bytes, move || (endpoint.parse(&body), charge).0).await?;
+    let answer = front.call(request, bytes).await?;
+    let status = json::response_status(&answer.0);
+    Ok(json_response(status, front.render(answer, write_body).await?))
+}
+
+/// Charges for the body as it arrives, so that many slow uploads cannot fill the memory.
+async fn receive(front: &Front, body: Body) -> Result<(Vec<u8>, Charge), Error> {
+    let mut chunks = body.into_data_stream();
+    let (mut kept, mut seen, mut paid) = (Vec::new(), 0, front.charge(0));
+    while seen <= DRAIN_BYTES
+        && let Some(chunk) = chunks.next().await
+    {
+        let chunk = chunk.map_err(|_| Error::invalid("the body was cut short"))?;
+        seen += chunk.len();
+        if seen <= BODY_BYTES && paid.is_ok() {
+            drop(paid);
+            paid = front.charge(seen);
+        }
+        match paid {
+            Ok(_) if seen <= BODY_BYTES => kept.extend_from_slice(&chunk),
+            _ => kept = Vec::new(),
+        }
+    }
+    if seen > BODY_BYTES {
+        return Err(Error::invalid(format!("the body is larger than {BODY_BYTES} bytes")));
+    }
+    Ok((kept, paid?))
+}
+
+async fn subscribe(
+    State(front): State<Arc<Front>>,
+    extensions: Extensions,
+    headers: HeaderMap,
+    query: Result<Query<WatchQuery>, QueryRejection>,
+) -> Result<Response, Failure> {
+    let front = front.for_caller(&extensions);
+    let Query(query) = query.map_err(|rejection| Error::invalid(rejection.body_text()))?;
+    let patience = query.timeout();
+    let start = query.parse(headers.get("last-event-id").map(|id| id.as_bytes()))?;
+    let steps = watch::open(front.clone(), start, patience).await?;
+    // One chunk for a whole step, so that its events cost one write. An error ends the stream.
+    let text = stream::unfold(Some((front, steps.boxed())), async |watch| {
+        let (front, mut steps) = watch?;
+        let text = match steps.next().await? {
+            Ok(step) => front.render(step, write_events).await,
+            Err(error) => Err(error),
+        };
+        let watch = text.is_ok().then_some((front, steps));
+        let failure = |error| format!("event: error\ndata: {}\n\n", json::error(&error)).into();
+        Some((Ok::<_, Infallible>(text.unwrap_or_else(failure)), watch))
+    });
+    let headers = [(CONTENT_TYPE, "text/event-stream"), (CACHE_CONTROL, "no-cache")];
+    Ok((headers, Body::from_stream(text)).into_response())
+}
+
+fn write_events(step: &api::Response, cluster: &Cluster, to: &mut dyn io::Write) -> io::Result<()> {
+    json::events(step, cluster).iter().try_for_each(|Event { name, id, data }| {
+        name.iter().try_for_each(|name| writeln!(to, "event: {name}"))?;
+        id.iter().try_for_each(|id| writeln!(to, "id: {id}"))?;
+        to.write_all(b"data: ")?;
+        serde_json::to_writer(&mut *to, data)?;
+        to.write_all(b"\n\n")
+    })
+}

@@ -1,0 +1,201 @@
+//! Accepts connections, and speaks HTTP/1.1 or HTTP/2 on each, as its first bytes decide.
+//!
+//! A connection is a *stranger* until the gate knows it. Strangers are given little time, and give
+//! up their places first, so that no number of them can keep out a caller who has a token. One
+//! that still uses a token that has lapsed is closed, whatever others it has shown since.
+//!
+//! Each connection has two tasks in turn: one for its handshake, on another thread, and one that
+//! serves it here. The listener starts the second, a few at a time. Were it woken from that thread,
+//! thousands could queue ahead of the roles' own wake-ups from other threads.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::convert::Infallible;
+use std::pin::pin;
+use std::sync::{Arc, OnceLock, Weak};
+use std::time::Duration;
+
+use axum::{BoxError, Router};
+use futures_util::future::{Either, ok};
+use futures_util::{FutureExt, TryFutureExt};
+use hyper::service::{Service, service_fn};
+use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
+use hyper_util::server::conn::auto::Builder;
+use hyper_util::service::TowerToHyperService;
+use meridian_api::trust::Stream;
+use socket2::{SockRef, TcpKeepalive};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::task::{Id, JoinSet};
+use tokio::time::{MissedTickBehavior, interval, sleep, timeout};
+
+use super::gate::{Gate, Visit, turn_away};
+use super::upgrade::Upgrade;
+
+/// About what an open connection takes, apart from its calls.
+pub const CONNECTION_BYTES: usize = 64 << 10;
+/// Calls and watches in progress on one HTTP/2 connection.
+const STREAMS: u32 = 256;
+const HEADER_BYTES: u32 = 64 << 10;
+/// What an HTTP/2 client may send ahead of what has been read.
+const WINDOW_BYTES: u32 = 1 << 20;
+/// For a connection's first request to arrive; and over HTTP/1.1, each later one's headers.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(75);
+/// For a connection to a secured node to show a token; and then to finish what needed none.
+const TOKEN_TIMEOUT: Duration = Duration::from_secs(10);
+/// A connection whose token has lapsed is closed after one or two of these.
+const REVIEW_EVERY: Duration = Duration::from_secs(5);
+const FAREWELL: Duration = Duration::from_secs(1);
+/// A silent client is probed after this long, to find out whether its machine is still there.
+const KEEP_ALIVE: Duration = Duration::from_secs(30);
+/// After a failure to accept, such as running out of file descriptors.
+const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
+
+/// What a task leaves to be served.
+type Opened = Option<(Stream, Arc<Visit>)>;
+
+/// Serves `router` until the future is dropped, which closes every connection. With `most` of them
+/// open, new ones take the places of strangers, or else wait in the kernel's queue.
+pub async fn serve(listener: TcpListener, router: Router, gate: Gate, most: usize) -> Infallible {
+    let builder = Arc::new(builder());
+    // Builds each route's service now, and not again for every request.
+    let router = router.with_state(());
+    let (mut connections, mut strangers) = (JoinSet::new(), Strangers::default());
+    let (mut visits, handshakes) = (BTreeMap::<Id, Weak<Visit>>::new(), gate.handshakes());
+    let mut reviews = interval(REVIEW_EVERY);
+    reviews.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    loop {
+        let has_room = connections.len() < most || (connections.len() == most && strangers.any());
+        tokio::select! {
+            Some(ended) = connections.join_next_with_id() => {
+                let (id, opened): (Id, Opened) = ended.unwrap_or_else(|error| (error.id(), None));
+                visits.remove(&id);
+                if let Some((stream, visit)) = opened.filter(|(_, it)| it.hook.is_attached()) {
+                    let task = converse(stream, visit.clone(), builder.clone(), router.clone());
+                    let task = connections.spawn(task.map(|()| None));
+                    visits.insert(task.id(), Arc::downgrade(&visit));
+                    visit.hook.attach(task);
+                }
+            }
+            _ = reviews.tick(), if gate.is_secured() => {
+                visits.values().filter_map(Weak::upgrade).for_each(|visit| visit.review());
+            }
+            accepted = listener.accept(), if has_room => match accepted {
+                Ok((socket, _)) => {
+                    if connections.len() >= most {
+                        strangers.close_oldest();
+                    }
+                    let visit = gate.visit(&socket);
+                    let task = connections.spawn_on(open(socket, visit.clone()), &handshakes);
+                    visit.hook.attach(task);
+                    strangers.push(Arc::downgrade(&visit), connections.len());
+                }
+                Err(error) => {
+                    tracing::warn!(%error, "cannot accept a client's connection");
+                    sleep(ACCEPT_PAUSE).await;
+                }
+            },
+        }
+    }
+}
+
+/// The connections that were strangers when last looked at, oldest first.
+#[derive(Default)]
+struct Strangers(VecDeque<Weak<Visit>>);
+
+impl Strangers {
+    fn push(&mut self, visit: Weak<Visit>, open: usize) {
+        if self.0.len() > 2 * open {
+            self.0.retain(is_stranger);
+        }
+        self.0.push_back(visit);
+    }
+
+    fn any(&mut self) -> bool {
+        while self.0.pop_front_if(|visit| !is_stranger(visit)).is_some() {}
+        !self.0.is_empty()
+    }
+
+    fn close_oldest(&mut self) {
+        if self.any() {
+            self.0.pop_front().iter().filter_map(Weak::upgrade).for_each(|it| it.hook.hang_up());
+        }
+    }
+}
+
+fn is_stranger(visit: &Weak<Visit>) -> bool {
+    visit.upgrade().is_some_and(|visit| !visit.is_known())
+}
+
+fn builder() -> Builder<TokioExecutor> {
+    let mut builder = Builder::new(TokioExecutor::new());
+    (builder.http1())
+        .timer(TokioTimer::new())
+        .header_read_timeout(IDLE_TIMEOUT)
+        .max_buf_size(HEADER_BYTES as usize);
+    (builder.http2())
+        .timer(TokioTimer::new())
+        .keep_alive_interval(KEEP_ALIVE)
+        .keep_alive_timeout(KEEP_ALIVE)
+        .max_concurrent_streams(STREAMS)
+        .max_header_list_size(HEADER_BYTES)
+        .initial_connection_window_size(WINDOW_BYTES)
+        .initial_stream_window_size(WINDOW_BYTES);
+    builder
+}
+
+async fn open(socket: TcpStream, visit: Arc<Visit>) -> Opened {
+    let opening = async {
+        socket.set_nodelay(true)?;
+        SockRef::from(&socket).set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEP_ALIVE))?;
+        visit.open(socket).await
+    };
+    let failed = |error: &_| tracing::debug!(%error, "a client's handshake failed");
+    Some((opening.await.inspect_err(failed).ok()?, visit))
+}
+
+async fn converse(
+    socket: Stream,
+    visit: Arc<Visit>,
+    builder: Arc<Builder<TokioExecutor>>,
+    router: Router,
+) {
+    // Boxed, so that a connection that becomes a session gives back the memory of its HTTP.
+    let ended = match Box::pin(speak_http(socket, &visit, builder, router)).await {
+        Ok(Some(upgrade)) => upgrade.run().await,
+        ended => ended.map(drop),
+    };
+    if let Err(error) = ended {
+        tracing::debug!(%error, "a client's connection failed");
+    }
+}
+
+async fn speak_http(
+    socket: Stream,
+    visit: &Visit,
+    builder: Arc<Builder<TokioExecutor>>,
+    router: Router,
+) -> Result<Option<Upgrade>, BoxError> {
+    let (router, upgrade) = (TowerToHyperService::new(router), Arc::new(OnceLock::new()));
+    let service = service_fn(|mut request| {
+        if let Err(error) = visit.admit(&mut request) {
+            return Either::Left(ok(turn_away(&request, error)));
+        }
+        let upgrade = upgrade.clone();
+        Either::Right(router.call(request).inspect_ok(move |response| {
+            if let Some(accepted) = response.extensions().get::<Upgrade>() {
+                upgrade.get_or_init(|| accepted.clone());
+            }
+        }))
+    });
+    let mut connection =
+        pin!(builder.serve_connection_with_upgrades(TokioIo::new(socket), service));
+    let patience = if visit.is_secured() { TOKEN_TIMEOUT } else { IDLE_TIMEOUT };
+    match timeout(patience, &mut connection).await {
+        Ok(ended) => ended?,
+        Err(_) if visit.is_known() => connection.await?,
+        Err(_) => {
+            connection.as_mut().graceful_shutdown();
+            timeout(FAREWELL, connection).await??;
+        }
+    }
+    Ok(upgrade.get().cloned())
+}

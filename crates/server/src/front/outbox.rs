@@ -1,0 +1,179 @@
+//! The answers that wait to be sent on one session.
+//!
+//! Their number is bounded by the session's limit on unanswered requests. Their size is bounded
+//! here, since a small read can have a large answer and its client may have stopped reading. What
+//! piles up is charged to the gateway's allowance, since there may be thousands of such clients.
+
+use std::collections::VecDeque;
+use std::sync::{Mutex, MutexGuard};
+use std::task::Waker;
+
+use meridian_model::api::{Code, Error, Reply};
+use meridian_model::query::EntityState;
+use meridian_model::{Key, Outcome, Write, codec};
+
+use super::allowance::{Allowance, Postage};
+use super::service::{Answer, overloaded};
+
+/// With this much unsent, further answers to queries become refusals.
+const UNSENT_BYTES: usize = 16 << 20;
+/// This much comes with the connection.
+const FREE_BYTES: usize = 8 << 10;
+/// The outcome of a transaction is always given, unless it quotes more than this.
+const OUTCOME_BYTES: usize = 1 << 10;
+
+pub(crate) struct Outbox {
+    state: Mutex<State>,
+    allowance: Allowance,
+}
+
+pub(crate) struct Letter {
+    pub tag: u64,
+    pub weight: usize,
+    pub postage: Option<Postage>,
+    pub answer: Answer,
+}
+
+#[derive(Default)]
+struct State {
+    /// The oldest lies here, since a quiet connection's own buffer would have left the cache.
+    first: Option<Letter>,
+    later: VecDeque<Letter>,
+    is_closed: bool,
+    weight: usize,
+    pong: bool,
+    sender: Option<Waker>,
+}
+
+impl Outbox {
+    pub(crate) fn new(allowance: Allowance) -> Self {
+        Self { state: Mutex::default(), allowance }
+    }
+
+    pub(crate) fn push(&self, tag: u64, answer: Answer) {
+        let weight = answer.as_ref().map_or(0, |response| weight(&response.reply));
+        self.change(|state| {
+            if state.is_closed {
+                return;
+            }
+            let is_free = weight == 0 || state.weight + weight <= FREE_BYTES;
+            let postage = (!is_free && state.weight < UNSENT_BYTES)
+                .then(|| self.allowance.postage(weight))
+                .flatten();
+            let (weight, answer) = match answer {
+                Ok(response) if !is_free && postage.is_none() => (0, Err(no_room(&response.reply))),
+                answer => (weight, answer),
+            };
+            state.weight += weight;
+            let letter = Letter { tag, weight, postage, answer };
+            match state.first {
+                None if state.later.is_empty() => state.first = Some(letter),
+                _ => state.later.push_back(letter),
+            }
+        });
+    }
+
+    pub(crate) fn close(&self) {
+        *self.state() = State { is_closed: true, ..State::default() };
+    }
+
+    pub(crate) fn is_closed(&self) -> bool {
+        self.state().is_closed
+    }
+
+    pub(crate) fn pong(&self) {
+        self.change(|state| state.pong = true);
+    }
+
+    /// If there is none, `sender` is woken at the next change.
+    pub(crate) fn pop(&self, sender: &Waker) -> Option<Letter> {
+        let mut state = self.state();
+        let next = state.first.take().or_else(|| state.later.pop_front());
+        match (&next, &state.sender) {
+            (Some(letter), _) => state.weight -= letter.weight,
+            (None, Some(known)) if known.will_wake(sender) => {}
+            (None, _) => state.sender = Some(sender.clone()),
+        }
+        next
+    }
+
+    pub(crate) fn take_pong(&self) -> bool {
+        std::mem::take(&mut self.state().pong)
+    }
+
+    fn change(&self, change: impl FnOnce(&mut State)) {
+        let mut state = self.state();
+        change(&mut state);
+        let sender = state.sender.take();
+        drop(state);
+        if let Some(sender) = sender {
+            sender.wake();
+        }
+    }
+
+    fn state(&self) -> MutexGuard<'_, State> {
+        self.state.lock().expect("nothing panics while it holds the outbox")
+    }
+}
+
+/// What is sent in place of `reply`. What has had its effect cannot be called refused.
+pub(crate) fn no_room(reply: &Reply) -> Error {
+    let why = "too many earlier answers have not been read";
+    match reply {
+        Reply::Transact(_) | Reply::Writes(_) => Error::new(Code::Unknown, why),
+        _ => overloaded(why),
+    }
+}
+
+/// Roughly the memory of an answer that may be dropped and asked for again; 0 for any other.
+pub(crate) fn weight(reply: &Reply) -> usize {
+    let entity =
+        |(key, state): &(Key, EntityState)| size_of_val(state) + key.len() + state.cells.weight();
+    match reply {
+        Reply::Read { entities, .. } | Reply::Scan { entities, .. } => {
+            entities.iter().map(entity).sum()
+        }
+        Reply::Search { entities, .. } => {
+            entities.iter().map(|key| size_of_val(key) + key.len()).sum()
+        }
+        Reply::History { changes, .. } => changes.iter().map(|(_, write)| write.weight()).sum(),
+        Reply::Events { entries, .. } => {
+            entries.iter().flat_map(|entry| &entry.writes).map(Write::weight).sum()
+        }
+        Reply::Transact(outcome @ (Outcome::Rejected { .. } | Outcome::Declined { .. })) => {
+            codec::encoded_len(outcome).saturating_sub(OUTCOME_BYTES)
+        }
+        Reply::Writes(results) => {
+            let messages = results.iter().filter_map(|it| Some(it.as_ref().err()?.message.len()));
+            (size_of_val(&results[..]) + messages.sum::<usize>()).saturating_sub(OUTCOME_BYTES)
+        }
+        Reply::Write { .. }
+        | Reply::Transact(_)
+        | Reply::Verify { .. }
+        | Reply::Verifying { .. }
+        | Reply::Import { .. } => 0,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use meridian_model::api::Response;
+    use meridian_model::{Bookmark, ClusterId, Position};
+
+    use super::*;
+
+    #[test]
+    fn clients_that_do_not_read_share_one_allowance() {
+        let allowance = Allowance::new(10 << 20);
+        let entities = vec![Key::from("k".repeat(1 << 20))];
+        let reply = Reply::Search { position: Position(1), entities, next_page: None };
+        let answer = Ok(Response { reply, bookmark: Bookmark::at(ClusterId(1), Position(1)) });
+        let outboxes: Vec<_> = (0..100).map(|_| Outbox::new(allowance.clone())).collect();
+        outboxes.iter().for_each(|outbox| outbox.push(0, answer.clone()));
+        let is_answered = |outbox: &&Outbox| outbox.pop(Waker::noop()).unwrap().answer.is_ok();
+        assert!(allowance.postage(10 << 10).is_some(), "they leave room for a small answer");
+        assert_eq!(outboxes.iter().filter(is_answered).count(), 3);
+        let all = Vec::from_iter(std::iter::from_fn(|| allowance.charge(1 << 10)));
+        assert_eq!(all.len(), 10 << 10);
+    }
+}

@@ -1,0 +1,101 @@
+//! Many calls at once on one stream, be that a gRPC call or an upgraded connection.
+//!
+//! One task reads the requests and sends the answers. It reads only while the client takes what is
+//! sent, and only while the session has room; so a client that stops reading is not read from.
+
+use std::sync::Arc;
+use std::task::Waker;
+
+use meridian_api::proto::SESSION_REQUESTS;
+use meridian_model::api::{Call, Error, Request};
+
+use super::allowance::Postage;
+use super::bulk::Answers;
+use super::outbox::Outbox;
+use super::service::{Answer, Caller, Front, Job, Ping};
+
+/// Answers are gathered for one write until they have about this much.
+const MESSAGE_BYTES: usize = 64 << 10;
+/// A session runs transactions, if one was among its last so many calls.
+const RECENT_CALLS: u8 = 64;
+
+pub(crate) struct Session {
+    pub front: Arc<Front>,
+    /// The way to its bulk thread, while it is on one.
+    pub thread: Option<Answers>,
+    unanswered: usize,
+    /// A ping is with the service. Its answer will do for any that come meanwhile.
+    pinged: bool,
+    calls_since_transaction: u8,
+    outbox: Arc<Outbox>,
+}
+
+impl Session {
+    pub(crate) fn new(front: Arc<Front>) -> Self {
+        let (outbox, calls_since_transaction) = (front.outbox(), RECENT_CALLS);
+        Self { outbox, front, thread: None, unanswered: 0, pinged: false, calls_since_transaction }
+    }
+
+    /// A full session should read on until it meets a request, so that pings get through.
+    pub(crate) fn has_room(&self) -> bool {
+        self.unanswered < SESSION_REQUESTS
+    }
+
+    pub(crate) fn owes_nothing(&self) -> bool {
+        self.unanswered == 0 && !self.pinged
+    }
+
+    pub(crate) fn runs_transactions(&self) -> bool {
+        self.calls_since_transaction < RECENT_CALLS
+    }
+
+    pub(crate) fn start(&mut self, tag: u64, wire_bytes: usize, request: Result<Request, Error>) {
+        self.unanswered += 1;
+        match request {
+            Ok(request) => {
+                self.calls_since_transaction = match request.call {
+                    Call::Transact { .. } => 0,
+                    _ => self.calls_since_transaction.saturating_add(1),
+                };
+                let thread = self.thread.clone().filter(|_| !self.runs_transactions());
+                let caller = Caller::Session { outbox: self.outbox.clone(), tag, thread };
+                self.front.submit(request, wire_bytes, caller);
+            }
+            Err(error) => self.outbox.push(tag, Err(error)),
+        }
+    }
+
+    pub(crate) fn ping(&mut self) {
+        if !std::mem::replace(&mut self.pinged, true) {
+            self.front.service.submit(Job::Ping(Ping(self.outbox.clone())));
+        }
+    }
+
+    /// Gives `send` one message's worth of answers, and returns whether a pong goes with them,
+    /// and their postage. If that leaves nothing to send, `sender` is woken when there is.
+    pub(crate) fn take(
+        &mut self,
+        sender: &Waker,
+        mut send: impl FnMut(u64, Answer),
+    ) -> (bool, Vec<Postage>) {
+        let (mut taken, mut postage) = (0, Vec::new());
+        while taken < MESSAGE_BYTES
+            && let Some(letter) = self.outbox.pop(sender)
+        {
+            taken += letter.weight;
+            self.unanswered -= 1;
+            postage.extend(letter.postage);
+            send(letter.tag, letter.answer);
+        }
+        let pong = self.pinged && self.outbox.take_pong();
+        self.pinged &= !pong;
+        (pong, postage)
+    }
+}
+
+impl Drop for Session {
+    /// Calls in progress may keep the outbox for minutes.
+    fn drop(&mut self) {
+        self.outbox.close();
+    }
+}

@@ -1,0 +1,207 @@
+//! A session on an upgraded HTTP/1.1 connection. One task runs all of it: on the thread that accepted
+//! it while it runs transactions, and otherwise on one of the [`BulkThreads`](crate::front::BulkThreads).
+
+use std::future::poll_fn;
+use std::mem::MaybeUninit;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll, ready};
+
+use axum::extract::{Request, State};
+use axum::http::StatusCode;
+use axum::http::header::{CONNECTION, UPGRADE};
+use axum::response::IntoResponse;
+use axum::{BoxError, Extension};
+use futures_util::FutureExt;
+use futures_util::future::BoxFuture;
+use hyper::upgrade::OnUpgrade;
+use hyper_util::rt::TokioIo;
+use hyper_util::server::conn::auto::upgrade::downcast;
+use meridian_api::frames::{self, Deframer, PING, PROTOCOL};
+use meridian_api::proto::MESSAGE_BYTES;
+use meridian_api::trust::Stream;
+use meridian_model::api::Error;
+use meridian_model::cost;
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::task::JoinSet;
+
+use super::allowance::{Charge, Postage};
+use super::bulk::Answers;
+use super::http::Failure;
+use super::service::Front;
+use super::session::Session;
+
+/// Read at once, onto the stack. A message that needs more is charged for while it arrives.
+const READ_BYTES: usize = 16 << 10;
+/// Room for most answers, so that their buffer is allocated once.
+const ANSWER_BYTES: usize = 1 << 10;
+
+/// Left in the response, for the task that owns the connection.
+#[derive(Clone)]
+pub(crate) struct Upgrade {
+    front: Arc<Front>,
+    connection: OnUpgrade,
+}
+
+pub(crate) async fn accept(
+    State(front): State<Arc<Front>>,
+    mut request: Request,
+) -> Result<impl IntoResponse, Failure> {
+    let wanted = request.headers().get(UPGRADE).is_some_and(|protocol| protocol == PROTOCOL);
+    let connection = (request.extensions_mut().remove().filter(|_| wanted))
+        .ok_or_else(|| Error::invalid(format!("use HTTP/1.1, with `Upgrade: {PROTOCOL}`")))?;
+    let front = front.for_caller(request.extensions());
+    let headers = [(CONNECTION, "upgrade"), (UPGRADE, PROTOCOL)];
+    Ok((StatusCode::SWITCHING_PROTOCOLS, headers, Extension(Upgrade { front, connection })))
+}
+
+impl Upgrade {
+    pub(crate) async fn run(self) -> Result<(), BoxError> {
+        let service = Arc::clone(&self.front.service);
+        let mut connection = {
+            let parts = downcast::<TokioIo<Stream>>(self.connection.await?);
+            let parts = parts.map_err(|_| "the connection is not one of ours")?;
+            let mut connection = Connection::new(self.front, parts.io.into_inner());
+            connection.admit(&parts.read_buf)?;
+            connection
+        };
+        let Some(threads) = service.bulk_threads() else {
+            return poll_fn(|context| connection.poll(context)).await;
+        };
+        // The set stops its task if this one is stopped, which is how a connection is hung up on.
+        let ((thread, answers), mut task) = (threads.next(), JoinSet::new());
+        let mut next = Some(Box::new(connection));
+        while let Some(connection) = next {
+            if connection.session.runs_transactions() {
+                task.spawn(connection.serve_here(None));
+            } else {
+                task.spawn_on(connection.serve_here(Some(answers.clone())), thread);
+            }
+            next = task.join_next().await.expect("it has a task")??;
+        }
+        Ok(())
+    }
+}
+
+struct Connection {
+    session: Session,
+    socket: Stream,
+    deframer: Deframer,
+    /// For what the deframer holds, if that is much.
+    charge: Option<Charge>,
+    /// The deframer holds a request that there was no room for.
+    is_blocked: bool,
+    /// Or a large one, which is not decoded until this has finished.
+    turn: Option<BoxFuture<'static, ()>>,
+    /// The client has closed its side.
+    is_closed: bool,
+    /// One message's worth of answers, and how much of it the socket has taken.
+    unsent: Vec<u8>,
+    sent: usize,
+    postage: Vec<Postage>,
+}
+
+impl Connection {
+    fn new(front: Arc<Front>, socket: Stream) -> Self {
+        Self {
+            session: Session::new(front),
+            socket,
+            deframer: Deframer::default(),
+            charge: None,
+            is_blocked: false,
+            turn: None,
+            is_closed: false,
+            unsent: Vec::new(),
+            sent: 0,
+            postage: Vec::new(),
+        }
+    }
+
+    /// Gives itself back if it is to go on elsewhere. `bulk` leads here, if this is a bulk thread.
+    async fn serve_here(
+        mut self: Box<Self>,
+        bulk: Option<Answers>,
+    ) -> Result<Option<Box<Self>>, BoxError> {
+        let is_bulk = bulk.is_some();
+        self.session.thread = bulk;
+        // With no descriptor to spare it still works, but is woken through its last thread.
+        let _ = self.socket.move_here();
+        let is_moving = poll_fn(|context| match self.poll(context) {
+            Poll::Pending if self.session.runs_transactions() == is_bulk => Poll::Ready(Ok(true)),
+            polled => polled.map_ok(|()| false),
+        });
+        Ok(is_moving.await?.then_some(self))
+    }
+
+    fn poll(&mut self, context: &mut Context<'_>) -> Poll<Result<(), BoxError>> {
+        loop {
+            while self.sent < self.unsent.len() {
+                let rest = &self.unsent[self.sent..];
+                self.sent += ready!(Pin::new(&mut self.socket).poll_write(context, rest))?;
+            }
+            ready!(Pin::new(&mut self.socket).poll_flush(context))?;
+            (self.unsent, self.sent, self.postage) = Default::default();
+            self.receive(context)?;
+            let pong;
+            (pong, self.postage) = self.session.take(context.waker(), |tag, answer| {
+                self.unsent.reserve(ANSWER_BYTES);
+                frames::put_answer(tag, answer, &mut self.unsent);
+            });
+            if pong {
+                frames::put_ping(&mut self.unsent);
+            }
+            if self.unsent.is_empty() {
+                let is_over = self.is_closed && !self.is_blocked && self.session.owes_nothing();
+                return if is_over { Poll::Ready(Ok(())) } else { Poll::Pending };
+            }
+        }
+    }
+
+    /// Starts as many requests as have arrived and there is room for.
+    fn receive(&mut self, context: &mut Context<'_>) -> Result<(), BoxError> {
+        let mut is_retried = false;
+        loop {
+            if let Some(turn) = &mut self.turn {
+                if turn.poll_unpin(context).is_pending() {
+                    return Ok(());
+                }
+                is_retried = false;
+            }
+            if self.is_blocked && !std::mem::replace(&mut is_retried, true) {
+                self.admit(&[])?;
+                continue;
+            } else if self.is_blocked || self.is_closed {
+                return Ok(());
+            }
+            let mut space = [MaybeUninit::uninit(); READ_BYTES];
+            let mut piece = ReadBuf::uninit(&mut space);
+            if Pin::new(&mut self.socket).poll_read(context, &mut piece)?.is_pending() {
+                return Ok(());
+            }
+            self.is_closed = piece.filled().is_empty();
+            self.admit(piece.filled())?;
+        }
+    }
+
+    fn admit(&mut self, piece: &[u8]) -> Result<(), Error> {
+        let Self { session, deframer, turn, .. } = self;
+        let mut has_turn = turn.take().is_some();
+        self.charge = None;
+        self.is_blocked = !deframer.feed(piece, MESSAGE_BYTES, |tag, body| {
+            match tag {
+                PING => session.ping(),
+                _ if !session.has_room() => return false,
+                _ if body.len() >= cost::HEAVY && !std::mem::take(&mut has_turn) => {
+                    *turn = Some(session.front.offload.clone().give_way(body.len()).boxed());
+                    return false;
+                }
+                _ => session.start(tag, body.len(), frames::read_request(body)),
+            }
+            true
+        })?;
+        if deframer.held() > READ_BYTES {
+            self.charge = Some(session.front.charge(deframer.held())?);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,88 @@
+//! Serves a watch by pulling. A step is fetched only when the subscriber has taken the one before,
+//! so a slow subscriber holds a page or two, and holds nobody up.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::{Stream, StreamExt, stream};
+use meridian_api::watch::{Cursor, PROGRESS};
+use meridian_model::Bookmark;
+use meridian_model::api::{Error, Reply, Request};
+use tokio::time::{Instant, sleep, sleep_until};
+
+use super::service::{Front, Parcel};
+
+/// The first call waits only this long for entries, since the subscriber has no headers yet.
+const OPENING_WAIT: Duration = Duration::from_millis(200);
+/// After a refusal that gives no hint.
+const RETRY_WAIT: Duration = Duration::from_millis(100);
+
+/// Takes the first step, so that a watch that cannot start fails as a plain call does. Each item
+/// is a `Scan` or `Events` reply, or an error that ends the stream. Refusals are waited out for
+/// `patience`; after that the subscriber does better to resume at another gateway.
+pub(crate) async fn open(
+    front: Arc<Front>,
+    (cursor, bookmark): (Cursor, Option<Bookmark>),
+    patience: Duration,
+) -> Result<impl Stream<Item = Parcel> + Send, Error> {
+    let now = Instant::now();
+    let mut watch = Watch { front, cursor, bookmark, patience, next_call: now, next_mark: now };
+    let first = watch.step(OPENING_WAIT).await?;
+    let rest = stream::unfold(Some(watch), async |watch| {
+        let mut watch = watch?;
+        let step = watch.step(PROGRESS).await;
+        let watch = step.is_ok().then_some(watch);
+        Some((step, watch))
+    });
+    Ok(stream::iter([Ok(first)]).chain(rest))
+}
+
+struct Watch {
+    front: Arc<Front>,
+    cursor: Cursor,
+    bookmark: Option<Bookmark>,
+    patience: Duration,
+    next_call: Instant,
+    /// A step with no entries is shown, as a progress mark, no earlier than this.
+    next_mark: Instant,
+}
+
+impl Watch {
+    async fn step(&mut self, wait: Duration) -> Parcel {
+        loop {
+            if Instant::now() < self.next_call {
+                sleep_until(self.next_call).await;
+            }
+            let asked = Instant::now();
+            let (mut response, postage) = self.fetch(wait).await?;
+            self.next_call = asked + self.cursor.advance(&response.reply)?;
+            self.bookmark = Some(response.bookmark.clone());
+            if let Reply::Events { entries, through, .. } = &mut response.reply {
+                *through = self.cursor.through().unwrap_or(*through);
+                if entries.is_empty() && Instant::now() < self.next_mark {
+                    continue;
+                }
+            }
+            self.next_mark = asked + PROGRESS;
+            return Ok((response, postage));
+        }
+    }
+
+    async fn fetch(&self, wait: Duration) -> Parcel {
+        let give_up = Instant::now() + self.patience;
+        let mut timeout = if self.cursor.is_scanning() { self.patience } else { wait };
+        loop {
+            let (call, bookmark) = (self.cursor.next_call(), self.bookmark.clone());
+            let refusal = match self.front.call(Request { call, bookmark, timeout }, 0).await {
+                Err(error) if error.code.is_refusal() => error,
+                answer => return answer,
+            };
+            let pause = refusal.retry_after.unwrap_or(RETRY_WAIT);
+            if Instant::now() + pause >= give_up {
+                return Err(refusal);
+            }
+            sleep(pause).await;
+            timeout = timeout.max(PROGRESS);
+        }
+    }
+}

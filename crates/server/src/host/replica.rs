@@ -1,0 +1,75 @@
+//! A hub or a stripe replica, with its disk.
+
+use std::sync::Arc;
+
+use meridian_model::{Instant, Peer};
+use meridian_protocol::disk::Recovered;
+use meridian_protocol::timing::HEARTBEAT;
+use meridian_protocol::{Boot, Input, Role};
+use meridian_roles::{Hub, LogRole, StripeReplica};
+use meridian_storage::failure::{Failure, catch};
+use meridian_storage::log::Disk;
+
+use super::{Host, Tenant};
+use crate::inbox::Mail;
+use crate::scrub::Scrubber;
+
+pub(super) struct Replica {
+    role: Box<dyn LogRole + Send>,
+    disk: Disk,
+    scrubber: Scrubber,
+    host: Arc<Host>,
+    next_budget: Instant,
+}
+
+impl Tenant for Replica {
+    fn open(host: &Arc<Host>, boot: Boot) -> Result<Self, Failure> {
+        let inbox = Arc::clone(&host.inbox);
+        let report = move |news: Result<_, _>| {
+            inbox.put(news.map(Input::Synced).map_or_else(Mail::Failed, Mail::Input))
+        };
+        let (disk, found) = Disk::open(&host.dir, &host.space, host.disk.clone(), report)?;
+        let found = Recovered { identity: host.identity, ..found };
+        let (cluster, budget, now) =
+            (Arc::clone(&host.cluster), host.allowance.budget(host.me), host.clock.now());
+        let role = catch(|| -> Box<dyn LogRole + Send> {
+            match host.me {
+                Peer::Hub { .. } => Box::new(Hub::new(cluster, host.me, boot, found, budget, now)),
+                _ => Box::new(StripeReplica::new(cluster, host.me, boot, found, budget, now)),
+            }
+        });
+        match role {
+            Ok(role) => {
+                let scrubber = Scrubber::start(&host.inbox, disk.scrub());
+                Ok(Self { role, disk, scrubber, host: Arc::clone(host), next_budget: now })
+            }
+            // Its threads must have let go of the folder before that is set aside.
+            Err(failure) => {
+                disk.close();
+                Err(failure)
+            }
+        }
+    }
+
+    fn role(&mut self) -> &mut dyn Role {
+        &mut *self.role
+    }
+
+    fn catch_up(&mut self, now: Instant) -> bool {
+        if now >= self.next_budget {
+            self.next_budget = now + HEARTBEAT;
+            self.role.set_budget(self.host.log_pool.budget(self.host.me, self.role.log_bytes()));
+        }
+        false
+    }
+
+    fn disk(&mut self) -> Option<&Disk> {
+        Some(&self.disk)
+    }
+
+    fn close(self) {
+        drop(self.role);
+        self.scrubber.stop();
+        self.disk.close();
+    }
+}

@@ -1,0 +1,199 @@
+//! What a node counts as it runs, and how that and its roles' statuses are shown to Prometheus.
+
+mod calls;
+mod levels;
+mod timings;
+
+use std::time::{Duration, UNIX_EPOCH};
+
+use meridian_model::Peer;
+use meridian_model::cluster::RoleName;
+use meridian_protocol::hop::Hop;
+use meridian_protocol::status::Status;
+use meridian_storage::log::DiskMetrics;
+use prometheus_client::metrics::counter::{ConstCounter, Counter};
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::ConstGauge;
+use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
+use prometheus_client::metrics::info::Info;
+use prometheus_client::registry::Registry;
+
+pub(crate) use self::calls::{CallMetrics, Kind as CallKind};
+pub use self::timings::Spread;
+use self::timings::{Labelled, Timings};
+use crate::transport::Transport;
+use crate::{NodeStatus, RoleStatus, Tallies};
+
+type Labels = Vec<(&'static str, String)>;
+type Durations = Family<Labels, Histogram, fn() -> Histogram>;
+
+pub(crate) struct Metrics {
+    pub(crate) traffic: Traffic,
+    pub(crate) calls: CallMetrics,
+    /// Since the Unix epoch.
+    started: Duration,
+    hops: [Timings; Hop::ALL.len()],
+    turn_seconds: Durations,
+    sync_seconds: Durations,
+    new_file_seconds: Durations,
+    written_bytes: Family<Labels, Counter>,
+    damaged_disks: Family<Labels, Counter>,
+}
+
+#[derive(Clone, Default)]
+pub(crate) struct Traffic {
+    pub(crate) local_messages: Counter,
+    pub(crate) sent_messages: Counter,
+    pub(crate) sent_frames: Counter,
+    pub(crate) sent_bytes: Counter,
+    pub(crate) dropped_messages: Counter,
+    pub(crate) received_messages: Counter,
+    pub(crate) received_bytes: Counter,
+    pub(crate) connections: Counter,
+    pub(crate) refused_connections: Counter,
+}
+
+pub(crate) struct TurnMetrics {
+    pub(crate) seconds: Histogram,
+    pub(crate) damaged_disks: Counter,
+    pub(crate) calls: CallMetrics,
+    hops: [Timings; Hop::ALL.len()],
+}
+
+impl TurnMetrics {
+    pub(crate) fn hop(&self, hop: Hop) -> &Timings {
+        &self.hops[hop as usize]
+    }
+}
+
+impl Default for Metrics {
+    fn default() -> Self {
+        Self {
+            traffic: Traffic::default(),
+            calls: CallMetrics::default(),
+            started: UNIX_EPOCH.elapsed().unwrap_or_default(),
+            hops: Default::default(),
+            turn_seconds: Durations::new_with_constructor(durations),
+            sync_seconds: Durations::new_with_constructor(durations),
+            new_file_seconds: Durations::new_with_constructor(durations),
+            written_bytes: Family::default(),
+            damaged_disks: Family::default(),
+        }
+    }
+}
+
+impl Metrics {
+    pub(crate) fn turns(&self, role: Peer) -> TurnMetrics {
+        TurnMetrics {
+            calls: self.calls.clone(),
+            hops: self.hops.clone(),
+            seconds: self.turn_seconds.get_or_create_owned(&labels(role)),
+            damaged_disks: self.damaged_disks.get_or_create_owned(&labels(role)),
+        }
+    }
+
+    /// Only a replica has a log, so only its metrics are shown.
+    pub(crate) fn disk(&self, role: Peer) -> DiskMetrics {
+        role.lane().map_or_else(DiskMetrics::default, |_| DiskMetrics {
+            sync_seconds: self.sync_seconds.get_or_create_owned(&labels(role)),
+            new_file_seconds: self.new_file_seconds.get_or_create_owned(&labels(role)),
+            written_bytes: self.written_bytes.get_or_create_owned(&labels(role)),
+        })
+    }
+
+    pub(crate) fn tallies(&self) -> Tallies {
+        let hops = Hop::ALL.map(|hop| (hop.name(), self.hops[hop as usize].spread()));
+        Tallies {
+            started_ms: self.started.as_millis() as u64,
+            calls: self.calls.counts(false).map(|(name, count)| (name.into(), count)).collect(),
+            refusals: self.calls.counts(true).map(|(_, count)| count).sum(),
+            hops: hops.into_iter().filter(|(_, spread)| *spread != Spread::default()).collect(),
+        }
+    }
+
+    pub(crate) fn render(
+        &self,
+        region: &str,
+        status: &NodeStatus,
+        transport: &Transport,
+    ) -> String {
+        let mut registry = Registry::default();
+        let cpu = ConstCounter::new(status.usage.cpu_seconds);
+        registry.register("process_cpu_seconds", "CPU time used", cpu);
+        let memory = ConstGauge::new(status.usage.resident_bytes as i64);
+        registry.register("process_resident_memory_bytes", "Memory in use", memory);
+        let started = ConstGauge::new(self.started.as_secs_f64());
+        registry.register("process_start_time_seconds", "When the process began", started);
+
+        let ours = registry.sub_registry_with_prefix("meridian");
+        let version = env!("CARGO_PKG_VERSION");
+        let identity = [("node", status.name.as_str()), ("region", region), ("version", version)];
+        let identity = Info::new(identity.map(|(label, text)| (label, text.to_owned())));
+        ours.register("node", "Which node this is", identity);
+        self.traffic.register(ours);
+        self.register_roles(ours, status, transport);
+        if status.roles.iter().any(|role| matches!(role.peer, Peer::Gateway { .. })) {
+            self.calls.register(ours);
+        }
+        let hops = Hop::ALL.map(|hop| (vec![("hop", hop.name())], self.hops[hop as usize].clone()));
+        let help = "Time spent in one hop of a transaction";
+        ours.register("hop_seconds", help, Labelled(hops.into()));
+        levels::register(ours, status, transport);
+
+        let mut text = String::new();
+        prometheus_client::encoding::text::encode(&mut text, &registry).expect("a string has room");
+        text
+    }
+
+    fn register_roles(&self, registry: &mut Registry, status: &NodeStatus, transport: &Transport) {
+        let [dropped, seedings] = [(); 2].map(|()| Family::<Labels, Counter>::default());
+        for RoleStatus { peer, status } in &status.roles {
+            dropped.get_or_create(&labels(*peer)).inc_by(transport.inboxes[peer].dropped());
+            if let Some(Status::Store(store)) = status {
+                seedings.get_or_create(&labels(*peer)).inc_by(store.seedings);
+            }
+        }
+        for (name, help, counters) in [
+            ("inbox_dropped_messages", "Messages that met a full inbox", &dropped),
+            ("seedings", "Times that a store was re-seeded", &seedings),
+            ("log_written_bytes", "Bytes written to a role's log", &self.written_bytes),
+            ("damaged_disks", "Times that a role's folder was set aside", &self.damaged_disks),
+        ] {
+            registry.register(name, help, counters.clone());
+        }
+        for (name, help, durations) in [
+            ("turn_seconds", "Time a role took over one batch of inputs", &self.turn_seconds),
+            ("log_sync_seconds", "Time to write and sync one batch", &self.sync_seconds),
+            ("log_new_file_seconds", "Time to start a log file", &self.new_file_seconds),
+        ] {
+            registry.register(name, help, durations.clone());
+        }
+    }
+}
+
+impl Traffic {
+    fn register(&self, registry: &mut Registry) {
+        for (name, help, counter) in [
+            ("local_messages", "Messages between this node's roles", &self.local_messages),
+            ("sent_messages", "Messages to other nodes", &self.sent_messages),
+            ("sent_frames", "Frames to other nodes", &self.sent_frames),
+            ("sent_bytes", "Bytes to other nodes", &self.sent_bytes),
+            ("dropped_messages", "Messages that met a full or dead link", &self.dropped_messages),
+            ("received_messages", "Messages from other nodes", &self.received_messages),
+            ("received_bytes", "Bytes from other nodes", &self.received_bytes),
+            ("connections", "Connections made to other nodes", &self.connections),
+            ("refused_connections", "Connections closed for cause", &self.refused_connections),
+        ] {
+            registry.register(name, help, counter.clone());
+        }
+    }
+}
+
+/// From 25 microseconds to 3 seconds.
+fn durations() -> Histogram {
+    Histogram::new(exponential_buckets(25e-6, 2.0, 18))
+}
+
+fn labels(role: Peer) -> Labels {
+    vec![("role", RoleName::from(role).to_string())]
+}

@@ -1,0 +1,356 @@
+//! Puts a node together, and takes it down.
+
+use std::collections::BTreeMap;
+use std::net::{SocketAddr, ToSocketAddrs};
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::thread;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use axum::Router;
+use meridian_api::trust::{Keyring, Secrets};
+use meridian_model::api::{Call, Code};
+use meridian_model::{Cluster, Peer};
+use meridian_protocol::Order;
+use meridian_protocol::status::Status;
+use meridian_protocol::timing::SILENCE;
+use meridian_storage::failure::{halt, spawn_thread};
+use tokio::net::{TcpListener, TcpSocket};
+use tokio::runtime::{Handle, Runtime};
+use tokio::signal::unix::{SignalKind, signal};
+
+use crate::admin::{Admin, Pages};
+use crate::allowance::{Allowance, Queues};
+use crate::files::open_file_limit;
+use crate::folder::{Folder, Provenance};
+use crate::front::{BulkThreads, Gate, Job, Service};
+use crate::host::{Clock, Host};
+use crate::inbox::{Inbox, Mail};
+use crate::metrics::{CallMetrics, Metrics};
+use crate::seats::{Seat, Threads, bulk_threads, chores, handshakes};
+use crate::throttle::Throttle;
+use crate::transport::{Transport, most_connections, widen_window};
+use crate::{chronicle, raise_open_file_limit};
+
+/// Connections waiting to be accepted. Thousands of clients may move to a gateway at once.
+const BACKLOG: u32 = 8_192;
+/// How long a stopping node waits for others to take over what it leads.
+const HANDOVER_PATIENCE: Duration = Duration::from_secs(1);
+const HANDOVER_POLL: Duration = Duration::from_millis(10);
+/// A node with more memory than this for each core leaves the rest to the page cache.
+const MEMORY_PER_CORE: u64 = 4 << 30;
+
+/// What stands between a node and the network.
+pub enum Protection {
+    /// TLS and tokens. It is the only kind for a secured cluster, and is for no other.
+    Secrets(Secrets),
+    /// It listens only on its own machine.
+    Loopback,
+    /// Whoever can reach it may do anything.
+    Nothing,
+}
+
+/// A node that has its ports and its folder, and is ready to run.
+pub struct Node {
+    cluster: Arc<Cluster>,
+    index: usize,
+    cores: usize,
+    keyring: Option<Arc<Keyring>>,
+    folder: Folder,
+    peers: TcpListener,
+    clients: TcpListener,
+    runtime: Runtime,
+}
+
+impl Node {
+    /// If it fails, it has changed nothing. `archive` is an `s3://` URL, for archives that are not
+    /// to be kept in `dir`.
+    pub fn bind(
+        cluster: Arc<Cluster>,
+        name: &str,
+        dir: &Path,
+        provenance: Provenance,
+        archive: Option<&str>,
+        protection: Protection,
+    ) -> Result<Self> {
+        let archives = archive.map(meridian_stores::s3::Folder::new).transpose()?;
+        let index = cluster.node_named(name).with_context(|| {
+            let names: Vec<&str> = cluster.nodes().iter().map(|node| node.name.as_str()).collect();
+            format!("the cluster file has no node named {name:?}; it has {}", names.join(", "))
+        })?;
+        let is_shy = matches!(protection, Protection::Loopback);
+        let keyring = match protection {
+            Protection::Secrets(secrets) => Some(Keyring::open(secrets, cluster.id(), name)?),
+            Protection::Loopback | Protection::Nothing => None,
+        };
+        ensure!(keyring.is_some() == cluster.is_secure(), "secrets go with `secure = true`");
+        Folder::check(dir, &cluster, index)?;
+        raise_open_file_limit();
+        let node = &cluster.nodes()[index];
+        let cores = node.cores.map_or(usize::MAX, usize::from).clamp(1, machine_cores());
+        let runtime = Seat::MAIN.runtime()?;
+        let (peers, clients) = {
+            let _inside = runtime.enter();
+            (listen(&node.peer, is_shy, widen_window)?, listen(&node.api, is_shy, |_| Ok(()))?)
+        };
+        let folder = Folder::claim(dir, provenance, &cluster, index, archives.as_ref())?;
+        Ok(Self { cluster, index, cores, keyring, folder, peers, clients, runtime })
+    }
+
+    /// In the cluster file.
+    pub fn index(&self) -> usize {
+        self.index
+    }
+
+    /// It differs from the cluster file's if that asks for any port.
+    pub fn api_address(&self) -> Result<SocketAddr> {
+        Ok(self.clients.local_addr()?)
+    }
+
+    /// Serves until the process is told to stop, or `companion` ends. A gateway serves `console` too.
+    pub fn run(
+        self,
+        console: Router,
+        companion: impl Future<Output = Result<()>> + Send,
+    ) -> Result<()> {
+        halt_on_panic();
+        // The process's own thread cannot be named without renaming the process.
+        thread::scope(|scope| {
+            let main = thread::Builder::new().name(Seat::MAIN.name());
+            let main = main.spawn_scoped(scope, || self.serve(console, companion))?;
+            main.join().expect("a panic stops the process")
+        })
+    }
+
+    fn serve(self, console: Router, companion: impl Future<Output = Result<()>>) -> Result<()> {
+        let Self { cluster, index, cores, keyring, folder, peers, clients, runtime } = self;
+        let chores = chores()?;
+        if let Some(keyring) = keyring.clone() {
+            spawn_thread("keyring", move || keyring.keep_fresh());
+        }
+        let result = runtime.block_on(async {
+            let mut terminate = signal(SignalKind::terminate())?;
+            let mut interrupt = signal(SignalKind::interrupt())?;
+            let (admin, queues) = start(&cluster, index, cores, keyring, &folder, chores.handle())?;
+            let (node, version) = (&cluster.nodes()[index].name, env!("CARGO_PKG_VERSION"));
+            let (api, peer) = (clients.local_addr()?, peers.local_addr()?);
+            tracing::info!(node, version, %api, %peer, most_clients = queues.clients, "this node serves clients");
+            tokio::spawn(chronicle::keep(Arc::clone(&admin)));
+            tokio::spawn(Arc::clone(&admin.transport).listen(peers));
+            admin.transport.dial_ahead();
+            serve_clients(&admin, clients, routes(&admin, console, queues, cores)?, queues)?;
+            tokio::select! {
+                _ = terminate.recv() => {}
+                _ = interrupt.recv() => {}
+                result = companion => return result,
+            }
+            admin.is_stopping.store(true, Ordering::Relaxed);
+            // A group of one has nobody to hand over to.
+            if cluster.lanes().len() * cluster.regions().len() > 1 {
+                hand_over(&admin).await;
+            }
+            tracing::info!(node, "this node has stopped");
+            Ok(())
+        });
+        // Nothing needs saving: whatever was acked is synced, and stores replay from the log.
+        runtime.shutdown_background();
+        chores.shutdown_background();
+        // Threads may yet be writing, so the folder stays locked until the process has gone.
+        std::mem::forget(folder);
+        result
+    }
+}
+
+/// A panic is a broken invariant. The other roles must not carry on beside a dead one.
+fn halt_on_panic() {
+    let report = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        report(panic);
+        halt(panic.to_string().replace('\n', " "));
+    }));
+}
+
+fn start(
+    cluster: &Arc<Cluster>,
+    index: usize,
+    cores: usize,
+    keyring: Option<Arc<Keyring>>,
+    folder: &Folder,
+    chores: &Handle,
+) -> Result<(Arc<Admin>, Queues)> {
+    let metrics = Metrics::default();
+    let threads = Threads::start(cluster, index, cores)?;
+    let others = (0..cluster.nodes().len()).filter(|host| *host != index);
+    let space = Arc::clone(&folder.space);
+    let allowance = Allowance {
+        disk: space.bytes(),
+        memory: memory_share(cores),
+        files: open_file_limit(),
+        stripes: cluster.stripes().len() as u64,
+        regions: cluster.regions().len(),
+        connections: others.map(|host| most_connections(cluster, &threads, index, host)).sum(),
+        roles: cluster.hosted_by(index).collect(),
+    };
+    if allowance.most_memory() > allowance.memory {
+        let (most, has) = (allowance.most_memory() >> 20, allowance.memory >> 20);
+        tracing::warn!("at the worst these roles take {most} MiB, and this node has {has}");
+    }
+    let queues = allowance.queues();
+    let transport = Transport::new(Arc::clone(cluster), index, keyring, threads, queues, &metrics);
+    let region = cluster.region_named(&cluster.nodes()[index].region);
+    let clock = Clock::start(cluster, region.expect("the cluster file has been checked"));
+    let digests = Throttle::new(cores.div_ceil(2));
+    let log_pool = Arc::new(allowance.log_pool());
+    for (&me, inbox) in &transport.inboxes {
+        let host = Host {
+            cluster: Arc::clone(cluster),
+            me,
+            dir: folder.of(me),
+            identity: folder.identity,
+            archive: folder.on_server(me),
+            postgres: meridian_stores::postgres::Place::of(cluster, me)?,
+            allowance: allowance.clone(),
+            space: Arc::clone(&space),
+            log_pool: Arc::clone(&log_pool),
+            clock,
+            inbox: Arc::clone(inbox),
+            transport: Arc::clone(&transport),
+            chores: chores.clone(),
+            digests: Arc::clone(&digests),
+            turns: metrics.turns(me),
+            disk: metrics.disk(me),
+        };
+        host.spawn();
+    }
+    let (cluster, is_stopping, pages) = (Arc::clone(cluster), false.into(), Pages::default());
+    Ok((Arc::new(Admin { cluster, index, transport, metrics, space, is_stopping, pages }), queues))
+}
+
+/// A connection stays with the front that accepted it, which is the first to have time.
+fn serve_clients(
+    admin: &Arc<Admin>,
+    listener: TcpListener,
+    routes: Router,
+    queues: Queues,
+) -> Result<()> {
+    let listener = listener.into_std()?;
+    let acceptors = admin.transport.threads.acceptors();
+    let most = queues.clients / acceptors.len();
+    let gate = match admin.transport.keyring.clone() {
+        Some(keyring) => Gate::secured(keyring, handshakes()?),
+        None => Gate::plain(&admin.cluster.nodes()[admin.index].api),
+    };
+    for &seat in acceptors {
+        let runtime = admin.transport.threads.runtime(seat);
+        let _inside = runtime.enter();
+        let listener = TcpListener::from_std(listener.try_clone()?)?;
+        runtime.spawn(crate::front::serve(listener, routes.clone(), gate.clone(), most));
+    }
+    Ok(())
+}
+
+fn routes(admin: &Arc<Admin>, console: Router, queues: Queues, cores: usize) -> Result<Router> {
+    let mut inboxes = admin.transport.inboxes.iter();
+    let Some((_, gateway)) = inboxes.find(|(peer, _)| matches!(peer, Peer::Gateway { .. })) else {
+        return Ok(admin.routes());
+    };
+    let bulk = bulk_threads(&admin.cluster, admin.index, cores)?;
+    let service = Desk { gateway: Arc::clone(gateway), calls: admin.metrics.calls.clone(), bulk };
+    let api = crate::front::router(Arc::clone(&admin.cluster), service, queues.calls);
+    Ok(admin.routes().merge(api).merge(console))
+}
+
+/// Where the front leaves calls for the gateway.
+struct Desk {
+    gateway: Arc<Inbox>,
+    calls: CallMetrics,
+    bulk: Option<BulkThreads>,
+}
+
+impl Service for Desk {
+    fn submit(&self, job: Job) {
+        self.gateway.put(Mail::Call(Box::new(job)));
+    }
+
+    fn turned_away(&self, call: &Call, code: Code) {
+        self.calls.turned_away(call, code);
+    }
+
+    fn bulk_threads(&self) -> Option<&BulkThreads> {
+        self.bulk.as_ref()
+    }
+}
+
+async fn hand_over(admin: &Admin) {
+    let mut led = leaders(admin).await;
+    led.retain(|(member, _), leader| *leader == Some(*member));
+    let groups = led.len();
+    for peer in admin.transport.inboxes.keys() {
+        admin.order(*peer, Order::Resign);
+    }
+    let relieved = async {
+        // A leader steps down as soon as its successor stands, which is before that one has won.
+        let is_pending = |(group, leader): (&(Peer, usize), &Option<Peer>)| {
+            led.contains_key(group) && leader.is_none_or(|leader| leader == group.0)
+        };
+        while leaders(admin).await.iter().any(is_pending) {
+            tokio::time::sleep(HANDOVER_POLL).await;
+        }
+    };
+    if tokio::time::timeout(HANDOVER_PATIENCE, relieved).await.is_err() {
+        return tracing::warn!(groups, "nobody has taken over all that this node leads");
+    }
+    tracing::info!(groups, "handed over all that this node led");
+    // Those who follow its tapes need a few heartbeats to move to the new leaders.
+    tokio::time::sleep(SILENCE).await;
+}
+
+/// Who leads each group that this node has a member of, by that member and the group's number.
+async fn leaders(admin: &Admin) -> BTreeMap<(Peer, usize), Option<Peer>> {
+    let mut leaders = BTreeMap::new();
+    for role in admin.roles().await {
+        let groups = role.status.iter().flat_map(Status::groups).enumerate();
+        leaders.extend(groups.map(|(nth, group)| ((role.peer, nth), group.leader)));
+    }
+    leaders
+}
+
+fn listen(
+    address: &str,
+    only_loopback: bool,
+    tune: fn(&TcpSocket) -> std::io::Result<()>,
+) -> Result<TcpListener> {
+    let bind = || {
+        let address = address.to_socket_addrs()?.next().context("it names no address")?;
+        ensure!(
+            !only_loopback || address.ip().is_loopback(),
+            "other machines could reach it, and this cluster has no TLS; see docs/operations/security.md, \
+             or pass --insecure"
+        );
+        let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+        socket.set_reuseaddr(true)?;
+        tune(&socket)?;
+        socket.bind(address)?;
+        anyhow::Ok(socket.listen(BACKLOG)?)
+    };
+    bind().with_context(|| format!("cannot listen on {address}"))
+}
+
+fn machine_cores() -> usize {
+    std::thread::available_parallelism().map_or(1, usize::from)
+}
+
+/// A node that plans on some of its machine's cores plans on as much of its memory.
+pub fn memory_share(cores: usize) -> u64 {
+    let total = sysinfo::System::new().map(|mut system| {
+        system.refresh_memory();
+        system.cgroup_limits().map_or(system.total_memory(), |limits| limits.total_memory)
+    });
+    // It is given as 0 where /proc cannot be read, and a node with none would take no connection.
+    let total = total.ok().filter(|total| *total > 0);
+    let per_core = total.map_or(1 << 30, |total| total / machine_cores() as u64);
+    (per_core.min(MEMORY_PER_CORE) * cores as u64)
+        .min(crate::usage::memory_limit().unwrap_or(u64::MAX))
+}

@@ -1,0 +1,72 @@
+//! What a node tells its operator, and takes from them, as JSON on its API port.
+
+use std::collections::BTreeMap;
+
+use meridian_api::trust::KeyringStatus;
+use meridian_model::{ClusterId, Peer};
+use meridian_protocol::status::Status;
+use meridian_protocol::{Order, Trouble};
+use serde::{Deserialize, Serialize};
+
+use crate::{DiskStatus, Spread, Usage};
+
+/// `GET` gives a [`NodeStatus`].
+pub const STATUS_PATH: &str = "/admin/status";
+/// The same, with its [`Tallies`].
+pub const TALLIED_PATH: &str = "/admin/status?tallies";
+/// `POST` takes an [`OrderRequest`].
+pub const ORDER_PATH: &str = "/admin/order";
+
+/// What metrics and logs call a role's groups, in the order of [`Status::groups`].
+pub(crate) const GROUPS: [&str; 2] = ["regional", "merger"];
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct NodeStatus {
+    pub name: String,
+    pub cluster: ClusterId,
+    #[serde(flatten)]
+    pub usage: Usage,
+    pub disk: DiskStatus,
+    /// In a secured cluster.
+    pub secrets: Option<KeyringStatus>,
+    pub roles: Vec<RoleStatus>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub tallies: Option<Tallies>,
+}
+
+/// The few metrics that the console shows, counted since the process started.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Tallies {
+    pub started_ms: u64,
+    /// Those that were not refused, by kind.
+    pub calls: BTreeMap<String, u64>,
+    pub refusals: u64,
+    pub hops: BTreeMap<String, Spread>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct RoleStatus {
+    pub peer: Peer,
+    /// `None` while it opens its disk, or is too busy to say.
+    pub status: Option<Status>,
+}
+
+impl RoleStatus {
+    pub fn trouble(&self) -> Option<Trouble> {
+        self.status.as_ref().map_or(Some(Trouble::Stuck), Status::trouble)
+    }
+
+    /// The name and the term of each group that it leads.
+    pub(crate) fn leads(&self) -> impl Iterator<Item = (&'static str, u64)> {
+        let groups = self.status.iter().flat_map(Status::groups).zip(GROUPS);
+        groups.filter(|(it, _)| it.leader == Some(self.peer)).map(|(it, name)| (name, it.term))
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OrderRequest {
+    /// So that an order sent to a stale address cannot land in another cluster.
+    pub cluster: ClusterId,
+    pub to: Peer,
+    pub order: Order,
+}

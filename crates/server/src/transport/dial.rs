@@ -1,0 +1,118 @@
+//! Opens a connection to another node, however far away it is and whenever the network returns.
+//!
+//! A new connection's first packet may be retried for seconds. So a fresh attempt starts several
+//! times a second, without waiting for the earlier ones. Nothing tells a lost attempt from a slow
+//! one, so most are given up soon, and every so often one is given long enough for any network.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Result, bail};
+use meridian_api::trust::Stream;
+use tokio::io::AsyncWriteExt;
+use tokio::net::{TcpSocket, TcpStream, lookup_host};
+use tokio::task::JoinSet;
+use tokio::time::error::Elapsed;
+use tokio::time::{Instant, sleep_until, timeout};
+
+use super::{HANDSHAKE_PATIENCE, Transport, Way, mismatch};
+use crate::Hello;
+
+pub(super) const DIAL_INTERVAL: Duration = Duration::from_millis(150);
+/// One attempt in this many has the whole of [`HANDSHAKE_PATIENCE`]; twice as many have half of it,
+/// and so on. So no more than this many reach the other node before the first has been answered.
+pub(super) const SPARE_ATTEMPTS: u32 = 8;
+
+/// A connection that has been greeted, and the process that it reached.
+pub(super) type Reached = (Stream, u64);
+
+/// Its attempts end when it is dropped.
+pub(super) struct Dialler<'a> {
+    way: Way,
+    node: &'a Arc<Transport>,
+    attempts: JoinSet<Result<Result<Reached>, Elapsed>>,
+    started: u32,
+    next_attempt: Instant,
+    complaint: String,
+}
+
+impl<'a> Dialler<'a> {
+    pub(super) fn new(way: Way, node: &'a Arc<Transport>) -> Self {
+        let (attempts, complaint) = Default::default();
+        Self { way, node, attempts, started: 0, next_attempt: Instant::now(), complaint }
+    }
+
+    /// Tries until it succeeds.
+    pub(super) async fn reach(mut self) -> Reached {
+        loop {
+            if let Some(reached) = self.step(true).await {
+                return reached;
+            }
+        }
+    }
+
+    /// Returns when an attempt has ended; or, if it `may_start` one, when it has done that.
+    pub(super) async fn step(&mut self, may_start: bool) -> Option<Reached> {
+        tokio::select! {
+            biased;
+            Some(ended) = self.attempts.join_next() => match ended.ok()?.ok()? {
+                Ok(reached) => return Some(reached),
+                Err(error) => self.complain(error.to_string()),
+            },
+            () = sleep_until(self.next_attempt), if may_start => self.start(),
+            else => std::future::pending().await,
+        }
+        None
+    }
+
+    fn start(&mut self) {
+        let shares = 1 << (self.started | SPARE_ATTEMPTS).trailing_zeros();
+        let patience = HANDSHAKE_PATIENCE * shares / SPARE_ATTEMPTS;
+        self.attempts.spawn(timeout(patience, attempt(self.way, Arc::clone(self.node))));
+        self.started = self.started.wrapping_add(1);
+        self.next_attempt = Instant::now() + DIAL_INTERVAL;
+    }
+
+    fn complain(&mut self, complaint: String) {
+        if complaint != self.complaint {
+            let (to, address) = (self.node.name(self.way.host), self.node.address(self.way.host));
+            tracing::warn!("cannot talk to {to} at {address}: {complaint}");
+            self.complaint = complaint;
+        }
+    }
+}
+
+/// Tries each address that the name has.
+async fn connect(address: &str) -> io::Result<TcpStream> {
+    let mut last_error = io::Error::other("it names no address");
+    for address in lookup_host(address).await? {
+        let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+        super::widen_window(&socket)?;
+        match socket.connect(address).await {
+            Ok(stream) => return Ok(stream),
+            Err(error) => last_error = error,
+        }
+    }
+    Err(last_error)
+}
+
+async fn attempt(way: Way, node: Arc<Transport>) -> Result<Reached> {
+    let mut stream = connect(node.address(way.host)).await?;
+    super::tune(&stream)?;
+    let ours = node.hello_to(node.name(way.host), way.channel);
+    let mut stream = match &node.keyring {
+        Some(keyring) => {
+            stream.write_all(&ours.to_bytes()).await?;
+            keyring.dial_node(&ours.to, stream).await?
+        }
+        None => stream.into(),
+    };
+    stream.write_all(&ours.to_bytes()).await?;
+    stream.flush().await?;
+    let theirs = Hello::read(&mut stream).await?;
+    if let Some(why) = mismatch(&ours, &theirs) {
+        bail!(why);
+    }
+    Ok((stream, theirs.process))
+}

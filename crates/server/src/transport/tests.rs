@@ -1,0 +1,515 @@
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+
+use bytes::Bytes;
+use meridian_api::trust::{Authority, Secrets};
+use meridian_model::cluster::ClusterFile;
+use meridian_model::{ClusterId, Lane, Region};
+use meridian_protocol::{Input, Seeding};
+use proptest::prelude::*;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+
+use super::frame::Frame;
+use super::*;
+use crate::inbox::Mail;
+
+const A: Peer = Peer::Hub { region: Region(0), lane: Lane(0) };
+const B: Peer = Peer::Hub { region: Region(0), lane: Lane(1) };
+const C: Peer = Peer::Hub { region: Region(0), lane: Lane(2) };
+const LONG: Duration = Duration::from_secs(20);
+const POOL: usize = 48 << 20;
+
+/// The node of this index in a cluster where B's node is at `address`.
+fn node(index: usize, id: i64, address: &str) -> Arc<Transport> {
+    let mut file = ClusterFile::compact(ClusterId(id), &["east"], 3, 1);
+    file.nodes[1].peer = address.to_owned();
+    // Everything that one sends then waits for the test's own thread, as it would for a role's.
+    file.nodes[0].cores = Some(1);
+    host(&Arc::new(Cluster::new(file).unwrap()), index, None)
+}
+
+fn host(cluster: &Arc<Cluster>, index: usize, keyring: Option<Arc<Keyring>>) -> Arc<Transport> {
+    let threads = Threads::start(cluster, index, 1).unwrap();
+    let queues = Queues {
+        inbox: 64 << 20,
+        sending: POOL,
+        receiving: POOL,
+        calls: 0,
+        clients: 0,
+        handshakes: 1_024,
+    };
+    Transport::new(Arc::clone(cluster), index, keyring, threads, queues, &Metrics::default())
+}
+
+async fn bind() -> (TcpListener, String) {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    (listener, address)
+}
+
+async fn start_b() -> (Arc<Transport>, String) {
+    let (listener, address) = bind().await;
+    let b = node(1, 1, &address);
+    tokio::spawn(Arc::clone(&b).listen(listener));
+    (b, address)
+}
+
+fn numbered(chunk: u64, bytes: usize) -> Message {
+    let data = Bytes::from(vec![chunk as u8; bytes]);
+    Message::Seeding(Seeding::Chunk { transfer: 0, chunk, data, last: false })
+}
+
+async fn receive(b: &Transport, count: usize) -> Vec<Message> {
+    let mut mail = Vec::new();
+    while mail.len() < count {
+        timeout(LONG, b.inboxes[&B].arrival()).await.expect("a message arrives");
+        let mut more = Vec::new();
+        b.inboxes[&B].take(&mut more);
+        mail.extend(more);
+    }
+    let message = |mail| match mail {
+        Mail::Input(Input::Message { from: A, message }) => message,
+        _ => panic!("only A sends"),
+    };
+    mail.into_iter().map(message).collect()
+}
+
+#[tokio::test]
+async fn messages_of_every_size_arrive_in_order_and_share_frames() {
+    let (b, address) = start_b().await;
+    let a = node(0, 1, &address);
+    let sent: Vec<_> =
+        (0..1_000).map(|n| numbered(n, if n == 500 { 20 << 20 } else { 9 })).collect();
+    sent.iter().for_each(|message| a.send(A, B, message.clone()));
+    assert!(receive(&b, sent.len()).await == sent);
+    assert!(a.traffic.sent_frames.get() < 10);
+}
+
+#[tokio::test]
+async fn a_verdict_overtakes_bulk() {
+    let (b, address) = start_b().await;
+    let a = node(0, 1, &address);
+    (0..30).for_each(|n| a.send(A, B, numbered(n, 1 << 20)));
+    a.send(A, B, Message::Listen);
+    assert_ne!(receive(&b, 31).await.last(), Some(&Message::Listen));
+}
+
+#[tokio::test]
+async fn a_queue_to_a_deaf_node_is_bounded_and_then_forgotten() {
+    let (_deaf, address) = bind().await;
+    let a = node(0, 1, &address);
+    (0..100).for_each(|n| a.send(A, B, numbered(n, 1 << 20)));
+    assert!(a.queued_bytes() <= link::QUEUE_BYTES + (2 << 20));
+    let forgotten = async {
+        while a.queued_bytes() > 0 {
+            sleep(link::STALE / 10).await;
+        }
+    };
+    timeout(LONG, forgotten).await.unwrap();
+    assert_eq!(a.traffic.dropped_messages.get(), 100);
+}
+
+#[tokio::test]
+async fn a_connection_that_goes_silent_is_replaced() {
+    let (b, behind) = start_b().await;
+    let (listener, address) = bind().await;
+    let silenced = Arc::new(tokio::sync::Notify::new());
+    let (silence, first) = (Arc::clone(&silenced), Arc::new(AtomicBool::new(true)));
+    tokio::spawn(async move {
+        while let Ok((mut near, _)) = listener.accept().await {
+            let mut far = TcpStream::connect(&behind).await.unwrap();
+            let (silence, first) = (Arc::clone(&silence), Arc::clone(&first));
+            tokio::spawn(async move {
+                tokio::select! {
+                    _ = tokio::io::copy_bidirectional(&mut near, &mut far) => {}
+                    () = silence.notified(), if first.swap(false, Ordering::Relaxed) => sleep(LONG * 2).await,
+                }
+            });
+        }
+    });
+    let a = node(0, 1, &address);
+    a.send(A, B, Message::Listen);
+    receive(&b, 1).await;
+
+    silenced.notify_one();
+    let chatter = async {
+        loop {
+            sleep(line::RECEIPT_INTERVAL / 10).await;
+            a.send(A, B, Message::Listen);
+        }
+    };
+    tokio::select! {
+        () = chatter => {}
+        _ = receive(&b, 1) => assert_eq!(a.traffic.connections.get(), 2),
+    }
+}
+
+/// Passes bytes to `behind` and back, each `delay` later. A connection takes a round trip to open.
+async fn far_away(behind: String, delay: Arc<AtomicU64>) -> String {
+    let (listener, address) = bind().await;
+    let delay = move || Duration::from_millis(delay.load(Ordering::Relaxed));
+    let carry = async |mut from: OwnedReadHalf, mut to: OwnedWriteHalf, delay: &Delay| {
+        let (sent, mut flight) = tokio::sync::mpsc::unbounded_channel();
+        let take = async move {
+            let mut bytes = Vec::new();
+            while let Ok(1..) = from.read_buf(&mut bytes).await {
+                let _ = sent.send((Instant::now() + delay(), std::mem::take(&mut bytes)));
+            }
+        };
+        let give = async move {
+            while let Some((due, bytes)) = flight.recv().await {
+                sleep_until(due).await;
+                let _ = to.write_all(&bytes).await;
+            }
+        };
+        tokio::join!(take, give);
+    };
+    type Delay = dyn Fn() -> Duration + Sync;
+    tokio::spawn(async move {
+        while let Ok((near, _)) = listener.accept().await {
+            let (behind, delay) = (behind.clone(), delay.clone());
+            tokio::spawn(async move {
+                sleep(2 * delay()).await;
+                let (near, far) = (near.into_split(), TcpStream::connect(behind).await.unwrap());
+                let far = far.into_split();
+                tokio::join!(carry(near.0, far.1, &delay), carry(far.0, near.1, &delay));
+            });
+        }
+    });
+    address
+}
+
+#[tokio::test]
+async fn a_connection_opens_over_a_round_trip_of_two_seconds_and_is_kept() {
+    let (b, behind) = start_b().await;
+    let a = node(0, 1, &far_away(behind, Arc::new(1_000.into())).await);
+    let chatter = async {
+        loop {
+            a.send(A, B, Message::Listen);
+            sleep(Duration::from_millis(100)).await;
+        }
+    };
+    tokio::select! {
+        () = chatter => {}
+        _ = receive(&b, 30) => assert_eq!(a.traffic.connections.get(), 1),
+    }
+}
+
+#[tokio::test]
+async fn a_link_that_becomes_slow_loses_nothing() {
+    let ((b, behind), delay) = (start_b().await, Arc::new(AtomicU64::new(0)));
+    let a = node(0, 1, &far_away(behind, Arc::clone(&delay)).await);
+    a.send(A, B, numbered(0, 9));
+    receive(&b, 1).await;
+    delay.store(1_000, Ordering::Relaxed);
+    let sent: Vec<_> = (1..30).map(|n| numbered(n, 9)).collect();
+    for message in &sent {
+        a.send(A, B, message.clone());
+        sleep(Duration::from_millis(100)).await;
+    }
+    assert!(receive(&b, sent.len()).await == sent);
+}
+
+/// A and B, each listening at its own address.
+async fn neighbours() -> [Arc<Transport>; 2] {
+    let mut file = ClusterFile::compact(ClusterId(1), &["east"], 3, 1);
+    let listeners = [bind().await, bind().await];
+    for (node, (_, address)) in file.nodes.iter_mut().zip(&listeners) {
+        (node.peer, node.cores) = (address.clone(), Some(1));
+    }
+    let (cluster, mut indexes) = (Arc::new(Cluster::new(file).unwrap()), 0..);
+    listeners.map(|(listener, _)| {
+        let node = host(&cluster, indexes.next().unwrap(), None);
+        tokio::spawn(Arc::clone(&node).listen(listener));
+        node
+    })
+}
+
+async fn next_for(peer: Peer, node: &Transport) {
+    timeout(LONG, node.inboxes[&peer].arrival()).await.expect("a message arrives");
+    node.inboxes[&peer].take(&mut Vec::new());
+}
+
+#[tokio::test]
+async fn a_node_answers_on_the_connection_that_asked_and_never_on_a_namesakes() {
+    let [a, b] = neighbours().await;
+    let ask_as = async |process| {
+        let mut stream = TcpStream::connect(b.address(1)).await.unwrap();
+        let (hello, mut frame) = (a.hello_to("east-2", Channel::default()), Frame::new());
+        frame.push(A, B, &Message::Listen);
+        let opening = [Hello { process, ..hello }.to_bytes(), frame.seal()].concat();
+        stream.write_all(&opening).await.unwrap();
+        Hello::read(&mut stream).await.unwrap();
+        next_for(B, &b).await;
+        b.send(B, A, Message::Listen);
+        stream
+    };
+    // A receipt is an empty frame, and the last thing that the namesake is sent.
+    let mut namesake = ask_as(a.process + 1).await;
+    next_for(A, &a).await;
+    let mut heard = vec![0; Frame::new().len()];
+    namesake.read_exact(&mut heard).await.unwrap();
+    assert_eq!(heard, Frame::new().seal());
+
+    let mut asker = ask_as(a.process).await;
+    asker.read_exact(&mut heard).await.unwrap();
+    assert_ne!(heard, Frame::new().seal());
+    assert_eq!(a.inboxes[&A].depth(), 0);
+
+    // That connection now goes silent, so B must dial again.
+    let chatter = async {
+        loop {
+            b.send(B, A, Message::Listen);
+            sleep(line::RECEIPT_INTERVAL / 10).await;
+        }
+    };
+    tokio::select! {
+        () = chatter => {}
+        () = next_for(A, &a) => assert_eq!(b.traffic.connections.get(), 2),
+    }
+}
+
+/// Or a node that cannot dial would be heard by some roles and not by others, and go on leading.
+#[tokio::test]
+async fn a_node_that_answers_on_anothers_connection_still_needs_its_own() {
+    let ((for_a, a_address), (for_b, b_address)) = (bind().await, bind().await);
+    let mut file = ClusterFile::compact(ClusterId(1), &["east"], 3, 1);
+    for (node, address) in file.nodes.iter_mut().zip([a_address, b_address]) {
+        (node.peer, node.cores) = (address, Some(1));
+    }
+    let cluster = Arc::new(Cluster::new(file).unwrap());
+    let [a, b] = [0, 1].map(|index| host(&cluster, index, None));
+    tokio::spawn(Arc::clone(&b).listen(for_b));
+    a.send(A, B, Message::Listen);
+    next_for(B, &b).await;
+
+    let chatter = async {
+        loop {
+            b.send(B, A, Message::Listen);
+            sleep(line::RECEIPT_INTERVAL / 10).await;
+        }
+    };
+    let greet_and_fall_silent = async {
+        let (mut stream, _) = for_a.accept().await.unwrap();
+        stream.write_all(&a.hello_to("east-2", Channel::default()).to_bytes()).await.unwrap();
+        next_for(A, &a).await;
+        let _reset = stream.read_to_end(&mut Vec::new()).await;
+    };
+    tokio::select! {
+        () = chatter => {}
+        hung_up = timeout(LONG, greet_and_fall_silent) => hung_up.unwrap(),
+    }
+}
+
+#[tokio::test]
+async fn a_probe_is_answered_and_delivers_nothing() {
+    let (b, address) = start_b().await;
+    let mut stream = TcpStream::connect(&address).await.unwrap();
+    let hello = node(0, 1, &address).hello_to("east-2", Channel::default());
+    stream.write_all(&[hello.to_bytes(), Frame::probe().seal()].concat()).await.unwrap();
+    Hello::read(&mut stream).await.unwrap();
+    let mut heard = vec![0; frame::RECEIPT_BYTES];
+    timeout(LONG, stream.read_exact(&mut heard)).await.unwrap().unwrap();
+    assert_eq!((heard, b.inboxes[&B].depth()), (Frame::new().seal(), 0));
+}
+
+/// Machines are resized one at a time, and each reads the cluster file only when it starts.
+#[tokio::test]
+async fn nodes_that_disagree_about_their_cores_still_talk() {
+    for cores in [[None, None], [Some(1), Some(1)]] {
+        let (b, address) = start_b().await;
+        let mut file = ClusterFile::compact(ClusterId(1), &["east"], 3, 1);
+        file.nodes[1].peer = address;
+        [file.nodes[0].cores, file.nodes[1].cores] = cores;
+        host(&Arc::new(Cluster::new(file).unwrap()), 0, None).send(A, B, Message::Listen);
+        next_for(B, &b).await;
+    }
+}
+
+#[tokio::test]
+async fn strangers_liars_and_garbage_lose_their_connection_and_nothing_else() {
+    let (b, address) = start_b().await;
+    let a = node(0, 1, &address);
+    let hello = a.hello_to("east-2", Channel::default());
+    let frame = |from, to| {
+        let mut frame = Frame::new();
+        frame.push(from, to, &numbered(0, 100));
+        frame.seal()
+    };
+    let mut flipped = frame(A, B);
+    flipped[50] ^= 1;
+    let attacks = [
+        [b"GET / HTTP/1.1\r\n\r\n".to_vec(), vec![]],
+        [node(0, 2, &address).hello_to("east-2", Channel::default()).to_bytes(), frame(A, B)],
+        [a.hello_to("east-3", Channel::default()).to_bytes(), frame(A, B)],
+        [Hello { from: "west-1".into(), ..hello.clone() }.to_bytes(), frame(A, B)],
+        [hello.to_bytes(), frame(C, B)],
+        [hello.to_bytes(), frame(A, C)],
+        [hello.to_bytes(), flipped],
+        [hello.to_bytes(), vec![0xff; 64]],
+    ];
+    for attack in attacks {
+        let mut stream = TcpStream::connect(&address).await.unwrap();
+        stream.write_all(&attack.concat()).await.unwrap();
+        let _reset =
+            timeout(LONG, stream.read_to_end(&mut Vec::new())).await.expect("it is closed");
+    }
+    a.send(A, B, Message::Listen);
+    assert_eq!(receive(&b, 1).await, [Message::Listen]);
+}
+
+#[tokio::test]
+async fn a_peer_that_differs_in_any_format_is_told_our_versions_and_is_not_heard() {
+    use meridian_model::Format;
+    let (b, address) = start_b().await;
+    let a = node(0, 1, &address);
+    let formats = [Format::Peer].into_iter().chain(Format::Peer.carries().iter().copied());
+    for (at, format) in formats.enumerate() {
+        let mut hello = a.hello_to("east-2", Channel::default()).to_bytes();
+        let (body, checksum) = hello[b"meridian".len() + 2..].split_last_chunk_mut().unwrap();
+        body[at] += 1;
+        *checksum = crc32c::crc32c(body).to_le_bytes();
+        let why = Hello::read(&mut &hello[..]).await.unwrap_err().to_string();
+        let named = format!("version {} of the {} format", format.version() + 1, format.name());
+        assert!(why.contains(&named), "{why}");
+
+        let mut stream = TcpStream::connect(&address).await.unwrap();
+        stream.write_all(&hello).await.unwrap();
+        Hello::read(&mut stream).await.expect("it is answered");
+        let mut frame = Frame::new();
+        frame.push(A, B, &numbered(0, 100));
+        let _reset = stream.write_all(&frame.seal()).await;
+        assert!(timeout(LONG, stream.read_u8()).await.expect("it is closed").is_err());
+    }
+    a.send(A, B, Message::Listen);
+    assert_eq!(receive(&b, 1).await, [Message::Listen]);
+}
+
+#[tokio::test]
+async fn all_links_together_are_bounded_and_each_still_takes_a_heartbeat() {
+    let (_deaf, address) = bind().await;
+    let a = node(0, 1, &address);
+    for to in [B, C] {
+        (0..40).for_each(|n| a.send(A, to, numbered(n, 1 << 20)));
+    }
+    let (queued, dropped) = (a.queued_bytes(), a.traffic.dropped_messages.get());
+    assert!((POOL..POOL + (2 << 20)).contains(&queued));
+    a.send(A, B, Message::Listen);
+    assert_eq!(a.traffic.dropped_messages.get(), dropped);
+}
+
+#[tokio::test]
+async fn a_node_that_dials_too_often_loses_its_oldest_connections() {
+    let (b, address) = start_b().await;
+    let hello = node(0, 1, &address).hello_to("east-2", Channel::default()).to_bytes();
+    let mut streams = Vec::new();
+    for _ in 0..=most_with_attempts(&b.cluster, &b.threads, 1, 0) {
+        let mut stream = TcpStream::connect(&address).await.unwrap();
+        stream.write_all(&hello).await.unwrap();
+        Hello::read(&mut stream).await.unwrap();
+        streams.push(stream);
+    }
+    let _reset = timeout(LONG, streams[0].read_u8()).await.expect("the oldest is closed");
+    let mut frame = Frame::new();
+    frame.push(A, B, &Message::Listen);
+    streams[1].write_all(&frame.seal()).await.unwrap();
+    assert_eq!(receive(&b, 1).await, [Message::Listen]);
+}
+
+#[tokio::test]
+async fn a_large_frame_waits_for_others_to_end_and_a_small_one_does_not() {
+    let pool = Pool::new(4 << 20);
+    let begun = |length: u32| {
+        let mut intake = intake::Intake::default();
+        intake.buffer.extend(length.to_le_bytes());
+        intake
+    };
+    let has_room = |intake: &mut intake::Intake| {
+        let mut context = std::task::Context::from_waker(std::task::Waker::noop());
+        std::pin::pin!(intake.make_room(&pool)).poll(&mut context).is_ready()
+    };
+    let mut large = [(); 3].map(|()| begun(2_000_000));
+    assert_eq!(large.each_mut().map(has_room), [true, true, false]);
+    assert!(has_room(&mut begun(1_000)));
+    large[0].buffer.clear();
+    assert!(has_room(&mut large[0]) && has_room(&mut large[2]));
+}
+
+proptest! {
+    #[test]
+    fn no_frame_with_a_good_checksum_panics(body in prop::collection::vec(0..24u8, 0..64)) {
+        let length = (body.len() as u32).to_le_bytes();
+        let body = [&[meridian_model::Format::Peer.version()][..], &length, &body].concat();
+        let header = [body.len() as u32, crc32c::crc32c(&body)].map(u32::to_le_bytes).concat();
+        let opened = frame::open(&[header, body].concat(), &mut Vec::new());
+        prop_assert_ne!(opened, Ok(None));
+    }
+}
+
+#[tokio::test]
+async fn in_a_secured_cluster_a_node_speaks_only_as_its_certificate_says() {
+    let (listener, address) = bind().await;
+    let mut file = ClusterFile::compact(ClusterId(1), &["east"], 3, 1);
+    file.nodes
+        .iter_mut()
+        .for_each(|node| (node.peer, node.api) = (address.clone(), address.clone()));
+    let (cluster, dir) = (Arc::new(Cluster::new(file).unwrap()), tempfile::tempdir().unwrap());
+    let secrets = Secrets::at(dir.path());
+    Authority::create(&cluster, &secrets).unwrap();
+    let keyring = |name| Keyring::open(secrets.clone(), cluster.id(), name).unwrap();
+    let (a, b) =
+        (host(&cluster, 0, Some(keyring("east-1"))), host(&cluster, 1, Some(keyring("east-2"))));
+    tokio::spawn(Arc::clone(&b).listen(listener));
+
+    let mut frame = Frame::new();
+    frame.push(A, B, &numbered(0, 100));
+    let as_a = [a.hello_to("east-2", Channel::default()).to_bytes(), frame.seal()].concat();
+    // C has a certificate, and poses as A from the start, or only once it is inside.
+    for (claim, certificate) in
+        [(0, None), (0, Some(keyring("east-3"))), (2, Some(keyring("east-3")))]
+    {
+        let mut socket = TcpStream::connect(&address).await.unwrap();
+        socket
+            .write_all(
+                &host(&cluster, claim, None).hello_to("east-2", Channel::default()).to_bytes(),
+            )
+            .await
+            .unwrap();
+        let mut stream = match certificate {
+            Some(keyring) => keyring.dial_node("east-2", socket).await.unwrap(),
+            None => socket.into(),
+        };
+        let _reset = stream.write_all(&as_a).await;
+        let _reset =
+            timeout(LONG, stream.read_to_end(&mut Vec::new())).await.expect("it is closed");
+    }
+    let sent: Vec<_> = (1..100).map(|n| numbered(n, if n == 99 { 20 << 20 } else { 9 })).collect();
+    sent.iter().for_each(|message| a.send(A, B, message.clone()));
+    assert!(receive(&b, sent.len()).await == sent);
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn no_connection_uses_bbr() {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let stream = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+    // A kernel that refuses this would not have chosen it either.
+    let _ = SockRef::from(&stream).set_tcp_congestion(b"bbr");
+    tune(&stream).unwrap();
+    assert!(!SockRef::from(&stream).tcp_congestion().unwrap().starts_with(b"bbr"));
+}
+
+#[tokio::test]
+async fn another_regions_replicas_are_dialled_before_there_is_anything_to_say() {
+    let (listener, address) = bind().await;
+    let mut file = ClusterFile::compact(ClusterId(1), &["east", "central", "west"], 1, 1);
+    file.nodes[1].peer = address;
+    host(&Arc::new(Cluster::new(file).unwrap()), 0, None).dial_ahead();
+    let mut channels = std::collections::BTreeSet::new();
+    while channels.len() < 2 {
+        let (mut stream, _) = timeout(LONG, listener.accept()).await.expect("it dials").unwrap();
+        channels.extend(Hello::read(&mut stream).await.ok().map(|hello| hello.channel.is_bulk));
+    }
+}

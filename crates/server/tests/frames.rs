@@ -1,0 +1,62 @@
+//! A session on an upgraded connection, from a client that keeps to none of the limits.
+
+#![allow(clippy::disallowed_methods, reason = "these tests do IO")]
+
+use std::collections::BTreeMap;
+
+use meridian_api::frames::{self, Deframer, PATH, PING, PROTOCOL};
+use meridian_api::proto::SESSION_REQUESTS;
+use meridian_model::api::{Ack, Call, Code, Request};
+use meridian_model::{ValueRef, limits};
+use meridian_server::front::fake::{Fake, Mood};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+
+/// Sends all this, closes its side, and gives what each tag was answered with.
+async fn session(address: &str, frames: &[u8]) -> BTreeMap<u64, Vec<Option<Code>>> {
+    let mut socket = TcpStream::connect(address).await.unwrap();
+    let head = format!("GET {PATH} HTTP/1.1\r\nConnection: upgrade\r\nUpgrade: {PROTOCOL}\r\n\r\n");
+    socket.write_all(head.as_bytes()).await.unwrap();
+    let mut said = Vec::new();
+    while !said.ends_with(b"\r\n\r\n") {
+        said.push(socket.read_u8().await.unwrap());
+    }
+    said.clear();
+    let (mut reader, mut writer) = socket.split();
+    let send = async { writer.write_all(frames).await.and(writer.shutdown().await) };
+    tokio::try_join!(send, reader.read_to_end(&mut said)).unwrap();
+
+    let mut answers = BTreeMap::<u64, Vec<_>>::new();
+    let take = |tag, body: &[u8]| {
+        let error = if tag == PING { None } else { frames::read_answer(body).err() };
+        answers.entry(tag).or_default().push(error.map(|error| error.code));
+        true
+    };
+    Deframer::default().feed(&said, usize::MAX, take).unwrap();
+    answers
+}
+
+#[tokio::test]
+async fn a_session_has_bounded_calls_in_progress_and_answers_each_once() {
+    const WRITES: u64 = 4_000;
+    let changes = [("n", Some(ValueRef::Integer(1)))].into_iter().collect();
+    let call = Call::Write { stamp: None, entity: "a".into(), changes, ack: Ack::Global };
+    let write = Request { call, bookmark: None, timeout: limits::TIMEOUT };
+    let mut sent = Vec::new();
+    (1..=WRITES)
+        .for_each(|tag| frames::put_request(tag, &write, write.timeout, &mut sent).unwrap());
+    // A body of one byte that is no request; then a ping, to show that the session goes on.
+    sent.extend([&1_u32.to_le_bytes()[..], &(WRITES + 1).to_le_bytes(), &[255]].concat());
+    frames::put_ping(&mut sent);
+
+    let fake = Fake::start().await;
+    fake.set([3], Mood::Slow);
+    let (answers, ()) = tokio::join!(session(fake.address(3), &sent), async {
+        fake.until(|state| state.held.len() >= SESSION_REQUESTS).await;
+        assert_eq!(fake.state().held.len(), SESSION_REQUESTS);
+        fake.set([3], Mood::Healthy);
+        fake.release();
+    });
+    let due = (PING..=WRITES + 1).map(|tag| (tag, vec![(tag > WRITES).then_some(Code::Invalid)]));
+    assert_eq!(answers, due.collect());
+}

@@ -1,0 +1,301 @@
+//! Clients that ask for much and read nothing, or begin large messages and never end them.
+//!
+//! The tests weigh the whole process's heap, so they take turns.
+
+#![allow(clippy::disallowed_methods, reason = "these tests do IO")]
+
+use std::convert::Infallible;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use axum::body::Body;
+use bytes::Bytes;
+use futures_util::future::join_all;
+use futures_util::{StreamExt, stream};
+use http_body_util::BodyExt;
+use hyper::body::Incoming;
+use hyper::client::conn::http2::{Builder, SendRequest};
+use hyper_util::rt::{TokioExecutor, TokioIo};
+use meridian_api::frames;
+use meridian_api::proto::{MESSAGE_BYTES, v1};
+use meridian_model::api::{At, Call, Reply, Request, Response};
+use meridian_model::cluster::ClusterFile;
+use meridian_model::query::{Cell, EntityState};
+use meridian_model::{
+    Bookmark, Cluster, ClusterId, Conflict, Outcome, Position, Selection, Transaction, Value, Write,
+};
+use meridian_server::front::{Gate, Job};
+use prost::Message;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::time::{sleep, timeout};
+
+#[global_allocator]
+static HEAP: cap::Cap<std::alloc::System> = cap::Cap::new(std::alloc::System, usize::MAX);
+
+const LONG: Duration = Duration::from_secs(30);
+const ALLOWANCE: usize = 32 << 20;
+const ANSWER_BYTES: usize = 2 << 20;
+/// Together they ask for six times the allowance.
+const CLIENTS: usize = 100;
+const READ: &str = r#"{"entities": ["a"]}"#;
+
+/// It gives a large answer to all but a write.
+struct Gateway {
+    address: String,
+    calls: Arc<AtomicUsize>,
+    heap_at_start: usize,
+}
+
+/// The runtime, and all that its tasks hold, goes before the next test begins.
+fn alone(test: impl Future) {
+    static TURNS: Mutex<()> = Mutex::new(());
+    let _turn = TURNS.lock();
+    tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap().block_on(test);
+}
+
+fn reply(call: &Call) -> Reply {
+    let value = match call {
+        // JSON spells each of these in six bytes.
+        Call::Read { entities, .. } if entities[0].0 == "escapes" => {
+            "\x01".repeat(ANSWER_BYTES).into()
+        }
+        Call::Read { entities, .. } if entities[0].0 == "small" => "x".repeat(4 << 10).into(),
+        _ => Value::Bytes(vec![7; ANSWER_BYTES].into()),
+    };
+    let (position, value) = (Position(1), Some(value));
+    let cells = vec![Cell { attribute: "n".into(), version: position, value: value.clone() }];
+    let entities = vec![("a".into(), EntityState { cells: cells.into(), removed_at: None })];
+    let conflict = Conflict { entity: "a".into(), attribute: None, overtaken_at: position, value };
+    match call {
+        Call::Read { .. } => Reply::Read { position, entities },
+        Call::Scan { .. } => Reply::Scan { position, entities, more: true, partial: false },
+        Call::History { .. } => {
+            let names = (0..1_000).map(|nth| (nth.to_string(), None));
+            let write = Write { entity: "a".into(), removed: false, changes: names.collect() };
+            Reply::History { position, changes: vec![(position, write); 1_000], next_page: None }
+        }
+        Call::Transact { .. } => Reply::Transact(Outcome::rejected(position, vec![conflict])),
+        _ => Reply::Write { position: Some(position) },
+    }
+}
+
+impl Gateway {
+    async fn start() -> Self {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let (address, calls) = (listener.local_addr().unwrap().to_string(), Arc::default());
+        let cluster = Cluster::new(ClusterFile::compact(ClusterId(1), &["east"], 1, 1)).unwrap();
+        let count: Arc<AtomicUsize> = Arc::clone(&calls);
+        let service = move |job| {
+            let Job::Call(request, caller) = job else { return };
+            let bookmark = Bookmark::at(ClusterId(1), Position(1));
+            caller.send(Ok(Response { reply: reply(&request.call), bookmark }));
+            count.fetch_add(1, SeqCst);
+        };
+        let router = meridian_server::front::router(cluster.into(), service, ALLOWANCE);
+        tokio::spawn(meridian_server::front::serve(listener, router, Gate::plain(""), usize::MAX));
+        Self { address, calls, heap_at_start: HEAP.allocated() }
+    }
+
+    /// Each of its streams takes only `window` bytes until they are read.
+    async fn connect(&self, window: u32) -> SendRequest<Body> {
+        let socket = TokioIo::new(TcpStream::connect(&self.address).await.unwrap());
+        let mut builder = Builder::new(TokioExecutor::new());
+        let shaken = builder.initial_stream_window_size(window).handshake(socket).await;
+        let (sender, connection) = shaken.unwrap();
+        tokio::spawn(connection);
+        sender
+    }
+
+    async fn session(&self, call: Call, times: u64) -> TcpStream {
+        let mut socket = TcpStream::connect(&self.address).await.unwrap();
+        let upgrade = format!("connection: upgrade\r\nupgrade: {}", frames::PROTOCOL);
+        let mut sent = format!("GET {} HTTP/1.1\r\n{upgrade}\r\n\r\n", frames::PATH).into_bytes();
+        let request = Request { call, bookmark: None, timeout: LONG };
+        (1..=times).for_each(|tag| frames::put_request(tag, &request, LONG, &mut sent).unwrap());
+        socket.write_all(&sent).await.unwrap();
+        socket.read_u8().await.unwrap();
+        socket
+    }
+
+    async fn has_answered(&self, calls: usize) {
+        let answered = async {
+            while self.calls.load(SeqCst) < calls {
+                sleep(Duration::from_millis(5)).await;
+            }
+        };
+        timeout(LONG, answered).await.unwrap();
+    }
+
+    /// An answer may be charged less than it takes, if it is a large part of the allowance.
+    #[track_caller]
+    fn is_within_its_allowance(&self, against: &str) {
+        let taken = HEAP.allocated().saturating_sub(self.heap_at_start);
+        assert!(taken < 3 * ALLOWANCE, "{against} took {} MiB", taken >> 20);
+    }
+}
+
+fn request(door: &str, body: Body) -> hyper::Request<Body> {
+    let (method, path) = door.split_once(' ').unwrap();
+    let request = hyper::Request::builder().method(method).uri(format!("http://127.0.0.1{path}"));
+    request.header("content-type", "application/grpc").body(body).unwrap()
+}
+
+async fn send(sender: &mut SendRequest<Body>, door: &str, body: Body) -> hyper::Response<Incoming> {
+    timeout(LONG, sender.send_request(request(door, body))).await.unwrap().unwrap()
+}
+
+fn framed(message: &impl Message) -> Bytes {
+    let length = (message.encoded_len() as u32).to_be_bytes();
+    [&[0], &length[..], &message.encode_to_vec()].concat().into()
+}
+
+fn endless(start: Bytes) -> Body {
+    Body::from_stream(stream::iter([Ok::<_, Infallible>(start)]).chain(stream::pending()))
+}
+
+fn grpc_read() -> v1::ReadRequest {
+    let entities = vec![v1::Selection { entity: "a".into(), attributes: Vec::new() }];
+    v1::ReadRequest { entities, ..Default::default() }
+}
+
+fn read_in_a_session() -> Bytes {
+    let requests = vec![v1::Request { tag: 1, call: Some(v1::request::Call::Read(grpc_read())) }];
+    framed(&v1::SessionRequest { requests, ping: false })
+}
+
+/// Leaves `CLIENTS` answers unread, on one connection. It may be hung up on before the last has come.
+async fn leave_unread(door: &str, body: Bytes) -> (Gateway, impl Sized) {
+    let gateway = Gateway::start().await;
+    let mut sender = gateway.connect(1 << 10).await;
+    let calls = (0..CLIENTS).map(|_| sender.send_request(request(door, body.clone().into())));
+    let unread = timeout(LONG, join_all(calls)).await.unwrap();
+    gateway.has_answered(ALLOWANCE / ANSWER_BYTES).await;
+    gateway.is_within_its_allowance(door);
+    (gateway, (sender, unread))
+}
+
+#[test]
+fn unread_answers_over_http_are_bounded_and_keep_out_no_write() {
+    alone(async {
+        let (gateway, _unread) = leave_unread("POST /v1/read", READ.into()).await;
+        let write = r#"{"entity": "a", "set": {"n": 1}}"#.into();
+        assert_eq!(
+            send(&mut gateway.connect(1).await, "POST /v1/write", write).await.status(),
+            200
+        );
+    });
+}
+
+#[test]
+fn unread_answers_are_charged_as_they_are_spelt_and_keep_out_no_small_one() {
+    alone(async {
+        let read = |entity| format!(r#"{{"entities": ["{entity}"]}}"#);
+        let (gateway, _unread) = leave_unread("POST /v1/read", read("escapes").into()).await;
+        let mut sender = gateway.connect(1 << 20).await;
+        assert_eq!(send(&mut sender, "POST /v1/read", read("small").into()).await.status(), 200);
+    });
+}
+
+#[test]
+fn an_answer_of_a_million_attributes_is_spelt_in_little_more_than_its_size() {
+    alone(async {
+        let gateway = Gateway::start().await;
+        let mut sender = gateway.connect(1 << 10).await;
+        // Passing the limit aborts the process.
+        HEAP.set_limit(HEAP.allocated() + ALLOWANCE).unwrap();
+        let answer = send(&mut sender, "POST /v1/history", r#"{"entity": "a"}"#.into()).await;
+        HEAP.set_limit(usize::MAX).unwrap();
+        assert_eq!(answer.status(), 200);
+    });
+}
+
+#[test]
+fn unread_answers_over_grpc_are_bounded() {
+    alone(async {
+        leave_unread("POST /meridian.v1.Meridian/Read", framed(&grpc_read())).await;
+    });
+}
+
+#[test]
+fn unread_answers_in_grpc_sessions_are_bounded() {
+    alone(async {
+        leave_unread("POST /meridian.v1.Meridian/Session", read_in_a_session()).await;
+    });
+}
+
+#[test]
+fn subscribers_that_have_stalled_are_bounded_and_give_way_to_one_that_reads() {
+    alone(async {
+        let door = "GET /v1/watch?snapshot=true&timeout_ms=1";
+        let (gateway, _stalled) = leave_unread(door, Bytes::new()).await;
+        let mut sender = gateway.connect(1 << 20).await;
+        let answer =
+            send(&mut sender, "GET /v1/watch?snapshot=true&timeout_ms=20000", ().into()).await;
+        assert_eq!(answer.status(), 200);
+    });
+}
+
+#[test]
+fn a_grpc_session_keeps_nothing_of_what_it_has_sent() {
+    alone(async {
+        let gateway = Gateway::start().await;
+        let (mut sender, mut idle) = (gateway.connect(1 << 20).await, Vec::new());
+        for _ in 0..CLIENTS {
+            let door = "POST /meridian.v1.Meridian/Session";
+            let (mut answer, mut read) =
+                (send(&mut sender, door, endless(read_in_a_session())).await, 0);
+            while read < ANSWER_BYTES {
+                read += answer.frame().await.unwrap().unwrap().into_data().unwrap().len();
+            }
+            idle.push(answer);
+        }
+        gateway.is_within_its_allowance("idle sessions");
+    });
+}
+
+#[test]
+fn grpc_messages_that_never_end_are_bounded_and_keep_out_no_write() {
+    alone(async {
+        let gateway = Gateway::start().await;
+        let mut sender = gateway.connect(1 << 10).await;
+        let start = Bytes::from([&[0], &(MESSAGE_BYTES as u32).to_be_bytes()[..]].concat());
+        let mut open = Vec::new();
+        for _ in 0..CLIENTS {
+            let door = "POST /meridian.v1.Meridian/Session";
+            open.push(send(&mut sender, door, endless(start.clone())).await);
+        }
+        // It comes after all of those on the connection.
+        let write = r#"{"entity": "a", "set": {"n": 1}}"#.into();
+        assert_eq!(send(&mut sender, "POST /v1/write", write).await.status(), 200);
+        gateway.is_within_its_allowance("half-sent messages");
+    });
+}
+
+#[test]
+fn answers_half_written_to_sessions_are_bounded() {
+    alone(async {
+        let gateway = Gateway::start().await;
+        let read = Call::Read { entities: vec![("a".into(), Selection::All)], at: At::Recent };
+        let mut sessions = Vec::new();
+        for _ in 0..CLIENTS {
+            // The kernel takes the first few.
+            sessions.push(gateway.session(read.clone(), 3).await);
+        }
+        gateway.has_answered(1).await;
+        gateway.is_within_its_allowance("sessions");
+    });
+}
+
+#[test]
+fn unread_rejections_are_bounded() {
+    alone(async {
+        let gateway = Gateway::start().await;
+        let call = Call::Transact { stamp: None, transaction: Transaction::default() };
+        let _session = gateway.session(call, CLIENTS as u64).await;
+        gateway.has_answered(CLIENTS).await;
+        gateway.is_within_its_allowance("rejections");
+    });
+}

@@ -1,0 +1,152 @@
+//! Which thread serves a session.
+
+#![allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "these tests do IO")]
+
+use std::collections::HashSet;
+use std::thread::{self, ThreadId};
+
+use meridian_api::frames::{self, Deframer, PATH, PROTOCOL};
+use meridian_model::api::{Ack, Call, Error, Request};
+use meridian_model::cluster::ClusterFile;
+use meridian_model::{Cluster, ClusterId, limits};
+use meridian_server::front::{BulkThreads, Gate, Job, Responder, Service, router, serve};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::runtime::Builder;
+use tokio::sync::mpsc;
+use tokio::task::JoinHandle;
+
+/// Hands each call to the test, with the thread that read it.
+struct Gateway {
+    calls: mpsc::UnboundedSender<(ThreadId, Responder)>,
+    bulk: BulkThreads,
+}
+
+impl Service for Gateway {
+    fn submit(&self, job: Job) {
+        if let Job::Call(_, responder) = job {
+            drop(self.calls.send((thread::current().id(), responder)));
+        }
+    }
+
+    fn bulk_threads(&self) -> Option<&BulkThreads> {
+        Some(&self.bulk)
+    }
+}
+
+/// The test's thread is the gateway's, and there are two others.
+struct Node {
+    address: String,
+    calls: mpsc::UnboundedReceiver<(ThreadId, Responder)>,
+    server: JoinHandle<std::convert::Infallible>,
+}
+
+impl Node {
+    async fn start() -> Self {
+        let others = [(); 2].map(|()| {
+            let runtime = Builder::new_current_thread().enable_all().build().unwrap();
+            let handle = runtime.handle().clone();
+            thread::spawn(move || runtime.block_on(std::future::pending::<()>()));
+            handle
+        });
+        let cluster = Cluster::new(ClusterFile::compact(ClusterId(7), &["east"], 3, 1)).unwrap();
+        let (sender, calls) = mpsc::unbounded_channel();
+        let gateway = Gateway { calls: sender, bulk: BulkThreads::new(others).unwrap() };
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap().to_string();
+        let routes = router(cluster.into(), gateway, 64 << 20);
+        let server = tokio::spawn(serve(listener, routes, Gate::plain(""), usize::MAX));
+        Self { address, calls, server }
+    }
+
+    async fn session(&self) -> TcpStream {
+        let mut socket = TcpStream::connect(&self.address).await.unwrap();
+        socket.set_nodelay(true).unwrap();
+        let head =
+            format!("GET {PATH} HTTP/1.1\r\nConnection: upgrade\r\nUpgrade: {PROTOCOL}\r\n\r\n");
+        socket.write_all(head.as_bytes()).await.unwrap();
+        let mut said = Vec::new();
+        while !said.ends_with(b"\r\n\r\n") {
+            said.push(socket.read_u8().await.unwrap());
+        }
+        socket
+    }
+
+    /// Where each session is served, after calls that give it the chance to move. Those are
+    /// answered only afterwards, and no answer may be lost on the way.
+    async fn threads(&mut self, sessions: &mut [TcpStream], call: Call) -> Vec<ThreadId> {
+        let request = Request { call, bookmark: None, timeout: limits::TIMEOUT };
+        let mut threads = Vec::new();
+        for session in sessions {
+            let mut held = Vec::new();
+            for tag in 1..=3 {
+                let mut frame = Vec::new();
+                frames::put_request(tag, &request, request.timeout, &mut frame).unwrap();
+                session.write_all(&frame).await.unwrap();
+                held.push(self.calls.recv().await.unwrap());
+            }
+            threads.push(held[2].0);
+            held.into_iter().for_each(|(_, responder)| responder.send(Err(Error::invalid("no"))));
+            assert_eq!(answers(session, 3).await, [1, 2, 3]);
+        }
+        threads
+    }
+}
+
+async fn answers(session: &mut TcpStream, count: usize) -> Vec<u64> {
+    let (mut deframer, mut tags) = (Deframer::default(), Vec::new());
+    while tags.len() < count {
+        let mut piece = [0; 1_024];
+        let length = session.read(&mut piece).await.unwrap();
+        assert!(length > 0, "the session was closed");
+        let note = |tag, _: &[u8]| {
+            tags.push(tag);
+            true
+        };
+        deframer.feed(&piece[..length], usize::MAX, note).unwrap();
+    }
+    tags
+}
+
+fn write() -> Call {
+    Call::Write { stamp: None, entity: "e".into(), changes: Default::default(), ack: Ack::Global }
+}
+
+fn transaction() -> Call {
+    Call::Transact { stamp: None, transaction: Default::default() }
+}
+
+#[tokio::test]
+async fn a_session_is_on_the_gateways_thread_only_while_it_runs_transactions() {
+    let (mut node, mut sessions) = (Node::start().await, Vec::new());
+    for _ in 0..8 {
+        sessions.push(node.session().await);
+    }
+    let (writers, dispatchers) = sessions.split_at_mut(4);
+    let own = thread::current().id();
+    // What the dispatchers call; the writers and dispatchers on its thread; all threads used.
+    for (call, expected) in [(write(), (0, 0, 2)), (transaction(), (0, 4, 3)), (write(), (0, 0, 2))]
+    {
+        // A session moves only when it has nothing to read, and forgets a transaction slowly.
+        for tries in 1.. {
+            let writing = node.threads(writers, write()).await;
+            let dispatching = node.threads(dispatchers, call.clone()).await;
+            let at_home = |threads: &[ThreadId]| threads.iter().filter(|it| **it == own).count();
+            let used = HashSet::<_>::from_iter(writing.iter().chain(&dispatching)).len();
+            let found = (at_home(&writing), at_home(&dispatching), used);
+            if found == expected {
+                break;
+            }
+            assert!(tries < 100, "{found:?} is not {expected:?}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_session_on_another_thread_ends_with_its_connections_task() {
+    let mut node = Node::start().await;
+    let mut sessions = [node.session().await];
+    assert_ne!(node.threads(&mut sessions, write()).await, [thread::current().id()]);
+    node.server.abort();
+    assert_eq!(sessions[0].read(&mut [0]).await.unwrap(), 0);
+}

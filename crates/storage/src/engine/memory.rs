@@ -1,0 +1,287 @@
+//! An engine for the simulator: no threads, no clocks, and a disk that fails on request.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::ops::Bound;
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use bytes::Bytes;
+use meridian_model::Position;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use super::{Engine, Fate, Limits, RESERVED, Reach, Row, Rows, Slice, Sweeper, Visit};
+use crate::StoreError;
+
+type Files = Arc<BTreeMap<String, Bytes>>;
+/// A row's key and version, which sort as rows do.
+type Place = (Slice, Reverse<Position>);
+type Table = Arc<BTreeMap<Place, Slice>>;
+
+/// What survives a [`MemoryEngine`]. Clones are handles to the same disk.
+#[derive(Clone, Default)]
+pub struct MemoryDisk(Arc<Mutex<Platter>>);
+
+#[derive(Clone, Default)]
+struct Platter {
+    rows: Table,
+    note: Option<Vec<u8>>,
+    /// For a store that keeps files instead of rows.
+    files: Files,
+    steps: u64,
+    fails_at: Option<u64>,
+    is_uncached: bool,
+}
+
+impl MemoryDisk {
+    /// Another disk with what this one holds now.
+    #[must_use]
+    pub fn copy(&self) -> Self {
+        Self(Arc::new(Mutex::new(Platter { fails_at: None, ..self.platter().clone() })))
+    }
+
+    /// Lets this many more steps of writing succeed, and fails all that follow, until it is
+    /// mended. A save has a step on each side of the moment at which it takes effect.
+    pub fn fail_after(&self, steps: u64) {
+        let mut platter = self.platter();
+        platter.fails_at = Some(platter.steps + steps);
+    }
+
+    /// From now on, a lookup that comes to a saved row has to wait for it.
+    pub fn stop_caching(&self) {
+        self.platter().is_uncached = true;
+    }
+
+    pub fn mend(&self) {
+        self.platter().fails_at = None;
+    }
+
+    pub fn used_bytes(&self) -> usize {
+        let platter = self.platter();
+        let rows = platter.rows.iter().map(|((key, _), value)| key.len() + value.len());
+        rows.chain(platter.files.values().map(Bytes::len)).sum()
+    }
+
+    pub fn files(&self) -> Files {
+        Arc::clone(&self.platter().files)
+    }
+
+    /// Writes or deletes a whole file, with a step on each side.
+    pub fn set_file(&self, path: &str, bytes: Option<Bytes>) -> Result<(), StoreError> {
+        let mut platter = self.platter();
+        platter.step()?;
+        let files = Arc::make_mut(&mut platter.files);
+        match bytes {
+            Some(bytes) => files.insert(path.into(), bytes),
+            None => files.remove(path),
+        };
+        platter.step()
+    }
+
+    fn platter(&self) -> MutexGuard<'_, Platter> {
+        self.0.lock().expect("no holder panics")
+    }
+}
+
+impl Platter {
+    fn must_read(&self, place: &Place) -> bool {
+        self.is_uncached && self.rows.contains_key(place)
+    }
+
+    fn step(&mut self) -> Result<(), StoreError> {
+        if self.fails_at == Some(self.steps) {
+            return Err(StoreError::Disk("an injected failure".into()));
+        }
+        self.steps += 1;
+        Ok(())
+    }
+}
+
+/// Dropping it is a crash.
+pub struct MemoryEngine {
+    disk: MemoryDisk,
+    recovered_note: Option<Vec<u8>>,
+    live: Mutex<Live>,
+}
+
+#[derive(Default)]
+struct Live {
+    rows: Table,
+    /// The writes since the last save, oldest first.
+    unsaved: Vec<(Place, Option<Slice>)>,
+    /// How many of those are sealed, and with what note.
+    sealed: Option<(usize, Vec<u8>)>,
+    unsealed_bytes: usize,
+    sweeper: Option<Sweeper>,
+}
+
+fn set(rows: &mut Table, key: Place, value: Option<Slice>) {
+    match value {
+        Some(value) => Arc::make_mut(rows).insert(key, value),
+        None => Arc::make_mut(rows).remove(&key),
+    };
+}
+
+impl MemoryEngine {
+    pub fn open(disk: &MemoryDisk) -> Self {
+        let Platter { rows, note, .. } = disk.platter().clone();
+        let live = Mutex::new(Live { rows, ..Live::default() });
+        Self { disk: disk.clone(), recovered_note: note, live }
+    }
+
+    fn live(&self) -> MutexGuard<'_, Live> {
+        self.live.lock().expect("no holder panics")
+    }
+
+    fn write(&self, key: &[u8], version: Position, value: Option<&[u8]>) {
+        assert!(key.first().is_some_and(|first| *first != RESERVED), "not a usable key");
+        let mut live = self.live();
+        live.unsealed_bytes += key.len() + value.map_or(0, <[u8]>::len);
+        let (key, value) = ((Slice::from(key), Reverse(version)), value.map(Slice::from));
+        live.unsaved.push((key.clone(), value.clone()));
+        set(&mut live.rows, key, value);
+    }
+}
+
+impl Live {
+    fn write_out(&mut self, writes: usize, platter: &mut Platter) {
+        for (key, value) in self.unsaved.drain(..writes) {
+            set(&mut platter.rows, key, value);
+        }
+    }
+
+    /// A real compaction meets only some rows, so every other sweep here skips half of them.
+    fn sweep(&mut self, platter: &mut Platter) {
+        let seed = platter.steps;
+        let whole = xxh3_64_with_seed(&[], seed).is_multiple_of(2);
+        let reach = if whole { Reach::Oldest } else { Reach::Some };
+        let Some(mut sweep) = self.sweeper.as_ref().map(|sweeper| sweeper(reach)) else { return };
+        let met = |(key, Reverse(version)): &Place| {
+            whole || xxh3_64_with_seed(key, seed ^ version.0 << 32).is_multiple_of(2)
+        };
+        let mut changes = Vec::new();
+        for (place, value) in platter.rows.iter().filter(|(place, _)| met(place)) {
+            match sweep.fate(&place.0, place.1.0, value) {
+                Fate::Keep => {}
+                Fate::Replace(value) => changes.push((place.clone(), Some(Slice::from(value)))),
+                Fate::Vanish => changes.push((place.clone(), None)),
+            }
+        }
+        for (key, value) in changes {
+            if !self.unsaved.iter().any(|(overwritten, _)| *overwritten == key) {
+                set(&mut self.rows, key.clone(), value.clone());
+            }
+            set(&mut platter.rows, key, value);
+        }
+    }
+}
+
+impl Engine for MemoryEngine {
+    fn versions_within(
+        &self,
+        key: &[u8],
+        at: Position,
+        limits: &mut Limits,
+        visit: Visit<'_>,
+    ) -> Result<(), StoreError> {
+        let places = (key.into(), Reverse(at))..=(key.into(), Reverse(Position::ZERO));
+        for (place @ (_, Reverse(version)), value) in self.live().rows.range(places) {
+            if !limits.may_wait && self.disk.platter().must_read(place) {
+                return Err(StoreError::WouldBlock);
+            }
+            if visit(*version, value)?.is_break() {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    fn range(&self, start: &[u8], end: &[u8]) -> Rows {
+        let (rows, end) = (self.live().rows.clone(), Slice::from(end));
+        let mut from = Bound::Included((Slice::from(start), Reverse(Position(u64::MAX))));
+        Box::new(std::iter::from_fn(move || {
+            let next = rows.range::<Place, _>((from.as_ref(), Bound::Unbounded)).next();
+            let (place @ (key, Reverse(version)), value) = next.filter(|(it, _)| it.0 < end)?;
+            from = Bound::Excluded(place.clone());
+            Some(Ok(Row { key: key.clone(), version: *version, value: value.clone() }))
+        }))
+    }
+
+    fn approximate_rows(&self) -> u64 {
+        self.live().rows.len() as u64
+    }
+
+    fn last_saved_key(&self) -> Option<Slice> {
+        self.disk.platter().rows.keys().next_back().map(|(key, _)| key.clone())
+    }
+
+    fn put_version(&self, key: &[u8], version: Position, value: &[u8]) {
+        self.write(key, version, Some(value));
+    }
+
+    fn delete(&self, key: &[u8]) {
+        self.write(key, Position::ZERO, None);
+    }
+
+    fn unsealed_bytes(&self) -> usize {
+        self.live().unsealed_bytes
+    }
+
+    fn seal(&self, note: &[u8]) {
+        let mut live = self.live();
+        live.sealed = Some((live.unsaved.len(), note.to_vec()));
+        live.unsealed_bytes = 0;
+    }
+
+    fn save(&self) -> Result<(), StoreError> {
+        let (mut live, mut platter) = (self.live(), self.disk.platter());
+        platter.step()?;
+        let Some((writes, note)) = live.sealed.take() else { return Ok(()) };
+        // Sweeping first shows up a store that drops what only its unsaved state can do without.
+        live.sweep(&mut platter);
+        platter.step()?;
+        live.write_out(writes, &mut platter);
+        platter.note = Some(note);
+        platter.step()
+    }
+
+    fn recovered_note(&self) -> Option<Vec<u8>> {
+        self.recovered_note.clone()
+    }
+
+    fn clear(&self, note: &[u8]) -> Result<(), StoreError> {
+        let (mut live, mut platter) = (self.live(), self.disk.platter());
+        platter.step()?;
+        platter.note = Some(note.to_vec());
+        platter.step()?;
+        (*live, platter.rows) = Default::default();
+        Ok(())
+    }
+
+    fn load(&self, rows: &mut dyn Iterator<Item = Row>) -> Result<(), StoreError> {
+        let rows: Vec<Row> = rows.collect();
+        let in_order = |a: &Row, b: &Row| (&a.key, b.version) < (&b.key, a.version);
+        assert!(rows.is_sorted_by(in_order), "loaded rows must be in order");
+        rows.iter().for_each(|row| self.put_version(&row.key, row.version, &row.value));
+        let (mut live, mut platter) = (self.live(), self.disk.platter());
+        platter.step()?;
+        let writes = live.unsaved.len();
+        live.write_out(writes, &mut platter);
+        (live.sealed, live.unsealed_bytes) = (None, 0);
+        platter.step()
+    }
+
+    fn discard(&self, start: &[u8], end: &[u8]) -> Result<(), StoreError> {
+        let (mut live, mut platter) = (self.live(), self.disk.platter());
+        let spent = platter.rows.keys().filter(|it| *start <= *it.0 && *it.0 < *end);
+        for key in Vec::from_iter(spent.cloned()) {
+            platter.step()?;
+            set(&mut live.rows, key.clone(), None);
+            set(&mut platter.rows, key, None);
+        }
+        Ok(())
+    }
+
+    fn sweep_with(&self, sweeper: Sweeper) {
+        self.live().sweeper = Some(sweeper);
+    }
+}

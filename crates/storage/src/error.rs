@@ -1,0 +1,53 @@
+//! How a store fails, and what its host should then do.
+
+use meridian_model::UnknownVersion;
+use meridian_model::codec::DecodeError;
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum StoreError {
+    /// A failed write is never retried. Drop the store, and open it again when the disk is well.
+    #[error("the store's disk failed: {0}")]
+    Disk(String),
+    /// Drop the store and open it again, which clears away what was half written.
+    #[error("the store's disk is full")]
+    Full,
+    /// Drop the store and open it again, which finds out whether the last request took effect.
+    #[error("the store's server failed: {0}")]
+    Unreachable(String),
+    /// Drop the store and open an empty one, which a sibling will seed.
+    #[error("the store's data is damaged: {0}")]
+    Damaged(String),
+    /// Another build wrote it. It is sound, so leave it as it is.
+    #[error(transparent)]
+    Version(#[from] UnknownVersion),
+    /// The store is unharmed. Restore again from chunk 0.
+    #[error("the checkpoint is malformed")]
+    BadCheckpoint,
+    /// The store is unharmed. It says this only to a reader who has asked not to wait.
+    #[error("a read would have to wait for the disk")]
+    WouldBlock,
+}
+
+impl From<std::io::Error> for StoreError {
+    fn from(error: std::io::Error) -> Self {
+        use std::io::ErrorKind::{
+            InvalidData, InvalidInput, NotFound, QuotaExceeded, StorageFull, UnexpectedEof,
+        };
+        match error.kind() {
+            StorageFull | QuotaExceeded => Self::Full,
+            InvalidData | InvalidInput | NotFound | UnexpectedEof => {
+                Self::Damaged(error.to_string())
+            }
+            _ => Self::Disk(error.to_string()),
+        }
+    }
+}
+
+impl From<DecodeError> for StoreError {
+    fn from(error: DecodeError) -> Self {
+        match error {
+            DecodeError::Version(why) => Self::Version(why),
+            DecodeError::Checksum | DecodeError::Malformed => Self::Damaged(error.to_string()),
+        }
+    }
+}

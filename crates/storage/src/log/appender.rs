@@ -1,0 +1,75 @@
+//! Adds to one file so that a sync has as little as possible to do.
+//!
+//! Writes bypass the page cache, and wherever they can they land on blocks that the file already
+//! has. A sync then involves neither the file system's own records nor anybody else's dirty pages.
+
+use std::io;
+use std::path::Path;
+
+use crate::volume::{BLOCK_BYTES as BLOCK, Handle, Volume};
+
+/// While writes are about this small, one that makes the file longer takes zeros along, for the next
+/// ones to land on. With larger ones, writing everything twice would cost the disk more than it saved.
+const SMALL_BYTES: usize = 6 << 10;
+const ZEROS_BYTES: usize = 128 << 10;
+/// A buffer that one large write grew past this is given back.
+pub(super) const KEPT_BYTES: usize = 4 << 20;
+
+pub(super) struct Appender {
+    file: Box<dyn Handle>,
+    /// Of the file, which may go on past `end` with zeros, or with what it held in an earlier use.
+    length: usize,
+    end: usize,
+    usual_bytes: usize,
+    /// The last block as far as `end`. It is written again, with what follows it.
+    last_block: Vec<u8>,
+    buffer: Vec<u8>,
+}
+
+impl Appender {
+    /// Starts from the beginning of the file, which it creates if need be.
+    pub(super) fn open(volume: &dyn Volume, path: &Path) -> io::Result<Self> {
+        let file = volume.open_direct(path)?;
+        let length = file.bytes()? as usize;
+        Ok(Self {
+            file,
+            length,
+            end: 0,
+            usual_bytes: 0,
+            last_block: Vec::new(),
+            buffer: Vec::new(),
+        })
+    }
+
+    pub(super) fn end(&self) -> usize {
+        self.end
+    }
+
+    /// If it fails, it may be tried again.
+    pub(super) fn write(&mut self, bytes: &[u8]) -> io::Result<()> {
+        let (start, filled) =
+            (self.end - self.last_block.len(), self.last_block.len() + bytes.len());
+        let mut size = filled.next_multiple_of(BLOCK);
+        self.usual_bytes = (7 * self.usual_bytes + bytes.len()) / 8;
+        if start + size > self.length && self.usual_bytes <= SMALL_BYTES {
+            size += ZEROS_BYTES;
+        }
+        if self.buffer.len() < size + BLOCK || self.buffer.len() > KEPT_BYTES.max(2 * size) {
+            self.buffer = vec![0; (size + BLOCK).next_power_of_two()];
+        }
+        let aligned = self.buffer.as_ptr().addr().wrapping_neg() % BLOCK;
+        let blocks = &mut self.buffer[aligned..aligned + size];
+        blocks[..self.last_block.len()].copy_from_slice(&self.last_block);
+        blocks[self.last_block.len()..filled].copy_from_slice(bytes);
+        blocks[filled..].fill(0);
+        self.file.write(start as u64, blocks)?;
+        self.last_block.clear();
+        self.last_block.extend_from_slice(&blocks[filled - filled % BLOCK..filled]);
+        (self.end, self.length) = (start + filled, self.length.max(start + size));
+        Ok(())
+    }
+
+    pub(super) fn sync(&mut self) -> io::Result<()> {
+        self.file.sync()
+    }
+}

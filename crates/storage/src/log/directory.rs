@@ -1,0 +1,32 @@
+//! A log's folder of numbered files. All that the log asks of a disk goes through its volume.
+
+use std::collections::BTreeSet;
+use std::io;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use crate::volume::Volume;
+
+const EXTENSION: &str = ".raftlog";
+
+pub(super) struct Directory {
+    pub(super) volume: Arc<dyn Volume>,
+    pub(super) path: PathBuf,
+}
+
+impl Directory {
+    pub(super) fn path_of(&self, file: u64) -> PathBuf {
+        self.path.join(format!("{file:016}{EXTENSION}"))
+    }
+
+    pub(super) fn files(&self) -> io::Result<BTreeSet<u64>> {
+        let number =
+            |path: PathBuf| path.file_name()?.to_str()?.strip_suffix(EXTENSION)?.parse().ok();
+        Ok(self.volume.list(&self.path)?.into_iter().filter_map(number).collect())
+    }
+
+    /// Of a file that nothing needs, so it does not matter if that fails, or does not last.
+    pub(super) fn remove(&self, file: u64) {
+        let _ = self.volume.remove(&self.path_of(file));
+    }
+}

@@ -1,0 +1,158 @@
+//! Watches how much of a node's disk is free, whoever is filling it.
+//!
+//! The last of the disk is a reserve. As it goes, the node gives up first what matters least:
+//! damaged folders and the log kept for slow readers, then new writes, then applying them. So its
+//! own roles leave the logs room to merge and trim, both of which need writes.
+
+#![allow(clippy::disallowed_methods, reason = "it polls the disk")]
+
+use std::fs;
+use std::io::{self, ErrorKind};
+use std::num::NonZeroU32;
+use std::path::{Path, PathBuf};
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::failure::spawn_thread;
+
+/// The ending of a role's folder that has been set aside.
+pub const DAMAGED: &str = "damaged";
+const POLL: Duration = Duration::from_millis(250);
+/// The reserve is a sixteenth of the disk, up to this.
+const MOST_RESERVED: u64 = 1 << 30;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Level {
+    Ample,
+    /// Only the reserve is left. Replicas stop leading, and trim all that they may.
+    Low,
+    /// Half of that has gone too, or a write has just been turned away. Stores stop applying.
+    Full,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DiskStatus {
+    pub bytes: u64,
+    pub free_bytes: u64,
+    pub level: Level,
+}
+
+pub struct Space {
+    dir: PathBuf,
+    bytes: u64,
+    /// The cluster file allows less than the file system has, so the folder has to be measured.
+    is_rationed: bool,
+    free: AtomicU64,
+    /// A quota or a lack of inodes does not show in the free space.
+    turned_away: AtomicBool,
+}
+
+impl Space {
+    pub fn watch(dir: &Path, disk_gb: Option<NonZeroU32>) -> io::Result<Arc<Self>> {
+        let system = rustix::fs::statvfs(dir)?;
+        let whole = system.f_blocks.saturating_mul(system.f_frsize);
+        let bytes = disk_gb.map_or(whole, |gb| whole.min(u64::from(gb.get()) << 30));
+        let (dir, is_rationed, (free, turned_away)) =
+            (dir.into(), bytes < whole, Default::default());
+        let space = Arc::new(Self { dir, bytes, is_rationed, free, turned_away });
+        space.measure();
+        let watched = Arc::downgrade(&space);
+        spawn_thread("disk-gauge", move || keep_measuring(&watched));
+        Ok(space)
+    }
+
+    /// A disk that nothing measures.
+    #[cfg(test)]
+    pub(crate) fn fixed(bytes: u64, free: u64) -> Arc<Self> {
+        let (dir, is_rationed, turned_away) = Default::default();
+        Arc::new(Self { dir, bytes, is_rationed, free: free.into(), turned_away })
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.bytes
+    }
+
+    pub fn reserve(&self) -> u64 {
+        (self.bytes / 16).min(MOST_RESERVED)
+    }
+
+    pub fn level(&self) -> Level {
+        match self.free.load(Relaxed) {
+            free if free < self.reserve() / 2 => Level::Full,
+            free if free < self.reserve() => Level::Low,
+            _ => Level::Ample,
+        }
+    }
+
+    pub fn status(&self) -> DiskStatus {
+        DiskStatus { bytes: self.bytes, free_bytes: self.free.load(Relaxed), level: self.level() }
+    }
+
+    pub fn ran_out(&self) {
+        self.turned_away.store(true, Relaxed);
+        self.free.store(0, Relaxed);
+    }
+
+    /// Blocks until `write` has had room. Never give it a sync: one that fails may have dropped
+    /// the data, and the next would then succeed without it.
+    pub fn insist<T>(&self, mut write: impl FnMut() -> io::Result<T>) -> io::Result<T> {
+        loop {
+            match write() {
+                Err(error) if is_full(&error) => self.ran_out(),
+                done => return done,
+            }
+            std::thread::sleep(POLL / 4);
+        }
+    }
+
+    fn measure(&self) {
+        let Ok(system) = rustix::fs::statvfs(&self.dir) else { return };
+        let mut free = system.f_bavail.saturating_mul(system.f_frsize);
+        if self.is_rationed {
+            free = free.min(self.bytes.saturating_sub(size_of_folder(&self.dir)));
+        }
+        self.free.store(if self.turned_away.swap(false, Relaxed) { 0 } else { free }, Relaxed);
+    }
+}
+
+fn keep_measuring(space: &Weak<Space>) {
+    let mut was = Level::Ample;
+    while let Some(space) = space.upgrade() {
+        space.measure();
+        let DiskStatus { free_bytes, level, .. } = space.status();
+        if level != was {
+            tracing::warn!("disk space is now {level:?}, with {} MiB free", free_bytes >> 20);
+        }
+        if level > Level::Ample {
+            discard_damaged(&space.dir);
+        }
+        was = level;
+        std::thread::sleep(POLL);
+    }
+}
+
+/// Deletes whatever has been set aside in a node's folder.
+pub fn discard_damaged(node: &Path) {
+    let paths = fs::read_dir(node).into_iter().flatten().flatten().map(|entry| entry.path());
+    for path in paths.filter(|path| path.extension().is_some_and(|it| it == DAMAGED)) {
+        let _ = fs::remove_dir_all(path);
+    }
+}
+
+pub(crate) fn is_full(error: &io::Error) -> bool {
+    matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded)
+}
+
+/// Files that vanish meanwhile count for nothing.
+pub fn size_of_folder(dir: &Path) -> u64 {
+    let size = |entry: fs::DirEntry| match entry.metadata() {
+        Ok(about) if about.is_dir() => size_of_folder(&entry.path()),
+        about => about.map_or(0, |about| about.len()),
+    };
+    fs::read_dir(dir).into_iter().flatten().flatten().map(size).sum()
+}

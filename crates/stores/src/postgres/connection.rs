@@ -1,0 +1,139 @@
+//! One blocking connection. Any failure of it is [`StoreError::Unreachable`], which costs the copy
+//! time and nothing else.
+
+use std::collections::BTreeMap;
+use std::pin::Pin;
+use std::sync::LazyLock;
+use std::time::Duration;
+
+use futures_util::TryStreamExt;
+use tokio::runtime::{Builder, Runtime};
+use tokio::task::AbortHandle;
+use tokio_postgres::config::SslMode;
+use tokio_postgres::types::ToSql;
+use tokio_postgres::{Client, Config, NoTls, Row, RowStream, Statement};
+use tokio_postgres_rustls::MakeRustlsConnect;
+
+use crate::StoreError;
+
+/// How long a server may be silent before the connection is given up, unless the URL says.
+const PATIENCE: Duration = Duration::from_secs(20);
+
+/// The URL's own options come after these. A plan is made once, perhaps while the table is empty,
+/// so it must use the indexes whatever the statistics say.
+const OPTIONS: &str = "-c search_path=meridian -c client_min_messages=warning -c jit=off \
+    -c enable_seqscan=off -c enable_hashjoin=off -c enable_mergejoin=off -c enable_bitmapscan=off";
+
+/// A commit must be durable, since the log is trimmed behind it. Temporary tables come last, so
+/// that a caller of `whole_position` cannot put one in its way.
+const SETTINGS: &str = "SELECT set_config('synchronous_commit', 'on', false)
+        WHERE current_setting('synchronous_commit') = 'off';
+    SELECT set_config('search_path', current_setting('search_path') || ',pg_temp', false);
+    SET default_transaction_isolation = 'read committed'";
+
+/// Started by the first copy to open, and so at the low priority that stores are opened at.
+static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
+    let mut builder = Builder::new_multi_thread();
+    builder.worker_threads(1).thread_name("postgres");
+    builder.enable_all().build().expect("a thread can start")
+});
+
+pub(crate) type Parameters<'a> = &'a [&'a (dyn ToSql + Sync)];
+
+/// Dropping it closes the socket, which rolls back whatever was not committed.
+pub(crate) struct Connection {
+    client: Client,
+    socket: AbortHandle,
+    prepared: BTreeMap<&'static str, Statement>,
+}
+
+/// The server sends them only as fast as they are taken.
+pub(crate) struct Rows(Pin<Box<RowStream>>);
+
+impl Connection {
+    pub(crate) fn open(config: &Config) -> Result<Self, StoreError> {
+        let mut config = config.clone();
+        config.options(format!("{OPTIONS} {}", config.get_options().unwrap_or_default()));
+        config.connect_timeout(config.get_connect_timeout().copied().unwrap_or(PATIENCE));
+        config.tcp_user_timeout(config.get_tcp_user_timeout().copied().unwrap_or(PATIENCE));
+        config.keepalives_idle(config.get_keepalives_idle().min(PATIENCE));
+        let (client, socket) = if config.get_ssl_mode() == SslMode::Require {
+            let (tls, _) = MakeRustlsConnect::with_native_certs().map_err(|why| {
+                StoreError::Unreachable(format!("no certificate is trusted: {why:?}"))
+            })?;
+            let (client, socket) = wait(config.connect(tls))?;
+            (client, RUNTIME.spawn(socket).abort_handle())
+        } else {
+            let (client, socket) = wait(config.connect(NoTls))?;
+            (client, RUNTIME.spawn(socket).abort_handle())
+        };
+        let connection = Self { client, socket, prepared: BTreeMap::new() };
+        connection.run(SETTINGS)?;
+        Ok(connection)
+    }
+
+    pub(crate) fn run(&self, statements: &str) -> Result<(), StoreError> {
+        wait(self.client.batch_execute(statements))
+    }
+
+    /// Gives the number of rows that it changed.
+    pub(crate) fn execute(
+        &mut self,
+        sql: &'static str,
+        parameters: Parameters<'_>,
+    ) -> Result<u64, StoreError> {
+        let statement = self.prepare(sql)?;
+        wait(self.client.execute(&statement, parameters))
+    }
+
+    pub(crate) fn query(
+        &mut self,
+        sql: &'static str,
+        parameters: Parameters<'_>,
+    ) -> Result<Rows, StoreError> {
+        let statement = self.prepare(sql)?;
+        Ok(Rows(Box::pin(wait(self.client.query_raw(&statement, parameters.iter().copied()))?)))
+    }
+
+    pub(crate) fn row(
+        &mut self,
+        sql: &'static str,
+        parameters: Parameters<'_>,
+    ) -> Result<Option<Row>, StoreError> {
+        let statement = self.prepare(sql)?;
+        wait(self.client.query_opt(&statement, parameters))
+    }
+
+    fn prepare(&mut self, sql: &'static str) -> Result<Statement, StoreError> {
+        if !self.prepared.contains_key(sql) {
+            self.prepared.insert(sql, wait(self.client.prepare(sql))?);
+        }
+        Ok(self.prepared[sql].clone())
+    }
+}
+
+impl Drop for Connection {
+    fn drop(&mut self) {
+        self.socket.abort();
+    }
+}
+
+impl Iterator for Rows {
+    type Item = Result<Row, StoreError>;
+
+    fn next(&mut self) -> Option<Self::Item> {
+        wait(self.0.try_next()).transpose()
+    }
+}
+
+/// Blocks any thread, whether or not it belongs to a runtime.
+fn wait<T>(
+    request: impl Future<Output = Result<T, tokio_postgres::Error>>,
+) -> Result<T, StoreError> {
+    let _inside = RUNTIME.enter();
+    futures_executor::block_on(request).map_err(unreachable)
+}
+
+pub(crate) fn unreachable(error: tokio_postgres::Error) -> StoreError {
+    StoreError::Unreachable(format!("PostgreSQL: {:#}", anyhow::Error::from(error)))
+}

@@ -1,0 +1,106 @@
+//! A copy of the key-value store that is kept in PostgreSQL, where SQL can read it.
+//!
+//! It is a [`Store`] like any other: one copy of one shard, fed by its stripe, seeded by a sibling,
+//! and compared by `verify`. All the shards share [two tables](tables.sql), and never wait for each other.
+//!
+//! - A row is one *version* of an entity: its whole state, from one write until the next.
+//! - A shard's rows and its position change in one SQL transaction, so applying is also saving.
+//! - A transaction of Meridian's spans shards, which take it at different moments. The view
+//!   `entities` therefore shows the versions at the latest position that all the shards hold.
+//! - Opening a copy writes its boot in the shard's row, and every later transaction looks for it
+//!   there. So nothing is written by an earlier boot, or read from a server that has gone back.
+
+mod connection;
+mod formats;
+mod read;
+mod row;
+mod store;
+mod write;
+
+use std::path::Path;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use meridian_model::{Cluster, ClusterId, Peer, Shard, StoreKind};
+use meridian_protocol::Boot;
+use tokio_postgres::Config;
+
+use self::connection::Connection;
+pub use self::formats::describe_formats;
+use crate::{Spec, Store, StoreError};
+
+/// Where one copy is kept, and whose it is. Making one sends no request.
+#[derive(Clone)]
+pub struct Place {
+    database: Config,
+    cluster: ClusterId,
+    node: String,
+    shard: Shard,
+    shards: u16,
+}
+
+impl Place {
+    /// `None` unless the cluster file puts this role in PostgreSQL.
+    pub fn of(cluster: &Cluster, peer: Peer) -> Result<Option<Self>> {
+        let (Some(url), Some(host), Peer::Store { shard, .. }) =
+            (cluster.postgres(peer), cluster.host(peer), peer)
+        else {
+            return Ok(None);
+        };
+        let node = cluster.nodes()[host].name.clone();
+        let database = url.parse().with_context(|| format!("{node}'s `postgres` is malformed"));
+        let mut database: Config = database?;
+        ensure!(
+            database.get_password().is_none(),
+            "the cluster file is no secret: give {node} its database's password in PGPASSWORD"
+        );
+        if let Ok(password) = std::env::var("PGPASSWORD") {
+            database.password(password);
+        }
+        let shards = cluster.file().shards.of(StoreKind::Kv);
+        Ok(Some(Self { database, cluster: cluster.id(), node, shard, shards }))
+    }
+
+    /// The copy as it was last committed; or an empty one. While it is being seeded, it keeps its
+    /// sibling's checkpoint in the folder `landing`.
+    pub fn open(
+        &self,
+        spec: &Spec,
+        boot: Boot,
+        landing: &Path,
+    ) -> Result<Arc<dyn Store>, StoreError> {
+        Ok(Arc::new(store::Postgres::open(Claim { place: self.clone(), boot }, spec, landing)?))
+    }
+
+    /// Whether the copy could be opened now. It changes nothing.
+    pub fn check(&self) -> Result<(), StoreError> {
+        write::begin_claim(&Claim { place: self.clone(), boot: Boot(0) }).map(drop)
+    }
+
+    /// Makes the copy empty.
+    pub fn discard(&self) -> Result<(), StoreError> {
+        let forget = "DELETE FROM shards WHERE shard = $1 AND cluster = $2 AND node = $3";
+        let mut connection = Connection::open(&self.database)?;
+        connection.execute(forget, &[&self.number(), &self.cluster.0, &self.node]).map(drop)
+    }
+
+    fn number(&self) -> i16 {
+        self.shard.0 as i16
+    }
+}
+
+/// One boot's hold on its place.
+struct Claim {
+    place: Place,
+    boot: Boot,
+}
+
+impl Claim {
+    fn boot(&self) -> i64 {
+        self.boot.0.cast_signed()
+    }
+
+    fn lost() -> StoreError {
+        StoreError::Unreachable("the shard's row in PostgreSQL is not as this node left it".into())
+    }
+}

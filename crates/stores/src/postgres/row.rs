@@ -1,0 +1,127 @@
+//! How a version is spelt in the table `versions`.
+//!
+//! It is there twice. `attributes` is for people. `state` is for the store, since JSON has no
+//! place for an attribute's version, and cannot tell every value from every other.
+
+use meridian_api::json;
+use meridian_model::query::{Cell, EntityState};
+use meridian_model::{Bucket, Format, Position, Value, Write, codec};
+use tokio_postgres::Row;
+use tokio_postgres::types::FromSql;
+
+use super::connection::{Connection, Parameters, unreachable};
+use crate::StoreError;
+use crate::exchange::Version;
+
+/// The `until` of an entity's newest version.
+pub(crate) const FOR_EVER: i64 = i64::MAX;
+
+/// Rows are sent once this much has gathered.
+const INSERT_BYTES: usize = 4 << 20;
+
+const INSERT: &str = "\
+    INSERT INTO versions (since, until, bucket, key, name, split_at, attributes, state)
+    SELECT since, until, bucket, key, name, split_at, attributes::jsonb, state
+    FROM unnest($1::bigint[], $2::bigint[], $3::smallint[], $4::text[], $5::text[], $6::bigint[],
+                $7::text[], $8::bytea[])
+        AS new (since, until, bucket, key, name, split_at, attributes, state)";
+
+pub(crate) fn bigint(position: Position) -> i64 {
+    position.0.cast_signed()
+}
+
+/// PostgreSQL's text cannot hold a zero byte. This keeps texts distinct, and in the same order.
+pub(crate) fn escape(text: &str) -> String {
+    text.replace('\x01', "\x01\x02").replace('\0', "\x01\x01")
+}
+
+pub(crate) fn column<'a, T: FromSql<'a>>(row: &'a Row, name: &str) -> Result<T, StoreError> {
+    row.try_get(name).map_err(unreachable)
+}
+
+/// From a row's `state`, which has a checksum.
+pub(crate) fn version(row: &Row) -> Result<Version, StoreError> {
+    Ok(codec::unseal(Format::Postgres, column(row, "state")?)?)
+}
+
+/// Makes `version` the next, forgetting the removals that are due.
+pub(crate) fn advance(version: &mut Version, at: Position, write: &Write, due: Position) {
+    let (since, state) = (&mut version.since, &mut version.state);
+    *since = at;
+    if write.removed {
+        *state = EntityState::removed(at);
+    }
+    state.cells.retain(|cell| cell.value.is_some() || cell.version > due);
+    for (name, value) in write.changes.iter() {
+        let value = value.map(|value| value.to_owned());
+        let cell = Cell { attribute: name.into(), version: at, value };
+        match state.cells.binary_search_by(|cell| cell.attribute.as_str().cmp(name)) {
+            Ok(place) => state.cells[place] = cell,
+            Err(place) => state.cells.insert(place, cell),
+        }
+    }
+}
+
+/// `None` if nothing is left of the entity or the attribute, so that its row may go in time.
+fn attributes(version: &Version) -> Option<String> {
+    let (state, is_split) = (&version.state, version.split_at.is_some());
+    let spelt = |cell: &Cell| {
+        let value = match cell.value.as_ref()? {
+            Value::String(text) => escape(text).into(),
+            other => json::value(Some(other.as_ref())),
+        };
+        Some((escape(&cell.attribute), value))
+    };
+    let object: serde_json::Map<_, _> = state.cells.iter().filter_map(spelt).collect();
+    let exists = !object.is_empty() || (is_split && version.attribute().is_none());
+    exists.then(|| serde_json::Value::Object(object).to_string())
+}
+
+/// New rows, column by column.
+#[derive(Default)]
+pub(crate) struct Inserts {
+    since: Vec<i64>,
+    until: Vec<i64>,
+    buckets: Vec<i16>,
+    keys: Vec<String>,
+    names: Vec<String>,
+    splits: Vec<Option<i64>>,
+    attributes: Vec<Option<String>>,
+    states: Vec<Vec<u8>>,
+    bytes: usize,
+    /// How many it has had in all.
+    pub(crate) added: usize,
+}
+
+impl Inserts {
+    pub(crate) fn add(
+        &mut self,
+        connection: &mut Connection,
+        version: &Version,
+        until: i64,
+    ) -> Result<(), StoreError> {
+        let sealed = codec::seal(Format::Postgres, version);
+        self.bytes += 2 * sealed.len();
+        self.added += 1;
+        self.since.push(bigint(version.since));
+        self.until.push(until);
+        self.buckets.push(Bucket::of(&version.entity).0 as i16);
+        self.keys.push(escape(&version.entity));
+        self.names.push(escape(version.attribute().unwrap_or_default()));
+        self.splits.push(version.split_at.map(bigint));
+        self.attributes.push(attributes(version));
+        self.states.push(sealed);
+        if self.bytes >= INSERT_BYTES { self.flush(connection) } else { Ok(()) }
+    }
+
+    pub(crate) fn flush(&mut self, connection: &mut Connection) -> Result<(), StoreError> {
+        let Self { since, until, buckets, keys, names, splits, attributes, states, bytes, .. } =
+            &std::mem::replace(self, Self { added: self.added, ..Self::default() });
+        if *bytes > 0 {
+            let columns: Parameters<'_> =
+                &[since, until, buckets, keys, names, splits, attributes, states];
+            connection.execute(INSERT, columns)?;
+        }
+        Ok(())
+    }
+}

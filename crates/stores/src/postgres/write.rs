@@ -1,0 +1,311 @@
+//! Every change to a shard. Each is one SQL transaction, which begins with the shard's own row.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use meridian_model::query::EntityState;
+use meridian_model::{FoldNumber, Format, Key, Position, Write, codec};
+use meridian_protocol::records::FeedBatch;
+
+use super::Claim;
+use super::connection::Connection;
+use super::row::{self, FOR_EVER, Inserts, bigint, column, escape};
+use crate::exchange::{Version, Versions};
+use crate::{Dataset, Header, Horizon, Spec, StoreError, answers};
+
+/// One step drops this many spent rows more than it adds, so that none takes long.
+const SWEEP_ROWS: usize = 1_000;
+
+/// A node that hangs in the middle of a step loses its locks, so that its successor can open.
+const IMPATIENT: &str = "SET idle_in_transaction_session_timeout = '60s'";
+
+const SURVEY: &str = "SELECT quote_ident(schema) AS schema,
+        to_regnamespace(quote_ident(schema)) IS NOT NULL AS has_schema,
+        to_regclass('shards') IS NOT NULL AS has_tables,
+        current_setting('server_encoding') = 'UTF8' AS is_utf8
+    FROM split_part(current_setting('search_path'), ',', 1) AS schema";
+
+const RIVAL: &str = "SELECT node, cluster <> $2 AS is_foreign FROM shards
+    WHERE cluster <> $2 OR (shard = $1 AND node <> $3) LIMIT 1";
+
+const CLAIM: &str =
+    "INSERT INTO shards (shard, of, cluster, node, boot) VALUES ($1, $2, $3, $4, $5)
+    ON CONFLICT (shard) DO UPDATE SET boot = excluded.boot RETURNING header";
+
+const MOVE: &str =
+    "UPDATE shards SET position = $3, oldest = $4, header = $5 WHERE shard = $1 AND boot = $2";
+
+const CLEAR: &str = "DELETE FROM versions WHERE bucket >= $1 AND bucket < $2";
+
+/// A split entity's own row lasts until the entity is removed.
+const OVERTAKE: &str =
+    "UPDATE versions SET until = CASE WHEN split_at IS NULL THEN first ELSE until END
+    FROM unnest($1::text[], $2::bigint[]) AS written (entity, first)
+    WHERE key = entity AND name = '' AND until = 9223372036854775807 RETURNING state";
+
+const OVERTAKE_ATTRIBUTES: &str =
+    "UPDATE versions SET until = $2 FROM unnest($3::text[]) AS written
+    WHERE key = $1 AND name = written AND until = 9223372036854775807";
+
+const OVERTAKE_SPLIT: &str =
+    "UPDATE versions SET until = $2 WHERE key = $1 AND until = 9223372036854775807";
+
+/// The newest versions are fetched for this many entities at a time, since each may be 64 KiB.
+const OVERTAKEN_AT_ONCE: usize = 256;
+
+const SWEEP: &str = "DELETE FROM versions WHERE ctid = ANY (ARRAY(
+    SELECT ctid FROM versions
+        WHERE until < 9223372036854775807 AND until <= $3 AND bucket >= $1 AND bucket < $2
+    UNION ALL SELECT ctid FROM versions
+        WHERE until = 9223372036854775807 AND attributes IS NULL AND since <= $4
+        AND bucket >= $1 AND bucket < $2
+    LIMIT $5))";
+
+/// Those of one entity, in order.
+type Writes<'a> = Vec<(Position, &'a Write)>;
+
+/// After an error it must be dropped.
+pub(crate) struct Writer {
+    claim: Arc<Claim>,
+    spec: Spec,
+    connection: Connection,
+    pub(crate) header: Header,
+    /// No row is left that this horizon has no need of.
+    swept: Horizon,
+}
+
+impl Writer {
+    pub(crate) fn open(claim: Arc<Claim>, spec: &Spec) -> Result<Self, StoreError> {
+        let (connection, header) = begin_claim(&claim)?;
+        connection.run("COMMIT")?;
+        let (spec, swept) = (spec.clone(), Horizon::default());
+        let mut writer = Self { claim, spec, connection, header, swept };
+        // Rows at position 0 are of an import whose fold was not applied, or of a discarded copy.
+        if writer.header.mark().position == Position::ZERO {
+            writer.replace(writer.header.clone(), std::iter::empty())?;
+        }
+        Ok(writer)
+    }
+
+    pub(crate) fn import(
+        &mut self,
+        dataset: &dyn Dataset,
+        done: &AtomicU64,
+    ) -> Result<(), StoreError> {
+        assert_eq!(self.header.mark().position, Position::ZERO, "only an empty log imports");
+        done.store(0, Ordering::Relaxed);
+        let versions = dataset.entities(self.spec.buckets).map(|(entity, changes)| {
+            done.fetch_add(1, Ordering::Relaxed);
+            let (mut version, at) = (absent(&entity), Position::ZERO);
+            row::advance(&mut version, at, &Write { entity, removed: false, changes }, at);
+            Ok((version, None))
+        });
+        self.replace(self.header.clone(), versions)
+    }
+
+    pub(crate) fn restore(&mut self, header: Header, versions: Versions) -> Result<(), StoreError> {
+        self.swept = Horizon::default();
+        self.replace(header, versions)
+    }
+
+    pub(crate) fn apply(
+        &mut self,
+        first: FoldNumber,
+        batches: &[FeedBatch],
+    ) -> Result<(), StoreError> {
+        let mut header = self.header.clone();
+        for (batch, nth) in batches.iter().zip(0..) {
+            header.advance(first + nth, batch, &self.spec.tuning);
+        }
+        let mut by_entity = BTreeMap::<&Key, Writes<'_>>::new();
+        for entry in batches.iter().flat_map(|batch| &batch.entries) {
+            for write in &entry.writes {
+                by_entity.entry(&write.entity).or_default().push((entry.position, write));
+            }
+        }
+        self.begin(&header)?;
+        let (by_entity, mut inserts) = (Vec::from_iter(by_entity), Inserts::default());
+        for some in by_entity.chunks(OVERTAKEN_AT_ONCE) {
+            let mut newest = self.overtake(some)?;
+            for (entity, writes) in some {
+                let version = newest.remove(*entity).unwrap_or_else(|| absent(entity));
+                self.write(&mut inserts, version, writes, header.horizon())?;
+            }
+        }
+        inserts.flush(&mut self.connection)?;
+        self.sweep(header.horizon(), inserts.added)?;
+        self.commit(header)
+    }
+
+    /// Ends the newest version of each entity at its first write, and gives those versions.
+    fn overtake(
+        &mut self,
+        by_entity: &[(&Key, Writes<'_>)],
+    ) -> Result<BTreeMap<Key, Version>, StoreError> {
+        let firsts = by_entity.iter().map(|(key, writes)| (escape(key), bigint(writes[0].0)));
+        let (keys, firsts): (Vec<_>, Vec<_>) = firsts.unzip();
+        let rows = self.connection.query(OVERTAKE, &[&keys, &firsts])?;
+        rows.map(|row| row::version(&row?).map(|it| (it.entity.clone(), it))).collect()
+    }
+
+    /// Adds the versions that follow `version`.
+    fn write(
+        &mut self,
+        inserts: &mut Inserts,
+        mut version: Version,
+        writes: &Writes<'_>,
+        horizon: Horizon,
+    ) -> Result<(), StoreError> {
+        for (nth, &(at, write)) in writes.iter().enumerate() {
+            if version.split_at.is_some() {
+                self.overtake_split(inserts, at, write)?;
+            }
+            version.split_at.take_if(|_| write.removed);
+            row::advance(&mut version, at, write, horizon.removals_after);
+            let until = writes.get(nth + 1).map_or(FOR_EVER, |(next, _)| bigint(*next));
+            let bytes: usize = version.state.cells.borrowed().map(answers::cell_weight).sum();
+            if version.split_at.is_some() || bytes > self.spec.tuning.split_bytes {
+                self.add_attributes(inserts, &mut version)?;
+            } else if until > bigint(at) {
+                inserts.add(&mut self.connection, &version, until)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Ends the rows of a split entity that `write` replaces.
+    fn overtake_split(
+        &mut self,
+        inserts: &mut Inserts,
+        at: Position,
+        write: &Write,
+    ) -> Result<u64, StoreError> {
+        inserts.flush(&mut self.connection)?;
+        let (key, at) = (escape(&write.entity), bigint(at));
+        if write.removed {
+            return self.connection.execute(OVERTAKE_SPLIT, &[&key, &at]);
+        }
+        let names = Vec::from_iter(write.changes.iter().map(|(name, _)| escape(name)));
+        self.connection.execute(OVERTAKE_ATTRIBUTES, &[&key, &at, &names])
+    }
+
+    /// Moves each cell of `version` to a row of its own, splitting the entity if that is new.
+    fn add_attributes(
+        &mut self,
+        inserts: &mut Inserts,
+        version: &mut Version,
+    ) -> Result<(), StoreError> {
+        let cells = std::mem::take(&mut version.state.cells);
+        if version.split_at.is_none() {
+            version.split_at = Some(version.since);
+            inserts.add(&mut self.connection, version, FOR_EVER)?;
+        }
+        cells.into_iter().try_for_each(|cell| {
+            let state = EntityState { cells: vec![cell].into(), removed_at: None };
+            inserts.add(&mut self.connection, &Version { state, ..version.clone() }, FOR_EVER)
+        })
+    }
+
+    fn sweep(&mut self, horizon: Horizon, added: usize) -> Result<(), StoreError> {
+        if horizon == self.swept {
+            return Ok(());
+        }
+        let (start, end) = self.buckets();
+        let (oldest, removals) = (bigint(horizon.oldest), bigint(horizon.removals_after));
+        let most = (added + SWEEP_ROWS) as i64;
+        let dropped = self.connection.execute(SWEEP, &[&start, &end, &oldest, &removals, &most])?;
+        if dropped < most as u64 {
+            self.swept = horizon;
+        }
+        Ok(())
+    }
+
+    /// Queries see the old rows until the new ones are all there.
+    fn replace(
+        &mut self,
+        header: Header,
+        versions: impl Iterator<Item = Result<(Version, Option<Position>), StoreError>>,
+    ) -> Result<(), StoreError> {
+        let ((start, end), mut inserts) = (self.buckets(), Inserts::default());
+        self.begin(&header)?;
+        self.connection.execute(CLEAR, &[&start, &end])?;
+        for version in versions {
+            let (version, until) = version?;
+            inserts.add(&mut self.connection, &version, until.map_or(FOR_EVER, bigint))?;
+        }
+        inserts.flush(&mut self.connection)?;
+        self.commit(header)
+    }
+
+    /// The lock on the shard's row keeps a later boot waiting until this transaction has ended.
+    fn begin(&mut self, next: &Header) -> Result<(), StoreError> {
+        let (shard, boot, header) =
+            (self.claim.place.number(), self.claim.boot(), codec::seal(Format::Postgres, next));
+        let (position, oldest) = (bigint(next.mark().position), bigint(next.horizon().oldest));
+        self.connection.run("BEGIN")?;
+        let moved = self.connection.execute(MOVE, &[&shard, &boot, &position, &oldest, &header])?;
+        if moved == 1 { Ok(()) } else { Err(Claim::lost()) }
+    }
+
+    fn commit(&mut self, next: Header) -> Result<(), StoreError> {
+        self.connection.run("COMMIT")?;
+        self.header = next;
+        Ok(())
+    }
+
+    fn buckets(&self) -> (i16, i16) {
+        (self.spec.buckets.start as i16, self.spec.buckets.end as i16)
+    }
+}
+
+/// Nothing has changed until the connection commits.
+pub(crate) fn begin_claim(claim: &Claim) -> Result<(Connection, Header), StoreError> {
+    let mut connection = Connection::open(&claim.place.database)?;
+    connection.run(IMPATIENT)?;
+    connection
+        .run("BEGIN; SELECT pg_advisory_xact_lock(hashtext(current_setting('search_path')))")?;
+    create_tables(&mut connection)?;
+    let header = take_over(&mut connection, claim)?;
+    Ok((connection, header))
+}
+
+fn absent(entity: &Key) -> Version {
+    let (since, split_at, state) = Default::default();
+    Version { entity: entity.clone(), since, split_at, state }
+}
+
+/// Asking first spares a role the right to create what is already there.
+fn create_tables(connection: &mut Connection) -> Result<(), StoreError> {
+    let found = connection.row(SURVEY, &[])?.ok_or_else(Claim::lost)?;
+    if !column::<bool>(&found, "is_utf8")? {
+        return Err(StoreError::Unreachable("the database's encoding must be UTF8".into()));
+    }
+    if !column::<bool>(&found, "has_schema")? {
+        connection.run(&format!("CREATE SCHEMA {}", column::<&str>(&found, "schema")?))?;
+    }
+    if !column::<bool>(&found, "has_tables")? {
+        connection.run(include_str!("tables.sql"))?;
+    }
+    Ok(())
+}
+
+/// Two nodes that shared a place would count as two safe copies, and be one.
+fn take_over(connection: &mut Connection, claim: &Claim) -> Result<Header, StoreError> {
+    let (place, shard) = (&claim.place, claim.place.number());
+    if let Some(rival) = connection.row(RIVAL, &[&shard, &place.cluster.0, &place.node])? {
+        let node: &str = column(&rival, "node")?;
+        let whose = if column(&rival, "is_foreign")? { "another" } else { "this" };
+        return Err(StoreError::Unreachable(format!(
+            "that schema is kept by {node} of {whose} cluster; use another, or drop it"
+        )));
+    }
+    let (of, boot) = (place.shards as i16, claim.boot());
+    let own = connection.row(CLAIM, &[&shard, &of, &place.cluster.0, &place.node, &boot])?;
+    header(&own.ok_or_else(Claim::lost)?)
+}
+
+pub(crate) fn header(shard: &tokio_postgres::Row) -> Result<Header, StoreError> {
+    let sealed: Option<&[u8]> = column(shard, "header")?;
+    Ok(sealed.map(|it| codec::unseal(Format::Postgres, it)).transpose()?.unwrap_or_default())
+}

@@ -1,0 +1,103 @@
+//! The archive's files, on an S3-compatible server.
+//!
+//! ```text
+//! s3://BUCKET/PREFIX/COPY/GENERATION/manifest.json, objects/, index/, pages/
+//! ```
+//!
+//! - Each copy of a shard has a folder of its own, and nothing else writes there.
+//! - The highest *generation* is the copy. One that is found damaged is left as it is, for a person
+//!   to study or delete, and the copy starts again in the next.
+//! - A server that fails is [`StoreError::Unreachable`], which costs the copy time and nothing else.
+//!   Only a file that the server says is missing or short is damage.
+
+mod shelf;
+
+use std::fmt;
+use std::sync::{Arc, LazyLock};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use object_store::aws::AmazonS3Builder;
+use object_store::path::Path;
+use object_store::{ObjectStore, ObjectStoreExt, PutPayload, RetryConfig};
+use tokio::runtime::{Builder, Runtime};
+
+use self::shelf::Generation;
+use crate::{Shelf, StoreError};
+
+/// A request that fails is retried this often, and for this long, before the copy starts again
+/// from its last save.
+const RETRIES: usize = 5;
+const RETRY_FOR: Duration = Duration::from_secs(10);
+
+/// Started by the first archive to open, and so at the low priority that archives run at.
+static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
+    let mut builder = Builder::new_multi_thread();
+    builder.worker_threads(1).thread_name("s3").enable_all().build().expect("a thread can start")
+});
+
+/// A place on an S3 server. Making one sends no request.
+#[derive(Clone)]
+pub struct Folder {
+    server: Arc<dyn ObjectStore>,
+    bucket: String,
+    path: Path,
+}
+
+impl Folder {
+    /// `url` is `s3://BUCKET/PREFIX`. The endpoint and the credentials come from the usual `AWS_*`
+    /// variables, or from the machine's role.
+    pub fn new(url: &str) -> Result<Self> {
+        let place = url.strip_prefix("s3://").unwrap_or_default();
+        let (bucket, prefix) = place.split_once('/').unwrap_or((place, ""));
+        ensure!(!bucket.is_empty(), "{url:?} is not s3://BUCKET/PREFIX");
+        // This fails only if there already is one.
+        #[expect(deprecated, reason = "its successor is a much larger build")]
+        let _ = rustls::crypto::ring::default_provider().install_default();
+        let retry =
+            RetryConfig { max_retries: RETRIES, retry_timeout: RETRY_FOR, ..Default::default() };
+        let server = AmazonS3Builder::from_env().with_bucket_name(bucket).with_retry(retry).build();
+        let server = server.context("the AWS_* variables do not describe an S3 server")?;
+        Ok(Self { server: Arc::new(server), bucket: bucket.into(), path: Path::parse(prefix)? })
+    }
+
+    #[must_use]
+    pub fn join(&self, name: &str) -> Self {
+        Self { path: self.path.clone().join(name), ..self.clone() }
+    }
+
+    /// The files of the copy that is kept here. Whoever opened it before can no longer save, or tidy.
+    pub fn open(&self) -> Result<Arc<dyn Shelf>, StoreError> {
+        Ok(Arc::new(Generation::claim(self.join(&self.generation()?.to_string()))?))
+    }
+
+    /// Makes the copy empty, without deleting anything. Gives the place of what it held.
+    pub fn set_aside(&self) -> Result<Self, StoreError> {
+        let damaged = self.generation()?;
+        let first_file = self.join(&(damaged + 1).to_string()).path.join("begun");
+        wait(self.server.put(&first_file, PutPayload::new())).map_err(unreachable)?;
+        Ok(self.join(&damaged.to_string()))
+    }
+
+    fn generation(&self) -> Result<u64, StoreError> {
+        let found = wait(self.server.list_with_delimiter(Some(&self.path))).map_err(unreachable)?;
+        let numbers = found.common_prefixes.iter().filter_map(|path| path.filename()?.parse().ok());
+        Ok(numbers.max().unwrap_or(1))
+    }
+}
+
+impl fmt::Display for Folder {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "s3://{}/{}", self.bucket, self.path)
+    }
+}
+
+/// Blocks any thread, whether or not it belongs to a runtime.
+fn wait<T>(request: impl Future<Output = T>) -> T {
+    let _inside = RUNTIME.enter();
+    futures_executor::block_on(request)
+}
+
+fn unreachable(error: object_store::Error) -> StoreError {
+    StoreError::Unreachable(error.to_string())
+}

@@ -1,0 +1,97 @@
+"""Holds a record against the promises: python3 testing/audit/check.py RECORD"""
+
+import gc
+import gzip
+import json
+import sys
+from collections import Counter
+
+import checks
+import plants
+import terms
+from replay import Replay, id_of
+from tricksters import CRATES
+
+SHOWN = 3
+
+
+def judge(rows):
+    """Prints what it finds, and returns whether the record passed."""
+    replay = Replay(rows)
+    describe(replay)
+    passed = True
+    for check in checks.CHECKS + terms.TERMS:
+        breaches = list(check(replay))
+        print(f"{check.__name__}: {len(breaches) or 'no'} breaches")
+        for what, evidence in breaches[:SHOWN]:
+            print(f"    {what[:500]}\n        {json.dumps(evidence)[:1500]}")
+        passed &= not breaches
+    return passed and catches_plants(replay)
+
+
+def describe(replay):
+    for kind in checks.CALLS:
+        endings = Counter(row["got"].get("outcome") or row["status"] for row in replay.of(kind))
+        print(f"{kind}: {dict(endings.most_common())}")
+    acks = Counter(row["sent"].get("ack", "global") for row in replay.answered("write"))
+    print(f"acks of plain writes: {dict(acks)}")
+    lost = [row for row in replay.answered("write") if replay.loss_of(row)]
+    print(f"entries: {len(replay.log)}, in {len(list(replay.of('watch')))} watches")
+    print(f"requests sent more than once: {sum(len(sends) > 1 for sends in replay.sends.values())}")
+    print(f"regional acks given up with a destroyed region: {len(lost)}")
+    turned_away = [row for row in replay.of(*checks.CALLS) if row["status"] == 400 and row["mark"]]
+    print(f"bookmarks turned away for those: {len(turned_away)}")
+    print(
+        f"writes resent to a rebuilt region: {sum(map(straddles(replay), replay.sends.values()))}"
+    )
+    verdicts = [row["got"] for row in replay.of("transact")]
+    print(f"rejections held until stale: {sum('read_again' in got for got in verdicts)}")
+    errors = [got["error"]["message"] for got in verdicts if "error" in got]
+    print(f"refusals at the door of a line: {sum('waiting to write' in it for it in errors)}")
+    print(f"verifies: {sum('agree' in row['got'] for row in replay.of('verify'))}")
+    describe_tricks(replay)
+    if waits := [(wait, debt["bound"]) for debt, wait, _ in checks.stalls(replay) if wait]:
+        wait, bound = max(waits, key=lambda it: it[0] / it[1])
+        print(f"spans of owed progress: {len(waits)}; the worst stall: {wait:.2f} s of {bound}")
+    if faults := Counter(row["fault"] for row in replay.of("fault")):
+        print(f"faults: {dict(faults)}")
+
+
+def describe_tricks(replay):
+    for name, note in (("requests under a used id", "reuses"), ("twins", "is_twin")):
+        rows = (row for row in replay.of("write", "transact") if row.get(note))
+        print(f"{name}: {dict(Counter(row['status'] for row in rows).most_common())}")
+    pages = [row for row in replay.of(*checks.QUERIES) if row.get("bad") and "after_page" in row]
+    print(f"misused page tokens: {len(pages)}")
+    bare = [row for row in replay.of("transact") if row["got"].get("values_omitted")]
+    firsts = sum(len(replay.sends[id_of(row["sent"])]) == 1 for row in bare)
+    print(f"verdicts without their values: {len(bare)}, of which {firsts} had been sent only once")
+    conflicts = (row["got"].get("conflicts") for row in replay.of("transact"))
+    lone = sum(len(it) == 1 and it[0]["entity"] in CRATES for it in conflicts if it)
+    print(f"rejections for one attribute that is seldom written: {lone}")
+
+
+def straddles(replay):
+    """Whether a write was acked both before and after its region was destroyed."""
+
+    def test(sends):
+        acks = [row for row in sends if row["kind"] == "write" and row["status"] == 200]
+        losses = [loss for loss in replay.destructions if loss["region"] == sends[0]["region"]]
+        return bool(acks) and any(acks[0]["end"] < it["at"] < acks[-1]["end"] for it in losses)
+
+    return test
+
+
+def catches_plants(replay):
+    results = dict(plants.try_all(replay))
+    print(f"planted breaches caught: {sum(map(bool, results.values()))} of {len(results)}")
+    for name, caught in results.items():
+        if not caught:
+            print(f"    {'no place in this record for' if caught is None else 'MISSED'} {name}")
+    return False not in results.values()
+
+
+if __name__ == "__main__":
+    gc.disable()
+    with gzip.open(sys.argv[1]) as lines:
+        sys.exit(0 if judge([json.loads(line) for line in lines]) else 1)

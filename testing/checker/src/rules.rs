@@ -1,0 +1,269 @@
+//! What a transaction means, written from "Transact" in `docs/guide/api.md` and from nothing else.
+//!
+//! It goes another way round than a judge would, so that the two are unlikely to share a mistake:
+//! every test is marked before any group is read, numbers are compared by their whole and
+//! fractional parts, and writes are resolved from the last to the first.
+
+use std::cell::Cell;
+use std::cmp::Ordering;
+use std::collections::{BTreeMap, BTreeSet};
+
+use meridian_model::{
+    Condition, Decline, Edit, Fence, Field, Intent, Key, Name, Target, Test, Transaction, Value,
+    Write, limits,
+};
+
+/// A field's value, and whether no write in doubt could have changed it.
+pub(crate) type Found = (Option<Value>, bool);
+
+/// Every field whose value may bear on the transaction.
+pub(crate) fn needs(transaction: &Transaction) -> BTreeSet<Field> {
+    let tested = transaction.conditions.iter().flat_map(tests).map(|(field, _)| field.clone());
+    tested.chain(transaction.writes.iter().flat_map(sources)).collect()
+}
+
+/// The fields that a write's target and values come from.
+pub(crate) fn sources(intent: &Intent) -> impl Iterator<Item = Field> {
+    let target = if let Target::From(field) = &intent.target { Some(field.clone()) } else { None };
+    let edits = intent.edits.iter().filter_map(|(name, edit)| match (edit, &intent.target) {
+        (Edit::Copy(field), _) => Some(field.clone()),
+        (Edit::Add(_), Target::Key(key)) => Some(Field::new(&**key, &**name)),
+        _ => None,
+    });
+    target.into_iter().chain(edits)
+}
+
+/// Whether the caller's token lets a pointer or a search come to this entity.
+pub(crate) fn is_inside(fence: &Fence, key: &str) -> bool {
+    let Fence::Around(prefixes) = fence else { return true };
+    prefixes.iter().any(|prefix| key.starts_with(prefix.as_str()))
+}
+
+pub(crate) fn writes_depend_on_state(transaction: &Transaction) -> bool {
+    transaction.writes.iter().flat_map(sources).next().is_some()
+}
+
+/// Every entity that it names, once. The first is its *home*, and is written if any is.
+pub(crate) fn entities(transaction: &Transaction) -> Vec<Key> {
+    let written = transaction.writes.iter().filter_map(|intent| match &intent.target {
+        Target::Key(key) => Some(key.clone()),
+        Target::From(_) => None,
+    });
+    let read = transaction.reads.iter().map(|read| read.entity.clone());
+    let needed = needs(transaction).into_iter().map(|field| field.entity);
+    let mut entities: Vec<Key> = written.chain(read).chain(needed).collect();
+    let home = entities.first().cloned().unwrap_or_default();
+    entities.retain(|key| *key != home);
+    entities.sort_unstable();
+    entities.dedup();
+    entities.insert(0, home);
+    entities
+}
+
+/// The tests in a condition, from left to right.
+pub(crate) fn tests(condition: &Condition) -> Vec<(&Field, &Test)> {
+    let (mut tests, mut unread) = (Vec::new(), vec![condition]);
+    while let Some(condition) = unread.pop() {
+        match condition {
+            Condition::Test(field, test) => tests.push((field, test)),
+            Condition::All(parts) | Condition::Any(parts) => unread.extend(parts.iter().rev()),
+        }
+    }
+    tests
+}
+
+/// The state just before a position. It remembers whether anything that mattered was in doubt.
+pub(crate) struct Before<'a> {
+    look: &'a dyn Fn(&Field) -> Found,
+    sure: Cell<bool>,
+}
+
+/// What a test or a group comes to, and whether that is certain.
+type Mark = (Result<bool, Decline>, bool);
+
+impl<'a> Before<'a> {
+    pub(crate) fn new(look: &'a dyn Fn(&Field) -> Found) -> Self {
+        Self { look, sure: Cell::new(true) }
+    }
+
+    pub(crate) fn is_sure(&self) -> bool {
+        self.sure.get()
+    }
+
+    pub(crate) fn get(&self, field: &Field) -> Option<Value> {
+        let (value, sure) = (self.look)(field);
+        self.sure.set(self.is_sure() && sure);
+        value
+    }
+
+    /// Why the transaction must be declined, if it must. A false condition's `found` is left empty.
+    pub(crate) fn obstacle(&self, transaction: &Transaction) -> Option<Decline> {
+        let marks: Vec<Mark> = transaction.conditions.iter().map(|it| self.mark(it)).collect();
+        let (index, (mark, sure)) = first_unlike(true, marks);
+        self.sure.set(self.is_sure() && sure);
+        match mark {
+            Ok(true) => self.writes(transaction).err(),
+            Ok(false) => Some(Decline::Condition { index: index as u32, found: Vec::new() }),
+            Err(decline) => Some(decline),
+        }
+    }
+
+    fn mark(&self, condition: &Condition) -> Mark {
+        let marks = |parts: &[Condition]| parts.iter().map(|part| self.mark(part)).collect();
+        match condition {
+            Condition::All(parts) => first_unlike(true, marks(parts)).1,
+            Condition::Any(parts) => first_unlike(false, marks(parts)).1,
+            Condition::Test(field, test) => {
+                let (found, sure) = (self.look)(field);
+                (passes(found.as_ref(), test).ok_or_else(|| wrong_type(field, found)), sure)
+            }
+        }
+    }
+
+    /// What the transaction writes if it commits, in order of entity.
+    pub(crate) fn writes(&self, transaction: &Transaction) -> Result<Vec<Write>, Decline> {
+        let resolved =
+            transaction.writes.iter().map(|intent| self.resolve(intent, &transaction.fence));
+        let resolved: Vec<_> = resolved.collect::<Result<_, _>>()?;
+        // Going backwards, the first word on an attribute stands, and a removal ends the search.
+        let mut entities = BTreeMap::<Key, (bool, BTreeMap<&Name, Option<Value>>)>::new();
+        for (intent, resolved) in transaction.writes.iter().zip(resolved).rev() {
+            let Some((key, values)) = resolved else { continue };
+            let (removed, changes) = entities.entry(key).or_default();
+            if !*removed {
+                *removed = intent.remove;
+                for ((name, _), value) in intent.edits.iter().zip(values).rev() {
+                    changes.entry(name).or_insert(value);
+                }
+            }
+        }
+        let writes = entities.into_iter().map(|(entity, (removed, changes))| {
+            let changes = changes.iter().map(|(name, it)| (name, it.as_ref().map(Value::as_ref)));
+            Write { entity, removed, changes: changes.collect() }
+        });
+        Ok(writes.collect())
+    }
+
+    /// The entity and a value for each edit; `None` if the write is skipped.
+    #[expect(clippy::type_complexity, reason = "it has one caller")]
+    fn resolve(
+        &self,
+        intent: &Intent,
+        fence: &Fence,
+    ) -> Result<Option<(Key, Vec<Option<Value>>)>, Decline> {
+        let key = match &intent.target {
+            Target::Key(key) => key.clone(),
+            Target::From(field) => {
+                let Some(found) = self.get(field) else { return Ok(None) };
+                let key = found.as_str().filter(|key| (1..=limits::KEY_BYTES).contains(&key.len()));
+                let key = key.filter(|key| is_inside(fence, key));
+                key.map(Key::from).ok_or_else(|| wrong_type(field, Some(found)))?
+            }
+        };
+        let values = intent.edits.iter().map(|(name, edit)| match edit {
+            Edit::Set(value) => Ok(Some(value.clone())),
+            Edit::Remove => Ok(None),
+            Edit::Copy(field) => Ok(self.get(field)),
+            Edit::Add(amount) => {
+                let field = Field::new(&*key, &**name);
+                sum(self.get(&field).unwrap_or(Value::Integer(0)), amount, field).map(Some)
+            }
+        });
+        let values = values.collect::<Result<_, _>>()?;
+        Ok(Some((key, values)))
+    }
+}
+
+/// A group comes to its first part that is not `usual`; later parts count for nothing, even if
+/// they are of the wrong type or in doubt. With no such part it comes to `usual`.
+fn first_unlike(usual: bool, mut marks: Vec<Mark>) -> (usize, Mark) {
+    marks.push((Ok(usual), true));
+    let index = marks.iter().position(|mark| mark.0 != Ok(usual)).unwrap_or(marks.len() - 1);
+    let sure = marks[..=index].iter().all(|mark| mark.1);
+    (index, (marks.swap_remove(index).0, sure))
+}
+
+/// `None` if an ordering meets something that is not a number.
+fn passes(found: Option<&Value>, test: &Test) -> Option<bool> {
+    use Ordering::{Equal, Greater, Less};
+    let same = |other: &Value| {
+        found.is_some_and(|found| found == other || compare(found, other) == Some(Equal))
+    };
+    let (bound, allowed): (_, &[Ordering]) = match test {
+        Test::Absent => return Some(found.is_none()),
+        Test::Present => return Some(found.is_some()),
+        Test::Equals(other) => return Some(same(other)),
+        Test::NotEquals(other) => return Some(!same(other)),
+        Test::LessThan(bound) => (bound, &[Less]),
+        Test::AtMost(bound) => (bound, &[Less, Equal]),
+        Test::GreaterThan(bound) => (bound, &[Greater]),
+        Test::AtLeast(bound) => (bound, &[Greater, Equal]),
+    };
+    found.map_or(Some(false), |found| Some(allowed.contains(&compare(found, bound)?)))
+}
+
+/// Exactly, even where an integer has no float. `None` unless both are numbers.
+fn compare(a: &Value, b: &Value) -> Option<Ordering> {
+    // A float too large for this whole part is cut down to one that still passes every integer.
+    let parts = |value: &Value| match *value {
+        Value::Integer(number) => Some((i128::from(number), 0.0)),
+        Value::Float(number) => Some((number.trunc() as i128, number.fract())),
+        _ => None,
+    };
+    match (a, b) {
+        (Value::Float(a), Value::Float(b)) => a.partial_cmp(b),
+        _ => parts(a)?.partial_cmp(&parts(b)?),
+    }
+}
+
+fn sum(found: Value, amount: &Value, field: Field) -> Result<Value, Decline> {
+    let float = |sum: f64| sum.is_finite().then_some(Value::Float(sum));
+    let sum = match (&found, amount) {
+        (&Value::Integer(a), &Value::Integer(b)) => {
+            i64::try_from(i128::from(a) + i128::from(b)).ok().map(Value::Integer)
+        }
+        (&Value::Integer(a), &Value::Float(b)) | (&Value::Float(b), &Value::Integer(a)) => {
+            float(a as f64 + b)
+        }
+        (&Value::Float(a), &Value::Float(b)) => float(a + b),
+        _ => return Err(Decline::WrongType { field, found: Some(found) }),
+    };
+    sum.ok_or(Decline::Overflow { field, found })
+}
+
+fn wrong_type(field: &Field, found: Option<Value>) -> Decline {
+    Decline::WrongType { field: field.clone(), found }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn integers_and_floats_compare_exactly() {
+        let order = |a: i64, b: f64| compare(&a.into(), &b.into());
+        assert_eq!(order(2, 2.0), Some(Ordering::Equal));
+        assert_eq!(order(0, -0.0), Some(Ordering::Equal));
+        assert_eq!(order(2, 2.5), Some(Ordering::Less));
+        assert_eq!(order(-2, -2.5), Some(Ordering::Greater));
+        assert_eq!(order(0, -1e-300), Some(Ordering::Greater));
+        assert_eq!(order((1 << 53) + 1, 9_007_199_254_740_992.0), Some(Ordering::Greater));
+        assert_eq!(order(i64::MAX, 9_223_372_036_854_775_808.0), Some(Ordering::Less));
+        assert_eq!(order(i64::MIN, -1e300), Some(Ordering::Greater));
+        assert_eq!(compare(&"2".into(), &2.into()), None);
+    }
+
+    #[test]
+    fn what_follows_the_deciding_part_counts_for_nothing() {
+        let look = |field: &Field| (Some("text".into()), field.attribute == "sure");
+        let test = |name, test| Condition::Test(Field::new("e", name), test);
+        let judge = |parts| {
+            let conditions = vec![Condition::Any(parts)];
+            let before = Before::new(&look);
+            (before.obstacle(&Transaction { conditions, ..Default::default() }), before.is_sure())
+        };
+        let (holds, misfit) = (test("sure", Test::Present), test("n", Test::AtMost(1.into())));
+        assert_eq!(judge(vec![holds.clone(), misfit.clone()]), (None, true));
+        assert!(matches!(judge(vec![misfit, holds]), (Some(Decline::WrongType { .. }), false)));
+    }
+}

@@ -1,0 +1,70 @@
+//! A new type that no format reaches could change unnoticed. So the sources are searched for them.
+
+use std::fs;
+use std::path::Path;
+
+/// Those that encode for a disk or for another process.
+const CRATES: [&str; 9] = [
+    "model",
+    "protocol",
+    "replication",
+    "log",
+    "certifier",
+    "roles",
+    "storage",
+    "stores",
+    "server",
+];
+
+/// The starts of the paths of the types that need no version.
+const EXEMPT: &[&str] = &[
+    // These copy the bytes of other types, and their own test holds them to that.
+    "meridian_roles::stripe::splice::",
+    // These are only ever JSON or TOML, which name their fields.
+    "meridian_model::cluster::file::",
+    "meridian_protocol::role::Order",
+    "meridian_protocol::status::",
+    "meridian_protocol::trouble::",
+    "meridian_server::metrics::",
+    "meridian_server::report::",
+    "meridian_storage::space::",
+    "meridian_server::usage::",
+];
+
+#[test]
+fn every_type_that_can_be_encoded_is_in_some_format() {
+    let mut types = Vec::new();
+    for name in CRATES {
+        let sources =
+            Path::new(env!("CARGO_MANIFEST_DIR")).join("../../crates").join(name).join("src");
+        find_types(&sources, &format!("meridian_{name}"), &mut types);
+    }
+    assert!(types.iter().any(|path| path == "meridian_protocol::message::Message"));
+    let formats = crate::describe();
+    types.retain(|path| !formats.holds(path) && !EXEMPT.iter().any(|it| path.starts_with(it)));
+    assert!(
+        types.is_empty(),
+        "add these to their crates' `describe_formats`, or to `EXEMPT`: {types:#?}"
+    );
+}
+
+/// Adds the full path of each type in a file or a folder that derives `Serialize`.
+fn find_types(path: &Path, module: &str, types: &mut Vec<String>) {
+    for entry in fs::read_dir(path).into_iter().flatten() {
+        let path = entry.unwrap().path();
+        match path.file_stem().unwrap().to_str().unwrap() {
+            "tests" => {}
+            "lib" | "mod" => find_types(&path, module, types),
+            name => find_types(&path, &format!("{module}::{name}"), types),
+        }
+    }
+    let source = fs::read_to_string(path).unwrap_or_default();
+    for item in source.split("\n#[derive(").skip(1) {
+        let (derives, rest) = item.split_once(")]").unwrap();
+        let words = rest.split(|it: char| !it.is_alphanumeric());
+        let name = words.skip_while(|word| !["struct", "enum"].contains(word)).nth(1).unwrap();
+        if derives.contains("Serialize") {
+            types.push(format!("{module}::{name}"));
+        }
+    }
+}

@@ -1,0 +1,281 @@
+//! A few seconds in the life of a real cluster, as each of its roles saw them.
+//!
+//! Roles are pure, so replaying one's inputs brings it back to any moment of that life, with calls
+//! in flight and records half way along, in about a millisecond.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
+use std::sync::{Arc, LazyLock};
+use std::time::Duration;
+
+use bytes::Bytes;
+use meridian_api::json::Endpoint;
+use meridian_model::api::{Request, Response};
+use meridian_model::cluster::ClusterFile;
+use meridian_model::{Cluster, ClusterId, Index, Instant, Peer, Region, codec};
+use meridian_protocol::disk::{Change, Record, Recovered, Shelf, TapeId};
+use meridian_protocol::{Boot, Effect, Flow, Input, Message, Order, Role};
+use meridian_roles::gateway::{CallId, Gateway};
+use meridian_roles::{Budget, Hub, StripeReplica};
+use meridian_stores::{Medium, MemoryDisk, Recipes, Replica, Spec, Store, Tuning};
+
+pub(crate) const GATEWAY: Peer = Peer::Gateway { region: Region(0), number: 0 };
+pub(crate) const CALLS: &[(Endpoint, &str)] = &[
+    (Endpoint::Write, r#"{"entity": "a", "set": {"status": "new", "description": "red tin"}}"#),
+    (
+        Endpoint::Write,
+        r#"{"entity": "b", "set": {"status": "new", "n": 1, "x": {"base64": "AP8="}}}"#,
+    ),
+    (
+        Endpoint::Write,
+        r#"{"entity": "a", "set": {"n": 2.5, "x": null}, "ack": "regional", "timeout_ms": 900,
+            "id": {"client": "c", "sequence": 3, "settled_below": 2}}"#,
+    ),
+    (Endpoint::Read, r#"{"entities": ["a", "b"], "latest": true}"#),
+    (Endpoint::Search, r#"{"where": {"status": "new"}, "limit": 1}"#),
+    (Endpoint::History, r#"{"entity": "a", "limit": 1, "at_least": 2}"#),
+    (
+        Endpoint::Transact,
+        r#"{"reads": [{"entity": "b", "attributes": ["n"], "position": 3}],
+            "conditions": [{"any": [{"entity": "b", "attribute": "n", "at_least": 1},
+                                    {"entity": "a", "attribute": "x", "equals": "y"}]}],
+            "writes": [{"entity": "b", "add": {"n": 4}, "copy": {"m": {"entity": "a", "attribute": "n"}}},
+                       {"entity": {"from": {"entity": "a", "attribute": "status"}}, "remove": true}]}"#,
+    ),
+    (
+        Endpoint::Transact,
+        r#"{"reads": [{"entity": "a", "position": 1}], "writes": [{"entity": "a", "remove": true}]}"#,
+    ),
+    (Endpoint::Verify, "{}"),
+    (Endpoint::Import, r#"{"recipe": "none"}"#),
+];
+
+const HOP: Duration = Duration::from_millis(5);
+const FIRST_CALL: Duration = Duration::from_millis(1_500);
+/// The events that a replay goes on for, after the ones that were put in.
+const AFTERMATH: usize = 200;
+
+#[derive(Clone)]
+pub(crate) enum Event {
+    Message(Peer, Message),
+    Order(Order),
+    Call(Request),
+    Tick,
+}
+
+pub(crate) struct Recording {
+    pub(crate) cluster: Arc<Cluster>,
+    /// Only of the first region, whose roles are like any other's.
+    pub(crate) histories: BTreeMap<Peer, Vec<(Instant, Event)>>,
+    pub(crate) records: BTreeSet<(TapeId, Bytes)>,
+    pub(crate) requests: Vec<Request>,
+    pub(crate) responses: Vec<Response>,
+}
+
+pub(crate) fn recording() -> &'static Recording {
+    static RECORDING: LazyLock<Recording> = LazyLock::new(Recording::make);
+    &RECORDING
+}
+
+impl Recording {
+    fn make() -> Self {
+        let file = ClusterFile::compact(ClusterId(7), &["a", "b", "c"], 3, 1);
+        let cluster = Arc::new(Cluster::new(file).expect("it is complete"));
+        let parse = |(endpoint, body): &(Endpoint, &str)| endpoint.parse(body.as_bytes());
+        let requests = CALLS.iter().map(|call| parse(call).expect("it is well formed")).collect();
+        let (histories, records, responses) = Default::default();
+        let mut recording = Self { cluster, histories, records, requests, responses };
+        recording.run();
+        recording
+    }
+
+    /// Makes the calls one after the other.
+    fn run(&mut self) {
+        let peers: Vec<Peer> = self.cluster.peers().collect();
+        let mut actors: Vec<Actor> =
+            peers.iter().map(|me| Actor::new(&self.cluster, *me)).collect();
+        let found = |peer: &Peer| (*peer, vec![Event::Order(Order::Found(boot(*peer)))]);
+        let mut mail: BTreeMap<Peer, Vec<Event>> = peers.iter().map(found).collect();
+        let gateway = peers.iter().position(|peer| *peer == GATEWAY).expect("there is one");
+        let (mut now, mut calls) = (Instant::ZERO, 0);
+        while actors[gateway].finished < self.requests.len() {
+            now = now + HOP;
+            if now - Instant::ZERO >= FIRST_CALL && actors[gateway].finished == calls {
+                mail.entry(GATEWAY).or_default().push(Event::Call(self.requests[calls].clone()));
+                calls += 1;
+            }
+            let mut arrived = std::mem::take(&mut mail);
+            for (me, actor) in peers.iter().zip(&mut actors) {
+                let events = arrived.remove(me).unwrap_or_default();
+                if events.is_empty() && actor.role().wake_at() > now {
+                    continue;
+                }
+                for event in events.into_iter().chain([Event::Tick]) {
+                    if me.region() == GATEWAY.region() {
+                        self.histories.entry(*me).or_default().push((now, event.clone()));
+                    }
+                    for effect in actor.take(now, event) {
+                        self.note_records(&effect);
+                        if let Effect::Send { to, message } = effect {
+                            mail.entry(to).or_default().push(Event::Message(*me, message));
+                        }
+                    }
+                }
+            }
+        }
+        self.responses = std::mem::take(&mut actors[gateway].responses);
+        assert_eq!(self.responses.len(), CALLS.len() - 1, "only the import comes too late");
+    }
+
+    fn note_records(&mut self, effect: &Effect) {
+        match effect {
+            Effect::Send {
+                message: Message::Flow(tape, Flow::Records { records, .. }), ..
+            } => {
+                self.records.extend(records.iter().map(|record| (*tape, record.clone())));
+            }
+            Effect::Send { .. } | Effect::Took(..) => {}
+            Effect::Write { changes, .. } => {
+                for change in changes {
+                    if let Change::Append { tape, records, .. } = change {
+                        self.records.extend(records.iter().map(|it| (*tape, it.data.clone())));
+                    }
+                }
+            }
+        }
+    }
+
+    /// For each role, a message of each kind and rough size that it was sent: the receiver, the
+    /// place in its history, the sender, and the message.
+    pub(crate) fn samples(&self) -> impl Iterator<Item = (Peer, usize, Peer, &Message)> {
+        let mut samples = BTreeMap::new();
+        for (me, history) in &self.histories {
+            for (at, (_, event)) in history.iter().enumerate() {
+                if let Event::Message(from, message) = event {
+                    let bytes = codec::encode(message);
+                    let tape = matches!(message, Message::Raft(..) | Message::Flow(..));
+                    let kind = (*me, bytes.slice(..1 + usize::from(tape)), bytes.len() / 8);
+                    samples.insert(kind, (*me, at, *from, message));
+                }
+            }
+        }
+        samples.into_values()
+    }
+
+    /// Puts `events` into a role's history, and lets it go on until its next upkeep.
+    pub(crate) fn replay(&self, me: Peer, at: usize, events: Vec<Event>) -> Actor {
+        let (before, after) = self.histories[&me].split_at(at);
+        let (mut actor, mut now) = (Actor::new(&self.cluster, me), after[0].0);
+        let put_in = events.into_iter().map(|event| (after[0].0, event));
+        let after = after.iter().take(AFTERMATH).cloned();
+        for (time, event) in before.iter().cloned().chain(put_in).chain(after) {
+            now = time;
+            actor.take(now, event);
+        }
+        for wait in [0, 200, 1_000, 10_000, 120_000] {
+            actor.take(now + Duration::from_millis(wait), Event::Tick);
+        }
+        actor.role().status(now);
+        actor
+    }
+}
+
+/// A role whose syncs and jobs are done by its next event.
+pub(crate) struct Actor {
+    hosted: Hosted,
+    synced: Vec<Input>,
+    calls: u64,
+    finished: usize,
+    pub(crate) responses: Vec<Response>,
+}
+
+enum Hosted {
+    Log(Box<dyn Role>),
+    Store(Box<Replica>, Arc<dyn Store>),
+    Gateway(Box<Gateway>),
+}
+
+/// The whole recording fits in each tape's tail.
+struct Unread;
+
+impl Shelf for Unread {
+    fn read(&self, tape: TapeId, range: RangeInclusive<Index>, _: usize) -> Vec<Record> {
+        unreachable!("{range:?} of {tape:?} never left memory")
+    }
+}
+
+fn boot(me: Peer) -> Boot {
+    Boot(codec::fingerprint(&me))
+}
+
+impl Actor {
+    fn new(cluster: &Arc<Cluster>, me: Peer) -> Self {
+        let (cluster, boot, now) = (Arc::clone(cluster), boot(me), Instant::ZERO);
+        let disk = Recovered {
+            tapes: BTreeMap::new(),
+            shelf: Arc::new(Unread),
+            identity: Default::default(),
+        };
+        let budget = Budget::default();
+        let hosted = match me {
+            Peer::Hub { .. } => {
+                Hosted::Log(Box::new(Hub::new(cluster, me, boot, disk, budget, now)))
+            }
+            Peer::Stripe { .. } => {
+                Hosted::Log(Box::new(StripeReplica::new(cluster, me, boot, disk, budget, now)))
+            }
+            Peer::Gateway { .. } => Hosted::Gateway(Box::new(Gateway::new(cluster, me, boot, now))),
+            Peer::Store { kind, shard, .. } => {
+                let spec = Spec::new(&cluster, kind, shard, Tuning::tiny());
+                let store = meridian_stores::open(&spec, Medium::Memory(&MemoryDisk::default()));
+                let store = store.expect("an empty store opens");
+                let replica = Replica::new(&cluster, me, boot, &*store, Recipes::default(), now);
+                Hosted::Store(Box::new(replica), store)
+            }
+        };
+        Self { hosted, synced: Vec::new(), calls: 0, finished: 0, responses: Vec::new() }
+    }
+
+    fn role(&mut self) -> &mut dyn Role {
+        match &mut self.hosted {
+            Hosted::Log(role) => &mut **role,
+            Hosted::Store(replica, _) => &mut **replica,
+            Hosted::Gateway(gateway) => &mut **gateway,
+        }
+    }
+
+    fn take(&mut self, now: Instant, event: Event) -> Vec<Effect> {
+        let (mut inputs, mut effects) = (std::mem::take(&mut self.synced), Vec::new());
+        match (event, &mut self.hosted) {
+            (Event::Message(from, message), _) => inputs.push(Input::Message { from, message }),
+            (Event::Order(order), _) => inputs.push(Input::Order(order)),
+            (Event::Tick, _) => inputs.push(Input::Tick),
+            (Event::Call(request), Hosted::Gateway(gateway)) => {
+                self.calls += 1;
+                gateway.call(now, CallId(self.calls), request);
+            }
+            (Event::Call(_), _) => unreachable!("only a gateway is called"),
+        }
+        inputs.into_iter().for_each(|input| self.role().step(now, input, &mut effects));
+        for effect in &effects {
+            if let Effect::Write { sync: Some(sync), .. } = effect {
+                self.synced.push(Input::Synced(*sync));
+            }
+        }
+        match &mut self.hosted {
+            Hosted::Log(_) => {}
+            Hosted::Store(replica, store) => {
+                for job in replica.jobs().collect::<Vec<_>>() {
+                    replica.done(now, job.run(&**store).expect("no message can damage a store"));
+                }
+            }
+            Hosted::Gateway(gateway) => {
+                for (_, answer) in gateway.finished() {
+                    self.finished += 1;
+                    self.responses.extend(answer);
+                }
+            }
+        }
+        effects
+    }
+}

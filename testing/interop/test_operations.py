@@ -1,0 +1,120 @@
+"""The metrics, the files in deploy/, and completions, each judged by the program that reads it."""
+
+import re
+import signal
+import subprocess
+
+import httpx
+import pytest
+import yaml
+
+from harness import BINARY, PATIENCE, ROOT, Cluster, Process, eventually
+from tools import promtool
+
+DEPLOY = ROOT / "deploy"
+[GROUP] = yaml.safe_load((DEPLOY / "alerts.yml").read_text())["groups"]
+ODD_KEY = 'odd"key\\with\na line'
+
+
+def run_promtool(*arguments, text=None):
+    command = [promtool(), *arguments]
+    done = subprocess.run(command, cwd=DEPLOY, input=text, capture_output=True, text=True)
+    assert done.returncode == 0, done.stdout + done.stderr
+
+
+@pytest.fixture(scope="module")
+def scrape(tmp_path_factory):
+    """Of a node that has met a known number of calls, a hot entity with an odd key, and trouble."""
+    with Cluster.alone(tmp_path_factory.mktemp("scraped")) as node:
+
+        def call(path, **body):
+            return httpx.post(f"{node.url()}/{path}", json=body, timeout=PATIENCE)
+
+        def scraped_with(words):
+            text = httpx.get(f"{node.url()}/metrics").text
+            return words in text and text
+
+        for _ in range(3):
+            call("v1/write", entity=ODD_KEY, set={"n": 1}, timeout_ms=60_000).raise_for_status()
+        assert call("v1/write", entity="slot/1", set={"holder": "x"}).status_code == 400
+        status = httpx.get(f"{node.url()}/admin/status").json()
+        [archive] = [it["peer"] for it in status["roles"] if "archive" in str(it["peer"]).lower()]
+        hold = {"cluster": status["cluster"], "to": archive, "order": {"hold": True}}
+        call("admin/order", **hold).raise_for_status()
+        eventually("the archive is held", lambda: scraped_with('trouble="held"'))
+
+        def collide():
+            position = call("v1/read", entities=[ODD_KEY], latest=True).json()["position"]
+            reads = [{"entity": ODD_KEY, "attributes": ["n"], "position": position}]
+            for _ in range(2):
+                call("v1/transact", reads=reads, writes=[{"entity": ODD_KEY, "set": {"n": 2}}])
+            return scraped_with("meridian_hot_waiting{")
+
+        return eventually("the entity is hot", collide)
+
+
+def test_the_metrics_keep_to_the_conventions(scrape):
+    """promtool reads the older format, which has no `info`, and names counters by their samples."""
+    for name, kind in re.findall(r"^# TYPE (\w+) (counter|info)$", scrape, re.MULTILINE):
+        suffix = "total" if kind == "counter" else "info"
+        scrape = re.sub(rf"^# (HELP|TYPE) {name} ", rf"# \1 {name}_{suffix} ", scrape, flags=re.M)
+    run_promtool("check", "metrics", text=scrape.replace("_info info\n", "_info gauge\n"))
+
+
+def test_calls_are_counted_by_how_they_ended_and_timed(scrape):
+    samples = dict(line.rsplit(" ", 1) for line in scrape.splitlines() if line[0] != "#")
+    assert samples['meridian_calls_total{call="write",outcome="ok"}'] == "3"
+    assert samples['meridian_calls_total{call="write",outcome="invalid"}'] == "1"
+    assert samples['meridian_calls_total{call="search",outcome="ok"}'] == "0"
+    assert int(samples['meridian_calls_total{call="transact",outcome="rejected"}']) > 0
+    assert samples['meridian_call_seconds_count{call="write"}'] == "4"
+    assert float(samples['meridian_call_seconds_sum{call="write"}']) > 0
+
+
+def test_each_alert_fires_when_it_should_and_only_then():
+    run_promtool("check", "config", "--syntax-only", "prometheus.yml")
+    run_promtool("test", "rules", "alerts.test.yml")
+    tested = re.findall(r'alertname="(\w+)"', (DEPLOY / "alerts.test.yml").read_text())
+    assert set(tested) == {rule["alert"] for rule in GROUP["rules"] if "alert" in rule}
+
+
+def test_the_alerts_name_real_metrics_and_real_entries_of_the_runbook(scrape):
+    served = set(re.findall(r"^\w+", scrape, re.MULTILINE))
+    only_if_secured = {"meridian_certificate_expires_soon"}
+    troubles = re.findall(r'\(\s*"(\w+)",', (ROOT / "crates/protocol/src/trouble.rs").read_text())
+    sections = (ROOT / "docs/operations/runbook.md").read_text().split("\n## ")
+    entries = {re.sub(",? ", "-", it.splitlines()[0].lower()): it for it in sections}
+    for rule in GROUP["rules"]:
+        assert (
+            set(re.findall(r"(?:meridian|process)_\w+", rule["expr"])) <= served | only_if_secured
+        )
+        for named in re.findall(r'trouble=~?"(.*?)"', rule["expr"]):
+            assert set(named.split("|")) <= set(troubles)
+        if "alert" in rule:
+            assert rule["alert"] in entries[rule["annotations"]["runbook"].split("#")[1]]
+
+
+def test_the_command_in_the_systemd_unit_serves_and_stops_cleanly(tmp_path):
+    with Cluster.alone(tmp_path) as alone:
+        [name] = alone.nodes
+    [command] = re.findall(r"^ExecStart=(.*)", (DEPLOY / "meridian@.service").read_text(), re.M)
+    places = {"/usr/local/bin/meridian": BINARY, "/etc/meridian": alone.dir, "%i": name}
+    for old, new in ({"/var/lib/meridian/%i": alone.dir} | places).items():
+        command = command.replace(old, str(new))
+    with Process(command.split(), tmp_path / "unit.log") as node:
+        node.until_logged('"message":"this node serves clients"')
+        eventually("it is ready", lambda: httpx.get(f"{alone.url()}/readyz").status_code == 200)
+        node.signal(signal.SIGTERM)
+        assert node.child.wait(PATIENCE) == 0
+
+
+def test_bash_completes_commands_and_their_options():
+    def complete(*words):
+        script = f"""source <({BINARY} completions bash)
+            COMP_WORDS=({" ".join(words)}) COMP_CWORD={len(words) - 1}
+            $(complete -p meridian | grep -o '_meridian\\w*') meridian {words[-1]} {words[-2]}
+            echo "${{COMPREPLY[@]}}" """
+        return subprocess.run(["bash", "-c", script], capture_output=True, text=True).stdout.split()
+
+    assert sorted(complete("meridian", "sta")) == ["start", "status"]
+    assert complete("meridian", "demo", "--id") == ["--idle"]

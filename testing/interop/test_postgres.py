@@ -1,0 +1,281 @@
+"""Copies in PostgreSQL, while their nodes, their database and their cluster are killed.
+
+The stores' contract suite runs on them too, in `crates/stores/tests/postgres`.
+"""
+
+import base64
+import json
+import random
+import shutil
+import signal
+from contextlib import ExitStack, suppress
+
+import httpx
+import psycopg
+import pytest
+from meridian import Entry, remove, update
+
+from harness import (
+    BINARY,
+    Cluster,
+    Port,
+    Process,
+    a_random_moment,
+    eventually,
+    repeating,
+    settled,
+    state,
+)
+
+MAIN = ["gateway", "hub"]
+MAIN += [f"{kind}/{n}" for kind in ["stripe", "kv", "index", "archive", "stream"] for n in (0, 1)]
+
+
+class Tables:
+    def __init__(self, postgres):
+        self.postgres, self.url = postgres, postgres.new_database()
+
+    def query(self, sql):
+        """The one row, or `None` while the database is down, or refuses, or has no tables."""
+        absent = psycopg.OperationalError, psycopg.errors.UndefinedTable
+        with suppress(*absent), self.postgres.connect(self.url) as connection:
+            cursor = connection.execute(sql)
+            return cursor.fetchone() if cursor.description else ()
+
+    def look(self, prefix=""):
+        """The position, the rows, and whether the shards differ, as one statement sees them."""
+        return self.query(f"""SELECT position,
+            (SELECT coalesce(jsonb_object_agg(key, attributes), '{{}}') FROM meridian.entities
+                WHERE key LIKE '{prefix}%'),
+            (SELECT max(position) > min(position) FROM meridian.shards)
+            FROM meridian.progress""")
+
+    def at(self, position):
+        reached = f"SELECT 1 FROM meridian.progress WHERE position >= {position}"
+        eventually(f"the table reaches {position}", lambda: self.query(reached))
+        return self.look()[1]
+
+
+class Small(Cluster):
+    """One region. `main` has every role, and each of two more nodes keeps a shard in PostgreSQL."""
+
+    def __init__(self, folder, stack, url, env=None):
+        self.dir, self.file, self.stack, self.env = folder, folder / "cluster.toml", stack, env
+        self.id, self.nodes = random.getrandbits(48), {}
+        folder.mkdir(exist_ok=True)
+        self.main = self.add("main", roles=MAIN)
+        self.sql = [self.add(f"sql-{n}", roles=[f"kv/{n}"], postgres=url) for n in (0, 1)]
+
+    def add(self, name, **fields):
+        api, peer = (f"127.0.0.1:{self.stack.enter_context(Port()).number}" for _ in range(2))
+        self.nodes[name] = {"name": name, "region": "east", "api": api, "peer": peer} | fields
+        command = [
+            BINARY,
+            "start",
+            "--cluster",
+            self.file,
+            "--node",
+            name,
+            "--dir",
+            self.dir / name,
+        ]
+        return Process(command, self.dir / f"{name}.log", env=self.env)
+
+    def describe(self, names):
+        lines = [f"id = {self.id}", 'regions = ["east"]', "replicas = 1", "stripes = 2"]
+        lines += ["shards = { kv = 2, index = 2, archive = 2, stream = 2 }"]
+        for name in names:
+            lines += ["[[nodes]]", *(f"{k} = {json.dumps(v)}" for k, v in self.nodes[name].items())]
+        self.file.write_text("\n".join(lines))
+
+    def found(self):
+        """With `main` alone."""
+        self.describe(["main"])
+        self.stack.enter_context(self.main)
+        self.run("init", "--found")
+        return self
+
+    def grow(self):
+        self.describe(self.nodes)
+        self.main.restart()
+        for node in self.sql:
+            self.stack.enter_context(node)
+        return self
+
+    def metric(self, node, name):
+        """Its samples, or none while the node is down."""
+        with suppress(httpx.TransportError):
+            lines = httpx.get(f"{self.url(node)}/metrics").text.splitlines()
+            return [float(it.split()[1]) for it in lines if it.startswith(f"meridian_{name}")]
+        return []
+
+    def seedings(self, node):
+        return sum(self.metric(node, "seedings_total"))
+
+
+@pytest.fixture
+def tables(postgres):
+    return Tables(postgres)
+
+
+@pytest.fixture
+def stack():
+    with ExitStack() as stack:
+        yield stack
+
+
+def churn(client, keys):
+    """Sets, unsets or removes a few of the keys in one transaction."""
+    edits = [
+        lambda key: update(key).set({random.choice("abc"): random.random()}),
+        lambda key: update(key).add(count=1),
+        lambda key: update(key).unset("a", "b", "c", "count", "status"),
+        lambda key: remove(key).set(a="again"),
+        remove,
+    ]
+    updates = [random.choice(edits)(key) for key in random.sample(keys, 6)]
+    return settled(client, lambda: client.write_if([], updates))
+
+
+def replay(entities, entry):
+    for write in entry.writes:
+        kept = {} if write.removed else entities.get(write.entity, {})
+        entities[write.entity] = {k: v for k, v in (kept | write.set).items() if v is not None}
+        if not entities[write.entity]:
+            del entities[write.entity]
+
+
+def test_every_query_sees_one_position_whatever_is_killed(tables, postgres, own, stack, tmp_path):
+    demo = stack.enter_context(Cluster.demo(tmp_path, "--postgres", tables.url))
+    client, keys, seen = demo.client("central"), [f"{own}{n}" for n in range(40)], []
+    start = client.write(update("elsewhere").set(n=0))
+
+    def look():
+        if (sight := tables.look(own)) and (not seen or sight != seen[-1]):
+            seen.append(sight)
+
+    def briefly(kind, target):
+        with demo.fault(kind, target):
+            a_random_moment(0.3)
+
+    faults = [lambda: briefly("kill", "east-sql")] * 15 + [postgres.restart] * 3
+    faults += [lambda: briefly("kill", "east"), lambda: briefly("pause", "east/stripe")]
+    with repeating(look, *[lambda: churn(client, keys)] * 6):
+        for fault in random.sample(faults, len(faults)):
+            a_random_moment(0.15)
+            fault()
+            head = demo.client("central").read("elsewhere", latest=True).position
+            eventually("the table moves on", lambda head=head: seen and seen[-1][0] > head)
+
+    positions = [position for position, *_ in seen]
+    assert positions == sorted(positions)
+    assert any(do_shards_differ for *_, do_shards_differ in seen)
+    expected, entries = {}, (it for it in client.watch(after=start, prefix=own))
+    event = next(entries)
+    settled(client, lambda: client.write(update(own).set(end=True)))
+    for position, rows, _ in seen:
+        while not isinstance(event, Entry) or event.position <= position:
+            replay(expected, event) if isinstance(event, Entry) else None
+            event = next(entries)
+        assert rows == expected, f"at position {position}"
+    eventually("the demo is healthy", demo.is_healthy)
+    digests = demo.run("verify")
+    assert digests["agree"] and any(it["copy"] == 1 for it in digests["copies"])
+
+
+def test_an_import_is_seen_whole_or_not_at_all_though_it_is_killed(tables, stack, tmp_path):
+    cluster = Small(tmp_path, stack, tables.url).found().grow()
+    eventually("it is healthy", cluster.is_healthy)
+    client, keys = cluster.client(), [f"shipment/{n}" for n in range(0, 36_000, 7)]
+    is_loading = "SELECT 1 FROM pg_stat_activity WHERE query LIKE 'INSERT INTO versions%'"
+
+    def look():
+        assert (tables.query("SELECT count(*) FROM meridian.entities") or [35_000])[0] > 30_000
+
+    cluster.sql[1].signal(signal.SIGSTOP)
+    with repeating(look):
+        cluster.load(35_000)
+        with repeating(*[lambda: churn(client, keys)] * 2):
+            done = "SELECT 1 FROM meridian.shards WHERE position > 0"
+            eventually("one shard has its part", lambda: tables.query(done))
+            assert tables.query("SELECT position FROM meridian.progress") == (None,)
+            cluster.sql[0].kill()
+            for _ in range(2):
+                cluster.sql[1].kill()
+                eventually("no import is running", lambda: not tables.query(is_loading))
+                cluster.sql[1].start()
+                eventually("the other is importing", lambda: tables.query(is_loading))
+            cluster.sql[0].start()
+    position, entities = state(client)
+    assert tables.at(position) == entities
+
+
+def test_it_joins_a_running_cluster_and_can_stand_in_for_lost_copies(tables, stack, tmp_path):
+    cluster = Small(tmp_path, stack, tables.url).found()
+    cluster.load(2_000)
+    client, keys = cluster.client(), [f"shipment/{n}" for n in range(40)]
+
+    def trimmed():
+        return min(cluster.metric("main", 'group_trimmed{role="stripe'), default=0)
+
+    with repeating(lambda: churn(client, keys)):
+        eventually("the log's beginning is gone", trimmed)
+        # A trim is durable only with its stripe's next sync, which a plain write needs.
+        for key in keys:
+            client.write(update(key).set(a=0))
+        cluster.grow()
+        tables.at(churn(client, keys).position)
+        assert cluster.seedings("sql-0") and cluster.seedings("sql-1")
+    position, entities = state(client)
+    assert tables.at(position) == entities
+
+    cluster.main.kill()
+    for n in (0, 1):
+        shutil.rmtree(tmp_path / f"main/kv-{n}")
+    cluster.main.start()
+    assert state(client)[1] == entities
+    eventually("the usual copies are seeded from it", lambda: cluster.seedings("main") == 2)
+    assert cluster.run("verify")["agree"]
+
+    tables.query("CREATE VIEW mine AS SELECT key FROM meridian.entities")
+    tables.query("UPDATE meridian.versions SET state = 'spoilt'")
+    position = client.write_if([], [update(f"shipment/{n}").set(a=1) for n in range(99)]).position
+    assert tables.at(position) == state(client)[1]
+    assert cluster.sql[0].logged("damaged") and tables.query("SELECT 1 FROM mine")
+
+
+def test_it_holds_what_postgresql_cannot_spell(tables, stack, tmp_path):
+    client = Small(tmp_path, stack, tables.url).found().grow().client()
+    odd = {"\0": "a\0'\\u0000", "\1": b"\0", "least": -(2**63), "tiny": 5e-324, "flag": False}
+    updates = [update("\0").set(odd), update("\1\1").set(a=1), update("\0" * 512).set(a=2)]
+    assert tables.at(client.write_if([], updates).position) == {
+        "\1\1": {
+            "\1\1": "a\1\1'\\u0000",
+            "\1\2": {"base64": base64.b64encode(b"\0").decode()},
+            **{name: odd[name] for name in ["least", "tiny", "flag"]},
+        },
+        "\1\2\1\2": {"a": 1},
+        "\1" * 1024: {"a": 2},
+    }
+
+
+def test_it_checks_the_servers_certificate_and_whose_tables_they_are(tables, stack, tmp_path):
+    url, trust = f"{tables.url}?sslmode=require", {"SSL_CERT_FILE": str(tables.postgres.authority)}
+    wary = Small(tmp_path / "wary", stack, url).found().grow()
+    wary.sql[0].until_logged("UnknownIssuer")
+    assert wary.client().write(update("unharmed").set(n=1))
+
+    first = Small(tmp_path / "first", stack, url, trust).found().grow()
+    assert tables.at(first.client().write(update("a").set(n=1))) == {"a": {"n": 1}}
+    Small(tmp_path / "other", stack, url, trust).found().grow().sql[0].until_logged(
+        "another cluster"
+    )
+    command = [BINARY, "demo", "--postgres", tables.url, "--dir", tmp_path / "demo"]
+    demo = stack.enter_context(Process(command, tmp_path / "demo.log"))
+    assert demo.child.wait(60) == 1 and demo.logged("another cluster")
+    twin = first.add("twin", roles=["kv/0"], postgres=url)
+    careless = first.add("careless", roles=["kv/0"], postgres=url.replace("@", ":hunter2@"))
+    first.describe(first.nodes)
+    stack.enter_context(twin).until_logged("kept by sql-0 of this cluster")
+    assert stack.enter_context(careless).child.wait(60) == 1
+    assert careless.logged("PGPASSWORD") and not careless.logged("hunter2")

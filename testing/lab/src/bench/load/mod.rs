@@ -1,0 +1,96 @@
+//! Offers the schedule to the cluster.
+//!
+//! Each worker is one thread with its own clients, so an operation never moves between threads.
+
+mod notes;
+mod operation;
+mod reassign;
+mod roster;
+mod runners;
+mod worker;
+
+use std::sync::Arc;
+use std::thread;
+use std::time::Instant;
+
+use anyhow::{Context, Result};
+pub(crate) use notes::Notes;
+use operation::Mix;
+pub(crate) use roster::Roster;
+use tokio::sync::{oneshot, watch};
+use worker::Worker;
+
+use super::caller::Desk;
+use super::workload::Plan;
+
+/// The cause of failure for an operation that was never sent, because too many were in progress.
+pub(crate) const SHED: &str = "shed by the generator";
+
+/// Workers whose clients are all connected. They stop when this is dropped.
+pub(crate) struct Generator {
+    start: watch::Sender<Option<Instant>>,
+    finished: Vec<oneshot::Receiver<()>>,
+}
+
+impl Generator {
+    pub(crate) async fn connect(
+        plan: &Arc<Plan>,
+        roster: Roster,
+        notes: &Arc<Notes>,
+        new_desk: impl Fn() -> Desk,
+    ) -> Result<Self> {
+        let (roster, start) = (Arc::new(roster), watch::Sender::new(None));
+        let (mut finished, mut readiness) = (Vec::new(), Vec::new());
+        for number in 0..roster.workers {
+            let ((ready, is_ready), (mut done, is_done)) = (oneshot::channel(), oneshot::channel());
+            let (roster, mix, desk) = (Arc::clone(&roster), Mix::new(plan, notes), new_desk());
+            let (runtime, start) = (worker::runtime()?, start.subscribe());
+            let work = move || {
+                let connecting = Worker::connect(number, roster, mix, desk);
+                runtime.block_on(async {
+                    tokio::select! {
+                        () = work(connecting, ready, start) => {}
+                        () = done.closed() => {}
+                    }
+                });
+                drop(runtime);
+                let _ = done.send(());
+            };
+            thread::Builder::new().name(format!("load-{number}")).spawn(work)?;
+            finished.push(is_done);
+            readiness.push(is_ready);
+        }
+        for ready in readiness {
+            ready.await.context("a load thread panicked")??;
+        }
+        Ok(Self { start, finished })
+    }
+
+    /// The schedule counts from `began`.
+    pub(crate) fn start(&self, began: Instant) {
+        self.start.send_replace(Some(began));
+    }
+
+    /// Waits until every operation has ended and been settled, and every record is handed over.
+    pub(crate) async fn finish(self) -> Result<()> {
+        for worker in self.finished {
+            worker.await.context("a load thread panicked")?;
+        }
+        Ok(())
+    }
+}
+
+async fn work(
+    connecting: impl Future<Output = Result<Worker>>,
+    ready: oneshot::Sender<Result<()>>,
+    mut start: watch::Receiver<Option<Instant>>,
+) {
+    let worker = match connecting.await {
+        Ok(worker) => worker,
+        Err(error) => return drop(ready.send(Err(error))),
+    };
+    let _ = ready.send(Ok(()));
+    if let Ok(Some(began)) = start.wait_for(Option::is_some).await.map(|began| *began) {
+        worker.offer(began).await;
+    }
+}

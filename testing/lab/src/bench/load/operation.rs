@@ -1,0 +1,324 @@
+//! One operation, from its scheduled start until its outcome is known.
+
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
+
+use meridian_client::Ticket;
+use meridian_freight::{Entity, Kind, Popularity};
+use meridian_model::api::{Ack, At, Call, Code, PlainWrite, Reply};
+use meridian_model::{Position, Selection, limits};
+use rand::{RngExt, SeedableRng};
+use rand_pcg::Pcg64Mcg;
+use tokio::time::{sleep, sleep_until};
+
+use super::{Notes, SHED};
+use crate::bench::caller::Caller;
+use crate::bench::lock;
+use crate::bench::schedule::{Arrival, Operation};
+use crate::bench::tally::{Class, Sample, Tally, Work};
+use crate::bench::workload::{Plan, Updates};
+
+const OWN_WRITE_SHARE: f64 = 0.1;
+/// The hot containers whose commits are also counted apart.
+const BUSIEST: u64 = 10;
+const PAGE: u32 = 100;
+/// Operations that are tallied together. That takes far less than a round.
+const JOTTED: usize = 32;
+/// The pause before each resend of a request whose outcome is unknown.
+const RESEND_PAUSE: std::ops::Range<Duration> = Duration::from_secs(1)..Duration::from_secs(3);
+
+/// Why an operation got no final answer.
+pub(super) type Failure = &'static str;
+/// The checker reports this as a breach.
+pub(super) const WRONG_REPLY: Failure = "wrong kind of reply";
+
+/// What one worker's operations share.
+pub(super) struct Mix {
+    pub(super) plan: Arc<Plan>,
+    pub(super) notes: Arc<Notes>,
+    shipments: Popularity,
+    hot_containers: Popularity,
+    jottings: Mutex<Jottings>,
+}
+
+/// Noting one of these at a time waits for memory. Noting many lets those waits overlap.
+#[derive(Default)]
+struct Jottings {
+    samples: Vec<Sample>,
+    touched: Vec<u64>,
+    tally: Tally,
+}
+
+impl Jottings {
+    fn write_up(&mut self, notes: &Notes) {
+        self.samples.drain(..).for_each(|sample| self.tally.record(&sample));
+        notes.touch(&mut self.touched);
+    }
+}
+
+impl Mix {
+    pub(super) fn new(plan: &Arc<Plan>, notes: &Arc<Notes>) -> Self {
+        let popularity = |count, zipf| Popularity::new(count, zipf).expect("the plan was checked");
+        Self {
+            plan: Arc::clone(plan),
+            notes: Arc::clone(notes),
+            shipments: popularity(plan.freight.count(Kind::Shipment), plan.workload.updates.zipf),
+            hot_containers: popularity(plan.hot_containers, plan.workload.transactions.hot_zipf),
+            jottings: Mutex::default(),
+        }
+    }
+
+    pub(super) fn touch(&self, shipment: u64) {
+        lock(&self.jottings).touched.push(shipment);
+    }
+
+    fn record(&self, sample: Sample) {
+        let mut jottings = lock(&self.jottings);
+        jottings.samples.push(sample);
+        if jottings.samples.len() >= JOTTED {
+            jottings.write_up(&self.notes);
+        }
+    }
+
+    pub(super) fn hand_in_tally(&self) {
+        let mut jottings = lock(&self.jottings);
+        jottings.write_up(&self.notes);
+        self.notes.add(&jottings.tally);
+    }
+}
+
+/// One of the workload's clients.
+pub(super) struct Member {
+    caller: Caller,
+    last_written: Mutex<Option<Entity>>,
+}
+
+impl Member {
+    pub(super) fn new(caller: Caller) -> Self {
+        Self { caller, last_written: Mutex::default() }
+    }
+}
+
+pub(super) struct Running {
+    pub(super) mix: Arc<Mix>,
+    member: Arc<Member>,
+    pub(super) arrival: Arrival,
+    pub(super) rng: Pcg64Mcg,
+    pub(super) due: Instant,
+    pub(super) deadline: Instant,
+    is_shed: bool,
+    class: Class,
+    pub(super) work: Work,
+    /// What the last response said.
+    pub(super) must_read_again: bool,
+    /// A request that may yet take effect.
+    unknown: Option<Box<Ticket>>,
+}
+
+impl Running {
+    pub(super) fn new(mix: &Arc<Mix>, member: &Arc<Member>, arrival: Arrival) -> Self {
+        let due = mix.notes.began() + arrival.due;
+        let (class, patience) = match arrival.operation {
+            Operation::Write => (Class::Update, limits::DEFAULT_TIMEOUT),
+            Operation::Cold => (Class::Cold, mix.plan.deadline()),
+            Operation::Hot => (Class::Hot, mix.plan.deadline()),
+            Operation::Get => (Class::Get, limits::DEFAULT_TIMEOUT),
+            Operation::Search => (Class::Search, limits::DEFAULT_TIMEOUT),
+            Operation::History => (Class::History, limits::DEFAULT_TIMEOUT),
+        };
+        Self {
+            mix: Arc::clone(mix),
+            member: Arc::clone(member),
+            arrival,
+            rng: Pcg64Mcg::seed_from_u64(arrival.seed),
+            due,
+            deadline: due + patience,
+            is_shed: false,
+            class,
+            work: Work::default(),
+            must_read_again: false,
+            unknown: None,
+        }
+    }
+
+    /// It is counted as offered, and fails without being sent.
+    pub(super) fn shed(&mut self) {
+        (self.is_shed, self.deadline) = (true, self.due);
+    }
+
+    pub(super) async fn perform(&mut self) {
+        let late = self.due.elapsed();
+        let result = match self.arrival.operation {
+            Operation::Write => self.write().await,
+            Operation::Cold | Operation::Hot => self.reassign().await,
+            Operation::Get | Operation::Search | Operation::History => self.query().await,
+        };
+        self.mix.record(Sample {
+            class: self.class,
+            region: self.arrival.region,
+            due: self.arrival.due,
+            late,
+            ended: self.arrival.due + self.due.elapsed(),
+            failure: if self.is_shed { Some(SHED) } else { result.err() },
+            work: self.work,
+        });
+    }
+
+    /// If its outcome is unknown, the work of settling that.
+    pub(super) fn into_settling(mut self) -> Option<impl Future<Output = ()>> {
+        let ticket = self.unknown.take()?;
+        Some(async move { self.settle(*ticket).await })
+    }
+
+    pub(super) fn hot_container(&mut self) -> Entity {
+        let nth = self.mix.hot_containers.draw(&mut self.rng);
+        Kind::Container.numbered(self.mix.plan.container(self.arrival.due, nth))
+    }
+
+    pub(super) fn is_busiest(&self, container: Entity) -> bool {
+        let mut busiest = (1..=BUSIEST).map(|rank| self.mix.hot_containers.ranked(rank));
+        busiest.any(|nth| self.mix.plan.container(self.arrival.due, nth) == container.number)
+    }
+
+    pub(super) fn any(&mut self, kind: Kind) -> Entity {
+        kind.numbered(self.rng.random_range(0..self.mix.plan.freight.count(kind)))
+    }
+
+    fn popular_shipment(&mut self) -> Entity {
+        Kind::Shipment.numbered(self.mix.shipments.draw(&mut self.rng))
+    }
+
+    /// Sends a call with the client's bookmark.
+    pub(super) async fn call(&mut self, call: Call) -> Result<Reply, Failure> {
+        self.send(self.member.caller.prepare(call, self.deadline)).await
+    }
+
+    async fn send(&mut self, mut ticket: Ticket) -> Result<Reply, Failure> {
+        if ticket.request().timeout.is_zero() {
+            return Err("gave up");
+        }
+        match self.member.caller.send(&mut ticket).await {
+            Ok(response) => {
+                self.must_read_again = response.says_read_again();
+                self.follow_regional_ack(&ticket, &response.reply);
+                self.unknown = leaves_unknown(&response.reply).then(|| Box::new(ticket));
+                Ok(response.reply)
+            }
+            Err(error) => {
+                self.unknown = (error.code == Code::Unknown).then(|| Box::new(ticket));
+                Err(error.code.name())
+            }
+        }
+    }
+
+    fn follow_regional_ack(&self, ticket: &Ticket, reply: &Reply) {
+        let stamp = match (&ticket.request().call, reply) {
+            (Call::Write { stamp, .. }, Reply::Write { position: None }) => stamp,
+            (Call::Writes { writes, .. }, Reply::Writes(results)) if results[0] == Ok(None) => {
+                &writes[0].stamp
+            }
+            _ => &None,
+        };
+        stamp.iter().for_each(|stamp| self.mix.notes.acked_regionally(&stamp.id));
+    }
+
+    pub(super) fn outcome_is_unknown(&self) -> bool {
+        self.unknown.is_some()
+    }
+
+    /// Many writes count as one operation, which fails if any of them does.
+    async fn write(&mut self) -> Result<(), Failure> {
+        let Updates { ack, writes_per_call, .. } = self.mix.plan.workload.updates;
+        if writes_per_call == 1 {
+            let (write, drawn) = self.draw_write();
+            let reply = self.call(write.into_call(ack)).await?;
+            let Reply::Write { position } = reply else { return Err(WRONG_REPLY) };
+            self.note_ack(drawn, position);
+            return Ok(());
+        }
+        let (writes, drawn): (_, Vec<_>) = (0..writes_per_call).map(|_| self.draw_write()).unzip();
+        let reply = self.call(Call::Writes { writes, ack }).await?;
+        let Reply::Writes(results) = reply else { return Err(WRONG_REPLY) };
+        let mut ending = Ok(());
+        for (drawn, result) in drawn.into_iter().zip(results) {
+            match result {
+                Ok(position) => self.note_ack(drawn, position),
+                Err(error) => ending = Err(error.code.name()),
+            }
+        }
+        ending
+    }
+
+    /// With its entity, and how many attributes it sets.
+    fn draw_write(&mut self) -> (PlainWrite, (Entity, u64)) {
+        let updates = self.mix.plan.workload.updates;
+        let on_container = self.rng.random_bool(updates.on_hot_containers);
+        let entity = if on_container { self.hot_container() } else { self.popular_shipment() };
+        if !on_container {
+            self.mix.touch(entity.number);
+        }
+        let freight = &self.mix.plan.freight;
+        let (least, most) = updates.attributes_per_write;
+        let count = self.rng.random_range(least..=most).min(freight.plain_attributes(entity.kind));
+        let changes = freight.update(entity.kind, count, &mut self.rng);
+        self.work.attributes_offered += count as u64;
+        (PlainWrite { stamp: None, entity: entity.key(), changes }, (entity, count as u64))
+    }
+
+    fn note_ack(&mut self, (entity, attributes): (Entity, u64), position: Option<Position>) {
+        position.into_iter().for_each(|position| self.mix.notes.acked(position));
+        self.work.attributes_acked += attributes;
+        *lock(&self.member.last_written) = Some(entity);
+    }
+
+    /// A plain get carries no bookmark, so that it never waits for the client's own write. Nor
+    /// does a search or a history when that would mean waiting for a regional ack to be merged.
+    async fn query(&mut self) -> Result<(), Failure> {
+        let global = self.mix.plan.workload.updates.ack == Ack::Global;
+        let (limit, page, at) = (PAGE, None, At::Recent);
+        let (call, with_bookmark) = match self.arrival.operation {
+            Operation::Search => {
+                let shipment = self.any(Kind::Shipment).number;
+                let search = self.mix.plan.freight.search_for(shipment, &mut self.rng);
+                (Call::Search { search, limit, page, at }, global)
+            }
+            Operation::History => {
+                (Call::History { entity: self.popular_shipment().key(), limit, page, at }, global)
+            }
+            _ => {
+                let follows = self.rng.random_bool(OWN_WRITE_SHARE);
+                let own = lock(&self.member.last_written).filter(|_| follows);
+                self.class = if own.is_some() { Class::OwnGet } else { Class::Get };
+                let entity = own.unwrap_or_else(|| self.popular_shipment());
+                (Call::Read { entities: vec![(entity.key(), Selection::All)], at }, own.is_some())
+            }
+        };
+        let ticket = self.member.caller.prepare(call, self.deadline);
+        self.send(if with_bookmark { ticket } else { ticket.with_bookmark(None) }).await.map(drop)
+    }
+
+    /// Resends until the outcome is known, but never during a fault or a burst.
+    async fn settle(&mut self, ticket: Ticket) {
+        let is_at_risk = self.member.caller.may_have_lost(&ticket);
+        let ticket = if is_at_risk { ticket.with_bookmark(None) } else { ticket };
+        let mut ticket = ticket.with_timeout(limits::DEFAULT_TIMEOUT);
+        let Mix { plan, notes, .. } = &*self.mix;
+        while !notes.has_given_up() {
+            sleep_until((notes.began() + plan.calm_from(notes.began().elapsed())).into()).await;
+            sleep(self.rng.random_range(RESEND_PAUSE)).await;
+            let is_unknown = match self.member.caller.send(&mut ticket).await {
+                Ok(response) => leaves_unknown(&response.reply),
+                Err(error) => error.code == Code::Unknown,
+            };
+            if !is_unknown {
+                return;
+            }
+        }
+        notes.left_unsettled();
+    }
+}
+
+fn leaves_unknown(reply: &Reply) -> bool {
+    let Reply::Writes(results) = reply else { return false };
+    results.iter().any(|result| result.as_ref().is_err_and(|error| error.code == Code::Unknown))
+}

@@ -1,0 +1,159 @@
+//! Asks every node how it is, at random moments throughout a run. All the machines draw the same
+//! moments, and each asks some of the nodes in the regions that it loads.
+//!
+//! Visibility, catching up, cores and memory are all worked out afterwards from these sweeps, in
+//! the same way for a local cluster as for any other.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
+
+use futures_util::future::join_all;
+use meridian_admin::http::{Connection, Server};
+use meridian_model::{Cluster, Peer, Position};
+use meridian_protocol::status::Status;
+use meridian_server::{NodeStatus, STATUS_PATH, Usage};
+use rand::{RngExt, SeedableRng};
+use rand_pcg::Pcg64Mcg;
+use serde::{Deserialize, Serialize};
+use tokio::task::JoinSet;
+
+use super::lock;
+use super::team::Team;
+
+/// The gaps are random, so that sweeps cannot fall in step with a store's own rhythm.
+const GAP: std::ops::Range<Duration> = Duration::from_millis(20)..Duration::from_millis(180);
+/// With more nodes than this the gaps grow in proportion, so that the sweeps fit in memory.
+const NODES: usize = 250;
+const PATIENCE: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Debug)]
+pub(crate) struct Sweep {
+    /// When it was due, since the load began.
+    pub at: Duration,
+    /// In the order of the cluster file; `None` if the node did not answer.
+    pub nodes: Vec<Option<Sighting>>,
+}
+
+/// One machine's part of a sweep: when it was due, and the nodes that answered.
+pub(crate) type Glimpse = (Duration, Vec<(usize, Sighting)>);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Sighting {
+    /// When the answer came.
+    pub at: Duration,
+    pub usage: Usage,
+    /// Every role answered, and is fit for its full duties.
+    pub well: bool,
+    /// Entries of its region's log that have no position yet, if it runs a hub.
+    pub backlog: u64,
+    pub positions: Vec<(Peer, Position)>,
+}
+
+impl Sweep {
+    /// The furthest that any role has come.
+    pub(crate) fn head(&self) -> Position {
+        let positions = self.nodes.iter().flatten().flat_map(|node| &node.positions);
+        positions.map(|(_, position)| *position).max().unwrap_or_default()
+    }
+}
+
+impl Sighting {
+    fn new(node: &NodeStatus, at: Duration) -> Self {
+        let roles =
+            || node.roles.iter().filter_map(|role| Some((role.peer, role.status.as_ref()?)));
+        let backlog = |(_, status): (_, &Status)| match status {
+            Status::Hub(hub) => hub.backlog,
+            _ => 0,
+        };
+        Self {
+            at,
+            usage: node.usage,
+            well: roles().filter(|(_, role)| role.trouble().is_none()).count() == node.roles.len(),
+            backlog: roles().map(backlog).sum(),
+            positions: roles().map(|(peer, status)| (peer, status.position())).collect(),
+        }
+    }
+
+    /// How far its slowest role has come.
+    pub(crate) fn position(&self) -> Position {
+        self.positions.iter().map(|(_, position)| *position).min().unwrap_or_default()
+    }
+}
+
+/// The sweeps that every machine completed, in order.
+pub(crate) fn join(machines: Vec<Vec<Glimpse>>, nodes: usize) -> Vec<Sweep> {
+    let (count, mut sweeps) = (machines.len(), BTreeMap::new());
+    for (at, sightings) in machines.into_iter().flatten() {
+        let (parts, nodes) = sweeps.entry(at).or_insert_with(|| (0, vec![None; nodes]));
+        *parts += 1;
+        sightings.into_iter().for_each(|(node, sighting)| nodes[node] = Some(sighting));
+    }
+    let whole = sweeps.into_iter().filter(|(_, (parts, _))| *parts == count);
+    whole.map(|(at, (_, nodes))| Sweep { at, nodes }).collect()
+}
+
+/// Sweeps until it is stopped or dropped.
+pub(crate) struct Monitor {
+    beat: Arc<Beat>,
+    task: JoinSet<()>,
+}
+
+/// This machine's nodes, and what it has seen of them.
+struct Beat {
+    cluster: Arc<Cluster>,
+    /// Each with the connection that was last used for it.
+    nodes: Vec<(usize, Mutex<Connection>)>,
+    began: Instant,
+    glimpses: Mutex<Vec<Glimpse>>,
+}
+
+impl Monitor {
+    pub(crate) fn start(cluster: &Arc<Cluster>, team: &Team, began: Instant) -> Self {
+        let own = cluster.regions().flat_map(|region| {
+            let nodes = cluster.nodes().iter().enumerate();
+            let there = nodes.filter(move |(_, node)| node.region == cluster.region_name(region));
+            there.enumerate().filter(move |(nth, _)| team.has(region.index(), *nth))
+        });
+        let nodes = own.map(|(_, (index, _))| (index, Mutex::default())).collect();
+        let glimpses = Mutex::default();
+        let beat = Arc::new(Beat { cluster: Arc::clone(cluster), nodes, began, glimpses });
+        let mut task = JoinSet::new();
+        task.spawn(Arc::clone(&beat).keep_sweeping());
+        Self { beat, task }
+    }
+
+    /// Ends with one more sweep, which is dated `at`.
+    pub(crate) async fn stop(mut self, at: Duration) -> Vec<Glimpse> {
+        self.task.shutdown().await;
+        Arc::clone(&self.beat).sweep(at).await;
+        std::mem::take(&mut lock(&self.beat.glimpses))
+    }
+}
+
+impl Beat {
+    /// Sweeps overlap, so that a paused node does not thin them out just when they matter.
+    async fn keep_sweeping(self: Arc<Self>) {
+        let (mut rng, mut at) = (Pcg64Mcg::seed_from_u64(0), Duration::ZERO);
+        let mut running = JoinSet::new();
+        loop {
+            tokio::time::sleep_until((self.began + at).into()).await;
+            running.spawn(Arc::clone(&self).sweep(at));
+            while running.try_join_next().is_some() {}
+            at += rng.random_range(GAP) * self.cluster.nodes().len().div_ceil(NODES) as u32;
+        }
+    }
+
+    async fn sweep(self: Arc<Self>, at: Duration) {
+        let ask = async |node: usize, kept: &Mutex<Connection>| {
+            let server = Server::of(&self.cluster, &self.cluster.nodes()[node]);
+            let mut connection = std::mem::take(&mut *lock(kept));
+            let status = connection.get(server, STATUS_PATH, PATIENCE).await;
+            *lock(kept) = connection;
+            Some((node, Sighting::new(&status.ok()?, self.began.elapsed())))
+        };
+        let asks: Vec<_> = self.nodes.iter().map(|(node, kept)| ask(*node, kept)).collect();
+        let sightings = join_all(asks).await.into_iter().flatten().collect();
+        lock(&self.glimpses).push((at, sightings));
+    }
+}

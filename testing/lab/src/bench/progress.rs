@@ -1,0 +1,83 @@
+//! Tells a person how far the run has come, on standard error, and waits for a cluster to settle.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, bail};
+use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+use meridian_admin::Survey;
+use meridian_model::{Cluster, Position};
+use meridian_protocol::status::{Activity, Status};
+
+const POLL: Duration = Duration::from_millis(200);
+/// A cluster that is not well, and has come no further for this long, is taken to be stuck.
+const STUCK: Duration = Duration::from_secs(120);
+const STEPS: u64 = 1_000;
+
+/// One stage of a run. The bar shows only on a terminal.
+pub(crate) struct Stage(ProgressBar);
+
+impl Stage {
+    pub(crate) fn announce(title: impl std::fmt::Display) -> Self {
+        eprintln!("{title}");
+        let style = ProgressStyle::with_template("{bar:50} {percent:>3}%, {eta} to go");
+        let bar = ProgressBar::new(STEPS).with_style(style.expect("the template is well formed"));
+        Self(bar.with_finish(ProgressFinish::AndClear))
+    }
+
+    fn show(&self, done: f64) {
+        self.0.set_position((done * STEPS as f64) as u64);
+    }
+
+    /// Fills the bar as time passes.
+    pub(crate) async fn count_down(self, began: Instant, duration: Duration) {
+        while let Some(left) = duration.checked_sub(began.elapsed()) {
+            self.show(began.elapsed().div_duration_f64(duration));
+            tokio::time::sleep(POLL.min(left)).await;
+        }
+    }
+
+    /// Waits, for as long as it makes headway, until every role is well and at or past `position`,
+    /// and every backlog is merged. The bar shows how much of the import the stores have built.
+    pub(crate) async fn wait_for(&self, cluster: &Arc<Cluster>, position: Position) -> Result<()> {
+        let (mut furthest, mut advanced) = (0.0, Instant::now());
+        loop {
+            let survey = Survey::take(cluster).await;
+            let problems = shortfalls(&survey, position);
+            if problems.is_empty() {
+                return Ok(());
+            }
+            let built = built(&survey, position);
+            self.show(built);
+            let headway = built + survey.roles().map(|(_, it)| it.position().0 as f64).sum::<f64>();
+            if headway > furthest {
+                (furthest, advanced) = (headway, Instant::now());
+            } else if advanced.elapsed() > STUCK {
+                bail!("the cluster made no headway in {STUCK:?}: {}", problems.join("; "));
+            }
+            tokio::time::sleep(POLL).await;
+        }
+    }
+}
+
+fn shortfalls(survey: &Survey, position: Position) -> Vec<String> {
+    let behind = survey.roles().filter_map(|(peer, status)| match status {
+        Status::Hub(hub) if hub.backlog > 0 => Some(format!("{peer} has a backlog")),
+        _ if status.position() < position => Some(format!("{peer} is short of {position}")),
+        _ => None,
+    });
+    survey.problems().into_iter().chain(behind).collect()
+}
+
+/// The mean over the stores, from 0 to 1.
+fn built(survey: &Survey, position: Position) -> f64 {
+    let share = |(_, status): (_, &Status)| match status {
+        Status::Store(store) => Some(match store.activity {
+            Activity::Importing { done, of } => done as f64 / of.max(1) as f64,
+            _ => f64::from(store.applied.position >= position),
+        }),
+        _ => None,
+    };
+    let shares: Vec<f64> = survey.roles().filter_map(share).collect();
+    shares.iter().sum::<f64>() / shares.len().max(1) as f64
+}

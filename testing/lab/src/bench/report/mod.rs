@@ -1,0 +1,357 @@
+//! What a run came to. The JSON report is [`Report`] as it stands; the summary is its `Display`.
+//!
+//! An infinite figure is spelled `null`. A percentile of no operations at all is 0.
+
+mod recovery;
+mod series;
+mod summary;
+#[cfg(test)]
+mod tests;
+mod visibility;
+
+use std::borrow::Cow;
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use meridian_checker::{Breach, BreachKind, Sample};
+use meridian_model::{Cluster, Position, StoreKind};
+pub use recovery::Recovery;
+use serde::Serialize;
+pub use series::{Moment, NodeUse, Surge};
+
+use super::faults::Episode;
+use super::monitor::Sweep;
+use super::tally::{Class, Tally, Work};
+use super::waits::Waits;
+use super::workload::Plan;
+use crate::local::FaultKind;
+
+/// If more than a hundredth of the operations start later than this, the generator is to blame
+/// for a noticeable part of the waits.
+const TOLERABLE_LATENESS_MS: f64 = 5.0;
+
+/// A figure for each region, by name.
+pub type ByRegion = BTreeMap<String, f64>;
+
+/// Everything that was measured, before it is boiled down.
+#[derive(Default)]
+pub(crate) struct Measured {
+    pub(crate) tally: Tally,
+    /// Acks with their positions. One may be left out if an earlier ack had a later position.
+    pub(crate) acks: Vec<(Duration, Position)>,
+    pub(crate) sweeps: Vec<Sweep>,
+    pub(crate) episodes: Vec<Episode>,
+    pub(crate) generator_cores: f64,
+    pub(crate) import_s: f64,
+    pub(crate) began_unix_s: f64,
+    pub(crate) machines: usize,
+    pub(crate) errors: Vec<String>,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Report {
+    pub breaches: Vec<Breach>,
+    /// What went wrong that is no wrong answer: a crash, or a cluster that never settled.
+    pub errors: Vec<String>,
+    /// What to bear in mind when reading the figures.
+    pub notes: Vec<String>,
+    pub answers_checked: u64,
+    pub server_cores: f64,
+    pub updates: Updates,
+    pub transactions: Transactions,
+    pub reads: Reads,
+    pub visible_p99_ms: BTreeMap<StoreKind, f64>,
+    pub faults: Vec<Recovery>,
+    pub bursts: Vec<Surge>,
+    /// Operations with no final answer, by cause.
+    pub failures: BTreeMap<Cow<'static, str>, u64>,
+    /// The same, by kind of operation.
+    pub unanswered: BTreeMap<&'static str, u64>,
+    pub run: Run,
+    pub generator: Generator,
+    pub checker: Checked,
+    pub nodes: Vec<NodeUse>,
+    pub series: Vec<Moment>,
+}
+
+/// Counted in attributes.
+#[derive(Clone, Debug, Serialize)]
+pub struct Updates {
+    pub offered_per_s: f64,
+    pub acked_per_s: f64,
+    pub p50_ms: ByRegion,
+    pub p99_ms: ByRegion,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Transactions {
+    pub offered_per_s: f64,
+    pub commits_per_s: f64,
+    /// Those whose final answer was that the slot is taken.
+    pub slot_taken_per_s: f64,
+    pub cold: Cold,
+    pub hot: Hot,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Cold {
+    pub p50_ms: ByRegion,
+    pub p99_ms: ByRegion,
+    pub p999_ms: ByRegion,
+    pub attempts_per_commit: f64,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Hot {
+    pub p50_ms: ByRegion,
+    pub p99_ms: ByRegion,
+    /// A share of those that found their slot free.
+    pub committed_within_1s: f64,
+    pub attempts_per_commit: f64,
+    pub commits_per_s: f64,
+    pub commit_share: ByRegion,
+    /// On the ten busiest containers.
+    pub busiest_commit_share: ByRegion,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Reads {
+    pub answered_per_s: f64,
+    /// Leaves out the gets that follow their client's own write.
+    pub get_p99_ms: f64,
+    pub own_write_get_p99_ms: f64,
+    pub search_p99_ms: f64,
+    pub history_p99_ms: f64,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Run {
+    pub scale: f64,
+    pub data_scale: f64,
+    pub duration_s: f64,
+    pub regions: Vec<String>,
+    pub clients: u64,
+    pub recipe: String,
+    pub import_s: f64,
+    pub began_unix_s: f64,
+    pub load_machines: usize,
+    /// Of the machine that wrote this report.
+    pub machine_cores: usize,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Generator {
+    pub kept_up: bool,
+    /// How long after their scheduled starts operations were begun. The waits include this.
+    pub late_p50_ms: f64,
+    pub late_p99_ms: f64,
+    pub late_p999_ms: f64,
+    /// Of all the load machines. With a local cluster, this includes the relays that delay its links.
+    pub cores: f64,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Checked {
+    /// `breaches` describes only the first few of each kind.
+    pub breach_counts: BTreeMap<BreachKind, u64>,
+    /// The share of the entities whose reads and searches were checked.
+    pub sampled_share: f64,
+    pub checked: meridian_checker::Tally,
+    pub unchecked: meridian_checker::Tally,
+    pub unsettled: u64,
+    pub closing_entities: u64,
+}
+
+impl Report {
+    pub(crate) fn new(
+        plan: &Plan,
+        cluster: &Cluster,
+        measured: Measured,
+        checked: meridian_checker::Report,
+        sample: Sample,
+    ) -> Self {
+        let run = run(plan, &measured);
+        let Measured { tally, acks, sweeps, episodes, errors, .. } = measured;
+        let figures = Figures { plan, tally: &tally };
+        let acks = visibility::Acks::new(acks);
+        let loaded = &sweeps[..sweeps.partition_point(|sweep| sweep.at < plan.duration)];
+        let lags =
+            StoreKind::ALL.map(|kind| (kind, visibility::lags(cluster, kind, loaded, &acks)));
+        let nodes = series::node_use(cluster, loaded);
+        let generator = figures.generator(measured.generator_cores);
+        Self {
+            errors,
+            notes: notes(&generator, &episodes, &checked, sample),
+            answers_checked: checked.checked.total(),
+            server_cores: nodes.iter().map(|node| node.cores).sum(),
+            updates: figures.updates(),
+            transactions: figures.transactions(),
+            reads: figures.reads(),
+            visible_p99_ms: lags.iter().map(|(kind, lags)| (*kind, p99_ms(lags))).collect(),
+            faults: recovery::assess(&episodes, &sweeps, &tally),
+            bursts: series::surges(plan, &tally),
+            run,
+            generator,
+            nodes,
+            series: series::moments(plan, &tally, loaded, &lags),
+            unanswered: figures.unanswered(),
+            failures: tally.failures,
+            breaches: checked.breaches,
+            checker: Checked {
+                breach_counts: checked.breach_counts,
+                sampled_share: sample.share(),
+                checked: checked.checked,
+                unchecked: checked.unchecked,
+                unsettled: checked.unsettled,
+                closing_entities: checked.closing_entities,
+            },
+        }
+    }
+
+    /// Whether every promise was kept, and the run was checked to its end.
+    pub fn passed(&self) -> bool {
+        self.breaches.is_empty() && self.errors.is_empty()
+    }
+}
+
+struct Figures<'a> {
+    plan: &'a Plan,
+    tally: &'a Tally,
+}
+
+impl Figures<'_> {
+    fn updates(&self) -> Updates {
+        let work = self.tally.work(Class::Update, None);
+        Updates {
+            offered_per_s: self.per_s(work.attributes_offered),
+            acked_per_s: self.per_s(work.attributes_acked),
+            p50_ms: self.quantiles(Class::Update, 0.5),
+            p99_ms: self.quantiles(Class::Update, 0.99),
+        }
+    }
+
+    fn transactions(&self) -> Transactions {
+        let classes = [Class::Cold, Class::Hot];
+        let [cold, hot] = classes.map(|class| self.tally.work(class, None));
+        let offered = classes.map(|class| self.tally.waits(class, None).count());
+        let hot_share = |count: fn(Work) -> u64| {
+            by_region(self.plan, |at| {
+                ratio(count(self.tally.work(Class::Hot, Some(at))), count(hot))
+            })
+        };
+        Transactions {
+            offered_per_s: self.per_s(offered.iter().sum()),
+            commits_per_s: self.per_s(cold.commits + hot.commits),
+            slot_taken_per_s: self.per_s(cold.slot_taken + hot.slot_taken),
+            cold: Cold {
+                p50_ms: self.quantiles(Class::Cold, 0.5),
+                p99_ms: self.quantiles(Class::Cold, 0.99),
+                p999_ms: self.quantiles(Class::Cold, 0.999),
+                attempts_per_commit: ratio(cold.attempts, cold.commits),
+            },
+            hot: Hot {
+                p50_ms: self.quantiles(Class::Hot, 0.5),
+                p99_ms: self.quantiles(Class::Hot, 0.99),
+                committed_within_1s: ratio(hot.commits_within_1s, hot.slot_free),
+                attempts_per_commit: ratio(hot.attempts, hot.commits),
+                commits_per_s: self.per_s(hot.commits),
+                commit_share: hot_share(|work| work.commits),
+                busiest_commit_share: hot_share(|work| work.busiest_commits),
+            },
+        }
+    }
+
+    fn reads(&self) -> Reads {
+        let classes = [Class::Get, Class::OwnGet, Class::Search, Class::History];
+        let waits = classes.map(|class| self.tally.waits(class, None));
+        let answered = waits.iter().map(|waits| waits.count() - waits.failed()).sum();
+        let [get_p99_ms, own_write_get_p99_ms, search_p99_ms, history_p99_ms] =
+            waits.map(|waits| waits.quantile_ms(0.99));
+        let answered_per_s = self.per_s(answered);
+        Reads { answered_per_s, get_p99_ms, own_write_get_p99_ms, search_p99_ms, history_p99_ms }
+    }
+
+    fn unanswered(&self) -> BTreeMap<&'static str, u64> {
+        let failed =
+            Class::NAMED.map(|(class, name)| (name, self.tally.waits(class, None).failed()));
+        failed.into_iter().filter(|(_, count)| *count > 0).collect()
+    }
+
+    fn generator(&self, cores: f64) -> Generator {
+        let [late_p50_ms, late_p99_ms, late_p999_ms] =
+            [0.5, 0.99, 0.999].map(|q| self.tally.lateness.quantile_ms(q));
+        let shed = self.tally.failures.contains_key(crate::bench::load::SHED);
+        let kept_up = late_p99_ms <= TOLERABLE_LATENESS_MS && !shed;
+        Generator { kept_up, late_p50_ms, late_p99_ms, late_p999_ms, cores }
+    }
+
+    fn quantiles(&self, class: Class, share: f64) -> ByRegion {
+        by_region(self.plan, |region| self.tally.waits(class, Some(region)).quantile_ms(share))
+    }
+
+    fn per_s(&self, count: u64) -> f64 {
+        count as f64 / self.plan.duration.as_secs_f64()
+    }
+}
+
+fn run(plan: &Plan, measured: &Measured) -> Run {
+    Run {
+        scale: plan.scale,
+        data_scale: plan.data_scale,
+        duration_s: plan.duration.as_secs_f64(),
+        regions: plan.regions().into(),
+        clients: plan.clients(),
+        recipe: plan.freight.recipe().to_string(),
+        import_s: measured.import_s,
+        began_unix_s: measured.began_unix_s,
+        load_machines: measured.machines,
+        machine_cores: crate::bench::cores(),
+    }
+}
+
+fn notes(
+    generator: &Generator,
+    episodes: &[Episode],
+    checked: &meridian_checker::Report,
+    sample: Sample,
+) -> Vec<String> {
+    let mut notes = Vec::new();
+    if !generator.kept_up {
+        notes.push(format!(
+            "the load generator could not keep up: a hundredth of the operations began over \
+             {:.1} ms late, and the waits include that",
+            generator.late_p99_ms
+        ));
+    }
+    if episodes.iter().any(|e| e.kind == FaultKind::PowerLoss && !e.names.is_empty()) {
+        notes.push("on one machine power_loss is only a kill: unsynced writes survive it".into());
+    }
+    if episodes.iter().any(|e| e.kind == FaultKind::OldDisk && !e.regions.is_empty()) {
+        notes.push("no promise covers old disks under every replica of a group at once".into());
+    }
+    if sample != Sample::ALL {
+        notes.push(format!(
+            "every ack and verdict was checked, and the reads of {:.1}% of the entities",
+            100.0 * sample.share()
+        ));
+    }
+    if checked.unchecked.total() > 0 {
+        notes.push(format!("{} answers could be checked only in part", checked.unchecked.total()));
+    }
+    notes
+}
+
+fn by_region(plan: &Plan, figure: impl Fn(usize) -> f64) -> ByRegion {
+    plan.regions().iter().enumerate().map(|(at, name)| (name.clone(), figure(at))).collect()
+}
+
+/// Nothing out of nothing is 0.
+fn ratio(part: u64, whole: u64) -> f64 {
+    if part == 0 { 0.0 } else { part as f64 / whole as f64 }
+}
+
+fn p99_ms(lags: &[Duration]) -> f64 {
+    let mut waits = Waits::fine();
+    lags.iter().for_each(|lag| waits.record(Some(*lag)));
+    waits.quantile_ms(0.99)
+}

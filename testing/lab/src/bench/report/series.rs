@@ -1,0 +1,161 @@
+//! The run second by second, and node by node.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use meridian_model::cluster::RoleName;
+use meridian_model::{Cluster, StoreKind};
+use serde::Serialize;
+
+use super::{ByRegion, by_region};
+use crate::bench::monitor::{Sighting, Sweep};
+use crate::bench::tally::{Class, Second, Tally};
+use crate::bench::waits::Waits;
+use crate::bench::workload::{Burst, Plan};
+
+const MIB: f64 = (1 << 20) as f64;
+
+/// One second. Counts are of what ended in it, and waits of what was due in it.
+#[derive(Clone, Debug, Serialize)]
+pub struct Moment {
+    pub t_s: usize,
+    pub attributes_acked: u64,
+    /// Of those that were due in it.
+    pub updates_acked: ByRegion,
+    pub commits: u64,
+    pub reads_answered: u64,
+    pub failed: u64,
+    pub cold_p50_ms: ByRegion,
+    pub cold_p99_ms: ByRegion,
+    pub cold_max_ms: ByRegion,
+    pub hot_p99_ms: ByRegion,
+    pub update_p50_ms: ByRegion,
+    pub update_p99_ms: ByRegion,
+    pub get_p99_ms: ByRegion,
+    /// The most that was seen, in the slowest region.
+    pub store_lag_ms: BTreeMap<StoreKind, f64>,
+    /// The most entries that any region had yet to merge.
+    pub backlog_entries: u64,
+    pub server_cores: f64,
+    pub server_rss_mib: f64,
+    pub generator_late_max_ms: f64,
+}
+
+/// The cold transactions that were due in the seconds of one burst.
+#[derive(Clone, Debug, Serialize)]
+pub struct Surge {
+    pub at_s: f64,
+    pub cold_p50_ms: ByRegion,
+    pub cold_p99_ms: ByRegion,
+    pub cold_failed: u64,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct NodeUse {
+    pub name: String,
+    pub roles: Vec<RoleName>,
+    pub cores: f64,
+    pub peak_rss_mib: f64,
+}
+
+pub(super) fn surges(plan: &Plan, tally: &Tally) -> Vec<Surge> {
+    let surge = |&Burst { at_s, for_s, .. }: &Burst| {
+        let seconds = tally.seconds.iter().take((at_s + for_s).ceil() as usize).skip(at_s as usize);
+        let cold = |region| -> Waits {
+            seconds.clone().filter_map(|second| second.waits.get(&(Class::Cold, region))).collect()
+        };
+        Surge {
+            at_s,
+            cold_p50_ms: by_region(plan, |region| cold(region).quantile_ms(0.5)),
+            cold_p99_ms: by_region(plan, |region| cold(region).quantile_ms(0.99)),
+            cold_failed: (0..plan.regions().len()).map(|region| cold(region).failed()).sum(),
+        }
+    };
+    plan.workload.bursts.iter().map(surge).collect()
+}
+
+pub(super) fn node_use(cluster: &Cluster, sweeps: &[Sweep]) -> Vec<NodeUse> {
+    let nodes = cluster.nodes().iter().enumerate().map(|(index, node)| NodeUse {
+        name: node.name.clone(),
+        roles: node.roles.clone(),
+        cores: cores(sweeps, index),
+        peak_rss_mib: peak_rss_mib(sweeps, index),
+    });
+    nodes.collect()
+}
+
+/// `lags` has each store's lag at each of the sweeps.
+pub(super) fn moments(
+    plan: &Plan,
+    tally: &Tally,
+    sweeps: &[Sweep],
+    lags: &[(StoreKind, Vec<Duration>)],
+) -> Vec<Moment> {
+    let idle = Second::default();
+    let nodes = 0..sweeps.first().map_or(0, |sweep| sweep.nodes.len());
+    let before = |t_s| sweeps.partition_point(|sweep| (sweep.at.as_secs() as usize) < t_s);
+    let moment = |t_s: usize| {
+        let second = tally.seconds.get(t_s).unwrap_or(&idle);
+        let quantiles = |class, share| {
+            let waits = |region| second.waits.get(&(class, region));
+            by_region(plan, |region| waits(region).map_or(0.0, |waits| waits.quantile_ms(share)))
+        };
+        let (from, to) = (before(t_s), before(t_s + 1));
+        let longest = |lags: &[Duration]| ms(lags[from..to].iter().copied().max());
+        let sightings = sweeps[from..to].iter().flat_map(|sweep| sweep.nodes.iter().flatten());
+        let spanning = &sweeps[from.saturating_sub(1)..to];
+        Moment {
+            t_s,
+            attributes_acked: second.done.attributes_acked,
+            updates_acked: by_region(plan, |region| {
+                let waits = second.waits.get(&(Class::Update, region));
+                waits.map_or(0, |waits| waits.count() - waits.failed()) as f64
+            }),
+            commits: second.done.commits,
+            reads_answered: second.reads_answered,
+            failed: second.waits.values().map(|waits| waits.failed()).sum(),
+            cold_p50_ms: quantiles(Class::Cold, 0.5),
+            cold_p99_ms: quantiles(Class::Cold, 0.99),
+            cold_max_ms: quantiles(Class::Cold, 1.0),
+            hot_p99_ms: quantiles(Class::Hot, 0.99),
+            update_p50_ms: quantiles(Class::Update, 0.5),
+            update_p99_ms: quantiles(Class::Update, 0.99),
+            get_p99_ms: quantiles(Class::Get, 0.99),
+            store_lag_ms: lags.iter().map(|(kind, lags)| (*kind, longest(lags))).collect(),
+            backlog_entries: sightings.map(|node| node.backlog).max().unwrap_or(0),
+            server_cores: nodes.clone().map(|node| cores(spanning, node)).sum(),
+            server_rss_mib: nodes.clone().map(|node| peak_rss_mib(&sweeps[from..to], node)).sum(),
+            generator_late_max_ms: ms(Some(second.latest_start)),
+        }
+    };
+    (0..plan.duration.as_secs_f64().ceil() as usize).map(moment).collect()
+}
+
+fn sightings(sweeps: &[Sweep], node: usize) -> impl Iterator<Item = &Sighting> + Clone {
+    sweeps.iter().filter_map(move |sweep| sweep.nodes[node].as_ref())
+}
+
+/// CPU time over wall time, from the first sweep to the last.
+pub(super) fn cores(sweeps: &[Sweep], node: usize) -> f64 {
+    // Sweeps overlap, so a node may answer them out of order.
+    let mut seen: Vec<&Sighting> = sightings(sweeps, node).collect();
+    seen.sort_by_key(|sighting| sighting.at);
+    let spent = seen.array_windows().map(|[earlier, later]| {
+        let [earlier, later] = [earlier, later].map(|sighting| sighting.usage.cpu_seconds);
+        // A count that has more than halved began again, with a new process.
+        if later < earlier / 2.0 { later } else { later - earlier }
+    });
+    match sweeps {
+        [first, .., last] => spent.sum::<f64>().max(0.0) / (last.at - first.at).as_secs_f64(),
+        _ => 0.0,
+    }
+}
+
+fn peak_rss_mib(sweeps: &[Sweep], node: usize) -> f64 {
+    let bytes = sightings(sweeps, node).map(|sighting| sighting.usage.resident_bytes).max();
+    (bytes.unwrap_or(0) as f64 / MIB).round()
+}
+
+fn ms(time: Option<Duration>) -> f64 {
+    time.unwrap_or_default().as_micros() as f64 / 1e3
+}

@@ -1,0 +1,189 @@
+//! Reports on made-up runs, whose true figures are known.
+
+use meridian_model::cluster::ClusterFile;
+use meridian_model::{ClusterId, Peer, Region};
+use meridian_server::Usage;
+use serde_json::{Value, json};
+
+use super::*;
+use crate::bench::monitor::Sighting;
+use crate::bench::tally::{Sample, Work};
+use crate::bench::workload::{Scale, Workload};
+
+const SECONDS: u64 = 40;
+const WEST: Region = Region(2);
+
+fn ms(millis: u64) -> Duration {
+    Duration::from_millis(millis)
+}
+
+/// A run in which position N is acked at N ms, and every node uses half a core.
+struct Story {
+    cluster: Cluster,
+    measured: Measured,
+}
+
+impl Story {
+    /// `applied` says where a role is at a time in ms.
+    fn new(applied: impl Fn(Peer, u64) -> u64) -> Self {
+        let file = ClusterFile::compact(ClusterId(1), &["east", "central", "west"], 3, 1);
+        let cluster = Cluster::new(file).unwrap();
+        let sighting = |node, now| Sighting {
+            at: ms(now),
+            usage: Usage { cpu_seconds: now as f64 / 2e3, resident_bytes: 1 << 20 },
+            well: true,
+            backlog: 0,
+            positions: cluster.hosted_by(node).map(|it| (it, Position(applied(it, now)))).collect(),
+        };
+        let sweep =
+            |now| Sweep { at: ms(now), nodes: (0..9).map(|n| Some(sighting(n, now))).collect() };
+        let measured = Measured {
+            acks: (1..=SECONDS * 1_000).map(|n| (ms(n), Position(n))).collect(),
+            sweeps: (0..SECONDS * 1_000).step_by(97).map(sweep).collect(),
+            ..Measured::default()
+        };
+        Self { cluster, measured }
+    }
+
+    /// A wait of `None` is a failure.
+    fn cold(&mut self, region: usize, due_ms: u64, wait_ms: Option<u64>, late_ms: u64) {
+        self.measured.tally.record(&Sample {
+            class: Class::Cold,
+            region,
+            due: ms(due_ms),
+            late: ms(late_ms),
+            ended: ms(due_ms + wait_ms.unwrap_or(5_000)),
+            failure: wait_ms.is_none().then_some("refused"),
+            work: Work::default(),
+        });
+    }
+
+    fn cut_west(&mut self, from_ms: u64, to_ms: u64) {
+        self.measured.episodes.push(Episode {
+            kind: FaultKind::Cut,
+            target: "west".into(),
+            span: ms(from_ms)..ms(to_ms),
+            undone: ms(to_ms),
+            nodes: vec![6, 7, 8],
+            names: Vec::new(),
+            regions: vec![WEST],
+        });
+    }
+
+    fn report(self) -> Value {
+        let workload = Workload::parse(include_str!("../../../../workloads/peak.toml")).unwrap();
+        let scale = Scale { load: 0.01, data: None, duration_s: Some(SECONDS as f64) };
+        let plan = Plan::new(workload, scale).unwrap();
+        json!(Report::new(
+            &plan,
+            &self.cluster,
+            self.measured,
+            Default::default(),
+            meridian_checker::Sample::ALL
+        ))
+    }
+}
+
+#[track_caller]
+fn assert_near(found: &Value, expected: f64, within: f64) {
+    assert!(found.as_f64().is_some_and(|it| (it - expected).abs() <= within), "{found}");
+}
+
+#[test]
+fn every_key_that_outside_tools_read_is_there() {
+    let mut story = Story::new(|_, now| now);
+    story.cut_west(1_000, 2_000);
+    let report = story.report();
+    let keys = "answers_checked server_cores updates/offered_per_s updates/acked_per_s \
+        updates/p99_ms/east transactions/offered_per_s transactions/commits_per_s \
+        transactions/cold/p50_ms/central transactions/cold/p99_ms/west transactions/hot/p99_ms/east \
+        transactions/hot/committed_within_1s transactions/hot/attempts_per_commit \
+        transactions/hot/commit_share/west reads/get_p99_ms reads/search_p99_ms \
+        reads/history_p99_ms visible_p99_ms/kv visible_p99_ms/stream visible_p99_ms/index \
+        visible_p99_ms/archive faults/0/longest_stall_ms faults/0/backlog_entries \
+        faults/0/caught_up_s series/39/cold_p99_ms/east";
+    for key in keys.split(' ') {
+        assert!(report.pointer(&format!("/{key}")).is_some_and(Value::is_number), "{key}");
+    }
+    assert_eq!((&report["breaches"], &report["faults"][0]["kind"]), (&json!([]), &json!("cut")));
+    assert_near(&report["server_cores"], 4.5, 0.01);
+}
+
+#[test]
+fn visibility_is_that_of_the_slowest_region_however_the_store_applies() {
+    let report = Story::new(|peer, now| match peer {
+        Peer::Store { kind: StoreKind::Kv, region: WEST, .. } => now.saturating_sub(30),
+        // Wiped for a second. What it had already shown does not count as unseen.
+        Peer::Store { kind: StoreKind::Stream, .. } if now / 1_000 == 30 => 0,
+        // Once every two seconds, so that waits are spread evenly up to that.
+        Peer::Store { kind: StoreKind::Archive, .. } => now - now % 2_000,
+        _ => now,
+    })
+    .report();
+    assert_near(&report["visible_p99_ms"]["kv"], 30.0, 1.1);
+    assert_near(&report["visible_p99_ms"]["archive"], 1_980.0, 15.0);
+    assert_near(&report["visible_p99_ms"]["stream"], 600.0, 100.0);
+    assert_near(&report["visible_p99_ms"]["index"], 0.0, 0.0);
+}
+
+#[test]
+fn a_cut_is_charged_with_the_other_regions_stalls_until_it_has_caught_up() {
+    let mut story = Story::new(|peer, now| match now {
+        10_000..23_000 if peer.region() == WEST => 10_000,
+        _ => now,
+    });
+    story.cut_west(10_000, 20_000);
+    let west = story.measured.sweeps.iter_mut().filter_map(|sweep| sweep.nodes[6].as_mut());
+    west.filter(|node| node.at > ms(15_000)).for_each(|node| node.backlog = 123);
+    story.cold(2, 15_000, None, 0);
+    story.cold(2, 22_000, Some(4_000), 0);
+    story.cold(0, 22_500, Some(700), 0);
+    story.cold(0, 2_000, Some(3_000), 0);
+    story.cold(0, 35_000, Some(3_000), 0);
+    let report = story.report();
+    let fault = &report["faults"][0];
+    assert_near(&fault["longest_stall_ms"], 700.0, 7.0);
+    assert_near(&fault["caught_up_s"], 3.0, 0.1);
+    assert_near(&fault["entries_behind"], 10_000.0, 100.0);
+    assert_eq!(fault["backlog_entries"], 123);
+    assert_eq!(report["transactions"]["cold"]["p99_ms"]["west"], Value::Null);
+}
+
+#[test]
+fn a_run_of_lost_races_is_told_apart_from_a_stall() {
+    let mut story = Story::new(|_, now| now);
+    story.cut_west(10_000, 20_000);
+    story.cold(0, 15_000, Some(300), 0);
+    story.measured.tally.record(&Sample {
+        class: Class::Cold,
+        region: 0,
+        due: ms(15_000),
+        late: ms(0),
+        ended: ms(19_000),
+        failure: None,
+        work: Work { rejections: 40, ..Work::default() },
+    });
+    let fault = &story.report()["faults"][0];
+    assert_near(&fault["longest_stall_ms"], 4_000.0, 40.0);
+    assert_near(&fault["longest_unrejected_ms"], 300.0, 0.0);
+}
+
+#[test]
+fn a_failure_outside_the_cut_is_an_infinite_stall() {
+    let mut story = Story::new(|peer, now| if peer.region() == WEST { 0 } else { now });
+    story.cut_west(10_000, 20_000);
+    story.cold(1, 15_000, None, 0);
+    let fault = &story.report()["faults"][0];
+    assert_eq!((&fault["longest_stall_ms"], &fault["caught_up_s"]), (&Value::Null, &Value::Null));
+}
+
+#[test]
+fn it_says_so_when_the_generator_was_late() {
+    for (late_ms, kept_up) in [(1, true), (50, false)] {
+        let mut story = Story::new(|_, now| now);
+        story.cold(0, 0, Some(100), late_ms);
+        let report = story.report();
+        assert_eq!(report["generator"]["kept_up"], kept_up);
+        assert_eq!(report["notes"].to_string().contains("could not keep up"), !kept_up);
+    }
+}

@@ -1,0 +1,111 @@
+//! Subscribers that together follow every entity, and so put the whole log into the record.
+
+use std::sync::{Arc, OnceLock};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use meridian_api::watch::{Cursor, PROGRESS, Start};
+use meridian_model::api::{Code, Error, Reply};
+use meridian_model::query::Filter;
+use meridian_model::{Bucket, Buckets, Position};
+use tokio::task::JoinSet;
+use tokio::time::{sleep, sleep_until};
+
+use super::caller::{Caller, Desk, PATIENCE};
+use super::load::Notes;
+use super::team::Team;
+use super::workload::Plan;
+
+/// After a call that was refused to the end.
+const RETRY_WAIT: Duration = Duration::from_millis(250);
+
+pub(crate) struct Subscribers {
+    /// The position to stop at, and when it became known.
+    end: Arc<OnceLock<(Position, Instant)>>,
+    tasks: JoinSet<Result<()>>,
+}
+
+impl Subscribers {
+    /// Each takes its own share of the buckets, and they take the regions in turn. Only this
+    /// machine's are started.
+    pub(crate) async fn start(
+        count: u64,
+        after: Position,
+        plan: &Plan,
+        team: &Team,
+        notes: &Arc<Notes>,
+        new_desk: impl Fn() -> Desk,
+    ) -> Result<Self> {
+        let (end, mut tasks) = (Arc::new(OnceLock::new()), JoinSet::new());
+        let parts = count.min(Bucket::COUNT.into());
+        let regions = plan.regions().len();
+        for nth in
+            (0..count).filter(|nth| team.has(*nth as usize % regions, *nth as usize / regions))
+        {
+            let (number, region) = (plan.clients() + nth, nth as usize % regions);
+            let buckets = Buckets::part((nth % parts) as u16, parts as u16);
+            let subscriber = Subscriber {
+                caller: new_desk().connect("subscriber", number as u32, region).await?,
+                filter: Filter { buckets, ..Filter::default() },
+                notes: Arc::clone(notes),
+                end: Arc::clone(&end),
+            };
+            tasks.spawn(subscriber.follow(after));
+        }
+        Ok(Self { end, tasks })
+    }
+
+    /// Waits until all have seen the log through `position`.
+    pub(crate) async fn finish(self, position: Position) -> Result<()> {
+        self.end.get_or_init(|| (position, Instant::now()));
+        self.tasks.join_all().await.into_iter().collect()
+    }
+
+    pub(crate) async fn abandon(mut self) {
+        self.tasks.shutdown().await;
+    }
+}
+
+struct Subscriber {
+    caller: Caller,
+    filter: Filter,
+    notes: Arc<Notes>,
+    end: Arc<OnceLock<(Position, Instant)>>,
+}
+
+impl Subscriber {
+    /// Makes the calls that the client's watch makes, so that each can go into the record.
+    async fn follow(self, after: Position) -> Result<()> {
+        let mut cursor = Cursor::new(self.filter.clone(), Start::After(after));
+        let mut advanced = Instant::now();
+        loop {
+            let (asked, before) = (Instant::now(), cursor.through());
+            if let Some((end, since)) = self.end.get() {
+                if before >= Some(*end) {
+                    return Ok(());
+                }
+                let stuck = asked.saturating_duration_since(advanced.max(*since)) > PATIENCE;
+                anyhow::ensure!(!stuck, "a subscriber is stuck at {before:?}, short of {end}");
+            }
+            let mut ticket = self.caller.prepare(cursor.next_call(), asked + 2 * PROGRESS);
+            match self.caller.send(&mut ticket).await.map(|response| response.reply) {
+                Ok(reply) => {
+                    let pause = cursor.advance(&reply)?;
+                    if let Reply::Events { entries, .. } = reply {
+                        self.notes.delivered(&entries);
+                    }
+                    sleep_until((asked + pause).into()).await;
+                }
+                Err(error) if error.code.is_refusal() => sleep(RETRY_WAIT).await,
+                Err(Error { code: Code::TooOld, kept: Some((oldest, _)), .. }) => {
+                    self.notes.mishap("subscriber fell out of the stream");
+                    cursor = Cursor::new(self.filter.clone(), Start::After(oldest));
+                }
+                Err(error) => return Err(error).context("a subscriber could not go on"),
+            }
+            if cursor.through() > before {
+                advanced = Instant::now();
+            }
+        }
+    }
+}

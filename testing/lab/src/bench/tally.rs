@@ -1,0 +1,194 @@
+//! What the load's operations came to, over the whole run and second by second.
+//!
+//! A wait belongs to the second in which its operation was due; a completion, to the second in
+//! which it came. So a stall shows both as long waits and as a gap in the rates.
+
+use std::borrow::Cow;
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use super::waits::Waits;
+
+/// Operations whose waits are reported together.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Class {
+    Update,
+    Cold,
+    Hot,
+    Get,
+    /// A get that follows its client's own write, and so may have to wait for that.
+    OwnGet,
+    Search,
+    History,
+}
+
+impl Class {
+    pub(crate) const NAMED: [(Self, &str); 7] = [
+        (Self::Update, "updates"),
+        (Self::Cold, "cold transactions"),
+        (Self::Hot, "hot transactions"),
+        (Self::Get, "gets"),
+        (Self::OwnGet, "gets after own writes"),
+        (Self::Search, "searches"),
+        (Self::History, "histories"),
+    ];
+}
+
+/// How one operation ended.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Sample {
+    pub class: Class,
+    pub region: usize,
+    pub due: Duration,
+    /// How long after `due` the generator got round to it. This is part of the wait.
+    pub late: Duration,
+    pub ended: Duration,
+    /// Why it got no final answer.
+    pub failure: Option<&'static str>,
+    pub work: Work,
+}
+
+/// What an operation did, or the sum over many.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Work {
+    pub attributes_offered: u64,
+    pub attributes_acked: u64,
+    /// Transactions whose final answer was that their slot is taken.
+    pub slot_taken: u64,
+    /// Transactions that did not find their slot taken at the first look.
+    pub slot_free: u64,
+    /// Attempts that got a verdict, or may yet.
+    pub attempts: u64,
+    pub rejections: u64,
+    pub commits: u64,
+    pub commits_within_1s: u64,
+    /// Commits on the ten busiest containers.
+    pub busiest_commits: u64,
+}
+
+impl std::ops::AddAssign for Work {
+    fn add_assign(&mut self, other: Self) {
+        self.attributes_offered += other.attributes_offered;
+        self.attributes_acked += other.attributes_acked;
+        self.slot_taken += other.slot_taken;
+        self.slot_free += other.slot_free;
+        self.attempts += other.attempts;
+        self.rejections += other.rejections;
+        self.commits += other.commits;
+        self.commits_within_1s += other.commits_within_1s;
+        self.busiest_commits += other.busiest_commits;
+    }
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Second {
+    pub waits: BTreeMap<(Class, usize), Waits>,
+    /// For each region, the longest wait in ms of a cold transaction that was never rejected.
+    pub longest_unrejected_ms: BTreeMap<usize, f64>,
+    /// Of the operations that ended in this second.
+    pub done: Work,
+    pub reads_answered: u64,
+    pub latest_start: Duration,
+}
+
+impl Second {
+    fn add(&mut self, other: &Self) {
+        for (group, waits) in &other.waits {
+            self.waits.entry(*group).or_insert_with(Waits::coarse).add(waits);
+        }
+        for (region, ms) in &other.longest_unrejected_ms {
+            let longest = self.longest_unrejected_ms.entry(*region).or_default();
+            *longest = longest.max(*ms);
+        }
+        self.done += other.done;
+        self.reads_answered += other.reads_answered;
+        self.latest_start = self.latest_start.max(other.latest_start);
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Tally {
+    totals: BTreeMap<(Class, usize), (Waits, Work)>,
+    pub seconds: Vec<Second>,
+    pub lateness: Waits,
+    pub failures: BTreeMap<Cow<'static, str>, u64>,
+}
+
+impl Default for Tally {
+    fn default() -> Self {
+        let lateness = Waits::fine();
+        Self { totals: BTreeMap::new(), seconds: Vec::new(), lateness, failures: BTreeMap::new() }
+    }
+}
+
+impl Tally {
+    pub(crate) fn record(&mut self, sample: &Sample) {
+        let Sample { class, region, due, late, ended, failure, work } = *sample;
+        let wait = failure.is_none().then(|| ended.saturating_sub(due));
+        let (waits, total) = self.total(class, region);
+        waits.record(wait);
+        *total += work;
+        self.lateness.record(Some(late));
+        if let Some(failure) = failure {
+            *self.failures.entry(failure.into()).or_default() += 1;
+        }
+
+        let second = self.second(due);
+        second.waits.entry((class, region)).or_insert_with(Waits::coarse).record(wait);
+        if class == Class::Cold && work.rejections == 0 {
+            let longest = second.longest_unrejected_ms.entry(region).or_default();
+            *longest = longest.max(wait.map_or(f64::INFINITY, |it| it.as_micros() as f64 / 1e3));
+        }
+        second.latest_start = second.latest_start.max(late);
+        let second = self.second(ended);
+        second.done += work;
+        second.reads_answered += u64::from(class >= Class::Get && failure.is_none());
+    }
+
+    /// The sum is what one tally of both would have been.
+    pub(crate) fn add(&mut self, other: &Self) {
+        for ((class, region), (waits, work)) in &other.totals {
+            let total = self.total(*class, *region);
+            total.0.add(waits);
+            total.1 += *work;
+        }
+        for (at, second) in (0..).zip(&other.seconds) {
+            self.second(Duration::from_secs(at)).add(second);
+        }
+        self.lateness.add(&other.lateness);
+        for (cause, count) in &other.failures {
+            *self.failures.entry(cause.clone()).or_default() += count;
+        }
+    }
+
+    /// Of one region, or of all.
+    pub(crate) fn waits(&self, class: Class, region: Option<usize>) -> Waits {
+        self.of(class, region).map(|(waits, _)| waits).collect()
+    }
+
+    /// Of one region, or of all.
+    pub(crate) fn work(&self, class: Class, region: Option<usize>) -> Work {
+        let mut sum = Work::default();
+        self.of(class, region).for_each(|(_, work)| sum += *work);
+        sum
+    }
+
+    fn of(&self, class: Class, region: Option<usize>) -> impl Iterator<Item = &(Waits, Work)> {
+        let regions = region.map_or((0, usize::MAX), |region| (region, region));
+        self.totals.range((class, regions.0)..=(class, regions.1)).map(|(_, total)| total)
+    }
+
+    fn total(&mut self, class: Class, region: usize) -> &mut (Waits, Work) {
+        self.totals.entry((class, region)).or_insert_with(|| (Waits::fine(), Work::default()))
+    }
+
+    fn second(&mut self, at: Duration) -> &mut Second {
+        let index = at.as_secs() as usize;
+        if self.seconds.len() <= index {
+            self.seconds.resize_with(index + 1, Second::default);
+        }
+        &mut self.seconds[index]
+    }
+}

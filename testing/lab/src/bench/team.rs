@@ -1,0 +1,144 @@
+//! The load machines of one run, and which of them does what.
+//!
+//! Each offers the part of the one schedule that falls to its clients, watches some of the nodes,
+//! and checks a part of the answers. The first also does whatever must be done once. A run on one
+//! machine is a team of one.
+
+use std::net::TcpListener;
+use std::sync::Arc;
+use std::time::{Duration, Instant, SystemTime};
+
+use anyhow::{Context, Result, anyhow, ensure};
+use meridian_checker::{Crew, Sample};
+use meridian_model::{Cluster, codec};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tokio::task::spawn_blocking;
+
+use super::progress::Stage;
+use super::workload::Plan;
+
+/// Between agreeing on the start and starting, for the word to reach the furthest machine.
+const NOTICE: Duration = Duration::from_secs(1);
+
+/// How this machine finds the others.
+#[derive(Clone, Debug, Default)]
+pub enum Muster {
+    #[default]
+    Alone,
+    /// It is the first of so many, and the others join it at this address.
+    Lead {
+        address: String,
+        machines: usize,
+    },
+    Join {
+        address: String,
+    },
+}
+
+pub(crate) struct Team {
+    pub crew: Arc<Crew>,
+    /// For each region, the machines that load it.
+    hands: Vec<Vec<usize>>,
+}
+
+impl Team {
+    /// Given a `region`, this machine loads and watches no other.
+    pub(crate) async fn form(
+        muster: Muster,
+        region: Option<&str>,
+        plan: &Plan,
+        cluster: &Cluster,
+        sample: Sample,
+    ) -> Result<Self> {
+        let place = |name| cluster.region_named(name).with_context(|| format!("no region {name}"));
+        let region = region.map(place).transpose()?.map(|region| region.index());
+        let crew = Arc::new(spawn_blocking(move || assemble(muster)).await??);
+        let team = Self { crew, hands: Vec::new() };
+
+        let Plan { workload, scale, data_scale, duration, .. } = plan;
+        let run = format!("{:?}", (workload, scale, data_scale, duration, cluster.id(), sample));
+        let run = codec::fingerprint(&(run, cluster.nodes().len()));
+        let all = team.gather((run, region)).await?;
+        ensure!(
+            all.iter().all(|(theirs, _)| *theirs == run),
+            "every machine must be given the same cluster, workload, scales, duration and share"
+        );
+        let hands = cluster.regions().map(|region| {
+            let loads = |machine: &usize| all[*machine].1.is_none_or(|it| it == region.index());
+            let hands: Vec<usize> = (0..all.len()).filter(loads).collect();
+            ensure!(!hands.is_empty(), "no machine loads {}", cluster.region_name(region));
+            Ok(hands)
+        });
+        Ok(Self { hands: hands.collect::<Result<_>>()?, ..team })
+    }
+
+    pub(crate) fn is_first(&self) -> bool {
+        self.crew.number() == 0
+    }
+
+    /// Those that this machine loads.
+    pub(crate) fn regions(&self) -> impl Iterator<Item = usize> {
+        (0..self.hands.len()).filter(|region| self.hands[*region].contains(&self.crew.number()))
+    }
+
+    /// Whether a region's `nth` client, subscriber or node falls to this machine.
+    pub(crate) fn has(&self, region: usize, nth: usize) -> bool {
+        let hands = &self.hands[region];
+        // Turns start at a different machine in each region, in case there are few to deal.
+        hands[(nth + region) % hands.len()] == self.crew.number()
+    }
+
+    /// Waits for all the machines, and gives what each brought.
+    pub(crate) async fn gather<T>(&self, own: T) -> Result<Vec<T>>
+    where
+        T: Serialize + DeserializeOwned + Send + 'static,
+    {
+        let crew = Arc::clone(&self.crew);
+        Ok(spawn_blocking(move || crew.gather(&own)).await??)
+    }
+
+    /// Only the first machine does `step`, and all learn what came of it. The outer error is the
+    /// team's own, after which it can take no more steps.
+    pub(crate) async fn once<T>(&self, step: impl Future<Output = Result<T>>) -> Result<Result<T>>
+    where
+        T: Serialize + DeserializeOwned + Send + 'static,
+    {
+        self.gather(()).await?;
+        let done = if self.is_first() { Some(step.await) } else { None };
+        let done = done.map(|done| done.map_err(|error| format!("{error:#}")));
+        let first = self.gather(done).await?.swap_remove(0);
+        Ok(first.context("the first machine missed a step")?.map_err(|error| anyhow!(error)))
+    }
+
+    /// Once all are ready, the same moment on every machine: soon, or else `at` by the first
+    /// machine's calendar.
+    pub(crate) async fn start(&self, at: Option<SystemTime>) -> Result<Instant> {
+        let crew = Arc::clone(&self.crew);
+        let zero = spawn_blocking(move || crew.common_moment()).await??;
+        let notice = if self.crew.machines() > 1 { NOTICE } else { NOTICE / 10 };
+        let after = self.once(async {
+            let wait = at.map_or(Ok(notice), |at| at.duration_since(SystemTime::now()));
+            let wait = wait.ok().filter(|wait| *wait >= notice);
+            Ok(zero.elapsed() + wait.context("the run was not ready by its --start-at")?)
+        });
+        Ok(zero + after.await??)
+    }
+}
+
+fn assemble(muster: Muster) -> Result<Crew> {
+    Ok(match muster {
+        Muster::Alone => Crew::alone(),
+        Muster::Lead { address, machines } => {
+            let listener = TcpListener::bind(&address);
+            let listener = listener.with_context(|| format!("cannot listen on {address}"))?;
+            let (others, address) = (machines.saturating_sub(1), listener.local_addr()?);
+            Stage::announce(format_args!("waiting for {others} more machines to join {address}"));
+            Crew::lead(&listener, machines)?
+        }
+        Muster::Join { address } => {
+            Stage::announce(format_args!("joining {address}"));
+            Crew::join(&address).with_context(|| format!("cannot join {address}"))?
+        }
+    })
+}

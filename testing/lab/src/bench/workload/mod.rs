@@ -1,0 +1,249 @@
+//! A workload file as it is written. `testing/workloads/peak.toml` explains every key.
+//!
+//! Its figures are full scale; a [`Plan`] is what one run offers.
+
+mod plan;
+
+use anyhow::{Result, ensure};
+use meridian_freight::Recipe;
+use meridian_model::api::Ack;
+use meridian_model::limits;
+use meridian_planner::Load;
+pub use plan::{Plan, Scale};
+use serde::Deserialize;
+
+use crate::local::{FaultKind, Lever};
+
+/// The longest time that any key may give: a month.
+const MOST_SECONDS: f64 = 30.0 * 86_400.0;
+
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Workload {
+    pub seed: u64,
+    pub duration_s: f64,
+    pub data: Data,
+    pub regions: Regions,
+    pub updates: Updates,
+    pub transactions: Transactions,
+    pub reads: Reads,
+    #[serde(default)]
+    pub bursts: Vec<Burst>,
+    #[serde(default)]
+    pub faults: Vec<Fault>,
+}
+
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Data {
+    pub shipments: u64,
+    pub containers: u64,
+    pub attributes: u16,
+    pub value_bytes: (u32, u32),
+}
+
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Regions {
+    pub names: Vec<String>,
+    pub share: Vec<f64>,
+    /// First-second, first-third, second-third.
+    pub round_trip_ms: Vec<f64>,
+}
+
+#[derive(Clone, Copy, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Updates {
+    pub attributes_per_s: f64,
+    pub attributes_per_write: (usize, usize),
+    pub clients: u64,
+    pub zipf: f64,
+    pub on_hot_containers: f64,
+    pub ack: Ack,
+    #[serde(default = "one")]
+    pub writes_per_call: usize,
+}
+
+fn one() -> usize {
+    1
+}
+
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Transactions {
+    pub per_s: f64,
+    pub clients: u64,
+    pub entities: (usize, usize),
+    pub hot_share: f64,
+    pub hot_containers: u64,
+    pub hot_zipf: f64,
+    #[serde(default)]
+    pub hot_moves_every_s: f64,
+    #[serde(default)]
+    pub hot_unscaled: bool,
+    #[serde(default)]
+    pub think_ms: f64,
+    #[serde(default)]
+    pub backoff_ms: f64,
+    #[serde(default = "default_deadline_ms")]
+    pub deadline_ms: f64,
+    #[serde(default)]
+    pub conditional_share: f64,
+}
+
+fn default_deadline_ms() -> f64 {
+    limits::DEFAULT_TIMEOUT.as_secs_f64() * 1e3
+}
+
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Reads {
+    pub gets_per_s: f64,
+    pub searches_per_s: f64,
+    pub histories_per_s: f64,
+    pub subscribers: u64,
+}
+
+/// Multiplies rates for a while. Bursts that overlap multiply each other.
+#[derive(Clone, Copy, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Burst {
+    pub at_s: f64,
+    pub for_s: f64,
+    pub factor: f64,
+    /// Otherwise it multiplies every rate.
+    #[serde(default)]
+    pub updates_only: bool,
+}
+
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Fault {
+    pub at_s: f64,
+    pub for_s: f64,
+    pub kind: FaultKind,
+    pub target: String,
+    pub ms: Option<u32>,
+}
+
+impl Fault {
+    pub fn lever(&self) -> Lever {
+        Lever { kind: self.kind, target: self.target.clone(), ms: self.ms }
+    }
+}
+
+impl Workload {
+    pub fn parse(toml: &str) -> Result<Self> {
+        let workload: Self = toml::from_str(toml)?;
+        workload.check_numbers()?;
+        workload.check_shape()?;
+        Ok(workload)
+    }
+
+    /// The most that a burst multiplies the rates by.
+    pub fn highest_burst(&self) -> f64 {
+        self.bursts.iter().map(|burst| burst.factor).fold(1.0, f64::max)
+    }
+
+    /// For the planner, with every rate multiplied by `burst`.
+    pub fn load(&self, burst: f64) -> Load {
+        let Self { data, regions, updates, transactions, reads, .. } = self;
+        let mean = |(least, most): (usize, usize)| (least + most) as f64 / 2.0;
+        Load {
+            attributes: updates.attributes_per_s * burst,
+            attributes_per_write: mean(updates.attributes_per_write),
+            transactions: transactions.per_s * burst,
+            entities_per_transaction: mean(transactions.entities),
+            gets: reads.gets_per_s * burst,
+            searches: reads.searches_per_s * burst,
+            histories: reads.histories_per_s * burst,
+            subscribers: reads.subscribers as f64,
+            transacting_clients: transactions.clients as f64,
+            other_clients: updates.clients as f64,
+            busiest_share: regions.share.iter().copied().fold(0.0, f64::max),
+            entities: (data.shipments + data.containers) as f64,
+            attributes_per_entity: data.attributes.into(),
+            value_bytes: f64::from(data.value_bytes.0 + data.value_bytes.1) / 2.0,
+            ..Load::PEAK
+        }
+    }
+
+    fn check_numbers(&self) -> Result<()> {
+        let Self { updates, transactions, reads, regions, .. } = self;
+        let mut numbers = vec![
+            ("duration_s", self.duration_s, MOST_SECONDS),
+            ("updates.attributes_per_s", updates.attributes_per_s, 1e12),
+            ("updates.zipf", updates.zipf, 100.0),
+            ("updates.on_hot_containers", updates.on_hot_containers, 1.0),
+            ("transactions.per_s", transactions.per_s, 1e12),
+            ("transactions.hot_share", transactions.hot_share, 1.0),
+            ("transactions.hot_zipf", transactions.hot_zipf, 100.0),
+            ("transactions.hot_moves_every_s", transactions.hot_moves_every_s, MOST_SECONDS),
+            ("transactions.think_ms", transactions.think_ms, MOST_SECONDS * 1e3),
+            ("transactions.backoff_ms", transactions.backoff_ms, MOST_SECONDS * 1e3),
+            ("transactions.deadline_ms", transactions.deadline_ms, MOST_SECONDS * 1e3),
+            ("transactions.conditional_share", transactions.conditional_share, 1.0),
+            ("reads.gets_per_s", reads.gets_per_s, 1e12),
+            ("reads.searches_per_s", reads.searches_per_s, 1e12),
+            ("reads.histories_per_s", reads.histories_per_s, 1e12),
+        ];
+        numbers.extend(regions.share.iter().map(|share| ("regions.share", *share, 1.0)));
+        numbers.extend(regions.round_trip_ms.iter().map(|ms| ("regions.round_trip_ms", *ms, 1e4)));
+        numbers.extend(self.bursts.iter().map(|burst| ("bursts.factor", burst.factor, 1e6)));
+        let bursts = self.bursts.iter().map(|burst| (burst.at_s, burst.for_s));
+        for (at_s, for_s) in bursts.chain(self.faults.iter().map(|f| (f.at_s, f.for_s))) {
+            numbers.extend([("at_s", at_s, MOST_SECONDS), ("for_s", for_s, MOST_SECONDS)]);
+        }
+        let is_lull = |burst: &Burst| burst.updates_only && burst.factor < 1.0;
+        ensure!(!self.bursts.iter().any(is_lull), "with updates_only, bursts.factor is at least 1");
+        for (key, value, most) in numbers {
+            ensure!((0.0..=most).contains(&value), "{key} is {value}; it must be from 0 to {most}");
+        }
+        Ok(())
+    }
+
+    fn check_shape(&self) -> Result<()> {
+        let Regions { names, share, round_trip_ms } = &self.regions;
+        let pairs = names.len() * names.len().saturating_sub(1) / 2;
+        ensure!([1, 3, 5].contains(&names.len()), "regions.names must list 1, 3 or 5 regions");
+        ensure!(share.len() == names.len(), "regions.share needs a figure for each region");
+        ensure!((share.iter().sum::<f64>() - 1.0).abs() < 0.05, "regions.share must add up to 1");
+        ensure!(round_trip_ms.len() == pairs, "regions.round_trip_ms needs {pairs} figures");
+
+        let (least, most) = self.updates.attributes_per_write;
+        let attributes = self.data.attributes.into();
+        ensure!(
+            1 <= least && least <= most && most <= attributes,
+            "updates.attributes_per_write must be a range within 1 to {attributes}"
+        );
+        let most_writes = limits::ENTITIES.min(limits::PARTS / most);
+        ensure!(
+            (1..=most_writes).contains(&self.updates.writes_per_call),
+            "updates.writes_per_call must be from 1 to {most_writes}"
+        );
+        let (least, most) = self.transactions.entities;
+        ensure!(
+            2 <= least && least <= most && most < limits::ENTITIES,
+            "transactions.entities must be a range within 2 to {}",
+            limits::ENTITIES - 1
+        );
+        ensure!(self.transactions.deadline_ms > 0.0, "transactions.deadline_ms must be above 0");
+        Ok(())
+    }
+
+    fn recipe(&self, shipments: u64, containers: u64) -> Recipe {
+        let Data { attributes, value_bytes, .. } = self.data;
+        Recipe { seed: self.seed, shipments, containers, attributes, value_bytes }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_planners_peak_is_the_workload_files() {
+        let peak = Workload::parse(include_str!("../../../../workloads/peak.toml")).unwrap();
+        assert_eq!(Load { busiest_share: 0.0, ..peak.load(1.0) }, Load::PEAK);
+    }
+}

@@ -1,0 +1,10 @@
+//! What `meridian demo` and `meridian bench` are made of. Nothing in a server needs any of it.
+//!
+//! A [`local`] cluster runs real nodes on this machine, and breaks them from outside. The demo sends
+//! it a little [`traffic`]. The [`mod@bench`] offers it, or any other cluster, a whole workload.
+
+#![allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "this crate does IO")]
+
+pub mod bench;
+pub mod local;
+pub mod traffic;

@@ -1,0 +1,145 @@
+//! How commands and consoles have a demo break and heal its cluster.
+//!
+//! The demo owns the nodes and the links, so it is the demo that is asked. It leaves its address
+//! in a file beside the cluster file. That port is behind a gate like any node's: in a secured
+//! cluster it speaks TLS, and only an administrator may make or heal a fault.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context as _, Result, ensure};
+use axum::extract::State;
+use axum::http::StatusCode;
+use axum::routing::{get, post};
+use axum::{Json, Router};
+use futures_util::future::BoxFuture;
+use meridian_admin::console::Demo;
+use meridian_admin::http::{self, Server};
+use meridian_api::trust::{Keyring, Secrets};
+use meridian_model::{ClusterId, Credentials};
+use meridian_server::STATUS_PATH;
+use meridian_server::front::Gate;
+use serde::{Deserialize, Serialize};
+use serde_json::Value;
+use tokio::net::TcpListener;
+
+use super::{Fault, Lever, LocalCluster};
+
+const PATH: &str = "/control";
+const CONNECTIONS: usize = 64;
+/// A disk may have to be copied.
+const FAULT_PATIENCE: Duration = Duration::from_secs(300);
+const LIST_PATIENCE: Duration = Duration::from_secs(3);
+
+#[derive(Serialize, Deserialize)]
+struct Request {
+    cluster: ClusterId,
+    /// `None` heals.
+    fault: Option<Lever>,
+}
+
+/// The way to the demo that runs a cluster, if one does.
+pub struct Control {
+    cluster: ClusterId,
+    address_file: PathBuf,
+}
+
+impl Control {
+    pub fn beside(cluster_file: &Path, cluster: ClusterId) -> Self {
+        Self { cluster, address_file: cluster_file.with_file_name("control") }
+    }
+
+    /// The demo's end.
+    pub async fn listen(local: Arc<LocalCluster>) -> Result<()> {
+        let listener = TcpListener::bind("127.0.0.1:0").await?;
+        let address = listener.local_addr()?.to_string();
+        let control = Self::beside(local.cluster_file(), local.cluster().id());
+        std::fs::write(control.address_file, &address)?;
+        let list = async |local: State<Arc<LocalCluster>>| Json(local.faults());
+        let gate = gate(&local, &address)?;
+        // The gate lets a monitor ask for a status, and keeps other paths for administrators.
+        let routes = Router::new().route(PATH, post(obey)).route(STATUS_PATH, get(list));
+        tokio::spawn(meridian_server::front::serve(
+            listener,
+            routes.with_state(local),
+            gate,
+            CONNECTIONS,
+        ));
+        Ok(())
+    }
+
+    /// Injects `fault`, or heals everything. Gives the faults that began or ended.
+    pub async fn pull(
+        &self,
+        fault: Option<Lever>,
+        credentials: Option<&Credentials>,
+    ) -> Result<Vec<Fault>> {
+        let (address, request) = (self.address()?, Request { cluster: self.cluster, fault });
+        let demo = Server { address: &address, credentials };
+        http::post(demo, PATH, &request, FAULT_PATIENCE).await.context("the demo did not do it")
+    }
+
+    fn address(&self) -> Result<String> {
+        std::fs::read_to_string(&self.address_file)
+            .context("faults are only for a cluster that `meridian demo` is running")
+    }
+}
+
+impl Demo for Control {
+    fn is_running(&self) -> bool {
+        self.address_file.exists()
+    }
+
+    fn set_fault<'a>(
+        &'a self,
+        fault: Option<Value>,
+        credentials: Option<&'a Credentials>,
+    ) -> BoxFuture<'a, Result<()>> {
+        Box::pin(async move {
+            let fault = fault.map(serde_json::from_value).transpose()?;
+            self.pull(fault, credentials).await.map(drop)
+        })
+    }
+
+    fn faults<'a>(
+        &'a self,
+        credentials: Option<&'a Credentials>,
+    ) -> BoxFuture<'a, Result<Vec<Value>>> {
+        Box::pin(async move {
+            let demo = Server { address: &self.address()?, credentials };
+            http::get(demo, STATUS_PATH, LIST_PATIENCE).await
+        })
+    }
+}
+
+/// A secured demo shows its first node's certificate, which is for the same host.
+fn gate(local: &LocalCluster, address: &str) -> Result<Gate> {
+    let cluster = local.cluster();
+    if !cluster.is_secure() {
+        return Ok(Gate::plain(address));
+    }
+    let secrets = Secrets::beside(local.cluster_file());
+    let keyring = Keyring::open(secrets, cluster.id(), &cluster.nodes()[0].name)?;
+    let gate = Gate::secured(Arc::clone(&keyring), tokio::runtime::Handle::current());
+    std::thread::Builder::new().name("keyring".into()).spawn(move || keyring.keep_fresh())?;
+    Ok(gate)
+}
+
+async fn obey(
+    State(local): State<Arc<LocalCluster>>,
+    Json(request): Json<Request>,
+) -> Result<Json<Vec<Fault>>, (StatusCode, String)> {
+    // In a task of its own, so that a caller who hangs up cannot leave a fault half made.
+    let done = tokio::spawn(async move {
+        ensure!(request.cluster == local.cluster().id(), "this is another cluster's demo");
+        if let Some(lever) = request.fault {
+            return Ok(vec![local.inject(&lever).await?]);
+        }
+        let healed = local.heal().await?;
+        local.restart_crashed().await?;
+        Ok(healed)
+    });
+    let done = done.await.unwrap_or_else(|error| Err(error.into()));
+    done.map(Json).map_err(|error| (StatusCode::BAD_REQUEST, format!("{error:#}")))
+}

@@ -1,0 +1,94 @@
+//! Has the planner lay out a cluster whose nodes all share this machine.
+
+use anyhow::Result;
+use meridian_admin::new_cluster_id;
+use meridian_model::cluster::{ClusterFile, Node};
+use meridian_planner::{Brief, Load, Part, Size, plan};
+
+/// A region needs a node for each replica. Few, large nodes are the cheapest, because roles on one
+/// node talk without a socket.
+pub const FEWEST_NODES: u16 = 3;
+
+/// A node plans on enough cores for its roles' work, without their rounds, to keep each this busy. It
+/// has no more: on one core they share a thread, and wake no other.
+const BUSIEST_CORE: f64 = 0.16;
+/// Where the hubs have nodes of their own, no vote waits for a worker's thread, so it may be busier.
+const BUSIEST_CORE_OF_A_WORKER: f64 = 0.25;
+
+/// What a [`crate::local::LocalCluster`] is planned for.
+#[derive(Clone, Copy, Debug)]
+pub struct Layout<'a> {
+    pub regions: &'a [&'a str],
+    /// In each region. They are named `REGION-1` and so on; of six or more, the first three are hubs
+    /// and nothing else.
+    pub nodes: u16,
+    pub fewest_stripes: u16,
+    pub load: Load,
+    /// Of this machine.
+    pub cores: usize,
+}
+
+impl<'a> Layout<'a> {
+    /// For almost no load. Each node runs all its roles on one thread.
+    pub fn light(regions: &'a [&'a str], nodes: u16) -> Self {
+        Self { regions, nodes, fewest_stripes: 1, load: Load::PEAK.scaled(0.0), cores: 1 }
+    }
+
+    /// Its addresses are empty, for the cluster to fill in.
+    pub fn plan(&self) -> Result<ClusterFile> {
+        // A node's cores decide how many threads it has, and those are not rationed. So a node of a
+        // large cluster may have as many as one of the smallest.
+        let share = self.cores / (self.regions.len() * usize::from(FEWEST_NODES)).max(1);
+        let size = Size { cores: share.clamp(1, u16::MAX.into()) as u16, disk_gb: u32::MAX };
+        let machine = |region: &str, number| {
+            let (name, region) = (format!("{region}-{number}"), region.to_owned());
+            (Node { name, region, ..Node::default() }, size)
+        };
+        let machines =
+            self.regions.iter().flat_map(|it| (1..=self.nodes).map(move |nth| machine(it, nth)));
+        let brief =
+            Brief { spread: true, fewest_stripes: self.fewest_stripes, ..Brief::new(self.load) };
+        let plan = plan(new_cluster_id(), &brief, &machines.collect::<Vec<_>>())?;
+
+        let busiest = plan.hands.iter().map(|hand| hand.demand.work).fold(0.0, f64::max);
+        let has_lone_hubs =
+            plan.hands.iter().any(|hand| matches!(hand.roles[..], [(_, Part::Hub)]));
+        let most = if has_lone_hubs { BUSIEST_CORE_OF_A_WORKER } else { BUSIEST_CORE };
+        let cores = ((busiest / most).ceil() as u16).clamp(1, size.cores);
+        let mut file = plan.cluster.file().clone();
+        file.nodes.iter_mut().for_each(|node| node.cores = Some(cores));
+        Ok(file)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const REGIONS: [&str; 3] = ["east", "central", "west"];
+
+    #[test]
+    fn a_node_plans_on_no_more_cores_than_its_load_needs_or_the_machine_has() {
+        let cores = |nodes, scale, cores| {
+            let load = Load::PEAK.scaled(scale);
+            Layout { load, cores, ..Layout::light(&REGIONS, nodes) }.plan().unwrap().nodes[0].cores
+        };
+        assert_eq!(cores(3, 0.02, 32), Some(1));
+        assert_eq!(cores(3, 0.1, 32), Some(3));
+        assert_eq!(cores(3, 1.0, 32), Some(3));
+        assert_eq!(cores(3, 1.0, 2), Some(1));
+        assert_eq!(cores(11, 0.1, 32), Some(1));
+        assert_eq!(cores(11, 0.2, 32), Some(2));
+    }
+
+    #[test]
+    fn three_light_nodes_are_the_compact_layout() {
+        let planned = Layout { fewest_stripes: 2, ..Layout::light(&REGIONS, 3) }.plan().unwrap();
+        let mut compact = ClusterFile::compact(planned.id, &REGIONS, 3, 2);
+        for node in &mut compact.nodes {
+            node.cores = Some(1);
+            node.roles.sort_unstable();
+        }
+        assert_eq!(planned, compact);
+    }
+}

@@ -1,0 +1,24 @@
+//! A cluster of processes on this machine, for the demo, the tests and the benchmark.
+//!
+//! Every node is a real `meridian start` with its own sockets and folder. Latency, cuts and
+//! crashes are applied from outside, with no privileges, so a node cannot tell that it is on trial.
+//! Only a slow disk takes the node's help, and that is given below its roles and stores.
+
+mod cluster;
+pub mod control;
+mod fault;
+mod layout;
+mod lever;
+mod mirror;
+mod port;
+mod process;
+mod relay;
+mod target;
+
+pub use cluster::{LocalCluster, Options};
+pub use fault::Fault;
+pub use layout::{FEWEST_NODES, Layout};
+pub use lever::{FaultKind, Lever};
+pub use port::Port;
+pub use process::obey_parent;
+pub use target::{Part, Target};

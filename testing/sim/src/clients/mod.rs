@@ -1,0 +1,298 @@
+//! Clients, in every region, that keep to the rules of the API and lean on every one of them.
+//!
+//! They check nothing themselves, apart from [`probe`]s for progress. They tell the oracle only
+//! what it cannot see in a request: what their bookmark ought to cover.
+
+mod cargo;
+mod habits;
+pub(crate) mod probe;
+mod reuse;
+mod token;
+
+use std::cell::RefCell;
+use std::collections::BTreeSet;
+use std::rc::Rc;
+use std::time::Duration;
+
+pub(crate) use cargo::{imported, set};
+pub(crate) use habits::Habit;
+use meridian_model::api::{Call, Code, Error, Reply, Request, Response, Stamp};
+use meridian_model::{Bookmark, Peer, Position, Region, RequestId};
+use meridian_roles::gateway::CallId;
+pub(crate) use token::Token;
+
+use crate::dice::Dice;
+use crate::oracle::{Context, Cover, Tag, position_in, stamp_of};
+use crate::tasks::{Handle, Sim};
+
+/// Sends of one request before a client puts it aside until the faults are over.
+const PERSISTENCE: u64 = 4;
+const LOST_ANSWERS: f64 = 0.03;
+/// The share of requests that also go out a second time, up to seconds later, with nobody waiting.
+const ECHOES: f64 = 0.05;
+/// Where ids are reused, the share of requests that race a different one under the same id.
+const RIVALS: f64 = 0.1;
+
+/// A bookmark, and what it stands for.
+#[derive(Clone, Debug, Default)]
+struct Session {
+    bookmark: Option<Bookmark>,
+    cover: Cover,
+}
+
+/// A client's name and sequence. Clients that share one have several requests in flight under it.
+#[derive(Debug)]
+struct Identity {
+    name: String,
+    last: u64,
+    unsettled: BTreeSet<u64>,
+    /// Whether it tells the cluster what it will never resend.
+    settles: bool,
+    token: Option<Token>,
+}
+
+/// A write or a transaction, ready to be sent any number of times.
+#[derive(Clone, Debug)]
+struct Errand {
+    call: Call,
+    session: Session,
+    /// Where it was first sent.
+    home: Region,
+    /// Some send may yet take effect.
+    in_doubt: bool,
+}
+
+pub(crate) struct Client {
+    sim: Sim,
+    dice: Dice,
+    region: Region,
+    identity: Rc<RefCell<Identity>>,
+    session: Session,
+    /// Where clients leave their bookmarks for each other.
+    noticeboard: Rc<RefCell<Session>>,
+    /// A probe keeps to one gateway until that fails it.
+    turn: usize,
+    /// How far it has watched.
+    cursor: Option<Position>,
+    /// Its errands whose outcomes are still unknown, and those that it knows the end of.
+    doubts: Vec<Errand>,
+    finished: Vec<Errand>,
+}
+
+/// Starts the plan's clients. They work until `end`, and then settle every unknown outcome.
+pub(crate) fn start(sim: &Sim, end: Duration) -> Vec<Handle> {
+    let noticeboard: Rc<RefCell<Session>> = Rc::default();
+    let mut clients: Vec<Client> = Vec::new();
+    for region in sim.plan.cluster.regions() {
+        for number in 0..sim.plan.clients_per_region {
+            let mut client = Client::new(sim, region, &format!("client-{number}"));
+            client.noticeboard = noticeboard.clone();
+            if let Some(twin) = clients.last().filter(|_| client.dice.chance(0.3)) {
+                client.identity = twin.identity.clone();
+            } else if sim.plan.tokens && client.dice.chance(0.7) {
+                // They all go by one name, and count from 1. Only their holders keep them apart.
+                let identity = &mut *client.identity.borrow_mut();
+                let holder = std::mem::replace(&mut identity.name, "desk".into());
+                identity.token = Some(Token::draw(&mut client.dice, &holder));
+            }
+            clients.push(client);
+        }
+    }
+    clients.into_iter().map(|client| sim.spawn(client.work_until(end))).collect()
+}
+
+impl Client {
+    pub(crate) fn new(sim: &Sim, region: Region, name: &str) -> Self {
+        let mut dice = sim.dice();
+        let (name, settles) = (format!("r{region}-{name}"), dice.chance(0.6));
+        Self {
+            identity: Rc::new(
+                Identity { name, last: 0, unsettled: BTreeSet::new(), settles, token: None }.into(),
+            ),
+            sim: sim.clone(),
+            dice,
+            region,
+            session: Session::default(),
+            noticeboard: Rc::default(),
+            turn: 0,
+            cursor: None,
+            doubts: Vec::new(),
+            finished: Vec::new(),
+        }
+    }
+
+    async fn work_until(mut self, end: Duration) {
+        while self.sim.now() < end {
+            let habit = self.dice.pick(&self.sim.plan.habits);
+            self.act(habit).await;
+            self.pause(self.sim.plan.pace).await;
+        }
+        for mut errand in std::mem::take(&mut self.doubts) {
+            while self.send(&mut errand).await.is_err_and(|error| !is_final(&error)) {
+                self.pause(Duration::from_millis(500)).await;
+            }
+            self.sim.world().tally.note("client: unknown outcome settled");
+        }
+    }
+
+    async fn pause(&mut self, most: Duration) {
+        self.sim.sleep(self.dice.up_to(most)).await;
+    }
+
+    fn stamp(&mut self) -> Stamp {
+        let identity = &mut *self.identity.borrow_mut();
+        identity.last += 1;
+        identity.unsettled.insert(identity.last);
+        let oldest = identity.unsettled.first().filter(|_| identity.settles);
+        let id = RequestId { client: identity.name.as_str().into(), sequence: identity.last };
+        Stamp::new(id, oldest.copied().unwrap_or(0))
+    }
+
+    /// `None` if its token forbids the call.
+    fn admit(&self, call: Call) -> Option<Call> {
+        match &self.identity.borrow().token {
+            Some(token) => token.admit(call),
+            None => Some(call),
+        }
+    }
+
+    fn errand(&self, call: Call) -> Option<Errand> {
+        let call = self.admit(call)?;
+        Some(Errand { call, session: self.session.clone(), home: self.region, in_doubt: false })
+    }
+
+    /// Sends a write or a transaction, and resends it a few times if that is safe.
+    async fn submit(&mut self, call: Call) -> Option<Reply> {
+        let sequence = stamp_of(&call).map(|stamp| stamp.id.sequence);
+        let Some(mut errand) = self.errand(call) else {
+            let identity = &mut *self.identity.borrow_mut();
+            identity.unsettled.remove(&sequence?);
+            return None;
+        };
+        let Some(sequence) = sequence else {
+            return self.send(&mut errand).await.ok();
+        };
+        if self.dice.chance(ECHOES) {
+            let region = self.resend_region(&errand);
+            self.echo(&errand, region, Duration::from_secs(4));
+        }
+        if self.sim.plan.habits.contains(&Habit::Reuse) && self.dice.chance(RIVALS) {
+            self.reuse_id(&errand, Duration::from_millis(10));
+        }
+        let mut reply = None;
+        for _ in 0..self.dice.within(1..=PERSISTENCE) {
+            reply = self.send(&mut errand).await.ok();
+            if reply.is_some() {
+                break;
+            }
+            self.pause(Duration::from_millis(300)).await;
+        }
+        // Few outcomes have values that are too large to remember, so those are all sent again.
+        if matches!(&reply, Some(Reply::Transact(outcome)) if outcome.abridged() != *outcome) {
+            let region = self.resend_region(&errand);
+            self.echo(&errand, region, Duration::ZERO);
+        }
+        if reply.is_none() && errand.in_doubt && self.dice.chance(0.8) {
+            self.doubts.push(errand);
+        } else {
+            self.identity.borrow_mut().unsettled.remove(&sequence);
+            self.finished.push(errand);
+        }
+        reply
+    }
+
+    async fn send(&mut self, errand: &mut Errand) -> Result<Reply, Error> {
+        let region = if errand.in_doubt { self.resend_region(errand) } else { errand.home };
+        let (request, context) = self.request(errand.call.clone(), &errand.session);
+        let gateway = self.gateway(region);
+        let (_, mut answer) = self.sim.call(gateway, request, context).await;
+        if self.dice.chance(LOST_ANSWERS) {
+            answer = Err(Error::new(Code::Unknown, "the answer was lost"));
+        }
+        errand.in_doubt |= answer.as_ref().is_err_and(|error| error.code == Code::Unknown);
+        let response = answer.inspect_err(|error| self.drop_if_lost(&mut errand.session, error))?;
+        // Its bookmark covers only what the client knew when it first sent the request.
+        self.session = errand.session.clone();
+        Ok(self.learn(&errand.call, response))
+    }
+
+    /// Sends an errand once more, within `delay`, and does not wait.
+    fn echo(&mut self, errand: &Errand, region: Region, delay: Duration) {
+        let (request, context) = self.request(errand.call.clone(), &errand.session);
+        let (sim, gateway, delay) =
+            (self.sim.clone(), self.gateway(region), self.dice.up_to(delay));
+        self.sim.spawn(async move {
+            sim.sleep(delay).await;
+            sim.world().call(gateway, request, context, None);
+        });
+    }
+
+    /// Promise 8: a transaction may be resent anywhere, and a plain write only where it first went.
+    fn resend_region(&mut self, errand: &Errand) -> Region {
+        if matches!(errand.call, Call::Transact { .. }) { self.any_region() } else { errand.home }
+    }
+
+    /// Makes a call that changes nothing.
+    async fn ask(&mut self, call: Call, continues: Option<CallId>) -> Option<(CallId, Reply)> {
+        let call = self.admit(call)?;
+        let (request, context) = self.request(call.clone(), &self.session.clone());
+        let gateway = self.gateway(self.region);
+        let (id, answer) = self.sim.call(gateway, request, Context { continues, ..context }).await;
+        if let Err(error) = &answer {
+            let mut session = std::mem::take(&mut self.session);
+            self.drop_if_lost(&mut session, error);
+            self.session = session;
+        }
+        Some((id, self.learn(&call, answer.ok()?)))
+    }
+
+    /// Goes on without the regional acks in a bookmark that has been refused.
+    fn drop_if_lost(&self, session: &mut Session, error: &Error) {
+        let mut world = self.sim.world();
+        if error.code == Code::Invalid && world.oracle.covers_a_loss(session.bookmark.as_ref()) {
+            world.tally.note("rebuild: bookmark refused");
+            session.bookmark.iter_mut().for_each(|bookmark| bookmark.unmerged.clear());
+            session.cover.writes.clear();
+        }
+    }
+
+    fn request(&mut self, call: Call, session: &Session) -> (Request, Context) {
+        let timeout = Duration::from_millis(self.dice.pick(&[80, 400, 1_000, 1_000, 1_000, 2_500]));
+        // Whoever lives seconds from the next region learns to wait longer.
+        let timeout = timeout * (1 + (2 * self.sim.plan.longest_round_trip()).as_secs() as u32);
+        let token = self.identity.borrow().token.clone();
+        let context = Context { cover: session.cover.clone(), token, ..Context::default() };
+        (Request { call, bookmark: session.bookmark.clone(), timeout }, context)
+    }
+
+    fn learn(&mut self, call: &Call, Response { reply, bookmark }: Response) -> Reply {
+        let Session { bookmark: known, cover } = &mut self.session;
+        *known = Some(bookmark);
+        cover.position = cover.position.max(position_in(&reply));
+        if reply == (Reply::Write { position: None }) {
+            cover.writes.extend(Tag::of_call(call));
+        }
+        reply
+    }
+
+    fn gateway(&mut self, region: Region) -> Peer {
+        self.dice.pick(&self.sim.plan.cluster.gateways(region))
+    }
+
+    fn any_region(&mut self) -> Region {
+        Region(self.dice.below(self.sim.plan.cluster.regions().len()) as u8)
+    }
+}
+
+pub(crate) fn is_about_reuse(error: &Error) -> bool {
+    error.message.contains("used for a different request")
+}
+
+pub(crate) fn is_about_quota(error: &Error) -> bool {
+    error.message.contains("quota")
+}
+
+/// Whether it would be the same for any resend, to the end of the run.
+fn is_final(error: &Error) -> bool {
+    error.code == Code::TooOld || is_about_reuse(error) || is_about_quota(error)
+}

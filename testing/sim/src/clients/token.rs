@@ -1,0 +1,57 @@
+//! Some clients hold tokens, and their calls go through the real door.
+//!
+//! The door can only turn a call away, or give it a fence and a scoped id to carry. Whether those
+//! hold is decided far from it: by a judge at the commit, by each shard of the index, and by the
+//! tables of ids. The oracle is told what the token allows, and never believes the call's own fence.
+
+use std::num::NonZeroU32;
+
+use meridian_api::trust::{Grant, Quota, Rights};
+use meridian_model::Key;
+use meridian_model::api::Call;
+use serde_json::json;
+
+use crate::dice::Dice;
+
+/// Each leaves out a few entities, so that most calls get in and some pointers lead outside.
+const PREFIXES: [&[&str]; 4] = [
+    &["s"],
+    &["container/", "slot/", "shipment/0"],
+    &["container/", "shipment/", "slot/0", "slot/1"],
+    &[""],
+];
+
+#[derive(Clone, Debug)]
+pub(crate) struct Token(Grant);
+
+impl Token {
+    pub(super) fn draw(dice: &mut Dice, holder: &str) -> Self {
+        let [read, write] =
+            [(); 2].map(|()| dice.pick(&PREFIXES).iter().map(|it| Key::from(*it)).collect());
+        let rights = Rights { read, write, ..Rights::default() };
+        // A few requests that are not settled will fill it.
+        let ids_kib = NonZeroU32::new(dice.pick(&[0, 1, 1, 2]));
+        let claims = json!({
+            "sub": holder, "exp": u64::MAX, "aud": "", "generation": 0,
+            "rights": rights, "quota": Quota { ids_kib, ..Quota::default() },
+        });
+        Self(serde_json::from_value(claims).expect("those are all the claims"))
+    }
+
+    pub(crate) fn holder(&self) -> &Key {
+        &self.0.holder
+    }
+
+    pub(crate) fn has_small_quota(&self) -> bool {
+        self.0.quota.ids_kib.is_some()
+    }
+
+    pub(crate) fn rights(&self) -> &Rights {
+        &self.0.rights
+    }
+
+    /// The call as a gateway gets it; `None` if it is forbidden.
+    pub(super) fn admit(&self, mut call: Call) -> Option<Call> {
+        self.0.confine(&mut call).ok().map(|()| call)
+    }
+}

@@ -1,0 +1,442 @@
+//! The faults. Each is a short story: break something, wait, and mend it.
+//!
+//! They stay within what `docs/guide/promises.md` allows. That limits only bad disks: a replica group has
+//! one at a time, until that replica says that it has caught up.
+
+use std::cell::RefCell;
+use std::collections::BTreeSet;
+use std::rc::Rc;
+use std::time::Duration;
+
+use meridian_model::cluster::RoleName;
+use meridian_model::{Cluster, Peer, Region, Shard, StoreKind, Stripe};
+use meridian_protocol::status::{Activity, Status};
+use meridian_protocol::{Order, Standing};
+
+use crate::dice::Dice;
+use crate::grey::Pattern;
+use crate::laggards::{self, Laggards};
+use crate::tasks::{Handle, Sim};
+use crate::world::{Backup, Node, World, regions_of_nodes};
+use crate::{coup, replacement};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Fault {
+    Crash(Scope),
+    Pause(Scope),
+    SlowDisk(Scope),
+    /// The roles are told that it is nearly full, and their writes wait.
+    FullDisk(Scope),
+    /// Nothing gets in or out.
+    Isolate(Scope),
+    /// It hears, and is not heard; or the other way about.
+    OneWay(Scope),
+    /// Two regions cannot talk, though each can to the third. Some links fail only one way.
+    RegionLink,
+    /// Two nodes of one region cannot talk.
+    NodeLink,
+    /// A replica cannot talk to the rest of its group, but can to everyone else. A leader is then
+    /// deposed, and goes on being sent work and news.
+    Estrange,
+    /// The nodes fall at random into two sides.
+    Split,
+    /// See [`crate::coup`].
+    Coup,
+    /// See [`Pattern`].
+    Grey,
+    ClockLeap,
+    EmptyDisk,
+    OldDisk,
+    /// What two replicas commit, one forgets, and the other is cut off; the third never heard of it.
+    Amnesia,
+    /// A leader sleeps while it is deposed, and wakes beside a follower that has forgotten that.
+    StaleLeader,
+    /// See [`crate::replacement`].
+    Replacement,
+    /// Node after node crashes and is back at once, so that faults land inside recoveries.
+    Flap,
+    HoldStore,
+    Lag(Laggards),
+    /// Some stores' disks fail a few steps into their next saves.
+    TornSave,
+    Resign,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Scope {
+    Node,
+    Region,
+    Everything,
+}
+
+impl Fault {
+    pub(crate) const ALL: [Self; 33] = [
+        Self::Crash(Scope::Node),
+        Self::Crash(Scope::Node),
+        Self::Crash(Scope::Region),
+        Self::Crash(Scope::Everything),
+        Self::Pause(Scope::Node),
+        Self::Pause(Scope::Region),
+        Self::SlowDisk(Scope::Node),
+        Self::SlowDisk(Scope::Region),
+        Self::SlowDisk(Scope::Everything),
+        Self::FullDisk(Scope::Node),
+        Self::FullDisk(Scope::Region),
+        Self::Isolate(Scope::Node),
+        Self::Isolate(Scope::Region),
+        Self::OneWay(Scope::Node),
+        Self::OneWay(Scope::Region),
+        Self::RegionLink,
+        Self::NodeLink,
+        Self::Estrange,
+        Self::Split,
+        Self::ClockLeap,
+        Self::EmptyDisk,
+        Self::OldDisk,
+        Self::Amnesia,
+        Self::StaleLeader,
+        Self::Replacement,
+        Self::Flap,
+        Self::HoldStore,
+        Self::Lag(Laggards::Shard),
+        Self::Lag(Laggards::Mirrors),
+        Self::Lag(Laggards::Screens),
+        Self::Lag(Laggards::Shares),
+        Self::TornSave,
+        Self::Resign,
+    ];
+
+    pub(crate) fn spoils_disks(self) -> bool {
+        matches!(
+            self,
+            Self::EmptyDisk | Self::OldDisk | Self::Amnesia | Self::StaleLeader | Self::Replacement
+        )
+    }
+
+    /// The faults that promises 19 and 20 say this cluster rides out, one at a time.
+    pub(crate) fn survivable(cluster: &Cluster) -> Vec<Self> {
+        let kinds = [Self::Crash, Self::Pause, Self::Isolate, Self::OneWay];
+        let mut faults = vec![Self::HoldStore];
+        if cluster.lanes().len() > 1 {
+            faults.extend(kinds.map(|kind| kind(Scope::Node)));
+            faults.extend([Self::EmptyDisk, Self::OldDisk, Self::NodeLink, Self::Estrange]);
+        }
+        if cluster.regions().len() > 1 {
+            faults.extend(kinds.map(|kind| kind(Scope::Region)));
+            faults.extend([Self::Isolate(Scope::Region), Self::RegionLink]);
+        }
+        faults
+    }
+}
+
+/// Replicas that stand in for each other. All hubs are one group, because they share the merger.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Group {
+    Hubs,
+    Stripe(Region, Stripe),
+    Store(StoreKind, Shard),
+}
+
+#[derive(Clone)]
+pub(crate) struct Nemesis {
+    sim: Sim,
+    /// The groups that have a bad disk now.
+    weakened: Rc<RefCell<BTreeSet<Group>>>,
+}
+
+impl Nemesis {
+    pub(crate) fn new(sim: &Sim) -> Self {
+        Self { sim: sim.clone(), weakened: Rc::default() }
+    }
+
+    /// Half the time it is the node of some leader, where a fault does the most harm.
+    pub(crate) fn choose_victim(&self) -> Node {
+        let (mut dice, cluster, world) = (self.sim.dice(), self.cluster(), self.sim.world());
+        let leads = |peer: &Peer| {
+            let mut groups = world.status(*peer).into_iter().flat_map(Status::groups);
+            groups.any(|group| group.leader == Some(*peer))
+        };
+        let leaders: Vec<Node> =
+            cluster.peers().filter(leads).filter_map(|peer| cluster.host(peer)).collect();
+        if !leaders.is_empty() && dice.chance(0.5) {
+            return dice.pick(&leaders);
+        }
+        dice.below(cluster.nodes().len())
+    }
+
+    /// The task ends when the fault is mended, and any bad disk has caught up.
+    pub(crate) fn strike(&self, fault: Fault, victim: Node, span: Duration) -> Handle {
+        self.sim.spawn(self.clone().play(fault, victim, span))
+    }
+
+    async fn play(self, fault: Fault, victim: Node, span: Duration) {
+        let mut dice = self.sim.dice();
+        self.sim.world().tell(format_args!("FAULT {fault:?} at node {victim}, for {span:.2?}"));
+        let own = self.peers(Scope::Node, victim);
+        match fault {
+            Fault::Crash(scope) => {
+                self.hold(&self.peers(scope, victim), span, World::crash, World::restart).await;
+            }
+            Fault::Pause(scope) => {
+                self.hold(&self.peers(scope, victim), span, World::pause, World::resume).await;
+            }
+            Fault::SlowDisk(scope) => {
+                let peers = self.peers(scope, victim);
+                self.hold(&peers, span, World::slow_disk, World::restore_disk_speed).await;
+            }
+            Fault::FullDisk(scope) => {
+                self.hold(&self.peers(scope, victim), span, World::fill_disk, World::free_disk)
+                    .await;
+            }
+            Fault::Isolate(_)
+            | Fault::OneWay(_)
+            | Fault::RegionLink
+            | Fault::NodeLink
+            | Fault::Estrange
+            | Fault::Split => {
+                self.cut(&self.links(fault, victim, &mut dice), span).await;
+            }
+            Fault::Coup => coup::tell(&self.sim, &self).await,
+            Fault::Grey => Pattern::draw(&self.sim).hold(&self.sim, span).await,
+            Fault::ClockLeap => {
+                let leap = dice.up_to(Duration::from_secs(60));
+                own.iter().for_each(|peer| self.sim.world().leap_clock(*peer, leap));
+            }
+            Fault::EmptyDisk => self.spoil(self.copy_disks(victim, false), span).await,
+            Fault::OldDisk => {
+                let mut backups = self.copy_disks(victim, true);
+                if dice.chance(0.5) {
+                    let declare = |(peer, disk): (_, Backup)| (peer, disk.declared(&mut dice));
+                    backups = backups.into_iter().map(declare).collect();
+                }
+                self.sim.sleep(span / 2).await;
+                self.spoil(backups, dice.up_to(span / 2)).await;
+            }
+            Fault::Amnesia => self.amnesia(victim, &mut dice).await,
+            Fault::StaleLeader => self.stale_leader(victim, &mut dice).await,
+            Fault::Replacement => replacement::tell(&self.sim, &self, victim, span).await,
+            Fault::Flap => {
+                for _ in 0..dice.within(2..=8) {
+                    let peers = self.peers(Scope::Node, self.choose_victim());
+                    self.hold(&peers, dice.up_to(span / 16), World::crash, World::restart).await;
+                    self.sim.sleep(dice.up_to(span / 8)).await;
+                }
+            }
+            Fault::HoldStore => {
+                let hold = |world: &mut World, peer| world.order(peer, Order::Hold(true));
+                let free = |world: &mut World, peer| world.order(peer, Order::Hold(false));
+                self.hold(&[dice.pick(&self.stores())], span, hold, free).await;
+            }
+            Fault::Lag(who) => laggards::tell(&self.sim, &self, who, span).await,
+            Fault::TornSave => {
+                let fail = |world: &mut World, peer| {
+                    let steps = world.dice.within(0..=16);
+                    world.fail_store_after(peer, Some(steps));
+                };
+                let mend = |world: &mut World, peer| world.fail_store_after(peer, None);
+                self.hold(&dice.some(&self.stores(), 0.3), span, fail, mend).await;
+            }
+            Fault::Resign => {
+                own.iter().for_each(|peer| self.sim.world().order(*peer, Order::Resign))
+            }
+        }
+        self.sim.world().tell(format_args!("MENDED {fault:?} at node {victim}"));
+    }
+
+    async fn amnesia(&self, witness: Node, dice: &mut Dice) {
+        let [forgetful, absent] = self.fellows(witness)[..] else { return };
+        let backups = self.copy_disks(forgetful, dice.chance(0.7));
+        let alone = Fault::Isolate(Scope::Node);
+        let mut links = self.links(alone, absent, dice);
+        // Otherwise a copy abroad would mostly give the loss away.
+        if dice.chance(0.6) {
+            links.extend(self.links(Fault::Isolate(Scope::Region), witness, dice));
+            links.sort_unstable();
+            links.dedup();
+        }
+        self.cut(&links, dice.millis(200..=1_200)).await;
+        let silence = self.strike(alone, witness, dice.millis(800..=3_500));
+        self.spoil(backups, dice.millis(0..=100)).await;
+        self.sim.join(&[silence]).await;
+    }
+
+    async fn stale_leader(&self, sleeper: Node, dice: &mut Dice) {
+        let [forgetful, successor] = self.fellows(sleeper)[..] else { return };
+        let (backups, nap) = (self.copy_disks(forgetful, true), dice.millis(1_000..=2_000));
+        // It sleeps through the election, and what it is sent meanwhile is lost.
+        let links = self.links(Fault::Isolate(Scope::Node), sleeper, dice);
+        links.iter().for_each(|(from, to)| self.sim.world().network.cut(*from, *to));
+        self.hold(&self.peers(Scope::Node, sleeper), nap, World::pause, World::resume).await;
+        links.iter().for_each(|(from, to)| self.sim.world().network.mend(*from, *to));
+        let silence = self.strike(Fault::Isolate(Scope::Node), successor, dice.millis(500..=1_500));
+        self.spoil(backups, Duration::ZERO).await;
+        self.sim.join(&[silence]).await;
+    }
+
+    pub(crate) async fn hold(
+        &self,
+        peers: &[Peer],
+        span: Duration,
+        pull: fn(&mut World, Peer),
+        release: fn(&mut World, Peer),
+    ) {
+        peers.iter().for_each(|peer| pull(&mut self.sim.world(), *peer));
+        self.sim.sleep(span).await;
+        peers.iter().for_each(|peer| release(&mut self.sim.world(), *peer));
+    }
+
+    /// What is sent meanwhile is either lost, or all delivered at the end.
+    pub(crate) async fn cut(&self, links: &[(Node, Node)], span: Duration) {
+        if self.sim.dice().chance(0.25) {
+            let end = self.sim.now() + span;
+            self.sim.world().tell(format_args!("that cut holds its messages back"));
+            links.iter().for_each(|(from, to)| self.sim.world().network.jam(*from, *to, end));
+            return self.sim.sleep(span).await;
+        }
+        links.iter().for_each(|(from, to)| self.sim.world().network.cut(*from, *to));
+        self.sim.sleep(span).await;
+        links.iter().for_each(|(from, to)| self.sim.world().network.mend(*from, *to));
+    }
+
+    /// The links that a fault in the network takes down, each from one node to another.
+    pub(crate) fn links(&self, fault: Fault, victim: Node, dice: &mut Dice) -> Vec<(Node, Node)> {
+        let all = self.nodes(Scope::Everything, victim);
+        let rest = |side: &[Node]| all.iter().copied().filter(|n| !side.contains(n)).collect();
+        let (near, far): (Vec<Node>, Vec<Node>) = match fault {
+            Fault::Isolate(scope) | Fault::OneWay(scope) => {
+                (self.nodes(scope, victim), rest(&self.nodes(scope, victim)))
+            }
+            Fault::RegionLink => {
+                let home = self.nodes(Scope::Region, victim);
+                let abroad: Vec<Node> = rest(&home);
+                let other = (!abroad.is_empty()).then(|| dice.pick(&abroad));
+                (home, other.map_or_else(Vec::new, |other| self.nodes(Scope::Region, other)))
+            }
+            Fault::NodeLink => (vec![victim], vec![dice.pick(&self.nodes(Scope::Region, victim))]),
+            Fault::Estrange => (vec![victim], self.fellows(victim)),
+            _ => {
+                let side = dice.some(&all, 0.4);
+                (rest(&side), side)
+            }
+        };
+        let directions = match fault {
+            Fault::OneWay(_) => vec![dice.chance(0.5)],
+            Fault::RegionLink | Fault::NodeLink | Fault::Estrange if dice.chance(0.3) => {
+                vec![dice.chance(0.5)]
+            }
+            _ => vec![true, false],
+        };
+        let between = |from: &[Node], to: &[Node]| -> Vec<(Node, Node)> {
+            from.iter().flat_map(|from| to.iter().map(|to| (*from, *to))).collect()
+        };
+        let one_way = |outward| if outward { between(&near, &far) } else { between(&far, &near) };
+        let arrow = |outward: &bool| if *outward { '>' } else { '<' };
+        let arrows: String = directions.iter().map(arrow).collect();
+        self.sim.world().tell(format_args!("cut {near:?} {arrows} {far:?}"));
+        directions.into_iter().flat_map(one_way).collect()
+    }
+
+    /// A node's disks as they are now, or else empty ones.
+    pub(crate) fn copy_disks(&self, node: Node, with_data: bool) -> Vec<(Peer, Backup)> {
+        let copy =
+            |peer| if with_data { self.sim.world().back_up(peer) } else { Backup::default() };
+        self.cluster().hosted_by(node).map(|peer| (peer, copy(peer))).collect()
+    }
+
+    /// Brings a node back after `span`, with as many of these disks as the promises allow.
+    pub(crate) async fn spoil(&self, disks: Vec<(Peer, Backup)>, span: Duration) {
+        let (mut peers, mut spoiled) = (Vec::new(), Vec::new());
+        for (peer, disk) in disks {
+            let mut world = self.sim.world();
+            world.crash(peer);
+            peers.push(peer);
+            if self.weaken(peer) {
+                world.tell(format_args!("{peer} gets the bad disk"));
+                world.swap_disk(peer, disk);
+                spoiled.push(peer);
+            }
+        }
+        self.sim.sleep(span).await;
+        peers.iter().for_each(|peer| self.sim.world().restart(*peer));
+        for peer in spoiled {
+            self.await_recovery(peer).await;
+        }
+    }
+
+    /// Whether the promises allow this peer a bad disk now. If so, its group is allowed no other.
+    pub(crate) fn weaken(&self, peer: Peer) -> bool {
+        self.group(peer).is_some_and(|group| self.weakened.borrow_mut().insert(group))
+    }
+
+    /// Waits for a bad disk to catch up, after which its group may have another.
+    pub(crate) async fn await_recovery(&self, peer: Peer) {
+        let head = self.sim.world().oracle.head();
+        let is_sound = |status: &Status| match status {
+            Status::Store(store) => {
+                store.activity != Activity::Seeding && store.applied.position >= head
+            }
+            Status::Stripe(stripe) => {
+                stripe.group.standing == Standing::Vouched && stripe.restocked
+            }
+            _ => status.groups().all(|group| group.standing == Standing::Vouched),
+        };
+        self.sim.until(|world| world.status(peer).is_some_and(is_sound)).await;
+        self.weakened.borrow_mut().retain(|group| Some(*group) != self.group(peer));
+        self.sim.world().tally.note("recovery: from a bad disk");
+    }
+
+    pub(crate) fn has_bad_disk(&self) -> bool {
+        !self.weakened.borrow().is_empty()
+    }
+
+    /// `None` if the peer has no disk, or nothing that could stand in for it.
+    fn group(&self, peer: Peer) -> Option<Group> {
+        let (regions, lanes) = (self.cluster().regions().len(), self.cluster().lanes().len());
+        match peer {
+            Peer::Hub { .. } => (lanes > 1).then_some(Group::Hubs),
+            Peer::Stripe { region, stripe, .. } => {
+                (lanes > 1).then_some(Group::Stripe(region, stripe))
+            }
+            Peer::Store { region, kind, shard, .. } => {
+                let copies = regions * self.cluster().copies(region, kind, shard).len();
+                (copies > 1).then_some(Group::Store(kind, shard))
+            }
+            Peer::Gateway { .. } => None,
+        }
+    }
+
+    /// The other nodes of one of this node's groups, in its region.
+    pub(crate) fn fellows(&self, node: Node) -> Vec<Node> {
+        let cluster = self.cluster();
+        let replica = cluster.hosted_by(node).find(|peer| peer.lane().is_some());
+        let is_fellow = |peer: &Peer| {
+            let same =
+                |of: Peer| (of.region(), RoleName::from(of)) == (peer.region(), (*peer).into());
+            replica.is_some_and(|replica| replica != *peer && same(replica))
+        };
+        cluster.peers().filter(is_fellow).filter_map(|peer| cluster.host(peer)).collect()
+    }
+
+    pub(crate) fn nodes(&self, scope: Scope, victim: Node) -> Vec<Node> {
+        let regions = regions_of_nodes(self.cluster());
+        let within = |node: &Node| match scope {
+            Scope::Node => *node == victim,
+            Scope::Region => regions[*node] == regions[victim],
+            Scope::Everything => true,
+        };
+        (0..regions.len()).filter(within).collect()
+    }
+
+    pub(crate) fn peers(&self, scope: Scope, victim: Node) -> Vec<Peer> {
+        let nodes = self.nodes(scope, victim).into_iter();
+        nodes.flat_map(|node| self.cluster().hosted_by(node)).collect()
+    }
+
+    fn stores(&self) -> Vec<Peer> {
+        self.cluster().peers().filter(|peer| matches!(peer, Peer::Store { .. })).collect()
+    }
+
+    fn cluster(&self) -> &Cluster {
+        &self.sim.plan.cluster
+    }
+}

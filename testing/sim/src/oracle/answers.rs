@@ -1,0 +1,316 @@
+//! Holds each reply against the model.
+//!
+//! Durability is checked at the moment of the reply. The rest waits for the scan to reach the
+//! reply's position, because a judge may speak of a ruling before it has written it down.
+
+use meridian_model::api::{Ack, At, Call, Code, CopyDigest, Error, Reply, Response};
+use meridian_model::query::{Cell, Digest, EntityState, Filter, Search};
+use meridian_model::{Entry, Key, Origin, Outcome, Position, Selection, StoreKind, Write};
+use meridian_roles::gateway::CallId;
+
+use super::ids::as_remembered;
+use super::{Asked, Oracle, Pages, Tag, stamp_of};
+use crate::clients::{is_about_quota, is_about_reuse};
+
+impl Oracle {
+    pub(crate) fn answered(&mut self, id: CallId, answer: &Result<Response, Error>) {
+        let asked = self.asked.remove(&id.0).expect("a call is answered once");
+        let (call, is_errand) = (&asked.call, Tag::of_call(&asked.call).is_some());
+        assert!(answer.is_err() || !asked.context.invalid, "bad input was accepted: {call:?}");
+        let is_lost = self.covers_a_loss(answer.as_ref().ok().map(|response| &response.bookmark));
+        let answer = answer.clone().map(|response| response.reply);
+        match (call, &answer) {
+            (Call::Write { ack: Ack::Regional, .. }, Ok(Reply::Write { position: None })) => {
+                // Unless its log is doomed, or it was on its way while that was being closed.
+                if self.forks.logs.contains(&Origin { region: asked.region, epoch: asked.epoch }) {
+                    self.forks.doomed.extend(Tag::of_call(call));
+                } else if !is_lost || asked.epoch == self.log.origin(asked.region).epoch {
+                    self.check_regional_ack(&asked);
+                }
+                return;
+            }
+            (_, Err(error)) if is_errand => return self.check_error(&asked, error),
+            (_, Err(_)) => {}
+            (_, Ok(reply)) => {
+                // The log has seen to it that whatever has a position is synced in two regions.
+                let (position, head) = (position_in(reply), self.head());
+                assert!(position <= head, "not durable: the log ends at {head}, before {reply:?}");
+                if is_errand {
+                    self.acked = self.acked.max(position);
+                }
+            }
+        }
+        self.held.push_back((id, asked, answer));
+    }
+
+    pub(super) fn check_held_answers(&mut self) {
+        let scanned = self.scan.head;
+        let is_due = |(.., answer): &mut (_, _, Result<Reply, Error>)| {
+            !answer.as_ref().is_ok_and(|reply| position_in(reply) > scanned)
+        };
+        while let Some((id, asked, answer)) = self.held.pop_front_if(is_due) {
+            match answer {
+                Ok(reply) => self.check_reply(id, &asked, &reply),
+                Err(error) => self.check_error(&asked, &error),
+            }
+        }
+    }
+
+    fn check_reply(&mut self, id: CallId, asked: &Asked, reply: &Reply) {
+        match (&asked.call, reply) {
+            (Call::Write { .. }, &Reply::Write { position: Some(position) }) => {
+                self.check_global_ack(asked, &Outcome::Committed { position });
+            }
+            (Call::Transact { .. }, Reply::Transact(outcome)) => {
+                self.check_global_ack(asked, outcome);
+            }
+            (Call::Read { entities: wanted, at }, Reply::Read { position, entities }) => {
+                self.check_snapshot(asked, *at, *position);
+                self.check_read(wanted, *position, entities);
+            }
+            (
+                Call::Search { search, limit, at, .. },
+                Reply::Search { position, entities, next_page },
+            ) => {
+                let mut pages = self.turn_page(asked, *at, *position);
+                check_page(entities.len(), *limit, next_page.is_some());
+                pages.hits.extend_from_slice(entities);
+                self.check_hits(search, &pages, next_page.is_none());
+                self.pages.insert(id.0, pages);
+            }
+            (
+                Call::History { entity, limit, at, .. },
+                Reply::History { position, changes, next_page },
+            ) => {
+                let mut pages = self.turn_page(asked, *at, *position);
+                check_page(changes.len(), *limit, next_page.is_some());
+                self.check_history(entity, &pages, changes, next_page.is_none());
+                pages.changes += changes.len();
+                self.pages.insert(id.0, pages);
+            }
+            // No entity here is larger than a page.
+            (
+                Call::Scan { filter, after, limit, at, .. },
+                Reply::Scan { position, entities, more, partial: false },
+            ) => {
+                self.check_snapshot(asked, *at, *position);
+                check_page(entities.len(), *limit, *more);
+                self.check_scan((filter, after.as_ref()), *position, entities, *more);
+            }
+            (Call::Events { filter, after, limit }, Reply::Events { entries, through, .. }) => {
+                check_page(entries.len(), *limit, false);
+                self.check_events(filter, after.unwrap_or(*through), *through, entries);
+            }
+            (Call::Verify { .. }, Reply::Verifying { percent, .. }) => assert!(*percent < 100),
+            (Call::Verify { .. }, Reply::Verify { copies, .. }) => self.check_digests(copies),
+            (Call::Import { .. }, Reply::Import { position }) => {
+                assert!(self.scan.imported && *position == Position(1), "an import was lost");
+            }
+            (call, reply) => panic!("{call:?} was answered with {reply:?}"),
+        }
+    }
+
+    /// The ledger has seen to it that whatever is final is synced on a majority.
+    fn check_regional_ack(&mut self, asked: &Asked) {
+        let (tag, errand) = self.errand(Tag::of_call(&asked.call));
+        let sealed = errand.batch.is_some_and(|(region, stripe, batch)| {
+            self.sealed.get(&(region, stripe)).is_some_and(|sealed| batch <= *sealed)
+        });
+        assert!(sealed, "not durable: {tag:?} was acked before a final block covered it");
+        self.regional_acks[asked.region.index()].push(Some(tag));
+    }
+
+    fn check_global_ack(&mut self, asked: &Asked, told: &Outcome) {
+        let (tag, errand) = self.errand(Tag::of_call(&asked.call));
+        // Even a first send may be answered for a copy of it.
+        let first = errand.outcome.as_ref();
+        let logged = if told.omits_values() { first.map(as_remembered) } else { first.cloned() };
+        assert_eq!(Some(told), logged.as_ref(), "the answer to {tag:?} is not in the log");
+    }
+
+    fn check_error(&mut self, asked: &Asked, error: &Error) {
+        let tag = Tag::of_call(&asked.call);
+        let fitting = match (error.code, &tag) {
+            (Code::Invalid, Some(tag)) if is_about_reuse(error) => {
+                let log = Origin { region: asked.region, epoch: asked.epoch };
+                // What a doomed log holds is not followed.
+                let is_exact = matches!(asked.call, Call::Write { .. })
+                    && !self.forks.logs.contains(&log)
+                    && self.is_open(log);
+                if is_exact {
+                    self.stripe_has_a_rival(tag, asked.region)
+                        || self.stripe_has_a_lost_rival(tag, asked.region)
+                } else {
+                    self.may_have_a_rival(tag)
+                }
+            }
+            (Code::Overloaded, Some(tag)) if is_about_quota(error) => {
+                self.errands[tag].may_pass_its_quota()
+            }
+            (Code::Invalid, _) => {
+                asked.context.invalid
+                    || self.covers_a_loss(asked.bookmark.as_ref())
+                    || self.named_position(asked) > Some(asked.head)
+            }
+            (Code::Unauthenticated | Code::Forbidden, _) => false,
+            (Code::TooOld, Some(tag)) => {
+                stamp_of(&asked.call).is_some_and(|it| self.may_be_forgotten(tag, &it.id))
+            }
+            (Code::TooOld, None) => error.kept.is_some_and(|(oldest, _)| {
+                self.named_position(asked).is_none_or(|position| position < oldest)
+            }),
+            (Code::Overloaded | Code::Unavailable | Code::Unknown, _) => true,
+        };
+        assert!(fitting, "{error:?} does not fit {:?}", asked.call);
+        // A gateway's own resend may meet a forgotten id, so `too_old` is not a refusal.
+        if tag.is_some() && !matches!(error.code, Code::Unknown | Code::TooOld) {
+            let (tag, errand) = self.errand(tag);
+            errand.sends[asked.send].refused = true;
+            if let Some(region) = errand.batch.map(|(region, ..)| region).or(errand.origin) {
+                errand.cause(&tag, region);
+            }
+        }
+    }
+
+    /// The position that the call names, if any.
+    fn named_position(&self, asked: &Asked) -> Option<Position> {
+        match (&asked.call, asked.context.continues) {
+            (_, Some(earlier)) => Some(self.pages[&earlier.0].position),
+            (Call::Events { after, .. }, _) => *after,
+            (
+                Call::Read { at, .. }
+                | Call::Search { at, .. }
+                | Call::History { at, .. }
+                | Call::Scan { at, .. },
+                _,
+            ) => match at {
+                At::Exactly(position) | At::AtLeast(position) => Some(*position),
+                At::Recent | At::Latest => None,
+            },
+            _ => None,
+        }
+    }
+
+    /// Whether `position` is a fit snapshot to answer from.
+    fn check_snapshot(&self, asked: &Asked, at: At, position: Position) {
+        let Asked { call, context, .. } = asked;
+        let floor = match at {
+            At::Exactly(wanted) => return assert_eq!(position, wanted, "the position of {call:?}"),
+            At::Recent => Position::ZERO,
+            At::AtLeast(floor) => floor,
+            At::Latest => asked.acked,
+        };
+        assert!(position >= floor, "a stale snapshot: {call:?} got {position}, before {floor}");
+        let seen = context.cover.position;
+        assert!(position >= seen, "a client went back from {seen} to {position} in {call:?}");
+        for tag in &context.cover.writes {
+            let included = self.position_of(tag).is_some_and(|written| written <= position);
+            assert!(included, "read your writes: {call:?} at {position} lacks {tag:?}");
+        }
+    }
+
+    /// The pages before this one.
+    fn turn_page(&self, asked: &Asked, at: At, position: Position) -> Pages {
+        let Some(earlier) = asked.context.continues else {
+            self.check_snapshot(asked, at, position);
+            return Pages { position, ..Pages::default() };
+        };
+        let pages = self.pages[&earlier.0].clone();
+        assert_eq!(position, pages.position, "a later page moved: {:?}", asked.call);
+        pages
+    }
+
+    fn check_read(&self, wanted: &[(Key, Selection)], at: Position, got: &[(Key, EntityState)]) {
+        let same_keys = wanted.iter().map(|(key, _)| key).eq(got.iter().map(|(key, _)| key));
+        assert!(same_keys, "a read of {wanted:?} got {got:?}");
+        for ((key, selection), (_, state)) in wanted.iter().zip(got) {
+            check_entity(key, at, state, &self.state.entity(key, selection, at));
+        }
+    }
+
+    fn check_hits(&self, search: &Search, pages: &Pages, complete: bool) {
+        let at = pages.position;
+        let matches = self.state.search(search, self.cluster().attributes(), at);
+        let mut hits = pages.hits.clone();
+        hits.sort();
+        let right = hits.is_sorted_by(|a, b| a < b)
+            && hits.iter().all(|hit| matches.contains(hit))
+            && (!complete || hits.len() == matches.len());
+        assert!(right, "wrong hits at {at} for {search:?}: {hits:?}, not {matches:?}");
+    }
+
+    fn check_history(&self, key: &str, pages: &Pages, got: &[(Position, Write)], complete: bool) {
+        let at = pages.position;
+        let rest = &self.state.history(key, at)[pages.changes..];
+        let right = if complete { rest == got } else { rest.starts_with(got) };
+        assert!(right, "wrong history of {key} at {at}: {got:?}, not {rest:?}");
+    }
+
+    fn check_scan(
+        &self,
+        (filter, after): (&Filter, Option<&Key>),
+        at: Position,
+        got: &[(Key, EntityState)],
+        more: bool,
+    ) {
+        let entities = self.state.entities(at);
+        let mut rest = entities.filter(|(key, _)| filter.matches(key) && Some(*key) > after);
+        for (key, state) in got {
+            let (next, model) = rest.next().unzip();
+            assert_eq!(Some(key), next, "the next key of a scan at {at}");
+            check_entity(key, at, state, &model.unwrap_or_default());
+        }
+        assert!(more || rest.next().is_none(), "a scan at {at} ended early, after {got:?}");
+    }
+
+    fn check_events(&self, filter: &Filter, after: Position, through: Position, got: &[Entry]) {
+        assert!(through >= after, "events after {after} went back to {through}");
+        let entries = self.state.events(filter, after, through);
+        assert!(got == entries, "wrong events in {after}..={through}: {got:?}, not {entries:?}");
+    }
+
+    fn check_digests(&self, copies: &[CopyDigest]) {
+        for region in self.cluster().regions() {
+            for kind in StoreKind::ALL {
+                let listed = copies.iter().any(|copy| (copy.region, copy.kind) == (region, kind));
+                assert!(listed, "verify leaves out r{region}'s {kind}: {copies:?}");
+            }
+        }
+        let sums: [fn(&Digest) -> Option<u64>; 3] = [|d| d.state, |d| d.terms, |d| d.changes];
+        for sum in sums {
+            let sums: Vec<u64> = copies.iter().filter_map(|copy| sum(&copy.digest)).collect();
+            let agree = sums.len() >= 2 && sums.iter().all(|sum| *sum == sums[0]);
+            assert!(agree, "the stores disagree: {copies:?}");
+        }
+    }
+}
+
+/// The latest position that a reply speaks of.
+pub(crate) fn position_in(reply: &Reply) -> Position {
+    match reply {
+        Reply::Writes(_) => unreachable!("a gateway takes writes one by one"),
+        Reply::Write { position } => position.unwrap_or_default(),
+        Reply::Transact(outcome) => outcome.position(),
+        Reply::Read { position, .. }
+        | Reply::Search { position, .. }
+        | Reply::History { position, .. }
+        | Reply::Scan { position, .. }
+        | Reply::Events { through: position, .. }
+        | Reply::Verify { position, .. }
+        | Reply::Verifying { position, .. }
+        | Reply::Import { position } => *position,
+    }
+}
+
+fn check_page(length: usize, limit: u32, more: bool) {
+    assert!(length <= limit as usize, "a page of {length} is over its limit of {limit}");
+    assert!(length > 0 || !more, "an empty page says that there is more");
+}
+
+/// A store may forget removals, but whatever it does say must be true.
+fn check_entity(key: &str, at: Position, got: &EntityState, model: &EntityState) {
+    let is_told = |cell: &&Cell| cell.value.is_some() || got.cell(&cell.attribute).is_some();
+    let right = got.cells.iter().eq(model.cells.iter().filter(is_told))
+        && got.removed_at.is_none_or(|removal| Some(removal) == model.removed_at);
+    assert!(right, "wrong state of {key} at {at}: {got:?}, not {model:?}");
+}

@@ -1,0 +1,234 @@
+//! What a transaction must come to, if it is simply run on the whole state before its position.
+//!
+//! This is the certifier's slow twin, and follows `docs/guide/api.md`. It knows nothing of screens,
+//! evidence or horizons, and is built unlike the judge, so that the two do not share a mistake: it
+//! works out every test whether or not that is needed, compares numbers by their decimal digits,
+//! and finds what is written by looking back through a flat list of steps.
+
+use std::cmp::Ordering;
+use std::collections::BTreeSet;
+
+use meridian_model::{
+    Condition, Conflict, Decline, Edit, Fence, Field, Intent, Key, Name, Outcome, Position, Read,
+    Selection, Target, Test, Transaction, Value, Write, limits,
+};
+
+use super::rights::is_inside;
+use super::state::State;
+
+/// Whether a condition holds; or why that cannot be said.
+type Truth = Result<bool, Decline>;
+/// An entity is given an attribute's new value, or with `None` is removed.
+type Step = (Key, Option<(Name, Option<Value>)>);
+
+pub(super) fn run(
+    state: &State,
+    transaction: &Transaction,
+    position: Position,
+) -> (Outcome, Vec<Write>) {
+    let before = Before { state, at: position.previous() };
+    let mut conflicts: Vec<Conflict> =
+        transaction.reads.iter().flat_map(|read| before.conflicts(read)).collect();
+    conflicts.sort_by(|a, b| (&a.entity, &a.attribute).cmp(&(&b.entity, &b.attribute)));
+    conflicts.dedup();
+    if !conflicts.is_empty() {
+        return (Outcome::rejected(position, conflicts), Vec::new());
+    }
+    match before.check(&transaction.conditions).and_then(|()| before.writes(transaction)) {
+        Ok(writes) => (Outcome::Committed { position }, writes),
+        Err(reason) => (Outcome::declined(position, reason), Vec::new()),
+    }
+}
+
+/// The state just before the transaction.
+struct Before<'a> {
+    state: &'a State,
+    at: Position,
+}
+
+impl Before<'_> {
+    fn value(&self, field: &Field) -> Option<Value> {
+        self.state.value(field, self.at)
+    }
+
+    fn conflicts(&self, read: &Read) -> Vec<Conflict> {
+        let now = self.state.entity(&read.entity, &read.attributes, self.at);
+        let mut last_writes: Vec<_> = (now.cells.iter())
+            .map(|cell| (Some(cell.attribute.clone()), cell.version, cell.value.clone()))
+            .collect();
+        // A removal is the last write to whatever has not been written since.
+        match (&read.attributes, now.removed_at) {
+            (_, None) => {}
+            (Selection::All, Some(removal)) => last_writes.push((None, removal, None)),
+            (Selection::Only(names), Some(removal)) => {
+                let gone = names.iter().filter(|name| now.cell(name).is_none());
+                last_writes.extend(gone.map(|name| (Some(name.clone()), removal, None)));
+            }
+        }
+        let overtaken = last_writes.into_iter().filter(|(_, at, _)| *at > read.position);
+        let conflict = |(attribute, overtaken_at, value)| Conflict {
+            entity: read.entity.clone(),
+            attribute,
+            overtaken_at,
+            value,
+        };
+        overtaken.map(conflict).collect()
+    }
+
+    /// "Every condition holds just before the commit." The first that does not is named.
+    fn check(&self, conditions: &[Condition]) -> Result<(), Decline> {
+        let truths: Vec<Truth> = conditions.iter().map(|condition| self.truth(condition)).collect();
+        match truths.iter().position(|truth| *truth != Ok(true)) {
+            None => Ok(()),
+            Some(at) => {
+                truths[at].clone()?;
+                let fields = fields_in(&conditions[at]);
+                let firsts = (0..fields.len()).filter(|at| !fields[..*at].contains(&fields[*at]));
+                let found = firsts.map(|at| (fields[at].clone(), self.value(&fields[at])));
+                Err(Decline::Condition { index: at as u32, found: found.collect() })
+            }
+        }
+    }
+
+    fn truth(&self, condition: &Condition) -> Truth {
+        let truths =
+            |parts: &[Condition]| parts.iter().map(|it| self.truth(it)).collect::<Vec<_>>();
+        match condition {
+            Condition::All(parts) => {
+                truths(parts).into_iter().find(|truth| *truth != Ok(true)).unwrap_or(Ok(true))
+            }
+            Condition::Any(parts) => {
+                truths(parts).into_iter().find(|truth| *truth != Ok(false)).unwrap_or(Ok(false))
+            }
+            Condition::Test(field, test) => self.test(field, test),
+        }
+    }
+
+    fn test(&self, field: &Field, test: &Test) -> Truth {
+        use Ordering::{Equal, Greater, Less};
+        let found = self.value(field);
+        let (bound, wanted): (_, &[Ordering]) = match test {
+            Test::Absent => return Ok(found.is_none()),
+            Test::Present => return Ok(found.is_some()),
+            Test::Equals(value) => return Ok(found.is_some_and(|found| same(&found, value))),
+            Test::NotEquals(value) => return Ok(!self.test(field, &Test::Equals(value.clone()))?),
+            Test::LessThan(bound) => (bound, &[Less]),
+            Test::AtMost(bound) => (bound, &[Less, Equal]),
+            Test::GreaterThan(bound) => (bound, &[Greater]),
+            Test::AtLeast(bound) => (bound, &[Greater, Equal]),
+        };
+        match found.map(|found| (Digits::of(&found), found)) {
+            None => Ok(false),
+            Some((None, found)) => {
+                Err(Decline::WrongType { field: field.clone(), found: Some(found) })
+            }
+            Some((digits, _)) => Ok(wanted.contains(&digits.cmp(&Digits::of(bound)))),
+        }
+    }
+
+    /// Each attribute gets the last word on it since its entity was last removed.
+    fn writes(&self, transaction: &Transaction) -> Result<Vec<Write>, Decline> {
+        let mut steps = Vec::new();
+        for intent in &transaction.writes {
+            steps.extend(self.steps(intent, &transaction.fence)?);
+        }
+        let write = |entity: &Key| {
+            let newest_first = steps.iter().rev().filter(|(key, _)| key == entity);
+            let words: Vec<_> = newest_first.clone().map_while(|(_, step)| step.as_ref()).collect();
+            let names: BTreeSet<&Name> = words.iter().map(|(name, _)| name).collect();
+            let last_word = |name: &Name| words.iter().find(|(it, _)| it == name)?.1.as_ref();
+            let changes = names.into_iter().map(|name| (name, last_word(name).map(Value::as_ref)));
+            let removed = words.len() < newest_first.count();
+            Write { entity: entity.clone(), removed, changes: changes.collect() }
+        };
+        let entities: BTreeSet<&Key> = steps.iter().map(|(entity, _)| entity).collect();
+        Ok(entities.into_iter().map(write).collect())
+    }
+
+    fn steps(
+        &self,
+        Intent { target, remove, edits }: &Intent,
+        fence: &Fence,
+    ) -> Result<Vec<Step>, Decline> {
+        let entity = match target {
+            Target::Key(key) => key.clone(),
+            Target::From(field) => match self.value(field) {
+                None => return Ok(Vec::new()),
+                Some(Value::String(key))
+                    if !key.is_empty()
+                        && key.len() <= limits::KEY_BYTES
+                        && is_inside(fence, &key) =>
+                {
+                    key
+                }
+                Some(found) => {
+                    return Err(Decline::WrongType { field: field.clone(), found: Some(found) });
+                }
+            },
+        };
+        let mut steps = Vec::from_iter(remove.then(|| (entity.clone(), None)));
+        for (name, edit) in edits {
+            let value = match edit {
+                Edit::Remove => None,
+                Edit::Set(value) => Some(value.clone()),
+                Edit::Copy(source) => self.value(source),
+                Edit::Add(amount) => Some(self.sum(Field::new(&*entity, &**name), amount)?),
+            };
+            steps.push((entity.clone(), Some((name.clone(), value))));
+        }
+        Ok(steps)
+    }
+
+    /// Two integers make an integer, and any other two numbers a float.
+    fn sum(&self, field: Field, amount: &Value) -> Result<Value, Decline> {
+        let found = self.value(&field).unwrap_or(Value::Integer(0));
+        let float = |sum: f64| (sum.abs() <= f64::MAX).then_some(Value::Float(sum));
+        let sum = match (&found, amount) {
+            (Value::Integer(a), Value::Integer(b)) => {
+                i64::try_from(i128::from(*a) + i128::from(*b)).ok().map(Value::Integer)
+            }
+            (Value::Integer(a), Value::Float(b)) => float(*a as f64 + b),
+            (Value::Float(a), Value::Integer(b)) => float(a + *b as f64),
+            (Value::Float(a), Value::Float(b)) => float(a + b),
+            _ => return Err(Decline::WrongType { field, found: Some(found) }),
+        };
+        sum.ok_or(Decline::Overflow { field, found })
+    }
+}
+
+fn fields_in(condition: &Condition) -> Vec<Field> {
+    match condition {
+        Condition::Test(field, _) => vec![field.clone()],
+        Condition::All(parts) | Condition::Any(parts) => parts.iter().flat_map(fields_in).collect(),
+    }
+}
+
+fn same(a: &Value, b: &Value) -> bool {
+    match (Digits::of(a), Digits::of(b)) {
+        (None, None) => a == b,
+        (a, b) => a == b,
+    }
+}
+
+/// A number written out in full, to a fixed width, so that it sorts as its value does. Each digit
+/// of a negative number is negated.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+struct Digits(Vec<i8>);
+
+impl Digits {
+    /// Enough for any float, before the point and after it.
+    const WHOLE: usize = 309;
+    const FRACTION: usize = 1_074;
+
+    fn of(value: &Value) -> Option<Self> {
+        let text = match value {
+            Value::Integer(number) => format!("{number}{}", "0".repeat(Self::FRACTION)),
+            Value::Float(number) => format!("{number:.*}", Self::FRACTION),
+            _ => return None,
+        };
+        let sign = if text.starts_with('-') { -1 } else { 1 };
+        let digits = text.bytes().filter(u8::is_ascii_digit).map(|it| sign * (it - b'0') as i8);
+        let padding = Self::WHOLE + Self::FRACTION - digits.clone().count();
+        Some(Self(std::iter::repeat_n(0, padding).chain(digits).collect()))
+    }
+}

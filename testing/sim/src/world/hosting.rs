@@ -1,0 +1,325 @@
+//! What a host does for a role: gives it a batch of inputs and a tick, and carries out its effects.
+
+use std::time::Duration;
+
+use meridian_model::api::Code;
+use meridian_model::{Index, Origin, Peer, codec};
+use meridian_protocol::disk::{Change, SyncId, TapeId};
+use meridian_protocol::status::{GroupStatus, Status};
+use meridian_protocol::timing::HEARTBEAT;
+use meridian_protocol::{Boot, Effect, Flow, Input, Message};
+use meridian_roles::gateway::CallId;
+use meridian_stores::{Desk, Job};
+
+use super::clock::Clock;
+use super::costly::Costly;
+use super::process::{Arrival, Hosted, Life};
+use super::{Event, Pid, World};
+use crate::Detail;
+use crate::trace::headline;
+
+/// The most that a runnable process waits for a core. Whatever arrives meanwhile joins its batch.
+const SCHEDULING: Duration = Duration::from_micros(800);
+/// The most that a sync or a save takes on a slow disk.
+pub(crate) const SLOW_DISK: Duration = Duration::from_millis(800);
+/// The share of messages that are encoded and decoded on their way.
+const ENCODED: f64 = 0.1;
+
+impl World {
+    pub(super) fn boot(&mut self, pid: Pid) {
+        let (now, process) = (self.now(), &mut self.processes[pid]);
+        if process.down == 0 && process.life.is_none() {
+            let clock = Clock::new(now, self.plan.drift, &mut self.dice);
+            match process.start(&self.plan, Boot(self.dice.any()), clock, now) {
+                Ok(()) => self.make_runnable(pid),
+                Err(error) => self.store_failed(pid, &error),
+            }
+        }
+    }
+
+    pub(super) fn arrive(&mut self, pid: Pid, arrival: Arrival) {
+        match (&mut self.processes[pid].life, arrival) {
+            (None, Arrival::Call(id, _)) => self.hang_up(id, Code::Unavailable),
+            (None, _) => {}
+            (Some(life), Arrival::Done(boot, _)) if boot != life.boot => {}
+            (Some(life), arrival) => {
+                life.inbox.push(arrival);
+                self.make_runnable(pid);
+            }
+        }
+    }
+
+    pub(super) fn make_runnable(&mut self, pid: Pid) {
+        if let Some(life) = self.processes[pid].life.as_mut().filter(|life| !life.runnable) {
+            life.runnable = true;
+            let delay = Duration::from_micros(10) + self.dice.up_to(SCHEDULING);
+            self.agenda.after(delay, Event::Run(pid));
+        }
+    }
+
+    pub(super) fn alarm(&mut self, pid: Pid) {
+        let now = self.now();
+        let Some(life) = &mut self.processes[pid].life else { return };
+        if life.alarm.take_if(|alarm| *alarm == now).is_none() {
+            return;
+        }
+        if life.clock.read(now) >= life.wake_at {
+            self.make_runnable(pid);
+        } else {
+            self.set_alarm(pid);
+        }
+    }
+
+    fn set_alarm(&mut self, pid: Pid) {
+        let (now, life) = (self.now(), self.life(pid));
+        let delay = life.clock.until(now, life.wake_at);
+        if life.alarm.is_none_or(|alarm| now + delay < alarm) {
+            life.alarm = Some(now + delay);
+            self.agenda.after(delay, Event::Alarm(pid));
+        }
+    }
+
+    pub(super) fn run(&mut self, pid: Pid) {
+        let process = &mut self.processes[pid];
+        let Some(life) = &mut process.life else { return };
+        life.runnable = false;
+        if process.paused > 0 {
+            return;
+        }
+        self.trace.absorb(self.agenda.now(), &pid.to_le_bytes());
+        let effects = self.step(pid);
+        for effect in effects {
+            match effect {
+                Effect::Send { to, message } => self.send(pid, to, message),
+                Effect::Write { changes, sync } => self.write(pid, changes, sync),
+                Effect::Took(..) => {}
+            }
+        }
+        self.observe(pid);
+        self.hand_out_jobs(pid);
+        self.finish_calls(pid);
+        self.oracle.scan(&mut self.tally);
+        self.set_alarm(pid);
+    }
+
+    fn step(&mut self, pid: Pid) -> Vec<Effect> {
+        let (time, process) = (self.agenda.now(), &mut self.processes[pid]);
+        let (me, life) = (process.peer, process.life.as_mut().expect("it is running"));
+        let (now, mut effects) = (life.clock.read(time), Vec::new());
+        for arrival in life.inbox.drain(..) {
+            match (arrival, &mut life.hosted) {
+                (Arrival::Input(input), hosted) => {
+                    self.trace.print(Detail::Wire, time, format_args!("{me} gets {input:?}"));
+                    hosted.role().step(now, input, &mut effects);
+                }
+                (Arrival::Done(_, done), Hosted::Store(replica, _)) => replica.done(now, *done),
+                (Arrival::Call(id, call), Hosted::Gateway(gateway)) => {
+                    let (request, context) = *call;
+                    self.trace.print(Detail::Calls, time, format_args!("{me} {id:?} {request:?}"));
+                    if self.oracle.has_logged(&request.call) {
+                        self.tally.note("client: write resent after it was logged");
+                    }
+                    self.oracle.called(id, me.region(), &request, context);
+                    life.calls.insert(id.0, now + request.timeout);
+                    gateway.call(now, id, request);
+                }
+                _ => unreachable!("{me} was sent what is meant for another kind of role"),
+            }
+        }
+        life.hosted.role().step(now, Input::Tick, &mut effects);
+        life.wake_at = life.hosted.role().wake_at();
+        effects
+    }
+
+    fn send(&mut self, pid: Pid, to: Peer, mut message: Message) {
+        let (now, Some(receiver)) = (self.now(), self.route(pid, to)) else { return };
+        if let Message::Flow(TapeId::Batches(log) | TapeId::Blocks(log), Flow::Records { .. }) =
+            &message
+            && self.processes[receiver].starved_of == Some(log.region)
+        {
+            return;
+        }
+        if (self.processes[receiver].is_deaf_to)(&message) {
+            return;
+        }
+        if matches!(message, Message::Claim(log) if self.oracle.is_open(log)) {
+            self.tally.note("recovery: positions claimed");
+        }
+        if matches!(message, Message::Cancel(_)) {
+            self.tally.note("query: costly one cancelled");
+        }
+        if self.dice.chance(ENCODED) {
+            let bytes = codec::encode(&message);
+            self.trace.absorb(now, &bytes);
+            message = codec::decode(&bytes).expect("whatever a role sends can be decoded");
+        }
+        let (from, here, there) =
+            (self.processes[pid].peer, self.processes[pid].node, self.processes[receiver].node);
+        for message in std::iter::repeat_n(message, self.network.copies(here, there)) {
+            let arrival = Arrival::Input(Input::Message { from, message });
+            let delay = self.network.delay(now, here, there);
+            self.agenda.after(delay, Event::Arrive(receiver, arrival));
+        }
+    }
+
+    fn write(&mut self, pid: Pid, changes: Vec<Change>, sync: Option<SyncId>) {
+        let me = self.processes[pid].peer;
+        self.trace.print(
+            Detail::Wire,
+            self.now(),
+            format_args!("{me} writes {changes:?} {sync:?}"),
+        );
+        let life = self.processes[pid].life.as_ref().expect("it is running");
+        self.oracle.check_spares(me, &life.status, &changes);
+        for change in &changes {
+            // A replica may commit a record and trim it, all between two looks at its status.
+            if let Change::Trim { tape, through } = change
+                && crate::oracle::decides(me, *tape)
+            {
+                self.show_committed(pid, *tape, *through);
+            }
+            // A hub may commit a closing and act on it in the same way.
+            if let Change::Append { tape: TapeId::Blocks(origin), .. } = change
+                && self.oracle.is_yet_to_open(*origin)
+                && let (time, life) = (self.now(), self.life(pid))
+                && let Status::Hub(hub) = life.hosted.role().status(life.clock.read(time))
+            {
+                self.show_committed(pid, TapeId::Folds, hub.merger.committed);
+            }
+            self.tally.change(me, change);
+            self.oracle.written(me, change);
+            self.processes[pid].tapes.change(change);
+        }
+        self.processes[pid].tapes.queue(changes, sync);
+        self.start_sync(pid);
+    }
+
+    fn start_sync(&mut self, pid: Pid) {
+        let wanted = self.processes[pid].tapes.wanted();
+        if let Some(sync) = wanted.filter(|_| !self.life(pid).syncing) {
+            self.life(pid).syncing = true;
+            let (delay, boot) = (self.disk_delay(pid), self.life(pid).boot);
+            let process = &self.processes[pid];
+            let toil = process.toil(process.tapes.unsynced_bytes());
+            self.agenda.after(delay + toil, Event::Synced(pid, boot, sync));
+        }
+    }
+
+    fn disk_delay(&mut self, pid: Pid) -> Duration {
+        let most = if self.processes[pid].slowed > 0 { SLOW_DISK } else { self.plan.sync };
+        Duration::from_micros(50) + self.dice.up_to(most)
+    }
+
+    pub(super) fn synced(&mut self, pid: Pid, boot: Boot, sync: SyncId) {
+        let process = &mut self.processes[pid];
+        let Some(life) = process.living(boot) else { return };
+        life.syncing = false;
+        for change in process.tapes.sync(sync) {
+            self.oracle.synced(process.peer, &change);
+        }
+        self.arrive(pid, Arrival::Input(Input::Synced(sync)));
+        self.start_sync(pid);
+    }
+
+    /// Takes the role's status, and shows the oracle whatever it now calls committed.
+    fn observe(&mut self, pid: Pid) {
+        let (time, me, life) = (self.now(), self.processes[pid].peer, self.life(pid));
+        let now = life.clock.read(time);
+        let status = life.hosted.role().status(now);
+        let origin = |group: &GroupStatus| Origin { region: me.region(), epoch: group.epoch };
+        match &status {
+            Status::Hub(hub) => {
+                self.show_committed(
+                    pid,
+                    TapeId::Blocks(origin(&hub.sequencer)),
+                    hub.sequencer.committed,
+                );
+                self.show_committed(pid, TapeId::Folds, hub.merger.committed);
+            }
+            Status::Stripe(stripe) => {
+                self.show_committed(
+                    pid,
+                    TapeId::Batches(origin(&stripe.group)),
+                    stripe.group.committed,
+                );
+            }
+            Status::Store(store) => self.oracle.saved(me, store.saved.fold),
+            Status::Gateway(_) => {}
+        }
+        let life = self.processes[pid].life.as_mut().expect("it is running");
+        self.tally.transition(me, &life.status, &status);
+        if self.trace.shows(Detail::Story) && headline(&life.status) != headline(&status) {
+            self.trace.print(Detail::Story, time, format_args!("{me} is {}", headline(&status)));
+        }
+        life.status = status;
+    }
+
+    fn show_committed(&mut self, pid: Pid, tape: TapeId, through: Index) {
+        let shown = self.life(pid).shown.entry(tape).or_default();
+        if *shown < through {
+            let after = std::mem::replace(shown, through);
+            let process = &self.processes[pid];
+            for (index, data) in process.tapes.written(tape, after, through) {
+                self.oracle.committed(process.peer, tape, index, &data);
+            }
+        }
+    }
+
+    fn hand_out_jobs(&mut self, pid: Pid) {
+        let Life { hosted: Hosted::Store(replica, _), boot, .. } = self.life(pid) else { return };
+        let (jobs, boot): (Vec<Job>, _) = (replica.jobs().collect(), *boot);
+        for job in jobs {
+            let delay = match job.desk() {
+                Desk::Urgent | Desk::Apply => self.dice.up_to(SCHEDULING),
+                // Longer than a store makes a query wait for one.
+                Desk::Digest if self.dice.chance(0.05) => self.dice.up_to(Duration::from_secs(2)),
+                _ => self.disk_delay(pid),
+            };
+            self.agenda.after(delay, Event::Work(pid, boot, Box::new(job)));
+        }
+    }
+
+    /// A store's thread does a job. If the disk fails under it, the process dies and starts again.
+    pub(super) fn work(&mut self, pid: Pid, boot: Boot, job: Job) {
+        let Some(Life { hosted: Hosted::Store(_, store), .. }) = self.processes[pid].living(boot)
+        else {
+            return;
+        };
+        let (before, is_apply) = (store.applied().position, job.desk() == Desk::Apply);
+        match job.run(&Costly(&**store)) {
+            Ok(done) => {
+                let applied = if is_apply { store.applied().position - before } else { 0 };
+                let delay = self.dice.up_to(SCHEDULING) + self.processes[pid].toil(applied);
+                let done = Arrival::Done(boot, Box::new(done));
+                self.agenda.after(delay, Event::Arrive(pid, done));
+            }
+            Err(error) => self.store_failed(pid, &error),
+        }
+    }
+
+    fn finish_calls(&mut self, pid: Pid) {
+        let (time, process) = (self.agenda.now(), &mut self.processes[pid]);
+        let Some(Life { hosted: Hosted::Gateway(gateway), calls, clock, .. }) = &mut process.life
+        else {
+            return;
+        };
+        let (me, finished): (_, Vec<_>) = (process.peer, gateway.finished().collect());
+        for (id, _) in &finished {
+            assert!(calls.remove(&id.0).is_some(), "{me} finished {id:?}, which it did not have");
+        }
+        let overdue = calls.iter().find(|(_, due)| clock.read(time) > **due + HEARTBEAT);
+        assert_eq!(overdue.map(|(id, _)| CallId(*id)), None, "{me} holds a call past its timeout");
+        for (id, answer) in finished {
+            let line = format!("{me} {id:?} gets {answer:?}");
+            self.trace.absorb(time, line.as_bytes());
+            self.trace.print(Detail::Calls, time, format_args!("{line}"));
+            self.tally.answer(&answer);
+            self.oracle.answered(id, &answer);
+            self.answer(id, answer);
+        }
+    }
+
+    fn life(&mut self, pid: Pid) -> &mut Life {
+        self.processes[pid].life.as_mut().expect("it is running")
+    }
+}

@@ -1,0 +1,159 @@
+//! One role of the cluster, with its disk, through all of its lives.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use meridian_model::api::Request;
+use meridian_model::{Index, Instant, Peer, Region};
+use meridian_protocol::disk::TapeId;
+use meridian_protocol::status::Status;
+use meridian_protocol::{Boot, Input, Message, Role};
+use meridian_roles::gateway::{CallId, Gateway};
+use meridian_roles::{Hub, StripeReplica};
+use meridian_stores::{Done, Medium, MemoryDisk, Recipes, Replica, Spec, Store, StoreError};
+
+use super::Node;
+use super::clock::Clock;
+use super::disk::Disk;
+use crate::clients::imported;
+use crate::oracle::Context;
+use crate::plan::Plan;
+
+pub(super) enum Arrival {
+    Input(Input),
+    Call(CallId, Box<(Request, Context)>),
+    Done(Boot, Box<Done>),
+}
+
+pub(crate) enum Hosted {
+    Log(Box<dyn Role>),
+    Store(Box<Replica>, Arc<dyn Store>),
+    Gateway(Box<Gateway>),
+}
+
+impl Hosted {
+    pub(crate) fn role(&mut self) -> &mut dyn Role {
+        match self {
+            Self::Log(role) => &mut **role,
+            Self::Store(replica, _) => &mut **replica,
+            Self::Gateway(gateway) => &mut **gateway,
+        }
+    }
+}
+
+pub(crate) struct Process {
+    pub(super) peer: Peer,
+    pub(crate) node: Node,
+    /// A hub or a stripe replica uses the first, and a store the second.
+    pub(crate) tapes: Disk,
+    pub(super) rows: MemoryDisk,
+    /// How many faults are keeping it down, keeping it paused, and slowing its disk.
+    pub(super) down: u8,
+    pub(super) paused: u8,
+    pub(super) slowed: u8,
+    /// It is sent none of this region's log, as if the link for bulk data were very slow.
+    pub(super) starved_of: Option<Region>,
+    pub(super) is_deaf_to: fn(&Message) -> bool,
+    /// The most that it can do in a second: positions for a store, and bytes for a tape's disk.
+    pub(super) speed: Option<u32>,
+    pub(super) life: Option<Life>,
+}
+
+/// All that a crash loses.
+pub(super) struct Life {
+    pub(super) hosted: Hosted,
+    pub(super) boot: Boot,
+    pub(super) clock: Clock,
+    pub(super) status: Status,
+    pub(super) inbox: Vec<Arrival>,
+    /// Whether a run, or a sync, is already on the agenda.
+    pub(super) runnable: bool,
+    pub(super) syncing: bool,
+    /// When it wants its next tick, and the earliest alarm that is on the agenda for it.
+    pub(super) wake_at: Instant,
+    pub(super) alarm: Option<Duration>,
+    /// How much of each of its groups' tapes the oracle has been shown as committed.
+    pub(super) shown: BTreeMap<TapeId, Index>,
+    /// A gateway's unfinished calls, each with the time that it runs out.
+    pub(super) calls: BTreeMap<u64, Instant>,
+}
+
+impl Process {
+    pub(crate) fn new(plan: &Plan, peer: Peer) -> Self {
+        let node = plan.cluster.host(peer).expect("the cluster lists only roles that it places");
+        let (tapes, rows) = Default::default();
+        Self {
+            peer,
+            node,
+            tapes,
+            rows,
+            down: 0,
+            paused: 0,
+            slowed: 0,
+            starved_of: None,
+            is_deaf_to: |_| false,
+            speed: None,
+            life: None,
+        }
+    }
+
+    pub(super) fn start(
+        &mut self,
+        plan: &Plan,
+        boot: Boot,
+        clock: Clock,
+        now: Duration,
+    ) -> Result<(), StoreError> {
+        let now = clock.read(now);
+        let mut hosted = self.open(plan, boot, now)?;
+        self.life = Some(Life {
+            status: hosted.role().status(now),
+            hosted,
+            boot,
+            clock,
+            inbox: Vec::new(),
+            runnable: false,
+            syncing: false,
+            wake_at: now,
+            alarm: None,
+            shown: BTreeMap::new(),
+            calls: BTreeMap::new(),
+        });
+        Ok(())
+    }
+
+    /// What this much work takes, on top of the usual delays.
+    pub(super) fn toil(&self, work: u64) -> Duration {
+        self.speed.map_or(Duration::ZERO, |speed| Duration::from_secs(work) / speed)
+    }
+
+    /// Its present life, if that is still the one that `boot` began.
+    pub(super) fn living(&mut self, boot: Boot) -> Option<&mut Life> {
+        self.life.as_mut().filter(|life| life.boot == boot)
+    }
+
+    pub(crate) fn open(&self, plan: &Plan, boot: Boot, now: Instant) -> Result<Hosted, StoreError> {
+        let (cluster, me, budget) = (plan.cluster.clone(), self.peer, plan.budget());
+        let disk = self.tapes.recover();
+        Ok(match me {
+            Peer::Hub { .. } => {
+                Hosted::Log(Box::new(Hub::new(cluster, me, boot, disk, budget, now)))
+            }
+            Peer::Stripe { .. } => {
+                Hosted::Log(Box::new(StripeReplica::new(cluster, me, boot, disk, budget, now)))
+            }
+            Peer::Gateway { .. } => Hosted::Gateway(Box::new(Gateway::new(cluster, me, boot, now))),
+            Peer::Store { kind, shard, .. } => {
+                let spec = Spec::new(&cluster, kind, shard, plan.tuning());
+                if plan.tiny && boot.0.is_multiple_of(2) {
+                    self.rows.stop_caching();
+                }
+                let store = meridian_stores::open(&spec, Medium::Memory(&self.rows))?;
+                let replica =
+                    Replica::new(&cluster, me, boot, &*store, Recipes::new(imported), now);
+                Hosted::Store(Box::new(replica), store)
+            }
+        })
+    }
+}
