@@ -14,6 +14,7 @@ use meridian_model::cluster::{self, ClusterFile};
 use meridian_server::{
     Node, Protection, Provenance, cluster_of_folder, memory_share, write_durably,
 };
+use meridian_stores::Recipes;
 use serde_json::json;
 
 use crate::context::{Context, Exit, START_DIR, read_cluster};
@@ -85,7 +86,7 @@ pub(crate) fn run(context: &Context, args: Args) -> Result<Exit> {
             #[cfg(not(feature = "lab"))]
             let demo = None;
             let vantage = Vantage { cluster, node: node.index(), secrets, demo };
-            node.run(meridian_admin::console::routes(vantage), std::future::pending())?;
+            node.run(meridian_admin::console::routes(vantage), recipes(), std::future::pending())?;
         }
         _ => return Ok(context.misuse("--cluster FILE and --node NAME go together")),
     }
@@ -97,6 +98,14 @@ fn prefault(node: &cluster::Node) {
     let memory = memory_share(std::thread::available_parallelism().map_or(1, usize::from));
     let planned = node.prefault_mib.map_or(0, |mib| u64::from(mib.get()) << 20);
     heap::prefault(planned.min(memory / 8) as usize);
+}
+
+/// What a node can import.
+fn recipes() -> Recipes {
+    #[cfg(feature = "lab")]
+    return meridian_lab::recipes();
+    #[cfg(not(feature = "lab"))]
+    Recipes::default()
 }
 
 fn alone(
@@ -127,7 +136,7 @@ fn alone(
     }
 
     let vantage = Vantage { cluster: Arc::clone(&cluster), node: 0, secrets: None, demo: None };
-    node.run(meridian_admin::console::routes(vantage), async {
+    node.run(meridian_admin::console::routes(vantage), recipes(), async {
         let survey = wait_for(&cluster, PATIENCE, Survey::is_complete).await?;
         if !survey.has_history() {
             found(&survey).await.context("cannot found the cluster")?;

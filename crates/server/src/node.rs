@@ -17,6 +17,7 @@ use meridian_protocol::Order;
 use meridian_protocol::status::Status;
 use meridian_protocol::timing::SILENCE;
 use meridian_storage::failure::{halt, spawn_thread};
+use meridian_stores::Recipes;
 use tokio::net::{TcpListener, TcpSocket};
 use tokio::runtime::{Handle, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
@@ -110,21 +111,28 @@ impl Node {
     }
 
     /// Serves until the process is told to stop, or `companion` ends. A gateway serves `console` too.
+    /// `recipes` are the sources that an empty cluster can be filled from.
     pub fn run(
         self,
         console: Router,
+        recipes: Recipes,
         companion: impl Future<Output = Result<()>> + Send,
     ) -> Result<()> {
         halt_on_panic();
         // The process's own thread cannot be named without renaming the process.
         thread::scope(|scope| {
             let main = thread::Builder::new().name(Seat::MAIN.name());
-            let main = main.spawn_scoped(scope, || self.serve(console, companion))?;
+            let main = main.spawn_scoped(scope, || self.serve(console, &recipes, companion))?;
             main.join().expect("a panic stops the process")
         })
     }
 
-    fn serve(self, console: Router, companion: impl Future<Output = Result<()>>) -> Result<()> {
+    fn serve(
+        self,
+        console: Router,
+        recipes: &Recipes,
+        companion: impl Future<Output = Result<()>>,
+    ) -> Result<()> {
         let Self { cluster, index, cores, keyring, folder, peers, clients, runtime } = self;
         let chores = chores()?;
         if let Some(keyring) = keyring.clone() {
@@ -133,7 +141,7 @@ impl Node {
         let result = runtime.block_on(async {
             let mut terminate = signal(SignalKind::terminate())?;
             let mut interrupt = signal(SignalKind::interrupt())?;
-            let (admin, queues) = start(&cluster, index, cores, keyring, &folder, chores.handle())?;
+            let (admin, queues) = start(&cluster, index, cores, keyring, &folder, recipes, chores.handle())?;
             let (node, version) = (&cluster.nodes()[index].name, env!("CARGO_PKG_VERSION"));
             let (api, peer) = (clients.local_addr()?, peers.local_addr()?);
             tracing::info!(node, version, %api, %peer, most_clients = queues.clients, "this node serves clients");
@@ -178,6 +186,7 @@ fn start(
     cores: usize,
     keyring: Option<Arc<Keyring>>,
     folder: &Folder,
+    recipes: &Recipes,
     chores: &Handle,
 ) -> Result<(Arc<Admin>, Queues)> {
     let metrics = Metrics::default();
@@ -211,6 +220,7 @@ fn start(
             identity: folder.identity,
             archive: folder.on_server(me),
             postgres: meridian_stores::postgres::Place::of(cluster, me)?,
+            recipes: recipes.clone(),
             allowance: allowance.clone(),
             space: Arc::clone(&space),
             log_pool: Arc::clone(&log_pool),

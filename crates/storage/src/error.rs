@@ -20,6 +20,9 @@ pub enum StoreError {
     /// Another build wrote it. It is sound, so leave it as it is.
     #[error(transparent)]
     Version(#[from] UnknownVersion),
+    /// The store is unharmed, and can go no further until this node can open that recipe.
+    #[error("the store cannot import {0}")]
+    Import(String),
     /// The store is unharmed. Restore again from chunk 0.
     #[error("the checkpoint is malformed")]
     BadCheckpoint,

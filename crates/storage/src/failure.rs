@@ -20,6 +20,9 @@ pub enum Failure {
     /// The role starts again from what it had made durable.
     #[error("its server failed: {0}")]
     Unreachable(String),
+    /// The role starts again from what it had made durable.
+    #[error("it cannot import {0}")]
+    Import(String),
     /// The process stops. After a failed write or sync, nothing says what the disk holds.
     #[error("its disk failed: {0}")]
     Disk(String),
@@ -41,6 +44,7 @@ impl From<StoreError> for Failure {
             StoreError::Version(why) => Self::Version(why),
             StoreError::Full => Self::Full,
             StoreError::Unreachable(why) => Self::Unreachable(why),
+            StoreError::Import(why) => Self::Import(why),
             StoreError::Damaged(why) => Self::Damaged(why),
             StoreError::BadCheckpoint => Self::Damaged(error.to_string()),
             StoreError::WouldBlock => Self::Disk(error.to_string()),

@@ -1,6 +1,9 @@
 //! The starting state, `S(0)`. The log carries only a recipe, and each shard builds its own share.
+//!
+//! What a recipe means is for whoever starts a node to say, by the [`Recipes`] that it is given.
 
 use std::collections::BTreeMap;
+use std::fmt::Display;
 use std::sync::Arc;
 
 use meridian_model::{Buckets, Changes, Key};
@@ -26,23 +29,26 @@ impl Dataset for BTreeMap<Key, Changes> {
     }
 }
 
-type Parser = dyn Fn(&str) -> Option<Box<dyn Dataset>> + Send + Sync;
+type Opener = dyn Fn(&str) -> Result<Box<dyn Dataset>, String> + Send + Sync;
 
 /// Turns recipes into data. The default understands none.
 #[derive(Clone, Default)]
-pub struct Recipes(Option<Arc<Parser>>);
+pub struct Recipes(Option<Arc<Opener>>);
 
 impl Recipes {
-    pub fn new<D: Dataset + 'static>(
-        parse: impl Fn(&str) -> Option<D> + Send + Sync + 'static,
+    /// `open` must be quick: a gateway calls it, to refuse a bad recipe before it is in the log.
+    pub fn new<D: Dataset + 'static, E: Display>(
+        open: impl Fn(&str) -> Result<D, E> + Send + Sync + 'static,
     ) -> Self {
-        Self(Some(Arc::new(move |recipe| Some(Box::new(parse(recipe)?)))))
+        Self(Some(Arc::new(move |recipe| match open(recipe) {
+            Ok(dataset) => Ok(Box::new(dataset)),
+            Err(why) => Err(why.to_string()),
+        })))
     }
 
-    /// A recipe that does not parse means no data. It is already in the log, so failing on it
-    /// would stop every store for good.
-    pub fn dataset(&self, recipe: &str) -> Box<dyn Dataset> {
-        let parsed = self.0.as_ref().and_then(|parse| parse(recipe));
-        parsed.unwrap_or_else(|| Box::new(BTreeMap::new()))
+    /// An error must never be taken to mean no data. Another node may open the same recipe, and
+    /// the copies of a shard would then differ.
+    pub fn open(&self, recipe: &str) -> Result<Box<dyn Dataset>, String> {
+        self.0.as_ref().ok_or("this node has no source of data to import")?(recipe)
     }
 }

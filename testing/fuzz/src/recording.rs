@@ -229,7 +229,9 @@ impl Actor {
                 let spec = Spec::new(&cluster, kind, shard, Tuning::tiny());
                 let store = meridian_stores::open(&spec, Medium::Memory(&MemoryDisk::default()));
                 let store = store.expect("an empty store opens");
-                let replica = Replica::new(&cluster, me, boot, &*store, Recipes::default(), now);
+                // A mutated recipe is imported too, so that what follows it is reached.
+                let recipes = Recipes::new(|_| Ok::<_, String>(BTreeMap::new()));
+                let replica = Replica::new(&cluster, me, boot, &*store, recipes, now);
                 Hosted::Store(Box::new(replica), store)
             }
         };

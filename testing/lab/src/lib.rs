@@ -6,5 +6,8 @@
 #![allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "this crate does IO")]
 
 pub mod bench;
+mod import;
 pub mod local;
 pub mod traffic;
+
+pub use import::recipes;

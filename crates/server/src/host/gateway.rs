@@ -3,12 +3,12 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use meridian_freight::Freight;
 use meridian_model::api::{Call, Code, Error, Request};
 use meridian_model::{Instant, Lookup};
 use meridian_protocol::{Boot, Role};
 use meridian_roles::gateway::{CallId, Sender};
 use meridian_storage::failure::Failure;
+use meridian_stores::Recipes;
 
 use super::backlog::Backlog;
 use super::{Clock, Host, Tenant};
@@ -28,6 +28,7 @@ pub(super) struct Gateway {
     check_at: Instant,
     clock: Clock,
     metrics: CallMetrics,
+    recipes: Recipes,
 }
 
 impl Gateway {
@@ -53,6 +54,7 @@ impl Tenant for Gateway {
             check_at: clock.now(),
             clock,
             metrics,
+            recipes: host.recipes.clone(),
         })
     }
 
@@ -67,10 +69,10 @@ impl Tenant for Gateway {
             Job::Call(request, caller) => {
                 // A log takes one import in its life, so a mistyped recipe must not use it up.
                 if let Call::Import { recipe } = &request.call
-                    && let Err(error) = Freight::parse(recipe)
+                    && let Err(why) = self.recipes.open(recipe)
                 {
                     self.metrics.turned_away(&request.call, Code::Invalid);
-                    return caller.send(Err(Error::invalid(error.to_string())));
+                    return caller.send(Err(Error::invalid(why)));
                 }
                 let session = caller.session();
                 if let Some((request, caller)) = self.backlog.offer(now, session, request, caller) {

@@ -17,7 +17,7 @@ use meridian_protocol::{Boot, Effect, Input, Paces, Role};
 use meridian_storage::failure::{Failure, catch, halt};
 use meridian_storage::log::{Disk, DiskMetrics};
 use meridian_storage::space::{Level, Space};
-use meridian_stores::StoreError;
+use meridian_stores::{Recipes, StoreError};
 use rustix::time::{ClockId, clock_gettime};
 use tokio::runtime::Handle;
 use tokio::task::yield_now;
@@ -106,6 +106,7 @@ pub(crate) struct Host {
     pub(crate) archive: Option<meridian_stores::s3::Folder>,
     /// The same, for a key-value copy.
     pub(crate) postgres: Option<meridian_stores::postgres::Place>,
+    pub(crate) recipes: Recipes,
     pub(crate) allowance: Allowance,
     pub(crate) space: Arc<Space>,
     pub(crate) log_pool: Arc<LogPool>,
@@ -155,8 +156,12 @@ impl Host {
                 self.start_empty(&failure).await;
                 is_emptied = true;
             } else {
-                if let Failure::Unreachable(_) = failure {
-                    tracing::warn!("{}: {failure}; trying again", self.me);
+                match failure {
+                    Failure::Unreachable(_) => {
+                        tracing::warn!("{}: {failure}; trying again", self.me)
+                    }
+                    Failure::Import(_) => tracing::error!("{}: {failure}; trying again", self.me),
+                    _ => {}
                 }
                 tokio::time::sleep(REOPEN_PAUSE).await;
             }

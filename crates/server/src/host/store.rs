@@ -8,13 +8,12 @@
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
-use meridian_freight::Freight;
 use meridian_model::query::Budget;
-use meridian_model::{Bucket, Buckets, Changes, Instant, Key, Peer, Position, StoreKind};
+use meridian_model::{Instant, Peer, Position, StoreKind};
 use meridian_protocol::{Boot, Role};
 use meridian_storage::failure::Failure;
 use meridian_storage::space::Level;
-use meridian_stores::{Dataset, Desk, Job, Medium, Recipes, Replica, Spec, StoreError};
+use meridian_stores::{Desk, Job, Medium, Replica, Spec, StoreError};
 use tokio::runtime::Handle;
 
 use super::{Host, Tenant};
@@ -58,7 +57,7 @@ impl Tenant for Store {
             (None, Some(place)) => place.open(&spec, boot, &host.dir.with_extension("landing"))?,
             (None, None) => meridian_stores::open(&spec, Medium::Folder(&host.dir))?,
         };
-        let recipes = Recipes::new(|recipe| Freight::parse(recipe).ok().map(Import));
+        let recipes = host.recipes.clone();
         let role = Replica::new(&host.cluster, host.me, boot, &*store, recipes, host.clock.now());
         let (_open, closed) = mpsc::channel();
         let scrubbed = Arc::clone(&store);
@@ -147,17 +146,5 @@ impl Workshop {
                 inbox.put(Mail::Failed(error.into()));
             }
         }
-    }
-}
-
-struct Import(Freight);
-
-impl Dataset for Import {
-    fn entities(&self, buckets: Buckets) -> Box<dyn Iterator<Item = (Key, Changes)> + '_> {
-        Box::new(self.0.entities(buckets, None))
-    }
-
-    fn estimate(&self, buckets: Buckets) -> u64 {
-        self.0.total() * u64::from(buckets.end - buckets.start) / u64::from(Bucket::COUNT)
     }
 }

@@ -319,7 +319,10 @@ impl Importer {
     }
 
     fn import(&self, store: &dyn Store, recipe: &str) -> Result<(), StoreError> {
-        let dataset = self.recipes.dataset(recipe);
+        let dataset = self
+            .recipes
+            .open(recipe)
+            .map_err(|why| StoreError::Import(format!("{recipe:?}: {why}")))?;
         self.of.store(dataset.estimate(self.buckets).max(1), Relaxed);
         store.import(&*dataset, &self.done)?;
         self.of.store(0, Relaxed);

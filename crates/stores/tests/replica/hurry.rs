@@ -6,8 +6,7 @@ use bytes::Bytes;
 use meridian_model::cluster::ClusterFile;
 use meridian_model::query::{Budget, Query, Search};
 use meridian_model::{
-    Changes, Cluster, ClusterId, Index, Instant, Key, Peer, Position, Region, Shard, StoreKind,
-    codec,
+    Cluster, ClusterId, Index, Instant, Peer, Position, Region, Shard, StoreKind, codec,
 };
 use meridian_protocol::disk::TapeId;
 use meridian_protocol::records::FeedBatch;
@@ -45,7 +44,7 @@ fn run(search_every: u64) -> (u64, usize) {
     let cluster = Cluster::new(ClusterFile::compact(ClusterId(1), &["east"], 1, 1)).unwrap();
     let spec = Spec::new(&cluster, StoreKind::Index, Shard(0), Tuning::default());
     let store = meridian_stores::open(&spec, Medium::Memory(&MemoryDisk::default())).unwrap();
-    let recipes = Recipes::new(|_| None::<std::collections::BTreeMap<Key, Changes>>);
+    let recipes = Recipes::default();
     let mut replica = Replica::new(&cluster, ME, Boot(1), &*store, recipes, Instant::ZERO);
     let (source, mut publisher) = (stripe(Region(0), 0), Publisher::new(TapeId::Feed));
     let (mut sent, mut longest, mut feeds) = (Vec::new(), 0, 0);

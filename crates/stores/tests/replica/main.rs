@@ -247,18 +247,31 @@ fn a_held_store_answers_at_its_honest_position() {
 }
 
 #[test]
-fn imports_from_the_recipe_and_takes_a_bad_one_to_mean_nothing() {
-    for (recipe, expected) in [("10", Some(Value::Integer(7))), ("ten", None)] {
-        let mut world = World::new(0, &[ME]);
-        world.feed.records.push(codec::encode(&FeedBatch::default()));
-        world.fold(Some(recipe), Vec::new());
-        world.write(2);
-        world.ask([1], 3, &get("imported/7"));
-        world.until(|world| {
-            world.status(ME).saved.position > Position(0) && world.answers().len() == 1
-        });
-        assert_eq!(found(&world, 1), expected);
-    }
+fn imports_from_the_recipe() {
+    let mut world = importing("10");
+    world
+        .until(|world| world.status(ME).saved.position > Position(0) && world.answers().len() == 1);
+    assert_eq!(found(&world, 1), Some(Value::Integer(7)));
+}
+
+#[test]
+fn a_recipe_that_it_cannot_open_is_an_error_and_not_an_empty_import() {
+    let mut world = importing("ten");
+    world.until(|world| world.failed_import.is_some());
+    world.run_for(100);
+    assert_eq!(world.failed_import.as_deref(), Some("\"ten\": invalid digit found in string"));
+    assert_eq!(world.status(ME).applied.position, Position(0));
+    assert!(world.answers().values().all(|answer| answer.is_err()));
+}
+
+/// With two writes after the import, and a get of what it brings.
+fn importing(recipe: &str) -> World {
+    let mut world = World::new(0, &[ME]);
+    world.feed.records.push(codec::encode(&FeedBatch::default()));
+    world.fold(Some(recipe), Vec::new());
+    world.write(2);
+    world.ask([1], 3, &get("imported/7"));
+    world
 }
 
 #[test]

@@ -16,7 +16,9 @@ use meridian_protocol::records::FeedBatch;
 use meridian_protocol::status::{Status, StoreStatus};
 use meridian_protocol::{Asked, Boot, Effect, Input, Message, Offer, Role, SendTo, Ticket};
 use meridian_replication::{Publisher, Reel};
-use meridian_stores::{Desk, Job, Medium, MemoryDisk, Recipes, Replica, Spec, Store, Tuning};
+use meridian_stores::{
+    Desk, Job, Medium, MemoryDisk, Recipes, Replica, Spec, Store, StoreError, Tuning,
+};
 use rand::{RngExt, SeedableRng};
 use rand_pcg::Pcg64Mcg;
 
@@ -106,6 +108,8 @@ pub(crate) struct World {
     pub(crate) trouble: f64,
     /// Everything that was sent: from, to, and what.
     pub(crate) sent: Vec<(Peer, Peer, Message)>,
+    /// Why a copy could not import. Its job is dropped, as its host would drop it.
+    pub(crate) failed_import: Option<String>,
     cluster: Cluster,
     pub(crate) disks: BTreeMap<Peer, MemoryDisk>,
     stripes: BTreeMap<Peer, Publisher>,
@@ -125,6 +129,7 @@ impl World {
             stuck: Vec::new(),
             trouble: 0.0,
             sent: Vec::new(),
+            failed_import: None,
             stripes: stripes.map(|peer| (peer, Publisher::new(TapeId::Feed))).collect(),
             cluster,
             disks: BTreeMap::new(),
@@ -142,7 +147,7 @@ impl World {
         let store = meridian_stores::open(&spec, disk).unwrap();
         let recipes = Recipes::new(|recipe| {
             let entity = |number| (Key::from(format!("imported/{number}")), changes(number));
-            Some((0..recipe.parse().ok()?).map(entity).collect::<BTreeMap<_, _>>())
+            recipe.parse().map(|count| (0..count).map(entity).collect::<BTreeMap<_, _>>())
         });
         let boot = Boot(self.rng.random());
         let replica = Replica::new(&self.cluster, me, boot, &*store, recipes, self.now);
@@ -274,7 +279,11 @@ impl World {
             !self.stuck.contains(&job.desk()) && !self.rng.random_bool(self.trouble)
         };
         for job in jobs.extract_if(.., finishes) {
-            replica.done(self.now, job.run(&**store).unwrap());
+            match job.run(&**store) {
+                Ok(done) => replica.done(self.now, done),
+                Err(StoreError::Import(why)) => self.failed_import = Some(why),
+                Err(error) => panic!("{error}"),
+            }
         }
         self.input(me, Input::Tick);
         let Copy { replica, jobs, .. } = self.copies.get_mut(&me).unwrap();

@@ -150,8 +150,14 @@ impl Process {
                     self.rows.stop_caching();
                 }
                 let store = meridian_stores::open(&spec, Medium::Memory(&self.rows))?;
-                let replica =
-                    Replica::new(&cluster, me, boot, &*store, Recipes::new(imported), now);
+                let replica = Replica::new(
+                    &cluster,
+                    me,
+                    boot,
+                    &*store,
+                    Recipes::new(|it| imported(it).ok_or("it is not a seed")),
+                    now,
+                );
                 Hosted::Store(Box::new(replica), store)
             }
         })
