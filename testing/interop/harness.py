@@ -17,6 +17,9 @@ from meridian import Client, Refused, Unknown
 
 ROOT = Path(__file__).parent.parent.parent
 BINARY = Path(os.environ.get("CARGO_TARGET_DIR", ROOT / "target")).absolute() / "debug/meridian"
+FREIGHT = (
+    "--indexed status,destination,carrier --text description --transactional slot,truck,holder"
+)
 PATIENCE = 90
 """Only a test that is going to fail waits this long."""
 
@@ -126,7 +129,8 @@ class Cluster(Process):
     @classmethod
     def alone(cls, folder, *arguments, env=None):
         port = Port()
-        cluster = cls(folder, "start", "--listen", f"127.0.0.1:{port.number}", *arguments, env=env)
+        listen = f"127.0.0.1:{port.number}"
+        cluster = cls(folder, "start", "--listen", listen, *FREIGHT.split(), *arguments, env=env)
         cluster.port = port
         return cluster
 

@@ -269,7 +269,7 @@ mod tests {
     use super::*;
 
     fn findings(symptoms: &[(Ailment, usize)]) -> Vec<Finding> {
-        let file = ClusterFile::compact(ClusterId(1), &["east", "central", "west"], 3, 1);
+        let file = ClusterFile::example(ClusterId(1), &["east", "central", "west"], 3, 1);
         let symptom = |&(ailment, node): &(Ailment, usize)| {
             let region = Some(Region(node as u8 / 3));
             Symptom { ailment, region, node: Some(node), text: String::new() }

@@ -37,7 +37,7 @@ impl Stage {
     /// Every role has a node to itself. Those in `silent` regions accept, and never answer.
     async fn set(silent: &[&str]) -> Self {
         meridian_server::raise_open_file_limit();
-        let mut file = ClusterFile::compact(ClusterId(1), &["east", "central", "west"], 3, STRIPES);
+        let mut file = ClusterFile::example(ClusterId(1), &["east", "central", "west"], 3, STRIPES);
         let mut listeners = Vec::new();
         for node in std::mem::take(&mut file.nodes) {
             let more = vec![RoleName::Gateway; GATEWAYS - 1];

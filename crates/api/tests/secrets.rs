@@ -24,7 +24,7 @@ struct Site {
 
 impl Site {
     fn new() -> Self {
-        let mut file = ClusterFile::compact(ClusterId(1), &["east"], 3, 1);
+        let mut file = ClusterFile::example(ClusterId(1), &["east"], 3, 1);
         file.nodes.iter_mut().for_each(|node| node.api = format!("{}.example:7400", node.name));
         let (cluster, _dir) = (Cluster::new(file).unwrap(), tempfile::tempdir().unwrap());
         let secrets = Secrets::at(_dir.path().join("secrets"));

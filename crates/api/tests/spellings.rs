@@ -76,7 +76,7 @@ fn changes() -> Changes {
 }
 
 fn cluster() -> Cluster {
-    Cluster::new(ClusterFile::compact(ClusterId(7), &["east", "central", "west"], 1, 1)).unwrap()
+    Cluster::new(ClusterFile::example(ClusterId(7), &["east", "central", "west"], 1, 1)).unwrap()
 }
 
 fn encoded(call: &Call, bookmark: Option<&Bookmark>) -> Vec<u8> {

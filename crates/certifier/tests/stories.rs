@@ -41,7 +41,7 @@ fn checkpoint(judge: &mut Judge) -> Vec<u8> {
 
 impl Bench {
     fn new() -> Self {
-        let cluster = Cluster::new(ClusterFile::compact(ClusterId(1), &["east"], 1, 4)).unwrap();
+        let cluster = Cluster::new(ClusterFile::example(ClusterId(1), &["east"], 1, 4)).unwrap();
         Self {
             screens: cluster.stripes().map(|_| Screen::default()).collect(),
             cluster,

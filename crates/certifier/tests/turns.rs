@@ -31,7 +31,7 @@ struct Regions {
 impl Regions {
     fn cold() -> Self {
         Self {
-            cluster: Cluster::new(ClusterFile::compact(ClusterId(1), &["east"], 1, 1)).unwrap(),
+            cluster: Cluster::new(ClusterFile::example(ClusterId(1), &["east"], 1, 1)).unwrap(),
             judge: Judge::default(),
             turns: (0..3).map(|region| Turns::new(Region(region))).collect(),
             head: Position::ZERO,

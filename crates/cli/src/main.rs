@@ -2,6 +2,7 @@
 
 #![allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "commands do IO")]
 
+mod attributes;
 #[cfg(feature = "lab")]
 mod bench;
 mod calls;

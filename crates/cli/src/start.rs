@@ -9,14 +9,15 @@ use meridian_admin::console::Vantage;
 use meridian_admin::{Survey, found, new_cluster_id, wait_for};
 #[cfg(feature = "lab")]
 use meridian_lab::local::{control::Control, obey_parent};
-use meridian_model::Cluster;
 use meridian_model::cluster::{self, ClusterFile};
+use meridian_model::{Attributes, Cluster};
 use meridian_server::{
     Node, Protection, Provenance, cluster_of_folder, memory_share, write_durably,
 };
 use meridian_stores::Recipes;
 use serde_json::json;
 
+use crate::attributes::Chosen;
 use crate::context::{Context, Exit, START_DIR, read_cluster};
 use crate::heap;
 
@@ -26,7 +27,7 @@ const PATIENCE: Duration = Duration::from_secs(600);
 #[derive(clap::Args)]
 pub(crate) struct Args {
     /// Which node of the cluster file to run [default: a cluster of one, with every role]
-    #[arg(long, value_name = "NAME", requires = "dir")]
+    #[arg(long, value_name = "NAME", requires = "dir", conflicts_with = "attributes")]
     node: Option<String>,
     /// The node's folder [default without --node: meridian-data]
     #[arg(long)]
@@ -55,6 +56,8 @@ pub(crate) struct Args {
     #[cfg(feature = "lab")]
     #[arg(long, hide = true, requires = "node")]
     until_stdin_closes: bool,
+    #[command(flatten)]
+    attributes: Chosen,
 }
 
 pub(crate) fn run(context: &Context, args: Args) -> Result<Exit> {
@@ -63,7 +66,7 @@ pub(crate) fn run(context: &Context, args: Args) -> Result<Exit> {
     let archive = args.archive.as_deref();
     let plain = if args.insecure { Protection::Nothing } else { Protection::Loopback };
     match (args.node, &context.cluster) {
-        (None, None) => alone(context, &dir, args.listen, archive, plain)?,
+        (None, None) => alone(context, &dir, args.listen, &args.attributes, archive, plain)?,
         (Some(name), Some(file)) => {
             #[cfg(feature = "lab")]
             if args.until_stdin_closes {
@@ -112,6 +115,7 @@ fn alone(
     context: &Context,
     dir: &Path,
     listen: String,
+    chosen: &Chosen,
     archive: Option<&str>,
     protection: Protection,
 ) -> Result<()> {
@@ -121,9 +125,15 @@ fn alone(
     } else {
         // The folder is stamped before the file is written, and a crash may have come between.
         let id = cluster_of_folder(dir).unwrap_or_else(new_cluster_id);
-        ClusterFile::compact(id, &["local"], 1, 1)
+        let attributes = chosen.added_to(Attributes::default());
+        ClusterFile { attributes, ..ClusterFile::compact(id, &["local"], 1, 1) }
     };
     ensure!(file.nodes.len() == 1, "{} belongs to a cluster of several nodes", dir.display());
+    ensure!(
+        chosen.added_to(file.attributes.clone()) == file.attributes,
+        "{} was made with other attributes, and they cannot be changed",
+        dir.display()
+    );
     (file.nodes[0].api, file.nodes[0].peer) = (listen, "127.0.0.1:0".into());
     let cluster = Arc::new(Cluster::new(file.clone())?);
     let node =

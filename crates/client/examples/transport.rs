@@ -99,7 +99,7 @@ async fn serve(transport: &str) -> Fallible {
             responder.send(Ok(Response { reply, bookmark: bookmark() }));
         }
     });
-    let cluster = Arc::new(Cluster::new(ClusterFile::compact(ClusterId(1), &["east"], 1, 1))?);
+    let cluster = Arc::new(Cluster::new(ClusterFile::example(ClusterId(1), &["east"], 1, 1))?);
     let router =
         meridian_server::front::router(cluster, move |job| drop(gateway.send(job)), 256 << 20);
     match meridian_server::front::serve(

@@ -67,7 +67,7 @@ impl Leader {
             Paces::default(),
         )
         .in_cluster(
-            &Cluster::new(ClusterFile::compact(ClusterId(1), &["east"], 1, stripes)).unwrap(),
+            &Cluster::new(ClusterFile::example(ClusterId(1), &["east"], 1, stripes)).unwrap(),
         );
         let mut leader = Self {
             log,

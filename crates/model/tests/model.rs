@@ -7,7 +7,7 @@ use meridian_model::{
 use proptest::prelude::*;
 
 fn three_regions() -> ClusterFile {
-    ClusterFile::compact(ClusterId(7), &["east", "central", "west"], 3, 3)
+    ClusterFile::example(ClusterId(7), &["east", "central", "west"], 3, 3)
 }
 
 #[test]
@@ -131,7 +131,7 @@ proptest! {
 proptest! {
     #[test]
     fn a_shard_lies_inside_one_stripe(stripes in 1..40u16, each in 1..9u16, key in ".*") {
-        let mut file = ClusterFile::compact(ClusterId(1), &["here"], 1, stripes * each);
+        let mut file = ClusterFile::example(ClusterId(1), &["here"], 1, stripes * each);
         file.stripes = stripes;
         file.nodes[0].roles.retain(|role| !matches!(role, RoleName::Stripe(s) if s.0 >= stripes));
         let cluster = Cluster::new(file).unwrap();

@@ -82,6 +82,15 @@ pub enum PlanError {
     Cluster(#[from] ClusterError),
 }
 
+impl Plan {
+    /// It is made with none.
+    #[must_use]
+    pub fn with_attributes(self, attributes: Attributes) -> Self {
+        let file = ClusterFile { attributes, ..self.cluster.file().clone() };
+        Self { cluster: Cluster::new(file).expect("any attributes will do"), ..self }
+    }
+}
+
 impl Brief {
     /// With three replicas, and the costs as measured.
     pub fn new(load: Load) -> Self {
@@ -114,7 +123,7 @@ pub fn plan(id: ClusterId, brief: &Brief, machines: &[(Node, Size)]) -> Result<P
             return Err(PlanError::TooMany(region.clone()));
         }
     }
-    let (replicas, attributes) = (brief.replicas, Attributes::freight());
+    let (replicas, attributes) = (brief.replicas, Attributes::default());
     // The shape of the cluster is checked before anything is worked out from it.
     let names: Vec<&str> = regions.iter().map(String::as_str).collect();
     Cluster::new(ClusterFile::compact(id, &names, replicas, 1))?;

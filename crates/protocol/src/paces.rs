@@ -99,7 +99,7 @@ mod tests {
 
     #[test]
     fn three_machines_to_a_region_wait_for_nothing_however_many_stripes_they_run() {
-        let file = ClusterFile::compact(ClusterId(1), &["a", "b", "c"], 3, 16);
+        let file = ClusterFile::example(ClusterId(1), &["a", "b", "c"], 3, 16);
         let paces = Paces::of(&Cluster::new(file).unwrap());
         assert!(paces.folds < Duration::from_millis(1));
         assert_eq!(paces, Paces { folds: paces.folds, ..Paces::default() });

@@ -65,7 +65,7 @@ fn status(peer: Peer, epoch: Epoch, leader: Peer) -> Option<(Peer, Status)> {
 /// set out to close epoch 0, it would take epoch 1 for its own work, and found that a second time.
 #[test]
 fn a_leader_that_nobody_follows_cannot_say_which_epoch_is_open() {
-    let file = ClusterFile::compact(ClusterId(1), &["east", "central", "west"], 3, 1);
+    let file = ClusterFile::example(ClusterId(1), &["east", "central", "west"], 3, 1);
     let cluster = Cluster::new(file).unwrap();
     let mut rebuild = Rebuild::of(WEST);
     let mut next = |answers: &dyn Fn(Peer) -> bool, epoch, leader| {
@@ -85,7 +85,7 @@ fn a_leader_that_nobody_follows_cannot_say_which_epoch_is_open() {
 
 /// Whether the command sets out, when only these hubs have a say in the merger and follow the first.
 fn finds_a_merger(followers: &[(u8, u8)]) -> bool {
-    let file = ClusterFile::compact(ClusterId(1), &["east", "central", "west"], 3, 1);
+    let file = ClusterFile::example(ClusterId(1), &["east", "central", "west"], 3, 1);
     let cluster = Cluster::new(file).unwrap();
     let hubs: Vec<Peer> = followers.iter().map(|(region, lane)| hub(*region, *lane)).collect();
     let peers = cluster.peers().filter(|peer| peer.region() == WEST || hubs.contains(peer));

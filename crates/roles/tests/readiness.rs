@@ -40,7 +40,7 @@ struct Lone {
 
 impl Lone {
     fn founded() -> Self {
-        let file = ClusterFile::compact(ClusterId(1), &["east", "central", "west"], 1, 1);
+        let file = ClusterFile::example(ClusterId(1), &["east", "central", "west"], 1, 1);
         let (cluster, now) = (Arc::new(Cluster::new(file).unwrap()), Instant::ZERO);
         let (shelf, identity) = (Arc::new(NoShelf), Identity::default());
         let disk = Recovered { tapes: Default::default(), shelf, identity };

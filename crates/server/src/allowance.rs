@@ -193,7 +193,7 @@ mod tests {
 
     /// A node that runs every role.
     fn crowded(stripes: u16, disk: u64) -> Allowance {
-        let cluster = Cluster::new(ClusterFile::compact(ClusterId(1), &["a"], 1, stripes)).unwrap();
+        let cluster = Cluster::new(ClusterFile::example(ClusterId(1), &["a"], 1, stripes)).unwrap();
         let roles = cluster.hosted_by(0).collect();
         Allowance {
             disk,

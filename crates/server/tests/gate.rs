@@ -53,7 +53,7 @@ impl Secured {
 
     async fn with(connections: usize, allowance: usize, handshakes: Handle) -> Self {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let mut file = ClusterFile::compact(ClusterId(1), &["east"], 1, 1);
+        let mut file = ClusterFile::example(ClusterId(1), &["east"], 1, 1);
         (file.secure, file.nodes[0].api) = (true, listener.local_addr().unwrap().to_string());
         let (cluster, _dir) = (Arc::new(Cluster::new(file).unwrap()), tempfile::tempdir().unwrap());
         let secrets = Secrets::at(_dir.path());

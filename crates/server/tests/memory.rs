@@ -86,7 +86,7 @@ impl Gateway {
     async fn start() -> Self {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let (address, calls) = (listener.local_addr().unwrap().to_string(), Arc::default());
-        let cluster = Cluster::new(ClusterFile::compact(ClusterId(1), &["east"], 1, 1)).unwrap();
+        let cluster = Cluster::new(ClusterFile::example(ClusterId(1), &["east"], 1, 1)).unwrap();
         let count: Arc<AtomicUsize> = Arc::clone(&calls);
         let service = move |job| {
             let Job::Call(request, caller) = job else { return };

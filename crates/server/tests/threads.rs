@@ -49,7 +49,7 @@ impl Node {
             thread::spawn(move || runtime.block_on(std::future::pending::<()>()));
             handle
         });
-        let cluster = Cluster::new(ClusterFile::compact(ClusterId(7), &["east"], 3, 1)).unwrap();
+        let cluster = Cluster::new(ClusterFile::example(ClusterId(7), &["east"], 3, 1)).unwrap();
         let (sender, calls) = mpsc::unbounded_channel();
         let gateway = Gateway { calls: sender, bulk: BulkThreads::new(others).unwrap() };
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();

@@ -157,7 +157,7 @@ impl Trial {
     }
 
     async fn start(&self, dir: &Path) -> Result<LocalCluster> {
-        let mut layout = ClusterFile::compact(new_cluster_id(), &REGIONS, 3, 2);
+        let mut layout = ClusterFile::example(new_cluster_id(), &REGIONS, 3, 2);
         layout.secure = self.security == Security::Tokens;
         layout.nodes.iter_mut().for_each(|node| node.cores = Some(self.cores));
         let options = Options {

@@ -79,7 +79,7 @@ pub(crate) fn recording() -> &'static Recording {
 
 impl Recording {
     fn make() -> Self {
-        let file = ClusterFile::compact(ClusterId(7), &["a", "b", "c"], 3, 1);
+        let file = ClusterFile::example(ClusterId(7), &["a", "b", "c"], 3, 1);
         let cluster = Arc::new(Cluster::new(file).expect("it is complete"));
         let parse = |(endpoint, body): &(Endpoint, &str)| endpoint.parse(body.as_bytes());
         let requests = CALLS.iter().map(|call| parse(call).expect("it is well formed")).collect();

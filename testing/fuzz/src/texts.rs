@@ -22,9 +22,9 @@ pub(crate) const CLUSTER: Target = Target {
     name: "cluster",
     seeds: || {
         let text = |file| Cluster::new(file).expect("it is complete").to_toml().into();
-        let mut small = ClusterFile::compact(ClusterId(7), &["a"], 1, 2);
+        let mut small = ClusterFile::example(ClusterId(7), &["a"], 1, 2);
         (small.nodes[0].cores, small.nodes[0].disk_gb) = (Some(2), 8.try_into().ok());
-        vec![text(small), text(ClusterFile::compact(ClusterId(7), &["a", "b", "c"], 3, 1))]
+        vec![text(small), text(ClusterFile::example(ClusterId(7), &["a", "b", "c"], 3, 1))]
     },
     run: |input| {
         let Ok(cluster) = Cluster::parse(&String::from_utf8_lossy(input)) else { return false };

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use meridian_model::api::Ack;
 use meridian_model::cluster::{ClusterFile, Node, RoleName, Shards};
-use meridian_model::{Cluster, ClusterId, Region, Shard, StoreKind, Stripe};
+use meridian_model::{Attributes, Cluster, ClusterId, Region, Shard, StoreKind, Stripe};
 use meridian_planner::{Brief, Load, Size};
 use meridian_roles::Budget;
 use meridian_stores::Tuning;
@@ -267,7 +267,7 @@ impl Plan {
 
     /// The demo's regions, with each replica on a node of its own.
     pub(crate) fn for_incident(incident: Incident, dice: &mut Dice) -> Self {
-        let mut file = ClusterFile::compact(ClusterId(1), &["east", "central", "west"], 3, 1);
+        let mut file = ClusterFile::example(ClusterId(1), &["east", "central", "west"], 3, 1);
         file.nodes = file.regions.iter().flat_map(|it| spread(&file, it, dice)).collect();
         let mut plan = Self {
             cluster: Arc::new(Cluster::new(file).expect("the layout is complete")),
@@ -336,14 +336,14 @@ impl Plan {
 
     /// The same with scattered clocks, on three machines in each of three regions.
     pub(crate) fn draw_scattered_haste(dice: &mut Dice) -> Self {
-        let file = ClusterFile::compact(ClusterId(1), &["east", "central", "west"], 3, 1);
+        let file = ClusterFile::example(ClusterId(1), &["east", "central", "west"], 3, 1);
         let cluster = Arc::new(Cluster::new(file).expect("the layout is complete"));
         Self { cluster, scenario: Scenario::Haste { is_scattered: true }, ..Self::draw_haste(dice) }
     }
 
     /// The demo's regions, on a good network.
     pub(crate) fn for_rush(rush: Rush) -> Self {
-        let mut file = ClusterFile::compact(ClusterId(1), &["east", "central", "west"], 3, 1);
+        let mut file = ClusterFile::example(ClusterId(1), &["east", "central", "west"], 3, 1);
         for region in file.regions.clone() {
             let first = file.nodes.iter().find(|node| node.region == region).cloned();
             let first = first.expect("every region has nodes");
@@ -388,7 +388,7 @@ impl Plan {
         if let Machine::Worker(_) = outage.machine {
             return Self { scenario: Scenario::Failover(outage), ..Self::for_stalls() };
         }
-        let mut file = ClusterFile::compact(ClusterId(1), &["east", "central", "west"], 3, 2);
+        let mut file = ClusterFile::example(ClusterId(1), &["east", "central", "west"], 3, 2);
         let lane = vec![RoleName::Hub, RoleName::Stripe(Stripe(0)), RoleName::Stripe(Stripe(1))];
         let stores = StoreKind::ALL.map(|kind| [0, 1].map(|it| RoleName::Store(kind, Shard(it))));
         let rest = stores.into_iter().flatten().chain([RoleName::Gateway]).collect();
@@ -409,7 +409,7 @@ impl Plan {
         let brief = Brief { spread: true, ..Brief::new(Load::PEAK.scaled(0.1)) };
         let planned = meridian_planner::plan(ClusterId(1), &brief, &machines).expect("it fits");
         Self {
-            cluster: Arc::new(planned.cluster),
+            cluster: Arc::new(planned.with_attributes(Attributes::freight()).cluster),
             scenario: Scenario::Stalls,
             ..Self::for_rush(Rush::default())
         }
@@ -461,7 +461,7 @@ fn draw_cluster(dice: &mut Dice) -> Cluster {
     let regions = &["east", "central", "west"][..regions];
     let stripes = dice.pick(&[1, 1, 1, 2, 2, 3]);
     let id = ClusterId((dice.any() >> 1) as i64);
-    let mut file = ClusterFile::compact(id, regions, replicas, stripes);
+    let mut file = ClusterFile::example(id, regions, replicas, stripes);
     if dice.chance(0.6) {
         let [kv, index, archive, stream] = [(); 4].map(|()| stripes * dice.pick(&[1, 1, 1, 2]));
         file.shards = Shards { kv, index, archive, stream };

@@ -107,7 +107,7 @@ mod tests {
     #[test]
     fn the_bytes_are_those_of_the_generated_message() {
         let cluster =
-            Cluster::new(ClusterFile::compact(ClusterId(1), &["a", "b", "c"], 1, 1)).unwrap();
+            Cluster::new(ClusterFile::example(ClusterId(1), &["a", "b", "c"], 1, 1)).unwrap();
         let entry = |nth: u64| {
             let text = "é".repeat([0, 1, 58, 64, 9_000][nth as usize % 5] + nth as usize / 5);
             let values = [

@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use meridian_model::Attributes;
 use meridian_planner::{Brief, Costs, Load};
 
 /// The share of the peak that is assumed for any figure that is not stated.
@@ -63,6 +64,15 @@ impl Stated {
         let costs = self.costs.as_ref().map(|path| read(path, parse_costs)).transpose()?;
         let (costs, replicas, copies) = (costs.unwrap_or_default(), self.replicas, self.copies);
         Ok((Brief { costs, replicas, copies, spread: self.spread, ..Brief::new(load) }, regions))
+    }
+
+    /// Those that the load needs.
+    pub(super) fn attributes(&self) -> Attributes {
+        #[cfg(feature = "lab")]
+        if self.workload.is_named() {
+            return Attributes::freight();
+        }
+        Attributes::default()
     }
 
     fn before_figures(&self) -> Result<(Load, Vec<String>)> {

@@ -21,6 +21,7 @@ use meridian_server::write_durably;
 use serde_json::json;
 
 use self::account::Account;
+use crate::attributes::Chosen;
 use crate::context::{Context, Exit};
 
 const PATIENCE: Duration = Duration::from_secs(30);
@@ -28,12 +29,12 @@ const PATIENCE: Duration = Duration::from_secs(30);
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
   meridian init --size --workload testing/workloads/peak.toml --cores 8 --disk-gb 200   # what to order
-  meridian init east=e1,e2,e3 central=c1,c2,c3 west=w1,w2,w3/8 --attributes-per-s 100000
+  meridian init east=e1,e2,e3 central=c1,c2,c3 west=w1,w2,w3/8 --attributes-per-s 100000 --indexed status,owner
   meridian start --cluster cluster.toml --node east-1 --dir /var/lib/meridian   # on each machine
   meridian init --found --cluster cluster.toml")]
 pub(crate) struct Args {
     /// Found the groups of a new cluster whose nodes have all been started. Run it once
-    #[arg(long, conflicts_with = "regions")]
+    #[arg(long, conflicts_with_all = ["regions", "attributes"])]
     found: bool,
     /// Say how many machines of --cores and --disk-gb the load needs, and write nothing
     #[arg(long, conflicts_with_all = ["regions", "found"])]
@@ -45,6 +46,8 @@ pub(crate) struct Args {
     machines: machines::Listed,
     #[command(flatten)]
     load: load::Stated,
+    #[command(flatten)]
+    attributes: Chosen,
 }
 
 pub(crate) async fn run(context: &Context, args: Args) -> Result<Exit> {
@@ -71,7 +74,8 @@ fn write(context: &Context, args: &Args) -> Result<()> {
     ensure!(!path.exists(), "{} exists; a new one would be a new cluster", path.display());
     let (brief, _) = args.load.brief()?;
     let machines = args.machines.nodes()?;
-    let plan = plan(new_cluster_id(), &brief, &machines)?;
+    let attributes = args.attributes.added_to(args.load.attributes());
+    let plan = plan(new_cluster_id(), &brief, &machines)?.with_attributes(attributes);
     let mut warnings = shortages(&plan);
     let largest = machines.iter().map(|(_, size)| *size).max().expect("a plan has machines");
     if !warnings.is_empty()

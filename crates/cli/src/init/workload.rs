@@ -10,7 +10,7 @@ use super::load::read;
 
 #[derive(clap::Args)]
 pub(super) struct Named {
-    /// Plan for this workload file. The figures below override it
+    /// Plan for this workload file, and give the cluster its attributes. The figures below override it
     #[arg(long, value_name = "FILE")]
     workload: Option<PathBuf>,
     /// Multiplies the workload's counts and rates
@@ -22,6 +22,10 @@ pub(super) struct Named {
 }
 
 impl Named {
+    pub(super) fn is_named(&self) -> bool {
+        self.workload.is_some()
+    }
+
     /// And its regions. `None` if no file is named.
     pub(super) fn load(&self) -> Result<Option<(Load, Vec<String>)>> {
         let Some(path) = &self.workload else { return Ok(None) };

@@ -15,7 +15,7 @@ use meridian_server::Hello;
 use rand::RngExt;
 use serde_json::json;
 
-use crate::harness::{Demo, Gateway, PATIENCE, Running, eventually, meridian, run, swap};
+use crate::harness::{Demo, FREIGHT, Gateway, PATIENCE, Running, eventually, meridian, run, swap};
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -85,7 +85,8 @@ async fn idle_connections_cannot_take_the_files_that_a_node_needs_for_its_disk()
     meridian_server::raise_open_file_limit();
     let root = tempfile::tempdir().unwrap();
     let mut command = Command::new("sh");
-    let script = format!("ulimit -n {FILES} && exec \"$0\" start --listen 127.0.0.1:0 --json");
+    let script =
+        format!("ulimit -n {FILES} && exec \"$0\" start --listen 127.0.0.1:0 {FREIGHT} --json");
     command.args(["-c", &script, env!("CARGO_BIN_EXE_meridian")]).current_dir(&root);
     let (mut node, said) = Running::when_ready(command);
     let gateway = Gateway(said["http"].as_str().unwrap().replace("http://", ""));

@@ -4,7 +4,7 @@ use futures_util::future::join_all;
 use serde_json::{Map, Value, json};
 use tempfile::TempDir;
 
-use crate::harness::{Gateway, Running, eventually};
+use crate::harness::{FREIGHT, Gateway, Running, eventually};
 
 /// What a node may gain, at its peak.
 const GAIN_MIB: u64 = 256;
@@ -20,7 +20,8 @@ struct Node {
 impl Node {
     async fn start() -> Self {
         let _root = tempfile::tempdir().unwrap();
-        let (process, said) = Running::until_ready(_root.path(), "start --listen 127.0.0.1:0");
+        let (process, said) =
+            Running::until_ready(_root.path(), &format!("start --listen 127.0.0.1:0 {FREIGHT}"));
         let gateway = Gateway(said["http"].as_str().unwrap().replace("http://", ""));
         gateway.commit_something().await;
         Self { started_with: peak_mib(&process), process, gateway, _root }

@@ -14,6 +14,9 @@ use tempfile::TempDir;
 
 /// Only a test that is going to fail waits this long.
 pub(crate) const PATIENCE: Duration = Duration::from_secs(60);
+/// What a bare `start` needs, to have the same attributes as a demo.
+pub(crate) const FREIGHT: &str =
+    "--indexed status,destination,carrier --text description --transactional slot,truck,holder";
 pub(crate) const REGIONS: [&str; 3] = ["east", "central", "west"];
 
 pub(crate) fn meridian(dir: &Path, arguments: &str) -> Command {

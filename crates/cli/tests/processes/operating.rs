@@ -2,11 +2,11 @@
 
 use meridian_admin::{Survey, http, wait_for};
 use meridian_lab::local::Port;
-use meridian_model::Cluster;
+use meridian_model::{Attributes, Cluster};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 
-use crate::harness::{Gateway, PATIENCE, Running, meridian, read_cluster, run, succeed};
+use crate::harness::{FREIGHT, Gateway, PATIENCE, Running, meridian, read_cluster, run, succeed};
 
 async fn get(address: &str, path: &str) -> (u16, String) {
     let (code, body) = http::request(address, path, None, PATIENCE).await.unwrap();
@@ -61,6 +61,38 @@ fn the_machines_that_init_asks_for_are_enough_and_fewer_are_not() {
     let few =
         succeed(root, &format!("init east=a,b,c --cores 1 {load} --cluster few.toml --insecure"));
     assert!(few["warnings"].to_string().contains("cannot keep up"), "{few}");
+}
+
+#[tokio::test]
+async fn a_bare_start_has_only_the_attributes_that_it_was_first_given() {
+    let (root, start) = (tempfile::tempdir().unwrap(), "start --dir data --listen 127.0.0.1:0");
+    let root = root.path();
+    for flags in ["--indexed colour,size --transactional owner", ""] {
+        let (_node, said) = Running::until_ready(root, &format!("{start} {flags}"));
+        let gateway = Gateway(said["http"].as_str().unwrap().replace("http://", ""));
+        let write = |set| gateway.settle("write", json!({"entity": "a", "set": set}));
+        assert_eq!(write(json!({"colour": "red", "holder": 1})).await.0, 200);
+        assert_eq!(write(json!({"owner": 1})).await.0, 400);
+        let found = gateway.ok("search", json!({"where": {"colour": "red"}, "latest": true})).await;
+        assert_eq!(found["entities"], json!(["a"]));
+    }
+    let (code, said) = run(root, &format!("{start} --text notes"));
+    assert!(code == 1 && said.contains("cannot be changed"), "{said}");
+    assert_eq!(run(root, "start --cluster c.toml --node a --dir a --text notes").0, 2);
+}
+
+#[test]
+fn init_gives_a_cluster_only_the_attributes_of_its_flags_and_its_workload() {
+    let attributes = |flags: &str| {
+        let root = tempfile::tempdir().unwrap();
+        let small = include_str!("../../../../testing/workloads/small.toml");
+        std::fs::write(root.path().join("small.toml"), small).unwrap();
+        succeed(root.path(), &format!("init home=a,b,c --insecure {flags}"));
+        read_cluster(&root.path().join("cluster.toml")).attributes().clone()
+    };
+    assert_eq!(attributes(""), Attributes::default());
+    assert_eq!(attributes(FREIGHT), Attributes::freight());
+    assert_eq!(attributes("--workload small.toml"), Attributes::freight());
 }
 
 /// That is how a crash leaves a folder that has just been stamped.

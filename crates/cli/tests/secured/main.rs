@@ -34,7 +34,7 @@ struct Site {
 impl Site {
     /// Three nodes, which talk to each other over TLS.
     async fn start() -> Self {
-        let mut layout = ClusterFile::compact(new_cluster_id(), &["east"], 3, 2);
+        let mut layout = ClusterFile::example(new_cluster_id(), &["east"], 3, 2);
         layout.nodes.iter_mut().for_each(|node| node.cores = Some(1));
         let dir = tempfile::tempdir().unwrap();
         let options = Options {

@@ -70,16 +70,6 @@ pub struct Attributes {
 }
 
 impl Attributes {
-    /// The lists that the demo and the benchmark use.
-    pub fn freight() -> Self {
-        let names = |names: &[&str]| names.iter().copied().map(Name::from).collect();
-        Self {
-            indexed: names(&["status", "destination", "carrier"]),
-            text: names(&["description"]),
-            transactional: names(&["slot", "truck", "holder"]),
-        }
-    }
-
     pub fn is_indexed(&self, attribute: &str) -> bool {
         self.indexed.contains(attribute)
     }
@@ -226,7 +216,7 @@ impl ClusterFile {
             replicas,
             stripes,
             shards: Shards::each(stripes),
-            attributes: Attributes::freight(),
+            attributes: Attributes::default(),
             nodes: regions.iter().flat_map(|r| (0..replicas).map(|lane| node(r, lane))).collect(),
         }
     }

@@ -3,6 +3,8 @@
 //! A [`ClusterFile`] is what people write. A [`Cluster`] is one that has been checked: every
 //! region has every replica of every group and at least one copy of every shard.
 
+#[cfg(feature = "example")]
+mod example;
 mod file;
 mod peer;
 

@@ -178,7 +178,7 @@ mod tests {
 
     #[test]
     fn in_a_ring_a_gateway_asks_its_own_machine_and_every_second_one() {
-        let mut file = ClusterFile::compact(ClusterId(1), &["east"], 3, 8);
+        let mut file = ClusterFile::example(ClusterId(1), &["east"], 3, 8);
         let kv = |shard: u16| RoleName::Store(StoreKind::Kv, Shard(shard % 8));
         let is_workers =
             |role: &_| matches!(role, RoleName::Gateway | RoleName::Store(StoreKind::Kv, _));

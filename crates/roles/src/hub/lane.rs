@@ -149,7 +149,7 @@ mod tests {
 
     #[test]
     fn a_report_from_before_a_restart_backs_nothing_once_the_voucher_is_sealed() {
-        let file = ClusterFile::compact(ClusterId(1), &["east", "central", "west"], 3, 1);
+        let file = ClusterFile::example(ClusterId(1), &["east", "central", "west"], 3, 1);
         let mut view = LaneView::new(&Cluster::new(file).unwrap(), Region(0), Lane(0));
         let after = |turnovers| Length { turnovers, ..Length::default() };
         let report = |turnovers| Report {

@@ -146,7 +146,7 @@ mod tests {
 
     #[test]
     fn each_stripe_is_given_its_own_runs_and_writes() {
-        let cluster = Cluster::new(ClusterFile::compact(ClusterId(1), &["east"], 1, 3)).unwrap();
+        let cluster = Cluster::new(ClusterFile::example(ClusterId(1), &["east"], 1, 3)).unwrap();
         let growth = Growth { stripe: Stripe(1), from: Length::default(), to: Length::default() };
         let run = Run { origin: Origin::first(Region(0)), growth, first: Position(2) };
         let (after, through) = (Position(1), Position(400));

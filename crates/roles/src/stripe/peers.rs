@@ -80,7 +80,7 @@ mod tests {
 
     /// As many stripes as workers, each on three that are `step` apart.
     fn ring(workers: u16, step: u16) -> Cluster {
-        let mut file = ClusterFile::compact(ClusterId(1), &["east"], 3, workers);
+        let mut file = ClusterFile::example(ClusterId(1), &["east"], 3, workers);
         for node in &mut file.nodes {
             node.roles.retain(|role| !matches!(role, RoleName::Stripe(_)));
         }

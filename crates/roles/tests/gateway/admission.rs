@@ -35,7 +35,7 @@ struct Rig {
 
 impl Rig {
     fn with_queue(queue: Duration) -> Self {
-        let cluster = Cluster::new(ClusterFile::compact(ClusterId(1), &["east"], 1, 1)).unwrap();
+        let cluster = Cluster::new(ClusterFile::example(ClusterId(1), &["east"], 1, 1)).unwrap();
         let me = Peer::Gateway { region: REGION, number: 0 };
         let gateway = Gateway::new(Arc::new(cluster), me, Boot(1), Instant::ZERO);
         let (now, holder, sent, hints) = Default::default();

@@ -28,7 +28,7 @@ struct Rig {
 
 impl Rig {
     fn new() -> Self {
-        let file = ClusterFile::compact(ClusterId(1), &["east", "central", "west"], 3, 2);
+        let file = ClusterFile::example(ClusterId(1), &["east", "central", "west"], 3, 2);
         let (cluster, me) =
             (Cluster::new(file).unwrap(), Peer::Gateway { region: REGION, number: 0 });
         let gateway = Gateway::new(Arc::new(cluster), me, Boot(1), Instant::ZERO);

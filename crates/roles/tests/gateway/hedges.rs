@@ -43,7 +43,7 @@ fn after_stall(tick: u64) -> u64 {
 }
 
 fn gateway() -> Gateway {
-    let mut file = ClusterFile::compact(ClusterId(1), &["east", "central", "west"], 1, 1);
+    let mut file = ClusterFile::example(ClusterId(1), &["east", "central", "west"], 1, 1);
     let roles = vec![RoleName::Store(StoreKind::Kv, Shard(0))];
     file.nodes.push(Node {
         name: "second".into(),

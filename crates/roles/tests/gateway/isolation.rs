@@ -15,7 +15,7 @@ const TIMEOUT: Duration = Duration::from_secs(5);
 /// Sends a write that is never answered, while a hub is heard for `heard_ms`. Gives the time at
 /// which the write ended, in ms.
 fn unknown_after(heard_ms: u64) -> u64 {
-    let cluster = Cluster::new(ClusterFile::compact(ClusterId(1), &["east"], 3, 1)).unwrap();
+    let cluster = Cluster::new(ClusterFile::example(ClusterId(1), &["east"], 3, 1)).unwrap();
     let me = Peer::Gateway { region: REGION, number: 0 };
     let mut gateway = Gateway::new(Arc::new(cluster), me, Boot(1), Instant::ZERO);
     let leader = Some(Leader { term: 1, lane: Lane(0) });

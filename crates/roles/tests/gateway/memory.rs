@@ -24,7 +24,7 @@ const HELD: usize = 183;
 /// Of 300 such calls, how many end at once with `code`. Only the first shard answers, always with
 /// a megabyte for each entity, and the log has no leader.
 fn ended(call: &Call, code: Code) -> usize {
-    let cluster = Cluster::new(ClusterFile::compact(ClusterId(1), &["east"], 3, 2)).unwrap();
+    let cluster = Cluster::new(ClusterFile::example(ClusterId(1), &["east"], 3, 2)).unwrap();
     let me = Peer::Gateway { region: REGION, number: 0 };
     let mut gateway = Gateway::new(Arc::new(cluster), me, Boot(1), NOW);
     let mut progress = Progress { folded: vec![BlockId::default()], ..Progress::default() };

@@ -21,7 +21,7 @@ const STORE: Peer = Peer::Store { region: REGION, kind: StoreKind::Kv, shard: Sh
 
 /// A gateway that heard of positions 10, 20 and 30 at 0, 100 and 101 ms.
 fn gateway(health: Health, applied: u64) -> Gateway {
-    let file = ClusterFile::compact(ClusterId(1), &["east", "central", "west"], 1, 1);
+    let file = ClusterFile::example(ClusterId(1), &["east", "central", "west"], 1, 1);
     gateway_of(file, health, applied)
 }
 
@@ -124,7 +124,7 @@ fn it_is_what_the_store_has_if_that_is_recent_and_covers_the_bookmark() {
 
 #[test]
 fn a_copy_in_postgresql_holds_no_read_back_and_is_asked_last() {
-    let mut file = ClusterFile::compact(ClusterId(1), &["east"], 1, 1);
+    let mut file = ClusterFile::example(ClusterId(1), &["east"], 1, 1);
     let (name, region, postgres) = ("sql".into(), "east".into(), Some(String::new()));
     file.nodes.push(Node { name, region, roles: vec![STORE.into()], postgres, ..Node::default() });
     let mut gateway = gateway_of(file, Health::Open, 20);
@@ -251,7 +251,7 @@ fn a_page_token_continues_only_its_own_question_however_that_is_spelled() {
 #[test]
 fn each_shard_gives_its_share_of_a_page_of_events_which_says_whether_there_are_more() {
     for (reached, more) in [(20, true), (30, false)] {
-        let file = ClusterFile::compact(ClusterId(1), &["east", "central", "west"], 1, 8);
+        let file = ClusterFile::example(ClusterId(1), &["east", "central", "west"], 1, 8);
         let (mut gateway, mut effects) = (gateway_of(file, Health::Open, 30), Vec::new());
         let call = Call::Events { filter: Filter::default(), after: Some(Position(5)), limit: 800 };
         let request = Request { call, bookmark: None, timeout: Duration::from_secs(1) };

@@ -15,7 +15,7 @@ const REGION: Region = Region(0);
 
 /// What the caller is told, if the stripe is led in each of these terms and then denies its write.
 fn told_after(terms: &[u64]) -> Code {
-    let cluster = Cluster::new(ClusterFile::compact(ClusterId(1), &["east"], 3, 1)).unwrap();
+    let cluster = Cluster::new(ClusterFile::example(ClusterId(1), &["east"], 3, 1)).unwrap();
     let me = Peer::Gateway { region: REGION, number: 0 };
     let mut gateway = Gateway::new(Arc::new(cluster), me, Boot(1), Instant::ZERO);
     let changes = [("a", Some(ValueRef::Integer(1)))].into_iter().collect();

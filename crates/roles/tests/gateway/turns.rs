@@ -39,7 +39,7 @@ struct Pair {
 impl Pair {
     /// With a transaction in progress that has a second to live.
     fn new(reads: &str, writes: &str) -> Self {
-        let cluster = Cluster::new(ClusterFile::compact(ClusterId(1), &["east"], 3, 1)).unwrap();
+        let cluster = Cluster::new(ClusterFile::example(ClusterId(1), &["east"], 3, 1)).unwrap();
         let me = Peer::Gateway { region: REGION, number: 0 };
         let gateway = Gateway::new(Arc::new(cluster), me, Boot(1), Instant::ZERO);
         let mut pair = Self { gateway, ms: 0, term: 1, knocks: Vec::new(), logged: Vec::new() };

@@ -36,7 +36,7 @@ struct Scene {
 
 impl Scene {
     fn new() -> Self {
-        let cluster = Cluster::new(ClusterFile::compact(ClusterId(1), &["east"], 3, 1)).unwrap();
+        let cluster = Cluster::new(ClusterFile::example(ClusterId(1), &["east"], 3, 1)).unwrap();
         let gateway = Gateway::new(Arc::new(cluster), ME, Boot(1), Instant::ZERO);
         let progress = Progress { folded: vec![BlockId::default()], ..Progress::default() };
         let mut scene = Self {

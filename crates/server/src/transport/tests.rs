@@ -23,7 +23,7 @@ const POOL: usize = 48 << 20;
 
 /// The node of this index in a cluster where B's node is at `address`.
 fn node(index: usize, id: i64, address: &str) -> Arc<Transport> {
-    let mut file = ClusterFile::compact(ClusterId(id), &["east"], 3, 1);
+    let mut file = ClusterFile::example(ClusterId(id), &["east"], 3, 1);
     file.nodes[1].peer = address.to_owned();
     // Everything that one sends then waits for the test's own thread, as it would for a role's.
     file.nodes[0].cores = Some(1);
@@ -214,7 +214,7 @@ async fn a_link_that_becomes_slow_loses_nothing() {
 
 /// A and B, each listening at its own address.
 async fn neighbours() -> [Arc<Transport>; 2] {
-    let mut file = ClusterFile::compact(ClusterId(1), &["east"], 3, 1);
+    let mut file = ClusterFile::example(ClusterId(1), &["east"], 3, 1);
     let listeners = [bind().await, bind().await];
     for (node, (_, address)) in file.nodes.iter_mut().zip(&listeners) {
         (node.peer, node.cores) = (address.clone(), Some(1));
@@ -275,7 +275,7 @@ async fn a_node_answers_on_the_connection_that_asked_and_never_on_a_namesakes() 
 #[tokio::test]
 async fn a_node_that_answers_on_anothers_connection_still_needs_its_own() {
     let ((for_a, a_address), (for_b, b_address)) = (bind().await, bind().await);
-    let mut file = ClusterFile::compact(ClusterId(1), &["east"], 3, 1);
+    let mut file = ClusterFile::example(ClusterId(1), &["east"], 3, 1);
     for (node, address) in file.nodes.iter_mut().zip([a_address, b_address]) {
         (node.peer, node.cores) = (address, Some(1));
     }
@@ -320,7 +320,7 @@ async fn a_probe_is_answered_and_delivers_nothing() {
 async fn nodes_that_disagree_about_their_cores_still_talk() {
     for cores in [[None, None], [Some(1), Some(1)]] {
         let (b, address) = start_b().await;
-        let mut file = ClusterFile::compact(ClusterId(1), &["east"], 3, 1);
+        let mut file = ClusterFile::example(ClusterId(1), &["east"], 3, 1);
         file.nodes[1].peer = address;
         [file.nodes[0].cores, file.nodes[1].cores] = cores;
         host(&Arc::new(Cluster::new(file).unwrap()), 0, None).send(A, B, Message::Listen);
@@ -451,7 +451,7 @@ proptest! {
 #[tokio::test]
 async fn in_a_secured_cluster_a_node_speaks_only_as_its_certificate_says() {
     let (listener, address) = bind().await;
-    let mut file = ClusterFile::compact(ClusterId(1), &["east"], 3, 1);
+    let mut file = ClusterFile::example(ClusterId(1), &["east"], 3, 1);
     file.nodes
         .iter_mut()
         .for_each(|node| (node.peer, node.api) = (address.clone(), address.clone()));
@@ -504,7 +504,7 @@ async fn no_connection_uses_bbr() {
 #[tokio::test]
 async fn another_regions_replicas_are_dialled_before_there_is_anything_to_say() {
     let (listener, address) = bind().await;
-    let mut file = ClusterFile::compact(ClusterId(1), &["east", "central", "west"], 1, 1);
+    let mut file = ClusterFile::example(ClusterId(1), &["east", "central", "west"], 1, 1);
     file.nodes[1].peer = address;
     host(&Arc::new(Cluster::new(file).unwrap()), 0, None).dial_ahead();
     let mut channels = std::collections::BTreeSet::new();

@@ -47,7 +47,7 @@ impl Disk {
         let (host, schema) = (host.display(), &self.schema);
         let url =
             format!("host={host} user=meridian dbname=postgres options=-csearch_path={schema}");
-        let mut file = ClusterFile::compact(ClusterId(1), &["east"], 1, 1);
+        let mut file = ClusterFile::example(ClusterId(1), &["east"], 1, 1);
         let (kind, shard) = (StoreKind::Kv, Shard(0));
         let (name, region, roles) =
             ("sql".into(), "east".into(), vec![RoleName::Store(kind, shard)]);

@@ -41,7 +41,7 @@ impl Reel for Paced {
 /// A second of one fold each millisecond, with a search at the newest position every so often. Each
 /// message and job takes a millisecond. Gives the longest wait, and how many messages the feed took.
 fn run(search_every: u64) -> (u64, usize) {
-    let cluster = Cluster::new(ClusterFile::compact(ClusterId(1), &["east"], 1, 1)).unwrap();
+    let cluster = Cluster::new(ClusterFile::example(ClusterId(1), &["east"], 1, 1)).unwrap();
     let spec = Spec::new(&cluster, StoreKind::Index, Shard(0), Tuning::default());
     let store = meridian_stores::open(&spec, Medium::Memory(&MemoryDisk::default())).unwrap();
     let recipes = Recipes::default();

@@ -147,7 +147,7 @@ fn main() {
     let argument = |nth, default| std::env::args().nth(nth).map_or(Ok(default), |it| it.parse());
     let [per_s, seconds, clients] = [argument(1, 120_000), argument(2, 3), argument(3, 9_000)]
         .map(|number: Result<u64, _>| number.expect("the arguments are whole numbers"));
-    let file = ClusterFile::compact(ClusterId(1), &["east", "central", "west"], 1, STRIPES);
+    let file = ClusterFile::example(ClusterId(1), &["east", "central", "west"], 1, STRIPES);
     let cluster = Arc::new(Cluster::new(file).expect("it is a valid layout"));
     let mut replicas =
         Vec::from_iter(cluster.peers().filter_map(|it| Replica::found(&cluster, it)));

@@ -161,7 +161,7 @@ fn fit(plan: Plan, cluster: &Cluster) -> Result<Plan> {
     let (has, needs) = (cluster.attributes(), Attributes::freight());
     ensure!(
         has.indexed.is_superset(&needs.indexed) && has.text.is_superset(&needs.text),
-        "the cluster must index {:?}, and the words of {:?}",
+        "the cluster must index {:?}, and the words of {:?}, as it does after `init --workload`",
         needs.indexed,
         needs.text
     );

@@ -2,6 +2,7 @@
 
 use anyhow::Result;
 use meridian_admin::new_cluster_id;
+use meridian_model::Attributes;
 use meridian_model::cluster::{ClusterFile, Node};
 use meridian_planner::{Brief, Load, Part, Size, plan};
 
@@ -55,7 +56,7 @@ impl<'a> Layout<'a> {
             plan.hands.iter().any(|hand| matches!(hand.roles[..], [(_, Part::Hub)]));
         let most = if has_lone_hubs { BUSIEST_CORE_OF_A_WORKER } else { BUSIEST_CORE };
         let cores = ((busiest / most).ceil() as u16).clamp(1, size.cores);
-        let mut file = plan.cluster.file().clone();
+        let mut file = plan.with_attributes(Attributes::freight()).cluster.file().clone();
         file.nodes.iter_mut().for_each(|node| node.cores = Some(cores));
         Ok(file)
     }
@@ -84,7 +85,7 @@ mod tests {
     #[test]
     fn three_light_nodes_are_the_compact_layout() {
         let planned = Layout { fewest_stripes: 2, ..Layout::light(&REGIONS, 3) }.plan().unwrap();
-        let mut compact = ClusterFile::compact(planned.id, &REGIONS, 3, 2);
+        let mut compact = ClusterFile::example(planned.id, &REGIONS, 3, 2);
         for node in &mut compact.nodes {
             node.cores = Some(1);
             node.roles.sort_unstable();

@@ -143,7 +143,7 @@ mod tests {
 
     #[test]
     fn a_delay_goes_with_the_kinds_that_slow_something_and_a_link_with_those_of_the_network() {
-        let file = ClusterFile::compact(ClusterId(1), &["east", "central", "west"], 3, 1);
+        let file = ClusterFile::example(ClusterId(1), &["east", "central", "west"], 3, 1);
         let cluster = Cluster::new(file).unwrap();
         let fits = |kind: &str, target: &str, ms| {
             Lever { kind: kind.parse().unwrap(), target: target.into(), ms }.aim(&cluster).is_ok()

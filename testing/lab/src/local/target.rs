@@ -162,7 +162,7 @@ mod tests {
 
     #[test]
     fn targets_are_told_apart_even_when_regions_have_hyphens() {
-        let file = ClusterFile::compact(ClusterId(1), &["us-east", "us", "west"], 3, 1);
+        let file = ClusterFile::example(ClusterId(1), &["us-east", "us", "west"], 3, 1);
         let cluster = Cluster::new(file).unwrap();
         let parse = |text| Target::parse(&cluster, text).ok();
         assert_eq!(parse("us-east"), Some(Target::Region(Region(0))));

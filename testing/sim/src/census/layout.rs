@@ -9,7 +9,7 @@ const MACHINE: Size = Size { cores: 8, disk_gb: 200 };
 
 /// What `meridian init` would make of the machines that it asks for.
 pub fn as_planned(brief: &Brief) -> Result<Plan, PlanError> {
-    plan_for_size(ClusterId(1), brief, &REGIONS, MACHINE)
+    plan_for_size(ClusterId(1), brief, &REGIONS, MACHINE).map(for_freight)
 }
 
 /// What `meridian bench --nodes` makes of so many machines in each region.
@@ -18,7 +18,11 @@ pub fn spread_over(nodes: u16, brief: &Brief) -> Result<Plan, PlanError> {
     let in_region =
         |region| (1..=nodes).map(move |number| (node(region, number, size.cores), size));
     let machines: Vec<_> = REGIONS.into_iter().flat_map(in_region).collect();
-    plan(ClusterId(1), &Brief { spread: true, ..*brief }, &machines)
+    plan(ClusterId(1), &Brief { spread: true, ..*brief }, &machines).map(for_freight)
+}
+
+fn for_freight(plan: Plan) -> Plan {
+    plan.with_attributes(Attributes::freight())
 }
 
 /// A role to a machine, and 1,005 of them. It is split far more finely than the peak needs.

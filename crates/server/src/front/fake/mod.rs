@@ -53,7 +53,7 @@ pub struct State {
 
 impl Fake {
     pub async fn start() -> Self {
-        let mut file = ClusterFile::compact(ClusterId(7), &["east", "central", "west"], 3, 1);
+        let mut file = ClusterFile::example(ClusterId(7), &["east", "central", "west"], 3, 1);
         let mut listeners = Vec::new();
         for node in &mut file.nodes {
             let listener =

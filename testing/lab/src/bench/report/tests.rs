@@ -26,7 +26,7 @@ struct Story {
 impl Story {
     /// `applied` says where a role is at a time in ms.
     fn new(applied: impl Fn(Peer, u64) -> u64) -> Self {
-        let file = ClusterFile::compact(ClusterId(1), &["east", "central", "west"], 3, 1);
+        let file = ClusterFile::example(ClusterId(1), &["east", "central", "west"], 3, 1);
         let cluster = Cluster::new(file).unwrap();
         let sighting = |node, now| Sighting {
             at: ms(now),
