@@ -125,7 +125,8 @@ async fn readiness(admin: &Admin) -> (StatusCode, String) {
 async fn metrics(admin: State<Arc<Admin>>) -> impl IntoResponse {
     let page = admin.pages.metrics.get(async {
         let (region, status) = (&admin.cluster.nodes()[admin.index].region, admin.status().await);
-        admin.metrics.render(region, &status, &admin.transport).into()
+        let transport = &admin.transport;
+        admin.metrics.render(region, &status, &transport.inboxes, transport.queued_bytes()).into()
     });
     ([(CONTENT_TYPE, OPEN_METRICS)], page.await)
 }

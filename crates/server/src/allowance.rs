@@ -12,6 +12,7 @@ use meridian_storage::log;
 use meridian_stores::{REPLICA_BYTES, SEEDING_CHUNKS, Tuning};
 
 use crate::log_pool::LogPool;
+use crate::queues::Queues;
 use crate::transport;
 
 /// Sixteenths of the disk for logs: beside stores, and alone.
@@ -44,22 +45,6 @@ const ROLE_FILES: usize = 600;
 const STORES: (u64, u64) = (2, 8);
 /// Sixteenths for the program, its threads, and the page cache.
 const SPARE: u64 = 1;
-
-/// The limits of a node's queues.
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct Queues {
-    /// The bytes in each role's inbox. The role may be working through as many more.
-    pub(crate) inbox: usize,
-    /// The bytes that wait on all links, and in all half-read frames.
-    pub(crate) sending: usize,
-    pub(crate) receiving: usize,
-    /// The bytes of the calls in the front, and again of those in the gateway.
-    pub(crate) calls: usize,
-    /// Connections to the port for clients.
-    pub(crate) clients: usize,
-    /// And to the port for nodes, from strangers.
-    pub(crate) handshakes: usize,
-}
 
 #[derive(Clone, Debug)]
 pub(crate) struct Allowance {

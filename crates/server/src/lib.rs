@@ -25,11 +25,13 @@ mod log_pool;
 mod metrics;
 mod node;
 mod pace;
+mod queues;
 mod report;
 mod scrub;
 mod seats;
 mod single_flight;
 mod throttle;
+mod timings;
 mod transport;
 mod usage;
 
@@ -38,12 +40,12 @@ pub use folder::{Provenance, cluster_of_folder};
 pub use formats::describe_formats;
 pub use hello::{Channel, Hello, HelloError};
 pub use meridian_storage::space::{DiskStatus, Level};
-pub use metrics::Spread;
 pub use node::{Node, Protection, memory_share};
 pub use pace::Pace;
 pub use report::{
     NodeStatus, ORDER_PATH, OrderRequest, RoleStatus, STATUS_PATH, TALLIED_PATH, Tallies,
 };
 pub use seats::give_way;
+pub use timings::Spread;
 pub use transport::frame::{Envelope, open as open_frame};
 pub use usage::Usage;

@@ -23,13 +23,14 @@ use tokio::runtime::{Handle, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::admin::{Admin, Pages};
-use crate::allowance::{Allowance, Queues};
+use crate::allowance::Allowance;
 use crate::files::open_file_limit;
 use crate::folder::{Folder, Provenance};
 use crate::front::{BulkThreads, Gate, Job, Service};
 use crate::host::{Clock, Host};
 use crate::inbox::{Inbox, Mail};
 use crate::metrics::{CallMetrics, Metrics};
+use crate::queues::Queues;
 use crate::seats::{Seat, Threads, bulk_threads, chores, handshakes};
 use crate::throttle::Throttle;
 use crate::transport::{Transport, most_connections, widen_window};

@@ -13,11 +13,10 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use meridian_model::codec;
-use serde::Serialize;
 use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
 
 use crate::lock;
-use crate::piles::{Piles, Set};
 use crate::record::Packed;
 
 /// Starts every connection. Its number rises when anything that crosses changes shape.
@@ -31,6 +30,15 @@ const STEP: Duration = Duration::from_secs(2 * 3_600);
 /// Times that a machine asks the first for the time. The quickest answer is believed.
 const SOUNDINGS: usize = 8;
 const POLL: Duration = Duration::from_millis(20);
+
+/// A check has two sets of piles.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) enum Set {
+    /// Frames, by the buckets of their entities.
+    Shares,
+    /// Facts, by position.
+    Slices,
+}
 
 pub struct Crew {
     number: usize,
@@ -138,16 +146,16 @@ impl Crew {
     /// Returns once every machine has sent its last.
     pub(crate) fn deliver<T>(
         &self,
-        sets: [&Piles<'_>; 2],
+        store: impl Fn(Set, u16, &Packed) -> io::Result<()> + Sync,
         work: impl FnOnce() -> io::Result<T>,
     ) -> io::Result<T> {
-        let store = |line: &Line| {
+        let receive = |line: &Line| {
             while let Some((set, pile)) = line.hear::<Option<(Set, u16)>>()? {
-                sets[set as usize].store(pile, &line.read()?)?;
+                store(set, pile, &line.read()?)?;
             }
             Ok(())
         };
-        self.beside(store, || {
+        self.beside(receive, || {
             let done = work()?;
             self.lines.iter().flatten().try_for_each(|line| line.say(&None::<()>))?;
             Ok(done)

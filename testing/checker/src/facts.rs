@@ -1,18 +1,20 @@
 //! What no one share can judge. Each such fact is sent to the slice of the log that it is about.
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::io;
 
 use meridian_model::{
-    BlockId, Instant, Key, Name, Outcome, Position, Region, RequestId, Transaction, Value, Write,
-    codec,
+    BlockId, Field, Instant, Key, Name, Outcome, Position, Region, RequestId, Transaction, Value,
+    Write, codec,
 };
 use serde::{Deserialize, Serialize};
 
 use crate::BreachKind;
-use crate::checks::testimony::Testimony;
-use crate::piles::{Piles, Post, Set};
+use crate::crew::Set;
+use crate::piles::{Piles, Post};
 use crate::record::Head;
+use crate::rules::Found;
 
 /// Names one send, far from its frame.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -113,5 +115,29 @@ impl<'a> Facts<'a> {
 
     pub(crate) fn finish(self) -> io::Result<()> {
         self.post.finish()
+    }
+}
+
+/// What one share knows of the state just before the verdict's position.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Testimony {
+    /// How many of the entities that the transaction names it speaks for.
+    pub entities: usize,
+    /// The last writes to the fields that were read, where they came after the read.
+    pub overtaken: BTreeMap<Field, (Position, Option<Value>)>,
+    /// A write in doubt could be among those.
+    pub is_in_doubt: bool,
+    pub needed: BTreeMap<Field, Found>,
+    /// The conflicts, by index, that could describe a write in doubt.
+    pub excused: Vec<usize>,
+}
+
+impl Testimony {
+    pub(crate) fn add(&mut self, other: Self) {
+        self.entities += other.entities;
+        self.overtaken.extend(other.overtaken);
+        self.is_in_doubt |= other.is_in_doubt;
+        self.needed.extend(other.needed);
+        self.excused.extend(other.excused);
     }
 }

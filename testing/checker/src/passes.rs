@@ -15,7 +15,8 @@ use crate::facts::{Facts, Slicing};
 use crate::piles::Piles;
 use crate::record::{Record, Reel};
 use crate::roll::Roll;
-use crate::share::{self, Gleanings, Share};
+use crate::setup::Share;
+use crate::share::{self, Gleanings};
 use crate::slices::{self, Edges};
 use crate::{Crew, Report, Room, Setup, lock};
 
@@ -37,9 +38,10 @@ pub fn check(spool: &Path, setup: &Setup<'_>, crew: &Crew, room: &Room<'_>) -> i
     let (shares, slices) = (shares?, slices?);
     let slicing = Slicing { count, top: overview.top };
     let piles = [&shares, &slices];
-    let mut report = crew.deliver(piles, || checker.deal(reel, sketch, piles, slicing))?;
+    let store = |set, pile, block: &_| piles[set as usize].store(pile, block);
+    let mut report = crew.deliver(store, || checker.deal(reel, sketch, piles, slicing))?;
     let (found, gleanings) =
-        crew.deliver(piles, || checker.check_shares(&overview, piles, slicing))?;
+        crew.deliver(store, || checker.check_shares(&overview, piles, slicing))?;
     report.add(found);
 
     let gleanings = Gleanings::sum(crew.gather(&gleanings)?);

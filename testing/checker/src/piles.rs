@@ -10,8 +10,7 @@ use std::io::{self, BufReader, Seek};
 use std::path::Path;
 use std::sync::Mutex;
 
-use serde::{Deserialize, Serialize};
-
+use crate::crew::Set;
 use crate::record::Packed;
 use crate::{Crew, lock};
 
@@ -19,15 +18,6 @@ use crate::{Crew, lock};
 const POSTED_BYTES: usize = 16 << 20;
 /// What it gathers for one pile, where there are few. LZ4 looks no further back than this.
 const BLOCK_BYTES: usize = 64 << 10;
-
-/// A check has two sets of piles.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub(crate) enum Set {
-    /// Frames, by the buckets of their entities.
-    Shares,
-    /// Facts, by position.
-    Slices,
-}
 
 pub(crate) struct Piles<'a> {
     crew: &'a Crew,

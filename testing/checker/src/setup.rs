@@ -96,3 +96,20 @@ impl Imported for Vec<(Key, Changes)> {
         self[number as usize].0.clone()
     }
 }
+
+/// One range of buckets, whose entities are checked together.
+#[derive(Clone, Copy)]
+pub(crate) struct Share {
+    pub number: u16,
+    pub of: u16,
+}
+
+impl Share {
+    pub(crate) fn holds(self, key: &str) -> bool {
+        Bucket::of(key).part(self.of) == self.number
+    }
+
+    pub(crate) fn buckets(self) -> Buckets {
+        Buckets::part(self.number, self.of)
+    }
+}

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use meridian_model::{BlockId, Bucket, Buckets, Origin, Position, RequestId};
+use meridian_model::{BlockId, Origin, Position, RequestId};
 use serde::{Deserialize, Serialize};
 
 use crate::alone::Overview;
@@ -19,24 +19,9 @@ use crate::rebuild::timeline::Timeline;
 use crate::rebuild::transactions::{Transactions, check_sighting};
 use crate::record::Record;
 use crate::roll::Roll;
+use crate::setup::Share;
 use crate::staircase::Staircase;
 use crate::{Report, Setup};
-
-#[derive(Clone, Copy)]
-pub(crate) struct Share {
-    pub number: u16,
-    pub of: u16,
-}
-
-impl Share {
-    pub(crate) fn holds(self, key: &str) -> bool {
-        Bucket::of(key).part(self.of) == self.number
-    }
-
-    pub(crate) fn buckets(self) -> Buckets {
-        Buckets::part(self.number, self.of)
-    }
-}
 
 /// What the shares find out that every slice needs.
 #[derive(Default, Serialize, Deserialize)]

@@ -10,7 +10,7 @@ use prometheus_client::metrics::family::Family;
 use prometheus_client::registry::Registry;
 
 use super::Labels;
-use super::timings::{Labelled, Timings};
+use crate::timings::{Labelled, Timings};
 
 /// Declares the values of a label.
 macro_rules! label {

@@ -10,17 +10,21 @@ use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
 
-use super::{Labels, labels};
+use super::{Inboxes, Labels, labels};
 use crate::NodeStatus;
 use crate::report::GROUPS;
-use crate::transport::Transport;
 
 type Levels = Family<Labels, Gauge<f64, AtomicU64>>;
 
-pub(super) fn register(registry: &mut Registry, status: &NodeStatus, transport: &Transport) {
+pub(super) fn register(
+    registry: &mut Registry,
+    status: &NodeStatus,
+    inboxes: &Inboxes,
+    unsent_bytes: usize,
+) {
     let (mut gauges, none) = (Gauges::default(), Vec::new());
     let mut set = |name, help, value: u64| gauges.set(name, help, &none, value as f64);
-    set("send_queue_bytes", "Waiting to be sent", transport.queued_bytes() as u64);
+    set("send_queue_bytes", "Waiting to be sent", unsent_bytes as u64);
     set("disk_size_bytes", "What the node may have on disk in all", status.disk.bytes);
     set("disk_free_bytes", "What the node may yet write", status.disk.free_bytes);
     if let Some(secrets) = &status.secrets {
@@ -28,7 +32,7 @@ pub(super) fn register(registry: &mut Registry, status: &NodeStatus, transport: 
         set("certificate_expires_soon", help, secrets.expires_soon.into());
     }
     for role in &status.roles {
-        let (labels, depth) = (labels(role.peer), transport.inboxes[&role.peer].depth());
+        let (labels, depth) = (labels(role.peer), inboxes[&role.peer].depth());
         gauges.set("inbox_depth", "Inputs waiting for a role", &labels, depth as f64);
         let is_well = role.trouble().is_none();
         gauges.set("role_well", "1 if the role is doing all its duties", &labels, is_well.into());

@@ -2,8 +2,9 @@
 
 mod calls;
 mod levels;
-mod timings;
 
+use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 
 use meridian_model::Peer;
@@ -19,12 +20,12 @@ use prometheus_client::metrics::info::Info;
 use prometheus_client::registry::Registry;
 
 pub(crate) use self::calls::{CallMetrics, Kind as CallKind};
-pub use self::timings::Spread;
-use self::timings::{Labelled, Timings};
-use crate::transport::Transport;
+use crate::inbox::Inbox;
+use crate::timings::{Labelled, Labels, Spread, Timings};
 use crate::{NodeStatus, RoleStatus, Tallies};
 
-type Labels = Vec<(&'static str, String)>;
+type Inboxes = BTreeMap<Peer, Arc<Inbox>>;
+
 type Durations = Family<Labels, Histogram, fn() -> Histogram>;
 
 pub(crate) struct Metrics {
@@ -115,7 +116,8 @@ impl Metrics {
         &self,
         region: &str,
         status: &NodeStatus,
-        transport: &Transport,
+        inboxes: &Inboxes,
+        unsent_bytes: usize,
     ) -> String {
         let mut registry = Registry::default();
         let cpu = ConstCounter::new(status.usage.cpu_seconds);
@@ -131,24 +133,24 @@ impl Metrics {
         let identity = Info::new(identity.map(|(label, text)| (label, text.to_owned())));
         ours.register("node", "Which node this is", identity);
         self.traffic.register(ours);
-        self.register_roles(ours, status, transport);
+        self.register_roles(ours, status, inboxes);
         if status.roles.iter().any(|role| matches!(role.peer, Peer::Gateway { .. })) {
             self.calls.register(ours);
         }
         let hops = Hop::ALL.map(|hop| (vec![("hop", hop.name())], self.hops[hop as usize].clone()));
         let help = "Time spent in one hop of a transaction";
         ours.register("hop_seconds", help, Labelled(hops.into()));
-        levels::register(ours, status, transport);
+        levels::register(ours, status, inboxes, unsent_bytes);
 
         let mut text = String::new();
         prometheus_client::encoding::text::encode(&mut text, &registry).expect("a string has room");
         text
     }
 
-    fn register_roles(&self, registry: &mut Registry, status: &NodeStatus, transport: &Transport) {
+    fn register_roles(&self, registry: &mut Registry, status: &NodeStatus, inboxes: &Inboxes) {
         let [dropped, seedings] = [(); 2].map(|()| Family::<Labels, Counter>::default());
         for RoleStatus { peer, status } in &status.roles {
-            dropped.get_or_create(&labels(*peer)).inc_by(transport.inboxes[peer].dropped());
+            dropped.get_or_create(&labels(*peer)).inc_by(inboxes[peer].dropped());
             if let Some(Status::Store(store)) = status {
                 seedings.get_or_create(&labels(*peer)).inc_by(store.seedings);
             }

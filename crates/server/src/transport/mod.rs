@@ -32,9 +32,9 @@ use tokio::net::{TcpSocket, TcpStream};
 use self::intake::Pool;
 use self::line::Ending;
 use self::link::{Backlog, Link};
-use crate::allowance::Queues;
 use crate::inbox::Inbox;
 use crate::metrics::{Metrics, Traffic};
+use crate::queues::Queues;
 use crate::seats::{Seat, Threads};
 use crate::{Channel, Hello};
 

@@ -12,9 +12,10 @@ use meridian_model::{Bucket, Buckets, Position, Selection};
 
 use super::sketch::{Sketch, delivered};
 use super::{answers, validity};
+use crate::crew::Set;
 use crate::facts::Facts;
 use crate::findings::{Findings, breach};
-use crate::piles::{Piles, Post, Set};
+use crate::piles::{Piles, Post};
 use crate::rebuild::coverage::admits;
 use crate::rebuild::pages::{
     Fill, Linked, UNSEEN_BYTES, check_length, entity_bytes, hit_bytes, link,

@@ -20,7 +20,7 @@ use crate::rebuild::survey::Closing;
 use crate::rebuild::timeline::{Left, Timeline, WHOLE};
 use crate::rebuild::transactions::{Transactions, transaction_of};
 use crate::record::{Kind, Record, Spot, StateRef};
-use crate::share::Share;
+use crate::setup::Share;
 
 pub(crate) struct Auditor<'a> {
     record: &'a Record,

@@ -1,20 +1,10 @@
 //! A request comes after all that had been seen before it was sent, and all that it carried.
 
-use meridian_model::{Position, Region};
-
 use crate::BreachKind;
 use crate::facts::{Fact, Facts};
 use crate::findings::{Findings, breach};
+use crate::rebuild::request::Placed;
 use crate::record::{Frame, Record, Spot};
-
-/// A request that has a position.
-pub(crate) struct Placed {
-    pub position: Position,
-    pub first: Spot,
-    pub region: Option<Region>,
-    /// Other shares may tell of it too.
-    pub is_repeated: bool,
-}
 
 impl Placed {
     /// Regional acks have no positions of their own, so they are left to the slice.

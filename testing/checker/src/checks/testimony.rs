@@ -1,41 +1,14 @@
 //! What a share knows that bears on a verdict. The slice hears every share, and judges.
 
-use std::collections::BTreeMap;
-
 use meridian_model::{Conflict, Field, Outcome, Position, Selection, Transaction, Value};
-use serde::{Deserialize, Serialize};
 
-use crate::facts::{Case, Fact, Facts};
+use crate::facts::{Case, Fact, Facts, Testimony};
 use crate::findings::Findings;
 use crate::rebuild::log::Log;
 use crate::rebuild::timeline::WHOLE;
 use crate::rebuild::transactions::{Transactions, id_of, outcome_of, transaction_of};
 use crate::record::Id;
-use crate::rules::{self, Found};
-
-/// About the state just before the verdict's position.
-#[derive(Default, Serialize, Deserialize)]
-pub(crate) struct Testimony {
-    /// How many of the entities that the transaction names it speaks for.
-    pub entities: usize,
-    /// The last writes to the fields that were read, where they came after the read.
-    pub overtaken: BTreeMap<Field, (Position, Option<Value>)>,
-    /// A write in doubt could be among those.
-    pub is_in_doubt: bool,
-    pub needed: BTreeMap<Field, Found>,
-    /// The conflicts, by index, that could describe a write in doubt.
-    pub excused: Vec<usize>,
-}
-
-impl Testimony {
-    pub(crate) fn add(&mut self, other: Self) {
-        self.entities += other.entities;
-        self.overtaken.extend(other.overtaken);
-        self.is_in_doubt |= other.is_in_doubt;
-        self.needed.extend(other.needed);
-        self.excused.extend(other.excused);
-    }
-}
+use crate::rules;
 
 pub(crate) fn give(
     log: &Log<'_>,

@@ -14,7 +14,7 @@ use crate::Setup;
 use crate::record::{Record, Spot, Written};
 use crate::roll::Roll;
 use crate::rules::Found;
-use crate::share::Share;
+use crate::setup::Share;
 
 pub(crate) struct Log<'a> {
     pub record: Record,

@@ -3,7 +3,6 @@
 use meridian_model::{Fence, Position, Region, Transaction, codec};
 
 use super::transactions::transaction_of;
-use crate::checks::order::Placed;
 use crate::findings::{Findings, breach};
 use crate::record::{Frame, Id, Kind, Spot, Written};
 
@@ -57,6 +56,15 @@ impl Request {
         let Fate::At(position) = self.fate else { return None };
         Some(Placed { position, first: self.first, region: self.region, is_repeated: false })
     }
+}
+
+/// A request that has a position.
+pub(crate) struct Placed {
+    pub position: Position,
+    pub first: Spot,
+    pub region: Option<Region>,
+    /// Other shares may tell of it too.
+    pub is_repeated: bool,
 }
 
 pub(crate) fn may_have_run(send: &Frame<'_>) -> bool {

@@ -10,8 +10,7 @@ use meridian_model::{
 };
 
 use crate::BreachKind::{self, *};
-use crate::checks::testimony::Testimony;
-use crate::facts::{Case, Hearsay, Who};
+use crate::facts::{Case, Hearsay, Testimony, Who};
 use crate::findings::{Findings, breach};
 use crate::rebuild::coverage::Watches;
 use crate::rebuild::timeline::WHOLE;

@@ -25,9 +25,9 @@ const EXEMPT: &[&str] = &[
     "meridian_protocol::role::Order",
     "meridian_protocol::status::",
     "meridian_protocol::trouble::",
-    "meridian_server::metrics::",
     "meridian_server::report::",
     "meridian_storage::space::",
+    "meridian_server::timings::",
     "meridian_server::usage::",
 ];
 

@@ -10,7 +10,7 @@ use prometheus_client::encoding::{EncodeMetric, MetricEncoder, NoLabelSet};
 use prometheus_client::metrics::MetricType;
 use serde::{Deserialize, Serialize};
 
-use super::Labels;
+pub(crate) type Labels = Vec<(&'static str, String)>;
 
 /// The bounds that Prometheus is shown, in each power of ten. They are round enough for an alert.
 const DECADE: [u64; 10] = [100, 125, 160, 200, 250, 320, 400, 500, 640, 800];
@@ -67,7 +67,7 @@ impl Timings {
 
 /// One metric's histograms. Each is 54 series, so those that are empty are left out.
 #[derive(Debug)]
-pub(super) struct Labelled(pub(super) Vec<(Labels, Timings)>);
+pub(crate) struct Labelled(pub(crate) Vec<(Labels, Timings)>);
 
 impl EncodeMetric for Labelled {
     fn encode(&self, mut encoder: MetricEncoder) -> fmt::Result {
