@@ -19,10 +19,10 @@ const HOPS = {
 export function showFindings({ findings }) {
   const [first] = findings;
   show('verdict', first
-    ? [h(`span.pill.${first.is_grave ? 'bad' : 'warn'}`, counted(findings.length, 'problem')), first.headline]
+    ? [h(`span.pill.${first.is_severe ? 'bad' : 'warn'}`, counted(findings.length, 'problem')), first.headline]
     : h('span.pill.good', 'Healthy'));
-  show('findings', findings.map(({ headline, advice, runbook, is_grave, details, count }) =>
-    h(`details.finding.${is_grave ? 'bad' : 'warn'}`,
+  show('findings', findings.map(({ headline, advice, runbook, is_severe, details, count }) =>
+    h(`details.finding.${is_severe ? 'bad' : 'warn'}`,
       h('summary', h('b', `${headline}.`), ' ', withCode(advice)),
       h('ul',
         details.map((detail) => h('li', detail)),

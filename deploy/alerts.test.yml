@@ -35,9 +35,9 @@ tests:
       - {series: 'meridian_node_info{instance="a", region="west"}', values: 1x60}
       - {series: 'meridian_node_info{instance="b", region="east"}', values: 1x60}
       - {series: 'meridian_node_info{instance="c", region="east"}', values: 1x60}
-      - {series: 'meridian_role_well{instance="a", role="hub"}', values: 0x60}
-      - {series: 'meridian_role_well{instance="b", role="hub"}', values: 0x60}
-      - {series: 'meridian_role_well{instance="c", role="hub"}', values: 0x60}
+      - {series: 'meridian_role_healthy{instance="a", role="hub"}', values: 0x60}
+      - {series: 'meridian_role_healthy{instance="b", role="hub"}', values: 0x60}
+      - {series: 'meridian_role_healthy{instance="c", role="hub"}', values: 0x60}
       - {series: 'meridian_role_trouble{instance="a", role="hub", trouble="cut_off"}', values: 1x60}
       - {series: 'meridian_role_trouble{instance="b", role="hub", trouble="cut_off"}', values: 1x60}
     promql_expr_test:
@@ -82,9 +82,9 @@ tests:
   - name: catching up goes through its stages and never ends
     interval: 1m
     input_series:
-      - {series: 'meridian_role_trouble{instance="a", role="stripe/0", trouble="blank"}', values: 1x19 stale}
-      - {series: 'meridian_role_trouble{instance="a", role="stripe/0", trouble="restocking"}', values: _x20 1x40}
-      - {series: 'meridian_role_trouble{instance="b", role="stripe/0", trouble="blank"}', values: 1x19 stale}
+      - {series: 'meridian_role_trouble{instance="a", role="stripe/0", trouble="empty"}', values: 1x19 stale}
+      - {series: 'meridian_role_trouble{instance="a", role="stripe/0", trouble="backfilling"}', values: _x20 1x40}
+      - {series: 'meridian_role_trouble{instance="b", role="stripe/0", trouble="empty"}', values: 1x19 stale}
     promql_expr_test:
       - {<<: *firing, eval_time: 25m}
       - <<: *firing

@@ -22,7 +22,7 @@ groups:
       - alert: MeridianRegionCutOff
         expr: |
           count by (region) (meridian_node_info and on (instance) meridian_role_trouble{role="hub", trouble="cut_off"})
-            == count by (region) (meridian_node_info and on (instance) meridian_role_well{role="hub"})
+            == count by (region) (meridian_node_info and on (instance) meridian_role_healthy{role="hub"})
         for: 1m
         labels: {severity: critical}
         annotations:
@@ -89,7 +89,7 @@ groups:
           runbook: docs/operations/runbook.md#a-node-is-slow-or-stuck
 
       - alert: MeridianStillCatchingUp
-        expr: max without (trouble) (meridian_role_trouble{trouble=~"blank|unvouched|superseded|restored|restocking|starting|seeding"})
+        expr: max without (trouble) (meridian_role_trouble{trouble=~"empty|unregistered|superseded|restored|backfilling|starting|seeding"})
         for: 30m
         labels: {severity: warning}
         annotations:
@@ -116,7 +116,7 @@ groups:
           runbook: docs/operations/runbook.md#a-disk-is-full
 
       - alert: MeridianDiskFull
-        expr: count by (instance) (meridian_role_trouble{trouble=~"cramped|halted|over_budget"})
+        expr: count by (instance) (meridian_role_trouble{trouble=~"low_on_disk|halted|over_budget"})
         for: 1m
         labels: {severity: critical}
         annotations:

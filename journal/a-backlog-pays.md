@@ -11,7 +11,7 @@ We suspected records being sent again and again, and found no sign of that.
 | cause | how we knew | now |
 |---|---|---|
 | The leader waited only for voters that were level. One that stalled was left behind, and could not make up a tape that already went at its top speed. With none level there was no limit at all. | Pausing east for 4 s, below. In the old run the medians were 90 and 130 ms for over a minute, which is what a commit through west takes. | A voter is waited for, for 10 s ([`backlog.rs`](../crates/log/src/backlog.rs)). |
-| A rejoining region sends no current testament, so the others worked one out at each trim: seconds of backlog in one turn, on all three lanes together. | On a busy machine, stripe turns of 0.5 to 2.7 s every 10 to 20 s, and the sessions' code in the profile of a stripe that took few writes of its own. | A [draft](../crates/log/src/stripe/testament.rs) takes 128 KB a tick. |
+| A rejoining region sends no current testament, so the others worked one out at each trim: seconds of backlog in one turn, on all three lanes together. | On a busy machine, stripe turns of 0.5 to 2.7 s every 10 to 20 s, and the sessions' code in the profile of a stripe that took few writes of its own. | A [draft](../crates/log/src/stripe/dedup_snapshot.rs) takes 128 KB a tick. |
 | The backlog crossed six times, since no source but its origin counted as keeping up. | West's stripe leader sent 62 to 68 MB/s, six times one copy. | Lanes take it from their leader ([`follower.rs`](../crates/replication/src/follower.rs)), and west's sends 29. |
 | Nothing slowed for a store or a disk that could not take it. | The simulator. | Shipping and folding each have a throttle. |
 | A judge stuck at its gate copied rulings in fits, and its lane's stores kept going back to it. | The simulator. | It copies at once, and a source that has lagged is doubted for 2 s. |

@@ -5,7 +5,7 @@
 
 ## What changed
 
-- **Past four workers, the [beat](../crates/protocol/src/paces.rs) is 20 ms.** Plain writes pay for it: in the census their p99 went from 108 to 117 ms, and its test's bound is 10 ms looser.
+- **Past four workers, the [beat](../crates/protocol/src/intervals.rs) is 20 ms.** Plain writes pay for it: in the census their p99 went from 108 to 117 ms, and its test's bound is 10 ms looser.
 - **A batch from abroad waits for the region's own next one,** and shares its sync and its packets to the followers. That took the packets of batches from 10,900 to 7,800.
   Hubs now hear of it on every 10 ms, not every 20, so the news is no later than before.
 - **A local cluster's worker keeps to one thread** while its work is under a quarter of a core. A hub that runs alone has its own seat, on one core too.

@@ -25,7 +25,7 @@ for each peer. Heartbeats, searches and watches, which we had suspected, never p
 **What grew** was every gateway talking to every stripe each 4 ms, and to the hubs at every fold.
 
 **Chosen.**
-- [Paces](../crates/protocol/src/paces.rs) widen with the number of peers, so that a round carries more and the rounds
+- [Paces](../crates/protocol/src/intervals.rs) widen with the number of peers, so that a round carries more and the rounds
   a second fall. Three machines to a region keep the paces they had.
 - A few **express** gateways take the transactions. Only they hear of every fold, so only they space the folds.
 - Stores take their feeds from followers. That took a stripe's busiest replica from 41 to 26 MB/s.

@@ -40,8 +40,8 @@ it was merged. Only the last two of the six were held to that rule.
 
 Turns, screening ahead of the commit, reads at the store's position, a new log engine, new tables and restocking all came after
 those runs, and the old clients hardly touched them. They paused 20 ms between calls, about as long as a store lags. Few of their
-verdicts hung on one plain write. No story damaged a file. So another reader added [clients](../testing/audit/rivals.py) and
-[stories](../testing/audit/hunts.py) for each, and [Porcupine](../testing/audit/README.md#porcupine). The last runs' counts are in
+verdicts hung on one plain write. No story damaged a file. So another reader added [clients](../testing/audit/contention_clients.py) and
+[stories](../testing/audit/targeted_faults.py) for each, and [Porcupine](../testing/audit/README.md#porcupine). The last runs' counts are in
 [promises.md](../docs/guide/promises.md#the-last-audit). Two just before, on 78c419f, had 519,482 calls, 218 faults and no breach.
 
 **One breach, of recovery and not of an answer.** A flipped bit in `node.stamp` stopped its node until somebody emptied the folder,
@@ -70,9 +70,9 @@ A plant also found a hole in a new check, which let a rejection leave out what w
 
 A third reader listed the promises again, from every document. The audit had never tried a half cut, a slow disk, a wrong clock or a
 token. It used one type of value and two kinds of condition, and it repeated a `verify` until that agreed. So it gained
-[twelve stories](../testing/audit/strains.py), [nine checks](../testing/audit/terms.py), and a way to [observe separate machines](../testing/audit/README.md#on-separate-machines).
+[twelve stories](../testing/audit/grey_faults.py), [nine checks](../testing/audit/api_checks.py), and a way to [observe separate machines](../testing/audit/README.md#on-separate-machines).
 
-Disks and clocks are bent by [a preloaded library](../testing/audit/quirks.c), since capping a device or setting the date takes privileges, and would
+Disks and clocks are bent by [a preloaded library](../testing/audit/shim.c), since capping a device or setting the date takes privileges, and would
 hit every node of the machine alike. No hook was added to a node. The machine was shared, with a load of 60 to 240 on 32 threads.
 
 **No answer was wrong, and no ack was lost. Five faults cost far more than they should have.** Each has a test that failed before its fix.
@@ -154,7 +154,7 @@ less load than we meant.
 
 Promises 8, 19 and 23 had been tightened, judges had gained a filter, and batches were held back. The audit still gave a region 30 s to answer, and knew one
 layout. Its clients also hid the new paths: their entities were written so often that a filter would always say "ask", and their regional acks let
-every batch go at once. So an independent review added [clients](../testing/audit/tricksters.py), [stories](../testing/audit/ailments.py) and a [pulse](../testing/audit/pulse.py).
+every batch go at once. So an independent review added [clients](../testing/audit/adversarial_clients.py), [stories](../testing/audit/link_faults.py) and a [pulse](../testing/audit/liveness.py).
 
 **On 5c2d5d1, `testing/audit/all.sh` with seed 51 found no breach.** It took seven minutes, with disks in memory. Four plain clusters had six nodes to a region, and four secured ones three.
 

@@ -82,7 +82,7 @@ With heavy calls in the same lines as light ones, and timed out as any other cal
 ## A backlog
 
 It used to [cross at 3.5 times its own speed](metering-a-backlog.md), however idle the machines, and [slow down under strain](a-backlog-pays.md).
-Now it has [credit](../crates/replication/src/replay.rs) in two places. It crosses by the queue at the far disk, and [is folded](../crates/log/src/backlog.rs) by the
+Now it has [credit](../crates/replication/src/catch_up.rs) in two places. It crosses by the queue at the far disk, and [is folded](../crates/log/src/backlog.rs) by the
 longest queue in the other regions' lanes, as far as a quorum in each is ready. The rejoined region gets what the others did with no limit but the link's window.
 The old clock is left only as a floor: a backlog goes a quarter faster than it was written, or on machines that always have a queue it would never end.
 

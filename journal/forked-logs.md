@@ -23,7 +23,7 @@ We built only the one that we chose.
   knows of batches only from its stripes' reports, so it would still vote for a fold that its stripes then cannot feed.
 - *Mark the index at which a whole group restarted,* and send nothing past it abroad until nobody there has more. The mark
   must survive further restarts and be cleared by agreement, and a replica that misses the clearing cries fork for nothing.
-- **Compare at every start** ([`lineage.rs`](../crates/replication/src/group/lineage.rs)). A replica that starts asks the
+- **Compare at every start** ([`fork_check.rs`](../crates/replication/src/group/fork_check.rs)). A replica that starts asks the
   holders abroad for the fingerprint of their last record, and holds it against its own. Until they agree it is as good as
   cut off: no records, offers or votes pass. Nothing is on a transaction's path, and nothing is sent once it is checked.
 

@@ -6,7 +6,7 @@ starvation, lateness, a trailing disk, a full disk), each written for one incide
 was also a constant, so two regions 640 ms apart could not elect anybody.
 
 **How we know now.** [The simulator](../testing/sim/src/grey/mod.rs) breaks and slows links in any pattern, on random layouts. It works
-out who is owed progress [from the pattern alone](../testing/sim/src/grey/owed.rs), and holds every such gateway to 3 s plus five round
+out who is owed progress [from the pattern alone](../testing/sim/src/grey/liveness.rs), and holds every such gateway to 3 s plus five round
 trips. On the old code 118 of the first 400 seeds failed, and 63 of those could not even found their cluster. Three of the review's four
 cases failed on 40 seeds of 40. The fourth, a leader 334 ms from everybody, failed on one.
 
@@ -25,7 +25,7 @@ pattern. Gateways are the exception, since they are in no group: two may each re
 [find their own way](../crates/roles/src/gateway/routes.rs), through another replica.
 
 Fitness is obstacles first (no quorum, a disk that cannot write, inputs that are missing), then latency, then lateness. For
-the merger, "missing" is measured by [the blocks that a voter could commit](../crates/log/src/shortfall.rs), so it covers causes that
+the merger, "missing" is measured by [the blocks that a voter could commit](../crates/log/src/merge_lag.rs), so it covers causes that
 nobody has thought of. Stretching the paces of a late group is gone: it had never been measured apart.
 
 ## Time

@@ -13,7 +13,7 @@ of the merger's nine, where its own region has never heard of the successor; and
 - *Crash vectors,* as in Michael and others' "Recovering Shared Objects Without Stable Storage". They need a recovery exchange with a quorum, and
   a vector on every message. We already have a record that a quorum must commit before a restarted replica counts.
 - *An id for each disk,* like Kafka's directory ids. A clone has the same id.
-- **Chosen: the voucher is a change of membership** ([`vouchers.rs`](../crates/replication/src/group/vouchers.rs)). It names the member as well as the boot, and
+- **Chosen: the voucher is a change of membership** ([`registrations.rs`](../crates/replication/src/group/registrations.rs)). It names the member as well as the boot, and
   its index is that boot's *incarnation*, which its messages carry. A replica whose log has a later voucher for that member, committed or not, gives
   them no weight. The successor counts only once the voucher is committed, so by then a quorum of the others has it. A member that has not heard cannot be elected,
   by Raft's own comparison of logs.

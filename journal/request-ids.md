@@ -51,7 +51,7 @@ table is tight writes an empty batch every five seconds to keep its time moving.
 
 - *Have followers cap the leader's time.* A stripe's followers are in its own region, and share its fault.
 - *Forget by the global log's time.* The merger's leader has only one clock too.
-- *Chosen: [witnesses](../crates/log/src/witnesses/mod.rs).* A leader asks its peers in other regions what their clocks read, a stripe's every
+- *Chosen: [witnesses](../crates/log/src/clock_quorum/mod.rs).* A leader asks its peers in other regions what their clocks read, a stripe's every
   second and the merger's every heartbeat. Its time went at the slower of its own clock and the fastest of theirs, and now [of a quorum](#two-clocks-that-race). No record waits for an answer.
 
 Each question carries the log's time, and its answer allows at most ten seconds more. Otherwise the answers that follow a long cut would let

@@ -71,7 +71,7 @@ The next rarest are a kept tail (5 in about 120) and a kept guess (3 in about 60
 
 **One bug was found by reading, and the simulator could not find it.** A screen answered for one fold from what it had guessed
 about a rival's successor (e882a9c). Cutting leaders off was not enough. The rival folds must have the same runs, which brisk writers
-never leave, and the cut must end before the region starts copying rulings. A [coup](../testing/sim/src/coup.rs) sends plain writes
+never leave, and the cut must end before the region starts copying rulings. A [coup](../testing/sim/src/deposed_leader.rs) sends plain writes
 only to the losing side, and ends as the successor is elected. With the fix planted out, 32 of the first 60 seeds from 250000000 fail.
 Reading for its siblings found one: a late question from before a closing could make a replica panic. A unit test holds that.
 
@@ -127,8 +127,8 @@ since it is clients that go round them. [Its test](../testing/sim/tests/stalls.r
 ## Rules that it could not see
 
 An independent review broke ten rules of the roles, one at a time, and four of those mutants survived. None is harmless. Three keep a *spare*, and do no harm until
-just the wrong machines fail as well. So the oracle now checks [each spare](../testing/sim/src/oracle/spares.rs) at the moment when it is relied on, and a
-[new fault](../testing/sim/src/laggards.rs) makes most copies of one thing lag together, which faults that strike machines seldom do.
+just the wrong machines fail as well. So the oracle now checks [each spare](../testing/sim/src/oracle/redundancy.rs) at the moment when it is relied on, and a
+[new fault](../testing/sim/src/lagging_copies.rs) makes most copies of one thing lag together, which faults that strike machines seldom do.
 
 | the rule | without it | now caught by |
 |---|---|---|

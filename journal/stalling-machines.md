@@ -11,7 +11,7 @@ And everything waits for a slow leader, or for a slow stripe anywhere on the way
 
 - **A race between sources** (`race.rs`). Every holder of a tape already says each
   heartbeat how far it goes. One that is twice seen ahead of what the present source has sent is followed for 30 s.
-- **A leader that is often late hands over** ([`punctuality.rs`](../crates/replication/src/group/punctuality.rs)) to a
+- **A leader that is often late hands over** ([`stall_detector.rs`](../crates/replication/src/group/stall_detector.rs)) to a
   neighbour that is four times better. It keeps its bad record for two minutes, in case leading was the cause.
 - **The batches' head start adapts** (`head_start.rs`), from 5 to 30 ms, by how long the
   other regions say that blocks wait for them. Plain writes pay, and transactions do not.

@@ -71,7 +71,7 @@ A transaction that waits for a store keeps its place, so a shard with no copy ca
 - *Encode on another thread.* The table would have to be copied first, or made of shared pieces, and a role has no threads.
 - *A checkpoint for each part of the table, at different folds.* A quota spans the parts, so they cannot be replayed apart.
 - **Chosen: copy-on-write.** The judge encodes 128 KiB each millisecond. A session that is about to change before its turn is
-  encoded first ([`snapshot.rs`](../crates/replication/src/sessions/snapshot.rs)). The bytes are those of encoding it all at the start.
+  encoded first ([`snapshot.rs`](../crates/replication/src/dedup/snapshot.rs)). The bytes are those of encoding it all at the start.
 
 With up to 290,000 clients, on a quiet machine, a hub's longest turn fell from 86 to 113 ms, to 23 to 25. We did not find out what
 that last turn is; the table's index growing would explain it. The write still holds up that hub's disk, so lanes checkpoint at different

@@ -6,7 +6,7 @@ cuts at an earlier checkpoint, up to 20), and once it was refusing it went on un
 clock or by their own size, and an index takes nothing from a large value. Neither deletion nor the size of files was a cause.
 
 **Chosen.** A replica also checkpoints whenever its log has grown by 1/32 of its budget, and every second while it is over
-that, if its checkpoint is small ([`cadence.rs`](../crates/roles/src/cadence.rs)). Past half of it, a stripe replica asks the stores that hold it back, in
+that, if its checkpoint is small ([`checkpoint_schedule.rs`](../crates/roles/src/checkpoint_schedule.rs)). Past half of it, a stripe replica asks the stores that hold it back, in
 every region, to save. The same run then had no refusal. At the usual rates and sizes neither rule is reached.
 
 We did not simply look every second while a log is large: the regions that keep their logs for a cut-off one would write

@@ -5,15 +5,15 @@ import random
 import threading
 import time
 
-from clients import CHORES, FINAL, PREFIX, TRADES, Client, Town
-from lodgers import LODGING, Lodger
-from pulse import started
-from rivals import RIVALS, Rival
-from sticklers import STICKLERS, Stickler
-from tricksters import TRICKSTERS, Trickster
+from clients import COMMON_ACTIONS, FINAL, PREFIX, TRADES, Client, Town
+from authorization_clients import AUTHORIZATION_MIX, AuthorizationClient
+from liveness import started
+from contention_clients import CONTENTION_MIXES, ContentionClient
+from conformance_clients import CONFORMANCE_MIXES, ConformanceClient
+from adversarial_clients import ADVERSARIAL_MIXES, AdversarialClient
 
-ANSWER_PATIENCE = 30
-HEALTH_PATIENCE = 180
+ANSWER_TIMEOUT = 30
+HEALTH_TIMEOUT = 180
 CLIENTS_PER_TRADE = 2
 # The number of a client that both writes and transacts.
 DISPATCHER = CLIENTS_PER_TRADE * list(TRADES).index("dispatcher")
@@ -43,7 +43,7 @@ class Auditor:
         self.probes.append(kind(name, region, self.cluster, self.record, alone, self.seed))
         return self.probes[-1]
 
-    def expect(self, what, promise, attempt, patience=ANSWER_PATIENCE):
+    def expect(self, what, promise, attempt, patience=ANSWER_TIMEOUT):
         """Keeps the faults as they are until `attempt` succeeds, and records how long that took."""
         start = self.record.now()
         while not (met := attempt()) and self.record.now() < start + patience:
@@ -68,15 +68,20 @@ class Auditor:
         probe = self.probe(region)
         self.expect(f"{region} acks", 5, lambda: probe.write_regionally()["status"] == 200)
 
-    def expect_health(self, patience=HEALTH_PATIENCE):
+    def expect_health(self, patience=HEALTH_TIMEOUT):
         if not self.expect("healthy", 22, lambda: self.cluster.status().get("healthy"), patience):
             raise RuntimeError(f"the cluster is not well: {self.cluster.status().get('problems')}")
 
     def open_town(self):
         """Starts the clients, each in a thread."""
         self.town = Town(self.cluster.regions, self.cluster.status()["position"])
-        trades = [(CLIENTS_PER_TRADE, {**trade, **CHORES}) for trade in TRADES.values()]
-        crowds = {Client: trades, Rival: RIVALS, Stickler: STICKLERS, Trickster: TRICKSTERS}
+        trades = [(CLIENTS_PER_TRADE, {**trade, **COMMON_ACTIONS}) for trade in TRADES.values()]
+        crowds = {
+            Client: trades,
+            ContentionClient: CONTENTION_MIXES,
+            ConformanceClient: CONFORMANCE_MIXES,
+            AdversarialClient: ADVERSARIAL_MIXES,
+        }
         for region in self.cluster.regions:
             for kind, crowd in crowds.items():
                 for trade in (trade for count, trade in crowd for _ in range(count)):
@@ -84,7 +89,13 @@ class Auditor:
             for prefix in (PREFIX, f"{PREFIX}slot/"):
                 self.hire(Client, region, Client.subscribe, prefix)
             if "lodger" in self.cluster.tokens:
-                self.hire(Lodger, region, Client.work, LODGING, namesake=f"{region}-{DISPATCHER}")
+                self.hire(
+                    AuthorizationClient,
+                    region,
+                    Client.work,
+                    AUTHORIZATION_MIX,
+                    namesake=f"{region}-{DISPATCHER}",
+                )
 
     def hire(self, kind, region, job, argument, namesake=None):
         name = namesake or f"{region}-{sum(it.home == region for it in self.clients)}"
@@ -113,7 +124,7 @@ class Auditor:
 
     def settle(self, *clients):
         """Resends whatever is still in doubt."""
-        until = self.record.now() + HEALTH_PATIENCE
+        until = self.record.now() + HEALTH_TIMEOUT
         for client in clients:
             while client.in_doubt and self.record.now() < until:
                 client.settle_one()
@@ -128,7 +139,7 @@ class Auditor:
             return through >= head
 
         what = f"{region} gives {part.get('share', 'all')} of the log"
-        self.expect(what, 17, hears, HEALTH_PATIENCE)
+        self.expect(what, 17, hears, HEALTH_TIMEOUT)
 
     def verify(self):
         probe, request = self.probe(self.cluster.regions[0]), {}

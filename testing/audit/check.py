@@ -7,10 +7,10 @@ import sys
 from collections import Counter
 
 import checks
-import plants
-import terms
+import planted
+import api_checks
 from replay import Replay, id_of
-from tricksters import CRATES
+from adversarial_clients import CRATES
 
 SHOWN = 3
 
@@ -20,7 +20,7 @@ def judge(rows):
     replay = Replay(rows)
     describe(replay)
     passed = True
-    for check in checks.CHECKS + terms.TERMS:
+    for check in checks.CHECKS + api_checks.API_CHECKS:
         breaches = list(check(replay))
         print(f"{check.__name__}: {len(breaches) or 'no'} breaches")
         for what, evidence in breaches[:SHOWN]:
@@ -83,7 +83,7 @@ def straddles(replay):
 
 
 def catches_plants(replay):
-    results = dict(plants.try_all(replay))
+    results = dict(planted.try_all(replay))
     print(f"planted breaches caught: {sum(map(bool, results.values()))} of {len(results)}")
     for name, caught in results.items():
         if not caught:

@@ -6,8 +6,8 @@ from collections import defaultdict
 from itertools import accumulate
 
 from clients import FINAL
-from lodgers import HOLDERS
-from meaning import effects, objections
+from authorization_clients import HOLDERS
+from semantics import effects, objections
 from replay import id_of, net
 from wire import SUFFIX_LETTERS
 

@@ -247,7 +247,7 @@ class Town:
         self.board, self.closed, self.served_at = {}, threading.Event(), dict.fromkeys(regions, 0)
 
 
-CHORES = {
+COMMON_ACTIONS = {
     Client.settle_one: 8,
     Client.repeat_one: 6,
     Client.trade_bookmarks: 3,

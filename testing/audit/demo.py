@@ -7,12 +7,12 @@ import time
 from pathlib import Path
 
 from cluster import Cluster
-from quirks import Quirks
+from shim import Shim
 
 REGIONS = ["east", "central", "west"]
 # The longest between them.
 ROUND_TRIP_MS = 120
-START_PATIENCE = 180
+START_TIMEOUT = 180
 
 
 class Demo(Cluster):
@@ -20,7 +20,7 @@ class Demo(Cluster):
         super().__init__(binary, Path(folder) / "cluster.toml")
         self.folder, self.process, self.revived = Path(folder), None, {}
         names = [f"{region}-{number + 1}" for region in REGIONS for number in range(size)]
-        self.quirks = Quirks(self.folder / "quirks", names)
+        self.shim = Shim(self.folder / "shim", names)
         self.flags = ["--nodes", str(size)] + ["--secure"] * is_secure
 
     def start(self):
@@ -29,9 +29,9 @@ class Demo(Cluster):
         with open(said, "w") as out, open(self.folder / "demo.log", "a") as log:
             words = [self.binary, "demo", "--idle", "--dir", self.folder, *self.flags]
             self.process = subprocess.Popen(
-                words, stdout=out, stderr=log, env=self.quirks.environment
+                words, stdout=out, stderr=log, env=self.shim.environment
             )
-        deadline = time.monotonic() + START_PATIENCE
+        deadline = time.monotonic() + START_TIMEOUT
         while "ready" not in said.read_text():
             if self.process.poll() is not None or time.monotonic() > deadline:
                 raise RuntimeError(f"the demo did not start; see {self.folder}/demo.log")
@@ -46,7 +46,7 @@ class Demo(Cluster):
             self.process.wait()
 
     def heal(self):
-        self.quirks.mend()
+        self.shim.mend()
         self._kill_revived()
         self.ask("heal")
 
@@ -56,7 +56,7 @@ class Demo(Cluster):
         words += ["--cluster", self.file, "--dir", self.folder / node]
         with open(self.folder / f"{node}.log", "a") as log:
             self.revived[node] = subprocess.Popen(
-                words, stdin=subprocess.PIPE, stdout=log, stderr=log, env=self.quirks.environment
+                words, stdin=subprocess.PIPE, stdout=log, stderr=log, env=self.shim.environment
             )
 
     def terminate(self, node, seconds):

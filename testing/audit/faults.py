@@ -6,10 +6,10 @@ import subprocess
 import threading
 import time
 
-from auditor import ANSWER_PATIENCE, Auditor
+from auditor import ANSWER_TIMEOUT, Auditor
 from demo import REGIONS, ROUND_TRIP_MS
-from lodgers import HOLDERS
-from pulse import started
+from authorization_clients import HOLDERS
+from liveness import started
 
 REFUSED = (429, 503)
 # Half of a call's timeout.
@@ -72,12 +72,12 @@ class Operator(Auditor):
             self.note(text, "fault", fault=fault, nodes=nodes, **fields)
 
     def slow_disks(self, seconds, node):
-        self.demo.quirks.slow_syncs(node, seconds)
+        self.demo.shim.slow_syncs(node, seconds)
         self.strain("slow disk", f"by {seconds:.3f} s ", [node])
 
     def hang_disks(self, *nodes):
         for node in nodes:
-            self.demo.quirks.slow_syncs(node, FOR_EVER)
+            self.demo.shim.slow_syncs(node, FOR_EVER)
         spared = {
             kind: {region: len({*self.demo.hosts(role, region)} - {*nodes}) for region in REGIONS}
             for kind, role in (("write", "stripe"), ("transact", "hub"))
@@ -86,12 +86,12 @@ class Operator(Auditor):
 
     def shift_date(self, seconds, node):
         self.strain("wrong date", f"by {seconds} s ", [node], is_ahead=seconds > 0)
-        self.demo.quirks.shift_date(node, seconds)
+        self.demo.shim.shift_date(node, seconds)
 
     def leap(self, seconds, *nodes):
         self.strain("leap", f"of {seconds} s ", nodes)
         for node in nodes:
-            self.demo.quirks.leap(node, seconds)
+            self.demo.shim.leap(node, seconds)
 
     @contextlib.contextmanager
     def racing_clock(self, node):
@@ -99,7 +99,7 @@ class Operator(Auditor):
 
         def race():
             while not is_over.wait(0.01):
-                self.demo.quirks.leap(node, 0.09)
+                self.demo.shim.leap(node, 0.09)
 
         self.strain("racing clock", "", [node])
         is_over = threading.Event()
@@ -191,7 +191,7 @@ class Operator(Auditor):
         start = self.record.now()
         self.demo.ask("rebuild", region)
         took = self.record.now() - start
-        self.insist(f"{region} opened soon, in {took:.1f} s", 22, took < ANSWER_PATIENCE)
+        self.insist(f"{region} opened soon, in {took:.1f} s", 22, took < ANSWER_TIMEOUT)
 
 
 def crashes_during_a_cut(op):

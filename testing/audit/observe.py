@@ -37,7 +37,7 @@ class Observer(Auditor):
         for number, region in enumerate(self.cluster.regions):
             for hub in hubs:
                 self.follow(
-                    region, hub["blocks"][number]["origin"]["epoch"], hub["ruled"]["position"]
+                    region, hub["blocks"][number]["origin"]["epoch"], hub["certified"]["position"]
                 )
         return status.get("healthy")
 

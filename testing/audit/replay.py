@@ -5,7 +5,7 @@ from bisect import bisect_right
 from collections import defaultdict
 
 from clients import FINAL, PREFIX
-from tricksters import TWINS, VARIANT
+from adversarial_clients import TWINS, VARIANT
 
 
 def id_of(request):

@@ -8,16 +8,16 @@ import sys
 import tempfile
 from pathlib import Path
 
-from ailments import AILMENTS, REGIONAL_SHARES
+from link_faults import LINK_FAULTS, REGIONAL_SHARES
 from check import judge
 from demo import Demo
 from faults import STORIES, Operator
-from hunts import HUNTS
-from pulse import Pulse
-from strains import SECURED, STRAINS, the_authority_is_replaced
+from targeted_faults import TARGETED_FAULTS
+from liveness import LivenessProbe
+from grey_faults import SECURED, GREY_FAULTS, the_authority_is_replaced
 from wire import Record
 
-PLAIN = STORIES + HUNTS + STRAINS + AILMENTS
+PLAIN = STORIES + TARGETED_FAULTS + GREY_FAULTS + LINK_FAULTS
 NAMES = {story.__name__: story for story in PLAIN + SECURED}
 
 
@@ -38,7 +38,7 @@ def audit(op, stories):
         op.mint_all()
         op.mint_bad_tokens()
     op.open_town()
-    pulse = Pulse(op.demo, op.record)
+    pulse = LivenessProbe(op.demo, op.record)
     try:
         tell_stories(op, stories, pulse)
     except RuntimeError as error:

@@ -52,7 +52,7 @@ def test_it_shows_the_traffic_and_asks_nobody_but_its_own_node(busy, page):
     visit(page, busy.url("east-1"))
     expect(page.locator(".node.well")).to_have_count(9)
     for region in ["east", "central", "west"]:
-        for name in ["gateway", "stripe", "judge", "kv", "index", "archive", "stream"]:
+        for name in ["gateway", "stripe", "certifier", "kv", "index", "archive", "stream"]:
             expect(stage(page, region, name).locator("b")).to_have_text(SOME)
     expect(page.locator(".chart").first.locator(".trace").first).to_have_attribute(
         "d", re.compile("L")

@@ -37,7 +37,7 @@ const SLOW: &[&str] = &[
     "sim/census",
     "sim/rejoin",
     "sim/failover",
-    "sim/rush",
+    "sim/contention",
     "sim/grey",
     "sim/reach",
     "stores/contract",

@@ -15,8 +15,8 @@ const UNDECIDED: &str = "If nothing else here explains it, look at the links bet
 
 /// Causes come before what they cause.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Ailment {
-    Unfounded,
+pub(crate) enum Cause {
+    NotBootstrapped,
     Destroyed,
     Forked,
     OldCopies,
@@ -40,7 +40,7 @@ pub(crate) enum Ailment {
 
 #[derive(Clone, Debug)]
 pub struct Symptom {
-    pub(crate) ailment: Ailment,
+    pub(crate) cause: Cause,
     pub(crate) region: Option<Region>,
     pub node: Option<usize>,
     pub text: String,
@@ -53,7 +53,7 @@ pub struct Finding {
     /// A path in the repository, with an anchor.
     pub runbook: String,
     /// Some calls are failing, or would with one more fault.
-    pub is_grave: bool,
+    pub is_severe: bool,
     /// The first few of `count` symptoms.
     pub details: Vec<String>,
     pub count: usize,
@@ -62,9 +62,9 @@ pub struct Finding {
 pub fn diagnose(cluster: &Cluster, symptoms: Vec<Symptom>) -> Vec<Finding> {
     let mut groups = BTreeMap::<_, Vec<Symptom>>::new();
     for symptom in symptoms {
-        groups.entry((symptom.ailment, symptom.region)).or_default().push(symptom);
+        groups.entry((symptom.cause, symptom.region)).or_default().push(symptom);
     }
-    let is_explained = |ailment: Ailment, region| {
+    let is_explained = |ailment: Cause, region| {
         ailment.causes().iter().any(|cause| groups.contains_key(&(*cause, region)))
     };
     let roots = groups.iter().filter(|((ailment, region), _)| !is_explained(*ailment, *region));
@@ -73,7 +73,7 @@ pub fn diagnose(cluster: &Cluster, symptoms: Vec<Symptom>) -> Vec<Finding> {
 
 fn finding(
     cluster: &Cluster,
-    ailment: Ailment,
+    cause: Cause,
     region: Option<Region>,
     symptoms: &[Symptom],
 ) -> Finding {
@@ -85,13 +85,13 @@ fn finding(
         _ if nodes.len() == in_region => format!("every node of {region}"),
         _ => format!("{} nodes of {region}", nodes.len()),
     };
-    let Remedy { headline, advice, anchor } = ailment.remedy();
+    let Remedy { headline, advice, anchor } = cause.remedy();
     let fill = |text: &str| text.replace("{who}", &who).replace("{region}", region);
     Finding {
         headline: fill(headline),
         advice: fill(advice),
         runbook: format!("docs/operations/runbook.md#{anchor}"),
-        is_grave: ailment <= Ailment::UndecidedWrites,
+        is_severe: cause <= Cause::UndecidedWrites,
         details: symptoms.iter().take(LISTED_DETAILS).map(|it| it.text.clone()).collect(),
         count: symptoms.len(),
     }
@@ -103,7 +103,7 @@ struct Remedy {
     anchor: &'static str,
 }
 
-impl From<Trouble> for Ailment {
+impl From<Trouble> for Cause {
     fn from(trouble: Trouble) -> Self {
         match trouble {
             Trouble::Stuck => Self::Stuck,
@@ -112,15 +112,15 @@ impl From<Trouble> for Ailment {
             Trouble::Superseded => Self::Superseded,
             Trouble::Restored => Self::Restored,
             Trouble::OverBudget => Self::OverBudget,
-            Trouble::Cramped | Trouble::Halted => Self::FullDisk,
+            Trouble::LowOnDisk | Trouble::Halted => Self::FullDisk,
             Trouble::CutOff => Self::CutOff,
             Trouble::Leaderless => Self::Leaderless,
             Trouble::Behind => Self::Backlog,
             Trouble::Held => Self::Held,
             Trouble::Lagging => Self::Lagging,
-            Trouble::Blank
-            | Trouble::Unvouched
-            | Trouble::Restocking
+            Trouble::Empty
+            | Trouble::Unregistered
+            | Trouble::Backfilling
             | Trouble::Starting
             | Trouble::Seeding
             | Trouble::Importing => Self::Recovering,
@@ -128,7 +128,7 @@ impl From<Trouble> for Ailment {
     }
 }
 
-impl Ailment {
+impl Cause {
     /// Beside any of these in the same region, it needs no remedy of its own.
     fn causes(self) -> &'static [Self] {
         match self {
@@ -150,7 +150,7 @@ impl Ailment {
     fn remedy(self) -> Remedy {
         let remedy = |headline, advice, anchor| Remedy { headline, advice, anchor };
         match self {
-            Self::Unfounded => remedy(
+            Self::NotBootstrapped => remedy(
                 "The cluster has not been founded",
                 "If it is new, run `meridian init --found`.",
                 "bringing-up-a-secured-cluster",
@@ -265,14 +265,14 @@ mod tests {
     use meridian_model::ClusterId;
     use meridian_model::cluster::ClusterFile;
 
-    use super::Ailment::*;
+    use super::Cause::*;
     use super::*;
 
-    fn findings(symptoms: &[(Ailment, usize)]) -> Vec<Finding> {
+    fn findings(symptoms: &[(Cause, usize)]) -> Vec<Finding> {
         let file = ClusterFile::example(ClusterId(1), &["east", "central", "west"], 3, 1);
-        let symptom = |&(ailment, node): &(Ailment, usize)| {
+        let symptom = |&(cause, node): &(Cause, usize)| {
             let region = Some(Region(node as u8 / 3));
-            Symptom { ailment, region, node: Some(node), text: String::new() }
+            Symptom { cause, region, node: Some(node), text: String::new() }
         };
         diagnose(&Cluster::new(file).unwrap(), symptoms.iter().map(symptom).collect())
     }
@@ -292,11 +292,12 @@ mod tests {
         let headings = headings.filter_map(|line| line.strip_prefix("## "));
         let anchor = |it: &str| it.to_lowercase().replace(',', "").replace(' ', "-");
         let anchors: Vec<String> = headings.map(anchor).collect();
-        let grave = [Unfounded, Destroyed, Forked, OldCopies, CutOff, Silent, FullDisk, OverBudget];
+        let grave =
+            [NotBootstrapped, Destroyed, Forked, OldCopies, CutOff, Silent, FullDisk, OverBudget];
         let others = [Leaderless, Stuck, Backlog, Held, Recovering, Lagging, IdsFull, Certificate];
         let undecided = [UndecidedTransactions, UndecidedWrites];
-        for ailment in grave.into_iter().chain(others).chain(undecided) {
-            assert!(anchors.iter().any(|it| it == ailment.remedy().anchor), "{ailment:?}");
+        for cause in grave.into_iter().chain(others).chain(undecided) {
+            assert!(anchors.iter().any(|it| it == cause.remedy().anchor), "{cause:?}");
         }
     }
 }

@@ -8,8 +8,8 @@ use http_body_util::{BodyExt, Full, Limited};
 use hyper::client::conn::http1::{self, SendRequest};
 use hyper::{Method, Request};
 use hyper_util::rt::TokioIo;
-use meridian_api::trust::Dialler;
-use meridian_model::cluster::Node;
+use meridian_api::trust::ClientTls;
+use meridian_model::cluster::NodeConfig;
 use meridian_model::{Cluster, Credentials};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -19,71 +19,71 @@ const ANSWER_BYTES: usize = 64 << 20;
 
 /// A `host:port`; and if it is secured, what to show there.
 #[derive(Clone, Copy)]
-pub struct Server<'a> {
+pub struct HttpEndpoint<'a> {
     pub address: &'a str,
     pub credentials: Option<&'a Credentials>,
 }
 
-impl<'a> Server<'a> {
-    pub fn of(cluster: &'a Cluster, node: &'a Node) -> Self {
+impl<'a> HttpEndpoint<'a> {
+    pub fn of(cluster: &'a Cluster, node: &'a NodeConfig) -> Self {
         Self { address: &node.api, credentials: cluster.credentials() }
     }
 }
 
-impl<'a, A: AsRef<str> + ?Sized> From<&'a A> for Server<'a> {
+impl<'a, A: AsRef<str> + ?Sized> From<&'a A> for HttpEndpoint<'a> {
     fn from(address: &'a A) -> Self {
         Self { address: address.as_ref(), credentials: None }
     }
 }
 
 pub async fn get<T: DeserializeOwned>(
-    server: impl Into<Server<'_>>,
+    server: impl Into<HttpEndpoint<'_>>,
     path: &str,
-    patience: Duration,
+    timeout: Duration,
 ) -> Result<T> {
-    parse(request(server, path, None, patience).await?)
+    parse(request(server, path, None, timeout).await?)
 }
 
 pub async fn post<T: DeserializeOwned>(
-    server: impl Into<Server<'_>>,
+    server: impl Into<HttpEndpoint<'_>>,
     path: &str,
     body: &impl Serialize,
-    patience: Duration,
+    timeout: Duration,
 ) -> Result<T> {
-    parse(request(server, path, Some(serde_json::to_vec(body)?), patience).await?)
+    parse(request(server, path, Some(serde_json::to_vec(body)?), timeout).await?)
 }
 
 /// A `POST` if there is a body, and otherwise a `GET`. Gives the status code and the answer.
 pub async fn request(
-    server: impl Into<Server<'_>>,
+    server: impl Into<HttpEndpoint<'_>>,
     path: &str,
     body: Option<Vec<u8>>,
-    patience: Duration,
+    timeout: Duration,
 ) -> Result<(u16, Bytes)> {
-    Connection::default().request(server.into(), path, body, patience).await
+    AdminConnection::default().request(server.into(), path, body, timeout).await
 }
 
 /// For many requests to one server, since a handshake costs both ends far more than a request does.
 /// It connects when it is first used, and again after any failure.
 #[derive(Default)]
-pub struct Connection(Option<SendRequest<Full<Bytes>>>);
+pub struct AdminConnection(Option<SendRequest<Full<Bytes>>>);
 
-impl Connection {
+impl AdminConnection {
     pub async fn get<T: DeserializeOwned>(
         &mut self,
-        server: Server<'_>,
+        server: HttpEndpoint<'_>,
         path: &str,
-        patience: Duration,
+        timeout: Duration,
     ) -> Result<T> {
-        parse(self.request(server, path, None, patience).await?)
+        parse(self.request(server, path, None, timeout).await?)
     }
 
     async fn request(
         &mut self,
-        server: Server<'_>,
+        server: HttpEndpoint<'_>,
         path: &str,
         body: Option<Vec<u8>>,
-        patience: Duration,
+        timeout: Duration,
     ) -> Result<(u16, Bytes)> {
         let mut request = Request::builder()
             .method(if body.is_some() { Method::POST } else { Method::GET })
@@ -105,16 +105,18 @@ impl Connection {
             self.0 = Some(sender);
             Ok((head.status.as_u16(), body))
         };
-        let answer = tokio::time::timeout(patience, exchange).await;
-        answer.ok().with_context(|| format!("no answer within {patience:?}"))?
+        let answer = tokio::time::timeout(timeout, exchange).await;
+        answer.ok().with_context(|| format!("no answer within {timeout:?}"))?
     }
 }
 
-async fn connect(Server { address, credentials }: Server<'_>) -> Result<SendRequest<Full<Bytes>>> {
+async fn connect(
+    HttpEndpoint { address, credentials }: HttpEndpoint<'_>,
+) -> Result<SendRequest<Full<Bytes>>> {
     let socket = TcpStream::connect(address).await?;
     socket.set_nodelay(true)?;
     let stream = TokioIo::new(match credentials {
-        Some(it) => Dialler::new(&it.roots)?.secure(address, socket).await?,
+        Some(it) => ClientTls::new(&it.roots)?.secure(address, socket).await?,
         None => socket.into(),
     });
     let (sender, connection) = http1::handshake(stream).await?;

@@ -5,18 +5,18 @@ use std::time::{Duration, Instant};
 
 use meridian_model::cluster::RoleName;
 use meridian_model::{Cluster, Peer};
-use meridian_protocol::Health;
+use meridian_protocol::RegionHealth;
 use meridian_protocol::status::Undecided;
 
-use crate::Survey;
-use crate::diagnosis::{Ailment, Symptom};
+use crate::ClusterStatus;
+use crate::diagnosis::{Cause, Symptom};
 use crate::survey::{POLL, longest_round_trip};
 
 /// Promise 19's bound: this long, and so many round trips.
 const STALL: Duration = Duration::from_secs(3);
 const STALL_ROUND_TRIPS: u32 = 5;
 
-impl Survey {
+impl ClusterStatus {
     /// Asking starts probes. This asks again until those have got through, or count as stalled.
     pub async fn take_probed(cluster: &Arc<Cluster>) -> Self {
         let (mut survey, mut waited) = (Self::take(cluster).await, Duration::ZERO);
@@ -32,7 +32,7 @@ impl Survey {
     /// Whether something has been undecided all the while, though not yet for too long.
     fn is_in_doubt(&self, waited: Duration) -> bool {
         let in_doubt = waited..=self.longest_stall();
-        let is_cut_off = |region| self.hubs(region).all(|hub| hub.health == Health::CutOff);
+        let is_cut_off = |region| self.hubs(region).all(|hub| hub.health == RegionHealth::CutOff);
         self.undecided().any(|(peer, it)| in_doubt.contains(&it.time) && !is_cut_off(peer.region()))
     }
 
@@ -70,9 +70,9 @@ impl Survey {
         let (who, work, seconds) =
             (self.describe(peer), undecided.work(), undecided.time.as_secs());
         Symptom {
-            ailment: match undecided.stripe {
-                Some(_) => Ailment::UndecidedWrites,
-                None => Ailment::UndecidedTransactions,
+            cause: match undecided.stripe {
+                Some(_) => Cause::UndecidedWrites,
+                None => Cause::UndecidedTransactions,
             },
             region: Some(peer.region()),
             node: self.cluster.host(peer),

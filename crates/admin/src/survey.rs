@@ -8,39 +8,41 @@ use anyhow::{Context, Result, ensure};
 use futures_util::StreamExt;
 use futures_util::future::try_join_all;
 use futures_util::stream::FuturesUnordered;
-use meridian_model::cluster::{Node, RoleName};
+use meridian_model::cluster::{NodeConfig, RoleName};
 use meridian_model::{Cluster, Credentials, Peer, Position, Region};
 use meridian_protocol::rebuild::looks_destroyed;
-use meridian_protocol::records::Mark;
+use meridian_protocol::records::Watermark;
 use meridian_protocol::status::{GroupStatus, Hotspot, HubStatus, QuotaUse, Status};
-use meridian_protocol::{Order, Standing, Trouble};
-use meridian_server::{Level, NodeStatus, ORDER_PATH, OrderRequest, STATUS_PATH, TALLIED_PATH};
+use meridian_protocol::{AdminCommand, ReplicaState, Trouble};
+use meridian_server::{
+    NodeStatus, ORDER_PATH, OrderRequest, STATUS_PATH, SpaceLevel, TALLIED_PATH,
+};
 use tokio::time::timeout_at;
 
-use crate::diagnosis::{Ailment, Symptom};
-use crate::http::{self, Server};
+use crate::diagnosis::{Cause, Symptom};
+use crate::http::{self, HttpEndpoint};
 
 /// For a node's answer, beside the round trips: one to connect, one for TLS and one to ask.
-const PATIENCE: Duration = Duration::from_secs(1);
+const TIMEOUT: Duration = Duration::from_secs(1);
 const ROUND_TRIPS_TO_ASK: u32 = 3;
-const LONGEST_PATIENCE: Duration = Duration::from_secs(8);
+const LONGEST_TIMEOUT: Duration = Duration::from_secs(8);
 pub const POLL: Duration = Duration::from_millis(50);
-/// A role this many folds behind the foremost judge is some seconds behind.
+/// A role this many folds behind the foremost certifier is some seconds behind.
 const LAGGING_FOLDS: u64 = 1_000;
 const LISTED_HOTSPOTS: usize = 10;
 const IDS_NEARLY_FULL: f64 = 0.95;
 
 /// What every node said at about one time.
 #[derive(Clone, Debug)]
-pub struct Survey {
+pub struct ClusterStatus {
     pub cluster: Arc<Cluster>,
     /// In the order of the cluster file: each node's answer, or why there was none.
     pub nodes: Vec<Result<NodeStatus, String>>,
     /// For each node, how far the log had come when it was asked.
-    fronts: Vec<Mark>,
+    fronts: Vec<Watermark>,
 }
 
-impl Survey {
+impl ClusterStatus {
     pub async fn take(cluster: &Arc<Cluster>) -> Self {
         Self::take_of(cluster, |_| true).await
     }
@@ -56,7 +58,7 @@ impl Survey {
     pub fn unasked(cluster: &Arc<Cluster>) -> Self {
         let count = cluster.nodes().len();
         let nodes = vec![Err("it was not asked".to_owned()); count];
-        Self { cluster: Arc::clone(cluster), nodes, fronts: vec![Mark::default(); count] }
+        Self { cluster: Arc::clone(cluster), nodes, fronts: vec![Watermark::default(); count] }
     }
 
     /// Asks these nodes again, for their tallies too, and keeps what the others last said. Include
@@ -70,19 +72,19 @@ impl Survey {
         let ask =
             async |at: usize| (at, ask(&cluster, &cluster.nodes()[at], path, credentials).await);
         let mut asks: FuturesUnordered<_> = nodes.iter().map(|at| ask(*at)).collect();
-        let (mut unanswered, mut patience) = (BTreeSet::from_iter(nodes), PATIENCE);
-        while let Ok(Some((at, answer))) = timeout_at(started + patience, asks.next()).await {
+        let (mut unanswered, mut timeout) = (BTreeSet::from_iter(nodes), TIMEOUT);
+        while let Ok(Some((at, answer))) = timeout_at(started + timeout, asks.next()).await {
             // The hubs nearby answer first, and know how far away the other regions are.
             let round_trip = answer.as_ref().map_or(Duration::ZERO, longest_round_trip);
-            patience = patience.max(PATIENCE + ROUND_TRIPS_TO_ASK * round_trip);
+            timeout = timeout.max(TIMEOUT + ROUND_TRIPS_TO_ASK * round_trip);
             self.nodes[at] = answer.map_err(|error| format!("{error:#}"));
             unanswered.remove(&at);
         }
         for at in unanswered {
-            self.nodes[*at] = Err(format!("no answer within {patience:.1?}"));
+            self.nodes[*at] = Err(format!("no answer within {timeout:.1?}"));
         }
         let fold = self.roles().filter_map(|(_, status)| Some(status.mark()?.fold)).max();
-        let front = Mark { fold: fold.unwrap_or_default(), position: self.head() };
+        let front = Watermark { fold: fold.unwrap_or_default(), position: self.head() };
         nodes.iter().for_each(|at| self.fronts[*at] = front);
     }
 
@@ -125,11 +127,11 @@ impl Survey {
 
     /// What a role on this node says of itself, or else whether it is far behind.
     pub fn trouble(&self, node: usize, status: &Status) -> Option<Trouble> {
-        let is_far = |mark: Mark| self.fronts[node].fold - mark.fold > LAGGING_FOLDS;
+        let is_far = |mark: Watermark| self.fronts[node].fold - mark.fold > LAGGING_FOLDS;
         status.trouble().or(status.mark().is_some_and(is_far).then_some(Trouble::Lagging))
     }
 
-    /// The furthest position that any judge has ruled on.
+    /// The furthest position that any certifier has ruled on.
     pub fn head(&self) -> Position {
         self.roles().map(|(_, status)| status.position()).max().unwrap_or_default()
     }
@@ -176,47 +178,47 @@ impl Survey {
     /// Everything that is wrong with the cluster itself, as sentences. A healthy one has none. A
     /// quota that its clients have used up is left out, so that nobody waits for it to start or heal.
     pub fn problems(&self) -> Vec<String> {
-        let own = self.symptoms().into_iter().filter(|it| it.ailment != Ailment::IdsFull);
+        let own = self.symptoms().into_iter().filter(|it| it.cause != Cause::IdsFull);
         own.map(|symptom| symptom.text).collect()
     }
 
     pub fn symptoms(&self) -> Vec<Symptom> {
         let mut groups = self.roles().flat_map(|(_, status)| status.groups());
-        if self.is_complete() && groups.all(|group| group.standing == Standing::Blank) {
+        if self.is_complete() && groups.all(|group| group.replica_state == ReplicaState::Empty) {
             let text = "the cluster has not been founded: run `meridian init --found`".into();
-            return vec![Symptom { ailment: Ailment::Unfounded, region: None, node: None, text }];
+            return vec![Symptom { cause: Cause::NotBootstrapped, region: None, node: None, text }];
         }
         let mut symptoms = self.destroyed_regions();
         symptoms.extend((0..self.nodes.len()).flat_map(|node| self.symptoms_of(node)));
         if let Some((peer, used)) = self.fullest_ids().filter(|it| it.1.ratio() >= IDS_NEARLY_FULL)
         {
             let text = format!("request ids take {used}, in {}", self.describe(peer));
-            symptoms.push(Symptom { ailment: Ailment::IdsFull, region: None, node: None, text });
+            symptoms.push(Symptom { cause: Cause::IdsFull, region: None, node: None, text });
         }
         symptoms.extend(self.stalls());
-        symptoms.sort_by_key(|symptom| symptom.ailment);
+        symptoms.sort_by_key(|symptom| symptom.cause);
         symptoms
     }
 
     fn symptoms_of(&self, node: usize) -> Vec<Symptom> {
-        let Node { name, region, .. } = &self.cluster.nodes()[node];
+        let NodeConfig { name, region, .. } = &self.cluster.nodes()[node];
         let region = self.cluster.region_named(region);
-        let symptom = |ailment, text| Symptom { ailment, region, node: Some(node), text };
+        let symptom = |cause, text| Symptom { cause, region, node: Some(node), text };
         let NodeStatus { disk, secrets, roles, .. } = match &self.nodes[node] {
             Ok(answer) => answer,
             Err(why) => {
-                return vec![symptom(Ailment::Silent, format!("{name} does not answer: {why}"))];
+                return vec![symptom(Cause::Silent, format!("{name} does not answer: {why}"))];
             }
         };
         let mut symptoms = Vec::new();
-        if disk.level > Level::Ample {
+        if disk.level > SpaceLevel::Normal {
             let (free, of) = (disk.free_bytes >> 20, disk.bytes >> 20);
             let text = format!("{name} has a full disk: {free} of {of} MiB are free");
-            symptoms.push(symptom(Ailment::FullDisk, text));
+            symptoms.push(symptom(Cause::FullDisk, text));
         }
         if secrets.as_ref().is_some_and(|secrets| secrets.expires_soon) {
             let text = format!("{name}'s certificate expires soon: run `meridian secrets renew`");
-            symptoms.push(symptom(Ailment::Certificate, text));
+            symptoms.push(symptom(Cause::Certificate, text));
         }
         for role in roles {
             let status = role.status.as_ref();
@@ -239,7 +241,7 @@ impl Survey {
 
     /// Whether every role answered.
     pub fn is_complete(&self) -> bool {
-        self.absentees().is_empty()
+        self.unreachable_nodes().is_empty()
     }
 
     pub fn is_healthy(&self) -> bool {
@@ -262,21 +264,21 @@ impl Survey {
             let text = format!(
                 "{name} looks destroyed: no hub there holds its log; run `meridian rebuild {name}`"
             );
-            Symptom { ailment: Ailment::Destroyed, region: Some(region), node: None, text }
+            Symptom { cause: Cause::Destroyed, region: Some(region), node: None, text }
         };
         destroyed.map(symptom).collect()
     }
 
-    fn absentees(&self) -> Vec<String> {
+    fn unreachable_nodes(&self) -> Vec<String> {
         let symptoms = (0..self.nodes.len()).flat_map(|node| self.symptoms_of(node));
-        let absent = symptoms.filter(|it| matches!(it.ailment, Ailment::Silent | Ailment::Stuck));
+        let absent = symptoms.filter(|it| matches!(it.cause, Cause::Silent | Cause::Stuck));
         absent.map(|symptom| symptom.text).collect()
     }
 
-    pub fn give_up_after(&self, started: Instant, patience: Duration) -> Result<()> {
+    pub fn give_up_after(&self, started: Instant, timeout: Duration) -> Result<()> {
         ensure!(
-            started.elapsed() < patience,
-            "not ready after {patience:?}: {}",
+            started.elapsed() < timeout,
+            "not ready after {timeout:?}: {}",
             self.problems().join("; ")
         );
         Ok(())
@@ -294,33 +296,34 @@ pub(crate) fn longest_round_trip(node: &NodeStatus) -> Duration {
 
 async fn ask(
     cluster: &Cluster,
-    node: &Node,
+    node: &NodeConfig,
     path: &str,
     credentials: Option<&Credentials>,
 ) -> Result<NodeStatus> {
-    let server = Server { address: &node.api, credentials };
-    let status: NodeStatus = http::get(server, path, LONGEST_PATIENCE).await?;
+    let server = HttpEndpoint { address: &node.api, credentials };
+    let status: NodeStatus = http::get(server, path, LONGEST_TIMEOUT).await?;
     ensure!(status.cluster == cluster.id(), "{} belongs to another cluster", node.api);
     ensure!(status.name == node.name, "{} is the node {}", node.api, status.name);
     Ok(status)
 }
 
 /// Hands `order` to a role.
-pub async fn order(cluster: &Cluster, to: Peer, order: Order) -> Result<()> {
+pub async fn order(cluster: &Cluster, to: Peer, order: AdminCommand) -> Result<()> {
     let node = &cluster.nodes()[cluster.host(to).context("the cluster has no such role")?];
     let request = OrderRequest { cluster: cluster.id(), to, order };
-    let sent = http::post(Server::of(cluster, node), ORDER_PATH, &request, LONGEST_PATIENCE).await;
+    let sent =
+        http::post(HttpEndpoint::of(cluster, node), ORDER_PATH, &request, LONGEST_TIMEOUT).await;
     sent.with_context(|| format!("{} did not take an order", node.name))
 }
 
 /// Founds every group. It refuses unless every role answers, and none has any history: founding
 /// beside a replica that holds data could fork the log.
-pub async fn found(survey: &Survey) -> Result<()> {
-    let absent = survey.absentees();
+pub async fn bootstrap(survey: &ClusterStatus) -> Result<()> {
+    let absent = survey.unreachable_nodes();
     ensure!(absent.is_empty(), "every node must be up to found a cluster: {}", absent.join("; "));
     ensure!(!survey.has_history(), "this cluster was founded before; nothing was changed");
     let orders = survey.roles().filter_map(|(peer, status)| {
-        Some(order(&survey.cluster, peer, Order::Found(status.groups().next()?.boot)))
+        Some(order(&survey.cluster, peer, AdminCommand::Bootstrap(status.groups().next()?.boot)))
     });
     try_join_all(orders.collect::<Vec<_>>()).await.map(drop)
 }
@@ -328,16 +331,16 @@ pub async fn found(survey: &Survey) -> Result<()> {
 /// Surveys the cluster until it is `done`; or fails, saying what is wrong with it.
 pub async fn wait_for(
     cluster: &Arc<Cluster>,
-    patience: Duration,
-    done: impl Fn(&Survey) -> bool,
-) -> Result<Survey> {
+    timeout: Duration,
+    done: impl Fn(&ClusterStatus) -> bool,
+) -> Result<ClusterStatus> {
     let started = Instant::now();
     loop {
-        let survey = Survey::take(cluster).await;
+        let survey = ClusterStatus::take(cluster).await;
         if done(&survey) {
             return Ok(survey);
         }
-        survey.give_up_after(started, patience)?;
+        survey.give_up_after(started, timeout)?;
         tokio::time::sleep(POLL).await;
     }
 }

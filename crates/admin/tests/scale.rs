@@ -10,14 +10,16 @@ use std::time::{Duration, Instant};
 use axum::routing::get;
 use axum::{Json, Router};
 use futures_util::future::join_all;
-use meridian_admin::console::{OVERVIEW_PATH, Vantage};
+use meridian_admin::console::{ConsoleNode, OVERVIEW_PATH};
 use meridian_admin::http;
-use meridian_model::cluster::{ClusterFile, Node, RoleName};
+use meridian_model::cluster::{ClusterFile, NodeConfig, RoleName};
 use meridian_model::{Cluster, ClusterId, Epoch, FoldNumber, Index, Peer, Position};
-use meridian_protocol::records::Mark;
+use meridian_protocol::records::Watermark;
 use meridian_protocol::status::*;
-use meridian_protocol::{Boot, Health, Lineage, Room, Standing};
-use meridian_server::{DiskStatus, Level, NodeStatus, RoleStatus, STATUS_PATH, Tallies};
+use meridian_protocol::{BootId, DiskPressure, ForkCheck, RegionHealth, ReplicaState};
+use meridian_server::{
+    ConsoleCounters, DiskStatus, NodeStatus, RoleStatus, STATUS_PATH, SpaceLevel,
+};
 use serde_json::{Value, json};
 use tokio::net::TcpListener;
 
@@ -27,13 +29,13 @@ const GATEWAYS: usize = 8;
 const PER_SECOND: f64 = 10_000.0;
 const MOST_ASKED_IN_A_ROUND: u64 = 9 + 16 + 32;
 
-struct Stage {
+struct FakeCluster {
     cluster: Arc<Cluster>,
     console: String,
     asks: Arc<AtomicU64>,
 }
 
-impl Stage {
+impl FakeCluster {
     /// Every role has a node to itself. Those in `silent` regions accept, and never answer.
     async fn set(silent: &[&str]) -> Self {
         meridian_server::raise_open_file_limit();
@@ -45,7 +47,7 @@ impl Stage {
                 let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
                 let api = listener.local_addr().unwrap().to_string();
                 let name = format!("node-{}", listeners.len());
-                file.nodes.push(Node { name, api, roles: vec![role], ..node.clone() });
+                file.nodes.push(NodeConfig { name, api, roles: vec![role], ..node.clone() });
                 listeners.push(listener);
             }
         }
@@ -65,8 +67,9 @@ impl Stage {
         }
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let console = listener.local_addr().unwrap().to_string();
-        let vantage = Vantage { cluster: Arc::clone(&cluster), node: 0, secrets: None, demo: None };
-        serve(listener, meridian_admin::console::routes(vantage));
+        let console_node =
+            ConsoleNode { cluster: Arc::clone(&cluster), node: 0, secrets: None, demo: None };
+        serve(listener, meridian_admin::console::routes(console_node));
         Self { cluster, console, asks }
     }
 
@@ -82,15 +85,15 @@ fn serve(listener: TcpListener, routes: Router) {
 /// Of a node that is well, and that everything has happened `count` times to.
 fn status(cluster: &Cluster, index: usize, count: u64) -> NodeStatus {
     let peer = cluster.hosted_by(index).next().unwrap();
-    let mark = Mark { fold: FoldNumber(count), position: Position(count) };
-    let (health, room, waiting) = (Health::Open, Room::Ample, 0);
+    let mark = Watermark { fold: FoldNumber(count), position: Position(count) };
+    let (health, disk_pressure, waiting) = (RegionHealth::Open, DiskPressure::Normal, 0);
     let group = GroupStatus {
-        boot: Boot(1),
+        boot: BootId(1),
         epoch: Epoch::default(),
-        standing: Standing::Vouched,
+        replica_state: ReplicaState::Registered,
         abandoned: false,
         outrun: false,
-        lineage: Lineage::Checked,
+        fork_check: ForkCheck::Checked,
         term: 9,
         leader: Some(peer),
         base: Index(0),
@@ -104,23 +107,23 @@ fn status(cluster: &Cluster, index: usize, count: u64) -> NodeStatus {
             sequencer: group.clone(),
             merger: group,
             blocks: Vec::new(),
-            ruled: mark,
+            certified: mark,
             backlog: 0,
             round_trips: Vec::new(),
-            room,
+            disk_pressure,
             hottest: Vec::new(),
         }),
         Peer::Stripe { .. } => Status::Stripe(StripeStatus {
             ids: Default::default(),
             group,
             fed: mark,
-            restocked: true,
+            backfilled: true,
             waiting,
             undecided: None,
-            room,
+            disk_pressure,
         }),
         Peer::Store { .. } => {
-            let activity = Activity::Following;
+            let activity = StoreActivity::Following;
             Status::Store(StoreStatus {
                 applied: mark,
                 saved: mark,
@@ -145,10 +148,13 @@ fn status(cluster: &Cluster, index: usize, count: u64) -> NodeStatus {
         name: cluster.nodes()[index].name.clone(),
         cluster: cluster.id(),
         usage: Default::default(),
-        disk: DiskStatus { bytes: 1, free_bytes: 1, level: Level::Ample },
+        disk: DiskStatus { bytes: 1, free_bytes: 1, level: SpaceLevel::Normal },
         secrets: None,
         roles: vec![RoleStatus { peer, status: Some(status) }],
-        tallies: Some(Tallies { calls: writes.into_iter().collect(), ..Tallies::default() }),
+        tallies: Some(ConsoleCounters {
+            calls: writes.into_iter().collect(),
+            ..ConsoleCounters::default()
+        }),
     }
 }
 
@@ -158,7 +164,7 @@ fn regions(overview: &Value) -> impl Iterator<Item = &Value> {
 
 #[tokio::test]
 async fn a_crowd_of_readers_sees_hundreds_of_nodes_for_a_fixed_number_of_asks_a_second() {
-    let stage = Stage::set(&[]).await;
+    let stage = FakeCluster::set(&[]).await;
     assert!(stage.cluster.nodes().len() > 400);
     assert_eq!(stage.asks.load(Relaxed), 0, "with no reader, nobody is asked");
     let started = Instant::now();
@@ -187,7 +193,7 @@ async fn a_crowd_of_readers_sees_hundreds_of_nodes_for_a_fixed_number_of_asks_a_
 
 #[tokio::test]
 async fn a_region_that_hears_no_other_still_sees_itself_move() {
-    let stage = Stage::set(&["central", "west"]).await;
+    let stage = FakeCluster::set(&["central", "west"]).await;
     let (before, after) = (stage.overview().await, stage.overview().await);
     let healths: Vec<_> = regions(&after).map(|region| &region["health"]).collect();
     assert_eq!(healths, [&json!("open"), &Value::Null, &Value::Null]);

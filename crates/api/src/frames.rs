@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use meridian_model::api::{Call, Code, Error, Reply, Request, Response};
+use meridian_model::api::{Call, CallRequest, CallResponse, Code, Error, Reply};
 use meridian_model::{Bookmark, codec};
 use postcard::de_flavors::{Flavor, Slice};
 use serde::{Deserialize, Serialize};
@@ -35,7 +35,7 @@ pub fn put_ping(frames: &mut Vec<u8>) {
 /// the request is too large, as the gateway would end the whole session over it.
 pub fn put_request(
     tag: u64,
-    request: &Request,
+    request: &CallRequest,
     timeout: Duration,
     frames: &mut Vec<u8>,
 ) -> Result<(), Error> {
@@ -48,11 +48,11 @@ pub fn put_request(
     Ok(())
 }
 
-pub fn read_request(body: &[u8]) -> Result<Request, Error> {
-    let mut reader = postcard::Deserializer::from_flavor(Rationed(Slice::new(body), STEPS));
+pub fn read_request(body: &[u8]) -> Result<CallRequest, Error> {
+    let mut reader = postcard::Deserializer::from_flavor(StepLimited(Slice::new(body), STEPS));
     match (RequestBody::deserialize(&mut reader), reader.finalize()) {
         (Ok((call, bookmark, millis)), Ok([])) if bookmark.iter().all(Bookmark::is_plausible) => {
-            Ok(Request { call, bookmark, timeout: crate::timeout(Some(millis.into())) })
+            Ok(CallRequest { call, bookmark, timeout: crate::timeout(Some(millis.into())) })
         }
         _ => {
             Err(Error::invalid("the request is malformed, nests too deeply or has too many parts"))
@@ -60,15 +60,15 @@ pub fn read_request(body: &[u8]) -> Result<Request, Error> {
     }
 }
 
-pub fn put_answer(tag: u64, mut answer: Result<Response, Error>, frames: &mut Vec<u8>) {
-    if let Ok(Response { reply: Reply::Events { entries, .. }, .. }) = &mut answer {
+pub fn put_answer(tag: u64, mut answer: Result<CallResponse, Error>, frames: &mut Vec<u8>) {
+    if let Ok(CallResponse { reply: Reply::Events { entries, .. }, .. }) = &mut answer {
         entries.iter_mut().for_each(|entry| entry.id = entry.id.take().and_then(|id| id.public()));
     }
     put(tag, &answer, frames);
 }
 
 /// An answer that cannot be understood says nothing of what happened, so it is `Unknown`.
-pub fn read_answer(body: &[u8]) -> Result<Response, Error> {
+pub fn read_answer(body: &[u8]) -> Result<CallResponse, Error> {
     codec::decode(body)
         .unwrap_or_else(|_| Err(Error::new(Code::Unknown, "the gateway's answer is malformed")))
 }
@@ -83,16 +83,16 @@ fn put(tag: u64, body: &impl Serialize, frames: &mut Vec<u8>) {
 }
 
 /// Bytes that end early, once so many steps have been taken through them.
-struct Rationed<'a>(Slice<'a>, usize);
+struct StepLimited<'a>(Slice<'a>, usize);
 
-impl Rationed<'_> {
+impl StepLimited<'_> {
     fn step(&mut self) -> postcard::Result<()> {
         self.1 = self.1.checked_sub(1).ok_or(postcard::Error::DeserializeUnexpectedEnd)?;
         Ok(())
     }
 }
 
-impl<'a> Flavor<'a> for Rationed<'a> {
+impl<'a> Flavor<'a> for StepLimited<'a> {
     type Remainder = &'a [u8];
     type Source = &'a [u8];
 

@@ -12,7 +12,7 @@ pub struct Disagreement<'a> {
     /// `state`, `terms` or `changes`.
     pub digest: &'static str,
     /// Each value that was given, with the copies that gave it. The most common is first.
-    pub camps: Vec<(u64, Vec<&'a CopyDigest>)>,
+    pub groups: Vec<(u64, Vec<&'a CopyDigest>)>,
 }
 
 /// A digest's sums, by name.
@@ -30,12 +30,12 @@ pub fn disagreements(copies: &[CopyDigest]) -> Vec<Disagreement<'_>> {
             }
         }
     }
-    let disputed = given.into_iter().filter(|(_, camps)| camps.len() > 1);
+    let disputed = given.into_iter().filter(|(_, groups)| groups.len() > 1);
     disputed
-        .map(|(digest, camps)| {
-            let mut camps = Vec::from_iter(camps);
-            camps.sort_by_key(|(_, copies)| Reverse(copies.len()));
-            Disagreement { digest, camps }
+        .map(|(digest, groups)| {
+            let mut groups = Vec::from_iter(groups);
+            groups.sort_by_key(|(_, copies)| Reverse(copies.len()));
+            Disagreement { digest, groups }
         })
         .collect()
 }

@@ -1,12 +1,12 @@
 //! A watch, as a series of `Scan` and `Events` calls.
 //!
-//! All of a watch's state is in its [`Cursor`], and each call names the exact place it goes on
+//! All of a watch's state is in its [`WatchCursor`], and each call names the exact place it goes on
 //! from. So any gateway can answer the next one, and a subscriber that stops asking costs nothing.
 
 use std::time::Duration;
 
 use meridian_model::api::{At, Call, Error, Reply};
-use meridian_model::query::Filter;
+use meridian_model::query::KeyFilter;
 use meridian_model::{Bucket, Buckets, Key, Name, Position};
 
 /// The entities asked for in one call.
@@ -14,7 +14,7 @@ pub const PAGE: u32 = 1_000;
 /// A subscriber must be able to outrun a backlog that is being merged.
 const EVENTS: u32 = 4 * PAGE;
 /// A subscriber that is keeping up asks this often, so that one call carries many entries.
-pub const PACE: Duration = Duration::from_millis(50);
+pub const INTERVAL: Duration = Duration::from_millis(50);
 /// How often an idle subscriber is told how far the log has come.
 pub const PROGRESS: Duration = Duration::from_secs(1);
 
@@ -29,49 +29,49 @@ pub enum Start {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Cursor {
-    filter: Filter,
-    place: Place,
+pub struct WatchCursor {
+    filter: KeyFilter,
+    phase: WatchPhase,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
-enum Place {
+enum WatchPhase {
     Scanning { at: At, after: Option<Key>, after_attribute: Option<Name> },
     Following { after: Option<Position> },
 }
 
-impl Cursor {
-    pub fn new(filter: Filter, start: Start) -> Self {
-        let place = match start {
-            Start::Now => Place::Following { after: None },
-            Start::After(position) => Place::Following { after: Some(position) },
+impl WatchCursor {
+    pub fn new(filter: KeyFilter, start: Start) -> Self {
+        let phase = match start {
+            Start::Now => WatchPhase::Following { after: None },
+            Start::After(position) => WatchPhase::Following { after: Some(position) },
             Start::Snapshot => {
-                Place::Scanning { at: At::Recent, after: None, after_attribute: None }
+                WatchPhase::Scanning { at: At::Recent, after: None, after_attribute: None }
             }
         };
-        Self { filter, place }
+        Self { filter, phase }
     }
 
     pub fn next_call(&self) -> Call {
         let filter = self.filter.clone();
-        match self.place.clone() {
-            Place::Scanning { at, after, after_attribute } => {
+        match self.phase.clone() {
+            WatchPhase::Scanning { at, after, after_attribute } => {
                 Call::Scan { filter, after, after_attribute, limit: PAGE, at }
             }
-            Place::Following { after } => Call::Events { filter, after, limit: EVENTS },
+            WatchPhase::Following { after } => Call::Events { filter, after, limit: EVENTS },
         }
     }
 
     pub fn is_scanning(&self) -> bool {
-        matches!(self.place, Place::Scanning { .. })
+        matches!(self.phase, WatchPhase::Scanning { .. })
     }
 
-    /// Moves past the reply to [`Cursor::next_call`], and says how long after that call the next
-    /// should be made.
+    /// Moves past the reply to [`WatchCursor::next_call`], and says how long after that call the
+    /// next should be made.
     pub fn advance(&mut self, reply: &Reply) -> Result<Duration, Error> {
-        match (&mut self.place, reply) {
+        match (&mut self.phase, reply) {
             (
-                Place::Scanning { at, after, after_attribute },
+                WatchPhase::Scanning { at, after, after_attribute },
                 Reply::Scan { position, entities, more: true, partial },
             ) => {
                 *at = At::Exactly(*position);
@@ -81,14 +81,14 @@ impl Cursor {
                 }
                 Ok(Duration::ZERO)
             }
-            (Place::Scanning { .. }, Reply::Scan { position, more: false, .. }) => {
-                self.place = Place::Following { after: Some(*position) };
+            (WatchPhase::Scanning { .. }, Reply::Scan { position, more: false, .. }) => {
+                self.phase = WatchPhase::Following { after: Some(*position) };
                 Ok(Duration::ZERO)
             }
-            (Place::Following { after }, Reply::Events { through, more, .. }) => {
+            (WatchPhase::Following { after }, Reply::Events { through, more, .. }) => {
                 // A gateway that is behind the subscriber must not take it back.
                 *after = (*after).max(Some(*through));
-                Ok(if *more { Duration::ZERO } else { PACE })
+                Ok(if *more { Duration::ZERO } else { INTERVAL })
             }
             _ => Err(Error::invalid("the gateway answered a watch with the wrong kind of reply")),
         }
@@ -96,9 +96,9 @@ impl Cursor {
 
     /// Every matching entry through this position has been seen. `None` during a snapshot.
     pub fn through(&self) -> Option<Position> {
-        match self.place {
-            Place::Scanning { .. } => None,
-            Place::Following { after } => after,
+        match self.phase {
+            WatchPhase::Scanning { .. } => None,
+            WatchPhase::Following { after } => after,
         }
     }
 }

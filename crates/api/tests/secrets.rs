@@ -9,20 +9,20 @@ use std::time::{Duration, SystemTime};
 
 use base64::Engine;
 use base64::prelude::BASE64_URL_SAFE_NO_PAD as BASE64;
-use meridian_api::trust::{Authority, Dialler, Keyring, Quota, Rights, Secrets, Stream};
+use meridian_api::trust::{Authority, ClientTls, Keyring, MaybeTlsStream, Quota, Rights, Secrets};
 use meridian_model::cluster::ClusterFile;
 use meridian_model::{Cluster, ClusterId, Token};
 use tempfile::TempDir;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 
-struct Site {
+struct SecretsHarness {
     cluster: Cluster,
     secrets: Secrets,
     _dir: TempDir,
 }
 
-impl Site {
+impl SecretsHarness {
     fn new() -> Self {
         let mut file = ClusterFile::example(ClusterId(1), &["east"], 3, 1);
         file.nodes.iter_mut().for_each(|node| node.api = format!("{}.example:7400", node.name));
@@ -53,18 +53,21 @@ async fn sockets() -> (TcpStream, TcpStream) {
 }
 
 /// Each end is given the name that the other expects of it.
-async fn join(from: (&Keyring, &str), to: (&Keyring, &str)) -> Option<(Stream, Stream)> {
+async fn join(
+    from: (&Keyring, &str),
+    to: (&Keyring, &str),
+) -> Option<(MaybeTlsStream, MaybeTlsStream)> {
     let (near, far) = sockets().await;
     tokio::try_join!(from.0.dial_node(to.1, near), to.0.accept_node(from.1, far)).ok()
 }
 
-async fn carries((near, far): &mut (Stream, Stream)) -> bool {
+async fn carries((near, far): &mut (MaybeTlsStream, MaybeTlsStream)) -> bool {
     near.write_u8(7).await.is_ok() && far.read_u8().await.is_ok_and(|byte| byte == 7)
 }
 
 #[test]
 fn only_a_token_that_this_authority_signed_for_this_cluster_is_good() {
-    let (site, other) = (Site::new(), Site::new());
+    let (site, other) = (SecretsHarness::new(), SecretsHarness::new());
     let (node, token) = (site.node("east-1"), site.token("depot"));
     assert_eq!(node.check(token.clone()).unwrap().grant.holder, "depot");
 
@@ -90,7 +93,7 @@ fn only_a_token_that_this_authority_signed_for_this_cluster_is_good() {
 
 #[test]
 fn revoking_ends_one_holders_tokens_and_not_its_later_ones() {
-    let site = Site::new();
+    let site = SecretsHarness::new();
     let node = site.node("east-1");
     let [stolen, bystander] = ["depot", "port"].map(|it| node.check(site.token(it)).unwrap());
     site.authority().revoke("depot").unwrap();
@@ -104,7 +107,7 @@ fn revoking_ends_one_holders_tokens_and_not_its_later_ones() {
 
 #[tokio::test]
 async fn a_node_is_believed_only_as_the_one_that_its_certificate_names() {
-    let (site, other) = (Site::new(), Site::new());
+    let (site, other) = (SecretsHarness::new(), SecretsHarness::new());
     let [one, two, three] = ["east-1", "east-2", "east-3"].map(|name| site.node(name));
     assert!(carries(&mut join((&one, "east-1"), (&two, "east-2")).await.unwrap()).await);
     for impostor in [three, other.node("east-1"), other.node("east-2")] {
@@ -112,7 +115,7 @@ async fn a_node_is_believed_only_as_the_one_that_its_certificate_names() {
         assert!(join((&one, "east-1"), (&impostor, "east-2")).await.is_none());
     }
 
-    let client = Dialler::new(&site.secrets.credentials(None).unwrap().roots).unwrap();
+    let client = ClientTls::new(&site.secrets.credentials(None).unwrap().roots).unwrap();
     let (near, far) = sockets().await;
     let bare = client.secure("east-2.example:1", near);
     assert!(tokio::try_join!(bare, two.accept_node("east-1", far)).is_err());
@@ -126,7 +129,7 @@ async fn a_node_is_believed_only_as_the_one_that_its_certificate_names() {
 
 #[tokio::test]
 async fn a_rotation_breaks_nothing_until_the_old_keys_are_retired() {
-    let site = Site::new();
+    let site = SecretsHarness::new();
     let [one, two, thief] = ["east-1", "east-2", "east-3"].map(|name| site.node(name));
     let old_token = one.check(site.token("depot")).unwrap();
     let mut stolen_line = join((&thief, "east-3"), (&one, "east-1")).await.unwrap();
@@ -154,7 +157,7 @@ async fn a_rotation_breaks_nothing_until_the_old_keys_are_retired() {
 
 #[test]
 fn files_that_make_no_sense_change_nothing_and_are_not_quoted() {
-    let site = Site::new();
+    let site = SecretsHarness::new();
     let (node, secrets) = (site.node("east-1"), &site.secrets);
     let key = fs::read_to_string(secrets.authority()).unwrap();
     let siblings = fs::read_to_string(secrets.node("east-2")).unwrap();
@@ -175,7 +178,7 @@ fn files_that_make_no_sense_change_nothing_and_are_not_quoted() {
 
 #[test]
 fn secrets_are_private_and_are_never_overwritten_or_shown() {
-    let site = Site::new();
+    let site = SecretsHarness::new();
     let secrets = &site.secrets;
     for path in [secrets.authority(), secrets.admin_token(), secrets.node("east-1")] {
         assert_eq!(fs::metadata(path).unwrap().permissions().mode() & 0o077, 0);
@@ -194,7 +197,7 @@ async fn a_caller_cannot_choose_the_costly_key_exchange() {
     use rustls::pki_types::CertificateDer;
     use rustls::pki_types::pem::PemObject;
 
-    let (site, mut roots) = (Site::new(), rustls::RootCertStore::empty());
+    let (site, mut roots) = (SecretsHarness::new(), rustls::RootCertStore::empty());
     roots.add(CertificateDer::from_pem_file(site.secrets.roots()).unwrap()).unwrap();
     #[expect(deprecated, reason = "it is the provider that nodes use")]
     let mut provider = rustls::crypto::ring::default_provider();

@@ -9,10 +9,11 @@ use meridian_api::proto::{
     check_size, decode_request, decode_response, encode_request, encode_response, v1,
 };
 use meridian_model::api::{
-    Ack, At, Call, Code, CopyDigest, Error, PageToken, Reply, Request, Response, Stamp,
+    Ack, At, Call, CallRequest, CallResponse, Code, CopyDigest, Error, IdempotencyKey, PageToken,
+    Reply,
 };
 use meridian_model::cluster::ClusterFile;
-use meridian_model::query::{Cell, Digest, EntityState, Filter, Search};
+use meridian_model::query::{Cell, Digest, EntityState, KeyFilter, Search};
 use meridian_model::*;
 use proptest::prelude::*;
 use prost::Message;
@@ -59,12 +60,12 @@ fn transaction() -> Call {
             Condition::Any(tests(&[below, above].concat())),
         ],
         writes: vec![
-            Intent { target: Target::From(field()), remove: true, edits: Vec::new() },
-            Intent { target: Target::Key("b".into()), remove: false, edits },
+            WriteIntent { target: WriteTarget::From(field()), remove: true, edits: Vec::new() },
+            WriteIntent { target: WriteTarget::Key("b".into()), remove: false, edits },
         ],
         ..Default::default()
     };
-    Call::Transact { stamp: Some(Stamp::new(id(), 40)), transaction }
+    Call::Transact { idempotency_key: Some(IdempotencyKey::new(id(), 40)), transaction }
 }
 
 fn id() -> RequestId {
@@ -94,20 +95,20 @@ fn body(frame: &[u8]) -> Vec<u8> {
     found
 }
 
-fn framed(request: &Request) -> Vec<u8> {
+fn framed(request: &CallRequest) -> Vec<u8> {
     let mut frame = Vec::new();
     frames::put_request(1, request, request.timeout, &mut frame).unwrap();
     body(&frame)
 }
 
-fn framed_answer(response: &Response) -> Vec<u8> {
+fn framed_answer(response: &CallResponse) -> Vec<u8> {
     let mut frame = Vec::new();
     frames::put_answer(1, Ok(response.clone()), &mut frame);
     body(&frame)
 }
 
-fn plainly(call: Call) -> Request {
-    Request { call, bookmark: None, timeout: Duration::from_secs(1) }
+fn plainly(call: Call) -> CallRequest {
+    CallRequest { call, bookmark: None, timeout: Duration::from_secs(1) }
 }
 
 #[test]
@@ -125,7 +126,7 @@ fn a_frame_takes_the_same_bookmarks_as_text_does() {
         let unmerged = vec![BlockId::default(); logs];
         let bookmark = Bookmark { unmerged, ..Bookmark::at(ClusterId(7), Position(1)) };
         let is_taken = bookmark.to_string().parse::<Bookmark>().is_ok();
-        let request = Request { bookmark: Some(bookmark), ..plainly(transaction()) };
+        let request = CallRequest { bookmark: Some(bookmark), ..plainly(transaction()) };
         assert_eq!(frames::read_request(&framed(&request)).is_ok(), is_taken, "{logs} logs");
     }
 }
@@ -135,7 +136,7 @@ fn a_frame_hides_the_ids_that_gateways_make_up() {
     let events = |id| {
         let entry = Entry { position: Position(1), origin: Region(0), id, writes: Vec::new() };
         let reply = Reply::Events { entries: vec![entry], through: Position(1), more: false };
-        Response { reply, bookmark: Bookmark::at(ClusterId(7), Position(1)) }
+        CallResponse { reply, bookmark: Bookmark::at(ClusterId(7), Position(1)) }
     };
     let made_up = RequestId { client: format!("{}g", RequestId::GATEWAY_PREFIX).into(), ..id() };
     assert_eq!(frames::read_answer(&framed_answer(&events(Some(made_up)))), Ok(events(None)));
@@ -218,14 +219,14 @@ fn a_small_body_cannot_unpack_into_a_huge_request() {
     assert!(check_size::<v1::TransactRequest>(&wide(1_000)).is_err());
     let large = Value::Bytes(empty.into());
     let changes = [("n", Some(large.as_ref()))].into_iter().collect();
-    let call = Call::Write { stamp: None, entity: "e".into(), changes, ack: Ack::Global };
+    let call = Call::Write { idempotency_key: None, entity: "e".into(), changes, ack: Ack::Global };
     assert!(check_size::<v1::Request>(&encoded(&call, None)).is_ok(), "a value is not looked into");
 }
 
 #[test]
 fn every_request_survives_protobuf_and_frames() {
     let filter =
-        Filter { entity: Some("e".into()), prefix: "p".into(), buckets: Buckets::part(2, 8) };
+        KeyFilter { entity: Some("e".into()), prefix: "p".into(), buckets: Buckets::part(2, 8) };
     let search = Search {
         equals: vec![("status".into(), 0.into())],
         text: "fish".into(),
@@ -235,7 +236,12 @@ fn every_request_survives_protobuf_and_frames() {
     let entities = vec![("a".into(), Selection::All), ("b".into(), Selection::only(["x"]))];
     let calls = [
         transaction(),
-        Call::Write { stamp: None, entity: "e".into(), changes: changes(), ack: Ack::Regional },
+        Call::Write {
+            idempotency_key: None,
+            entity: "e".into(),
+            changes: changes(),
+            ack: Ack::Regional,
+        },
         Call::Read { entities, at: At::Exactly(Position(0)) },
         Call::Search { search, limit, page: page.clone(), at: At::Latest },
         Call::History { entity: "e".into(), limit, page, at: At::AtLeast(Position(5)) },
@@ -255,7 +261,7 @@ fn every_request_survives_protobuf_and_frames() {
         let bookmark = Some(Bookmark::at(ClusterId(7), Position(9)));
         let wire = v1::Request::decode(&encoded(&call, bookmark.as_ref())[..]).unwrap();
         let timeout = Duration::from_millis(70);
-        let request = Request { call, bookmark, timeout };
+        let request = CallRequest { call, bookmark, timeout };
         assert_eq!(frames::read_request(&framed(&request)).as_ref(), Ok(&request));
         assert_eq!(decode_request(wire.call), Ok(request));
     }
@@ -310,7 +316,7 @@ fn every_response_survives_protobuf_and_frames() {
         Reply::Import { position },
     ];
     for reply in replies {
-        let response = Response { reply, bookmark: Bookmark::at(ClusterId(7), position) };
+        let response = CallResponse { reply, bookmark: Bookmark::at(ClusterId(7), position) };
         assert_eq!(frames::read_answer(&framed_answer(&response)).as_ref(), Ok(&response));
         let reply = Some(encode_response(response.clone(), &cluster()));
         let bytes = v1::Response { tag: 1, reply }.encode_to_vec();
@@ -352,7 +358,7 @@ fn a_fingerprint_is_of_what_is_asked_for_and_not_of_how() {
         let body = body.replace("ID", r#""id": {"client": "c", "sequence": 3"#);
         let mut call = endpoint.parse(body.as_bytes()).unwrap().call;
         call.take_fingerprint();
-        call.stamp_mut().unwrap().fingerprint
+        call.idempotency_key_mut().unwrap().fingerprint
     };
     let write = |body| fingerprint(Endpoint::Write, body);
     let first = write(r#"{ID}, "entity": "e", "set": {"a": 1, "b": "x"}}"#);
@@ -375,7 +381,8 @@ fn a_fingerprint_is_of_what_is_asked_for_and_not_of_how() {
 
     let of = |transaction: &Transaction| Fingerprint::of_transaction(&id(), transaction);
     let Call::Transact { transaction: first, .. } = transaction() else { unreachable!() };
-    let mut respelled = Transaction { fence: Fence::Around(Box::default()), ..first.clone() };
+    let mut respelled =
+        Transaction { key_scope: KeyScope::Prefixes(Box::default()), ..first.clone() };
     respelled.writes.iter_mut().for_each(|intent| intent.edits.reverse());
     assert!(respelled.writes != first.writes && of(&respelled) == of(&first));
     let changes: [fn(&mut Transaction); 5] = [
@@ -399,7 +406,7 @@ fn a_list_that_was_cut_for_its_values_says_so_without_them() {
     for (listed, is_cut) in [(1, false), (2, true)] {
         let reply =
             Reply::Transact(Outcome::rejected(position, vec![conflict.clone(); listed]).abridged());
-        let response = Response { reply, bookmark: Bookmark::at(ClusterId(7), position) };
+        let response = CallResponse { reply, bookmark: Bookmark::at(ClusterId(7), position) };
         assert_eq!(json::response(&response, &cluster())["truncated"] == true, is_cut);
     }
 }
@@ -409,7 +416,7 @@ fn a_value_that_is_omitted_cannot_be_taken_for_an_absent_one() {
     let (position, value) = (Position(9), Some("x".repeat(2_000).into()));
     let conflict = Conflict { entity: "a".into(), attribute: None, overtaken_at: position, value };
     let reply = Reply::Transact(Outcome::rejected(position, vec![conflict; 300]).abridged());
-    let response = Response { reply, bookmark: Bookmark::at(ClusterId(7), position) };
+    let response = CallResponse { reply, bookmark: Bookmark::at(ClusterId(7), position) };
     let json = json::response(&response, &cluster());
     assert_eq!((&json["values_omitted"], &json["truncated"]), (&true.into(), &true.into()));
     assert_eq!(

@@ -5,54 +5,54 @@ use std::cmp::Ordering;
 use std::collections::BTreeSet;
 
 use meridian_model::{
-    Changes, Condition, Decline, Edit, Fence, Field, FieldRef, Intent, Key, Name, Target, Test,
-    Transaction, Value, Write, codec, cost, limits,
+    Changes, Condition, Decline, Edit, Field, FieldRef, Key, KeyScope, Name, Test, Transaction,
+    Value, Write, WriteIntent, WriteTarget, codec, cost, limits,
 };
 use meridian_protocol::planted::Bug;
 
-use crate::allowance::Spent;
+use crate::budget::BudgetExceeded;
 
 /// The value of each of [`Transaction::inputs`] just before the transaction's position.
-pub(crate) struct Inputs<'a> {
+pub(crate) struct InputValues<'a> {
     pub fields: &'a [FieldRef<'a>],
     pub values: Vec<Option<Value>>,
 }
 
 /// Why a transaction whose reads hold writes nothing.
-pub(crate) enum Obstacle {
+pub(crate) enum AbortReason {
     Declined(Decline),
     TooLarge,
-    OverBudget(Spent),
+    OverBudget(BudgetExceeded),
 }
 
-impl From<Decline> for Obstacle {
+impl From<Decline> for AbortReason {
     fn from(reason: Decline) -> Self {
         Self::Declined(reason)
     }
 }
 
 /// What one intent does to its entity, or to one attribute of it.
-struct Step<'a> {
+struct ResolvedEdit<'a> {
     entity: &'a Key,
     removes: bool,
     change: Option<(&'a Name, Option<Cow<'a, Value>>)>,
 }
 
-impl<'a> Step<'a> {
+impl<'a> ResolvedEdit<'a> {
     fn name(&self) -> Option<&'a Name> {
         self.change.as_ref().map(|(name, _)| *name)
     }
 }
 
-impl Inputs<'_> {
+impl InputValues<'_> {
     /// What the transaction writes, one entity at a time in key order.
     pub(crate) fn evaluate(
         &self,
         transaction: &Transaction,
         budget: u32,
-    ) -> Result<Vec<Write>, Obstacle> {
+    ) -> Result<Vec<Write>, AbortReason> {
         if size(self.values.iter()) > limits::REQUEST_BYTES {
-            return Err(Obstacle::TooLarge);
+            return Err(AbortReason::TooLarge);
         }
         for (index, condition) in (0..).zip(&transaction.conditions) {
             if !self.holds(condition)? {
@@ -62,15 +62,15 @@ impl Inputs<'_> {
         let mut steps = Vec::with_capacity(2 * transaction.writes.len());
         let mut bytes = 0;
         for intent in &transaction.writes {
-            bytes += self.resolve(intent, &transaction.fence, &mut steps)?;
+            bytes += self.resolve(intent, &transaction.key_scope, &mut steps)?;
             if bytes > limits::REQUEST_BYTES {
-                return Err(Obstacle::TooLarge);
+                return Err(AbortReason::TooLarge);
             }
         }
         // The window has made room for no more than this.
-        let cost = bytes + steps.len() * cost::PART;
+        let cost = bytes + steps.len() * cost::ATTRIBUTE_OVERHEAD;
         if cost > budget as usize {
-            return Err(Obstacle::OverBudget(Spent(cost)));
+            return Err(AbortReason::OverBudget(BudgetExceeded(cost)));
         }
         Ok(pack(steps, bytes))
     }
@@ -125,14 +125,14 @@ impl Inputs<'_> {
     /// Adds the steps of one intent, and returns their size.
     fn resolve<'t>(
         &'t self,
-        intent: &'t Intent,
-        fence: &Fence,
-        steps: &mut Vec<Step<'t>>,
-    ) -> Result<usize, Obstacle> {
-        let Some(entity) = self.target(&intent.target, fence)? else { return Ok(0) };
+        intent: &'t WriteIntent,
+        key_scope: &KeyScope,
+        steps: &mut Vec<ResolvedEdit<'t>>,
+    ) -> Result<usize, AbortReason> {
+        let Some(entity) = self.target(&intent.target, key_scope)? else { return Ok(0) };
         let mut bytes = entity.len();
         if intent.remove || intent.edits.is_empty() {
-            steps.push(Step { entity, removes: intent.remove, change: None });
+            steps.push(ResolvedEdit { entity, removes: intent.remove, change: None });
         }
         for (name, edit) in &intent.edits {
             let value = match edit {
@@ -145,19 +145,23 @@ impl Inputs<'_> {
             };
             bytes += name.len() + value.as_deref().map_or(0, Value::size);
             if bytes > limits::REQUEST_BYTES {
-                return Err(Obstacle::TooLarge);
+                return Err(AbortReason::TooLarge);
             }
-            steps.push(Step { entity, removes: false, change: Some((name, value)) });
+            steps.push(ResolvedEdit { entity, removes: false, change: Some((name, value)) });
         }
         Ok(bytes)
     }
 
-    fn target<'t>(&'t self, target: &'t Target, fence: &Fence) -> Result<Option<&'t Key>, Decline> {
+    fn target<'t>(
+        &'t self,
+        target: &'t WriteTarget,
+        key_scope: &KeyScope,
+    ) -> Result<Option<&'t Key>, Decline> {
         let field = match target {
-            Target::Key(key) => return Ok(Some(key)),
-            Target::From(field) => field,
+            WriteTarget::Key(key) => return Ok(Some(key)),
+            WriteTarget::From(field) => field,
         };
-        let is_inside = |key: &Key| fence.admits(key) || Bug::WritePastFence.is_planted();
+        let is_inside = |key: &Key| key_scope.admits(key) || Bug::WriteOutsideScope.is_planted();
         let is_key = |key: &Key| (1..=limits::KEY_BYTES).contains(&key.len()) && is_inside(key);
         match self.value(field.as_ref()) {
             None => Ok(None),
@@ -183,14 +187,14 @@ impl Inputs<'_> {
 }
 
 /// One write for each entity, with what its last removal and its later steps leave.
-fn pack(mut steps: Vec<Step<'_>>, bytes: usize) -> Vec<Write> {
+fn pack(mut steps: Vec<ResolvedEdit<'_>>, bytes: usize) -> Vec<Write> {
     let (mut packed, mut writes) = (Vec::with_capacity(bytes), Vec::with_capacity(steps.len()));
     steps.sort_by_key(|step| step.entity);
     for steps in steps.chunk_by_mut(|a, b| a.entity == b.entity) {
         let entity = steps[0].entity.clone();
         let removal = steps.iter().rposition(|step| step.removes);
         let steps = &mut steps[removal.unwrap_or(0)..];
-        steps.sort_by_key(Step::name);
+        steps.sort_by_key(ResolvedEdit::name);
         packed.clear();
         for rivals in steps.chunk_by(|a, b| a.name() == b.name()) {
             if let Some((name, value)) = &rivals[rivals.len() - 1].change {

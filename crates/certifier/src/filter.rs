@@ -1,12 +1,13 @@
-//! Tells a judge which entities no plain write can have touched, so that it need not ask a screen.
+//! Tells a certifier which entities no plain write can have touched, so that it need not ask a
+//! screen.
 //!
 //! Blocks carry a short hash of each plain write's key. The filter remembers the last position of
 //! each hash, and so says either "certainly no write since" or "ask". **It never says "conflict"**,
 //! and a probe that finds nothing has no effect on a verdict: see [`crate::Screen`]. So judges rule
 //! alike whatever their filters know, and one may forget as much as it likes.
 
-use meridian_log::Docket;
-use meridian_model::{KeyHash, Lookup, Position, Stripe};
+use meridian_log::ProposalBatch;
+use meridian_model::{KeyHash, Position, Stripe, UnorderedMap};
 use meridian_protocol::planted::Bug;
 
 /// The hashes in one generation. Two of them cover a second or more of a quarter of a million writes
@@ -16,8 +17,8 @@ const GENERATION: usize = 200_000;
 pub const FILTER_BYTES: usize = 2 * GENERATION * 24;
 
 #[derive(Debug, Default)]
-struct Generation {
-    last_writes: Lookup<KeyHash, Position>,
+struct FilterGeneration {
+    last_writes: UnorderedMap<KeyHash, Position>,
     /// The furthest of them.
     through: Position,
 }
@@ -25,7 +26,7 @@ struct Generation {
 #[derive(Debug)]
 pub struct WriteFilter {
     /// The newer one first.
-    generations: [Generation; 2],
+    generations: [FilterGeneration; 2],
     /// For each stripe: it knows of every write after here, in the folds that it has taken in.
     knows_after: Vec<Position>,
 }
@@ -36,8 +37,8 @@ impl WriteFilter {
     }
 
     /// Takes in the next fold. If another then takes its place, it only leaves false alarms behind.
-    pub fn take_in(&mut self, docket: &Docket) {
-        for (run, keys) in docket.layout.runs.iter().zip(&docket.keys) {
+    pub fn add_fold(&mut self, proposal_batch: &ProposalBatch) {
+        for (run, keys) in proposal_batch.layout.runs.iter().zip(&proposal_batch.keys) {
             if keys.len() as u64 == run.growth.writes() {
                 let positions = (run.first.0..).map(Position);
                 positions.zip(keys).for_each(|(position, key)| self.insert(*key, position));
@@ -55,7 +56,7 @@ impl WriteFilter {
 
     /// `false` only if no plain write to the entity lies after that position.
     pub(crate) fn may_be_written(&self, stripe: Stripe, key: KeyHash, after: Position) -> bool {
-        let has_later = |generation: &Generation| {
+        let has_later = |generation: &FilterGeneration| {
             generation.through > after && generation.last_writes.get(&key) > Some(&after)
         };
         after < self.knows_after[stripe.index()] || self.generations.iter().any(has_later)
@@ -68,7 +69,7 @@ impl WriteFilter {
             self.generations[0].last_writes.clear();
             self.generations[0].through = Position::ZERO;
         }
-        let Generation { last_writes, through } = &mut self.generations[0];
+        let FilterGeneration { last_writes, through } = &mut self.generations[0];
         let last = last_writes.entry(key).or_default();
         (*last, *through) = (position.max(*last), position.max(*through));
     }
@@ -77,7 +78,7 @@ impl WriteFilter {
 #[cfg(test)]
 mod tests {
     use meridian_model::{Origin, Region, StripeOffset};
-    use meridian_protocol::records::{Growth, Layout, Length, Run};
+    use meridian_protocol::records::{BatchRun, FoldLayout, StripeGrowth, StripeLength};
 
     use super::*;
 
@@ -88,13 +89,18 @@ mod tests {
     }
 
     /// A fold that writes these shipments from position `first` on. It `names` them, or it does not.
-    fn fold(first: u64, shipments: impl Iterator<Item = u64>, names: bool) -> Docket {
+    fn fold(first: u64, shipments: impl Iterator<Item = u64>, names: bool) -> ProposalBatch {
         let keys: Vec<KeyHash> = shipments.map(|it| KeyHash::of(key(it).as_bytes())).collect();
-        let to = Length { writes: StripeOffset(keys.len() as u64), ..Length::default() };
-        let growth = Growth { stripe: STRIPE, from: Length::default(), to };
-        let run = Run { origin: Origin::first(Region(0)), growth, first: Position(first) };
-        let layout = Layout { runs: vec![run], ..Layout::default() };
-        Docket { layout, keys: vec![if names { keys } else { Vec::new() }], ..Docket::default() }
+        let to =
+            StripeLength { writes: StripeOffset(keys.len() as u64), ..StripeLength::default() };
+        let growth = StripeGrowth { stripe: STRIPE, from: StripeLength::default(), to };
+        let run = BatchRun { origin: Origin::first(Region(0)), growth, first: Position(first) };
+        let layout = FoldLayout { runs: vec![run], ..FoldLayout::default() };
+        ProposalBatch {
+            layout,
+            keys: vec![if names { keys } else { Vec::new() }],
+            ..ProposalBatch::default()
+        }
     }
 
     fn asks(filter: &WriteFilter, shipment: u64, after: u64) -> bool {
@@ -104,7 +110,7 @@ mod tests {
     #[test]
     fn it_asks_only_about_what_was_written_since() {
         let mut filter = WriteFilter::new(2);
-        filter.take_in(&fold(10, [7, 8].into_iter(), true));
+        filter.add_fold(&fold(10, [7, 8].into_iter(), true));
         assert!(asks(&filter, 7, 9) && asks(&filter, 8, 10));
         assert!(!asks(&filter, 7, 10) && !asks(&filter, 9, 0));
     }
@@ -112,7 +118,7 @@ mod tests {
     #[test]
     fn it_asks_about_everything_in_a_stripe_whose_writes_were_not_named() {
         let mut filter = WriteFilter::new(2);
-        filter.take_in(&fold(10, [7, 8].into_iter(), false));
+        filter.add_fold(&fold(10, [7, 8].into_iter(), false));
         assert!(asks(&filter, 9, 10) && !asks(&filter, 9, 11));
         assert!(!filter.may_be_written(Stripe(0), KeyHash::of(key(9).as_bytes()), Position(0)));
     }
@@ -120,15 +126,15 @@ mod tests {
     #[test]
     fn a_fold_that_replaces_another_hides_no_write() {
         let mut filter = WriteFilter::new(2);
-        filter.take_in(&fold(20, [7].into_iter(), true));
-        filter.take_in(&fold(10, [8, 7].into_iter(), true));
+        filter.add_fold(&fold(20, [7].into_iter(), true));
+        filter.add_fold(&fold(10, [8, 7].into_iter(), true));
         assert!(asks(&filter, 7, 10) && asks(&filter, 8, 9));
     }
 
     #[test]
     fn it_misses_no_write_however_much_it_has_forgotten() {
         let (mut filter, writes) = (WriteFilter::new(2), 7 * GENERATION as u64 / 2);
-        filter.take_in(&fold(1, 1..=writes, true));
+        filter.add_fold(&fold(1, 1..=writes, true));
         assert!((1..=writes).all(|written_at| asks(&filter, written_at, written_at - 1)));
         let recently = writes - GENERATION as u64;
         let false_alarms = (1..=100_000).filter(|old| asks(&filter, *old, recently)).count();

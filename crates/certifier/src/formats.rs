@@ -1,9 +1,9 @@
 //! What this crate encodes, for the tests that hold each format to its version.
 
-use meridian_model::{Format, Inventory};
+use meridian_model::{Format, FormatRegistry};
 
-use crate::judge::Lasting;
+use crate::certifier::CertifierCheckpoint;
 
-pub fn describe_formats(formats: &mut impl Inventory) {
-    formats.shape::<Lasting>(Format::Checkpoints, "judge");
+pub fn describe_formats(formats: &mut impl FormatRegistry) {
+    formats.shape::<CertifierCheckpoint>(Format::Checkpoints, "judge");
 }

@@ -1,19 +1,19 @@
-//! Merges what the gateway, the screens and the judge each know of writes that overtook a read.
+//! Merges what the gateway, the screens and the certifier each know of writes that overtook a read.
 
 use meridian_model::{Conflict, Key, ListSize};
-use meridian_protocol::Touch;
+use meridian_protocol::LastWrite;
 
-use crate::recent::Touches;
+use crate::recent::LastWrites;
 
 #[derive(Debug, Default)]
-pub(crate) struct Overtaken(Vec<Conflict>);
+pub(crate) struct ConflictSet(Vec<Conflict>);
 
-impl Overtaken {
+impl ConflictSet {
     pub(crate) fn new(known: Vec<Conflict>) -> Self {
         Self(known)
     }
 
-    pub(crate) fn add(&mut self, entity: &Key, touches: Touches) {
+    pub(crate) fn add(&mut self, entity: &Key, touches: LastWrites) {
         let conflict = |attribute, overtaken_at, value| Conflict {
             entity: entity.clone(),
             attribute,
@@ -21,7 +21,7 @@ impl Overtaken {
             value,
         };
         self.0.extend(touches.removed_at.map(|position| conflict(None, position, None)));
-        for Touch { attribute, position, value } in touches.attributes {
+        for LastWrite { attribute, position, value } in touches.attributes {
             self.0.push(conflict(Some(attribute), position, value));
         }
     }

@@ -5,14 +5,14 @@
 //! never the cause of a refusal to answer**: leaving it unasked would change no verdict.
 
 use meridian_model::{FoldNumber, Position, Write};
-use meridian_protocol::{Findings, Probe};
+use meridian_protocol::{ConflictProbe, ProbeResults};
 
-use crate::allowance::{Allowance, Spent};
-use crate::recent::Recent;
+use crate::budget::{BudgetExceeded, TransactionBudget};
+use crate::recent::RecentWrites;
 
 #[derive(Debug, Default)]
 pub struct Screen {
-    recent: Recent,
+    recent: RecentWrites,
     /// The last fold taken in.
     fold: FoldNumber,
     /// It has every plain write after this position, through `fold`.
@@ -22,7 +22,7 @@ pub struct Screen {
 impl Screen {
     /// A screen that has missed everything through `fold`, which ends at `position`.
     pub fn after(fold: FoldNumber, position: Position) -> Self {
-        Self { recent: Recent::default(), fold, knows_after: position }
+        Self { recent: RecentWrites::default(), fold, knows_after: position }
     }
 
     pub fn fold(&self) -> FoldNumber {
@@ -43,9 +43,9 @@ impl Screen {
     }
 
     /// Undoes the last fold, whose first write was at `first` if it had any.
-    pub fn retreat(&mut self, first: Option<Position>) {
+    pub fn roll_back(&mut self, first: Option<Position>) {
         self.fold = self.fold.previous();
-        first.into_iter().for_each(|first| self.recent.take_back(first));
+        first.into_iter().for_each(|first| self.recent.roll_back(first));
     }
 
     pub fn forget_through(&mut self, position: Position) {
@@ -55,22 +55,27 @@ impl Screen {
 
     /// What each probe finds, or `None` if one reaches back further than this screen knows. The
     /// probes must lie in folds that it has taken in.
-    pub fn answer(&self, probes: &[Probe]) -> Option<Findings> {
+    pub fn answer(&self, probes: &[ConflictProbe]) -> Option<ProbeResults> {
         if probes.iter().any(|probe| probe.after < self.knows_after) {
             return None;
         }
         let (mut findings, mut search, mut first) =
-            (Findings::default(), self.recent.search(), probes.len() as u32);
+            (ProbeResults::default(), self.recent.search(), probes.len() as u32);
         for probes in probes.chunk_by(|a, b| a.before == b.before).rev() {
             first -= probes.len() as u32;
-            let (mut allowance, kept) = (Allowance::new(probes[0].budget), findings.touches.len());
-            for (at, Probe { entity, attributes, after, before, .. }) in (first..).zip(probes) {
-                match search.touches(entity, attributes, (*after, *before), &mut allowance) {
+            let (mut allowance, kept) =
+                (TransactionBudget::new(probes[0].budget), findings.last_writes.len());
+            for (at, ConflictProbe { entity, attributes, after, before, .. }) in
+                (first..).zip(probes)
+            {
+                match search.last_writes(entity, attributes, (*after, *before), &mut allowance) {
                     Ok(found) => {
-                        findings.touches.extend(found.attributes.into_iter().map(|it| (at, it)));
+                        findings
+                            .last_writes
+                            .extend(found.attributes.into_iter().map(|it| (at, it)));
                     }
-                    Err(Spent(asked)) => {
-                        findings.touches.truncate(kept);
+                    Err(BudgetExceeded(asked)) => {
+                        findings.last_writes.truncate(kept);
                         findings.withheld.push((first, asked.try_into().unwrap_or(u32::MAX)));
                         break;
                     }

@@ -1,4 +1,4 @@
-//! Runs the scripts in `stories/` through a real judge and real screens.
+//! Runs the scripts in `stories/` through a real certifier and real screens.
 //!
 //! Each line above a `---` is one entry of the global log, in a fold of its own; below it is what
 //! must come of them. A transaction's conditions start from a snapshot at position 0.
@@ -9,46 +9,53 @@ mod ids;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use meridian_certifier::{Judge, Reach, Screen, Trial, Window, WriteFilter};
-use meridian_log::Docket;
-use meridian_model::api::Stamp;
+use meridian_certifier::{
+    Certification, Certifier, ConflictWindow, Screen, WindowSize, WriteFilter,
+};
+use meridian_log::ProposalBatch;
+use meridian_model::api::IdempotencyKey;
 use meridian_model::cluster::ClusterFile;
 use meridian_model::{
-    Cluster, ClusterId, Condition, Conflict, Decline, Edit, Fence, Field, FoldNumber, Intent,
-    LogTime, Outcome, Position, Read, Region, RequestId, Selection, Target, Test, Transaction,
-    Value, Write, codec,
+    Cluster, ClusterId, Condition, Conflict, Decline, Edit, Field, FoldNumber, KeyScope, LogTime,
+    Outcome, Position, Read, Region, RequestId, Selection, Test, Transaction, Value, Write,
+    WriteIntent, WriteTarget, codec,
 };
-use meridian_protocol::records::{Caller, Evidence, Layout, Motion, Proposal, Proposals, Verdict};
-use meridian_protocol::{Denial, Ticket};
+use meridian_protocol::records::{
+    Command, FoldLayout, PreRead, Proposal, Proposals, ReplyTo, Verdict,
+};
+use meridian_protocol::{CorrelationId, DenialReason};
 
-struct Bench {
+struct StoryHarness {
     cluster: Cluster,
     screens: Vec<Screen>,
-    judge: Judge,
+    certifier: Certifier,
     /// It never rules, and must end up knowing the same.
-    copyist: Judge,
-    window: Window,
-    layout: Layout,
+    copyist: Certifier,
+    window: ConflictWindow,
+    layout: FoldLayout,
     fold: FoldNumber,
     /// Of all the questions to screens so far.
     asked_bytes: usize,
 }
 
-fn checkpoint(judge: &mut Judge) -> Vec<u8> {
-    judge.start_checkpoint();
-    judge.continue_checkpoint(usize::MAX).unwrap().into()
+fn checkpoint(certifier: &mut Certifier) -> Vec<u8> {
+    certifier.start_checkpoint();
+    certifier.continue_checkpoint(usize::MAX).unwrap().into()
 }
 
-impl Bench {
+impl StoryHarness {
     fn new() -> Self {
         let cluster = Cluster::new(ClusterFile::example(ClusterId(1), &["east"], 1, 4)).unwrap();
         Self {
             screens: cluster.stripes().map(|_| Screen::default()).collect(),
             cluster,
-            judge: Judge::default(),
-            copyist: Judge::default(),
-            window: Window::new(Reach { time: Duration::from_secs(5), ..Reach::default() }),
-            layout: Layout::default(),
+            certifier: Certifier::default(),
+            copyist: Certifier::default(),
+            window: ConflictWindow::new(WindowSize {
+                time: Duration::from_secs(5),
+                ..WindowSize::default()
+            }),
+            layout: FoldLayout::default(),
             fold: FoldNumber::ZERO,
             asked_bytes: 0,
         }
@@ -73,8 +80,8 @@ impl Bench {
                 Some(format!("{name} {}", describe(&verdict)))
             }
             ["import", name, recipe] => {
-                let motion = Motion::Import { recipe: recipe.into() };
-                let verdict = self.fold(None, vec![Proposal { motion, ..proposal(name, &[]) }]);
+                let command = Command::Import { recipe: recipe.into() };
+                let verdict = self.fold(None, vec![Proposal { command, ..proposal(name, &[]) }]);
                 Some(format!("{name} {}", describe(&verdict[0])))
             }
             _ => panic!("what is {line:?}?"),
@@ -85,7 +92,9 @@ impl Bench {
     fn settle(&mut self, mut proposal: Proposal) -> (Verdict, usize) {
         for sends in 1.. {
             let verdict = self.fold(None, vec![proposal.clone()]).remove(0);
-            let Err(Denial::OverBudget(budget)) = verdict.result else { return (verdict, sends) };
+            let Err(DenialReason::OverBudget(budget)) = verdict.result else {
+                return (verdict, sends);
+            };
             proposal.budget = budget;
         }
         unreachable!("a budget grows only so far")
@@ -103,29 +112,30 @@ impl Bench {
         }
         let proposals =
             vec![(Region(0), position, Proposals::pack(proposals, self.cluster.attributes()))];
-        let docket = Docket { layout: self.layout.clone(), proposals, ..Docket::default() };
+        let proposal_batch =
+            ProposalBatch { layout: self.layout.clone(), proposals, ..ProposalBatch::default() };
         let horizon = self.window.horizon_for(&self.layout);
         self.window.advance(self.fold, &self.layout, horizon);
         // One that knows nothing, so that every question is asked.
         let mut filter = WriteFilter::new(self.screens.len());
         filter.skip_through(self.layout.through);
-        let mut trial = Trial::new(docket, horizon, &self.cluster, &filter);
-        for stripe in trial.unanswered().to_vec() {
+        let mut certification = Certification::new(proposal_batch, horizon, &self.cluster, &filter);
+        for stripe in certification.unanswered().to_vec() {
             let screen = &mut self.screens[stripe.index()];
             screen.forget_through(horizon.position);
-            self.asked_bytes += codec::encoded_len(trial.probes(stripe));
-            trial.answer(stripe, screen.answer(trial.probes(stripe)).unwrap());
+            self.asked_bytes += codec::encoded_len(certification.probes(stripe));
+            certification.answer(stripe, screen.answer(certification.probes(stripe)).unwrap());
         }
-        let ruling = self.judge.rule(trial);
-        self.copyist.adopt(&ruling);
-        assert_eq!(checkpoint(&mut self.judge), checkpoint(&mut self.copyist));
-        std::mem::swap(&mut self.judge, &mut self.copyist);
-        ruling.verdicts
+        let verdict_batch = self.certifier.certify_fold(certification);
+        self.copyist.adopt(&verdict_batch);
+        assert_eq!(checkpoint(&mut self.certifier), checkpoint(&mut self.copyist));
+        std::mem::swap(&mut self.certifier, &mut self.copyist);
+        verdict_batch.verdicts
     }
 }
 
-fn stamp(client: &str) -> Stamp {
-    Stamp::new(RequestId { client: client.into(), sequence: 1 }, 0)
+fn idempotency_key(client: &str) -> IdempotencyKey {
+    IdempotencyKey::new(RequestId { client: client.into(), sequence: 1 }, 0)
 }
 
 fn field(text: &str) -> Field {
@@ -162,8 +172,8 @@ fn condition(text: &str) -> Condition {
 fn proposal(name: &str, clauses: &[&str]) -> Proposal {
     let mut transaction = Transaction::default();
     let mut deadline = LogTime::NEVER;
-    let edit = |Field { entity, attribute }, edit| Intent {
-        target: Target::Key(entity),
+    let edit = |Field { entity, attribute }, edit| WriteIntent {
+        target: WriteTarget::Key(entity),
         remove: false,
         edits: vec![(attribute, edit)],
     };
@@ -192,24 +202,26 @@ fn proposal(name: &str, clauses: &[&str]) -> Proposal {
                 transaction.writes.push(edit(field(target), Edit::Copy(field(source))));
             }
             ("free", pointer) => {
-                let target = Target::From(field(pointer));
-                transaction.writes.push(Intent { target, ..edit(field("_.holder"), Edit::Remove) });
+                let target = WriteTarget::From(field(pointer));
+                transaction
+                    .writes
+                    .push(WriteIntent { target, ..edit(field("_.holder"), Edit::Remove) });
             }
-            ("fence", prefix) => transaction.fence = Fence::Around([prefix.into()].into()),
+            ("fence", prefix) => transaction.key_scope = KeyScope::Prefixes([prefix.into()].into()),
             ("remove", entity) => {
-                let target = Target::Key(entity.into());
-                transaction.writes.push(Intent { target, remove: true, edits: Vec::new() });
+                let target = WriteTarget::Key(entity.into());
+                transaction.writes.push(WriteIntent { target, remove: true, edits: Vec::new() });
             }
             ("deadline", s) => deadline = LogTime::ZERO + Duration::from_secs(s.parse().unwrap()),
             _ => panic!("what is {clause:?}?"),
         }
     }
     let inputs = vec![None; transaction.inputs().len()];
-    let evidence = Some(Evidence { position: Position::ZERO, inputs, overtaken: None });
-    let caller = Caller { gateway: 0, ticket: Ticket(0), bid: None };
-    let budget = Proposal::budget_for(&Default::default(), &transaction, evidence.as_ref());
-    let motion = Motion::Transact { transaction, evidence };
-    Proposal { caller, stamp: stamp(name), deadline, budget, motion }
+    let pre_read = Some(PreRead { position: Position::ZERO, inputs, overtaken: None });
+    let caller = ReplyTo { gateway: 0, correlation_id: CorrelationId(0), turn_claim: None };
+    let budget = Proposal::budget_for(&Default::default(), &transaction, pre_read.as_ref());
+    let command = Command::Transact { transaction, pre_read };
+    Proposal { caller, idempotency_key: idempotency_key(name), deadline, budget, command }
 }
 
 fn show(value: Option<&Value>) -> String {
@@ -271,7 +283,7 @@ fn describe(verdict: &Verdict) -> String {
 fn tell(stories: &str) {
     for story in stories.split("\n\n") {
         let (script, expected) = story.split_once("---\n").expect("a story has an ending");
-        let mut bench = Bench::new();
+        let mut bench = StoryHarness::new();
         let lines = script.lines().filter(|line| !line.starts_with('#'));
         let told: Vec<String> = lines.filter_map(|line| bench.run(line)).collect();
         assert_eq!(told, expected.lines().collect::<Vec<_>>(), "in:\n{script}");
@@ -318,7 +330,7 @@ fn a_transaction_costs_its_fold_only_its_budget_and_can_come_again_with_more() {
         (&[&transacted], "copy=scan/2.image:scan/1.image"),
     ];
     for (lines, clause) in scripts {
-        let mut bench = Bench::new();
+        let mut bench = StoryHarness::new();
         lines.iter().for_each(|line| drop(bench.run(line)));
         let costly = |n: usize| proposal(&n.to_string(), &[clause]);
         let verdicts = bench.fold(None, (0..200).map(costly).collect());
@@ -332,9 +344,9 @@ fn a_transaction_costs_its_fold_only_its_budget_and_can_come_again_with_more() {
 
 /// The greedy ones find so little each that, had they shared an allowance, they would have left none.
 #[test]
-fn a_transaction_is_judged_alike_whatever_the_others_in_its_fold_cost() {
+fn a_transaction_is_certified_alike_whatever_the_others_in_its_fold_cost() {
     for write in ["write ", "transact first set="] {
-        let mut bench = Bench::new();
+        let mut bench = StoryHarness::new();
         bench.run(&format!("{write}scan/1.image:{}", "x".repeat(1 << 20)));
         bench.run(&format!("{write}scan/1.note:{}", "x".repeat(1_000)).replace("first", "second"));
         let greedy = |n: usize| {
@@ -347,27 +359,27 @@ fn a_transaction_is_judged_alike_whatever_the_others_in_its_fold_cost() {
     }
 }
 
-/// Builds that differed by a byte here would write different rulings.
+/// Builds that differed by a byte here would write different verdict batches.
 #[test]
 fn a_budget_runs_out_at_the_same_byte_in_every_build() {
     for write in ["write ", "transact first set="] {
         let result = |bytes: usize, clause| {
-            let mut bench = Bench::new();
+            let mut bench = StoryHarness::new();
             bench.run(&format!("{write}e.a:{}", "x".repeat(bytes)));
             bench.fold(None, vec![proposal("t", &[clause])]).remove(0).result.err()
         };
         let read = [2_048, 2_049].map(|bytes| result(bytes, "read=e.a@0"));
-        assert_eq!(read, [None, Some(Denial::OverBudget(3_220))]);
+        assert_eq!(read, [None, Some(DenialReason::OverBudget(3_220))]);
         let passed_over = [197_679, 197_680].map(|bytes| result(bytes - 7, "read=e.b@0"));
-        assert_eq!(passed_over, [None, Some(Denial::OverBudget(18_580))]);
+        assert_eq!(passed_over, [None, Some(DenialReason::OverBudget(18_580))]);
         let copied = [98, 99].map(|bytes| result(bytes, "copy=f.a:e.a"));
-        assert_eq!(copied, [None, Some(Denial::OverBudget(784))]);
+        assert_eq!(copied, [None, Some(DenialReason::OverBudget(784))]);
     }
 }
 
 #[test]
 fn what_several_screens_find_for_one_transaction_counts_together() {
-    let mut bench = Bench::new();
+    let mut bench = StoryHarness::new();
     let reads: Vec<String> = (0..12).map(|n| format!("read=e{n}.a@0")).collect();
     (0..12).for_each(|n| drop(bench.run(&format!("write e{n}.a:{}", "x".repeat(300)))));
     let proposal = proposal("t", &reads.iter().map(String::as_str).collect::<Vec<_>>());
@@ -380,7 +392,7 @@ fn what_several_screens_find_for_one_transaction_counts_together() {
 
 #[test]
 fn a_transaction_that_no_budget_would_cover_gets_a_final_answer() {
-    let mut bench = Bench::new();
+    let mut bench = StoryHarness::new();
     (0..9).for_each(|n| drop(bench.run(&format!("write e.a{n}:{}", "x".repeat(1 << 20)))));
     let (verdict, sends) = bench.settle(proposal("t", &["read=e@0"]));
     assert!(matches!(verdict.result, Ok(Outcome::Expired { .. })) && sends <= 5, "{sends} sends");
@@ -390,13 +402,17 @@ fn a_transaction_that_no_budget_would_cover_gets_a_final_answer() {
 #[test]
 fn a_question_to_a_screen_is_no_larger_than_its_transaction() {
     let edits = (0..1_024).map(|n| (format!("{n}").into(), Edit::Add(1.into()))).collect();
-    let writes = vec![Intent { target: Target::Key("k".repeat(512).into()), remove: false, edits }];
-    let evidence =
-        Evidence { position: Position::ZERO, inputs: vec![None; 1_024], overtaken: None };
+    let writes = vec![WriteIntent {
+        target: WriteTarget::Key("k".repeat(512).into()),
+        remove: false,
+        edits,
+    }];
+    let pre_read = PreRead { position: Position::ZERO, inputs: vec![None; 1_024], overtaken: None };
     let transaction = Transaction { writes, ..Transaction::default() };
     let budget = transaction.cost() as u32;
-    let motion = Motion::Transact { transaction, evidence: Some(evidence) };
-    let (mut bench, proposal) = (Bench::new(), Proposal { budget, motion, ..proposal("t", &[]) });
+    let command = Command::Transact { transaction, pre_read: Some(pre_read) };
+    let (mut bench, proposal) =
+        (StoryHarness::new(), Proposal { budget, command, ..proposal("t", &[]) });
     let logged = codec::encoded_len(&proposal);
     assert_eq!(bench.settle(proposal).1, 1);
     assert!((1..logged).contains(&bench.asked_bytes), "{} bytes were asked", bench.asked_bytes);

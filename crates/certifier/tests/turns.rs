@@ -1,42 +1,44 @@
-//! Three regions take turns on one container's slot, told only what a real judge rules.
+//! Three regions take turns on one container's slot, told only what a real certifier rules.
 
 use std::time::Duration;
 
-use meridian_certifier::{Judge, Trial, Turns, WriteFilter};
-use meridian_log::Docket;
-use meridian_model::api::Stamp;
+use meridian_certifier::{Certification, Certifier, TurnScheduler, WriteFilter};
+use meridian_log::ProposalBatch;
+use meridian_model::api::IdempotencyKey;
 use meridian_model::cluster::ClusterFile;
 use meridian_model::{
-    Cluster, ClusterId, Conflict, Edit, Field, Instant, Intent, LogTime, Position, Read, Region,
-    RequestId, Selection, Target, Transaction,
+    Cluster, ClusterId, Conflict, Edit, Field, Instant, LogTime, Position, Read, Region, RequestId,
+    Selection, Transaction, WriteIntent, WriteTarget,
 };
-use meridian_protocol::Ticket;
-use meridian_protocol::records::{Caller, Evidence, Layout, Mark, Motion, Proposal, Proposals};
-use meridian_protocol::turns::{Bid, Cue, Knock, LineId};
+use meridian_protocol::CorrelationId;
+use meridian_protocol::records::{
+    Command, FoldLayout, PreRead, Proposal, Proposals, ReplyTo, Watermark,
+};
+use meridian_protocol::turns::{TurnClaim, TurnRequest, TurnSignal, WaitQueueId};
 
 const HOT: &str = "container/1";
 const LONG: Duration = Duration::from_secs(4);
 
-/// A caller's number is its ticket and its name, and gives its region.
-struct Regions {
+/// A caller's number is its correlation id and its name, and gives its region.
+struct TurnsHarness {
     cluster: Cluster,
-    judge: Judge,
-    turns: Vec<Turns>,
+    certifier: Certifier,
+    turns: Vec<TurnScheduler>,
     head: Position,
     elapsed: Duration,
     /// By caller, and not yet looked at.
-    cues: Vec<(u64, Cue)>,
+    turn_signals: Vec<(u64, TurnSignal)>,
 }
 
-impl Regions {
+impl TurnsHarness {
     fn cold() -> Self {
         Self {
             cluster: Cluster::new(ClusterFile::example(ClusterId(1), &["east"], 1, 1)).unwrap(),
-            judge: Judge::default(),
-            turns: (0..3).map(|region| Turns::new(Region(region))).collect(),
+            certifier: Certifier::default(),
+            turns: (0..3).map(|region| TurnScheduler::new(Region(region))).collect(),
             head: Position::ZERO,
             elapsed: Duration::ZERO,
-            cues: Vec::new(),
+            turn_signals: Vec::new(),
         }
     }
 
@@ -51,8 +53,11 @@ impl Regions {
     fn with_line(callers: &[u64]) -> Self {
         let mut regions = Self::hot();
         let read = regions.head;
-        let bids: Vec<_> = [0].iter().chain(callers).map(|it| (*it, regions.enter(*it))).collect();
-        bids.into_iter().for_each(|(caller, bid)| regions.log(caller, HOT, read, bid, None));
+        let turn_claims: Vec<_> =
+            [0].iter().chain(callers).map(|it| (*it, regions.enter(*it))).collect();
+        turn_claims
+            .into_iter()
+            .for_each(|(caller, turn_claim)| regions.log(caller, HOT, read, turn_claim, None));
         regions
     }
 
@@ -66,8 +71,8 @@ impl Regions {
         who: u64,
         entity: &str,
         read: Position,
-        bid: Option<Bid>,
-        seen: Option<Evidence>,
+        turn_claim: Option<TurnClaim>,
+        seen: Option<PreRead>,
     ) {
         let reads = vec![Read {
             entity: entity.into(),
@@ -75,15 +80,16 @@ impl Regions {
             position: read,
         }];
         let edits = vec![("slot".into(), Edit::Set("slot/1".into()))];
-        let writes = vec![Intent { target: Target::Key(entity.into()), remove: false, edits }];
+        let writes =
+            vec![WriteIntent { target: WriteTarget::Key(entity.into()), remove: false, edits }];
         let transaction =
             Transaction { reads, conditions: Vec::new(), writes, ..Default::default() };
         let proposal = Proposal {
-            caller: Caller { gateway: 0, ticket: Ticket(who), bid },
-            stamp: stamp(who, self.head.0),
+            caller: ReplyTo { gateway: 0, correlation_id: CorrelationId(who), turn_claim },
+            idempotency_key: idempotency_key(who, self.head.0),
             deadline: LogTime::NEVER,
             budget: transaction.cost() as u32,
-            motion: Motion::Transact { transaction, evidence: seen },
+            command: Command::Transact { transaction, pre_read: seen },
         };
         self.head += 1;
         let proposals = Proposals::pack([proposal], self.cluster.attributes());
@@ -97,56 +103,83 @@ impl Regions {
 
     fn rule(&mut self, proposals: Vec<(Region, Position, Proposals)>) {
         let time = LogTime::ZERO + self.elapsed;
-        let docket = Docket {
-            layout: Layout { through: self.head, time, ..Layout::default() },
+        let proposal_batch = ProposalBatch {
+            layout: FoldLayout { through: self.head, time, ..FoldLayout::default() },
             proposals,
-            ..Docket::default()
+            ..ProposalBatch::default()
         };
         let filter = WriteFilter::new(self.cluster.stripes().len());
-        let ruling = self.judge.rule(Trial::new(docket, Mark::default(), &self.cluster, &filter));
+        let verdict_batch = self.certifier.certify_fold(Certification::new(
+            proposal_batch,
+            Watermark::default(),
+            &self.cluster,
+            &filter,
+        ));
         let now = Instant::ZERO + self.elapsed;
-        self.turns.iter_mut().for_each(|turns| turns.learn(now, &ruling, &self.judge));
+        self.turns.iter_mut().for_each(|turns| turns.learn(now, &verdict_batch, &self.certifier));
         self.listen();
     }
 
     fn listen(&mut self) {
         for (region, turns) in (0..).zip(&mut self.turns) {
-            for (_, Ticket(caller), cue) in turns.tick(Instant::ZERO + self.elapsed) {
+            for (_, CorrelationId(caller), turn_signal) in turns.tick(Instant::ZERO + self.elapsed)
+            {
                 assert_eq!(caller % 3, region, "a region speaks only to its own callers");
-                self.cues.push((caller, cue));
+                self.turn_signals.push((caller, turn_signal));
             }
         }
     }
 
-    fn knock_as(&mut self, caller: u64, stamp: Stamp, patience: Duration) -> Option<Cue> {
-        let (ticket, line) = (Ticket(caller), LineId::of(&slot(HOT)));
-        let knock = Knock { ticket, line, read: self.head, stamp: Some(stamp), patience };
-        self.turns[caller as usize % 3].knock(Instant::ZERO + self.elapsed, 0, knock, &self.judge);
+    fn turn_request_as(
+        &mut self,
+        caller: u64,
+        idempotency_key: IdempotencyKey,
+        timeout: Duration,
+    ) -> Option<TurnSignal> {
+        let (correlation_id, wait_queue) = (CorrelationId(caller), WaitQueueId::of(&slot(HOT)));
+        let turn_request = TurnRequest {
+            correlation_id,
+            wait_queue,
+            read: self.head,
+            idempotency_key: Some(idempotency_key),
+            timeout,
+        };
+        self.turns[caller as usize % 3].request_turn(
+            Instant::ZERO + self.elapsed,
+            0,
+            turn_request,
+            &self.certifier,
+        );
         self.listen();
-        self.cues.pop_if(|(to, _)| *to == caller).map(|(_, cue)| cue)
+        self.turn_signals.pop_if(|(to, _)| *to == caller).map(|(_, turn_signal)| turn_signal)
     }
 
-    fn knock(&mut self, caller: u64, patience: Duration) -> Option<Cue> {
-        self.knock_as(caller, stamp(caller, u64::MAX), patience)
+    fn turn_request(&mut self, caller: u64, timeout: Duration) -> Option<TurnSignal> {
+        self.turn_request_as(caller, idempotency_key(caller, u64::MAX), timeout)
     }
 
     #[track_caller]
-    fn enter(&mut self, caller: u64) -> Option<Bid> {
-        match self.knock(caller, LONG) {
-            Some(Cue::Enter(bid)) => bid,
+    fn enter(&mut self, caller: u64) -> Option<TurnClaim> {
+        match self.turn_request(caller, LONG) {
+            Some(TurnSignal::Enter(turn_claim)) => turn_claim,
             other => panic!("{caller} got {other:?}"),
         }
     }
 
     #[track_caller]
     fn take_turn(&mut self, caller: u64) {
-        let bid = self.enter(caller);
-        assert!(bid.is_some_and(|bid| bid.turn.is_some()), "it is not the turn of {caller}");
-        self.log(caller, HOT, self.head, bid, None);
+        let turn_claim = self.enter(caller);
+        assert!(
+            turn_claim.is_some_and(|turn_claim| turn_claim.turn.is_some()),
+            "it is not the turn of {caller}"
+        );
+        self.log(caller, HOT, self.head, turn_claim, None);
     }
 
     fn released(&mut self) -> Vec<u64> {
-        let released = self.cues.extract_if(.., |(_, cue)| matches!(cue, Cue::Release(_)));
+        let released = self
+            .turn_signals
+            .extract_if(.., |(_, turn_signal)| matches!(turn_signal, TurnSignal::Release(_)));
         released.map(|(caller, _)| caller).collect()
     }
 
@@ -159,44 +192,47 @@ fn slot(entity: &str) -> Field {
     Field::new(entity, "slot")
 }
 
-fn stamp(caller: u64, sequence: u64) -> Stamp {
-    Stamp::new(RequestId { client: caller.to_string().into(), sequence }, 0)
+fn idempotency_key(caller: u64, sequence: u64) -> IdempotencyKey {
+    IdempotencyKey::new(RequestId { client: caller.to_string().into(), sequence }, 0)
 }
 
 #[test]
 fn losers_hear_one_at_a_time_in_log_order_whatever_their_regions() {
-    let mut regions = Regions::with_line(&[2, 1, 5, 3]);
+    let mut regions = TurnsHarness::with_line(&[2, 1, 5, 3]);
     for caller in [2, 1, 5, 3] {
         assert_eq!(regions.released(), [caller]);
         regions.take_turn(caller);
     }
-    assert_eq!(regions.cues, []);
+    assert_eq!(regions.turn_signals, []);
 }
 
 #[test]
-fn a_newcomer_waits_at_the_door_until_it_cannot_beat_the_turn() {
-    let mut regions = Regions::with_line(&[2, 1]);
-    assert_eq!((regions.released(), regions.knock(3, LONG)), (vec![2], None));
+fn a_newcomer_waits_at_the_entry_queue_until_it_cannot_beat_the_turn() {
+    let mut regions = TurnsHarness::with_line(&[2, 1]);
+    assert_eq!((regions.released(), regions.turn_request(3, LONG)), (vec![2], None));
     regions.take_turn(2);
     assert_eq!(regions.released(), [1]);
-    assert!(matches!(regions.cues[..], [(3, Cue::Enter(Some(Bid { turn: None, .. })))]));
+    assert!(matches!(
+        regions.turn_signals[..],
+        [(3, TurnSignal::Enter(Some(TurnClaim { turn: None, .. })))]
+    ));
 }
 
 #[test]
 fn a_caller_who_is_beaten_in_its_turn_keeps_it_but_not_for_ever() {
-    let mut regions = Regions::with_line(&[2, 1]);
+    let mut regions = TurnsHarness::with_line(&[2, 1]);
     for _ in 0..3 {
         assert_eq!(regions.released(), [2]);
-        let (read, bid) = (regions.head, regions.enter(2));
+        let (read, turn_claim) = (regions.head, regions.enter(2));
         regions.log(100, HOT, read, None, None);
-        regions.log(2, HOT, read, bid, None);
+        regions.log(2, HOT, read, turn_claim, None);
     }
     assert_eq!(regions.released(), [1]);
 }
 
 #[test]
 fn an_unused_turn_lapses_and_a_second_lets_everyone_go() {
-    let mut regions = Regions::with_line(&[2, 1, 3, 6]);
+    let mut regions = TurnsHarness::with_line(&[2, 1, 3, 6]);
     regions.wait(200);
     assert_eq!(regions.released(), [2]);
     regions.wait(50);
@@ -207,42 +243,49 @@ fn an_unused_turn_lapses_and_a_second_lets_everyone_go() {
 
 #[test]
 fn a_neighbour_may_have_a_turn_that_is_not_taken_up() {
-    let mut regions = Regions::with_line(&[2, 1]);
-    assert_eq!((regions.released(), regions.knock(5, LONG)), (vec![2], None));
+    let mut regions = TurnsHarness::with_line(&[2, 1]);
+    assert_eq!((regions.released(), regions.turn_request(5, LONG)), (vec![2], None));
     regions.wait(30);
-    assert!(matches!(regions.cues[..], [(5, Cue::Enter(Some(Bid { turn: Some(_), .. })))]));
+    assert!(matches!(
+        regions.turn_signals[..],
+        [(5, TurnSignal::Enter(Some(TurnClaim { turn: Some(_), .. })))]
+    ));
 }
 
 #[test]
 fn only_those_who_cannot_wait_are_refused_and_never_a_resend() {
-    let mut regions = Regions::with_line(&Vec::from_iter(1..=30));
-    assert_eq!((regions.released(), regions.knock(33, LONG)), (vec![1], None));
-    assert!(matches!(regions.knock(36, Duration::from_secs(1)), Some(Cue::Full(_))));
+    let mut regions = TurnsHarness::with_line(&Vec::from_iter(1..=30));
+    assert_eq!((regions.released(), regions.turn_request(33, LONG)), (vec![1], None));
+    assert!(matches!(regions.turn_request(36, Duration::from_secs(1)), Some(TurnSignal::Full(_))));
     // It has overflowed, and is to be kept short.
-    assert!(matches!(regions.knock(39, LONG), Some(Cue::Full(_))));
-    assert_eq!(regions.knock_as(0, stamp(0, 5), Duration::ZERO), Some(Cue::Enter(None)));
+    assert!(matches!(regions.turn_request(39, LONG), Some(TurnSignal::Full(_))));
+    assert_eq!(
+        regions.turn_request_as(0, idempotency_key(0, 5), Duration::ZERO),
+        Some(TurnSignal::Enter(None))
+    );
 }
 
 #[test]
 fn those_who_find_the_line_overflowing_are_told_to_come_back_one_after_another() {
-    let mut regions = Regions::with_line(&Vec::from_iter(1..=30));
+    let mut regions = TurnsHarness::with_line(&Vec::from_iter(1..=30));
     assert_eq!(regions.released(), [1]);
-    let hints =
-        Vec::from_iter((11..111).map(|nth| match regions.knock(3 * nth, Duration::from_secs(1)) {
-            Some(Cue::Full(hint)) => hint,
+    let hints = Vec::from_iter((11..111).map(|nth| {
+        match regions.turn_request(3 * nth, Duration::from_secs(1)) {
+            Some(TurnSignal::Full(hint)) => hint,
             other => panic!("{other:?}"),
-        }));
+        }
+    }));
     assert!(hints[..20].is_sorted_by(|a, b| a < b), "{hints:?}");
     assert_eq!(hints[99], Duration::from_secs(10));
 }
 
 #[test]
 fn conflicts_with_plain_writes_are_reported_but_make_nobody_wait() {
-    let mut regions = Regions::cold();
+    let mut regions = TurnsHarness::cold();
     regions.fight_over("container/2", 0);
     let (entity, attribute, overtaken_at) = (HOT.into(), Some("slot".into()), regions.head);
     let overtaken = Some(vec![Conflict { entity, attribute, overtaken_at, value: None }]);
-    let seen = Evidence { position: overtaken_at, inputs: Vec::new(), overtaken };
+    let seen = PreRead { position: overtaken_at, inputs: Vec::new(), overtaken };
     (0..10).for_each(|who| regions.log(who, HOT, Position::ZERO, None, Some(seen.clone())));
     assert_eq!(regions.hot_fields(), []);
     let [spot] = regions.turns[0].hottest() else { panic!("one field has had conflicts") };
@@ -251,7 +294,7 @@ fn conflicts_with_plain_writes_are_reported_but_make_nobody_wait() {
 
 #[test]
 fn a_hot_field_is_found_among_any_number_of_others_and_then_forgotten() {
-    let mut regions = Regions::cold();
+    let mut regions = TurnsHarness::cold();
     (0..5_000).for_each(|number| regions.fight_over(&format!("shipment/{number}"), 1));
     regions.fight_over(HOT, 4);
     assert_eq!(regions.hot_fields(), [], "the table is full until it is reviewed");

@@ -6,11 +6,11 @@ use std::path::PathBuf;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context as _, Result, bail};
-use meridian_lab::bench::workload::{Plan, Scale, Workload};
-use meridian_lab::bench::{Muster, Options};
+use meridian_lab::bench::workload::{RunPlan, Scale, Workload};
+use meridian_lab::bench::{BenchOptions, Rendezvous};
 use tokio::signal::unix::{SignalKind, signal};
 
-use crate::context::{Context, Exit};
+use crate::context::{Exit, GlobalArgs};
 use crate::demo::nodes_in_a_region;
 use crate::heap;
 
@@ -21,7 +21,7 @@ const MANY_CLIENTS: u64 = 2_000;
 const HEAP_BYTES: usize = 512 << 20;
 
 #[derive(Debug, clap::Args)]
-pub(crate) struct Args {
+pub(crate) struct BenchArgs {
     /// A workload file, such as testing/workloads/peak.toml
     workload: PathBuf,
     /// Multiplies the workload's counts and rates
@@ -75,14 +75,14 @@ pub(crate) struct Args {
     gateway: Option<String>,
 }
 
-pub(crate) fn run(context: &Context, args: Args) -> Result<Exit> {
-    let Args { workload, scale, data_scale, duration, report, dir, keep, region, .. } = args;
-    let muster = match (args.machines.zip(args.listen), args.join) {
-        (Some((machines, address)), _) => Muster::Lead { address, machines: machines as usize },
-        (None, Some(address)) => Muster::Join { address },
-        (None, None) => Muster::Alone,
+pub(crate) fn run(context: &GlobalArgs, args: BenchArgs) -> Result<Exit> {
+    let BenchArgs { workload, scale, data_scale, duration, report, dir, keep, region, .. } = args;
+    let rendezvous = match (args.machines.zip(args.listen), args.join) {
+        (Some((machines, address)), _) => Rendezvous::Lead { address, machines: machines as usize },
+        (None, Some(address)) => Rendezvous::Join { address },
+        (None, None) => Rendezvous::Alone,
     };
-    if context.cluster.is_none() && (region.is_some() || !matches!(muster, Muster::Alone)) {
+    if context.cluster.is_none() && (region.is_some() || !matches!(rendezvous, Rendezvous::Alone)) {
         return Ok(context.misuse("machines can share a run only on a --cluster"));
     }
     if context.cluster.is_some() && args.secure {
@@ -97,13 +97,13 @@ pub(crate) fn run(context: &Context, args: Args) -> Result<Exit> {
     let named = || format!("the workload {}", workload.display());
     let text = fs::read_to_string(&workload).with_context(named)?;
     let scale = Scale { load: scale, data: data_scale, duration_s: duration };
-    let plan = Workload::parse(&text).and_then(|it| Plan::new(it, scale)).with_context(named)?;
+    let plan = Workload::parse(&text).and_then(|it| RunPlan::new(it, scale)).with_context(named)?;
     // Only a cluster that is named: the benchmark must not wander into a demo that lies nearby.
     let cluster = context.cluster.is_some().then(|| context.load_cluster()).transpose()?;
     let start_at = args.start_at.map(|at| SystemTime::UNIX_EPOCH + Duration::from_secs(at.into()));
     let (binary, secure, check_share) = (std::env::current_exe()?, args.secure, args.check_share);
     let watched = args.watched;
-    let options = Options {
+    let options = BenchOptions {
         cluster,
         binary,
         nodes: args.nodes,
@@ -111,7 +111,7 @@ pub(crate) fn run(context: &Context, args: Args) -> Result<Exit> {
         watched,
         dir,
         keep,
-        muster,
+        rendezvous,
         region,
         gateway: args.gateway,
         check_share,

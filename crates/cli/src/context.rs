@@ -15,7 +15,7 @@ pub(crate) const DEMO_DIR: &str = "meridian-demo";
 pub(crate) const START_DIR: &str = "meridian-data";
 
 #[derive(Clone, Debug, clap::Args)]
-pub(crate) struct Context {
+pub(crate) struct GlobalArgs {
     /// The cluster file [default: cluster.toml here, or in meridian-demo or meridian-data]
     #[arg(long, global = true, env = "MERIDIAN_CLUSTER", value_name = "FILE")]
     pub(crate) cluster: Option<PathBuf>,
@@ -47,7 +47,7 @@ impl From<Exit> for ExitCode {
     }
 }
 
-impl Context {
+impl GlobalArgs {
     pub(crate) fn cluster_path(&self) -> Result<PathBuf> {
         let nearby = [".", DEMO_DIR, START_DIR].map(|dir| Path::new(dir).join("cluster.toml"));
         (self.cluster.clone().or_else(|| nearby.into_iter().find(|path| path.exists())))

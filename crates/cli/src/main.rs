@@ -20,38 +20,38 @@ use std::process::ExitCode;
 
 use clap::{CommandFactory, Parser, Subcommand};
 
-use crate::context::{Context, Exit};
+use crate::context::{Exit, GlobalArgs};
 
 /// Write an entity once, and read it back consistently from four stores in three regions.
 #[derive(Parser)]
 #[command(name = "meridian", version)]
 struct Cli {
     #[command(flatten)]
-    context: Context,
+    context: GlobalArgs,
     #[command(subcommand)]
-    command: Command,
+    command: CliCommand,
 }
 
 #[derive(Subcommand)]
-enum Command {
+enum CliCommand {
     /// Run three regions on this machine, with latency between them and freight data.
     #[cfg(feature = "lab")]
-    Demo(demo::Args),
+    Demo(demo::DemoArgs),
     /// Run one node; or with no arguments, a whole cluster in one process.
-    Start(start::Args),
+    Start(start::StartArgs),
     /// Write a cluster file for some machines, or found the cluster that runs on them.
-    Init(init::Args),
+    Init(init::InitArgs),
     /// Make a token for a client of a secured cluster.
     Token(secrets::TokenArgs),
     /// Renew certificates, revoke tokens, or replace the keys that sign them.
     #[command(subcommand)]
-    Secrets(secrets::Command),
+    Secrets(secrets::SecretsCommand),
     #[command(flatten)]
-    Call(Box<calls::Command>),
+    Call(Box<calls::CallCommand>),
     /// Show what is wrong and what to do; and leaders, positions and lag.
     Status,
     /// Start a destroyed region again, from the other two.
-    Rebuild(rebuild::Args),
+    Rebuild(rebuild::RebuildArgs),
     /// Break part of a demo, until it is healed.
     #[cfg(feature = "lab")]
     Fault(demo::control::FaultArgs),
@@ -60,7 +60,7 @@ enum Command {
     Heal,
     /// Offer a workload to a cluster, measure every wait, and check every answer.
     #[cfg(feature = "lab")]
-    Bench(bench::Args),
+    Bench(bench::BenchArgs),
     /// Print a script that completes these commands in a shell.
     Completions { shell: clap_complete::Shell },
 }
@@ -72,21 +72,21 @@ fn main() -> ExitCode {
     meridian_server::raise_open_file_limit();
     let result = match command {
         #[cfg(feature = "lab")]
-        Command::Demo(args) => context::block_on(demo::run(&context, args)),
-        Command::Start(args) => start::run(&context, args),
-        Command::Init(args) => context::block_on(init::run(&context, args)),
-        Command::Token(args) => secrets::token(&context, args),
-        Command::Secrets(command) => secrets::run(&context, command),
-        Command::Call(call) => context::block_on(calls::run(&context, *call)),
-        Command::Status => context::block_on(status::run(&context)),
-        Command::Rebuild(args) => context::block_on(rebuild::run(&context, args)),
+        CliCommand::Demo(args) => context::block_on(demo::run(&context, args)),
+        CliCommand::Start(args) => start::run(&context, args),
+        CliCommand::Init(args) => context::block_on(init::run(&context, args)),
+        CliCommand::Token(args) => secrets::token(&context, args),
+        CliCommand::Secrets(command) => secrets::run(&context, command),
+        CliCommand::Call(call) => context::block_on(calls::run(&context, *call)),
+        CliCommand::Status => context::block_on(status::run(&context)),
+        CliCommand::Rebuild(args) => context::block_on(rebuild::run(&context, args)),
         #[cfg(feature = "lab")]
-        Command::Fault(args) => context::block_on(demo::control::run(&context, Some(args))),
+        CliCommand::Fault(args) => context::block_on(demo::control::run(&context, Some(args))),
         #[cfg(feature = "lab")]
-        Command::Heal => context::block_on(demo::control::run(&context, None)),
+        CliCommand::Heal => context::block_on(demo::control::run(&context, None)),
         #[cfg(feature = "lab")]
-        Command::Bench(args) => bench::run(&context, args),
-        Command::Completions { shell } => completions(shell),
+        CliCommand::Bench(args) => bench::run(&context, args),
+        CliCommand::Completions { shell } => completions(shell),
     };
     result.unwrap_or_else(|error| context.fail(&error)).into()
 }

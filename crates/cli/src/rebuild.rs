@@ -6,19 +6,22 @@ use std::time::Duration;
 use anyhow::Result;
 use serde_json::json;
 
-use crate::context::{Context, Exit};
+use crate::context::{Exit, GlobalArgs};
 
 #[derive(clap::Args)]
 #[command(after_help = "First start all of the region's nodes, with empty folders. Regional acks \
 that it had not yet merged are lost for ever; nothing else is. See docs/operations/runbook.md.")]
-pub(crate) struct Args {
+pub(crate) struct RebuildArgs {
     region: String,
     /// How long to wait for any one step. If it gives up, it is safe to run it again
     #[arg(long, value_name = "SECONDS", default_value_t = 120)]
-    patience: u64,
+    timeout: u64,
 }
 
-pub(crate) async fn run(context: &Context, Args { region: name, patience }: Args) -> Result<Exit> {
+pub(crate) async fn run(
+    context: &GlobalArgs,
+    RebuildArgs { region: name, timeout }: RebuildArgs,
+) -> Result<Exit> {
     let cluster = Arc::new(context.load_cluster()?);
     let Some(region) = cluster.region_named(&name) else {
         return Ok(context.misuse(&format!("the cluster has no region called {name:?}")));
@@ -28,8 +31,8 @@ pub(crate) async fn run(context: &Context, Args { region: name, patience }: Args
             eprintln!("Waiting for {awaited}.");
         }
     };
-    let patience = Duration::from_secs(patience);
-    let epoch = meridian_admin::rebuild(&cluster, region, patience, progress).await?;
+    let timeout = Duration::from_secs(timeout);
+    let epoch = meridian_admin::rebuild(&cluster, region, timeout, progress).await?;
     let text = format!(
         "{name} is open, in epoch {epoch}. Its stores refill by themselves; `meridian status` shows \
          how far they are."

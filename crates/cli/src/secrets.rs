@@ -5,16 +5,16 @@ use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Result, ensure};
-use meridian_admin::Survey;
+use meridian_admin::ClusterStatus;
 use meridian_api::trust::{Authority, Quota, Rights, Secrets};
 use meridian_model::Key;
 use serde_json::json;
 
-use crate::context::{Context, Exit, block_on, read_cluster};
+use crate::context::{Exit, GlobalArgs, block_on, read_cluster};
 
 const LONGEST_LIFE: Duration = Duration::from_secs(3_650 * 24 * 3_600);
 /// A node looks at its files every second.
-const PATIENCE: Duration = Duration::from_secs(15);
+const TIMEOUT: Duration = Duration::from_secs(15);
 const POLL: Duration = Duration::from_millis(200);
 
 #[derive(clap::Args)]
@@ -54,7 +54,7 @@ pub(crate) struct TokenArgs {
 }
 
 #[derive(clap::Subcommand)]
-pub(crate) enum Command {
+pub(crate) enum SecretsCommand {
     /// Make the secrets for a cluster file that has none, as `init` does.
     Create,
     /// Give every node a new certificate, and the operator a new token.
@@ -69,7 +69,7 @@ pub(crate) enum Command {
     Confirm,
 }
 
-pub(crate) fn token(context: &Context, args: TokenArgs) -> Result<Exit> {
+pub(crate) fn token(context: &GlobalArgs, args: TokenArgs) -> Result<Exit> {
     let TokenArgs { holder, read, write, monitor, admin, valid, connections, calls_per_s, ids_mib } =
         args;
     let (cluster, secrets) = (read_cluster(&context.cluster_path()?)?, context.secrets()?);
@@ -85,34 +85,39 @@ pub(crate) fn token(context: &Context, args: TokenArgs) -> Result<Exit> {
     Ok(Exit::Success)
 }
 
-pub(crate) fn run(context: &Context, command: Command) -> Result<Exit> {
+pub(crate) fn run(context: &GlobalArgs, command: SecretsCommand) -> Result<Exit> {
     let (cluster, secrets) = (read_cluster(&context.cluster_path()?)?, context.secrets()?);
     ensure!(cluster.is_secure(), "first put `secure = true` at the top of the cluster file");
     let open = || Authority::open(&cluster, &secrets);
     let next = match command {
-        Command::Confirm => return block_on(confirm(context, &secrets)),
-        Command::Create => Authority::create(&cluster, &secrets)
+        SecretsCommand::Confirm => return block_on(confirm(context, &secrets)),
+        SecretsCommand::Create => Authority::create(&cluster, &secrets)
             .map(|_| "Give each node ca.pem, tokens.toml and its own file from nodes/."),
-        Command::Renew => open()?.renew().map(|()| "Give each node its own file from nodes/."),
-        Command::Revoke { holder } => {
+        SecretsCommand::Renew => {
+            open()?.renew().map(|()| "Give each node its own file from nodes/.")
+        }
+        SecretsCommand::Revoke { holder } => {
             open()?.revoke(&holder).map(|()| "Give every node tokens.toml.")
         }
-        Command::Rotate => open()?.rotate().map(|()| {
+        SecretsCommand::Rotate => open()?.rotate().map(|()| {
             "Give every node ca.pem and tokens.toml, and every client ca.pem and then a new token. \
              Then run `meridian secrets renew`."
         }),
-        Command::Retire => open()?.retire().map(|()| "Give every node ca.pem and tokens.toml."),
+        SecretsCommand::Retire => {
+            open()?.retire().map(|()| "Give every node ca.pem and tokens.toml.")
+        }
     }?;
     let text = format!("Done, in {}. {next}", secrets.dir().display());
     context.print(&json!({"secrets": secrets.dir(), "next": next}), &text);
     Ok(Exit::Success)
 }
 
-async fn confirm(context: &Context, secrets: &Secrets) -> Result<Exit> {
+async fn confirm(context: &GlobalArgs, secrets: &Secrets) -> Result<Exit> {
     let (cluster, started) = (Arc::new(context.load_cluster()?), Instant::now());
     loop {
         let mut behind = Vec::new();
-        for (node, answer) in cluster.nodes().iter().zip(Survey::take(&cluster).await.nodes) {
+        for (node, answer) in cluster.nodes().iter().zip(ClusterStatus::take(&cluster).await.nodes)
+        {
             match answer.map(|status| status.secrets) {
                 Ok(Some(has)) if has.fingerprint == secrets.fingerprint(&node.name)? => {}
                 Ok(_) => behind.push(format!("{} has other files; see its log", node.name)),
@@ -123,7 +128,7 @@ async fn confirm(context: &Context, secrets: &Secrets) -> Result<Exit> {
             context.print(&json!({"confirmed": true}), "Every node has these secrets.");
             return Ok(Exit::Success);
         }
-        ensure!(started.elapsed() < PATIENCE, "{}", behind.join("; "));
+        ensure!(started.elapsed() < TIMEOUT, "{}", behind.join("; "));
         tokio::time::sleep(POLL).await;
     }
 }

@@ -5,10 +5,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context as _, Result, ensure};
-use meridian_admin::console::Vantage;
-use meridian_admin::{Survey, found, new_cluster_id, wait_for};
+use meridian_admin::console::ConsoleNode;
+use meridian_admin::{ClusterStatus, bootstrap, new_cluster_id, wait_for};
 #[cfg(feature = "lab")]
-use meridian_lab::local::{control::Control, obey_parent};
+use meridian_lab::local::{control::DemoControl, follow_parent};
 use meridian_model::cluster::{self, ClusterFile};
 use meridian_model::{Attributes, Cluster};
 use meridian_server::{
@@ -18,14 +18,14 @@ use meridian_stores::Recipes;
 use serde_json::json;
 
 use crate::attributes::Chosen;
-use crate::context::{Context, Exit, START_DIR, read_cluster};
+use crate::context::{Exit, GlobalArgs, START_DIR, read_cluster};
 use crate::heap;
 
 /// A store may have a long way to replay.
-const PATIENCE: Duration = Duration::from_secs(600);
+const TIMEOUT: Duration = Duration::from_secs(600);
 
 #[derive(clap::Args)]
-pub(crate) struct Args {
+pub(crate) struct StartArgs {
     /// Which node of the cluster file to run [default: a cluster of one, with every role]
     #[arg(long, value_name = "NAME", requires = "dir", conflicts_with = "attributes")]
     node: Option<String>,
@@ -60,7 +60,7 @@ pub(crate) struct Args {
     attributes: Chosen,
 }
 
-pub(crate) fn run(context: &Context, args: Args) -> Result<Exit> {
+pub(crate) fn run(context: &GlobalArgs, args: StartArgs) -> Result<Exit> {
     context.start_logging();
     let dir = args.dir.unwrap_or_else(|| START_DIR.into());
     let archive = args.archive.as_deref();
@@ -70,7 +70,7 @@ pub(crate) fn run(context: &Context, args: Args) -> Result<Exit> {
         (Some(name), Some(file)) => {
             #[cfg(feature = "lab")]
             if args.until_stdin_closes {
-                std::thread::spawn(obey_parent);
+                std::thread::spawn(follow_parent);
             }
             let cluster = Arc::new(read_cluster(file)?);
             let secrets = cluster.is_secure().then(|| context.secrets_for(file));
@@ -84,12 +84,17 @@ pub(crate) fn run(context: &Context, args: Args) -> Result<Exit> {
             let node =
                 Node::bind(Arc::clone(&cluster), &name, &dir, provenance, archive, protection)?;
             #[cfg(feature = "lab")]
-            let demo =
-                args.until_stdin_closes.then(|| Box::new(Control::beside(file, cluster.id())) as _);
+            let demo = args
+                .until_stdin_closes
+                .then(|| Box::new(DemoControl::beside(file, cluster.id())) as _);
             #[cfg(not(feature = "lab"))]
             let demo = None;
-            let vantage = Vantage { cluster, node: node.index(), secrets, demo };
-            node.run(meridian_admin::console::routes(vantage), recipes(), std::future::pending())?;
+            let console_node = ConsoleNode { cluster, node: node.index(), secrets, demo };
+            node.run(
+                meridian_admin::console::routes(console_node),
+                recipes(),
+                std::future::pending(),
+            )?;
         }
         _ => return Ok(context.misuse("--cluster FILE and --node NAME go together")),
     }
@@ -97,7 +102,7 @@ pub(crate) fn run(context: &Context, args: Args) -> Result<Exit> {
 }
 
 /// The plan takes a machine to have 4 GiB for each core, and this one may have less.
-fn prefault(node: &cluster::Node) {
+fn prefault(node: &cluster::NodeConfig) {
     let memory = memory_share(std::thread::available_parallelism().map_or(1, usize::from));
     let planned = node.prefault_mib.map_or(0, |mib| u64::from(mib.get()) << 20);
     heap::prefault(planned.min(memory / 8) as usize);
@@ -112,7 +117,7 @@ fn recipes() -> Recipes {
 }
 
 fn alone(
-    context: &Context,
+    context: &GlobalArgs,
     dir: &Path,
     listen: String,
     chosen: &Chosen,
@@ -145,13 +150,14 @@ fn alone(
         write_durably(&path, cluster.to_toml().as_bytes())?;
     }
 
-    let vantage = Vantage { cluster: Arc::clone(&cluster), node: 0, secrets: None, demo: None };
-    node.run(meridian_admin::console::routes(vantage), recipes(), async {
-        let survey = wait_for(&cluster, PATIENCE, Survey::is_complete).await?;
+    let console_node =
+        ConsoleNode { cluster: Arc::clone(&cluster), node: 0, secrets: None, demo: None };
+    node.run(meridian_admin::console::routes(console_node), recipes(), async {
+        let survey = wait_for(&cluster, TIMEOUT, ClusterStatus::is_complete).await?;
         if !survey.has_history() {
-            found(&survey).await.context("cannot found the cluster")?;
+            bootstrap(&survey).await.context("cannot found the cluster")?;
         }
-        wait_for(&cluster, PATIENCE, Survey::is_healthy).await?;
+        wait_for(&cluster, TIMEOUT, ClusterStatus::is_healthy).await?;
         let http = format!("http://{}", cluster.nodes()[0].api);
         let text = format!("Meridian is ready at {http}, with its data in {}", dir.display());
         context.print(&json!({"status": "ready", "http": http, "cluster": path}), &text);

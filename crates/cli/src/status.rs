@@ -3,24 +3,24 @@
 use std::sync::Arc;
 
 use anyhow::Result;
-use meridian_admin::{Finding, Survey, diagnose};
+use meridian_admin::{ClusterStatus, Finding, diagnose};
 use meridian_model::{Lane, Peer, Position, Region, StoreKind};
-use meridian_protocol::Health;
+use meridian_protocol::RegionHealth;
 use meridian_protocol::status::Hotspot;
 use serde::Serialize;
 use serde_json::json;
 
-use crate::context::{Context, Exit};
+use crate::context::{Exit, GlobalArgs};
 
 const LISTED_DETAILS: usize = 3;
 
 #[derive(Serialize)]
-struct RegionView<'a> {
+struct RegionSummary<'a> {
     name: &'a str,
     /// A gateway that answers, if any does.
     http: String,
     /// `None`, here and below, if nothing that could say has answered.
-    health: Option<Health>,
+    health: Option<RegionHealth>,
     position: Option<Position>,
     backlog: Option<u64>,
     sequencer_leader: Option<&'a str>,
@@ -29,8 +29,8 @@ struct RegionView<'a> {
     lag: std::collections::BTreeMap<StoreKind, Option<u64>>,
 }
 
-pub(crate) async fn run(context: &Context) -> Result<Exit> {
-    let survey = Survey::take_probed(&Arc::new(context.load_cluster()?)).await;
+pub(crate) async fn run(context: &GlobalArgs) -> Result<Exit> {
+    let survey = ClusterStatus::take_probed(&Arc::new(context.load_cluster()?)).await;
     let cluster = &survey.cluster;
     let regions: Vec<_> = cluster.regions().map(|region| view(&survey, region)).collect();
     let merger = survey.merger_leader().map(|leader| survey.host_name(leader));
@@ -74,7 +74,7 @@ fn paragraph(Finding { headline, advice, runbook, details, count, .. }: &Finding
     text + &format!("  {advice}\n  See {runbook}\n")
 }
 
-fn view(survey: &Survey, region: Region) -> RegionView<'_> {
+fn view(survey: &ClusterStatus, region: Region) -> RegionSummary<'_> {
     let cluster = &survey.cluster;
     let here = || survey.roles().filter(move |(peer, _)| peer.region() == region);
     let hubs = || survey.hubs(region);
@@ -87,11 +87,11 @@ fn view(survey: &Survey, region: Region) -> RegionView<'_> {
     let gateways = cluster.gateways(region).into_iter().filter_map(|peer| cluster.host(peer));
     let gateway = gateways.min_by_key(|host| survey.nodes[*host].is_err());
     let lane = Lane(0);
-    RegionView {
+    RegionSummary {
         name: cluster.region_name(region),
         http: cluster.url(&cluster.nodes()[gateway.expect("every region has one")]),
         health: hubs().map(|hub| hub.health).min(),
-        position: hubs().map(|hub| hub.ruled.position).max(),
+        position: hubs().map(|hub| hub.certified.position).max(),
         backlog: hubs().map(|hub| hub.backlog).max(),
         sequencer_leader: leader(Peer::Hub { region, lane }),
         stripe_leaders: cluster
@@ -111,13 +111,13 @@ fn hot_table(spots: &[Hotspot]) -> String {
     table("HOT ENTITY,ATTRIBUTE,CONFLICTS/S,COMMITS/S,REFUSED/S,WAITING", spots.iter().map(row))
 }
 
-fn region_table(regions: &[RegionView<'_>]) -> String {
-    let row = |region: &RegionView<'_>| {
+fn region_table(regions: &[RegionSummary<'_>]) -> String {
+    let row = |region: &RegionSummary<'_>| {
         let health = match region.health {
-            Some(Health::Open) => "open",
-            Some(Health::Behind) => "catching up",
-            Some(Health::CutOff) => "cut off",
-            Some(Health::Starting) => "starting",
+            Some(RegionHealth::Open) => "open",
+            Some(RegionHealth::Behind) => "catching up",
+            Some(RegionHealth::CutOff) => "cut off",
+            Some(RegionHealth::Starting) => "starting",
             None => "down",
         };
         let led = region.stripe_leaders.iter().flatten().count();
@@ -138,7 +138,7 @@ fn region_table(regions: &[RegionView<'_>]) -> String {
     table(heads, regions.iter().map(row))
 }
 
-fn node_table(survey: &Survey) -> String {
+fn node_table(survey: &ClusterStatus) -> String {
     let rows = survey.cluster.nodes().iter().zip(&survey.nodes).map(|(node, answer)| {
         let usage = answer.as_ref().ok().map(|status| status.usage);
         let roles: Vec<String> = node.roles.iter().map(ToString::to_string).collect();

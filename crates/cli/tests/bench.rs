@@ -15,8 +15,8 @@ use std::time::Duration;
 
 use meridian_client::{Client, Config, update};
 use meridian_lab::bench::schedule::{Operation, Schedule};
-use meridian_lab::bench::workload::{Plan, Scale, Workload};
-use meridian_lab::local::{Layout, LocalCluster, Options};
+use meridian_lab::bench::workload::{RunPlan, Scale, Workload};
+use meridian_lab::local::{LocalCluster, LocalLayout, LocalOptions};
 use meridian_model::{Position, Region};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
@@ -91,8 +91,8 @@ fn a_local_cluster_with_hubs_on_nodes_of_their_own_and_many_writes_a_call_passes
 }
 
 async fn cluster(dir: &Path) -> LocalCluster {
-    let layout = Layout::light(&["west", "east", "central"], 3).plan().unwrap();
-    let options = Options {
+    let layout = LocalLayout::light(&["west", "east", "central"], 3).plan().unwrap();
+    let options = LocalOptions {
         binary: BINARY.into(),
         dir: dir.join("cluster"),
         round_trips: vec![Duration::from_millis(10); 3],
@@ -135,7 +135,7 @@ async fn machines_share_one_schedule_and_make_one_report() {
     assert_eq!(report["run"]["load_machines"], 4);
     let scale = Scale { load: 1.0, data: None, duration_s: Some(3.0) };
     let regions = ["west", "east", "central"].map(String::from);
-    let plan = Plan::new(Workload::parse(&workload).unwrap(), scale).unwrap();
+    let plan = RunPlan::new(Workload::parse(&workload).unwrap(), scale).unwrap();
     let plan = plan.in_order(&regions).unwrap();
     let writes = Schedule::new(&plan).filter(|it| it.operation == Operation::Write).count();
     assert_eq!(report["checker"]["checked"]["writes"], writes);

@@ -5,7 +5,7 @@
 use meridian_model::api::CopyDigest;
 use meridian_model::query::Digest;
 use meridian_model::{Region, StoreKind};
-use meridian_server::front::fake::{Fake, Mood, region};
+use meridian_server::front::fake::{Fake, GatewayBehaviour, region};
 use serde_json::{Value as Json, json};
 use tempfile::TempDir;
 use tokio::process::Command;
@@ -75,9 +75,9 @@ async fn the_exit_code_says_what_happened() {
         shell.run(usage, 2).await;
     }
 
-    shell.fake.set(0..3, Mood::Slow);
+    shell.fake.set(0..3, GatewayBehaviour::Slow);
     let id = shell.json("write e n=1 --timeout-ms 1500", 4).await["id"].take();
-    shell.fake.set(0..3, Mood::Healthy);
+    shell.fake.set(0..3, GatewayBehaviour::Healthy);
     shell.fake.release();
     let again = format!("write e n=1 --id {}:{}", id["client"].as_str().unwrap(), id["sequence"]);
     assert_eq!(shell.run(&again, 0).await, "written at 5\n");

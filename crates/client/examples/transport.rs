@@ -19,10 +19,10 @@ use std::time::{Duration, Instant};
 use meridian_api::proto::v1::meridian_client::MeridianClient;
 use meridian_api::proto::{encode_request, v1};
 use meridian_client::{Client, Config};
-use meridian_model::api::{Ack, Call, Reply, Response};
+use meridian_model::api::{Ack, Call, CallResponse, Reply};
 use meridian_model::cluster::ClusterFile;
 use meridian_model::{Bookmark, Cluster, ClusterId, Position, ValueRef};
-use meridian_server::front::Job;
+use meridian_server::front::GatewayJob;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpSocket, TcpStream};
 use tokio::sync::oneshot;
@@ -93,10 +93,10 @@ async fn serve(transport: &str) -> Fallible {
         }
     }
     let gateway = gateway(|job| match job {
-        Job::Ping(ping) => ping.answer(),
-        Job::Call(_, responder) => {
+        GatewayJob::Ping(ping) => ping.answer(),
+        GatewayJob::Call(_, responder) => {
             let reply = Reply::Write { position: Some(bookmark().position) };
-            responder.send(Ok(Response { reply, bookmark: bookmark() }));
+            responder.send(Ok(CallResponse { reply, bookmark: bookmark() }));
         }
     });
     let cluster = Arc::new(Cluster::new(ClusterFile::example(ClusterId(1), &["east"], 1, 1))?);
@@ -105,7 +105,7 @@ async fn serve(transport: &str) -> Fallible {
     match meridian_server::front::serve(
         listener,
         router,
-        meridian_server::front::Gate::plain(""),
+        meridian_server::front::Authenticator::plain(""),
         usize::MAX,
     )
     .await {}
@@ -192,7 +192,7 @@ fn write() -> Call {
     let names = ["status", "carrier", "destination", "location", "weight", "eta"];
     let changes = names.map(|name| (name, Some(ValueRef::String("twenty-four bytes of it."))));
     let (entity, changes) = ("shipment/123456789".into(), changes.into_iter().collect());
-    Call::Write { stamp: None, entity, changes, ack: Ack::Global }
+    Call::Write { idempotency_key: None, entity, changes, ack: Ack::Global }
 }
 
 /// Microseconds of user and of system time, and resident KiB.

@@ -86,7 +86,7 @@ impl Client {
 
     /// Gets one transaction its verdict, whatever that is.
     pub async fn commit(&self, transaction: Transaction) -> Result<Outcome, Error> {
-        match self.call(Call::Transact { stamp: None, transaction }).await?.reply {
+        match self.call(Call::Transact { idempotency_key: None, transaction }).await?.reply {
             Reply::Transact(outcome) => Ok(outcome),
             _ => Err(wrong_reply()),
         }
@@ -123,7 +123,7 @@ impl Client {
     pub async fn verify_showing(
         &self,
         mut progress: impl FnMut(u8),
-    ) -> Result<api::Response, Error> {
+    ) -> Result<api::CallResponse, Error> {
         let mut resume = None;
         loop {
             let response = self.call(Call::Verify { resume }).await?;

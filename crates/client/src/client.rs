@@ -4,16 +4,16 @@ use std::fmt;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use meridian_model::api::{self, Call, Request, Response};
+use meridian_model::api::{self, Call, CallRequest, CallResponse};
 use meridian_model::{Bookmark, Credentials, limits};
 use rand::distr::{Alphanumeric, SampleString};
 use tokio::time::timeout;
 
 use crate::hedge::Hedger;
 use crate::link::Access;
-use crate::routes::Routes;
-use crate::ticket::Ledger;
-use crate::{Config, Error, Ticket, lock, resend, writes};
+use crate::prepared::IdAllocator;
+use crate::routes::RegionRoutes;
+use crate::{Config, Error, PreparedRequest, lock, resend, writes};
 
 /// About 95 bits, and short enough to be stored without an allocation.
 const RANDOM_NAME_CHARS: usize = 16;
@@ -22,15 +22,15 @@ const RANDOM_NAME_CHARS: usize = 16;
 /// connection, the ids and the bookmark. It must be used inside a Tokio runtime.
 #[derive(Clone)]
 pub struct Client {
-    shared: Arc<Shared>,
+    shared: Arc<ClientShared>,
     pub(crate) timeout: Duration,
     pub(crate) attempts: u32,
 }
 
-struct Shared {
-    routes: Routes,
+struct ClientShared {
+    routes: RegionRoutes,
     hedger: Hedger,
-    ledger: Arc<Ledger>,
+    ids: Arc<IdAllocator>,
     bookmark: Mutex<Option<Bookmark>>,
 }
 
@@ -39,12 +39,12 @@ impl Client {
     pub fn new(config: Config) -> Self {
         let mut name = config.label.to_string();
         Alphanumeric.append_string(&mut rand::rng(), &mut name, RANDOM_NAME_CHARS);
-        let (routes, ledger) = (
-            Routes::new(config.regions, config.prefers_first, &config.access),
-            Ledger::new(name.into()),
+        let (routes, ids) = (
+            RegionRoutes::new(config.regions, config.prefers_first, &config.access),
+            IdAllocator::new(name.into()),
         );
         let (hedger, bookmark) = Default::default();
-        let shared = Arc::new(Shared { routes, hedger, ledger, bookmark });
+        let shared = Arc::new(ClientShared { routes, hedger, ids, bookmark });
         Self { shared, timeout: config.timeout.min(limits::TIMEOUT), attempts: config.attempts }
     }
 
@@ -84,7 +84,7 @@ impl Client {
 
     /// The `client` in its requests' ids.
     pub fn name(&self) -> &str {
-        &self.shared.ledger.client
+        &self.shared.ids.client
     }
 
     /// Covers everything that this client has written and seen.
@@ -108,21 +108,25 @@ impl Client {
     }
 
     /// Gives a call the client's bookmark and timeout, and an id if it takes one and has none.
-    pub fn prepare(&self, mut call: Call) -> Ticket {
-        let ledger = &self.shared.ledger;
-        let _claim = match &mut call {
-            Call::Write { stamp, .. } | Call::Transact { stamp, .. } => ledger.stamp([stamp]),
-            Call::Writes { writes, .. } => ledger.stamp(writes.iter_mut().map(|it| &mut it.stamp)),
+    pub fn prepare(&self, mut call: Call) -> PreparedRequest {
+        let ledger = &self.shared.ids;
+        let _guard = match &mut call {
+            Call::Write { idempotency_key, .. } | Call::Transact { idempotency_key, .. } => {
+                ledger.idempotency_key([idempotency_key])
+            }
+            Call::Writes { writes, .. } => {
+                ledger.idempotency_key(writes.iter_mut().map(|it| &mut it.idempotency_key))
+            }
             _ => None,
         };
-        let request = Request { call, bookmark: self.bookmark(), timeout: self.timeout };
-        Ticket { _claim, ..request.into() }
+        let request = CallRequest { call, bookmark: self.bookmark(), timeout: self.timeout };
+        PreparedRequest { _guard, ..request.into() }
     }
 
     /// Sends the ticket's request, and resends it as needed until its timeout. After an `Unknown`
     /// error, or if this future is dropped, send the same ticket again to learn the outcome.
-    pub async fn send(&self, ticket: &mut Ticket) -> Result<Response, api::Error> {
-        let Shared { routes, hedger, .. } = &*self.shared;
+    pub async fn send(&self, ticket: &mut PreparedRequest) -> Result<CallResponse, api::Error> {
+        let ClientShared { routes, hedger, .. } = &*self.shared;
         let response = match ticket.request.call {
             // Boxed, or every call's future would have room for it.
             Call::Writes { .. } => Box::pin(writes::deliver(routes, hedger, ticket)).await?,
@@ -133,14 +137,14 @@ impl Client {
     }
 
     /// Prepares and sends any call. The reply has the call's name.
-    pub async fn call(&self, call: Call) -> Result<Response, Error> {
+    pub async fn call(&self, call: Call) -> Result<CallResponse, Error> {
         self.call_keeping_ticket(call).await.map(|(response, _)| response)
     }
 
     pub(crate) async fn call_keeping_ticket(
         &self,
         call: Call,
-    ) -> Result<(Response, Ticket), Error> {
+    ) -> Result<(CallResponse, PreparedRequest), Error> {
         let mut ticket = self.prepare(call);
         match self.send(&mut ticket).await {
             Ok(response) => Ok((response, ticket)),

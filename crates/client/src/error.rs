@@ -3,7 +3,7 @@
 use meridian_model::api::{self, Code};
 use meridian_model::{Decline, Outcome, Position};
 
-use crate::Ticket;
+use crate::PreparedRequest;
 
 /// Only `Unknown` can have had any effect.
 #[derive(Debug, thiserror::Error)]
@@ -14,7 +14,7 @@ pub enum Error {
     /// It may yet take effect. Pass `ticket` to [`Client::send`](crate::Client::send) to find
     /// out; do not make the call again, as that would have a new id.
     #[error("{cause}")]
-    Unknown { cause: api::Error, ticket: Box<Ticket> },
+    Unknown { cause: api::Error, ticket: Box<PreparedRequest> },
     /// One of a closure's conditions was false, or its writes did not fit the state they met.
     /// `values_omitted` is as in [`Outcome::Declined`].
     #[error("declined at position {position}: {reason:?}")]

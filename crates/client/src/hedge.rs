@@ -13,13 +13,13 @@ use std::pin::pin;
 use std::sync::Mutex;
 use std::time::Duration;
 
-use meridian_model::api::{Call, Request};
+use meridian_model::api::{Call, CallRequest};
 use meridian_model::cost;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::link::{Link, News};
+use crate::link::{GatewayLink, PingResult};
 use crate::lock;
-use crate::routes::Routes;
+use crate::routes::RegionRoutes;
 
 /// Nothing is overdue by less than this, however steady it has been. Timers are no finer.
 const MARGIN: Duration = Duration::from_millis(2);
@@ -36,19 +36,21 @@ const SAVED_DIALS: u32 = 3;
 
 /// Each has round trips of its own.
 #[derive(Clone, Copy)]
-pub(crate) enum Kind {
+pub(crate) enum HedgeKind {
     Read,
     Query,
     Transaction,
 }
 
-impl Kind {
+impl HedgeKind {
     /// `None` for a call that is not hedged.
     pub(crate) fn of(call: &Call) -> Option<Self> {
         match call {
             Call::Read { .. } => Some(Self::Read),
             Call::Search { .. } | Call::History { .. } | Call::Scan { .. } => Some(Self::Query),
-            Call::Transact { stamp, .. } => stamp.as_ref().map(|_| Self::Transaction),
+            Call::Transact { idempotency_key, .. } => {
+                idempotency_key.as_ref().map(|_| Self::Transaction)
+            }
             Call::Write { .. } | Call::Writes { .. } => None,
             Call::Events { .. } | Call::Verify { .. } | Call::Import { .. } => None,
         }
@@ -57,10 +59,10 @@ impl Kind {
 
 /// What one client has measured, and may spend.
 #[derive(Default)]
-pub(crate) struct Hedger(Mutex<State>);
+pub(crate) struct Hedger(Mutex<HedgerState>);
 
 #[derive(Default)]
-struct State {
+struct HedgerState {
     /// By kind.
     round_trips: [RoundTrips; 3],
     /// The calls that must yet be answered to pay for past dials.
@@ -72,12 +74,12 @@ impl Hedger {
     /// client has moved to another gateway, and should send it there.
     pub(crate) async fn wait<T>(
         &self,
-        routes: &Routes,
-        link: &Link,
-        (kind, request): (Kind, &Request),
+        routes: &RegionRoutes,
+        link: &GatewayLink,
+        (kind, request): (HedgeKind, &CallRequest),
         answer: impl Future<Output = T>,
     ) -> Option<T> {
-        let (sent, patience) = (Instant::now(), self.patience(kind));
+        let (sent, patience) = (Instant::now(), self.timeout(kind));
         let mut answer = pin!(answer);
         let answer = match timeout(patience, &mut answer).await {
             Ok(answer) => answer,
@@ -97,14 +99,19 @@ impl Hedger {
     }
 
     /// Asks less and less often, since a call may be held for seconds on purpose.
-    async fn leave_if_stalled(&self, routes: &Routes, link: &Link, mut pause: Duration) {
-        while self.probe(routes, link).await == News::Heard {
+    async fn leave_if_stalled(
+        &self,
+        routes: &RegionRoutes,
+        link: &GatewayLink,
+        mut pause: Duration,
+    ) {
+        while self.probe(routes, link).await == PingResult::Heard {
             pause *= 2;
             sleep(pause).await;
         }
     }
 
-    async fn probe(&self, routes: &Routes, link: &Link) -> News {
+    async fn probe(&self, routes: &RegionRoutes, link: &GatewayLink) -> PingResult {
         let is_first = link.ping();
         // Of the calls that share a link, the one that sent the ping dials for all.
         let second_try = async {
@@ -116,13 +123,13 @@ impl Hedger {
         };
         tokio::select! {
             biased;
-            news = link.news() => news,
+            news = link.probe_result() => news,
             never = second_try => never,
         }
     }
 
     /// Dropping this future closes the new connection.
-    async fn try_another(&self, routes: &Routes, stalled: &Link) {
+    async fn try_another(&self, routes: &RegionRoutes, stalled: &GatewayLink) {
         while routes.is_current(stalled) {
             let Some(spare) = routes.dial_another(stalled, || self.spend()) else { return };
             if spare.reserve().await.is_ok() {
@@ -132,12 +139,12 @@ impl Hedger {
         stalled.abandon();
     }
 
-    fn patience(&self, kind: Kind) -> Duration {
+    fn timeout(&self, kind: HedgeKind) -> Duration {
         lock(&self.0).round_trips[kind as usize].limit()
     }
 
     fn sat_out(&self) -> Duration {
-        (READS_SAT_OUT * self.patience(Kind::Read)).clamp(SAT_OUT.0, SAT_OUT.1)
+        (READS_SAT_OUT * self.timeout(HedgeKind::Read)).clamp(SAT_OUT.0, SAT_OUT.1)
     }
 
     fn spend(&self) -> bool {

@@ -10,14 +10,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use meridian_api::has_effect;
-use meridian_model::api::{Call, Code, Error, Reply, Response};
+use meridian_model::api::{Call, CallResponse, Code, Error, Reply};
 use meridian_model::limits;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
-use crate::Ticket;
-use crate::hedge::{Hedger, Kind};
-use crate::link::Link;
-use crate::routes::Routes;
+use crate::PreparedRequest;
+use crate::hedge::{HedgeKind, Hedger};
+use crate::link::GatewayLink;
+use crate::routes::RegionRoutes;
 
 /// A gateway is told to finish this much early at most, so that its answer arrives in time.
 const MARGIN: Duration = Duration::from_millis(200);
@@ -27,14 +27,14 @@ pub(crate) const DEFAULT_HINT: Duration = Duration::from_millis(50);
 const BRIEF_HINT: Duration = Duration::from_millis(100);
 
 pub(crate) async fn deliver(
-    routes: &Routes,
+    routes: &RegionRoutes,
     hedger: &Hedger,
-    ticket: &mut Ticket,
-) -> Result<Response, Error> {
+    ticket: &mut PreparedRequest,
+) -> Result<CallResponse, Error> {
     let timeout = ticket.request.timeout.min(limits::TIMEOUT);
     let deadline = Instant::now() + timeout;
     let settling = ticket.may_have_run;
-    let mut delivery = Delivery {
+    let mut delivery = RetryLoop {
         routes,
         hedger: Some(hedger),
         ticket,
@@ -72,11 +72,11 @@ pub(crate) fn no_answer() -> Error {
     Error::new(Code::Unavailable, "no gateway answered in time")
 }
 
-struct Delivery<'a> {
-    routes: &'a Routes,
+struct RetryLoop<'a> {
+    routes: &'a RegionRoutes,
     /// Until it has been hedged. Once is enough, in case it is the call that stalls gateways.
     hedger: Option<&'a Hedger>,
-    ticket: &'a mut Ticket,
+    ticket: &'a mut PreparedRequest,
     /// Nothing is sent after this, and gateways are told to answer by it.
     last_call: Instant,
     /// How many times it has turned to the next region.
@@ -89,8 +89,8 @@ struct Delivery<'a> {
     failure: Option<Error>,
 }
 
-impl Delivery<'_> {
-    async fn run(&mut self) -> Result<Response, Error> {
+impl RetryLoop<'_> {
+    async fn run(&mut self) -> Result<CallResponse, Error> {
         loop {
             let ticket = &*self.ticket;
             if ticket.may_have_run && !ticket.is_idempotent() {
@@ -120,7 +120,7 @@ impl Delivery<'_> {
     }
 
     /// The outer error is the link's, and the inner one the gateway's.
-    async fn send(&mut self, link: &Link) -> Result<Result<Response, Error>, Error> {
+    async fn send(&mut self, link: &GatewayLink) -> Result<Result<CallResponse, Error>, Error> {
         let room = link.reserve().await?;
         let ticket = &mut *self.ticket;
         let left = self.last_call.saturating_duration_since(Instant::now());
@@ -134,7 +134,7 @@ impl Delivery<'_> {
         ticket.may_have_run = has_effect(&ticket.request.call);
         ticket.sends += 1;
         ticket.gateway = Some(link.address().clone());
-        let answer = match self.hedger.zip(Kind::of(&ticket.request.call)) {
+        let answer = match self.hedger.zip(HedgeKind::of(&ticket.request.call)) {
             Some((hedger, kind)) => {
                 hedger.wait(self.routes, link, (kind, &ticket.request), answer).await
             }
@@ -155,12 +155,12 @@ impl Delivery<'_> {
         Ok(answer)
     }
 
-    fn due(&self, link: &Link) -> Option<Instant> {
+    fn due(&self, link: &GatewayLink) -> Option<Instant> {
         self.refusals.iter().find(|(address, _)| address == link.address()).map(|(_, due)| *due)
     }
 
     /// An overloaded gateway is waited for: taking the load elsewhere would only spread it.
-    fn refused(&mut self, link: &Link, error: &Error) {
+    fn refused(&mut self, link: &GatewayLink, error: &Error) {
         let hint = error.retry_after.unwrap_or(DEFAULT_HINT).max(Duration::from_millis(1));
         self.overloads += u32::from(error.code == Code::Overloaded);
         let hint = hint.saturating_mul(1 << self.overloads.saturating_sub(1).min(4));

@@ -13,11 +13,11 @@ use smallvec::SmallVec;
 use tokio::time::Instant;
 
 use crate::config::Gateways;
-use crate::link::{Access, Link, Phase, Timing};
+use crate::link::{Access, GatewayLink, LinkPhase, LinkTiming};
 use crate::lock;
 
 /// How long a gateway has to answer a ping, at first.
-const PATIENCE: Duration = Duration::from_millis(200);
+const TIMEOUT: Duration = Duration::from_millis(200);
 /// The pause before dialling a region that is down, at first.
 const REDIAL: Duration = Duration::from_millis(30);
 /// Both double while failures go on, this many times at most.
@@ -31,21 +31,21 @@ const SETTLE: Duration = Duration::from_secs(1);
 /// It doubles each time that the gateway stalls within as long of the return.
 const RETURN: Duration = Duration::from_secs(3);
 /// An unused link to another region is closed after this long.
-const LINGER_ABROAD: Duration = Duration::from_secs(5);
+const REMOTE_LINGER: Duration = Duration::from_secs(5);
 
 /// They lie in the client itself, so that a call has one place less to fetch from memory.
-pub(crate) struct Routes(Mutex<SmallVec<[Route; 3]>>);
+pub(crate) struct RegionRoutes(Mutex<SmallVec<[RegionRoute; 3]>>);
 
-struct Route {
+struct RegionRoute {
     gateways: Gateways,
     access: Access,
     home: bool,
     /// The gateway in use, or next to be dialled.
     current: usize,
-    link: Option<(Link, Instant)>,
+    link: Option<(GatewayLink, Instant)>,
     /// Whether the first gateway is preferred; and while another is in use, a link that tries it.
     prefers_first: bool,
-    trial: Option<Link>,
+    trial: Option<GatewayLink>,
     /// Returns to it in a row that soon ended in a stall.
     relapses: u32,
     /// Links in a row that never came up.
@@ -54,9 +54,9 @@ struct Route {
     strikes: u32,
 }
 
-impl Routes {
+impl RegionRoutes {
     pub(crate) fn new(regions: Vec<Gateways>, prefers_first: bool, access: &Access) -> Self {
-        let routes = regions.into_iter().enumerate().map(|(rank, gateways)| Route {
+        let routes = regions.into_iter().enumerate().map(|(rank, gateways)| RegionRoute {
             home: rank == 0,
             current: if prefers_first && rank == 0 {
                 0
@@ -77,9 +77,9 @@ impl Routes {
 
     /// A link to the region of the gateway `beside`; or else to the first region that is not
     /// down, after passing over `detours` such regions.
-    pub(crate) fn link(&self, beside: Option<&str>, detours: usize) -> Result<Link, Error> {
+    pub(crate) fn link(&self, beside: Option<&str>, detours: usize) -> Result<GatewayLink, Error> {
         let mut routes = lock(&self.0);
-        routes.iter_mut().for_each(Route::review);
+        routes.iter_mut().for_each(RegionRoute::review);
         let chosen = match beside {
             Some(address) => routes.iter().position(|route| route.has(address)),
             None => {
@@ -90,7 +90,7 @@ impl Routes {
         };
         let chosen = chosen
             .ok_or_else(|| Error::invalid("the client knows no gateway that could take this"))?;
-        if let Access::Barred(error) = &routes[chosen].access {
+        if let Access::Unusable(error) = &routes[chosen].access {
             return Err((**error).clone());
         }
         for preferred in routes[..chosen].iter_mut().filter(|route| route.is_down()) {
@@ -108,7 +108,7 @@ impl Routes {
     }
 
     /// Moves on from a gateway that refuses. False if its region has no other to try just now.
-    pub(crate) fn leave(&self, link: &Link) -> bool {
+    pub(crate) fn leave(&self, link: &GatewayLink) -> bool {
         let mut routes = lock(&self.0);
         let Some(route) = routes.iter_mut().find(|route| route.has(link.address())) else {
             return false;
@@ -126,24 +126,28 @@ impl Routes {
     }
 
     /// Whether new calls to its region are given this link.
-    pub(crate) fn is_current(&self, link: &Link) -> bool {
+    pub(crate) fn is_current(&self, link: &GatewayLink) -> bool {
         lock(&self.0).iter().any(|route| route.uses(link))
     }
 
     /// A new link, to another gateway of the same region, if there is one and the client `can_pay`.
     /// It is chosen at random, so that a stalled gateway's clients spread over all the others.
-    pub(crate) fn dial_another(&self, link: &Link, can_pay: impl FnOnce() -> bool) -> Option<Link> {
+    pub(crate) fn dial_another(
+        &self,
+        link: &GatewayLink,
+        can_pay: impl FnOnce() -> bool,
+    ) -> Option<GatewayLink> {
         let routes = lock(&self.0);
         let route = routes.iter().find(|route| route.uses(link))?;
         let count = route.gateways.len();
         (count > 1 && can_pay()).then(|| {
             let other = (route.current + rand::random_range(1..count)) % count;
-            Link::open(route.gateways[other].clone(), route.access.clone(), route.timing(0))
+            GatewayLink::open(route.gateways[other].clone(), route.access.clone(), route.timing(0))
         })
     }
 
     /// Goes on with `spare`, unless the client has left `stalled` already.
-    pub(crate) fn switch(&self, stalled: &Link, spare: Link) {
+    pub(crate) fn switch(&self, stalled: &GatewayLink, spare: GatewayLink) {
         let mut routes = lock(&self.0);
         let Some(route) = routes.iter_mut().find(|route| route.uses(stalled)) else { return };
         if route.current == 0 {
@@ -156,12 +160,12 @@ impl Routes {
     }
 }
 
-impl Route {
+impl RegionRoute {
     fn has(&self, address: &str) -> bool {
         self.gateways.iter().any(|gateway| **gateway == *address)
     }
 
-    fn uses(&self, link: &Link) -> bool {
+    fn uses(&self, link: &GatewayLink) -> bool {
         self.link.as_ref().is_some_and(|(current, _)| current.is(link))
     }
 
@@ -178,20 +182,20 @@ impl Route {
     fn review(&mut self) {
         let Some((link, opened)) = &self.link else { return };
         match link.phase() {
-            Phase::Dialling => {}
-            Phase::Up => {
+            LinkPhase::Dialling => {}
+            LinkPhase::Up => {
                 self.failures = 0;
                 if self.prefers_first && self.current != 0 {
                     self.try_first();
                 }
             }
-            Phase::Unused => (self.link, self.failures) = (None, 0),
-            Phase::Unreachable => {
+            LinkPhase::Unused => (self.link, self.failures) = (None, 0),
+            LinkPhase::Unreachable => {
                 self.failures = self.failures.saturating_add(1);
                 self.move_on();
             }
-            phase @ (Phase::Silent | Phase::Broken) => {
-                let strikes = self.strikes + u32::from(phase == Phase::Silent);
+            phase @ (LinkPhase::Silent | LinkPhase::Broken) => {
+                let strikes = self.strikes + u32::from(phase == LinkPhase::Silent);
                 self.strikes = if opened.elapsed() < STEADY { strikes.min(DOUBLINGS) } else { 0 };
                 self.failures = 1;
                 self.move_on();
@@ -202,15 +206,15 @@ impl Route {
     /// Goes back to the preferred gateway once it answers. No call waits to find that out.
     fn try_first(&mut self) {
         match self.trial.take().map(|trial| (trial.phase(), trial)) {
-            Some((Phase::Dialling, trial)) => self.trial = Some(trial),
-            Some((Phase::Up, trial)) => {
+            Some((LinkPhase::Dialling, trial)) => self.trial = Some(trial),
+            Some((LinkPhase::Up, trial)) => {
                 (self.current, self.link) = (0, Some((trial, Instant::now())))
             }
             _ => {
                 let delay = RETURN * (1 << self.relapses);
-                let timing = Timing { delay, patience: PATIENCE, linger: None };
+                let timing = LinkTiming { delay, timeout: TIMEOUT, linger: None };
                 let address = self.gateways[0].clone();
-                self.trial = Some(Link::open(address, self.access.clone(), timing));
+                self.trial = Some(GatewayLink::open(address, self.access.clone(), timing));
             }
         }
     }
@@ -221,18 +225,19 @@ impl Route {
     }
 
     /// For a link that is dialled after every gateway has failed `rounds` times.
-    fn timing(&self, rounds: u32) -> Timing {
-        Timing {
+    fn timing(&self, rounds: u32) -> LinkTiming {
+        LinkTiming {
             delay: if rounds == 0 { Duration::ZERO } else { REDIAL * (1 << (rounds - 1)) },
-            patience: PATIENCE * (1 << (rounds + self.strikes).min(DOUBLINGS)),
-            linger: (!self.home).then_some(LINGER_ABROAD),
+            timeout: TIMEOUT * (1 << (rounds + self.strikes).min(DOUBLINGS)),
+            linger: (!self.home).then_some(REMOTE_LINGER),
         }
     }
 
-    fn dial(&mut self) -> &Link {
+    fn dial(&mut self) -> &GatewayLink {
         let timing = self.timing(self.rounds().min(DOUBLINGS));
         let address = &self.gateways[self.current];
-        let open = || (Link::open(address.clone(), self.access.clone(), timing), Instant::now());
+        let open =
+            || (GatewayLink::open(address.clone(), self.access.clone(), timing), Instant::now());
         &self.link.get_or_insert_with(open).0
     }
 }

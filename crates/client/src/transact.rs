@@ -34,12 +34,12 @@ pub struct Attempt {
     deadline: Instant,
     snapshot: Option<Position>,
     /// What is known of the snapshot.
-    known: Vec<Known>,
+    known: Vec<CachedRead>,
     transaction: Transaction,
 }
 
 #[derive(Debug)]
-struct Known {
+struct CachedRead {
     entity: Key,
     selection: Selection,
     state: EntityState,
@@ -72,8 +72,10 @@ impl Client {
                 return Ok(Transacted { value, position, attempts });
             }
             attempt.keep_only(&transaction.reads);
-            let response =
-                attempt.client().call(Call::Transact { stamp: None, transaction }).await?;
+            let response = attempt
+                .client()
+                .call(Call::Transact { idempotency_key: None, transaction })
+                .await?;
             let read_again = response.says_read_again();
             let Reply::Transact(outcome) = response.reply else { return Err(wrong_reply()) };
             match outcome {
@@ -163,13 +165,14 @@ impl Attempt {
         let at = self.snapshot.map_or(At::Recent, At::Exactly);
         let Snapshot { position, entities } = self.client().read(unknown.clone(), at).await?;
         for ((entity, selection), (_, state)) in unknown.into_iter().zip(entities) {
-            self.known.push(Known { entity, selection, state });
+            self.known.push(CachedRead { entity, selection, state });
         }
         Ok(*self.snapshot.insert(position))
     }
 
     fn recall(&self, entity: &str, wanted: &Selection) -> Option<&EntityState> {
-        let covers = |known: &&Known| known.entity == entity && covers(&known.selection, wanted);
+        let covers =
+            |known: &&CachedRead| known.entity == entity && covers(&known.selection, wanted);
         self.known.iter().find(covers).map(|known| &known.state)
     }
 
@@ -185,7 +188,7 @@ impl Attempt {
     fn keep_only(&mut self, reads: &[Read]) {
         let narrowed = reads.iter().filter_map(|Read { entity, attributes, .. }| {
             let state = select(self.recall(entity, attributes)?, attributes);
-            Some(Known { entity: entity.clone(), selection: attributes.clone(), state })
+            Some(CachedRead { entity: entity.clone(), selection: attributes.clone(), state })
         });
         self.known = narrowed.collect();
     }
@@ -201,7 +204,7 @@ impl Attempt {
     }
 }
 
-impl Known {
+impl CachedRead {
     fn correct(&mut self, conflict: &Conflict) {
         let Conflict { attribute, overtaken_at: version, value, .. } = conflict.clone();
         match attribute {

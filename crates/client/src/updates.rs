@@ -1,26 +1,30 @@
 //! Builders for conditions and writes.
 
 use meridian_model::api::{Error, PlainWrite};
-use meridian_model::{Condition, Edit, Field, Intent, Key, Name, Target, Test, Value};
+use meridian_model::{Condition, Edit, Field, Key, Name, Test, Value, WriteIntent, WriteTarget};
 
 /// A write to one entity. A plain write can `set` and `unset`; the rest needs a transaction.
 #[derive(Clone, Debug, PartialEq)]
 #[must_use]
-pub struct Update(Intent);
+pub struct Update(WriteIntent);
 
 pub fn update(entity: impl Into<Key>) -> Update {
-    Update(Intent { target: Target::Key(entity.into()), remove: false, edits: Vec::new() })
+    Update(WriteIntent {
+        target: WriteTarget::Key(entity.into()),
+        remove: false,
+        edits: Vec::new(),
+    })
 }
 
 /// Updates the entity whose key this attribute holds just before the commit, if it holds any.
 pub fn update_from(entity: impl Into<Key>, attribute: impl Into<Name>) -> Update {
-    let target = Target::From(Field::new(entity, attribute));
-    Update(Intent { target, remove: false, edits: Vec::new() })
+    let target = WriteTarget::From(Field::new(entity, attribute));
+    Update(WriteIntent { target, remove: false, edits: Vec::new() })
 }
 
 /// Removes a whole entity. Anything that is then set makes it anew.
 pub fn remove(entity: impl Into<Key>) -> Update {
-    Update(Intent { remove: true, ..update(entity).0 })
+    Update(WriteIntent { remove: true, ..update(entity).0 })
 }
 
 impl Update {
@@ -49,7 +53,7 @@ impl Update {
 
     pub(crate) fn into_plain_write(self) -> Result<PlainWrite, Error> {
         let not_plain = || Error::invalid("only a transaction can add, copy or remove an entity");
-        let Intent { target: Target::Key(entity), remove: false, edits } = self.0 else {
+        let WriteIntent { target: WriteTarget::Key(entity), remove: false, edits } = self.0 else {
             return Err(not_plain());
         };
         let changes = edits.iter().map(|(name, edit)| match edit {
@@ -57,11 +61,15 @@ impl Update {
             Edit::Remove => Ok((name, None)),
             Edit::Add(_) | Edit::Copy(_) => Err(not_plain()),
         });
-        Ok(PlainWrite { stamp: None, entity, changes: changes.collect::<Result<_, _>>()? })
+        Ok(PlainWrite {
+            idempotency_key: None,
+            entity,
+            changes: changes.collect::<Result<_, _>>()?,
+        })
     }
 }
 
-impl From<Update> for Intent {
+impl From<Update> for WriteIntent {
     fn from(update: Update) -> Self {
         update.0
     }

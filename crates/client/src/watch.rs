@@ -3,9 +3,9 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use meridian_api::watch::{Cursor, PROGRESS, Start};
+use meridian_api::watch::{PROGRESS, Start, WatchCursor};
 use meridian_model::api::Reply;
-use meridian_model::query::{EntityState, Filter};
+use meridian_model::query::{EntityState, KeyFilter};
 use meridian_model::{Entry, Key, Position};
 use tokio::time::{Instant, sleep_until};
 
@@ -40,7 +40,7 @@ impl Event {
 #[must_use]
 pub struct Watch {
     client: Client,
-    cursor: Cursor,
+    cursor: WatchCursor,
     ready: VecDeque<Event>,
     next_call: Instant,
     next_mark: Instant,
@@ -48,8 +48,8 @@ pub struct Watch {
 
 impl Client {
     /// For [`Start::Now`], the present is when the first event is asked for.
-    pub fn watch(&self, filter: Filter, start: Start) -> Watch {
-        let (client, cursor, now) = (self.clone(), Cursor::new(filter, start), Instant::now());
+    pub fn watch(&self, filter: KeyFilter, start: Start) -> Watch {
+        let (client, cursor, now) = (self.clone(), WatchCursor::new(filter, start), Instant::now());
         Watch { client, cursor, ready: VecDeque::new(), next_call: now, next_mark: now }
     }
 }

@@ -3,15 +3,17 @@
 
 use std::time::Duration;
 
-use meridian_model::api::{self, Ack, Call, Code, PlainWrite, Reply, Request, Response, Written};
+use meridian_model::api::{
+    self, Ack, Call, CallRequest, CallResponse, Code, PlainWrite, Reply, WriteResult,
+};
 use meridian_model::limits;
 use tokio::time::{Instant, sleep};
 
 use crate::calls::wrong_reply;
 use crate::hedge::Hedger;
 use crate::resend::{self, DEFAULT_HINT, in_doubt};
-use crate::routes::Routes;
-use crate::{Client, Error, Ticket, Update};
+use crate::routes::RegionRoutes;
+use crate::{Client, Error, PreparedRequest, Update};
 
 impl Client {
     /// Up to 1,000 plain writes. They are not atomic: each succeeds or fails by itself, and they
@@ -32,7 +34,7 @@ impl Client {
         &self,
         updates: impl IntoIterator<Item = Update>,
         ack: Ack,
-    ) -> Result<Vec<Written>, Error> {
+    ) -> Result<Vec<WriteResult>, Error> {
         let writes = updates.into_iter().map(Update::into_plain_write).collect::<Result<_, _>>()?;
         let (response, ticket) = self.call_keeping_ticket(Call::Writes { writes, ack }).await?;
         let Reply::Writes(results) = response.reply else { return Err(wrong_reply()) };
@@ -44,10 +46,10 @@ impl Client {
 }
 
 pub(crate) async fn deliver(
-    routes: &Routes,
+    routes: &RegionRoutes,
     hedger: &Hedger,
-    ticket: &mut Ticket,
-) -> Result<Response, api::Error> {
+    ticket: &mut PreparedRequest,
+) -> Result<CallResponse, api::Error> {
     let deadline = Instant::now() + ticket.request.timeout.min(limits::TIMEOUT);
     let is_settling = ticket.may_have_run;
     let mut response = resend::deliver(routes, hedger, ticket).await?;
@@ -74,10 +76,12 @@ pub(crate) async fn deliver(
         let call =
             Call::Writes { writes: open.iter().map(|at| writes[*at].clone()).collect(), ack };
         let (bookmark, timeout) = (ticket.request.bookmark.clone(), deadline - Instant::now());
-        let mut rest = Ticket::from(Request { call, bookmark, timeout });
+        let mut rest = PreparedRequest::from(CallRequest { call, bookmark, timeout });
         rest.gateway.clone_from(&ticket.gateway);
         let again = match resend::deliver(routes, hedger, &mut rest).await {
-            Ok(Response { reply: Reply::Writes(again), bookmark }) if again.len() == open.len() => {
+            Ok(CallResponse { reply: Reply::Writes(again), bookmark })
+                if again.len() == open.len() =>
+            {
                 response.bookmark.join(&bookmark);
                 again
             }
@@ -96,18 +100,18 @@ pub(crate) async fn deliver(
     Ok(response)
 }
 
-fn is_unknown(result: &Written) -> bool {
+fn is_unknown(result: &WriteResult) -> bool {
     result.as_ref().is_err_and(|error| error.code == Code::Unknown)
 }
 
 /// Whether another send is safe, and may end otherwise.
-fn is_open(write: &PlainWrite, result: &Written) -> bool {
+fn is_open(write: &PlainWrite, result: &WriteResult) -> bool {
     result.as_ref().is_err_and(|error| error.code.is_refusal())
-        || (is_unknown(result) && write.stamp.is_some())
+        || (is_unknown(result) && write.idempotency_key.is_some())
 }
 
 /// For a write that an earlier send may have run.
-fn doubted(result: Written, is_settling: bool, bookmark_is_good: bool) -> Written {
+fn doubted(result: WriteResult, is_settling: bool, bookmark_is_good: bool) -> WriteResult {
     result.map_err(|error| match error.code {
         Code::Unknown => error,
         Code::TooOld if is_settling => error,
@@ -117,7 +121,7 @@ fn doubted(result: Written, is_settling: bool, bookmark_is_good: bool) -> Writte
     })
 }
 
-fn longest_hint(results: &[Written]) -> Duration {
+fn longest_hint(results: &[WriteResult]) -> Duration {
     let hints = results.iter().filter_map(|result| result.as_ref().err()?.retry_after);
     hints.fold(DEFAULT_HINT, Duration::max)
 }

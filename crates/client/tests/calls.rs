@@ -6,9 +6,9 @@ use std::time::Duration;
 
 use meridian_client::{Client, Config, Error, Event, Start, remove, update, when};
 use meridian_model::api::{At, Call, Code};
-use meridian_model::query::{Filter, Search};
+use meridian_model::query::{KeyFilter, Search};
 use meridian_model::{Bookmark, ClusterId, Position, Region, Selection, Value};
-use meridian_server::front::fake::{Fake, Mood};
+use meridian_server::front::fake::{Fake, GatewayBehaviour};
 use tokio::task::JoinSet;
 
 fn client(fake: &Fake, region: u8) -> Client {
@@ -90,7 +90,7 @@ async fn a_rerun_sees_exactly_the_snapshot_at_its_rejection_without_reading_agai
 }
 
 #[tokio::test]
-async fn a_rerun_rereads_what_its_rejection_does_not_vouch_for() {
+async fn a_rerun_rereads_what_its_rejection_does_not_register_for() {
     let (fake, client, rival) = start().await;
     let mut run = 0;
     let done = client.transact(async |attempt| {
@@ -132,14 +132,14 @@ async fn a_rerun_rereads_when_its_rejection_was_held_while_others_committed() {
         let seen = attempt.get("e", "a").await?;
         if seen.is_none() {
             rival.write(update("e").set("a", 1)).await?;
-            fake.set(0..3, Mood::Slow);
+            fake.set(0..3, GatewayBehaviour::Slow);
         }
         attempt.write(update("e").set("a", 0));
         Ok(seen)
     });
     let hold = async {
         fake.until(|state| !state.held.is_empty()).await;
-        fake.set(0..3, Mood::Healthy);
+        fake.set(0..3, GatewayBehaviour::Healthy);
         let (_, request, responder) = fake.state().held.remove(0);
         let mut rejection = fake.state().model.run(Region(0), &request).unwrap();
         rejection.bookmark.position = rival.write(update("e").set("a", 2)).await.unwrap();
@@ -221,14 +221,14 @@ async fn pages_are_all_from_one_position() {
 async fn a_watch_outlives_its_region_with_no_gap_and_no_repeat() {
     let (fake, client, writer) = start().await;
     writer.write(update("shipment/0").set("n", 0)).await.unwrap();
-    let filter = Filter { prefix: "shipment/".into(), ..Filter::default() };
+    let filter = KeyFilter { prefix: "shipment/".into(), ..KeyFilter::default() };
     let mut watch = client.watch(filter.clone(), Start::Snapshot);
     let snapshot = watch.next().await.unwrap();
     assert!(matches!(&snapshot, Event::Snapshot { entities, .. } if entities.len() == 1));
     for n in 1..=6 {
         match n {
             2 => fake.kill(0),
-            4 => fake.set(1..3, Mood::Paused),
+            4 => fake.set(1..3, GatewayBehaviour::Paused),
             _ => {}
         }
         writer.write(update("other").set("n", n)).await.unwrap();

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use meridian_client::{Client, Config, update};
 use meridian_model::Region;
-use meridian_server::front::fake::{Fake, Mood};
+use meridian_server::front::fake::{Fake, GatewayBehaviour};
 use tokio::task::{JoinSet, yield_now};
 use tokio::time::{Instant, advance, pause, sleep};
 
@@ -56,7 +56,7 @@ fn keep_freezing(fake: &Arc<Fake>, gateway: usize) -> tokio::task::JoinHandle<()
     let fake = Arc::clone(fake);
     tokio::spawn(async move {
         loop {
-            fake.set([gateway], Mood::Frozen);
+            fake.set([gateway], GatewayBehaviour::Frozen);
             sleep(ms(100)).await;
             fake.thaw(gateway);
             sleep(ms(200)).await;
@@ -68,7 +68,7 @@ fn keep_freezing(fake: &Arc<Fake>, gateway: usize) -> tokio::task::JoinHandle<()
 async fn a_transaction_goes_round_a_stalled_gateway_and_commits_once() {
     let (fake, config) = start().await;
     let client = Client::new(config);
-    fake.set([current(&fake, &client).await], Mood::PausesAfterRunning);
+    fake.set([current(&fake, &client).await], GatewayBehaviour::PausesAfterRunning);
     let took = timed(transact(&client)).await;
     assert!(took < PROMPTLY, "{took:?}");
     assert_eq!(fake.state().model.log.len(), 1);
@@ -79,7 +79,7 @@ async fn calls_that_share_a_link_move_together_and_a_plain_write_is_not_sent_twi
     let (fake, config) = start().await;
     let client = Client::new(config);
     let stalled = current(&fake, &client).await;
-    fake.set([stalled], Mood::Frozen);
+    fake.set([stalled], GatewayBehaviour::Frozen);
     let pings = fake.state().pings;
     let reads = JoinSet::from_iter((0..50).map(|_| client.clone()).map(|client| async move {
         client.get("e").await.unwrap();
@@ -122,7 +122,7 @@ async fn a_new_client_stays_with_a_gateway_that_is_merely_busy() {
     let (fake, config) = start().await;
     let client = Client::connect(config.prefer(fake.address(0))).await.unwrap();
     for _ in 0..3 {
-        fake.set([0], Mood::Frozen);
+        fake.set([0], GatewayBehaviour::Frozen);
         let (gateway, ()) = tokio::join!(current(&fake, &client), async {
             sleep(ms(9)).await;
             fake.thaw(0);
@@ -135,7 +135,7 @@ async fn a_new_client_stays_with_a_gateway_that_is_merely_busy() {
 async fn a_slow_cluster_moves_nobody_and_is_soon_not_even_pinged() {
     let (fake, config) = start().await;
     let client = Client::connect(config).await.unwrap();
-    fake.set(EAST, Mood::Slow);
+    fake.set(EAST, GatewayBehaviour::Slow);
     let mut pings = Vec::new();
     for _ in 0..20 {
         tokio::join!(transact(&client), async {
@@ -155,7 +155,7 @@ async fn when_every_gateway_stalls_few_are_dialled_and_no_call_is_sent_twice() {
     fake.state().calls.clear();
     let pings = fake.state().pings;
     for _ in 0..10 {
-        fake.set(EAST, Mood::Frozen);
+        fake.set(EAST, GatewayBehaviour::Frozen);
         tokio::join!(transact(&client), async {
             sleep(ms(50)).await;
             fake.thaw(home);
@@ -176,7 +176,7 @@ async fn a_client_that_is_always_stalled_runs_out_of_dials() {
     let mut moves = 0;
     for _ in 0..5 {
         let stalled = current(&fake, &client).await;
-        fake.set([stalled], Mood::Frozen);
+        fake.set([stalled], GatewayBehaviour::Frozen);
         let (took, ()) = tokio::join!(timed(transact(&client)), async {
             sleep(ms(100)).await;
             fake.thaw(stalled);
@@ -191,7 +191,7 @@ async fn a_regions_only_gateway_is_waited_for() {
     let (fake, _) = start().await;
     let client = Client::new(Config::new([fake.address(0)]).or_region([fake.address(3)]));
     client.ready().await.unwrap();
-    fake.set([0], Mood::Frozen);
+    fake.set([0], GatewayBehaviour::Frozen);
     tokio::join!(transact(&client), async {
         sleep(ms(100)).await;
         fake.thaw(0);

@@ -5,10 +5,10 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use meridian_client::{Client, Config, Error, Ticket, update};
-use meridian_model::api::{self, Ack, Call, Code, Reply, Request};
+use meridian_client::{Client, Config, Error, PreparedRequest, update};
+use meridian_model::api::{self, Ack, Call, CallRequest, Code, Reply};
 use meridian_model::{Position, Region, ValueRef};
-use meridian_server::front::fake::{Fake, Mood, region};
+use meridian_server::front::fake::{Fake, GatewayBehaviour, region};
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 
@@ -31,11 +31,13 @@ async fn current(fake: &Fake, client: &Client) -> usize {
 
 fn write() -> Call {
     let changes = [("n", Some(ValueRef::Integer(1)))].into_iter().collect();
-    Call::Write { stamp: None, entity: "e".into(), changes, ack: Ack::Global }
+    Call::Write { idempotency_key: None, entity: "e".into(), changes, ack: Ack::Global }
 }
 
-fn refusing(code: Code, hint_ms: u64) -> Mood {
-    Mood::Refusing(api::Error::new(code, "no").retry_after(Duration::from_millis(hint_ms)))
+fn refusing(code: Code, hint_ms: u64) -> GatewayBehaviour {
+    GatewayBehaviour::Refusing(
+        api::Error::new(code, "no").retry_after(Duration::from_millis(hint_ms)),
+    )
 }
 
 fn regions_called(fake: &Fake) -> BTreeSet<Region> {
@@ -46,7 +48,7 @@ fn regions_called(fake: &Fake) -> BTreeSet<Region> {
 async fn a_write_to_a_gateway_that_pauses_takes_effect_once() {
     let (fake, client) = start().await;
     let paused = current(&fake, &client).await;
-    fake.set([paused], Mood::PausesAfterRunning);
+    fake.set([paused], GatewayBehaviour::PausesAfterRunning);
     let mut ticket = client.prepare(write());
     let response = client.send(&mut ticket).await.unwrap();
     assert_eq!(response.reply, Reply::Write { position: Some(Position(1)) });
@@ -63,9 +65,9 @@ async fn a_preferred_gateway_is_used_whenever_it_answers() {
     }
     let config = Config::for_cluster(&fake.cluster, Region(0)).prefer(fake.address(1));
     let client = Client::connect(config.timeout(LONG)).await.unwrap();
-    fake.set([1], Mood::Paused);
+    fake.set([1], GatewayBehaviour::Paused);
     assert!([0, 2].contains(&current(&fake, &client).await));
-    fake.set([1], Mood::Healthy);
+    fake.set([1], GatewayBehaviour::Healthy);
     let began = Instant::now();
     while current(&fake, &client).await != 1 {
         assert!(began.elapsed() < LONG, "it never went back");
@@ -77,7 +79,7 @@ async fn a_preferred_gateway_is_used_whenever_it_answers() {
 async fn a_killed_gateway_is_passed_over() {
     let (fake, client) = start().await;
     let killed = current(&fake, &client).await;
-    fake.set([killed], Mood::Slow);
+    fake.set([killed], GatewayBehaviour::Slow);
     let (position, ()) = tokio::join!(client.write(update("e").set("n", 1)), async {
         fake.until(|state| !state.held.is_empty()).await;
         fake.kill(killed);
@@ -90,7 +92,7 @@ async fn a_killed_gateway_is_passed_over() {
 #[tokio::test]
 async fn a_slow_gateway_that_answers_pings_is_waited_for() {
     let (fake, client) = start().await;
-    fake.set(EAST, Mood::Slow);
+    fake.set(EAST, GatewayBehaviour::Slow);
     let mut ticket = client.prepare(write()).with_timeout(Duration::from_secs(1));
     assert_eq!(client.send(&mut ticket).await.unwrap_err().code, Code::Unknown);
     assert_eq!(ticket.sends(), 1);
@@ -103,7 +105,7 @@ async fn a_write_in_doubt_stays_at_home_and_is_settled_later() {
     let (fake, client) = start().await;
     let first = current(&fake, &client).await;
     fake.set(EAST, refusing(Code::Unavailable, 10));
-    fake.set([first], Mood::PausesAfterRunning);
+    fake.set([first], GatewayBehaviour::PausesAfterRunning);
     let hurried = client.with_timeout(Duration::from_millis(1_500));
     let Err(Error::Unknown { mut ticket, .. }) = hurried.write(update("e").set("n", 1)).await
     else {
@@ -113,7 +115,7 @@ async fn a_write_in_doubt_stays_at_home_and_is_settled_later() {
     assert_eq!(regions_called(&fake), [Region(0)].into());
     assert_eq!(client.send(&mut ticket).await.unwrap_err().code, Code::Unknown);
 
-    fake.set(EAST, Mood::Healthy);
+    fake.set(EAST, GatewayBehaviour::Healthy);
     let settled = client.send(&mut ticket.with_timeout(LONG)).await.unwrap();
     assert_eq!(settled.reply, Reply::Write { position: Some(Position(1)) });
     assert_eq!(fake.state().model.log.len(), 1);
@@ -123,13 +125,13 @@ async fn a_write_in_doubt_stays_at_home_and_is_settled_later() {
 async fn a_write_in_doubt_does_not_leave_a_dead_region_but_a_transaction_does() {
     let (fake, client) = start().await;
     let first = current(&fake, &client).await;
-    fake.set(EAST, Mood::Paused);
-    fake.set([first], Mood::PausesAfterRunning);
+    fake.set(EAST, GatewayBehaviour::Paused);
+    fake.set([first], GatewayBehaviour::PausesAfterRunning);
     let (plain, ()) = tokio::join!(client.write(update("e").set("n", 1)), async {
         fake.until(|state| state.model.log.len() == 1).await;
         assert!(client.write_if([], [update("f").set("n", 1)]).await.unwrap().is_committed());
         client.write(update("g").set("n", 1)).await.unwrap();
-        fake.set(EAST, Mood::Healthy);
+        fake.set(EAST, GatewayBehaviour::Healthy);
     });
     assert_eq!(plain.unwrap(), Position(1));
     let origins = Vec::from_iter(fake.state().model.log.iter().map(|entry| entry.origin.0));
@@ -157,7 +159,7 @@ async fn overload_is_waited_out_by_its_hint_where_it_was_met() {
     let began = Instant::now();
     let (position, ()) = tokio::join!(client.write(update("e").set("n", 1)), async {
         fake.until(|state| state.calls.len() >= 3).await;
-        fake.set([busy], Mood::Healthy);
+        fake.set([busy], GatewayBehaviour::Healthy);
     });
     assert!(position.is_ok() && began.elapsed() >= Duration::from_millis(3 * 150));
     assert!(fake.state().calls.iter().all(|(gateway, _)| *gateway == busy));
@@ -166,7 +168,7 @@ async fn overload_is_waited_out_by_its_hint_where_it_was_met() {
 #[tokio::test]
 async fn a_write_that_no_gateway_could_have_taken_is_refused_not_unknown() {
     let fake = Fake::start().await;
-    fake.set(EAST, Mood::Paused);
+    fake.set(EAST, GatewayBehaviour::Paused);
     fake.kill(0);
     let config = Config::for_cluster(&fake.cluster, Region(0)).home_only();
     let client = Client::new(config.timeout(Duration::from_millis(700)));
@@ -177,8 +179,9 @@ async fn a_write_that_no_gateway_could_have_taken_is_refused_not_unknown() {
 #[tokio::test]
 async fn a_write_without_an_id_is_sent_once() {
     let (fake, client) = start().await;
-    fake.set([current(&fake, &client).await], Mood::PausesAfterRunning);
-    let mut ticket = Ticket::from(Request { call: write(), bookmark: None, timeout: LONG });
+    fake.set([current(&fake, &client).await], GatewayBehaviour::PausesAfterRunning);
+    let mut ticket =
+        PreparedRequest::from(CallRequest { call: write(), bookmark: None, timeout: LONG });
     for _ in 0..2 {
         assert_eq!(client.send(&mut ticket).await.unwrap_err().code, Code::Unknown);
     }
@@ -188,16 +191,18 @@ async fn a_write_without_an_id_is_sent_once() {
 #[tokio::test]
 async fn a_sequence_is_settled_only_when_its_ticket_is_dropped() {
     let (_fake, client) = start().await;
-    let stamp = |ticket: &Ticket| match &ticket.request().call {
-        Call::Write { stamp: Some(stamp), .. } => (stamp.id.sequence, stamp.settled_below),
+    let idempotency_key = |ticket: &PreparedRequest| match &ticket.request().call {
+        Call::Write { idempotency_key: Some(idempotency_key), .. } => {
+            (idempotency_key.id.sequence, idempotency_key.settled_below)
+        }
         _ => panic!("a write is given a stamp"),
     };
     let (first, second) = (client.prepare(write()), client.prepare(write()));
-    assert_eq!((stamp(&first), stamp(&second)), ((1, 1), (2, 1)));
+    assert_eq!((idempotency_key(&first), idempotency_key(&second)), ((1, 1), (2, 1)));
     drop(second);
-    assert_eq!(stamp(&client.prepare(write())), (3, 1));
+    assert_eq!(idempotency_key(&client.prepare(write())), (3, 1));
     drop(first);
-    assert_eq!(stamp(&client.prepare(write())), (4, 4));
+    assert_eq!(idempotency_key(&client.prepare(write())), (4, 4));
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
@@ -208,7 +213,7 @@ async fn concurrent_writes_each_land_once_through_a_failover() {
     for n in 0..3_000 {
         if n == 1_000 {
             fake.until(|state| state.calls.len() >= 500).await;
-            fake.set([first], Mood::PausesAfterRunning);
+            fake.set([first], GatewayBehaviour::PausesAfterRunning);
         }
         let client = client.clone();
         writes.spawn(async move { (n, client.write(update("e").set("n", n)).await.unwrap()) });
@@ -223,7 +228,7 @@ async fn concurrent_writes_each_land_once_through_a_failover() {
 #[tokio::test]
 async fn of_many_writes_only_the_open_ones_are_resent_and_doubt_is_kept_for_each() {
     let (fake, client) = start().await;
-    fake.set(0..9, Mood::Slow);
+    fake.set(0..9, GatewayBehaviour::Slow);
     let updates = ["acked", "refused", "lost", "barred"].map(|key| update(key).set("n", 1));
     let writing = tokio::spawn(async move { client.write_many(updates, Ack::Global).await });
     // `None` runs the write.
@@ -239,7 +244,7 @@ async fn of_many_writes_only_the_open_ones_are_resent_and_doubt_is_kept_for_each
     answer(&[None, Some(Code::Forbidden), Some(Code::Forbidden)]).await;
     let Err(Error::Unknown { mut ticket, .. }) = writing.await.unwrap() else { panic!() };
 
-    fake.set(0..9, Mood::Healthy);
+    fake.set(0..9, GatewayBehaviour::Healthy);
     let other = Client::new(Config::for_cluster(&fake.cluster, Region(0)).timeout(LONG));
     let positions = [1, 2, 3, 4].map(|at| Ok(Some(Position(at))));
     assert_eq!(other.send(&mut ticket).await.unwrap().reply, Reply::Writes(positions.into()));
@@ -250,7 +255,7 @@ async fn of_many_writes_only_the_open_ones_are_resent_and_doubt_is_kept_for_each
 #[tokio::test]
 async fn many_writes_to_a_gateway_that_pauses_take_effect_once() {
     let (fake, client) = start().await;
-    fake.set([current(&fake, &client).await], Mood::PausesAfterRunning);
+    fake.set([current(&fake, &client).await], GatewayBehaviour::PausesAfterRunning);
     let updates = ["a", "b", ""].map(|key| update(key).set("n", 1));
     let mut results = client.write_many(updates, Ack::Global).await.unwrap();
     assert_eq!(results.pop().unwrap().unwrap_err().code, Code::Invalid);

@@ -14,67 +14,68 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use meridian_model::{BlockNumber, Instant, Peer, Region};
-use meridian_protocol::timing::SILENCE;
-use meridian_protocol::{Health, Readiness, credit};
-use meridian_replication::{Decided, Replay};
+use meridian_protocol::timing::FAILURE_TIMEOUT;
+use meridian_protocol::{Readiness, RegionHealth, credit};
+use meridian_replication::{CatchUpCredit, CommittedTape};
 
-use crate::Outline;
+use crate::BlockHeader;
 
 /// How long a voter is waited for. A region that was level this recently has had only a hiccup, and
 /// is not made to wait as long again for anyone.
-const PATIENCE: Duration = Duration::from_secs(10);
+const TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(Debug)]
-pub struct Backlogs {
+pub struct BacklogLimiter {
     /// To the furthest voter. Its owner keeps this up.
     pub round_trip: Duration,
     /// Of one region's voters.
     quorum: usize,
-    voters: BTreeMap<Peer, Voter>,
+    voters: BTreeMap<Peer, VoterReadiness>,
     /// For each region.
-    backlogs: Vec<Option<Backlog>>,
+    backlogs: Vec<Option<RegionBacklog>>,
 }
 
 #[derive(Debug)]
-struct Voter {
+struct VoterReadiness {
     report: Readiness,
     heard: Instant,
     /// When it last said that it was level.
-    level_at: Option<Instant>,
+    caught_up_at: Option<Instant>,
     /// When it last had room for more of a backlog.
     had_room: Instant,
 }
 
-impl Voter {
-    fn is_level(&self, now: Instant) -> bool {
-        self.report.health == Health::Open && now - self.heard < SILENCE
+impl VoterReadiness {
+    fn is_caught_up(&self, now: Instant) -> bool {
+        self.report.health == RegionHealth::Open && now - self.heard < FAILURE_TIMEOUT
     }
 
     /// It is level, or lately was, long after the region with the backlog had ceased to be.
     fn is_awaited(&self, now: Instant, region_level_at: Option<Instant>) -> bool {
-        let is_later = self.level_at > region_level_at.map(|at| at + PATIENCE);
-        let may_return = is_recent(now, self.level_at) && self.report.health != Health::CutOff;
-        self.is_level(now) || (is_later && may_return)
+        let is_later = self.caught_up_at > region_level_at.map(|at| at + TIMEOUT);
+        let may_return =
+            is_recent(now, self.caught_up_at) && self.report.health != RegionHealth::CutOff;
+        self.is_caught_up(now) || (is_later && may_return)
     }
 
     fn queue(&self, now: Instant) -> Duration {
-        if self.is_level(now) { self.report.queue } else { PATIENCE }
+        if self.is_caught_up(now) { self.report.queue } else { TIMEOUT }
     }
 }
 
 #[derive(Debug, Default)]
-struct Backlog {
+struct RegionBacklog {
     /// How far the other regions are ready; `None` if none of them is waited for.
     ready: Option<BlockNumber>,
     /// How far its own region says that it goes.
     end: BlockNumber,
-    replay: Replay,
+    catch_up: CatchUpCredit,
     /// The last block that has been paid for.
     paid: BlockNumber,
     wake_at: Option<Instant>,
 }
 
-impl Backlogs {
+impl BacklogLimiter {
     pub fn new(regions: usize, voters: usize) -> Self {
         Self {
             round_trip: Duration::ZERO,
@@ -87,11 +88,11 @@ impl Backlogs {
     /// Takes in any voter's report, this one's too.
     pub fn on_readiness(&mut self, now: Instant, from: Peer, report: Readiness) {
         let last = self.voters.get(&from);
-        let level_at = (report.health == Health::Open).then_some(now);
-        let level_at = level_at.or(last.and_then(|voter| voter.level_at));
+        let caught_up_at = (report.health == RegionHealth::Open).then_some(now);
+        let caught_up_at = caught_up_at.or(last.and_then(|voter| voter.caught_up_at));
         let full = last.filter(|_| report.queue > credit::BACKLOG);
         let had_room = full.map_or(now, |voter| voter.had_room);
-        self.voters.insert(from, Voter { report, heard: now, level_at, had_room });
+        self.voters.insert(from, VoterReadiness { report, heard: now, caught_up_at, had_room });
         for region in (0..self.backlogs.len() as u8).map(Region) {
             self.review(now, region);
         }
@@ -104,24 +105,25 @@ impl Backlogs {
         now: Instant,
         region: Region,
         folded: Option<BlockNumber>,
-        blocks: Decided<'_>,
+        blocks: CommittedTape<'_>,
     ) -> Option<BlockNumber> {
         let backlog = self.backlogs[region.index()].as_mut()?;
         backlog.wake_at = None;
         let (folded, ready) = folded.zip(backlog.ready)?;
 
         let head = BlockNumber::from(blocks.head());
-        let time = |block| Some(Outline::of(&blocks.get(block).filter(|it| !it.is_empty())?).time);
+        let time =
+            |block| Some(BlockHeader::of(&blocks.get(block).filter(|it| !it.is_empty())?).time);
         let left = || time(head).zip(time(ready.next())).map(|(last, next)| last - next);
-        let is_near_the_end =
-            head >= backlog.end && left().is_some_and(|left| left <= self.round_trip + SILENCE);
+        let is_near_the_end = head >= backlog.end
+            && left().is_some_and(|left| left <= self.round_trip + FAILURE_TIMEOUT);
         backlog.pay(now, folded, if is_near_the_end { head } else { ready }, blocks);
         Some(backlog.paid)
     }
 
     /// What a voter said last, if that was lately.
     pub fn readiness(&self, now: Instant, voter: Peer) -> Option<&Readiness> {
-        self.voters.get(&voter).filter(|it| now - it.heard < SILENCE).map(|it| &it.report)
+        self.voters.get(&voter).filter(|it| now - it.heard < FAILURE_TIMEOUT).map(|it| &it.report)
     }
 
     pub(crate) fn has_backlog(&self, region: Region) -> bool {
@@ -136,13 +138,13 @@ impl Backlogs {
         let voters_of = |region| {
             self.voters.iter().filter(move |(peer, _)| peer.region() == region).map(|(_, it)| it)
         };
-        if voters_of(region).any(|voter| voter.is_level(now)) {
+        if voters_of(region).any(|voter| voter.is_caught_up(now)) {
             self.backlogs[region.index()] = None;
             return;
         }
-        let level_at = voters_of(region).filter_map(|voter| voter.level_at).max();
-        let is_awaited = |voter: &&Voter| voter.is_awaited(now, level_at);
-        let ready_of = |voter: &Voter| voter.report.ready.get(region.index()).copied();
+        let level_at = voters_of(region).filter_map(|voter| voter.caught_up_at).max();
+        let is_awaited = |voter: &&VoterReadiness| voter.is_awaited(now, level_at);
+        let ready_of = |voter: &VoterReadiness| voter.report.ready.get(region.index()).copied();
         let ready_in = |other| {
             let mut ready: Vec<_> = voters_of(other).filter(is_awaited).map(ready_of).collect();
             ready.sort_unstable();
@@ -150,34 +152,40 @@ impl Backlogs {
         };
         let ready = (0..self.backlogs.len() as u8).map(Region).filter_map(ready_in).min();
 
-        let mut awaited: Vec<&Voter> = self.voters.values().filter(is_awaited).collect();
+        let mut awaited: Vec<&VoterReadiness> = self.voters.values().filter(is_awaited).collect();
         awaited.sort_unstable_by_key(|voter| voter.queue(now));
-        awaited.pop_if(|worst| is_recent(now, level_at) || now - worst.had_room >= PATIENCE);
+        awaited.pop_if(|worst| is_recent(now, level_at) || now - worst.had_room >= TIMEOUT);
         let queue = awaited.last().map_or(Duration::ZERO, |worst| worst.queue(now));
 
         let end = voters_of(region).filter_map(ready_of).max().unwrap_or_default();
         let backlog = self.backlogs[region.index()].get_or_insert_default();
         (backlog.ready, backlog.end) = (ready, end);
-        backlog.replay.renew(now, queue, is_recent(now, level_at));
+        backlog.catch_up.renew(now, queue, is_recent(now, level_at));
     }
 }
 
-impl Backlog {
+impl RegionBacklog {
     /// For the blocks after `folded` and through `most`, while its credit lasts.
-    fn pay(&mut self, now: Instant, folded: BlockNumber, most: BlockNumber, blocks: Decided<'_>) {
+    fn pay(
+        &mut self,
+        now: Instant,
+        folded: BlockNumber,
+        most: BlockNumber,
+        blocks: CommittedTape<'_>,
+    ) {
         self.paid = self.paid.min(most).max(folded);
         while self.paid < most {
-            if now < self.replay.credit.opens_at() {
-                self.wake_at = Some(self.replay.credit.opens_at());
+            if now < self.catch_up.credit.opens_at() {
+                self.wake_at = Some(self.catch_up.credit.opens_at());
                 return;
             }
             let Some(block) = blocks.get(self.paid.next()) else { return };
-            self.replay.spend(now, &block, block.len() + Outline::of(&block).cost() as usize);
+            self.catch_up.spend(now, &block, block.len() + BlockHeader::of(&block).cost() as usize);
             self.paid += 1;
         }
     }
 }
 
 fn is_recent(now: Instant, at: Option<Instant>) -> bool {
-    at.is_some_and(|at| now - at < PATIENCE)
+    at.is_some_and(|at| now - at < TIMEOUT)
 }

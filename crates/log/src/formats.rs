@@ -1,13 +1,13 @@
 //! What this crate encodes, for the tests that hold each format to its version.
 
-use meridian_model::{Format, Inventory};
+use meridian_model::{Format, FormatRegistry};
 use meridian_protocol::records::Fold;
 
-use crate::sequencer::Sum;
-use crate::stripe::State;
+use crate::sequencer::SealedTotals;
+use crate::stripe::StripeState;
 
-pub fn describe_formats(formats: &mut impl Inventory) {
-    formats.shape::<State>(Format::Checkpoints, "stripe");
-    formats.shape::<Sum>(Format::Checkpoints, "sequencer");
+pub fn describe_formats(formats: &mut impl FormatRegistry) {
+    formats.shape::<StripeState>(Format::Checkpoints, "stripe");
+    formats.shape::<SealedTotals>(Format::Checkpoints, "sequencer");
     formats.shape::<Fold>(Format::Checkpoints, "merger");
 }

@@ -1,7 +1,8 @@
 //! The hashed keys of a stripe's latest writes, on their way to a block.
 //!
-//! Judges use them to spare the screens most questions. They may be lost anywhere on the way, which
-//! costs only that. But a judge believes those that it gets, so **there is never a gap among them.**
+//! Certifiers use them to spare the screens most questions. They may be lost anywhere on the way,
+//! which costs only that. But a certifier believes those that it gets, so **there is never a gap
+//! among them.**
 
 use meridian_model::KeyHash;
 

@@ -1,22 +1,24 @@
 //! Turns folds into dense positions, from lengths alone.
 
 use meridian_model::{BlockId, Index, KeyHash, LogTime, Position, Region, codec};
-use meridian_protocol::records::{self, Block, Fold, Growth, Layout, Proposal, Proposals, Run};
-use meridian_replication::Decided;
+use meridian_protocol::records::{
+    self, BatchRun, Block, Fold, FoldLayout, Proposal, Proposals, StripeGrowth,
+};
+use meridian_replication::CommittedTape;
 
-/// What an entry is taken to cost in a screen's or a judge's memory, beyond its bytes.
+/// What an entry is taken to cost in a screen's or a certifier's memory, beyond its bytes.
 const ENTRY_WEIGHT: u64 = 128;
 
 /// What a block holds, read without decoding its proposals.
 #[derive(Debug, Default)]
-pub struct Outline {
+pub struct BlockHeader {
     pub time: LogTime,
-    pub growth: Vec<Growth>,
+    pub growth: Vec<StripeGrowth>,
     pub budget: u64,
     pub proposals: u64,
 }
 
-impl Outline {
+impl BlockHeader {
     pub fn of(block: &[u8]) -> Self {
         // The proposals start with their count. An empty record is an empty block.
         let (time, growth, budget, proposals) = codec::decode_prefix(block).unwrap_or_default();
@@ -25,28 +27,28 @@ impl Outline {
 
     /// The positions that the block takes.
     pub fn entries(&self) -> u64 {
-        self.growth.iter().map(Growth::writes).sum::<u64>() + self.proposals
+        self.growth.iter().map(StripeGrowth::writes).sum::<u64>() + self.proposals
     }
 
-    /// The most that it can add to a ruling and the feeds, roughly.
+    /// The most that it can add to a verdict batch and the feeds, roughly.
     pub fn cost(&self) -> u64 {
-        let writes = self.growth.iter().map(Growth::bytes).sum::<u64>();
+        let writes = self.growth.iter().map(StripeGrowth::bytes).sum::<u64>();
         writes + self.budget + self.proposals * Proposal::FREE_BYTES as u64
     }
 }
 
 /// A proposal at its position.
 #[derive(Clone, Debug)]
-pub struct Case {
+pub struct PositionedProposal {
     pub position: Position,
     pub origin: Region,
     pub proposal: Proposal,
 }
 
-/// One fold, ready for a judge.
+/// One fold, ready for a certifier.
 #[derive(Clone, Debug, Default)]
-pub struct Docket {
-    pub layout: Layout,
+pub struct ProposalBatch {
+    pub layout: FoldLayout,
     /// Each block's proposals, with their region and the position of the first.
     pub proposals: Vec<(Region, Position, Proposals)>,
     /// Of those together.
@@ -55,19 +57,27 @@ pub struct Docket {
     pub keys: Vec<Vec<KeyHash>>,
 }
 
-impl Docket {
+impl ProposalBatch {
     /// Decodes them afresh, one at a time.
-    pub fn cases(&self) -> impl Iterator<Item = Case> {
+    pub fn positioned(&self) -> impl Iterator<Item = PositionedProposal> {
         self.proposals.iter().flat_map(|(origin, first, proposals)| {
             let placed = (first.0..).map(Position).zip(proposals.iter());
-            placed.map(|(position, proposal)| Case { position, origin: *origin, proposal })
+            placed.map(|(position, proposal)| PositionedProposal {
+                position,
+                origin: *origin,
+                proposal,
+            })
         })
     }
 }
 
 /// Lays out the fold that follows `previous`, given each region's blocks. `None` if one that it
 /// names is not held.
-pub fn lay_out(previous: &Layout, fold: &Fold, blocks: &[Decided<'_>]) -> Option<Docket> {
+pub fn lay_out(
+    previous: &FoldLayout,
+    fold: &Fold,
+    blocks: &[CommittedTape<'_>],
+) -> Option<ProposalBatch> {
     let after = |region: usize| Index::from(previous.folded[region].number);
     for (region, last) in fold.through.iter().enumerate() {
         let (after, through, held) = (after(region), last.number.into(), blocks[region]);
@@ -79,7 +89,7 @@ pub fn lay_out(previous: &Layout, fold: &Fold, blocks: &[Decided<'_>]) -> Option
             return None;
         }
     }
-    let layout = Layout {
+    let layout = FoldLayout {
         after: previous.through,
         through: previous.through,
         time: fold.time.max(previous.time),
@@ -90,34 +100,34 @@ pub fn lay_out(previous: &Layout, fold: &Fold, blocks: &[Decided<'_>]) -> Option
         weight: previous.weight,
         runs: Vec::new(),
     };
-    let mut docket = Docket { layout, ..Docket::default() };
+    let mut proposal_batch = ProposalBatch { layout, ..ProposalBatch::default() };
     for (region, last) in fold.through.iter().enumerate() {
-        let start = docket.layout.through;
+        let start = proposal_batch.layout.through;
         for block in blocks[region].between(after(region), last.number.into()) {
-            place(&block, *last, &mut docket);
+            place(&block, *last, &mut proposal_batch);
         }
-        let layout = &mut docket.layout;
+        let layout = &mut proposal_batch.layout;
         layout.folded[region] = *last;
         layout.taken[region] += layout.through - start;
     }
-    let layout = &mut docket.layout;
+    let layout = &mut proposal_batch.layout;
     layout.weight += (layout.through - layout.after) * ENTRY_WEIGHT;
-    Some(docket)
+    Some(proposal_batch)
 }
 
-fn place(block: &[u8], BlockId { origin, .. }: BlockId, docket: &mut Docket) {
-    let layout = &mut docket.layout;
+fn place(block: &[u8], BlockId { origin, .. }: BlockId, proposal_batch: &mut ProposalBatch) {
+    let layout = &mut proposal_batch.layout;
     let Block { growth, budget, proposals, mut keys, .. } = records::read(block);
     keys.resize(growth.len(), Vec::new());
-    docket.keys.append(&mut keys);
+    proposal_batch.keys.append(&mut keys);
     layout.weight += budget;
-    docket.budget += budget;
+    proposal_batch.budget += budget;
     for growth in growth {
-        layout.runs.push(Run { origin, growth, first: layout.through.next() });
+        layout.runs.push(BatchRun { origin, growth, first: layout.through.next() });
         layout.through += growth.writes();
         layout.weight += growth.bytes();
     }
     let first = layout.through.next();
     layout.through += proposals.count;
-    docket.proposals.push((origin.region, first, proposals));
+    proposal_batch.proposals.push((origin.region, first, proposals));
 }

@@ -5,27 +5,27 @@
 //! turns a fold into positions. Each of the three is a state machine on a Raft group.
 
 mod backlog;
-mod closings;
+mod clock_quorum;
+mod epoch_ends;
 mod formats;
 mod keys;
 mod layout;
+mod merge_lag;
 mod merger;
 mod pacer;
 mod sequencer;
-mod shortfall;
 mod stripe;
-mod witnesses;
 
-pub use backlog::Backlogs;
-pub use closings::Closings;
+pub use backlog::BacklogLimiter;
+pub use clock_quorum::ClockQuorum;
+pub use epoch_ends::EpochEnds;
 pub use formats::describe_formats;
 use keys::RecentKeys;
-pub use layout::{Case, Docket, Outline, lay_out};
-pub use merger::{MOST_FOLD_BYTES, Merger, Supply};
+pub use layout::{BlockHeader, PositionedProposal, ProposalBatch, lay_out};
+pub use merge_lag::MergeLagDetector;
+pub use merger::{MOST_FOLD_BYTES, Merger, RegionLog};
 pub use sequencer::{PROPOSALS_BYTES, Sequencer};
-pub use shortfall::Shortfall;
-pub use stripe::{LEADER_BYTES, MOST_GROWTH_BYTES, StripeLog, testament};
-pub use witnesses::Witnesses;
+pub use stripe::{LEADER_BYTES, MOST_GROWTH_BYTES, StripeLog, dedup_snapshot};
 
 /// Encodes a record for a group to propose.
 fn record(value: &impl serde::Serialize) -> Vec<u8> {

@@ -17,21 +17,21 @@ use meridian_model::{BlockId, BlockNumber, Index, Instant, Origin, codec};
 use meridian_protocol::planted::Bug;
 use meridian_protocol::records::{self, Fold};
 use meridian_protocol::timing::HEARTBEAT;
-use meridian_protocol::{Effect, Paces, TimeCheck};
-use meridian_replication::{Decided, DiskQueue, Group};
+use meridian_protocol::{Effect, SendIntervals, TimeCheck};
+use meridian_replication::{CommittedTape, DiskQueue, RaftGroup};
 
 use crate::sequencer::MOST_BLOCK_BYTES;
-use crate::{Outline, Witnesses};
+use crate::{BlockHeader, ClockQuorum};
 
 /// The least time between folds.
-const PACE: Duration = Duration::from_millis(3);
+const INTERVAL: Duration = Duration::from_millis(3);
 /// The same when only plain writes wait. A fold is three dozen messages, which under a light load are
 /// most of what small machines do, and the transactions would queue behind them.
-const QUIET_PACE: Duration = Duration::from_millis(15);
+const QUIET_INTERVAL: Duration = Duration::from_millis(15);
 /// More blocks than this from one region are a backlog.
 const QUIET_BLOCKS: u64 = 3;
 /// An idle merger still folds this often, which keeps log time moving.
-const IDLE_PACE: Duration = Duration::from_millis(500);
+const IDLE_INTERVAL: Duration = Duration::from_millis(500);
 const UNDECIDED_FOLDS: u64 = 200;
 /// A fold takes blocks from one region until it has this many entries, so that a backlog is mixed
 /// in with the other regions' traffic instead of going ahead of it.
@@ -39,8 +39,8 @@ const REGION_ENTRIES: u64 = 2_000;
 /// Folds that are far apart take more, or a backlog would never be cleared.
 const REGION_ENTRIES_PER_MS: u64 = 500;
 const REGION_BLOCKS: u64 = 256;
-/// Or until they [cost](Outline::cost) this much, since a judge rules on a fold in one step, and its
-/// ruling and each of its feeds is one message.
+/// Or until they [cost](BlockHeader::cost) this much, since a certifier rules on a fold in one
+/// step, and its verdict batch and each of its feeds is one message.
 const REGION_BYTES: u64 = 4 << 20;
 /// A fold that has come to this much takes no more regions. So however many of them have a backlog
 /// of large blocks, it holds no more than this, one region's helping, and one block.
@@ -50,15 +50,15 @@ pub const MOST_FOLD_BYTES: usize = (FOLD_BYTES + REGION_BYTES) as usize + MOST_B
 
 /// One regional log as a hub holds it.
 #[derive(Clone, Copy)]
-pub struct Supply<'a> {
-    pub blocks: Decided<'a>,
+pub struct RegionLog<'a> {
+    pub blocks: CommittedTape<'a>,
     /// The hub holds these blocks, and its lane holds the batches that they name.
     pub ready: BlockNumber,
-    /// See [`crate::Backlogs::limit`].
+    /// See [`crate::BacklogLimiter::limit`].
     pub limit: Option<BlockNumber>,
 }
 
-impl Supply<'_> {
+impl RegionLog<'_> {
     fn foldable(&self) -> BlockNumber {
         self.limit.map_or(self.ready, |limit| limit.min(self.ready))
     }
@@ -77,48 +77,56 @@ impl Supply<'_> {
     }
 }
 
-struct Lead {
+struct MergerLeader {
     term: u64,
     /// The last fold proposed, and when.
     fold: Fold,
     at: Instant,
     /// How long after that the next is due.
-    pace: Duration,
+    interval: Duration,
     /// A regional log that the next fold is to close.
-    closing: Option<Origin>,
+    epoch_end: Option<Origin>,
     /// The region that the last fold had no room for, which goes first in the next.
     passed_over: usize,
 }
 
 pub struct Merger {
-    pub group: Group,
-    pub witnesses: Witnesses,
+    pub group: RaftGroup,
+    pub clock_quorum: ClockQuorum,
     applied: Index,
     /// The last committed fold, and when this voter learned of it.
     last: (Fold, Instant),
-    lead: Option<Lead>,
-    paces: Paces,
+    lead: Option<MergerLeader>,
+    intervals: SendIntervals,
     /// The least time between folds, as of the last tick.
-    pace: Duration,
+    interval: Duration,
 }
 
 impl Merger {
     /// `start` has each region's log before its first block.
     pub fn new(
-        group: Group,
-        witnesses: Witnesses,
+        group: RaftGroup,
+        clock_quorum: ClockQuorum,
         start: Vec<BlockId>,
-        paces: Paces,
+        intervals: SendIntervals,
         now: Instant,
     ) -> Self {
         let last = (Fold { through: start, ..Fold::default() }, now);
-        Self { group, witnesses, applied: Index::ZERO, last, lead: None, paces, pace: PACE }
+        Self {
+            group,
+            clock_quorum,
+            applied: Index::ZERO,
+            last,
+            lead: None,
+            intervals,
+            interval: INTERVAL,
+        }
     }
 
     pub fn tick(
         &mut self,
         now: Instant,
-        supplies: &[Supply<'_>],
+        supplies: &[RegionLog<'_>],
         disk: &mut DiskQueue,
         effects: &mut Vec<Effect>,
     ) {
@@ -130,22 +138,22 @@ impl Merger {
         let term = self.group.elected();
         if term != self.lead.as_ref().map(|lead| lead.term) {
             let (fold, at) = (self.last_taken(), self.last.1);
-            self.lead = term.map(|term| Lead {
+            self.lead = term.map(|term| MergerLeader {
                 term,
                 fold,
                 at,
-                pace: IDLE_PACE,
-                closing: None,
+                interval: IDLE_INTERVAL,
+                epoch_end: None,
                 passed_over: 0,
             });
         }
         if let Some(lead) = &mut self.lead {
             // At any quicker pace, a distant quorum would use up the room and then leave a gap.
             let spread = 2 * self.group.round_trip() / UNDECIDED_FOLDS as u32;
-            self.pace = PACE.max(self.paces.folds).max(spread);
-            lead.pace = pace_after(&lead.fold, supplies).max(self.pace);
+            self.interval = INTERVAL.max(self.intervals.folds).max(spread);
+            lead.interval = interval_after(&lead.fold, supplies).max(self.interval);
             let check = TimeCheck { term: lead.term, time: lead.fold.time };
-            self.witnesses.check(now, check, HEARTBEAT, effects);
+            self.clock_quorum.check(now, check, HEARTBEAT, effects);
         }
         if now >= self.next_fold() {
             self.fold(now, supplies);
@@ -156,7 +164,7 @@ impl Merger {
     /// Does nothing unless this voter leads, and that log is still open.
     pub fn close(&mut self, log: Origin) {
         if let Some(lead) = &mut self.lead {
-            lead.closing = Some(log);
+            lead.epoch_end = Some(log);
         }
     }
 
@@ -190,58 +198,58 @@ impl Merger {
     /// since its own folds cannot commit unless that one does.
     fn last_taken(&self) -> Fold {
         let undecided = (self.applied.next().0..=self.group.taken().0).rev();
-        let mut folds = undecided.filter_map(|index| self.group.foresee(Index(index)));
+        let mut folds = undecided.filter_map(|index| self.group.peek_uncommitted(Index(index)));
         let last = folds.find(|(_, fold)| !fold.is_empty());
         last.map_or_else(|| self.last.0.clone(), |(_, fold)| records::read(&fold))
     }
 
     fn next_fold(&self) -> Instant {
         match &self.lead {
-            Some(lead) if self.group.has_room(UNDECIDED_FOLDS) => lead.at + lead.pace,
+            Some(lead) if self.group.has_room(UNDECIDED_FOLDS) => lead.at + lead.interval,
             _ => Instant::NEVER,
         }
     }
 
-    fn fold(&mut self, now: Instant, supplies: &[Supply<'_>]) {
+    fn fold(&mut self, now: Instant, supplies: &[RegionLog<'_>]) {
         let lead = self.lead.as_mut().expect("only a leader folds");
-        lead.fold.time = self.witnesses.advance(lead.fold.time, now - lead.at);
+        lead.fold.time = self.clock_quorum.advance(lead.fold.time, now - lead.at);
         lead.at = now;
-        let closing = lead.closing.take();
-        let closed = lead.fold.through.iter().position(|through| Some(through.origin) == closing);
+        let epoch_end = lead.epoch_end.take();
+        let closed = lead.fold.through.iter().position(|through| Some(through.origin) == epoch_end);
         if let Some(through) = closed.map(|region| &mut lead.fold.through[region]) {
             lead.fold.closed.push(*through);
             through.origin = through.origin.next();
         }
         let regions = (0..supplies.len()).map(|nth| (lead.passed_over + nth) % supplies.len());
         let regions = regions.filter(|region| Some(*region) != closed);
-        lead.passed_over = extend(&mut lead.fold, regions, supplies, self.pace).unwrap_or(0);
-        lead.pace = pace_after(&lead.fold, supplies).max(self.pace);
+        lead.passed_over = extend(&mut lead.fold, regions, supplies, self.interval).unwrap_or(0);
+        lead.interval = interval_after(&lead.fold, supplies).max(self.interval);
         self.group.propose(crate::record(&lead.fold));
     }
 }
 
-fn is_ready_for(fold: &Fold, supplies: &[Supply<'_>]) -> bool {
+fn is_ready_for(fold: &Fold, supplies: &[RegionLog<'_>]) -> bool {
     fold.through.iter().zip(supplies).all(|(through, supply)| supply.covers(*through, &fold.closed))
 }
 
-fn pace_after(fold: &Fold, supplies: &[Supply<'_>]) -> Duration {
-    let pace = |(through, supply): (&BlockId, &Supply<'_>)| {
+fn interval_after(fold: &Fold, supplies: &[RegionLog<'_>]) -> Duration {
+    let interval = |(through, supply): (&BlockId, &RegionLog<'_>)| {
         let waiting = through.number.next().0..=supply.foldable().0;
         let mut blocks = waiting.filter_map(|number| supply.blocks.get(Index(number)));
         let is_backlog = supply.foldable() - through.number > QUIET_BLOCKS;
-        let is_urgent = is_backlog || blocks.any(|block| Outline::of(&block).proposals > 0);
-        if is_urgent { PACE } else { QUIET_PACE }
+        let is_urgent = is_backlog || blocks.any(|block| BlockHeader::of(&block).proposals > 0);
+        if is_urgent { INTERVAL } else { QUIET_INTERVAL }
     };
     let grown = fold.through.iter().zip(supplies).filter(|(last, supply)| supply.goes_past(**last));
-    grown.map(pace).min().unwrap_or(IDLE_PACE)
+    grown.map(interval).min().unwrap_or(IDLE_INTERVAL)
 }
 
 /// Gives the fold a helping of each of these regions in turn. Returns the first that found it full.
 fn extend(
     fold: &mut Fold,
     regions: impl Iterator<Item = usize>,
-    supplies: &[Supply<'_>],
-    pace: Duration,
+    supplies: &[RegionLog<'_>],
+    interval: Duration,
 ) -> Option<usize> {
     let mut bytes = 0;
     for region in regions {
@@ -250,7 +258,7 @@ fn extend(
             return Some(region);
         } else if supply.goes_past(*through) {
             let cost;
-            (through.number, cost) = helping(through.number, supply, pace);
+            (through.number, cost) = region_portion(through.number, supply, interval);
             bytes += cost;
         }
     }
@@ -258,17 +266,21 @@ fn extend(
 }
 
 /// How far the next fold goes in a regional log that is folded through `folded`, and what that costs.
-fn helping(folded: BlockNumber, supply: &Supply<'_>, pace: Duration) -> (BlockNumber, u64) {
+fn region_portion(
+    folded: BlockNumber,
+    supply: &RegionLog<'_>,
+    interval: Duration,
+) -> (BlockNumber, u64) {
     if Index::from(folded) < supply.blocks.base() {
         // Others have ruled past this leader's last fold, so it has been deposed.
         return (folded, 0);
     }
     let most = supply.foldable().min(folded + REGION_BLOCKS);
-    let most_entries = REGION_ENTRIES.max(REGION_ENTRIES_PER_MS * pace.as_millis() as u64);
+    let most_entries = REGION_ENTRIES.max(REGION_ENTRIES_PER_MS * interval.as_millis() as u64);
     let (mut through, mut entries, mut bytes) = (folded, 0, 0);
     for block in supply.blocks.between(folded.into(), most.into()) {
         through += 1;
-        let outline = Outline::of(&block);
+        let outline = BlockHeader::of(&block);
         entries += outline.entries();
         bytes += outline.cost();
         if entries >= most_entries || bytes >= REGION_BYTES {
@@ -284,28 +296,28 @@ mod tests {
     use std::sync::Arc;
 
     use meridian_model::{Stripe, StripeOffset};
-    use meridian_protocol::disk::{Record, Recovered, Shelf, TapeId};
-    use meridian_protocol::records::{Block, Growth, Length};
+    use meridian_protocol::disk::{RecoveredDisk, TapeId, TapeReader, TapeRecord};
+    use meridian_protocol::records::{Block, StripeGrowth, StripeLength};
     use meridian_replication::Tape;
 
     use super::*;
 
-    struct NoShelf;
+    struct NoTapeReader;
 
-    impl Shelf for NoShelf {
-        fn read(&self, _: TapeId, _: RangeInclusive<Index>, _: usize) -> Vec<Record> {
+    impl TapeReader for NoTapeReader {
+        fn read(&self, _: TapeId, _: RangeInclusive<Index>, _: usize) -> Vec<TapeRecord> {
             unreachable!("nothing is synced")
         }
     }
 
     /// Of a thousand blocks, each with this many writes and bytes, and this much budget.
     fn backlog(writes: u64, bytes: u64, budget: u64) -> Tape {
-        let to = Length { writes: StripeOffset(writes), bytes, ..Length::default() };
-        let growth = vec![Growth { stripe: Stripe(0), from: Length::default(), to }];
+        let to = StripeLength { writes: StripeOffset(writes), bytes, ..StripeLength::default() };
+        let growth = vec![StripeGrowth { stripe: Stripe(0), from: StripeLength::default(), to }];
         let block = codec::encode(&Block { growth, budget, ..Block::default() });
-        let empty = Recovered {
+        let empty = RecoveredDisk {
             tapes: Default::default(),
-            shelf: Arc::new(NoShelf),
+            tape_reader: Arc::new(NoTapeReader),
             identity: Default::default(),
         };
         let mut tape = Tape::open(TapeId::Folds, &empty, 0);
@@ -313,28 +325,28 @@ mod tests {
         tape
     }
 
-    fn supply(tape: &Tape) -> Supply<'_> {
-        Supply { blocks: tape.decided(), ready: BlockNumber(1_000), limit: None }
+    fn supply(tape: &Tape) -> RegionLog<'_> {
+        RegionLog { blocks: tape.committed(), ready: BlockNumber(1_000), limit: None }
     }
 
-    fn blocks_in_a_fold(writes: u64, bytes: u64, pace: Duration) -> u64 {
-        helping(BlockNumber::ZERO, &supply(&backlog(writes, bytes, 0)), pace).0.0
+    fn blocks_in_a_fold(writes: u64, bytes: u64, interval: Duration) -> u64 {
+        region_portion(BlockNumber::ZERO, &supply(&backlog(writes, bytes, 0)), interval).0.0
     }
 
     #[test]
     fn a_backlog_is_folded_in_helpings() {
-        assert_eq!(blocks_in_a_fold(1, 100, PACE), REGION_BLOCKS);
-        assert_eq!(blocks_in_a_fold(500, 100, PACE), 4);
+        assert_eq!(blocks_in_a_fold(1, 100, INTERVAL), REGION_BLOCKS);
+        assert_eq!(blocks_in_a_fold(500, 100, INTERVAL), 4);
         assert_eq!(blocks_in_a_fold(500, 100, Duration::from_millis(12)), 12);
-        assert_eq!(blocks_in_a_fold(1, 2 << 20, PACE), 2);
-        assert_eq!(blocks_in_a_fold(1, 30 << 20, PACE), 1);
+        assert_eq!(blocks_in_a_fold(1, 2 << 20, INTERVAL), 2);
+        assert_eq!(blocks_in_a_fold(1, 30 << 20, INTERVAL), 1);
     }
 
     #[test]
     fn small_blocks_of_costly_transactions_fill_a_fold_and_the_regions_left_out_go_next() {
         let tape = backlog(0, 0, 10 << 20);
         let mut fold = Fold { through: vec![BlockId::default(); 5], ..Fold::default() };
-        assert_eq!(extend(&mut fold, 0..5, &[supply(&tape); 5], PACE), Some(2));
+        assert_eq!(extend(&mut fold, 0..5, &[supply(&tape); 5], INTERVAL), Some(2));
         assert!(fold.through.iter().map(|last| last.number.0).eq([1, 1, 0, 0, 0]));
     }
 }

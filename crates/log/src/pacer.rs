@@ -9,7 +9,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use meridian_model::{Instant, Peer, cost};
-use meridian_protocol::Ticket;
+use meridian_protocol::CorrelationId;
 
 /// For one leader. One connection between distant regions carries about twice this.
 pub(crate) const COST_PER_S: usize = 8 << 20;
@@ -20,13 +20,13 @@ const BURST: Duration = Duration::from_millis(10);
 const CLASS_COST: usize = 4 << 20;
 /// With the one request by which a class may pass its limit. The classes below the last hold
 /// smaller ones than that limit.
-pub(crate) const BYTES: usize = 2 * cost::CHANGE_CLASSES * CLASS_COST + cost::MOST;
+pub(crate) const BYTES: usize = 2 * cost::CHANGE_CLASSES * CLASS_COST + cost::MAX_COST;
 
 /// Who sent a request. A resend has the same.
-pub(crate) type Sender = (Peer, Ticket);
+pub(crate) type Requester = (Peer, CorrelationId);
 
-struct Class<T> {
-    queue: VecDeque<(Sender, usize, T)>,
+struct SizeClassQueue<T> {
+    queue: VecDeque<(Requester, usize, T)>,
     cost: usize,
     /// When the last request to go will have been paid for.
     paid_at: Instant,
@@ -34,7 +34,7 @@ struct Class<T> {
 
 pub(crate) struct Pacer<T> {
     cost_per_s: usize,
-    classes: [Class<T>; cost::CHANGE_CLASSES],
+    classes: [SizeClassQueue<T>; cost::CHANGE_CLASSES],
 }
 
 impl<T> Default for Pacer<T> {
@@ -45,12 +45,12 @@ impl<T> Default for Pacer<T> {
 
 impl<T> Pacer<T> {
     pub(crate) fn new(cost_per_s: usize) -> Self {
-        let class = |_| Class { queue: VecDeque::new(), cost: 0, paid_at: Instant::ZERO };
+        let class = |_| SizeClassQueue { queue: VecDeque::new(), cost: 0, paid_at: Instant::ZERO };
         Self { cost_per_s, classes: std::array::from_fn(class) }
     }
 
     /// Gives a light request straight back.
-    pub(crate) fn hold(&mut self, sender: Sender, cost: usize, request: T) -> Option<T> {
+    pub(crate) fn hold(&mut self, sender: Requester, cost: usize, request: T) -> Option<T> {
         let Some(class) = cost::change_class(cost) else { return Some(request) };
         let class = &mut self.classes[class];
         if class.cost < CLASS_COST && class.queue.iter().all(|(held, ..)| *held != sender) {
@@ -61,7 +61,7 @@ impl<T> Pacer<T> {
     }
 
     /// The next request whose time has come. It goes at once, and is paid for afterwards.
-    pub(crate) fn release(&mut self, now: Instant) -> Option<(Sender, T)> {
+    pub(crate) fn release(&mut self, now: Instant) -> Option<(Requester, T)> {
         let due = self.classes.iter().position(|it| !it.queue.is_empty() && it.paid_at <= now)?;
         let busy =
             self.classes.iter().filter(|it| !it.queue.is_empty() || it.paid_at > now).count();
@@ -86,8 +86,8 @@ mod tests {
 
     use super::*;
 
-    fn sender(ticket: u64) -> Sender {
-        (Peer::Gateway { region: Region(0), number: 0 }, Ticket(ticket))
+    fn sender(correlation_id: u64) -> Requester {
+        (Peer::Gateway { region: Region(0), number: 0 }, CorrelationId(correlation_id))
     }
 
     #[test]

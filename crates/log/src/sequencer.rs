@@ -9,21 +9,25 @@ use std::time::Duration;
 use meridian_model::{
     Attributes, BlockId, Index, Instant, LogTime, Origin, Peer, Region, Stripe, codec, cost,
 };
-use meridian_protocol::records::{self, Block, Closing, Growth, Length, Proposal, Proposals};
-use meridian_protocol::{Denial, Effect, Message, Report, SendTo, Submission, Ticket};
-use meridian_replication::{DiskQueue, Group};
+use meridian_protocol::records::{
+    self, Block, EpochEnd, Proposal, Proposals, StripeGrowth, StripeLength,
+};
+use meridian_protocol::{
+    CorrelationId, DenialReason, Effect, Message, SendTo, StripeReport, Submission,
+};
+use meridian_replication::{DiskQueue, RaftGroup};
 use serde::{Deserialize, Serialize};
 
 use crate::pacer::{self, Pacer};
-use crate::{Outline, RecentKeys};
+use crate::{BlockHeader, RecentKeys};
 
 /// The least time between blocks when somebody waits on a proposal, and when only stripes grew.
-const PACE: Duration = Duration::from_millis(3);
-const QUIET_PACE: Duration = Duration::from_millis(12);
+const INTERVAL: Duration = Duration::from_millis(3);
+const QUIET_INTERVAL: Duration = Duration::from_millis(12);
 const UNSEALED_BLOCKS: u64 = 4;
-/// A block takes proposals until they [cost](Outline::cost) this much.
+/// A block takes proposals until they [cost](BlockHeader::cost) this much.
 const BLOCK_BYTES: usize = 2 << 20;
-pub(crate) const MOST_BLOCK_BYTES: usize = BLOCK_BYTES + cost::MOST + Proposal::FREE_BYTES;
+pub(crate) const MOST_BLOCK_BYTES: usize = BLOCK_BYTES + cost::MAX_COST + Proposal::FREE_BYTES;
 /// While this much waits for a block, proposals are refused. Heavy ones cannot bring that about:
 /// they join the queue only while it is shorter than a block.
 const QUEUE_BYTES: usize = 32 << 20;
@@ -33,19 +37,19 @@ const MOST_STRIPE_BYTES: u64 = 1 << 56;
 
 /// What the blocks so far add up to.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Sum {
+pub(crate) struct SealedTotals {
     time: LogTime,
-    lengths: Vec<Length>,
+    lengths: Vec<StripeLength>,
     entries: u64,
 }
 
-type Barriers = BTreeMap<Peer, Vec<Ticket>>;
+type Barriers = BTreeMap<Peer, Vec<CorrelationId>>;
 
 #[derive(Default)]
-struct Lead {
+struct SequencerLeader {
     term: u64,
     /// The lengths in the last block proposed.
-    lengths: Vec<Length>,
+    lengths: Vec<StripeLength>,
     /// Heavy proposals, until they may join the queue.
     pacer: Pacer<Box<Proposal>>,
     queue: VecDeque<Proposal>,
@@ -58,7 +62,7 @@ struct Lead {
     sealed_at: Instant,
 }
 
-impl Lead {
+impl SequencerLeader {
     fn enqueue(&mut self, proposal: Proposal) {
         self.queue_bytes += proposal.budget as usize;
         self.queue.push_back(proposal);
@@ -71,34 +75,37 @@ impl Lead {
 }
 
 #[derive(Clone, Default)]
-struct StripeNews {
+struct StripeProgress {
     /// What may be sealed.
-    length: Length,
+    length: StripeLength,
     /// Of the last writes of that.
     keys: RecentKeys,
     /// Its leader, while a regional ack waits there; and what that leader was last told.
-    awaiting: Option<(Peer, Option<Length>)>,
+    awaiting: Option<(Peer, Option<StripeLength>)>,
 }
 
 pub struct Sequencer {
-    pub group: Group,
+    pub group: RaftGroup,
     region: Region,
     attributes: Attributes,
     applied: Index,
-    sum: Sum,
-    stripes: Vec<StripeNews>,
-    lead: Option<Lead>,
+    sum: SealedTotals,
+    stripes: Vec<StripeProgress>,
+    lead: Option<SequencerLeader>,
 }
 
 impl Sequencer {
-    pub fn new(group: Group, region: Region, stripes: usize, attributes: Attributes) -> Self {
+    pub fn new(group: RaftGroup, region: Region, stripes: usize, attributes: Attributes) -> Self {
         let mut sequencer = Self {
             group,
             region,
             attributes,
             applied: Index::ZERO,
-            sum: Sum { lengths: vec![Length::default(); stripes], ..Sum::default() },
-            stripes: vec![StripeNews::default(); stripes],
+            sum: SealedTotals {
+                lengths: vec![StripeLength::default(); stripes],
+                ..SealedTotals::default()
+            },
+            stripes: vec![StripeProgress::default(); stripes],
             lead: None,
         };
         sequencer.apply();
@@ -110,14 +117,14 @@ impl Sequencer {
     }
 
     /// Gives up a log that has been closed, and is a blank replica of the next.
-    pub fn succeed(&mut self, closing: &Closing, now: Instant, disk: &mut DiskQueue) {
+    pub fn enter_next_epoch(&mut self, epoch_end: &EpochEnd, now: Instant, disk: &mut DiskQueue) {
         let stripes = (0..).map(Stripe).take(self.stripes.len());
-        let lengths = stripes.map(|stripe| closing.length(stripe)).collect();
-        self.sum = Sum { lengths, entries: closing.entries, time: LogTime::ZERO };
-        (self.applied, self.lead) = (closing.last.number.into(), None);
-        self.stripes.fill(StripeNews::default());
-        self.group.succeed(closing.last.origin.next().epoch, now, disk);
-        self.group.inherit(self.applied, codec::encode(&self.sum), now, disk);
+        let lengths = stripes.map(|stripe| epoch_end.length(stripe)).collect();
+        self.sum = SealedTotals { lengths, entries: epoch_end.entries, time: LogTime::ZERO };
+        (self.applied, self.lead) = (epoch_end.last.number.into(), None);
+        self.stripes.fill(StripeProgress::default());
+        self.group.enter_next_epoch(epoch_end.last.origin.next().epoch, now, disk);
+        self.group.install_initial_checkpoint(self.applied, codec::encode(&self.sum), now, disk);
     }
 
     /// The entries in all sealed blocks.
@@ -126,25 +133,25 @@ impl Sequencer {
     }
 
     /// For each stripe, what the sealed blocks cover.
-    pub fn lengths(&self) -> &[Length] {
+    pub fn lengths(&self) -> &[StripeLength] {
         &self.sum.lengths
     }
 
     /// How many proposals this leader has taken, and how many it has put in blocks.
     pub fn proposals(&self) -> (u64, u64) {
-        let count = |lead: &Lead| (lead.sealed + lead.queue.len() as u64, lead.sealed);
+        let count = |lead: &SequencerLeader| (lead.sealed + lead.queue.len() as u64, lead.sealed);
         self.lead.as_ref().map(count).unwrap_or_default()
     }
 
-    pub fn on_report(&mut self, from: Peer, stripe: Stripe, report: &Report) {
+    pub fn on_report(&mut self, from: Peer, stripe: Stripe, report: &StripeReport) {
         let news = &mut self.stripes[stripe.index()];
         // What is sealed is there for ever, so a length that no stripe can have is left out.
-        let Length { batches, writes, bytes, turnovers } = report.released;
+        let StripeLength { batches, writes, bytes, control_records } = report.released;
         let last = news.length;
         let is_possible = writes >= last.writes
             && (last.bytes..MOST_STRIPE_BYTES).contains(&bytes)
             && writes.0 <= bytes
-            && turnovers <= batches.0;
+            && control_records <= batches.0;
         if batches > last.batches && is_possible {
             news.keys.extend(writes - last.writes, &report.keys);
             news.length = report.released;
@@ -162,25 +169,29 @@ impl Sequencer {
         full: bool,
         effects: &mut Vec<Effect>,
     ) {
-        let denial = if self.lead.is_some() { Denial::Overloaded } else { Denial::NotLeader };
+        let denial =
+            if self.lead.is_some() { DenialReason::Overloaded } else { DenialReason::NotLeader };
         let mut refused = Vec::new();
         for submission in submissions {
             match (submission, &mut self.lead) {
-                (Submission::Barrier(ticket), Some(lead)) if lead.queue_bytes < QUEUE_BYTES => {
-                    lead.queue_bytes += cost::PART;
-                    lead.barriers.entry(from).or_default().push(ticket);
+                (Submission::Barrier(correlation_id), Some(lead))
+                    if lead.queue_bytes < QUEUE_BYTES =>
+                {
+                    lead.queue_bytes += cost::ATTRIBUTE_OVERHEAD;
+                    lead.barriers.entry(from).or_default().push(correlation_id);
                 }
                 (Submission::Proposal(mut proposal), Some(lead))
                     if !full && lead.queue_bytes < QUEUE_BYTES =>
                 {
-                    proposal.budget = proposal.budget.min(cost::MOST as u32);
-                    let (sender, cost) = ((from, proposal.caller.ticket), proposal.budget as usize);
+                    proposal.budget = proposal.budget.min(cost::MAX_COST as u32);
+                    let (sender, cost) =
+                        ((from, proposal.caller.correlation_id), proposal.budget as usize);
                     if let Some(light) = lead.pacer.hold(sender, cost, proposal) {
                         lead.enqueue(*light);
                     }
                 }
-                (Submission::Barrier(ticket), _) => refused.push(ticket),
-                (Submission::Proposal(proposal), _) => refused.push(proposal.caller.ticket),
+                (Submission::Barrier(correlation_id), _) => refused.push(correlation_id),
+                (Submission::Proposal(proposal), _) => refused.push(proposal.caller.correlation_id),
             }
         }
         if !refused.is_empty() {
@@ -194,8 +205,13 @@ impl Sequencer {
         // What a lost lead had queued is dropped: gateways resend when the leader changes.
         let term = self.group.leading();
         if term != self.lead.as_ref().map(|lead| lead.term) {
-            let Sum { time, lengths, .. } = self.sum.clone();
-            self.lead = term.map(|term| Lead { term, lengths, time, ..Lead::default() });
+            let SealedTotals { time, lengths, .. } = self.sum.clone();
+            self.lead = term.map(|term| SequencerLeader {
+                term,
+                lengths,
+                time,
+                ..SequencerLeader::default()
+            });
         }
         while let Some(lead) = self.lead.as_mut().filter(|lead| now >= lead.next_release())
             && let Some((_, heavy)) = lead.pacer.release(now)
@@ -210,7 +226,7 @@ impl Sequencer {
     }
 
     pub fn wake_at(&self) -> Instant {
-        let release = self.lead.as_ref().map_or(Instant::NEVER, Lead::next_release);
+        let release = self.lead.as_ref().map_or(Instant::NEVER, SequencerLeader::next_release);
         self.group.wake_at().min(self.next_seal()).min(release)
     }
 
@@ -224,10 +240,10 @@ impl Sequencer {
             self.sum = records::read(state);
         }
         for block in blocks.between(self.applied, blocks.head()) {
-            let outline = Outline::of(&block);
+            let outline = BlockHeader::of(&block);
             self.sum.time = self.sum.time.max(outline.time);
             self.sum.entries += outline.entries();
-            for Growth { stripe, from, to } in outline.growth {
+            for StripeGrowth { stripe, from, to } in outline.growth {
                 let length = &mut self.sum.lengths[stripe.index()];
                 assert_eq!(*length, from, "a regional log has no gap and no repeat");
                 *length = to;
@@ -241,9 +257,9 @@ impl Sequencer {
             return Instant::NEVER;
         };
         if !lead.queue.is_empty() || !lead.barriers.is_empty() {
-            lead.sealed_at + PACE
+            lead.sealed_at + INTERVAL
         } else if growth(&lead.lengths, &self.stripes).next().is_some() {
-            lead.sealed_at + QUIET_PACE
+            lead.sealed_at + QUIET_INTERVAL
         } else {
             Instant::NEVER
         }
@@ -251,10 +267,11 @@ impl Sequencer {
 
     fn seal(&mut self, now: Instant) {
         let lead = self.lead.as_mut().expect("only a leader seals");
-        let growth: Vec<Growth> = growth(&lead.lengths, &self.stripes).collect();
+        let growth: Vec<StripeGrowth> = growth(&lead.lengths, &self.stripes).collect();
         growth.iter().for_each(|grown| lead.lengths[grown.stripe.index()] = grown.to);
-        let keys =
-            |grown: &Growth| self.stripes[grown.stripe.index()].keys.take_last(grown.writes());
+        let keys = |grown: &StripeGrowth| {
+            self.stripes[grown.stripe.index()].keys.take_last(grown.writes())
+        };
         let keys = growth.iter().map(keys).collect();
         let (mut count, mut budget) = (0, 0);
         while budget as usize + count * Proposal::FREE_BYTES < BLOCK_BYTES
@@ -286,8 +303,8 @@ impl Sequencer {
         while let Some(lead) = &mut self.lead
             && let Some((_, barriers)) = lead.unsealed_barriers.pop_front_if(sealed)
         {
-            for (gateway, tickets) in barriers {
-                effects.send(gateway, Message::Passed(tickets, block));
+            for (gateway, correlation_ids) in barriers {
+                effects.send(gateway, Message::BarrierPassed(correlation_ids, block));
             }
         }
         for (news, length) in self.stripes.iter_mut().zip(&self.sum.lengths) {
@@ -302,8 +319,12 @@ impl Sequencer {
     }
 }
 
-fn growth<'a>(sealed: &'a [Length], news: &'a [StripeNews]) -> impl Iterator<Item = Growth> + 'a {
+fn growth<'a>(
+    sealed: &'a [StripeLength],
+    news: &'a [StripeProgress],
+) -> impl Iterator<Item = StripeGrowth> + 'a {
     let stripes = (0..).map(Stripe).zip(sealed.iter().zip(news));
-    let all = stripes.map(|(stripe, (from, news))| Growth { stripe, from: *from, to: news.length });
+    let all =
+        stripes.map(|(stripe, (from, news))| StripeGrowth { stripe, from: *from, to: news.length });
     all.filter(|growth| growth.to.batches > growth.from.batches)
 }

@@ -4,12 +4,12 @@ use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 use std::time::Duration;
 
-use meridian_log::Backlogs;
+use meridian_log::BacklogLimiter;
 use meridian_model::{BlockNumber, Index, Instant, Lane, LogTime, Peer, Region, Stripe, codec};
-use meridian_protocol::disk::{Record, Recovered, Shelf, TapeId};
-use meridian_protocol::records::{Block, Growth, Length};
+use meridian_protocol::disk::{RecoveredDisk, TapeId, TapeReader, TapeRecord};
+use meridian_protocol::records::{Block, StripeGrowth, StripeLength};
 use meridian_protocol::timing::HEARTBEAT;
-use meridian_protocol::{Health, Readiness};
+use meridian_protocol::{Readiness, RegionHealth};
 use meridian_replication::{DiskQueue, Tape};
 
 const BLOCKS: u64 = 30_000;
@@ -18,17 +18,17 @@ const TICK: Duration = Duration::from_millis(5);
 const EAST: Range<usize> = 0..3;
 const WEST: Range<usize> = 6..9;
 
-struct NoShelf;
+struct NoTapeReader;
 
-impl Shelf for NoShelf {
-    fn read(&self, _: TapeId, _: RangeInclusive<Index>, _: usize) -> Vec<Record> {
+impl TapeReader for NoTapeReader {
+    fn read(&self, _: TapeId, _: RangeInclusive<Index>, _: usize) -> Vec<TapeRecord> {
         unreachable!("nothing is synced")
     }
 }
 
 /// It folds all that it may. Every region's log has the same blocks.
-struct Leader {
-    backlogs: Backlogs,
+struct MergerHarness {
+    backlogs: BacklogLimiter,
     blocks: Tape,
     /// What each voter says every heartbeat, unless it is silent.
     reports: [Option<Readiness>; 9],
@@ -36,36 +36,37 @@ struct Leader {
     now: Instant,
 }
 
-impl Leader {
+impl MergerHarness {
     /// The west has just come back, and the others are ready for this much of every log.
     fn after_cut(seconds: u64, ready: u64) -> Self {
         let block = |nth| {
-            let to = Length { bytes: 100_000, ..Length::default() };
-            let growth = vec![Growth { stripe: Stripe(0), from: Length::default(), to }];
+            let to = StripeLength { bytes: 100_000, ..StripeLength::default() };
+            let growth =
+                vec![StripeGrowth { stripe: Stripe(0), from: StripeLength::default(), to }];
             let time = LogTime::from_micros(nth * 1_000_000 / BLOCKS_PER_S);
             codec::encode(&Block { time, growth, ..Block::default() })
         };
-        let empty = Recovered {
+        let empty = RecoveredDisk {
             tapes: Default::default(),
-            shelf: Arc::new(NoShelf),
+            tape_reader: Arc::new(NoTapeReader),
             identity: Default::default(),
         };
         let mut blocks = Tape::open(TapeId::Folds, &empty, 0);
         blocks.extend((0..BLOCKS).map(block), &mut DiskQueue::default());
         let report = Readiness {
-            health: Health::Open,
+            health: RegionHealth::Open,
             ready: vec![BlockNumber(0); 3],
             reach: Vec::new(),
             queue: Duration::ZERO,
         };
         let reports = std::array::from_fn(|_| Some(report.clone()));
-        let (backlogs, (folded, now)) = (Backlogs::new(3, 9), Default::default());
+        let (backlogs, (folded, now)) = (BacklogLimiter::new(3, 9), Default::default());
         let mut leader = Self { backlogs, blocks, reports, folded, now };
         leader.run(1);
         leader.reports[WEST].fill(None);
         leader.run(seconds);
         leader.tell(0..WEST.start, |report| report.ready.fill(BlockNumber(ready)));
-        leader.reports[WEST].fill(Some(Readiness { health: Health::Behind, ..report }));
+        leader.reports[WEST].fill(Some(Readiness { health: RegionHealth::Behind, ..report }));
         leader
     }
 
@@ -87,7 +88,7 @@ impl Leader {
             }
             for (region, folded) in (0..).map(Region).zip(&mut self.folded) {
                 let limit =
-                    self.backlogs.limit(self.now, region, Some(*folded), self.blocks.decided());
+                    self.backlogs.limit(self.now, region, Some(*folded), self.blocks.committed());
                 *folded = limit.unwrap_or(*folded);
             }
             self.now = self.now + TICK;
@@ -104,12 +105,12 @@ impl Leader {
 
 #[test]
 fn a_voter_that_falls_silent_or_behind_is_waited_for_but_not_for_ever() {
-    let mishaps: [fn(&mut Leader); 2] = [
+    let mishaps: [fn(&mut MergerHarness); 2] = [
         |leader| leader.reports[EAST].fill(None),
-        |leader| leader.tell(EAST, |report| report.health = Health::Behind),
+        |leader| leader.tell(EAST, |report| report.health = RegionHealth::Behind),
     ];
     for mishap in mishaps {
-        let mut leader = Leader::after_cut(60, 100);
+        let mut leader = MergerHarness::after_cut(60, 100);
         assert_eq!(leader.run(2), 100);
         mishap(&mut leader);
         leader.tell(3..6, |report| report.ready.fill(BlockNumber(200)));
@@ -121,7 +122,7 @@ fn a_voter_that_falls_silent_or_behind_is_waited_for_but_not_for_ever() {
 #[test]
 fn it_is_folded_as_far_as_a_quorum_in_each_region_is_ready() {
     for (stragglers, folded) in [(1, 200), (2, 100)] {
-        let mut leader = Leader::after_cut(60, 100);
+        let mut leader = MergerHarness::after_cut(60, 100);
         leader.tell(stragglers..6, |report| report.ready.fill(BlockNumber(200)));
         assert_eq!(leader.run(4), folded);
     }
@@ -129,19 +130,19 @@ fn it_is_folded_as_far_as_a_quorum_in_each_region_is_ready() {
 
 #[test]
 fn a_region_with_a_hiccup_waits_neither_for_a_straggler_nor_for_the_one_that_was_away() {
-    let mut leader = Leader::after_cut(2, 100);
+    let mut leader = MergerHarness::after_cut(2, 100);
     leader.tell(0..1, |report| report.ready.fill(BlockNumber(50)));
     assert_eq!(leader.run(1), 100);
 
-    let mut leader = Leader::after_cut(60, 100);
-    leader.tell(EAST, |report| report.health = Health::Behind);
+    let mut leader = MergerHarness::after_cut(60, 100);
+    leader.tell(EAST, |report| report.health = RegionHealth::Behind);
     leader.run(1);
     assert_eq!(leader.folded[0], BlockNumber(100));
 }
 
 #[test]
 fn it_gathers_speed_while_there_is_no_queue_and_never_goes_slower_than_it_was_written() {
-    let mut leader = Leader::after_cut(60, BLOCKS);
+    let mut leader = MergerHarness::after_cut(60, BLOCKS);
     assert!(leader.speed_after(0) < 2.0, "it starts slowly");
     assert!(leader.speed_after(2) > 4.0);
     leader.tell(0..2, |report| report.queue = Duration::from_secs(1));
@@ -154,7 +155,7 @@ fn it_gathers_speed_while_there_is_no_queue_and_never_goes_slower_than_it_was_wr
 
 #[test]
 fn a_voter_that_falls_silent_counts_as_a_full_queue() {
-    let mut leader = Leader::after_cut(60, BLOCKS);
+    let mut leader = MergerHarness::after_cut(60, BLOCKS);
     assert!(leader.speed_after(3) > 4.0);
     leader.reports[0] = None;
     assert_eq!(leader.speed_after(1), 1.25);
@@ -162,9 +163,9 @@ fn a_voter_that_falls_silent_counts_as_a_full_queue() {
 
 #[test]
 fn the_limit_goes_once_the_region_is_level() {
-    let mut leader = Leader::after_cut(60, 100);
-    leader.tell(8..9, |report| report.health = Health::Open);
+    let mut leader = MergerHarness::after_cut(60, 100);
+    leader.tell(8..9, |report| report.health = RegionHealth::Open);
     leader.run(1);
-    let (folded, blocks) = (Some(leader.folded[2]), leader.blocks.decided());
+    let (folded, blocks) = (Some(leader.folded[2]), leader.blocks.committed());
     assert_eq!(leader.backlogs.limit(leader.now, Region(2), folded, blocks), None);
 }

@@ -4,54 +4,54 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
-use meridian_log::{Outline, Sequencer};
-use meridian_model::api::Stamp;
+use meridian_log::{BlockHeader, Sequencer};
+use meridian_model::api::IdempotencyKey;
 use meridian_model::{Index, Instant, Lane, LogTime, Origin, Peer, Region, RequestId};
-use meridian_protocol::disk::{Record, Recovered, Shelf, TapeId};
-use meridian_protocol::records::{self, Block, Caller, Motion, Proposal};
-use meridian_protocol::{Boot, Effect, Order, Submission, Ticket};
-use meridian_replication::{DiskQueue, Group, GroupConfig};
+use meridian_protocol::disk::{RecoveredDisk, TapeId, TapeReader, TapeRecord};
+use meridian_protocol::records::{self, Block, Command, Proposal, ReplyTo};
+use meridian_protocol::{AdminCommand, BootId, CorrelationId, Effect, Submission};
+use meridian_replication::{DiskQueue, RaftGroup, RaftGroupConfig};
 
 /// Every record stays in memory.
-struct NoShelf;
+struct NoTapeReader;
 
-impl Shelf for NoShelf {
-    fn read(&self, _: TapeId, range: RangeInclusive<Index>, _: usize) -> Vec<Record> {
+impl TapeReader for NoTapeReader {
+    fn read(&self, _: TapeId, range: RangeInclusive<Index>, _: usize) -> Vec<TapeRecord> {
         panic!("{range:?} was read from the disk")
     }
 }
 
 /// The leader of a group of one.
-struct Leader {
+struct SequencerHarness {
     sequencer: Sequencer,
     disk: DiskQueue,
     now: Instant,
-    tickets: u64,
+    correlation_ids: u64,
     read: Index,
 }
 
-impl Leader {
+impl SequencerHarness {
     fn elected() -> Self {
         let me = Peer::Hub { region: Region(0), lane: Lane(0) };
-        let config = GroupConfig {
+        let config = RaftGroupConfig {
             tape: TapeId::Blocks(Origin::default()),
             members: vec![me],
             me,
-            boot: Boot(1),
+            boot: BootId(1),
             tail_bytes: usize::MAX,
             message_bytes: 1 << 20,
             wide_area: false,
         };
-        let empty = Recovered {
+        let empty = RecoveredDisk {
             tapes: Default::default(),
-            shelf: Arc::new(NoShelf),
+            tape_reader: Arc::new(NoTapeReader),
             identity: Default::default(),
         };
-        let group = Group::open(config, &empty, Instant::ZERO);
+        let group = RaftGroup::open(config, &empty, Instant::ZERO);
         let sequencer = Sequencer::new(group, Region(0), 1, Default::default());
-        let (disk, now, tickets, read) = Default::default();
-        let mut leader = Self { sequencer, disk, now, tickets, read };
-        leader.sequencer.group.order(Order::Found(Boot(1)), &mut leader.disk);
+        let (disk, now, correlation_ids, read) = Default::default();
+        let mut leader = Self { sequencer, disk, now, correlation_ids, read };
+        leader.sequencer.group.on_admin(AdminCommand::Bootstrap(BootId(1)), &mut leader.disk);
         while leader.sequencer.group.leading().is_none() {
             leader.step();
         }
@@ -61,13 +61,20 @@ impl Leader {
 
     /// It must not be refused.
     fn submit(&mut self, budget: u32) {
-        self.tickets += 1;
+        self.correlation_ids += 1;
         let proposal = Proposal {
-            caller: Caller { gateway: 0, ticket: Ticket(self.tickets), bid: None },
-            stamp: Stamp::new(RequestId { client: "c".into(), sequence: self.tickets }, 0),
+            caller: ReplyTo {
+                gateway: 0,
+                correlation_id: CorrelationId(self.correlation_ids),
+                turn_claim: None,
+            },
+            idempotency_key: IdempotencyKey::new(
+                RequestId { client: "c".into(), sequence: self.correlation_ids },
+                0,
+            ),
             deadline: LogTime::NEVER,
             budget,
-            motion: Motion::Transact { transaction: Default::default(), evidence: None },
+            command: Command::Transact { transaction: Default::default(), pre_read: None },
         };
         let (gateway, mut effects) = (Peer::Gateway { region: Region(0), number: 0 }, Vec::new());
         self.sequencer.submit(
@@ -96,7 +103,7 @@ impl Leader {
         {
             let proposals = records::read::<Block>(&block).proposals;
             let own = proposals.iter().map(|it| it.budget);
-            assert_eq!(Outline::of(&block).budget, own.clone().map(u64::from).sum());
+            assert_eq!(BlockHeader::of(&block).budget, own.clone().map(u64::from).sum());
             budgets.extend(own);
         }
         budgets
@@ -105,7 +112,7 @@ impl Leader {
 
 #[test]
 fn heavy_proposals_are_logged_at_a_fixed_rate_and_light_ones_at_once() {
-    let (mut leader, mut logged) = (Leader::elected(), 0);
+    let (mut leader, mut logged) = (SequencerHarness::elected(), 0);
     for _ in 0..2_000 {
         (0..10).for_each(|_| leader.submit(1 << 20));
         leader.submit(500);
@@ -120,7 +127,7 @@ fn heavy_proposals_are_logged_at_a_fixed_rate_and_light_ones_at_once() {
 #[test]
 fn a_block_is_full_when_its_proposals_could_cost_two_megabytes() {
     for (budget, in_a_block) in [(0, 1_024), (2 << 10, 512)] {
-        let mut leader = Leader::elected();
+        let mut leader = SequencerHarness::elected();
         (0..2_000).for_each(|_| leader.submit(budget));
         assert_eq!(leader.step().len(), in_a_block);
     }

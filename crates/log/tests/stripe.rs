@@ -5,29 +5,31 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
-use meridian_log::{StripeLog, Witnesses, testament};
-use meridian_model::api::{Ack, Stamp};
+use meridian_log::{ClockQuorum, StripeLog, dedup_snapshot};
+use meridian_model::api::{Ack, IdempotencyKey};
 use meridian_model::cluster::ClusterFile;
 use meridian_model::{
     BatchNumber, BlockId, Cluster, ClusterId, Fingerprint, Index, Instant, KeyHash, Lane, Origin,
     Peer, Position, Region, RequestId, Stripe, StripeOffset, ValueRef,
 };
-use meridian_protocol::disk::{Record, Recovered, Shelf, TapeId};
-use meridian_protocol::records::{Growth, Length, Run, Update};
-use meridian_protocol::{Boot, Denial, Effect, Message, Order, Paces, Receipt, Ticket};
-use meridian_replication::{DiskQueue, Group, GroupConfig};
+use meridian_protocol::disk::{RecoveredDisk, TapeId, TapeReader, TapeRecord};
+use meridian_protocol::records::{BatchRun, BatchedWrite, StripeGrowth, StripeLength};
+use meridian_protocol::{
+    AdminCommand, BootId, CorrelationId, DenialReason, Effect, Message, SendIntervals, WriteAck,
+};
+use meridian_replication::{DiskQueue, RaftGroup, RaftGroupConfig};
 
 /// Every record stays in memory.
-struct NoShelf;
+struct NoTapeReader;
 
-impl Shelf for NoShelf {
-    fn read(&self, _: TapeId, range: RangeInclusive<Index>, _: usize) -> Vec<Record> {
+impl TapeReader for NoTapeReader {
+    fn read(&self, _: TapeId, range: RangeInclusive<Index>, _: usize) -> Vec<TapeRecord> {
         panic!("{range:?} was read from the disk")
     }
 }
 
 /// The leader of a group of one, which commits a write when its disk syncs.
-struct Leader {
+struct StripeHarness {
     log: StripeLog,
     disk: DiskQueue,
     now: Instant,
@@ -35,36 +37,36 @@ struct Leader {
     sequence: u64,
     settled_below: u64,
     quota_kib: Option<NonZeroU32>,
-    ticket: Ticket,
+    correlation_id: CorrelationId,
     /// The one that writes are sent to.
     term: u64,
 }
 
-impl Leader {
+impl StripeHarness {
     fn elected() -> Self {
         Self::among(1)
     }
 
     fn among(stripes: u16) -> Self {
         let me = Peer::Stripe { region: Region(0), stripe: Stripe(0), lane: Lane(0) };
-        let config = GroupConfig {
+        let config = RaftGroupConfig {
             tape: TapeId::Batches(Origin::default()),
             members: vec![me],
             me,
-            boot: Boot(1),
+            boot: BootId(1),
             tail_bytes: usize::MAX,
             message_bytes: 1 << 20,
             wide_area: false,
         };
-        let empty = Recovered {
+        let empty = RecoveredDisk {
             tapes: Default::default(),
-            shelf: Arc::new(NoShelf),
+            tape_reader: Arc::new(NoTapeReader),
             identity: Default::default(),
         };
         let log = StripeLog::new(
-            Group::open(config, &empty, Instant::ZERO),
-            Witnesses::default(),
-            Paces::default(),
+            RaftGroup::open(config, &empty, Instant::ZERO),
+            ClockQuorum::default(),
+            SendIntervals::default(),
         )
         .in_cluster(
             &Cluster::new(ClusterFile::example(ClusterId(1), &["east"], 1, stripes)).unwrap(),
@@ -77,10 +79,10 @@ impl Leader {
             sequence: 0,
             settled_below: 0,
             quota_kib: None,
-            ticket: Ticket(0),
+            correlation_id: CorrelationId(0),
             term: 0,
         };
-        leader.log.group.order(Order::Found(Boot(1)), &mut leader.disk);
+        leader.log.group.on_admin(AdminCommand::Bootstrap(BootId(1)), &mut leader.disk);
         while leader.log.group.leading().is_none() {
             leader.commit();
         }
@@ -90,16 +92,19 @@ impl Leader {
 
     fn write(&mut self, ack: Ack, bytes: usize) {
         self.sequence += 1;
-        self.ticket.0 += 1;
+        self.correlation_id.0 += 1;
         let id = RequestId { client: self.client.to_string().into(), sequence: self.sequence };
         let entity = "shipment/1".into();
         let changes = [("scan", Some(ValueRef::Bytes(&vec![0; bytes])))].into_iter().collect();
         let fingerprint = Fingerprint::of_write(&id, &entity, &changes);
         let Self { settled_below, quota_kib, term, .. } = *self;
-        let update =
-            Update { stamp: Stamp { id, settled_below, quota_kib, fingerprint }, entity, changes };
+        let update = BatchedWrite {
+            idempotency_key: IdempotencyKey { id, settled_below, quota_kib, fingerprint },
+            entity,
+            changes,
+        };
         let gateway = Peer::Gateway { region: Region(0), number: 0 };
-        self.log.append(gateway, term, vec![(self.ticket, ack, update)], false);
+        self.log.append(gateway, term, vec![(self.correlation_id, ack, update)], false);
     }
 
     fn commit(&mut self) {
@@ -115,7 +120,7 @@ impl Leader {
         self.log.tick(self.now, &mut self.disk, &mut Vec::new());
     }
 
-    fn answers(&mut self) -> Vec<Result<Receipt, Denial>> {
+    fn answers(&mut self) -> Vec<Result<WriteAck, DenialReason>> {
         let mut effects = Vec::new();
         self.log.send_acks(&mut effects);
         let answers = effects.into_iter().flat_map(|effect| match effect {
@@ -130,13 +135,18 @@ impl Leader {
 /// offsets that it gave to its own.
 #[test]
 fn news_of_an_offset_acks_no_write_that_is_uncommitted() {
-    let mut leader = Leader::elected();
+    let mut leader = StripeHarness::elected();
     leader.write(Ack::Regional, 8);
     leader.write(Ack::Global, 8);
-    let to = Length { batches: BatchNumber(2), writes: StripeOffset(2), bytes: 100, turnovers: 1 };
-    let growth = Growth { stripe: Stripe(0), from: Length::default(), to };
-    let run = Run { origin: Origin::default(), growth, first: Position(7) };
-    let hear = |leader: &mut Leader| {
+    let to = StripeLength {
+        batches: BatchNumber(2),
+        writes: StripeOffset(2),
+        bytes: 100,
+        control_records: 1,
+    };
+    let growth = StripeGrowth { stripe: Stripe(0), from: StripeLength::default(), to };
+    let run = BatchRun { origin: Origin::default(), growth, first: Position(7) };
+    let hear = |leader: &mut StripeHarness| {
         leader.log.on_sealed(BlockId::default(), to);
         leader.log.on_placed(&run);
         leader.answers()
@@ -144,20 +154,20 @@ fn news_of_an_offset_acks_no_write_that_is_uncommitted() {
     assert_eq!(hear(&mut leader), []);
 
     leader.commit();
-    let acks = [Receipt::Regional(BlockId::default()), Receipt::Global(Position(8))];
+    let acks = [WriteAck::Regional(BlockId::default()), WriteAck::Global(Position(8))];
     assert_eq!(hear(&mut leader), acks.map(Ok));
 }
 
 /// One block takes all that a stripe has grown by, and a store is fed that in one message.
 #[test]
 fn a_stripe_grows_only_so_far_while_nothing_is_sealed() {
-    let mut leader = Leader::elected();
+    let mut leader = StripeHarness::elected();
     for _ in 0..40 {
         (0..512).for_each(|_| leader.write(Ack::Global, 2 << 10));
         leader.commit();
         leader.commit();
     }
-    assert_eq!(leader.answers(), [Err(Denial::Overloaded); 8 * 512]);
+    assert_eq!(leader.answers(), [Err(DenialReason::Overloaded); 8 * 512]);
 
     assert!(leader.log.awaits_seal(), "or it would never hear that it may go on");
     leader.log.on_sealed(BlockId::default(), leader.log.length());
@@ -169,7 +179,7 @@ fn a_stripe_grows_only_so_far_while_nothing_is_sealed() {
 #[test]
 fn heavy_writes_are_taken_at_a_fixed_rate_and_never_get_light_ones_refused() {
     for (stripes, is_sealed, heavy) in [(1, true, 67), (24, true, 21), (1, false, 16)] {
-        let mut leader = Leader::among(stripes);
+        let mut leader = StripeHarness::among(stripes);
         for _ in 0..200 {
             (0..2).for_each(|_| leader.write(Ack::Global, 1 << 20));
             leader.write(Ack::Global, 8);
@@ -186,7 +196,7 @@ fn heavy_writes_are_taken_at_a_fixed_rate_and_never_get_light_ones_refused() {
 #[test]
 fn the_first_write_is_batched_at_once_and_the_rest_after_each_beat_or_if_sparse_every_other() {
     let batched_at = |ack, every_ms| {
-        let mut leader = Leader::elected();
+        let mut leader = StripeHarness::elected();
         let start = leader.now.next_beat(Duration::from_secs(1));
         let is_batched = |millis: &u64| {
             let (taken, now) = (leader.log.group.taken(), start + Duration::from_millis(*millis));
@@ -205,7 +215,7 @@ fn the_first_write_is_batched_at_once_and_the_rest_after_each_beat_or_if_sparse_
 
 #[test]
 fn resends_cannot_fill_the_memory_with_callers() {
-    let mut leader = Leader::elected();
+    let mut leader = StripeHarness::elected();
     for _ in 0..200_100 {
         leader.sequence = 0;
         leader.write(Ack::Regional, 8);
@@ -216,44 +226,48 @@ fn resends_cannot_fill_the_memory_with_callers() {
 /// Two replicas commit the same two writes. One never sees the share that places the first.
 #[test]
 fn a_replica_that_missed_a_position_fetches_it_and_never_says_too_old() {
-    let [mut present, mut absent] = [Leader::elected(), Leader::elected()];
+    let [mut present, mut absent] = [StripeHarness::elected(), StripeHarness::elected()];
     for (leader, first_seen) in [(&mut present, 0), (&mut absent, 1)] {
         for (at, first) in [7, 9].map(Position).into_iter().enumerate() {
             let from = leader.log.length();
             leader.write(Ack::Global, 8);
             leader.commit();
-            let growth = Growth { stripe: Stripe(0), from, to: leader.log.length() };
+            let growth = StripeGrowth { stripe: Stripe(0), from, to: leader.log.length() };
             if at >= first_seen {
-                leader.log.on_placed(&Run { origin: Origin::default(), growth, first });
+                leader.log.on_placed(&BatchRun { origin: Origin::default(), growth, first });
             }
         }
         leader.answers();
     }
-    let resend = |leader: &mut Leader| {
+    let resend = |leader: &mut StripeHarness| {
         leader.sequence = 0;
         leader.write(Ack::Global, 8);
         leader.answers()
     };
     let with_gaps = absent.log.checkpoint(&mut absent.disk);
     assert!(absent.log.has_gaps());
-    assert_eq!(testament::reach(&with_gaps), BatchNumber::ZERO, "it would replace a better one");
-    assert_eq!(resend(&mut absent), [Err(Denial::Deferred)]);
+    assert_eq!(
+        dedup_snapshot::reach(&with_gaps),
+        BatchNumber::ZERO,
+        "it would replace a better one"
+    );
+    assert_eq!(resend(&mut absent), [Err(DenialReason::Deferred)]);
 
     absent.log.fill_gaps(&present.log.checkpoint(&mut present.disk));
-    assert_eq!(resend(&mut absent), [Ok(Receipt::Global(Position(7)))]);
+    assert_eq!(resend(&mut absent), [Ok(WriteAck::Global(Position(7)))]);
     absent.log.checkpoint(&mut absent.disk);
     assert!(!absent.log.has_gaps());
 }
 
 #[test]
 fn a_stripe_filled_by_clients_that_each_came_once_has_room_again_when_they_are_forgotten() {
-    let mut leader = Leader::elected();
-    let newcomer_is_turned_away = |leader: &mut Leader| {
+    let mut leader = StripeHarness::elected();
+    let newcomer_is_turned_away = |leader: &mut StripeHarness| {
         for _ in 0..5_000 {
             leader.client += 1;
             leader.write(Ack::Regional, 0);
         }
-        let is_turned_away = leader.answers().contains(&Err(Denial::OverQuota));
+        let is_turned_away = leader.answers().contains(&Err(DenialReason::OverQuota));
         leader.commit();
         leader.log.on_sealed(BlockId::default(), leader.log.length());
         is_turned_away
@@ -269,64 +283,69 @@ fn a_stripe_filled_by_clients_that_each_came_once_has_room_again_when_they_are_f
 }
 
 #[test]
-fn a_testament_is_brought_up_to_date_a_little_at_a_time() {
-    let mut leader = Leader::elected();
+fn a_dedup_snapshot_is_brought_up_to_date_a_little_at_a_time() {
+    let mut leader = StripeHarness::elected();
     for _ in 0..20 {
         leader.write(Ack::Regional, 1_000);
         leader.commit();
     }
     let (batches, through) = (leader.log.group.decided(), leader.log.length().batches);
-    let mut draft = testament::Draft::open(&[], through).unwrap();
+    let mut draft = dedup_snapshot::DedupSnapshotBuilder::open(&[], through).unwrap();
     let steps = (1..).find(|_| draft.advance(batches, 2_000).unwrap());
     assert_eq!(steps, Some(10));
-    assert_eq!(Some(draft.finish([].iter())), testament::extend(&[], through, batches, [].iter()));
+    assert_eq!(
+        Some(draft.finish([].iter())),
+        dedup_snapshot::extend(&[], through, batches, [].iter())
+    );
 }
 
 /// The first may be lost with its leader, and then a copy of the second could run elsewhere. So the
 /// second is not told that it had no effect until the first has committed.
 #[test]
 fn a_different_write_under_a_used_id_waits_for_the_first_to_commit_and_is_then_denied() {
-    let mut leader = Leader::elected();
-    let send = |leader: &mut Leader, ack, bytes| {
+    let mut leader = StripeHarness::elected();
+    let send = |leader: &mut StripeHarness, ack, bytes| {
         leader.sequence = 0;
         leader.write(ack, bytes);
         leader.answers()
     };
     assert_eq!(send(&mut leader, Ack::Global, 8), []);
-    assert_eq!(send(&mut leader, Ack::Regional, 9), [Err(Denial::Deferred)]);
+    assert_eq!(send(&mut leader, Ack::Regional, 9), [Err(DenialReason::Deferred)]);
     leader.commit();
-    assert_eq!(send(&mut leader, Ack::Regional, 9), [Err(Denial::IdReused)]);
+    assert_eq!(send(&mut leader, Ack::Regional, 9), [Err(DenialReason::IdReused)]);
     assert_eq!(send(&mut leader, Ack::Regional, 8), [], "another ack is no other request");
     assert_eq!((leader.log.waiting(), leader.log.length().writes), (2, StripeOffset(1)));
 }
 
 #[test]
 fn no_copy_of_a_write_that_was_refused_for_its_quota_is_taken_when_there_is_room() {
-    let mut leader = Leader::elected();
+    let mut leader = StripeHarness::elected();
     leader.quota_kib = NonZeroU32::new(1);
     while leader.answers().is_empty() {
         leader.write(Ack::Global, 8);
         leader.commit();
     }
-    let (refused, ticket, taken) = (leader.sequence, leader.ticket, leader.log.length().writes);
+    let (refused, correlation_id, taken) =
+        (leader.sequence, leader.correlation_id, leader.log.length().writes);
     leader.settled_below = refused;
     leader.write(Ack::Global, 8);
     leader.commit();
     assert_eq!(leader.log.length().writes, taken.next(), "it makes room by settling");
 
-    (leader.sequence, leader.ticket) = (refused - 1, Ticket(ticket.0 - 1));
+    (leader.sequence, leader.correlation_id) = (refused - 1, CorrelationId(correlation_id.0 - 1));
     leader.write(Ack::Global, 8);
-    assert_eq!(leader.answers(), [Err(Denial::OverQuota)]);
+    assert_eq!(leader.answers(), [Err(DenialReason::OverQuota)]);
 
     // The next leader knows nothing of that refusal, and takes nothing that was sent to this one.
-    (leader.sequence, leader.ticket, leader.term) = (refused - 1, Ticket(99), leader.term - 1);
+    (leader.sequence, leader.correlation_id, leader.term) =
+        (refused - 1, CorrelationId(99), leader.term - 1);
     leader.write(Ack::Global, 8);
-    assert_eq!(leader.answers(), [Err(Denial::NotLeader)]);
+    assert_eq!(leader.answers(), [Err(DenialReason::NotLeader)]);
 }
 
 #[test]
 fn a_batch_is_released_once_it_has_crossed() {
-    let mut leader = Leader::elected();
+    let mut leader = StripeHarness::elected();
     leader.write(Ack::Global, 10);
     (0..3).for_each(|_| leader.commit());
     let length = leader.log.length();
@@ -340,7 +359,7 @@ fn a_batch_is_released_once_it_has_crossed() {
 /// A follower knows nothing of who waits, so the log itself must say it. Nothing here calls `release`.
 #[test]
 fn a_regional_ack_releases_its_batch_by_way_of_the_log_even_for_a_resend() {
-    let mut leader = Leader::elected();
+    let mut leader = StripeHarness::elected();
     let mut released_after = |ack, sequence| {
         leader.sequence = sequence;
         leader.write(ack, 10);
@@ -354,13 +373,13 @@ fn a_regional_ack_releases_its_batch_by_way_of_the_log_even_for_a_resend() {
 
 #[test]
 fn a_write_that_waits_while_its_position_is_skipped_is_not_told_too_old() {
-    let mut leader = Leader::elected();
+    let mut leader = StripeHarness::elected();
     leader.write(Ack::Global, 8);
     leader.commit();
     let from = leader.log.length();
     leader.write(Ack::Global, 8);
     leader.commit();
-    let growth = Growth { stripe: Stripe(0), from, to: leader.log.length() };
-    leader.log.on_placed(&Run { origin: Origin::default(), growth, first: Position(9) });
-    assert_eq!(leader.answers(), [Err(Denial::Deferred), Ok(Receipt::Global(Position(9)))]);
+    let growth = StripeGrowth { stripe: Stripe(0), from, to: leader.log.length() };
+    leader.log.on_placed(&BatchRun { origin: Origin::default(), growth, first: Position(9) });
+    assert_eq!(leader.answers(), [Err(DenialReason::Deferred), Ok(WriteAck::Global(Position(9)))]);
 }

@@ -46,21 +46,21 @@ pub struct Credentials {
 
 /// The keys that a call may come to, where it does not name them. A gateway sets it from the token.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Fence {
+pub enum KeyScope {
     #[default]
-    Open,
-    Around(Box<[Key]>),
+    Unrestricted,
+    Prefixes(Box<[Key]>),
 }
 
-impl Fence {
+impl KeyScope {
     pub(crate) fn prefixes(&self) -> &[Key] {
-        if let Self::Around(prefixes) = self { prefixes } else { &[] }
+        if let Self::Prefixes(prefixes) = self { prefixes } else { &[] }
     }
 
     pub fn admits(&self, key: &str) -> bool {
         match self {
-            Self::Open => true,
-            Self::Around(prefixes) => prefixes.iter().any(|it| key.starts_with(it.as_str())),
+            Self::Unrestricted => true,
+            Self::Prefixes(prefixes) => prefixes.iter().any(|it| key.starts_with(it.as_str())),
         }
     }
 }

@@ -7,27 +7,27 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::query::{Digest, EntityState, Filter, Search};
+use crate::query::{Digest, EntityState, KeyFilter, Search};
 use crate::{
     Bookmark, Changes, Entry, Fingerprint, Key, Name, Outcome, Position, Region, RequestId,
     Selection, StoreKind, Transaction, Write,
 };
 
 #[derive(Clone, Debug, PartialEq)]
-pub struct Request {
+pub struct CallRequest {
     pub call: Call,
     pub bookmark: Option<Bookmark>,
     pub timeout: Duration,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Response {
+pub struct CallResponse {
     pub reply: Reply,
     /// Covers the request's bookmark and this reply.
     pub bookmark: Bookmark,
 }
 
-impl Response {
+impl CallResponse {
     /// Whether this is a rejection that was held until its caller's turn, and whose values have
     /// been overtaken meanwhile. A read with this bookmark gets the ones that can win.
     pub fn says_read_again(&self) -> bool {
@@ -40,13 +40,13 @@ impl Response {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Call {
     Write {
-        stamp: Option<Stamp>,
+        idempotency_key: Option<IdempotencyKey>,
         entity: Key,
         changes: Changes,
         ack: Ack,
     },
     Transact {
-        stamp: Option<Stamp>,
+        idempotency_key: Option<IdempotencyKey>,
         transaction: Transaction,
     },
     Read {
@@ -67,7 +67,7 @@ pub enum Call {
     },
     /// One page of a snapshot, in key order. With `Events`, this makes snapshot-then-follow.
     Scan {
-        filter: Filter,
+        filter: KeyFilter,
         after: Option<Key>,
         /// After a `partial` page, its last attribute. This page then starts inside `after`.
         after_attribute: Option<Name>,
@@ -77,7 +77,7 @@ pub enum Call {
     /// One step of a watch. It waits, up to its timeout, for the log to pass `after`; if that
     /// does not happen it answers with no entries. `None` starts from the present.
     Events {
-        filter: Filter,
+        filter: KeyFilter,
         after: Option<Position>,
         limit: u32,
     },
@@ -101,20 +101,20 @@ pub enum Call {
 /// One of [`Call::Writes`].
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct PlainWrite {
-    pub stamp: Option<Stamp>,
+    pub idempotency_key: Option<IdempotencyKey>,
     pub entity: Key,
     pub changes: Changes,
 }
 
 impl PlainWrite {
     pub fn into_call(self, ack: Ack) -> Call {
-        let Self { stamp, entity, changes } = self;
-        Call::Write { stamp, entity, changes, ack }
+        let Self { idempotency_key, entity, changes } = self;
+        Call::Write { idempotency_key, entity, changes, ack }
     }
 }
 
 /// How one of [`Call::Writes`] ended. No position for a regional ack.
-pub type Written = Result<Option<Position>, Error>;
+pub type WriteResult = Result<Option<Position>, Error>;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Reply {
@@ -168,7 +168,7 @@ pub enum Reply {
         position: Position,
     },
     /// In the order asked.
-    Writes(Vec<Written>),
+    Writes(Vec<WriteResult>),
 }
 
 /// The sum over one copy of each of a store's shards.
@@ -183,7 +183,7 @@ pub struct CopyDigest {
 /// A request's id, with all that decides how it is remembered. A client gives the first two fields.
 /// The others are overwritten on the way in.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Stamp {
+pub struct IdempotencyKey {
     pub id: RequestId,
     /// The client will never resend a sequence below this. 0 promises nothing.
     pub settled_below: u64,
@@ -193,16 +193,18 @@ pub struct Stamp {
     pub fingerprint: Fingerprint,
 }
 
-impl Stamp {
+impl IdempotencyKey {
     pub fn new(id: RequestId, settled_below: u64) -> Self {
         Self { id, settled_below, quota_kib: None, fingerprint: Fingerprint::default() }
     }
 }
 
 impl Call {
-    pub fn stamp_mut(&mut self) -> Option<&mut Stamp> {
+    pub fn idempotency_key_mut(&mut self) -> Option<&mut IdempotencyKey> {
         match self {
-            Self::Write { stamp, .. } | Self::Transact { stamp, .. } => stamp.as_mut(),
+            Self::Write { idempotency_key, .. } | Self::Transact { idempotency_key, .. } => {
+                idempotency_key.as_mut()
+            }
             _ => None,
         }
     }

@@ -192,7 +192,7 @@ mod tests {
     fn cells_that_are_cut_short_or_are_not_text_are_refused() {
         let mut bytes = Vec::new();
         codec::encode_into(&plain()[1], &mut bytes);
-        let decode = |bytes: &[u8]| codec::decode::<Cells>(&codec::encode(&codec::Raw(bytes)));
+        let decode = |bytes: &[u8]| codec::decode::<Cells>(&codec::encode(&codec::RawBytes(bytes)));
         assert!(decode(&bytes).is_ok());
         assert!((1..bytes.len()).all(|end| decode(&bytes[..end]).is_err()));
         bytes[1] = 0xff;

@@ -22,7 +22,8 @@ pub enum DecodeError {
 
 /// Appends the encoding of `value` to `buffer`.
 pub fn encode_into<T: Serialize + ?Sized>(value: &T, buffer: &mut Vec<u8>) {
-    postcard::serialize_with_flavor(value, Appender(buffer)).expect("writing to a Vec cannot fail");
+    postcard::serialize_with_flavor(value, VecWriter(buffer))
+        .expect("writing to a Vec cannot fail");
 }
 
 pub fn encode<T: Serialize + ?Sized>(value: &T) -> Bytes {
@@ -95,17 +96,17 @@ pub fn fingerprint<T: Serialize + ?Sized>(value: &T) -> u64 {
 
 /// A string or some bytes, left where they lie in an encoding and copied whole into another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
-pub struct Raw<'a>(pub &'a [u8]);
+pub struct RawBytes<'a>(pub &'a [u8]);
 
-impl Serialize for Raw<'_> {
+impl Serialize for RawBytes<'_> {
     fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         serializer.serialize_bytes(self.0)
     }
 }
 
-struct Appender<'a>(&'a mut Vec<u8>);
+struct VecWriter<'a>(&'a mut Vec<u8>);
 
-impl postcard::ser_flavors::Flavor for Appender<'_> {
+impl postcard::ser_flavors::Flavor for VecWriter<'_> {
     type Output = ();
 
     #[inline]

@@ -1,26 +1,26 @@
 //! What a request costs: the one measure by which every stage charges for it, before working on it.
 //!
-//! A cost is in bytes. It counts the keys, names and values, and [`PART`] for each attribute, since
-//! two bytes on the wire can be a hundred in memory. **Verdicts depend on costs, so they come from
-//! the data and the constants here, and never from how a build lays out its types.** To change one
-//! is to change the log's format.
+//! A cost is in bytes. It counts the keys, names and values, and [`ATTRIBUTE_OVERHEAD`] for each
+//! attribute, since two bytes on the wire can be a hundred in memory. **Verdicts depend on costs,
+//! so they come from the data and the constants here, and never from how a build lays out its
+//! types.** To change one is to change the log's format.
 
 use crate::api::Call;
 use crate::query::{Query, Search};
 use crate::{
-    Attributes, Changes, Condition, Conflict, Edit, Field, Intent, Key, Name, Selection, Target,
-    Test, Transaction, ValueRef, limits,
+    Attributes, Changes, Condition, Conflict, Edit, Field, Key, Name, Selection, Test, Transaction,
+    ValueRef, WriteIntent, WriteTarget, limits,
 };
 
 /// For each attribute that is named, written or found: about what it takes once it is decoded.
-pub const PART: usize = 96;
+pub const ATTRIBUTE_OVERHEAD: usize = 96;
 /// From this cost on, a request is *heavy*: it waits for others of its size, and light ones pass it.
 pub const HEAVY: usize = 16 << 10;
 /// The log is slower than any one node, so on their way into it changes are classed from here on.
 pub const HEAVY_CHANGE: usize = HEAVY / 4;
 pub const CHANGE_CLASSES: usize = SIZE_CLASSES + 1;
 /// The most that one write or transaction is charged.
-pub const MOST: usize = 16 << 20;
+pub const MAX_COST: usize = 16 << 20;
 /// Each size class is four times the last, and the last has no end.
 pub const SIZE_CLASSES: usize = 5;
 /// Each word of a `text` attribute is an entry in the index, and words are some six bytes apart. So
@@ -51,7 +51,7 @@ pub fn headroom(cost: usize, pool: usize) -> usize {
 /// Of one attribute, without its entity's key.
 #[inline]
 pub fn attribute(name: &str, value: Option<ValueRef<'_>>) -> usize {
-    PART + name.len() + value.map_or(0, ValueRef::size)
+    ATTRIBUTE_OVERHEAD + name.len() + value.map_or(0, ValueRef::size)
 }
 
 /// What it costs to index values of these sizes under these names, on top of their bytes.
@@ -71,7 +71,7 @@ pub fn write(attributes: &Attributes, entity: &Key, changes: &Changes) -> usize 
         return cost;
     }
     let values = changes.iter().map(|(name, value)| (name, value.map_or(0, ValueRef::size)));
-    MOST.min(cost + indexing(attributes, values))
+    MAX_COST.min(cost + indexing(attributes, values))
 }
 
 impl Call {
@@ -134,7 +134,7 @@ impl Changes {
 
 impl Conflict {
     pub fn cost(&self) -> usize {
-        PART + self.size()
+        ATTRIBUTE_OVERHEAD + self.size()
     }
 }
 
@@ -143,8 +143,8 @@ impl Transaction {
     pub fn cost(&self) -> usize {
         let reads = self.reads.iter().map(|it| read(&it.entity, &it.attributes));
         let conditions = self.conditions.iter().map(condition);
-        let fence = self.fence.prefixes().iter().map(Key::len);
-        reads.chain(conditions).chain(self.writes.iter().map(intent)).chain(fence).sum()
+        let key_scope = self.key_scope.prefixes().iter().map(Key::len);
+        reads.chain(conditions).chain(self.writes.iter().map(intent)).chain(key_scope).sum()
     }
 }
 
@@ -152,7 +152,7 @@ impl Transaction {
 pub fn read(entity: &Key, attributes: &Selection) -> usize {
     entity.len()
         + match attributes {
-            Selection::All => PART,
+            Selection::All => ATTRIBUTE_OVERHEAD,
             Selection::Only(names) => names.iter().map(|name| attribute(name, None)).sum(),
         }
 }
@@ -164,7 +164,7 @@ fn field(Field { entity, attribute: name }: &Field) -> usize {
 fn condition(it: &Condition) -> usize {
     match it {
         Condition::All(parts) | Condition::Any(parts) => {
-            PART + parts.iter().map(condition).sum::<usize>()
+            ATTRIBUTE_OVERHEAD + parts.iter().map(condition).sum::<usize>()
         }
         Condition::Test(tested, Test::Absent | Test::Present) => field(tested),
         Condition::Test(
@@ -179,10 +179,10 @@ fn condition(it: &Condition) -> usize {
     }
 }
 
-fn intent(Intent { target, remove, edits }: &Intent) -> usize {
+fn intent(WriteIntent { target, remove, edits }: &WriteIntent) -> usize {
     let target = match target {
-        Target::Key(key) => key.len(),
-        Target::From(pointer) => field(pointer),
+        WriteTarget::Key(key) => key.len(),
+        WriteTarget::From(pointer) => field(pointer),
     };
     let edit = |(name, edit): &(Name, Edit)| {
         attribute(name, None)
@@ -194,5 +194,5 @@ fn intent(Intent { target, remove, edits }: &Intent) -> usize {
                 Edit::Copy(source) => field(source),
             }
     };
-    target + usize::from(*remove) * PART + edits.iter().map(edit).sum::<usize>()
+    target + usize::from(*remove) * ATTRIBUTE_OVERHEAD + edits.iter().map(edit).sum::<usize>()
 }

@@ -160,10 +160,10 @@ value_from!(f64 => Float, bool => Boolean, Bytes => Bytes);
 /// A write is copied to dozens of replicas and looked into by few, so it travels packed, and
 /// costs at most one allocation however many attributes it sets. The bytes are always well formed.
 #[derive(Clone)]
-pub struct Changes(Packed);
+pub struct Changes(ChangeBytes);
 
 #[derive(Clone)]
-enum Packed {
+enum ChangeBytes {
     Shared(Bytes),
     /// The first so many bytes. A transaction's usual write fits, and so needs no allocation.
     Inline(u8, [u8; INLINE_BYTES]),
@@ -178,7 +178,7 @@ impl Changes {
 
     /// [`Changes::iter`], for a copy of [`Changes::as_bytes`] that lies elsewhere.
     pub fn unpack(bytes: &[u8]) -> impl Iterator<Item = (&str, Option<ValueRef<'_>>)> + Clone {
-        Unpacker::new(bytes)
+        ChangeDecoder::new(bytes)
     }
 
     /// `None` if the attribute is left alone, and `Some(None)` if it is removed.
@@ -193,15 +193,15 @@ impl Changes {
     #[inline]
     pub fn as_bytes(&self) -> &[u8] {
         match &self.0 {
-            Packed::Shared(bytes) => bytes,
-            Packed::Inline(length, bytes) => &bytes[..usize::from(*length)],
+            ChangeBytes::Shared(bytes) => bytes,
+            ChangeBytes::Inline(length, bytes) => &bytes[..usize::from(*length)],
         }
     }
 
     /// For bytes that were checked before they were logged. Were they malformed, the changes
     /// would only end early.
     pub fn from_logged_bytes(bytes: Bytes) -> Self {
-        Self(Packed::Shared(bytes))
+        Self(ChangeBytes::Shared(bytes))
     }
 
     /// The same, for bytes that it must copy.
@@ -209,17 +209,17 @@ impl Changes {
         let mut inline = [0; INLINE_BYTES];
         match inline.get_mut(..bytes.len()) {
             Some(start) => start.copy_from_slice(bytes),
-            None => return Self(Packed::Shared(Bytes::copy_from_slice(bytes))),
+            None => return Self(ChangeBytes::Shared(Bytes::copy_from_slice(bytes))),
         }
-        Self(Packed::Inline(bytes.len() as u8, inline))
+        Self(ChangeBytes::Inline(bytes.len() as u8, inline))
     }
 
     /// The inverse of [`Changes::as_bytes`].
     pub fn from_bytes(bytes: Bytes) -> Result<Self, codec::DecodeError> {
-        let mut unpacker = Unpacker::new(&bytes);
+        let mut unpacker = ChangeDecoder::new(&bytes);
         unpacker.by_ref().for_each(drop);
         let is_whole = unpacker.rest.is_empty();
-        is_whole.then_some(Self(Packed::Shared(bytes))).ok_or(codec::DecodeError::Malformed)
+        is_whole.then_some(Self(ChangeBytes::Shared(bytes))).ok_or(codec::DecodeError::Malformed)
     }
 }
 
@@ -228,13 +228,13 @@ impl Changes {
 /// Checking each little string for UTF-8 costs more than all the rest. But where the values are
 /// short strings, their tags and lengths are ASCII, and so one check of the whole will do.
 #[derive(Clone)]
-struct Unpacker<'a> {
+struct ChangeDecoder<'a> {
     rest: &'a [u8],
     /// The same bytes, if they are known to be UTF-8.
     text: Option<&'a str>,
 }
 
-impl<'a> Unpacker<'a> {
+impl<'a> ChangeDecoder<'a> {
     /// How `Some(ValueRef::String(_))` starts.
     const SOME_STRING: &'static str = "\x01\x00";
 
@@ -255,7 +255,7 @@ impl<'a> Unpacker<'a> {
     }
 }
 
-impl<'a> Iterator for Unpacker<'a> {
+impl<'a> Iterator for ChangeDecoder<'a> {
     type Item = (&'a str, Option<ValueRef<'a>>);
 
     #[inline]
@@ -280,7 +280,7 @@ impl<'a, N: AsRef<str>> FromIterator<(N, Option<ValueRef<'a>>)> for Changes {
                 (name, Some(ValueRef::String(text))) if name.len().max(text.len()) < 0x80 => {
                     packed.push(name.len() as u8);
                     packed.extend_from_slice(name.as_bytes());
-                    packed.extend_from_slice(Unpacker::SOME_STRING.as_bytes());
+                    packed.extend_from_slice(ChangeDecoder::SOME_STRING.as_bytes());
                     packed.push(text.len() as u8);
                     packed.extend_from_slice(text.as_bytes());
                 }

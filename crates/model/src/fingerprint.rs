@@ -9,7 +9,7 @@ use sha2::{Digest, Sha256};
 use smallvec::SmallVec;
 
 use crate::api::Call;
-use crate::{Changes, Intent, Key, RequestId, Transaction, codec};
+use crate::{Changes, Key, RequestId, Transaction, WriteIntent, codec};
 
 /// The first eight bytes of a SHA-256. To match somebody else's request takes 2⁶⁴ tries. A client
 /// could find two of its own that match in 2³², for one id, and would deceive only itself.
@@ -24,8 +24,8 @@ impl Fingerprint {
     }
 
     pub fn of_transaction(id: &RequestId, transaction: &Transaction) -> Self {
-        let Transaction { reads, conditions, writes, fence: _ } = transaction;
-        let writes = writes.iter().map(|Intent { target, remove, edits }| {
+        let Transaction { reads, conditions, writes, key_scope: _ } = transaction;
+        let writes = writes.iter().map(|WriteIntent { target, remove, edits }| {
             let mut sorted = Vec::from_iter(edits);
             sorted.sort_unstable_by_key(|(name, _)| name);
             (target, remove, sorted)
@@ -44,11 +44,13 @@ impl Call {
     /// Puts the request's fingerprint in its stamp, if it has an id.
     pub fn take_fingerprint(&mut self) {
         match self {
-            Self::Write { stamp: Some(stamp), entity, changes, ack: _ } => {
-                stamp.fingerprint = Fingerprint::of_write(&stamp.id, entity, changes);
+            Self::Write { idempotency_key: Some(idempotency_key), entity, changes, ack: _ } => {
+                idempotency_key.fingerprint =
+                    Fingerprint::of_write(&idempotency_key.id, entity, changes);
             }
-            Self::Transact { stamp: Some(stamp), transaction } => {
-                stamp.fingerprint = Fingerprint::of_transaction(&stamp.id, transaction);
+            Self::Transact { idempotency_key: Some(idempotency_key), transaction } => {
+                idempotency_key.fingerprint =
+                    Fingerprint::of_transaction(&idempotency_key.id, transaction);
             }
             _ => {}
         }

@@ -123,7 +123,7 @@ impl Format {
 }
 
 /// How a crate shows the tests of formats what it encodes, though its types are private.
-pub trait Inventory {
+pub trait FormatRegistry {
     /// `T` is encoded in `format`. Every type that it holds is found from there.
     fn shape<T: Serialize + Deserialize<'static>>(&mut self, format: Format, name: &str);
 

@@ -13,15 +13,15 @@ mod entity;
 mod fingerprint;
 mod format;
 pub mod limits;
-mod lookup;
 mod numbers;
 mod outcome;
 pub mod query;
 mod time;
 mod transaction;
+mod unordered_map;
 mod validate;
 
-pub use access::{Credentials, Fence, Token};
+pub use access::{Credentials, KeyScope, Token};
 pub use bookmark::{BlockId, Bookmark};
 pub use cluster::{Attributes, Cluster, ClusterId, Peer, StoreKind};
 pub use entity::{
@@ -29,12 +29,12 @@ pub use entity::{
     Value, ValueRef, Write,
 };
 pub use fingerprint::Fingerprint;
-pub use format::{Format, Inventory, UnknownVersion};
-pub use lookup::Lookup;
+pub use format::{Format, FormatRegistry, UnknownVersion};
 pub use numbers::{
     BatchNumber, BlockNumber, Epoch, FoldNumber, Index, Lane, Origin, Position, Region, Shard,
     Stripe, StripeOffset,
 };
 pub use outcome::{Conflict, Decline, ListSize, Outcome};
 pub use time::{Instant, LogTime};
-pub use transaction::{Condition, Edit, Intent, Read, Target, Test, Transaction};
+pub use transaction::{Condition, Edit, Read, Test, Transaction, WriteIntent, WriteTarget};
+pub use unordered_map::UnorderedMap;

@@ -8,7 +8,8 @@ pub const CLIENT_BYTES: usize = 128;
 pub const VALUE_BYTES: usize = 1 << 20;
 /// The keys, names and values of one request, and also of what one transaction writes or returns.
 pub const REQUEST_BYTES: usize = 2 << 20;
-/// The names and values that one read finds, with [`cost::PART`](crate::cost::PART) for each attribute.
+/// The names and values that one read finds, with
+/// [`cost::ATTRIBUTE_OVERHEAD`](crate::cost::ATTRIBUTE_OVERHEAD) for each attribute.
 pub const ANSWER_BYTES: usize = 16 << 20;
 /// One shard's page of a scan, search, history or watch, unless its first item alone is larger.
 pub const PAGE_BYTES: usize = 1 << 20;

@@ -116,7 +116,8 @@ record_number! {
     BlockNumber
 }
 record_number! {
-    /// A fold in the merger's log. Rulings, shares and feed batches are numbered by their fold.
+    /// A fold in the merger's log. Verdict batches, shares and feed batches are numbered by their
+    /// fold.
     FoldNumber
 }
 

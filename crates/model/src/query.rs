@@ -6,32 +6,33 @@
 use serde::{Deserialize, Serialize};
 
 pub use crate::cells::{Cell, CellPacker, CellRef, Cells};
-use crate::{Buckets, Entry, Fence, Key, Name, Position, Selection, Value, Write, limits};
+use crate::{Buckets, Entry, Key, KeyScope, Name, Position, Selection, Value, Write, limits};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Query {
-    /// Key-value store and archive. Answered with [`Answer::Entities`], in the order asked.
+    /// Key-value store and archive. Answered with [`QueryAnswer::Entities`], in the order asked.
     Get(Vec<(Key, Selection)>),
-    /// Key-value store: the entities that exist, in key order. Answered with [`Answer::Scanned`].
-    /// With `after_attribute` it starts inside the entity `after`. It leaves out removed attributes.
-    Scan { filter: Filter, after: Option<Key>, after_attribute: Option<Name>, limit: u32 },
-    /// Index. Answered with [`Answer::Hits`], in order of ordinal.
+    /// Key-value store: the entities that exist, in key order. Answered with
+    /// [`QueryAnswer::Scanned`]. With `after_attribute` it starts inside the entity `after`. It
+    /// leaves out removed attributes.
+    Scan { filter: KeyFilter, after: Option<Key>, after_attribute: Option<Name>, limit: u32 },
+    /// Index. Answered with [`QueryAnswer::Hits`], in order of ordinal.
     Search { search: Search, after: Option<Ordinal>, limit: u32 },
     /// Archive: an entity's writes, oldest first. An imported entity's first is at position 0.
-    /// Answered with [`Answer::History`].
+    /// Answered with [`QueryAnswer::History`].
     History { entity: Key, after: Option<Position>, limit: u32 },
     /// Stream: the entries after `after`, with only their matching writes. Answered with
-    /// [`Answer::Events`], which may reach past the position asked at.
-    Events { filter: Filter, after: Position, limit: u32 },
-    /// Every store. Answered with [`Answer::Digest`]; or with [`Answer::Digesting`], and then the
-    /// store goes on reading, and the same query is to be sent again.
-    Digest { audit: AuditId, changes_after: Position },
+    /// [`QueryAnswer::Events`], which may reach past the position asked at.
+    Events { filter: KeyFilter, after: Position, limit: u32 },
+    /// Every store. Answered with [`QueryAnswer::Digest`]; or with [`QueryAnswer::Digesting`], and
+    /// then the store goes on reading, and the same query is to be sent again.
+    Digest { verify_id: VerifyId, changes_after: Position },
 }
 
 impl Query {
     /// For asking a store directly, which answers only when it has finished.
     pub fn digest(changes_after: Position) -> Self {
-        Self::Digest { audit: AuditId(0), changes_after }
+        Self::Digest { verify_id: VerifyId(0), changes_after }
     }
 }
 
@@ -41,7 +42,7 @@ impl Query {
 /// whenever it runs out. Each budget has its own queue and threads, so a query waits only behind
 /// those of about its own cost. A budget never changes an answer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum Budget {
+pub enum QueryBudget {
     Light,
     Medium,
     Heavy,
@@ -49,7 +50,7 @@ pub enum Budget {
     Unlimited,
 }
 
-impl Budget {
+impl QueryBudget {
     /// In units of about a nanosecond. Each is so much larger than the last that the attempts which
     /// failed add little.
     pub const fn work(self) -> u64 {
@@ -81,12 +82,12 @@ impl Budget {
 
 /// Tells one `verify` from another, even at the same position.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct AuditId(pub u64);
+pub struct VerifyId(pub u64);
 
 /// A page may be shorter than its limit, to stay within the answer size limit, but a page that
 /// says there is `more` is never empty.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub enum Answer {
+pub enum QueryAnswer {
     Entities {
         entities: Vec<EntityState>,
         /// What they count for against [`limits::ANSWER_BYTES`].
@@ -136,7 +137,7 @@ pub enum QueryError {
     Unavailable,
     /// Ask again with the next budget. Copies differ in what a query costs them.
     #[error("the query needs more than a {0:?} budget")]
-    OverBudget(Budget),
+    OverBudget(QueryBudget),
     /// Not an ending: this copy is making progress, and no other need be asked.
     #[error("the store is still working on the query")]
     InProgress,
@@ -174,7 +175,7 @@ pub struct Search {
     /// Its [`words`] must each occur in some `text` attribute.
     pub text: String,
     /// No other entity is a hit, nor has any bearing on where a page ends.
-    pub fence: Fence,
+    pub key_scope: KeyScope,
 }
 
 /// Splits text into what the index matches: runs of letters and digits, in lower case.
@@ -188,19 +189,19 @@ pub struct Ordinal(pub u64);
 
 /// Matches the keys that pass all three tests.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Filter {
+pub struct KeyFilter {
     pub entity: Option<Key>,
     pub prefix: Key,
     pub buckets: Buckets,
 }
 
-impl Default for Filter {
+impl Default for KeyFilter {
     fn default() -> Self {
         Self { entity: None, prefix: Key::default(), buckets: Buckets::ALL }
     }
 }
 
-impl Filter {
+impl KeyFilter {
     pub fn matches(&self, key: &str) -> bool {
         self.entity.as_ref().is_none_or(|entity| entity == key)
             && key.starts_with(self.prefix.as_str())

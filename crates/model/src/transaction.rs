@@ -8,16 +8,16 @@ use std::cell::Cell;
 
 use serde::{Deserialize, Deserializer, Serialize, de};
 
-use crate::{Fence, Field, FieldRef, Key, Name, Position, Selection, Value, limits};
+use crate::{Field, FieldRef, Key, KeyScope, Name, Position, Selection, Value, limits};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Transaction {
     pub reads: Vec<Read>,
     pub conditions: Vec<Condition>,
     /// Applied in order, so where two touch the same attribute the later one wins.
-    pub writes: Vec<Intent>,
-    /// Where a [`Target::From`] may point. Any other value is not a key, to this transaction.
-    pub fence: Fence,
+    pub writes: Vec<WriteIntent>,
+    /// Where a [`WriteTarget::From`] may point. Any other value is not a key, to this transaction.
+    pub key_scope: KeyScope,
 }
 
 /// "I saw these attributes as they were at `position`."
@@ -51,17 +51,17 @@ pub enum Test {
     AtLeast(Value),
 }
 
-/// A write that the judge has yet to resolve.
+/// A write that the certifier has yet to resolve.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Intent {
-    pub target: Target,
+pub struct WriteIntent {
+    pub target: WriteTarget,
     /// Remove the whole entity before applying `edits`.
     pub remove: bool,
     pub edits: Vec<(Name, Edit)>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Target {
+pub enum WriteTarget {
     Key(Key),
     /// The entity whose key is this field's value. If the field is absent the write is skipped.
     From(Field),
@@ -71,14 +71,14 @@ pub enum Target {
 pub enum Edit {
     Set(Value),
     Remove,
-    /// Adds a number; an absent attribute counts as 0. The target must be a [`Target::Key`].
+    /// Adds a number; an absent attribute counts as 0. The target must be a [`WriteTarget::Key`].
     Add(Value),
     /// Sets the attribute to another field's value, or removes it if that is absent.
     Copy(Field),
 }
 
 impl Transaction {
-    /// The fields whose values the judge needs, sorted and without repeats.
+    /// The fields whose values the certifier needs, sorted and without repeats.
     pub fn inputs(&self) -> Vec<FieldRef<'_>> {
         let mut fields = self.inputs_as_named();
         fields.sort_unstable();
@@ -93,13 +93,13 @@ impl Transaction {
             condition.visit(&mut |field, _| fields.push(field.as_ref()));
         }
         for intent in &self.writes {
-            if let Target::From(field) = &intent.target {
+            if let WriteTarget::From(field) = &intent.target {
                 fields.push(field.as_ref());
             }
             for (attribute, edit) in &intent.edits {
                 match (edit, &intent.target) {
                     (Edit::Copy(field), _) => fields.push(field.as_ref()),
-                    (Edit::Add(_), Target::Key(entity)) => {
+                    (Edit::Add(_), WriteTarget::Key(entity)) => {
                         fields.push(FieldRef { entity, attribute })
                     }
                     _ => {}

@@ -2,14 +2,14 @@
 
 use smallvec::SmallVec;
 
-use crate::api::{Call, Error, PlainWrite, Stamp};
-use crate::query::{Filter, Search, words};
+use crate::api::{Call, Error, IdempotencyKey, PlainWrite};
+use crate::query::{KeyFilter, Search, words};
 use crate::{
-    Attributes, Bucket, Changes, Condition, Edit, Fence, Field, Intent, RequestId, Selection,
-    Target, Test, Transaction, Value, ValueRef, limits,
+    Attributes, Bucket, Changes, Condition, Edit, Field, KeyScope, RequestId, Selection, Test,
+    Transaction, Value, ValueRef, WriteIntent, WriteTarget, limits,
 };
 
-type Checked = Result<(), Error>;
+type Validated = Result<(), Error>;
 
 macro_rules! require {
     ($condition:expr, $($message:tt)+) => {
@@ -20,16 +20,16 @@ macro_rules! require {
 }
 
 impl Call {
-    pub fn validate(&self, attributes: &Attributes) -> Checked {
-        let mut check = Check { attributes, bytes: 0, names: 0 };
+    pub fn validate(&self, attributes: &Attributes) -> Validated {
+        let mut check = Validator { attributes, bytes: 0, names: 0 };
         match self {
-            Self::Write { stamp, entity, changes, .. } => {
-                check.stamp(stamp.as_ref())?;
+            Self::Write { idempotency_key, entity, changes, .. } => {
+                check.idempotency_key(idempotency_key.as_ref())?;
                 check.key(entity)?;
                 check.plain_changes(changes)
             }
-            Self::Transact { stamp, transaction } => {
-                check.stamp(stamp.as_ref())?;
+            Self::Transact { idempotency_key, transaction } => {
+                check.idempotency_key(idempotency_key.as_ref())?;
                 check.transaction(transaction)
             }
             Self::Read { entities, .. } => {
@@ -59,16 +59,16 @@ impl Call {
     }
 }
 
-fn count(what: &str, found: usize, least: usize, most: usize) -> Checked {
+fn count(what: &str, found: usize, least: usize, most: usize) -> Validated {
     require!((least..=most).contains(&found), "{found} {what}; {least} to {most} are allowed");
     Ok(())
 }
 
-fn page(limit: u32) -> Checked {
+fn page(limit: u32) -> Validated {
     count("results in a page", limit as usize, 1, limits::PAGE as usize)
 }
 
-fn distinct<'a>(names: impl Iterator<Item = &'a str>, least: usize) -> Checked {
+fn distinct<'a>(names: impl Iterator<Item = &'a str>, least: usize) -> Validated {
     let mut names: SmallVec<[&str; 16]> = names.collect();
     count("attributes of one entity", names.len(), least, limits::ATTRIBUTES)?;
     names.sort_unstable();
@@ -78,49 +78,49 @@ fn distinct<'a>(names: impl Iterator<Item = &'a str>, least: usize) -> Checked {
     Ok(())
 }
 
-struct Check<'a> {
+struct Validator<'a> {
     attributes: &'a Attributes,
     bytes: usize,
     names: usize,
 }
 
-impl Check<'_> {
-    fn spend(&mut self, bytes: usize) -> Checked {
+impl Validator<'_> {
+    fn spend(&mut self, bytes: usize) -> Validated {
         self.bytes += bytes;
         let limit = limits::REQUEST_BYTES;
         require!(self.bytes <= limit, "the request is larger than {limit} bytes");
         Ok(())
     }
 
-    fn key(&mut self, key: &str) -> Checked {
+    fn key(&mut self, key: &str) -> Validated {
         count("bytes in an entity's key", key.len(), 1, limits::KEY_BYTES)?;
         self.spend(key.len())
     }
 
-    fn name(&mut self, name: &str) -> Checked {
+    fn name(&mut self, name: &str) -> Validated {
         count("bytes in an attribute's name", name.len(), 1, limits::NAME_BYTES)?;
         self.spend_on_name(name)
     }
 
-    fn spend_on_name(&mut self, name: &str) -> Checked {
+    fn spend_on_name(&mut self, name: &str) -> Validated {
         self.names += 1;
         let limit = limits::PARTS;
         require!(self.names <= limit, "the request names more than {limit} attributes in all");
         self.spend(name.len())
     }
 
-    fn size_of_write(&mut self, write: &PlainWrite) -> Checked {
+    fn size_of_write(&mut self, write: &PlainWrite) -> Validated {
         self.spend(write.entity.len())?;
         write.changes.iter().try_for_each(|(name, value)| {
             self.spend_on_name(name).and(self.spend(value.map_or(0, ValueRef::size)))
         })
     }
 
-    fn field(&mut self, field: &Field) -> Checked {
+    fn field(&mut self, field: &Field) -> Validated {
         self.key(&field.entity).and(self.name(&field.attribute))
     }
 
-    fn value(&mut self, value: ValueRef<'_>) -> Checked {
+    fn value(&mut self, value: ValueRef<'_>) -> Validated {
         if let ValueRef::Float(number) = value {
             require!(number.is_finite(), "a float must be finite, and {number} is not");
         }
@@ -128,14 +128,14 @@ impl Check<'_> {
         self.spend(value.size())
     }
 
-    fn number(&mut self, value: &Value) -> Checked {
+    fn number(&mut self, value: &Value) -> Validated {
         let numeric = matches!(value, Value::Integer(_) | Value::Float(_));
         require!(numeric, "only a number can be added, or compared by size");
         self.value(value.as_ref())
     }
 
-    fn stamp(&mut self, stamp: Option<&Stamp>) -> Checked {
-        let Some(Stamp { id, settled_below, .. }) = stamp else { return Ok(()) };
+    fn idempotency_key(&mut self, idempotency_key: Option<&IdempotencyKey>) -> Validated {
+        let Some(IdempotencyKey { id, settled_below, .. }) = idempotency_key else { return Ok(()) };
         count("bytes in a client's name", id.client.len(), 1, limits::CLIENT_BYTES)?;
         let reserved = id.client.starts_with(RequestId::GATEWAY_PREFIX);
         require!(!reserved, "a client's name may not start with a zero byte");
@@ -144,7 +144,7 @@ impl Check<'_> {
         Ok(())
     }
 
-    fn plain_changes(&mut self, changes: &Changes) -> Checked {
+    fn plain_changes(&mut self, changes: &Changes) -> Validated {
         let changes = changes.iter();
         distinct(changes.clone().map(|(name, _)| name), 1)?;
         for (name, value) in changes {
@@ -156,18 +156,18 @@ impl Check<'_> {
         Ok(())
     }
 
-    fn selection(&mut self, key: &str, selection: &Selection) -> Checked {
+    fn selection(&mut self, key: &str, selection: &Selection) -> Validated {
         self.key(key)?;
         let Selection::Only(names) = selection else { return Ok(()) };
         count("attributes of one entity", names.len(), 1, limits::ATTRIBUTES)?;
         names.iter().try_for_each(|name| self.name(name))
     }
 
-    fn transaction(&mut self, transaction: &Transaction) -> Checked {
-        let Transaction { reads, conditions, writes, fence } = transaction;
+    fn transaction(&mut self, transaction: &Transaction) -> Validated {
+        let Transaction { reads, conditions, writes, key_scope } = transaction;
         let is_empty = reads.is_empty() && conditions.is_empty() && writes.is_empty();
         require!(!is_empty, "the transaction is empty");
-        self.fence(fence)?;
+        self.key_scope(key_scope)?;
         count("reads in a transaction", reads.len(), 0, limits::ENTITIES)?;
         count("writes in a transaction", writes.len(), 0, limits::ENTITIES)?;
         reads.iter().try_for_each(|read| self.selection(&read.entity, &read.attributes))?;
@@ -177,7 +177,7 @@ impl Check<'_> {
         writes.iter().try_for_each(|intent| self.intent(intent))
     }
 
-    fn condition(&mut self, condition: &Condition, depth: usize, tests: &mut usize) -> Checked {
+    fn condition(&mut self, condition: &Condition, depth: usize, tests: &mut usize) -> Validated {
         match condition {
             Condition::All(parts) | Condition::Any(parts) => {
                 count("levels of nested conditions", depth + 1, 1, limits::CONDITION_DEPTH)?;
@@ -199,10 +199,10 @@ impl Check<'_> {
         }
     }
 
-    fn intent(&mut self, intent: &Intent) -> Checked {
+    fn intent(&mut self, intent: &WriteIntent) -> Validated {
         match &intent.target {
-            Target::Key(key) => self.key(key)?,
-            Target::From(field) => self.field(field)?,
+            WriteTarget::Key(key) => self.key(key)?,
+            WriteTarget::From(field) => self.field(field)?,
         }
         distinct(intent.edits.iter().map(|(name, _)| name.as_str()), usize::from(!intent.remove))?;
         for (name, edit) in &intent.edits {
@@ -212,7 +212,7 @@ impl Check<'_> {
                 Edit::Remove => {}
                 Edit::Copy(field) => self.field(field)?,
                 Edit::Add(amount) => {
-                    let Target::Key(key) = &intent.target else {
+                    let WriteTarget::Key(key) = &intent.target else {
                         return Err(Error::invalid("adding reads the entity, so name its key"));
                     };
                     self.key(key).and(self.number(amount))?;
@@ -222,8 +222,8 @@ impl Check<'_> {
         Ok(())
     }
 
-    fn search(&mut self, search: &Search) -> Checked {
-        self.fence(&search.fence)?;
+    fn search(&mut self, search: &Search) -> Validated {
+        self.key_scope(&search.key_scope)?;
         self.spend(search.text.len())?;
         let terms =
             search.equals.len() + words(&search.text).take(limits::SEARCH_TERMS + 1).count();
@@ -236,13 +236,13 @@ impl Check<'_> {
         Ok(())
     }
 
-    fn fence(&mut self, fence: &Fence) -> Checked {
-        let Fence::Around(prefixes) = fence else { return Ok(()) };
+    fn key_scope(&mut self, key_scope: &KeyScope) -> Validated {
+        let KeyScope::Prefixes(prefixes) = key_scope else { return Ok(()) };
         count("prefixes in a token", prefixes.len(), 0, limits::PREFIXES)?;
         prefixes.iter().try_for_each(|prefix| self.key(prefix))
     }
 
-    fn filter(&mut self, filter: &Filter) -> Checked {
+    fn filter(&mut self, filter: &KeyFilter) -> Validated {
         filter.entity.iter().try_for_each(|key| self.key(key))?;
         count("bytes in a prefix", filter.prefix.len(), 0, limits::KEY_BYTES)?;
         let (start, end, all) = (filter.buckets.start, filter.buckets.end, Bucket::COUNT);

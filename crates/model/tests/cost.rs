@@ -3,8 +3,8 @@
 
 use meridian_model::api::{At, Call, Code};
 use meridian_model::{
-    Attributes, Changes, Condition, Conflict, Edit, Fence, Field, Intent, Position, Read,
-    Selection, Target, Test, Transaction, ValueRef, Write, cost,
+    Attributes, Changes, Condition, Conflict, Edit, Field, KeyScope, Position, Read, Selection,
+    Test, Transaction, ValueRef, Write, WriteIntent, WriteTarget, cost,
 };
 
 fn changes() -> Changes {
@@ -51,14 +51,17 @@ fn each_part_of_a_transaction_costs_the_same_in_every_build() {
     assert_eq!([test.clone(), Condition::Any(vec![test; 2])].map(require), [110, 316]);
 
     let write = |target, remove, edits| {
-        Transaction { writes: vec![Intent { target, remove, edits }], ..empty() }.cost()
+        Transaction { writes: vec![WriteIntent { target, remove, edits }], ..empty() }.cost()
     };
-    let edit = |edit| write(Target::Key("slot/8".into()), false, vec![("a".into(), edit)]);
+    let edit = |edit| write(WriteTarget::Key("slot/8".into()), false, vec![("a".into(), edit)]);
     let edits =
         [Edit::Remove, Edit::Set("me".into()), Edit::Add(1.into()), Edit::Copy(field.clone())];
     assert_eq!(edits.map(edit), [103, 105, 117, 211]);
-    assert_eq!(write(Target::From(field), true, Vec::new()), 204);
-    assert_eq!(Transaction { fence: Fence::Around(["slot/".into()].into()), ..empty() }.cost(), 5);
+    assert_eq!(write(WriteTarget::From(field), true, Vec::new()), 204);
+    assert_eq!(
+        Transaction { key_scope: KeyScope::Prefixes(["slot/".into()].into()), ..empty() }.cost(),
+        5
+    );
 }
 
 #[test]
@@ -79,7 +82,7 @@ fn a_request_names_only_so_many_attributes_in_all() {
         let transaction = Transaction { reads: vec![read.clone(); entities], ..Default::default() };
         let get =
             Call::Read { entities: vec![("e".into(), names.clone()); entities], at: At::Recent };
-        for call in [Call::Transact { stamp: None, transaction }, get] {
+        for call in [Call::Transact { idempotency_key: None, transaction }, get] {
             assert_eq!(call.validate(&Attributes::default()).map_err(|error| error.code), verdict);
         }
     }

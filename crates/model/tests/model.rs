@@ -14,7 +14,7 @@ fn three_regions() -> ClusterFile {
 fn a_cluster_file_survives_being_written_and_read() {
     let cluster = Cluster::new(three_regions()).unwrap();
     let read = Cluster::parse(&cluster.to_toml()).unwrap();
-    assert_eq!((read.file(), read.charter()), (cluster.file(), cluster.charter()));
+    assert_eq!((read.file(), read.config_hash()), (cluster.file(), cluster.config_hash()));
 }
 
 #[test]
@@ -51,21 +51,26 @@ fn a_wrong_cluster_file_says_what_is_wrong() {
 }
 
 #[test]
-fn the_charter_covers_what_verdicts_depend_on_and_not_addresses() {
-    let charter = |change: fn(&mut ClusterFile)| {
+fn the_config_hash_covers_what_verdicts_depend_on_and_not_addresses() {
+    let config_hash = |change: fn(&mut ClusterFile)| {
         let mut file = three_regions();
         change(&mut file);
-        Cluster::new(file).unwrap().charter()
+        Cluster::new(file).unwrap().config_hash()
     };
-    assert_eq!(charter(|_| {}), charter(|file| file.nodes[0].peer = "elsewhere:1".into()));
-    assert_ne!(charter(|_| {}), charter(|file| file.attributes.transactional.clear()));
+    assert_eq!(config_hash(|_| {}), config_hash(|file| file.nodes[0].peer = "elsewhere:1".into()));
+    assert_ne!(config_hash(|_| {}), config_hash(|file| file.attributes.transactional.clear()));
 }
 
 #[test]
 fn a_plain_write_is_checked() {
     let check = |attribute: &str, value: ValueRef<'_>| {
         let changes = [(attribute, Some(value))].into_iter().collect();
-        let call = Call::Write { stamp: None, entity: "ship/1".into(), changes, ack: Ack::Global };
+        let call = Call::Write {
+            idempotency_key: None,
+            entity: "ship/1".into(),
+            changes,
+            ack: Ack::Global,
+        };
         call.validate(&Attributes::freight()).map_err(|error| error.code)
     };
     let large = vec![0; limits::VALUE_BYTES + 1];
@@ -83,8 +88,9 @@ fn whatever_nesting_is_valid_can_be_decoded_and_no_more() {
         condition = Condition::Any(vec![condition]);
         let transaction = Transaction { conditions: vec![condition.clone()], ..Default::default() };
         let decodes = codec::decode::<Transaction>(&codec::encode(&transaction)).is_ok();
-        let is_valid =
-            Call::Transact { stamp: None, transaction }.validate(&Attributes::default()).is_ok();
+        let is_valid = Call::Transact { idempotency_key: None, transaction }
+            .validate(&Attributes::default())
+            .is_ok();
         assert_eq!([decodes, is_valid], [depth <= limits::CONDITION_DEPTH; 2]);
     }
 }

@@ -10,7 +10,7 @@ use meridian_model::StoreKind;
 use meridian_model::cluster::Shards;
 use serde::Serialize;
 
-use crate::Brief;
+use crate::PlanInput;
 
 const MICROS: f64 = 1e-6;
 /// A log may keep this share of its disk for readers that are away.
@@ -24,7 +24,7 @@ const ROLE_MEMORY: f64 = 150e6;
 
 /// How many of each role a region has, and how many regions there are.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
-pub struct Shape {
+pub struct RoleCounts {
     pub regions: usize,
     pub stripes: u16,
     pub shards: Shards,
@@ -36,7 +36,7 @@ pub struct Shape {
 
 /// Roles of one part cost the same.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Part {
+pub enum RoleKind {
     Hub,
     Express,
     Stripe,
@@ -70,15 +70,15 @@ impl Sum for Demand {
     }
 }
 
-impl Brief {
+impl PlanInput {
     /// Of one role, in the region that has the most calls.
-    pub fn demand(&self, shape: Shape, part: Part) -> Demand {
+    pub fn demand(&self, shape: RoleCounts, part: RoleKind) -> Demand {
         let Self { load, costs, .. } = self;
         let rounds = match part {
-            Part::Hub => costs.hub_rounds,
-            Part::Stripe => costs.stripe_rounds,
-            Part::Express | Part::Gateway => costs.gateway_rounds,
-            Part::Store(_) => costs.store_rounds,
+            RoleKind::Hub => costs.hub_rounds,
+            RoleKind::Stripe => costs.stripe_rounds,
+            RoleKind::Express | RoleKind::Gateway => costs.gateway_rounds,
+            RoleKind::Store(_) => costs.store_rounds,
         };
         let changes = load.writes() + load.transactions;
         let (own_us, other_us) = self.work_us(shape, part);
@@ -88,13 +88,13 @@ impl Brief {
             work,
             thread: own_us * MICROS,
             disk: self.disk(shape, part),
-            backlog: if part == Part::Stripe { self.backlog(shape) } else { 0.0 },
+            backlog: if part == RoleKind::Stripe { self.backlog(shape) } else { 0.0 },
             memory: self.memory(shape, part),
         }
     }
 
     /// Each second: on the role's own thread, and on others.
-    fn work_us(&self, shape: Shape, part: Part) -> (f64, f64) {
+    fn work_us(&self, shape: RoleCounts, part: RoleKind) -> (f64, f64) {
         let Self { load, costs, .. } = self;
         // A region serves its share of the calls, and applies the writes of all regions.
         let share = load.busiest_share.max(1.0 / shape.regions as f64);
@@ -104,14 +104,16 @@ impl Brief {
         let transacting = 2.0 * load.transactions;
         let others = load.writes() + load.gets + load.searches + load.histories;
         let kind = match part {
-            Part::Hub => return (load.transactions * costs.hub_transaction_us, 0.0),
-            Part::Stripe => {
+            RoleKind::Hub => return (load.transactions * costs.hub_transaction_us, 0.0),
+            RoleKind::Stripe => {
                 return (load.writes() * costs.stripe_write_us / f64::from(shape.stripes), 0.0);
             }
-            Part::Express => return (calls_us(transacting, shape.express), 0.0),
-            Part::Gateway if shape.express > 0 => return (calls_us(others, shape.ordinary), 0.0),
-            Part::Gateway => return (calls_us(transacting + others, shape.ordinary), 0.0),
-            Part::Store(kind) => kind,
+            RoleKind::Express => return (calls_us(transacting, shape.express), 0.0),
+            RoleKind::Gateway if shape.express > 0 => {
+                return (calls_us(others, shape.ordinary), 0.0);
+            }
+            RoleKind::Gateway => return (calls_us(transacting + others, shape.ordinary), 0.0),
+            RoleKind::Store(kind) => kind,
         };
         let writes = load.writes() + load.transaction_writes();
         let (own, other) = match kind {
@@ -134,9 +136,11 @@ impl Brief {
         (own / shards, other / shards)
     }
 
-    fn disk(&self, shape: Shape, part: Part) -> f64 {
+    fn disk(&self, shape: RoleCounts, part: RoleKind) -> f64 {
         let Self { load, costs, .. } = self;
-        let Part::Store(kind) = part else { return if part == Part::Hub { HUB_DISK } else { 0.0 } };
+        let RoleKind::Store(kind) = part else {
+            return if part == RoleKind::Hub { HUB_DISK } else { 0.0 };
+        };
         let imported = load.entities * load.attributes_per_entity * load.value_bytes;
         let written = |time: Duration| {
             (load.attributes + load.transaction_writes()) * load.value_bytes * time.as_secs_f64()
@@ -158,7 +162,7 @@ impl Brief {
     }
 
     /// The other regions keep all that they write for the one that is away.
-    fn backlog(&self, shape: Shape) -> f64 {
+    fn backlog(&self, shape: RoleCounts) -> f64 {
         let Self { load, costs, .. } = self;
         let logged = load.attributes * load.value_bytes * costs.log_bytes
             + load.transaction_writes() * costs.transaction_write_bytes;
@@ -166,9 +170,9 @@ impl Brief {
         kept * load.outage.as_secs_f64() / RETAINED_SHARE / f64::from(shape.stripes)
     }
 
-    fn memory(&self, shape: Shape, part: Part) -> f64 {
+    fn memory(&self, shape: RoleCounts, part: RoleKind) -> f64 {
         let Self { load, costs, .. } = self;
-        let Part::Store(StoreKind::Index) = part else { return ROLE_MEMORY };
+        let RoleKind::Store(StoreKind::Index) = part else { return ROLE_MEMORY };
         let whole =
             load.entities * costs.index_memory_bytes + load.writes() * costs.index_recent_bytes;
         ROLE_MEMORY + whole / f64::from(shape.shards.index)

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 /// Rates are for each second, and for all regions together.
 #[derive(Clone, Copy, Debug, PartialEq)]
-pub struct Load {
+pub struct ExpectedLoad {
     pub attributes: f64,
     pub attributes_per_write: f64,
     pub transactions: f64,
@@ -30,7 +30,7 @@ pub struct Load {
     pub span: Duration,
 }
 
-impl Load {
+impl ExpectedLoad {
     /// Marlowe Freight's, as in `testing/workloads/peak.toml`.
     pub const PEAK: Self = Self {
         attributes: 1.5e6,

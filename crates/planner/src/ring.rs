@@ -9,7 +9,7 @@ use meridian_model::cluster::{RoleName, Shards};
 use meridian_model::{Bucket, Shard, StoreKind, Stripe};
 
 use crate::shortage::BUSIEST_THREAD;
-use crate::{Brief, Hand, Part, Shape, Size};
+use crate::{Assignment, MachineSize, PlanInput, RoleCounts, RoleKind};
 
 /// Each stripe, and each gateway that takes transactions, spaces the folds further apart. So a ring
 /// of more workers than this has only so many of each, and those gateways are express.
@@ -22,7 +22,7 @@ const MACHINES_FOR_TWO_COPIES: usize = 6;
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Ring<'a> {
-    brief: &'a Brief,
+    input: &'a PlanInput,
     regions: usize,
     /// Machines that run a hub and nothing else: one for each replica, or none.
     lone_hubs: usize,
@@ -32,19 +32,19 @@ pub(crate) struct Ring<'a> {
 
 impl<'a> Ring<'a> {
     /// On so many `machines`, with the hubs apart; and then with the hubs on workers.
-    pub(crate) fn both(brief: &'a Brief, regions: usize, machines: usize) -> Vec<Self> {
+    pub(crate) fn both(input: &'a PlanInput, regions: usize, machines: usize) -> Vec<Self> {
         let usual = if machines >= MACHINES_FOR_TWO_COPIES { 2 } else { 1 };
         let ring = |lone_hubs| {
             let workers = machines.checked_sub(lone_hubs)?;
-            let ring = Self { brief, regions, lone_hubs, workers, copies: 1 };
-            (workers >= brief.fewest_machines()).then(|| ring.with_copies(usual))
+            let ring = Self { input, regions, lone_hubs, workers, copies: 1 };
+            (workers >= input.fewest_machines()).then(|| ring.with_copies(usual))
         };
-        [brief.replicas.into(), 0].into_iter().filter_map(ring).collect()
+        [input.replicas.into(), 0].into_iter().filter_map(ring).collect()
     }
 
     /// Of each key-value shard, unless the brief says how many.
     pub(crate) fn with_copies(self, copies: u8) -> Self {
-        Self { copies: self.brief.copies.unwrap_or(copies).max(self.fewest_copies()), ..self }
+        Self { copies: self.input.copies.unwrap_or(copies).max(self.fewest_copies()), ..self }
     }
 
     /// With a worker on each of these `machines` that is not a hub's.
@@ -57,13 +57,13 @@ impl<'a> Ring<'a> {
     }
 
     /// The fewest stripes and shards that go evenly round the workers, and leave no thread too busy.
-    pub(crate) fn shape(&self) -> Shape {
+    pub(crate) fn shape(&self) -> RoleCounts {
         let stride = self.stride();
         // In the smallest region every machine has a replica of every stripe, however few there are.
-        let is_smallest = self.lone_hubs + self.workers == usize::from(self.brief.replicas);
+        let is_smallest = self.lone_hubs + self.workers == usize::from(self.input.replicas);
         let step = if is_smallest { 1 } else { (self.workers / stride) as u16 };
         let express = if stride > 1 { step } else { 0 };
-        let with = |stripes: u16| Shape {
+        let with = |stripes: u16| RoleCounts {
             regions: self.regions,
             stripes,
             shards: Shards::each((step * stride as u16).next_multiple_of(stripes)),
@@ -71,13 +71,13 @@ impl<'a> Ring<'a> {
             express,
             ordinary: self.workers as u16 - express,
         };
-        let is_too_busy = |shape, part| self.brief.demand(shape, part).thread > BUSIEST_THREAD;
-        let mut shape = with(self.brief.fewest_stripes.max(1).next_multiple_of(step));
-        while is_too_busy(shape, Part::Stripe) && shape.stripes + step <= MOST_STRIPES {
+        let is_too_busy = |shape, part| self.input.demand(shape, part).thread > BUSIEST_THREAD;
+        let mut shape = with(self.input.fewest_stripes.max(1).next_multiple_of(step));
+        while is_too_busy(shape, RoleKind::Stripe) && shape.stripes + step <= MOST_STRIPES {
             shape = with(shape.stripes + step);
         }
         for kind in StoreKind::ALL {
-            while is_too_busy(shape, Part::Store(kind))
+            while is_too_busy(shape, RoleKind::Store(kind))
                 && shape.shards.of(kind) + shape.stripes <= Bucket::COUNT
             {
                 let Shards { kv, index, archive, stream } = &mut shape.shards;
@@ -88,22 +88,26 @@ impl<'a> Ring<'a> {
     }
 
     /// A hand for each of a region's machines, in their order. Those that are not needed are empty.
-    pub(crate) fn deal(&self, shape: Shape, machines: &[Size]) -> Vec<Hand> {
+    pub(crate) fn place(&self, shape: RoleCounts, machines: &[MachineSize]) -> Vec<Assignment> {
         let (hubs, workers) = self.choose(machines);
         let mut roles = vec![Vec::new(); machines.len()];
-        hubs.iter().for_each(|machine| roles[*machine].push((RoleName::Hub, Part::Hub)));
+        hubs.iter().for_each(|machine| roles[*machine].push((RoleName::Hub, RoleKind::Hub)));
         let mut give =
             |nth: usize, role, part| roles[workers[nth % workers.len()]].push((role, part));
 
-        let (replicas, stride) = (usize::from(self.brief.replicas), self.stride());
+        let (replicas, stride) = (usize::from(self.input.replicas), self.stride());
         for nth in 0..self.workers {
             let is_express = nth % stride == stride / 2 && nth / stride < shape.express.into();
-            give(nth, RoleName::Gateway, if is_express { Part::Express } else { Part::Gateway });
+            give(
+                nth,
+                RoleName::Gateway,
+                if is_express { RoleKind::Express } else { RoleKind::Gateway },
+            );
         }
         for stripe in 0..shape.stripes {
             let leftmost = usize::from(stripe) * stride + self.workers - replicas / 2;
             for nth in leftmost..leftmost + replicas {
-                give(nth, RoleName::Stripe(Stripe(stripe)), Part::Stripe);
+                give(nth, RoleName::Stripe(Stripe(stripe)), RoleKind::Stripe);
             }
         }
         // One shard of each stripe in turn, so that the shards go round the ring in step with the stripes.
@@ -115,25 +119,25 @@ impl<'a> Ring<'a> {
         for (nth, (kind, shard)) in shards.enumerate() {
             let copies = if kind == StoreKind::Kv { shape.copies } else { self.fewest_copies() };
             for copy in 0..usize::from(copies) {
-                give(nth + copy, RoleName::Store(kind, shard), Part::Store(kind));
+                give(nth + copy, RoleName::Store(kind, shard), RoleKind::Store(kind));
             }
         }
-        let hand = |(size, roles): (&Size, Vec<(RoleName, Part)>)| {
-            let demand = roles.iter().map(|(_, part)| self.brief.demand(shape, *part)).sum();
-            Hand { size: *size, roles, demand }
+        let hand = |(size, roles): (&MachineSize, Vec<(RoleName, RoleKind)>)| {
+            let demand = roles.iter().map(|(_, part)| self.input.demand(shape, *part)).sum();
+            Assignment { size: *size, roles, demand }
         };
         machines.iter().zip(roles).map(hand).collect()
     }
 
     /// The hubs' machines, and the workers. Of machines that are alike, the first listed go first.
-    fn choose(&self, machines: &[Size]) -> (Vec<usize>, Vec<usize>) {
+    fn choose(&self, machines: &[MachineSize]) -> (Vec<usize>, Vec<usize>) {
         let mut hubs = Vec::from_iter(0..machines.len());
         hubs.sort_by_key(|at| (Reverse(machines[*at].cores.min(HUB_CORES)), machines[*at]));
         let mut workers = hubs.split_off(self.lone_hubs);
         workers.sort_by_key(|at| (Reverse(machines[*at]), *at));
         workers.truncate(self.workers);
         if hubs.is_empty() {
-            hubs.extend(&workers[..self.brief.replicas.into()]);
+            hubs.extend(&workers[..self.input.replicas.into()]);
         }
         (hubs, workers)
     }
@@ -145,6 +149,6 @@ impl<'a> Ring<'a> {
 
     /// With no other region to turn to, a lone copy would stop reads whenever its machine did.
     fn fewest_copies(&self) -> u8 {
-        if self.regions == 1 { self.brief.replicas.min(2) } else { 1 }
+        if self.regions == 1 { self.input.replicas.min(2) } else { 1 }
     }
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::fmt;
 
-use crate::{Hand, Load, Part};
+use crate::{Assignment, ExpectedLoad, RoleKind};
 
 /// A queue's tail grows long well before its server is full. The idle half is also for bursts, for
 /// catching up after a cut, and for the network's own work.
@@ -22,7 +22,7 @@ const GIB: f64 = (1u64 << 30) as f64;
 
 /// Worst first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Limit {
+pub enum Resource {
     Disk,
     Memory,
     Cores,
@@ -31,52 +31,52 @@ pub enum Limit {
     Backlog,
 }
 
-impl Limit {
+impl Resource {
     pub const ALL: [Self; 5] = [Self::Disk, Self::Memory, Self::Cores, Self::Thread, Self::Backlog];
 }
 
-impl Hand {
+impl Assignment {
     /// 1 is at the limit.
-    pub fn strain(&self, limit: Limit) -> f64 {
+    pub fn utilization(&self, limit: Resource) -> f64 {
         let Self { demand, size, .. } = self;
         let (cores, disk) = (f64::from(size.cores), f64::from(size.disk_gb) * GIB);
         match limit {
-            Limit::Disk => demand.disk / (disk * FULLEST_DISK),
-            Limit::Memory => demand.memory / (cores * MEMORY_PER_CORE * FULLEST_MEMORY),
-            Limit::Cores => demand.cores / (cores * BUSIEST_CORES),
-            Limit::Thread => demand.thread / BUSIEST_THREAD,
+            Resource::Disk => demand.disk / (disk * FULLEST_DISK),
+            Resource::Memory => demand.memory / (cores * MEMORY_PER_CORE * FULLEST_MEMORY),
+            Resource::Cores => demand.cores / (cores * BUSIEST_CORES),
+            Resource::Thread => demand.thread / BUSIEST_THREAD,
             // A disk that is already full is counted as having a little left.
-            Limit::Backlog => {
+            Resource::Backlog => {
                 let left = disk * FULLEST_DISK - demand.disk;
                 demand.backlog / left.clamp(disk / 16.0, disk * LOGS_BESIDE_STORES)
             }
         }
     }
 
-    fn account(&self, limit: Limit, load: &Load) -> String {
-        let (Self { demand, size, .. }, strain) = (self, self.strain(limit));
+    fn explanation(&self, limit: Resource, load: &ExpectedLoad) -> String {
+        let (Self { demand, size, .. }, strain) = (self, self.utilization(limit));
         let (cores, has) = (demand.cores, size.cores);
         match limit {
-            Limit::Disk => format!(
+            Resource::Disk => format!(
                 "needs {:.0} GiB of disk for its data and {} minutes of writes, and has {}",
                 (strain * f64::from(size.disk_gb)).ceil(),
                 load.span.as_secs() / 60,
                 size.disk_gb
             ),
-            Limit::Memory => {
+            Resource::Memory => {
                 format!("needs {:.1} GiB of memory, and room for caches", demand.memory / GIB)
             }
-            Limit::Cores if demand.work > f64::from(has) => {
+            Resource::Cores if demand.work > f64::from(has) => {
                 format!("cannot keep up: it needs {cores:.1} cores, and has {has}")
             }
-            Limit::Cores => {
+            Resource::Cores => {
                 format!("will have {cores:.1} of its {has} cores busy, so waits will be long")
             }
-            Limit::Thread => format!(
+            Resource::Thread => format!(
                 "has a role whose work alone takes {:.0}% of its one thread, so waits will be long",
                 demand.thread * 100.0
             ),
-            Limit::Backlog => format!(
+            Resource::Backlog => format!(
                 "can keep the log for a cut of {:.1} minutes, not {}; after a longer one, the \
                  returning region's stores are copied whole",
                 load.outage.as_secs_f64() / 60.0 / strain,
@@ -89,32 +89,38 @@ impl Hand {
 /// One limit that some machines are past.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Shortage {
-    pub limit: Limit,
+    pub limit: Resource,
     machines: usize,
     /// The one that is furthest past it.
     worst: String,
-    account: String,
+    explanation: String,
 }
 
 impl Shortage {
     /// Worst first.
-    pub(crate) fn all(load: &Load, hands: &[(&str, &Hand)]) -> Vec<Self> {
-        let shortage = |limit: Limit| {
-            let past = hands.iter().filter(|(_, hand)| hand.strain(limit) > 1.0);
-            let (name, hand) =
-                past.clone().max_by(|a, b| a.1.strain(limit).total_cmp(&b.1.strain(limit)))?;
-            let parts: BTreeSet<Part> = hand.roles.iter().map(|(_, part)| *part).collect();
-            let parts: Vec<String> = parts.iter().map(Part::to_string).collect();
+    pub(crate) fn all(load: &ExpectedLoad, hands: &[(&str, &Assignment)]) -> Vec<Self> {
+        let shortage = |limit: Resource| {
+            let past = hands.iter().filter(|(_, hand)| hand.utilization(limit) > 1.0);
+            let (name, hand) = past
+                .clone()
+                .max_by(|a, b| a.1.utilization(limit).total_cmp(&b.1.utilization(limit)))?;
+            let parts: BTreeSet<RoleKind> = hand.roles.iter().map(|(_, part)| *part).collect();
+            let parts: Vec<String> = parts.iter().map(RoleKind::to_string).collect();
             let worst = format!("{name} ({})", parts.join(", "));
-            Some(Self { limit, machines: past.count(), worst, account: hand.account(limit, load) })
+            Some(Self {
+                limit,
+                machines: past.count(),
+                worst,
+                explanation: hand.explanation(limit, load),
+            })
         };
-        Limit::ALL.into_iter().filter_map(shortage).collect()
+        Resource::ALL.into_iter().filter_map(shortage).collect()
     }
 }
 
 impl fmt::Display for Shortage {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{} {}", self.worst, self.account)?;
+        write!(f, "{} {}", self.worst, self.explanation)?;
         match self.machines {
             1 => Ok(()),
             all => write!(f, "; it is the worst of {all} such machines"),
@@ -122,7 +128,7 @@ impl fmt::Display for Shortage {
     }
 }
 
-impl fmt::Display for Part {
+impl fmt::Display for RoleKind {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str(match self {
             Self::Hub => "hub",

@@ -1,14 +1,17 @@
 use std::time::Duration;
 
-use meridian_model::cluster::{Node, RoleName, Shards};
+use meridian_model::cluster::{NodeConfig, RoleName, Shards};
 use meridian_model::{ClusterId, Peer, Region, StoreKind};
-use meridian_planner::{Brief, Limit, Load, Part, Plan, PlanError, Size, plan, plan_for_size};
+use meridian_planner::{
+    ClusterPlan, ExpectedLoad, MachineSize, PlanError, PlanInput, Resource, RoleKind, plan,
+    plan_for_size,
+};
 use proptest::prelude::*;
 
 const REGIONS: [&str; 3] = ["east", "central", "west"];
 
 /// The load of `testing/workloads/small.toml`.
-const SMALL: Load = Load {
+const SMALL: ExpectedLoad = ExpectedLoad {
     attributes: 200_000.0,
     transactions: 5_333.0,
     entities_per_transaction: 2.0,
@@ -20,40 +23,40 @@ const SMALL: Load = Load {
     other_clients: 12.0,
     entities: 1.2e6,
     attributes_per_entity: 6.0,
-    ..Load::PEAK
+    ..ExpectedLoad::PEAK
 };
 
-fn sized(cores: &[u16]) -> Vec<Size> {
-    cores.iter().map(|cores| Size { cores: *cores, disk_gb: 8 }).collect()
+fn sized(cores: &[u16]) -> Vec<MachineSize> {
+    cores.iter().map(|cores| MachineSize { cores: *cores, disk_gb: 8 }).collect()
 }
 
-fn plan_regions(brief: &Brief, regions: &[Vec<Size>]) -> Result<Plan, PlanError> {
+fn plan_regions(brief: &PlanInput, regions: &[Vec<MachineSize>]) -> Result<ClusterPlan, PlanError> {
     let machines = REGIONS.iter().zip(regions).flat_map(|(region, sizes)| {
         (1..).zip(sizes).map(move |(number, size)| {
             let (name, region) = (format!("{region}-{number}"), (*region).to_owned());
-            (Node { name, region, ..Node::default() }, *size)
+            (NodeConfig { name, region, ..NodeConfig::default() }, *size)
         })
     });
     plan(ClusterId(1), brief, &machines.collect::<Vec<_>>())
 }
 
-fn plan_each(load: Load, sizes: &[Size]) -> Plan {
-    plan_regions(&Brief::new(load), &vec![sizes.to_vec(); 3]).unwrap()
+fn plan_each(load: ExpectedLoad, sizes: &[MachineSize]) -> ClusterPlan {
+    plan_regions(&PlanInput::new(load), &vec![sizes.to_vec(); 3]).unwrap()
 }
 
-fn limits(plan: &Plan) -> Vec<Limit> {
+fn limits(plan: &ClusterPlan) -> Vec<Resource> {
     plan.shortages.iter().map(|shortage| shortage.limit).collect()
 }
 
 /// Three machines of four cores, listed last, and some of eight.
-fn large_machines(workers: usize, disk_gb: u32) -> Vec<Size> {
+fn large_machines(workers: usize, disk_gb: u32) -> Vec<MachineSize> {
     let cores = [vec![8; workers], vec![4; 3]].concat();
-    cores.into_iter().map(|cores| Size { cores, disk_gb }).collect()
+    cores.into_iter().map(|cores| MachineSize { cores, disk_gb }).collect()
 }
 
 /// The first region's machines that are used: those that are only hubs, and the others.
-fn cores_used(plan: &Plan) -> [Vec<u16>; 2] {
-    let hands = plan.hands[..plan.hands.len() / REGIONS.len()].iter();
+fn cores_used(plan: &ClusterPlan) -> [Vec<u16>; 2] {
+    let hands = plan.assignments[..plan.assignments.len() / REGIONS.len()].iter();
     let with = |alone| hands.clone().filter(move |hand| (hand.roles.len() == 1) == alone);
     [true, false].map(|alone| with(alone).map(|hand| hand.size.cores).collect())
 }
@@ -61,22 +64,25 @@ fn cores_used(plan: &Plan) -> [Vec<u16>; 2] {
 #[test]
 fn the_peak_on_eleven_machines_is_the_layout_that_was_made_by_hand() {
     let span = Duration::from_mins(5);
-    for (entities, copies) in [(1e7, 2), (3e8, 1), (Load::PEAK.entities, 1)] {
-        let plan = plan_each(Load { entities, span, ..Load::PEAK }, &large_machines(8, 24));
+    for (entities, copies) in [(1e7, 2), (3e8, 1), (ExpectedLoad::PEAK.entities, 1)] {
+        let plan = plan_each(
+            ExpectedLoad { entities, span, ..ExpectedLoad::PEAK },
+            &large_machines(8, 24),
+        );
         assert_eq!(cores_used(&plan), [vec![4; 3], vec![8; 8]]);
         let (shape, shards) = (plan.shape, Shards { kv: 16, ..Shards::each(8) });
         assert_eq!(
             (shape.stripes, shape.shards, shape.copies, shape.ordinary),
             (8, shards, copies, 8)
         );
-        assert_eq!(limits(&plan).contains(&Limit::Disk), entities > 4e8);
+        assert_eq!(limits(&plan).contains(&Resource::Disk), entities > 4e8);
     }
 }
 
 #[test]
 fn a_load_is_split_no_further_once_it_fits() {
     for (scale, hubs, workers) in [(0.1, 0, 3), (0.4, 3, 4), (1.0, 3, 8)] {
-        let plan = plan_each(Load::PEAK.scaled(scale), &large_machines(20, 500));
+        let plan = plan_each(ExpectedLoad::PEAK.scaled(scale), &large_machines(20, 500));
         assert_eq!(cores_used(&plan), [vec![4; hubs], vec![8; workers]], "at {scale}");
         assert_eq!(plan.shortages, []);
     }
@@ -85,7 +91,8 @@ fn a_load_is_split_no_further_once_it_fits() {
 #[test]
 fn hubs_share_machines_when_the_workers_would_be_too_few() {
     for machines in 5..=7 {
-        let plan = plan_each(Load::PEAK, &vec![Size { cores: 8, disk_gb: 500 }; machines]);
+        let plan =
+            plan_each(ExpectedLoad::PEAK, &vec![MachineSize { cores: 8, disk_gb: 500 }; machines]);
         assert_eq!(cores_used(&plan), [vec![], vec![8; machines]]);
     }
 }
@@ -93,60 +100,64 @@ fn hubs_share_machines_when_the_workers_would_be_too_few() {
 #[test]
 fn the_machines_that_it_asks_for_are_enough_and_one_fewer_are_not() {
     for (cores, disk_gb, express) in [(8, 200, false), (2, 8, true)] {
-        let (brief, size) = (Brief::new(Load::PEAK), Size { cores, disk_gb });
+        let (brief, size) = (PlanInput::new(ExpectedLoad::PEAK), MachineSize { cores, disk_gb });
         let plan = plan_for_size(ClusterId(1), &brief, &REGIONS, size).unwrap();
         assert_eq!((limits(&plan), plan.shape.express > 0), (vec![], express));
         assert!(plan.shape.stripes <= 16);
-        let brief = Brief { spread: true, copies: Some(plan.shape.copies), ..brief };
-        let fewer = vec![vec![size; plan.hands.len() / 3 - 1]; 3];
+        let brief = PlanInput { spread: true, copies: Some(plan.shape.copies), ..brief };
+        let fewer = vec![vec![size; plan.assignments.len() / 3 - 1]; 3];
         assert_ne!(plan_regions(&brief, &fewer).unwrap().shortages, []);
     }
 }
 
 #[test]
 fn the_smallest_cluster_is_not_split_and_has_every_lane_on_one_machine() {
-    let light = Load { entities: SMALL.entities, ..SMALL.scaled(0.01) };
+    let light = ExpectedLoad { entities: SMALL.entities, ..SMALL.scaled(0.01) };
     for (load, is_short) in [(light, false), (SMALL.scaled(1.0), true)] {
         let plan = plan_each(load, &sized(&[1, 2, 1]));
-        assert_eq!(limits(&plan).contains(&Limit::Cores), is_short);
+        assert_eq!(limits(&plan).contains(&Resource::Cores), is_short);
         assert_eq!((plan.shape.stripes, plan.shape.express), (1, 0));
-        for hand in &plan.hands {
+        for hand in &plan.assignments {
             let runs = |wanted| hand.roles.iter().any(|(_, part)| *part == wanted);
-            assert!([Part::Hub, Part::Stripe, Part::Gateway].into_iter().all(runs));
+            assert!([RoleKind::Hub, RoleKind::Stripe, RoleKind::Gateway].into_iter().all(runs));
         }
-        let stores = |machine: usize| plan.hands[machine].roles.len() - 3;
+        let stores = |machine: usize| plan.assignments[machine].roles.len() - 3;
         assert!(is_short || stores(1) > stores(0), "the largest machine has most");
     }
 }
 
 #[test]
 fn each_thing_that_can_be_short_is_named() {
-    let light = Load::PEAK.scaled(0.001);
+    let light = ExpectedLoad::PEAK.scaled(0.001);
     let three = sized(&[4, 4, 4]);
     let cases = [
-        (Load { entities: 1e8, ..light }, Limit::Disk, "GiB of disk for its data"),
-        (Load { outage: Duration::from_hours(48), ..light }, Limit::Backlog, "minutes, not 2880"),
-        (Load { gets: 1e6, ..light }, Limit::Cores, "cannot keep up"),
-        (Load { gets: 2e5, ..light }, Limit::Thread, "of its one thread"),
+        (ExpectedLoad { entities: 1e8, ..light }, Resource::Disk, "GiB of disk for its data"),
+        (
+            ExpectedLoad { outage: Duration::from_hours(48), ..light },
+            Resource::Backlog,
+            "minutes, not 2880",
+        ),
+        (ExpectedLoad { gets: 1e6, ..light }, Resource::Cores, "cannot keep up"),
+        (ExpectedLoad { gets: 2e5, ..light }, Resource::Thread, "of its one thread"),
     ];
     assert_eq!(plan_each(light, &three).shortages, []);
     for (load, limit, words) in cases {
         let shortage = plan_each(load, &three).shortages.remove(0);
         assert!(shortage.limit == limit && shortage.to_string().contains(words), "{shortage}");
     }
-    let error = plan_regions(&Brief::new(light), &[sized(&[4, 4])]).unwrap_err();
+    let error = plan_regions(&PlanInput::new(light), &[sized(&[4, 4])]).unwrap_err();
     assert_eq!(error, PlanError::TooFew("east".into(), 3));
 }
 
-fn spread(load: Load) -> Brief {
-    Brief { spread: true, ..Brief::new(load) }
+fn spread(load: ExpectedLoad) -> PlanInput {
+    PlanInput { spread: true, ..PlanInput::new(load) }
 }
 
 #[test]
 fn eleven_machines_spread_are_three_hubs_and_eight_like_workers_whatever_the_load() {
     for scale in [0.0, 0.1, 1.0] {
-        let machines = vec![vec![Size { cores: 4, disk_gb: 500 }; 11]; 3];
-        let plan = plan_regions(&spread(Load::PEAK.scaled(scale)), &machines).unwrap();
+        let machines = vec![vec![MachineSize { cores: 4, disk_gb: 500 }; 11]; 3];
+        let plan = plan_regions(&spread(ExpectedLoad::PEAK.scaled(scale)), &machines).unwrap();
         assert!(plan.shape.stripes >= 8);
         for shard in plan.cluster.shards(StoreKind::Kv) {
             let (cluster, region) = (&plan.cluster, Region(0));
@@ -184,7 +195,7 @@ proptest! {
         copies in prop::option::of(1..=3u8),
     ) {
         let regions: Vec<_> = regions.iter().map(|count| sized(&vec![2; *count])).collect();
-        let brief = Brief { replicas, copies, ..spread(Load::PEAK.scaled(scale)) };
+        let brief = PlanInput { replicas, copies, ..spread(ExpectedLoad::PEAK.scaled(scale)) };
         let plan = plan_regions(&brief, &regions).unwrap();
         prop_assert_eq!(plan.cluster.nodes().len(), regions.concat().len());
     }
@@ -199,9 +210,9 @@ proptest! {
         copies in prop::option::of(1..=3u8),
     ) {
         let regions: Vec<_> = regions.iter().map(|it| sized(it)).collect();
-        let brief = Brief { replicas, copies, ..Brief::new(Load::PEAK.scaled(scale)) };
+        let brief = PlanInput { replicas, copies, ..PlanInput::new(ExpectedLoad::PEAK.scaled(scale)) };
         let plan = plan_regions(&brief, &regions[..if is_alone { 1 } else { 3 }]).unwrap();
-        for (node, hand) in plan.cluster.nodes().iter().zip(&plan.hands) {
+        for (node, hand) in plan.cluster.nodes().iter().zip(&plan.assignments) {
             prop_assert!(hand.demand.cores.is_finite());
             let most = regions[plan.cluster.region_named(&node.region).unwrap().index()].iter();
             let larger = most.filter(|size| size.cores > hand.size.cores).count();

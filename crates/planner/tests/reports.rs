@@ -4,7 +4,7 @@
 
 use meridian_model::StoreKind;
 use meridian_model::cluster::{RoleName, Shards};
-use meridian_planner::{Brief, Load, Part, Shape};
+use meridian_planner::{ExpectedLoad, PlanInput, RoleCounts, RoleKind};
 use serde_json::Value;
 
 /// Runs of `peak.toml`, in `journal/reports`.
@@ -36,33 +36,33 @@ fn busy_cores_are_predicted_within_30_percent() {
 
 fn predict(report: &Value) -> f64 {
     let figure = |pointer| report.pointer(pointer).unwrap().as_f64().unwrap();
-    let brief = Brief::new(Load {
+    let brief = PlanInput::new(ExpectedLoad {
         attributes: figure("/updates/acked_per_s"),
-        entities: Load::PEAK.entities * figure("/run/data_scale"),
-        ..Load::PEAK.scaled(figure("/run/scale"))
+        entities: ExpectedLoad::PEAK.entities * figure("/run/data_scale"),
+        ..ExpectedLoad::PEAK.scaled(figure("/run/scale"))
     });
     let nodes = report["nodes"].as_array().unwrap().iter();
     let roles = nodes.flat_map(|node| node["roles"].as_array().unwrap());
     let roles = roles.map(|role| serde_json::from_value(role.clone()).unwrap());
     let roles: Vec<RoleName> = roles.collect();
     let part = |role: &RoleName| match *role {
-        RoleName::Hub => Part::Hub,
-        RoleName::Stripe(_) => Part::Stripe,
-        RoleName::Store(kind, _) => Part::Store(kind),
-        RoleName::Gateway => Part::Gateway,
+        RoleName::Hub => RoleKind::Hub,
+        RoleName::Stripe(_) => RoleKind::Stripe,
+        RoleName::Store(kind, _) => RoleKind::Store(kind),
+        RoleName::Gateway => RoleKind::Gateway,
     };
     let regions = 3;
     let count = |wanted| (roles.iter().filter(|it| part(it) == wanted).count() / regions) as u16;
-    let [kv, index, archive, stream] = StoreKind::ALL.map(|kind| count(Part::Store(kind)));
+    let [kv, index, archive, stream] = StoreKind::ALL.map(|kind| count(RoleKind::Store(kind)));
     let first_kv = RoleName::Store(StoreKind::Kv, Default::default());
     let copies = (roles.iter().filter(|role| **role == first_kv).count() / regions) as u8;
-    let shape = Shape {
+    let shape = RoleCounts {
         regions,
-        stripes: count(Part::Stripe) / 3,
+        stripes: count(RoleKind::Stripe) / 3,
         shards: Shards { kv: kv / u16::from(copies), index, archive, stream },
         copies,
         express: 0,
-        ordinary: count(Part::Gateway),
+        ordinary: count(RoleKind::Gateway),
     };
     roles.iter().map(|role| brief.demand(shape, part(role)).cores).sum()
 }

@@ -18,10 +18,10 @@ pub enum TapeId {
     Blocks(Origin),
     /// The merger's log: [`crate::records::Fold`].
     Folds,
-    /// The judges' verdicts: [`crate::records::Ruling`].
-    Rulings,
-    /// One stripe's part of each ruling: [`crate::records::Share`].
-    Shares,
+    /// The certifiers' verdicts: [`crate::records::VerdictBatch`].
+    VerdictBatches,
+    /// One stripe's part of each verdict batch: [`crate::records::CommitBatch`].
+    CommitBatches,
     /// One shard's committed entries: [`crate::records::FeedBatch`]. It is never stored.
     Feed,
 }
@@ -31,7 +31,7 @@ impl TapeId {
     pub fn epoch(self) -> Epoch {
         match self {
             Self::Batches(origin) | Self::Blocks(origin) => origin.epoch,
-            Self::Folds | Self::Rulings | Self::Shares | Self::Feed => Epoch(0),
+            Self::Folds | Self::VerdictBatches | Self::CommitBatches | Self::Feed => Epoch(0),
         }
     }
 
@@ -40,7 +40,7 @@ impl TapeId {
         match self {
             Self::Batches(origin) => Self::Batches(Origin { epoch, ..origin }),
             Self::Blocks(origin) => Self::Blocks(Origin { epoch, ..origin }),
-            Self::Folds | Self::Rulings | Self::Shares | Self::Feed => self,
+            Self::Folds | Self::VerdictBatches | Self::CommitBatches | Self::Feed => self,
         }
     }
 
@@ -52,7 +52,7 @@ impl TapeId {
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Record {
+pub struct TapeRecord {
     /// The Raft term on a tape that this role's group decides; otherwise 0.
     pub term: u64,
     /// Raft's own remark. Only the group sees it.
@@ -63,29 +63,29 @@ pub struct Record {
 
 /// A small value that is kept beside a tape, and replaced whole.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub enum Note {
+pub enum MetadataKey {
     /// Where the tape now starts, and its epoch.
     Base,
     /// The state that the tape's records had led to at some index.
     Checkpoint,
     /// Raft's term, vote and commit index, and whether this disk has a right to vote.
-    Ballot,
+    HardState,
     /// Which boot of each member the tape's records last named.
-    Vouchers,
+    Registrations,
 }
 
-impl Note {
-    pub const ALL: [Self; 4] = [Self::Base, Self::Checkpoint, Self::Ballot, Self::Vouchers];
+impl MetadataKey {
+    pub const ALL: [Self; 4] = [Self::Base, Self::Checkpoint, Self::HardState, Self::Registrations];
 }
 
 #[derive(Clone, Debug)]
-pub enum Change {
+pub enum DiskChange {
     /// Replaces everything from `first` on. It never leaves a gap, but an empty tape may start
     /// anywhere.
     Append {
         tape: TapeId,
         first: Index,
-        records: Vec<Record>,
+        records: Vec<TapeRecord>,
     },
     /// Drops the records through this index.
     Trim {
@@ -98,7 +98,7 @@ pub enum Change {
     },
     Put {
         tape: TapeId,
-        note: Note,
+        key: MetadataKey,
         value: Bytes,
     },
 }
@@ -108,25 +108,26 @@ pub enum Change {
 pub struct SyncId(pub u64);
 
 /// Reads back records that are known to be synced.
-pub trait Shelf: Send + Sync {
+pub trait TapeReader: Send + Sync {
     /// The first record of `range`, and those after it while they fit in `max_bytes`.
     ///
     /// It does not return if the disk is damaged: the host unwinds the role, sets the disk aside,
     /// and starts again from an empty one.
-    fn read(&self, tape: TapeId, range: RangeInclusive<Index>, max_bytes: usize) -> Vec<Record>;
+    fn read(&self, tape: TapeId, range: RangeInclusive<Index>, max_bytes: usize)
+    -> Vec<TapeRecord>;
 }
 
 /// What a role finds on its disk when it starts. All of it is durable.
-pub struct Recovered {
+pub struct RecoveredDisk {
     /// By [`TapeId::slot`].
     pub tapes: BTreeMap<TapeId, RecoveredTape>,
-    pub shelf: Arc<dyn Shelf>,
-    pub identity: Identity,
+    pub tape_reader: Arc<dyn TapeReader>,
+    pub identity: DiskIdentity,
 }
 
 /// Tells a disk from a copy of it, such as a backup that has been restored.
 #[derive(Clone, Copy, Debug, Default)]
-pub struct Identity {
+pub struct DiskIdentity {
     /// A copy has another, if its host can tell or has been told.
     pub id: u64,
     /// The operator says that it lacks nothing which the original had.
@@ -137,5 +138,5 @@ pub struct Identity {
 pub struct RecoveredTape {
     /// `None` if it holds no record.
     pub last: Option<Index>,
-    pub notes: BTreeMap<Note, Bytes>,
+    pub metadata: BTreeMap<MetadataKey, Bytes>,
 }

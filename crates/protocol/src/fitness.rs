@@ -10,12 +10,12 @@ use serde::{Deserialize, Serialize};
 
 /// Another region must be quicker by this much, and by a twentieth. It is what the measurements'
 /// noise comes to.
-const MARGIN_ABROAD: Duration = Duration::from_millis(3);
+const REMOTE_MARGIN: Duration = Duration::from_millis(3);
 /// Neighbours are equally well placed, unless a link is sick.
-const MARGIN_AT_HOME: Duration = Duration::from_millis(50);
+const LOCAL_MARGIN: Duration = Duration::from_millis(50);
 /// A leader may be late this many times as often as a neighbour, and these thousandths more.
-const LATENESS_FACTOR: u32 = 3;
-const LATENESS_MARGIN: u32 = 30;
+const STALL_RATE_FACTOR: u32 = 3;
+const STALL_RATE_MARGIN: u32 = 30;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Fitness {
@@ -23,7 +23,7 @@ pub struct Fitness {
     /// The round trips that its group's callers would wait for, added up.
     pub latency: Duration,
     /// The thousandths of recent time in which its machine or its disk has been stalling.
-    pub lateness: u16,
+    pub stall_rate: u16,
 }
 
 /// What would keep work from being done at all, the gravest first. The default is nothing.
@@ -43,7 +43,7 @@ pub struct Obstacles {
 pub enum Advantage {
     FewerObstacles,
     LessLatency,
-    MorePunctual,
+    FewerStalls,
 }
 
 impl Fitness {
@@ -52,17 +52,17 @@ impl Fitness {
         if self.obstacles != leader.obstacles {
             return (self.obstacles < leader.obstacles).then_some(Advantage::FewerObstacles);
         }
-        let margin = if are_neighbours { MARGIN_AT_HOME } else { MARGIN_ABROAD };
+        let margin = if are_neighbours { LOCAL_MARGIN } else { REMOTE_MARGIN };
         let is_quicker = |one: &Self, other: &Self| {
             other.latency.saturating_sub(one.latency) > one.latency / 20 + margin
         };
         if is_quicker(self, leader) {
             return Some(Advantage::LessLatency);
         }
-        let is_more_punctual = u32::from(leader.lateness)
-            >= LATENESS_FACTOR * u32::from(self.lateness) + LATENESS_MARGIN;
+        let is_more_punctual = u32::from(leader.stall_rate)
+            >= STALL_RATE_FACTOR * u32::from(self.stall_rate) + STALL_RATE_MARGIN;
         let is_gain = are_neighbours && is_more_punctual && !is_quicker(leader, self);
-        is_gain.then_some(Advantage::MorePunctual)
+        is_gain.then_some(Advantage::FewerStalls)
     }
 }
 
@@ -70,9 +70,9 @@ impl Fitness {
 mod tests {
     use super::*;
 
-    fn fitness(missing_inputs: u16, latency_ms: u64, lateness: u16) -> Fitness {
+    fn fitness(missing_inputs: u16, latency_ms: u64, stall_rate: u16) -> Fitness {
         let obstacles = Obstacles { missing_inputs, ..Obstacles::default() };
-        Fitness { obstacles, latency: Duration::from_millis(latency_ms), lateness }
+        Fitness { obstacles, latency: Duration::from_millis(latency_ms), stall_rate }
     }
 
     #[test]

@@ -30,7 +30,7 @@ pub enum Hop {
     /// A voter has taken a fold, and has yet to hear that a quorum holds it. In the leader's region
     /// this is the wide-area round trip.
     Vote,
-    /// A judge has a committed fold, and waits for the screens.
+    /// A certifier has a committed fold, and waits for the screens.
     Screen,
     /// A gateway has sent a proposal, and waits for its verdict: every hop from `Seal` on.
     Verdict,
@@ -77,7 +77,7 @@ impl Stopwatch {
         }
         self.entered = entered;
         while let Some((_, start)) = self.starts.pop_front_if(|(last, _)| *last <= left) {
-            effects.push(Effect::Took(self.hop, now - start));
+            effects.push(Effect::HopTime(self.hop, now - start));
         }
     }
 }
@@ -93,7 +93,7 @@ mod tests {
             let mut effects = Vec::new();
             stopwatch.watch(Instant::from_micros(micros), span, &mut effects);
             let micros = |effect| match effect {
-                Effect::Took(_, time) => time.as_micros(),
+                Effect::HopTime(_, time) => time.as_micros(),
                 _ => unreachable!("it only reports"),
             };
             effects.into_iter().map(micros).collect::<Vec<_>>()

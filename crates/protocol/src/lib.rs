@@ -4,12 +4,12 @@
 //! timers; the simulator hosts the same code with fakes.
 
 pub mod credit;
+pub mod dependencies;
 pub mod disk;
 mod fitness;
 pub mod hop;
+mod intervals;
 mod message;
-pub mod needs;
-mod paces;
 pub mod planted;
 pub mod rebuild;
 pub mod records;
@@ -20,11 +20,13 @@ mod trouble;
 pub mod turns;
 
 pub use fitness::{Advantage, Fitness, Obstacles};
+pub use intervals::{PeerCounts, SendIntervals};
 pub use message::{
-    Appended, Ask, Asked, Bulletin, Denial, Findings, Flow, Health, Holding, Leader, Likeness,
-    Lineage, Message, Offer, Ping, Probe, Progress, Raft, Readiness, Receipt, Relay, Report, Room,
-    Screened, Seeding, Standing, Submission, Ticket, TimeCheck, Touch,
+    AppendResult, CertifierProgress, ConflictProbe, CorrelationId, DenialReason, DiskPressure,
+    ForkCheck, LastWrite, LeaderHint, Message, PeerPing, ProbeResults, QueryRequest, RaftEnvelope,
+    Readiness, RegionHealth, RegionMetadata, RelayHop, ReplicaState, ScreenRequest, ScreenResponse,
+    SeedMessage, StripeReport, Submission, SyncNotice, TailDigest, TapeMessage, TapeOffer,
+    TimeCheck, WriteAck,
 };
-pub use paces::{Crowd, Paces};
-pub use role::{Boot, Effect, Input, Order, Role, SendTo};
+pub use role::{AdminCommand, BootId, Effect, Input, Role, SendTo};
 pub use trouble::Trouble;

@@ -8,7 +8,7 @@ pub enum Bug {
     /// A replica acknowledges records as soon as it has asked for their sync.
     AckBeforeSync,
     /// A restarted replica is trusted at once, though its disk may be an old copy.
-    IgnoreVouching,
+    IgnoreRegistration,
     /// A process that another has replaced still counts towards a quorum.
     CountSuperseded,
     /// A disk that is known to be a copy is trusted like any that has restarted.
@@ -18,20 +18,20 @@ pub enum Bug {
     /// A voter takes a fold before its region holds the data.
     IgnoreGate,
     /// Two voters may both speak for one stripe replica's disk.
-    ShareOneDisk,
-    /// A replica that is not vouched for says what it holds, and counts that itself.
-    HoldUnvouched,
-    /// A judge rules on, however far behind its disk is.
+    PublishFromOneDisk,
+    /// A replica that is not registered says what it holds, and counts that itself.
+    HoldUnregistered,
+    /// A certifier rules on, however far behind its disk is.
     OutrunOwnDisk,
     /// The log is trimmed once one region's stores have saved it.
     TrimStoredOnce,
-    /// A hub that is short of room trims rulings which the stripes have yet to get.
-    TrimUnshared,
+    /// A hub that is short of room trims verdict batches which the stripes have yet to get.
+    TrimUnpublished,
     /// The certifier never looks at a transaction's second read.
     IgnoreRead,
-    /// A judge's filter takes writes whose keys it was not told for no writes at all.
+    /// A certifier's filter takes writes whose keys it was not told for no writes at all.
     TrustMissingKeys,
-    /// The judge remembers a rejected transaction's writes.
+    /// The certifier remembers a rejected transaction's writes.
     RejectedWriteConflicts,
     /// A store applies each batch twice.
     ApplyTwice,
@@ -46,11 +46,11 @@ pub enum Bug {
     /// A copy of a destroyed region's log keeps what lies past the closing.
     KeepUnfoldedTail,
     /// A rebuilt region does not remember the requests of its last epoch.
-    ForgetTestament,
+    ForgetDedupSnapshot,
     /// A gateway serves a bookmark whose regional acks were lost with their region.
     IgnoreLoss,
     /// A wiped stripe replica is called caught up before it has the other regions' batches again.
-    SkipRestocking,
+    SkipBackfilling,
     /// A rebuild closes an epoch that another may be about to found.
     CloseUnabandoned,
     /// A group of old disks elects a leader, though other regions have more of its log.
@@ -63,14 +63,14 @@ pub enum Bug {
     KeepWrongGuess,
     /// A screen answers for one fold from what it guessed about the successor of its rival.
     KeepLaterGuess,
-    /// The judge follows a pointer to an entity that the token may not write.
-    WritePastFence,
+    /// The certifier follows a pointer to an entity that the token may not write.
+    WriteOutsideScope,
     /// The index finds entities that the token may not read.
-    SearchPastFence,
+    SearchOutsideScope,
     /// A leader lets request ids grow old by its own clock, whatever its witnesses say.
     BelieveOwnClock,
     /// One witness is enough to confirm the leader's clock.
-    BelieveAnyWitness,
+    BelieveAnyClockPeer,
     /// A get waits for its first copy, however late that is.
     NeverHedge,
     /// A batch is sealed before it has crossed to another region.

@@ -17,47 +17,47 @@ use meridian_model::{Cluster, Epoch, Origin, Peer, Region};
 
 use crate::planted::Bug;
 use crate::status::{GroupStatus, HubStatus, Status};
-use crate::{Boot, Health, Order, Standing};
+use crate::{AdminCommand, BootId, RegionHealth, ReplicaState};
 
 /// What every role that answered said of itself, at about one time.
-pub type Roll<'a> = BTreeMap<Peer, &'a Status>;
+pub type StatusSnapshot<'a> = BTreeMap<Peer, &'a Status>;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Step {
+pub enum RebuildStep {
     /// Give these orders, and look again. Orders may be lost or repeated.
-    Wait(Awaited, Vec<(Peer, Order)>),
+    Wait(RebuildWait, Vec<(Peer, AdminCommand)>),
     /// The region is open, in this epoch.
     Done(Epoch),
-    Refuse(Refusal),
+    Refuse(RebuildRefusal),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Awaited {
+pub enum RebuildWait {
     /// An answer from one of the region's hubs or stripe replicas.
     Answer(Peer),
     /// A merger with a leader.
     Merger,
     /// The region's hubs have yet to abandon the epoch that is to be closed.
     Abandonment,
-    Closing,
+    EpochEnd,
     /// A replica has yet to take up where the old log ended.
-    Heir(Peer),
+    NextEpoch(Peer),
     Stripes,
     Opening,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Refusal {
+pub enum RebuildRefusal {
     /// There is nothing to rebuild it from.
     OnlyRegion,
     /// This hub holds the region's log, and so perhaps acks that have yet to be merged.
-    NotBlank(Peer),
+    NotEmpty(Peer),
 }
 
 #[derive(Debug)]
-struct Attempt {
+struct RebuildAttempt {
     closes: Origin,
-    boots: Vec<Boot>,
+    boots: Vec<BootId>,
     /// A sequencer may start at any moment, so this attempt must be the last.
     is_final: bool,
 }
@@ -65,7 +65,7 @@ struct Attempt {
 #[derive(Debug)]
 pub struct Rebuild {
     region: Region,
-    attempt: Option<Attempt>,
+    attempt: Option<RebuildAttempt>,
 }
 
 impl Rebuild {
@@ -73,95 +73,97 @@ impl Rebuild {
         Self { region, attempt: None }
     }
 
-    pub fn next(&mut self, cluster: &Cluster, roll: &Roll<'_>) -> Step {
-        let wait = |awaited| Step::Wait(awaited, Vec::new());
+    pub fn next(&mut self, cluster: &Cluster, roll: &StatusSnapshot<'_>) -> RebuildStep {
+        let wait = |awaited| RebuildStep::Wait(awaited, Vec::new());
         if cluster.regions().len() == 1 {
-            return Step::Refuse(Refusal::OnlyRegion);
+            return RebuildStep::Refuse(RebuildRefusal::OnlyRegion);
         }
         let replicas = match replicas(cluster, roll, self.region) {
             Ok(replicas) => replicas,
-            Err(silent) => return wait(Awaited::Answer(silent)),
+            Err(silent) => return wait(RebuildWait::Answer(silent)),
         };
         let log = latest_log(roll, self.region);
         if let Some(hub) = sequencing(&replicas, log.epoch) {
             return if log.epoch == Epoch(0) {
-                Step::Refuse(Refusal::NotBlank(hub))
+                RebuildStep::Refuse(RebuildRefusal::NotEmpty(hub))
             } else if is_open(roll, &replicas, log) {
-                Step::Done(log.epoch)
+                RebuildStep::Done(log.epoch)
             } else {
-                wait(Awaited::Opening)
+                wait(RebuildWait::Opening)
             };
         }
-        let boots: Vec<Boot> = replicas.iter().map(|(_, group)| group.boot).collect();
+        let boots: Vec<BootId> = replicas.iter().map(|(_, group)| group.boot).collect();
         self.attempt.take_if(|attempt| attempt.boots != boots && !attempt.is_final);
         let leader = merger_leader(cluster, roll);
         if self.attempt.is_none() && leader.is_none() {
-            return wait(Awaited::Merger);
+            return wait(RebuildWait::Merger);
         }
-        let attempt = self.attempt.get_or_insert(Attempt { closes: log, boots, is_final: false });
+        let attempt =
+            self.attempt.get_or_insert(RebuildAttempt { closes: log, boots, is_final: false });
         if log.epoch <= attempt.closes.epoch {
             let orders = abandon(&replicas, attempt.closes.epoch);
             if !orders.is_empty() && !Bug::CloseUnabandoned.is_planted() {
-                return Step::Wait(Awaited::Abandonment, orders);
+                return RebuildStep::Wait(RebuildWait::Abandonment, orders);
             }
-            let orders = leader.map(|leader| (leader, Order::Close(attempt.closes)));
-            return Step::Wait(Awaited::Closing, Vec::from_iter(orders));
+            let orders = leader.map(|leader| (leader, AdminCommand::Close(attempt.closes)));
+            return RebuildStep::Wait(RebuildWait::EpochEnd, Vec::from_iter(orders));
         }
-        attempt.found(&replicas)
+        attempt.bootstrap(&replicas)
     }
 }
 
-impl Attempt {
-    fn found(&mut self, replicas: &[Replica<'_>]) -> Step {
+impl RebuildAttempt {
+    fn bootstrap(&mut self, replicas: &[GroupMember<'_>]) -> RebuildStep {
         let epoch = self.closes.next().epoch;
         let is_heir =
             |group: &GroupStatus| group.epoch == epoch && group.term >= epoch.first_term();
         if let Some((peer, _)) = replicas.iter().find(|(_, group)| !is_heir(group)) {
-            return Step::Wait(Awaited::Heir(*peer), Vec::new());
+            return RebuildStep::Wait(RebuildWait::NextEpoch(*peer), Vec::new());
         }
         let all = replicas.iter().zip(&self.boots);
-        let blank = all.filter(|((_, group), _)| group.standing == Standing::Blank);
-        let orders = blank.map(|((peer, _), boot)| (*peer, Order::Refound(*boot, epoch)));
+        let empty = all.filter(|((_, group), _)| group.replica_state == ReplicaState::Empty);
+        let orders =
+            empty.map(|((peer, _), boot)| (*peer, AdminCommand::Rebootstrap(*boot, epoch)));
         let (hubs, stripes): (Vec<_>, Vec<_>) = orders.partition(|(peer, _)| is_hub(*peer));
         if !stripes.is_empty() && !self.is_final {
-            return Step::Wait(Awaited::Stripes, stripes);
+            return RebuildStep::Wait(RebuildWait::Stripes, stripes);
         }
         self.is_final = true;
-        Step::Wait(Awaited::Opening, hubs)
+        RebuildStep::Wait(RebuildWait::Opening, hubs)
     }
 }
 
 /// Orders for the hubs that could yet be founded in this epoch.
-fn abandon(replicas: &[Replica<'_>], epoch: Epoch) -> Vec<(Peer, Order)> {
+fn abandon(replicas: &[GroupMember<'_>], epoch: Epoch) -> Vec<(Peer, AdminCommand)> {
     let has_chosen = |group: &GroupStatus| {
-        group.epoch == epoch && (group.abandoned || group.standing != Standing::Blank)
+        group.epoch == epoch && (group.abandoned || group.replica_state != ReplicaState::Empty)
     };
     let undecided = replicas.iter().filter(|(peer, group)| is_hub(*peer) && !has_chosen(group));
-    undecided.map(|(peer, _)| (*peer, Order::Abandon(epoch))).collect()
+    undecided.map(|(peer, _)| (*peer, AdminCommand::Abandon(epoch))).collect()
 }
 
 /// Whether a region needs rebuilding: all its hubs are up and none holds its log, although the
 /// cluster has been founded and has other regions.
-pub fn looks_destroyed(cluster: &Cluster, roll: &Roll<'_>, region: Region) -> bool {
+pub fn looks_destroyed(cluster: &Cluster, roll: &StatusSnapshot<'_>, region: Region) -> bool {
     let sequencer = |lane| {
         let peer = Peer::Hub { region, lane };
         Some((peer, roll.get(&peer)?.groups().next()?))
     };
-    let sequencers: Option<Vec<Replica<'_>>> = cluster.lanes().map(sequencer).collect();
+    let sequencers: Option<Vec<GroupMember<'_>>> = cluster.lanes().map(sequencer).collect();
     let epoch = latest_log(roll, region).epoch;
     sequencers.is_some_and(|sequencers| sequencing(&sequencers, epoch).is_none())
         && hubs(roll).any(|(peer, hub)| peer.region() != region && hub.merger.has_history())
 }
 
 /// A member of one of the region's own groups.
-type Replica<'a> = (Peer, &'a GroupStatus);
+type GroupMember<'a> = (Peer, &'a GroupStatus);
 
 /// Fails with one that did not answer.
 fn replicas<'a>(
     cluster: &Cluster,
-    roll: &Roll<'a>,
+    roll: &StatusSnapshot<'a>,
     region: Region,
-) -> Result<Vec<Replica<'a>>, Peer> {
+) -> Result<Vec<GroupMember<'a>>, Peer> {
     let holds_log = |peer: &Peer| is_hub(*peer) || matches!(peer, Peer::Stripe { .. });
     let peers = cluster.peers().filter(|peer| peer.region() == region).filter(holds_log);
     let group = |peer| roll.get(&peer).and_then(|status| status.groups().next());
@@ -169,31 +171,31 @@ fn replicas<'a>(
 }
 
 /// A hub that shows that the sequencer has run in this epoch, or could start by itself.
-fn sequencing(replicas: &[Replica<'_>], epoch: Epoch) -> Option<Peer> {
+fn sequencing(replicas: &[GroupMember<'_>], epoch: Epoch) -> Option<Peer> {
     let hubs = || replicas.iter().filter(|(peer, _)| is_hub(*peer));
     // A blank replica may have heard of a term from a message that outlived its sender.
-    let is_founded =
-        |group: &GroupStatus| group.epoch == epoch && group.standing != Standing::Blank;
-    let founded = || hubs().filter(|(_, group)| is_founded(group));
-    let of_a_majority = founded().nth(hubs().count() / 2);
-    founded().find(|(_, group)| group.has_history()).or(of_a_majority).map(|(peer, _)| *peer)
+    let is_bootstrapped =
+        |group: &GroupStatus| group.epoch == epoch && group.replica_state != ReplicaState::Empty;
+    let bootstrapped = || hubs().filter(|(_, group)| is_bootstrapped(group));
+    let of_a_majority = bootstrapped().nth(hubs().count() / 2);
+    bootstrapped().find(|(_, group)| group.has_history()).or(of_a_majority).map(|(peer, _)| *peer)
 }
 
-fn is_open(roll: &Roll<'_>, replicas: &[Replica<'_>], log: Origin) -> bool {
-    let is_led = |(_, group): &Replica<'_>| group.epoch == log.epoch && group.leader.is_some();
+fn is_open(roll: &StatusSnapshot<'_>, replicas: &[GroupMember<'_>], log: Origin) -> bool {
+    let is_led = |(_, group): &GroupMember<'_>| group.epoch == log.epoch && group.leader.is_some();
     let mut own = hubs(roll).filter(|(peer, _)| peer.region() == log.region);
-    replicas.iter().all(is_led) && own.all(|(_, hub)| hub.health == Health::Open)
+    replicas.iter().all(is_led) && own.all(|(_, hub)| hub.health == RegionHealth::Open)
 }
 
-fn latest_log(roll: &Roll<'_>, region: Region) -> Origin {
+fn latest_log(roll: &StatusSnapshot<'_>, region: Region) -> Origin {
     let known = hubs(roll).filter_map(|(_, hub)| hub.blocks.get(region.index()));
     known.map(|block| block.origin).max().unwrap_or(Origin::first(region))
 }
 
 /// The hub that a quorum follows. One that merely says it leads may have slept through a closing,
 /// and an attempt that began from its word would take that epoch for its own.
-fn merger_leader(cluster: &Cluster, roll: &Roll<'_>) -> Option<Peer> {
-    let votes = || hubs(roll).filter(|(_, hub)| hub.merger.standing != Standing::Blank);
+fn merger_leader(cluster: &Cluster, roll: &StatusSnapshot<'_>) -> Option<Peer> {
+    let votes = || hubs(roll).filter(|(_, hub)| hub.merger.replica_state != ReplicaState::Empty);
     let follows = |region, leader| {
         let there = votes().filter(|(peer, _)| peer.region() == region);
         there.filter(|(_, hub)| hub.merger.leader == Some(leader)).count()
@@ -203,7 +205,7 @@ fn merger_leader(cluster: &Cluster, roll: &Roll<'_>) -> Option<Peer> {
     votes().map(|(peer, _)| peer).find(|peer| regions(*peer) > cluster.regions().len() / 2)
 }
 
-fn hubs<'a>(roll: &'a Roll<'_>) -> impl Iterator<Item = (Peer, &'a HubStatus)> + 'a {
+fn hubs<'a>(roll: &'a StatusSnapshot<'_>) -> impl Iterator<Item = (Peer, &'a HubStatus)> + 'a {
     roll.iter().filter_map(|(peer, status)| match status {
         Status::Hub(hub) => Some((*peer, hub)),
         _ => None,

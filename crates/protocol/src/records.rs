@@ -9,8 +9,8 @@ use std::collections::BTreeMap;
 use std::num::NonZeroU32;
 
 use bytes::Bytes;
-use meridian_model::api::Stamp;
-use meridian_model::codec::Raw;
+use meridian_model::api::IdempotencyKey;
+use meridian_model::codec::RawBytes;
 use meridian_model::{
     Attributes, BatchNumber, BlockId, Bucket, Changes, Conflict, Edit, Entry, Field, Fingerprint,
     FoldNumber, Key, KeyHash, LogTime, Origin, Outcome, Position, Region, RequestId, Stripe,
@@ -20,9 +20,9 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use zstd::bulk::{Compressor, Decompressor};
 
-use crate::needs::Needs;
-use crate::turns::Bid;
-use crate::{Denial, Ticket};
+use crate::dependencies::Dependencies;
+use crate::turns::TurnClaim;
+use crate::{CorrelationId, DenialReason};
 
 /// The quickest that also codes letters by their frequency, which is half of the gain.
 const ZSTD_LEVEL: i32 = 1;
@@ -30,7 +30,7 @@ const ZSTD_LEVEL: i32 = 1;
 /// Decodes a record's data. An empty record, which Raft added, reads as the default.
 ///
 /// # Panics
-/// If it is not a `T`. Only a group's leader or a judge makes records, and both disks and
+/// If it is not a `T`. Only a group's leader or a certifier makes records, and both disks and
 /// connections checksum them, so that would be a bug and not bad input.
 pub fn read<T: DeserializeOwned + Default>(data: &[u8]) -> T {
     if data.is_empty() {
@@ -41,8 +41,8 @@ pub fn read<T: DeserializeOwned + Default>(data: &[u8]) -> T {
 
 /// A plain write.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Update {
-    pub stamp: Stamp,
+pub struct BatchedWrite {
+    pub idempotency_key: IdempotencyKey,
     pub entity: Key,
     pub changes: Changes,
 }
@@ -55,19 +55,19 @@ pub struct Update {
 pub struct Batch {
     /// This stripe's own log time, as far as witnesses confirm it. By this it forgets request ids.
     pub time: LogTime,
-    pub updates: Vec<Update>,
+    pub updates: Vec<BatchedWrite>,
 }
 
-/// An [`Update`] where it lies in its batch.
+/// A [`BatchedWrite`] where it lies in its batch.
 #[derive(Clone, Copy, Debug, Deserialize)]
-pub struct LoggedUpdate<'a> {
+pub struct BatchedWriteRef<'a> {
     #[serde(borrow)]
-    pub id: (Raw<'a>, u64),
+    pub id: (RawBytes<'a>, u64),
     settled_below: u64,
     quota_kib: Option<NonZeroU32>,
     fingerprint: Fingerprint,
-    pub entity: Raw<'a>,
-    pub changes: Raw<'a>,
+    pub entity: RawBytes<'a>,
+    pub changes: RawBytes<'a>,
 }
 
 impl Batch {
@@ -80,7 +80,7 @@ impl Batch {
         let plain = codec::encode(self);
         let packed =
             ZSTD.with_borrow_mut(|zstd| zstd.compress(&plain)).expect("any bytes compress");
-        codec::encode(&(measured, is_urgent, plain.len(), Raw(&packed))).into()
+        codec::encode(&(measured, is_urgent, plain.len(), RawBytes(&packed))).into()
     }
 
     /// Whether the batch in a record was to be sealed at once, and so has its block right behind it.
@@ -94,7 +94,7 @@ impl Batch {
         if record.is_empty() {
             return Bytes::new();
         }
-        let (_, _, length, Raw(packed)): (LogTime, bool, _, _) =
+        let (_, _, length, RawBytes(packed)): (LogTime, bool, _, _) =
             codec::decode(record).expect("a tape holds records of one type");
         let plain = ZSTD.with_borrow_mut(|zstd| zstd.decompress(packed, length));
         plain.expect("a tape holds records of one type").into()
@@ -102,7 +102,7 @@ impl Batch {
 
     /// The same as [`read`] of what was unpacked, but it copies and checks nothing. Every replica in
     /// every region opens every batch, so this is the most used decoder of all.
-    pub fn open(data: &[u8]) -> (LogTime, Vec<LoggedUpdate<'_>>) {
+    pub fn open(data: &[u8]) -> (LogTime, Vec<BatchedWriteRef<'_>>) {
         if data.is_empty() {
             return Default::default();
         }
@@ -110,11 +110,11 @@ impl Batch {
     }
 }
 
-impl LoggedUpdate<'_> {
-    pub fn stamp(&self) -> Stamp {
+impl BatchedWriteRef<'_> {
+    pub fn idempotency_key(&self) -> IdempotencyKey {
         let id = RequestId { client: text(self.id.0), sequence: self.id.1 };
         let Self { settled_below, quota_kib, fingerprint, .. } = *self;
-        Stamp { id, settled_below, quota_kib, fingerprint }
+        IdempotencyKey { id, settled_below, quota_kib, fingerprint }
     }
 
     /// Its changes stay in `batch`.
@@ -124,20 +124,20 @@ impl LoggedUpdate<'_> {
     }
 }
 
-fn text(Raw(bytes): Raw<'_>) -> Key {
+fn text(RawBytes(bytes): RawBytes<'_>) -> Key {
     Key::from_utf8(bytes).expect("a tape holds records of one type")
 }
 
 /// How long one region's share of one stripe is.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Length {
+pub struct StripeLength {
     pub batches: BatchNumber,
     pub writes: StripeOffset,
     /// Unpacked.
     pub bytes: u64,
-    /// The batches that Raft added: one for each new leader, and a voucher for each restart. A
+    /// The batches that Raft added: one for each new leader, and a registration for each restart. A
     /// replica that has counted fewer may have lost its disk since.
-    pub turnovers: u64,
+    pub control_records: u64,
 }
 
 /// One step of a regional log.
@@ -146,7 +146,7 @@ pub struct Block {
     /// This sequencer's own log time, which says how fast a backlog was written.
     pub time: LogTime,
     /// The stripes that grew since the last block, in order.
-    pub growth: Vec<Growth>,
+    pub growth: Vec<StripeGrowth>,
     /// The proposals' budgets together, so that a fold can be sized without decoding them.
     pub budget: u64,
     pub proposals: Proposals,
@@ -156,13 +156,14 @@ pub struct Block {
 
 /// A block's proposals, end to end.
 ///
-/// Decoded, each takes five times the memory, in ten pieces. A judge keeps a block for a round trip,
-/// by when those would have left the processor's cache. So each is decoded only as it is judged.
+/// Decoded, each takes five times the memory, in ten pieces. A certifier keeps a block for a round
+/// trip, by when those would have left the processor's cache. So each is decoded only as it is
+/// judged.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Proposals {
     pub count: u64,
     packed: Bytes,
-    /// So that a judge can tell, without decoding them, that it need ask no screen.
+    /// So that a certifier can tell, without decoding them, that it need ask no screen.
     pub plain_reads: Vec<PlainRead>,
 }
 
@@ -180,8 +181,8 @@ impl Proposals {
         for proposal in proposals {
             count += 1;
             codec::encode_into(&proposal, &mut packed);
-            let Motion::Transact { transaction, evidence } = &proposal.motion else { continue };
-            Needs::of(transaction, evidence.as_ref()).for_each_plain(
+            let Command::Transact { transaction, pre_read } = &proposal.command else { continue };
+            Dependencies::of(transaction, pre_read.as_ref()).for_each_plain(
                 attributes,
                 |_, entity, _, after| {
                     let (bucket, key) = (Bucket::of(entity), KeyHash::of(entity.as_bytes()));
@@ -201,13 +202,13 @@ impl Proposals {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Growth {
+pub struct StripeGrowth {
     pub stripe: Stripe,
-    pub from: Length,
-    pub to: Length,
+    pub from: StripeLength,
+    pub to: StripeLength,
 }
 
-impl Growth {
+impl StripeGrowth {
     pub fn writes(&self) -> u64 {
         self.to.writes - self.from.writes
     }
@@ -217,17 +218,17 @@ impl Growth {
     }
 }
 
-/// Something for the judge to rule on.
+/// Something for the certifier to rule on.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Proposal {
-    pub caller: Caller,
-    pub stamp: Stamp,
+    pub caller: ReplyTo,
+    pub idempotency_key: IdempotencyKey,
     /// It expires if its fold is later than this.
     pub deadline: LogTime,
     /// The [cost](meridian_model::cost) that queues, blocks, folds and the window set aside for it.
     /// It may write this much, and find a little more. If that is too little, it has no effect.
     pub budget: u32,
-    pub motion: Motion,
+    pub command: Command,
 }
 
 impl Proposal {
@@ -238,11 +239,11 @@ impl Proposal {
     pub fn budget_for(
         attributes: &Attributes,
         transaction: &Transaction,
-        evidence: Option<&Evidence>,
+        pre_read: Option<&PreRead>,
     ) -> u32 {
         let inputs = OnceCell::new();
         let size_of_input = |field: &Field| {
-            let (values, fields) = (&evidence?.inputs, inputs.get_or_init(|| transaction.inputs()));
+            let (values, fields) = (&pre_read?.inputs, inputs.get_or_init(|| transaction.inputs()));
             values.get(fields.binary_search(&field.as_ref()).ok()?)?.as_ref().map(Value::size)
         };
         let (edits, mut copies) = (transaction.writes.iter().flat_map(|it| &it.edits), 0);
@@ -257,25 +258,25 @@ impl Proposal {
             Edit::Remove | Edit::Add(_) => None,
         });
         let indexing = cost::indexing(attributes, values);
-        let cost = transaction.cost() + evidence.map_or(0, Evidence::cost) + copies + indexing;
-        cost.min(cost::MOST) as u32
+        let cost = transaction.cost() + pre_read.map_or(0, PreRead::cost) + copies + indexing;
+        cost.min(cost::MAX_COST) as u32
     }
 }
 
 /// Who waits for a verdict, in the region that the proposal came from.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Caller {
+pub struct ReplyTo {
     pub gateway: u16,
-    pub ticket: Ticket,
+    pub correlation_id: CorrelationId,
     /// If it takes turns on a hot field. No verdict depends on this.
-    pub bid: Option<Bid>,
+    pub turn_claim: Option<TurnClaim>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub enum Motion {
+pub enum Command {
     Transact {
         transaction: Transaction,
-        evidence: Option<Evidence>,
+        pre_read: Option<PreRead>,
     },
     /// Commits only at position 1, which it leaves empty. Its recipe serves as its id.
     Import {
@@ -283,10 +284,10 @@ pub enum Motion {
     },
 }
 
-/// What the gateway saw in the key-value store at `position`, so that the judge need only look at
-/// the log after it. A transaction with inputs has none only if they were too large to attach.
+/// What the gateway saw in the key-value store at `position`, so that the certifier need only look
+/// at the log after it. A transaction with inputs has none only if they were too large to attach.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Evidence {
+pub struct PreRead {
     pub position: Position,
     /// The value of each of [`Transaction::inputs`].
     pub inputs: Vec<Option<Value>>,
@@ -294,7 +295,7 @@ pub struct Evidence {
     pub overtaken: Option<Vec<Conflict>>,
 }
 
-impl Evidence {
+impl PreRead {
     fn cost(&self) -> usize {
         let values = self.inputs.iter().flatten().map(Value::size);
         values.chain(self.overtaken.iter().flatten().map(Conflict::cost)).sum()
@@ -304,7 +305,7 @@ impl Evidence {
 /// "Each region through this block": the merger's whole contribution.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Fold {
-    /// As far as witnesses confirm it, since the judges forget request ids by it.
+    /// As far as witnesses confirm it, since the certifiers forget request ids by it.
     pub time: LogTime,
     /// One for each region.
     pub through: Vec<BlockId>,
@@ -316,41 +317,41 @@ pub struct Fold {
 /// Where a destroyed region's log ends. It follows from a committed fold, so it is final, and
 /// whoever knows of it may pass it on.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Closing {
+pub struct EpochEnd {
     pub last: BlockId,
     /// The end of the global log at the closing.
     pub position: Position,
     /// The positions that the region's logs have taken, in all epochs so far.
     pub entries: u64,
     /// Of the stripes that have ever grown.
-    pub lengths: BTreeMap<Stripe, Length>,
+    pub lengths: BTreeMap<Stripe, StripeLength>,
 }
 
-impl Closing {
-    pub fn length(&self, stripe: Stripe) -> Length {
+impl EpochEnd {
+    pub fn length(&self, stripe: Stripe) -> StripeLength {
         self.lengths.get(&stripe).copied().unwrap_or_default()
     }
 }
 
 /// Where some consecutive batches of one stripe lie in the global log.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Run {
+pub struct BatchRun {
     pub origin: Origin,
-    pub growth: Growth,
+    pub growth: StripeGrowth,
     /// The position of its first write.
     pub first: Position,
 }
 
 /// The end of a fold. An index that has applied part of the next has a later `position`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Mark {
+pub struct Watermark {
     pub fold: FoldNumber,
     pub position: Position,
 }
 
 /// One fold, laid out over its positions.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Layout {
+pub struct FoldLayout {
     pub after: Position,
     pub through: Position,
     pub time: LogTime,
@@ -361,16 +362,16 @@ pub struct Layout {
     pub taken: Vec<u64>,
     /// Roughly the memory that the log takes, from its start through this fold.
     pub weight: u64,
-    pub runs: Vec<Run>,
+    pub runs: Vec<BatchRun>,
 }
 
-/// One fold with its verdicts. It is a function of the global log, so every judge writes the
-/// same one, and a judge that has fallen behind copies it instead of working it out.
+/// One fold with its verdicts. It is a function of the global log, so every certifier writes the
+/// same one, and a certifier that has fallen behind copies it instead of working it out.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Ruling {
-    pub layout: Layout,
+pub struct VerdictBatch {
+    pub layout: FoldLayout,
     /// Transactions in this fold that reach back before here have expired.
-    pub horizon: Mark,
+    pub horizon: Watermark,
     pub verdicts: Vec<Verdict>,
     pub import: Option<String>,
 }
@@ -379,28 +380,28 @@ pub struct Ruling {
 pub struct Verdict {
     pub position: Position,
     pub origin: Region,
-    pub caller: Caller,
-    pub stamp: Stamp,
+    pub caller: ReplyTo,
+    pub idempotency_key: IdempotencyKey,
     /// For a resend, the first outcome, abridged: its position is then earlier than this verdict's.
-    pub result: Result<Outcome, Denial>,
+    pub result: Result<Outcome, DenialReason>,
     /// Empty unless it committed here. One for each entity, in key order.
     pub writes: Vec<Write>,
 }
 
-/// One stripe's part of a ruling.
+/// One stripe's part of a verdict batch.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Share {
+pub struct CommitBatch {
     pub after: Position,
     pub through: Position,
     pub time: LogTime,
-    pub horizon: Mark,
-    pub runs: Vec<Run>,
+    pub horizon: Watermark,
+    pub runs: Vec<BatchRun>,
     /// The committed transactions that write to this stripe, with only those writes.
     pub entries: Vec<Entry>,
     pub import: Option<String>,
 }
 
-impl Share {
+impl CommitBatch {
     /// The same as [`read`], without the entries or the import, which only a feed needs.
     pub fn outline(data: &[u8]) -> Self {
         let (after, through, time, horizon, runs) =

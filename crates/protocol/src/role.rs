@@ -6,7 +6,7 @@ use meridian_model::{Epoch, Instant, Origin, Peer};
 use serde::{Deserialize, Serialize};
 
 use crate::Message;
-use crate::disk::{Change, SyncId};
+use crate::disk::{DiskChange, SyncId};
 use crate::hop::Hop;
 use crate::status::Status;
 
@@ -31,27 +31,27 @@ pub enum Input {
     },
     /// The write that asked for this sync, and every write before it, is durable.
     Synced(SyncId),
-    Order(Order),
+    Admin(AdminCommand),
     /// Whether the disk is now so nearly full that the role should add as little as it can.
-    Cramped(bool),
+    LowOnDisk(bool),
     Tick,
 }
 
 /// What an operator can tell a role. A role ignores those that are not for it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
-pub enum Order {
+pub enum AdminCommand {
     /// Start a new group from an empty disk. Only this boot obeys, so that a late or repeated
     /// order cannot found a disk that was wiped since.
-    Found(Boot),
+    Bootstrap(BootId),
     /// A hub that is still blank in this epoch of its region's log will never found it.
     Abandon(Epoch),
     /// The merger's leader ends this regional log at its last folded block, for ever.
     Close(Origin),
-    /// Like `Found`, for a rebuilt region's own group in this epoch. See [`crate::rebuild`].
-    Refound(Boot, Epoch),
+    /// Like `Bootstrap`, for a rebuilt region's own group in this epoch. See [`crate::rebuild`].
+    Rebootstrap(BootId, Epoch),
     /// Hand over any leadership, ahead of a planned stop.
-    Resign,
+    StepDown,
     /// A store stops applying its feed, or starts again.
     Hold(bool),
     /// A gateway or a stripe finds out whether work could be decided, by sending some that takes no
@@ -64,9 +64,9 @@ pub enum Effect {
     /// The message may be lost, delayed, overtaken or repeated.
     Send { to: Peer, message: Message },
     /// Writes land in order, each whole or not at all. A crash may lose those not yet synced.
-    Write { changes: Vec<Change>, sync: Option<SyncId> },
+    Write { changes: Vec<DiskChange>, sync: Option<SyncId> },
     /// For the metrics.
-    Took(Hop, Duration),
+    HopTime(Hop, Duration),
 }
 
 pub trait SendTo {
@@ -82,4 +82,4 @@ impl SendTo for Vec<Effect> {
 /// A random number that the host draws each time it starts a role. It tells a replica from its
 /// earlier selves, and is the role's only source of randomness.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Boot(pub u64);
+pub struct BootId(pub u64);

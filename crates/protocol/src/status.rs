@@ -6,8 +6,8 @@ use std::time::Duration;
 use meridian_model::{BlockId, Epoch, Index, Key, Name, Peer, Position, Stripe};
 use serde::{Deserialize, Serialize};
 
-use crate::records::Mark;
-use crate::{Boot, Health, Lineage, Room, Standing, Trouble};
+use crate::records::Watermark;
+use crate::{BootId, DiskPressure, ForkCheck, RegionHealth, ReplicaState, Trouble};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(tag = "role", rename_all = "snake_case")]
@@ -21,14 +21,14 @@ pub enum Status {
 /// One replica's view of its group.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct GroupStatus {
-    pub boot: Boot,
+    pub boot: BootId,
     pub epoch: Epoch,
-    pub standing: Standing,
-    /// It has obeyed [`crate::Order::Abandon`] for this epoch.
+    pub replica_state: ReplicaState,
+    /// It has obeyed [`crate::AdminCommand::Abandon`] for this epoch.
     pub abandoned: bool,
     /// It lacks records of its group that another region has copied, or that a block names.
     pub outrun: bool,
-    pub lineage: Lineage,
+    pub fork_check: ForkCheck,
     pub term: u64,
     pub leader: Option<Peer>,
     /// The records through here have been trimmed.
@@ -47,24 +47,24 @@ impl GroupStatus {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct HubStatus {
-    pub health: Health,
+    pub health: RegionHealth,
     pub sequencer: GroupStatus,
     pub merger: GroupStatus,
     /// For each region, the last block that this hub holds.
     pub blocks: Vec<BlockId>,
-    pub ruled: Mark,
+    pub certified: Watermark,
     /// Entries of this region's log that are sealed but have no position yet.
     pub backlog: u64,
     /// To each region; `None` if it cannot be reached.
     pub round_trips: Vec<Option<Duration>>,
-    pub room: Room,
+    pub disk_pressure: DiskPressure,
     pub hottest: Vec<Hotspot>,
-    pub ids: IdsStatus,
+    pub ids: DedupStatus,
 }
 
-/// How full a judge's, or a stripe's, table of request ids is.
+/// How full a certifier's, or a stripe's, table of request ids is.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct IdsStatus {
+pub struct DedupStatus {
     pub clients: u64,
     pub bytes: u64,
     pub fullest: QuotaUse,
@@ -114,22 +114,22 @@ pub struct Hotspot {
 pub struct StripeStatus {
     pub group: GroupStatus,
     /// How far its feed goes.
-    pub fed: Mark,
+    pub fed: Watermark,
     /// Since it started, it has made sure of having everything that it may have had before.
-    pub restocked: bool,
+    pub backfilled: bool,
     /// Writes that it has taken and not yet answered.
     pub waiting: u64,
     /// For how long a probe has waited for a batch of its group to reach the global log.
     pub undecided: Option<Duration>,
-    pub room: Room,
-    pub ids: IdsStatus,
+    pub disk_pressure: DiskPressure,
+    pub ids: DedupStatus,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StoreStatus {
-    pub applied: Mark,
-    pub saved: Mark,
-    pub activity: Activity,
+    pub applied: Watermark,
+    pub saved: Watermark,
+    pub activity: StoreActivity,
     /// Queries that wait for their position or for a reader.
     pub waiting: u64,
     /// How often this boot has been re-seeded.
@@ -138,7 +138,7 @@ pub struct StoreStatus {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
-pub enum Activity {
+pub enum StoreActivity {
     Following,
     Importing {
         done: u64,
@@ -148,13 +148,13 @@ pub enum Activity {
     /// An operator told it to stop applying.
     Held,
     /// It applies nothing until its disk has room.
-    Cramped,
+    LowOnDisk,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct GatewayStatus {
     /// The best that any hub of its region reports.
-    pub health: Health,
+    pub health: RegionHealth,
     pub head: Position,
     /// Calls in progress.
     pub waiting: u64,
@@ -205,7 +205,7 @@ impl Status {
         groups.into_iter().flatten()
     }
 
-    pub fn ids(&self) -> Option<&IdsStatus> {
+    pub fn ids(&self) -> Option<&DedupStatus> {
         match self {
             Self::Hub(hub) => Some(&hub.ids),
             Self::Stripe(stripe) => Some(&stripe.ids),
@@ -214,9 +214,9 @@ impl Status {
     }
 
     /// How far it has come through the global log. A gateway counts no folds.
-    pub fn mark(&self) -> Option<Mark> {
+    pub fn mark(&self) -> Option<Watermark> {
         match self {
-            Self::Hub(hub) => Some(hub.ruled),
+            Self::Hub(hub) => Some(hub.certified),
             Self::Stripe(stripe) => Some(stripe.fed),
             Self::Store(store) => Some(store.applied),
             Self::Gateway(_) => None,
@@ -231,44 +231,48 @@ impl Status {
     }
 
     pub fn trouble(&self) -> Option<Trouble> {
-        let in_group = |group: &GroupStatus| match (group.standing, group.leader) {
-            (Standing::Blank, _) => Some(Trouble::Blank),
-            (Standing::Superseded, _) => Some(Trouble::Superseded),
-            (_, None) if group.outrun && group.lineage == Lineage::Unchecked => {
+        let in_group = |group: &GroupStatus| match (group.replica_state, group.leader) {
+            (ReplicaState::Empty, _) => Some(Trouble::Empty),
+            (ReplicaState::Superseded, _) => Some(Trouble::Superseded),
+            (_, None) if group.outrun && group.fork_check == ForkCheck::Unchecked => {
                 Some(Trouble::OldCopies)
             }
-            (Standing::Restored, _) => Some(Trouble::Restored),
-            (Standing::Unvouched, _) => Some(Trouble::Unvouched),
-            (Standing::Vouched, None) => Some(Trouble::Leaderless),
-            (Standing::Vouched, Some(_)) => None,
+            (ReplicaState::Restored, _) => Some(Trouble::Restored),
+            (ReplicaState::Unregistered, _) => Some(Trouble::Unregistered),
+            (ReplicaState::Registered, None) => Some(Trouble::Leaderless),
+            (ReplicaState::Registered, Some(_)) => None,
         };
         let in_region = |health| match health {
-            Health::Open => None,
-            Health::Behind => Some(Trouble::Behind),
-            Health::CutOff => Some(Trouble::CutOff),
-            Health::Starting => Some(Trouble::Starting),
+            RegionHealth::Open => None,
+            RegionHealth::Behind => Some(Trouble::Behind),
+            RegionHealth::CutOff => Some(Trouble::CutOff),
+            RegionHealth::Starting => Some(Trouble::Starting),
         };
         let on_disk = |room| match room {
-            Room::Ample => None,
-            Room::OverBudget => Some(Trouble::OverBudget),
-            Room::Cramped => Some(Trouble::Cramped),
+            DiskPressure::Normal => None,
+            DiskPressure::OverBudget => Some(Trouble::OverBudget),
+            DiskPressure::LowOnDisk => Some(Trouble::LowOnDisk),
         };
         match self {
-            _ if self.groups().any(|it| it.lineage == Lineage::Forked) => Some(Trouble::Forked),
-            Self::Hub(hub) if hub.room != Room::Ample => on_disk(hub.room),
-            Self::Hub(hub) if hub.health == Health::CutOff => in_region(hub.health),
+            _ if self.groups().any(|it| it.fork_check == ForkCheck::Forked) => {
+                Some(Trouble::Forked)
+            }
+            Self::Hub(hub) if hub.disk_pressure != DiskPressure::Normal => {
+                on_disk(hub.disk_pressure)
+            }
+            Self::Hub(hub) if hub.health == RegionHealth::CutOff => in_region(hub.health),
             Self::Hub(hub) => self.groups().find_map(in_group).or(in_region(hub.health)),
             Self::Stripe(stripe) => {
-                let in_cluster = (!stripe.restocked).then_some(Trouble::Restocking);
-                on_disk(stripe.room).or(in_group(&stripe.group)).or(in_cluster)
+                let in_cluster = (!stripe.backfilled).then_some(Trouble::Backfilling);
+                on_disk(stripe.disk_pressure).or(in_group(&stripe.group)).or(in_cluster)
             }
             Self::Gateway(gateway) => in_region(gateway.health),
             Self::Store(store) => match store.activity {
-                Activity::Following => None,
-                Activity::Importing { .. } => Some(Trouble::Importing),
-                Activity::Seeding => Some(Trouble::Seeding),
-                Activity::Held => Some(Trouble::Held),
-                Activity::Cramped => Some(Trouble::Halted),
+                StoreActivity::Following => None,
+                StoreActivity::Importing { .. } => Some(Trouble::Importing),
+                StoreActivity::Seeding => Some(Trouble::Seeding),
+                StoreActivity::Held => Some(Trouble::Held),
+                StoreActivity::LowOnDisk => Some(Trouble::Halted),
             },
         }
     }

@@ -15,13 +15,13 @@ pub enum Trouble {
     Superseded,
     Restored,
     OverBudget,
-    Cramped,
+    LowOnDisk,
     Halted,
     CutOff,
     Leaderless,
-    Blank,
-    Unvouched,
-    Restocking,
+    Empty,
+    Unregistered,
+    Backfilling,
     Starting,
     Behind,
     Held,
@@ -55,14 +55,14 @@ impl Trouble {
             Self::OverBudget => {
                 ("over_budget", "has a log as large as its budget, so writes are refused")
             }
-            Self::Cramped => ("cramped", "is short of disk space"),
+            Self::LowOnDisk => ("low_on_disk", "is short of disk space"),
             Self::Halted => ("halted", "has stopped applying until its disk has room"),
             Self::CutOff => ("cut_off", "is cut off from the other regions"),
             Self::Leaderless => ("leaderless", "knows of no leader"),
-            Self::Blank => ("blank", "has an empty disk, and no vote until it has caught up"),
-            Self::Unvouched => ("unvouched", "has restarted, and is not yet vouched for"),
-            Self::Restocking => {
-                ("restocking", "has restarted, and may still lack other regions' writes")
+            Self::Empty => ("empty", "has an empty disk, and no vote until it has caught up"),
+            Self::Unregistered => ("unregistered", "has restarted, and is not yet registered"),
+            Self::Backfilling => {
+                ("backfilling", "has restarted, and may still lack other regions' writes")
             }
             Self::Starting => ("starting", "has not caught up since it started"),
             Self::Behind => ("behind", "is in a region that is catching up"),

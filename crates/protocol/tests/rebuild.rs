@@ -4,10 +4,12 @@ use meridian_model::cluster::ClusterFile;
 use meridian_model::{
     BlockId, BlockNumber, Cluster, ClusterId, Epoch, Index, Lane, Origin, Peer, Region,
 };
-use meridian_protocol::rebuild::{Awaited, Rebuild, Step};
-use meridian_protocol::records::Mark;
+use meridian_protocol::rebuild::{Rebuild, RebuildStep, RebuildWait};
+use meridian_protocol::records::Watermark;
 use meridian_protocol::status::{GroupStatus, HubStatus, Status, StripeStatus};
-use meridian_protocol::{Boot, Health, Lineage, Order, Room, Standing};
+use meridian_protocol::{
+    AdminCommand, BootId, DiskPressure, ForkCheck, RegionHealth, ReplicaState,
+};
 
 const WEST: Region = Region(2);
 
@@ -17,15 +19,16 @@ fn hub(region: u8, lane: u8) -> Peer {
 
 /// A role that holds the west's log in `epoch`, and takes `leader` for the merger's.
 fn status(peer: Peer, epoch: Epoch, leader: Peer) -> Option<(Peer, Status)> {
-    let standing = if peer.region() == WEST { Standing::Blank } else { Standing::Vouched };
+    let replica_state =
+        if peer.region() == WEST { ReplicaState::Empty } else { ReplicaState::Registered };
     let (base, committed, last) = (Index::ZERO, Index::ZERO, Index::ZERO);
     let group = |leader| GroupStatus {
-        boot: Boot(1),
+        boot: BootId(1),
         epoch,
-        standing,
+        replica_state,
         abandoned: true,
         outrun: false,
-        lineage: Lineage::Checked,
+        fork_check: ForkCheck::Checked,
         term: 0,
         leader,
         base,
@@ -33,28 +36,28 @@ fn status(peer: Peer, epoch: Epoch, leader: Peer) -> Option<(Peer, Status)> {
         last,
     };
     let block = |region| BlockId { origin: Origin { region, epoch }, number: BlockNumber::ZERO };
-    let (mark, room) = (Mark::default(), Room::Ample);
+    let (mark, disk_pressure) = (Watermark::default(), DiskPressure::Normal);
     let status = match peer {
         Peer::Hub { .. } => Status::Hub(HubStatus {
             ids: Default::default(),
             hottest: Vec::new(),
-            health: Health::Open,
+            health: RegionHealth::Open,
             sequencer: group(None),
             merger: group(Some(leader)),
             blocks: (0..3).map(Region).map(block).collect(),
-            ruled: mark,
+            certified: mark,
             backlog: 0,
             round_trips: Vec::new(),
-            room,
+            disk_pressure,
         }),
         Peer::Stripe { .. } => Status::Stripe(StripeStatus {
             ids: Default::default(),
             group: group(None),
             fed: mark,
-            restocked: false,
+            backfilled: false,
             waiting: 0,
             undecided: None,
-            room,
+            disk_pressure,
         }),
         Peer::Store { .. } | Peer::Gateway { .. } => return None,
     };
@@ -76,11 +79,11 @@ fn a_leader_that_nobody_follows_cannot_say_which_epoch_is_open() {
 
     let (sleeper, leader) = (hub(0, 0), hub(1, 0));
     let step = next(&|peer| peer.region() == WEST || peer == sleeper, Epoch(0), sleeper);
-    assert_eq!(step, Step::Wait(Awaited::Merger, Vec::new()));
+    assert_eq!(step, RebuildStep::Wait(RebuildWait::Merger, Vec::new()));
 
-    let close = Order::Close(Origin { region: WEST, epoch: Epoch(1) });
+    let close = AdminCommand::Close(Origin { region: WEST, epoch: Epoch(1) });
     let step = next(&|peer| peer != sleeper, Epoch(1), leader);
-    assert_eq!(step, Step::Wait(Awaited::Closing, vec![(leader, close)]));
+    assert_eq!(step, RebuildStep::Wait(RebuildWait::EpochEnd, vec![(leader, close)]));
 }
 
 /// Whether the command sets out, when only these hubs have a say in the merger and follow the first.
@@ -92,10 +95,10 @@ fn finds_a_merger(followers: &[(u8, u8)]) -> bool {
     let mut all: Vec<_> = peers.filter_map(|peer| status(peer, Epoch(0), hubs[0])).collect();
     for (_, status) in all.iter_mut().filter(|(peer, _)| hubs.contains(peer)) {
         let Status::Hub(follower) = status else { unreachable!() };
-        follower.merger.standing = Standing::Vouched;
+        follower.merger.replica_state = ReplicaState::Registered;
     }
     let roll = all.iter().map(|(peer, status)| (*peer, status)).collect();
-    Rebuild::of(WEST).next(&cluster, &roll) != Step::Wait(Awaited::Merger, Vec::new())
+    Rebuild::of(WEST).next(&cluster, &roll) != RebuildStep::Wait(RebuildWait::Merger, Vec::new())
 }
 
 #[test]

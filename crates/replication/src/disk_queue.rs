@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use meridian_model::Instant;
 use meridian_protocol::Effect;
-use meridian_protocol::disk::{Change, SyncId};
+use meridian_protocol::disk::{DiskChange, SyncId};
 
 /// Changes that nobody waits for ride along with the next urgent one, or go after this long.
 const LINGER: Duration = Duration::from_millis(250);
@@ -15,7 +15,7 @@ const LINGER_BYTES: usize = 1 << 20;
 
 #[derive(Debug, Default)]
 pub struct DiskQueue {
-    changes: Vec<Change>,
+    changes: Vec<DiskChange>,
     bytes: usize,
     /// When somebody needs what has been pushed.
     deadline: Option<Instant>,
@@ -25,8 +25,8 @@ pub struct DiskQueue {
 
 impl DiskQueue {
     /// Returns the sync that will make `change` durable.
-    pub fn push(&mut self, change: Change) -> SyncId {
-        if let Change::Append { records, .. } = &change {
+    pub fn push(&mut self, change: DiskChange) -> SyncId {
+        if let DiskChange::Append { records, .. } = &change {
             self.bytes += records.iter().map(|record| record.data.len()).sum::<usize>();
         }
         self.changes.push(change);
@@ -39,7 +39,7 @@ impl DiskQueue {
     }
 
     /// Somebody is waiting for what has been pushed.
-    pub fn hurry(&mut self) {
+    pub fn expedite(&mut self) {
         self.flush_by(Instant::ZERO);
     }
 

@@ -13,21 +13,22 @@ use std::time::Duration;
 use bytes::Bytes;
 use meridian_model::{Index, Instant, Peer};
 use meridian_protocol::disk::TapeId;
-use meridian_protocol::timing::{HEARTBEAT, SILENCE};
-use meridian_protocol::{Effect, Flow, Message, Offer, SendTo};
+use meridian_protocol::timing::{FAILURE_TIMEOUT, HEARTBEAT};
+use meridian_protocol::{Effect, Message, SendTo, TapeMessage, TapeOffer};
 
-use crate::{BACKLOG_RECORDS, Links};
+use crate::{BACKLOG_RECORDS, LinkMonitor};
 
 /// A source that lacks what another offered between one and two of these ago is not keeping up.
 const GRACE: Duration = Duration::from_millis(200);
-/// One that catches up in fits, as a judge does that only copies, would otherwise keep its followers.
-const DOUBTED_FOR: Duration = Duration::from_secs(2);
+/// One that catches up in fits, as a certifier does that only copies, would otherwise keep its
+/// followers.
+const SUSPECT_FOR: Duration = Duration::from_secs(2);
 
 /// A source that offers the next record, and does not send it within a round trip and this long, may
 /// not be hearing us.
 /// It is then passed over for a while, and so is its region, which is often deaf as a whole.
-const DEAF_AFTER: Duration = Duration::from_millis(500);
-const DEAF_FOR: Duration = Duration::from_secs(2);
+const UNRESPONSIVE_AFTER: Duration = Duration::from_millis(500);
+const UNRESPONSIVE_FOR: Duration = Duration::from_secs(2);
 
 /// A leader whose tape has not grown for this long is not passing anything on.
 const STUCK_AFTER: Duration = Duration::from_secs(1);
@@ -43,7 +44,7 @@ const RECORD_BYTES: usize = 32;
 
 /// A possible source. Lower ranks are preferred, and then earlier places in the list.
 #[derive(Clone, Copy, Debug)]
-pub struct Source {
+pub struct TapeSource {
     pub peer: Peer,
     pub rank: u8,
     pub rank_as_leader: u8,
@@ -51,7 +52,7 @@ pub struct Source {
     pub awaits_acks: bool,
 }
 
-impl Source {
+impl TapeSource {
     pub fn ranked(peer: Peer, rank: u8) -> Self {
         Self { peer, rank, rank_as_leader: rank, awaits_acks: false }
     }
@@ -63,8 +64,8 @@ impl Source {
 }
 
 #[derive(Debug)]
-struct Known {
-    source: Source,
+struct SourceState {
+    source: TapeSource,
     heard: Option<Instant>,
     /// `None` if it is known not to hear us. Zero if nobody measures it.
     round_trip: Option<Duration>,
@@ -75,12 +76,12 @@ struct Known {
     /// As of the last tick, it was not keeping up.
     lags: bool,
     /// It has lagged, and is not relied on again before then.
-    doubted_until: Instant,
+    suspect_until: Instant,
 }
 
-impl Known {
+impl SourceState {
     fn is_alive(&self, now: Instant) -> bool {
-        self.heard.is_some_and(|heard| now - heard < SILENCE)
+        self.heard.is_some_and(|heard| now - heard < FAILURE_TIMEOUT)
     }
 
     fn reach(&mut self, now: Instant, head: Index) {
@@ -104,14 +105,14 @@ impl Known {
 
 /// What there is against a source, the gravest first.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
-struct Drawbacks {
+struct SourcePenalty {
     is_unreachable: bool,
     has_nothing: bool,
     /// The records that it has trimmed, and we lack.
     skips: u64,
     /// Its place among those that were given up, the latest last.
-    found_deaf: Option<usize>,
-    deaf_neighbours: usize,
+    ignores_requests: Option<usize>,
+    unresponsive_neighbours: usize,
     lags: bool,
     has_lagged: bool,
     rank: u8,
@@ -120,14 +121,14 @@ struct Drawbacks {
 #[derive(Debug)]
 pub struct Follower {
     tape: TapeId,
-    sources: Vec<Known>,
+    sources: Vec<SourceState>,
     current: Option<Peer>,
     /// The source before that one, which is kept until the new one has sent something. A change
     /// would otherwise leave a gap of a round trip.
     previous: Option<Peer>,
     has_current_sent: bool,
     /// The best head on offer at the last two samples, older first.
-    bars: [Index; 2],
+    exclusions: [Index; 2],
     sampled: Instant,
     /// It has been far short of the bar. That ends only once it has stayed level for a while.
     backlog_until: Instant,
@@ -142,12 +143,12 @@ pub struct Follower {
     /// Since when the current source has owed the record after this one.
     owed: Option<(Instant, Index)>,
     /// The sources that are being passed over, with when each was given up, the latest last.
-    deaf: Vec<(Instant, Peer)>,
+    unresponsive: Vec<(Instant, Peer)>,
 }
 
 impl Follower {
-    pub fn new(tape: TapeId, sources: impl IntoIterator<Item = Source>) -> Self {
-        let unheard = |source| Known {
+    pub fn new(tape: TapeId, sources: impl IntoIterator<Item = TapeSource>) -> Self {
+        let unheard = |source| SourceState {
             source,
             heard: None,
             round_trip: Some(Duration::ZERO),
@@ -156,7 +157,7 @@ impl Follower {
             head: Index::ZERO,
             grew: Instant::ZERO,
             lags: false,
-            doubted_until: Instant::ZERO,
+            suspect_until: Instant::ZERO,
         };
         Self {
             tape,
@@ -164,7 +165,7 @@ impl Follower {
             current: None,
             previous: None,
             has_current_sent: false,
-            bars: [Index::ZERO; 2],
+            exclusions: [Index::ZERO; 2],
             sampled: Instant::ZERO,
             backlog_until: Instant::ZERO,
             acked: (Instant::ZERO, Index::ZERO),
@@ -174,12 +175,12 @@ impl Follower {
             early_bytes: 0,
             rewound: None,
             owed: None,
-            deaf: Vec::new(),
+            unresponsive: Vec::new(),
         }
     }
 
     /// Takes in which sources can be reached, and how soon. Call it every heartbeat.
-    pub fn survey(&mut self, links: &Links) {
+    pub fn update_sources(&mut self, links: &LinkMonitor) {
         self.sources.iter_mut().for_each(|it| it.round_trip = links.round_trip(it.source.peer));
     }
 
@@ -190,7 +191,7 @@ impl Follower {
     }
 
     /// Takes in a [`Message::Offers`]. Other tapes and other senders are ignored.
-    pub fn offered(&mut self, now: Instant, from: Peer, leads: bool, offers: &[Offer]) {
+    pub fn offered(&mut self, now: Instant, from: Peer, leads: bool, offers: &[TapeOffer]) {
         let offer = offers.iter().find(|offer| offer.tape == self.tape);
         if let (Some(offer), Some(known)) = (offer, self.known(from)) {
             (known.leads, known.base) = (leads, offer.base);
@@ -198,7 +199,7 @@ impl Follower {
         }
     }
 
-    /// Takes in a [`Flow::Records`], and returns those that come next after `head`.
+    /// Takes in a [`TapeMessage::Records`], and returns those that come next after `head`.
     pub fn received(
         &mut self,
         now: Instant,
@@ -241,23 +242,23 @@ impl Follower {
             self.switch_to(best, effects);
         }
         if let Some(previous) = self.previous.take_if(|_| self.has_current_sent) {
-            effects.send(previous, Message::Flow(self.tape, Flow::Unfollow));
+            effects.send(previous, Message::Tape(self.tape, TapeMessage::Unfollow));
         }
         let Some(source) = self.current else { return };
-        let patience = GRACE + self.round_trip();
+        let timeout = GRACE + self.round_trip();
         let asked_lately =
-            self.rewound.is_some_and(|(at, from)| from == head && now - at < patience);
+            self.rewound.is_some_and(|(at, from)| from == head && now - at < timeout);
         let rewind = switched || (std::mem::take(&mut self.saw_gap) && !asked_lately);
         let worth_an_ack = self.unacked_bytes >= ACK_BYTES || done - self.acked.1 >= ACK_RECORDS;
         let is_awaited = self.unacked_bytes > 0
             && self.known(source).is_some_and(|known| known.source.awaits_acks);
         let is_due = is_awaited || now >= self.acked.0.next_beat(HEARTBEAT);
         if rewind || (worth_an_ack && done > self.acked.1) || is_due {
-            let follow = Flow::Follow { after: head, done, rewind };
-            effects.send(source, Message::Flow(self.tape, follow));
+            let follow = TapeMessage::Follow { after: head, done, rewind };
+            effects.send(source, Message::Tape(self.tape, follow));
             if let Some(previous) = self.previous {
-                let follow = Flow::Follow { after: head, done, rewind: false };
-                effects.send(previous, Message::Flow(self.tape, follow));
+                let follow = TapeMessage::Follow { after: head, done, rewind: false };
+                effects.send(previous, Message::Tape(self.tape, follow));
             }
             self.acked = (now, done);
             self.unacked_bytes = 0;
@@ -268,14 +269,14 @@ impl Follower {
     }
 
     /// Like [`Follower::tick`], for a reader that wants nothing for now.
-    pub fn rest(&mut self, now: Instant, effects: &mut Vec<Effect>) {
+    pub fn pause(&mut self, now: Instant, effects: &mut Vec<Effect>) {
         self.sample(now);
         self.switch_to(None, effects);
     }
 
     /// A head that some source offered a moment ago. Whoever lacks it is falling behind.
-    pub fn bar(&self) -> Index {
-        self.bars[0]
+    pub fn exclude(&self) -> Index {
+        self.exclusions[0]
     }
 
     /// Whether it is seconds behind, or has only just ceased to be.
@@ -294,13 +295,13 @@ impl Follower {
     }
 
     /// If every live source has trimmed what comes after `head`: the lowest of their bases.
-    pub fn stranded(&self, now: Instant, head: Index) -> Option<Index> {
+    pub fn is_stranded(&self, now: Instant, head: Index) -> Option<Index> {
         self.alive(now).map(|known| known.base).min().filter(|base| *base > head)
     }
 
-    /// Whether a [`Flow::Rebase`] should be obeyed: only if nobody has the records it skips.
+    /// Whether a [`TapeMessage::Rebase`] should be obeyed: only if nobody has the records it skips.
     pub fn must_rebase(&self, now: Instant, from: Peer, head: Index, base: Index) -> bool {
-        let has_next = |known: &Known| known.base <= head && known.head > head;
+        let has_next = |known: &SourceState| known.base <= head && known.head > head;
         self.current == Some(from) && base > head && !self.alive(now).any(has_next)
     }
 
@@ -313,7 +314,7 @@ impl Follower {
         }
     }
 
-    fn known(&mut self, peer: Peer) -> Option<&mut Known> {
+    fn known(&mut self, peer: Peer) -> Option<&mut SourceState> {
         self.sources.iter_mut().find(|known| known.source.peer == peer)
     }
 
@@ -323,13 +324,13 @@ impl Follower {
         current.and_then(|known| known.round_trip).unwrap_or_default()
     }
 
-    fn alive(&self, now: Instant) -> impl Iterator<Item = &Known> {
+    fn alive(&self, now: Instant) -> impl Iterator<Item = &SourceState> {
         self.sources.iter().filter(move |known| known.is_alive(now))
     }
 
     fn sample(&mut self, now: Instant) {
         if now - self.sampled >= GRACE {
-            self.bars = [self.bars[1], self.offered_head(now).unwrap_or_default()];
+            self.exclusions = [self.exclusions[1], self.offered_head(now).unwrap_or_default()];
             self.sampled = now;
         }
     }
@@ -337,9 +338,9 @@ impl Follower {
     fn watch_delivery(&mut self, now: Instant, head: Index, done: Index) {
         // They are forgiven together, and later the more there are. Otherwise the first would be
         // tried again before the one source that hears us had had its turn.
-        let passed_over_for = DEAF_FOR * self.deaf.len() as u32;
-        if self.deaf.last().is_some_and(|(since, _)| now - *since >= passed_over_for) {
-            self.deaf.clear();
+        let passed_over_for = UNRESPONSIVE_FOR * self.unresponsive.len() as u32;
+        if self.unresponsive.last().is_some_and(|(since, _)| now - *since >= passed_over_for) {
+            self.unresponsive.clear();
         }
         let current = self.current.and_then(|source| self.known(source));
         let owes = current.is_some_and(|known| (known.base..known.head).contains(&head));
@@ -349,40 +350,40 @@ impl Follower {
             // A far source is not waited for while a near one has the record.
             let holders = self.alive(now).filter(|it| (it.base..it.head).contains(&head));
             let nearest = holders.filter_map(|known| known.round_trip).min().unwrap_or_default();
-            if now - since >= DEAF_AFTER + nearest {
-                self.deaf.retain(|(_, deaf)| Some(*deaf) != self.current);
-                self.deaf.extend(self.current.map(|source| (now, source)));
+            if now - since >= UNRESPONSIVE_AFTER + nearest {
+                self.unresponsive.retain(|(_, deaf)| Some(*deaf) != self.current);
+                self.unresponsive.extend(self.current.map(|source| (now, source)));
                 self.owed = None;
             }
         }
     }
 
     fn watch_lags(&mut self, now: Instant, head: Index) {
-        let bar = self.bar();
+        let bar = self.exclude();
         if bar - head > if self.has_backlog(now) { 0 } else { BACKLOG_RECORDS } {
-            self.backlog_until = now + DOUBTED_FOR;
+            self.backlog_until = now + SUSPECT_FOR;
         }
         let is_backlog = self.has_backlog(now);
         for known in &mut self.sources {
             known.lags = known.head < bar && !(is_backlog && known.is_relay(now, head));
             if known.lags {
-                known.doubted_until = now + DOUBTED_FOR;
+                known.suspect_until = now + SUSPECT_FOR;
             }
         }
     }
 
     fn best(&self, now: Instant, head: Index) -> Option<Peer> {
-        let drawbacks = |known: &&Known| {
+        let drawbacks = |known: &&SourceState| {
             let peer = known.source.peer;
-            let near = self.deaf.iter().filter(|(_, deaf)| deaf.region() == peer.region());
-            Drawbacks {
+            let near = self.unresponsive.iter().filter(|(_, deaf)| deaf.region() == peer.region());
+            SourcePenalty {
                 is_unreachable: known.round_trip.is_none(),
                 has_nothing: known.head <= head && known.lags,
                 skips: known.base - head,
-                found_deaf: self.deaf.iter().position(|(_, deaf)| *deaf == peer),
-                deaf_neighbours: near.count(),
+                ignores_requests: self.unresponsive.iter().position(|(_, deaf)| *deaf == peer),
+                unresponsive_neighbours: near.count(),
                 lags: known.lags,
-                has_lagged: now < known.doubted_until,
+                has_lagged: now < known.suspect_until,
                 rank: known.rank(),
             }
         };
@@ -395,7 +396,7 @@ impl Follower {
         let last_to_send = &mut left[usize::from(!self.has_current_sent)];
         self.previous = last_to_send.take_if(|peer| next.is_some_and(|next| next != *peer));
         for source in left.into_iter().flatten().filter(|source| Some(*source) != next) {
-            effects.send(source, Message::Flow(self.tape, Flow::Unfollow));
+            effects.send(source, Message::Tape(self.tape, TapeMessage::Unfollow));
         }
         (self.current, self.has_current_sent) = (next, false);
     }

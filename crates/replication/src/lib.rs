@@ -1,9 +1,11 @@
 //! How a tape comes to be on several disks.
 //!
-//! A [`Group`] decides what a tape holds, with Raft. Once decided, records need no more agreement:
-//! a [`Follower`] copies them from the [`Publisher`] of any holder. Both keep their records in a
-//! [`Tape`], which writes through its role's one [`DiskQueue`].
+//! A [`RaftGroup`] decides what a tape holds, with Raft. Once decided, records need no more
+//! agreement: a [`Follower`] copies them from the [`Publisher`] of any holder. Both keep their
+//! records in a [`Tape`], which writes through its role's one [`DiskQueue`].
 
+mod catch_up;
+mod dedup;
 mod disk_queue;
 mod follower;
 mod formats;
@@ -12,24 +14,22 @@ mod links;
 mod mirror;
 mod publisher;
 mod read_ahead;
-mod replay;
 mod retention;
-mod sessions;
 mod tape;
 
-pub use disk_queue::DiskQueue;
-pub use follower::{EARLY_BYTES, Follower, Source};
-pub use formats::describe_formats;
-pub use group::{Electorate, GATED_APPENDS, Group, GroupConfig, Inputs};
-pub use links::Links;
-pub use mirror::Mirror;
-pub use publisher::{Publisher, Reel};
-pub use replay::Replay;
-pub use retention::Retention;
-pub use sessions::{
-    Memory, Refusals, Reservation, Reservations, SESSIONS_BYTES, Sessions, Weighed,
+pub use catch_up::CatchUpCredit;
+pub use dedup::{
+    DedupResult, DedupTable, MemorySize, Refusals, Reservation, Reservations, SESSIONS_BYTES,
 };
-pub use tape::{Decided, Tape};
+pub use disk_queue::DiskQueue;
+pub use follower::{EARLY_BYTES, Follower, TapeSource};
+pub use formats::describe_formats;
+pub use group::{FitnessInputs, GATED_APPENDS, RaftGroup, RaftGroupConfig, VoterSet};
+pub use links::LinkMonitor;
+pub use mirror::Mirror;
+pub use publisher::{Publisher, RecordSource};
+pub use retention::Retention;
+pub use tape::{CommittedTape, Tape};
 
 /// A follower that lacks more of a regional log than this is seconds behind, and has a backlog.
 const BACKLOG_RECORDS: u64 = 500;

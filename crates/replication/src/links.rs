@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use meridian_model::{Instant, Peer};
 use meridian_protocol::timing::HEARTBEAT;
-use meridian_protocol::{Effect, Message, Ping, SendTo};
+use meridian_protocol::{Effect, Message, PeerPing, SendTo};
 
 /// A link whose echoes have stopped for this long is broken.
 const BROKEN: Duration = Duration::from_millis(400);
@@ -19,7 +19,7 @@ const SAMPLES: usize = 4;
 const LONGEST: Duration = Duration::from_secs(10);
 
 #[derive(Debug, Default)]
-struct Link {
+struct PeerLink {
     /// When the latest ping from the other end was sent, by its clock; and when it came.
     ping: Option<(Instant, Instant)>,
     /// Since the link was last broken.
@@ -30,19 +30,19 @@ struct Link {
 }
 
 #[derive(Debug)]
-pub struct Links {
+pub struct LinkMonitor {
     me: Peer,
-    links: BTreeMap<Peer, Link>,
+    links: BTreeMap<Peer, PeerLink>,
 }
 
-impl Links {
+impl LinkMonitor {
     /// Each of `peers` must have a link back.
     pub fn new(me: Peer, peers: impl Iterator<Item = Peer>) -> Self {
         let others = peers.filter(|peer| *peer != me);
-        Self { me, links: others.map(|peer| (peer, Link::default())).collect() }
+        Self { me, links: others.map(|peer| (peer, PeerLink::default())).collect() }
     }
 
-    pub fn on_ping(&mut self, now: Instant, from: Peer, ping: Ping) {
+    pub fn on_ping(&mut self, now: Instant, from: Peer, ping: PeerPing) {
         let Some(link) = self.links.get_mut(&from) else { return };
         if link.fresh_ping(now).is_some_and(|(sent, _)| ping.sent <= sent) {
             return;
@@ -61,7 +61,7 @@ impl Links {
             let is_working = now - link.echoed < BROKEN && link.samples.len() > 1;
             link.round_trip = link.samples.iter().copied().min().filter(|_| is_working);
             let echo = link.fresh_ping(now).map(|(sent, came)| sent + (now - came));
-            effects.send(*peer, Message::Ping(Ping { sent: now, echo }));
+            effects.send(*peer, Message::Ping(PeerPing { sent: now, echo }));
         }
     }
 
@@ -78,7 +78,7 @@ impl Links {
     }
 }
 
-impl Link {
+impl PeerLink {
     fn fresh_ping(&self, now: Instant) -> Option<(Instant, Instant)> {
         self.ping.filter(|(_, came)| now - *came < HEARTBEAT * 3 / 2)
     }

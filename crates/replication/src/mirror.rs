@@ -1,9 +1,9 @@
 //! A stored copy of a tape that is decided elsewhere, and which others may copy in turn.
 
 use meridian_model::{Epoch, Index, Instant, Peer};
-use meridian_protocol::{Boot, Effect, Flow, Likeness, Message};
+use meridian_protocol::{BootId, Effect, Message, TailDigest, TapeMessage};
 
-use crate::{DiskQueue, Follower, Publisher, Source, Tape};
+use crate::{DiskQueue, Follower, Publisher, Tape, TapeSource};
 
 pub struct Mirror {
     pub tape: Tape,
@@ -17,30 +17,32 @@ impl Mirror {
     pub fn new(
         tape: Tape,
         mut publisher: Publisher,
-        sources: impl IntoIterator<Item = Source>,
+        sources: impl IntoIterator<Item = TapeSource>,
     ) -> Self {
         // Only the tape knows which epoch it is in.
         publisher.retarget(tape.id());
         Self { follower: Follower::new(tape.id(), sources), tape, publisher, delayed: None }
     }
 
-    pub fn receive(&mut self, now: Instant, from: Peer, flow: Flow, disk: &mut DiskQueue) {
+    pub fn receive(&mut self, now: Instant, from: Peer, flow: TapeMessage, disk: &mut DiskQueue) {
         let head = self.tape.head();
         match flow {
-            Flow::Records { .. } if self.tape.is_clogged() => {}
-            Flow::Records { first, records } => {
+            TapeMessage::Records { .. } if self.tape.is_backed_up() => {}
+            TapeMessage::Records { first, records } => {
                 self.tape.extend(self.follower.received(now, from, head, first, records), disk);
                 // Its source would take any lingering for a queue at the disk.
                 if self.follower.has_backlog(now) {
-                    disk.hurry();
+                    disk.expedite();
                 }
             }
-            Flow::Rebase { base, checkpoint } => {
+            TapeMessage::Rebase { base, checkpoint } => {
                 if self.follower.must_rebase(now, from, head, base) {
                     self.tape.rebase(base, 0, checkpoint, disk);
                 }
             }
-            Flow::Follow { .. } | Flow::Unfollow => self.publisher.requested(now, from, &flow),
+            TapeMessage::Follow { .. } | TapeMessage::Unfollow => {
+                self.publisher.requested(now, from, &flow)
+            }
         }
     }
 
@@ -50,15 +52,20 @@ impl Mirror {
         *due = time.min(*due);
     }
 
-    /// The answer to a [`Message::Compare`].
-    pub fn likeness(&self, boot: Boot) -> Message {
+    /// The answer to a [`Message::RequestTailDigest`].
+    pub fn tail_digest(&self, boot: BootId) -> Message {
         let (tape, head) = (self.tape.id(), self.tape.head());
-        Message::Likeness(Likeness { tape, boot, head, fingerprint: self.tape.fingerprint(head) })
+        Message::TailDigest(TailDigest {
+            tape,
+            boot,
+            head,
+            fingerprint: self.tape.fingerprint(head),
+        })
     }
 
     /// Goes on in a later epoch, which has the same records through `shared`.
-    pub fn succeed(&mut self, epoch: Epoch, shared: Index, disk: &mut DiskQueue) {
-        self.tape.succeed(epoch, shared, disk);
+    pub fn enter_next_epoch(&mut self, epoch: Epoch, shared: Index, disk: &mut DiskQueue) {
+        self.tape.enter_next_epoch(epoch, shared, disk);
         self.follower.retarget(self.tape.id());
         self.publisher.retarget(self.tape.id());
     }
@@ -72,7 +79,7 @@ impl Mirror {
         self.follower.tick(now, self.tape.head(), used, effects);
         self.delayed.take_if(|(_, due)| now >= *due);
         let last = self.delayed.map_or(self.tape.head(), |(last, _)| last);
-        self.publisher.tick(now, &mut self.tape.decided().through(last), effects);
+        self.publisher.tick(now, &mut self.tape.committed().through(last), effects);
     }
 
     pub fn wake_at(&self) -> Instant {

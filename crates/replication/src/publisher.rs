@@ -9,9 +9,9 @@ use bytes::Bytes;
 use meridian_model::{Index, Instant, Peer, Region};
 use meridian_protocol::disk::TapeId;
 use meridian_protocol::timing::HEARTBEAT;
-use meridian_protocol::{Effect, Flow, Message, SendTo};
+use meridian_protocol::{Effect, Message, SendTo, TapeMessage};
 
-use crate::{BACKLOG_RECORDS, Replay};
+use crate::{BACKLOG_RECORDS, CatchUpCredit};
 
 /// What may be on its way to one follower. Over 120 ms this carries 30 MB/s.
 const WINDOW_BYTES: usize = 4 << 20;
@@ -20,7 +20,7 @@ const RECORD_BYTES: usize = 64;
 /// What one follower is sent in one tick, so that a catch-up never holds up its source for long.
 const CHUNK_BYTES: usize = 256 << 10;
 /// The least time between the messages of a backlog, each of which costs its follower a sync.
-const BACKLOG_PACE: Duration = Duration::from_millis(5);
+const BACKLOG_INTERVAL: Duration = Duration::from_millis(5);
 /// A follower that is behind keeps to its pace, so that it does not take all of its source's thread and
 /// its own disk. But it may always go this many times as fast as the tape grows.
 const CATCH_UP_SPEED: u64 = 8;
@@ -28,7 +28,7 @@ const CATCH_UP_SPEED: u64 = 8;
 const LEASE: Duration = Duration::from_secs(1);
 
 /// Whatever a publisher reads from: a stored tape, or one derived for each reader.
-pub trait Reel {
+pub trait RecordSource {
     /// Records after `base`, through `head`, can be read.
     fn extent(&self) -> (Index, Index);
 
@@ -36,7 +36,7 @@ pub trait Reel {
     fn read_for(&mut self, reader: Peer, first: Index, max_bytes: usize) -> Vec<Bytes>;
 
     /// The least time between messages to a reader, unless it is behind and would then gain too little.
-    fn pace(&self, _reader: Peer) -> Duration {
+    fn interval(&self, _reader: Peer) -> Duration {
         Duration::ZERO
     }
 
@@ -47,7 +47,7 @@ pub trait Reel {
 }
 
 #[derive(Debug, Default)]
-struct Cursor {
+struct FollowerCursor {
     sent: Index,
     /// The last index, size and time of each message that the follower has not finished with.
     in_flight: VecDeque<(Index, usize, Instant)>,
@@ -60,25 +60,25 @@ struct Cursor {
     lacking: bool,
     rebased: Option<Instant>,
     /// From when it lacks a backlog until it has been sent all of that.
-    replay: Option<Replay>,
-    rests_until: Instant,
+    catch_up: Option<CatchUpCredit>,
+    paused_until: Instant,
     /// That rest ends early when the tape has grown this far.
     wakes_at: Option<Index>,
 }
 
-impl Cursor {
+impl FollowerCursor {
     /// When more records may be sent, if nothing is heard meanwhile.
-    fn due(&self, reel: &impl Reel) -> Instant {
-        let (base, head) = reel.extent();
+    fn due(&self, record_source: &impl RecordSource) -> Instant {
+        let (base, head) = record_source.extent();
         if !(base..head).contains(&self.sent) || self.in_flight_bytes >= WINDOW_BYTES {
             return Instant::NEVER;
         }
         let rested = if self.wakes_at.is_some_and(|at| at <= head) {
             Instant::ZERO
         } else {
-            self.rests_until
+            self.paused_until
         };
-        self.replay.as_ref().map_or(Instant::ZERO, |it| it.credit.opens_at()).max(rested)
+        self.catch_up.as_ref().map_or(Instant::ZERO, |it| it.credit.opens_at()).max(rested)
     }
 
     /// The queue at the disk of a follower that has received this far, as the time between the first
@@ -90,51 +90,56 @@ impl Cursor {
     }
 
     /// The next thing to send, if there is one.
-    fn advance(&mut self, now: Instant, reader: Peer, reel: &mut impl Reel) -> Option<Flow> {
-        let (base, head) = reel.extent();
+    fn advance(
+        &mut self,
+        now: Instant,
+        reader: Peer,
+        record_source: &mut impl RecordSource,
+    ) -> Option<TapeMessage> {
+        let (base, head) = record_source.extent();
         let first = self.sent.next();
         if self.sent < base {
             let due = self.rebased.is_none_or(|at| now - at >= LEASE);
             return due.then(|| {
                 self.rebased = Some(now);
-                Flow::Rebase { base, checkpoint: reel.checkpoint() }
+                TapeMessage::Rebase { base, checkpoint: record_source.checkpoint() }
             });
         }
-        if now >= self.due(reel) {
+        if now >= self.due(record_source) {
             let allowed =
-                self.replay.as_ref().map_or(usize::MAX, |replay| replay.credit.available(now));
-            let records = reel.read_for(reader, first, allowed.min(CHUNK_BYTES));
+                self.catch_up.as_ref().map_or(usize::MAX, |replay| replay.credit.available(now));
+            let records = record_source.read_for(reader, first, allowed.min(CHUNK_BYTES));
             let bytes = records.iter().map(|record| record.len() + RECORD_BYTES).sum();
             self.sent += records.len() as u64;
-            (self.rests_until, self.wakes_at) = (now + reel.pace(reader), None);
+            (self.paused_until, self.wakes_at) = (now + record_source.interval(reader), None);
             if self.sent == head {
-                self.replay = None;
-            } else if let Some(replay) = &mut self.replay {
+                self.catch_up = None;
+            } else if let Some(replay) = &mut self.catch_up {
                 records.iter().for_each(|record| replay.spend(now, record, record.len()));
-                self.rests_until = now + BACKLOG_PACE;
+                self.paused_until = now + BACKLOG_INTERVAL;
             } else {
                 self.wakes_at = Some(head + records.len() as u64 / CATCH_UP_SPEED);
             }
             self.in_flight.push_back((self.sent, bytes, now));
             self.in_flight_bytes += bytes;
-            return Some(Flow::Records { first, records });
+            return Some(TapeMessage::Records { first, records });
         }
         // Without this, the loss of the last message would go unnoticed until the next record.
         let remind = self.lacking && now - self.spoke >= HEARTBEAT;
-        remind.then_some(Flow::Records { first, records: Vec::new() })
+        remind.then_some(TapeMessage::Records { first, records: Vec::new() })
     }
 }
 
 #[derive(Debug)]
 pub struct Publisher {
     tape: TapeId,
-    cursors: BTreeMap<Peer, Cursor>,
+    cursors: BTreeMap<Peer, FollowerCursor>,
     /// Followers outside this region are sent a backlog on credit.
     home: Option<Region>,
     /// How far the tape is known to be in the global log. Its owner keeps this up.
     pub folded: Index,
     /// The furthest that any follower abroad has received.
-    crossed: Index,
+    received_remotely: Index,
     wake_at: Instant,
 }
 
@@ -145,7 +150,7 @@ impl Publisher {
             cursors: BTreeMap::new(),
             home: None,
             folded: Index::ZERO,
-            crossed: Index::ZERO,
+            received_remotely: Index::ZERO,
             wake_at: Instant::NEVER,
         }
     }
@@ -161,13 +166,13 @@ impl Publisher {
         *self = Self { home: self.home, ..Self::new(tape) };
     }
 
-    /// Takes in a [`Flow::Follow`] or a [`Flow::Unfollow`].
-    pub fn requested(&mut self, now: Instant, from: Peer, flow: &Flow) {
+    /// Takes in a [`TapeMessage::Follow`] or a [`TapeMessage::Unfollow`].
+    pub fn requested(&mut self, now: Instant, from: Peer, flow: &TapeMessage) {
         match *flow {
-            Flow::Follow { after, done, rewind } => {
-                let is_abroad = self.home.is_some_and(|home| home != from.region());
-                if is_abroad {
-                    self.crossed = self.crossed.max(after);
+            TapeMessage::Follow { after, done, rewind } => {
+                let is_remote = self.home.is_some_and(|home| home != from.region());
+                if is_remote {
+                    self.received_remotely = self.received_remotely.max(after);
                 }
                 let cursor = self.cursors.entry(from).or_default();
                 if rewind || after > cursor.sent {
@@ -181,39 +186,44 @@ impl Publisher {
                 cursor.heard = now;
                 // A fold waits for such a disk twice: in the region of its block, and abroad.
                 let queue = 2 * cursor.unsynced(after);
-                cursor.replay.iter_mut().for_each(|replay| replay.renew(now, queue, false));
+                cursor.catch_up.iter_mut().for_each(|replay| replay.renew(now, queue, false));
             }
-            Flow::Unfollow => drop(self.cursors.remove(&from)),
-            Flow::Records { .. } | Flow::Rebase { .. } => {}
+            TapeMessage::Unfollow => drop(self.cursors.remove(&from)),
+            TapeMessage::Records { .. } | TapeMessage::Rebase { .. } => {}
         }
     }
 
-    /// Ends the rest that a follower's [pace](Reel::pace) has begun.
-    pub fn hurry(&mut self, follower: Peer) {
-        self.cursors.entry(follower).and_modify(|cursor| cursor.rests_until = Instant::ZERO);
+    /// Ends the rest that a follower's [pace](RecordSource::interval) has begun.
+    pub fn expedite(&mut self, follower: Peer) {
+        self.cursors.entry(follower).and_modify(|cursor| cursor.paused_until = Instant::ZERO);
     }
 
-    pub fn tick(&mut self, now: Instant, reel: &mut impl Reel, effects: &mut Vec<Effect>) {
+    pub fn tick(
+        &mut self,
+        now: Instant,
+        record_source: &mut impl RecordSource,
+        effects: &mut Vec<Effect>,
+    ) {
         self.cursors.retain(|_, cursor| now - cursor.heard < LEASE);
         self.wake_at = Instant::NEVER;
-        let (_, head) = reel.extent();
+        let (_, head) = record_source.extent();
         for (reader, cursor) in &mut self.cursors {
             // Only a region that is catching up lacks what is folded, and it has nothing else to do.
             let is_backlog = cursor.sent >= self.folded && head - cursor.sent > BACKLOG_RECORDS;
             if is_backlog && self.home.is_some_and(|home| home != reader.region()) {
-                cursor.replay.get_or_insert_default();
+                cursor.catch_up.get_or_insert_default();
             }
-            if let Some(flow) = cursor.advance(now, *reader, reel) {
+            if let Some(flow) = cursor.advance(now, *reader, record_source) {
                 cursor.spoke = now;
-                effects.send(*reader, Message::Flow(self.tape, flow));
+                effects.send(*reader, Message::Tape(self.tape, flow));
             }
-            self.wake_at = self.wake_at.min(cursor.due(reel));
+            self.wake_at = self.wake_at.min(cursor.due(record_source));
         }
     }
 
     /// How far a regional tape is known to have been received in another region.
-    pub fn crossed(&self) -> Index {
-        self.crossed
+    pub fn received_remotely(&self) -> Index {
+        self.received_remotely
     }
 
     /// Each follower's [queue](meridian_protocol::credit). Timed from here, it includes what waits in
@@ -240,7 +250,7 @@ mod tests {
     /// Eighty of its records make a message.
     struct Paced(u64);
 
-    impl Reel for Paced {
+    impl RecordSource for Paced {
         fn extent(&self) -> (Index, Index) {
             (Index::ZERO, Index(self.0))
         }
@@ -249,15 +259,15 @@ mod tests {
             vec![Bytes::new(); 80]
         }
 
-        fn pace(&self, _: Peer) -> Duration {
+        fn interval(&self, _: Peer) -> Duration {
             HEARTBEAT
         }
     }
 
     #[test]
-    fn a_follower_that_is_behind_keeps_to_its_pace_unless_the_tape_grows_fast() {
+    fn a_follower_that_is_behind_keeps_to_its_interval_unless_the_tape_grows_fast() {
         let (reader, mut cursor) =
-            (Peer::Hub { region: Region(0), lane: Lane(0) }, Cursor::default());
+            (Peer::Hub { region: Region(0), lane: Lane(0) }, FollowerCursor::default());
         let mut is_sent = |(ms, head): (u64, u64)| {
             cursor.advance(Instant::from_micros(ms * 1_000), reader, &mut Paced(head)).is_some()
         };

@@ -9,19 +9,19 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use meridian_model::Index;
-use meridian_protocol::disk::{Record, Shelf, TapeId};
+use meridian_protocol::disk::{TapeId, TapeReader, TapeRecord};
 
 /// Two for each reader that may be behind: the other regions, the screen, and every store's feed.
 pub(crate) const PIECES: usize = 24;
 
 #[derive(Clone)]
-struct Piece {
+struct ReadAheadChunk {
     first: Index,
-    records: Vec<Record>,
+    records: Vec<TapeRecord>,
     bytes: usize,
 }
 
-impl Piece {
+impl ReadAheadChunk {
     fn end(&self) -> Index {
         self.first + self.records.len() as u64
     }
@@ -29,31 +29,31 @@ impl Piece {
 
 #[derive(Clone)]
 pub(crate) struct ReadAhead {
-    shelf: Arc<dyn Shelf>,
+    tape_reader: Arc<dyn TapeReader>,
     tape: TapeId,
     piece_bytes: usize,
     /// The last used is at the back.
-    pieces: RefCell<VecDeque<Piece>>,
+    pieces: RefCell<VecDeque<ReadAheadChunk>>,
 }
 
 impl ReadAhead {
-    pub(crate) fn new(shelf: Arc<dyn Shelf>, tape: TapeId, piece_bytes: usize) -> Self {
-        Self { shelf, tape, piece_bytes, pieces: RefCell::default() }
+    pub(crate) fn new(tape_reader: Arc<dyn TapeReader>, tape: TapeId, piece_bytes: usize) -> Self {
+        Self { tape_reader, tape, piece_bytes, pieces: RefCell::default() }
     }
 
     /// Shows `look` some of the synced records in `range`, starting with its first.
     pub(crate) fn read<T>(
         &self,
         range: RangeInclusive<Index>,
-        look: impl FnOnce(&[Record]) -> T,
+        look: impl FnOnce(&[TapeRecord]) -> T,
     ) -> T {
         let (first, mut pieces) = (*range.start(), self.pieces.borrow_mut());
-        let holds = |piece: &Piece| (piece.first..piece.end()).contains(&first);
+        let holds = |piece: &ReadAheadChunk| (piece.first..piece.end()).contains(&first);
         let found = pieces.iter().rposition(holds).and_then(|at| pieces.remove(at));
         let piece = found.unwrap_or_else(|| {
             let goes_on = pieces.iter().any(|piece| piece.end() == first);
             let records =
-                self.shelf.read(self.tape, range, if goes_on { self.piece_bytes } else { 0 });
+                self.tape_reader.read(self.tape, range, if goes_on { self.piece_bytes } else { 0 });
             let bytes = records.iter().map(|record| record.data.len()).sum();
             // One record may be larger than all the pieces together ought to be.
             let mut kept = bytes + pieces.iter().map(|piece| piece.bytes).sum::<usize>();
@@ -62,7 +62,7 @@ impl ReadAhead {
             {
                 kept -= oldest.bytes;
             }
-            Piece { first, records, bytes }
+            ReadAheadChunk { first, records, bytes }
         });
         let seen = look(&piece.records[(first - piece.first) as usize..]);
         pieces.push_back(piece);
@@ -82,18 +82,21 @@ mod tests {
     /// Each record has as many bytes as its index.
     struct Growing;
 
-    impl Shelf for Growing {
-        fn read(&self, _: TapeId, range: RangeInclusive<Index>, _: usize) -> Vec<Record> {
-            vec![Record { data: vec![0; range.start().0 as usize].into(), ..Record::default() }]
+    impl TapeReader for Growing {
+        fn read(&self, _: TapeId, range: RangeInclusive<Index>, _: usize) -> Vec<TapeRecord> {
+            vec![TapeRecord {
+                data: vec![0; range.start().0 as usize].into(),
+                ..TapeRecord::default()
+            }]
         }
     }
 
     #[test]
     fn large_records_are_kept_only_as_far_as_there_is_room() {
-        let shelf = ReadAhead::new(Arc::new(Growing), TapeId::Rulings, 100);
+        let tape_reader = ReadAhead::new(Arc::new(Growing), TapeId::VerdictBatches, 100);
         let kept_after = |indexes: RangeInclusive<u64>| {
-            indexes.map(Index).for_each(|index| shelf.read(index..=index, |_| ()));
-            shelf.pieces.borrow().len()
+            indexes.map(Index).for_each(|index| tape_reader.read(index..=index, |_| ()));
+            tape_reader.pieces.borrow().len()
         };
         assert_eq!([1..=50, 1_000..=1_050, 5_000..=5_050].map(kept_after), [PIECES, 2, 1]);
     }

@@ -10,23 +10,23 @@ use meridian_model::{FoldNumber, Instant, Peer};
 
 /// A reader that was left behind holds the log again while it is heard from, because it is
 /// fetching a checkpoint and will want what follows it.
-const PRESENCE: Duration = Duration::from_secs(5);
+const READER_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Debug)]
-struct Reader {
+struct ReaderProgress {
     done: FoldNumber,
     heard: Option<Instant>,
 }
 
 #[derive(Debug)]
 pub struct Retention {
-    readers: BTreeMap<Peer, Reader>,
+    readers: BTreeMap<Peer, ReaderProgress>,
 }
 
 impl Retention {
     /// Until a reader says otherwise, it needs everything after `base`.
     pub fn new(readers: impl IntoIterator<Item = Peer>, base: FoldNumber) -> Self {
-        let unheard = |peer| (peer, Reader { done: base, heard: None });
+        let unheard = |peer| (peer, ReaderProgress { done: base, heard: None });
         Self { readers: readers.into_iter().map(unheard).collect() }
     }
 
@@ -36,7 +36,7 @@ impl Retention {
 
     pub fn heard(&mut self, now: Instant, from: Peer, done: FoldNumber) {
         if let Some(reader) = self.readers.get_mut(&from) {
-            *reader = Reader { done, heard: Some(now) };
+            *reader = ReaderProgress { done, heard: Some(now) };
         }
     }
 
@@ -48,7 +48,9 @@ impl Retention {
 
     /// How far a log that starts after `base` can be trimmed without leaving anybody behind.
     pub fn unneeded(&self, now: Instant, base: FoldNumber) -> FoldNumber {
-        let present = |reader: &Reader| reader.heard.is_some_and(|heard| now - heard < PRESENCE);
+        let present = |reader: &ReaderProgress| {
+            reader.heard.is_some_and(|heard| now - heard < READER_TIMEOUT)
+        };
         let waiting = self.readers.values().filter(|reader| reader.done >= base || present(reader));
         waiting.map(|reader| reader.done).min().unwrap_or(FoldNumber(u64::MAX))
     }

@@ -6,16 +6,16 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use meridian_model::codec::Raw;
+use meridian_model::codec::RawBytes;
 use meridian_model::{Epoch, Index, Peer, codec};
-use meridian_protocol::Offer;
-use meridian_protocol::disk::{Change, Note, Record, Recovered, SyncId, TapeId};
+use meridian_protocol::TapeOffer;
+use meridian_protocol::disk::{DiskChange, MetadataKey, RecoveredDisk, SyncId, TapeId, TapeRecord};
 use meridian_protocol::planted::Bug;
 use meridian_protocol::records;
 use serde::{Deserialize, Serialize};
 
 use crate::read_ahead::{PIECES, ReadAhead};
-use crate::{DiskQueue, Reel};
+use crate::{DiskQueue, RecordSource};
 
 /// What a record costs beyond its data, in memory or on disk.
 const RECORD_OVERHEAD: usize = 96;
@@ -25,7 +25,7 @@ const UNSYNCED_BYTES: usize = 32 << 20;
 const PIECES_PER_TAIL: usize = 12;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Base {
+pub(crate) struct TapeBase {
     epoch: Epoch,
     index: Index,
     term: u64,
@@ -38,11 +38,11 @@ pub(crate) struct Base {
 #[derive(Clone)]
 pub struct Tape {
     id: TapeId,
-    shelf: ReadAhead,
-    base: Base,
+    tape_reader: ReadAhead,
+    base: TapeBase,
     head: Index,
     /// The last records, through `head`.
-    tail: VecDeque<Record>,
+    tail: VecDeque<TapeRecord>,
     tail_bytes: usize,
     tail_limit: usize,
     synced: Index,
@@ -56,28 +56,28 @@ pub struct Tape {
 impl Tape {
     /// Opens the tape in whichever epoch the disk has it. Keeps about `tail_limit` bytes of synced
     /// records in memory.
-    pub fn open(id: TapeId, disk: &Recovered, tail_limit: usize) -> Self {
+    pub fn open(id: TapeId, disk: &RecoveredDisk, tail_limit: usize) -> Self {
         let found = disk.tapes.get(&id.slot()).cloned().unwrap_or_default();
-        let note = |note| found.notes.get(&note).map_or(&[][..], |bytes| bytes);
-        let base: Base = records::read(note(Note::Base));
+        let note = |note| found.metadata.get(&note).map_or(&[][..], |bytes| bytes);
+        let base: TapeBase = records::read(note(MetadataKey::Base));
         let id = id.in_epoch(base.epoch);
         let head = found.last.unwrap_or_default().max(base.index);
         let mut tape = Self {
             id,
-            shelf: ReadAhead::new(disk.shelf.clone(), id, tail_limit / PIECES_PER_TAIL),
+            tape_reader: ReadAhead::new(disk.tape_reader.clone(), id, tail_limit / PIECES_PER_TAIL),
             head,
             tail: VecDeque::new(),
             tail_bytes: 0,
             tail_limit,
             synced: head,
             syncing: VecDeque::new(),
-            checkpoint: found.notes.get(&Note::Checkpoint).and_then(read_checkpoint),
+            checkpoint: found.metadata.get(&MetadataKey::Checkpoint).and_then(read_checkpoint),
             closed_bytes: base.stretches.iter().map(|(_, bytes)| bytes).sum(),
             open_bytes: 0,
             base,
         };
         if head > tape.base() {
-            tape.tail = disk.shelf.read(id, head..=head, 0).into();
+            tape.tail = disk.tape_reader.read(id, head..=head, 0).into();
             tape.tail_bytes = tape.tail.iter().map(weight).sum();
         }
         tape
@@ -110,18 +110,18 @@ impl Tape {
     }
 
     /// Whether its disk is so far behind that it should take nothing more.
-    pub fn is_clogged(&self) -> bool {
+    pub fn is_backed_up(&self) -> bool {
         self.synced < self.head && self.tail_bytes > self.tail_limit.saturating_add(UNSYNCED_BYTES)
     }
 
     /// The whole tape, for one that only ever holds final records.
-    pub fn decided(&self) -> Decided<'_> {
-        Decided { tape: self, head: self.head }
+    pub fn committed(&self) -> CommittedTape<'_> {
+        CommittedTape { tape: self, head: self.head }
     }
 
-    pub(crate) fn decided_through(&self, head: Index) -> Decided<'_> {
+    pub(crate) fn committed_through(&self, head: Index) -> CommittedTape<'_> {
         assert!((self.base()..=self.head).contains(&head), "only what is held can be decided");
-        Decided { tape: self, head }
+        CommittedTape { tape: self, head }
     }
 
     pub fn checkpoint(&self) -> Option<&(Index, Bytes)> {
@@ -132,12 +132,12 @@ impl Tape {
     pub fn set_checkpoint(&mut self, index: Index, state: Bytes, disk: &mut DiskQueue) {
         let value = checkpoint_note(index, state);
         self.checkpoint = read_checkpoint(&value);
-        disk.push(Change::Put { tape: self.id, note: Note::Checkpoint, value });
+        disk.push(DiskChange::Put { tape: self.id, key: MetadataKey::Checkpoint, value });
     }
 
     /// Adds final records at the head.
     pub fn extend(&mut self, data: impl IntoIterator<Item = Bytes>, disk: &mut DiskQueue) {
-        let records = data.into_iter().map(|data| Record { data, ..Record::default() });
+        let records = data.into_iter().map(|data| TapeRecord { data, ..TapeRecord::default() });
         self.replace_from(self.head.next(), records.collect(), disk);
     }
 
@@ -150,7 +150,7 @@ impl Tape {
         self.base.term = self.term(through);
         self.base.fingerprint = self.fingerprint(through);
         self.base.index = through;
-        self.shelf.forget();
+        self.tape_reader.forget();
         self.base.stretches.retain(|(last, _)| *last > through);
         self.closed_bytes = self.base.stretches.iter().map(|(_, bytes)| bytes).sum();
         if through == self.head {
@@ -159,8 +159,8 @@ impl Tape {
         while self.tail_after() < through {
             self.evict();
         }
-        self.put(Note::Base, &self.base, disk);
-        disk.push(Change::Trim { tape: self.id, through });
+        self.put(MetadataKey::Base, &self.base, disk);
+        disk.push(DiskChange::Trim { tape: self.id, through });
     }
 
     /// Drops everything, and starts again after `base`.
@@ -174,10 +174,10 @@ impl Tape {
         self.truncate(base.min(self.head));
         self.tail.clear();
         (self.tail_bytes, self.closed_bytes, self.open_bytes) = (0, 0, 0);
-        self.base = Base { epoch: self.id.epoch(), index: base, term, ..Base::default() };
+        self.base = TapeBase { epoch: self.id.epoch(), index: base, term, ..TapeBase::default() };
         self.head = base;
-        disk.push(Change::Clear { tape: self.id });
-        let sync = self.put(Note::Base, &self.base, disk);
+        disk.push(DiskChange::Clear { tape: self.id });
+        let sync = self.put(MetadataKey::Base, &self.base, disk);
         self.syncing.push_back((sync, base));
         if let Some((index, state)) = checkpoint {
             self.set_checkpoint(index, state, disk);
@@ -186,7 +186,7 @@ impl Tape {
 
     /// Moves to a later epoch, which shares this one's records through `shared` and no others.
     /// The cut and the new name reach the disk in one write.
-    pub(crate) fn succeed(&mut self, epoch: Epoch, shared: Index, disk: &mut DiskQueue) {
+    pub(crate) fn enter_next_epoch(&mut self, epoch: Epoch, shared: Index, disk: &mut DiskQueue) {
         let is_cut = shared < self.head && !Bug::KeepUnfoldedTail.is_planted();
         (self.id, self.base.epoch) = (self.id.in_epoch(epoch), epoch);
         if is_cut && shared <= self.base() {
@@ -197,15 +197,19 @@ impl Tape {
             self.closed_bytes = self.base.stretches.iter().map(|(_, bytes)| bytes).sum();
             self.replace_from(shared, self.records(shared, shared, 0), disk);
         }
-        self.put(Note::Base, &self.base, disk);
-        disk.hurry();
+        self.put(MetadataKey::Base, &self.base, disk);
+        disk.expedite();
     }
 
     /// Drops the records and the checkpoint, and starts from nothing in this epoch.
     pub(crate) fn erase(&mut self, epoch: Epoch, disk: &mut DiskQueue) {
         (self.id, self.checkpoint) = (self.id.in_epoch(epoch), None);
         self.rebase(Index::ZERO, 0, None, disk);
-        disk.push(Change::Put { tape: self.id, note: Note::Checkpoint, value: Bytes::new() });
+        disk.push(DiskChange::Put {
+            tape: self.id,
+            key: MetadataKey::Checkpoint,
+            value: Bytes::new(),
+        });
     }
 
     pub fn on_synced(&mut self, sync: SyncId) {
@@ -223,7 +227,7 @@ impl Tape {
     pub(crate) fn replace_from(
         &mut self,
         first: Index,
-        records: Vec<Record>,
+        records: Vec<TapeRecord>,
         disk: &mut DiskQueue,
     ) {
         if records.is_empty() {
@@ -235,19 +239,19 @@ impl Tape {
         self.head += records.len() as u64;
         self.tail.extend(records.iter().cloned());
         self.tail_bytes += bytes;
-        let sync = disk.push(Change::Append { tape: self.id, first, records });
+        let sync = disk.push(DiskChange::Append { tape: self.id, first, records });
         self.syncing.push_back((sync, self.head));
         self.account(bytes as u64, disk);
     }
 
     /// The record at `first`, and those after it through `last` while they fit in `max_bytes`.
-    pub(crate) fn records(&self, first: Index, last: Index, max_bytes: usize) -> Vec<Record> {
+    pub(crate) fn records(&self, first: Index, last: Index, max_bytes: usize) -> Vec<TapeRecord> {
         assert!(self.base() < first && last <= self.head, "only what is held can be read");
         let tail_after = self.tail_after();
         let count = (last.next() - first) as usize;
         if first <= tail_after {
-            let take = |old: &[Record]| within(max_bytes, old.iter().take(count));
-            return self.shelf.read(first..=tail_after, take);
+            let take = |old: &[TapeRecord]| within(max_bytes, old.iter().take(count));
+            return self.tape_reader.read(first..=tail_after, take);
         }
         within(max_bytes, self.tail.range((first - tail_after - 1) as usize..).take(count))
     }
@@ -264,22 +268,27 @@ impl Tape {
         }
         let of = |at| {
             let data = self.with(Index(at), |record| record.data.clone());
-            (!data.is_empty()).then(|| codec::fingerprint(&(at, Raw(&data))))
+            (!data.is_empty()).then(|| codec::fingerprint(&(at, RawBytes(&data))))
         };
         let at_base = if self.base() == Index::ZERO { Some(0) } else { self.base.fingerprint };
         (self.base().next().0..=index.0).rev().find_map(of).or(at_base)
     }
 
-    pub(crate) fn put(&self, note: Note, value: &impl Serialize, disk: &mut DiskQueue) -> SyncId {
-        disk.push(Change::Put { tape: self.id, note, value: codec::encode(value) })
+    pub(crate) fn put(
+        &self,
+        key: MetadataKey,
+        value: &impl Serialize,
+        disk: &mut DiskQueue,
+    ) -> SyncId {
+        disk.push(DiskChange::Put { tape: self.id, key, value: codec::encode(value) })
     }
 
-    fn with<T>(&self, index: Index, look: impl FnOnce(&Record) -> T) -> T {
+    fn with<T>(&self, index: Index, look: impl FnOnce(&TapeRecord) -> T) -> T {
         let tail_after = self.tail_after();
         if index > tail_after {
             look(&self.tail[(index - tail_after - 1) as usize])
         } else {
-            self.shelf.read(index..=tail_after, |old| look(&old[0]))
+            self.tape_reader.read(index..=tail_after, |old| look(&old[0]))
         }
     }
 
@@ -295,7 +304,7 @@ impl Tape {
         if last == self.head {
             return;
         }
-        self.shelf.forget();
+        self.tape_reader.forget();
         let kept = (last - self.tail_after()) as usize;
         self.tail_bytes -= self.tail.drain(kept..).map(|record| weight(&record)).sum::<usize>();
         self.head = last;
@@ -309,7 +318,7 @@ impl Tape {
         if self.open_bytes >= (self.closed_bytes / 64).max(self.tail_limit as u64 / 4) {
             self.base.stretches.push_back((self.head, self.open_bytes));
             self.closed_bytes += std::mem::take(&mut self.open_bytes);
-            self.put(Note::Base, &self.base, disk);
+            self.put(MetadataKey::Base, &self.base, disk);
         }
     }
 }
@@ -329,9 +338,9 @@ fn read_checkpoint(note: &Bytes) -> Option<(Index, Bytes)> {
 }
 
 /// The first record, and those after it while they fit.
-fn within<'a>(max_bytes: usize, records: impl Iterator<Item = &'a Record>) -> Vec<Record> {
+fn within<'a>(max_bytes: usize, records: impl Iterator<Item = &'a TapeRecord>) -> Vec<TapeRecord> {
     let mut bytes = 0;
-    let fits = |record: &&Record| {
+    let fits = |record: &&TapeRecord| {
         let is_first = bytes == 0;
         bytes += weight(record);
         is_first || bytes <= max_bytes
@@ -339,20 +348,20 @@ fn within<'a>(max_bytes: usize, records: impl Iterator<Item = &'a Record>) -> Ve
     records.take_while(fits).cloned().collect()
 }
 
-fn weight(record: &Record) -> usize {
+fn weight(record: &TapeRecord) -> usize {
     record.data.len() + RECORD_OVERHEAD
 }
 
 /// The part of a tape that can never change. It is the only way to read one from outside this
-/// crate, but for [`crate::Group::foresee`], so nothing is built by mistake on a record that Raft
-/// might yet replace.
+/// crate, but for [`crate::RaftGroup::peek_uncommitted`], so nothing is built by mistake on a
+/// record that Raft might yet replace.
 #[derive(Clone, Copy)]
-pub struct Decided<'a> {
+pub struct CommittedTape<'a> {
     tape: &'a Tape,
     head: Index,
 }
 
-impl<'a> Decided<'a> {
+impl<'a> CommittedTape<'a> {
     pub fn epoch(self) -> Epoch {
         self.tape.id.epoch()
     }
@@ -404,12 +413,12 @@ impl<'a> Decided<'a> {
         Some(state)
     }
 
-    pub fn offer(self) -> Offer {
-        Offer { tape: self.tape.id, base: self.base(), head: self.head }
+    pub fn offer(self) -> TapeOffer {
+        TapeOffer { tape: self.tape.id, base: self.base(), head: self.head }
     }
 }
 
-impl Reel for Decided<'_> {
+impl RecordSource for CommittedTape<'_> {
     fn extent(&self) -> (Index, Index) {
         (self.base(), self.head)
     }

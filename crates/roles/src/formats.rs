@@ -1,11 +1,11 @@
 //! What this crate encodes, for the tests that hold each format to its version.
 
-use meridian_model::{Format, Inventory};
+use meridian_model::{Format, FormatRegistry};
 
-use crate::gateway::pages::Page;
-use crate::stripe::upkeep::Checkpoint;
+use crate::gateway::pages::PageCursor;
+use crate::stripe::maintenance::StripeCheckpoint;
 
-pub fn describe_formats(formats: &mut impl Inventory) {
-    formats.shape::<Checkpoint>(Format::Checkpoints, "shares");
-    formats.shape::<Page>(Format::PageToken, "page");
+pub fn describe_formats(formats: &mut impl FormatRegistry) {
+    formats.shape::<StripeCheckpoint>(Format::Checkpoints, "shares");
+    formats.shape::<PageCursor>(Format::PageToken, "page");
 }

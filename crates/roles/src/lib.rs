@@ -1,10 +1,10 @@
 //! The roles that take calls and hold the log, each put together from the parts that talk most.
 //!
-//! A [`Hub`] is a replica of its region's sequencer, a voter in the merger, and a judge. A
+//! A [`Hub`] is a replica of its region's sequencer, a voter in the merger, and a certifier. A
 //! [`StripeReplica`] is a replica of one stripe's log, a screen, and the source of a feed. A
 //! [`gateway`] sends clients' calls to them, and to the stores.
 
-mod cadence;
+mod checkpoint_schedule;
 mod formats;
 pub mod gateway;
 mod hub;
@@ -17,9 +17,9 @@ use std::time::Duration;
 pub use formats::describe_formats;
 pub use hub::Hub;
 pub use memory::MOST_RECORD_BYTES;
-pub use meridian_certifier::Reach;
+pub use meridian_certifier::WindowSize;
 use meridian_model::{Cluster, Lane};
-use meridian_protocol::{Role, Room};
+use meridian_protocol::{DiskPressure, Role};
 pub use stripe::StripeReplica;
 
 /// Unless the host says otherwise.
@@ -31,12 +31,12 @@ pub trait LogRole: Role {
     fn log_bytes(&self) -> u64;
 
     /// Only its limits on the disk may differ from those that it began with.
-    fn set_budget(&mut self, budget: Budget);
+    fn set_budget(&mut self, budget: RoleBudget);
 }
 
 /// What one role may use.
 #[derive(Clone, Copy, Debug)]
-pub struct Budget {
+pub struct RoleBudget {
     /// With more than this on disk, the slowest reader is left behind, to be re-seeded.
     pub retain_bytes: u64,
     /// With more than this on disk, new writes are refused.
@@ -47,15 +47,15 @@ pub struct Budget {
     pub tail_bytes: usize,
     /// How often state is written down, and the log trimmed, unless the space is wanted sooner.
     pub checkpoint_every: Duration,
-    /// How much of its checkpoint a judge encodes in one tick.
+    /// How much of its checkpoint a certifier encodes in one tick.
     pub checkpoint_step_bytes: usize,
     /// Of each region's runs, how many a stripe replica keeps for those that skip their shares.
     pub last_runs: usize,
     /// Verdicts depend on it, so it is the same for every role of a cluster.
-    pub reach: Reach,
+    pub window_size: WindowSize,
 }
 
-impl Default for Budget {
+impl Default for RoleBudget {
     fn default() -> Self {
         Self {
             retain_bytes: 5 << 30,
@@ -66,12 +66,12 @@ impl Default for Budget {
             checkpoint_step_bytes: 128 << 10,
             // About a second's at peak: more than can be on their way when a region fails.
             last_runs: 256,
-            reach: Reach::default(),
+            window_size: WindowSize::default(),
         }
     }
 }
 
-impl Budget {
+impl RoleBudget {
     /// For a replica that may take `disk` bytes. A cut-off region fills it to `refuse_bytes`, and
     /// on its return must take in what the others retained for it before it can trim any of that.
     pub fn within(disk: u64) -> Self {
@@ -83,11 +83,11 @@ impl Budget {
         bytes.max(records.saturating_mul(self.refuse_bytes.div_ceil(self.most_records)))
     }
 
-    fn room(&self, log_bytes: u64, cramped: bool) -> Room {
-        match (cramped, log_bytes > self.refuse_bytes) {
-            (true, _) => Room::Cramped,
-            (false, true) => Room::OverBudget,
-            (false, false) => Room::Ample,
+    fn disk_pressure(&self, log_bytes: u64, low_on_disk: bool) -> DiskPressure {
+        match (low_on_disk, log_bytes > self.refuse_bytes) {
+            (true, _) => DiskPressure::LowOnDisk,
+            (false, true) => DiskPressure::OverBudget,
+            (false, false) => DiskPressure::Normal,
         }
     }
 
@@ -102,7 +102,7 @@ impl Budget {
             checkpoint_every: Duration::from_millis(400),
             checkpoint_step_bytes: 32,
             last_runs: 1,
-            reach: Reach { time: Duration::from_millis(1_200), weight: 256 << 10 },
+            window_size: WindowSize { time: Duration::from_millis(1_200), weight: 256 << 10 },
         }
     }
 }
@@ -118,8 +118,8 @@ mod tests {
 
     #[test]
     fn a_log_of_tiny_records_is_full_when_its_index_is() {
-        let budget = Budget { most_records: 1_000, ..Budget::default() };
-        let room = |records| budget.room(budget.weigh(100 * records, records), false);
-        assert_eq!([999, 1_001].map(room), [Room::Ample, Room::OverBudget]);
+        let budget = RoleBudget { most_records: 1_000, ..RoleBudget::default() };
+        let room = |records| budget.disk_pressure(budget.weigh(100 * records, records), false);
+        assert_eq!([999, 1_001].map(room), [DiskPressure::Normal, DiskPressure::OverBudget]);
     }
 }

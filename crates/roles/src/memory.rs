@@ -7,33 +7,42 @@ use meridian_certifier::{FILTER_BYTES, TURNS_BYTES};
 use meridian_log::{LEADER_BYTES, MOST_FOLD_BYTES, MOST_GROWTH_BYTES, PROPOSALS_BYTES};
 use meridian_replication::{EARLY_BYTES, GATED_APPENDS, SESSIONS_BYTES, Tape};
 
-use crate::Budget;
-use crate::hub::court::{COPIES_BYTES, FOUND_BYTES, TRIALS_WEIGHT};
-use crate::hub::{FOLDS_MESSAGE_BYTES, shares};
+use crate::RoleBudget;
+use crate::hub::certifier_driver::{CERTIFICATIONS_WEIGHT, COPIES_BYTES, FOUND_BYTES};
+use crate::hub::{FOLDS_MESSAGE_BYTES, commit_batches};
 use crate::stripe::{feed, screening, unpacked};
 
 /// A table of sessions as a checkpoint, which has no pointers and short numbers.
 const CHECKPOINT_BYTES: usize = SESSIONS_BYTES / 2;
 
-/// No question, findings, ruling, share or record of a feed is larger. A verdict can repeat its
-/// transaction's evidence and add what was found, or be a remembered one, and so takes up to three
-/// times its cost. A feed has one stripe's plain writes too.
+/// No question, findings, verdict batch, share or record of a feed is larger. A verdict can repeat
+/// its transaction's evidence and add what was found, or be a remembered one, and so takes up to
+/// three times its cost. A feed has one stripe's plain writes too.
 pub const MOST_RECORD_BYTES: usize = 3 * MOST_FOLD_BYTES + MOST_GROWTH_BYTES;
 
-impl Budget {
+impl RoleBudget {
     pub fn hub_memory(&self, regions: usize) -> u64 {
-        // Each region's blocks, the folds and the rulings.
+        // Each region's blocks, the folds and the verdict batches.
         let tapes = self.tape_memory() * (regions + 2);
         let gate = GATED_APPENDS * FOLDS_MESSAGE_BYTES as usize;
-        // The folds on trial and their probes; and the next one's findings, its ruling and its record.
-        let trials = 2 * TRIALS_WEIGHT as usize + FOUND_BYTES + FILTER_BYTES + 3 * MOST_FOLD_BYTES;
-        let judge = self.reach.weight as usize + SESSIONS_BYTES + CHECKPOINT_BYTES + COPIES_BYTES;
-        (tapes + PROPOSALS_BYTES + gate + trials + judge + shares::SPLIT_BYTES + TURNS_BYTES) as u64
+        // The folds on trial and their probes; and the next one's findings, its verdict batch and
+        // its record.
+        let certifications =
+            2 * CERTIFICATIONS_WEIGHT as usize + FOUND_BYTES + FILTER_BYTES + 3 * MOST_FOLD_BYTES;
+        let certifier =
+            self.window_size.weight as usize + SESSIONS_BYTES + CHECKPOINT_BYTES + COPIES_BYTES;
+        (tapes
+            + PROPOSALS_BYTES
+            + gate
+            + certifications
+            + certifier
+            + commit_batches::SPLIT_BYTES
+            + TURNS_BYTES) as u64
     }
 
     /// Without its screen.
     pub fn stripe_memory(&self, regions: usize) -> u64 {
-        // Each region's batches with their checkpoint or testament, and the shares.
+        // Each region's batches with their checkpoint or dedup snapshot, and the shares.
         let tapes = self.tape_memory() * (regions + 1) + CHECKPOINT_BYTES * regions;
         // A batch that is kept unpacked keeps its record too.
         let caches = 2 * unpacked::BYTES + feed::CACHED_BYTES;
@@ -42,7 +51,7 @@ impl Budget {
 
     /// Of any number of screens together, since they split the same two windows and the same guesses.
     pub fn screens_memory(&self) -> u64 {
-        2 * self.reach.weight + TRIALS_WEIGHT
+        2 * self.window_size.weight + CERTIFICATIONS_WEIGHT
     }
 
     fn tape_memory(&self) -> usize {

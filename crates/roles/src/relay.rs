@@ -7,17 +7,17 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use meridian_model::{Cluster, Lane, Peer, codec};
-use meridian_protocol::{Effect, Message, Relay, SendTo};
+use meridian_protocol::{Effect, Message, RelayHop, SendTo};
 
 #[derive(Debug)]
-pub(crate) struct Relays {
+pub(crate) struct RelayRouter {
     cluster: Arc<Cluster>,
     me: Peer,
     /// The gateways whose last request came through another replica, and its lane.
     detours: BTreeMap<Peer, Lane>,
 }
 
-impl Relays {
+impl RelayRouter {
     pub(crate) fn new(cluster: Arc<Cluster>, me: Peer) -> Self {
         Self { cluster, me, detours: BTreeMap::new() }
     }
@@ -35,16 +35,18 @@ impl Relays {
         let is_gateway =
             |peer: Peer| matches!(peer, Peer::Gateway { region, .. } if region == me.region());
         let (gateway, message, via) = match message {
-            Message::Relay(Relay::To(end) | Relay::From(end), _) if !self.cluster.has(end) => {
+            Message::Relay(RelayHop::To(end) | RelayHop::From(end), _)
+                if !self.cluster.has(end) =>
+            {
                 return None;
             }
-            Message::Relay(Relay::To(to), body) => {
+            Message::Relay(RelayHop::To(to), body) => {
                 if (is_gateway(from) && is_fellow(to)) || (is_fellow(from) && is_gateway(to)) {
-                    effects.send(to, Message::Relay(Relay::From(from), body));
+                    effects.send(to, Message::Relay(RelayHop::From(from), body));
                 }
                 return None;
             }
-            Message::Relay(Relay::From(gateway), body)
+            Message::Relay(RelayHop::From(gateway), body)
                 if is_fellow(from) && is_gateway(gateway) =>
             {
                 (gateway, codec::decode(&body).ok()?, from.lane())
@@ -75,7 +77,8 @@ impl Relays {
         }
         for effect in effects {
             if let Effect::Send { to, message } = effect
-                && let Message::Appended(_) | Message::Passed(..) | Message::Refused(..) = message
+                && let Message::Appended(_) | Message::BarrierPassed(..) | Message::Refused(..) =
+                    message
                 && let Some(lane) = self.detours.get(to)
             {
                 *effect = message.clone().sent_to(*to, Some(self.me.in_lane(*lane)));

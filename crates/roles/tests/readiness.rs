@@ -9,21 +9,22 @@ use meridian_model::{
     BatchNumber, BlockNumber, Cluster, ClusterId, Epoch, Index, Instant, Lane, Origin, Peer,
     Region, Stripe, codec,
 };
-use meridian_protocol::disk::{Identity, Record, Recovered, Shelf, TapeId};
-use meridian_protocol::records::{Block, Growth, Length};
+use meridian_protocol::disk::{DiskIdentity, RecoveredDisk, TapeId, TapeReader, TapeRecord};
+use meridian_protocol::records::{Block, StripeGrowth, StripeLength};
 use meridian_protocol::{
-    Boot, Effect, Flow, Input, Likeness, Message, Offer, Order, Report, Role, Room,
+    AdminCommand, BootId, DiskPressure, Effect, Input, Message, Role, StripeReport, TailDigest,
+    TapeMessage, TapeOffer,
 };
-use meridian_roles::{Budget, Hub};
+use meridian_roles::{Hub, RoleBudget};
 
-const BOOT: Boot = Boot(1);
+const BOOT: BootId = BootId(1);
 const HOME: Region = Region(0);
-const ABROAD: Region = Region(1);
+const REMOTE: Region = Region(1);
 
-struct NoShelf;
+struct NoTapeReader;
 
-impl Shelf for NoShelf {
-    fn read(&self, _: TapeId, _: RangeInclusive<Index>, _: usize) -> Vec<Record> {
+impl TapeReader for NoTapeReader {
+    fn read(&self, _: TapeId, _: RangeInclusive<Index>, _: usize) -> Vec<TapeRecord> {
         unreachable!("its few records are all in memory")
     }
 }
@@ -33,24 +34,24 @@ fn hub(region: Region) -> Peer {
 }
 
 /// The only hub of its region, and so its sequencer's leader.
-struct Lone {
+struct LoneHub {
     hub: Hub,
     now: Instant,
 }
 
-impl Lone {
-    fn founded() -> Self {
+impl LoneHub {
+    fn bootstrapped() -> Self {
         let file = ClusterFile::example(ClusterId(1), &["east", "central", "west"], 1, 1);
         let (cluster, now) = (Arc::new(Cluster::new(file).unwrap()), Instant::ZERO);
-        let (shelf, identity) = (Arc::new(NoShelf), Identity::default());
-        let disk = Recovered { tapes: Default::default(), shelf, identity };
+        let (tape_reader, identity) = (Arc::new(NoTapeReader), DiskIdentity::default());
+        let disk = RecoveredDisk { tapes: Default::default(), tape_reader, identity };
         let mut lone =
-            Self { hub: Hub::new(cluster, hub(HOME), BOOT, disk, Budget::default(), now), now };
-        lone.hub.step(now, Input::Order(Order::Found(BOOT)), &mut Vec::new());
+            Self { hub: Hub::new(cluster, hub(HOME), BOOT, disk, RoleBudget::default(), now), now };
+        lone.hub.step(now, Input::Admin(AdminCommand::Bootstrap(BOOT)), &mut Vec::new());
         let tape = TapeId::Blocks(Origin::first(HOME));
-        let same = Likeness { tape, boot: BOOT, head: Index::ZERO, fingerprint: Some(0) };
+        let same = TailDigest { tape, boot: BOOT, head: Index::ZERO, fingerprint: Some(0) };
         for region in [Region(1), Region(2)] {
-            lone.hear(hub(region), Message::Likeness(same));
+            lone.hear(hub(region), Message::TailDigest(same));
         }
         lone
     }
@@ -59,23 +60,32 @@ impl Lone {
         self.hub.step(self.now, Input::Message { from, message }, &mut Vec::new());
     }
 
-    /// From its stripe replica, which has been vouched for this often, and has this much from abroad.
-    fn hear_report(&mut self, turnovers: u64, held: u64) {
-        let report = Report {
+    /// From its stripe replica, which has been registered this often, and has this much from
+    /// abroad.
+    fn hear_report(&mut self, control_records: u64, held: u64) {
+        let report = StripeReport {
             epoch: Epoch(0),
             leads: Some(1),
-            length: Length { batches: BatchNumber(turnovers), turnovers, ..Length::default() },
-            released: Length { batches: BatchNumber(turnovers), turnovers, ..Length::default() },
+            length: StripeLength {
+                batches: BatchNumber(control_records),
+                control_records,
+                ..StripeLength::default()
+            },
+            released: StripeLength {
+                batches: BatchNumber(control_records),
+                control_records,
+                ..StripeLength::default()
+            },
             keys: Vec::new(),
             awaits_seal: false,
             held: vec![(Epoch(0), BatchNumber(held)); 3],
             is_checked: true,
-            reaches_abroad: true,
+            reaches_remote_region: true,
             store_queue: None,
-            room: Room::Ample,
+            disk_pressure: DiskPressure::Normal,
         };
         let replica = Peer::Stripe { region: HOME, stripe: Stripe(0), lane: Lane(0) };
-        self.hear(replica, Message::Report(report));
+        self.hear(replica, Message::StripeReport(report));
     }
 
     /// Runs it for a second. Returns how much of the log abroad it last said that it was ready for.
@@ -91,7 +101,7 @@ impl Lone {
                         self.hub.step(self.now, Input::Synced(sync), &mut effects);
                     }
                     Effect::Send { message: Message::Readiness(said), .. } => {
-                        ready = Some(said.ready[ABROAD.index()]);
+                        ready = Some(said.ready[REMOTE.index()]);
                     }
                     _ => {}
                 }
@@ -103,17 +113,17 @@ impl Lone {
 
 #[test]
 fn a_hub_is_no_longer_ready_for_batches_that_a_wiped_replica_had() {
-    let mut lone = Lone::founded();
+    let mut lone = LoneHub::bootstrapped();
     lone.hear_report(1, 7);
     assert_eq!(lone.ready(), BlockNumber(0));
 
-    let tape = TapeId::Blocks(Origin::first(ABROAD));
-    let to = Length { batches: BatchNumber(7), ..Length::default() };
-    let growth = vec![Growth { stripe: Stripe(0), from: Length::default(), to }];
+    let tape = TapeId::Blocks(Origin::first(REMOTE));
+    let to = StripeLength { batches: BatchNumber(7), ..StripeLength::default() };
+    let growth = vec![StripeGrowth { stripe: Stripe(0), from: StripeLength::default(), to }];
     let records = vec![codec::encode(&Block { growth, ..Block::default() })];
-    let tapes = vec![Offer { tape, base: Index::ZERO, head: Index(1) }];
-    lone.hear(hub(ABROAD), Message::Offers { leads: true, tapes });
-    lone.hear(hub(ABROAD), Message::Flow(tape, Flow::Records { first: Index(1), records }));
+    let tapes = vec![TapeOffer { tape, base: Index::ZERO, head: Index(1) }];
+    lone.hear(hub(REMOTE), Message::Offers { leads: true, tapes });
+    lone.hear(hub(REMOTE), Message::Tape(tape, TapeMessage::Records { first: Index(1), records }));
     assert_eq!(lone.ready(), BlockNumber(1));
 
     lone.hear_report(2, 0);

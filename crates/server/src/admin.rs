@@ -15,18 +15,18 @@ use futures_util::future::join_all;
 use meridian_model::cluster::RoleName;
 use meridian_model::{Cluster, Peer};
 use meridian_protocol::status::Status;
-use meridian_protocol::{Health, Input, Order};
-use meridian_storage::space::Space;
+use meridian_protocol::{AdminCommand, Input, RegionHealth};
+use meridian_storage::space::SpaceMonitor;
 use tokio::sync::oneshot;
 
-use crate::inbox::Mail;
+use crate::inbox::InboxItem;
 use crate::metrics::Metrics;
 use crate::single_flight::SingleFlight;
 use crate::transport::Transport;
 use crate::{NodeStatus, ORDER_PATH, OrderRequest, RoleStatus, STATUS_PATH, Usage};
 
 /// How long a role has to say how it is.
-const STATUS_PATIENCE: Duration = Duration::from_millis(500);
+const STATUS_TIMEOUT: Duration = Duration::from_millis(500);
 const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
 pub(crate) struct Admin {
@@ -34,15 +34,15 @@ pub(crate) struct Admin {
     pub(crate) index: usize,
     pub(crate) transport: Arc<Transport>,
     pub(crate) metrics: Metrics,
-    pub(crate) space: Arc<Space>,
+    pub(crate) space: Arc<SpaceMonitor>,
     pub(crate) is_stopping: AtomicBool,
-    pub(crate) pages: Pages,
+    pub(crate) pages: CachedPages,
 }
 
 /// Each of these takes a turn of every role, and `/readyz` needs no token. So however many ask for
 /// one, it is being made only once.
 #[derive(Default)]
-pub(crate) struct Pages {
+pub(crate) struct CachedPages {
     ready: SingleFlight<(StatusCode, String)>,
     metrics: SingleFlight<Bytes>,
     /// Without its tallies, and with.
@@ -64,9 +64,9 @@ impl Admin {
         let mut asks = Vec::new();
         for (&peer, inbox) in &self.transport.inboxes {
             let (asker, answer) = oneshot::channel();
-            inbox.offer(Mail::Status(asker), 0);
+            inbox.offer(InboxItem::Status(asker), 0);
             asks.push(async move {
-                let status = tokio::time::timeout(STATUS_PATIENCE, answer).await;
+                let status = tokio::time::timeout(STATUS_TIMEOUT, answer).await;
                 RoleStatus { peer, status: status.ok().and_then(Result::ok) }
             });
         }
@@ -74,16 +74,16 @@ impl Admin {
     }
 
     /// False if the role does not run here, or its inbox is full.
-    pub(crate) fn order(&self, to: Peer, order: Order) -> bool {
+    pub(crate) fn order(&self, to: Peer, order: AdminCommand) -> bool {
         let inbox = self.transport.inboxes.get(&to);
-        inbox.is_some_and(|inbox| inbox.offer(Mail::Input(Input::Order(order)), 0))
+        inbox.is_some_and(|inbox| inbox.offer(InboxItem::Input(Input::Admin(order)), 0))
     }
 
     /// Asking starts the probes, so that whoever asks again is told if they have not got through.
     async fn status(&self) -> NodeStatus {
         let probes = |peer: &&Peer| matches!(peer, Peer::Gateway { .. } | Peer::Stripe { .. });
         for peer in self.transport.inboxes.keys().filter(probes) {
-            self.order(*peer, Order::Probe);
+            self.order(*peer, AdminCommand::Probe);
         }
         NodeStatus {
             name: self.cluster.nodes()[self.index].name.clone(),
@@ -113,7 +113,7 @@ async fn readiness(admin: &Admin) -> (StatusCode, String) {
     };
     let troubles: String = roles.iter().filter_map(trouble).collect();
     let serves = roles.iter().any(|role| {
-        matches!(&role.status, Some(Status::Gateway(gateway)) if gateway.health != Health::Starting)
+        matches!(&role.status, Some(Status::Gateway(gateway)) if gateway.health != RegionHealth::Starting)
     });
     if serves || troubles.is_empty() {
         (StatusCode::OK, format!("ok\n{troubles}"))
@@ -134,7 +134,7 @@ async fn metrics(admin: State<Arc<Admin>>) -> impl IntoResponse {
 async fn status(admin: State<Arc<Admin>>, RawQuery(query): RawQuery) -> impl IntoResponse {
     let is_tallied = query.as_deref() == Some("tallies");
     let page = admin.pages.status[usize::from(is_tallied)].get(async {
-        let tallies = is_tallied.then(|| admin.metrics.tallies());
+        let tallies = is_tallied.then(|| admin.metrics.counters());
         let status = NodeStatus { tallies, ..admin.status().await };
         serde_json::to_vec(&status).expect("a status can be written as JSON").into()
     });

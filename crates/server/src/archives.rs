@@ -19,8 +19,8 @@ pub(crate) fn locate(
     dir: &Path,
     cluster: &Cluster,
     node: usize,
-    root: Option<&meridian_stores::s3::Folder>,
-) -> Result<Option<meridian_stores::s3::Folder>> {
+    root: Option<&meridian_stores::s3::S3Folder>,
+) -> Result<Option<meridian_stores::s3::S3Folder>> {
     let (id, name) = (format!("{:016x}", cluster.id().0), &cluster.nodes()[node].name);
     let (own, record) = (root.map(|root| root.join(&id).join(name)), dir.join(RECORD));
     let recorded = fs::exists(&record)?.then(|| fs::read_to_string(&record)).transpose()?;

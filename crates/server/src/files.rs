@@ -34,34 +34,35 @@ pub fn raise_open_file_limit() {
 
 #[cfg(test)]
 mod tests {
-    use meridian_storage::volume::platter::{Platter, State};
+    use meridian_storage::volume::sim_volume::{SimVolume, VolumeState};
 
     use super::*;
 
     #[test]
     fn a_file_in_new_folders_outlives_a_power_loss_and_is_never_half_replaced() {
-        let (platter, path) = (Platter::new(State::default(), None), Path::new("/a/b/c/stamp"));
+        let (sim_volume, path) =
+            (SimVolume::new(VolumeState::default(), None), Path::new("/a/b/c/stamp"));
         for folder in ["/a", "/a/b", "/a/b/c"] {
-            platter.create_folder(folder.as_ref()).unwrap();
+            sim_volume.create_folder(folder.as_ref()).unwrap();
         }
-        write_durably_on(&platter, path, b"old").unwrap();
-        let since = platter.steps();
-        write_durably_on(&platter, path, b"new").unwrap();
-        let left = |state: &State, mut luck: u8| {
+        write_durably_on(&sim_volume, path, b"old").unwrap();
+        let since = sim_volume.steps();
+        write_durably_on(&sim_volume, path, b"new").unwrap();
+        let left = |state: &VolumeState, mut luck: u8| {
             let state = state.after_power_loss(|| {
                 luck = luck.rotate_right(1);
                 luck > 127
             });
-            Platter::new(state, None).read_whole(path).unwrap()
+            SimVolume::new(state, None).read_whole(path).unwrap()
         };
-        let states = platter.states();
+        let states = sim_volume.states();
         for luck in 0..=u8::MAX {
             assert!(
                 states[since..]
                     .iter()
                     .all(|it| [b"old", b"new"].map(Vec::from).contains(&left(it, luck)))
             );
-            assert_eq!(left(&states[platter.steps()], luck), b"new");
+            assert_eq!(left(&states[sim_volume.steps()], luck), b"new");
         }
     }
 }

@@ -10,20 +10,20 @@ use std::time::UNIX_EPOCH;
 use anyhow::{Context, Result, bail, ensure};
 use meridian_model::codec::{self, DecodeError};
 use meridian_model::{Cluster, ClusterId, Format, Peer, StoreKind};
-use meridian_protocol::disk::Identity;
-use meridian_storage::failure::Failure;
-use meridian_storage::space::{DAMAGED, Space, discard_damaged, size_of_folder};
+use meridian_protocol::disk::DiskIdentity;
+use meridian_storage::failure::RoleFailure;
+use meridian_storage::space::{DAMAGED, SpaceMonitor, discard_damaged, size_of_folder};
 use meridian_storage::volume::{FileSystem, Volume};
 use serde::{Deserialize, Serialize};
 
 use crate::files::write_durably;
 
-const STAMP: &str = "node.stamp";
+const OWNER_FILE: &str = "node.stamp";
 
 #[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Stamp {
+pub(crate) struct FolderOwner {
     cluster: ClusterId,
-    charter: u64,
+    config_hash: u64,
     node: String,
     region: String,
     /// Reordering the nodes in a cluster file moves replicas to other lanes, and a replica that
@@ -43,20 +43,20 @@ pub enum Provenance {
     Moved,
 }
 
-pub(crate) struct Folder {
+pub(crate) struct NodeFolder {
     path: PathBuf,
-    pub(crate) identity: Identity,
-    pub(crate) space: Arc<Space>,
+    pub(crate) identity: DiskIdentity,
+    pub(crate) space: Arc<SpaceMonitor>,
     /// Where the node's archives are, if not here.
-    archives: Option<meridian_stores::s3::Folder>,
+    archives: Option<meridian_stores::s3::S3Folder>,
     _lock: File,
 }
 
-impl Folder {
+impl NodeFolder {
     /// Checks, without changing anything, that this node may use the folder.
     pub(crate) fn check(path: &Path, cluster: &Cluster, node: usize) -> Result<()> {
-        let (ours, dir) = (Stamp::of(cluster, node), path.display());
-        let bytes = match fs::read(path.join(STAMP)) {
+        let (ours, dir) = (FolderOwner::of(cluster, node), path.display());
+        let bytes = match fs::read(path.join(OWNER_FILE)) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return check_is_unused(path),
             bytes => bytes.with_context(|| format!("cannot read the folder {dir}"))?,
         };
@@ -65,18 +65,18 @@ impl Folder {
         }
         let found = codec::unseal(Format::Folder, &bytes);
         if let Err(DecodeError::Version(why)) = found {
-            bail!("cannot use {dir}: {}", Failure::Version(why));
+            bail!("cannot use {dir}: {}", RoleFailure::Version(why));
         }
-        let found: Stamp = found.with_context(|| {
+        let found: FolderOwner = found.with_context(|| {
             format!(
                 "cannot tell whose folder {dir} is; empty it, and the node's peers will refill it"
             )
         })?;
-        let Stamp { node, region, .. } = &found;
+        let FolderOwner { node, region, .. } = &found;
         ensure!(found.cluster == ours.cluster, "{dir} belongs to {node} of another cluster");
         ensure!(*node == ours.node, "{dir} belongs to the node {node}, not to {}", ours.node);
         ensure!(
-            found.charter == ours.charter && *region == ours.region,
+            found.config_hash == ours.config_hash && *region == ours.region,
             "{dir} was made from a cluster file with other regions, counts or attributes; \
              those cannot be changed"
         );
@@ -92,7 +92,7 @@ impl Folder {
         provenance: Provenance,
         cluster: &Cluster,
         node: usize,
-        archives: Option<&meridian_stores::s3::Folder>,
+        archives: Option<&meridian_stores::s3::S3Folder>,
     ) -> Result<Self> {
         let dir = path.display();
         // Its files hold every key's values, whatever a token may read.
@@ -105,26 +105,26 @@ impl Folder {
         let lock = File::open(path)?;
         ensure!(lock.try_lock().is_ok(), "{dir} is in use by another running node");
         Self::check(path, cluster, node)?;
-        let space = Space::watch(path, cluster.nodes()[node].disk_gb)?;
-        let is_lost = fs::read(path.join(STAMP)).is_ok_and(|bytes| is_damaged(&bytes));
+        let space = SpaceMonitor::watch(path, cluster.nodes()[node].disk_gb)?;
+        let is_lost = fs::read(path.join(OWNER_FILE)).is_ok_and(|bytes| is_damaged(&bytes));
         if is_lost {
             // Nothing shows whose they are. The stamp is replaced last, so a crash trusts none.
-            tracing::error!("{dir}/{STAMP} is damaged, so every role starts empty");
+            tracing::error!("{dir}/{OWNER_FILE} is damaged, so every role starts empty");
             let roles = cluster.hosted_by(node).map(|peer| path.join(folder_name(peer)));
             for role in roles.filter(|role| role.exists()) {
                 set_aside(&role, &space)?;
             }
         }
-        if is_lost || provenance == Provenance::Restored || !path.join(STAMP).exists() {
+        if is_lost || provenance == Provenance::Restored || !path.join(OWNER_FILE).exists() {
             // Each try writes and syncs a new file.
-            let stamp = codec::seal(Format::Folder, &Stamp::of(cluster, node));
-            space.insist(|| write_durably(&path.join(STAMP), &stamp))?;
+            let stamp = codec::seal(Format::Folder, &FolderOwner::of(cluster, node));
+            space.retry_until_space(|| write_durably(&path.join(OWNER_FILE), &stamp))?;
         }
         let archives = crate::archives::locate(path, cluster, node, archives)?;
         // The process that wrote those files, or made this folder, may have been killed just then.
-        FileSystem.sync_ancestors(&path.join(STAMP))?;
-        let id = file_id(&path.join(STAMP))?;
-        let identity = Identity { id, is_complete: provenance == Provenance::Moved };
+        FileSystem.sync_ancestors(&path.join(OWNER_FILE))?;
+        let id = file_id(&path.join(OWNER_FILE))?;
+        let identity = DiskIdentity { id, is_complete: provenance == Provenance::Moved };
         Ok(Self { path: path.to_owned(), identity, space, archives, _lock: lock })
     }
 
@@ -134,7 +134,7 @@ impl Folder {
     }
 
     /// What takes its place, if the role is an archive that is kept on a server.
-    pub(crate) fn on_server(&self, peer: Peer) -> Option<meridian_stores::s3::Folder> {
+    pub(crate) fn on_server(&self, peer: Peer) -> Option<meridian_stores::s3::S3Folder> {
         let is_archive = matches!(peer, Peer::Store { kind: StoreKind::Archive, .. });
         self.archives.as_ref().filter(|_| is_archive).map(|node| node.join(&folder_name(peer)))
     }
@@ -142,7 +142,8 @@ impl Folder {
 
 /// The cluster whose node has stamped this folder, if that can be read.
 pub fn cluster_of_folder(path: &Path) -> Option<ClusterId> {
-    let stamp: Stamp = codec::unseal(Format::Folder, &fs::read(path.join(STAMP)).ok()?).ok()?;
+    let stamp: FolderOwner =
+        codec::unseal(Format::Folder, &fs::read(path.join(OWNER_FILE)).ok()?).ok()?;
     Some(stamp.cluster)
 }
 
@@ -160,14 +161,14 @@ fn folder_name(peer: Peer) -> String {
 
 /// Moves a damaged folder to where a person can study it, in place of the node's last. One that is
 /// larger than the reserve is not kept, since its role is about to need as much again.
-pub(crate) fn set_aside(dir: &Path, space: &Space) -> io::Result<Option<PathBuf>> {
+pub(crate) fn set_aside(dir: &Path, space: &SpaceMonitor) -> io::Result<Option<PathBuf>> {
     static ONE_AT_A_TIME: Mutex<()> = Mutex::new(());
     let _turn = ONE_AT_A_TIME.lock();
     let (node, aside) = (dir.with_file_name(""), dir.with_added_extension(DAMAGED));
     let is_kept = size_of_folder(dir) <= space.reserve();
     discard_damaged(&node);
     // It is renamed in any case, so that a crash cannot leave the role half of it.
-    space.insist(|| fs::rename(dir, &aside))?;
+    space.retry_until_space(|| fs::rename(dir, &aside))?;
     FileSystem.sync_parent(dir)?;
     if !is_kept {
         discard_damaged(&node);
@@ -178,7 +179,7 @@ pub(crate) fn set_aside(dir: &Path, space: &Space) -> io::Result<Option<PathBuf>
 /// A sound stamp of another format is not damaged: an upgrade must never empty every node.
 fn is_damaged(stamp: &[u8]) -> bool {
     stamp.len() <= size_of::<u32>()
-        || codec::unseal::<Stamp>(Format::Folder, stamp) == Err(DecodeError::Checksum)
+        || codec::unseal::<FolderOwner>(Format::Folder, stamp) == Err(DecodeError::Checksum)
 }
 
 /// Other files may lie beside a node's, but role folders with no stamp could be anyone's.
@@ -192,12 +193,12 @@ fn check_is_unused(path: &Path) -> Result<()> {
     Ok(())
 }
 
-impl Stamp {
+impl FolderOwner {
     fn of(cluster: &Cluster, index: usize) -> Self {
         let node = &cluster.nodes()[index];
         Self {
             cluster: cluster.id(),
-            charter: cluster.charter(),
+            config_hash: cluster.config_hash(),
             node: node.name.clone(),
             region: node.region.clone(),
             replicas: cluster.hosted_by(index).filter(|peer| peer.lane().is_some()).collect(),

@@ -3,18 +3,18 @@
 use std::io;
 
 use meridian_model::codec::{self, DecodeError};
-use meridian_model::{Format, Inventory};
+use meridian_model::{Format, FormatRegistry};
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncReadExt};
 
-use crate::seats::Seat;
+use crate::executors::Executor;
 
 const MAGIC: &[u8; 8] = b"meridian";
 const HEADER_BYTES: usize = MAGIC.len() + 2;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Hello {
-    pub charter: u64,
+    pub config_hash: u64,
     /// The names of the sender, and of the node that it means to be talking to.
     pub from: String,
     pub to: String,
@@ -26,8 +26,8 @@ pub struct Hello {
 /// Which of the messages between two nodes a connection is for.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Channel {
-    pub(crate) from: Seat,
-    pub(crate) to: Seat,
+    pub(crate) from: Executor,
+    pub(crate) to: Executor,
     pub(crate) is_bulk: bool,
 }
 
@@ -42,7 +42,7 @@ pub enum HelloError {
     #[error(transparent)]
     Io(#[from] io::Error),
     #[error("it does not speak Meridian's protocol between nodes")]
-    Stranger,
+    NotMeridian,
     #[error(transparent)]
     Decode(#[from] DecodeError),
 }
@@ -72,11 +72,11 @@ impl Hello {
 fn body_length(header: &[u8; HEADER_BYTES]) -> Result<usize, HelloError> {
     match header {
         [magic @ .., low, high] if magic == MAGIC => Ok(u16::from_le_bytes([*low, *high]).into()),
-        _ => Err(HelloError::Stranger),
+        _ => Err(HelloError::NotMeridian),
     }
 }
 
-pub(crate) fn describe_format(formats: &mut impl Inventory) {
+pub(crate) fn describe_format(formats: &mut impl FormatRegistry) {
     formats.shape::<Hello>(Format::Peer, "hello");
     // What comes after its own version holds those of other formats.
     formats.sample(Format::Peer, "start of a hello", &Hello::default().to_bytes()[..=HEADER_BYTES]);

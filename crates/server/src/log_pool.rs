@@ -8,13 +8,13 @@ use std::collections::BTreeMap;
 use std::sync::Mutex;
 
 use meridian_model::Peer;
-use meridian_roles::Budget;
+use meridian_roles::RoleBudget;
 
 /// A log is sure of one part in so many of the budget that it has when all are equally busy.
 const SURE_PARTS: u64 = 4;
 
 struct Member {
-    even: Budget,
+    even: RoleBudget,
     bytes: u64,
 }
 
@@ -28,17 +28,17 @@ pub(crate) struct LogPool(Mutex<BTreeMap<Peer, Member>>);
 
 impl LogPool {
     /// From each log's budget in an even split.
-    pub(crate) fn new(logs: impl Iterator<Item = (Peer, Budget)>) -> Self {
+    pub(crate) fn new(logs: impl Iterator<Item = (Peer, RoleBudget)>) -> Self {
         Self(Mutex::new(logs.map(|(log, even)| (log, Member { even, bytes: 0 })).collect()))
     }
 
     /// The budget of a log that now holds this much.
-    pub(crate) fn budget(&self, log: Peer, bytes: u64) -> Budget {
+    pub(crate) fn budget(&self, log: Peer, bytes: u64) -> RoleBudget {
         let mut members = self.0.lock().expect("nothing panics with it held");
         members.entry(log).and_modify(|member| member.bytes = bytes);
         let sum = |of: fn(&Member) -> u64| members.values().map(of).sum::<u64>() as f64;
         let share = members[&log].claim() as f64 / sum(Member::claim);
-        Budget {
+        RoleBudget {
             retain_bytes: (share * sum(|it| it.even.retain_bytes)) as u64,
             refuse_bytes: (share * sum(|it| it.even.refuse_bytes)) as u64,
             ..members[&log].even
@@ -55,7 +55,7 @@ mod tests {
     #[test]
     fn a_hot_log_takes_what_the_others_leave_and_together_they_keep_to_the_pool() {
         let log = |it| Peer::Stripe { region: Region(0), stripe: Stripe(it), lane: Lane(0) };
-        let even = Budget { refuse_bytes: 1_000, ..Budget::default() };
+        let even = RoleBudget { refuse_bytes: 1_000, ..RoleBudget::default() };
         let pool = LogPool::new((0..4).map(|it| (log(it), even)));
         let fill =
             |it| (0..).step_by(10).find(|held| *held > pool.budget(log(it), *held).refuse_bytes);

@@ -13,33 +13,33 @@ use axum::Router;
 use meridian_api::trust::{Keyring, Secrets};
 use meridian_model::api::{Call, Code};
 use meridian_model::{Cluster, Peer};
-use meridian_protocol::Order;
+use meridian_protocol::AdminCommand;
 use meridian_protocol::status::Status;
-use meridian_protocol::timing::SILENCE;
+use meridian_protocol::timing::FAILURE_TIMEOUT;
 use meridian_storage::failure::{halt, spawn_thread};
 use meridian_stores::Recipes;
 use tokio::net::{TcpListener, TcpSocket};
 use tokio::runtime::{Handle, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
 
-use crate::admin::{Admin, Pages};
-use crate::allowance::Allowance;
+use crate::admin::{Admin, CachedPages};
+use crate::executors::{Executor, Executors, background_runtime, bulk_threads, handshakes};
 use crate::files::open_file_limit;
-use crate::folder::{Folder, Provenance};
-use crate::front::{BulkThreads, Gate, Job, Service};
-use crate::host::{Clock, Host};
-use crate::inbox::{Inbox, Mail};
+use crate::folder::{NodeFolder, Provenance};
+use crate::front::{Authenticator, BulkThreads, GatewayJob, Service};
+use crate::host::{NodeClock, RoleHost};
+use crate::inbox::{Inbox, InboxItem};
 use crate::metrics::{CallMetrics, Metrics};
-use crate::queues::Queues;
-use crate::seats::{Seat, Threads, bulk_threads, chores, handshakes};
+use crate::queues::QueueLimits;
+use crate::resources::NodeResources;
 use crate::throttle::Throttle;
 use crate::transport::{Transport, most_connections, widen_window};
-use crate::{chronicle, raise_open_file_limit};
+use crate::{raise_open_file_limit, status_log};
 
 /// Connections waiting to be accepted. Thousands of clients may move to a gateway at once.
 const BACKLOG: u32 = 8_192;
 /// How long a stopping node waits for others to take over what it leads.
-const HANDOVER_PATIENCE: Duration = Duration::from_secs(1);
+const HANDOVER_TIMEOUT: Duration = Duration::from_secs(1);
 const HANDOVER_POLL: Duration = Duration::from_millis(10);
 /// A node with more memory than this for each core leaves the rest to the page cache.
 const MEMORY_PER_CORE: u64 = 4 << 30;
@@ -60,7 +60,7 @@ pub struct Node {
     index: usize,
     cores: usize,
     keyring: Option<Arc<Keyring>>,
-    folder: Folder,
+    folder: NodeFolder,
     peers: TcpListener,
     clients: TcpListener,
     runtime: Runtime,
@@ -77,7 +77,7 @@ impl Node {
         archive: Option<&str>,
         protection: Protection,
     ) -> Result<Self> {
-        let archives = archive.map(meridian_stores::s3::Folder::new).transpose()?;
+        let archives = archive.map(meridian_stores::s3::S3Folder::new).transpose()?;
         let index = cluster.node_named(name).with_context(|| {
             let names: Vec<&str> = cluster.nodes().iter().map(|node| node.name.as_str()).collect();
             format!("the cluster file has no node named {name:?}; it has {}", names.join(", "))
@@ -88,16 +88,16 @@ impl Node {
             Protection::Loopback | Protection::Nothing => None,
         };
         ensure!(keyring.is_some() == cluster.is_secure(), "secrets go with `secure = true`");
-        Folder::check(dir, &cluster, index)?;
+        NodeFolder::check(dir, &cluster, index)?;
         raise_open_file_limit();
         let node = &cluster.nodes()[index];
         let cores = node.cores.map_or(usize::MAX, usize::from).clamp(1, machine_cores());
-        let runtime = Seat::MAIN.runtime()?;
+        let runtime = Executor::MAIN.runtime()?;
         let (peers, clients) = {
             let _inside = runtime.enter();
             (listen(&node.peer, is_shy, widen_window)?, listen(&node.api, is_shy, |_| Ok(()))?)
         };
-        let folder = Folder::claim(dir, provenance, &cluster, index, archives.as_ref())?;
+        let folder = NodeFolder::claim(dir, provenance, &cluster, index, archives.as_ref())?;
         Ok(Self { cluster, index, cores, keyring, folder, peers, clients, runtime })
     }
 
@@ -122,7 +122,7 @@ impl Node {
         halt_on_panic();
         // The process's own thread cannot be named without renaming the process.
         thread::scope(|scope| {
-            let main = thread::Builder::new().name(Seat::MAIN.name());
+            let main = thread::Builder::new().name(Executor::MAIN.name());
             let main = main.spawn_scoped(scope, || self.serve(console, &recipes, companion))?;
             main.join().expect("a panic stops the process")
         })
@@ -135,18 +135,18 @@ impl Node {
         companion: impl Future<Output = Result<()>>,
     ) -> Result<()> {
         let Self { cluster, index, cores, keyring, folder, peers, clients, runtime } = self;
-        let chores = chores()?;
+        let background = background_runtime()?;
         if let Some(keyring) = keyring.clone() {
             spawn_thread("keyring", move || keyring.keep_fresh());
         }
         let result = runtime.block_on(async {
             let mut terminate = signal(SignalKind::terminate())?;
             let mut interrupt = signal(SignalKind::interrupt())?;
-            let (admin, queues) = start(&cluster, index, cores, keyring, &folder, recipes, chores.handle())?;
+            let (admin, queues) = start(&cluster, index, cores, keyring, &folder, recipes, background.handle())?;
             let (node, version) = (&cluster.nodes()[index].name, env!("CARGO_PKG_VERSION"));
             let (api, peer) = (clients.local_addr()?, peers.local_addr()?);
             tracing::info!(node, version, %api, %peer, most_clients = queues.clients, "this node serves clients");
-            tokio::spawn(chronicle::keep(Arc::clone(&admin)));
+            tokio::spawn(status_log::log_changes(Arc::clone(&admin)));
             tokio::spawn(Arc::clone(&admin.transport).listen(peers));
             admin.transport.dial_ahead();
             serve_clients(&admin, clients, routes(&admin, console, queues, cores)?, queues)?;
@@ -165,7 +165,7 @@ impl Node {
         });
         // Nothing needs saving: whatever was acked is synced, and stores replay from the log.
         runtime.shutdown_background();
-        chores.shutdown_background();
+        background.shutdown_background();
         // Threads may yet be writing, so the folder stays locked until the process has gone.
         std::mem::forget(folder);
         result
@@ -186,15 +186,15 @@ fn start(
     index: usize,
     cores: usize,
     keyring: Option<Arc<Keyring>>,
-    folder: &Folder,
+    folder: &NodeFolder,
     recipes: &Recipes,
-    chores: &Handle,
-) -> Result<(Arc<Admin>, Queues)> {
+    background: &Handle,
+) -> Result<(Arc<Admin>, QueueLimits)> {
     let metrics = Metrics::default();
-    let threads = Threads::start(cluster, index, cores)?;
+    let threads = Executors::start(cluster, index, cores)?;
     let others = (0..cluster.nodes().len()).filter(|host| *host != index);
     let space = Arc::clone(&folder.space);
-    let allowance = Allowance {
+    let allowance = NodeResources {
         disk: space.bytes(),
         memory: memory_share(cores),
         files: open_file_limit(),
@@ -210,32 +210,32 @@ fn start(
     let queues = allowance.queues();
     let transport = Transport::new(Arc::clone(cluster), index, keyring, threads, queues, &metrics);
     let region = cluster.region_named(&cluster.nodes()[index].region);
-    let clock = Clock::start(cluster, region.expect("the cluster file has been checked"));
+    let clock = NodeClock::start(cluster, region.expect("the cluster file has been checked"));
     let digests = Throttle::new(cores.div_ceil(2));
     let log_pool = Arc::new(allowance.log_pool());
     for (&me, inbox) in &transport.inboxes {
-        let host = Host {
+        let host = RoleHost {
             cluster: Arc::clone(cluster),
             me,
             dir: folder.of(me),
             identity: folder.identity,
             archive: folder.on_server(me),
-            postgres: meridian_stores::postgres::Place::of(cluster, me)?,
+            postgres: meridian_stores::postgres::PgShard::of(cluster, me)?,
             recipes: recipes.clone(),
-            allowance: allowance.clone(),
+            resources: allowance.clone(),
             space: Arc::clone(&space),
             log_pool: Arc::clone(&log_pool),
             clock,
             inbox: Arc::clone(inbox),
             transport: Arc::clone(&transport),
-            chores: chores.clone(),
+            background: background.clone(),
             digests: Arc::clone(&digests),
-            turns: metrics.turns(me),
+            loop_metrics: metrics.for_loop(me),
             disk: metrics.disk(me),
         };
         host.spawn();
     }
-    let (cluster, is_stopping, pages) = (Arc::clone(cluster), false.into(), Pages::default());
+    let (cluster, is_stopping, pages) = (Arc::clone(cluster), false.into(), CachedPages::default());
     Ok((Arc::new(Admin { cluster, index, transport, metrics, space, is_stopping, pages }), queues))
 }
 
@@ -244,17 +244,17 @@ fn serve_clients(
     admin: &Arc<Admin>,
     listener: TcpListener,
     routes: Router,
-    queues: Queues,
+    queues: QueueLimits,
 ) -> Result<()> {
     let listener = listener.into_std()?;
     let acceptors = admin.transport.threads.acceptors();
     let most = queues.clients / acceptors.len();
     let gate = match admin.transport.keyring.clone() {
-        Some(keyring) => Gate::secured(keyring, handshakes()?),
-        None => Gate::plain(&admin.cluster.nodes()[admin.index].api),
+        Some(keyring) => Authenticator::secured(keyring, handshakes()?),
+        None => Authenticator::plain(&admin.cluster.nodes()[admin.index].api),
     };
-    for &seat in acceptors {
-        let runtime = admin.transport.threads.runtime(seat);
+    for &executor in acceptors {
+        let runtime = admin.transport.threads.runtime(executor);
         let _inside = runtime.enter();
         let listener = TcpListener::from_std(listener.try_clone()?)?;
         runtime.spawn(crate::front::serve(listener, routes.clone(), gate.clone(), most));
@@ -262,27 +262,33 @@ fn serve_clients(
     Ok(())
 }
 
-fn routes(admin: &Arc<Admin>, console: Router, queues: Queues, cores: usize) -> Result<Router> {
+fn routes(
+    admin: &Arc<Admin>,
+    console: Router,
+    queues: QueueLimits,
+    cores: usize,
+) -> Result<Router> {
     let mut inboxes = admin.transport.inboxes.iter();
     let Some((_, gateway)) = inboxes.find(|(peer, _)| matches!(peer, Peer::Gateway { .. })) else {
         return Ok(admin.routes());
     };
     let bulk = bulk_threads(&admin.cluster, admin.index, cores)?;
-    let service = Desk { gateway: Arc::clone(gateway), calls: admin.metrics.calls.clone(), bulk };
+    let service =
+        GatewayHandle { gateway: Arc::clone(gateway), calls: admin.metrics.calls.clone(), bulk };
     let api = crate::front::router(Arc::clone(&admin.cluster), service, queues.calls);
     Ok(admin.routes().merge(api).merge(console))
 }
 
 /// Where the front leaves calls for the gateway.
-struct Desk {
+struct GatewayHandle {
     gateway: Arc<Inbox>,
     calls: CallMetrics,
     bulk: Option<BulkThreads>,
 }
 
-impl Service for Desk {
-    fn submit(&self, job: Job) {
-        self.gateway.put(Mail::Call(Box::new(job)));
+impl Service for GatewayHandle {
+    fn submit(&self, job: GatewayJob) {
+        self.gateway.put(InboxItem::Call(Box::new(job)));
     }
 
     fn turned_away(&self, call: &Call, code: Code) {
@@ -299,7 +305,7 @@ async fn hand_over(admin: &Admin) {
     led.retain(|(member, _), leader| *leader == Some(*member));
     let groups = led.len();
     for peer in admin.transport.inboxes.keys() {
-        admin.order(*peer, Order::Resign);
+        admin.order(*peer, AdminCommand::StepDown);
     }
     let relieved = async {
         // A leader steps down as soon as its successor stands, which is before that one has won.
@@ -310,12 +316,12 @@ async fn hand_over(admin: &Admin) {
             tokio::time::sleep(HANDOVER_POLL).await;
         }
     };
-    if tokio::time::timeout(HANDOVER_PATIENCE, relieved).await.is_err() {
+    if tokio::time::timeout(HANDOVER_TIMEOUT, relieved).await.is_err() {
         return tracing::warn!(groups, "nobody has taken over all that this node leads");
     }
     tracing::info!(groups, "handed over all that this node led");
     // Those who follow its tapes need a few heartbeats to move to the new leaders.
-    tokio::time::sleep(SILENCE).await;
+    tokio::time::sleep(FAILURE_TIMEOUT).await;
 }
 
 /// Who leads each group that this node has a member of, by that member and the group's number.

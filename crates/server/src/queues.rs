@@ -1,7 +1,7 @@
-//! The limits of a node's queues, which `allowance` sets.
+//! The limits of a node's queues, which `resources` sets.
 
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Queues {
+pub(crate) struct QueueLimits {
     /// The bytes in each role's inbox. The role may be working through as many more.
     pub(crate) inbox: usize,
     /// The bytes that wait on all links, and in all half-read frames.

@@ -5,14 +5,14 @@ use std::collections::BTreeMap;
 use meridian_api::trust::KeyringStatus;
 use meridian_model::{ClusterId, Peer};
 use meridian_protocol::status::Status;
-use meridian_protocol::{Order, Trouble};
+use meridian_protocol::{AdminCommand, Trouble};
 use serde::{Deserialize, Serialize};
 
-use crate::{DiskStatus, Spread, Usage};
+use crate::{DiskStatus, SparseHistogram, Usage};
 
 /// `GET` gives a [`NodeStatus`].
 pub const STATUS_PATH: &str = "/admin/status";
-/// The same, with its [`Tallies`].
+/// The same, with its [`ConsoleCounters`].
 pub const TALLIED_PATH: &str = "/admin/status?tallies";
 /// `POST` takes an [`OrderRequest`].
 pub const ORDER_PATH: &str = "/admin/order";
@@ -31,17 +31,17 @@ pub struct NodeStatus {
     pub secrets: Option<KeyringStatus>,
     pub roles: Vec<RoleStatus>,
     #[serde(skip_serializing_if = "Option::is_none")]
-    pub tallies: Option<Tallies>,
+    pub tallies: Option<ConsoleCounters>,
 }
 
 /// The few metrics that the console shows, counted since the process started.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Tallies {
+pub struct ConsoleCounters {
     pub started_ms: u64,
     /// Those that were not refused, by kind.
     pub calls: BTreeMap<String, u64>,
     pub refusals: u64,
-    pub hops: BTreeMap<String, Spread>,
+    pub hops: BTreeMap<String, SparseHistogram>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -68,5 +68,5 @@ pub struct OrderRequest {
     /// So that an order sent to a stale address cannot land in another cluster.
     pub cluster: ClusterId,
     pub to: Peer,
-    pub order: Order,
+    pub order: AdminCommand,
 }

@@ -8,10 +8,10 @@ use std::sync::mpsc::{self, RecvTimeoutError};
 use std::thread::JoinHandle;
 use std::time::Duration;
 
-use meridian_storage::failure::{Failure, spawn_thread};
-use meridian_stores::Pace;
+use meridian_storage::failure::{RoleFailure, spawn_thread};
+use meridian_stores::ScrubThrottle;
 
-use crate::inbox::{Inbox, Mail};
+use crate::inbox::{Inbox, InboxItem};
 
 /// After this much it pauses. That makes a megabyte a second, or 8 GiB in under three hours.
 const BURST_BYTES: usize = 256 << 10;
@@ -28,7 +28,7 @@ impl Scrubber {
     /// Tells `inbox` if a pass fails.
     pub(crate) fn start(
         inbox: &Arc<Inbox>,
-        mut pass: impl FnMut(Pace<'_>) -> Result<(), Failure> + Send + 'static,
+        mut pass: impl FnMut(ScrubThrottle<'_>) -> Result<(), RoleFailure> + Send + 'static,
     ) -> Self {
         let (inbox, (running, stopped)) = (Arc::clone(inbox), mpsc::channel());
         let thread = spawn_thread("scrubber", move || {
@@ -41,7 +41,7 @@ impl Scrubber {
             };
             while wait(REST) {
                 if let Err(failure) = pass(&mut pace) {
-                    return inbox.put(Mail::Failed(failure));
+                    return inbox.put(InboxItem::Failed(failure));
                 }
             }
         });

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
-use crate::seats::cpu_time;
+use crate::executors::cpu_time;
 
 /// A thread rests about this often.
 const SLICE: Duration = Duration::from_millis(5);

@@ -33,22 +33,22 @@ const BOUNDS_MICROS: [u64; 51 * PARTS] = {
 };
 
 #[derive(Clone, Debug, Default)]
-pub(crate) struct Timings(Arc<Counts>);
+pub(crate) struct DurationHistogram(Arc<BucketCounts>);
 
 #[derive(Debug)]
-struct Counts {
+struct BucketCounts {
     /// The last has no upper bound.
     buckets: [AtomicU64; BOUNDS_MICROS.len() + 1],
     micros: AtomicU64,
 }
 
-impl Default for Counts {
+impl Default for BucketCounts {
     fn default() -> Self {
         Self { buckets: [const { AtomicU64::new(0) }; _], micros: AtomicU64::new(0) }
     }
 }
 
-impl Timings {
+impl DurationHistogram {
     pub(crate) fn observe(&self, time: Duration) {
         let micros = time.as_micros() as u64;
         let bucket = BOUNDS_MICROS.partition_point(|bound| *bound < micros);
@@ -56,8 +56,8 @@ impl Timings {
         self.0.micros.fetch_add(micros, Ordering::Relaxed);
     }
 
-    pub(crate) fn spread(&self) -> Spread {
-        Spread((0..).zip(self.counts()).filter(|(_, count)| *count > 0).collect())
+    pub(crate) fn snapshot(&self) -> SparseHistogram {
+        SparseHistogram((0..).zip(self.counts()).filter(|(_, count)| *count > 0).collect())
     }
 
     fn counts(&self) -> impl Iterator<Item = u64> {
@@ -67,9 +67,9 @@ impl Timings {
 
 /// One metric's histograms. Each is 54 series, so those that are empty are left out.
 #[derive(Debug)]
-pub(crate) struct Labelled(pub(crate) Vec<(Labels, Timings)>);
+pub(crate) struct HistogramFamily(pub(crate) Vec<(Labels, DurationHistogram)>);
 
-impl EncodeMetric for Labelled {
+impl EncodeMetric for HistogramFamily {
     fn encode(&self, mut encoder: MetricEncoder) -> fmt::Result {
         let seconds = |micros: u64| micros as f64 / 1e6;
         for (labels, timings) in &self.0 {
@@ -94,9 +94,9 @@ impl EncodeMetric for Labelled {
 
 /// How many durations fell in each bucket that has any.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Spread(BTreeMap<u16, u64>);
+pub struct SparseHistogram(BTreeMap<u16, u64>);
 
-impl Spread {
+impl SparseHistogram {
     /// Adds what one histogram has counted between two readings.
     pub fn add_growth(&mut self, before: &Self, after: &Self) {
         for (bucket, count) in &after.0 {
@@ -135,12 +135,12 @@ mod tests {
             mut new in prop::collection::vec(101..10_000_000_u64, 1..200),
             share in 0.01..0.999_f64,
         ) {
-            let timings = Timings::default();
+            let timings = DurationHistogram::default();
             let observe = |micros: &[u64]| {
                 micros.iter().for_each(|micros| timings.observe(Duration::from_micros(*micros)));
-                timings.spread()
+                timings.snapshot()
             };
-            let mut growth = Spread::default();
+            let mut growth = SparseHistogram::default();
             growth.add_growth(&observe(&old), &observe(&new));
             new.sort_unstable();
             let exact = new[(share * new.len() as f64).ceil() as usize - 1] as f64;

@@ -6,9 +6,9 @@ use std::collections::BTreeMap;
 
 use meridian_api::frames::{self, Deframer, PATH, PING, PROTOCOL};
 use meridian_api::proto::SESSION_REQUESTS;
-use meridian_model::api::{Ack, Call, Code, Request};
+use meridian_model::api::{Ack, Call, CallRequest, Code};
 use meridian_model::{ValueRef, limits};
-use meridian_server::front::fake::{Fake, Mood};
+use meridian_server::front::fake::{Fake, GatewayBehaviour};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
@@ -40,8 +40,8 @@ async fn session(address: &str, frames: &[u8]) -> BTreeMap<u64, Vec<Option<Code>
 async fn a_session_has_bounded_calls_in_progress_and_answers_each_once() {
     const WRITES: u64 = 4_000;
     let changes = [("n", Some(ValueRef::Integer(1)))].into_iter().collect();
-    let call = Call::Write { stamp: None, entity: "a".into(), changes, ack: Ack::Global };
-    let write = Request { call, bookmark: None, timeout: limits::TIMEOUT };
+    let call = Call::Write { idempotency_key: None, entity: "a".into(), changes, ack: Ack::Global };
+    let write = CallRequest { call, bookmark: None, timeout: limits::TIMEOUT };
     let mut sent = Vec::new();
     (1..=WRITES)
         .for_each(|tag| frames::put_request(tag, &write, write.timeout, &mut sent).unwrap());
@@ -50,11 +50,11 @@ async fn a_session_has_bounded_calls_in_progress_and_answers_each_once() {
     frames::put_ping(&mut sent);
 
     let fake = Fake::start().await;
-    fake.set([3], Mood::Slow);
+    fake.set([3], GatewayBehaviour::Slow);
     let (answers, ()) = tokio::join!(session(fake.address(3), &sent), async {
         fake.until(|state| state.held.len() >= SESSION_REQUESTS).await;
         assert_eq!(fake.state().held.len(), SESSION_REQUESTS);
-        fake.set([3], Mood::Healthy);
+        fake.set([3], GatewayBehaviour::Healthy);
         fake.release();
     });
     let due = (PING..=WRITES + 1).map(|tag| (tag, vec![(tag > WRITES).then_some(Code::Invalid)]));

@@ -11,7 +11,7 @@ use meridian_api::proto::v1::watch_response::Kind;
 use meridian_api::proto::{MESSAGE_BYTES, SESSION_REQUESTS, error_from_status, v1};
 use meridian_model::Position;
 use meridian_model::api::Code;
-use meridian_server::front::fake::{Fake, Mood};
+use meridian_server::front::fake::{Fake, GatewayBehaviour};
 use prost::Message;
 use tonic::transport::Channel;
 
@@ -74,12 +74,12 @@ async fn unary_calls_answer_or_carry_a_typed_error() {
 #[tokio::test]
 async fn a_session_has_bounded_calls_in_progress_and_answers_each_once() {
     let fake = Fake::start().await;
-    fake.set([3], Mood::Slow);
+    fake.set([3], GatewayBehaviour::Slow);
     let writes = (0..4_000).map(|_| Some(v1::request::Call::Write(write("a", 1))));
     let (responses, ()) = tokio::join!(session(&fake, batch(writes.chain([None]))), async {
         fake.until(|state| !state.held.is_empty()).await;
         assert_eq!(fake.state().held.len(), SESSION_REQUESTS);
-        fake.set([3], Mood::Healthy);
+        fake.set([3], GatewayBehaviour::Healthy);
         fake.release();
     });
     assert_eq!(responses.len(), 4_001);

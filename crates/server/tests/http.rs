@@ -7,19 +7,19 @@ use std::time::Duration;
 use meridian_api::frames::{PATH, PROTOCOL};
 use meridian_model::api::{Code, Error};
 use meridian_model::{Buckets, Position};
-use meridian_server::front::fake::{Fake, Mood};
+use meridian_server::front::fake::{Fake, GatewayBehaviour};
 use serde_json::{Value as Json, json};
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
 
-struct Exchange {
+struct HttpExchange {
     status: u16,
     head: String,
     body: BufReader<TcpStream>,
 }
 
 /// HTTP/1.0, so that a body is never chunked.
-async fn request(fake: &Fake, line: &str, headers: &str, body: &[u8]) -> Exchange {
+async fn request(fake: &Fake, line: &str, headers: &str, body: &[u8]) -> HttpExchange {
     let mut socket = TcpStream::connect(fake.address(0)).await.unwrap();
     let head = format!("{line} HTTP/1.0\r\nContent-Length: {}\r\n{headers}\r\n", body.len());
     socket.write_all(&[head.as_bytes(), body].concat()).await.unwrap();
@@ -27,10 +27,10 @@ async fn request(fake: &Fake, line: &str, headers: &str, body: &[u8]) -> Exchang
     while !head.ends_with("\r\n\r\n") {
         assert_ne!(body.read_line(&mut head).await.unwrap(), 0, "no answer: {head}");
     }
-    Exchange { status: head[9..12].parse().unwrap(), head, body }
+    HttpExchange { status: head[9..12].parse().unwrap(), head, body }
 }
 
-impl Exchange {
+impl HttpExchange {
     async fn json(mut self) -> (u16, Json) {
         assert!(self.head.contains("content-type: application/json"), "{}", self.head);
         let mut body = Vec::new();
@@ -74,7 +74,7 @@ async fn write(fake: &Fake, entity: &str, set: Json) {
     assert_eq!(post(fake, "write", json!({"entity": entity, "set": set})).await.0, 200);
 }
 
-async fn watch(fake: &Fake, query: &str, headers: &str) -> Exchange {
+async fn watch(fake: &Fake, query: &str, headers: &str) -> HttpExchange {
     request(fake, &format!("GET /v1/watch?{query}"), headers, b"").await
 }
 
@@ -176,17 +176,17 @@ async fn errors_have_the_documented_codes() {
         (Code::Unavailable, 503, "refused"),
         (Code::Unknown, 504, "unknown"),
     ] {
-        fake.set([0], Mood::Refusing(Error::new(code, "why")));
+        fake.set([0], GatewayBehaviour::Refusing(Error::new(code, "why")));
         let error = json!({"error": {"code": name, "message": "why"}});
         assert_eq!(post(fake, "read", &read).await, (status, error));
     }
     let busy = Error::new(Code::Overloaded, "busy").retry_after(Duration::from_millis(1_200));
-    fake.set([0], Mood::Refusing(busy));
+    fake.set([0], GatewayBehaviour::Refusing(busy));
     let refused = request(fake, "POST /v1/read", "", read.to_string().as_bytes()).await;
     assert!(refused.head.contains("retry-after: 2\r\n"), "{}", refused.head);
     assert_eq!(refused.json().await.1["error"]["retry_after_ms"], 1_200);
 
-    fake.set([0], Mood::Healthy);
+    fake.set([0], GatewayBehaviour::Healthy);
     write(fake, "e", json!({"n": 1})).await;
     fake.state().model.oldest = Position(1);
     let (status, gone) = post(fake, "read", &read).await;
@@ -196,7 +196,7 @@ async fn errors_have_the_documented_codes() {
 #[tokio::test]
 async fn a_write_that_the_gateway_drops_is_unknown() {
     let fake = &Fake::start().await;
-    fake.set([0], Mood::Slow);
+    fake.set([0], GatewayBehaviour::Slow);
     let ((status, _), ()) =
         tokio::join!(post(fake, "write", json!({"entity": "e", "set": {"n": 1}})), async {
             fake.until(|state| !state.held.is_empty()).await;
@@ -285,9 +285,9 @@ async fn a_snapshot_is_followed_by_what_came_after_it() {
 async fn a_watch_fails_rather_than_jumps() {
     let fake = &Fake::start().await;
     let mut stream = watch(fake, "after=0", "").await;
-    fake.set([0], Mood::Slow);
+    fake.set([0], GatewayBehaviour::Slow);
     fake.until(|state| !state.held.is_empty()).await;
-    fake.set([0], Mood::Healthy);
+    fake.set([0], GatewayBehaviour::Healthy);
     write(fake, "a", json!({"n": 1})).await;
     fake.state().model.oldest = Position(1);
     fake.release();
@@ -346,6 +346,6 @@ async fn many_writes_succeed_or_fail_one_by_one_and_are_resent_safely() {
         assert_eq!(post(&fake, "writes", body).await.0, 400);
     }
     assert_eq!(fake.state().calls.len(), calls);
-    fake.set([0], Mood::Refusing(Error::new(Code::Overloaded, "no")));
+    fake.set([0], GatewayBehaviour::Refusing(Error::new(Code::Overloaded, "no")));
     assert_eq!(post(&fake, "writes", body).await.0, 429);
 }

@@ -20,13 +20,13 @@ use hyper::client::conn::http2::{Builder, SendRequest};
 use hyper_util::rt::{TokioExecutor, TokioIo};
 use meridian_api::frames;
 use meridian_api::proto::{MESSAGE_BYTES, v1};
-use meridian_model::api::{At, Call, Reply, Request, Response};
+use meridian_model::api::{At, Call, CallRequest, CallResponse, Reply};
 use meridian_model::cluster::ClusterFile;
 use meridian_model::query::{Cell, EntityState};
 use meridian_model::{
     Bookmark, Cluster, ClusterId, Conflict, Outcome, Position, Selection, Transaction, Value, Write,
 };
-use meridian_server::front::{Gate, Job};
+use meridian_server::front::{Authenticator, GatewayJob};
 use prost::Message;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
@@ -43,7 +43,7 @@ const CLIENTS: usize = 100;
 const READ: &str = r#"{"entities": ["a"]}"#;
 
 /// It gives a large answer to all but a write.
-struct Gateway {
+struct StubGateway {
     address: String,
     calls: Arc<AtomicUsize>,
     heap_at_start: usize,
@@ -82,20 +82,25 @@ fn reply(call: &Call) -> Reply {
     }
 }
 
-impl Gateway {
+impl StubGateway {
     async fn start() -> Self {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let (address, calls) = (listener.local_addr().unwrap().to_string(), Arc::default());
         let cluster = Cluster::new(ClusterFile::example(ClusterId(1), &["east"], 1, 1)).unwrap();
         let count: Arc<AtomicUsize> = Arc::clone(&calls);
         let service = move |job| {
-            let Job::Call(request, caller) = job else { return };
+            let GatewayJob::Call(request, caller) = job else { return };
             let bookmark = Bookmark::at(ClusterId(1), Position(1));
-            caller.send(Ok(Response { reply: reply(&request.call), bookmark }));
+            caller.send(Ok(CallResponse { reply: reply(&request.call), bookmark }));
             count.fetch_add(1, SeqCst);
         };
         let router = meridian_server::front::router(cluster.into(), service, ALLOWANCE);
-        tokio::spawn(meridian_server::front::serve(listener, router, Gate::plain(""), usize::MAX));
+        tokio::spawn(meridian_server::front::serve(
+            listener,
+            router,
+            Authenticator::plain(""),
+            usize::MAX,
+        ));
         Self { address, calls, heap_at_start: HEAP.allocated() }
     }
 
@@ -113,7 +118,7 @@ impl Gateway {
         let mut socket = TcpStream::connect(&self.address).await.unwrap();
         let upgrade = format!("connection: upgrade\r\nupgrade: {}", frames::PROTOCOL);
         let mut sent = format!("GET {} HTTP/1.1\r\n{upgrade}\r\n\r\n", frames::PATH).into_bytes();
-        let request = Request { call, bookmark: None, timeout: LONG };
+        let request = CallRequest { call, bookmark: None, timeout: LONG };
         (1..=times).for_each(|tag| frames::put_request(tag, &request, LONG, &mut sent).unwrap());
         socket.write_all(&sent).await.unwrap();
         socket.read_u8().await.unwrap();
@@ -167,8 +172,8 @@ fn read_in_a_session() -> Bytes {
 }
 
 /// Leaves `CLIENTS` answers unread, on one connection. It may be hung up on before the last has come.
-async fn leave_unread(door: &str, body: Bytes) -> (Gateway, impl Sized) {
-    let gateway = Gateway::start().await;
+async fn leave_unread(door: &str, body: Bytes) -> (StubGateway, impl Sized) {
+    let gateway = StubGateway::start().await;
     let mut sender = gateway.connect(1 << 10).await;
     let calls = (0..CLIENTS).map(|_| sender.send_request(request(door, body.clone().into())));
     let unread = timeout(LONG, join_all(calls)).await.unwrap();
@@ -202,7 +207,7 @@ fn unread_answers_are_charged_as_they_are_spelt_and_keep_out_no_small_one() {
 #[test]
 fn an_answer_of_a_million_attributes_is_spelt_in_little_more_than_its_size() {
     alone(async {
-        let gateway = Gateway::start().await;
+        let gateway = StubGateway::start().await;
         let mut sender = gateway.connect(1 << 10).await;
         // Passing the limit aborts the process.
         HEAP.set_limit(HEAP.allocated() + ALLOWANCE).unwrap();
@@ -241,7 +246,7 @@ fn subscribers_that_have_stalled_are_bounded_and_give_way_to_one_that_reads() {
 #[test]
 fn a_grpc_session_keeps_nothing_of_what_it_has_sent() {
     alone(async {
-        let gateway = Gateway::start().await;
+        let gateway = StubGateway::start().await;
         let (mut sender, mut idle) = (gateway.connect(1 << 20).await, Vec::new());
         for _ in 0..CLIENTS {
             let door = "POST /meridian.v1.Meridian/Session";
@@ -259,7 +264,7 @@ fn a_grpc_session_keeps_nothing_of_what_it_has_sent() {
 #[test]
 fn grpc_messages_that_never_end_are_bounded_and_keep_out_no_write() {
     alone(async {
-        let gateway = Gateway::start().await;
+        let gateway = StubGateway::start().await;
         let mut sender = gateway.connect(1 << 10).await;
         let start = Bytes::from([&[0], &(MESSAGE_BYTES as u32).to_be_bytes()[..]].concat());
         let mut open = Vec::new();
@@ -277,7 +282,7 @@ fn grpc_messages_that_never_end_are_bounded_and_keep_out_no_write() {
 #[test]
 fn answers_half_written_to_sessions_are_bounded() {
     alone(async {
-        let gateway = Gateway::start().await;
+        let gateway = StubGateway::start().await;
         let read = Call::Read { entities: vec![("a".into(), Selection::All)], at: At::Recent };
         let mut sessions = Vec::new();
         for _ in 0..CLIENTS {
@@ -292,8 +297,8 @@ fn answers_half_written_to_sessions_are_bounded() {
 #[test]
 fn unread_rejections_are_bounded() {
     alone(async {
-        let gateway = Gateway::start().await;
-        let call = Call::Transact { stamp: None, transaction: Transaction::default() };
+        let gateway = StubGateway::start().await;
+        let call = Call::Transact { idempotency_key: None, transaction: Transaction::default() };
         let _session = gateway.session(call, CLIENTS as u64).await;
         gateway.has_answered(CLIENTS).await;
         gateway.is_within_its_allowance("rejections");

@@ -6,10 +6,12 @@ use std::collections::HashSet;
 use std::thread::{self, ThreadId};
 
 use meridian_api::frames::{self, Deframer, PATH, PROTOCOL};
-use meridian_model::api::{Ack, Call, Error, Request};
+use meridian_model::api::{Ack, Call, CallRequest, Error};
 use meridian_model::cluster::ClusterFile;
 use meridian_model::{Cluster, ClusterId, limits};
-use meridian_server::front::{BulkThreads, Gate, Job, Responder, Service, router, serve};
+use meridian_server::front::{
+    Authenticator, BulkThreads, GatewayJob, Responder, Service, router, serve,
+};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Builder;
@@ -17,14 +19,14 @@ use tokio::sync::mpsc;
 use tokio::task::JoinHandle;
 
 /// Hands each call to the test, with the thread that read it.
-struct Gateway {
+struct StubGateway {
     calls: mpsc::UnboundedSender<(ThreadId, Responder)>,
     bulk: BulkThreads,
 }
 
-impl Service for Gateway {
-    fn submit(&self, job: Job) {
-        if let Job::Call(_, responder) = job {
+impl Service for StubGateway {
+    fn submit(&self, job: GatewayJob) {
+        if let GatewayJob::Call(_, responder) = job {
             drop(self.calls.send((thread::current().id(), responder)));
         }
     }
@@ -35,13 +37,13 @@ impl Service for Gateway {
 }
 
 /// The test's thread is the gateway's, and there are two others.
-struct Node {
+struct StubNode {
     address: String,
     calls: mpsc::UnboundedReceiver<(ThreadId, Responder)>,
     server: JoinHandle<std::convert::Infallible>,
 }
 
-impl Node {
+impl StubNode {
     async fn start() -> Self {
         let others = [(); 2].map(|()| {
             let runtime = Builder::new_current_thread().enable_all().build().unwrap();
@@ -51,11 +53,11 @@ impl Node {
         });
         let cluster = Cluster::new(ClusterFile::example(ClusterId(7), &["east"], 3, 1)).unwrap();
         let (sender, calls) = mpsc::unbounded_channel();
-        let gateway = Gateway { calls: sender, bulk: BulkThreads::new(others).unwrap() };
+        let gateway = StubGateway { calls: sender, bulk: BulkThreads::new(others).unwrap() };
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let address = listener.local_addr().unwrap().to_string();
         let routes = router(cluster.into(), gateway, 64 << 20);
-        let server = tokio::spawn(serve(listener, routes, Gate::plain(""), usize::MAX));
+        let server = tokio::spawn(serve(listener, routes, Authenticator::plain(""), usize::MAX));
         Self { address, calls, server }
     }
 
@@ -75,7 +77,7 @@ impl Node {
     /// Where each session is served, after calls that give it the chance to move. Those are
     /// answered only afterwards, and no answer may be lost on the way.
     async fn threads(&mut self, sessions: &mut [TcpStream], call: Call) -> Vec<ThreadId> {
-        let request = Request { call, bookmark: None, timeout: limits::TIMEOUT };
+        let request = CallRequest { call, bookmark: None, timeout: limits::TIMEOUT };
         let mut threads = Vec::new();
         for session in sessions {
             let mut held = Vec::new();
@@ -109,16 +111,21 @@ async fn answers(session: &mut TcpStream, count: usize) -> Vec<u64> {
 }
 
 fn write() -> Call {
-    Call::Write { stamp: None, entity: "e".into(), changes: Default::default(), ack: Ack::Global }
+    Call::Write {
+        idempotency_key: None,
+        entity: "e".into(),
+        changes: Default::default(),
+        ack: Ack::Global,
+    }
 }
 
 fn transaction() -> Call {
-    Call::Transact { stamp: None, transaction: Default::default() }
+    Call::Transact { idempotency_key: None, transaction: Default::default() }
 }
 
 #[tokio::test]
 async fn a_session_is_on_the_gateways_thread_only_while_it_runs_transactions() {
-    let (mut node, mut sessions) = (Node::start().await, Vec::new());
+    let (mut node, mut sessions) = (StubNode::start().await, Vec::new());
     for _ in 0..8 {
         sessions.push(node.session().await);
     }
@@ -144,7 +151,7 @@ async fn a_session_is_on_the_gateways_thread_only_while_it_runs_transactions() {
 
 #[tokio::test]
 async fn a_session_on_another_thread_ends_with_its_connections_task() {
-    let mut node = Node::start().await;
+    let mut node = StubNode::start().await;
     let mut sessions = [node.session().await];
     assert_ne!(node.threads(&mut sessions, write()).await, [thread::current().id()]);
     node.server.abort();

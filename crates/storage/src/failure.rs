@@ -10,7 +10,7 @@ use crate::StoreError;
 use crate::space::is_full;
 
 #[derive(Debug, thiserror::Error)]
-pub enum Failure {
+pub enum RoleFailure {
     /// The role starts again from an empty folder, and its peers refill it.
     #[error("its data is damaged: {0}")]
     Damaged(String),
@@ -31,13 +31,13 @@ pub enum Failure {
     Version(#[from] UnknownVersion),
 }
 
-impl From<std::io::Error> for Failure {
+impl From<std::io::Error> for RoleFailure {
     fn from(error: std::io::Error) -> Self {
         if is_full(&error) { Self::Full } else { Self::Disk(error.to_string()) }
     }
 }
 
-impl From<StoreError> for Failure {
+impl From<StoreError> for RoleFailure {
     fn from(error: StoreError) -> Self {
         match error {
             StoreError::Disk(why) => Self::Disk(why),
@@ -52,7 +52,7 @@ impl From<StoreError> for Failure {
     }
 }
 
-impl Failure {
+impl RoleFailure {
     /// Even for want of room it is fatal: the data may have been dropped, and a second sync would
     /// then succeed without it.
     pub fn of_sync(error: std::io::Error) -> Self {
@@ -66,7 +66,7 @@ impl Failure {
 }
 
 /// After an `Err`, whatever `work` was changing must be dropped unseen.
-pub fn catch<T>(work: impl FnOnce() -> T) -> Result<T, Failure> {
+pub fn catch<T>(work: impl FnOnce() -> T) -> Result<T, RoleFailure> {
     panic::catch_unwind(AssertUnwindSafe(work))
         .map_err(|payload| *payload.downcast().unwrap_or_else(|other| panic::resume_unwind(other)))
 }

@@ -17,7 +17,7 @@ pub use error::StoreError;
 pub use formats::describe_formats;
 
 /// Is told of each piece that a scrub has read. It may wait, and says whether to go on.
-pub type Pace<'a> = &'a mut dyn FnMut(usize) -> bool;
+pub type ScrubThrottle<'a> = &'a mut dyn FnMut(usize) -> bool;
 
 /// The size of such a piece.
 pub const SCRUB_BYTES: usize = 256 << 10;

@@ -27,8 +27,8 @@ const MOST_RESERVED: u64 = 1 << 30;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
-pub enum Level {
-    Ample,
+pub enum SpaceLevel {
+    Normal,
     /// Only the reserve is left. Replicas stop leading, and trim all that they may.
     Low,
     /// Half of that has gone too, or a write has just been turned away. Stores stop applying.
@@ -39,10 +39,10 @@ pub enum Level {
 pub struct DiskStatus {
     pub bytes: u64,
     pub free_bytes: u64,
-    pub level: Level,
+    pub level: SpaceLevel,
 }
 
-pub struct Space {
+pub struct SpaceMonitor {
     dir: PathBuf,
     bytes: u64,
     /// The cluster file allows less than the file system has, so the folder has to be measured.
@@ -52,7 +52,7 @@ pub struct Space {
     turned_away: AtomicBool,
 }
 
-impl Space {
+impl SpaceMonitor {
     pub fn watch(dir: &Path, disk_gb: Option<NonZeroU32>) -> io::Result<Arc<Self>> {
         let system = rustix::fs::statvfs(dir)?;
         let whole = system.f_blocks.saturating_mul(system.f_frsize);
@@ -81,11 +81,11 @@ impl Space {
         (self.bytes / 16).min(MOST_RESERVED)
     }
 
-    pub fn level(&self) -> Level {
+    pub fn level(&self) -> SpaceLevel {
         match self.free.load(Relaxed) {
-            free if free < self.reserve() / 2 => Level::Full,
-            free if free < self.reserve() => Level::Low,
-            _ => Level::Ample,
+            free if free < self.reserve() / 2 => SpaceLevel::Full,
+            free if free < self.reserve() => SpaceLevel::Low,
+            _ => SpaceLevel::Normal,
         }
     }
 
@@ -100,7 +100,7 @@ impl Space {
 
     /// Blocks until `write` has had room. Never give it a sync: one that fails may have dropped
     /// the data, and the next would then succeed without it.
-    pub fn insist<T>(&self, mut write: impl FnMut() -> io::Result<T>) -> io::Result<T> {
+    pub fn retry_until_space<T>(&self, mut write: impl FnMut() -> io::Result<T>) -> io::Result<T> {
         loop {
             match write() {
                 Err(error) if is_full(&error) => self.ran_out(),
@@ -120,15 +120,15 @@ impl Space {
     }
 }
 
-fn keep_measuring(space: &Weak<Space>) {
-    let mut was = Level::Ample;
+fn keep_measuring(space: &Weak<SpaceMonitor>) {
+    let mut was = SpaceLevel::Normal;
     while let Some(space) = space.upgrade() {
         space.measure();
         let DiskStatus { free_bytes, level, .. } = space.status();
         if level != was {
             tracing::warn!("disk space is now {level:?}, with {} MiB free", free_bytes >> 20);
         }
-        if level > Level::Ample {
+        if level > SpaceLevel::Normal {
             discard_damaged(&space.dir);
         }
         was = level;

@@ -8,11 +8,11 @@ mod dataset;
 pub mod digest;
 mod engine_store;
 mod formats;
-mod gauge;
 mod index;
 mod kv;
 #[cfg(feature = "postgres")]
 pub mod postgres;
+mod query_meter;
 mod replica;
 #[cfg(feature = "s3")]
 pub mod s3;
@@ -20,25 +20,27 @@ mod spec;
 mod store;
 mod stream;
 mod terms;
-mod timeline;
+mod time_index;
 
 use std::path::Path;
 use std::sync::Arc;
 
-pub use archive::{MANIFEST, Shelf, Upload};
+pub use archive::{BlobStore, MANIFEST, Upload};
 pub use dataset::{Dataset, Recipes};
-pub use engine_store::{EngineStore, Header, Horizon, Schema, View};
+pub use engine_store::{EngineStore, Horizon, QueryView, Schema, StoreHeader};
 pub use formats::describe_formats;
-pub use gauge::{Gauge, ITEM_WORK, LOOKUP_WORK};
 pub use index::{Index, IndexTuning};
 pub use kv::{answers, exchange};
 pub use meridian_storage::engine::MemoryDisk;
-pub use meridian_storage::{Pace, StoreError};
-pub use replica::{Desk, Done, Job, REPLICA_BYTES, Replica, SEEDING_CHUNKS, decode_feed};
-pub use spec::{Spec, Tuning};
-pub use store::{AnswerError, Checkpoint, Chunk, Store, Urge, assert_follows};
+pub use meridian_storage::{ScrubThrottle, StoreError};
+pub use query_meter::{ITEM_WORK, LOOKUP_WORK, QueryMeter};
+pub use replica::{
+    JobClass, JobDone, REPLICA_BYTES, SEEDING_CHUNKS, StoreJob, StoreReplica, decode_feed,
+};
+pub use spec::{StoreSpec, Tuning};
+pub use store::{AnswerError, Checkpoint, Chunk, SaveUrgency, Store, assert_follows};
 pub use terms::Term;
-pub use timeline::Timeline;
+pub use time_index::TimeIndex;
 
 use meridian_model::StoreKind;
 use meridian_storage::engine::{DiskEngine, Engine, MemoryEngine};
@@ -61,21 +63,29 @@ impl Medium<'_> {
 }
 
 /// Opens the store that `spec` describes, as it was last saved; or an empty one.
-pub fn open(spec: &Spec, medium: Medium<'_>) -> Result<Arc<dyn Store>, StoreError> {
+pub fn open(spec: &StoreSpec, medium: Medium<'_>) -> Result<Arc<dyn Store>, StoreError> {
     match spec.kind {
         StoreKind::Kv => on_engine::<kv::Kv>(spec, medium),
         StoreKind::Index => on_engine::<Index>(&Index::spec(spec), medium),
         StoreKind::Archive => Ok(Arc::new(archive::Archive::open(spec, medium)?)),
-        StoreKind::Stream => on_engine::<stream::Stream>(&stream::Stream::spec(spec), medium),
+        StoreKind::Stream => {
+            on_engine::<stream::EventStream>(&stream::EventStream::spec(spec), medium)
+        }
     }
 }
 
 /// Opens an archive whose files are kept somewhere other than a [`Medium`].
-pub fn open_archive(spec: &Spec, shelf: Arc<dyn Shelf>) -> Result<Arc<dyn Store>, StoreError> {
-    Ok(Arc::new(archive::Archive::on(shelf, spec)?))
+pub fn open_archive(
+    spec: &StoreSpec,
+    blob_store: Arc<dyn BlobStore>,
+) -> Result<Arc<dyn Store>, StoreError> {
+    Ok(Arc::new(archive::Archive::on(blob_store, spec)?))
 }
 
-fn on_engine<S: Schema>(spec: &Spec, medium: Medium<'_>) -> Result<Arc<dyn Store>, StoreError> {
+fn on_engine<S: Schema>(
+    spec: &StoreSpec,
+    medium: Medium<'_>,
+) -> Result<Arc<dyn Store>, StoreError> {
     Ok(Arc::new(EngineStore::<S>::open(medium.engine(&spec.tuning)?, spec)?))
 }
 

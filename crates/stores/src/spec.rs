@@ -8,14 +8,14 @@ use meridian_storage::engine::{EngineTuning, RESERVED};
 use crate::IndexTuning;
 
 #[derive(Clone, Debug)]
-pub struct Spec {
+pub struct StoreSpec {
     pub kind: StoreKind,
     pub buckets: Buckets,
     pub attributes: Attributes,
     pub tuning: Tuning,
 }
 
-impl Spec {
+impl StoreSpec {
     pub fn new(cluster: &Cluster, kind: StoreKind, shard: Shard, tuning: Tuning) -> Self {
         let buckets = cluster.shard_buckets(kind, shard);
         Self { kind, buckets, attributes: cluster.attributes().clone(), tuning }

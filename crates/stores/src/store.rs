@@ -7,11 +7,11 @@ use std::sync::atomic::AtomicU64;
 
 use bytes::Bytes;
 use meridian_model::codec::DecodeError;
-use meridian_model::query::{Answer, Query, QueryError};
+use meridian_model::query::{Query, QueryAnswer, QueryError};
 use meridian_model::{FoldNumber, Position};
-use meridian_protocol::records::{FeedBatch, Mark};
+use meridian_protocol::records::{FeedBatch, Watermark};
 
-use crate::{Dataset, Gauge, Pace, StoreError};
+use crate::{Dataset, QueryMeter, ScrubThrottle, StoreError};
 
 /// One thread at a time calls `import`, `apply` or `restore`. Meanwhile one more may `save`, and
 /// any number may do the rest.
@@ -25,31 +25,32 @@ pub trait Store: Send + Sync {
     /// Panics if it would skip or repeat: see [`assert_follows`].
     fn apply(&self, first: FoldNumber, batches: &[FeedBatch]) -> Result<(), StoreError>;
 
-    fn applied(&self) -> Mark;
+    fn applied(&self) -> Watermark;
 
     /// Where the store would resume after a crash. The position may be inside the next fold.
-    fn saved(&self) -> Mark;
+    fn saved(&self) -> Watermark;
 
-    fn urge(&self) -> Urge;
+    fn save_urgency(&self) -> SaveUrgency;
 
     /// Makes everything applied before the call durable, together with its mark, in one step.
     fn save(&self) -> Result<(), StoreError>;
 
     /// Answers as of `at`. A position that is not applied yet is `Unavailable`.
-    fn answer(&self, at: Position, query: &Query) -> Result<Answer, AnswerError> {
-        self.answer_under(&Gauge::default(), at, query)
+    fn answer(&self, at: Position, query: &Query) -> Result<QueryAnswer, AnswerError> {
+        self.answer_under(&QueryMeter::default(), at, query)
     }
 
-    /// Charges `gauge` for its work and its answer as it goes, and stops when told to.
+    /// Charges `query_meter` for its work and its answer as it goes, and stops when told to.
     ///
-    /// A digest shows its progress on `gauge`. Once it has begun it may take any time: it holds on
-    /// to what it needs, even after `at` is no longer kept, and holds up nothing but a restore.
+    /// A digest shows its progress on `query_meter`. Once it has begun it may take any time: it
+    /// holds on to what it needs, even after `at` is no longer kept, and holds up nothing but a
+    /// restore.
     fn answer_under(
         &self,
-        gauge: &Gauge,
+        query_meter: &QueryMeter,
         at: Position,
         query: &Query,
-    ) -> Result<Answer, AnswerError>;
+    ) -> Result<QueryAnswer, AnswerError>;
 
     /// A copy of the store as it is now, or as it was saved. Later changes do not show in it.
     /// `None` while the store is importing or restoring.
@@ -61,14 +62,14 @@ pub trait Store: Send + Sync {
     fn restore(&self, chunk: &Chunk) -> Result<(), StoreError>;
 
     /// Reads every saved file against its checksum, to find damage that no query has met.
-    fn scrub(&self, pace: Pace<'_>) -> Result<(), StoreError>;
+    fn scrub(&self, pace: ScrubThrottle<'_>) -> Result<(), StoreError>;
 }
 
 /// How much a store wants saving.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Urge {
+pub enum SaveUrgency {
     #[default]
-    Content,
+    NotNeeded,
     /// It has gathered enough, or its saved mark is old.
     Due,
     /// Applying more before a save has finished would break its memory budget.
@@ -76,7 +77,7 @@ pub enum Urge {
 }
 
 pub trait Checkpoint: Send {
-    fn mark(&self) -> Mark;
+    fn mark(&self) -> Watermark;
 
     /// The next chunk, of about [`crate::Tuning::chunk_bytes`]. Not called after the last.
     fn next_chunk(&mut self) -> Result<Chunk, StoreError>;
@@ -107,11 +108,11 @@ impl From<DecodeError> for AnswerError {
 }
 
 /// The mark that `batch` leads to, if it is the one that comes after `applied`.
-pub fn assert_follows(applied: Mark, fold: FoldNumber, batch: &FeedBatch) -> Mark {
+pub fn assert_follows(applied: Watermark, fold: FoldNumber, batch: &FeedBatch) -> Watermark {
     assert_eq!(
         (fold, batch.after),
         (applied.fold.next(), applied.position),
         "a store must neither skip nor repeat"
     );
-    Mark { fold, position: batch.through }
+    Watermark { fold, position: batch.through }
 }

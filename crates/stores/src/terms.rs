@@ -14,12 +14,12 @@ pub struct Term(Vec<u8>);
 
 /// Which kinds of term an attribute gives.
 #[derive(Clone, Copy)]
-pub(crate) struct Uses {
+pub(crate) struct TermKinds {
     exact: bool,
     words: bool,
 }
 
-impl Uses {
+impl TermKinds {
     pub(crate) fn of(attributes: &Attributes, name: &str) -> Self {
         Self { exact: attributes.is_indexed(name), words: attributes.is_text(name) }
     }
@@ -46,12 +46,12 @@ impl Term {
         value: ValueRef<'_>,
         visit: impl FnMut(&Self),
     ) {
-        self.visit(Uses::of(attributes, name), name, value, visit);
+        self.visit(TermKinds::of(attributes, name), name, value, visit);
     }
 
     pub(crate) fn visit(
         &mut self,
-        uses: Uses,
+        uses: TermKinds,
         name: &str,
         value: ValueRef<'_>,
         mut visit: impl FnMut(&Self),
@@ -111,7 +111,7 @@ mod tests {
     fn ascii_text_gives_the_words_that_any_text_would() {
         let every_byte: String = (0..128).flat_map(|byte| [byte as u8 as char, 'Q']).collect();
         for text in [&every_byte, &"Ab".repeat(100), " a  B ", ""] {
-            let (uses, mut found) = (Uses { exact: false, words: true }, Vec::new());
+            let (uses, mut found) = (TermKinds { exact: false, words: true }, Vec::new());
             Term::default().visit(uses, "", ValueRef::String(text), |it| found.push(it.clone()));
             assert_eq!(found, Vec::from_iter(words(text).map(|word| Term::word(&word))));
         }

@@ -5,18 +5,20 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use meridian_model::query::{Answer, Filter, Query, QueryError};
+use meridian_model::query::{KeyFilter, Query, QueryAnswer, QueryError};
 use meridian_model::{
     Attributes, Buckets, Entry, Format, LogTime, Position, Region, Selection, StoreKind,
     UnknownVersion, ValueRef, Write,
 };
 use meridian_protocol::records::FeedBatch;
 use meridian_storage::engine::{Engine, MemoryEngine};
-use meridian_stores::{AnswerError, Medium, MemoryDisk, Spec, Store, StoreError, Tuning, Urge};
+use meridian_stores::{
+    AnswerError, Medium, MemoryDisk, SaveUrgency, Store, StoreError, StoreSpec, Tuning,
+};
 
 fn open(medium: Medium<'_>) -> Result<Arc<dyn Store>, StoreError> {
     let (kind, buckets, attributes) = (StoreKind::Kv, Buckets::ALL, Attributes::default());
-    meridian_stores::open(&Spec { kind, buckets, attributes, tuning: Tuning::tiny() }, medium)
+    meridian_stores::open(&StoreSpec { kind, buckets, attributes, tuning: Tuning::tiny() }, medium)
 }
 
 fn set(entity: &str, attribute: &str, value: &str) -> Write {
@@ -42,7 +44,7 @@ fn apply(store: &dyn Store, writes: impl IntoIterator<Item = Write>) {
 
 fn fold(store: &dyn Store, writes: impl IntoIterator<Item = Write>) {
     apply(store, writes);
-    if store.urge() >= Urge::Due {
+    if store.save_urgency() >= SaveUrgency::Due {
         store.save().unwrap();
     }
 }
@@ -65,9 +67,9 @@ fn a_steady_load_takes_a_steady_amount_of_disk() {
         let store = open(Medium::Folder(folder.path())).unwrap();
         for _ in 0..folds {
             let write = |nth: u64| {
-                let dice =
+                let rng =
                     xxhash_rust::xxh3::xxh3_128(&(store.applied().position + nth).0.to_le_bytes());
-                set(&format!("e{}", dice % 101), &format!("a{}", dice % 3), &dice.to_string())
+                set(&format!("e{}", rng % 101), &format!("a{}", rng % 3), &rng.to_string())
             };
             fold(&*store, (0..20).map(write));
         }
@@ -106,7 +108,7 @@ fn nor_do_large_ones_that_are_removed_and_made_again() {
         let get = Query::Get(vec![("e".into(), Selection::All)]);
         let found = store.answer(store.applied().position, &get);
         assert!(
-            matches!(found, Ok(Answer::Entities { entities, .. }) if entities[0].cells.len() == 50)
+            matches!(found, Ok(QueryAnswer::Entities { entities, .. }) if entities[0].cells.len() == 50)
         );
         apply(&*store, [removal()]);
         store.save().unwrap();
@@ -131,7 +133,7 @@ fn forgetting_a_removal_never_brings_the_value_back() {
         apply(&*store, keys().map(unset));
         (0..100).for_each(|_| apply(&*store, []));
         (0..2).for_each(|_| store.save().unwrap());
-        let Ok(Answer::Entities { entities, removals_after, .. }) =
+        let Ok(QueryAnswer::Entities { entities, removals_after, .. }) =
             store.answer(Position(200), &get)
         else {
             panic!("not the answer to a get")
@@ -159,7 +161,7 @@ fn a_get_of_a_hot_entity_needs_only_its_last_few_rows() {
         .collect();
     engine.clear(&[]).unwrap();
     engine.load(&mut newest.into_iter()).unwrap();
-    engine.seal(&engine.recovered_note().unwrap());
+    engine.seal(&engine.recovered_metadata().unwrap());
     engine.save().unwrap();
     assert_eq!(open(Medium::Memory(&disk)).unwrap().answer(at, &get), Ok(expected));
 }
@@ -187,7 +189,8 @@ fn what_is_learnt_of_attributes_survives_a_restart_and_a_seeding() {
     }
     for (store, entity) in (1..32).flat_map(|entity| [(&source, entity), (&twin, entity)]) {
         let get = Query::Get(vec![(format!("e{entity}").into(), Selection::All)]);
-        let Ok(Answer::Entities { entities, .. }) = store.answer(store.applied().position, &get)
+        let Ok(QueryAnswer::Entities { entities, .. }) =
+            store.answer(store.applied().position, &get)
         else {
             panic!("not the answer to a get")
         };
@@ -204,11 +207,15 @@ fn answers_stay_within_their_size_limit() {
     fold(&*store, keys.clone().map(|key| set(&key, "a", &mebibyte)));
     let get = Query::Get(keys.map(|key| (key.into(), Selection::All)).collect());
     assert_eq!(store.answer(Position(20), &get), Err(QueryError::TooLarge.into()));
-    let scan =
-        Query::Scan { filter: Filter::default(), after: None, after_attribute: None, limit: 100 };
+    let scan = Query::Scan {
+        filter: KeyFilter::default(),
+        after: None,
+        after_attribute: None,
+        limit: 100,
+    };
     let page = store.answer(Position(20), &scan);
     assert!(
-        matches!(page, Ok(Answer::Scanned { entities, more: true, .. }) if entities.len() < 16)
+        matches!(page, Ok(QueryAnswer::Scanned { entities, more: true, .. }) if entities.len() < 16)
     );
 }
 

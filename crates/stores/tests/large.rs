@@ -7,13 +7,13 @@ use std::path::Path;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use meridian_model::query::{Answer, Budget, Filter, Query, QueryError, Search};
+use meridian_model::query::{KeyFilter, Query, QueryAnswer, QueryBudget, QueryError, Search};
 use meridian_model::{
-    Attributes, Buckets, Changes, Entry, Fence, Key, LogTime, Name, Position, Region, Selection,
+    Attributes, Buckets, Changes, Entry, Key, KeyScope, LogTime, Name, Position, Region, Selection,
     StoreKind, ValueRef, Write, limits,
 };
 use meridian_protocol::records::FeedBatch;
-use meridian_stores::{AnswerError, Gauge, Medium, Spec, Store, Tuning, Urge};
+use meridian_stores::{AnswerError, Medium, QueryMeter, SaveUrgency, Store, StoreSpec, Tuning};
 
 #[global_allocator]
 static HEAP: cap::Cap<std::alloc::System> = cap::Cap::new(std::alloc::System, 160 << 20);
@@ -35,7 +35,7 @@ fn open_as(kind: StoreKind, folder: &Path) -> Arc<dyn Store> {
 fn open_with(kind: StoreKind, tuning: Tuning, folder: &Path) -> Arc<dyn Store> {
     let (retention, removals) = Default::default();
     let tuning = Tuning { retention, removals, ..tuning };
-    let spec = Spec { kind, buckets: Buckets::ALL, attributes: Attributes::freight(), tuning };
+    let spec = StoreSpec { kind, buckets: Buckets::ALL, attributes: Attributes::freight(), tuning };
     meridian_stores::open(&spec, Medium::Folder(folder)).unwrap()
 }
 
@@ -57,7 +57,7 @@ fn fold(store: &dyn Store, entries: impl IntoIterator<Item = Vec<Write>>) {
     let time = LogTime::ZERO + Duration::from_millis(through.0);
     let batch = FeedBatch { after, through, time, entries, ..FeedBatch::default() };
     store.apply(applied.fold.next(), &[batch]).unwrap();
-    if store.urge() >= Urge::Due {
+    if store.save_urgency() >= SaveUrgency::Due {
         store.save().unwrap();
     }
 }
@@ -67,10 +67,10 @@ fn count_by_scanning(store: &dyn Store) -> usize {
     let (mut count, mut after_attribute) = (0, None::<Name>);
     loop {
         let (filter, after) =
-            (Filter::default(), after_attribute.is_some().then(|| "whale".into()));
+            (KeyFilter::default(), after_attribute.is_some().then(|| "whale".into()));
         let scan = Query::Scan { filter, after, after_attribute, limit: 1 };
         let page = store.answer(store.applied().position, &scan);
-        let Ok(Answer::Scanned { entities, partial, .. }) = page else { panic!("{page:?}") };
+        let Ok(QueryAnswer::Scanned { entities, partial, .. }) = page else { panic!("{page:?}") };
         count += entities[0].1.cells.len();
         after_attribute = entities[0].1.cells.last().map(|cell| cell.attribute.clone());
         if !partial {
@@ -80,9 +80,13 @@ fn count_by_scanning(store: &dyn Store) -> usize {
 }
 
 /// The answer, and the work that it took.
-fn within(budget: Budget, store: &dyn Store, query: &Query) -> (Result<Answer, AnswerError>, u64) {
-    let gauge = Gauge::new(budget);
-    (store.answer_under(&gauge, store.applied().position, query), gauge.spent())
+fn within(
+    budget: QueryBudget,
+    store: &dyn Store,
+    query: &Query,
+) -> (Result<QueryAnswer, AnswerError>, u64) {
+    let query_meter = QueryMeter::new(budget);
+    (store.answer_under(&query_meter, store.applied().position, query), query_meter.spent())
 }
 
 /// Sets or removes a thousand attributes of the whale.
@@ -97,9 +101,9 @@ fn reading_a_few_attributes_costs_the_same_however_many_others_there_are() {
     let some = ("whale".into(), Selection::only(["a7", "a5000", "absent"]));
     let costs = [0..20, 20..200].map(|batches| {
         batches.for_each(|batch| widen(&*store, batch, Some(ValueRef::Integer(1))));
-        let (answer, work) = within(Budget::Light, &*store, &Query::Get(vec![some.clone()]));
+        let (answer, work) = within(QueryBudget::Light, &*store, &Query::Get(vec![some.clone()]));
         assert!(
-            matches!(answer, Ok(Answer::Entities { entities, .. }) if entities[0].cells.len() == 2)
+            matches!(answer, Ok(QueryAnswer::Entities { entities, .. }) if entities[0].cells.len() == 2)
         );
         work
     });
@@ -107,9 +111,10 @@ fn reading_a_few_attributes_costs_the_same_however_many_others_there_are() {
 
     // Emptying it makes it readable again at once, and whole.
     let whole = Query::Get(vec![("whale".into(), Selection::All)]);
-    assert_eq!(within(Budget::Unlimited, &*store, &whole).0, Err(QueryError::TooLarge.into()));
+    assert_eq!(within(QueryBudget::Unlimited, &*store, &whole).0, Err(QueryError::TooLarge.into()));
     (1..200).for_each(|batch| widen(&*store, batch, None));
-    let (Ok(Answer::Entities { entities, .. }), _) = within(Budget::Unlimited, &*store, &whole)
+    let (Ok(QueryAnswer::Entities { entities, .. }), _) =
+        within(QueryBudget::Unlimited, &*store, &whole)
     else {
         panic!("it is still too large")
     };
@@ -122,25 +127,29 @@ fn every_kind_of_query_stops_at_its_budget_and_a_larger_one_changes_no_answer() 
     let (entity, limit, after) = (Key::from("whale"), limits::PAGE, Position::ZERO);
     let absent = Selection::only((0..30).map(|nth| format!("absent{nth}")));
     let repeated = Query::Get(vec![(entity.clone(), absent); 100]);
-    let nowhere = Filter { buckets: Buckets::part(0, 4_096), ..Filter::default() };
-    let fence = Fence::Around(["elsewhere/".into()].into());
-    let search = Search { text: "fish".into(), fence, ..Search::default() };
+    let nowhere = KeyFilter { buckets: Buckets::part(0, 4_096), ..KeyFilter::default() };
+    let key_scope = KeyScope::Prefixes(["elsewhere/".into()].into());
+    let search = Search { text: "fish".into(), key_scope, ..Search::default() };
     let scan = Query::Scan { filter: nowhere, after: None, after_attribute: None, limit };
     for (kind, queries) in [
         (StoreKind::Kv, vec![repeated.clone(), scan]),
         (StoreKind::Archive, vec![repeated, Query::History { entity, after: None, limit }]),
         (StoreKind::Index, vec![Query::Search { search, after: None, limit }]),
-        (StoreKind::Stream, vec![Query::Events { filter: Filter::default(), after, limit }]),
+        (StoreKind::Stream, vec![Query::Events { filter: KeyFilter::default(), after, limit }]),
     ] {
         let folder = tempfile::tempdir().unwrap();
         let store = open_as(kind, folder.path());
         (0..20).for_each(|batch| widen(&*store, batch, Some(ValueRef::Integer(1))));
         fold(&*store, (0..20).map(|entry| describe(1_000 * entry, "fish")));
         for query in queries {
-            let over = QueryError::OverBudget(Budget::Light);
-            assert_eq!(within(Budget::Light, &*store, &query).0, Err(over.into()), "in the {kind}");
-            let [heavy, unlimited] =
-                [Budget::Heavy, Budget::Unlimited].map(|it| within(it, &*store, &query).0);
+            let over = QueryError::OverBudget(QueryBudget::Light);
+            assert_eq!(
+                within(QueryBudget::Light, &*store, &query).0,
+                Err(over.into()),
+                "in the {kind}"
+            );
+            let [heavy, unlimited] = [QueryBudget::Heavy, QueryBudget::Unlimited]
+                .map(|it| within(it, &*store, &query).0);
             assert!(heavy.is_ok() && heavy == unlimited, "in the {kind}");
         }
     }
@@ -150,7 +159,7 @@ fn every_kind_of_query_stops_at_its_budget_and_a_larger_one_changes_no_answer() 
 fn a_get_is_charged_for_the_later_writes_that_it_steps_over() {
     let (_turn, folder) = (TURNS.lock(), tempfile::tempdir().unwrap());
     let (kind, buckets, attributes) = (StoreKind::Kv, Buckets::ALL, Attributes::default());
-    let spec = Spec {
+    let spec = StoreSpec {
         kind,
         buckets,
         attributes,
@@ -163,9 +172,11 @@ fn a_get_is_charged_for_the_later_writes_that_it_steps_over() {
     };
     fold(&*store, (1..=50_000).map(write));
     let get = Query::Get(vec![("hot".into(), Selection::All)]);
-    let ask = |budget| store.answer_under(&Gauge::new(budget), Position(7), &get);
-    assert_eq!(ask(Budget::Light), Err(QueryError::OverBudget(Budget::Light).into()));
-    let Ok(Answer::Entities { entities, .. }) = ask(Budget::Medium) else { panic!("no answer") };
+    let ask = |budget| store.answer_under(&QueryMeter::new(budget), Position(7), &get);
+    assert_eq!(ask(QueryBudget::Light), Err(QueryError::OverBudget(QueryBudget::Light).into()));
+    let Ok(QueryAnswer::Entities { entities, .. }) = ask(QueryBudget::Medium) else {
+        panic!("no answer")
+    };
     assert_eq!(entities[0].value("n"), Some(&7.into()));
 }
 
@@ -177,8 +188,8 @@ fn the_archive_digests_an_entity_in_parts_and_agrees_with_the_key_value_store() 
         let store = open_as(kind, folder.path());
         (0..200).for_each(|batch| widen(&*store, batch, Some(ValueRef::Integer(1))));
         (50..60).for_each(|batch| widen(&*store, batch, None));
-        match within(Budget::Unlimited, &*store, &Query::digest(Position::ZERO)).0 {
-            Ok(Answer::Digest(digest)) => digest.state.unwrap(),
+        match within(QueryBudget::Unlimited, &*store, &Query::digest(Position::ZERO)).0 {
+            Ok(QueryAnswer::Digest(digest)) => digest.state.unwrap(),
             other => panic!("{other:?} is no digest"),
         }
     });
@@ -198,8 +209,14 @@ fn describe(first: usize, text: &str) -> Vec<Write> {
 
 fn hits(store: &dyn Store, word: &str) -> usize {
     let search = Search { text: word.into(), ..Search::default() };
-    match within(Budget::Unlimited, store, &Query::Search { search, after: None, limit: 2_000 }).0 {
-        Ok(Answer::Hits { hits, .. }) => hits.len(),
+    match within(
+        QueryBudget::Unlimited,
+        store,
+        &Query::Search { search, after: None, limit: 2_000 },
+    )
+    .0
+    {
+        Ok(QueryAnswer::Hits { hits, .. }) => hits.len(),
         other => panic!("{other:?} does not answer a search"),
     }
 }
@@ -256,7 +273,7 @@ fn an_entity_that_is_larger_than_memory_is_written_read_in_part_and_handed_on() 
     assert_eq!(count_by_scanning(&*store), ATTRIBUTES + 1);
     assert!(ask(Query::digest(Position::ZERO)).is_ok());
     let part = ask(get(Selection::Only(vec!["a0".into(), "small".into()])));
-    let Ok(Answer::Entities { entities, .. }) = part else { panic!("a part can be read") };
+    let Ok(QueryAnswer::Entities { entities, .. }) = part else { panic!("a part can be read") };
     let found = ["a0", "small"].map(|name| entities[0].value(name).unwrap().as_ref());
     assert!(found == [ValueRef::Bytes(&value), ValueRef::Bytes(&[99])]);
 
@@ -286,7 +303,7 @@ fn so_is_one_with_more_names_than_memory_and_a_sweep_brings_none_of_them_back() 
     let names = Vec::from_iter((0..1_000).step_by(25).map(|batch| name(1_000 * batch).into()));
     let get = Query::Get(vec![("whale".into(), Selection::Only(names.clone()))]);
     let part = store.answer(store.applied().position, &get);
-    let Ok(Answer::Entities { entities, .. }) = part else { panic!("a part can be read") };
+    let Ok(QueryAnswer::Entities { entities, .. }) = part else { panic!("a part can be read") };
     for (nth, name) in names.iter().enumerate() {
         assert_eq!(entities[0].value(name).is_some(), nth % 2 == 0, "{name}");
     }

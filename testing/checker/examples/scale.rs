@@ -13,11 +13,11 @@ use std::path::Path;
 use std::time::{Duration, Instant as Stopwatch};
 
 use meridian_checker::{
-    Crew, Delivery, Exchange, Imported, Recorder, Room, Sample, Setup, Spool, check,
+    CheckResources, Delivery, EntitySample, Exchange, Imported, Mesh, Recorder, Setup, Spool, check,
 };
-use meridian_freight::{Freight, Kind, Popularity, Recipe};
-use meridian_model::api::{Ack, At, Call, Reply, Response, Stamp};
-use meridian_model::query::{Cell, EntityState, Filter};
+use meridian_freight::{EntityKind, Freight, Recipe, Zipfian};
+use meridian_model::api::{Ack, At, Call, CallResponse, IdempotencyKey, Reply};
+use meridian_model::query::{Cell, EntityState, KeyFilter};
 use meridian_model::*;
 use rand::{RngExt, SeedableRng};
 use rand_pcg::Pcg64Mcg;
@@ -80,9 +80,9 @@ impl Imported for Data {
     fn key(&self, number: u64) -> Key {
         let Recipe { shipments, containers, .. } = self.0.recipe();
         match number.checked_sub(shipments) {
-            None => Kind::Shipment.numbered(number).key(),
-            Some(rest) if rest < containers => Kind::Container.numbered(rest).key(),
-            Some(rest) => Kind::Slot.numbered(self.0.first_slot(rest - containers)).key(),
+            None => EntityKind::Shipment.numbered(number).key(),
+            Some(rest) if rest < containers => EntityKind::Container.numbered(rest).key(),
+            Some(rest) => EntityKind::Slot.numbered(self.0.first_slot(rest - containers)).key(),
         }
     }
 }
@@ -93,7 +93,7 @@ const READ_ONE_IN: u64 = 16;
 struct Maker<'a> {
     shape: &'a Shape,
     freight: &'a Freight,
-    popularity: Popularity,
+    popularity: Zipfian,
     rng: Pcg64Mcg,
     recorder: Recorder,
     now: Instant,
@@ -101,7 +101,7 @@ struct Maker<'a> {
     block: BlockId,
     /// What each subscriber is due at the end of this tick.
     due: Vec<Vec<Entry>>,
-    states: Lookup<u64, EntityState>,
+    states: UnorderedMap<u64, EntityState>,
     slots: Vec<u64>,
     exchanges: u32,
     recording: Duration,
@@ -127,7 +127,7 @@ impl Maker<'_> {
                 subscriber: part.into(),
                 region: Region(0),
                 received: self.now + Duration::from_millis(60),
-                filter: &Filter { buckets, ..Filter::default() },
+                filter: &KeyFilter { buckets, ..KeyFilter::default() },
                 after,
                 entries,
                 through: self.head,
@@ -145,7 +145,7 @@ impl Maker<'_> {
             bookmark.cover(self.block);
         }
         self.now = self.now + Duration::from_micros(10);
-        let (response, started) = (Response { reply, bookmark }, Stopwatch::now());
+        let (response, started) = (CallResponse { reply, bookmark }, Stopwatch::now());
         self.recorder.exchange(&Exchange {
             client: self.exchanges % 9_750,
             region: Region(0),
@@ -160,7 +160,7 @@ impl Maker<'_> {
         self.exchanges += 1;
     }
 
-    fn commit(&mut self, mut writes: Vec<(Key, Changes)>) -> Option<Stamp> {
+    fn commit(&mut self, mut writes: Vec<(Key, Changes)>) -> Option<IdempotencyKey> {
         self.head += 1;
         let (position, client) = (self.head, format!("depot-{}", self.head.0 % 9_750));
         let id = RequestId { client: client.into(), sequence: position.0 / 9_750 };
@@ -178,12 +178,12 @@ impl Maker<'_> {
             let entry = due.last_mut().expect("there is one at this position");
             entry.writes.push(Write { entity, removed: false, changes });
         }
-        Some(Stamp::new(id, 0))
+        Some(IdempotencyKey::new(id, 0))
     }
 
     fn state(&mut self, shipment: u64) -> &mut EntityState {
         self.states.entry(shipment).or_insert_with(|| {
-            let imported = self.freight.get(&Kind::Shipment.numbered(shipment).key());
+            let imported = self.freight.get(&EntityKind::Shipment.numbered(shipment).key());
             let mut state = EntityState::default();
             apply(&mut state, &imported.unwrap_or_default(), Position::ZERO);
             state
@@ -193,20 +193,23 @@ impl Maker<'_> {
     fn write(&mut self) {
         let shipment = self.popularity.draw(&mut self.rng);
         let count = self.rng.random_range(1..=self.shape.most_attributes);
-        let entity = Kind::Shipment.numbered(shipment).key();
-        let changes = self.freight.update(Kind::Shipment, count, &mut self.rng);
-        let stamp = self.commit(vec![(entity.clone(), changes.clone())]);
+        let entity = EntityKind::Shipment.numbered(shipment).key();
+        let changes = self.freight.update(EntityKind::Shipment, count, &mut self.rng);
+        let idempotency_key = self.commit(vec![(entity.clone(), changes.clone())]);
         let (position, ack) = (self.head, self.shape.ack);
         if shipment.is_multiple_of(READ_ONE_IN) {
             apply(self.state(shipment), &changes, position);
         }
         let position = (ack == Ack::Global).then_some(position);
-        self.record(Call::Write { stamp, entity, changes, ack }, Reply::Write { position });
+        self.record(
+            Call::Write { idempotency_key, entity, changes, ack },
+            Reply::Write { position },
+        );
     }
 
     fn get(&mut self) {
         let shipment = self.popularity.draw(&mut self.rng) / READ_ONE_IN * READ_ONE_IN;
-        let key = Kind::Shipment.numbered(shipment).key();
+        let key = EntityKind::Shipment.numbered(shipment).key();
         let entities = vec![(key.clone(), self.state(shipment).clone())];
         let call = Call::Read { entities: vec![(key, Selection::All)], at: At::Recent };
         self.record(call, Reply::Read { position: self.head, entities });
@@ -217,8 +220,9 @@ impl Maker<'_> {
         let number = self.rng.random_range(0..self.slots.len());
         let old = self.slots[number];
         self.slots[number] = old / 16 * 16 + (old + 1) % 16;
-        let [old, new] = [old, self.slots[number]].map(|slot| Kind::Slot.numbered(slot).key());
-        let container = Kind::Container.numbered(number as u64).key();
+        let [old, new] =
+            [old, self.slots[number]].map(|slot| EntityKind::Slot.numbered(slot).key());
+        let container = EntityKind::Container.numbered(number as u64).key();
         let edits = [
             (&container, "slot", Some(&new)),
             (&new, "holder", Some(&container)),
@@ -229,8 +233,8 @@ impl Maker<'_> {
             attributes: Selection::only([*name]),
             position: self.head,
         };
-        let intent = |(entity, name, value): &(&Key, &str, Option<&Key>)| Intent {
-            target: Target::Key((*entity).clone()),
+        let intent = |(entity, name, value): &(&Key, &str, Option<&Key>)| WriteIntent {
+            target: WriteTarget::Key((*entity).clone()),
             remove: false,
             edits: vec![(
                 (*name).into(),
@@ -246,9 +250,9 @@ impl Maker<'_> {
         let writes = edits.map(|(entity, name, value)| {
             (entity.clone(), [(name, value.map(|it| ValueRef::String(it)))].into_iter().collect())
         });
-        let stamp = self.commit(writes.into());
+        let idempotency_key = self.commit(writes.into());
         let outcome = Outcome::Committed { position: self.head };
-        self.record(Call::Transact { stamp, transaction }, Reply::Transact(outcome));
+        self.record(Call::Transact { idempotency_key, transaction }, Reply::Transact(outcome));
     }
 }
 
@@ -261,18 +265,18 @@ fn apply(state: &mut EntityState, changes: &Changes, version: Position) {
 }
 
 fn make(shape: &Shape, freight: &Freight, path: &Path) -> std::io::Result<()> {
-    let spool = Spool::create(path, Sample::ALL)?;
+    let spool = Spool::create(path, EntitySample::ALL)?;
     let mut maker = Maker {
         shape,
         freight,
-        popularity: Popularity::new(shape.recipe.shipments, 0.9).expect("there are shipments"),
+        popularity: Zipfian::new(shape.recipe.shipments, 0.9).expect("there are shipments"),
         rng: Pcg64Mcg::seed_from_u64(1),
         recorder: spool.recorder(),
         now: Instant::ZERO,
         head: Position(1),
         block: BlockId::default(),
         due: vec![Vec::new(); shape.subscribers.into()],
-        states: Lookup::default(),
+        states: UnorderedMap::default(),
         slots: (0..shape.recipe.containers).map(|number| freight.first_slot(number)).collect(),
         exchanges: 0,
         recording: Duration::ZERO,
@@ -301,12 +305,13 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         attributes: &Attributes::freight(),
         exclusive: &[],
         destroyed: &[],
-        sample: Sample::ALL,
+        sample: EntitySample::ALL,
         entity_bytes: 1_000,
     };
     let folder = path.parent().ok_or(usage)?;
-    let room = Room { folder, threads: number.parse()?, consumes_spool: true, shares: None };
-    let report = check(path, &setup, &Crew::alone(), &room)?;
+    let room =
+        CheckResources { folder, threads: number.parse()?, consumes_spool: true, shares: None };
+    let report = check(path, &setup, &Mesh::alone(), &room)?;
     println!("{:?}\nchecked {:?}", report.breach_counts, report.checked);
     println!("unchecked {}, in {:.1?} all told", report.unchecked.total(), started.elapsed());
     Ok(())

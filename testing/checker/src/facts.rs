@@ -11,26 +11,26 @@ use meridian_model::{
 use serde::{Deserialize, Serialize};
 
 use crate::BreachKind;
-use crate::crew::Set;
-use crate::piles::{Piles, Post};
-use crate::record::Head;
-use crate::rules::Found;
+use crate::mesh::ShuffleStage;
+use crate::record::FrameHeader;
+use crate::rules::KnownValue;
+use crate::shuffle::{ShuffleFiles, ShuffleWriter};
 
 /// Names one send, far from its frame.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct Who {
+pub(crate) struct SendId {
     pub clock: u16,
     pub sent: Instant,
     pub client: u32,
 }
 
-impl From<&Head> for Who {
-    fn from(head: &Head) -> Self {
+impl From<&FrameHeader> for SendId {
+    fn from(head: &FrameHeader) -> Self {
         Self { clock: head.clock, sent: head.sent, client: head.client }
     }
 }
 
-impl fmt::Display for Who {
+impl fmt::Display for SendId {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let (client, clock, sent) = (self.client, self.clock, self.sent.as_micros());
         write!(f, "client {client} of machine {clock}, sent at {sent} µs")
@@ -55,13 +55,13 @@ pub(crate) enum Fact {
         or_else: BreachKind,
     },
     /// A transaction got its verdict here.
-    Case(Box<Case>),
-    Testimony(Testimony),
+    Case(Box<VerdictCase>),
+    Observations(Observations),
     /// A share believes that the transaction here made this write. If it knows nothing else of
     /// that transaction, it has only the word of an event or a history.
     Taken {
         write: Write,
-        hearsay: Option<Hearsay>,
+        reported_by: Option<ReportedBy>,
     },
     /// An entity ends with this value in an exclusive attribute. These go by value.
     Held {
@@ -72,7 +72,7 @@ pub(crate) enum Fact {
 }
 
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Case {
+pub(crate) struct VerdictCase {
     pub id: Option<RequestId>,
     pub transaction: Transaction,
     /// `None` if it was never answered, and was seen to commit in an event.
@@ -80,7 +80,7 @@ pub(crate) struct Case {
 }
 
 #[derive(Serialize, Deserialize)]
-pub(crate) enum Hearsay {
+pub(crate) enum ReportedBy {
     Event(Option<RequestId>),
     History,
 }
@@ -93,17 +93,17 @@ pub(crate) struct Slicing {
 }
 
 /// One thread's way to the slices.
-pub(crate) struct Facts<'a> {
-    post: Post<'a>,
+pub(crate) struct FactWriter<'a> {
+    post: ShuffleWriter<'a>,
     slicing: Slicing,
 }
 
-impl<'a> Facts<'a> {
-    pub(crate) fn new(slices: &'a Piles<'a>, slicing: Slicing) -> Self {
-        Self { post: Post::new(slices, Set::Slices), slicing }
+impl<'a> FactWriter<'a> {
+    pub(crate) fn new(slices: &'a ShuffleFiles<'a>, slicing: Slicing) -> Self {
+        Self { post: ShuffleWriter::new(slices, ShuffleStage::Slices), slicing }
     }
 
-    pub(crate) fn tell(&mut self, position: Position, who: impl Into<Who>, fact: &Fact) {
+    pub(crate) fn tell(&mut self, position: Position, who: impl Into<SendId>, fact: &Fact) {
         let (count, top) = (u64::from(self.slicing.count), self.slicing.top.0);
         let slice = match fact {
             Fact::Held { value, .. } => codec::fingerprint(value) % count,
@@ -120,19 +120,19 @@ impl<'a> Facts<'a> {
 
 /// What one share knows of the state just before the verdict's position.
 #[derive(Default, Serialize, Deserialize)]
-pub(crate) struct Testimony {
+pub(crate) struct Observations {
     /// How many of the entities that the transaction names it speaks for.
     pub entities: usize,
     /// The last writes to the fields that were read, where they came after the read.
     pub overtaken: BTreeMap<Field, (Position, Option<Value>)>,
     /// A write in doubt could be among those.
     pub is_in_doubt: bool,
-    pub needed: BTreeMap<Field, Found>,
+    pub needed: BTreeMap<Field, KnownValue>,
     /// The conflicts, by index, that could describe a write in doubt.
     pub excused: Vec<usize>,
 }
 
-impl Testimony {
+impl Observations {
     pub(crate) fn add(&mut self, other: Self) {
         self.entities += other.entities;
         self.overtaken.extend(other.overtaken);

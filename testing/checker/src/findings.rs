@@ -2,19 +2,19 @@
 
 use std::cell::RefCell;
 
-use crate::record::Spot;
-use crate::{Breach, BreachKind, DESCRIBED, Report, Tally};
+use crate::record::FrameOffset;
+use crate::{Breach, BreachKind, CheckCounts, CheckReport, DESCRIBED};
 
 /// A value may be a megabyte long. A line of a report may not.
 const LINE_BYTES: usize = 1_000;
 
 /// `E` is how an exchange is known here.
-pub(crate) struct Findings<E = Spot> {
-    report: RefCell<Report>,
+pub(crate) struct BreachCollector<E = FrameOffset> {
+    report: RefCell<CheckReport>,
     described: RefCell<Vec<(BreachKind, Vec<E>, String)>>,
 }
 
-impl<E: Copy> Findings<E> {
+impl<E: Copy> BreachCollector<E> {
     pub(crate) fn new() -> Self {
         Self { report: RefCell::default(), described: RefCell::default() }
     }
@@ -29,22 +29,22 @@ impl<E: Copy> Findings<E> {
     }
 
     /// Counts an answer. Its parts may be judged elsewhere.
-    pub(crate) fn answer(&self, class: fn(&mut Tally) -> &mut u64) {
+    pub(crate) fn answer(&self, class: fn(&mut CheckCounts) -> &mut u64) {
         self.count(|report| class(&mut report.checked));
     }
 
     /// Unless it is `sure`, a write in doubt bears on an answer, or on a part of one.
-    pub(crate) fn judged(&self, sure: bool, class: fn(&mut Tally) -> &mut u64) {
+    pub(crate) fn judged(&self, sure: bool, class: fn(&mut CheckCounts) -> &mut u64) {
         if !sure {
             self.count(|report| class(&mut report.unchecked));
         }
     }
 
-    pub(crate) fn count(&self, counter: impl FnOnce(&mut Report) -> &mut u64) {
+    pub(crate) fn count(&self, counter: impl FnOnce(&mut CheckReport) -> &mut u64) {
         *counter(&mut self.report.borrow_mut()) += 1;
     }
 
-    pub(crate) fn into_report(self, describe: impl Fn(E) -> String) -> Report {
+    pub(crate) fn into_report(self, describe: impl Fn(E) -> String) -> CheckReport {
         let described = self.described.into_inner().into_iter();
         let breaches = described.map(|(kind, involved, detail)| Breach {
             kind,
@@ -52,7 +52,7 @@ impl<E: Copy> Findings<E> {
             detail: clip(detail),
             operations: involved.into_iter().map(|it| clip(describe(it))).collect(),
         });
-        Report { breaches: breaches.collect(), ..self.report.into_inner() }
+        CheckReport { breaches: breaches.collect(), ..self.report.into_inner() }
     }
 }
 

@@ -1,27 +1,27 @@
 #![doc = include_str!("../README.md")]
 
-mod alone;
 mod checks;
-mod crew;
 mod facts;
 mod findings;
+mod imported;
+mod local;
+mod mesh;
+mod partition;
 mod passes;
-mod piles;
+mod prefix_max;
 mod rebuild;
 mod record;
 mod report;
-mod roll;
 mod rules;
 mod setup;
-mod share;
+mod shuffle;
 mod slices;
-mod staircase;
 
-pub use crew::Crew;
+pub use mesh::Mesh;
 pub use passes::check;
 pub use record::{Delivery, Exchange, Recorder, Spool};
-pub use report::{Breach, BreachKind, DESCRIBED, Report, Tally};
-pub use setup::{Imported, Room, Sample, Setup};
+pub use report::{Breach, BreachKind, CheckCounts, CheckReport, DESCRIBED};
+pub use setup::{CheckResources, EntitySample, Imported, Setup};
 
 /// A panic under a lock ends the check anyway, with its own message.
 fn lock<T>(mutex: &std::sync::Mutex<T>) -> std::sync::MutexGuard<'_, T> {

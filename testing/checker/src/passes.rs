@@ -10,46 +10,51 @@ use std::sync::Mutex;
 
 use meridian_model::Bucket;
 
-use crate::alone::{Dealer, Overview, Sketch};
-use crate::facts::{Facts, Slicing};
-use crate::piles::Piles;
-use crate::record::{Record, Reel};
-use crate::roll::Roll;
-use crate::setup::Share;
-use crate::share::{self, Gleanings};
+use crate::facts::{FactWriter, Slicing};
+use crate::imported::ImportedEntities;
+use crate::local::{Partitioner, RunOverview, Sketch};
+use crate::partition::{self, PartitionSummary};
+use crate::record::{RecordedHistory, SpoolReader};
+use crate::setup::Partition;
+use crate::shuffle::ShuffleFiles;
 use crate::slices::{self, Edges};
-use crate::{Crew, Report, Room, Setup, lock};
+use crate::{CheckReport, CheckResources, Mesh, Setup, lock};
 
 /// A share takes about twice this much memory while it is checked.
 const SHARE_BYTES: u64 = 96 << 20;
 /// A record is not split finer than this merely to keep threads busy.
 const SMALL_SHARE_BYTES: u64 = 8 << 20;
 
-/// Holds the spools of all the `crew`'s machines against every promise. Each machine calls this
+/// Holds the spools of all the `mesh`'s machines against every promise. Each machine calls this
 /// with its own finished spool, and all get the same report.
-pub fn check(spool: &Path, setup: &Setup<'_>, crew: &Crew, room: &Room<'_>) -> io::Result<Report> {
-    let checker = Checker { setup, crew, room };
-    let mut reel = Reel::open(spool, room.consumes_spool)?;
+pub fn check(
+    spool: &Path,
+    setup: &Setup<'_>,
+    mesh: &Mesh,
+    resources: &CheckResources<'_>,
+) -> io::Result<CheckReport> {
+    let checker = Checker { setup, mesh, resources };
+    let mut reel = SpoolReader::open(spool, resources.consumes_spool)?;
     let mut sketch = checker.sketch(&mut reel)?;
-    let overview = Overview::sum(crew.gather(&sketch.overview(room.threads))?);
-    let count = room.shares.unwrap_or_else(|| shares_for(&overview));
+    let overview = RunOverview::sum(mesh.gather(&sketch.overview(resources.threads))?);
+    let count = resources.shares.unwrap_or_else(|| shares_for(&overview));
 
-    let [shares, slices] = [(); 2].map(|()| Piles::new(count, crew, room.folder));
+    let [shares, slices] = [(); 2].map(|()| ShuffleFiles::new(count, mesh, resources.folder));
     let (shares, slices) = (shares?, slices?);
     let slicing = Slicing { count, top: overview.top };
     let piles = [&shares, &slices];
     let store = |set, pile, block: &_| piles[set as usize].store(pile, block);
-    let mut report = crew.deliver(store, || checker.deal(reel, sketch, piles, slicing))?;
+    let mut report = mesh.deliver(store, || checker.partition(reel, sketch, piles, slicing))?;
     let (found, gleanings) =
-        crew.deliver(store, || checker.check_shares(&overview, piles, slicing))?;
+        mesh.deliver(store, || checker.check_shares(&overview, piles, slicing))?;
     report.add(found);
 
-    let gleanings = Gleanings::sum(crew.gather(&gleanings)?);
+    let gleanings = PartitionSummary::sum(mesh.gather(&gleanings)?);
     let (found, edges) = checker.check_slices(&slices, &overview, &gleanings)?;
     report.add(found);
 
-    let (mut whole, mut all_edges) = (Report::default(), BTreeMap::new());
-    for (report, edges) in crew.gather(&(report, edges))? {
+    let (mut whole, mut all_edges) = (CheckReport::default(), BTreeMap::new());
+    for (report, edges) in mesh.gather(&(report, edges))? {
         whole.add(report);
         all_edges.extend(edges);
     }
@@ -57,67 +62,68 @@ pub fn check(spool: &Path, setup: &Setup<'_>, crew: &Crew, room: &Room<'_>) -> i
     Ok(whole.finish())
 }
 
-fn shares_for(overview: &Overview) -> u16 {
+fn shares_for(overview: &RunOverview) -> u16 {
     let busy = overview.threads.min(overview.bytes / SMALL_SHARE_BYTES);
     overview.bytes.div_ceil(SHARE_BYTES).max(busy).clamp(1, Bucket::COUNT.into()) as u16
 }
 
 struct Checker<'a> {
     setup: &'a Setup<'a>,
-    crew: &'a Crew,
-    room: &'a Room<'a>,
+    mesh: &'a Mesh,
+    resources: &'a CheckResources<'a>,
 }
 
 impl Checker<'_> {
-    fn sketch(&self, reel: &mut Reel) -> io::Result<Sketch> {
+    fn sketch(&self, reel: &mut SpoolReader) -> io::Result<Sketch> {
         let blocks = Mutex::new(reel.forwards());
         let sketches = self.on_every_thread(|| {
             let mut sketch = Sketch::default();
             while let Some(block) = next(&blocks) {
-                sketch.add(&Record::unpack([block])?);
+                sketch.add(&RecordedHistory::unpack([block])?);
             }
             Ok(sketch)
         });
         Ok(Sketch::sum(sketches?))
     }
 
-    fn deal(
+    fn partition(
         &self,
-        reel: Reel,
+        reel: SpoolReader,
         sketch: Sketch,
-        [shares, slices]: [&Piles<'_>; 2],
+        [shares, slices]: [&ShuffleFiles<'_>; 2],
         slicing: Slicing,
-    ) -> io::Result<Report> {
-        let clock = self.crew.number() as u16;
-        let dealer =
-            || Dealer::new(self.setup, &sketch, clock, shares, Facts::new(slices, slicing));
+    ) -> io::Result<CheckReport> {
+        let clock = self.mesh.number() as u16;
+        let dealer = || {
+            Partitioner::new(self.setup, &sketch, clock, shares, FactWriter::new(slices, slicing))
+        };
         let blocks = Mutex::new(reel.backwards());
         let reports = self.on_every_thread(|| {
             let mut dealer = dealer();
             while let Some(block) = next(&blocks) {
-                dealer.deal(&Record::unpack([block])?)?;
+                dealer.route(&RecordedHistory::unpack([block])?)?;
             }
             dealer.finish()
         });
         let mut last = dealer();
-        last.deal_searches()?;
-        last.judge_invalids();
+        last.route_searches()?;
+        last.check_invalids();
         let mut report = last.finish()?;
         reports?.into_iter().for_each(|found| report.add(found));
         Ok(report)
     }
 
-    fn call_rolls(&self, shares: u16) -> io::Result<Vec<Roll>> {
+    fn list_imported(&self, shares: u16) -> io::Result<Vec<ImportedEntities>> {
         let is_own =
-            Vec::from_iter((0..shares).map(|it| self.crew.owner(it) == self.crew.number()));
+            Vec::from_iter((0..shares).map(|it| self.mesh.owner(it) == self.mesh.number()));
         let count = self.setup.imported.count();
-        let each = count.div_ceil(self.room.threads.max(1) as u64);
+        let each = count.div_ceil(self.resources.threads.max(1) as u64);
         let starts = Mutex::new((0..).map(|nth| nth * each));
         let parts = self.on_every_thread(|| {
             let start = next(&starts).expect("they never end");
-            Ok(Roll::call(self.setup, start..count.min(start + each), &is_own))
+            Ok(ImportedEntities::list(self.setup, start..count.min(start + each), &is_own))
         });
-        let mut rolls = Vec::from_iter((0..shares).map(|_| Roll::default()));
+        let mut rolls = Vec::from_iter((0..shares).map(|_| ImportedEntities::default()));
         for part in parts? {
             rolls.iter_mut().zip(part).for_each(|(roll, more)| roll.add(more));
         }
@@ -126,21 +132,21 @@ impl Checker<'_> {
 
     fn check_shares(
         &self,
-        overview: &Overview,
-        [shares, slices]: [&Piles<'_>; 2],
+        overview: &RunOverview,
+        [shares, slices]: [&ShuffleFiles<'_>; 2],
         slicing: Slicing,
-    ) -> io::Result<(Report, Gleanings)> {
-        let mut rolls = self.call_rolls(slicing.count)?;
+    ) -> io::Result<(CheckReport, PartitionSummary)> {
+        let mut rolls = self.list_imported(slicing.count)?;
         let with_roll = |number: u16| (number, std::mem::take(&mut rolls[usize::from(number)]));
         let numbers = Mutex::new(shares.own_by_size().into_iter().map(with_roll));
-        let sum = Mutex::new((Report::default(), Gleanings::default()));
+        let sum = Mutex::new((CheckReport::default(), PartitionSummary::default()));
         self.on_every_thread(|| {
-            let mut facts = Facts::new(slices, slicing);
+            let mut facts = FactWriter::new(slices, slicing);
             while let Some((number, roll)) = next(&numbers) {
-                let share = Share { number, of: slicing.count };
-                let record = Record::unpack(shares.take(number)?)?;
+                let share = Partition { number, of: slicing.count };
+                let record = RecordedHistory::unpack(shares.take(number)?)?;
                 let (report, gleanings) =
-                    share::check(record, share, roll, self.setup, overview, &mut facts);
+                    partition::check(record, share, roll, self.setup, overview, &mut facts);
                 let mut sum = lock(&sum);
                 sum.0.add(report);
                 sum.1.add(gleanings);
@@ -152,12 +158,12 @@ impl Checker<'_> {
 
     fn check_slices(
         &self,
-        slices: &Piles<'_>,
-        overview: &Overview,
-        gleanings: &Gleanings,
-    ) -> io::Result<(Report, Vec<(u16, Edges)>)> {
+        slices: &ShuffleFiles<'_>,
+        overview: &RunOverview,
+        gleanings: &PartitionSummary,
+    ) -> io::Result<(CheckReport, Vec<(u16, Edges)>)> {
         let numbers = Mutex::new(slices.own_by_size().into_iter());
-        let sum = Mutex::new((Report::default(), Vec::new()));
+        let sum = Mutex::new((CheckReport::default(), Vec::new()));
         self.on_every_thread(|| {
             while let Some(number) = next(&numbers) {
                 let (report, edges) = slices::check(slices.take(number)?, overview, gleanings)?;
@@ -175,7 +181,8 @@ impl Checker<'_> {
         work: impl Fn() -> io::Result<T> + Sync,
     ) -> io::Result<Vec<T>> {
         std::thread::scope(|scope| {
-            let threads = Vec::from_iter((0..self.room.threads.max(1)).map(|_| scope.spawn(&work)));
+            let threads =
+                Vec::from_iter((0..self.resources.threads.max(1)).map(|_| scope.spawn(&work)));
             threads.into_iter().map(|thread| thread.join().expect("a pass panicked")).collect()
         })
     }

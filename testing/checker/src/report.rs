@@ -9,17 +9,17 @@ use serde::{Deserialize, Serialize};
 pub const DESCRIBED: usize = 10;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Report {
+pub struct CheckReport {
     /// At most [`DESCRIBED`] of each kind.
     pub breaches: Vec<Breach>,
     /// How many there were of each kind.
     pub breach_counts: BTreeMap<BreachKind, u64>,
     /// Answers that were held against the log in full.
-    pub checked: Tally,
+    pub checked: CheckCounts,
     /// Answers that depend on a write whose position the record does not show. Whatever in them
     /// does not depend on it was still checked. One whose entities lie in several shares may be
     /// counted for each, so this errs high.
-    pub unchecked: Tally,
+    pub unchecked: CheckCounts,
     /// Requests whose outcome is still unknown: no resend, event or history settled them.
     pub unsettled: u64,
     /// Entities in the closing reads. If 0, nothing was checked without trusting positions.
@@ -27,7 +27,7 @@ pub struct Report {
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Tally {
+pub struct CheckCounts {
     /// Acks of plain writes.
     pub writes: u64,
     pub verdicts: u64,
@@ -39,7 +39,7 @@ pub struct Tally {
     pub deliveries: u64,
 }
 
-impl Report {
+impl CheckReport {
     /// Until it is [finished](Self::finish), `checked` counts every answer.
     pub(crate) fn add(&mut self, mut other: Self) {
         for breach in other.breaches {
@@ -66,7 +66,7 @@ impl Report {
     }
 }
 
-impl Tally {
+impl CheckCounts {
     fn pair(&mut self, other: &mut Self, mut visit: impl FnMut(&mut u64, &mut u64)) {
         self.counts().into_iter().zip(other.counts()).for_each(|(a, b)| visit(a, b));
     }
@@ -185,7 +185,7 @@ impl fmt::Display for Breach {
     }
 }
 
-impl fmt::Display for Report {
+impl fmt::Display for CheckReport {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let breaches: u64 = self.breach_counts.values().sum();
         let (checked, unchecked) = (self.checked.total(), self.unchecked.total());

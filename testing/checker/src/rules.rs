@@ -9,12 +9,12 @@ use std::cmp::Ordering;
 use std::collections::{BTreeMap, BTreeSet};
 
 use meridian_model::{
-    Condition, Decline, Edit, Fence, Field, Intent, Key, Name, Target, Test, Transaction, Value,
-    Write, limits,
+    Condition, Decline, Edit, Field, Key, KeyScope, Name, Test, Transaction, Value, Write,
+    WriteIntent, WriteTarget, limits,
 };
 
 /// A field's value, and whether no write in doubt could have changed it.
-pub(crate) type Found = (Option<Value>, bool);
+pub(crate) type KnownValue = (Option<Value>, bool);
 
 /// Every field whose value may bear on the transaction.
 pub(crate) fn needs(transaction: &Transaction) -> BTreeSet<Field> {
@@ -23,19 +23,20 @@ pub(crate) fn needs(transaction: &Transaction) -> BTreeSet<Field> {
 }
 
 /// The fields that a write's target and values come from.
-pub(crate) fn sources(intent: &Intent) -> impl Iterator<Item = Field> {
-    let target = if let Target::From(field) = &intent.target { Some(field.clone()) } else { None };
+pub(crate) fn sources(intent: &WriteIntent) -> impl Iterator<Item = Field> {
+    let target =
+        if let WriteTarget::From(field) = &intent.target { Some(field.clone()) } else { None };
     let edits = intent.edits.iter().filter_map(|(name, edit)| match (edit, &intent.target) {
         (Edit::Copy(field), _) => Some(field.clone()),
-        (Edit::Add(_), Target::Key(key)) => Some(Field::new(&**key, &**name)),
+        (Edit::Add(_), WriteTarget::Key(key)) => Some(Field::new(&**key, &**name)),
         _ => None,
     });
     target.into_iter().chain(edits)
 }
 
 /// Whether the caller's token lets a pointer or a search come to this entity.
-pub(crate) fn is_inside(fence: &Fence, key: &str) -> bool {
-    let Fence::Around(prefixes) = fence else { return true };
+pub(crate) fn is_inside(key_scope: &KeyScope, key: &str) -> bool {
+    let KeyScope::Prefixes(prefixes) = key_scope else { return true };
     prefixes.iter().any(|prefix| key.starts_with(prefix.as_str()))
 }
 
@@ -46,8 +47,8 @@ pub(crate) fn writes_depend_on_state(transaction: &Transaction) -> bool {
 /// Every entity that it names, once. The first is its *home*, and is written if any is.
 pub(crate) fn entities(transaction: &Transaction) -> Vec<Key> {
     let written = transaction.writes.iter().filter_map(|intent| match &intent.target {
-        Target::Key(key) => Some(key.clone()),
-        Target::From(_) => None,
+        WriteTarget::Key(key) => Some(key.clone()),
+        WriteTarget::From(_) => None,
     });
     let read = transaction.reads.iter().map(|read| read.entity.clone());
     let needed = needs(transaction).into_iter().map(|field| field.entity);
@@ -73,16 +74,16 @@ pub(crate) fn tests(condition: &Condition) -> Vec<(&Field, &Test)> {
 }
 
 /// The state just before a position. It remembers whether anything that mattered was in doubt.
-pub(crate) struct Before<'a> {
-    look: &'a dyn Fn(&Field) -> Found,
+pub(crate) struct StateBefore<'a> {
+    look: &'a dyn Fn(&Field) -> KnownValue,
     sure: Cell<bool>,
 }
 
 /// What a test or a group comes to, and whether that is certain.
-type Mark = (Result<bool, Decline>, bool);
+type TestResult = (Result<bool, Decline>, bool);
 
-impl<'a> Before<'a> {
-    pub(crate) fn new(look: &'a dyn Fn(&Field) -> Found) -> Self {
+impl<'a> StateBefore<'a> {
+    pub(crate) fn new(look: &'a dyn Fn(&Field) -> KnownValue) -> Self {
         Self { look, sure: Cell::new(true) }
     }
 
@@ -98,7 +99,8 @@ impl<'a> Before<'a> {
 
     /// Why the transaction must be declined, if it must. A false condition's `found` is left empty.
     pub(crate) fn obstacle(&self, transaction: &Transaction) -> Option<Decline> {
-        let marks: Vec<Mark> = transaction.conditions.iter().map(|it| self.mark(it)).collect();
+        let marks: Vec<TestResult> =
+            transaction.conditions.iter().map(|it| self.mark(it)).collect();
         let (index, (mark, sure)) = first_unlike(true, marks);
         self.sure.set(self.is_sure() && sure);
         match mark {
@@ -108,7 +110,7 @@ impl<'a> Before<'a> {
         }
     }
 
-    fn mark(&self, condition: &Condition) -> Mark {
+    fn mark(&self, condition: &Condition) -> TestResult {
         let marks = |parts: &[Condition]| parts.iter().map(|part| self.mark(part)).collect();
         match condition {
             Condition::All(parts) => first_unlike(true, marks(parts)).1,
@@ -123,7 +125,7 @@ impl<'a> Before<'a> {
     /// What the transaction writes if it commits, in order of entity.
     pub(crate) fn writes(&self, transaction: &Transaction) -> Result<Vec<Write>, Decline> {
         let resolved =
-            transaction.writes.iter().map(|intent| self.resolve(intent, &transaction.fence));
+            transaction.writes.iter().map(|intent| self.resolve(intent, &transaction.key_scope));
         let resolved: Vec<_> = resolved.collect::<Result<_, _>>()?;
         // Going backwards, the first word on an attribute stands, and a removal ends the search.
         let mut entities = BTreeMap::<Key, (bool, BTreeMap<&Name, Option<Value>>)>::new();
@@ -148,15 +150,15 @@ impl<'a> Before<'a> {
     #[expect(clippy::type_complexity, reason = "it has one caller")]
     fn resolve(
         &self,
-        intent: &Intent,
-        fence: &Fence,
+        intent: &WriteIntent,
+        key_scope: &KeyScope,
     ) -> Result<Option<(Key, Vec<Option<Value>>)>, Decline> {
         let key = match &intent.target {
-            Target::Key(key) => key.clone(),
-            Target::From(field) => {
+            WriteTarget::Key(key) => key.clone(),
+            WriteTarget::From(field) => {
                 let Some(found) = self.get(field) else { return Ok(None) };
                 let key = found.as_str().filter(|key| (1..=limits::KEY_BYTES).contains(&key.len()));
-                let key = key.filter(|key| is_inside(fence, key));
+                let key = key.filter(|key| is_inside(key_scope, key));
                 key.map(Key::from).ok_or_else(|| wrong_type(field, Some(found)))?
             }
         };
@@ -176,7 +178,7 @@ impl<'a> Before<'a> {
 
 /// A group comes to its first part that is not `usual`; later parts count for nothing, even if
 /// they are of the wrong type or in doubt. With no such part it comes to `usual`.
-fn first_unlike(usual: bool, mut marks: Vec<Mark>) -> (usize, Mark) {
+fn first_unlike(usual: bool, mut marks: Vec<TestResult>) -> (usize, TestResult) {
     marks.push((Ok(usual), true));
     let index = marks.iter().position(|mark| mark.0 != Ok(usual)).unwrap_or(marks.len() - 1);
     let sure = marks[..=index].iter().all(|mark| mark.1);
@@ -259,7 +261,7 @@ mod tests {
         let test = |name, test| Condition::Test(Field::new("e", name), test);
         let judge = |parts| {
             let conditions = vec![Condition::Any(parts)];
-            let before = Before::new(&look);
+            let before = StateBefore::new(&look);
             (before.obstacle(&Transaction { conditions, ..Default::default() }), before.is_sure())
         };
         let (holds, misfit) = (test("sure", Test::Present), test("n", Test::AtMost(1.into())));

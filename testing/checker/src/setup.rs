@@ -16,16 +16,16 @@ pub struct Setup<'a> {
     pub destroyed: &'a [Region],
     /// The entities whose reads, scans and hits are checked. Every ack, verdict, event, history and
     /// bookmark is checked whatever this is.
-    pub sample: Sample,
+    pub sample: EntitySample,
     /// No entity ever holds more. It shows that a request cannot have been too large to answer.
     pub entity_bytes: usize,
 }
 
 /// Some of the entities: those in the first few of every 64 buckets, and so some of every shard's.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Sample(u16);
+pub struct EntitySample(u16);
 
-impl Sample {
+impl EntitySample {
     const RUN: u16 = 64;
     pub const ALL: Self = Self(Self::RUN);
 
@@ -57,7 +57,7 @@ impl Sample {
 }
 
 /// What a check may use of its machine.
-pub struct Room<'a> {
+pub struct CheckResources<'a> {
     /// For files that together take a little more than the machine's spool.
     pub folder: &'a Path,
     /// Each takes about 250 MB.
@@ -99,12 +99,12 @@ impl Imported for Vec<(Key, Changes)> {
 
 /// One range of buckets, whose entities are checked together.
 #[derive(Clone, Copy)]
-pub(crate) struct Share {
+pub(crate) struct Partition {
     pub number: u16,
     pub of: u16,
 }
 
-impl Share {
+impl Partition {
     pub(crate) fn holds(self, key: &str) -> bool {
         Bucket::of(key).part(self.of) == self.number
     }

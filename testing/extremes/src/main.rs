@@ -1,16 +1,16 @@
 //! Holds a cluster of real processes to promise 23: no valid request stops anybody else.
 //!
 //! Requests are drawn from the documented limits ([`kinds`]), and sent first alone and then by a
-//! [`crowd`]. Meanwhile an [`innocent`] client works at every gateway, and a [`monitor`] watches
+//! [`flood`]. Meanwhile a [`bystander`] client works at every gateway, and a [`monitor`] watches
 //! the processes. [`trial`] has the bounds that must hold.
 
 #![allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "this crate does IO")]
 
-mod crowd;
-mod dice;
-mod innocent;
+mod bystander;
+mod flood;
 mod kinds;
 mod monitor;
+mod rng;
 mod subjects;
 mod trial;
 mod wire;
@@ -21,12 +21,12 @@ use std::process::ExitCode;
 use clap::builder::PossibleValuesParser;
 use clap::{Parser, ValueEnum};
 
-use crate::kinds::{KINDS, Kind};
+use crate::kinds::{KINDS, RequestKind};
 use crate::trial::Trial;
 
 /// Send valid but extreme requests to a local cluster, beside innocent clients.
 #[derive(Parser)]
-struct Args {
+struct ExtremesArgs {
     /// The `meridian` to test
     #[arg(long, default_value = "target/release/meridian")]
     binary: PathBuf,
@@ -64,9 +64,9 @@ enum Security {
     Tokens,
 }
 
-impl Args {
+impl ExtremesArgs {
     fn trials(&self, seed: u64) -> Vec<Trial> {
-        let is_chosen = |kind: &&Kind| match &self.kind[..] {
+        let is_chosen = |kind: &&RequestKind| match &self.kind[..] {
             [] => !kind.is_slow,
             names => names.iter().any(|name| name == kind.name),
         };
@@ -76,7 +76,7 @@ impl Args {
         for security in [Security::Plain, Security::Tokens] {
             let here =
                 (0..).zip(KINDS).filter(|(at, _)| self.cluster.unwrap_or(dealt(*at)) == security);
-            let kinds: Vec<&Kind> = here.map(|(_, kind)| kind).filter(is_chosen).collect();
+            let kinds: Vec<&RequestKind> = here.map(|(_, kind)| kind).filter(is_chosen).collect();
             trials.extend(kinds.chunks(if self.apart { 1 } else { KINDS.len() }).map(|kinds| {
                 let &Self { seconds, cores, innocent_bytes, .. } = self;
                 let (binary, kinds) = (self.binary.clone(), kinds.into());
@@ -88,7 +88,7 @@ impl Args {
 }
 
 fn main() -> ExitCode {
-    let args = Args::parse();
+    let args = ExtremesArgs::parse();
     let trials = (args.seed..args.seed + args.seeds).flat_map(|seed| args.trials(seed));
     let endings: Vec<_> = trials.map(|trial| trial.run()).collect();
     let failures: Vec<_> = endings.iter().filter_map(|ending| ending.as_ref().err()).collect();

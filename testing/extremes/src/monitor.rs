@@ -15,24 +15,24 @@ const SAMPLE_EVERY: Duration = Duration::from_millis(50);
 const SAMPLES_KEPT: usize = 200;
 
 /// A thread's node, id and name.
-type Thread = (usize, String, String);
+type ThreadId = (usize, String, String);
 
 #[derive(Default)]
 struct Samples {
     /// For each thread: the time that it had run, and had been ready to.
-    threads: VecDeque<(Instant, BTreeMap<Thread, [Duration; 2]>)>,
+    threads: VecDeque<(Instant, BTreeMap<ThreadId, [Duration; 2]>)>,
     /// When each of the control's syncs ended, and how long it took.
     syncs: VecDeque<(Instant, Duration)>,
     disk_bytes: u64,
 }
 
-pub(crate) struct Monitor {
+pub(crate) struct ProcessMonitor {
     /// Each node's name and process.
     nodes: Vec<(String, u32)>,
     samples: Arc<Mutex<Samples>>,
 }
 
-impl Monitor {
+impl ProcessMonitor {
     /// Its threads end soon after it is dropped.
     pub(crate) fn start(nodes: Vec<(String, u32)>, dir: &Path) -> std::io::Result<Self> {
         let samples = Arc::new(Mutex::new(Samples::default()));
@@ -63,7 +63,8 @@ impl Monitor {
         self.field("VmRSS:")
     }
 
-    /// The most that each has had since [`Monitor::forget_peaks`]. The kernel misses no moment.
+    /// The most that each has had since [`ProcessMonitor::forget_peaks`]. The kernel misses no
+    /// moment.
     pub(crate) fn peaks(&self) -> Vec<u64> {
         self.field("VmHWM:")
     }
@@ -128,7 +129,7 @@ fn push<T>(samples: &mut VecDeque<T>, sample: T) {
     samples.drain(..samples.len().saturating_sub(SAMPLES_KEPT));
 }
 
-fn threads_of(node: usize, process: u32) -> impl Iterator<Item = (Thread, [Duration; 2])> {
+fn threads_of(node: usize, process: u32) -> impl Iterator<Item = (ThreadId, [Duration; 2])> {
     let tasks = fs::read_dir(format!("/proc/{process}/task")).into_iter().flatten().flatten();
     tasks.filter_map(move |task| {
         let read = |file| fs::read_to_string(task.path().join(file)).ok();

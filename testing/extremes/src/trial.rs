@@ -21,18 +21,18 @@ use futures_util::FutureExt;
 use meridian_admin::new_cluster_id;
 use meridian_api::trust::{Authority, Quota, Rights, Secrets};
 use meridian_client::{Client, Config};
-use meridian_lab::local::{FaultKind, Lever, LocalCluster, Options};
+use meridian_lab::local::{FaultKind, FaultSpec, LocalCluster, LocalOptions};
 use meridian_model::cluster::ClusterFile;
 use meridian_model::{Credentials, Key, Position, Region};
 use tokio::time::{sleep, timeout};
 
 use crate::Security;
-use crate::crowd::{Sender, Tally};
-use crate::innocent::{self, Innocents};
-use crate::kinds::{self, Kind, Plan};
-use crate::monitor::Monitor;
-use crate::subjects::{AGE, Subject};
-use crate::wire::Endpoint;
+use crate::bystander::{self, Bystanders};
+use crate::flood::{OutcomeCounts, RequestSender};
+use crate::kinds::{self, RequestKind, RequestPlan};
+use crate::monitor::ProcessMonitor;
+use crate::subjects::{AGE, TargetEntity};
+use crate::wire::GatewayEndpoint;
 
 const GAIN_BYTES: u64 = 256 << 20;
 /// A trial is stopped when its nodes together have this much of the memory, or of the disk.
@@ -52,14 +52,14 @@ pub(crate) struct Trial {
     pub binary: PathBuf,
     pub seed: u64,
     pub security: Security,
-    pub kinds: Vec<&'static Kind>,
+    pub kinds: Vec<&'static RequestKind>,
     pub seconds: f64,
     pub cores: u16,
     pub innocent_bytes: usize,
 }
 
-pub(crate) struct Failure {
-    step: Step,
+pub(crate) struct TrialFailure {
+    step: TrialStep,
     error: anyhow::Error,
     /// The arguments that run it again, but for the kinds.
     arguments: String,
@@ -68,15 +68,15 @@ pub(crate) struct Failure {
 
 /// What was being done.
 #[derive(Default)]
-struct Step {
+struct TrialStep {
     name: String,
     kind: Option<&'static str>,
     requests: Vec<String>,
 }
 
-impl fmt::Display for Failure {
+impl fmt::Display for TrialFailure {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { step: Step { name, kind, requests }, error, arguments, all_kinds } = self;
+        let Self { step: TrialStep { name, kind, requests }, error, arguments, all_kinds } = self;
         writeln!(f, "FAILED in {name}: {error:#}")?;
         requests.iter().try_for_each(|request| writeln!(f, "  sent: {request}"))?;
         if let Some(kind) = kind.filter(|kind| kind != all_kinds) {
@@ -87,7 +87,7 @@ impl fmt::Display for Failure {
 }
 
 impl Trial {
-    pub(crate) fn run(&self) -> Result<(), Box<Failure>> {
+    pub(crate) fn run(&self) -> Result<(), Box<TrialFailure>> {
         let Self { seed, seconds, cores, innocent_bytes, .. } = self;
         let cluster = format!("{:?}", self.security).to_lowercase();
         let arguments = format!(
@@ -95,7 +95,7 @@ impl Trial {
              --innocent-bytes {innocent_bytes}"
         );
         println!("== {arguments}");
-        let mut step = Step { name: "starting the cluster".into(), ..Step::default() };
+        let mut step = TrialStep { name: "starting the cluster".into(), ..TrialStep::default() };
         let mut attempt = || {
             let dir = tempfile::Builder::new().prefix("meridian-extremes-").tempdir()?;
             let mut runtime = tokio::runtime::Builder::new_multi_thread();
@@ -105,22 +105,22 @@ impl Trial {
         attempt().map_err(|error| {
             println!("{:<34} FAILED: {error:#}", step.name);
             let all_kinds = Vec::from_iter(self.kinds.iter().map(|kind| kind.name)).join(",");
-            Box::new(Failure { step, error, arguments, all_kinds })
+            Box::new(TrialFailure { step, error, arguments, all_kinds })
         })
     }
 
-    async fn conduct(&self, dir: &Path, step: &mut Step) -> Result<()> {
+    async fn conduct(&self, dir: &Path, step: &mut TrialStep) -> Result<()> {
         let drawn = self.kinds.iter().map(|kind| {
             (kind.name, kind.plans(self.seed).into_iter().map(Arc::new).collect::<Vec<_>>())
         });
-        let drawn: Vec<(_, Vec<Arc<Plan>>)> = drawn.collect();
+        let drawn: Vec<(_, Vec<Arc<RequestPlan>>)> = drawn.collect();
         let local = self.start(dir).await?;
-        let watched = Watched::start(&local, dir, self, 0).await?;
-        let mut sender = Sender {
+        let watched = MonitoredCluster::start(&local, dir, self, 0).await?;
+        let mut sender = RequestSender {
             cluster: local.cluster().id(),
             gateways: gateways(&local, token(&local, "extreme", kinds::prefixes())?),
             as_admin: gateways(&local, local.cluster().credentials().cloned()),
-            innocents: Arc::clone(&watched.innocents.record),
+            bystanders: Arc::clone(&watched.bystanders.record),
             monitor: Arc::clone(&watched.monitor),
             grown: Position::ZERO,
         };
@@ -129,7 +129,7 @@ impl Trial {
         for (kind, plans) in &drawn {
             let subjects = plans.iter().flat_map(|plan| &plan.subjects);
             for subject in subjects.filter(|subject| grown.insert(**subject)) {
-                *step = Step {
+                *step = TrialStep {
                     name: format!("growing {subject:?}"),
                     kind: Some(kind),
                     requests: Vec::new(),
@@ -137,21 +137,21 @@ impl Trial {
                 watched.step(step, None, sender.grow(*subject)).await?;
             }
         }
-        sender.grown = sender.innocents.head();
-        let rest = if grown.contains(&Subject::Aged) { AGE } else { STALE_AFTER };
+        sender.grown = sender.bystanders.head();
+        let rest = if grown.contains(&TargetEntity::Aged) { AGE } else { STALE_AFTER };
         watched.during(sleep(rest).map(Ok)).await?;
 
         for (kind, plans) in &drawn {
             for plan in plans {
-                *step = Step::of(kind, "alone", std::slice::from_ref(plan));
+                *step = TrialStep::of(kind, "alone", std::slice::from_ref(plan));
                 watched.step(step, Some(GAIN_BYTES), sender.send_one(plan)).await?;
             }
         }
         for (kind, plans) in &drawn {
-            *step = Step::of(kind, "in a crowd", plans);
+            *step = TrialStep::of(kind, "in a crowd", plans);
             watched.step(step, None, sender.send_many(plans, self.seconds)).await?;
         }
-        *step = Step { name: "the restart".into(), ..Step::default() };
+        *step = TrialStep { name: "the restart".into(), ..TrialStep::default() };
         drop(sender);
         self.restart(&local, dir, watched).await
     }
@@ -160,7 +160,7 @@ impl Trial {
         let mut layout = ClusterFile::example(new_cluster_id(), &REGIONS, 3, 2);
         layout.secure = self.security == Security::Tokens;
         layout.nodes.iter_mut().for_each(|node| node.cores = Some(self.cores));
-        let options = Options {
+        let options = LocalOptions {
             binary: self.binary.clone(),
             dir: dir.into(),
             round_trips: ROUND_TRIPS_MS.map(Duration::from_millis).into(),
@@ -171,16 +171,21 @@ impl Trial {
     }
 
     /// Whatever is in the log is met again by the nodes that replay it.
-    async fn restart(&self, local: &LocalCluster, dir: &Path, watched: Watched<'_>) -> Result<()> {
+    async fn restart(
+        &self,
+        local: &LocalCluster,
+        dir: &Path,
+        watched: MonitoredCluster<'_>,
+    ) -> Result<()> {
         let (before, began) = (watched.monitor.memory(), Instant::now());
         drop(watched);
-        let kill = Lever { kind: FaultKind::Kill, target: "all".into(), ms: None };
+        let kill = FaultSpec { kind: FaultKind::Kill, target: "all".into(), ms: None };
         local.undo(&local.inject(&kill).await?).await?;
         let (monitor, budget) = (monitor(local, dir)?, budget(self.cores));
         let recovery = timeout(RECOVERY, recover(local));
         let recovered = recovery.map(|it| it.context("it was not healthy and verified in time")?);
         guarded(|| check_nodes(local, &monitor, budget), recovered).await?;
-        let watched = Watched::start(local, dir, self, 1).await?;
+        let watched = MonitoredCluster::start(local, dir, self, 1).await?;
         let (gain, node) = watched.largest_gain(&before);
         let largest = watched.monitor.peaks().into_iter().max().unwrap_or_default() >> 20;
         ensure!(gain <= GAIN_BYTES, "{node} came back {} MiB larger", gain >> 20);
@@ -193,33 +198,33 @@ impl Trial {
     }
 }
 
-impl Step {
-    fn of(kind: &'static str, how: &str, plans: &[Arc<Plan>]) -> Self {
+impl TrialStep {
+    fn of(kind: &'static str, how: &str, plans: &[Arc<RequestPlan>]) -> Self {
         let requests = plans.iter().map(ToString::to_string).collect();
         Self { name: format!("{kind}, {how}"), kind: Some(kind), requests }
     }
 }
 
 /// A running cluster, with its innocent clients.
-struct Watched<'a> {
+struct MonitoredCluster<'a> {
     local: &'a LocalCluster,
-    monitor: Arc<Monitor>,
+    monitor: Arc<ProcessMonitor>,
     budget: u64,
-    innocents: Innocents,
+    bystanders: Bystanders,
 }
 
-impl<'a> Watched<'a> {
+impl<'a> MonitoredCluster<'a> {
     async fn start(
         local: &'a LocalCluster,
         dir: &Path,
         trial: &Trial,
         generation: usize,
     ) -> Result<Self> {
-        let credentials = token(local, "innocent", vec![innocent::PREFIX.into()])?;
+        let credentials = token(local, "innocent", vec![bystander::PREFIX.into()])?;
         let (monitor, budget) = (monitor(local, dir)?, budget(trial.cores));
-        let innocents =
-            Innocents::start(&gateways(local, credentials), generation, trial.innocent_bytes)?;
-        let watched = Self { local, monitor: monitor.into(), budget, innocents };
+        let bystanders =
+            Bystanders::start(&gateways(local, credentials), generation, trial.innocent_bytes)?;
+        let watched = Self { local, monitor: monitor.into(), budget, bystanders };
         watched.during(async { Ok(()) }).await?;
         Ok(watched)
     }
@@ -227,9 +232,9 @@ impl<'a> Watched<'a> {
     /// Does `work` and prints how it went. No node may gain more than `most_gain` meanwhile.
     async fn step(
         &self,
-        step: &Step,
+        step: &TrialStep,
         most_gain: Option<u64>,
-        work: impl Future<Output = Result<Tally>>,
+        work: impl Future<Output = Result<OutcomeCounts>>,
     ) -> Result<()> {
         self.monitor.forget_peaks()?;
         let before = self.monitor.memory();
@@ -239,7 +244,7 @@ impl<'a> Watched<'a> {
             Ok(())
         };
         let tally = self.during(work).await.and_then(|tally| check_gain().map(|()| tally))?;
-        let wait = self.innocents.record.take_longest_wait().as_millis();
+        let wait = self.bystanders.record.take_longest_wait().as_millis();
         let gain = self.largest_gain(&before).0 >> 20;
         let largest = self.monitor.peaks().into_iter().max().unwrap_or_default() >> 20;
         println!(
@@ -253,12 +258,12 @@ impl<'a> Watched<'a> {
     async fn during<T>(&self, work: impl Future<Output = Result<T>>) -> Result<T> {
         let check = || {
             check_nodes(self.local, &self.monitor, self.budget)?;
-            let Some(breach) = self.innocents.record.take_breach() else { return Ok(()) };
+            let Some(breach) = self.bystanders.record.take_breach() else { return Ok(()) };
             Err(anyhow!("{:#}. {}", breach.error, self.monitor.explain(breach.since)))
         };
         guarded(check, async {
             let done = work.await?;
-            self.innocents.record.next_round().await;
+            self.bystanders.record.next_round().await;
             Ok(done)
         })
         .await
@@ -295,7 +300,7 @@ async fn guarded<T>(
     }
 }
 
-fn check_nodes(local: &LocalCluster, monitor: &Monitor, budget: u64) -> Result<()> {
+fn check_nodes(local: &LocalCluster, monitor: &ProcessMonitor, budget: u64) -> Result<()> {
     if let Some(crash) = local.crashes().first() {
         bail!("{crash}");
     }
@@ -316,15 +321,15 @@ fn budget(cores: u16) -> u64 {
     meridian_server::memory_share(cores.into())
 }
 
-fn monitor(local: &LocalCluster, dir: &Path) -> Result<Monitor> {
+fn monitor(local: &LocalCluster, dir: &Path) -> Result<ProcessMonitor> {
     let nodes = local.cluster().nodes().iter().enumerate().map(|(index, node)| {
         Ok((node.name.clone(), local.process_id(index).context("a node is not running")?))
     });
-    Ok(Monitor::start(nodes.collect::<Result<_>>()?, dir)?)
+    Ok(ProcessMonitor::start(nodes.collect::<Result<_>>()?, dir)?)
 }
 
-fn gateways(local: &LocalCluster, credentials: Option<Credentials>) -> Vec<Endpoint> {
-    let endpoint = |node: &meridian_model::cluster::Node| Endpoint {
+fn gateways(local: &LocalCluster, credentials: Option<Credentials>) -> Vec<GatewayEndpoint> {
+    let endpoint = |node: &meridian_model::cluster::NodeConfig| GatewayEndpoint {
         name: node.name.clone(),
         address: node.api.clone(),
         credentials: credentials.clone(),

@@ -10,11 +10,11 @@ mod tracer;
 use std::collections::BTreeMap;
 use std::fmt::Write;
 
-use meridian_model::{Format, Inventory, codec};
+use meridian_model::{Format, FormatRegistry, codec};
 use serde::{Deserialize, Serialize};
 
 pub use golden::Golden;
-use tracer::Schema;
+use tracer::TracedSchema;
 
 /// What this build writes.
 #[derive(Default)]
@@ -22,13 +22,13 @@ pub struct Descriptions(BTreeMap<Format, Description>);
 
 #[derive(Default)]
 struct Description {
-    schema: Schema,
+    schema: TracedSchema,
     /// Each type that is encoded by itself, with its shape.
     roots: Vec<(String, String)>,
     samples: Vec<(String, Vec<u8>)>,
 }
 
-impl Inventory for Descriptions {
+impl FormatRegistry for Descriptions {
     fn shape<T: Serialize + Deserialize<'static>>(&mut self, format: Format, name: &str) {
         let description = self.0.entry(format).or_default();
         let (shape, values) = description.schema.trace::<T>();

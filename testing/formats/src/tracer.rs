@@ -17,7 +17,7 @@ use serde::de::{
 
 /// The named types that have been met so far.
 #[derive(Default)]
-pub(crate) struct Schema {
+pub(crate) struct TracedSchema {
     /// By full path.
     types: BTreeMap<&'static str, Definition>,
     /// Of everything that was decoded, which includes the types that are transparent.
@@ -34,15 +34,15 @@ struct Definition {
 
 /// The variants to pick, in the order that their enums are met. After those, it picks the first.
 #[derive(Default)]
-struct Plan {
+struct TracePlan {
     choices: Vec<u32>,
     /// The variant that it is for.
     aim: Option<String>,
 }
 
-struct Walk<'a> {
-    schema: &'a mut Schema,
-    plans: &'a mut VecDeque<Plan>,
+struct Tracer<'a> {
+    schema: &'a mut TracedSchema,
+    plans: &'a mut VecDeque<TracePlan>,
     choices: Vec<u32>,
     enums_met: usize,
     /// The named types that are being decoded, outermost first.
@@ -53,15 +53,16 @@ struct Walk<'a> {
     count: u8,
 }
 
-impl Schema {
+impl TracedSchema {
     /// Gives the shape of `T`; a value of it; and another for each variant that is new here.
     pub(crate) fn trace<T: Deserialize<'static>>(&mut self) -> (String, Vec<(Option<String>, T)>) {
-        let (mut plans, mut values) = (VecDeque::from([Plan::default()]), Vec::new());
+        let (mut plans, mut values) = (VecDeque::from([TracePlan::default()]), Vec::new());
         let mut shape = String::new();
-        while let Some(Plan { choices, aim }) = plans.pop_front() {
+        while let Some(TracePlan { choices, aim }) = plans.pop_front() {
             let (enums_met, inside, shapes, count) = Default::default();
             let plans = &mut plans;
-            let mut walk = Walk { schema: self, plans, choices, enums_met, inside, shapes, count };
+            let mut walk =
+                Tracer { schema: self, plans, choices, enums_met, inside, shapes, count };
             let value = walk.decode(std::marker::PhantomData);
             let value = value.unwrap_or_else(|why| panic!("tracing {}: {why}", type_name::<T>()));
             shape = walk.shapes.concat();
@@ -75,7 +76,7 @@ impl Schema {
     }
 }
 
-impl fmt::Display for Schema {
+impl fmt::Display for TracedSchema {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let types = self.types.values().map(|it| (&it.unique_name, &it.lines));
         BTreeMap::from_iter(types).into_iter().try_for_each(|(name, lines)| {
@@ -84,7 +85,7 @@ impl fmt::Display for Schema {
     }
 }
 
-impl Walk<'_> {
+impl Tracer<'_> {
     fn decode<S: DeserializeSeed<'static>>(&mut self, seed: S) -> Result<S::Value, Error> {
         self.schema.paths.insert(type_name::<S::Value>());
         seed.deserialize(self)
@@ -160,7 +161,7 @@ impl Walk<'_> {
         }
         let so_far = &self.choices[..self.enums_met];
         if !self.schema.types.contains_key(type_name::<T>()) {
-            self.plans.extend((0..).zip(variants).skip(1).map(|(choice, variant)| Plan {
+            self.plans.extend((0..).zip(variants).skip(1).map(|(choice, variant)| TracePlan {
                 choices: [so_far, &[choice]].concat(),
                 aim: Some(format!("{name}::{variant}")),
             }));
@@ -188,7 +189,7 @@ fn text(count: u8) -> &'static str {
     &"abcdefgh"[usize::from(count % 7)..][..2]
 }
 
-impl Deserializer<'static> for &mut Walk<'_> {
+impl Deserializer<'static> for &mut Tracer<'_> {
     type Error = Error;
 
     // Wide numbers take more than a byte, to show how. Bytes are empty: some types check theirs.
@@ -287,7 +288,7 @@ impl Deserializer<'static> for &mut Walk<'_> {
         let choice = self.choose::<V::Value>(name, variants);
         self.named((name, choice), |walk| {
             walk.shapes.push(format!("::{}", variants[choice as usize]));
-            let value = visitor.visit_enum(Variant(walk, choice));
+            let value = visitor.visit_enum(TracedVariant(walk, choice));
             walk.shapes.push(format!(" = {choice}"));
             value
         })
@@ -305,7 +306,7 @@ impl Deserializer<'static> for &mut Walk<'_> {
 }
 
 /// So many more elements, or entries of a map.
-struct Elements<'a, 'b>(&'a mut Walk<'b>, usize);
+struct Elements<'a, 'b>(&'a mut Tracer<'b>, usize);
 
 impl SeqAccess<'static> for Elements<'_, '_> {
     type Error = Error;
@@ -335,9 +336,9 @@ impl MapAccess<'static> for Elements<'_, '_> {
     }
 }
 
-struct Variant<'a, 'b>(&'a mut Walk<'b>, u32);
+struct TracedVariant<'a, 'b>(&'a mut Tracer<'b>, u32);
 
-impl EnumAccess<'static> for Variant<'_, '_> {
+impl EnumAccess<'static> for TracedVariant<'_, '_> {
     type Error = Error;
     type Variant = Self;
 
@@ -346,7 +347,7 @@ impl EnumAccess<'static> for Variant<'_, '_> {
     }
 }
 
-impl VariantAccess<'static> for Variant<'_, '_> {
+impl VariantAccess<'static> for TracedVariant<'_, '_> {
     type Error = Error;
 
     fn unit_variant(self) -> Result<(), Error> {
@@ -399,7 +400,7 @@ mod tests {
 
     #[test]
     fn it_reaches_every_variant_of_nested_recursive_and_generic_types() {
-        let mut schema = Schema::default();
+        let mut schema = TracedSchema::default();
         let (shape, values) = schema.trace::<(u16, Tree)>();
         assert_eq!((&*shape, values.len()), ("(u16, Tree)", 6));
         let lines = [

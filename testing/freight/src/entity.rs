@@ -7,13 +7,13 @@ const KEY_BYTES: usize = 30;
 
 /// In the order of their keys.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Kind {
+pub enum EntityKind {
     Container,
     Shipment,
     Slot,
 }
 
-impl Kind {
+impl EntityKind {
     pub const ALL: [Self; 3] = [Self::Container, Self::Shipment, Self::Slot];
 
     pub fn prefix(self) -> &'static str {
@@ -24,18 +24,18 @@ impl Kind {
         }
     }
 
-    pub fn numbered(self, number: u64) -> Entity {
-        Entity { kind: self, number }
+    pub fn numbered(self, number: u64) -> FreightEntity {
+        FreightEntity { kind: self, number }
     }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Entity {
-    pub kind: Kind,
+pub struct FreightEntity {
+    pub kind: EntityKind,
     pub number: u64,
 }
 
-impl Entity {
+impl FreightEntity {
     pub fn key(self) -> Key {
         Key::from_utf8(self.spell(&mut [0; KEY_BYTES])).expect("a key is ASCII")
     }
@@ -56,9 +56,9 @@ impl Entity {
         &room[..end]
     }
 
-    /// The inverse of [`Entity::key`]: `slot/07` is no spelling of `slot/7`.
+    /// The inverse of [`FreightEntity::key`]: `slot/07` is no spelling of `slot/7`.
     pub fn parse(key: &str) -> Option<Self> {
-        let (kind, digits) = Kind::ALL
+        let (kind, digits) = EntityKind::ALL
             .into_iter()
             .find_map(|kind| Some((kind, key.strip_prefix(kind.prefix())?)))?;
         let plain = digits == "0" || !digits.starts_with(['0', '+']);
@@ -68,9 +68,10 @@ impl Entity {
     /// Every entity behind `after` whose number is below its kind's `count`.
     pub(crate) fn in_key_order(
         after: Option<Self>,
-        count: impl Fn(Kind) -> u64,
+        count: impl Fn(EntityKind) -> u64,
     ) -> impl Iterator<Item = Self> {
-        let kinds = Kind::ALL.into_iter().filter(move |kind| Some(*kind) >= after.map(|e| e.kind));
+        let kinds =
+            EntityKind::ALL.into_iter().filter(move |kind| Some(*kind) >= after.map(|e| e.kind));
         kinds.flat_map(move |kind| {
             let count = count(kind);
             let first = match after {

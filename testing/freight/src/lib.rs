@@ -22,10 +22,10 @@ use rand::{Rng, RngExt, SeedableRng};
 use rand_pcg::Pcg64Mcg;
 use smallvec::SmallVec;
 
-pub use entity::{Entity, Kind};
-pub use popularity::Popularity;
+pub use entity::{EntityKind, FreightEntity};
+pub use popularity::Zipfian;
 pub use recipe::{Recipe, RecipeError};
-use values::{Column, Values};
+use values::{FreightAttribute, ValueGenerator};
 
 pub const SLOTS_PER_CONTAINER: u64 = 16;
 
@@ -35,9 +35,9 @@ pub struct Freight {
     recipe: Recipe,
     /// The seed, stirred so that neighbouring seeds share no entities.
     salt: u64,
-    values: Values,
-    shipment: Vec<Column>,
-    container: Vec<Column>,
+    values: ValueGenerator,
+    shipment: Vec<FreightAttribute>,
+    container: Vec<FreightAttribute>,
 }
 
 impl Freight {
@@ -46,9 +46,9 @@ impl Freight {
         Ok(Self {
             recipe,
             salt: Pcg64Mcg::seed_from_u64(recipe.seed).next_u64(),
-            values: Values::new(recipe.value_bytes),
-            shipment: Column::of_shipment(recipe.attributes.into()),
-            container: Column::of_container(),
+            values: ValueGenerator::new(recipe.value_bytes),
+            shipment: FreightAttribute::of_shipment(recipe.attributes.into()),
+            container: FreightAttribute::of_container(),
         })
     }
 
@@ -61,11 +61,11 @@ impl Freight {
     }
 
     /// Entities of a kind are numbered from 0 up to this. Free slots are counted.
-    pub fn count(&self, kind: Kind) -> u64 {
+    pub fn count(&self, kind: EntityKind) -> u64 {
         match kind {
-            Kind::Container => self.recipe.containers,
-            Kind::Shipment => self.recipe.shipments,
-            Kind::Slot => self.recipe.containers * SLOTS_PER_CONTAINER,
+            EntityKind::Container => self.recipe.containers,
+            EntityKind::Shipment => self.recipe.shipments,
+            EntityKind::Slot => self.recipe.containers * SLOTS_PER_CONTAINER,
         }
     }
 
@@ -76,7 +76,9 @@ impl Freight {
 
     /// An entity's attributes in `S(0)`, sorted by name; `None` if it is absent.
     pub fn get(&self, key: &str) -> Option<Changes> {
-        Entity::parse(key).filter(|entity| self.exists(*entity)).map(|entity| self.make(entity))
+        FreightEntity::parse(key)
+            .filter(|entity| self.exists(*entity))
+            .map(|entity| self.make(entity))
     }
 
     /// The entities of `S(0)` that lie in `buckets`, in key order, as [`Freight::get`] gives them.
@@ -94,9 +96,9 @@ impl Freight {
         &self,
         buckets: Buckets,
         after: Option<&str>,
-    ) -> impl Iterator<Item = (Entity, Key)> + Send + use<'_> {
-        let after = after.and_then(Entity::parse);
-        Entity::in_key_order(after, |kind| self.count(kind))
+    ) -> impl Iterator<Item = (FreightEntity, Key)> + Send + use<'_> {
+        let after = after.and_then(FreightEntity::parse);
+        FreightEntity::in_key_order(after, |kind| self.count(kind))
             .filter(|entity| self.exists(*entity))
             .filter(move |entity| buckets == Buckets::ALL || buckets.contains(entity.bucket()))
             .map(|entity| (entity, entity.key()))
@@ -104,18 +106,18 @@ impl Freight {
 
     /// The slot that a container starts in.
     pub fn first_slot(&self, container: u64) -> u64 {
-        let place = self.dice(Kind::Slot, container).next_u64() % SLOTS_PER_CONTAINER;
+        let place = self.rng(EntityKind::Slot, container).next_u64() % SLOTS_PER_CONTAINER;
         container * SLOTS_PER_CONTAINER + place
     }
 
     /// How many attributes plain writes may set on such an entity.
-    pub fn plain_attributes(&self, kind: Kind) -> usize {
+    pub fn plain_attributes(&self, kind: EntityKind) -> usize {
         self.columns(kind).len()
     }
 
     /// New values for `count` attributes that plain writes may set on such an entity (or for all
     /// of them, if it has fewer), picked evenly.
-    pub fn update(&self, kind: Kind, count: usize, rng: &mut impl Rng) -> Changes {
+    pub fn update(&self, kind: EntityKind, count: usize, rng: &mut impl Rng) -> Changes {
         let columns = self.columns(kind);
         let mut wanted = count;
         let mut picked = SmallVec::<[_; 16]>::new();
@@ -131,7 +133,7 @@ impl Freight {
     /// Two conditions and a word, all true of this shipment in `S(0)`; fewer if it lacks them.
     pub fn search_for(&self, shipment: u64, rng: &mut impl Rng) -> Search {
         let mut search = Search::default();
-        for (name, value) in self.make(Kind::Shipment.numbered(shipment)).iter() {
+        for (name, value) in self.make(EntityKind::Shipment.numbered(shipment)).iter() {
             let Some(ValueRef::String(text)) = value else { continue };
             match name {
                 "status" | "carrier" | "destination" => {
@@ -150,33 +152,37 @@ impl Freight {
         search
     }
 
-    fn exists(&self, Entity { kind, number }: Entity) -> bool {
+    fn exists(&self, FreightEntity { kind, number }: FreightEntity) -> bool {
         number < self.count(kind)
-            && (kind != Kind::Slot || self.first_slot(number / SLOTS_PER_CONTAINER) == number)
+            && (kind != EntityKind::Slot || self.first_slot(number / SLOTS_PER_CONTAINER) == number)
     }
 
-    fn columns(&self, kind: Kind) -> &[Column] {
+    fn columns(&self, kind: EntityKind) -> &[FreightAttribute] {
         match kind {
-            Kind::Container => &self.container,
-            Kind::Shipment => &self.shipment,
-            Kind::Slot => &[],
+            EntityKind::Container => &self.container,
+            EntityKind::Shipment => &self.shipment,
+            EntityKind::Slot => &[],
         }
     }
 
-    fn make(&self, Entity { kind, number }: Entity) -> Changes {
+    fn make(&self, FreightEntity { kind, number }: FreightEntity) -> Changes {
         let link = match kind {
-            Kind::Container => Some(("slot", Kind::Slot.numbered(self.first_slot(number)))),
-            Kind::Shipment => None,
-            Kind::Slot => Some(("holder", Kind::Container.numbered(number / SLOTS_PER_CONTAINER))),
+            EntityKind::Container => {
+                Some(("slot", EntityKind::Slot.numbered(self.first_slot(number))))
+            }
+            EntityKind::Shipment => None,
+            EntityKind::Slot => {
+                Some(("holder", EntityKind::Container.numbered(number / SLOTS_PER_CONTAINER)))
+            }
         };
-        self.fill(self.columns(kind), link, &mut self.dice(kind, number))
+        self.fill(self.columns(kind), link, &mut self.rng(kind, number))
     }
 
     /// Draws a value for each column, and ends with `link`, which names another entity.
     fn fill<'a>(
         &self,
-        columns: impl IntoIterator<Item = &'a Column>,
-        link: Option<(&'a str, Entity)>,
+        columns: impl IntoIterator<Item = &'a FreightAttribute>,
+        link: Option<(&'a str, FreightEntity)>,
         rng: &mut impl Rng,
     ) -> Changes {
         let mut text = Vec::with_capacity(512);
@@ -195,7 +201,7 @@ impl Freight {
         spans.into_iter().map(|(name, span)| (name, Some(ValueRef::String(&text[span])))).collect()
     }
 
-    fn dice(&self, kind: Kind, number: u64) -> Pcg64Mcg {
+    fn rng(&self, kind: EntityKind, number: u64) -> Pcg64Mcg {
         Pcg64Mcg::seed_from_u64(self.salt ^ (number << 2 | kind as u64))
     }
 }

@@ -6,12 +6,12 @@ use rand_distr::{Distribution, Zipf};
 /// Draws numbers below a count by Zipf's law. The ranks are scattered, so that popular entities
 /// are not neighbours in a store, where they would flatter its cache.
 #[derive(Clone, Copy, Debug)]
-pub struct Popularity {
+pub struct Zipfian {
     ranks: Zipf<f64>,
     count: u64,
 }
 
-impl Popularity {
+impl Zipfian {
     /// A prime above any count, so that multiplying by it permutes the ranks.
     const STRIDE: u128 = 11_400_714_819_323_198_549;
 

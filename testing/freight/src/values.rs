@@ -22,7 +22,7 @@ const DESTINATIONS: usize = 2_000;
 const LONGEST_NAME: usize = 256;
 
 #[derive(Clone, Copy, Debug)]
-pub(crate) enum Style {
+pub(crate) enum ValueStyle {
     Status,
     Carrier,
     Destination,
@@ -31,35 +31,35 @@ pub(crate) enum Style {
     Pattern(&'static str),
 }
 
-const REFERENCE: Style = Style::Pattern("@@@U######-");
-const PLACE: Style = Style::Pattern("5#.####,#.####;");
-const TIME: Style = Style::Pattern("2027-01-1#T1#:3#:2#Z/");
-const MEASURE: Style = Style::Pattern("##.#;");
+const REFERENCE: ValueStyle = ValueStyle::Pattern("@@@U######-");
+const PLACE: ValueStyle = ValueStyle::Pattern("5#.####,#.####;");
+const TIME: ValueStyle = ValueStyle::Pattern("2027-01-1#T1#:3#:2#Z/");
+const MEASURE: ValueStyle = ValueStyle::Pattern("##.#;");
 
 /// An attribute that plain writes may set.
 #[derive(Clone, Debug)]
-pub(crate) struct Column {
+pub(crate) struct FreightAttribute {
     pub(crate) name: Name,
-    pub(crate) style: Style,
+    pub(crate) style: ValueStyle,
 }
 
-impl Column {
+impl FreightAttribute {
     /// Sorted by name.
     pub(crate) fn of_shipment(count: usize) -> Vec<Self> {
         let searchable = [
-            ("status", Style::Status),
-            ("carrier", Style::Carrier),
-            ("destination", Style::Destination),
-            ("description", Style::Words),
+            ("status", ValueStyle::Status),
+            ("carrier", ValueStyle::Carrier),
+            ("destination", ValueStyle::Destination),
+            ("description", ValueStyle::Words),
         ];
         let others = [
             ("location", PLACE),
             ("booking", REFERENCE),
-            ("consignee", Style::Words),
+            ("consignee", ValueStyle::Words),
             ("eta", TIME),
             ("weights", MEASURE),
             ("customs", REFERENCE),
-            ("shipper", Style::Words),
+            ("shipper", ValueStyle::Words),
             ("scanned", TIME),
         ];
         let numbered = (2..).flat_map(|round| {
@@ -76,20 +76,20 @@ impl Column {
         [("climate", MEASURE), ("location", PLACE), ("seal", REFERENCE)].map(Self::new).into()
     }
 
-    fn new((name, style): (&str, Style)) -> Self {
+    fn new((name, style): (&str, ValueStyle)) -> Self {
         Self { name: name.into(), style }
     }
 }
 
 #[derive(Clone, Debug)]
-pub(crate) struct Values {
+pub(crate) struct ValueGenerator {
     bytes: (u32, u32),
     words: Words,
     carriers: Vec<Vec<u8>>,
     destinations: Vec<Vec<u8>>,
 }
 
-impl Values {
+impl ValueGenerator {
     pub(crate) fn new(bytes: (u32, u32)) -> Self {
         let words = Words::new();
         let mut rng = Pcg64Mcg::seed_from_u64(1);
@@ -108,21 +108,23 @@ impl Values {
     }
 
     /// Appends one new value to `text`.
-    pub(crate) fn draw(&self, style: Style, rng: &mut impl Rng, text: &mut Vec<u8>) {
+    pub(crate) fn draw(&self, style: ValueStyle, rng: &mut impl Rng, text: &mut Vec<u8>) {
         let bytes = rng.random_range(self.bytes.0..=self.bytes.1) as usize;
         match style {
-            Style::Status => text.extend(STATUSES[rng.random_range(0..STATUSES.len())].as_bytes()),
-            Style::Carrier => text.extend(&self.carriers[rng.random_range(0..CARRIERS)]),
-            Style::Destination => {
+            ValueStyle::Status => {
+                text.extend(STATUSES[rng.random_range(0..STATUSES.len())].as_bytes())
+            }
+            ValueStyle::Carrier => text.extend(&self.carriers[rng.random_range(0..CARRIERS)]),
+            ValueStyle::Destination => {
                 text.extend(&self.destinations[rng.random_range(0..DESTINATIONS)]);
             }
-            Style::Words => self.words.phrase(bytes, rng, text),
-            Style::Pattern(pattern) => follow(pattern, bytes, rng, text),
+            ValueStyle::Words => self.words.phrase(bytes, rng, text),
+            ValueStyle::Pattern(pattern) => follow(pattern, bytes, rng, text),
         }
     }
 }
 
-/// Appends `bytes` of a [`Style::Pattern`].
+/// Appends `bytes` of a [`ValueStyle::Pattern`].
 fn follow(pattern: &str, mut bytes: usize, rng: &mut impl Rng, text: &mut Vec<u8>) {
     while bytes > 0 {
         let (start, part) = (text.len(), &pattern.as_bytes()[..bytes.min(pattern.len())]);

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use meridian_freight::{Freight, Kind, Popularity, Recipe};
+use meridian_freight::{EntityKind, Freight, Recipe, Zipfian};
 use meridian_model::query::words;
 use meridian_model::{Attributes, Buckets, Changes, Key, ValueRef};
 use rand::SeedableRng;
@@ -34,7 +34,8 @@ fn a_recipe_survives_its_spelling_and_nonsense_is_refused() {
 fn enumeration_equals_looking_up_every_key_and_sorting() {
     for (shipments, containers) in [(0, 0), (1, 1), (10, 0), (11, 7), (1_000, 100), (1_234, 63)] {
         let freight = freight(shipments, containers);
-        let keys = Kind::ALL.into_iter().flat_map(|k| (0..2_000).map(move |n| k.numbered(n).key()));
+        let keys =
+            EntityKind::ALL.into_iter().flat_map(|k| (0..2_000).map(move |n| k.numbered(n).key()));
         let all: BTreeMap<Key, Changes> =
             keys.filter_map(|key| Some((key.clone(), freight.get(&key)?))).collect();
         assert_eq!(all.len() as u64, freight.total());
@@ -83,12 +84,12 @@ fn updates_pick_plain_attributes_evenly() {
     let (freight, mut rng) = (freight(1, 1), Pcg64Mcg::seed_from_u64(1));
     let mut picks: BTreeMap<String, u32> = BTreeMap::new();
     for _ in 0..4_000 {
-        let changes = freight.update(Kind::Shipment, 3, &mut rng);
+        let changes = freight.update(EntityKind::Shipment, 3, &mut rng);
         assert_eq!(changes.iter().count(), 3);
         changes.iter().for_each(|(name, _)| *picks.entry(name.into()).or_default() += 1);
     }
     assert!(picks.values().all(|count| (880..1_120).contains(count)), "{picks:?}");
-    let container = freight.update(Kind::Container, 11, &mut rng);
+    let container = freight.update(EntityKind::Container, 11, &mut rng);
     assert!(container.iter().all(|(name, _)| !Attributes::freight().is_transactional(name)));
 }
 
@@ -104,7 +105,7 @@ fn a_search_finds_the_shipment_that_it_was_made_from() {
 
 #[test]
 fn popularity_is_skewed_and_reaches_every_number() {
-    let popularity = Popularity::new(1_000, 0.99).unwrap();
+    let popularity = Zipfian::new(1_000, 0.99).unwrap();
     let ranked: BTreeSet<u64> = (1..=1_000).map(|rank| popularity.ranked(rank)).collect();
     assert!(ranked.into_iter().eq(0..1_000));
     let mut rng = Pcg64Mcg::seed_from_u64(1);

@@ -3,14 +3,14 @@
 use meridian_api::frames::{self, Deframer};
 use meridian_api::json::{self, Endpoint};
 use meridian_api::proto::{self, MESSAGE_BYTES, v1};
-use meridian_model::api::{Call, Error, PageToken, Reply, Request};
+use meridian_model::api::{Call, CallRequest, Error, PageToken, Reply};
 use meridian_model::{Bookmark, Format, codec};
 use prost::Message;
 
-use crate::recording::{CALLS, Event, GATEWAY, recording};
-use crate::{Target, seal};
+use crate::recording::{CALLS, GATEWAY, RecordedEvent, recording};
+use crate::{FuzzTarget, seal};
 
-pub(crate) const JSON: Target = Target {
+pub(crate) const JSON: FuzzTarget = FuzzTarget {
     name: "json",
     seeds: || CALLS.iter().map(|(_, body)| body.as_bytes().to_vec()).collect(),
     run: |input| {
@@ -20,15 +20,15 @@ pub(crate) const JSON: Target = Target {
     rounds: 20_000,
 };
 
-pub(crate) const SESSION: Target = Target {
+pub(crate) const SESSION: FuzzTarget = FuzzTarget {
     name: "session",
     seeds: || {
-        let encode = |Request { call, bookmark, timeout }: &Request| {
+        let encode = |CallRequest { call, bookmark, timeout }: &CallRequest| {
             let call = Some(proto::encode_request(call, bookmark.as_ref(), *timeout));
             let requests = vec![v1::Request { tag: 1, call }];
             v1::SessionRequest { requests, ping: true }
         };
-        let frame = |request: &Request| {
+        let frame = |request: &CallRequest| {
             let mut frame = Vec::new();
             frames::put_request(1, request, request.timeout, &mut frame).expect("it was sent");
             frame
@@ -54,7 +54,7 @@ pub(crate) const SESSION: Target = Target {
     rounds: 20_000,
 };
 
-pub(crate) const RESPONSE: Target = Target {
+pub(crate) const RESPONSE: FuzzTarget = FuzzTarget {
     name: "response",
     seeds: || {
         let encode = |response| {
@@ -73,7 +73,7 @@ pub(crate) const RESPONSE: Target = Target {
 };
 
 /// Bookmarks and page tokens. Their checksums stop accidents, but anybody can forge one.
-pub(crate) const TOKEN: Target = Target {
+pub(crate) const TOKEN: FuzzTarget = FuzzTarget {
     name: "token",
     seeds: || {
         let mut seeds = Vec::new();
@@ -94,11 +94,11 @@ pub(crate) const TOKEN: Target = Target {
             String::from_iter(seal(format, input).iter().map(|byte| format!("{byte:02x}")))
         };
         let bookmark = text(Format::Bookmark).parse::<Bookmark>().ok();
-        let forge = |mut request: Request| {
+        let forge = |mut request: CallRequest| {
             if let Call::Search { page, .. } | Call::History { page, .. } = &mut request.call {
                 *page = bookmark.is_none().then(|| PageToken(text(Format::PageToken)));
             }
-            Event::Call(Request { bookmark: bookmark.clone(), ..request })
+            RecordedEvent::Call(CallRequest { bookmark: bookmark.clone(), ..request })
         };
         replay(recording().requests.iter().cloned().map(forge).collect());
         bookmark.is_some()
@@ -106,14 +106,14 @@ pub(crate) const TOKEN: Target = Target {
     rounds: 3_000,
 };
 
-fn call(request: Request) {
-    replay(vec![Event::Call(request)]);
+fn call(request: CallRequest) {
+    replay(vec![RecordedEvent::Call(request)]);
 }
 
 /// The calls take the place of the first that was recorded, and so are given its answers.
-fn replay(calls: Vec<Event>) {
+fn replay(calls: Vec<RecordedEvent>) {
     let recording = recording();
-    let is_call = |(_, event): &(_, Event)| matches!(event, Event::Call(_));
+    let is_call = |(_, event): &(_, RecordedEvent)| matches!(event, RecordedEvent::Call(_));
     let first = recording.histories[&GATEWAY].iter().position(is_call).expect("calls were made");
     for response in recording.replay(GATEWAY, first, calls).responses {
         json::response(&response, &recording.cluster);

@@ -16,7 +16,7 @@ mod wire;
 
 pub use mutate::mutate;
 
-pub struct Target {
+pub struct FuzzTarget {
     pub name: &'static str,
     /// Good inputs, to start from.
     pub seeds: fn() -> Vec<Vec<u8>>,
@@ -26,7 +26,7 @@ pub struct Target {
     pub rounds: u32,
 }
 
-pub const TARGETS: &[Target] = &[
+pub const TARGETS: &[FuzzTarget] = &[
     wire::HELLO,
     wire::FRAME,
     wire::RECORD,

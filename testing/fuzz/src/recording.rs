@@ -10,14 +10,14 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use meridian_api::json::Endpoint;
-use meridian_model::api::{Request, Response};
+use meridian_model::api::{CallRequest, CallResponse};
 use meridian_model::cluster::ClusterFile;
 use meridian_model::{Cluster, ClusterId, Index, Instant, Peer, Region, codec};
-use meridian_protocol::disk::{Change, Record, Recovered, Shelf, TapeId};
-use meridian_protocol::{Boot, Effect, Flow, Input, Message, Order, Role};
+use meridian_protocol::disk::{DiskChange, RecoveredDisk, TapeId, TapeReader, TapeRecord};
+use meridian_protocol::{AdminCommand, BootId, Effect, Input, Message, Role, TapeMessage};
 use meridian_roles::gateway::{CallId, Gateway};
-use meridian_roles::{Budget, Hub, StripeReplica};
-use meridian_stores::{Medium, MemoryDisk, Recipes, Replica, Spec, Store, Tuning};
+use meridian_roles::{Hub, RoleBudget, StripeReplica};
+use meridian_stores::{Medium, MemoryDisk, Recipes, Store, StoreReplica, StoreSpec, Tuning};
 
 pub(crate) const GATEWAY: Peer = Peer::Gateway { region: Region(0), number: 0 };
 pub(crate) const CALLS: &[(Endpoint, &str)] = &[
@@ -56,20 +56,20 @@ const FIRST_CALL: Duration = Duration::from_millis(1_500);
 const AFTERMATH: usize = 200;
 
 #[derive(Clone)]
-pub(crate) enum Event {
+pub(crate) enum RecordedEvent {
     Message(Peer, Message),
-    Order(Order),
-    Call(Request),
+    Order(AdminCommand),
+    Call(CallRequest),
     Tick,
 }
 
 pub(crate) struct Recording {
     pub(crate) cluster: Arc<Cluster>,
     /// Only of the first region, whose roles are like any other's.
-    pub(crate) histories: BTreeMap<Peer, Vec<(Instant, Event)>>,
+    pub(crate) histories: BTreeMap<Peer, Vec<(Instant, RecordedEvent)>>,
     pub(crate) records: BTreeSet<(TapeId, Bytes)>,
-    pub(crate) requests: Vec<Request>,
-    pub(crate) responses: Vec<Response>,
+    pub(crate) requests: Vec<CallRequest>,
+    pub(crate) responses: Vec<CallResponse>,
 }
 
 pub(crate) fn recording() -> &'static Recording {
@@ -92,16 +92,19 @@ impl Recording {
     /// Makes the calls one after the other.
     fn run(&mut self) {
         let peers: Vec<Peer> = self.cluster.peers().collect();
-        let mut actors: Vec<Actor> =
-            peers.iter().map(|me| Actor::new(&self.cluster, *me)).collect();
-        let found = |peer: &Peer| (*peer, vec![Event::Order(Order::Found(boot(*peer)))]);
-        let mut mail: BTreeMap<Peer, Vec<Event>> = peers.iter().map(found).collect();
+        let mut actors: Vec<ReplayedRole> =
+            peers.iter().map(|me| ReplayedRole::new(&self.cluster, *me)).collect();
+        let found =
+            |peer: &Peer| (*peer, vec![RecordedEvent::Order(AdminCommand::Bootstrap(boot(*peer)))]);
+        let mut mail: BTreeMap<Peer, Vec<RecordedEvent>> = peers.iter().map(found).collect();
         let gateway = peers.iter().position(|peer| *peer == GATEWAY).expect("there is one");
         let (mut now, mut calls) = (Instant::ZERO, 0);
         while actors[gateway].finished < self.requests.len() {
             now = now + HOP;
             if now - Instant::ZERO >= FIRST_CALL && actors[gateway].finished == calls {
-                mail.entry(GATEWAY).or_default().push(Event::Call(self.requests[calls].clone()));
+                mail.entry(GATEWAY)
+                    .or_default()
+                    .push(RecordedEvent::Call(self.requests[calls].clone()));
                 calls += 1;
             }
             let mut arrived = std::mem::take(&mut mail);
@@ -110,14 +113,14 @@ impl Recording {
                 if events.is_empty() && actor.role().wake_at() > now {
                     continue;
                 }
-                for event in events.into_iter().chain([Event::Tick]) {
+                for event in events.into_iter().chain([RecordedEvent::Tick]) {
                     if me.region() == GATEWAY.region() {
                         self.histories.entry(*me).or_default().push((now, event.clone()));
                     }
                     for effect in actor.take(now, event) {
                         self.note_records(&effect);
                         if let Effect::Send { to, message } = effect {
-                            mail.entry(to).or_default().push(Event::Message(*me, message));
+                            mail.entry(to).or_default().push(RecordedEvent::Message(*me, message));
                         }
                     }
                 }
@@ -130,14 +133,15 @@ impl Recording {
     fn note_records(&mut self, effect: &Effect) {
         match effect {
             Effect::Send {
-                message: Message::Flow(tape, Flow::Records { records, .. }), ..
+                message: Message::Tape(tape, TapeMessage::Records { records, .. }),
+                ..
             } => {
                 self.records.extend(records.iter().map(|record| (*tape, record.clone())));
             }
-            Effect::Send { .. } | Effect::Took(..) => {}
+            Effect::Send { .. } | Effect::HopTime(..) => {}
             Effect::Write { changes, .. } => {
                 for change in changes {
-                    if let Change::Append { tape, records, .. } = change {
+                    if let DiskChange::Append { tape, records, .. } = change {
                         self.records.extend(records.iter().map(|it| (*tape, it.data.clone())));
                     }
                 }
@@ -151,9 +155,9 @@ impl Recording {
         let mut samples = BTreeMap::new();
         for (me, history) in &self.histories {
             for (at, (_, event)) in history.iter().enumerate() {
-                if let Event::Message(from, message) = event {
+                if let RecordedEvent::Message(from, message) = event {
                     let bytes = codec::encode(message);
-                    let tape = matches!(message, Message::Raft(..) | Message::Flow(..));
+                    let tape = matches!(message, Message::Raft(..) | Message::Tape(..));
                     let kind = (*me, bytes.slice(..1 + usize::from(tape)), bytes.len() / 8);
                     samples.insert(kind, (*me, at, *from, message));
                 }
@@ -163,9 +167,9 @@ impl Recording {
     }
 
     /// Puts `events` into a role's history, and lets it go on until its next upkeep.
-    pub(crate) fn replay(&self, me: Peer, at: usize, events: Vec<Event>) -> Actor {
+    pub(crate) fn replay(&self, me: Peer, at: usize, events: Vec<RecordedEvent>) -> ReplayedRole {
         let (before, after) = self.histories[&me].split_at(at);
-        let (mut actor, mut now) = (Actor::new(&self.cluster, me), after[0].0);
+        let (mut actor, mut now) = (ReplayedRole::new(&self.cluster, me), after[0].0);
         let put_in = events.into_iter().map(|event| (after[0].0, event));
         let after = after.iter().take(AFTERMATH).cloned();
         for (time, event) in before.iter().cloned().chain(put_in).chain(after) {
@@ -173,7 +177,7 @@ impl Recording {
             actor.take(now, event);
         }
         for wait in [0, 200, 1_000, 10_000, 120_000] {
-            actor.take(now + Duration::from_millis(wait), Event::Tick);
+            actor.take(now + Duration::from_millis(wait), RecordedEvent::Tick);
         }
         actor.role().status(now);
         actor
@@ -181,58 +185,60 @@ impl Recording {
 }
 
 /// A role whose syncs and jobs are done by its next event.
-pub(crate) struct Actor {
-    hosted: Hosted,
+pub(crate) struct ReplayedRole {
+    hosted: RecordedRole,
     synced: Vec<Input>,
     calls: u64,
     finished: usize,
-    pub(crate) responses: Vec<Response>,
+    pub(crate) responses: Vec<CallResponse>,
 }
 
-enum Hosted {
+enum RecordedRole {
     Log(Box<dyn Role>),
-    Store(Box<Replica>, Arc<dyn Store>),
+    Store(Box<StoreReplica>, Arc<dyn Store>),
     Gateway(Box<Gateway>),
 }
 
 /// The whole recording fits in each tape's tail.
-struct Unread;
+struct NoTapeReader;
 
-impl Shelf for Unread {
-    fn read(&self, tape: TapeId, range: RangeInclusive<Index>, _: usize) -> Vec<Record> {
+impl TapeReader for NoTapeReader {
+    fn read(&self, tape: TapeId, range: RangeInclusive<Index>, _: usize) -> Vec<TapeRecord> {
         unreachable!("{range:?} of {tape:?} never left memory")
     }
 }
 
-fn boot(me: Peer) -> Boot {
-    Boot(codec::fingerprint(&me))
+fn boot(me: Peer) -> BootId {
+    BootId(codec::fingerprint(&me))
 }
 
-impl Actor {
+impl ReplayedRole {
     fn new(cluster: &Arc<Cluster>, me: Peer) -> Self {
         let (cluster, boot, now) = (Arc::clone(cluster), boot(me), Instant::ZERO);
-        let disk = Recovered {
+        let disk = RecoveredDisk {
             tapes: BTreeMap::new(),
-            shelf: Arc::new(Unread),
+            tape_reader: Arc::new(NoTapeReader),
             identity: Default::default(),
         };
-        let budget = Budget::default();
+        let budget = RoleBudget::default();
         let hosted = match me {
             Peer::Hub { .. } => {
-                Hosted::Log(Box::new(Hub::new(cluster, me, boot, disk, budget, now)))
+                RecordedRole::Log(Box::new(Hub::new(cluster, me, boot, disk, budget, now)))
             }
-            Peer::Stripe { .. } => {
-                Hosted::Log(Box::new(StripeReplica::new(cluster, me, boot, disk, budget, now)))
+            Peer::Stripe { .. } => RecordedRole::Log(Box::new(StripeReplica::new(
+                cluster, me, boot, disk, budget, now,
+            ))),
+            Peer::Gateway { .. } => {
+                RecordedRole::Gateway(Box::new(Gateway::new(cluster, me, boot, now)))
             }
-            Peer::Gateway { .. } => Hosted::Gateway(Box::new(Gateway::new(cluster, me, boot, now))),
             Peer::Store { kind, shard, .. } => {
-                let spec = Spec::new(&cluster, kind, shard, Tuning::tiny());
+                let spec = StoreSpec::new(&cluster, kind, shard, Tuning::tiny());
                 let store = meridian_stores::open(&spec, Medium::Memory(&MemoryDisk::default()));
                 let store = store.expect("an empty store opens");
                 // A mutated recipe is imported too, so that what follows it is reached.
                 let recipes = Recipes::new(|_| Ok::<_, String>(BTreeMap::new()));
-                let replica = Replica::new(&cluster, me, boot, &*store, recipes, now);
-                Hosted::Store(Box::new(replica), store)
+                let replica = StoreReplica::new(&cluster, me, boot, &*store, recipes, now);
+                RecordedRole::Store(Box::new(replica), store)
             }
         };
         Self { hosted, synced: Vec::new(), calls: 0, finished: 0, responses: Vec::new() }
@@ -240,23 +246,25 @@ impl Actor {
 
     fn role(&mut self) -> &mut dyn Role {
         match &mut self.hosted {
-            Hosted::Log(role) => &mut **role,
-            Hosted::Store(replica, _) => &mut **replica,
-            Hosted::Gateway(gateway) => &mut **gateway,
+            RecordedRole::Log(role) => &mut **role,
+            RecordedRole::Store(replica, _) => &mut **replica,
+            RecordedRole::Gateway(gateway) => &mut **gateway,
         }
     }
 
-    fn take(&mut self, now: Instant, event: Event) -> Vec<Effect> {
+    fn take(&mut self, now: Instant, event: RecordedEvent) -> Vec<Effect> {
         let (mut inputs, mut effects) = (std::mem::take(&mut self.synced), Vec::new());
         match (event, &mut self.hosted) {
-            (Event::Message(from, message), _) => inputs.push(Input::Message { from, message }),
-            (Event::Order(order), _) => inputs.push(Input::Order(order)),
-            (Event::Tick, _) => inputs.push(Input::Tick),
-            (Event::Call(request), Hosted::Gateway(gateway)) => {
+            (RecordedEvent::Message(from, message), _) => {
+                inputs.push(Input::Message { from, message })
+            }
+            (RecordedEvent::Order(order), _) => inputs.push(Input::Admin(order)),
+            (RecordedEvent::Tick, _) => inputs.push(Input::Tick),
+            (RecordedEvent::Call(request), RecordedRole::Gateway(gateway)) => {
                 self.calls += 1;
                 gateway.call(now, CallId(self.calls), request);
             }
-            (Event::Call(_), _) => unreachable!("only a gateway is called"),
+            (RecordedEvent::Call(_), _) => unreachable!("only a gateway is called"),
         }
         inputs.into_iter().for_each(|input| self.role().step(now, input, &mut effects));
         for effect in &effects {
@@ -265,13 +273,13 @@ impl Actor {
             }
         }
         match &mut self.hosted {
-            Hosted::Log(_) => {}
-            Hosted::Store(replica, store) => {
+            RecordedRole::Log(_) => {}
+            RecordedRole::Store(replica, store) => {
                 for job in replica.jobs().collect::<Vec<_>>() {
                     replica.done(now, job.run(&**store).expect("no message can damage a store"));
                 }
             }
-            Hosted::Gateway(gateway) => {
+            RecordedRole::Gateway(gateway) => {
                 for (_, answer) in gateway.finished() {
                     self.finished += 1;
                     self.responses.extend(answer);

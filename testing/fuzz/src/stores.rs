@@ -4,20 +4,22 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, LazyLock};
 
-use meridian_model::query::{Answer, Filter, Query, Search};
+use meridian_model::query::{KeyFilter, Query, QueryAnswer, Search};
 use meridian_model::{
     FoldNumber, Format, Index, Peer, Position, Selection, Shard, StoreKind, codec,
 };
 use meridian_protocol::disk::TapeId;
 use meridian_protocol::records::FeedBatch;
-use meridian_protocol::{Flow, Message};
-use meridian_stores::{AnswerError, Chunk, Medium, MemoryDisk, Spec, Store, StoreError, Tuning};
+use meridian_protocol::{Message, TapeMessage};
+use meridian_stores::{
+    AnswerError, Chunk, Medium, MemoryDisk, Store, StoreError, StoreSpec, Tuning,
+};
 
-use crate::recording::{Event, recording};
-use crate::{Target, seal, unseal};
+use crate::recording::{RecordedEvent, recording};
+use crate::{FuzzTarget, seal, unseal};
 
 /// The input takes the place of the first record with entries, in each kind of store's feed.
-pub(crate) const FEED: Target = Target {
+pub(crate) const FEED: FuzzTarget = FuzzTarget {
     name: "feed",
     seeds: || {
         let first = feed().into_iter().find(|batch| !batch.entries.is_empty());
@@ -36,13 +38,16 @@ pub(crate) const FEED: Target = Target {
         for (me, history) in stores {
             let mut messages = history.iter().enumerate();
             let (at, from) = (messages.find_map(|(at, (_, event))| match event {
-                Event::Message(from, Message::Flow(_, Flow::Records { .. })) => Some((at, *from)),
+                RecordedEvent::Message(from, Message::Tape(_, TapeMessage::Records { .. })) => {
+                    Some((at, *from))
+                }
                 _ => None,
             }))
             .expect("it was fed");
-            let records = Flow::Records { first: Index(1), records: vec![input.to_vec().into()] };
-            let message = Message::Flow(TapeId::Feed, records);
-            recording.replay(*me, at, vec![Event::Message(from, message)]);
+            let records =
+                TapeMessage::Records { first: Index(1), records: vec![input.to_vec().into()] };
+            let message = Message::Tape(TapeId::Feed, records);
+            recording.replay(*me, at, vec![RecordedEvent::Message(from, message)]);
         }
         codec::decode::<FeedBatch>(input).is_ok()
     },
@@ -51,7 +56,7 @@ pub(crate) const FEED: Target = Target {
 
 /// The input is a kind of store, a chunk's number, and what to send in its place. A checkpoint is
 /// a store's rows, so this reaches every row's decoder.
-pub(crate) const CHECKPOINT: Target = Target {
+pub(crate) const CHECKPOINT: FuzzTarget = FuzzTarget {
     name: "checkpoint",
     seeds: || {
         let seeds = |(kind, original): (u8, &Original)| {
@@ -75,7 +80,7 @@ pub(crate) const CHECKPOINT: Target = Target {
 
 /// The input is a kind of store, a file's number, and what is found in that file. The store must
 /// say that it is damaged, or give only right answers.
-pub(crate) const FILE: Target = Target {
+pub(crate) const FILE: FuzzTarget = FuzzTarget {
     name: "file",
     seeds: || {
         let seeds = |(kind, original): (u8, &Original)| {
@@ -114,7 +119,7 @@ struct Original {
     kind: StoreKind,
     chunks: Vec<Chunk>,
     files: Vec<(PathBuf, Vec<u8>)>,
-    answers: Vec<Result<Answer, AnswerError>>,
+    answers: Vec<Result<QueryAnswer, AnswerError>>,
 }
 
 static ORIGINALS: LazyLock<[Original; 4]> =
@@ -151,7 +156,10 @@ fn read_files(root: &Path, dir: &Path, files: &mut Vec<(PathBuf, Vec<u8>)>) -> s
 }
 
 fn open(kind: StoreKind, medium: Medium<'_>) -> Result<Arc<dyn Store>, StoreError> {
-    meridian_stores::open(&Spec::new(&recording().cluster, kind, Shard(0), Tuning::tiny()), medium)
+    meridian_stores::open(
+        &StoreSpec::new(&recording().cluster, kind, Shard(0), Tuning::tiny()),
+        medium,
+    )
 }
 
 /// The batches that had entries.
@@ -164,8 +172,8 @@ fn feed() -> Vec<FeedBatch> {
     batches
 }
 
-fn answers(store: &dyn Store) -> Vec<Result<Answer, AnswerError>> {
-    let (filter, limit) = (Filter::default, 10);
+fn answers(store: &dyn Store) -> Vec<Result<QueryAnswer, AnswerError>> {
+    let (filter, limit) = (KeyFilter::default, 10);
     let search = Search {
         equals: vec![("status".into(), "new".into())],
         text: "tin".into(),

@@ -5,9 +5,9 @@ use meridian_lab::bench::workload::Workload;
 use meridian_model::cluster::ClusterFile;
 use meridian_model::{Buckets, Cluster, ClusterId};
 
-use crate::Target;
+use crate::FuzzTarget;
 
-pub(crate) const RECIPE: Target = Target {
+pub(crate) const RECIPE: FuzzTarget = FuzzTarget {
     name: "recipe",
     seeds: || vec![Recipe::new(1, 1_000, 50).to_string().into()],
     run: |input| {
@@ -18,7 +18,7 @@ pub(crate) const RECIPE: Target = Target {
     rounds: 20_000,
 };
 
-pub(crate) const CLUSTER: Target = Target {
+pub(crate) const CLUSTER: FuzzTarget = FuzzTarget {
     name: "cluster",
     seeds: || {
         let text = |file| Cluster::new(file).expect("it is complete").to_toml().into();
@@ -35,7 +35,7 @@ pub(crate) const CLUSTER: Target = Target {
     rounds: 10_000,
 };
 
-pub(crate) const WORKLOAD: Target = Target {
+pub(crate) const WORKLOAD: FuzzTarget = FuzzTarget {
     name: "workload",
     seeds: || {
         let failures = include_str!("../../workloads/failures.toml");

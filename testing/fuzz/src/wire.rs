@@ -2,19 +2,25 @@
 
 use meridian_model::{Format, codec};
 use meridian_protocol::disk::TapeId;
-use meridian_protocol::records::{Batch, Block, FeedBatch, Fold, Proposal, Ruling, Share};
+use meridian_protocol::records::{
+    Batch, Block, CommitBatch, FeedBatch, Fold, Proposal, VerdictBatch,
+};
 use meridian_server::{Hello, open_frame};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::recording::recording;
-use crate::{Target, seal};
+use crate::{FuzzTarget, seal};
 
-pub(crate) const HELLO: Target = Target {
+pub(crate) const HELLO: FuzzTarget = FuzzTarget {
     name: "hello",
     seeds: || {
-        let hello =
-            Hello { charter: 7, from: "east-1".into(), to: "west-2".into(), ..Hello::default() };
+        let hello = Hello {
+            config_hash: 7,
+            from: "east-1".into(),
+            to: "west-2".into(),
+            ..Hello::default()
+        };
         vec![codec::encode(&hello).into(), hello.to_bytes()]
     },
     run: |input| {
@@ -25,7 +31,7 @@ pub(crate) const HELLO: Target = Target {
     rounds: 50_000,
 };
 
-pub(crate) const FRAME: Target = Target {
+pub(crate) const FRAME: FuzzTarget = FuzzTarget {
     name: "frame",
     seeds: || {
         let samples = recording().samples();
@@ -44,7 +50,7 @@ pub(crate) const FRAME: Target = Target {
     rounds: 100_000,
 };
 
-pub(crate) const RECORD: Target = Target {
+pub(crate) const RECORD: FuzzTarget = FuzzTarget {
     name: "record",
     seeds: || recording().records.iter().map(|(_, record)| record.to_vec()).collect(),
     run: |input| {
@@ -53,8 +59,8 @@ pub(crate) const RECORD: Target = Target {
             survives::<Block>,
             survives::<Proposal>,
             survives::<Fold>,
-            survives::<Ruling>,
-            survives::<Share>,
+            survives::<VerdictBatch>,
+            survives::<CommitBatch>,
             survives::<FeedBatch>,
             survives::<TapeId>,
         ];

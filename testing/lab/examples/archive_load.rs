@@ -12,14 +12,14 @@ use std::time::{Duration, Instant};
 
 use clap::Parser;
 use hdrhistogram::Histogram;
-use meridian_freight::{Freight, Kind, Popularity, Recipe};
-use meridian_model::query::{Answer, Filter, Query};
+use meridian_freight::{EntityKind, Freight, Recipe, Zipfian};
+use meridian_model::query::{KeyFilter, Query, QueryAnswer};
 use meridian_model::{
     Attributes, Buckets, Changes, Entry, Key, LogTime, Position, Region, RequestId, Selection,
     StoreKind, Write,
 };
 use meridian_protocol::records::FeedBatch;
-use meridian_stores::{Dataset, Medium, Spec, Store, Tuning, Urge};
+use meridian_stores::{Dataset, Medium, SaveUrgency, Store, StoreSpec, Tuning};
 use rand::{RngExt, SeedableRng};
 use rand_pcg::Pcg64Mcg;
 use rustix::time::{ClockId, clock_gettime};
@@ -50,7 +50,7 @@ struct Load {
     folder: Option<PathBuf>,
 }
 
-struct Data(Freight, Popularity);
+struct Data(Freight, Zipfian);
 
 impl Dataset for Data {
     fn entities(&self, buckets: Buckets) -> Box<dyn Iterator<Item = (Key, Changes)> + '_> {
@@ -65,10 +65,10 @@ impl Dataset for Data {
 fn main() {
     let load = Load::parse();
     let freight = Freight::new(Recipe::new(1, load.shipments, 0)).unwrap();
-    let data = Data(freight, Popularity::new(load.shipments, 0.9).unwrap());
+    let data = Data(freight, Zipfian::new(load.shipments, 0.9).unwrap());
     let kind = if load.stream { StoreKind::Stream } else { StoreKind::Archive };
     let (attributes, tuning) = (Attributes::freight(), Tuning::default());
-    let spec = Spec { kind, buckets: Buckets::ALL, attributes, tuning };
+    let spec = StoreSpec { kind, buckets: Buckets::ALL, attributes, tuning };
     let temporary = tempfile::tempdir().unwrap();
     let folder = load.folder.as_deref().unwrap_or(temporary.path());
     let store = &*meridian_stores::open(&spec, Medium::Folder(folder)).unwrap();
@@ -103,8 +103,8 @@ fn follow(load: &Load, Data(freight, popularity): &Data, store: &dyn Store, fold
         let (after, time) = (position, Duration::from_secs(nth.into()) / BATCHES_PER_S);
         let entry = |_| {
             position += 1;
-            let entity = Kind::Shipment.numbered(popularity.draw(&mut rng)).key();
-            let changes = freight.update(Kind::Shipment, rng.random_range(1..=11), &mut rng);
+            let entity = EntityKind::Shipment.numbered(popularity.draw(&mut rng)).key();
+            let changes = freight.update(EntityKind::Shipment, rng.random_range(1..=11), &mut rng);
             let id = Some(RequestId { client: "depot-12345".into(), sequence: position.0 });
             let writes = vec![Write { entity, removed: false, changes }];
             Entry { position, origin: Region(0), id, writes }
@@ -117,7 +117,7 @@ fn follow(load: &Load, Data(freight, popularity): &Data, store: &dyn Store, fold
             polling += timed(|| poll(store, load.subscribers, polled));
             polled = position;
         }
-        if store.urge() >= Urge::Due {
+        if store.save_urgency() >= SaveUrgency::Due {
             let start = Instant::now();
             saving_cpu += timed(|| store.save().unwrap());
             let took = start.elapsed();
@@ -135,21 +135,21 @@ fn follow(load: &Load, Data(freight, popularity): &Data, store: &dyn Store, fold
     println!("{writes} writes left {} MB, {} bytes each", grown / 1_000_000, grown / position.0);
 }
 
-fn slice(subscriber: u16, subscribers: u16) -> Filter {
-    Filter { buckets: Buckets::part(subscriber, subscribers), ..Filter::default() }
+fn slice(subscriber: u16, subscribers: u16) -> KeyFilter {
+    KeyFilter { buckets: Buckets::part(subscriber, subscribers), ..KeyFilter::default() }
 }
 
 fn poll(store: &dyn Store, subscribers: u16, after: Position) {
     let newest = store.applied().position;
     for filter in (0..subscribers).map(|subscriber| slice(subscriber, subscribers)) {
         let answer = store.answer(after, &Query::Events { filter, after, limit: 1_000 });
-        assert!(matches!(answer, Ok(Answer::Events { through, .. }) if through == newest));
+        assert!(matches!(answer, Ok(QueryAnswer::Events { through, .. }) if through == newest));
     }
 }
 
 fn look_up(Data(_, popularity): &Data, store: &dyn Store) {
     let mut rng = Pcg64Mcg::seed_from_u64(2);
-    let key = |number| Kind::Shipment.numbered(number).key();
+    let key = |number| EntityKind::Shipment.numbered(number).key();
     let history = |number| Query::History { entity: key(number), after: None, limit: 100 };
     let get = |number| Query::Get(vec![(key(number), Selection::All)]);
     report(store, "history, Zipf", |_| history(popularity.draw(&mut rng)));

@@ -10,14 +10,14 @@ use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
-use meridian_freight::{Freight, Kind, Popularity, Recipe};
-use meridian_model::query::{Answer, Query};
+use meridian_freight::{EntityKind, Freight, Recipe, Zipfian};
+use meridian_model::query::{Query, QueryAnswer};
 use meridian_model::{
     Attributes, Buckets, Changes, Entry, FoldNumber, Key, LogTime, Position, Region, StoreKind,
     Write,
 };
 use meridian_protocol::records::FeedBatch;
-use meridian_stores::{Dataset, Medium, Spec, Store, Tuning, Urge};
+use meridian_stores::{Dataset, Medium, SaveUrgency, Store, StoreSpec, Tuning};
 use rand::{RngExt, SeedableRng};
 use rand_pcg::Pcg64Mcg;
 use rustix::time::{ClockId, clock_gettime};
@@ -41,7 +41,7 @@ impl Dataset for Shipments {
 
 struct Traffic {
     freight: Freight,
-    popularity: Popularity,
+    popularity: Zipfian,
     rng: Pcg64Mcg,
     position: Position,
 }
@@ -56,15 +56,15 @@ impl Traffic {
 
     fn entry(&mut self) -> Entry {
         self.position += 1;
-        let entity = Kind::Shipment.numbered(self.popularity.draw(&mut self.rng)).key();
+        let entity = EntityKind::Shipment.numbered(self.popularity.draw(&mut self.rng)).key();
         let count = self.rng.random_range(1..=11);
-        let changes = self.freight.update(Kind::Shipment, count, &mut self.rng);
+        let changes = self.freight.update(EntityKind::Shipment, count, &mut self.rng);
         let writes = vec![Write { entity, removed: false, changes }];
         Entry { position: self.position, origin: Region(0), id: None, writes }
     }
 
     fn search(&mut self) -> Query {
-        let shipment = self.rng.random_range(0..self.freight.count(Kind::Shipment));
+        let shipment = self.rng.random_range(0..self.freight.count(EntityKind::Shipment));
         let search = self.freight.search_for(shipment, &mut self.rng);
         Query::Search { search, after: None, limit: 100 }
     }
@@ -76,10 +76,10 @@ fn main() {
         return eprintln!("give SHIPMENTS WRITES_PER_S SEARCHES_PER_S SECONDS MEMORY_MIB");
     };
     let freight = Freight::new(Recipe::new(1, shipments, 0)).unwrap();
-    let popularity = Popularity::new(shipments, 0.9).unwrap();
+    let popularity = Zipfian::new(shipments, 0.9).unwrap();
     let folder = tempfile::tempdir().unwrap();
     let (attributes, tuning) = (Attributes::freight(), Tuning::within((memory as usize) << 20));
-    let spec = Spec { kind: StoreKind::Index, buckets: Buckets::ALL, attributes, tuning };
+    let spec = StoreSpec { kind: StoreKind::Index, buckets: Buckets::ALL, attributes, tuning };
     let open = || meridian_stores::open(&spec, Medium::Folder(folder.path())).unwrap();
     let disk_mb = || {
         let tables = std::fs::read_dir(folder.path().join("tables")).unwrap().flatten();
@@ -122,14 +122,14 @@ fn run(store: &Arc<dyn Store>, traffic: &mut Traffic, writes: u64, searches: u64
             for _ in 0..due(searches) {
                 let query = traffic.search();
                 let (answer, took) = timed(|| store.answer(traffic.position, &query));
-                let Ok(Answer::Hits { hits, .. }) = answer else { panic!("{answer:?}") };
+                let Ok(QueryAnswer::Hits { hits, .. }) = answer else { panic!("{answer:?}") };
                 found += hits.len();
                 searching.push(took);
             }
-            match store.urge() {
-                Urge::Content => {}
-                Urge::Due => drop(save.try_send(())),
-                Urge::Full => save.send(()).unwrap(),
+            match store.save_urgency() {
+                SaveUrgency::NotNeeded => {}
+                SaveUrgency::Due => drop(save.try_send(())),
+                SaveUrgency::Full => save.send(()).unwrap(),
             }
         }
         drop(save);

@@ -13,14 +13,14 @@ use std::{fs, thread};
 use bytes::Bytes;
 use clap::Parser;
 use hdrhistogram::Histogram;
-use meridian_freight::{Entity, Freight, Kind, Popularity, Recipe};
+use meridian_freight::{EntityKind, Freight, FreightEntity, Recipe, Zipfian};
 use meridian_model::query::Query;
 use meridian_model::{
     Attributes, Bucket, Buckets, Changes, Entry, Key, LogTime, Position, Region, RequestId,
     Selection, StoreKind, Write, codec,
 };
 use meridian_protocol::records::FeedBatch;
-use meridian_stores::{Dataset, Medium, Spec, Store, Tuning, Urge, decode_feed};
+use meridian_stores::{Dataset, Medium, SaveUrgency, Store, StoreSpec, Tuning, decode_feed};
 use rand::{RngExt, SeedableRng};
 use rand_pcg::Pcg64Mcg;
 
@@ -50,11 +50,11 @@ struct Load {
     memory_mib: usize,
 }
 
-struct Data(Freight, Popularity, Buckets);
+struct Data(Freight, Zipfian, Buckets);
 
 impl Data {
     /// The first in the shard that `draw` gives.
-    fn held(&self, mut draw: impl FnMut() -> Entity) -> Key {
+    fn held(&self, mut draw: impl FnMut() -> FreightEntity) -> Key {
         std::iter::repeat_with(|| draw().key()).find(|key| self.2.holds(key)).unwrap()
     }
 }
@@ -73,11 +73,11 @@ fn main() {
     let load = Load::parse();
     let freight = Freight::new(Recipe::new(1, load.shipments, load.shipments / 21)).unwrap();
     let buckets = Buckets { start: 0, end: Bucket::COUNT / load.shards };
-    let data = Data(freight, Popularity::new(load.shipments, 0.9).unwrap(), buckets);
+    let data = Data(freight, Zipfian::new(load.shipments, 0.9).unwrap(), buckets);
     let retention = Duration::from_secs(load.retention_s);
     let tuning = Tuning { retention, ..Tuning::within(load.memory_mib << 20) };
     let attributes = Attributes::freight();
-    let spec = Spec { kind: StoreKind::Kv, buckets, attributes, tuning };
+    let spec = StoreSpec { kind: StoreKind::Kv, buckets, attributes, tuning };
     let folder = tempfile::tempdir().unwrap();
     let store = &*meridian_stores::open(&spec, Medium::Folder(folder.path())).unwrap();
 
@@ -129,8 +129,8 @@ fn generate(load: &Load, data @ Data(freight, popularity, _): &Data, batches: Sy
         let (after, due) = (position, Duration::from_secs(nth.into()) / BATCHES_PER_S);
         let entry = |_| {
             position += 1;
-            let entity = data.held(|| Kind::Shipment.numbered(popularity.draw(&mut rng)));
-            let changes = freight.update(Kind::Shipment, rng.random_range(1..=11), &mut rng);
+            let entity = data.held(|| EntityKind::Shipment.numbered(popularity.draw(&mut rng)));
+            let changes = freight.update(EntityKind::Shipment, rng.random_range(1..=11), &mut rng);
             let writes = vec![Write { entity, removed: false, changes }];
             let id = Some(RequestId { client: "depot-1234-a1b2c3d4".into(), sequence: position.0 });
             Entry { position, origin: Region(0), id, writes }
@@ -151,10 +151,10 @@ fn apply(store: &dyn Store, feed: Receiver<Bytes>, urges: SyncSender<()>, at: &P
         let began = Instant::now();
         let batch = decode_feed(&record, StoreKind::Kv).unwrap();
         store.apply(store.applied().fold.next(), &[batch]).unwrap();
-        match store.urge() {
-            Urge::Content => {}
-            Urge::Due => drop(urges.try_send(())),
-            Urge::Full => urges.send(()).unwrap(),
+        match store.save_urgency() {
+            SaveUrgency::NotNeeded => {}
+            SaveUrgency::Due => drop(urges.try_send(())),
+            SaveUrgency::Full => urges.send(()).unwrap(),
         }
         waits += began.elapsed().as_micros() as u64;
         if waits.len().is_multiple_of(10 * u64::from(BATCHES_PER_S)) {
@@ -178,7 +178,8 @@ fn get(
     let mut waits = names.map(|_| Histogram::new(3).unwrap());
     let (mut rng, start, mut gets) = (Pcg64Mcg::seed_from_u64(2), Instant::now(), 0u32);
     let mut ranks = 0..;
-    let hottest = data.held(|| Kind::Shipment.numbered(popularity.ranked(ranks.next().unwrap())));
+    let hottest =
+        data.held(|| EntityKind::Shipment.numbered(popularity.ranked(ranks.next().unwrap())));
     while !is_over.load(Relaxed) {
         gets += 1;
         if gets % 16 == 0 {
@@ -186,16 +187,17 @@ fn get(
             thread::sleep(due.saturating_sub(start.elapsed()));
         }
         let class = [0, 0, 0, 0, 1, 1, 2, 3][rng.random_range(0..8)];
-        let mut cold =
-            |kind: Kind| data.held(|| kind.numbered(rng.random_range(0..freight.count(kind))));
+        let mut cold = |kind: EntityKind| {
+            data.held(|| kind.numbered(rng.random_range(0..freight.count(kind))))
+        };
         let (entity, selection, age) = match class {
             0 => (
-                data.held(|| Kind::Shipment.numbered(popularity.draw(&mut rng))),
+                data.held(|| EntityKind::Shipment.numbered(popularity.draw(&mut rng))),
                 Selection::All,
                 0,
             ),
-            1 => (cold(Kind::Shipment), Selection::only(["status"]), 0),
-            2 => (cold(Kind::Slot), Selection::only(["holder"]), 0),
+            1 => (cold(EntityKind::Shipment), Selection::only(["status"]), 0),
+            2 => (cold(EntityKind::Slot), Selection::only(["holder"]), 0),
             _ => (hottest.clone(), Selection::All, load.writes_per_s),
         };
         let at = Position(store.applied().position.0.saturating_sub(age.into()));

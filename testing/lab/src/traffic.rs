@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use meridian_client::{Client, Config, Error, update};
-use meridian_freight::{Freight, Kind};
+use meridian_freight::{EntityKind, Freight};
 use meridian_model::api::{Ack, Call, Code};
 use meridian_model::{Cluster, Key};
 use tokio::time::sleep;
@@ -15,7 +15,7 @@ use tokio::time::sleep;
 const WRITE_PAUSE: Duration = Duration::from_millis(300);
 const REPORT_PAUSE: Duration = Duration::from_millis(100);
 const DISPATCH_PAUSE: Duration = Duration::from_secs(1);
-const RIVAL_PAUSE: Duration = Duration::from_millis(150);
+const CONTENDER_PAUSE: Duration = Duration::from_millis(150);
 /// Trackers follow this many shipments, so that those have a history to show.
 const TRACKED: u64 = 30;
 /// All regions want this many containers at once, so that some transactions collide.
@@ -28,13 +28,13 @@ pub fn start(cluster: &Cluster, freight: &Arc<Freight>) {
         tokio::spawn(depot(client("depot"), Arc::clone(freight)));
         tokio::spawn(tracker(client("tracker"), Arc::clone(freight)));
         tokio::spawn(dispatcher(client("dispatcher"), Arc::clone(freight)));
-        tokio::spawn(rival(client("rival"), Arc::clone(freight)));
+        tokio::spawn(contender(client("rival"), Arc::clone(freight)));
     }
 }
 
 async fn depot(client: Client, freight: Arc<Freight>) {
     loop {
-        let _ = write(&client, &freight, pick(&freight, Kind::Shipment), Ack::Global).await;
+        let _ = write(&client, &freight, pick(&freight, EntityKind::Shipment), Ack::Global).await;
         sleep(WRITE_PAUSE).await;
     }
 }
@@ -42,7 +42,7 @@ async fn depot(client: Client, freight: Arc<Freight>) {
 /// It asks only for regional acks, so it goes on in a region that is cut off, and builds a backlog.
 async fn tracker(client: Client, freight: Arc<Freight>) {
     loop {
-        let shipment = pick_among(&freight, Kind::Shipment, TRACKED);
+        let shipment = pick_among(&freight, EntityKind::Shipment, TRACKED);
         let written = write(&client, &freight, shipment, Ack::Regional).await;
         // Its last acks were lost with its region.
         if written.is_err_and(|error| error.code() == Some(Code::Invalid)) {
@@ -54,23 +54,27 @@ async fn tracker(client: Client, freight: Arc<Freight>) {
 
 async fn dispatcher(client: Client, freight: Arc<Freight>) {
     loop {
-        let _ =
-            reassign(&client, pick(&freight, Kind::Container), pick(&freight, Kind::Slot)).await;
+        let _ = reassign(
+            &client,
+            pick(&freight, EntityKind::Container),
+            pick(&freight, EntityKind::Slot),
+        )
+        .await;
         sleep(DISPATCH_PAUSE).await;
     }
 }
 
-async fn rival(client: Client, freight: Arc<Freight>) {
+async fn contender(client: Client, freight: Arc<Freight>) {
     loop {
-        let container = pick_among(&freight, Kind::Container, CONTESTED);
-        let _ = reassign(&client, container, pick(&freight, Kind::Slot)).await;
-        sleep(RIVAL_PAUSE.mul_f64(rand::random())).await;
+        let container = pick_among(&freight, EntityKind::Container, CONTESTED);
+        let _ = reassign(&client, container, pick(&freight, EntityKind::Slot)).await;
+        sleep(CONTENDER_PAUSE.mul_f64(rand::random())).await;
     }
 }
 
 async fn write(client: &Client, freight: &Freight, entity: Key, ack: Ack) -> Result<(), Error> {
-    let changes = freight.update(Kind::Shipment, 2, &mut rand::rng());
-    client.call(Call::Write { stamp: None, entity, changes, ack }).await.map(drop)
+    let changes = freight.update(EntityKind::Shipment, 2, &mut rand::rng());
+    client.call(Call::Write { idempotency_key: None, entity, changes, ack }).await.map(drop)
 }
 
 /// Moves a container to a slot, if that is free.
@@ -89,11 +93,11 @@ async fn reassign(client: &Client, container: Key, slot: Key) -> Result<(), Erro
     moved.await.map(drop)
 }
 
-fn pick(freight: &Freight, kind: Kind) -> Key {
+fn pick(freight: &Freight, kind: EntityKind) -> Key {
     pick_among(freight, kind, freight.count(kind) / 2)
 }
 
 /// One of the first `few` in the upper half.
-fn pick_among(freight: &Freight, kind: Kind, few: u64) -> Key {
+fn pick_among(freight: &Freight, kind: EntityKind, few: u64) -> Key {
     kind.numbered(freight.count(kind) / 2 + rand::random_range(0..few)).key()
 }

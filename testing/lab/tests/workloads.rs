@@ -2,24 +2,24 @@
 
 use std::time::Duration;
 
-use meridian_freight::Kind;
+use meridian_freight::EntityKind;
 use meridian_lab::bench::schedule::{Operation, Schedule};
-use meridian_lab::bench::workload::{Plan, Scale, Workload};
+use meridian_lab::bench::workload::{RunPlan, Scale, Workload};
 
 const PEAK: &str = include_str!("../../workloads/peak.toml");
 const HOT: &str = include_str!("../../workloads/hot.toml");
 const OVERLOAD: &str = include_str!("../../workloads/overload.toml");
 
-fn plan(toml: &str, load: f64, data: f64) -> Plan {
+fn plan(toml: &str, load: f64, data: f64) -> RunPlan {
     let scale = Scale { load, data: Some(data), duration_s: None };
-    Plan::new(Workload::parse(toml).unwrap(), scale).unwrap()
+    RunPlan::new(Workload::parse(toml).unwrap(), scale).unwrap()
 }
 
 #[test]
 fn every_shipped_workload_is_accepted() {
     let folder = std::fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/../workloads"));
     let files = folder.unwrap().map(|file| std::fs::read_to_string(file.unwrap().path()).unwrap());
-    let plans: Vec<Plan> = files.map(|toml| plan(&toml, 1.0, 1.0)).collect();
+    let plans: Vec<RunPlan> = files.map(|toml| plan(&toml, 1.0, 1.0)).collect();
     assert!(plans.len() >= 10);
 }
 
@@ -41,20 +41,23 @@ fn a_bad_file_is_refused_with_the_name_of_the_key() {
 #[test]
 fn counts_and_rates_scale_and_round_up() {
     let small = plan(PEAK, 0.02, 0.002);
-    assert_eq!(small.freight.count(Kind::Shipment), 840_000);
-    assert_eq!((small.freight.count(Kind::Container), small.hot_containers), (40_000, 200));
+    assert_eq!(small.freight.count(EntityKind::Shipment), 840_000);
+    assert_eq!((small.freight.count(EntityKind::Container), small.hot_containers), (40_000, 200));
     assert_eq!((small.depots.as_slice(), small.subscribers), (&[204, 198, 198][..], 3));
     assert_eq!([Operation::Cold, Operation::Hot].map(|kind| small.rate(kind)), [760.0, 40.0]);
 
     let tiny = plan(PEAK, 1e-9, 1e-9);
     assert_eq!((tiny.dispatchers.as_slice(), tiny.rate(Operation::Get)), (&[1, 1, 1][..], 1.0));
-    assert!(tiny.freight.count(Kind::Container) > tiny.hot_containers);
+    assert!(tiny.freight.count(EntityKind::Container) > tiny.hot_containers);
 }
 
 #[test]
 fn an_unscaled_hot_set_comes_on_top() {
     let storm = plan(HOT, 0.02, 0.002);
-    assert_eq!((storm.freight.count(Kind::Container), storm.hot_containers), (50_000, 10_000));
+    assert_eq!(
+        (storm.freight.count(EntityKind::Container), storm.hot_containers),
+        (50_000, 10_000)
+    );
     assert_eq!([Operation::Cold, Operation::Hot].map(|kind| storm.rate(kind)), [760.0, 2_000.0]);
 }
 

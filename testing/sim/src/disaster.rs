@@ -12,46 +12,46 @@ use std::time::Duration;
 
 use meridian_model::{Lane, Peer, Region, Stripe};
 use meridian_protocol::Trouble;
-use meridian_protocol::rebuild::{Awaited, Rebuild, Roll, Step};
+use meridian_protocol::rebuild::{Rebuild, RebuildStep, RebuildWait, StatusSnapshot};
 use meridian_protocol::status::Status;
 
 use crate::clients::{self, probe};
-use crate::dice::Dice;
-use crate::faults::{Fault, Nemesis, Scope};
-use crate::story::CONVERGENCE;
-use crate::tasks::{Handle, Sim};
-use crate::world::{Backup, Node, World, regions_of_nodes};
+use crate::faults::{FaultScope, Nemesis, SimFault};
+use crate::rng::SimRng;
+use crate::scenario::CONVERGENCE;
+use crate::tasks::{Sim, TaskHandle};
+use crate::world::{Backup, NodeIndex, World, regions_of_nodes};
 
 /// How long the clients work for each disaster, which is longer than most take.
 pub(crate) const LOAD: Duration = Duration::from_secs(9);
-const OPERATOR_PACE: Duration = Duration::from_millis(50);
+const OPERATOR_INTERVAL: Duration = Duration::from_millis(50);
 /// The operator gives up after this many steps, and runs the command again.
 const OPERATOR_STEPS: u64 = 100;
 /// How long a wiped replica is given to claim that it has caught up, without the records to do so.
-const TEMPTATION: Duration = Duration::from_millis(1_500);
+const HAZARD_WINDOW: Duration = Duration::from_millis(1_500);
 /// How long a region is down while it is restored, and then how long it is left to run.
 const RESTORING: Duration = Duration::from_secs(3);
 /// How long a latecomer's orders wait for the new region to give an ack that they could lose.
-const AMBUSH: Duration = Duration::from_secs(2);
+const FAULT_DELAY: Duration = Duration::from_secs(2);
 
 struct Disaster {
     sim: Sim,
     nemesis: Nemesis,
-    dice: Dice,
+    rng: SimRng,
     /// A node of another region that is being kept down.
-    absent: Rc<Cell<Option<Node>>>,
+    absent: Rc<Cell<Option<NodeIndex>>>,
 }
 
-pub(crate) async fn tell(sim: &Sim, faults: &[Fault]) -> Vec<Handle> {
-    let (nemesis, mut dice, cluster) = (Nemesis::new(sim), sim.dice(), &sim.plan.cluster);
+pub(crate) async fn run(sim: &Sim, faults: &[SimFault]) -> Vec<TaskHandle> {
+    let (nemesis, mut rng, cluster) = (Nemesis::new(sim), sim.rng(), &sim.plan.cluster);
     let homes = regions_of_nodes(cluster);
-    let (first, witness) = (nemesis.choose_victim(), nemesis.choose_victim());
-    let has_witness = cluster.lanes().len() > 1 && homes[witness] != homes[first];
-    let mut witness = (has_witness && dice.chance(0.7)).then_some(witness);
+    let (first, clock_peer) = (nemesis.choose_victim(), nemesis.choose_victim());
+    let has_clock_peer = cluster.lanes().len() > 1 && homes[clock_peer] != homes[first];
+    let mut clock_peer = (has_clock_peer && rng.chance(0.7)).then_some(clock_peer);
     let mut victims = vec![first];
-    if dice.chance(0.3) {
+    if rng.chance(0.3) {
         let other = nemesis.choose_victim();
-        victims.push(if witness.is_some_and(|at| homes[at] == homes[other]) {
+        victims.push(if clock_peer.is_some_and(|at| homes[at] == homes[other]) {
             first
         } else {
             other
@@ -67,57 +67,57 @@ pub(crate) async fn tell(sim: &Sim, faults: &[Fault]) -> Vec<Handle> {
     } else {
         tasks.push(sim.spawn(storm(sim.clone(), faults.to_vec(), end, Rc::clone(&absent))));
     }
-    let mut disaster = Disaster { sim: sim.clone(), nemesis, dice, absent };
+    let mut disaster = Disaster { sim: sim.clone(), nemesis, rng, absent };
     for victim in victims {
         sim.world().await_within("a region to be rebuilt", LOAD * 2 + CONVERGENCE);
-        disaster.strike(victim, witness.take()).await;
+        disaster.inject_hazards(victim, clock_peer.take()).await;
     }
     bring_back(sim, &disaster.absent);
     let mut world = sim.world();
     let lost = world.oracle.lost_acks();
-    world.tally.add("rebuild: regional acks lost", lost as u64);
+    world.coverage.add("rebuild: regional acks lost", lost as u64);
     world.await_within("the clients to finish", LOAD * 2 + CONVERGENCE);
     tasks
 }
 
 /// Only two replicas abroad are let copy a region's log, which is enough to fold it. Each is then
 /// wiped, once the last says that it has caught up, and then the region is destroyed.
-pub(crate) async fn erosion(sim: &Sim) -> Vec<Handle> {
-    let (nemesis, mut dice, cluster) = (Nemesis::new(sim), sim.dice(), &sim.plan.cluster);
+pub(crate) async fn erosion(sim: &Sim) -> Vec<TaskHandle> {
+    let (nemesis, mut rng, cluster) = (Nemesis::new(sim), sim.rng(), &sim.plan.cluster);
     let tasks = clients::start(sim, sim.now() + LOAD);
     sim.world().await_within("a region to be rebuilt", LOAD * 2 + CONVERGENCE);
     let victim = nemesis.choose_victim();
     let region = regions_of_nodes(cluster)[victim];
-    let eroded = dice.chance(0.7).then(|| Stripe(dice.below(cluster.stripes().len()) as u16));
+    let eroded = rng.chance(0.7).then(|| Stripe(rng.below(cluster.stripes().len()) as u16));
     let holds_it = |peer: &Peer| match *peer {
         Peer::Stripe { stripe, .. } => eroded == Some(stripe),
         Peer::Hub { .. } => eroded.is_none(),
         _ => false,
     };
-    let abroad: Vec<Peer> =
+    let remote: Vec<Peer> =
         cluster.peers().filter(holds_it).filter(|peer| peer.region() != region).collect();
-    let mut others = abroad.clone();
-    let keepers = [(); 2].map(|()| others.remove(dice.below(others.len())));
+    let mut others = remote.clone();
+    let keepers = [(); 2].map(|()| others.remove(rng.below(others.len())));
     others.iter().for_each(|peer| sim.world().starve(*peer, Some(region)));
-    sim.sleep(dice.millis(1_000..=3_000)).await;
+    sim.sleep(rng.millis(1_000..=3_000)).await;
     for keeper in keepers {
         sim.world().starve(keeper, Some(region));
         let wipe = nemesis.clone();
         let wiped = sim.spawn(async move {
-            wipe.spoil(vec![(keeper, Backup::default())], Duration::ZERO).await
+            wipe.damage_disk(vec![(keeper, Backup::default())], Duration::ZERO).await
         });
-        for fed in [&[keeper][..], &abroad] {
-            sim.sleep(TEMPTATION).await;
+        for fed in [&[keeper][..], &remote] {
+            sim.sleep(HAZARD_WINDOW).await;
             if nemesis.has_bad_disk() {
                 fed.iter().for_each(|peer| sim.world().starve(*peer, None));
             }
         }
         sim.join(&[wiped]).await;
     }
-    sim.world().tally.note("rebuild: the other copies were wiped first");
-    let mut disaster = Disaster { sim: sim.clone(), nemesis, dice, absent: Rc::default() };
+    sim.world().coverage.note("rebuild: the other copies were wiped first");
+    let mut disaster = Disaster { sim: sim.clone(), nemesis, rng, absent: Rc::default() };
     disaster.destroy(victim, region).await;
-    abroad.iter().for_each(|peer| sim.world().starve(*peer, None));
+    remote.iter().for_each(|peer| sim.world().starve(*peer, None));
     disaster.rebuild(region).await;
     disaster.await_recovery().await;
     sim.world().await_within("the clients to finish", LOAD + CONVERGENCE);
@@ -126,21 +126,21 @@ pub(crate) async fn erosion(sim: &Sim) -> Vec<Handle> {
 
 /// A region comes back from backups that are older than what the others have of its log. It must do
 /// no harm, and say what is wrong. The operator then does as it says.
-pub(crate) async fn restoration(sim: &Sim) -> Vec<Handle> {
-    let (nemesis, mut dice) = (Nemesis::new(sim), sim.dice());
+pub(crate) async fn restoration(sim: &Sim) -> Vec<TaskHandle> {
+    let (nemesis, mut rng) = (Nemesis::new(sim), sim.rng());
     let tasks = clients::start(sim, sim.now() + LOAD);
     sim.world().await_within("a region to be rebuilt", LOAD * 2 + CONVERGENCE);
     let victim = nemesis.choose_victim();
-    let peers = nemesis.peers(Scope::Region, victim);
+    let peers = nemesis.peers(FaultScope::Region, victim);
     let replicas: Vec<Peer> = peers.iter().copied().filter(|peer| peer.lane().is_some()).collect();
-    sim.sleep(dice.millis(300..=2_000)).await;
+    sim.sleep(rng.millis(300..=2_000)).await;
     let backups: Vec<_> = peers.iter().map(|peer| (*peer, sim.world().back_up(*peer))).collect();
-    // Each restart is vouched for, so even an idle group's log then grows.
+    // Each restart is registered, so even an idle group's log then grows.
     for peer in replicas.iter().filter(|peer| peer.lane() == Some(Lane(0))) {
         sim.world().crash(*peer);
         sim.world().restart(*peer);
     }
-    let disaster = Disaster { sim: sim.clone(), nemesis, dice, absent: Rc::default() };
+    let disaster = Disaster { sim: sim.clone(), nemesis, rng, absent: Rc::default() };
     disaster.await_recovery().await;
     for (peer, backup) in backups {
         sim.world().crash(peer);
@@ -153,16 +153,16 @@ pub(crate) async fn restoration(sim: &Sim) -> Vec<Handle> {
         let trouble = sim.world().status(peer).and_then(Status::trouble);
         assert_eq!(trouble, Some(Trouble::OldCopies), "{peer} is old");
     }
-    sim.world().tally.note("rebuild: old disks stood still");
+    sim.world().coverage.note("rebuild: old disks stood still");
     start_over(sim, victim).await;
     tasks
 }
 
 /// What `status` advises for a region of old disks: empty them, and rebuild it.
-pub(crate) async fn start_over(sim: &Sim, victim: Node) {
-    let (nemesis, dice) = (Nemesis::new(sim), sim.dice());
+pub(crate) async fn start_over(sim: &Sim, victim: NodeIndex) {
+    let (nemesis, rng) = (Nemesis::new(sim), sim.rng());
     let region = regions_of_nodes(&sim.plan.cluster)[victim];
-    let mut disaster = Disaster { sim: sim.clone(), nemesis, dice, absent: Rc::default() };
+    let mut disaster = Disaster { sim: sim.clone(), nemesis, rng, absent: Rc::default() };
     disaster.destroy(victim, region).await;
     disaster.rebuild(region).await;
     disaster.await_recovery().await;
@@ -171,68 +171,73 @@ pub(crate) async fn start_over(sim: &Sim, victim: Node) {
 
 /// Nothing is promised to a group with one member down and another restarted, so when the other
 /// faults end, so does any absence.
-async fn storm(sim: Sim, faults: Vec<Fault>, end: Duration, absent: Rc<Cell<Option<Node>>>) {
-    let (nemesis, mut dice, mut strikes) = (Nemesis::new(&sim), sim.dice(), Vec::new());
+async fn storm(
+    sim: Sim,
+    faults: Vec<SimFault>,
+    end: Duration,
+    absent: Rc<Cell<Option<NodeIndex>>>,
+) {
+    let (nemesis, mut rng, mut strikes) = (Nemesis::new(&sim), sim.rng(), Vec::new());
     while sim.now() < end {
-        let span = dice.up_to(Duration::from_secs(2));
-        strikes.push(nemesis.strike(dice.pick(&faults), nemesis.choose_victim(), span));
-        sim.sleep(dice.up_to(Duration::from_secs(3))).await;
+        let span = rng.up_to(Duration::from_secs(2));
+        strikes.push(nemesis.inject(rng.pick(&faults), nemesis.choose_victim(), span));
+        sim.sleep(rng.up_to(Duration::from_secs(3))).await;
     }
     sim.join(&strikes).await;
     bring_back(&sim, &absent);
 }
 
-fn bring_back(sim: &Sim, absent: &Cell<Option<Node>>) {
+fn bring_back(sim: &Sim, absent: &Cell<Option<NodeIndex>>) {
     let peers = absent.take().into_iter().flat_map(|node| sim.plan.cluster.hosted_by(node));
     peers.for_each(|peer| sim.world().restart(peer));
 }
 
 impl Disaster {
-    async fn strike(&mut self, victim: Node, witness: Option<Node>) {
+    async fn inject_hazards(&mut self, victim: NodeIndex, clock_peer: Option<NodeIndex>) {
         let (sim, cluster) = (self.sim.clone(), self.sim.plan.cluster.clone());
         let region = regions_of_nodes(&cluster)[victim];
-        sim.sleep(self.dice.millis(300..=2_500)).await;
-        if witness.is_some() || self.dice.chance(0.6) {
-            self.grow_a_tail(victim, witness).await;
+        sim.sleep(self.rng.millis(300..=2_500)).await;
+        if clock_peer.is_some() || self.rng.chance(0.6) {
+            self.grow_a_tail(victim, clock_peer).await;
         }
         let old_disks = self.nemesis.copy_disks(victim, true);
         self.destroy(victim, region).await;
         self.rebuild(region).await;
         self.await_recovery().await;
-        if cluster.lanes().len() > 1 && self.dice.chance(0.4) {
-            sim.world().tally.note("rebuild: a disk of the old region turned up");
-            self.nemesis.spoil(old_disks, self.dice.millis(0..=300)).await;
+        if cluster.lanes().len() > 1 && self.rng.chance(0.4) {
+            sim.world().coverage.note("rebuild: a disk of the old region turned up");
+            self.nemesis.damage_disk(old_disks, self.rng.millis(0..=300)).await;
             self.await_recovery().await;
         }
-        sim.sleep(self.dice.millis(0..=1_500)).await;
+        sim.sleep(self.rng.millis(0..=1_500)).await;
     }
 
     /// Cuts the region off, so that its log runs ahead of the folds. Only the witness hears it.
-    async fn grow_a_tail(&mut self, victim: Node, witness: Option<Node>) {
-        let mut inside = self.nemesis.nodes(Scope::Region, victim);
-        inside.extend(witness);
+    async fn grow_a_tail(&mut self, victim: NodeIndex, clock_peer: Option<NodeIndex>) {
+        let mut inside = self.nemesis.nodes(FaultScope::Region, victim);
+        inside.extend(clock_peer);
         let mut links = Vec::new();
-        for far in self.nemesis.nodes(Scope::Everything, victim) {
+        for far in self.nemesis.nodes(FaultScope::Everything, victim) {
             let across = inside.iter().filter(|_| !inside.contains(&far));
             links.extend(across.flat_map(|near| [(*near, far), (far, *near)]));
         }
-        self.nemesis.cut(&links, self.dice.millis(200..=1_500)).await;
-        if let Some(witness) = witness {
+        self.nemesis.cut(&links, self.rng.millis(200..=1_500)).await;
+        if let Some(clock_peer) = clock_peer {
             let mut world = self.sim.world();
-            world.tally.note("rebuild: a node elsewhere was down with a longer tail");
-            self.sim.plan.cluster.hosted_by(witness).for_each(|peer| world.crash(peer));
-            self.absent.set(Some(witness));
+            world.coverage.note("rebuild: a node elsewhere was down with a longer tail");
+            self.sim.plan.cluster.hosted_by(clock_peer).for_each(|peer| world.crash(peer));
+            self.absent.set(Some(clock_peer));
         }
     }
 
-    async fn destroy(&mut self, victim: Node, region: Region) {
-        self.sim.world().tell(format_args!("DESTROYED r{region}"));
-        let mut peers = self.nemesis.peers(Scope::Region, victim);
-        if self.dice.chance(0.3) {
-            self.sim.world().tally.note("rebuild: gateways lived through it");
+    async fn destroy(&mut self, victim: NodeIndex, region: Region) {
+        self.sim.world().narrate(format_args!("DESTROYED r{region}"));
+        let mut peers = self.nemesis.peers(FaultScope::Region, victim);
+        if self.rng.chance(0.3) {
+            self.sim.world().coverage.note("rebuild: gateways lived through it");
             peers.retain(|peer| !matches!(peer, Peer::Gateway { .. }));
         }
-        let survivor = self.dice.pick(&peers);
+        let survivor = self.rng.pick(&peers);
         let survivor = matches!(survivor, Peer::Stripe { .. }).then_some(survivor);
         for peer in &peers {
             let mut world = self.sim.world();
@@ -242,33 +247,33 @@ impl Disaster {
             }
         }
         self.sim.world().destroyed(region);
-        self.sim.sleep(self.dice.millis(0..=1_500)).await;
+        self.sim.sleep(self.rng.millis(0..=1_500)).await;
         peers.iter().for_each(|peer| self.sim.world().restart(*peer));
     }
 
     async fn rebuild(&mut self, region: Region) {
-        let rival = self.dice.chance(0.4).then(|| {
-            let (sim, start) = (self.sim.clone(), self.dice.millis(0..=800));
-            let lag = self.dice.millis(0..=2_000);
-            self.sim.world().tally.note("rebuild: two commands at once");
+        let rival = self.rng.chance(0.4).then(|| {
+            let (sim, start) = (self.sim.clone(), self.rng.millis(0..=800));
+            let lag = self.rng.millis(0..=2_000);
+            self.sim.world().coverage.note("rebuild: two commands at once");
             self.sim.spawn(async move {
                 sim.sleep(start).await;
                 command(&sim, region, OPERATOR_STEPS, lag).await;
             })
         });
-        let is_late = rival.is_none() && self.dice.chance(0.5);
+        let is_late = rival.is_none() && self.rng.chance(0.5);
         let rival = rival.or(is_late.then(|| self.sim.spawn(latecomer(self.sim.clone(), region))));
         loop {
-            let is_interrupted = self.dice.chance(0.3);
-            let steps = if is_interrupted { self.dice.within(1..=30) } else { OPERATOR_STEPS };
+            let is_interrupted = self.rng.chance(0.3);
+            let steps = if is_interrupted { self.rng.within(1..=30) } else { OPERATOR_STEPS };
             if command(&self.sim, region, steps, Duration::ZERO).await {
                 break;
             }
-            self.sim.world().tally.note("rebuild: command run again");
-            self.sim.sleep(self.dice.millis(0..=1_000)).await;
+            self.sim.world().coverage.note("rebuild: command run again");
+            self.sim.sleep(self.rng.millis(0..=1_000)).await;
         }
         self.sim.join(rival.as_slice()).await;
-        self.sim.world().tally.note("rebuild: done");
+        self.sim.world().coverage.note("rebuild: done");
     }
 
     /// Until then another bad disk would be one too many.
@@ -285,18 +290,18 @@ impl Disaster {
 
 /// One run of `meridian rebuild`, whose orders arrive after `lag`. Returns whether it finished.
 async fn command(sim: &Sim, region: Region, steps: u64, lag: Duration) -> bool {
-    let (mut rebuild, mut dice) = (Rebuild::of(region), sim.dice());
+    let (mut rebuild, mut rng) = (Rebuild::of(region), sim.rng());
     for _ in 0..steps {
-        let step = rebuild.next(&sim.plan.cluster, &roll(sim, &sim.world()));
+        let step = rebuild.next(&sim.plan.cluster, &statuses(sim, &sim.world()));
         let orders = match step {
-            Step::Wait(_, orders) => orders,
-            Step::Done(_) => return true,
-            Step::Refuse(why) => panic!("r{region} cannot be rebuilt: {why:?}"),
+            RebuildStep::Wait(_, orders) => orders,
+            RebuildStep::Done(_) => return true,
+            RebuildStep::Refuse(why) => panic!("r{region} cannot be rebuilt: {why:?}"),
         };
-        for (peer, order) in orders.into_iter().filter(|_| dice.chance(0.7)) {
+        for (peer, order) in orders.into_iter().filter(|_| rng.chance(0.7)) {
             sim.world().order_after(lag, peer, order);
         }
-        sim.sleep(OPERATOR_PACE).await;
+        sim.sleep(OPERATOR_INTERVAL).await;
     }
     false
 }
@@ -306,24 +311,26 @@ async fn command(sim: &Sim, region: Region, steps: u64, lag: Duration) -> bool {
 async fn latecomer(sim: Sim, region: Region) {
     let mut held = Vec::new();
     loop {
-        match Rebuild::of(region).next(&sim.plan.cluster, &roll(&sim, &sim.world())) {
-            Step::Wait(Awaited::Opening, _) | Step::Done(_) | Step::Refuse(_) => break,
-            Step::Wait(_, orders) if !orders.is_empty() => held = orders,
-            Step::Wait(..) => {}
+        match Rebuild::of(region).next(&sim.plan.cluster, &statuses(&sim, &sim.world())) {
+            RebuildStep::Wait(RebuildWait::Opening, _)
+            | RebuildStep::Done(_)
+            | RebuildStep::Refuse(_) => break,
+            RebuildStep::Wait(_, orders) if !orders.is_empty() => held = orders,
+            RebuildStep::Wait(..) => {}
         }
-        sim.sleep(OPERATOR_PACE / 2).await;
+        sim.sleep(OPERATOR_INTERVAL / 2).await;
     }
-    let end = sim.now() + AMBUSH;
+    let end = sim.now() + FAULT_DELAY;
     while sim.now() < end && !sim.world().oracle.is_merging(region) {
         sim.sleep(Duration::from_millis(2)).await;
     }
     let mut world = sim.world();
     if world.oracle.is_merging(region) {
-        world.tally.note("rebuild: late orders met an unmerged ack");
+        world.coverage.note("rebuild: late orders met an unmerged ack");
     }
     held.into_iter().for_each(|(peer, order)| world.order(peer, order));
 }
 
-fn roll<'a>(sim: &Sim, world: &'a World) -> Roll<'a> {
+fn statuses<'a>(sim: &Sim, world: &'a World) -> StatusSnapshot<'a> {
     sim.plan.cluster.peers().filter_map(|peer| Some((peer, world.status(peer)?))).collect()
 }

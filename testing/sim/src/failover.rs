@@ -8,11 +8,11 @@ use std::time::Duration;
 
 use meridian_model::Peer;
 use meridian_model::api::Ack;
-use meridian_protocol::Order;
+use meridian_protocol::AdminCommand;
 use meridian_protocol::status::Status;
 
-use crate::load::Load;
-use crate::tasks::{Handle, Sim};
+use crate::load::SteadyLoad;
+use crate::tasks::{Sim, TaskHandle};
 use crate::world::World;
 
 /// The merger's lead takes a moment to find the best region.
@@ -20,7 +20,7 @@ const WARM_UP: Duration = Duration::from_millis(2_500);
 const AFTERMATH: Duration = Duration::from_millis(1_500);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Machine {
+pub enum FailedMachine {
     /// One of nine that each run a lane's hub and stripe replicas, and so may lead several groups.
     Lane(usize),
     /// One of 24 that run stripe replicas and stores, beside nine that are only hubs.
@@ -28,7 +28,7 @@ pub enum Machine {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Upset {
+pub enum OutageKind {
     Kill,
     Pause(Duration),
     /// It hands over every group that it leads.
@@ -37,27 +37,31 @@ pub enum Upset {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Outage {
-    pub machine: Machine,
-    pub upset: Upset,
+    pub machine: FailedMachine,
+    pub kind: OutageKind,
     /// With no load, leaders are heard only at their heartbeats.
     pub is_busy: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Aftermath {
+pub struct FailoverResult {
     /// From a transaction's read to its verdict, in any region.
     pub longest_wait: Duration,
     /// In all groups together.
     pub elections: u64,
 }
 
-pub(crate) async fn tell(sim: &Sim, outage: Outage, found: &RefCell<Aftermath>) -> Vec<Handle> {
-    let (cluster, load) = (&sim.plan.cluster, Load::new(sim));
+pub(crate) async fn run(
+    sim: &Sim,
+    outage: Outage,
+    found: &RefCell<FailoverResult>,
+) -> Vec<TaskHandle> {
+    let (cluster, load) = (&sim.plan.cluster, SteadyLoad::new(sim));
     sim.world().await_within("the outage to end", 4 * (WARM_UP + AFTERMATH));
     sim.sleep(WARM_UP).await;
     let (host, ack) = match outage.machine {
-        Machine::Lane(nth) => (hosts(sim, true).nth(nth), Ack::Regional),
-        Machine::Worker(nth) => (hosts(sim, false).nth(nth), Ack::Global),
+        FailedMachine::Lane(nth) => (hosts(sim, true).nth(nth), Ack::Regional),
+        FailedMachine::Worker(nth) => (hosts(sim, false).nth(nth), Ack::Global),
     };
     let mut tasks = Vec::new();
     for region in cluster.regions().filter(|_| outage.is_busy) {
@@ -66,7 +70,7 @@ pub(crate) async fn tell(sim: &Sim, outage: Outage, found: &RefCell<Aftermath>) 
             sim.spawn(load.clone().transact(region)),
         ]);
     }
-    sim.sleep(sim.dice().millis(300..=400)).await;
+    sim.sleep(sim.rng().millis(300..=400)).await;
 
     let on_machine = |lever: fn(&mut World, Peer)| {
         let peers = cluster.hosted_by(host.expect("there are that many"));
@@ -74,18 +78,18 @@ pub(crate) async fn tell(sim: &Sim, outage: Outage, found: &RefCell<Aftermath>) 
         failing.for_each(|peer| lever(&mut sim.world(), peer));
     };
     let leaders_before = leaders(sim);
-    match outage.upset {
-        Upset::Kill => {
+    match outage.kind {
+        OutageKind::Kill => {
             on_machine(World::crash);
             sim.sleep(AFTERMATH).await;
             on_machine(World::restart);
         }
-        Upset::Pause(length) => {
+        OutageKind::Pause(length) => {
             on_machine(World::pause);
             sim.sleep(length).await;
             on_machine(World::resume);
         }
-        Upset::Resign => on_machine(|world, peer| world.order(peer, Order::Resign)),
+        OutageKind::Resign => on_machine(|world, peer| world.order(peer, AdminCommand::StepDown)),
     }
     sim.sleep(AFTERMATH).await;
     load.stop();
@@ -93,7 +97,7 @@ pub(crate) async fn tell(sim: &Sim, outage: Outage, found: &RefCell<Aftermath>) 
 
     let longest_wait = load.waits(Duration::ZERO..sim.now()).pop().unwrap_or_default();
     let elections = leaders_before.difference(&leaders(sim)).count() as u64;
-    found.replace(Aftermath { longest_wait, elections });
+    found.replace(FailoverResult { longest_wait, elections });
     Vec::new()
 }
 

@@ -10,39 +10,39 @@ use std::time::Duration;
 
 use meridian_model::cluster::RoleName;
 use meridian_model::{Cluster, Peer, Region, Shard, StoreKind, Stripe};
-use meridian_protocol::status::{Activity, Status};
-use meridian_protocol::{Order, Standing};
+use meridian_protocol::status::{Status, StoreActivity};
+use meridian_protocol::{AdminCommand, ReplicaState};
 
-use crate::dice::Dice;
-use crate::grey::Pattern;
-use crate::laggards::{self, Laggards};
-use crate::tasks::{Handle, Sim};
-use crate::world::{Backup, Node, World, regions_of_nodes};
-use crate::{coup, replacement};
+use crate::grey::GreyPattern;
+use crate::lagging_copies::{self, LaggingCopies};
+use crate::rng::SimRng;
+use crate::tasks::{Sim, TaskHandle};
+use crate::world::{Backup, NodeIndex, World, regions_of_nodes};
+use crate::{deposed_leader, replacement};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Fault {
-    Crash(Scope),
-    Pause(Scope),
-    SlowDisk(Scope),
+pub(crate) enum SimFault {
+    Crash(FaultScope),
+    Pause(FaultScope),
+    SlowDisk(FaultScope),
     /// The roles are told that it is nearly full, and their writes wait.
-    FullDisk(Scope),
+    FullDisk(FaultScope),
     /// Nothing gets in or out.
-    Isolate(Scope),
+    Isolate(FaultScope),
     /// It hears, and is not heard; or the other way about.
-    OneWay(Scope),
+    OneWay(FaultScope),
     /// Two regions cannot talk, though each can to the third. Some links fail only one way.
     RegionLink,
     /// Two nodes of one region cannot talk.
     NodeLink,
     /// A replica cannot talk to the rest of its group, but can to everyone else. A leader is then
     /// deposed, and goes on being sent work and news.
-    Estrange,
+    CutRoles,
     /// The nodes fall at random into two sides.
     Split,
-    /// See [`crate::coup`].
-    Coup,
-    /// See [`Pattern`].
+    /// See [`crate::deposed_leader`].
+    DeposeLeader,
+    /// See [`GreyPattern`].
     Grey,
     ClockLeap,
     EmptyDisk,
@@ -56,39 +56,39 @@ pub(crate) enum Fault {
     /// Node after node crashes and is back at once, so that faults land inside recoveries.
     Flap,
     HoldStore,
-    Lag(Laggards),
+    Lag(LaggingCopies),
     /// Some stores' disks fail a few steps into their next saves.
     TornSave,
     Resign,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Scope {
+pub(crate) enum FaultScope {
     Node,
     Region,
     Everything,
 }
 
-impl Fault {
+impl SimFault {
     pub(crate) const ALL: [Self; 33] = [
-        Self::Crash(Scope::Node),
-        Self::Crash(Scope::Node),
-        Self::Crash(Scope::Region),
-        Self::Crash(Scope::Everything),
-        Self::Pause(Scope::Node),
-        Self::Pause(Scope::Region),
-        Self::SlowDisk(Scope::Node),
-        Self::SlowDisk(Scope::Region),
-        Self::SlowDisk(Scope::Everything),
-        Self::FullDisk(Scope::Node),
-        Self::FullDisk(Scope::Region),
-        Self::Isolate(Scope::Node),
-        Self::Isolate(Scope::Region),
-        Self::OneWay(Scope::Node),
-        Self::OneWay(Scope::Region),
+        Self::Crash(FaultScope::Node),
+        Self::Crash(FaultScope::Node),
+        Self::Crash(FaultScope::Region),
+        Self::Crash(FaultScope::Everything),
+        Self::Pause(FaultScope::Node),
+        Self::Pause(FaultScope::Region),
+        Self::SlowDisk(FaultScope::Node),
+        Self::SlowDisk(FaultScope::Region),
+        Self::SlowDisk(FaultScope::Everything),
+        Self::FullDisk(FaultScope::Node),
+        Self::FullDisk(FaultScope::Region),
+        Self::Isolate(FaultScope::Node),
+        Self::Isolate(FaultScope::Region),
+        Self::OneWay(FaultScope::Node),
+        Self::OneWay(FaultScope::Region),
         Self::RegionLink,
         Self::NodeLink,
-        Self::Estrange,
+        Self::CutRoles,
         Self::Split,
         Self::ClockLeap,
         Self::EmptyDisk,
@@ -98,15 +98,15 @@ impl Fault {
         Self::Replacement,
         Self::Flap,
         Self::HoldStore,
-        Self::Lag(Laggards::Shard),
-        Self::Lag(Laggards::Mirrors),
-        Self::Lag(Laggards::Screens),
-        Self::Lag(Laggards::Shares),
+        Self::Lag(LaggingCopies::Shard),
+        Self::Lag(LaggingCopies::Mirrors),
+        Self::Lag(LaggingCopies::Screens),
+        Self::Lag(LaggingCopies::CommitBatches),
         Self::TornSave,
         Self::Resign,
     ];
 
-    pub(crate) fn spoils_disks(self) -> bool {
+    pub(crate) fn damages_disks(self) -> bool {
         matches!(
             self,
             Self::EmptyDisk | Self::OldDisk | Self::Amnesia | Self::StaleLeader | Self::Replacement
@@ -118,12 +118,12 @@ impl Fault {
         let kinds = [Self::Crash, Self::Pause, Self::Isolate, Self::OneWay];
         let mut faults = vec![Self::HoldStore];
         if cluster.lanes().len() > 1 {
-            faults.extend(kinds.map(|kind| kind(Scope::Node)));
-            faults.extend([Self::EmptyDisk, Self::OldDisk, Self::NodeLink, Self::Estrange]);
+            faults.extend(kinds.map(|kind| kind(FaultScope::Node)));
+            faults.extend([Self::EmptyDisk, Self::OldDisk, Self::NodeLink, Self::CutRoles]);
         }
         if cluster.regions().len() > 1 {
-            faults.extend(kinds.map(|kind| kind(Scope::Region)));
-            faults.extend([Self::Isolate(Scope::Region), Self::RegionLink]);
+            faults.extend(kinds.map(|kind| kind(FaultScope::Region)));
+            faults.extend([Self::Isolate(FaultScope::Region), Self::RegionLink]);
         }
         faults
     }
@@ -131,7 +131,7 @@ impl Fault {
 
 /// Replicas that stand in for each other. All hubs are one group, because they share the merger.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-enum Group {
+enum ReplicaSet {
     Hubs,
     Stripe(Region, Stripe),
     Store(StoreKind, Shard),
@@ -141,7 +141,7 @@ enum Group {
 pub(crate) struct Nemesis {
     sim: Sim,
     /// The groups that have a bad disk now.
-    weakened: Rc<RefCell<BTreeSet<Group>>>,
+    weakened: Rc<RefCell<BTreeSet<ReplicaSet>>>,
 }
 
 impl Nemesis {
@@ -150,126 +150,127 @@ impl Nemesis {
     }
 
     /// Half the time it is the node of some leader, where a fault does the most harm.
-    pub(crate) fn choose_victim(&self) -> Node {
-        let (mut dice, cluster, world) = (self.sim.dice(), self.cluster(), self.sim.world());
+    pub(crate) fn choose_victim(&self) -> NodeIndex {
+        let (mut rng, cluster, world) = (self.sim.rng(), self.cluster(), self.sim.world());
         let leads = |peer: &Peer| {
             let mut groups = world.status(*peer).into_iter().flat_map(Status::groups);
             groups.any(|group| group.leader == Some(*peer))
         };
-        let leaders: Vec<Node> =
+        let leaders: Vec<NodeIndex> =
             cluster.peers().filter(leads).filter_map(|peer| cluster.host(peer)).collect();
-        if !leaders.is_empty() && dice.chance(0.5) {
-            return dice.pick(&leaders);
+        if !leaders.is_empty() && rng.chance(0.5) {
+            return rng.pick(&leaders);
         }
-        dice.below(cluster.nodes().len())
+        rng.below(cluster.nodes().len())
     }
 
     /// The task ends when the fault is mended, and any bad disk has caught up.
-    pub(crate) fn strike(&self, fault: Fault, victim: Node, span: Duration) -> Handle {
-        self.sim.spawn(self.clone().play(fault, victim, span))
+    pub(crate) fn inject(&self, fault: SimFault, victim: NodeIndex, span: Duration) -> TaskHandle {
+        self.sim.spawn(self.clone().run_fault(fault, victim, span))
     }
 
-    async fn play(self, fault: Fault, victim: Node, span: Duration) {
-        let mut dice = self.sim.dice();
-        self.sim.world().tell(format_args!("FAULT {fault:?} at node {victim}, for {span:.2?}"));
-        let own = self.peers(Scope::Node, victim);
+    async fn run_fault(self, fault: SimFault, victim: NodeIndex, span: Duration) {
+        let mut rng = self.sim.rng();
+        self.sim.world().narrate(format_args!("FAULT {fault:?} at node {victim}, for {span:.2?}"));
+        let own = self.peers(FaultScope::Node, victim);
         match fault {
-            Fault::Crash(scope) => {
+            SimFault::Crash(scope) => {
                 self.hold(&self.peers(scope, victim), span, World::crash, World::restart).await;
             }
-            Fault::Pause(scope) => {
+            SimFault::Pause(scope) => {
                 self.hold(&self.peers(scope, victim), span, World::pause, World::resume).await;
             }
-            Fault::SlowDisk(scope) => {
+            SimFault::SlowDisk(scope) => {
                 let peers = self.peers(scope, victim);
                 self.hold(&peers, span, World::slow_disk, World::restore_disk_speed).await;
             }
-            Fault::FullDisk(scope) => {
+            SimFault::FullDisk(scope) => {
                 self.hold(&self.peers(scope, victim), span, World::fill_disk, World::free_disk)
                     .await;
             }
-            Fault::Isolate(_)
-            | Fault::OneWay(_)
-            | Fault::RegionLink
-            | Fault::NodeLink
-            | Fault::Estrange
-            | Fault::Split => {
-                self.cut(&self.links(fault, victim, &mut dice), span).await;
+            SimFault::Isolate(_)
+            | SimFault::OneWay(_)
+            | SimFault::RegionLink
+            | SimFault::NodeLink
+            | SimFault::CutRoles
+            | SimFault::Split => {
+                self.cut(&self.links(fault, victim, &mut rng), span).await;
             }
-            Fault::Coup => coup::tell(&self.sim, &self).await,
-            Fault::Grey => Pattern::draw(&self.sim).hold(&self.sim, span).await,
-            Fault::ClockLeap => {
-                let leap = dice.up_to(Duration::from_secs(60));
+            SimFault::DeposeLeader => deposed_leader::run(&self.sim, &self).await,
+            SimFault::Grey => GreyPattern::draw(&self.sim).hold(&self.sim, span).await,
+            SimFault::ClockLeap => {
+                let leap = rng.up_to(Duration::from_secs(60));
                 own.iter().for_each(|peer| self.sim.world().leap_clock(*peer, leap));
             }
-            Fault::EmptyDisk => self.spoil(self.copy_disks(victim, false), span).await,
-            Fault::OldDisk => {
+            SimFault::EmptyDisk => self.damage_disk(self.copy_disks(victim, false), span).await,
+            SimFault::OldDisk => {
                 let mut backups = self.copy_disks(victim, true);
-                if dice.chance(0.5) {
-                    let declare = |(peer, disk): (_, Backup)| (peer, disk.declared(&mut dice));
+                if rng.chance(0.5) {
+                    let declare = |(peer, disk): (_, Backup)| (peer, disk.declared(&mut rng));
                     backups = backups.into_iter().map(declare).collect();
                 }
                 self.sim.sleep(span / 2).await;
-                self.spoil(backups, dice.up_to(span / 2)).await;
+                self.damage_disk(backups, rng.up_to(span / 2)).await;
             }
-            Fault::Amnesia => self.amnesia(victim, &mut dice).await,
-            Fault::StaleLeader => self.stale_leader(victim, &mut dice).await,
-            Fault::Replacement => replacement::tell(&self.sim, &self, victim, span).await,
-            Fault::Flap => {
-                for _ in 0..dice.within(2..=8) {
-                    let peers = self.peers(Scope::Node, self.choose_victim());
-                    self.hold(&peers, dice.up_to(span / 16), World::crash, World::restart).await;
-                    self.sim.sleep(dice.up_to(span / 8)).await;
+            SimFault::Amnesia => self.amnesia(victim, &mut rng).await,
+            SimFault::StaleLeader => self.stale_leader(victim, &mut rng).await,
+            SimFault::Replacement => replacement::run(&self.sim, &self, victim, span).await,
+            SimFault::Flap => {
+                for _ in 0..rng.within(2..=8) {
+                    let peers = self.peers(FaultScope::Node, self.choose_victim());
+                    self.hold(&peers, rng.up_to(span / 16), World::crash, World::restart).await;
+                    self.sim.sleep(rng.up_to(span / 8)).await;
                 }
             }
-            Fault::HoldStore => {
-                let hold = |world: &mut World, peer| world.order(peer, Order::Hold(true));
-                let free = |world: &mut World, peer| world.order(peer, Order::Hold(false));
-                self.hold(&[dice.pick(&self.stores())], span, hold, free).await;
+            SimFault::HoldStore => {
+                let hold = |world: &mut World, peer| world.order(peer, AdminCommand::Hold(true));
+                let free = |world: &mut World, peer| world.order(peer, AdminCommand::Hold(false));
+                self.hold(&[rng.pick(&self.stores())], span, hold, free).await;
             }
-            Fault::Lag(who) => laggards::tell(&self.sim, &self, who, span).await,
-            Fault::TornSave => {
+            SimFault::Lag(who) => lagging_copies::run(&self.sim, &self, who, span).await,
+            SimFault::TornSave => {
                 let fail = |world: &mut World, peer| {
-                    let steps = world.dice.within(0..=16);
+                    let steps = world.rng.within(0..=16);
                     world.fail_store_after(peer, Some(steps));
                 };
                 let mend = |world: &mut World, peer| world.fail_store_after(peer, None);
-                self.hold(&dice.some(&self.stores(), 0.3), span, fail, mend).await;
+                self.hold(&rng.some(&self.stores(), 0.3), span, fail, mend).await;
             }
-            Fault::Resign => {
-                own.iter().for_each(|peer| self.sim.world().order(*peer, Order::Resign))
+            SimFault::Resign => {
+                own.iter().for_each(|peer| self.sim.world().order(*peer, AdminCommand::StepDown))
             }
         }
-        self.sim.world().tell(format_args!("MENDED {fault:?} at node {victim}"));
+        self.sim.world().narrate(format_args!("MENDED {fault:?} at node {victim}"));
     }
 
-    async fn amnesia(&self, witness: Node, dice: &mut Dice) {
-        let [forgetful, absent] = self.fellows(witness)[..] else { return };
-        let backups = self.copy_disks(forgetful, dice.chance(0.7));
-        let alone = Fault::Isolate(Scope::Node);
-        let mut links = self.links(alone, absent, dice);
+    async fn amnesia(&self, clock_peer: NodeIndex, rng: &mut SimRng) {
+        let [forgetful, absent] = self.group_members(clock_peer)[..] else { return };
+        let backups = self.copy_disks(forgetful, rng.chance(0.7));
+        let alone = SimFault::Isolate(FaultScope::Node);
+        let mut links = self.links(alone, absent, rng);
         // Otherwise a copy abroad would mostly give the loss away.
-        if dice.chance(0.6) {
-            links.extend(self.links(Fault::Isolate(Scope::Region), witness, dice));
+        if rng.chance(0.6) {
+            links.extend(self.links(SimFault::Isolate(FaultScope::Region), clock_peer, rng));
             links.sort_unstable();
             links.dedup();
         }
-        self.cut(&links, dice.millis(200..=1_200)).await;
-        let silence = self.strike(alone, witness, dice.millis(800..=3_500));
-        self.spoil(backups, dice.millis(0..=100)).await;
+        self.cut(&links, rng.millis(200..=1_200)).await;
+        let silence = self.inject(alone, clock_peer, rng.millis(800..=3_500));
+        self.damage_disk(backups, rng.millis(0..=100)).await;
         self.sim.join(&[silence]).await;
     }
 
-    async fn stale_leader(&self, sleeper: Node, dice: &mut Dice) {
-        let [forgetful, successor] = self.fellows(sleeper)[..] else { return };
-        let (backups, nap) = (self.copy_disks(forgetful, true), dice.millis(1_000..=2_000));
+    async fn stale_leader(&self, sleeper: NodeIndex, rng: &mut SimRng) {
+        let [forgetful, successor] = self.group_members(sleeper)[..] else { return };
+        let (backups, nap) = (self.copy_disks(forgetful, true), rng.millis(1_000..=2_000));
         // It sleeps through the election, and what it is sent meanwhile is lost.
-        let links = self.links(Fault::Isolate(Scope::Node), sleeper, dice);
+        let links = self.links(SimFault::Isolate(FaultScope::Node), sleeper, rng);
         links.iter().for_each(|(from, to)| self.sim.world().network.cut(*from, *to));
-        self.hold(&self.peers(Scope::Node, sleeper), nap, World::pause, World::resume).await;
-        links.iter().for_each(|(from, to)| self.sim.world().network.mend(*from, *to));
-        let silence = self.strike(Fault::Isolate(Scope::Node), successor, dice.millis(500..=1_500));
-        self.spoil(backups, Duration::ZERO).await;
+        self.hold(&self.peers(FaultScope::Node, sleeper), nap, World::pause, World::resume).await;
+        links.iter().for_each(|(from, to)| self.sim.world().network.heal(*from, *to));
+        let silence =
+            self.inject(SimFault::Isolate(FaultScope::Node), successor, rng.millis(500..=1_500));
+        self.damage_disk(backups, Duration::ZERO).await;
         self.sim.join(&[silence]).await;
     }
 
@@ -286,72 +287,79 @@ impl Nemesis {
     }
 
     /// What is sent meanwhile is either lost, or all delivered at the end.
-    pub(crate) async fn cut(&self, links: &[(Node, Node)], span: Duration) {
-        if self.sim.dice().chance(0.25) {
+    pub(crate) async fn cut(&self, links: &[(NodeIndex, NodeIndex)], span: Duration) {
+        if self.sim.rng().chance(0.25) {
             let end = self.sim.now() + span;
-            self.sim.world().tell(format_args!("that cut holds its messages back"));
+            self.sim.world().narrate(format_args!("that cut holds its messages back"));
             links.iter().for_each(|(from, to)| self.sim.world().network.jam(*from, *to, end));
             return self.sim.sleep(span).await;
         }
         links.iter().for_each(|(from, to)| self.sim.world().network.cut(*from, *to));
         self.sim.sleep(span).await;
-        links.iter().for_each(|(from, to)| self.sim.world().network.mend(*from, *to));
+        links.iter().for_each(|(from, to)| self.sim.world().network.heal(*from, *to));
     }
 
     /// The links that a fault in the network takes down, each from one node to another.
-    pub(crate) fn links(&self, fault: Fault, victim: Node, dice: &mut Dice) -> Vec<(Node, Node)> {
-        let all = self.nodes(Scope::Everything, victim);
-        let rest = |side: &[Node]| all.iter().copied().filter(|n| !side.contains(n)).collect();
-        let (near, far): (Vec<Node>, Vec<Node>) = match fault {
-            Fault::Isolate(scope) | Fault::OneWay(scope) => {
+    pub(crate) fn links(
+        &self,
+        fault: SimFault,
+        victim: NodeIndex,
+        rng: &mut SimRng,
+    ) -> Vec<(NodeIndex, NodeIndex)> {
+        let all = self.nodes(FaultScope::Everything, victim);
+        let rest = |side: &[NodeIndex]| all.iter().copied().filter(|n| !side.contains(n)).collect();
+        let (near, far): (Vec<NodeIndex>, Vec<NodeIndex>) = match fault {
+            SimFault::Isolate(scope) | SimFault::OneWay(scope) => {
                 (self.nodes(scope, victim), rest(&self.nodes(scope, victim)))
             }
-            Fault::RegionLink => {
-                let home = self.nodes(Scope::Region, victim);
-                let abroad: Vec<Node> = rest(&home);
-                let other = (!abroad.is_empty()).then(|| dice.pick(&abroad));
-                (home, other.map_or_else(Vec::new, |other| self.nodes(Scope::Region, other)))
+            SimFault::RegionLink => {
+                let home = self.nodes(FaultScope::Region, victim);
+                let remote: Vec<NodeIndex> = rest(&home);
+                let other = (!remote.is_empty()).then(|| rng.pick(&remote));
+                (home, other.map_or_else(Vec::new, |other| self.nodes(FaultScope::Region, other)))
             }
-            Fault::NodeLink => (vec![victim], vec![dice.pick(&self.nodes(Scope::Region, victim))]),
-            Fault::Estrange => (vec![victim], self.fellows(victim)),
+            SimFault::NodeLink => {
+                (vec![victim], vec![rng.pick(&self.nodes(FaultScope::Region, victim))])
+            }
+            SimFault::CutRoles => (vec![victim], self.group_members(victim)),
             _ => {
-                let side = dice.some(&all, 0.4);
+                let side = rng.some(&all, 0.4);
                 (rest(&side), side)
             }
         };
         let directions = match fault {
-            Fault::OneWay(_) => vec![dice.chance(0.5)],
-            Fault::RegionLink | Fault::NodeLink | Fault::Estrange if dice.chance(0.3) => {
-                vec![dice.chance(0.5)]
+            SimFault::OneWay(_) => vec![rng.chance(0.5)],
+            SimFault::RegionLink | SimFault::NodeLink | SimFault::CutRoles if rng.chance(0.3) => {
+                vec![rng.chance(0.5)]
             }
             _ => vec![true, false],
         };
-        let between = |from: &[Node], to: &[Node]| -> Vec<(Node, Node)> {
+        let between = |from: &[NodeIndex], to: &[NodeIndex]| -> Vec<(NodeIndex, NodeIndex)> {
             from.iter().flat_map(|from| to.iter().map(|to| (*from, *to))).collect()
         };
         let one_way = |outward| if outward { between(&near, &far) } else { between(&far, &near) };
         let arrow = |outward: &bool| if *outward { '>' } else { '<' };
         let arrows: String = directions.iter().map(arrow).collect();
-        self.sim.world().tell(format_args!("cut {near:?} {arrows} {far:?}"));
+        self.sim.world().narrate(format_args!("cut {near:?} {arrows} {far:?}"));
         directions.into_iter().flat_map(one_way).collect()
     }
 
     /// A node's disks as they are now, or else empty ones.
-    pub(crate) fn copy_disks(&self, node: Node, with_data: bool) -> Vec<(Peer, Backup)> {
+    pub(crate) fn copy_disks(&self, node: NodeIndex, with_data: bool) -> Vec<(Peer, Backup)> {
         let copy =
             |peer| if with_data { self.sim.world().back_up(peer) } else { Backup::default() };
         self.cluster().hosted_by(node).map(|peer| (peer, copy(peer))).collect()
     }
 
     /// Brings a node back after `span`, with as many of these disks as the promises allow.
-    pub(crate) async fn spoil(&self, disks: Vec<(Peer, Backup)>, span: Duration) {
+    pub(crate) async fn damage_disk(&self, disks: Vec<(Peer, Backup)>, span: Duration) {
         let (mut peers, mut spoiled) = (Vec::new(), Vec::new());
         for (peer, disk) in disks {
             let mut world = self.sim.world();
             world.crash(peer);
             peers.push(peer);
             if self.weaken(peer) {
-                world.tell(format_args!("{peer} gets the bad disk"));
+                world.narrate(format_args!("{peer} gets the bad disk"));
                 world.swap_disk(peer, disk);
                 spoiled.push(peer);
             }
@@ -373,16 +381,16 @@ impl Nemesis {
         let head = self.sim.world().oracle.head();
         let is_sound = |status: &Status| match status {
             Status::Store(store) => {
-                store.activity != Activity::Seeding && store.applied.position >= head
+                store.activity != StoreActivity::Seeding && store.applied.position >= head
             }
             Status::Stripe(stripe) => {
-                stripe.group.standing == Standing::Vouched && stripe.restocked
+                stripe.group.replica_state == ReplicaState::Registered && stripe.backfilled
             }
-            _ => status.groups().all(|group| group.standing == Standing::Vouched),
+            _ => status.groups().all(|group| group.replica_state == ReplicaState::Registered),
         };
         self.sim.until(|world| world.status(peer).is_some_and(is_sound)).await;
         self.weakened.borrow_mut().retain(|group| Some(*group) != self.group(peer));
-        self.sim.world().tally.note("recovery: from a bad disk");
+        self.sim.world().coverage.note("recovery: from a bad disk");
     }
 
     pub(crate) fn has_bad_disk(&self) -> bool {
@@ -390,23 +398,23 @@ impl Nemesis {
     }
 
     /// `None` if the peer has no disk, or nothing that could stand in for it.
-    fn group(&self, peer: Peer) -> Option<Group> {
+    fn group(&self, peer: Peer) -> Option<ReplicaSet> {
         let (regions, lanes) = (self.cluster().regions().len(), self.cluster().lanes().len());
         match peer {
-            Peer::Hub { .. } => (lanes > 1).then_some(Group::Hubs),
+            Peer::Hub { .. } => (lanes > 1).then_some(ReplicaSet::Hubs),
             Peer::Stripe { region, stripe, .. } => {
-                (lanes > 1).then_some(Group::Stripe(region, stripe))
+                (lanes > 1).then_some(ReplicaSet::Stripe(region, stripe))
             }
             Peer::Store { region, kind, shard, .. } => {
                 let copies = regions * self.cluster().copies(region, kind, shard).len();
-                (copies > 1).then_some(Group::Store(kind, shard))
+                (copies > 1).then_some(ReplicaSet::Store(kind, shard))
             }
             Peer::Gateway { .. } => None,
         }
     }
 
     /// The other nodes of one of this node's groups, in its region.
-    pub(crate) fn fellows(&self, node: Node) -> Vec<Node> {
+    pub(crate) fn group_members(&self, node: NodeIndex) -> Vec<NodeIndex> {
         let cluster = self.cluster();
         let replica = cluster.hosted_by(node).find(|peer| peer.lane().is_some());
         let is_fellow = |peer: &Peer| {
@@ -417,17 +425,17 @@ impl Nemesis {
         cluster.peers().filter(is_fellow).filter_map(|peer| cluster.host(peer)).collect()
     }
 
-    pub(crate) fn nodes(&self, scope: Scope, victim: Node) -> Vec<Node> {
+    pub(crate) fn nodes(&self, scope: FaultScope, victim: NodeIndex) -> Vec<NodeIndex> {
         let regions = regions_of_nodes(self.cluster());
-        let within = |node: &Node| match scope {
-            Scope::Node => *node == victim,
-            Scope::Region => regions[*node] == regions[victim],
-            Scope::Everything => true,
+        let within = |node: &NodeIndex| match scope {
+            FaultScope::Node => *node == victim,
+            FaultScope::Region => regions[*node] == regions[victim],
+            FaultScope::Everything => true,
         };
         (0..regions.len()).filter(within).collect()
     }
 
-    pub(crate) fn peers(&self, scope: Scope, victim: Node) -> Vec<Peer> {
+    pub(crate) fn peers(&self, scope: FaultScope, victim: NodeIndex) -> Vec<Peer> {
         let nodes = self.nodes(scope, victim).into_iter();
         nodes.flat_map(|node| self.cluster().hosted_by(node)).collect()
     }

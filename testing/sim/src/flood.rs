@@ -5,17 +5,17 @@
 
 use std::time::Duration;
 
-use meridian_model::api::{Ack, Call, Request};
-use meridian_model::{Peer, Region, Target, Transaction, Value, ValueRef};
-use meridian_protocol::Room;
+use meridian_model::api::{Ack, Call, CallRequest};
+use meridian_model::{Peer, Region, Transaction, Value, ValueRef, WriteTarget};
+use meridian_protocol::DiskPressure;
 use meridian_protocol::status::Status;
-use meridian_roles::{Budget, Reach};
+use meridian_roles::{RoleBudget, WindowSize};
 
 use crate::clients::set;
 use crate::load::TIMEOUT;
-use crate::oracle::{Context, SERIAL};
-use crate::story::CONVERGENCE;
-use crate::tasks::{Handle, Sim};
+use crate::oracle::{CallContext, SERIAL};
+use crate::scenario::CONVERGENCE;
+use crate::tasks::{Sim, TaskHandle};
 
 const VALUE_BYTES: u64 = 16 << 10;
 const VALUES_PER_S: u32 = 20;
@@ -31,40 +31,45 @@ pub enum Flood {
 }
 
 impl Flood {
-    pub(crate) fn budget(self) -> Budget {
-        let usual = Reach::default();
-        let (seconds, reach) = match self {
-            // A hub has each value twice: in a block, and in a ruling.
+    pub(crate) fn budget(self) -> RoleBudget {
+        let usual = WindowSize::default();
+        let (seconds, window_size) = match self {
+            // A hub has each value twice: in a block, and in a verdict batch.
             Self::Writes | Self::Transactions => (25, usual),
-            Self::HeavyWrites => (7, Reach { weight: 2 * BYTES_PER_S, ..usual }),
+            Self::HeavyWrites => (7, WindowSize { weight: 2 * BYTES_PER_S, ..usual }),
         };
         // A tape measures itself in quarters of its tail, which must be as small as the disk is.
-        Budget { reach, tail_bytes: 128 << 10, ..Budget::within(seconds * BYTES_PER_S / 11 * 20) }
+        RoleBudget {
+            window_size,
+            tail_bytes: 128 << 10,
+            ..RoleBudget::within(seconds * BYTES_PER_S / 11 * 20)
+        }
     }
 
     fn call(self, serial: i64, value: Vec<u8>) -> Call {
         let entity = format!("shipment/{}", serial % 64).into();
         if self == Self::Transactions {
             let values = [("photo", Value::Bytes(value.into())), (SERIAL, Value::Integer(serial))];
-            let write = |(name, value)| set(Target::Key(Clone::clone(&entity)), name, Some(value));
+            let write =
+                |(name, value)| set(WriteTarget::Key(Clone::clone(&entity)), name, Some(value));
             let writes = values.map(write).into();
             let transaction = Transaction { writes, ..Transaction::default() };
-            return Call::Transact { stamp: None, transaction };
+            return Call::Transact { idempotency_key: None, transaction };
         }
         let changes = [("photo", ValueRef::Bytes(&value)), (SERIAL, ValueRef::Integer(serial))];
         let changes = changes.into_iter().map(|(name, value)| (name, Some(value))).collect();
-        Call::Write { stamp: None, entity, changes, ack: Ack::Global }
+        Call::Write { idempotency_key: None, entity, changes, ack: Ack::Global }
     }
 }
 
-pub(crate) async fn tell(sim: &Sim, flood: Flood) -> Vec<Handle> {
-    let (cluster, mut dice) = (&sim.plan.cluster, sim.dice());
+pub(crate) async fn run(sim: &Sim, flood: Flood) -> Vec<TaskHandle> {
+    let (cluster, mut rng) = (&sim.plan.cluster, sim.rng());
     sim.world().await_within("the flood to end", LENGTH + CONVERGENCE);
     for serial in 0..LENGTH.as_secs() as i64 * i64::from(VALUES_PER_S) {
-        let call = flood.call(serial, (0..VALUE_BYTES).map(|_| dice.any() as u8).collect());
+        let call = flood.call(serial, (0..VALUE_BYTES).map(|_| rng.any() as u8).collect());
         let gateway = cluster.gateways(Region((serial % 3) as u8))[0];
-        let request = Request { call, bookmark: None, timeout: TIMEOUT };
-        sim.world().call(gateway, request, Context::default(), None);
+        let request = CallRequest { call, bookmark: None, timeout: TIMEOUT };
+        sim.world().call(gateway, request, CallContext::default(), None);
         sim.sleep(Duration::from_secs(1) / VALUES_PER_S).await;
         cluster.peers().for_each(|peer| assert_has_room(sim, peer));
     }
@@ -73,9 +78,9 @@ pub(crate) async fn tell(sim: &Sim, flood: Flood) -> Vec<Handle> {
 
 fn assert_has_room(sim: &Sim, peer: Peer) {
     let room = match sim.world().status(peer) {
-        Some(Status::Hub(hub)) => hub.room,
-        Some(Status::Stripe(stripe)) => stripe.room,
+        Some(Status::Hub(hub)) => hub.disk_pressure,
+        Some(Status::Stripe(stripe)) => stripe.disk_pressure,
         _ => return,
     };
-    assert_eq!(room, Room::Ample, "{peer} has no room");
+    assert_eq!(room, DiskPressure::Normal, "{peer} has no room");
 }

@@ -9,11 +9,11 @@ use meridian_model::{Peer, Region};
 use meridian_protocol::Trouble;
 use meridian_protocol::status::Status;
 
-use crate::clients::{self, Client, probe};
+use crate::clients::{self, SimClient, probe};
 use crate::disaster::{self, LOAD};
-use crate::faults::{Fault, Nemesis, Scope};
-use crate::story::CONVERGENCE;
-use crate::tasks::{Handle, Sim};
+use crate::faults::{FaultScope, Nemesis, SimFault};
+use crate::scenario::CONVERGENCE;
+use crate::tasks::{Sim, TaskHandle};
 use crate::world::regions_of_nodes;
 
 /// Longer than anything is on its way, so the region starts with no news from abroad.
@@ -23,7 +23,7 @@ const REJOINING: Duration = Duration::from_secs(3);
 
 /// Which disks are old. Backups of different machines are not taken at one moment.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Old {
+enum OldDisks {
     All,
     Hubs,
     Stripes,
@@ -31,45 +31,52 @@ enum Old {
     UnsealedStripes,
 }
 
-pub(crate) async fn tell(sim: &Sim) -> Vec<Handle> {
-    let (nemesis, mut dice, cluster) = (Nemesis::new(sim), sim.dice(), &sim.plan.cluster);
+pub(crate) async fn run(sim: &Sim) -> Vec<TaskHandle> {
+    let (nemesis, mut rng, cluster) = (Nemesis::new(sim), sim.rng(), &sim.plan.cluster);
     let end = sim.now() + LOAD;
     let mut tasks = clients::start(sim, end);
     sim.world().await_within("a region to be rebuilt", LOAD * 2 + CONVERGENCE);
     let victim = nemesis.choose_victim();
-    let (region, peers) = (regions_of_nodes(cluster)[victim], nemesis.peers(Scope::Region, victim));
+    let (region, peers) =
+        (regions_of_nodes(cluster)[victim], nemesis.peers(FaultScope::Region, victim));
     let spared = cluster.regions().filter(|other| *other != region);
     tasks.extend(spared.map(|at| sim.spawn(probe::final_answers(sim.clone(), at, end, true))));
-    let old = dice.pick(&[Old::All, Old::All, Old::Hubs, Old::Stripes, Old::UnsealedStripes]);
+    let old = rng.pick(&[
+        OldDisks::All,
+        OldDisks::All,
+        OldDisks::Hubs,
+        OldDisks::Stripes,
+        OldDisks::UnsealedStripes,
+    ]);
     let is_hub = |peer: &Peer| matches!(peer, Peer::Hub { .. });
-    let is_old = |peer: &&Peer| old == Old::All || is_hub(peer) == (old == Old::Hubs);
+    let is_old = |peer: &&Peer| old == OldDisks::All || is_hub(peer) == (old == OldDisks::Hubs);
 
-    sim.sleep(dice.millis(300..=1_500)).await;
+    sim.sleep(rng.millis(300..=1_500)).await;
     let backup = |peer: &Peer| (*peer, sim.world().back_up(*peer));
     let backups: Vec<_> = peers.iter().filter(is_old).map(backup).collect();
     let (early, late): (Vec<Peer>, Vec<Peer>) =
-        peers.iter().partition(|peer| is_hub(peer) && old == Old::UnsealedStripes);
+        peers.iter().partition(|peer| is_hub(peer) && old == OldDisks::UnsealedStripes);
     early.iter().for_each(|peer| sim.world().crash(*peer));
-    keep_writing(sim, region, dice.millis(300..=1_500)).await;
+    keep_writing(sim, region, rng.millis(300..=1_500)).await;
     late.iter().for_each(|peer| sim.world().crash(*peer));
-    let links = nemesis.links(Fault::Isolate(Scope::Region), victim, &mut dice);
+    let links = nemesis.links(SimFault::Isolate(FaultScope::Region), victim, &mut rng);
     links.iter().for_each(|(from, to)| sim.world().network.cut(*from, *to));
     sim.sleep(RESTORING).await;
 
     {
         let mut world = sim.world();
-        world.tell(format_args!("RESTORED {old:?} of r{region}, which is cut off"));
+        world.narrate(format_args!("RESTORED {old:?} of r{region}, which is cut off"));
         world.oracle.allow_fork(region);
         backups.into_iter().for_each(|(peer, backup)| world.swap_disk(peer, backup));
         peers.iter().for_each(|peer| world.restart(*peer));
     }
-    keep_writing(sim, region, dice.millis(1_000..=5_000)).await;
-    if dice.chance(0.3) {
+    keep_writing(sim, region, rng.millis(1_000..=5_000)).await;
+    if rng.chance(0.3) {
         // Its disks now look like good ones that are merely ahead.
         peers.iter().for_each(|peer| sim.world().crash(*peer));
         peers.iter().for_each(|peer| sim.world().restart(*peer));
     }
-    links.iter().for_each(|(from, to)| sim.world().network.mend(*from, *to));
+    links.iter().for_each(|(from, to)| sim.world().network.heal(*from, *to));
     keep_writing(sim, region, REJOINING).await;
 
     let trouble = |peer: &Peer| sim.world().status(*peer).and_then(Status::trouble);
@@ -80,14 +87,14 @@ pub(crate) async fn tell(sim: &Sim) -> Vec<Handle> {
         (Some(Trouble::OldCopies), false) => "fork: prevented",
         ending => panic!("r{region} has old disks, and ends with {ending:?}"),
     };
-    sim.world().tally.note(ending);
+    sim.world().coverage.note(ending);
     disaster::start_over(sim, victim).await;
     tasks
 }
 
 /// Whatever the plan's clients do, each branch of the log must grow.
 pub(crate) async fn keep_writing(sim: &Sim, region: Region, span: Duration) {
-    let (mut writer, end) = (Client::new(sim, region, "writer"), sim.now() + span);
+    let (mut writer, end) = (SimClient::new(sim, region, "writer"), sim.now() + span);
     while sim.now() < end {
         writer.fire_write(Duration::ZERO);
         sim.sleep(Duration::from_millis(20)).await;

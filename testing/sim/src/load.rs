@@ -5,13 +5,13 @@ use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
-use meridian_model::api::{Ack, At, Call, Reply, Request};
+use meridian_model::api::{Ack, At, Call, CallRequest, Reply};
 use meridian_model::{
-    Key, Outcome, Peer, Read, Region, Selection, Target, Transaction, Value, ValueRef,
+    Key, Outcome, Peer, Read, Region, Selection, Transaction, Value, ValueRef, WriteTarget,
 };
 
 use crate::clients::set;
-use crate::oracle::{Context, SERIAL};
+use crate::oracle::{CallContext, SERIAL};
 use crate::tasks::Sim;
 
 /// Each in one region.
@@ -21,7 +21,7 @@ pub(crate) const TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Transactions and writes, offered open loop for as long as `is_on`.
 #[derive(Clone)]
-pub(crate) struct Load {
+pub(crate) struct SteadyLoad {
     sim: Sim,
     is_on: Rc<Cell<bool>>,
     serial: Rc<Cell<i64>>,
@@ -30,7 +30,7 @@ pub(crate) struct Load {
     reads: Rc<RefCell<Vec<Duration>>>,
 }
 
-impl Load {
+impl SteadyLoad {
     pub(crate) fn new(sim: &Sim) -> Self {
         let (serial, waits, reads) = Default::default();
         Self { sim: sim.clone(), is_on: Rc::new(Cell::new(true)), serial, waits, reads }
@@ -62,30 +62,30 @@ impl Load {
     }
 
     pub(crate) async fn write(self, region: Region, bytes: u32, ack: Ack) {
-        let mut dice = self.sim.dice();
+        let mut rng = self.sim.rng();
         while self.is_on.get() {
-            let filler: Vec<u8> = (0..bytes).map(|_| dice.any() as u8).collect();
+            let filler: Vec<u8> = (0..bytes).map(|_| rng.any() as u8).collect();
             let serial = self.next();
             let changes =
                 [("photo", ValueRef::Bytes(&filler)), (SERIAL, ValueRef::Integer(serial))];
             let changes = changes.into_iter().map(|(name, value)| (name, Some(value))).collect();
             let entity = format!("shipment/{}", serial % 64).into();
-            let call = Call::Write { stamp: None, entity, changes, ack };
-            let request = Request { call, bookmark: None, timeout: TIMEOUT };
-            self.sim.world().call(self.gateway(region), request, Context::default(), None);
+            let call = Call::Write { idempotency_key: None, entity, changes, ack };
+            let request = CallRequest { call, bookmark: None, timeout: TIMEOUT };
+            self.sim.world().call(self.gateway(region), request, CallContext::default(), None);
             self.sim.sleep(Duration::from_secs(1) / WRITES_PER_S).await;
         }
     }
 
     pub(crate) async fn transact(self, region: Region) {
-        let (mut dice, mut attempts) = (self.sim.dice(), Vec::new());
+        let (mut rng, mut attempts) = (self.sim.rng(), Vec::new());
         while self.is_on.get() {
             let (load, began) = (self.clone(), self.sim.now());
             attempts.push(self.sim.spawn(async move {
                 let waited = load.reassign(region).await.map(|()| load.sim.now() - began);
                 load.waits.borrow_mut().push((began, waited.unwrap_or(Duration::MAX)));
             }));
-            let gap = 2.0 * dice.fraction() / f64::from(TRANSACTIONS_PER_S);
+            let gap = 2.0 * rng.fraction() / f64::from(TRANSACTIONS_PER_S);
             self.sim.sleep(Duration::from_secs_f64(gap)).await;
         }
         self.sim.join(&attempts).await;
@@ -103,16 +103,18 @@ impl Load {
         let Reply::Read { position, .. } = look else { unreachable!("it was a read") };
         let transaction = Transaction {
             reads: vec![Read { entity: entity.clone(), attributes, position }],
-            writes: vec![set(Target::Key(entity), SERIAL, Some(Value::Integer(serial)))],
+            writes: vec![set(WriteTarget::Key(entity), SERIAL, Some(Value::Integer(serial)))],
             ..Transaction::default()
         };
-        let verdict = self.call(region, Call::Transact { stamp: None, transaction }).await?;
+        let verdict =
+            self.call(region, Call::Transact { idempotency_key: None, transaction }).await?;
         matches!(verdict, Reply::Transact(Outcome::Committed { .. })).then_some(())
     }
 
     async fn call(&self, region: Region, call: Call) -> Option<Reply> {
-        let request = Request { call, bookmark: None, timeout: TIMEOUT };
-        let (_, answer) = self.sim.call(self.gateway(region), request, Context::default()).await;
+        let request = CallRequest { call, bookmark: None, timeout: TIMEOUT };
+        let (_, answer) =
+            self.sim.call(self.gateway(region), request, CallContext::default()).await;
         answer.ok().map(|response| response.reply)
     }
 

@@ -1,4 +1,4 @@
-//! `meridian-sim 0..2000` sweeps seeds; `meridian-sim 17 --trace story` replays one.
+//! `meridian-sim 0..2000` sweeps seeds; `meridian-sim 17 --trace scenario` replays one.
 
 use std::num::{NonZeroUsize, ParseIntError};
 use std::ops::Range;
@@ -6,14 +6,14 @@ use std::process::ExitCode;
 use std::thread::available_parallelism;
 
 use clap::Parser;
-use meridian_sim::{Detail, Sweep};
+use meridian_sim::{Detail, SeedSweep};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// Runs Meridian's real roles in a fake world, and checks every promise.
 #[derive(Parser)]
-struct Arguments {
+struct SimArgs {
     /// One seed, or a range such as 0..2000. From 175000000 on, each has copies that lag;
     /// from 200000000 on, each replaces machines; from 225000000 on, each restores a region;
     /// from 250000000 on, each deposes leaders; from 500000000 on, each has a large cluster;
@@ -38,7 +38,7 @@ fn parse_seeds(text: &str) -> Result<Range<u64>, ParseIntError> {
 }
 
 fn main() -> ExitCode {
-    let Arguments { seeds, trace, threads } = Arguments::parse();
+    let SimArgs { seeds, trace, threads } = SimArgs::parse();
     let threads = threads.or(available_parallelism().ok()).unwrap_or(NonZeroUsize::MIN);
     let sweep = match trace {
         Some(detail) => meridian_sim::sweep(seeds, NonZeroUsize::MIN, detail),
@@ -48,7 +48,7 @@ fn main() -> ExitCode {
     if sweep.failures.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
 
-fn print(Sweep { passed, failures, reached, runs_reaching, trace }: &Sweep) {
+fn print(SeedSweep { passed, failures, reached, runs_reaching, trace }: &SeedSweep) {
     println!("{:<40} {:>12} {:>8}", "reached", "times", "in runs");
     for (what, count) in reached.iter() {
         println!("{what:<40} {count:>12} {:>8}", runs_reaching.get(what));

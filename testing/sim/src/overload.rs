@@ -8,13 +8,13 @@ use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
-use meridian_model::api::{Ack, Call, Request};
+use meridian_model::api::{Ack, Call, CallRequest};
 use meridian_model::{Lane, Peer, Region, StoreKind, ValueRef};
 
-use crate::load::{Load, TRANSACTIONS_PER_S};
-use crate::oracle::{Context, SERIAL};
-use crate::story::CONVERGENCE;
-use crate::tasks::{Handle, Sim};
+use crate::load::{SteadyLoad, TRANSACTIONS_PER_S};
+use crate::oracle::{CallContext, SERIAL};
+use crate::scenario::CONVERGENCE;
+use crate::tasks::{Sim, TaskHandle};
 
 /// The plain writes that every key-value store can apply in a second, besides the transactions.
 const CAPACITY: u32 = 1_200;
@@ -43,7 +43,7 @@ pub enum Hiccup {
 }
 
 #[derive(Clone, Debug, Default, PartialEq)]
-pub struct Service {
+pub struct OverloadResult {
     /// For each region, what it had acked during the overload, as a share of the stores' capacity.
     pub acked: [f64; 3],
     /// Writes, in the whole run.
@@ -55,10 +55,14 @@ pub struct Service {
 }
 
 /// A write's region, when it was sent, and when it was acked.
-type Writes = Rc<RefCell<Vec<(Region, Duration, Option<Duration>)>>>;
+type WriteTimes = Rc<RefCell<Vec<(Region, Duration, Option<Duration>)>>>;
 
-pub(crate) async fn tell(sim: &Sim, overload: Overload, found: &RefCell<Service>) -> Vec<Handle> {
-    let (cluster, load, writes) = (&sim.plan.cluster, Load::new(sim), Writes::default());
+pub(crate) async fn run(
+    sim: &Sim,
+    overload: Overload,
+    found: &RefCell<OverloadResult>,
+) -> Vec<TaskHandle> {
+    let (cluster, load, writes) = (&sim.plan.cluster, SteadyLoad::new(sim), WriteTimes::default());
     sim.world().await_within("the overload to end", overload.length + CONVERGENCE);
     cluster.regions().for_each(|region| limit_stores(sim, region, Some(1)));
     // The merger's lead takes a moment to find the best region.
@@ -85,18 +89,18 @@ pub(crate) async fn tell(sim: &Sim, overload: Overload, found: &RefCell<Service>
 }
 
 fn assess(
-    load: &Load,
-    writes: &Writes,
+    load: &SteadyLoad,
+    writes: &WriteTimes,
     during: Range<Duration>,
     after: Range<Duration>,
-) -> Service {
+) -> OverloadResult {
     let (writes, mut acked) = (writes.borrow(), [0.0; 3]);
     for (region, ..) in writes.iter().filter(|(.., at)| at.is_some_and(|at| during.contains(&at))) {
         acked[region.index()] += 1.0 / (during.end - during.start).as_secs_f64();
     }
     let late = writes.iter().filter(|(_, sent, _)| after.contains(sent));
     let late = late.map(|(_, sent, acked)| acked.map_or(Duration::MAX, |at| at - *sent));
-    Service {
+    OverloadResult {
         acked: acked.map(|per_s| per_s / f64::from(CAPACITY)),
         refused: writes.iter().filter(|(.., acked)| acked.is_none()).count(),
         waits: load.waits(during),
@@ -105,21 +109,27 @@ fn assess(
 }
 
 /// Offers each stage's share of the capacity until that stage's end, open loop.
-async fn write(sim: Sim, load: Load, region: Region, stages: [(f64, Duration); 3], log: Writes) {
-    let (mut dice, mut calls) = (sim.dice(), Vec::new());
+async fn write(
+    sim: Sim,
+    load: SteadyLoad,
+    region: Region,
+    stages: [(f64, Duration); 3],
+    log: WriteTimes,
+) {
+    let (mut rng, mut calls) = (sim.rng(), Vec::new());
     let gateways = sim.plan.cluster.gateways(region);
     for (share, end) in stages {
         while let Some(left) = end.checked_sub(sim.now()).filter(|left| !left.is_zero()) {
-            let gap = 2.0 * dice.fraction() / (share * f64::from(CAPACITY));
+            let gap = 2.0 * rng.fraction() / (share * f64::from(CAPACITY));
             sim.sleep(Duration::from_secs_f64(gap.min(left.as_secs_f64() + 1e-3))).await;
-            let (serial, gateway) = (load.next(), dice.pick(&gateways));
+            let (serial, gateway) = (load.next(), rng.pick(&gateways));
             let changes = [(SERIAL, Some(ValueRef::Integer(serial)))].into_iter().collect();
             let entity = format!("shipment/{serial}").into();
-            let call = Call::Write { stamp: None, entity, changes, ack: Ack::Global };
-            let request = Request { call, bookmark: None, timeout: TIMEOUT };
+            let call = Call::Write { idempotency_key: None, entity, changes, ack: Ack::Global };
+            let request = CallRequest { call, bookmark: None, timeout: TIMEOUT };
             let (caller, log, sent) = (sim.clone(), log.clone(), sim.now());
             calls.push(sim.spawn(async move {
-                let (_, answer) = caller.call(gateway, request, Context::default()).await;
+                let (_, answer) = caller.call(gateway, request, CallContext::default()).await;
                 log.borrow_mut().push((region, sent, answer.is_ok().then(|| caller.now())));
             }));
         }

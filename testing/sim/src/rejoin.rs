@@ -9,11 +9,11 @@ use std::time::Duration;
 
 use meridian_model::api::Ack;
 use meridian_model::{Lane, Peer, Region, StoreKind};
-use meridian_protocol::Health;
+use meridian_protocol::RegionHealth;
 use meridian_protocol::status::Status;
 
-use crate::load::{Load, TIMEOUT, TRANSACTIONS_PER_S, WRITES_PER_S};
-use crate::tasks::{Handle, Sim};
+use crate::load::{SteadyLoad, TIMEOUT, TRANSACTIONS_PER_S, WRITES_PER_S};
+use crate::tasks::{Sim, TaskHandle};
 use crate::world::{World, regions_of_nodes};
 
 const EAST: Region = Region(0);
@@ -29,7 +29,7 @@ const WRITE_BYTES: u32 = 12_000;
 
 /// What is wrong from the moment of the west's return.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Hindrance {
+pub enum Bottleneck {
     None,
     /// This many of the east's machines stop for a few seconds. What that costs is not counted.
     Stall(u8),
@@ -45,24 +45,28 @@ pub enum Hindrance {
 
 /// What the east's and the central region's transactions waited, and how long the merge took.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Toll {
+pub struct RejoinResult {
     /// Sorted. One that did not commit waited for ever.
     pub before: Vec<Duration>,
     pub merging: Vec<Duration>,
     pub merged_in: Duration,
 }
 
-impl Toll {
+impl RejoinResult {
     pub fn percentile(waits: &[Duration], percent: usize) -> Duration {
         waits[(waits.len() - 1) * percent / 100]
     }
 }
 
-pub(crate) async fn tell(sim: &Sim, hindrance: Hindrance, toll: &RefCell<Toll>) -> Vec<Handle> {
-    let load = Load::new(sim);
+pub(crate) async fn run(
+    sim: &Sim,
+    hindrance: Bottleneck,
+    toll: &RefCell<RejoinResult>,
+) -> Vec<TaskHandle> {
+    let load = SteadyLoad::new(sim);
     let bytes = |region| if region == WEST { WRITE_BYTES } else { 8 };
     let write = |region| sim.spawn(load.clone().write(region, bytes(region), Ack::Regional));
-    let mut tasks: Vec<Handle> = sim.plan.cluster.regions().map(write).collect();
+    let mut tasks: Vec<TaskHandle> = sim.plan.cluster.regions().map(write).collect();
     tasks.extend([EAST, CENTRAL].map(|region| sim.spawn(load.clone().transact(region))));
     sim.world().await_within("the backlog to be merged", 2 * CALM + CUT + MERGE);
     // The merger's lead takes a moment to find the best region.
@@ -72,21 +76,21 @@ pub(crate) async fn tell(sim: &Sim, hindrance: Hindrance, toll: &RefCell<Toll>) 
     cut_off_west(sim).await;
 
     let rejoined = sim.now();
-    hinder(sim, hindrance, true);
+    apply_bottleneck(sim, hindrance, true);
     match hindrance {
-        Hindrance::Stall(machines) => stall(sim, machines).await,
-        Hindrance::StallAndSlowWest => stall(sim, 2).await,
+        Bottleneck::Stall(machines) => stall(sim, machines).await,
+        Bottleneck::StallAndSlowWest => stall(sim, 2).await,
         _ => {}
     }
     let counted_from = sim.now();
     sim.until(|world| is_merged(world, hindrance)).await;
     let merging = counted_from..sim.now();
     load.stop();
-    hinder(sim, hindrance, false);
+    apply_bottleneck(sim, hindrance, false);
     sim.join(&tasks).await;
 
     let [before, waits] = [calm, merging.clone()].map(|span| load.waits(span));
-    toll.replace(Toll { before, merging: waits, merged_in: merging.end - rejoined });
+    toll.replace(RejoinResult { before, merging: waits, merged_in: merging.end - rejoined });
     Vec::new()
 }
 
@@ -97,7 +101,7 @@ async fn cut_off_west(sim: &Sim) {
         pairs.filter(|(from, to)| (regions[*from] == WEST) != (regions[*to] == WEST)).collect();
     links.iter().for_each(|(from, to)| sim.world().network.cut(*from, *to));
     sim.sleep(CUT).await;
-    links.iter().for_each(|(from, to)| sim.world().network.mend(*from, *to));
+    links.iter().for_each(|(from, to)| sim.world().network.heal(*from, *to));
 }
 
 /// Returns once the machines have had time to recover.
@@ -114,23 +118,23 @@ async fn stall(sim: &Sim, machines: u8) {
 }
 
 /// Begins a hindrance, or ends it.
-fn hinder(sim: &Sim, hindrance: Hindrance, is_on: bool) {
+fn apply_bottleneck(sim: &Sim, hindrance: Bottleneck, is_on: bool) {
     let mut world = sim.world();
     for peer in sim.plan.cluster.peers() {
         match (hindrance, peer) {
-            (Hindrance::StuckHub, Peer::Hub { region: EAST, lane: Lane(0) }) => {
+            (Bottleneck::StuckHub, Peer::Hub { region: EAST, lane: Lane(0) }) => {
                 world.starve(peer, is_on.then_some(WEST));
             }
-            (Hindrance::StallAndSlowWest, Peer::Hub { region: WEST, .. }) => {
+            (Bottleneck::StallAndSlowWest, Peer::Hub { region: WEST, .. }) => {
                 let lever = if is_on { World::slow_disk } else { World::restore_disk_speed };
                 lever(&mut world, peer);
             }
             _ if peer.region() == WEST => {}
-            (Hindrance::SlowStores, Peer::Store { kind: StoreKind::Kv, .. }) => {
+            (Bottleneck::SlowStores, Peer::Store { kind: StoreKind::Kv, .. }) => {
                 let others = 2 * (WRITES_PER_S + TRANSACTIONS_PER_S);
                 world.limit_speed(peer, is_on.then_some(others + 2 * WRITES_PER_S));
             }
-            (Hindrance::SlowDisks, Peer::Stripe { .. }) => {
+            (Bottleneck::SlowDisks, Peer::Stripe { .. }) => {
                 world.limit_speed(peer, is_on.then_some(2 * WRITES_PER_S * WRITE_BYTES));
             }
             _ => {}
@@ -139,10 +143,10 @@ fn hinder(sim: &Sim, hindrance: Hindrance, is_on: bool) {
 }
 
 /// The west is level again. If it is too slow for that, its log is folded to within a second.
-fn is_merged(world: &World, hindrance: Hindrance) -> bool {
+fn is_merged(world: &World, hindrance: Bottleneck) -> bool {
     let hub = world.status(Peer::Hub { region: WEST, lane: Lane(0) });
     match hindrance {
-        Hindrance::StallAndSlowWest => world.oracle.unfolded(WEST) < WRITES_PER_S as usize,
-        _ => matches!(hub, Some(Status::Hub(hub)) if hub.health == Health::Open),
+        Bottleneck::StallAndSlowWest => world.oracle.unfolded(WEST) < WRITES_PER_S as usize,
+        _ => matches!(hub, Some(Status::Hub(hub)) if hub.health == RegionHealth::Open),
     }
 }

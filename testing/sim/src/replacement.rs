@@ -6,47 +6,48 @@
 use std::time::Duration;
 
 use meridian_model::Peer;
-use meridian_protocol::Standing;
+use meridian_protocol::ReplicaState;
 use meridian_protocol::status::Status;
 
-use crate::dice::Dice;
-use crate::faults::{Nemesis, Scope};
+use crate::faults::{FaultScope, Nemesis};
+use crate::rng::SimRng;
 use crate::tasks::Sim;
-use crate::world::{Backup, Node, World};
+use crate::world::{Backup, NodeIndex, World};
 
 /// Time for the successor to hear from a leader, or to miss one.
 const SETTLING: Duration = Duration::from_secs(2);
 
-pub(crate) async fn tell(sim: &Sim, nemesis: &Nemesis, victim: Node, span: Duration) {
-    let mut dice = sim.dice();
+pub(crate) async fn run(sim: &Sim, nemesis: &Nemesis, victim: NodeIndex, span: Duration) {
+    let mut rng = sim.rng();
     let replicas = sim.plan.cluster.hosted_by(victim).filter(|peer| peer.lane().is_some());
     let replicas: Vec<Peer> = replicas.filter(|peer| sim.world().status(*peer).is_some()).collect();
-    let Some(peer) = (!replicas.is_empty()).then(|| dice.pick(&replicas)) else { return };
+    let Some(peer) = (!replicas.is_empty()).then(|| rng.pick(&replicas)) else { return };
     if !nemesis.weaken(peer) {
         return;
     }
-    let is_vouched = |it: &Status| it.groups().all(|it| it.standing == Standing::Vouched);
-    let had_caught_up = sim.world().status(peer).is_some_and(is_vouched);
-    let disk = if dice.chance(0.5) { sim.world().back_up(peer) } else { Backup::default() };
+    let is_registered =
+        |it: &Status| it.groups().all(|it| it.replica_state == ReplicaState::Registered);
+    let had_caught_up = sim.world().status(peer).is_some_and(is_registered);
+    let disk = if rng.chance(0.5) { sim.world().back_up(peer) } else { Backup::default() };
     sim.world().replace(peer, disk);
-    let all = nemesis.nodes(Scope::Everything, victim);
+    let all = nemesis.nodes(FaultScope::Everything, victim);
     let end = sim.now() + span;
-    // In some runs the old machine is heard before its successor has been vouched for.
-    if dice.chance(0.3) {
-        sim.world().route_to_old_machine(peer, dice.some(&all, 0.4));
-        sim.sleep(dice.up_to(span / 4)).await;
+    // In some runs the old machine is heard before its successor has been registered.
+    if rng.chance(0.3) {
+        sim.world().route_to_old_machine(peer, rng.some(&all, 0.4));
+        sim.sleep(rng.up_to(span / 4)).await;
         sim.world().route_to_old_machine(peer, Vec::new());
     }
-    sim.sleep(dice.millis(0..=600)).await;
+    sim.sleep(rng.millis(0..=600)).await;
     while sim.now() < end {
-        let old_side = old_side(nemesis, victim, &mut dice);
+        let old_side = old_side(nemesis, victim, &mut rng);
         let new_side = all.iter().filter(|node| **node != victim && !old_side.contains(node));
-        let across = |near: &Node| {
+        let across = |near: &NodeIndex| {
             old_side.iter().flat_map(|far| [(*near, *far), (*far, *near)]).collect::<Vec<_>>()
         };
-        let links = if dice.chance(0.7) { new_side.flat_map(across).collect() } else { Vec::new() };
+        let links = if rng.chance(0.7) { new_side.flat_map(across).collect() } else { Vec::new() };
         sim.world().route_to_old_machine(peer, old_side);
-        nemesis.cut(&links, dice.millis(500..=2_500)).await;
+        nemesis.cut(&links, rng.millis(500..=2_500)).await;
     }
     let last_word = sim.world().stop_old_machine(peer);
     await_successor(sim, peer, &last_word, had_caught_up).await;
@@ -54,7 +55,7 @@ pub(crate) async fn tell(sim: &Sim, nemesis: &Nemesis, victim: Node, span: Durat
 }
 
 /// The successor must catch up with no help. But an old machine that had yet to catch up was a
-/// second bad disk, and may have been vouched for last. If the successor says so, it is restarted.
+/// second bad disk, and may have been registered last. If the successor says so, it is restarted.
 async fn await_successor(sim: &Sim, peer: Peer, old: &Status, had_caught_up: bool) {
     let is_fellow = |other: &Peer| match (peer, *other) {
         (Peer::Hub { .. }, Peer::Hub { .. }) => true,
@@ -62,21 +63,21 @@ async fn await_successor(sim: &Sim, peer: Peer, old: &Status, had_caught_up: boo
     };
     let fellows: Vec<Peer> =
         sim.plan.cluster.peers().filter(|other| *other != peer && is_fellow(other)).collect();
-    let is_fenced = |world: &World| {
+    let is_scoped = |world: &World| {
         let mut groups = world.status(peer).into_iter().flat_map(Status::groups);
-        !had_caught_up && groups.any(|group| group.standing == Standing::Superseded)
+        !had_caught_up && groups.any(|group| group.replica_state == ReplicaState::Superseded)
     };
     sim.sleep(SETTLING).await;
-    sim.until(|world| is_level(world, peer, old, &fellows) || is_fenced(world)).await;
+    sim.until(|world| is_caught_up(world, peer, old, &fellows) || is_scoped(world)).await;
     let mut world = sim.world();
-    if is_fenced(&world) {
+    if is_scoped(&world) {
         world.crash(peer);
         world.restart(peer);
     }
 }
 
 /// Whether the successor has decided all that the old machine had, or else all that its fellows have.
-fn is_level(world: &World, successor: Peer, old: &Status, fellows: &[Peer]) -> bool {
+fn is_caught_up(world: &World, successor: Peer, old: &Status, fellows: &[Peer]) -> bool {
     let Some(new) = world.status(successor) else { return false };
     new.groups().zip(old.groups()).enumerate().all(|(nth, (new, old))| {
         // A hub's first group is its own region's, and its second is the merger.
@@ -84,17 +85,17 @@ fn is_level(world: &World, successor: Peer, old: &Status, fellows: &[Peer]) -> b
         let last = |it: &Peer| Some(world.status(*it)?.groups().nth(nth)?.last);
         let furthest = members.map(|it| last(it).unwrap_or(old.last)).max().unwrap_or(old.last);
         let has_all = new.committed >= old.last.min(furthest);
-        new.standing == Standing::Vouched && new.leader.is_some() && has_all
+        new.replica_state == ReplicaState::Registered && new.leader.is_some() && has_all
     })
 }
 
 /// One of the victim's fellows, and perhaps a second region, which the merger would need as well.
-fn old_side(nemesis: &Nemesis, victim: Node, dice: &mut Dice) -> Vec<Node> {
-    let home = nemesis.nodes(Scope::Region, victim);
-    let other = dice.pick(&nemesis.nodes(Scope::Everything, victim));
-    let mut side = vec![dice.pick(&nemesis.fellows(victim))];
+fn old_side(nemesis: &Nemesis, victim: NodeIndex, rng: &mut SimRng) -> Vec<NodeIndex> {
+    let home = nemesis.nodes(FaultScope::Region, victim);
+    let other = rng.pick(&nemesis.nodes(FaultScope::Everything, victim));
+    let mut side = vec![rng.pick(&nemesis.group_members(victim))];
     if !home.contains(&other) {
-        side.extend(nemesis.nodes(Scope::Region, other));
+        side.extend(nemesis.nodes(FaultScope::Region, other));
     }
     side
 }

@@ -11,19 +11,19 @@ use meridian_protocol::Trouble;
 use meridian_protocol::status::Status;
 
 use crate::disaster::{self, LOAD};
-use crate::faults::{Fault, Nemesis, Scope};
+use crate::faults::{FaultScope, Nemesis, SimFault};
 use crate::fork::keep_writing;
-use crate::story::CONVERGENCE;
-use crate::tasks::{Handle, Sim};
+use crate::scenario::CONVERGENCE;
+use crate::tasks::{Sim, TaskHandle};
 use crate::world::{World, regions_of_nodes};
 
 /// Longer than anything is on its way.
 const RESTORING: Duration = Duration::from_secs(1);
 /// Time for a replica to give up on the holders that do not answer, and then for an election.
-const TEMPTATION: Duration = Duration::from_secs(5);
+const HAZARD_WINDOW: Duration = Duration::from_secs(5);
 
-pub(crate) async fn tell(sim: &Sim) -> Vec<Handle> {
-    let (nemesis, mut dice, cluster) = (Nemesis::new(sim), sim.dice(), &sim.plan.cluster);
+pub(crate) async fn run(sim: &Sim) -> Vec<TaskHandle> {
+    let (nemesis, mut rng, cluster) = (Nemesis::new(sim), sim.rng(), &sim.plan.cluster);
     sim.world().await_within("a region to be restored", LOAD * 2 + CONVERGENCE);
     let victim = nemesis.choose_victim();
     let homes = regions_of_nodes(cluster);
@@ -31,27 +31,27 @@ pub(crate) async fn tell(sim: &Sim) -> Vec<Handle> {
     let [partner, laggard] = [1, 2].map(|step| Region((restored.0 + step) % 3));
     let mut isolate = |region: Region| {
         let node = homes.iter().position(|home| *home == region).expect("a region has nodes");
-        nemesis.links(Fault::Isolate(Scope::Region), node, &mut dice)
+        nemesis.links(SimFault::Isolate(FaultScope::Region), node, &mut rng)
     };
     let (partners_links, laggards_links) = (isolate(partner), isolate(laggard));
-    let peers = nemesis.peers(Scope::Region, victim);
+    let peers = nemesis.peers(FaultScope::Region, victim);
 
     sim.sleep(RESTORING).await;
     laggards_links.iter().for_each(|(from, to)| sim.world().network.cut(*from, *to));
     let backups: Vec<_> = peers.iter().map(|peer| (*peer, sim.world().back_up(*peer))).collect();
-    keep_writing(sim, dice.pick(&[partner, restored]), dice.millis(2_000..=3_000)).await;
+    keep_writing(sim, rng.pick(&[partner, restored]), rng.millis(2_000..=3_000)).await;
     peers.iter().for_each(|peer| sim.world().crash(*peer));
     partners_links.iter().for_each(|(from, to)| sim.world().network.cut(*from, *to));
     sim.sleep(RESTORING).await;
 
-    sim.world().tell(format_args!("RESTORED r{restored}"));
+    sim.world().narrate(format_args!("RESTORED r{restored}"));
     for (peer, backup) in backups {
-        sim.world().swap_disk(peer, backup.declared(&mut dice));
+        sim.world().swap_disk(peer, backup.declared(&mut rng));
         sim.world().restart(peer);
     }
-    laggards_links.iter().for_each(|(from, to)| sim.world().network.mend(*from, *to));
-    keep_writing(sim, restored, TEMPTATION).await;
-    partners_links.iter().for_each(|(from, to)| sim.world().network.mend(*from, *to));
+    laggards_links.iter().for_each(|(from, to)| sim.world().network.heal(*from, *to));
+    keep_writing(sim, restored, HAZARD_WINDOW).await;
+    partners_links.iter().for_each(|(from, to)| sim.world().network.heal(*from, *to));
 
     let trouble = |world: &World, peer: &Peer| world.status(*peer).and_then(Status::trouble);
     let is_well = |world: &World| peers.iter().all(|peer| trouble(world, peer).is_none());
@@ -59,9 +59,9 @@ pub(crate) async fn tell(sim: &Sim) -> Vec<Handle> {
         |world: &World| peers.iter().any(|it| trouble(world, it) == Some(Trouble::OldCopies));
     sim.until(|world| is_well(world) || is_old(world)).await;
     if is_well(&sim.world()) {
-        sim.world().tally.note("rollback: rejoined by itself");
+        sim.world().coverage.note("rollback: rejoined by itself");
     } else {
-        sim.world().tally.note("rollback: rebuilt");
+        sim.world().coverage.note("rollback: rebuilt");
         disaster::start_over(sim, victim).await;
     }
     Vec::new()

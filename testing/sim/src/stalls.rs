@@ -10,9 +10,9 @@ use meridian_model::Peer;
 use meridian_model::api::Ack;
 
 use crate::faults::Nemesis;
-use crate::load::Load;
-use crate::tasks::{Handle, Sim};
-use crate::world::{Node, World};
+use crate::load::SteadyLoad;
+use crate::tasks::{Sim, TaskHandle};
+use crate::world::{NodeIndex, World};
 
 /// The merger's lead takes a moment to find the best region.
 const WARM_UP: Duration = Duration::from_millis(2_500);
@@ -23,20 +23,20 @@ const SHARE: f64 = 0.02;
 
 /// What one region's transactions waited, each list sorted.
 #[derive(Clone, Debug, Default)]
-pub struct Waits {
+pub struct RegionLatencies {
     pub reads: Vec<Duration>,
     /// From the read to the verdict.
     pub transactions: Vec<Duration>,
 }
 
-pub(crate) async fn tell(sim: &Sim, found: &RefCell<Vec<Waits>>) -> Vec<Handle> {
-    let (cluster, whole) = (&sim.plan.cluster, Load::new(sim));
+pub(crate) async fn run(sim: &Sim, found: &RefCell<Vec<RegionLatencies>>) -> Vec<TaskHandle> {
+    let (cluster, whole) = (&sim.plan.cluster, SteadyLoad::new(sim));
     sim.world().await_within("the stalls to end", 2 * (WARM_UP + LENGTH));
     sim.sleep(WARM_UP).await;
     let span = sim.now()..sim.now() + LENGTH;
     let stall = |node| sim.spawn(stall_until(sim.clone(), node, span.end));
-    let mut tasks: Vec<Handle> = (0..cluster.nodes().len()).map(stall).collect();
-    let loads: Vec<Load> = cluster.regions().map(|_| whole.apart()).collect();
+    let mut tasks: Vec<TaskHandle> = (0..cluster.nodes().len()).map(stall).collect();
+    let loads: Vec<SteadyLoad> = cluster.regions().map(|_| whole.apart()).collect();
     for (region, load) in cluster.regions().zip(&loads) {
         tasks.push(sim.spawn(load.clone().write(region, 8, Ack::Global)));
         tasks.push(sim.spawn(load.clone().transact(region)));
@@ -45,22 +45,25 @@ pub(crate) async fn tell(sim: &Sim, found: &RefCell<Vec<Waits>>) -> Vec<Handle> 
     whole.stop();
     sim.join(&tasks).await;
 
-    let waits = |load: &Load| Waits { reads: load.reads(), transactions: load.waits(span.clone()) };
+    let waits = |load: &SteadyLoad| RegionLatencies {
+        reads: load.reads(),
+        transactions: load.waits(span.clone()),
+    };
     found.replace(loads.iter().map(waits).collect());
     Vec::new()
 }
 
-async fn stall_until(sim: Sim, node: Node, end: Duration) {
-    let (mut dice, nemesis, (least, most)) = (sim.dice(), Nemesis::new(&sim), STALL_MS);
+async fn stall_until(sim: Sim, node: NodeIndex, end: Duration) {
+    let (mut rng, nemesis, (least, most)) = (sim.rng(), Nemesis::new(&sim), STALL_MS);
     let freezes = |peer: &Peer| !matches!(peer, Peer::Gateway { .. });
     let peers: Vec<Peer> = sim.plan.cluster.hosted_by(node).filter(freezes).collect();
     let mean_gap = Duration::from_millis((least + most) / 2).mul_f64((1.0 - SHARE) / SHARE);
     loop {
-        let gap = mean_gap.mul_f64(-(1.0 - dice.fraction()).ln());
+        let gap = mean_gap.mul_f64(-(1.0 - rng.fraction()).ln());
         if sim.now() + gap >= end {
             return;
         }
         sim.sleep(gap).await;
-        nemesis.hold(&peers, dice.millis(least..=most), World::pause, World::resume).await;
+        nemesis.hold(&peers, rng.millis(least..=most), World::pause, World::resume).await;
     }
 }

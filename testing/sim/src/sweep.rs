@@ -5,22 +5,22 @@ use std::num::NonZeroUsize;
 use std::ops::Range;
 use std::sync::Mutex;
 
-use crate::{Detail, Failure, Tally};
+use crate::{Detail, PathCoverage, SimFailure};
 
 #[derive(Debug, Default)]
-pub struct Sweep {
+pub struct SeedSweep {
     pub passed: u64,
     /// In the order of their seeds.
-    pub failures: Vec<Failure>,
+    pub failures: Vec<SimFailure>,
     /// What the runs that passed reached, in all; and how many of them reached it.
-    pub reached: Tally,
-    pub runs_reaching: Tally,
+    pub reached: PathCoverage,
+    pub runs_reaching: PathCoverage,
     /// The sum of their trace hashes.
     pub trace: u64,
 }
 
-pub fn sweep(seeds: Range<u64>, threads: NonZeroUsize, detail: Detail) -> Sweep {
-    let (seeds, total) = (Mutex::new(seeds), Mutex::new(Sweep::default()));
+pub fn sweep(seeds: Range<u64>, threads: NonZeroUsize, detail: Detail) -> SeedSweep {
+    let (seeds, total) = (Mutex::new(seeds), Mutex::new(SeedSweep::default()));
     let next_seed = || seeds.lock().expect("no holder panics").next();
     let work = || {
         for seed in std::iter::from_fn(next_seed) {
@@ -34,8 +34,8 @@ pub fn sweep(seeds: Range<u64>, threads: NonZeroUsize, detail: Detail) -> Sweep 
     total
 }
 
-impl Sweep {
-    fn add(&mut self, ending: Result<crate::Report, Failure>) {
+impl SeedSweep {
+    fn add(&mut self, ending: Result<crate::SimReport, SimFailure>) {
         let report = match ending {
             Ok(report) => report,
             Err(failure) => return self.failures.push(failure),

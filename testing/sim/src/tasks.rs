@@ -1,7 +1,7 @@
 //! Lets clients, faults and the operator be written as plain `async` stories in simulated time.
 //!
-//! There is one thread, and a task runs only when the agenda says so. A task holds the world only
-//! between its `await`s.
+//! There is one thread, and a task runs only when the event queue says so. A task holds the world
+//! only between its `await`s.
 
 use std::cell::{Cell, RefCell, RefMut};
 use std::future::poll_fn;
@@ -12,12 +12,12 @@ use std::task::{self, Poll, Waker};
 use std::time::Duration;
 
 use meridian_model::Peer;
-use meridian_model::api::{Code, Error, Request, Response};
+use meridian_model::api::{CallRequest, CallResponse, Code, Error};
 use meridian_roles::gateway::CallId;
 
-use crate::dice::Dice;
-use crate::oracle::Context;
-use crate::plan::Plan;
+use crate::oracle::CallContext;
+use crate::plan::SimPlan;
+use crate::rng::SimRng;
 use crate::world::World;
 
 /// How often a task looks again at a condition that it is waiting for.
@@ -25,45 +25,45 @@ const POLL: Duration = Duration::from_millis(50);
 /// How long past its timeout a client waits for a gateway that has stopped.
 const HANG_UP: Duration = Duration::from_millis(300);
 
-type Task = Pin<Box<dyn Future<Output = ()>>>;
+type SimTask = Pin<Box<dyn Future<Output = ()>>>;
 
 /// One wait of one task. Only the first event to name it ends the wait.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(crate) struct Wait {
+pub(crate) struct WaitId {
     task: usize,
     nth: u64,
 }
 
-struct Shared {
+struct SimShared {
     world: RefCell<World>,
     /// The wait that the running task will enter at its next `await`.
-    next_wait: Cell<Wait>,
-    spawned: RefCell<Vec<Task>>,
+    next_wait: Cell<WaitId>,
+    spawned: RefCell<Vec<SimTask>>,
 }
 
 /// A task's handle on the world.
 #[derive(Clone)]
 pub(crate) struct Sim {
-    shared: Rc<Shared>,
-    pub(crate) plan: Arc<Plan>,
+    shared: Rc<SimShared>,
+    pub(crate) plan: Arc<SimPlan>,
 }
 
 /// Says whether a task has ended.
-pub(crate) struct Handle(Rc<Cell<bool>>);
+pub(crate) struct TaskHandle(Rc<Cell<bool>>);
 
 impl Sim {
-    pub(crate) fn new(plan: Arc<Plan>, world: World) -> Self {
+    pub(crate) fn new(plan: Arc<SimPlan>, world: World) -> Self {
         let (world, next_wait, spawned) = (world.into(), Cell::default(), RefCell::default());
-        Self { shared: Rc::new(Shared { world, next_wait, spawned }), plan }
+        Self { shared: Rc::new(SimShared { world, next_wait, spawned }), plan }
     }
 
     /// Runs the world until `main` ends.
     pub(crate) fn run(&self, main: impl Future<Output = ()> + 'static) {
         let main = self.spawn(main);
-        let mut tasks: Vec<Option<(Task, Wait)>> = Vec::new();
+        let mut tasks: Vec<Option<(SimTask, WaitId)>> = Vec::new();
         while !main.0.get() {
             for task in self.shared.spawned.take() {
-                let start = Wait { task: tasks.len(), nth: 0 };
+                let start = WaitId { task: tasks.len(), nth: 0 };
                 self.world().resume_after(Duration::ZERO, start);
                 tasks.push(Some((task, start)));
             }
@@ -80,9 +80,9 @@ impl Sim {
         }
     }
 
-    pub(crate) fn spawn(&self, story: impl Future<Output = ()> + 'static) -> Handle {
+    pub(crate) fn spawn(&self, story: impl Future<Output = ()> + 'static) -> TaskHandle {
         let ended = Rc::new(Cell::new(false));
-        let handle = Handle(ended.clone());
+        let handle = TaskHandle(ended.clone());
         self.shared.spawned.borrow_mut().push(Box::pin(async move {
             story.await;
             ended.set(true);
@@ -98,8 +98,8 @@ impl Sim {
         self.world().now()
     }
 
-    pub(crate) fn dice(&self) -> Dice {
-        self.world().dice.fork()
+    pub(crate) fn rng(&self) -> SimRng {
+        self.world().rng.fork()
     }
 
     pub(crate) async fn sleep(&self, span: Duration) {
@@ -117,19 +117,19 @@ impl Sim {
         }
     }
 
-    pub(crate) async fn join(&self, tasks: &[Handle]) {
+    pub(crate) async fn join(&self, tasks: &[TaskHandle]) {
         self.until(|_| tasks.iter().all(|task| task.0.get())).await;
     }
 
     pub(crate) async fn call(
         &self,
         gateway: Peer,
-        request: Request,
-        context: Context,
-    ) -> (CallId, Result<Response, Error>) {
-        let patience = request.timeout + HANG_UP;
+        request: CallRequest,
+        context: CallContext,
+    ) -> (CallId, Result<CallResponse, Error>) {
+        let timeout = request.timeout + HANG_UP;
         let id = self.world().call(gateway, request, context, Some(self.shared.next_wait.get()));
-        self.sleep(patience).await;
+        self.sleep(timeout).await;
         let answer = self.world().collect(id);
         (id, answer.unwrap_or_else(|| Err(Error::new(Code::Unknown, "the gateway is silent"))))
     }

@@ -13,7 +13,7 @@ pub enum Detail {
     #[default]
     Quiet,
     /// Faults, leaders and health.
-    Story,
+    Scenario,
     /// And every call and answer.
     Calls,
     /// And every message and disk write.
@@ -55,7 +55,7 @@ impl Trace {
 pub(crate) fn headline(status: &Status) -> String {
     let group = |group: &GroupStatus| {
         let leader = group.leader.map_or("nobody".to_owned(), |leader| leader.to_string());
-        format!("{:?} in term {} under {leader}", group.standing, group.term)
+        format!("{:?} in term {} under {leader}", group.replica_state, group.term)
     };
     match status {
         Status::Hub(hub) => {

@@ -2,18 +2,18 @@
 
 use std::time::Duration;
 
-use meridian_sim::{Aftermath, Machine, Outage, Upset, failover};
+use meridian_sim::{FailedMachine, FailoverResult, Outage, OutageKind, failover};
 
 /// Of each machine in turn. A seed fixes who leads, so each leader is among them.
-fn aftermaths(seeds: u64, upset: Upset, is_busy: bool) -> Vec<(u64, Outage, Aftermath)> {
+fn aftermaths(seeds: u64, kind: OutageKind, is_busy: bool) -> Vec<(u64, Outage, FailoverResult)> {
     let run = |seed, machine| {
-        let outage = Outage { machine: Machine::Lane(machine), upset, is_busy };
+        let outage = Outage { machine: FailedMachine::Lane(machine), kind, is_busy };
         (seed, outage, failover(seed, outage).unwrap())
     };
     (0..seeds).flat_map(|seed| (0..9).map(move |machine| run(seed, machine))).collect()
 }
 
-fn costs_under_half_a_second(upset: Upset) {
+fn costs_under_half_a_second(upset: OutageKind) {
     let all = aftermaths(3, upset, true);
     let worst = all.iter().max_by_key(|(.., aftermath)| aftermath.longest_wait).unwrap();
     println!("{worst:?}");
@@ -23,42 +23,42 @@ fn costs_under_half_a_second(upset: Upset) {
 
 #[test]
 fn a_machine_that_is_killed() {
-    costs_under_half_a_second(Upset::Kill);
+    costs_under_half_a_second(OutageKind::Kill);
 }
 
 #[test]
 fn a_machine_that_is_paused() {
-    costs_under_half_a_second(Upset::Pause(Duration::from_millis(1_500)));
+    costs_under_half_a_second(OutageKind::Pause(Duration::from_millis(1_500)));
 }
 
 /// A worker may be the one through which its region receives a stripe's batches from the others.
-fn longest_wait_for_a_worker(upset: Upset) -> Duration {
+fn longest_wait_for_a_worker(kind: OutageKind) -> Duration {
     let wait = |nth| {
-        let outage = Outage { machine: Machine::Worker(nth), upset, is_busy: true };
+        let outage = Outage { machine: FailedMachine::Worker(nth), kind, is_busy: true };
         failover(nth as u64, outage).unwrap().longest_wait
     };
     let waits = [4, 10, 16, 18, 20].map(wait);
-    println!("{upset:?}: {waits:?}");
+    println!("{kind:?}: {waits:?}");
     waits.into_iter().max().unwrap()
 }
 
 #[test]
 fn a_worker_that_is_paused() {
-    let upset = Upset::Pause(Duration::from_millis(1_500));
+    let upset = OutageKind::Pause(Duration::from_millis(1_500));
     assert!(longest_wait_for_a_worker(upset) <= Duration::from_millis(500));
 }
 
 /// The furthest region waits about 100 ms when all is well.
 #[test]
 fn a_worker_that_hands_over_holds_up_no_transaction() {
-    assert!(longest_wait_for_a_worker(Upset::Resign) <= Duration::from_millis(120));
+    assert!(longest_wait_for_a_worker(OutageKind::Resign) <= Duration::from_millis(120));
 }
 
 #[test]
 fn a_freeze_of_a_tenth_of_a_second_deposes_nobody() {
     for is_busy in [false, true] {
         for (seed, outage, aftermath) in
-            aftermaths(1, Upset::Pause(Duration::from_millis(100)), is_busy)
+            aftermaths(1, OutageKind::Pause(Duration::from_millis(100)), is_busy)
         {
             assert_eq!(aftermath.elections, 0, "{seed}, {outage:?}");
         }

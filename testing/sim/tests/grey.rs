@@ -49,12 +49,12 @@ fn every_round_trip_jumping_to_two_seconds() {
 }
 
 #[test]
-fn a_distant_merger_whose_leader_hears_nothing_from_abroad_and_nor_does_a_stripe() {
+fn a_distant_merger_whose_leader_hears_nothing_from_remote_and_nor_does_a_stripe() {
     rides_out(Incident::DistantStripeCutOff { outward: false, inward: true, pauses: false });
 }
 
 #[test]
-fn a_distant_merger_whose_leader_pauses_while_a_stripe_can_send_nothing_abroad() {
+fn a_distant_merger_whose_leader_pauses_while_a_stripe_can_send_nothing_remote() {
     rides_out(Incident::DistantStripeCutOff { outward: true, inward: false, pauses: true });
 }
 

@@ -6,7 +6,8 @@ use std::{iter, thread};
 
 use meridian_protocol::planted::{Bug, plant};
 use meridian_sim::{
-    COUPS, DISASTERS, Detail, HASTES, LAGS, REPLACEMENTS, ROLLBACKS, SCATTERED_HASTES, run,
+    DEPOSED_LEADERS, DISASTERS, Detail, FAST_CLOCKS, LAGS, REPLACEMENTS, ROLLBACKS,
+    SCATTERED_FAST_CLOCKS, run,
 };
 
 /// A small part of the sweep that every change must pass. The search stops at the first catch.
@@ -41,7 +42,7 @@ fn an_ack_before_the_sync() {
 
 #[test]
 fn a_restarted_replica_trusted_at_once() {
-    assert_caught(Bug::IgnoreVouching, "one order");
+    assert_caught(Bug::IgnoreRegistration, "one order");
 }
 
 #[test]
@@ -61,16 +62,16 @@ fn a_fold_taken_without_its_data() {
 
 #[test]
 fn two_voters_that_speak_for_one_disk() {
-    assert_caught_from(LAGS, Bug::ShareOneDisk, "no disk to spare");
+    assert_caught_from(LAGS, Bug::PublishFromOneDisk, "no disk to spare");
 }
 
 #[test]
 fn an_old_disk_that_counts_itself_towards_a_commit() {
-    assert_caught_from(REPLACEMENTS, Bug::HoldUnvouched, "one order");
+    assert_caught_from(REPLACEMENTS, Bug::HoldUnregistered, "one order");
 }
 
 #[test]
-fn a_judge_that_outruns_its_disk() {
+fn a_certifier_that_outruns_its_disk() {
     assert_caught_from(LAGS, Bug::OutrunOwnDisk, "a whole window ahead");
 }
 
@@ -80,13 +81,13 @@ fn a_log_trimmed_when_only_one_region_has_stored_it() {
 }
 
 #[test]
-fn rulings_trimmed_before_the_stripes_have_their_shares() {
-    assert_caught_from(LAGS, Bug::TrimUnshared, "trims its rulings");
+fn verdict_batches_trimmed_before_the_stripes_have_their_shares() {
+    assert_caught_from(LAGS, Bug::TrimUnpublished, "trims its verdict batches");
 }
 
 #[test]
 fn an_ignored_read() {
-    assert_caught(Bug::IgnoreRead, "the judge says Ok(Committed");
+    assert_caught(Bug::IgnoreRead, "the certifier says Ok(Committed");
 }
 
 #[test]
@@ -101,14 +102,14 @@ fn a_rejected_write_counted_as_a_conflict() {
 
 #[test]
 fn a_guess_from_a_fold_that_was_replaced() {
-    assert_caught_from(COUPS, Bug::KeepWrongGuess, "a serial scan");
+    assert_caught_from(DEPOSED_LEADERS, Bug::KeepWrongGuess, "a serial scan");
 }
 
-/// Only the judges on the losing side rule wrongly, and theirs is hardly ever the first ruling, which
-/// is the one that the serial scan checks. The others are checked against that.
+/// Only the certifiers on the losing side rule wrongly, and theirs is hardly ever the first verdict
+/// batch, which is the one that the serial scan checks. The others are checked against that.
 #[test]
 fn a_guess_about_the_successor_of_a_fold_that_was_replaced() {
-    assert_caught_from(COUPS, Bug::KeepLaterGuess, "of Rulings");
+    assert_caught_from(DEPOSED_LEADERS, Bug::KeepLaterGuess, "of VerdictBatches");
 }
 
 #[test]
@@ -134,17 +135,17 @@ fn a_different_transaction_under_a_used_id_that_gets_the_first_ones_verdict() {
 /// These runs are long, so each search starts at a seed of the shape that it needs.
 #[test]
 fn a_stripe_that_believes_a_racing_clock() {
-    assert_caught_from(HASTES + 1, Bug::BelieveOwnClock, "a resend took effect");
+    assert_caught_from(FAST_CLOCKS + 1, Bug::BelieveOwnClock, "a resend took effect");
 }
 
 #[test]
 fn a_merger_that_believes_a_racing_clock() {
-    assert_caught_from(HASTES + 2, Bug::BelieveOwnClock, "the judge says Ok(Committed");
+    assert_caught_from(FAST_CLOCKS + 2, Bug::BelieveOwnClock, "the certifier says Ok(Committed");
 }
 
 #[test]
-fn a_racing_clock_that_any_one_witness_may_confirm() {
-    assert_caught_from(SCATTERED_HASTES, Bug::BelieveAnyWitness, "a resend took effect");
+fn a_racing_clock_that_any_one_clock_peer_may_confirm() {
+    assert_caught_from(SCATTERED_FAST_CLOCKS, Bug::BelieveAnyClockPeer, "a resend took effect");
 }
 
 #[test]
@@ -164,7 +165,7 @@ fn a_destroyed_regions_tail_that_is_not_cut_off() {
 
 #[test]
 fn a_rebuilt_region_that_forgets_its_requests() {
-    assert_caught_from(DISASTERS, Bug::ForgetTestament, "a resend took effect");
+    assert_caught_from(DISASTERS, Bug::ForgetDedupSnapshot, "a resend took effect");
 }
 
 #[test]
@@ -174,11 +175,11 @@ fn a_bookmark_for_lost_writes_that_is_honoured() {
 
 #[test]
 fn a_wiped_replica_called_caught_up_without_the_other_regions_batches() {
-    assert_caught_from(DISASTERS, Bug::SkipRestocking, "the last copy is gone");
+    assert_caught_from(DISASTERS, Bug::SkipBackfilling, "the last copy is gone");
 }
 
 #[test]
-fn a_rebuild_that_closes_what_another_has_founded() {
+fn a_rebuild_that_closes_what_another_has_bootstrapped() {
     assert_caught_from(DISASTERS, Bug::CloseUnabandoned, "for no good reason");
 }
 
@@ -203,11 +204,11 @@ fn good_hubs_that_rejoin_with_a_forked_stripe() {
 }
 
 #[test]
-fn a_pointer_followed_past_a_tokens_fence() {
-    assert_caught(Bug::WritePastFence, "and a serial scan Ok(Declined");
+fn a_pointer_followed_past_a_tokens_key_scope() {
+    assert_caught(Bug::WriteOutsideScope, "and a serial scan Ok(Declined");
 }
 
 #[test]
-fn a_search_that_sees_past_a_tokens_fence() {
-    assert_caught(Bug::SearchPastFence, "wrong hits");
+fn a_search_that_sees_past_a_tokens_key_scope() {
+    assert_caught(Bug::SearchOutsideScope, "wrong hits");
 }

@@ -2,7 +2,7 @@
 
 use std::thread::available_parallelism;
 
-use meridian_sim::{COUPS, Detail, REPLACEMENTS, ROLLBACKS, WIDE, sweep};
+use meridian_sim::{DEPOSED_LEADERS, Detail, REPLACEMENTS, ROLLBACKS, WIDE, sweep};
 
 #[test]
 fn a_short_sweep_passes_and_reaches_every_kind_of_recovery() {
@@ -26,9 +26,9 @@ fn a_short_sweep_passes_and_reaches_every_kind_of_recovery() {
         "fault: unsynced writes lost",
         "query: costly one cancelled",
         "recovery: Raft snapshot",
-        "recovery: blank replica vouched",
+        "recovery: blank replica registered",
         "recovery: follower rebased",
-        "recovery: restart vouched",
+        "recovery: restart registered",
         "recovery: store re-seeded",
         "verdict: declined",
         "verdict: expired",
@@ -44,7 +44,7 @@ fn a_short_sweep_passes_and_reaches_every_kind_of_recovery() {
 }
 
 #[test]
-fn clusters_with_widened_paces_keep_every_promise_too() {
+fn clusters_with_widened_intervals_keep_every_promise_too() {
     let sweep = sweep(WIDE..WIDE + 6, available_parallelism().unwrap(), Detail::Quiet);
     assert_eq!(sweep.failures, []);
 }
@@ -52,7 +52,11 @@ fn clusters_with_widened_paces_keep_every_promise_too() {
 #[test]
 fn verdicts_stay_exact_while_folds_are_being_replaced() {
     // Half of them are coups, and half are cuts under plain writes.
-    let sweep = sweep(COUPS..COUPS + 96, available_parallelism().unwrap(), Detail::Quiet);
+    let sweep = sweep(
+        DEPOSED_LEADERS..DEPOSED_LEADERS + 96,
+        available_parallelism().unwrap(),
+        Detail::Quiet,
+    );
     assert_eq!(sweep.failures, []);
 }
 

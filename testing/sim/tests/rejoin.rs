@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use meridian_sim::{Hindrance, Toll, rejoin};
+use meridian_sim::{Bottleneck, RejoinResult, rejoin};
 
 /// A third of the cut. With room to spare, nearly all of that goes on gathering speed.
 const UNHINDERED_S: u64 = 10;
@@ -11,9 +11,9 @@ const STALLED_S: u64 = UNHINDERED_S + 6;
 /// With room for twice what the west writes, using four fifths of that makes up the cut in this long.
 const SLOWED_S: u64 = 50;
 
-fn assert_merged(hindrance: Hindrance, within_s: u64) {
-    let Toll { before, merging, merged_in } = rejoin(1, hindrance).unwrap();
-    let [before, p99] = [&before, &merging].map(|waits| Toll::percentile(waits, 99));
+fn assert_merged(hindrance: Bottleneck, within_s: u64) {
+    let RejoinResult { before, merging, merged_in } = rejoin(1, hindrance).unwrap();
+    let [before, p99] = [&before, &merging].map(|waits| RejoinResult::percentile(waits, 99));
     let failed = merging.iter().filter(|waited| **waited == Duration::MAX).count();
     let figures = format!(
         "{hindrance:?}: merged in {merged_in:.1?}; p99 {before:.0?} and then {p99:.0?}; \
@@ -27,40 +27,40 @@ fn assert_merged(hindrance: Hindrance, within_s: u64) {
 
 #[test]
 fn an_unhindered_backlog_is_merged_in_a_third_of_the_length_of_its_cut() {
-    assert_merged(Hindrance::None, UNHINDERED_S);
+    assert_merged(Bottleneck::None, UNHINDERED_S);
 }
 
 #[test]
 fn it_waits_for_a_machine_that_has_stalled() {
-    assert_merged(Hindrance::Stall(1), STALLED_S);
+    assert_merged(Bottleneck::Stall(1), STALLED_S);
 }
 
 #[test]
 fn it_waits_for_two_machines_that_have_stalled() {
-    assert_merged(Hindrance::Stall(2), STALLED_S);
+    assert_merged(Bottleneck::Stall(2), STALLED_S);
 }
 
 #[test]
 fn it_waits_for_a_region_that_has_stalled() {
-    assert_merged(Hindrance::Stall(3), STALLED_S);
+    assert_merged(Bottleneck::Stall(3), STALLED_S);
 }
 
 #[test]
 fn the_others_need_no_vote_from_its_region() {
-    assert_merged(Hindrance::StallAndSlowWest, STALLED_S);
+    assert_merged(Bottleneck::StallAndSlowWest, STALLED_S);
 }
 
 #[test]
 fn it_does_not_wait_for_one_hub_that_is_stuck() {
-    assert_merged(Hindrance::StuckHub, UNHINDERED_S);
+    assert_merged(Bottleneck::StuckHub, UNHINDERED_S);
 }
 
 #[test]
 fn it_slows_for_the_stores_that_transactions_read() {
-    assert_merged(Hindrance::SlowStores, SLOWED_S);
+    assert_merged(Bottleneck::SlowStores, SLOWED_S);
 }
 
 #[test]
 fn it_slows_for_the_disks_that_it_shares() {
-    assert_merged(Hindrance::SlowDisks, SLOWED_S);
+    assert_merged(Bottleneck::SlowDisks, SLOWED_S);
 }

@@ -4,7 +4,7 @@ use std::thread;
 use std::time::Duration;
 
 use meridian_protocol::planted::{Bug, plant};
-use meridian_sim::{Waits, stalls};
+use meridian_sim::{RegionLatencies, stalls};
 
 /// Each region's round trip to the nearest other.
 const FLOORS: [Duration; 3] = [ms(40), ms(40), ms(80)];
@@ -27,7 +27,7 @@ fn p99s(bug: Option<Bug>) -> (Duration, Duration) {
         [0, 1, 2, 3].map(|seed| scope.spawn(move || run(seed))).map(|run| run.join().unwrap())
     });
     for regions in runs {
-        for (Waits { reads, transactions }, floor) in regions.into_iter().zip(FLOORS) {
+        for (RegionLatencies { reads, transactions }, floor) in regions.into_iter().zip(FLOORS) {
             all_reads.extend(reads);
             beyond_floors.extend(transactions.into_iter().map(|wait| wait.saturating_sub(floor)));
         }

@@ -1,14 +1,15 @@
 //! The console: the files in `console/`, and the two calls that they make besides the client API.
 //!
 //! A page talks only to the node that served it. That node asks the others, and what it costs them
-//! does not grow with the number of readers or of nodes (`lookout`). With no reader it costs nothing.
+//! does not grow with the number of readers or of nodes (`poller`). With no reader it costs
+//! nothing.
 //!
 //! A node has no token of its own. It asks the others with a reader's, so the console gives nobody
 //! more than `meridian status` would.
 
-mod lookout;
 mod overview;
 mod page;
+mod poller;
 mod readings;
 
 use std::sync::Arc;
@@ -25,13 +26,13 @@ use meridian_model::{Cluster, Credentials, Token};
 use serde::Deserialize;
 use serde_json::Value;
 
-use self::lookout::Lookout;
+use self::poller::Poller;
 
 pub const OVERVIEW_PATH: &str = "/admin/overview";
 const FAULTS_PATH: &str = "/admin/faults";
 
 /// The node that serves a console.
-pub struct Vantage {
+pub struct ConsoleNode {
     pub cluster: Arc<Cluster>,
     pub node: usize,
     /// In a secured cluster.
@@ -58,7 +59,7 @@ pub trait Demo: Send + Sync {
     ) -> BoxFuture<'a, anyhow::Result<Vec<Value>>>;
 }
 
-impl Vantage {
+impl ConsoleNode {
     /// For asking others on behalf of the reader who showed `token`.
     fn credentials(&self, token: Option<Token>) -> anyhow::Result<Option<Credentials>> {
         let secured = self.secrets.as_ref().zip(token);
@@ -67,16 +68,16 @@ impl Vantage {
 }
 
 /// To be served behind a gate, which sees to tokens and to other sites' pages.
-pub fn routes(vantage: Vantage) -> Router {
+pub fn routes(console_node: ConsoleNode) -> Router {
     let calls = Router::new().route(OVERVIEW_PATH, get(overview)).route(FAULTS_PATH, post(faults));
-    page::routes().merge(calls.with_state(Arc::new(Lookout::new(vantage))))
+    page::routes().merge(calls.with_state(Arc::new(Poller::new(console_node))))
 }
 
 async fn overview(
-    State(lookout): State<Arc<Lookout>>,
+    State(poller): State<Arc<Poller>>,
     headers: HeaderMap,
 ) -> Result<impl IntoResponse, (StatusCode, String)> {
-    let overview = lookout.next(bearer(&headers)).await;
+    let overview = poller.next(bearer(&headers)).await;
     let overview = overview.map_err(|why| (StatusCode::SERVICE_UNAVAILABLE, why))?;
     Ok(([(CONTENT_TYPE, "application/json"), (CACHE_CONTROL, "no-store")], overview))
 }
@@ -86,7 +87,7 @@ fn bearer(headers: &HeaderMap) -> Option<Token> {
 }
 
 #[derive(Deserialize)]
-struct Wish {
+struct FaultRequest {
     /// `None` heals.
     fault: Option<Value>,
 }
@@ -94,14 +95,14 @@ struct Wish {
 /// It insists on JSON's content type. A browser sends that for another origin's page only if a
 /// server has agreed to it, which no node does: so not even a page on this machine can call it.
 async fn faults(
-    State(lookout): State<Arc<Lookout>>,
+    State(poller): State<Arc<Poller>>,
     headers: HeaderMap,
-    Json(Wish { fault }): Json<Wish>,
+    Json(FaultRequest { fault }): Json<FaultRequest>,
 ) -> Result<Json<Vec<Value>>, (StatusCode, String)> {
-    let demo = lookout.vantage.demo.as_ref().filter(|demo| demo.is_running());
+    let demo = poller.console_node.demo.as_ref().filter(|demo| demo.is_running());
     let demo = demo.ok_or((StatusCode::NOT_FOUND, "faults are only for a demo".into()))?;
     let faults = async {
-        let credentials = lookout.vantage.credentials(bearer(&headers))?;
+        let credentials = poller.console_node.credentials(bearer(&headers))?;
         demo.set_fault(fault, credentials.as_ref()).await?;
         demo.faults(credentials.as_ref()).await
     };

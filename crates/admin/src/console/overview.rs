@@ -7,13 +7,13 @@ use std::collections::BTreeMap;
 use meridian_model::cluster::{Attributes, RoleName};
 use meridian_model::{Peer, Position, Region};
 use meridian_protocol::status::Hotspot;
-use meridian_protocol::{Health, Trouble};
+use meridian_protocol::{RegionHealth, Trouble};
 use serde::Serialize;
 use serde_json::Value;
 
-use super::Vantage;
-use super::readings::{Activity, Readings};
-use crate::{Finding, Survey, Symptom, diagnose};
+use super::ConsoleNode;
+use super::readings::{Readings, RecentActivity};
+use crate::{ClusterStatus, Finding, Symptom, diagnose};
 
 /// In each region, for a page that loses its own node to link to.
 const LISTED_GATEWAYS: usize = 2;
@@ -26,7 +26,7 @@ pub(crate) struct Overview<'a> {
     position: Position,
     positions_per_s: Option<f64>,
     merger_leader: Option<&'a str>,
-    regions: Vec<RegionView<'a>>,
+    regions: Vec<RegionOverview<'a>>,
     findings: Vec<Finding>,
     hottest: Vec<Hotspot>,
     attributes: &'a Attributes,
@@ -35,26 +35,26 @@ pub(crate) struct Overview<'a> {
 }
 
 #[derive(Serialize)]
-struct RegionView<'a> {
+struct RegionOverview<'a> {
     name: &'a str,
-    health: Option<Health>,
-    /// Of its foremost judge.
+    health: Option<RegionHealth>,
+    /// Of its foremost certifier.
     position: Option<Position>,
     behind: Option<u64>,
     backlog: Option<u64>,
     /// By kind of role.
-    stages: BTreeMap<String, Stage>,
-    nodes: Vec<NodeView<'a>>,
-    gateways: Vec<Link<'a>>,
+    stages: BTreeMap<String, StageOverview>,
+    nodes: Vec<NodeOverview<'a>>,
+    gateways: Vec<GatewayUrl<'a>>,
     /// Every gateway has been read twice, so the rates leave none out.
     is_measured: bool,
     #[serde(flatten)]
-    activity: Activity,
+    activity: RecentActivity,
 }
 
 /// A region's roles of one kind, described by the worst of them.
 #[derive(Default, Serialize)]
-struct Stage {
+struct StageOverview {
     roles: usize,
     silent: usize,
     position: Option<Position>,
@@ -63,22 +63,22 @@ struct Stage {
 }
 
 #[derive(Serialize)]
-struct NodeView<'a> {
+struct NodeOverview<'a> {
     name: &'a str,
     state: &'static str,
     roles: &'a [RoleName],
 }
 
 #[derive(Serialize)]
-struct Link<'a> {
+struct GatewayUrl<'a> {
     name: &'a str,
     url: String,
 }
 
 impl<'a> Overview<'a> {
     pub(crate) fn new(
-        vantage: &Vantage,
-        survey: &'a Survey,
+        console_node: &ConsoleNode,
+        survey: &'a ClusterStatus,
         readings: &Readings,
         faults: Option<Vec<Value>>,
         sweep_s: usize,
@@ -86,9 +86,9 @@ impl<'a> Overview<'a> {
         let cluster = &survey.cluster;
         let mut symptoms = survey.symptoms();
         symptoms.retain(|it| it.node.is_none_or(|node| readings.times_asked(node) > 0));
-        let sight = Sight { survey, readings, symptoms: &symptoms };
+        let sight = OverviewInputs { survey, readings, symptoms: &symptoms };
         Self {
-            served_by: &cluster.nodes()[vantage.node].name,
+            served_by: &cluster.nodes()[console_node.node].name,
             sweep_s,
             position: survey.head(),
             positions_per_s: readings.positions_per_s(),
@@ -102,14 +102,14 @@ impl<'a> Overview<'a> {
     }
 }
 
-struct Sight<'a, 'b> {
-    survey: &'a Survey,
+struct OverviewInputs<'a, 'b> {
+    survey: &'a ClusterStatus,
     readings: &'b Readings,
     symptoms: &'b [Symptom],
 }
 
-impl<'a> Sight<'a, '_> {
-    fn region(&self, region: Region) -> RegionView<'a> {
+impl<'a> OverviewInputs<'a, '_> {
+    fn region(&self, region: Region) -> RegionOverview<'a> {
         let Self { survey, readings, .. } = self;
         let cluster = &*survey.cluster;
         let name = cluster.region_name(region);
@@ -119,11 +119,11 @@ impl<'a> Sight<'a, '_> {
         let gateways = || gateways.iter().filter_map(|gateway| cluster.host(*gateway));
         let link = |node: usize| {
             let node = &cluster.nodes()[node];
-            Link { name: &node.name, url: cluster.url(node) }
+            GatewayUrl { name: &node.name, url: cluster.url(node) }
         };
         let answering = gateways().filter(|node| survey.nodes[*node].is_ok());
-        let position = survey.hubs(region).map(|hub| hub.ruled.position).max();
-        RegionView {
+        let position = survey.hubs(region).map(|hub| hub.certified.position).max();
+        RegionOverview {
             name,
             health: survey.hubs(region).map(|hub| hub.health).min(),
             position,
@@ -137,9 +137,9 @@ impl<'a> Sight<'a, '_> {
         }
     }
 
-    fn stages(&self, region: Region) -> BTreeMap<String, Stage> {
+    fn stages(&self, region: Region) -> BTreeMap<String, StageOverview> {
         let cluster = &self.survey.cluster;
-        let mut stages = BTreeMap::<String, Stage>::new();
+        let mut stages = BTreeMap::<String, StageOverview>::new();
         for peer in cluster.peers().filter(|peer| peer.region() == region) {
             let stage = stages.entry(kind(peer)).or_default();
             stage.roles += 1;
@@ -159,7 +159,7 @@ impl<'a> Sight<'a, '_> {
         stages
     }
 
-    fn node(&self, index: usize) -> NodeView<'a> {
+    fn node(&self, index: usize) -> NodeOverview<'a> {
         let node = &self.survey.cluster.nodes()[index];
         let state = match &self.survey.nodes[index] {
             _ if self.readings.times_asked(index) == 0 => "unseen",
@@ -167,7 +167,7 @@ impl<'a> Sight<'a, '_> {
             Ok(_) if self.symptoms.iter().any(|it| it.node == Some(index)) => "troubled",
             Ok(_) => "well",
         };
-        NodeView { name: &node.name, state, roles: &node.roles }
+        NodeOverview { name: &node.name, state, roles: &node.roles }
     }
 }
 

@@ -6,16 +6,16 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
 
 use meridian_model::Position;
-use meridian_server::{Spread, Tallies};
+use meridian_server::{ConsoleCounters, SparseHistogram};
 use serde::Serialize;
 
-use crate::Survey;
+use crate::ClusterStatus;
 
 /// Rates and waits are over this long, or over the time between two readings if that is longer.
 const WINDOW: Duration = Duration::from_secs(4);
 
 pub(crate) struct Readings {
-    head: Window<Position>,
+    head: SampleWindow<Position>,
     nodes: Vec<NodeReadings>,
 }
 
@@ -23,37 +23,40 @@ pub(crate) struct Readings {
 struct NodeReadings {
     asked: usize,
     /// Of one run of its process.
-    tallies: Window<Tallies>,
+    tallies: SampleWindow<ConsoleCounters>,
 }
 
 /// What some nodes have been doing lately.
 #[derive(Default, Serialize)]
-pub(crate) struct Activity {
+pub(crate) struct RecentActivity {
     /// Calls a second that were not refused, by kind.
     calls: BTreeMap<String, f64>,
     refusals_per_s: f64,
-    hops: BTreeMap<String, Wait>,
+    hops: BTreeMap<String, LatencySummary>,
 }
 
 #[derive(Serialize)]
-struct Wait {
+struct LatencySummary {
     p50_ms: f64,
     p99_ms: f64,
 }
 
 impl Readings {
     pub(crate) fn new(nodes: usize) -> Self {
-        Self { head: Window::default(), nodes: (0..nodes).map(|_| Default::default()).collect() }
+        Self {
+            head: SampleWindow::default(),
+            nodes: (0..nodes).map(|_| Default::default()).collect(),
+        }
     }
 
     /// Takes the tallies out of the answers of the nodes just `asked`.
-    pub(crate) fn note(&mut self, now: Instant, survey: &mut Survey, asked: &[usize]) {
+    pub(crate) fn note(&mut self, now: Instant, survey: &mut ClusterStatus, asked: &[usize]) {
         self.head.push(now, survey.head());
         for &node in asked {
             let NodeReadings { asked, tallies: window } = &mut self.nodes[node];
             *asked += 1;
             let tallies = survey.nodes[node].as_mut().ok().and_then(|it| it.tallies.take());
-            let started = |tallies: &Tallies| tallies.started_ms;
+            let started = |tallies: &ConsoleCounters| tallies.started_ms;
             if window.0.back().map(|(_, last)| started(last)) != tallies.as_ref().map(started) {
                 window.0.clear();
             }
@@ -70,8 +73,9 @@ impl Readings {
         Some(after.0.saturating_sub(before.0) as f64 / seconds)
     }
 
-    pub(crate) fn activity(&self, nodes: &[usize]) -> Activity {
-        let (mut activity, mut hops) = (Activity::default(), BTreeMap::<&str, Spread>::new());
+    pub(crate) fn activity(&self, nodes: &[usize]) -> RecentActivity {
+        let (mut activity, mut hops) =
+            (RecentActivity::default(), BTreeMap::<&str, SparseHistogram>::new());
         let windows = nodes.iter().filter_map(|node| self.nodes[*node].tallies.ends());
         for (before, after, seconds) in windows {
             let rate = |before: u64, after: u64| after.saturating_sub(before) as f64 / seconds;
@@ -81,24 +85,24 @@ impl Readings {
                 *activity.calls.entry(call.clone()).or_default() += rate(before, *count);
             }
             for (hop, spread) in &after.hops {
-                let none = Spread::default();
+                let none = SparseHistogram::default();
                 let before = before.hops.get(hop).unwrap_or(&none);
                 hops.entry(hop).or_default().add_growth(before, spread);
             }
         }
-        let wait = |(hop, spread): (&str, Spread)| {
+        let wait = |(hop, spread): (&str, SparseHistogram)| {
             let millis = |share| Some(spread.quantile(share)?.as_micros() as f64 / 1e3);
-            Some((hop.to_owned(), Wait { p50_ms: millis(0.5)?, p99_ms: millis(0.99)? }))
+            Some((hop.to_owned(), LatencySummary { p50_ms: millis(0.5)?, p99_ms: millis(0.99)? }))
         };
-        Activity { hops: hops.into_iter().filter_map(wait).collect(), ..activity }
+        RecentActivity { hops: hops.into_iter().filter_map(wait).collect(), ..activity }
     }
 }
 
 /// The readings of the last [`WINDOW`], and the one before them.
 #[derive(Default)]
-struct Window<T>(VecDeque<(Instant, T)>);
+struct SampleWindow<T>(VecDeque<(Instant, T)>);
 
-impl<T> Window<T> {
+impl<T> SampleWindow<T> {
     fn push(&mut self, now: Instant, reading: T) {
         self.0.push_back((now, reading));
         while self.0.get(1).is_some_and(|(time, _)| now - *time >= WINDOW) {

@@ -2,25 +2,27 @@
 
 use base64::display::Base64Display;
 use base64::engine::general_purpose::STANDARD;
-use meridian_model::api::Written;
+use meridian_model::api::WriteResult;
 use meridian_model::query::EntityState;
 use meridian_model::{Changes, Cluster, Entry, Key, Position, RequestId, ValueRef, Write};
 use serde::ser::SerializeMap;
 use serde::{Serialize, Serializer};
 
 /// An array, of what the function's iterator gives.
-struct Array<F>(F);
+struct LazyArray<F>(F);
 
 /// An object, of the pairs that the function's iterator gives.
-struct Object<F>(F);
+struct LazyObject<F>(F);
 
-impl<F: Fn() -> I, I: Iterator<Item: Serialize>> Serialize for Array<F> {
+impl<F: Fn() -> I, I: Iterator<Item: Serialize>> Serialize for LazyArray<F> {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         serializer.collect_seq(self.0())
     }
 }
 
-impl<F: Fn() -> I, I: Iterator<Item = (K, V)>, K: Serialize, V: Serialize> Serialize for Object<F> {
+impl<F: Fn() -> I, I: Iterator<Item = (K, V)>, K: Serialize, V: Serialize> Serialize
+    for LazyObject<F>
+{
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         serializer.collect_map(self.0())
     }
@@ -48,10 +50,10 @@ pub(super) fn value(value: Option<ValueRef<'_>>) -> Option<ValueJson<'_>> {
 }
 
 pub(super) fn changes(changes: &Changes) -> impl Serialize {
-    Object(|| changes.iter().map(|(name, new)| (name, value(new))))
+    LazyObject(|| changes.iter().map(|(name, new)| (name, value(new))))
 }
 
-pub(super) fn results(results: &[Written]) -> impl Serialize {
+pub(super) fn results(results: &[WriteResult]) -> impl Serialize {
     #[derive(Serialize)]
     #[serde(untagged)]
     enum ResultJson {
@@ -59,7 +61,7 @@ pub(super) fn results(results: &[Written]) -> impl Serialize {
         Failed(serde_json::Value),
     }
 
-    Array(|| {
+    LazyArray(|| {
         results.iter().map(|result| match result {
             Ok(position) => ResultJson::Acked { position: *position },
             Err(error) => ResultJson::Failed(super::error(error)),
@@ -68,7 +70,7 @@ pub(super) fn results(results: &[Written]) -> impl Serialize {
 }
 
 pub(super) fn entities(entities: &[(Key, EntityState)]) -> impl Serialize {
-    Object(|| entities.iter().map(|(key, state)| (key, present(state))))
+    LazyObject(|| entities.iter().map(|(key, state)| (key, present(state))))
 }
 
 fn present(state: &EntityState) -> impl Serialize {
@@ -78,7 +80,7 @@ fn present(state: &EntityState) -> impl Serialize {
         version: Position,
     }
 
-    Object(|| {
+    LazyObject(|| {
         let cells = state.cells.borrowed();
         cells
             .filter_map(|(name, version, it)| Some((name, CellJson { value: value(it)?, version })))
@@ -101,11 +103,11 @@ impl<T: Serialize> Serialize for WriteJson<'_, T> {
 }
 
 pub(super) fn history(changes: &[(Position, Write)]) -> impl Serialize {
-    Array(|| changes.iter().map(|(at, write)| WriteJson("position", at, write)))
+    LazyArray(|| changes.iter().map(|(at, write)| WriteJson("position", at, write)))
 }
 
 pub(super) fn entries<'a>(entries: &'a [Entry], cluster: &'a Cluster) -> impl Serialize {
-    Array(move || entries.iter().map(move |entry| EntryJson { entry, cluster, bookmark: None }))
+    LazyArray(move || entries.iter().map(move |entry| EntryJson { entry, cluster, bookmark: None }))
 }
 
 pub struct EntryJson<'a> {
@@ -117,7 +119,7 @@ pub struct EntryJson<'a> {
 impl Serialize for EntryJson<'_> {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         let Entry { position, origin, id, writes } = self.entry;
-        let writes = Array(|| writes.iter().map(|it| WriteJson("entity", &it.entity, it)));
+        let writes = LazyArray(|| writes.iter().map(|it| WriteJson("entity", &it.entity, it)));
         let mut map = serializer.serialize_map(None)?;
         map.serialize_entry("position", position)?;
         map.serialize_entry("origin", self.cluster.region_name(*origin))?;

@@ -11,7 +11,7 @@ mod transaction;
 
 pub use request::{Endpoint, WatchQuery};
 pub use response::{
-    Body, Event, changes, error, error_status, events, response, response_status, value,
+    ResponseBody, SseEvent, changes, error, error_status, events, response, response_status, value,
 };
 pub use strict::parse_value;
 

@@ -2,17 +2,17 @@
 
 use std::collections::BTreeSet;
 
-use meridian_model::api::{Ack, Call, Error, PageToken, PlainWrite, Request, Stamp};
-use meridian_model::query::{Filter, Search};
+use meridian_model::api::{Ack, Call, CallRequest, Error, IdempotencyKey, PageToken, PlainWrite};
+use meridian_model::query::{KeyFilter, Search};
 use meridian_model::{
     Bookmark, Buckets, Changes, Key, Position, RequestId, Selection, Transaction, limits,
 };
 use serde::Deserialize;
 
-use super::strict::{ByName, List, Object, Scalar, entries, items, parse};
-use super::transaction::{ConditionJson, IntentJson, Names, ReadJson, objects, selection};
+use super::strict::{BoundedList, ByName, Scalar, StrictObject, entries, items, parse};
+use super::transaction::{AttributeNames, ConditionJson, IntentJson, ReadJson, objects, selection};
 use crate::snapshot;
-use crate::watch::{self, Cursor, Start};
+use crate::watch::{self, Start, WatchCursor};
 
 /// The calls that are made by `POST`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -39,7 +39,7 @@ impl Endpoint {
         ("/v1/import", Self::Import),
     ];
 
-    pub fn parse(self, body: &[u8]) -> Result<Request, Error> {
+    pub fn parse(self, body: &[u8]) -> Result<CallRequest, Error> {
         match self {
             Self::Write => write(parse(body)?),
             Self::Writes => writes(parse(body)?),
@@ -77,11 +77,15 @@ macro_rules! body {
     };
 }
 
-fn request(call: Call, bookmark: Option<String>, millis: Option<u64>) -> Result<Request, Error> {
+fn request(
+    call: Call,
+    bookmark: Option<String>,
+    millis: Option<u64>,
+) -> Result<CallRequest, Error> {
     if millis == Some(0) {
         return Err(Error::invalid("`timeout_ms` must be at least 1"));
     }
-    Ok(Request { call, bookmark: parse_bookmark(bookmark)?, timeout: crate::timeout(millis) })
+    Ok(CallRequest { call, bookmark: parse_bookmark(bookmark)?, timeout: crate::timeout(millis) })
 }
 
 fn parse_bookmark(text: Option<String>) -> Result<Option<Bookmark>, Error> {
@@ -90,14 +94,18 @@ fn parse_bookmark(text: Option<String>) -> Result<Option<Bookmark>, Error> {
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
-struct Id {
+struct RequestIdJson {
     client: Key,
     sequence: u64,
     settled_below: Option<u64>,
 }
 
-impl From<Object<Id>> for Stamp {
-    fn from(Object(Id { client, sequence, settled_below }): Object<Id>) -> Self {
+impl From<StrictObject<RequestIdJson>> for IdempotencyKey {
+    fn from(
+        StrictObject(RequestIdJson { client, sequence, settled_below }): StrictObject<
+            RequestIdJson,
+        >,
+    ) -> Self {
         Self::new(RequestId { client, sequence }, settled_below.unwrap_or(0))
     }
 }
@@ -107,10 +115,10 @@ body!(WriteBody {
     set: Option<ByName<Option<Scalar>>>,
     remove: Option<bool>,
     ack: Option<String>,
-    id: Option<Object<Id>>,
+    id: Option<StrictObject<RequestIdJson>>,
 });
 
-fn write(body: WriteBody) -> Result<Request, Error> {
+fn write(body: WriteBody) -> Result<CallRequest, Error> {
     if body.remove == Some(true) {
         return Err(Error::invalid(
             r#"only a transaction can remove a whole entity: send {"writes": [{"entity": "...", "remove": true}]} to /v1/transact"#,
@@ -118,7 +126,8 @@ fn write(body: WriteBody) -> Result<Request, Error> {
     }
     let ack = ack(body.ack)?;
     let changes = changes(body.set.ok_or_else(|| Error::invalid("missing field `set`"))?);
-    let call = Call::Write { stamp: body.id.map(Into::into), entity: body.entity, changes, ack };
+    let call =
+        Call::Write { idempotency_key: body.id.map(Into::into), entity: body.entity, changes, ack };
     request(call, body.bookmark, body.timeout_ms)
 }
 
@@ -139,23 +148,23 @@ fn changes(ByName(set): ByName<Option<Scalar>>) -> Changes {
 struct PlainWriteJson {
     entity: Key,
     set: ByName<Option<Scalar>>,
-    id: Option<Object<Id>>,
+    id: Option<StrictObject<RequestIdJson>>,
 }
 
 body!(WritesBody {
-    writes: List<Object<PlainWriteJson>>,
+    writes: BoundedList<StrictObject<PlainWriteJson>>,
     ack: Option<String>,
-    id: Option<Object<Id>>,
+    id: Option<StrictObject<RequestIdJson>>,
 });
 
-fn writes(body: WritesBody) -> Result<Request, Error> {
+fn writes(body: WritesBody) -> Result<CallRequest, Error> {
     if body.id.is_some() {
         return Err(Error::invalid(
             "these writes are separate requests: give each an `id` of its own",
         ));
     }
-    let write = |Object(PlainWriteJson { entity, set, id })| PlainWrite {
-        stamp: id.map(Into::into),
+    let write = |StrictObject(PlainWriteJson { entity, set, id })| PlainWrite {
+        idempotency_key: id.map(Into::into),
         entity,
         changes: changes(set),
     };
@@ -164,34 +173,34 @@ fn writes(body: WritesBody) -> Result<Request, Error> {
 }
 
 body!(TransactBody {
-    reads: Option<List<Object<ReadJson>>>,
-    conditions: Option<List<ConditionJson>>,
-    writes: Option<List<Object<IntentJson>>>,
-    id: Option<Object<Id>>,
+    reads: Option<BoundedList<StrictObject<ReadJson>>>,
+    conditions: Option<BoundedList<ConditionJson>>,
+    writes: Option<BoundedList<StrictObject<IntentJson>>>,
+    id: Option<StrictObject<RequestIdJson>>,
 });
 
-fn transact(body: TransactBody) -> Result<Request, Error> {
+fn transact(body: TransactBody) -> Result<CallRequest, Error> {
     let transaction = Transaction {
         reads: objects(body.reads),
         conditions: items(body.conditions).map(|condition| condition.0).collect(),
         writes: objects(body.writes),
         ..Default::default()
     };
-    let call = Call::Transact { stamp: body.id.map(Into::into), transaction };
+    let call = Call::Transact { idempotency_key: body.id.map(Into::into), transaction };
     request(call, body.bookmark, body.timeout_ms)
 }
 
 body!(ReadBody {
-    entities: List<Key>,
-    attributes: Names,
+    entities: BoundedList<Key>,
+    attributes: AttributeNames,
     at: Option<u64>,
     at_least: Option<u64>,
     latest: Option<bool>,
 });
 
-fn read(body: ReadBody) -> Result<Request, Error> {
+fn read(body: ReadBody) -> Result<CallRequest, Error> {
     let at = snapshot(body.at, body.at_least, body.latest == Some(true))?;
-    let (List(mut keys), selection) = (body.entities, selection(body.attributes));
+    let (BoundedList(mut keys), selection) = (body.entities, selection(body.attributes));
     // The answer is an object, in which each entity comes once.
     let mut seen = BTreeSet::new();
     keys.retain(|key| seen.insert(key.clone()));
@@ -220,7 +229,7 @@ body!(SearchBody {
     latest: Option<bool>,
 });
 
-fn search(body: SearchBody) -> Result<Request, Error> {
+fn search(body: SearchBody) -> Result<CallRequest, Error> {
     let equals = entries(body.r#where).map(|(name, value)| (name, value.0)).collect();
     let call = Call::Search {
         search: Search { equals, text: body.text.unwrap_or_default(), ..Default::default() },
@@ -240,7 +249,7 @@ body!(HistoryBody {
     latest: Option<bool>,
 });
 
-fn history(body: HistoryBody) -> Result<Request, Error> {
+fn history(body: HistoryBody) -> Result<CallRequest, Error> {
     let call = Call::History {
         entity: body.entity,
         limit: body.limit.unwrap_or(limits::DEFAULT_PAGE),
@@ -272,8 +281,11 @@ impl WatchQuery {
         crate::timeout(self.timeout_ms)
     }
 
-    /// A browser reconnects with its first URL, so `Last-Event-ID` overrides where that starts.
-    pub fn parse(self, last_event_id: Option<&[u8]>) -> Result<(Cursor, Option<Bookmark>), Error> {
+    /// A browser reconnects with its first URL, so `Last-SseEvent-ID` overrides where that starts.
+    pub fn parse(
+        self,
+        last_event_id: Option<&[u8]>,
+    ) -> Result<(WatchCursor, Option<Bookmark>), Error> {
         let resumed = last_event_id.filter(|id| !id.is_empty()).map(|id| {
             let position = str::from_utf8(id).ok().and_then(|id| id.parse().ok());
             position.ok_or_else(|| Error::invalid("`Last-Event-ID` must be a position"))
@@ -288,7 +300,7 @@ impl WatchQuery {
         };
         let buckets = self.share.as_deref().map_or(Ok(Buckets::ALL), watch::share)?;
         let filter =
-            Filter { entity: self.entity, prefix: self.prefix.unwrap_or_default(), buckets };
-        Ok((Cursor::new(filter, start), parse_bookmark(self.bookmark)?))
+            KeyFilter { entity: self.entity, prefix: self.prefix.unwrap_or_default(), buckets };
+        Ok((WatchCursor::new(filter, start), parse_bookmark(self.bookmark)?))
     }
 }

@@ -1,6 +1,6 @@
 //! Writes answers, errors and a watch's events.
 
-use meridian_model::api::{Code, CopyDigest, Error, Reply, Response};
+use meridian_model::api::{CallResponse, Code, CopyDigest, Error, Reply};
 use meridian_model::{
     Changes, Cluster, Conflict, Decline, Field, Outcome, Position, Value, ValueRef,
 };
@@ -11,7 +11,7 @@ use serde_json::{Value as Json, json};
 use super::bulk;
 use crate::verify;
 
-pub fn response_status(response: &Response) -> u16 {
+pub fn response_status(response: &CallResponse) -> u16 {
     match &response.reply {
         Reply::Transact(outcome) if !outcome.is_committed() => 409,
         _ => 200,
@@ -41,16 +41,17 @@ pub fn error(error: &Error) -> Json {
     json!({"error": json})
 }
 
-/// For showing. A server writes [`Body`] instead, since this takes fifty times an answer's size.
-pub fn response(response: &Response, cluster: &Cluster) -> Json {
-    serde_json::to_value(Body(response, cluster)).expect("every key is a string")
+/// For showing. A server writes [`ResponseBody`] instead, since this takes fifty times an answer's
+/// size.
+pub fn response(response: &CallResponse, cluster: &Cluster) -> Json {
+    serde_json::to_value(ResponseBody(response, cluster)).expect("every key is a string")
 }
 
 /// An answer, which is written as it is walked.
 #[derive(Clone, Copy)]
-pub struct Body<'a>(pub &'a Response, pub &'a Cluster);
+pub struct ResponseBody<'a>(pub &'a CallResponse, pub &'a Cluster);
 
-impl Serialize for Body<'_> {
+impl Serialize for ResponseBody<'_> {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         let (Self(response, cluster), mut map) = (*self, serializer.serialize_map(None)?);
         let small = match &response.reply {
@@ -107,7 +108,7 @@ fn page<M: SerializeMap>(
 }
 
 /// One server-sent event.
-pub struct Event<'a> {
+pub struct SseEvent<'a> {
     /// `snapshot` or `progress`. An entry has no name, so it is what a browser's `onmessage` gets.
     pub name: Option<&'static str>,
     /// Where to resume. A snapshot has none until its last page.
@@ -120,26 +121,26 @@ pub struct Event<'a> {
 pub enum EventData<'a> {
     Progress { position: Position, bookmark: String },
     Entry(bulk::EntryJson<'a>),
-    Snapshot(Body<'a>),
+    Snapshot(ResponseBody<'a>),
 }
 
 /// The events that show one step of a watch.
-pub fn events<'a>(step: &'a Response, cluster: &'a Cluster) -> Vec<Event<'a>> {
+pub fn events<'a>(step: &'a CallResponse, cluster: &'a Cluster) -> Vec<SseEvent<'a>> {
     let bookmark = step.bookmark.to_string();
     match &step.reply {
         Reply::Events { entries, through, .. } if entries.is_empty() => {
             let data = EventData::Progress { position: *through, bookmark };
-            vec![Event { name: Some("progress"), id: Some(*through), data }]
+            vec![SseEvent { name: Some("progress"), id: Some(*through), data }]
         }
         Reply::Events { entries, .. } => (entries.iter())
             .map(|entry| {
                 let data = bulk::EntryJson { entry, cluster, bookmark: Some(bookmark.clone()) };
-                Event { name: None, id: Some(entry.position), data: EventData::Entry(data) }
+                SseEvent { name: None, id: Some(entry.position), data: EventData::Entry(data) }
             })
             .collect(),
         Reply::Scan { position, more, .. } => {
-            let (id, data) = ((!more).then_some(*position), Body(step, cluster));
-            vec![Event { name: Some("snapshot"), id, data: EventData::Snapshot(data) }]
+            let (id, data) = ((!more).then_some(*position), ResponseBody(step, cluster));
+            vec![SseEvent { name: Some("snapshot"), id, data: EventData::Snapshot(data) }]
         }
         _ => Vec::new(),
     }

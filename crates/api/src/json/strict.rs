@@ -28,13 +28,13 @@ thread_local! {
 pub(super) fn parse<'de, T: Deserialize<'de>>(body: &'de [u8]) -> Result<T, Error> {
     ITEMS.set(0);
     let error = match serde_json::from_slice(body) {
-        Ok(Object(parsed)) => return Ok(parsed),
+        Ok(StrictObject(parsed)) => return Ok(parsed),
         Err(error) => error,
     };
     // Tracking the path slows parsing, so it is done only once there is something to report.
     ITEMS.set(0);
     let mut again = serde_json::Deserializer::from_slice(body);
-    let traced = serde_path_to_error::deserialize::<_, Object<T>>(&mut again).err();
+    let traced = serde_path_to_error::deserialize::<_, StrictObject<T>>(&mut again).err();
     let message = match traced.as_ref().map(|traced| traced.path()) {
         _ if !error.is_data() => format!("the body is not valid JSON: {error}"),
         Some(path) if path.iter().len() > 0 => format!("{path}: {error}"),
@@ -44,47 +44,49 @@ pub(super) fn parse<'de, T: Deserialize<'de>>(body: &'de [u8]) -> Result<T, Erro
 }
 
 /// A struct that must be spelt as an object. Serde would take an array of its fields too.
-pub(super) struct Object<T>(pub T);
+pub(super) struct StrictObject<T>(pub T);
 
-impl<'de, T: Deserialize<'de>> Deserialize<'de> for Object<T> {
+impl<'de, T: Deserialize<'de>> Deserialize<'de> for StrictObject<T> {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        deserializer.deserialize_map(Reader::<Self>(PhantomData))
+        deserializer.deserialize_map(StrictVisitor::<Self>(PhantomData))
     }
 }
 
 /// The visitor that makes a `T`.
-struct Reader<T>(PhantomData<T>);
+struct StrictVisitor<T>(PhantomData<T>);
 
-impl<'de, T: Deserialize<'de>> Visitor<'de> for Reader<Object<T>> {
-    type Value = Object<T>;
+impl<'de, T: Deserialize<'de>> Visitor<'de> for StrictVisitor<StrictObject<T>> {
+    type Value = StrictObject<T>;
 
     fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str("an object")
     }
 
-    fn visit_map<A: MapAccess<'de>>(self, map: A) -> Result<Object<T>, A::Error> {
-        T::deserialize(MapAccessDeserializer::new(map)).map(Object)
+    fn visit_map<A: MapAccess<'de>>(self, map: A) -> Result<StrictObject<T>, A::Error> {
+        T::deserialize(MapAccessDeserializer::new(map)).map(StrictObject)
     }
 }
 
 /// An array of at most `MOST` items, so that a small body cannot unpack into a huge request.
-pub(super) struct List<T, const MOST: usize = { limits::ENTITIES }>(pub Vec<T>);
+pub(super) struct BoundedList<T, const MOST: usize = { limits::ENTITIES }>(pub Vec<T>);
 
-impl<'de, T: Deserialize<'de>, const MOST: usize> Deserialize<'de> for List<T, MOST> {
+impl<'de, T: Deserialize<'de>, const MOST: usize> Deserialize<'de> for BoundedList<T, MOST> {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        deserializer.deserialize_seq(Reader::<Self>(PhantomData))
+        deserializer.deserialize_seq(StrictVisitor::<Self>(PhantomData))
     }
 }
 
-impl<'de, T: Deserialize<'de>, const MOST: usize> Visitor<'de> for Reader<List<T, MOST>> {
-    type Value = List<T, MOST>;
+impl<'de, T: Deserialize<'de>, const MOST: usize> Visitor<'de>
+    for StrictVisitor<BoundedList<T, MOST>>
+{
+    type Value = BoundedList<T, MOST>;
 
     fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str("an array")
     }
 
     fn visit_seq<A: SeqAccess<'de>>(self, mut seq: A) -> Result<Self::Value, A::Error> {
-        gather(MOST, || seq.next_element()).map(List)
+        gather(MOST, || seq.next_element()).map(BoundedList)
     }
 }
 
@@ -93,11 +95,11 @@ pub(super) struct ByName<T>(pub Vec<(Name, T)>);
 
 impl<'de, T: Deserialize<'de>> Deserialize<'de> for ByName<T> {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        deserializer.deserialize_map(Reader::<Self>(PhantomData))
+        deserializer.deserialize_map(StrictVisitor::<Self>(PhantomData))
     }
 }
 
-impl<'de, T: Deserialize<'de>> Visitor<'de> for Reader<ByName<T>> {
+impl<'de, T: Deserialize<'de>> Visitor<'de> for StrictVisitor<ByName<T>> {
     type Value = ByName<T>;
 
     fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -126,7 +128,9 @@ fn gather<T, E: de::Error>(
     Ok(items)
 }
 
-pub(super) fn items<T, const MOST: usize>(list: Option<List<T, MOST>>) -> impl Iterator<Item = T> {
+pub(super) fn items<T, const MOST: usize>(
+    list: Option<BoundedList<T, MOST>>,
+) -> impl Iterator<Item = T> {
     list.into_iter().flat_map(|list| list.0)
 }
 

@@ -1,16 +1,17 @@
 //! Reads the parts of a transaction.
 
 use meridian_model::{
-    Condition, Edit, Field, Intent, Key, Name, Position, Read, Selection, Target, Test, limits,
+    Condition, Edit, Field, Key, Name, Position, Read, Selection, Test, WriteIntent, WriteTarget,
+    limits,
 };
 use serde::{Deserialize, Deserializer, de};
 use serde_json::value::RawValue;
 
-use super::strict::{ByName, List, Object, Scalar, entries, given, items};
+use super::strict::{BoundedList, ByName, Scalar, StrictObject, entries, given, items};
 
-pub(super) type Names = Option<List<Name, { limits::ATTRIBUTES }>>;
+pub(super) type AttributeNames = Option<BoundedList<Name, { limits::ATTRIBUTES }>>;
 
-pub(super) fn selection(names: Names) -> Selection {
+pub(super) fn selection(names: AttributeNames) -> Selection {
     names.map_or(Selection::All, |names| Selection::Only(names.0))
 }
 
@@ -18,7 +19,7 @@ pub(super) fn selection(names: Names) -> Selection {
 #[serde(deny_unknown_fields)]
 pub(super) struct ReadJson {
     entity: Key,
-    attributes: Names,
+    attributes: AttributeNames,
     position: Position,
 }
 
@@ -35,14 +36,14 @@ struct FieldJson {
     attribute: Name,
 }
 
-impl From<Object<FieldJson>> for Field {
-    fn from(Object(FieldJson { entity, attribute }): Object<FieldJson>) -> Self {
+impl From<StrictObject<FieldJson>> for Field {
+    fn from(StrictObject(FieldJson { entity, attribute }): StrictObject<FieldJson>) -> Self {
         Self { entity, attribute }
     }
 }
 
 #[derive(Deserialize)]
-#[serde(try_from = "Object<ConditionFields>")]
+#[serde(try_from = "StrictObject<ConditionFields>")]
 pub(super) struct ConditionJson(pub Condition);
 
 #[derive(Deserialize)]
@@ -59,14 +60,14 @@ struct ConditionFields {
     at_most: Option<Scalar>,
     greater_than: Option<Scalar>,
     at_least: Option<Scalar>,
-    all: Option<List<ConditionJson>>,
-    any: Option<List<ConditionJson>>,
+    all: Option<BoundedList<ConditionJson>>,
+    any: Option<BoundedList<ConditionJson>>,
 }
 
-impl TryFrom<Object<ConditionFields>> for ConditionJson {
+impl TryFrom<StrictObject<ConditionFields>> for ConditionJson {
     type Error = &'static str;
 
-    fn try_from(Object(json): Object<ConditionFields>) -> Result<Self, Self::Error> {
+    fn try_from(StrictObject(json): StrictObject<ConditionFields>) -> Result<Self, Self::Error> {
         let tests = [
             json.equals.map(|value| value.map_or(Test::Absent, |value| Test::Equals(value.0))),
             (json.not_equals)
@@ -79,7 +80,7 @@ impl TryFrom<Object<ConditionFields>> for ConditionJson {
         ];
         let mut tests = tests.into_iter().flatten();
         let tests = [tests.next(), tests.next()];
-        let parts = |group: List<Self>| group.0.into_iter().map(|part| part.0).collect();
+        let parts = |group: BoundedList<Self>| group.0.into_iter().map(|part| part.0).collect();
         match (json.entity, json.attribute, tests, json.all, json.any) {
             (Some(entity), Some(attribute), [Some(test), None], None, None) => {
                 Ok(Self(Condition::Test(Field { entity, attribute }, test)))
@@ -97,14 +98,14 @@ impl TryFrom<Object<ConditionFields>> for ConditionJson {
 #[serde(deny_unknown_fields)]
 pub(super) struct IntentJson {
     #[serde(deserialize_with = "target")]
-    entity: Target,
+    entity: WriteTarget,
     remove: Option<bool>,
     set: Option<ByName<Option<Scalar>>>,
     add: Option<ByName<Scalar>>,
-    copy: Option<ByName<Object<FieldJson>>>,
+    copy: Option<ByName<StrictObject<FieldJson>>>,
 }
 
-impl From<IntentJson> for Intent {
+impl From<IntentJson> for WriteIntent {
     fn from(json: IntentJson) -> Self {
         let set = entries(json.set)
             .map(|(name, value)| (name, value.map_or(Edit::Remove, |value| Edit::Set(value.0))));
@@ -115,24 +116,24 @@ impl From<IntentJson> for Intent {
     }
 }
 
-fn target<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Target, D::Error> {
+fn target<'de, D: Deserializer<'de>>(deserializer: D) -> Result<WriteTarget, D::Error> {
     #[derive(Deserialize)]
     #[serde(deny_unknown_fields)]
     struct Indirect {
-        from: Object<FieldJson>,
+        from: StrictObject<FieldJson>,
     }
 
     let json = <&RawValue>::deserialize(deserializer)?.get();
     let target = if json.starts_with('{') {
-        serde_json::from_str(json).map(|Indirect { from }| Target::From(from.into()))
+        serde_json::from_str(json).map(|Indirect { from }| WriteTarget::From(from.into()))
     } else {
-        serde_json::from_str(json).map(Target::Key)
+        serde_json::from_str(json).map(WriteTarget::Key)
     };
     target.map_err(|_| {
         de::Error::custom(r#"expected a key, or {"from": {"entity": "...", "attribute": "..."}}"#)
     })
 }
 
-pub(super) fn objects<J, T: From<J>>(list: Option<List<Object<J>>>) -> Vec<T> {
+pub(super) fn objects<J, T: From<J>>(list: Option<BoundedList<StrictObject<J>>>) -> Vec<T> {
     items(list).map(|object| object.0.into()).collect()
 }

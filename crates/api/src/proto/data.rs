@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use meridian_model::api::{At, Error};
-use meridian_model::query::{Cell, EntityState, Filter};
+use meridian_model::query::{Cell, EntityState, KeyFilter};
 use meridian_model::{
     Buckets, Changes, Cluster, Entry, Field, Key, Position, Region, RequestId, Selection, Value,
     ValueRef, Write,
@@ -165,8 +165,8 @@ impl From<v1::RequestId> for RequestId {
     }
 }
 
-impl From<&Filter> for v1::Filter {
-    fn from(Filter { entity, prefix, buckets }: &Filter) -> Self {
+impl From<&KeyFilter> for v1::Filter {
+    fn from(KeyFilter { entity, prefix, buckets }: &KeyFilter) -> Self {
         Self {
             entity: entity.as_deref().map(Into::into),
             prefix: prefix.as_str().into(),
@@ -175,7 +175,7 @@ impl From<&Filter> for v1::Filter {
     }
 }
 
-pub(super) fn decode_filter(filter: Option<v1::Filter>) -> Result<Filter, Error> {
+pub(super) fn decode_filter(filter: Option<v1::Filter>) -> Result<KeyFilter, Error> {
     let v1::Filter { entity, prefix, buckets } = filter.unwrap_or_default();
     let buckets = match buckets {
         None => Buckets::ALL,
@@ -183,7 +183,7 @@ pub(super) fn decode_filter(filter: Option<v1::Filter>) -> Result<Filter, Error>
             Buckets { start: narrow(start, "a bucket")?, end: narrow(end, "a bucket")? }
         }
     };
-    Ok(Filter { entity: entity.map(Into::into), prefix: prefix.into(), buckets })
+    Ok(KeyFilter { entity: entity.map(Into::into), prefix: prefix.into(), buckets })
 }
 
 pub(super) fn encode_at(at: At) -> Option<v1::At> {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use meridian_model::api::{Ack, Call, Error, PageToken, PlainWrite, Request, Stamp};
+use meridian_model::api::{Ack, Call, CallRequest, Error, IdempotencyKey, PageToken, PlainWrite};
 use meridian_model::query::Search;
 use meridian_model::{Bookmark, Name, Position, Transaction, Value, limits};
 
@@ -13,7 +13,7 @@ use super::data::{
 use super::v1::request::Call as Wire;
 use super::v1::watch_request;
 use super::{each, required, v1};
-use crate::watch::{Cursor, Start};
+use crate::watch::{Start, WatchCursor};
 
 /// Takes the timeout apart from the request, since each send has less of it left.
 pub fn encode_request(call: &Call, bookmark: Option<&Bookmark>, timeout: Duration) -> Wire {
@@ -24,21 +24,21 @@ pub fn encode_request(call: &Call, bookmark: Option<&Bookmark>, timeout: Duratio
     wire
 }
 
-pub fn decode_request(wire: Option<Wire>) -> Result<Request, Error> {
+pub fn decode_request(wire: Option<Wire>) -> Result<CallRequest, Error> {
     let mut wire = required(wire, "the call")?;
     let (bookmark, &mut millis) = envelope(&mut wire);
     let bookmark = decode_bookmark(bookmark)?;
     let timeout = crate::timeout((millis > 0).then_some(millis.into()));
-    Ok(Request { call: decode_call(wire)?, bookmark, timeout })
+    Ok(CallRequest { call: decode_call(wire)?, bookmark, timeout })
 }
 
-pub fn decode_watch(watch: v1::WatchRequest) -> Result<(Cursor, Option<Bookmark>), Error> {
+pub fn decode_watch(watch: v1::WatchRequest) -> Result<(WatchCursor, Option<Bookmark>), Error> {
     let start = match watch.start {
         None | Some(watch_request::Start::Snapshot(false)) => Start::Now,
         Some(watch_request::Start::Snapshot(true)) => Start::Snapshot,
         Some(watch_request::Start::After(position)) => Start::After(Position(position)),
     };
-    Ok((Cursor::new(decode_filter(watch.filter)?, start), decode_bookmark(&watch.bookmark)?))
+    Ok((WatchCursor::new(decode_filter(watch.filter)?, start), decode_bookmark(&watch.bookmark)?))
 }
 
 /// The bookmark and the timeout, which every request has.
@@ -62,36 +62,40 @@ fn decode_bookmark(text: &str) -> Result<Option<Bookmark>, Error> {
 }
 
 fn encode_call(call: &Call) -> Wire {
-    let id = |stamp: &Option<Stamp>| stamp.as_ref().map(|stamp| (&stamp.id).into());
-    let settled = |stamp: &Option<Stamp>| stamp.as_ref().map_or(0, |stamp| stamp.settled_below);
+    let id = |idempotency_key: &Option<IdempotencyKey>| {
+        idempotency_key.as_ref().map(|idempotency_key| (&idempotency_key.id).into())
+    };
+    let settled = |idempotency_key: &Option<IdempotencyKey>| {
+        idempotency_key.as_ref().map_or(0, |idempotency_key| idempotency_key.settled_below)
+    };
     let token = |page: &Option<PageToken>| page.as_ref().map(|page| page.0.clone());
     match call {
-        Call::Write { stamp, entity, changes, ack } => Wire::Write(v1::WriteRequest {
+        Call::Write { idempotency_key, entity, changes, ack } => Wire::Write(v1::WriteRequest {
             entity: entity.as_str().into(),
             set: encode_changes(changes),
             ack: encode_ack(*ack),
-            id: id(stamp),
-            settled_below: settled(stamp),
+            id: id(idempotency_key),
+            settled_below: settled(idempotency_key),
             ..Default::default()
         }),
         Call::Writes { writes, ack } => Wire::Writes(v1::WritesRequest {
             writes: (writes.iter())
-                .map(|PlainWrite { stamp, entity, changes }| v1::PlainWrite {
+                .map(|PlainWrite { idempotency_key, entity, changes }| v1::PlainWrite {
                     entity: entity.as_str().into(),
                     set: encode_changes(changes),
-                    id: id(stamp),
-                    settled_below: settled(stamp),
+                    id: id(idempotency_key),
+                    settled_below: settled(idempotency_key),
                 })
                 .collect(),
             ack: encode_ack(*ack),
             ..Default::default()
         }),
-        Call::Transact { stamp, transaction } => Wire::Transact(v1::TransactRequest {
+        Call::Transact { idempotency_key, transaction } => Wire::Transact(v1::TransactRequest {
             reads: transaction.reads.iter().map(Into::into).collect(),
             conditions: transaction.conditions.iter().map(Into::into).collect(),
             writes: transaction.writes.iter().map(Into::into).collect(),
-            id: id(stamp),
-            settled_below: settled(stamp),
+            id: id(idempotency_key),
+            settled_below: settled(idempotency_key),
             ..Default::default()
         }),
         Call::Read { entities, at } => Wire::Read(v1::ReadRequest {
@@ -143,26 +147,27 @@ fn encode_call(call: &Call) -> Wire {
 }
 
 fn decode_call(wire: Wire) -> Result<Call, Error> {
-    let stamp = |id: Option<v1::RequestId>, settled_below| {
-        id.map(|id| Stamp::new(id.into(), settled_below))
+    let idempotency_key = |id: Option<v1::RequestId>, settled_below| {
+        id.map(|id| IdempotencyKey::new(id.into(), settled_below))
     };
     Ok(match wire {
         Wire::Write(write) => Call::Write {
-            stamp: stamp(write.id, write.settled_below),
+            idempotency_key: idempotency_key(write.id, write.settled_below),
             entity: write.entity.into(),
             changes: decode_changes(&write.set)?,
             ack: decode_ack(write.ack)?,
         },
         Wire::Writes(v1::WritesRequest { writes, ack, .. }) => {
             let write = |v1::PlainWrite { entity, set, id, settled_below }| {
-                let (stamp, changes) = (stamp(id, settled_below), decode_changes(&set)?);
-                Ok(PlainWrite { stamp, entity: entity.into(), changes })
+                let (idempotency_key, changes) =
+                    (idempotency_key(id, settled_below), decode_changes(&set)?);
+                Ok(PlainWrite { idempotency_key, entity: entity.into(), changes })
             };
             let writes = writes.into_iter().map(write).collect::<Result<_, Error>>()?;
             Call::Writes { writes, ack: decode_ack(ack)? }
         }
         Wire::Transact(transact) => Call::Transact {
-            stamp: stamp(transact.id, transact.settled_below),
+            idempotency_key: idempotency_key(transact.id, transact.settled_below),
             transaction: Transaction {
                 reads: transact.reads.into_iter().map(Into::into).collect(),
                 conditions: each(transact.conditions)?,

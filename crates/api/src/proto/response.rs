@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use meridian_model::api::{Code, CopyDigest, Error, PageToken, Reply, Response, Written};
+use meridian_model::api::{CallResponse, Code, CopyDigest, Error, PageToken, Reply, WriteResult};
 use meridian_model::query::Digest;
 use meridian_model::{Cluster, Position, StoreKind, Write};
 use prost::Message;
@@ -17,7 +17,7 @@ use super::{each, entries, narrow, required, v1};
 /// The trailer in which a failed call carries its typed error.
 pub const ERROR_TRAILER: &str = "meridian-error-bin";
 
-pub fn encode_response(response: Response, cluster: &Cluster) -> Wire {
+pub fn encode_response(response: CallResponse, cluster: &Cluster) -> Wire {
     let (read_again, bookmark) = (response.says_read_again(), response.bookmark.to_string());
     match response.reply {
         Reply::Write { position } => {
@@ -84,7 +84,7 @@ pub fn encode_response(response: Response, cluster: &Cluster) -> Wire {
 }
 
 /// A response that cannot be understood says nothing of what happened, so it is `Unknown`.
-pub fn decode_response(wire: Option<Wire>) -> Result<Response, Error> {
+pub fn decode_response(wire: Option<Wire>) -> Result<CallResponse, Error> {
     match wire {
         Some(Wire::Error(error)) => Err(error.into()),
         wire => decode_reply(wire).map_err(|error| {
@@ -94,7 +94,7 @@ pub fn decode_response(wire: Option<Wire>) -> Result<Response, Error> {
     }
 }
 
-fn decode_reply(wire: Option<Wire>) -> Result<Response, Error> {
+fn decode_reply(wire: Option<Wire>) -> Result<CallResponse, Error> {
     let (reply, bookmark) = match required(wire, "the reply")? {
         Wire::Write(v1::WriteResponse { position, bookmark }) => {
             (Reply::Write { position: position.map(Position) }, bookmark)
@@ -137,11 +137,11 @@ fn decode_reply(wire: Option<Wire>) -> Result<Response, Error> {
         }
         Wire::Error(error) => return Err(error.into()),
     };
-    Ok(Response { reply, bookmark: bookmark.parse()? })
+    Ok(CallResponse { reply, bookmark: bookmark.parse()? })
 }
 
-impl From<Written> for v1::WriteResult {
-    fn from(result: Written) -> Self {
+impl From<WriteResult> for v1::WriteResult {
+    fn from(result: WriteResult) -> Self {
         match result {
             Ok(position) => Self { position: position.map(|at| at.0), error: None },
             Err(error) => Self { position: None, error: Some(error.into()) },
@@ -149,7 +149,7 @@ impl From<Written> for v1::WriteResult {
     }
 }
 
-impl From<v1::WriteResult> for Written {
+impl From<v1::WriteResult> for WriteResult {
     fn from(v1::WriteResult { position, error }: v1::WriteResult) -> Self {
         error.map_or(Ok(position.map(Position)), |error| Err(error.into()))
     }

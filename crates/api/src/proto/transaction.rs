@@ -2,8 +2,8 @@
 
 use meridian_model::api::Error;
 use meridian_model::{
-    Condition, Conflict, Decline, Edit, Field, Intent, Name, Outcome, Position, Read, Target, Test,
-    Value,
+    Condition, Conflict, Decline, Edit, Field, Name, Outcome, Position, Read, Test, Value,
+    WriteIntent, WriteTarget,
 };
 
 use super::data::{decode_optional, decode_selection, encode_selection};
@@ -89,11 +89,11 @@ impl TryFrom<test::Kind> for Test {
     }
 }
 
-impl From<&Intent> for v1::Intent {
-    fn from(intent: &Intent) -> Self {
+impl From<&WriteIntent> for v1::Intent {
+    fn from(intent: &WriteIntent) -> Self {
         let target = match &intent.target {
-            Target::Key(key) => intent::Target::Entity(key.as_str().into()),
-            Target::From(field) => intent::Target::From(field.into()),
+            WriteTarget::Key(key) => intent::Target::Entity(key.as_str().into()),
+            WriteTarget::From(field) => intent::Target::From(field.into()),
         };
         let edits = intent.edits.iter().map(|(name, edit)| {
             let kind = match edit {
@@ -108,13 +108,13 @@ impl From<&Intent> for v1::Intent {
     }
 }
 
-impl TryFrom<v1::Intent> for Intent {
+impl TryFrom<v1::Intent> for WriteIntent {
     type Error = Error;
 
     fn try_from(intent: v1::Intent) -> Result<Self, Error> {
         let target = match required(intent.target, "a write's target")? {
-            intent::Target::Entity(key) => Target::Key(key.into()),
-            intent::Target::From(field) => Target::From(field.into()),
+            intent::Target::Entity(key) => WriteTarget::Key(key.into()),
+            intent::Target::From(field) => WriteTarget::From(field.into()),
         };
         Ok(Self { target, remove: intent.remove, edits: each(intent.edits)? })
     }

@@ -13,7 +13,7 @@ use std::time::{Duration, SystemTime};
 use anyhow::{Context, Result, anyhow, ensure};
 use base64::Engine;
 use base64::prelude::BASE64_URL_SAFE_NO_PAD as BASE64;
-use meridian_model::cluster::Node;
+use meridian_model::cluster::NodeConfig;
 use meridian_model::{Cluster, RequestId, Token, limits};
 use rcgen::{
     BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
@@ -22,11 +22,11 @@ use rcgen::{
 use rustls::pki_types::PrivatePkcs8KeyDer;
 use rustls::pki_types::pem::PemObject;
 
-use super::keyring::vouch;
+use super::keyring::check_certificate;
 use super::secrets::read;
 use super::tls::{certificates, fingerprint, host_of, node_identity};
 use super::token::{TokenRules, unix_seconds};
-use super::{Grant, Quota, Rights, Secrets};
+use super::{Claims, Quota, Rights, Secrets};
 
 const DAY: Duration = Duration::from_secs(24 * 3_600);
 const ROOT_LIFE: Duration = DAY.saturating_mul(3_650);
@@ -97,7 +97,7 @@ impl<'a> Authority<'a> {
         let most = limits::PREFIXES;
         let are_few = rights.read.len().max(rights.write.len()) <= most;
         ensure!(are_few, "a token may read {most} prefixes, and write as many");
-        let grant = Grant {
+        let grant = Claims {
             holder: holder.into(),
             expires: unix_seconds(expires),
             rights,
@@ -146,10 +146,10 @@ impl<'a> Authority<'a> {
         let roots = read(&self.secrets.roots())?;
         let newest = roots.split_inclusive(PEM_END).next().unwrap_or_default();
         let trusted = certificates(newest)?;
-        for Node { name, .. } in self.cluster.nodes() {
+        for NodeConfig { name, .. } in self.cluster.nodes() {
             let own = certificates(&read(&self.secrets.node(name))?)?;
             ensure!(
-                vouch(&trusted, &own[0], name, SystemTime::now()).is_ok(),
+                check_certificate(&trusted, &own[0], name, SystemTime::now()).is_ok(),
                 "{name} would be locked out; run `meridian secrets renew` first"
             );
         }
@@ -190,7 +190,7 @@ impl<'a> Authority<'a> {
 }
 
 /// Nodes check the first name in it, and clients the second.
-fn leaf(node: &Node) -> Result<CertificateParams> {
+fn leaf(node: &NodeConfig) -> Result<CertificateParams> {
     let names = [node_identity(&node.name).to_str().into(), host_of(&node.api).into()];
     let mut leaf = dated(CertificateParams::new(names)?, &node.name, NODE_LIFE);
     leaf.key_usages = vec![KeyUsagePurpose::DigitalSignature];

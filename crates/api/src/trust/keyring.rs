@@ -25,11 +25,11 @@ use super::secrets::read;
 use super::stream::Socket;
 use super::tls::{self, PROVIDER, node_identity};
 use super::token::{TokenRules, unix_seconds};
-use super::{Grant, Secrets, Stream};
+use super::{Claims, MaybeTlsStream, Secrets};
 
 const RELOAD_INTERVAL: Duration = Duration::from_secs(1);
 /// Trouble with the files is logged again this often.
-const COMPLAINT_INTERVAL: Duration = Duration::from_secs(3_600);
+const WARNING_INTERVAL: Duration = Duration::from_secs(3_600);
 /// A node warns this long before its certificate expires.
 const EXPIRY_NOTICE: Duration = Duration::from_secs(30 * 24 * 3_600);
 /// By itself rustls reads 4 KiB at a time, which is too many calls for the traffic between nodes.
@@ -41,9 +41,9 @@ pub struct Keyring {
     secrets: Secrets,
     cluster: ClusterId,
     node: String,
-    keys: ArcSwap<Keys>,
+    keys: ArcSwap<LoadedKeys>,
     /// Rises after each change of `keys`.
-    edition: AtomicU64,
+    revision: AtomicU64,
     expires_soon: AtomicBool,
 }
 
@@ -56,7 +56,7 @@ pub struct KeyringStatus {
     pub expires_soon: bool,
 }
 
-struct Keys {
+struct LoadedKeys {
     /// Of the files that it was made from.
     fingerprint: String,
     roots: Vec<CertificateDer<'static>>,
@@ -64,7 +64,7 @@ struct Keys {
     tokens: TokenRules,
     /// What the tokens that have passed those rules say, by their hashes. A fleet shares one, and its
     /// signature is a third of what a new connection costs the thread that serves it.
-    grants: Mutex<BTreeMap<String, Grant>>,
+    grants: Mutex<BTreeMap<String, Claims>>,
     for_clients: Arc<ServerConfig>,
     for_nodes: Arc<ServerConfig>,
     to_nodes: Arc<ClientConfig>,
@@ -74,17 +74,17 @@ struct Keys {
 
 /// A token whose signature has been checked. It can lapse: ask [`Keyring::confirm`] at each use.
 #[derive(Debug)]
-pub struct Proof {
+pub struct CheckedToken {
     pub token: Token,
-    pub grant: Grant,
-    edition: AtomicU64,
+    pub grant: Claims,
+    revision: AtomicU64,
 }
 
 impl Keyring {
     pub fn open(secrets: Secrets, cluster: ClusterId, node: &str) -> Result<Arc<Self>> {
-        let keys = ArcSwap::from_pointee(Keys::new(&secrets, node, files(&secrets, node)?)?);
-        let (edition, expires_soon) = Default::default();
-        Ok(Arc::new(Self { secrets, cluster, node: node.into(), keys, edition, expires_soon }))
+        let keys = ArcSwap::from_pointee(LoadedKeys::new(&secrets, node, files(&secrets, node)?)?);
+        let (revision, expires_soon) = Default::default();
+        Ok(Arc::new(Self { secrets, cluster, node: node.into(), keys, revision, expires_soon }))
     }
 
     /// Takes up the files if they have changed, and says whether they had.
@@ -93,14 +93,14 @@ impl Keyring {
         if old.fingerprint == fingerprint(&files) {
             return Ok(false);
         }
-        let mut new = Keys::new(&self.secrets, &self.node, files)?;
+        let mut new = LoadedKeys::new(&self.secrets, &self.node, files)?;
         let drops_a_root = old.roots.iter().any(|root| !new.roots.contains(root));
         if !drops_a_root {
             new.is_distrusted = Arc::clone(&old.is_distrusted);
         }
         self.keys.store(Arc::new(new));
         old.is_distrusted.store(drops_a_root, Ordering::Relaxed);
-        self.edition.fetch_add(1, Ordering::Release);
+        self.revision.fetch_add(1, Ordering::Release);
         Ok(true)
     }
 
@@ -122,7 +122,7 @@ impl Keyring {
             };
             let is_news = |trouble: &String| {
                 (complained.as_ref())
-                    .is_none_or(|(last, at)| last != trouble || at.elapsed() > COMPLAINT_INTERVAL)
+                    .is_none_or(|(last, at)| last != trouble || at.elapsed() > WARNING_INTERVAL)
             };
             if let Some(trouble) = trouble.filter(is_news) {
                 tracing::warn!("{trouble}");
@@ -134,7 +134,7 @@ impl Keyring {
 
     pub fn is_expired_at(&self, time: SystemTime) -> bool {
         let keys = self.keys.load();
-        vouch(&keys.roots, &keys.certificate, &self.node, time).is_err()
+        check_certificate(&keys.roots, &keys.certificate, &self.node, time).is_err()
     }
 
     pub fn status(&self) -> KeyringStatus {
@@ -142,28 +142,28 @@ impl Keyring {
         KeyringStatus { fingerprint, expires_soon: self.expires_soon.load(Ordering::Relaxed) }
     }
 
-    pub fn check(&self, token: Token) -> Result<Proof, Error> {
-        let edition = self.edition.load(Ordering::Acquire).into();
-        Ok(Proof { grant: self.keys.load().check(&token, self.cluster)?, token, edition })
+    pub fn check(&self, token: Token) -> Result<CheckedToken, Error> {
+        let revision = self.revision.load(Ordering::Acquire).into();
+        Ok(CheckedToken { grant: self.keys.load().check(&token, self.cluster)?, token, revision })
     }
 
     /// Whether the token is still good. Unless the files have changed, that costs a look at the clock.
-    pub fn confirm(&self, proof: &Proof) -> Result<(), Error> {
-        let edition = self.edition.load(Ordering::Acquire);
-        if proof.edition.load(Ordering::Relaxed) != edition {
+    pub fn confirm(&self, proof: &CheckedToken) -> Result<(), Error> {
+        let revision = self.revision.load(Ordering::Acquire);
+        if proof.revision.load(Ordering::Relaxed) != revision {
             self.keys.load().check(&proof.token, self.cluster)?;
-            proof.edition.store(edition, Ordering::Relaxed);
+            proof.revision.store(revision, Ordering::Relaxed);
         }
         proof.grant.check_expiry()
     }
 
-    pub async fn accept_client(&self, socket: TcpStream) -> io::Result<Stream> {
+    pub async fn accept_client(&self, socket: TcpStream) -> io::Result<MaybeTlsStream> {
         let acceptor = TlsAcceptor::from(Arc::clone(&self.keys.load().for_clients));
-        Ok(Stream::tls(acceptor.accept(tls::unbuffered(socket)).await?, None))
+        Ok(MaybeTlsStream::tls(acceptor.accept(tls::unbuffered(socket)).await?, None))
     }
 
     /// Fails unless the dialler has the certificate of the node called `name`.
-    pub async fn accept_node(&self, name: &str, socket: TcpStream) -> io::Result<Stream> {
+    pub async fn accept_node(&self, name: &str, socket: TcpStream) -> io::Result<MaybeTlsStream> {
         let (keys, socket) = (self.keys.load_full(), buffered(socket));
         let stream = TlsAcceptor::from(Arc::clone(&keys.for_nodes)).accept(socket).await?;
         let theirs = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
@@ -171,15 +171,15 @@ impl Keyring {
         if theirs.is_none_or(|it| verify_server_name(&it, &node_identity(name)).is_err()) {
             return Err(io::Error::other("its certificate is another node's"));
         }
-        Ok(Stream::tls(stream, Some(Arc::clone(&keys.is_distrusted))))
+        Ok(MaybeTlsStream::tls(stream, Some(Arc::clone(&keys.is_distrusted))))
     }
 
     /// Fails unless the other end has the certificate of the node called `name`.
-    pub async fn dial_node(&self, name: &str, socket: TcpStream) -> io::Result<Stream> {
+    pub async fn dial_node(&self, name: &str, socket: TcpStream) -> io::Result<MaybeTlsStream> {
         let keys = self.keys.load_full();
         let connector = TlsConnector::from(Arc::clone(&keys.to_nodes));
         let stream = connector.connect(node_identity(name), buffered(socket)).await?;
-        Ok(Stream::tls(stream, Some(Arc::clone(&keys.is_distrusted))))
+        Ok(MaybeTlsStream::tls(stream, Some(Arc::clone(&keys.is_distrusted))))
     }
 }
 
@@ -190,7 +190,7 @@ impl Secrets {
     }
 }
 
-impl Keys {
+impl LoadedKeys {
     fn new(secrets: &Secrets, node: &str, files: [String; 3]) -> Result<Self> {
         let [roots, tokens, own] = &files;
         let [roots_path, tokens_path, own_path] =
@@ -203,7 +203,7 @@ impl Keys {
         let key = PrivateKeyDer::from_pem_slice(own.as_bytes());
         let key = key.ok().with_context(|| format!("{own_path} holds no key"))?;
         let certificate = chain[0].clone();
-        vouch(&roots, &certificate, node, SystemTime::now())
+        check_certificate(&roots, &certificate, node, SystemTime::now())
             .with_context(|| format!("{own_path} is not a good certificate for {node}"))?;
 
         let store = tls::root_store(&roots)?;
@@ -235,7 +235,7 @@ impl Keys {
         })
     }
 
-    fn check(&self, token: &Token, cluster: ClusterId) -> Result<Grant, Error> {
+    fn check(&self, token: &Token, cluster: ClusterId) -> Result<Claims, Error> {
         let grants = || self.grants.lock().expect("nothing panics while it holds the grants");
         let hash = tls::fingerprint(token.reveal().as_bytes());
         if let Some(grant) = grants().get(&hash) {
@@ -251,7 +251,7 @@ impl Keys {
 }
 
 /// Whether one of `roots` says that at `time` this is the certificate of `node`.
-pub(crate) fn vouch(
+pub(crate) fn check_certificate(
     roots: &[CertificateDer<'static>],
     certificate: &CertificateDer<'_>,
     node: &str,

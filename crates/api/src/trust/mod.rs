@@ -2,7 +2,7 @@
 //!
 //! An `Authority` fills a folder of [`Secrets`], and stays with the operator. A node's [`Keyring`]
 //! holds its own certificate and the authority's public keys, so **a node can check a token or
-//! another node, and can forge neither.** A token carries a [`Grant`], whose [`Rights`] every call
+//! another node, and can forge neither.** A token carries a [`Claims`], whose [`Rights`] every call
 //! is held to. Nothing here prints a key or a token, in an error or through `Debug`.
 
 #![allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "this module does IO")]
@@ -18,9 +18,9 @@ mod token;
 
 #[cfg(feature = "authority")]
 pub use authority::Authority;
-pub use keyring::{Keyring, KeyringStatus, Proof};
+pub use keyring::{CheckedToken, Keyring, KeyringStatus};
 pub use rights::Rights;
 pub use secrets::Secrets;
-pub use stream::Stream;
-pub use tls::{Dialler, host_of};
-pub use token::{Grant, Quota};
+pub use stream::MaybeTlsStream;
+pub use tls::{ClientTls, host_of};
+pub use token::{Claims, Quota};

@@ -3,14 +3,14 @@
 //! **A call needs the right to read every entity that its answer or its effect depends on.** So a
 //! condition, a copy, an `add` and the pointer of a `from` are all reads. Two things cannot be known
 //! at the door: which entities a search will find, and which a `from` will point to. Those calls
-//! carry the prefixes with them, to the index and to the judge.
+//! carry the prefixes with them, to the index and to the certifier.
 
 use meridian_model::api::{Call, Code, Error, Reply};
-use meridian_model::query::Filter;
-use meridian_model::{Decline, Fence, Key, Outcome, RequestId, Target, Transaction};
+use meridian_model::query::KeyFilter;
+use meridian_model::{Decline, Key, KeyScope, Outcome, RequestId, Transaction, WriteTarget};
 use serde::{Deserialize, Serialize};
 
-use super::{Grant, Quota};
+use super::{Claims, Quota};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -46,7 +46,7 @@ impl Rights {
     }
 
     /// A filter is refused and not narrowed, so that nobody takes a part of the log for all of it.
-    fn require_filter(&self, Filter { entity, prefix, .. }: &Filter) -> Result<(), Error> {
+    fn require_filter(&self, KeyFilter { entity, prefix, .. }: &KeyFilter) -> Result<(), Error> {
         let is_inside = entity.iter().chain([prefix]).any(|start| covers(&self.read, start));
         require(is_inside, || format!("follow keys outside the prefixes {:?}", self.read))
     }
@@ -60,7 +60,7 @@ impl Rights {
                 entities.iter().try_for_each(|(key, _)| self.require_read(key))
             }
             Call::Search { search, .. } => {
-                search.fence = fence(&self.read);
+                search.key_scope = key_scope(&self.read);
                 require(!self.read.is_empty(), || "read anything".into())
             }
             Call::History { entity, .. } => self.require_read(entity),
@@ -79,11 +79,12 @@ impl Rights {
         let mut is_indirect = false;
         for intent in &transaction.writes {
             match &intent.target {
-                Target::Key(key) => self.require_write(key)?,
-                Target::From(_) => is_indirect = true,
+                WriteTarget::Key(key) => self.require_write(key)?,
+                WriteTarget::From(_) => is_indirect = true,
             }
         }
-        transaction.fence = if is_indirect { fence(&self.write) } else { Fence::Open };
+        transaction.key_scope =
+            if is_indirect { key_scope(&self.write) } else { KeyScope::Unrestricted };
         Ok(())
     }
 
@@ -104,15 +105,15 @@ impl Rights {
     }
 }
 
-impl Grant {
+impl Claims {
     /// Refuses the call, or makes it one that can do only what the token allows.
     pub fn confine(&self, call: &mut Call) -> Result<(), Error> {
         if !self.rights.admin {
             self.rights.confine(call)?;
         }
-        if let Some(stamp) = call.stamp_mut() {
-            self.scope(&mut stamp.id);
-            stamp.quota_kib =
+        if let Some(idempotency_key) = call.idempotency_key_mut() {
+            self.scope(&mut idempotency_key.id);
+            idempotency_key.quota_kib =
                 Some(self.quota.ids_kib.unwrap_or(Quota::ids_kib_by_default(&self.rights)));
         }
         Ok(())
@@ -151,8 +152,8 @@ fn covers(prefixes: &[Key], key: &str) -> bool {
     prefixes.iter().any(|prefix| key.starts_with(prefix.as_str()))
 }
 
-fn fence(prefixes: &[Key]) -> Fence {
-    if covers(prefixes, "") { Fence::Open } else { Fence::Around(prefixes.into()) }
+fn key_scope(prefixes: &[Key]) -> KeyScope {
+    if covers(prefixes, "") { KeyScope::Unrestricted } else { KeyScope::Prefixes(prefixes.into()) }
 }
 
 fn require(is_allowed: bool, deed: impl FnOnce() -> String) -> Result<(), Error> {

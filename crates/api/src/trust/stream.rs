@@ -13,13 +13,13 @@ use tokio_rustls::TlsStream;
 
 /// What is written may wait in a buffer until the stream is flushed.
 #[derive(Debug)]
-pub struct Stream {
-    kind: Kind,
+pub struct MaybeTlsStream {
+    kind: StreamKind,
     delays_acks: bool,
 }
 
 #[derive(Debug)]
-enum Kind {
+enum StreamKind {
     Plain(TcpStream),
     Tls(Box<Tls>),
 }
@@ -27,7 +27,7 @@ enum Kind {
 #[derive(Debug)]
 struct Tls {
     stream: TlsStream<Socket>,
-    /// Set once what vouched for the other end is no longer trusted.
+    /// Set once what registered the other end is no longer trusted.
     is_distrusted: Option<Arc<AtomicBool>>,
 }
 
@@ -42,19 +42,19 @@ impl Socket {
     }
 }
 
-impl From<TcpStream> for Stream {
+impl From<TcpStream> for MaybeTlsStream {
     fn from(socket: TcpStream) -> Self {
-        Self { kind: Kind::Plain(socket), delays_acks: false }
+        Self { kind: StreamKind::Plain(socket), delays_acks: false }
     }
 }
 
-impl Stream {
+impl MaybeTlsStream {
     pub(crate) fn tls(
         stream: impl Into<TlsStream<Socket>>,
         is_distrusted: Option<Arc<AtomicBool>>,
     ) -> Self {
         let tls = Box::new(Tls { stream: stream.into(), is_distrusted });
-        Self { kind: Kind::Tls(tls), delays_acks: false }
+        Self { kind: StreamKind::Tls(tls), delays_acks: false }
     }
 
     /// From now on its socket wakes the caller's runtime, and not the one that it was made in.
@@ -80,8 +80,8 @@ impl Stream {
 
     fn socket(&mut self) -> &mut TcpStream {
         match &mut self.kind {
-            Kind::Plain(socket) => socket,
-            Kind::Tls(tls) => tls.stream.get_mut().0.0.get_mut(),
+            StreamKind::Plain(socket) => socket,
+            StreamKind::Tls(tls) => tls.stream.get_mut().0.0.get_mut(),
         }
     }
 }
@@ -98,15 +98,15 @@ impl Tls {
 macro_rules! either {
     ($stream:ident.$method:ident($($argument:expr),*)) => {
         match &mut $stream.get_mut().kind {
-            Kind::Plain(socket) => Pin::new(socket).$method($($argument),*),
-            Kind::Tls(tls) => tls.trusted()?.$method($($argument),*),
+            StreamKind::Plain(socket) => Pin::new(socket).$method($($argument),*),
+            StreamKind::Tls(tls) => tls.trusted()?.$method($($argument),*),
         }
     };
 }
 
 type Polled<T> = Poll<io::Result<T>>;
 
-impl AsyncRead for Stream {
+impl AsyncRead for MaybeTlsStream {
     #[inline]
     fn poll_read(
         mut self: Pin<&mut Self>,
@@ -128,7 +128,7 @@ impl AsyncRead for Stream {
     }
 }
 
-impl AsyncWrite for Stream {
+impl AsyncWrite for MaybeTlsStream {
     #[inline]
     fn poll_write(self: Pin<&mut Self>, context: &mut Context<'_>, bytes: &[u8]) -> Polled<usize> {
         either!(self.poll_write(context, bytes))

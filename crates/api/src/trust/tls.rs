@@ -16,7 +16,7 @@ use rustls::{
 use tokio::net::TcpStream;
 use tokio_rustls::TlsConnector;
 
-use super::stream::{Socket, Stream};
+use super::stream::{MaybeTlsStream, Socket};
 
 #[expect(deprecated, reason = "its successor is a much larger build")]
 pub(crate) static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
@@ -33,9 +33,9 @@ pub(crate) static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
 
 /// A client's side of TLS. Cheap to clone.
 #[derive(Clone, Debug)]
-pub struct Dialler(Arc<ClientConfig>);
+pub struct ClientTls(Arc<ClientConfig>);
 
-impl Dialler {
+impl ClientTls {
     /// `roots` is the text of `ca.pem`.
     pub fn new(roots: &str) -> Result<Self> {
         let mut config = client_config(root_store(&certificates(roots)?)?).with_no_client_auth();
@@ -44,10 +44,10 @@ impl Dialler {
     }
 
     /// Fails unless the other end has a certificate for the host in `address`.
-    pub async fn secure(&self, address: &str, socket: TcpStream) -> io::Result<Stream> {
+    pub async fn secure(&self, address: &str, socket: TcpStream) -> io::Result<MaybeTlsStream> {
         let host = ServerName::try_from(host_of(address).to_owned()).map_err(io::Error::other)?;
         let connector = TlsConnector::from(Arc::clone(&self.0));
-        Ok(Stream::tls(connector.connect(host, unbuffered(socket)).await?, None))
+        Ok(MaybeTlsStream::tls(connector.connect(host, unbuffered(socket)).await?, None))
     }
 }
 

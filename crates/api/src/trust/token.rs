@@ -17,7 +17,7 @@ use super::Rights;
 /// What a token says. A claim that this build does not know may be a restriction, and is refused.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
-pub struct Grant {
+pub struct Claims {
     /// Tokens with one holder share their request ids and their quota.
     #[serde(rename = "sub")]
     pub holder: Key,
@@ -61,7 +61,7 @@ pub(crate) struct TokenRules {
 }
 
 impl TokenRules {
-    pub(crate) fn check(&self, token: &Token, cluster: ClusterId) -> Result<Grant, Error> {
+    pub(crate) fn check(&self, token: &Token, cluster: ClusterId) -> Result<Claims, Error> {
         let grant = self.open(token).filter(|grant| grant.cluster == cluster.0.to_string());
         let grant = grant.ok_or_else(|| refusal("the token is not one of this cluster's"))?;
         if grant.generation < self.generation(&grant.holder) {
@@ -74,20 +74,20 @@ impl TokenRules {
         self.revoked.get(holder).copied().unwrap_or_default()
     }
 
-    fn open(&self, token: &Token) -> Option<Grant> {
+    fn open(&self, token: &Token) -> Option<Claims> {
         let (signed, signature) = token.reveal().rsplit_once('.')?;
         let signature = BASE64.decode(signature).ok()?;
         let mut keys = self.keys.iter().filter_map(|key| BASE64.decode(key).ok());
         keys.find(|key| {
             UnparsedPublicKey::new(&ED25519, key).verify(signed.as_bytes(), &signature).is_ok()
         })?;
-        let grant: Grant =
+        let grant: Claims =
             serde_json::from_slice(&BASE64.decode(signed.split_once('.')?.1).ok()?).ok()?;
         (!grant.holder.contains(RequestId::SCOPE)).then_some(grant)
     }
 }
 
-impl Grant {
+impl Claims {
     pub(crate) fn check_expiry(&self) -> Result<(), Error> {
         let is_live = unix_seconds(SystemTime::now()) < self.expires;
         is_live.then_some(()).ok_or_else(|| refusal("the token has expired"))

@@ -1,32 +1,32 @@
 //! Finds the fields that transactions fight over, and has their callers take turns.
 //!
 //! Read-then-commit allows a field one commit for each round trip, however many try. So on a hot
-//! field a caller loses once, in the log, and hears of it only when it can win: see [`line`]. Every
-//! hub reads the same lines from the rulings, so regions share turns without a message between
-//! them, and a new leader has nothing to recover.
+//! field a caller loses once, in the log, and hears of it only when it can win: see [`wait_queue`].
+//! Every hub reads the same lines from the verdict batches, so regions share turns without a
+//! message between them, and a new leader has nothing to recover.
 //!
-//! This is only scheduling. Every verdict is still the judge's, and nothing here is saved.
+//! This is only scheduling. Every verdict is still the certifier's, and nothing here is saved.
 
-mod heat;
-mod line;
+mod decaying_count;
+mod wait_queue;
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 
 use meridian_model::{Conflict, Field, Instant, LogTime, Outcome, Region};
-use meridian_protocol::Ticket;
-use meridian_protocol::records::{Ruling, Verdict};
+use meridian_protocol::CorrelationId;
+use meridian_protocol::records::{Verdict, VerdictBatch};
 use meridian_protocol::status::Hotspot;
-use meridian_protocol::turns::{Cue, Knock, LineId};
+use meridian_protocol::turns::{TurnRequest, TurnSignal, WaitQueueId};
 
-use self::heat::Heat;
-use self::line::{Line, Moment};
-use crate::Judge;
+use self::decaying_count::DecayingCount;
+use self::wait_queue::{HubTime, WaitQueue};
+use crate::Certifier;
 
 /// The fields that are watched. Past half of this, each review forgets the coolest; past all of it,
 /// a new field waits for the next review.
 const WATCHED: usize = 2_048;
-pub const TURNS_BYTES: usize = WATCHED * line::BYTES;
+pub const TURNS_BYTES: usize = WATCHED * wait_queue::BYTES;
 /// The fields that are named to gateways as hot.
 const HOT_FIELDS: usize = 512;
 /// The conflicts of one rejection that are counted.
@@ -37,26 +37,34 @@ const HOT_ABOVE: f64 = 1.0;
 const COOL_BELOW: f64 = 0.4;
 const FORGOTTEN_BELOW: f64 = 0.05;
 
-/// What to tell which of the region's gateways, about which of its tickets.
-pub type Cues = Vec<(u16, Ticket, Cue)>;
+/// What to tell which of the region's gateways, about which of its correlation ids.
+pub type TurnSignals = Vec<(u16, CorrelationId, TurnSignal)>;
 
 /// A field that has had a conflict lately.
 #[derive(Debug)]
-struct Spot {
+struct ContendedField {
     field: Field,
-    conflicts: Heat,
+    conflicts: DecayingCount,
     /// The conflicts that a transaction caused. Plain writes take no turns.
-    contests: Heat,
-    commits: Heat,
-    refusals: Heat,
+    contests: DecayingCount,
+    commits: DecayingCount,
+    refusals: DecayingCount,
     is_hot: bool,
-    line: Line,
+    wait_queue: WaitQueue,
 }
 
-impl Spot {
+impl ContendedField {
     fn new(field: Field, home: Region) -> Self {
-        let [conflicts, contests, commits, refusals] = [Heat::default(); 4];
-        Self { field, conflicts, contests, commits, refusals, is_hot: false, line: Line::new(home) }
+        let [conflicts, contests, commits, refusals] = [DecayingCount::default(); 4];
+        Self {
+            field,
+            conflicts,
+            contests,
+            commits,
+            refusals,
+            is_hot: false,
+            wait_queue: WaitQueue::new(home),
+        }
     }
 
     /// Turns keep conflicts down, so those whom they refuse count too.
@@ -71,86 +79,106 @@ impl Spot {
             conflicts_per_s: self.conflicts.per_s(),
             commits_per_s: self.commits.per_s(),
             refusals_per_s: self.refusals.per_s(),
-            waiting: self.line.waiting() as u64,
+            waiting: self.wait_queue.waiting() as u64,
         }
     }
 }
 
 #[derive(Debug)]
-pub struct Turns {
+pub struct TurnScheduler {
     home: Region,
-    spots: BTreeMap<LineId, Spot>,
-    /// The time of the last ruling, and what it was at the last review.
+    fields: BTreeMap<WaitQueueId, ContendedField>,
+    /// The time of the last verdict batch, and what it was at the last review.
     logged: LogTime,
     reviewed: LogTime,
     hottest: Vec<Hotspot>,
-    cues: Cues,
+    turn_signals: TurnSignals,
     wake_at: Instant,
 }
 
-impl Turns {
+impl TurnScheduler {
     pub fn new(home: Region) -> Self {
         Self {
             home,
-            spots: BTreeMap::new(),
+            fields: BTreeMap::new(),
             logged: LogTime::ZERO,
             reviewed: LogTime::ZERO,
             hottest: Vec::new(),
-            cues: Vec::new(),
+            turn_signals: Vec::new(),
             wake_at: Instant::NEVER,
         }
     }
 
-    /// Takes in the next ruling, after `judge` has.
-    pub fn learn(&mut self, now: Instant, ruling: &Ruling, judge: &Judge) {
-        self.logged = ruling.layout.time;
+    /// Takes in the next verdict batch, after `certifier` has.
+    pub fn learn(&mut self, now: Instant, verdict_batch: &VerdictBatch, certifier: &Certifier) {
+        self.logged = verdict_batch.layout.time;
         let at = self.moment(now);
-        for verdict in &ruling.verdicts {
-            self.count_conflicts(verdict, judge);
-            if let Some(bid) = verdict.caller.bid {
-                let Some(spot) = self.spots.get_mut(&bid.line) else {
+        for verdict in &verdict_batch.verdicts {
+            self.count_conflicts(verdict, certifier);
+            if let Some(turn_claim) = verdict.caller.turn_claim {
+                let Some(spot) = self.fields.get_mut(&turn_claim.wait_queue) else {
                     self.let_go(verdict);
                     continue;
                 };
                 if verdict.result == Ok(Outcome::Committed { position: verdict.position }) {
                     spot.commits.add();
                 }
-                spot.line.on_verdict(at, verdict, bid, &mut self.cues);
+                spot.wait_queue.on_verdict(at, verdict, turn_claim, &mut self.turn_signals);
             }
         }
         // Only now, so that whoever is released hears of the whole fold's writes.
-        for bid in ruling.verdicts.iter().filter_map(|verdict| verdict.caller.bid) {
-            if let Some(Spot { line, .. }) = self.spots.get_mut(&bid.line) {
-                line.advance(at, &mut self.cues);
-                self.wake_at = self.wake_at.min(line.wake_at());
+        for turn_claim in
+            verdict_batch.verdicts.iter().filter_map(|verdict| verdict.caller.turn_claim)
+        {
+            if let Some(ContendedField { wait_queue, .. }) =
+                self.fields.get_mut(&turn_claim.wait_queue)
+            {
+                wait_queue.advance(at, &mut self.turn_signals);
+                self.wake_at = self.wake_at.min(wait_queue.wake_at());
             }
         }
     }
 
-    pub fn knock(&mut self, now: Instant, gateway: u16, knock: Knock, judge: &Judge) {
+    pub fn request_turn(
+        &mut self,
+        now: Instant,
+        gateway: u16,
+        turn_request: TurnRequest,
+        certifier: &Certifier,
+    ) {
         let at = self.moment(now);
         // The id comes first: a resend is owed its first outcome, however long the line is.
-        let is_resend = knock.stamp.as_ref().is_some_and(|stamp| judge.remembered(stamp).is_some());
-        let Some(spot) = self.spots.get_mut(&knock.line).filter(|_| !is_resend) else {
-            return self.cues.push((gateway, knock.ticket, Cue::Enter(None)));
+        let is_resend = turn_request
+            .idempotency_key
+            .as_ref()
+            .is_some_and(|idempotency_key| certifier.remembered_outcome(idempotency_key).is_some());
+        let Some(spot) = self.fields.get_mut(&turn_request.wait_queue).filter(|_| !is_resend)
+        else {
+            return self.turn_signals.push((
+                gateway,
+                turn_request.correlation_id,
+                TurnSignal::Enter(None),
+            ));
         };
-        if !spot.line.knock(at, gateway, knock, &mut self.cues) {
+        if !spot.wait_queue.request_turn(at, gateway, turn_request, &mut self.turn_signals) {
             spot.refusals.add();
         }
-        self.wake_at = self.wake_at.min(spot.line.wake_at());
+        self.wake_at = self.wake_at.min(spot.wait_queue.wake_at());
     }
 
     /// Does whatever is due, and gives all that there is to tell.
-    pub fn tick(&mut self, now: Instant) -> Cues {
+    pub fn tick(&mut self, now: Instant) -> TurnSignals {
         if now >= self.wake_at {
             let at = self.moment(now);
             self.wake_at = Instant::NEVER;
-            for Spot { line, .. } in self.spots.values_mut().filter(|spot| !spot.line.is_idle()) {
-                line.advance(at, &mut self.cues);
-                self.wake_at = self.wake_at.min(line.wake_at());
+            for ContendedField { wait_queue, .. } in
+                self.fields.values_mut().filter(|spot| !spot.wait_queue.is_idle())
+            {
+                wait_queue.advance(at, &mut self.turn_signals);
+                self.wake_at = self.wake_at.min(wait_queue.wake_at());
             }
         }
-        std::mem::take(&mut self.cues)
+        std::mem::take(&mut self.turn_signals)
     }
 
     pub fn wake_at(&self) -> Instant {
@@ -160,23 +188,27 @@ impl Turns {
     /// Call it every heartbeat. Returns the hot fields.
     pub fn review(&mut self, now: Instant) -> Vec<Field> {
         let elapsed = self.logged - std::mem::replace(&mut self.reviewed, self.logged);
-        for spot in self.spots.values_mut() {
+        for spot in self.fields.values_mut() {
             let bar = if spot.is_hot { COOL_BELOW } else { HOT_ABOVE };
             spot.is_hot = spot.contests.per_s() > bar;
-            let Spot { conflicts, contests, commits, refusals, .. } = spot;
-            [conflicts, contests, commits, refusals].into_iter().for_each(|it| it.fade(elapsed));
+            let ContendedField { conflicts, contests, commits, refusals, .. } = spot;
+            [conflicts, contests, commits, refusals].into_iter().for_each(|it| it.decay(elapsed));
         }
-        let mut ranked: Vec<(&LineId, &Spot)> = self.spots.iter().collect();
+        let mut ranked: Vec<(&WaitQueueId, &ContendedField)> = self.fields.iter().collect();
         ranked.sort_by(|(_, a), (_, b)| b.pressure().total_cmp(&a.pressure()));
         let warm = ranked.partition_point(|(_, spot)| spot.pressure() >= FORGOTTEN_BELOW);
         let (kept, forgotten) = ranked.split_at(warm.min(WATCHED / 2));
         let kept = kept.iter().map(|(_, spot)| *spot);
         let notable = kept.clone().take_while(|spot| spot.pressure() > HOT_ABOVE);
-        self.hottest = notable.take(REPORTED).map(Spot::hotspot).collect();
+        self.hottest = notable.take(REPORTED).map(ContendedField::hotspot).collect();
         let hot = kept.filter(|spot| spot.is_hot).take(HOT_FIELDS);
         let hot = hot.map(|spot| spot.field.clone()).collect();
         for id in forgotten.iter().map(|(id, _)| **id).collect::<Vec<_>>() {
-            self.spots.remove(&id).expect("it was ranked").line.close(now, &mut self.cues);
+            self.fields
+                .remove(&id)
+                .expect("it was ranked")
+                .wait_queue
+                .close(now, &mut self.turn_signals);
         }
         hot
     }
@@ -186,11 +218,11 @@ impl Turns {
         &self.hottest
     }
 
-    fn moment(&self, now: Instant) -> Moment {
-        Moment { now, logged: self.logged }
+    fn moment(&self, now: Instant) -> HubTime {
+        HubTime { now, logged: self.logged }
     }
 
-    fn count_conflicts(&mut self, verdict: &Verdict, judge: &Judge) {
+    fn count_conflicts(&mut self, verdict: &Verdict, certifier: &Certifier) {
         let conflicts = match &verdict.result {
             Ok(Outcome::Rejected { position, conflicts, .. }) if *position == verdict.position => {
                 conflicts
@@ -200,15 +232,15 @@ impl Turns {
         for Conflict { entity, attribute, overtaken_at, .. } in conflicts.iter().take(CONFLICTS) {
             let Some(attribute) = attribute else { continue };
             let field = Field::new(entity.clone(), attribute.clone());
-            let has_room = self.spots.len() < WATCHED;
-            let spot = match self.spots.entry(LineId::of(&field)) {
+            let has_room = self.fields.len() < WATCHED;
+            let spot = match self.fields.entry(WaitQueueId::of(&field)) {
                 Entry::Occupied(known) => known.into_mut(),
-                Entry::Vacant(new) if has_room => new.insert(Spot::new(field, self.home)),
+                Entry::Vacant(new) if has_room => new.insert(ContendedField::new(field, self.home)),
                 Entry::Vacant(_) => continue,
             };
             spot.conflicts.add();
-            spot.line.on_written(*overtaken_at);
-            if judge.committed_to(&spot.field, *overtaken_at) {
+            spot.wait_queue.on_written(*overtaken_at);
+            if certifier.committed_to(&spot.field, *overtaken_at) {
                 spot.contests.add();
             }
         }
@@ -218,7 +250,11 @@ impl Turns {
     fn let_go(&mut self, verdict: &Verdict) {
         if verdict.origin == self.home {
             let Verdict { caller, position, .. } = *verdict;
-            self.cues.push((caller.gateway, caller.ticket, Cue::Release(position)));
+            self.turn_signals.push((
+                caller.gateway,
+                caller.correlation_id,
+                TurnSignal::Release(position),
+            ));
         }
     }
 }

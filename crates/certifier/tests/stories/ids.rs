@@ -1,4 +1,4 @@
-//! What a judge remembers of a transaction, and what it does when it has no room to.
+//! What a certifier remembers of a transaction, and what it does when it has no room to.
 
 use std::num::NonZeroU32;
 
@@ -7,60 +7,69 @@ use meridian_model::{Fingerprint, limits};
 use super::*;
 
 /// As a gateway sends it, for a token with a quota of 1 KiB.
-fn sent(name: &str, (sequence, settled_below): (u64, u64), ticket: u64, clause: &str) -> Proposal {
+fn sent(
+    name: &str,
+    (sequence, settled_below): (u64, u64),
+    correlation_id: u64,
+    clause: &str,
+) -> Proposal {
     let mut proposal = proposal(name, &[clause]);
-    let Motion::Transact { transaction, .. } = &proposal.motion else { unreachable!() };
+    let Command::Transact { transaction, .. } = &proposal.command else { unreachable!() };
     let id = RequestId { client: name.into(), sequence };
     let (fingerprint, quota_kib) =
         (Fingerprint::of_transaction(&id, transaction), NonZeroU32::new(1));
-    proposal.stamp = Stamp { id, settled_below, quota_kib, fingerprint };
-    proposal.caller.ticket = Ticket(ticket);
+    proposal.idempotency_key = IdempotencyKey { id, settled_below, quota_kib, fingerprint };
+    proposal.caller.correlation_id = CorrelationId(correlation_id);
     proposal
 }
 
-fn result(bench: &mut Bench, proposal: Proposal) -> Result<Outcome, Denial> {
+fn result(bench: &mut StoryHarness, proposal: Proposal) -> Result<Outcome, DenialReason> {
     bench.fold(None, vec![proposal]).remove(0).result
 }
 
 #[test]
 fn a_different_transaction_under_a_used_id_is_denied_even_in_the_same_fold() {
-    let mut bench = Bench::new();
+    let mut bench = StoryHarness::new();
     let clauses = ["set=a.x:1", "set=a.x:2", "set=a.x:1"];
     let verdicts = bench.fold(None, clauses.map(|it| sent("us:desk", (1, 0), 1, it)).into());
     let first = Ok(Outcome::Committed { position: Position(1) });
     let results = Vec::from_iter(verdicts.iter().map(|it| (it.result.clone(), it.writes.len())));
-    assert_eq!(results, [(first.clone(), 1), (Err(Denial::IdReused), 0), (first, 0)]);
+    assert_eq!(results, [(first.clone(), 1), (Err(DenialReason::IdReused), 0), (first, 0)]);
 
-    bench.judge = Judge::restore(&checkpoint(&mut bench.judge));
+    bench.certifier = Certifier::restore(&checkpoint(&mut bench.certifier));
     let late = sent("us:desk", (1, 0), 2, "set=a.x:2");
-    assert_eq!(bench.judge.remembered(&late.stamp), Some(Err(Denial::IdReused)));
+    assert_eq!(
+        bench.certifier.remembered_outcome(&late.idempotency_key),
+        Some(Err(DenialReason::IdReused))
+    );
 }
 
 #[test]
 fn past_its_quota_a_holder_is_refused_and_no_copy_of_that_send_runs_when_there_is_room() {
-    let mut bench = Bench::new();
-    let mut send = |name, id, ticket| result(&mut bench, sent(name, id, ticket, "set=a.x:1"));
+    let mut bench = StoryHarness::new();
+    let mut send =
+        |name, id, correlation_id| result(&mut bench, sent(name, id, correlation_id, "set=a.x:1"));
     let refused = (1..).find(|n| send("us:desk", (*n, 0), *n).is_err()).unwrap();
-    assert_eq!(send("us:desk", (refused, 0), refused), Err(Denial::OverQuota));
+    assert_eq!(send("us:desk", (refused, 0), refused), Err(DenialReason::OverQuota));
     assert!(send("them:desk", (1, 0), 1).is_ok());
     assert_eq!(send("us:desk", (1, 0), 2), Ok(Outcome::Committed { position: Position(1) }));
 
     assert!(send("us:desk", (refused + 1, refused), 100).is_ok(), "it makes room by settling");
-    assert_eq!(send("us:desk", (refused, 0), refused), Err(Denial::OverQuota));
+    assert_eq!(send("us:desk", (refused, 0), refused), Err(DenialReason::OverQuota));
     assert!(send("us:desk", (refused, 0), 101).is_ok(), "its client may send it afresh");
 }
 
 /// Runs a transaction and resends it. Gives both outcomes, and the memory that it is charged for.
-fn resent(bench: &mut Bench, clauses: &[&str]) -> (Outcome, Outcome, u64) {
-    let before = bench.judge.ids().bytes;
+fn resent(bench: &mut StoryHarness, clauses: &[&str]) -> (Outcome, Outcome, u64) {
+    let before = bench.certifier.ids().bytes;
     let name = format!("client-{before}");
     let [first, again] = [(); 2].map(|()| bench.settle(proposal(&name, clauses)).0.result.unwrap());
-    (first, again, bench.judge.ids().bytes - before)
+    (first, again, bench.certifier.ids().bytes - before)
 }
 
 #[test]
 fn large_values_are_not_remembered_and_the_resend_says_so() {
-    let mut bench = Bench::new();
+    let mut bench = StoryHarness::new();
     for (bytes, is_omitted) in [(1 << 10, false), ((1 << 10) + 1, true), (1 << 20, true)] {
         bench.run(&format!("write a.x:{}", "x".repeat(bytes)));
         for clause in ["read=a@0", "if=a.x:null", "if=a.x<1"] {
@@ -74,7 +83,7 @@ fn large_values_are_not_remembered_and_the_resend_says_so() {
 
 #[test]
 fn a_resend_is_told_that_the_first_list_was_cut_for_its_values() {
-    let mut bench = Bench::new();
+    let mut bench = StoryHarness::new();
     for key in ["a", "b", "c"] {
         bench.run(&format!("write {key}.x:{}", "x".repeat(limits::VALUE_BYTES)));
     }
@@ -85,7 +94,7 @@ fn a_resend_is_told_that_the_first_list_was_cut_for_its_values() {
 
 #[test]
 fn however_many_keys_an_outcome_names_it_is_remembered_in_a_few_kib() {
-    let mut bench = Bench::new();
+    let mut bench = StoryHarness::new();
     let keys = Vec::from_iter((0..40).map(|n| format!("{n:0width$}", width = limits::KEY_BYTES)));
     keys.iter().for_each(|key| drop(bench.run(&format!("write {key}.x:1"))));
 

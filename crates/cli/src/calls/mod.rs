@@ -12,32 +12,32 @@ use anyhow::{Context as _, Result};
 use indicatif::{ProgressBar, ProgressStyle};
 use meridian_api::{json, verify};
 use meridian_client::{Client, Config, Error};
-use meridian_model::api::{Reply, Response};
+use meridian_model::api::{CallResponse, Reply};
 use meridian_model::{Bookmark, Cluster, Outcome, Region, limits};
 
-use crate::context::{Context, Exit};
+use crate::context::{Exit, GlobalArgs};
 
 #[derive(clap::Subcommand)]
-pub(crate) enum Command {
+pub(crate) enum CallCommand {
     /// Set or remove attributes of one entity.
-    Write(write::Write),
+    Write(write::WriteArgs),
     /// Read entities at one position.
-    Read(query::Read),
+    Read(query::ReadArgs),
     /// Write several entities at once, if what you read still holds.
-    Transact(write::Transact),
+    Transact(write::TransactArgs),
     /// Find entities by exact values and by words.
-    Search(query::Search),
+    Search(query::SearchArgs),
     /// List the writes to one entity, oldest first.
-    History(query::History),
+    History(query::HistoryArgs),
     /// Follow the writes as they commit.
-    Watch(watch::Watch),
+    Watch(watch::WatchArgs),
     /// Compare the digests of every store in every region at one position.
-    Verify(Connection),
+    Verify(ConnectionArgs),
 }
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Connection")]
-pub(crate) struct Connection {
+pub(crate) struct ConnectionArgs {
     /// Use only this region's gateways [default: the first region, and others if it fails]
     #[arg(long, env = "MERIDIAN_REGION")]
     region: Option<String>,
@@ -50,22 +50,22 @@ pub(crate) struct Connection {
 }
 
 /// A client, and the cluster file that names its regions.
-struct Caller<'a> {
-    context: &'a Context,
+struct CliClient<'a> {
+    context: &'a GlobalArgs,
     cluster: Cluster,
     client: Client,
 }
 
-pub(crate) async fn run(context: &Context, command: Command) -> Result<Exit> {
-    let caller = Caller::new(context, &command)?;
+pub(crate) async fn run(context: &GlobalArgs, command: CallCommand) -> Result<Exit> {
+    let caller = CliClient::new(context, &command)?;
     let response = match command {
-        Command::Write(write) => caller.client.call(write.call()).await,
-        Command::Transact(transact) => transact.run(&caller.client).await,
-        Command::Read(read) => caller.client.call(read.call()).await,
-        Command::Search(search) => search.run(&caller.client).await,
-        Command::History(history) => history.run(&caller.client).await,
-        Command::Verify(_) => caller.verify().await,
-        Command::Watch(watch) => {
+        CallCommand::Write(write) => caller.client.call(write.call()).await,
+        CallCommand::Transact(transact) => transact.run(&caller.client).await,
+        CallCommand::Read(read) => caller.client.call(read.call()).await,
+        CallCommand::Search(search) => search.run(&caller.client).await,
+        CallCommand::History(history) => history.run(&caller.client).await,
+        CallCommand::Verify(_) => caller.verify().await,
+        CallCommand::Watch(watch) => {
             return Ok(watch
                 .run(&caller)
                 .await
@@ -75,18 +75,18 @@ pub(crate) async fn run(context: &Context, command: Command) -> Result<Exit> {
     Ok(response.map_or_else(|error| caller.fail(error), |response| caller.answer(&response)))
 }
 
-impl<'a> Caller<'a> {
-    fn new(context: &'a Context, command: &Command) -> Result<Self> {
+impl<'a> CliClient<'a> {
+    fn new(context: &'a GlobalArgs, command: &CallCommand) -> Result<Self> {
         let usual = limits::DEFAULT_TIMEOUT;
         let (connection, timeout) = match command {
-            Command::Write(write) => (&write.connection, usual),
-            Command::Transact(transact) => (&transact.connection, usual),
-            Command::Read(read) => (&read.connection, usual),
-            Command::Search(search) => (&search.connection, usual),
-            Command::Watch(watch) => (&watch.connection, usual),
+            CallCommand::Write(write) => (&write.connection, usual),
+            CallCommand::Transact(transact) => (&transact.connection, usual),
+            CallCommand::Read(read) => (&read.connection, usual),
+            CallCommand::Search(search) => (&search.connection, usual),
+            CallCommand::Watch(watch) => (&watch.connection, usual),
             // The archive is the last store to see a write.
-            Command::History(history) => (&history.connection, 4 * usual),
-            Command::Verify(connection) => (connection, limits::TIMEOUT),
+            CallCommand::History(history) => (&history.connection, 4 * usual),
+            CallCommand::Verify(connection) => (connection, limits::TIMEOUT),
         };
         let cluster = context.load_cluster()?;
         let home = connection.region.as_ref().map_or(Ok(Region(0)), |name| {
@@ -97,7 +97,7 @@ impl<'a> Caller<'a> {
         let timeout = connection.timeout_ms.map_or(timeout, Duration::from_millis);
         let mut config = Config::for_cluster(&cluster, home).label("cli").timeout(timeout);
         // A write that is repeated with its `--id` must reach the same region each time.
-        if connection.region.is_some() || matches!(command, Command::Write(_)) {
+        if connection.region.is_some() || matches!(command, CallCommand::Write(_)) {
             config = config.home_only();
         }
         let client = Client::new(config);
@@ -106,13 +106,13 @@ impl<'a> Caller<'a> {
     }
 
     /// The bar is drawn only on a terminal, and only if the stores take a while.
-    async fn verify(&self) -> Result<Response, Error> {
+    async fn verify(&self) -> Result<CallResponse, Error> {
         let style = ProgressStyle::with_template("reading every store {bar:30} {pos}% {elapsed}");
         let bar = ProgressBar::new(100).with_style(style.expect("the template is well formed"));
         self.client.verify_showing(|percent| bar.set_position(percent.into())).await
     }
 
-    fn answer(&self, response: &Response) -> Exit {
+    fn answer(&self, response: &CallResponse) -> Exit {
         let text = show::response(response, &self.cluster);
         self.context.print(&json::response(response, &self.cluster), &text);
         match &response.reply {

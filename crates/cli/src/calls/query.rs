@@ -1,18 +1,18 @@
 //! `meridian read`, `search` and `history`.
 
 use meridian_client::{Client, Error, Page, Pages};
-use meridian_model::api::{At, Call, PageToken, Reply, Response};
+use meridian_model::api::{At, Call, CallResponse, PageToken, Reply};
 use meridian_model::{Key, Name, Position, Selection, limits, query};
 
-use super::Connection;
-use super::syntax::{self, Term};
+use super::ConnectionArgs;
+use super::syntax::{self, SearchTermArg};
 
 /// A command has no bookmark from the one before it. So that people see what they have just
 /// written, it asks for the latest snapshot unless it is told otherwise.
 #[derive(clap::Args)]
 #[group(multiple = false)]
 #[command(about = None, long_about = None, next_help_heading = "Snapshot")]
-struct Snapshot {
+struct SnapshotArgs {
     /// Exactly this position
     #[arg(long, value_name = "POSITION")]
     at: Option<u64>,
@@ -27,8 +27,8 @@ struct Snapshot {
     recent: bool,
 }
 
-impl Snapshot {
-    fn choice(&self, connection: &Connection) -> At {
+impl SnapshotArgs {
+    fn choice(&self, connection: &ConnectionArgs) -> At {
         match (self.at, self.at_least) {
             (Some(position), _) => At::Exactly(Position(position)),
             (_, Some(position)) => At::AtLeast(Position(position)),
@@ -39,7 +39,7 @@ impl Snapshot {
 }
 
 #[derive(clap::Args)]
-struct Paging {
+struct PagingArgs {
     /// The most results in a page
     #[arg(long, default_value_t = limits::DEFAULT_PAGE)]
     limit: u32,
@@ -51,7 +51,7 @@ struct Paging {
     all: bool,
 }
 
-impl Paging {
+impl PagingArgs {
     /// The pages that were asked for, as one.
     async fn fetch<T>(self, pages: Pages<T>) -> Result<Page<T>, Error> {
         let mut pages =
@@ -68,13 +68,13 @@ impl Paging {
 }
 
 /// With the bookmark of the call that `client` has just made.
-pub(super) fn response(client: &Client, reply: Reply) -> Response {
-    Response { reply, bookmark: client.bookmark().expect("every answer has a bookmark") }
+pub(super) fn response(client: &Client, reply: Reply) -> CallResponse {
+    CallResponse { reply, bookmark: client.bookmark().expect("every answer has a bookmark") }
 }
 
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  meridian read slot/7 slot/8 -a holder")]
-pub(crate) struct Read {
+pub(crate) struct ReadArgs {
     /// Keys, such as shipment/1
     #[arg(required = true)]
     entities: Vec<Key>,
@@ -82,12 +82,12 @@ pub(crate) struct Read {
     #[arg(short, long, value_delimiter = ',', alias = "attribute")]
     attributes: Vec<Name>,
     #[command(flatten)]
-    snapshot: Snapshot,
+    snapshot: SnapshotArgs,
     #[command(flatten)]
-    pub(super) connection: Connection,
+    pub(super) connection: ConnectionArgs,
 }
 
-impl Read {
+impl ReadArgs {
     pub(super) fn call(self) -> Call {
         let all = self.attributes.is_empty();
         let selection = if all { Selection::All } else { Selection::Only(self.attributes) };
@@ -98,25 +98,25 @@ impl Read {
 
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  meridian search status=loaded frozen fish")]
-pub(crate) struct Search {
+pub(crate) struct SearchArgs {
     /// Exact values of indexed attributes, and words of text attributes; all must match
     #[arg(required = true, value_name = "ATTRIBUTE=VALUE|WORD", value_parser = syntax::term)]
-    terms: Vec<Term>,
+    terms: Vec<SearchTermArg>,
     #[command(flatten)]
-    paging: Paging,
+    paging: PagingArgs,
     #[command(flatten)]
-    snapshot: Snapshot,
+    snapshot: SnapshotArgs,
     #[command(flatten)]
-    pub(super) connection: Connection,
+    pub(super) connection: ConnectionArgs,
 }
 
-impl Search {
-    pub(super) async fn run(self, client: &Client) -> Result<Response, Error> {
+impl SearchArgs {
+    pub(super) async fn run(self, client: &Client) -> Result<CallResponse, Error> {
         let (mut equals, mut words) = (Vec::new(), Vec::new());
         for term in self.terms {
             match term {
-                Term::Equals(name, value) => equals.push((name, value)),
-                Term::Words(text) => words.push(text),
+                SearchTermArg::Equals(name, value) => equals.push((name, value)),
+                SearchTermArg::Words(text) => words.push(text),
             }
         }
         let pages =
@@ -128,19 +128,19 @@ impl Search {
 }
 
 #[derive(clap::Args)]
-pub(crate) struct History {
+pub(crate) struct HistoryArgs {
     /// The entity's key, such as shipment/1
     entity: Key,
     #[command(flatten)]
-    paging: Paging,
+    paging: PagingArgs,
     #[command(flatten)]
-    snapshot: Snapshot,
+    snapshot: SnapshotArgs,
     #[command(flatten)]
-    pub(super) connection: Connection,
+    pub(super) connection: ConnectionArgs,
 }
 
-impl History {
-    pub(super) async fn run(self, client: &Client) -> Result<Response, Error> {
+impl HistoryArgs {
+    pub(super) async fn run(self, client: &Client) -> Result<CallResponse, Error> {
         let pages = client.history(self.entity).at(self.snapshot.choice(&self.connection));
         let Page { position, items, next } = self.paging.fetch(pages).await?;
         Ok(response(client, Reply::History { position, changes: items, next_page: next }))

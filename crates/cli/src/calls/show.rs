@@ -1,11 +1,11 @@
 //! Answers as text, for people.
 
 use meridian_api::{json, verify};
-use meridian_model::api::{CopyDigest, PageToken, Reply, Response};
+use meridian_model::api::{CallResponse, CopyDigest, PageToken, Reply};
 use meridian_model::query::EntityState;
 use meridian_model::{Cluster, Conflict, Decline, Entry, Key, Outcome, Position, Value, Write};
 
-pub(super) fn response(response: &Response, cluster: &Cluster) -> String {
+pub(super) fn response(response: &CallResponse, cluster: &Cluster) -> String {
     let lines = match &response.reply {
         Reply::Write { position: Some(position) } => vec![format!("written at {position}")],
         Reply::Write { position: None } => {
@@ -135,7 +135,7 @@ fn verification(position: Position, copies: &[CopyDigest], cluster: &Cluster) ->
     }
     for disagreement in disagreements {
         lines.push(format!("`{}` DIFFERS at position {position}:", disagreement.digest));
-        for (sum, copies) in disagreement.camps {
+        for (sum, copies) in disagreement.groups {
             let names: Vec<String> = copies.into_iter().map(name).collect();
             lines.push(format!("  {sum:016x}  {}", names.join(", ")));
         }

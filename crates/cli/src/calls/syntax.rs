@@ -4,9 +4,10 @@
 //! given to `transact` as JSON.
 
 use meridian_api::json;
-use meridian_model::api::Stamp;
+use meridian_model::api::IdempotencyKey;
 use meridian_model::{
-    Condition, Edit, Field, Intent, Name, Position, Read, RequestId, Selection, Target, Test, Value,
+    Condition, Edit, Field, Name, Position, Read, RequestId, Selection, Test, Value, WriteIntent,
+    WriteTarget,
 };
 
 type Parsed<T> = Result<T, String>;
@@ -39,24 +40,24 @@ pub(super) fn change(text: &str) -> Parsed<(Name, Option<Value>)> {
 }
 
 #[derive(Clone, Debug, PartialEq)]
-pub(super) enum Term {
+pub(super) enum SearchTermArg {
     Equals(Name, Value),
     Words(String),
 }
 
-pub(super) fn term(text: &str) -> Parsed<Term> {
+pub(super) fn term(text: &str) -> Parsed<SearchTermArg> {
     Ok(match text.split_once('=') {
-        Some((name, wanted)) => Term::Equals(name.into(), present(wanted)?),
-        None => Term::Words(text.into()),
+        Some((name, wanted)) => SearchTermArg::Equals(name.into(), present(wanted)?),
+        None => SearchTermArg::Words(text.into()),
     })
 }
 
 /// `CLIENT:SEQUENCE`.
-pub(super) fn stamp(text: &str) -> Parsed<Stamp> {
+pub(super) fn idempotency_key(text: &str) -> Parsed<IdempotencyKey> {
     let id = text.rsplit_once(':').and_then(|(client, sequence)| {
         Some(RequestId { client: client.into(), sequence: sequence.parse().ok()? })
     });
-    Ok(Stamp::new(id.ok_or("expected CLIENT:SEQUENCE, such as depot-17:42")?, 0))
+    Ok(IdempotencyKey::new(id.ok_or("expected CLIENT:SEQUENCE, such as depot-17:42")?, 0))
 }
 
 /// `ENTITY.ATTRIBUTE@POSITION`, or `ENTITY.*@POSITION`.
@@ -88,33 +89,37 @@ pub(super) fn condition(text: &str) -> Parsed<Condition> {
 }
 
 /// A key, or `[ENTITY.ATTRIBUTE]` for the entity whose key that attribute holds.
-fn target(text: &str) -> Parsed<Target> {
+fn target(text: &str) -> Parsed<WriteTarget> {
     match text.strip_prefix('[').and_then(|inner| inner.strip_suffix(']')) {
-        Some(holder) => field(holder).map(Target::From),
-        None => Ok(Target::Key(text.into())),
+        Some(holder) => field(holder).map(WriteTarget::From),
+        None => Ok(WriteTarget::Key(text.into())),
     }
 }
 
-fn edit(text: &str, operand: impl FnOnce(&str) -> Parsed<Edit>) -> Parsed<Intent> {
+fn edit(text: &str, operand: impl FnOnce(&str) -> Parsed<Edit>) -> Parsed<WriteIntent> {
     let (written, rest) = sides(text, "ENTITY.ATTRIBUTE=...")?;
     let Field { entity, attribute } = field(written)?;
-    Ok(Intent { target: target(&entity)?, remove: false, edits: vec![(attribute, operand(rest)?)] })
+    Ok(WriteIntent {
+        target: target(&entity)?,
+        remove: false,
+        edits: vec![(attribute, operand(rest)?)],
+    })
 }
 
-pub(super) fn set(text: &str) -> Parsed<Intent> {
+pub(super) fn set(text: &str) -> Parsed<WriteIntent> {
     edit(text, |new| Ok(value(new)?.map_or(Edit::Remove, Edit::Set)))
 }
 
-pub(super) fn add(text: &str) -> Parsed<Intent> {
+pub(super) fn add(text: &str) -> Parsed<WriteIntent> {
     edit(text, |amount| present(amount).map(Edit::Add))
 }
 
-pub(super) fn copy(text: &str) -> Parsed<Intent> {
+pub(super) fn copy(text: &str) -> Parsed<WriteIntent> {
     edit(text, |source| field(source).map(Edit::Copy))
 }
 
-pub(super) fn remove(text: &str) -> Parsed<Intent> {
-    Ok(Intent { target: target(text)?, remove: true, edits: Vec::new() })
+pub(super) fn remove(text: &str) -> Parsed<WriteIntent> {
+    Ok(WriteIntent { target: target(text)?, remove: true, edits: Vec::new() })
 }
 
 #[cfg(test)]

@@ -5,14 +5,14 @@ use std::io::{self, Write as _};
 use meridian_api::{json, watch};
 use meridian_client::{Error, Event, Start};
 use meridian_model::api::Reply;
-use meridian_model::query::Filter;
+use meridian_model::query::KeyFilter;
 use meridian_model::{Buckets, Key, Position};
 
-use super::{Caller, Connection, query, show};
+use super::{CliClient, ConnectionArgs, query, show};
 
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  meridian watch --prefix shipment/ --after 800")]
-pub(crate) struct Watch {
+pub(crate) struct WatchArgs {
     /// Only this entity
     #[arg(long)]
     entity: Option<Key>,
@@ -35,12 +35,12 @@ pub(crate) struct Watch {
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(1..))]
     count: Option<u64>,
     #[command(flatten)]
-    pub(super) connection: Connection,
+    pub(super) connection: ConnectionArgs,
 }
 
-impl Watch {
+impl WatchArgs {
     /// Prints a line of JSON for each event, or a line of text for each write.
-    pub(super) async fn run(self, caller: &Caller<'_>) -> Result<(), Error> {
+    pub(super) async fn run(self, caller: &CliClient<'_>) -> Result<(), Error> {
         let (prefix, buckets) =
             (self.prefix.unwrap_or_default(), self.share.unwrap_or(Buckets::ALL));
         let start = match self.after {
@@ -50,7 +50,8 @@ impl Watch {
         };
         // A watch waits out any outage, which is no help to someone whose cluster is not running.
         caller.client.ready().await?;
-        let mut watch = caller.client.watch(Filter { entity: self.entity, prefix, buckets }, start);
+        let mut watch =
+            caller.client.watch(KeyFilter { entity: self.entity, prefix, buckets }, start);
         let mut entries = 0;
         while Some(entries) != self.count {
             let reply = match watch.next().await? {
@@ -75,7 +76,7 @@ impl Watch {
 }
 
 /// Fails once whoever reads the output has had enough.
-fn print(caller: &Caller<'_>, reply: Reply) -> io::Result<()> {
+fn print(caller: &CliClient<'_>, reply: Reply) -> io::Result<()> {
     let step = query::response(&caller.client, reply);
     if caller.context.json {
         let events = json::events(&step, &caller.cluster);

@@ -4,14 +4,14 @@ use std::io;
 
 use meridian_api::json::Endpoint;
 use meridian_client::{Client, Error};
-use meridian_model::api::{self, Ack, Call, Response, Stamp};
-use meridian_model::{Condition, Intent, Key, Name, Read, Transaction, Value};
+use meridian_model::api::{self, Ack, Call, CallResponse, IdempotencyKey};
+use meridian_model::{Condition, Key, Name, Read, Transaction, Value, WriteIntent};
 
-use super::{Connection, syntax};
+use super::{ConnectionArgs, syntax};
 
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  meridian write shipment/1 status=loaded pallets=12 note=null")]
-pub(crate) struct Write {
+pub(crate) struct WriteArgs {
     /// The entity's key, such as shipment/1
     entity: Key,
     /// A value is read as JSON if it can be, and otherwise as a string; null removes the attribute
@@ -21,18 +21,23 @@ pub(crate) struct Write {
     #[arg(long, default_value = "global", value_parser = ["global", "regional"])]
     ack: String,
     /// Makes it safe to repeat the command, in the same region
-    #[arg(long, value_name = "CLIENT:SEQUENCE", value_parser = syntax::stamp)]
-    id: Option<Stamp>,
+    #[arg(long, value_name = "CLIENT:SEQUENCE", value_parser = syntax::idempotency_key)]
+    id: Option<IdempotencyKey>,
     #[command(flatten)]
-    pub(super) connection: Connection,
+    pub(super) connection: ConnectionArgs,
 }
 
-impl Write {
+impl WriteArgs {
     pub(super) fn call(self) -> Call {
         let ack = if self.ack == "regional" { Ack::Regional } else { Ack::Global };
         let changes =
             self.changes.iter().map(|(name, new)| (name, new.as_ref().map(Value::as_ref)));
-        Call::Write { stamp: self.id, entity: self.entity, changes: changes.collect(), ack }
+        Call::Write {
+            idempotency_key: self.id,
+            entity: self.entity,
+            changes: changes.collect(),
+            ack,
+        }
     }
 }
 
@@ -48,21 +53,21 @@ Examples:
 
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES, arg_required_else_help = true)]
-pub(crate) struct Transact {
+pub(crate) struct TransactArgs {
     /// The whole transaction, as the JSON that /v1/transact takes; - reads standard input
-    #[arg(value_name = "JSON", conflicts_with = "Parts")]
+    #[arg(value_name = "JSON", conflicts_with = "TransactionParts")]
     body: Option<String>,
     #[command(flatten)]
-    parts: Parts,
+    parts: TransactionParts,
     /// Makes it safe to repeat the command
-    #[arg(long, value_name = "CLIENT:SEQUENCE", value_parser = syntax::stamp)]
-    id: Option<Stamp>,
+    #[arg(long, value_name = "CLIENT:SEQUENCE", value_parser = syntax::idempotency_key)]
+    id: Option<IdempotencyKey>,
     #[command(flatten)]
-    pub(super) connection: Connection,
+    pub(super) connection: ConnectionArgs,
 }
 
 #[derive(clap::Args)]
-struct Parts {
+struct TransactionParts {
     /// Be rejected if this was written after that position; ENTITY.* is the whole entity
     #[arg(long, value_name = "FIELD@POSITION", value_parser = syntax::read)]
     read: Vec<Read>,
@@ -71,33 +76,33 @@ struct Parts {
     conditions: Vec<Condition>,
     /// Set an attribute; null removes it
     #[arg(long, value_name = "FIELD=VALUE", value_parser = syntax::set)]
-    set: Vec<Intent>,
+    set: Vec<WriteIntent>,
     /// Add to a number
     #[arg(long, value_name = "FIELD=NUMBER", value_parser = syntax::add)]
-    add: Vec<Intent>,
+    add: Vec<WriteIntent>,
     /// Set an attribute to the value of another
     #[arg(long, value_name = "FIELD=FIELD", value_parser = syntax::copy)]
-    copy: Vec<Intent>,
+    copy: Vec<WriteIntent>,
     /// Remove a whole entity
     #[arg(long, value_name = "ENTITY", value_parser = syntax::remove)]
-    remove: Vec<Intent>,
+    remove: Vec<WriteIntent>,
 }
 
-impl Transact {
-    pub(super) async fn run(self, client: &Client) -> Result<Response, Error> {
+impl TransactArgs {
+    pub(super) async fn run(self, client: &Client) -> Result<CallResponse, Error> {
         let Some(mut body) = self.body else {
-            let Parts { read, conditions, set, add, copy, remove } = self.parts;
+            let TransactionParts { read, conditions, set, add, copy, remove } = self.parts;
             let writes = [remove, set, add, copy].concat();
             let transaction = Transaction { reads: read, conditions, writes, ..Default::default() };
-            return client.call(Call::Transact { stamp: self.id, transaction }).await;
+            return client.call(Call::Transact { idempotency_key: self.id, transaction }).await;
         };
         if body == "-" {
             let unreadable = |error| api::Error::invalid(format!("standard input: {error}"));
             body = io::read_to_string(io::stdin()).map_err(unreadable)?;
         }
         let mut request = Endpoint::Transact.parse(body.as_bytes())?;
-        if let Call::Transact { stamp, .. } = &mut request.call {
-            *stamp = self.id.or(stamp.take());
+        if let Call::Transact { idempotency_key, .. } = &mut request.call {
+            *idempotency_key = self.id.or(idempotency_key.take());
         }
         request.bookmark.iter().try_for_each(|bookmark| client.join_bookmark(bookmark))?;
         match self.connection.timeout_ms {

@@ -1,11 +1,11 @@
 //! `meridian fault` and `meridian heal`.
 
 use anyhow::Result;
-use meridian_lab::local::control::Control;
-use meridian_lab::local::{Fault, FaultKind, Lever, Target};
+use meridian_lab::local::control::DemoControl;
+use meridian_lab::local::{FaultKind, FaultSpec, FaultTarget, InjectedFault};
 use serde_json::json;
 
-use crate::context::{Context, Exit};
+use crate::context::{Exit, GlobalArgs};
 
 #[derive(clap::Args)]
 pub(crate) struct FaultArgs {
@@ -22,18 +22,20 @@ pub(crate) struct FaultArgs {
 }
 
 /// Injects `fault`, or heals everything.
-pub(crate) async fn run(context: &Context, fault: Option<FaultArgs>) -> Result<Exit> {
+pub(crate) async fn run(context: &GlobalArgs, fault: Option<FaultArgs>) -> Result<Exit> {
     let cluster = context.load_cluster()?;
-    let lever = fault.map(|FaultArgs { kind, target, ms }| Lever { kind, target, ms });
-    if let Some(Err(error)) = lever.as_ref().map(|lever| Target::parse(&cluster, &lever.target)) {
+    let fault_spec = fault.map(|FaultArgs { kind, target, ms }| FaultSpec { kind, target, ms });
+    if let Some(Err(error)) =
+        fault_spec.as_ref().map(|fault_spec| FaultTarget::parse(&cluster, &fault_spec.target))
+    {
         return Ok(context.misuse(&error.to_string()));
     }
-    let is_heal = lever.is_none();
-    let demo = Control::beside(&context.cluster_path()?, cluster.id());
-    let faults = demo.pull(lever, cluster.credentials()).await?;
+    let is_heal = fault_spec.is_none();
+    let demo = DemoControl::beside(&context.cluster_path()?, cluster.id());
+    let faults = demo.inject(fault_spec, cluster.credentials()).await?;
 
     let (mut listed, mut text) = (Vec::new(), String::new());
-    for Fault { kind, target, nodes, .. } in &faults {
+    for InjectedFault { kind, target, nodes, .. } in &faults {
         let nodes: Vec<&str> =
             nodes.iter().map(|node| cluster.nodes()[*node].name.as_str()).collect();
         let verb = if is_heal { "Healed" } else { "Started" };

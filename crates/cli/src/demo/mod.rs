@@ -10,19 +10,19 @@ use std::time::Duration;
 
 use anyhow::{Context as _, Result, ensure};
 use clap::builder::RangedI64ValueParser;
-use meridian_admin::Survey;
+use meridian_admin::ClusterStatus;
 use meridian_client::{Client, Config, Error};
 use meridian_freight::{Freight, Recipe};
-use meridian_lab::local::control::Control;
-use meridian_lab::local::{FEWEST_NODES, Layout, LocalCluster, Options};
+use meridian_lab::local::control::DemoControl;
+use meridian_lab::local::{FEWEST_NODES, LocalCluster, LocalLayout, LocalOptions};
 use meridian_lab::traffic;
 use meridian_model::api::Code;
-use meridian_model::cluster::{ClusterFile, Node, RoleName};
+use meridian_model::cluster::{ClusterFile, NodeConfig, RoleName};
 use meridian_model::{Cluster, Position, Region, Shard, StoreKind};
 use serde_json::json;
 use tokio::signal::unix::{SignalKind, signal};
 
-use crate::context::{Context, DEMO_DIR, Exit, read_cluster};
+use crate::context::{DEMO_DIR, Exit, GlobalArgs, read_cluster};
 
 const REGIONS: [&str; 3] = ["east", "central", "west"];
 const ROUND_TRIPS_MS: [u64; 3] = [40, 120, 80];
@@ -30,12 +30,12 @@ const ROUND_TRIPS_MS: [u64; 3] = [40, 120, 80];
 const STRIPES: u16 = 2;
 const SHIPMENTS: u64 = 20_000;
 const CONTAINERS: u64 = 1_000;
-const IMPORT_PATIENCE: Duration = Duration::from_secs(60);
+const IMPORT_TIMEOUT: Duration = Duration::from_secs(60);
 const IMPORT_ATTEMPTS: u32 = 10;
 const CRASH_POLL: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
-pub(crate) struct Args {
+pub(crate) struct DemoArgs {
     /// Where the cluster keeps its data. Given the same again, it resumes
     #[arg(long, default_value = DEMO_DIR)]
     dir: PathBuf,
@@ -58,7 +58,7 @@ pub(crate) fn nodes_in_a_region() -> RangedI64ValueParser<u16> {
     clap::value_parser!(u16).range(i64::from(FEWEST_NODES)..=64)
 }
 
-pub(crate) async fn run(context: &Context, args: Args) -> Result<Exit> {
+pub(crate) async fn run(context: &GlobalArgs, args: DemoArgs) -> Result<Exit> {
     let mut terminate = signal(SignalKind::terminate())?;
     let mut interrupt = signal(SignalKind::interrupt())?;
     // The nodes are killed when the last task that holds the cluster is dropped.
@@ -70,11 +70,11 @@ pub(crate) async fn run(context: &Context, args: Args) -> Result<Exit> {
     Ok(Exit::Success)
 }
 
-async fn serve(context: &Context, args: Args) -> Result<Infallible> {
+async fn serve(context: &GlobalArgs, args: DemoArgs) -> Result<Infallible> {
     let layout = layout(&args)?;
     check_database(&layout).await?;
     eprintln!("Starting {} nodes in {}", layout.nodes.len(), args.dir.display());
-    let options = Options {
+    let options = LocalOptions {
         binary: std::env::current_exe()?,
         dir: args.dir.clone(),
         round_trips: ROUND_TRIPS_MS.map(Duration::from_millis).into(),
@@ -85,7 +85,7 @@ async fn serve(context: &Context, args: Args) -> Result<Infallible> {
     let local = Arc::new(LocalCluster::start(layout, options).await?);
     let freight = Arc::new(Freight::new(Recipe::new(1, SHIPMENTS, CONTAINERS))?);
     load(&local, &freight).await.context("cannot load the freight data")?;
-    Control::listen(Arc::clone(&local)).await?;
+    DemoControl::listen(Arc::clone(&local)).await?;
     if !args.idle {
         traffic::start(local.cluster(), &freight);
     }
@@ -102,7 +102,7 @@ async fn serve(context: &Context, args: Args) -> Result<Infallible> {
     }
 }
 
-fn layout(args: &Args) -> Result<ClusterFile> {
+fn layout(args: &DemoArgs) -> Result<ClusterFile> {
     let path = args.dir.join("cluster.toml");
     let before = path.exists().then(|| read_cluster(&path)).transpose()?;
     // Counted in the last region, which has no node for PostgreSQL.
@@ -114,14 +114,15 @@ fn layout(args: &Args) -> Result<ClusterFile> {
         "the demo in {} has another number of nodes; use an empty folder",
         args.dir.display()
     );
-    let mut layout = Layout { fewest_stripes: STRIPES, ..Layout::light(&REGIONS, nodes) }.plan()?;
-    layout.nodes.extend(args.postgres.clone().map(|url| Node {
+    let mut layout =
+        LocalLayout { fewest_stripes: STRIPES, ..LocalLayout::light(&REGIONS, nodes) }.plan()?;
+    layout.nodes.extend(args.postgres.clone().map(|url| NodeConfig {
         name: "east-sql".into(),
         region: REGIONS[0].into(),
         roles: (0..layout.shards.kv).map(|it| RoleName::Store(StoreKind::Kv, Shard(it))).collect(),
         postgres: Some(url),
         cores: Some(1),
-        ..Node::default()
+        ..NodeConfig::default()
     }));
     if let Some(before) = before {
         layout.id = before.id();
@@ -136,7 +137,7 @@ fn layout(args: &Args) -> Result<ClusterFile> {
 async fn check_database(layout: &ClusterFile) -> Result<()> {
     let cluster = Cluster::new(layout.clone())?;
     for peer in cluster.peers() {
-        if let Some(place) = meridian_stores::postgres::Place::of(&cluster, peer)? {
+        if let Some(place) = meridian_stores::postgres::PgShard::of(&cluster, peer)? {
             let checked = tokio::task::spawn_blocking(move || place.check()).await?;
             checked.context("cannot use that database")?;
         }
@@ -147,10 +148,11 @@ async fn check_database(layout: &ClusterFile) -> Result<()> {
 async fn load(local: &LocalCluster, freight: &Freight) -> Result<()> {
     let mut head = local.survey().await.head();
     if head == Position::ZERO {
-        let config = Config::for_cluster(local.cluster(), Region(0)).timeout(IMPORT_PATIENCE);
+        let config = Config::for_cluster(local.cluster(), Region(0)).timeout(IMPORT_TIMEOUT);
         head = import(&Client::new(config), freight).await?;
     }
-    let is_loaded = |survey: &Survey| (0..survey.nodes.len()).all(|at| survey.is_current(at, head));
+    let is_loaded =
+        |survey: &ClusterStatus| (0..survey.nodes.len()).all(|at| survey.is_current(at, head));
     local.wait_for(is_loaded).await.map(drop)
 }
 
@@ -170,7 +172,7 @@ async fn import(client: &Client, freight: &Freight) -> Result<Position, Error> {
     }
 }
 
-fn announce(context: &Context, local: &LocalCluster, args: &Args) {
+fn announce(context: &GlobalArgs, local: &LocalCluster, args: &DemoArgs) {
     let (cluster, file) = (local.cluster(), local.cluster_file());
     let http = |region| {
         let host = cluster.host(cluster.gateways(region)[0]).expect("a gateway has a host");

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use meridian_model::Attributes;
-use meridian_planner::{Brief, Costs, Load};
+use meridian_planner::{Costs, ExpectedLoad, PlanInput};
 
 /// The share of the peak that is assumed for any figure that is not stated.
 const UNSTATED_LOAD: f64 = 0.01;
@@ -15,7 +15,7 @@ const REGIONS: [&str; 3] = ["east", "central", "west"];
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "The load, in all regions together")]
-pub(super) struct Stated {
+pub(super) struct LoadArgs {
     #[cfg(feature = "lab")]
     #[command(flatten)]
     workload: super::workload::Named,
@@ -51,9 +51,9 @@ pub(super) struct Stated {
     costs: Option<PathBuf>,
 }
 
-impl Stated {
+impl LoadArgs {
     /// And the regions, for when no machines are listed.
-    pub(super) fn brief(&self) -> Result<(Brief, Vec<String>)> {
+    pub(super) fn plan_input(&self) -> Result<(PlanInput, Vec<String>)> {
         let (mut load, regions) = self.before_figures()?;
         load.attributes = self.attributes_per_s.map_or(load.attributes, f64::from);
         load.transactions = self.transactions_per_s.map_or(load.transactions, f64::from);
@@ -63,7 +63,10 @@ impl Stated {
             [self.outage, self.span].map(|it| Duration::from_mins(it.into()));
         let costs = self.costs.as_ref().map(|path| read(path, parse_costs)).transpose()?;
         let (costs, replicas, copies) = (costs.unwrap_or_default(), self.replicas, self.copies);
-        Ok((Brief { costs, replicas, copies, spread: self.spread, ..Brief::new(load) }, regions))
+        Ok((
+            PlanInput { costs, replicas, copies, spread: self.spread, ..PlanInput::new(load) },
+            regions,
+        ))
     }
 
     /// Those that the load needs.
@@ -75,12 +78,15 @@ impl Stated {
         Attributes::default()
     }
 
-    fn before_figures(&self) -> Result<(Load, Vec<String>)> {
+    fn before_figures(&self) -> Result<(ExpectedLoad, Vec<String>)> {
         #[cfg(feature = "lab")]
         if let Some(named) = self.workload.load()? {
             return Ok(named);
         }
-        let load = Load { entities: UNSTATED_ENTITIES, ..Load::PEAK.scaled(UNSTATED_LOAD) };
+        let load = ExpectedLoad {
+            entities: UNSTATED_ENTITIES,
+            ..ExpectedLoad::PEAK.scaled(UNSTATED_LOAD)
+        };
         Ok((load, REGIONS.map(str::to_owned).into()))
     }
 }

@@ -3,20 +3,20 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result, ensure};
-use meridian_model::cluster::Node;
-use meridian_planner::Size;
+use meridian_model::cluster::NodeConfig;
+use meridian_planner::MachineSize;
 
 const PORT: u16 = 7400;
 /// Assumed for placing roles; the node itself then uses all that it finds.
 const UNSTATED_CORES: u16 = 4;
 
 #[derive(clap::Args)]
-pub(super) struct Listed {
+pub(super) struct MachineArgs {
     /// A region's machines, each HOST[:PORT][/CORES[/DISK_GB]]. Clients use PORT (7400), and nodes
     /// the next. A region may be named again, so a shell can expand east=e{1..40}/1
     #[arg(value_name = "REGION=MACHINE,...", value_parser = region)]
     #[arg(required_unless_present_any = ["found", "size"])]
-    regions: Vec<(String, Vec<Machine>)>,
+    regions: Vec<(String, Vec<ListedMachine>)>,
     /// The cores of each machine that does not state its own. Each core is to have 4 GiB of memory
     #[arg(long)]
     cores: Option<u16>,
@@ -29,18 +29,18 @@ pub(super) struct Listed {
 }
 
 #[derive(Clone)]
-struct Machine {
+struct ListedMachine {
     host: String,
     port: u16,
     cores: Option<u16>,
     disk_gb: Option<u32>,
 }
 
-impl Listed {
+impl MachineArgs {
     /// With no roles yet.
-    pub(super) fn nodes(&self) -> Result<Vec<(Node, Size)>> {
+    pub(super) fn nodes(&self) -> Result<Vec<(NodeConfig, MachineSize)>> {
         let (mut nodes, mut counts, mut addresses) = (Vec::new(), BTreeMap::new(), BTreeSet::new());
-        for (region, Machine { host, port, cores, disk_gb }) in self.machines() {
+        for (region, ListedMachine { host, port, cores, disk_gb }) in self.machines() {
             let [api, peer] = [*port, port + 1].map(|port| format!("{host}:{port}"));
             let is_free = addresses.insert(api.clone()) && addresses.insert(peer.clone());
             ensure!(is_free, "two nodes would share a port on {host}; each needs two in a row");
@@ -48,15 +48,18 @@ impl Listed {
             let name = if self.name_by_host { host.clone() } else { format!("{region}-{number}") };
             let (region, cores) = (region.clone(), cores.or(self.cores));
             let disk_gb = disk_gb.unwrap_or(self.disk_gb);
-            let size = Size { cores: cores.unwrap_or(UNSTATED_CORES), disk_gb };
-            nodes.push((Node { name, region, peer, api, cores, ..Node::default() }, size));
+            let size = MachineSize { cores: cores.unwrap_or(UNSTATED_CORES), disk_gb };
+            nodes.push((
+                NodeConfig { name, region, peer, api, cores, ..NodeConfig::default() },
+                size,
+            ));
         }
         Ok(nodes)
     }
 
     /// Of a machine that does not state its own.
-    pub(super) fn usual_size(&self) -> Size {
-        Size { cores: self.cores.unwrap_or(UNSTATED_CORES), disk_gb: self.disk_gb }
+    pub(super) fn usual_size(&self) -> MachineSize {
+        MachineSize { cores: self.cores.unwrap_or(UNSTATED_CORES), disk_gb: self.disk_gb }
     }
 
     pub(super) fn share_a_host(&self) -> bool {
@@ -64,12 +67,12 @@ impl Listed {
         !self.machines().all(|(_, machine)| hosts.insert(&machine.host))
     }
 
-    fn machines(&self) -> impl Iterator<Item = (&String, &Machine)> {
+    fn machines(&self) -> impl Iterator<Item = (&String, &ListedMachine)> {
         self.regions.iter().flat_map(|(region, all)| all.iter().map(move |it| (region, it)))
     }
 }
 
-fn region(text: &str) -> Result<(String, Vec<Machine>)> {
+fn region(text: &str) -> Result<(String, Vec<ListedMachine>)> {
     let (name, machines) = text.split_once('=').context("write it as REGION=HOST,HOST,HOST")?;
     let is_plain = |c: char| c.is_ascii_alphanumeric() || "-_".contains(c);
     ensure!(!name.is_empty() && name.chars().all(is_plain), "name a region in letters and digits");
@@ -79,12 +82,12 @@ fn region(text: &str) -> Result<(String, Vec<Machine>)> {
     Ok((name.to_owned(), machines.collect::<Result<_>>()?))
 }
 
-fn machine(text: &str) -> Option<Machine> {
+fn machine(text: &str) -> Option<ListedMachine> {
     let mut parts = text.splitn(3, '/');
     let address = parts.next()?;
     let port = address.rsplit_once(':').filter(|(_, port)| !port.ends_with(']'));
     let (host, port) = port.map_or((address, Ok(PORT)), |(host, port)| (host, port.parse()));
-    Some(Machine {
+    Some(ListedMachine {
         host: (!host.is_empty()).then(|| host.to_owned())?,
         port: port.ok().filter(|port| (1..u16::MAX).contains(port))?,
         cores: parts.next().map(str::parse).transpose().ok()?,

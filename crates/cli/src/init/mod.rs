@@ -1,9 +1,9 @@
 //! `meridian init`: plans a cluster and writes its file; and with `--found`, founds the cluster that
 //! runs from it.
 
-mod account;
 mod load;
 mod machines;
+mod summary;
 #[cfg(feature = "lab")]
 mod workload;
 
@@ -12,19 +12,19 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context as _, Result, ensure};
-use meridian_admin::{Survey, found, new_cluster_id, wait_for};
+use meridian_admin::{ClusterStatus, bootstrap, new_cluster_id, wait_for};
 use meridian_api::trust::{Authority, Secrets};
 use meridian_model::Cluster;
 use meridian_model::cluster::ClusterFile;
-use meridian_planner::{Plan, plan, plan_for_size};
+use meridian_planner::{ClusterPlan, plan, plan_for_size};
 use meridian_server::write_durably;
 use serde_json::json;
 
-use self::account::Account;
+use self::summary::PlanSummary;
 use crate::attributes::Chosen;
-use crate::context::{Context, Exit};
+use crate::context::{Exit, GlobalArgs};
 
-const PATIENCE: Duration = Duration::from_secs(30);
+const TIMEOUT: Duration = Duration::from_secs(30);
 
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
@@ -32,7 +32,7 @@ const PATIENCE: Duration = Duration::from_secs(30);
   meridian init east=e1,e2,e3 central=c1,c2,c3 west=w1,w2,w3/8 --attributes-per-s 100000 --indexed status,owner
   meridian start --cluster cluster.toml --node east-1 --dir /var/lib/meridian   # on each machine
   meridian init --found --cluster cluster.toml")]
-pub(crate) struct Args {
+pub(crate) struct InitArgs {
     /// Found the groups of a new cluster whose nodes have all been started. Run it once
     #[arg(long, conflicts_with_all = ["regions", "attributes"])]
     found: bool,
@@ -43,23 +43,23 @@ pub(crate) struct Args {
     #[arg(long, conflicts_with_all = ["size", "found"])]
     insecure: bool,
     #[command(flatten)]
-    machines: machines::Listed,
+    machines: machines::MachineArgs,
     #[command(flatten)]
-    load: load::Stated,
+    load: load::LoadArgs,
     #[command(flatten)]
     attributes: Chosen,
 }
 
-pub(crate) async fn run(context: &Context, args: Args) -> Result<Exit> {
+pub(crate) async fn run(context: &GlobalArgs, args: InitArgs) -> Result<Exit> {
     if args.found {
         let cluster = Arc::new(context.load_cluster()?);
-        found(&wait_for(&cluster, PATIENCE, Survey::is_complete).await?).await?;
-        wait_for(&cluster, PATIENCE, Survey::is_healthy).await?;
+        bootstrap(&wait_for(&cluster, TIMEOUT, ClusterStatus::is_complete).await?).await?;
+        wait_for(&cluster, TIMEOUT, ClusterStatus::is_healthy).await?;
         context.print(&json!({"founded": true}), "The cluster is founded, and ready.");
     } else if args.size {
-        let (brief, regions) = args.load.brief()?;
+        let (brief, regions) = args.load.plan_input()?;
         let plan = plan_for_size(new_cluster_id(), &brief, &regions, args.machines.usual_size())?;
-        let account = Account::of(&plan);
+        let account = PlanSummary::of(&plan);
         let warnings = shortages(&plan);
         let json = json!({"shape": plan.shape, "machines": account, "warnings": warnings});
         context.print(&json, &warned(format!("{account}"), &warnings));
@@ -69,10 +69,10 @@ pub(crate) async fn run(context: &Context, args: Args) -> Result<Exit> {
     Ok(Exit::Success)
 }
 
-fn write(context: &Context, args: &Args) -> Result<()> {
+fn write(context: &GlobalArgs, args: &InitArgs) -> Result<()> {
     let path = context.cluster.clone().unwrap_or_else(|| PathBuf::from("cluster.toml"));
     ensure!(!path.exists(), "{} exists; a new one would be a new cluster", path.display());
-    let (brief, _) = args.load.brief()?;
+    let (brief, _) = args.load.plan_input()?;
     let machines = args.machines.nodes()?;
     let attributes = args.attributes.added_to(args.load.attributes());
     let plan = plan(new_cluster_id(), &brief, &machines)?.with_attributes(attributes);
@@ -82,10 +82,10 @@ fn write(context: &Context, args: &Args) -> Result<()> {
         && let Ok(enough) =
             plan_for_size(new_cluster_id(), &brief, &plan.cluster.file().regions, largest)
     {
-        let needs = Account::of(&enough).order();
+        let needs = PlanSummary::of(&enough).order();
         warnings.push(format!("for this load, each region should have {needs}"));
     }
-    let spare = machines.len() - plan.hands.len();
+    let spare = machines.len() - plan.assignments.len();
     if spare > 0 {
         warnings.push(format!(
             "the load fits without {spare} of the machines, which are left out; --spread uses all"
@@ -102,7 +102,7 @@ fn write(context: &Context, args: &Args) -> Result<()> {
     }
     write_durably(&path, cluster.to_toml().as_bytes())
         .with_context(|| format!("cannot write {}", path.display()))?;
-    let account = Account::of(&plan);
+    let account = PlanSummary::of(&plan);
     let json = json!({
         "cluster": path, "nodes": plan.cluster.nodes(), "shape": plan.shape,
         "machines": account, "warnings": warnings, "secrets": secrets.as_ref().map(Secrets::dir),
@@ -122,7 +122,7 @@ fn write(context: &Context, args: &Args) -> Result<()> {
     Ok(())
 }
 
-fn shortages(plan: &Plan) -> Vec<String> {
+fn shortages(plan: &ClusterPlan) -> Vec<String> {
     plan.shortages.iter().map(ToString::to_string).collect()
 }
 

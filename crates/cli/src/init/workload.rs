@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
 use meridian_lab::bench::workload::Workload;
-use meridian_planner::Load;
+use meridian_planner::ExpectedLoad;
 
 use super::load::read;
 
@@ -27,14 +27,14 @@ impl Named {
     }
 
     /// And its regions. `None` if no file is named.
-    pub(super) fn load(&self) -> Result<Option<(Load, Vec<String>)>> {
+    pub(super) fn load(&self) -> Result<Option<(ExpectedLoad, Vec<String>)>> {
         let Some(path) = &self.workload else { return Ok(None) };
         let workload = read(path, Workload::parse)?;
         let load = workload.load(workload.highest_burst());
         let scale = self.scale.unwrap_or(1.0);
         let data = self.data_scale.unwrap_or(scale);
         ensure!([scale, data].iter().all(|it| *it > 0.0 && *it <= 1e3), "a scale must be above 0");
-        let load = Load { entities: load.entities * data, ..load.scaled(scale) };
+        let load = ExpectedLoad { entities: load.entities * data, ..load.scaled(scale) };
         Ok(Some((load, workload.regions.names)))
     }
 }

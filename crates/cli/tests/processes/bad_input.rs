@@ -15,13 +15,15 @@ use meridian_server::Hello;
 use rand::RngExt;
 use serde_json::json;
 
-use crate::harness::{Demo, FREIGHT, Gateway, PATIENCE, Running, eventually, meridian, run, swap};
+use crate::harness::{
+    DemoProcess, FREIGHT, HttpGateway, RunningCommand, TIMEOUT, eventually, meridian, run, swap,
+};
 
 const SECOND: Duration = Duration::from_secs(1);
 
 #[tokio::test]
 async fn bad_requests_are_invalid_and_large_ones_within_the_limits_commit() {
-    let demo = Demo::start();
+    let demo = DemoProcess::start();
     let [east, ..] = demo.gateways();
     let write = |value: String| json!({"entity": "victim", "set": {"note": value}});
     let many = |count| (0..count).map(|n| json!({"entity": format!("many/{n}"), "set": {"n": n}}));
@@ -59,11 +61,11 @@ async fn bad_requests_are_invalid_and_large_ones_within_the_limits_commit() {
 
 #[tokio::test]
 async fn garbage_on_every_port_harms_nothing() {
-    let demo = Demo::start();
+    let demo = DemoProcess::start();
     let mut noise = vec![0; 1 << 16];
     for node in demo.cluster.nodes() {
-        let (charter, to) = (demo.cluster.charter(), node.name.clone());
-        let hello = Hello { charter, from: "east-1".into(), to, ..Hello::default() }.to_bytes();
+        let (config_hash, to) = (demo.cluster.config_hash(), node.name.clone());
+        let hello = Hello { config_hash, from: "east-1".into(), to, ..Hello::default() }.to_bytes();
         let openings: [&[u8]; 4] = [b"", b"meridian", b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n", &hello];
         for address in [&node.api, &node.peer, &node.via["east"]] {
             for opening in openings {
@@ -88,9 +90,9 @@ async fn idle_connections_cannot_take_the_files_that_a_node_needs_for_its_disk()
     let script =
         format!("ulimit -n {FILES} && exec \"$0\" start --listen 127.0.0.1:0 {FREIGHT} --json");
     command.args(["-c", &script, env!("CARGO_BIN_EXE_meridian")]).current_dir(&root);
-    let (mut node, said) = Running::when_ready(command);
-    let gateway = Gateway(said["http"].as_str().unwrap().replace("http://", ""));
-    let client = Client::new(Config::new([&gateway.0]).timeout(PATIENCE));
+    let (mut node, said) = RunningCommand::when_ready(command);
+    let gateway = HttpGateway(said["http"].as_str().unwrap().replace("http://", ""));
+    let client = Client::new(Config::new([&gateway.0]).timeout(TIMEOUT));
     client.get("a").await.unwrap();
 
     let _idle: Vec<_> = (0..2 * FILES).map(|_| TcpStream::connect(&gateway.0).unwrap()).collect();
@@ -123,7 +125,7 @@ fn contents(dir: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
 
 #[tokio::test]
 async fn a_node_refuses_a_wrong_file_folder_or_port_and_changes_nothing() {
-    let demo = Demo::start();
+    let demo = DemoProcess::start();
     demo.fault("kill east-1");
     let root = demo.root.path();
     let variant = |name: &str, change: &dyn Fn(&mut ClusterFile)| {
@@ -163,7 +165,7 @@ async fn a_node_refuses_a_wrong_file_folder_or_port_and_changes_nothing() {
 
     // A node from another cluster's file can start on a new folder, but nobody will talk to it.
     let stranger = meridian(root, "start --cluster other.toml --node east-1 --dir new").spawn();
-    let stranger = Running(stranger.unwrap());
+    let stranger = RunningCommand(stranger.unwrap());
     let told = async || demo.logged("cluster file with another id").pop();
     eventually("its peers say why they refuse it", told).await;
     drop(stranger);
@@ -172,7 +174,7 @@ async fn a_node_refuses_a_wrong_file_folder_or_port_and_changes_nothing() {
 
 #[tokio::test]
 async fn commands_say_what_is_wrong_with_their_arguments() {
-    let demo = Demo::start();
+    let demo = DemoProcess::start();
     for (arguments, exit, complaint) in [
         ("fault melt west", 2, "old_disk"),
         ("fault kill north", 2, "east, central, west"),

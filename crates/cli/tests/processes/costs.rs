@@ -4,25 +4,27 @@ use futures_util::future::join_all;
 use serde_json::{Map, Value, json};
 use tempfile::TempDir;
 
-use crate::harness::{FREIGHT, Gateway, Running, eventually};
+use crate::harness::{FREIGHT, HttpGateway, RunningCommand, eventually};
 
 /// What a node may gain, at its peak.
 const GAIN_MIB: u64 = 256;
 
 /// A cluster of one, so that every stage's memory is counted together.
-struct Node {
-    process: Running,
-    gateway: Gateway,
+struct SingleNode {
+    process: RunningCommand,
+    gateway: HttpGateway,
     started_with: u64,
     _root: TempDir,
 }
 
-impl Node {
+impl SingleNode {
     async fn start() -> Self {
         let _root = tempfile::tempdir().unwrap();
-        let (process, said) =
-            Running::until_ready(_root.path(), &format!("start --listen 127.0.0.1:0 {FREIGHT}"));
-        let gateway = Gateway(said["http"].as_str().unwrap().replace("http://", ""));
+        let (process, said) = RunningCommand::until_ready(
+            _root.path(),
+            &format!("start --listen 127.0.0.1:0 {FREIGHT}"),
+        );
+        let gateway = HttpGateway(said["http"].as_str().unwrap().replace("http://", ""));
         gateway.commit_something().await;
         Self { started_with: peak_mib(&process), process, gateway, _root }
     }
@@ -51,7 +53,7 @@ impl Node {
     }
 }
 
-fn peak_mib(process: &Running) -> u64 {
+fn peak_mib(process: &RunningCommand) -> u64 {
     let status = std::fs::read_to_string(format!("/proc/{}/status", process.0.id())).unwrap();
     let kib = status.lines().find_map(|line| line.strip_prefix("VmHWM:")?.strip_suffix("kB"));
     kib.unwrap().trim().parse::<u64>().unwrap() >> 10
@@ -64,7 +66,7 @@ fn attributes(numbers: impl Iterator<Item = usize>) -> Map<String, Value> {
 /// Each conflict spells out its key, whether the reads repeat a name or the entity has many.
 #[tokio::test]
 async fn old_reads_of_a_long_key_are_not_multiplied_by_their_attributes() {
-    let (node, key) = (Node::start().await, "k".repeat(512));
+    let (node, key) = (SingleNode::start().await, "k".repeat(512));
     let (_, position) = node.gateway.get(&key, "a").await;
     let replace = json!({"entity": key, "remove": true, "set": attributes(0..700)});
     node.gateway.ok("transact", json!({"writes": [replace]})).await;
@@ -83,7 +85,7 @@ async fn old_reads_of_a_long_key_are_not_multiplied_by_their_attributes() {
 
 #[tokio::test]
 async fn a_burst_of_adds_to_a_long_key_is_taken_a_few_at_a_time() {
-    let (node, key) = (Node::start().await, "k".repeat(512));
+    let (node, key) = (SingleNode::start().await, "k".repeat(512));
     let add = |nth| json!({"entity": key, "add": attributes((nth..3_900).step_by(4))});
     let never = json!({"entity": "switch", "attribute": "on", "present": true});
     let transaction = json!({"conditions": [never], "writes": (0..4).map(add).collect::<Value>()});
@@ -93,7 +95,7 @@ async fn a_burst_of_adds_to_a_long_key_is_taken_a_few_at_a_time() {
 
 #[tokio::test]
 async fn a_burst_of_copies_is_taken_a_few_at_a_time() {
-    let node = Node::start().await;
+    let node = SingleNode::start().await;
     node.gateway
         .ok("write", json!({"entity": "source", "set": {"text": "a ".repeat(1_000)}}))
         .await;

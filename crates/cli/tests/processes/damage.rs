@@ -5,18 +5,18 @@ use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
-use meridian_admin::Survey;
+use meridian_admin::ClusterStatus;
 use meridian_model::Peer;
 use meridian_protocol::status::Status;
 use serde_json::json;
 
-use crate::faults::{Load, others_commit};
-use crate::harness::{Demo, eventually, noise};
+use crate::faults::{BackgroundLoad, others_commit};
+use crate::harness::{DemoProcess, eventually, noise};
 
 const ROLES: [&str; 6] = ["hub", "stripe/0", "kv/0", "index/0", "archive/0", "stream/0"];
 
 #[derive(Clone, Copy, Debug)]
-enum Harm {
+enum Corruption {
     FlipBit,
     Truncate,
 }
@@ -27,7 +27,7 @@ fn files_in(dir: &Path) -> Vec<PathBuf> {
 }
 
 /// The role's node in this region, and its folder.
-fn find(demo: &Demo, region: &str, role: &str) -> (String, PathBuf) {
+fn find(demo: &DemoProcess, region: &str, role: &str) -> (String, PathBuf) {
     let mut nodes = demo.cluster.nodes().iter().filter(|node| node.region == region);
     let node = nodes.find(|node| node.roles.iter().any(|it| it.to_string() == role)).unwrap();
     (node.name.clone(), demo.path(&node.name).join(role.replace('/', "-")))
@@ -36,7 +36,7 @@ fn find(demo: &Demo, region: &str, role: &str) -> (String, PathBuf) {
 /// Spoils the largest of a role's files: a log at its latest write, and a store a third of the way in.
 /// A running log writes its last block again from memory, which would undo the harm; so it is spoiled
 /// at the latest write that is a block further back.
-fn spoil(dir: &Path, harm: Harm, while_running: bool) {
+fn spoil(dir: &Path, harm: Corruption, while_running: bool) {
     let read = |path: PathBuf| fs::read(&path).ok().map(|bytes| (bytes.len(), path, bytes));
     let (length, path, bytes) = files_in(dir).into_iter().filter_map(read).max().unwrap();
     let last_write = |end: usize| bytes[..end].windows(5).rposition(|it| it == b"load/").unwrap();
@@ -48,13 +48,13 @@ fn spoil(dir: &Path, harm: Harm, while_running: bool) {
     eprintln!("{harm:?} at {at} of {}", path.display());
     let file = File::options().write(true).open(&path).unwrap();
     match harm {
-        Harm::FlipBit => file.write_all_at(&[bytes[at] ^ 0x10], at as u64).unwrap(),
-        Harm::Truncate => file.set_len(at as u64).unwrap(),
+        Corruption::FlipBit => file.write_all_at(&[bytes[at] ^ 0x10], at as u64).unwrap(),
+        Corruption::Truncate => file.set_len(at as u64).unwrap(),
     }
 }
 
 /// On a slow machine the load alone leaves each save almost nothing, once it is compressed.
-async fn add_ballast(demo: &Demo) {
+async fn add_ballast(demo: &DemoProcess) {
     let write = |_| json!({"entity": noise(48), "set": {"carrier": noise(48)}});
     for _ in 0..12 {
         let writes: Vec<_> = (0..64).map(write).collect();
@@ -64,28 +64,28 @@ async fn add_ballast(demo: &Demo) {
 
 /// Every kind of store has data in its files, and not only in memory. A file that a save has not
 /// finished with does not count: a restart rightly throws it away, damaged or not.
-async fn saved(demo: &Demo, region: &str) {
+async fn saved(demo: &DemoProcess, region: &str) {
     let has_data = |role: &&str| {
         let sizes = files_in(&find(demo, region, role).1).into_iter().flat_map(fs::metadata);
         sizes.map(|about| about.len()).max() > Some(8 << 10)
     };
     eventually("the stores have saved", async || ROLES.iter().all(has_data).then_some(())).await;
-    let written = Survey::take(&demo.cluster).await.head();
+    let written = ClusterStatus::take(&demo.cluster).await.head();
     let is_unsaved = |(peer, status): (Peer, &Status)| {
         let is_here = demo.cluster.region_name(peer.region()) == region;
         is_here && matches!(status, Status::Store(store) if store.saved.position < written)
     };
     let all_saved = async || {
-        let survey = Survey::take(&demo.cluster).await;
+        let survey = ClusterStatus::take(&demo.cluster).await;
         (survey.is_complete() && !survey.roles().any(is_unsaved)).then_some(())
     };
     eventually("those saves have finished", all_saved).await;
 }
 
 /// Harms one replica or copy of every role in the west.
-async fn survive(harm: Harm, while_running: bool) {
-    let demo = Demo::start();
-    let load = Load::new(&demo);
+async fn survive(harm: Corruption, while_running: bool) {
+    let demo = DemoProcess::start();
+    let load = BackgroundLoad::new(&demo);
     let victims = ROLES.map(|role| find(&demo, "west", role));
     let nodes: BTreeSet<&String> = victims.iter().map(|(node, _)| node).collect();
     let story = async {
@@ -120,39 +120,39 @@ async fn survive(harm: Harm, while_running: bool) {
 
 #[tokio::test]
 async fn every_role_repairs_a_bit_that_flipped_while_it_was_down() {
-    survive(Harm::FlipBit, false).await;
+    survive(Corruption::FlipBit, false).await;
 }
 
 #[tokio::test]
 async fn every_role_repairs_a_file_that_was_truncated_while_it_was_down() {
-    survive(Harm::Truncate, false).await;
+    survive(Corruption::Truncate, false).await;
 }
 
 #[tokio::test]
 async fn every_role_repairs_a_bit_that_flips_under_it() {
-    survive(Harm::FlipBit, true).await;
+    survive(Corruption::FlipBit, true).await;
 }
 
 #[tokio::test]
 async fn every_role_repairs_a_file_that_is_truncated_under_it() {
-    survive(Harm::Truncate, true).await;
+    survive(Corruption::Truncate, true).await;
 }
 
 #[tokio::test]
-async fn a_node_whose_stamp_is_damaged_trusts_none_of_its_folders() {
-    let demo = Demo::start();
-    let load = Load::new(&demo);
+async fn a_node_whose_idempotency_key_is_damaged_trusts_none_of_its_folders() {
+    let demo = DemoProcess::start();
+    let load = BackgroundLoad::new(&demo);
     let story = async {
-        for (node, harm) in [("west-1", Harm::FlipBit), ("east-1", Harm::Truncate)] {
+        for (node, harm) in [("west-1", Corruption::FlipBit), ("east-1", Corruption::Truncate)] {
             demo.fault(&format!("kill {node}"));
-            let (stamp, witness) =
+            let (idempotency_key, witness) =
                 (demo.path(node).join("node.stamp"), demo.path(node).join("hub/old"));
-            let mut bytes = fs::read(&stamp).unwrap();
+            let mut bytes = fs::read(&idempotency_key).unwrap();
             match harm {
-                Harm::FlipBit => bytes[0] ^= 1,
-                Harm::Truncate => bytes.clear(),
+                Corruption::FlipBit => bytes[0] ^= 1,
+                Corruption::Truncate => bytes.clear(),
             }
-            fs::write(&stamp, bytes).unwrap();
+            fs::write(&idempotency_key, bytes).unwrap();
             fs::write(&witness, "").unwrap();
             demo.heal().await;
             assert!(!witness.exists(), "{node} kept a folder that may be another's");

@@ -5,29 +5,29 @@ use std::net::TcpStream;
 use std::time::{Duration, Instant};
 
 use futures_util::future::{join, join_all};
-use meridian_admin::{Survey, wait_for};
+use meridian_admin::{ClusterStatus, wait_for};
 use meridian_model::StoreKind;
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
-use crate::harness::{Demo, Gateway, PATIENCE, REGIONS, eventually};
+use crate::harness::{DemoProcess, HttpGateway, REGIONS, TIMEOUT, eventually};
 
 /// Writes and transactions from every gateway, and the acks that they got.
-pub(crate) struct Load {
+pub(crate) struct BackgroundLoad {
     /// Each with its region.
-    gateways: Vec<(String, Gateway)>,
+    gateways: Vec<(String, HttpGateway)>,
     /// Each entity, with its position unless the ack was regional.
     acks: RefCell<Vec<(String, Value)>>,
     sent: Cell<u64>,
 }
 
-impl Load {
-    pub(crate) fn new(demo: &Demo) -> Self {
+impl BackgroundLoad {
+    pub(crate) fn new(demo: &DemoProcess) -> Self {
         let gateways = demo
             .cluster
             .nodes()
             .iter()
-            .map(|node| (node.region.clone(), Gateway(node.api.clone())))
+            .map(|node| (node.region.clone(), HttpGateway(node.api.clone())))
             .collect();
         Self { gateways, acks: RefCell::default(), sent: Cell::new(0) }
     }
@@ -41,7 +41,7 @@ impl Load {
         }
     }
 
-    async fn call(&self, (region, gateway): &(String, Gateway), way: u8) {
+    async fn call(&self, (region, gateway): &(String, HttpGateway), way: u8) {
         loop {
             let entity = format!("load/{region}/{}", self.sent.replace(self.sent.get() + 1));
             let write = json!({"entity": entity, "set": {"name": entity}});
@@ -52,7 +52,7 @@ impl Load {
             };
             match gateway.call(call, &body).await {
                 (200, mut ack) => self.acks.borrow_mut().push((entity, ack["position"].take())),
-                _ => tokio::time::sleep(PATIENCE / 1_000).await,
+                _ => tokio::time::sleep(TIMEOUT / 1_000).await,
             }
         }
     }
@@ -71,7 +71,7 @@ impl Load {
     }
 
     /// Every ack is in every region, at the position that it was given.
-    pub(crate) async fn check(&self, demo: &Demo) {
+    pub(crate) async fn check(&self, demo: &DemoProcess) {
         let acks = self.acks.take();
         // A region's global write follows all its earlier regional ones.
         for gateway in demo.gateways() {
@@ -92,14 +92,14 @@ impl Load {
 }
 
 /// Every node that was not hit commits a transaction.
-pub(crate) async fn others_commit(demo: &Demo, hit: &[String]) {
+pub(crate) async fn others_commit(demo: &DemoProcess, hit: &[String]) {
     let others = demo.cluster.nodes().iter().filter(|node| !hit.contains(&node.name));
     join_all(others.map(async |node| demo.gateway(&node.name).commit_something().await)).await;
 }
 
 /// Each fault in turn, under load.
-async fn survive(demo: &Demo, faults: impl IntoIterator<Item = String>) {
-    let load = Load::new(demo);
+async fn survive(demo: &DemoProcess, faults: impl IntoIterator<Item = String>) {
+    let load = BackgroundLoad::new(demo);
     let story = async {
         for fault in faults {
             eprintln!("{fault}");
@@ -115,24 +115,24 @@ async fn survive(demo: &Demo, faults: impl IntoIterator<Item = String>) {
 
 #[tokio::test]
 async fn with_any_one_node_killed_the_others_commit() {
-    let demo = Demo::start();
+    let demo = DemoProcess::start();
     survive(&demo, demo.cluster.nodes().iter().map(|node| format!("kill {}", node.name))).await;
 }
 
 #[tokio::test]
 async fn with_any_one_region_cut_off_the_others_commit() {
-    survive(&Demo::start(), REGIONS.map(|region| format!("cut {region}"))).await;
+    survive(&DemoProcess::start(), REGIONS.map(|region| format!("cut {region}"))).await;
 }
 
 #[tokio::test]
 async fn with_any_one_link_cut_everyone_commits() {
     let links = ["east-central", "east-west", "central-west"];
-    survive(&Demo::start(), links.map(|link| format!("cut_link {link}"))).await;
+    survive(&DemoProcess::start(), links.map(|link| format!("cut_link {link}"))).await;
 }
 
 #[tokio::test]
 async fn a_region_that_is_cut_off_one_way_stops_only_itself() {
-    let demo = Demo::start();
+    let demo = DemoProcess::start();
     let [.., west] = demo.gateways();
     for fault in ["mute west", "deafen west"] {
         others_commit(&demo, &demo.fault(fault)).await;
@@ -144,7 +144,7 @@ async fn a_region_that_is_cut_off_one_way_stops_only_itself() {
 
 #[tokio::test]
 async fn slow_disks_and_slow_links_cost_the_time_that_they_are_given() {
-    let demo = Demo::start();
+    let demo = DemoProcess::start();
     let [east, ..] = demo.gateways();
     for (faults, ack) in [
         (&["slow_disk east --ms 250"][..], "regional"),
@@ -163,18 +163,18 @@ async fn slow_disks_and_slow_links_cost_the_time_that_they_are_given() {
 async fn leaders_may_be_paused_or_cut_off() {
     let faults =
         ["pause merger", "pause east/log", "cut west/stripe", "power_loss central/certifier"];
-    survive(&Demo::start(), faults.map(String::from)).await;
+    survive(&DemoProcess::start(), faults.map(String::from)).await;
 }
 
 #[tokio::test]
 async fn nodes_may_return_with_old_or_empty_disks() {
     let faults = ["wipe merger", "old_disk west/log", "wipe central/kv", "old_disk east/stripe"];
-    survive(&Demo::start(), faults.map(String::from)).await;
+    survive(&DemoProcess::start(), faults.map(String::from)).await;
 }
 
 #[tokio::test]
 async fn a_cut_off_region_takes_regional_writes_and_refuses_the_rest() {
-    let demo = Demo::start();
+    let demo = DemoProcess::start();
     let [east, _, west] = demo.gateways();
     demo.fault("cut west");
     let global = json!({"entity": "probe", "set": {"n": 1}, "timeout_ms": 200});
@@ -192,26 +192,26 @@ async fn a_cut_off_region_takes_regional_writes_and_refuses_the_rest() {
 
 #[tokio::test]
 async fn a_lagging_store_stops_no_commit_and_catches_up_through_a_crash() {
-    let demo = Demo::start();
+    let demo = DemoProcess::start();
     let lag = || demo.command("status")["regions"][0]["lag"][StoreKind::Archive.name()].as_u64();
     let hit = demo.fault("lag east/archive");
     others_commit(&demo, &[]).await;
     assert!(lag() > Some(0));
-    let survey = Survey::take(&demo.cluster).await;
+    let survey = ClusterStatus::take(&demo.cluster).await;
     let problems = survey.problems();
     assert_eq!(problems.len(), 2, "both shards are held: {problems:?}");
     assert!(problems.iter().all(|problem| problem.starts_with("archive")), "{problems:?}");
 
     demo.fault(&format!("kill {}", hit[0]));
     demo.heal().await;
-    let current = |now: &Survey| (0..9).all(|node| now.is_current(node, survey.head()));
-    wait_for(&demo.cluster, PATIENCE, current).await.unwrap();
+    let current = |now: &ClusterStatus| (0..9).all(|node| now.is_current(node, survey.head()));
+    wait_for(&demo.cluster, TIMEOUT, current).await.unwrap();
 }
 
 #[tokio::test]
 async fn a_damaged_log_is_set_aside_and_refilled() {
-    let demo = Demo::start();
-    let load = Load::new(&demo);
+    let demo = DemoProcess::start();
+    let load = BackgroundLoad::new(&demo);
     let story = async {
         load.more_acks(100).await;
         demo.fault("kill west-2");
@@ -231,8 +231,8 @@ async fn a_damaged_log_is_set_aside_and_refilled() {
 
 #[tokio::test]
 async fn killing_every_process_under_load_loses_no_ack() {
-    let demo = Demo::start();
-    let load = Load::new(&demo);
+    let demo = DemoProcess::start();
+    let load = BackgroundLoad::new(&demo);
     let story = async {
         for _ in 0..3 {
             load.more_acks(500).await;
@@ -246,14 +246,14 @@ async fn killing_every_process_under_load_loses_no_ack() {
 
 #[tokio::test]
 async fn a_demo_that_is_killed_leaves_no_node_behind_and_resumes_with_every_ack() {
-    let mut demo = Demo::start();
-    let load = Load::new(&demo);
+    let mut demo = DemoProcess::start();
+    let load = BackgroundLoad::new(&demo);
     let story = async {
         join(load.more_acks(300), async { demo.fault("pause west-3") }).await;
         demo.process.stop(Signal::KILL);
     };
     load.during(story).await;
-    let is_up = |node: &meridian_model::cluster::Node| TcpStream::connect(&node.peer).is_ok();
+    let is_up = |node: &meridian_model::cluster::NodeConfig| TcpStream::connect(&node.peer).is_ok();
     let all_gone = async || (!demo.cluster.nodes().iter().any(is_up)).then_some(());
     eventually("every node has gone, even the paused one", all_gone).await;
 

@@ -7,12 +7,12 @@ use std::path::PathBuf;
 use std::process::Command;
 use std::time::{Duration, Instant};
 
-use meridian_admin::{Survey, wait_for};
+use meridian_admin::{ClusterStatus, wait_for};
 use meridian_model::Cluster;
 use serde_json::{Value, json};
 
-use crate::faults::{Load, others_commit};
-use crate::harness::{Demo, Gateway, PATIENCE, eventually, noise};
+use crate::faults::{BackgroundLoad, others_commit};
+use crate::harness::{DemoProcess, HttpGateway, TIMEOUT, eventually, noise};
 
 const WEST: [&str; 3] = ["west-1", "west-2", "west-3"];
 
@@ -24,7 +24,7 @@ struct SmallDisk {
 
 impl SmallDisk {
     /// The node must be down.
-    fn give(demo: &Demo, node: &str) -> Self {
+    fn give(demo: &DemoProcess, node: &str) -> Self {
         let (dir, before) = (demo.path(node), demo.path("moving"));
         fs::rename(&dir, &before).unwrap();
         fs::create_dir(&dir).unwrap();
@@ -72,7 +72,7 @@ impl Drop for SmallDisk {
     }
 }
 
-async fn small_disks_in_the_west(demo: &Demo) -> [SmallDisk; 3] {
+async fn small_disks_in_the_west(demo: &DemoProcess) -> [SmallDisk; 3] {
     let disks = WEST.map(|node| {
         demo.fault(&format!("kill {node}"));
         SmallDisk::give(demo, node)
@@ -81,13 +81,14 @@ async fn small_disks_in_the_west(demo: &Demo) -> [SmallDisk; 3] {
     disks
 }
 
-async fn status_says(demo: &Demo, words: &str) {
-    let says = |survey: &Survey| survey.problems().iter().any(|problem| problem.contains(words));
-    wait_for(&demo.cluster, PATIENCE, says).await.unwrap();
+async fn status_says(demo: &DemoProcess, words: &str) {
+    let says =
+        |survey: &ClusterStatus| survey.problems().iter().any(|problem| problem.contains(words));
+    wait_for(&demo.cluster, TIMEOUT, says).await.unwrap();
 }
 
 /// Once the gateway knows, it refuses long before the call's timeout.
-async fn is_refused(gateway: &Gateway, call: &str, mut body: Value) {
+async fn is_refused(gateway: &HttpGateway, call: &str, mut body: Value) {
     body["timeout_ms"] = 200.into();
     let refused = async || {
         let (_, answer) = gateway.call(call, &body).await;
@@ -106,7 +107,7 @@ fn bulky(entity: &str, ack: &str) -> Value {
 }
 
 /// More than the log has set aside in advance, so that its writes really fail.
-async fn write_a_lot(gateway: &Gateway) {
+async fn write_a_lot(gateway: &HttpGateway) {
     for n in 0..32 {
         gateway.ok("write", bulky(&format!("bulk/{n}"), "regional")).await;
     }
@@ -114,9 +115,9 @@ async fn write_a_lot(gateway: &Gateway) {
 
 #[tokio::test]
 async fn one_full_disk_stops_nobody_and_two_give_refusals_until_there_is_room() {
-    let demo = Demo::start();
+    let demo = DemoProcess::start();
     let disks = small_disks_in_the_west(&demo).await;
-    let (load, [east, _, west]) = (Load::new(&demo), demo.gateways());
+    let (load, [east, _, west]) = (BackgroundLoad::new(&demo), demo.gateways());
     let story = async {
         // Each in turn, so that every group's leader is among them.
         for (disk, node) in disks.iter().zip(WEST) {
@@ -147,9 +148,9 @@ async fn one_full_disk_stops_nobody_and_two_give_refusals_until_there_is_room() 
 
 #[tokio::test]
 async fn nodes_that_start_on_full_disks_wait_for_room() {
-    let demo = Demo::start();
+    let demo = DemoProcess::start();
     let disks = small_disks_in_the_west(&demo).await;
-    let load = Load::new(&demo);
+    let load = BackgroundLoad::new(&demo);
     let story = async {
         load.more_acks(200).await;
         WEST.iter().for_each(|node| drop(demo.fault(&format!("kill {node}"))));
@@ -175,7 +176,7 @@ async fn nodes_that_start_on_full_disks_wait_for_room() {
 
 #[tokio::test]
 async fn a_backlog_that_reaches_its_budget_is_refused_and_then_merged_and_trimmed() {
-    let demo = Demo::start();
+    let demo = DemoProcess::start();
     let disks = small_disks_in_the_west(&demo).await;
     let fills_a_disk = if disks[0].is_real { 1_024 } else { 4_096 };
     let [east, _, west] = demo.gateways();

@@ -6,14 +6,14 @@ use std::process::{Child, Command, Stdio};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use meridian_admin::{Survey, http, wait_for};
+use meridian_admin::{ClusterStatus, http, wait_for};
 use meridian_model::Cluster;
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 use tempfile::TempDir;
 
 /// Only a test that is going to fail waits this long.
-pub(crate) const PATIENCE: Duration = Duration::from_secs(60);
+pub(crate) const TIMEOUT: Duration = Duration::from_secs(60);
 /// What a bare `start` needs, to have the same attributes as a demo.
 pub(crate) const FREIGHT: &str =
     "--indexed status,destination,carrier --text description --transactional slot,truck,holder";
@@ -40,9 +40,9 @@ pub(crate) fn succeed(dir: &Path, arguments: &str) -> Value {
 }
 
 /// A process that is killed when it is dropped.
-pub(crate) struct Running(pub(crate) Child);
+pub(crate) struct RunningCommand(pub(crate) Child);
 
-impl Running {
+impl RunningCommand {
     /// Gives the line in which it says that it is ready.
     pub(crate) fn until_ready(dir: &Path, arguments: &str) -> (Self, Value) {
         Self::when_ready(meridian(dir, &format!("{arguments} --json")))
@@ -64,20 +64,20 @@ impl Running {
     }
 }
 
-impl Drop for Running {
+impl Drop for RunningCommand {
     fn drop(&mut self) {
         let _ = self.0.kill();
         let _ = self.0.wait();
     }
 }
 
-pub(crate) struct Demo {
-    pub(crate) process: Running,
+pub(crate) struct DemoProcess {
+    pub(crate) process: RunningCommand,
     pub(crate) cluster: Arc<Cluster>,
     pub(crate) root: TempDir,
 }
 
-impl Demo {
+impl DemoProcess {
     pub(crate) fn start() -> Self {
         Self::with("")
     }
@@ -92,8 +92,8 @@ impl Demo {
         (self.process, self.cluster) = Self::launch(self.root.path(), "");
     }
 
-    fn launch(root: &Path, arguments: &str) -> (Running, Arc<Cluster>) {
-        let (process, _) = Running::until_ready(root, &format!("demo {arguments}"));
+    fn launch(root: &Path, arguments: &str) -> (RunningCommand, Arc<Cluster>) {
+        let (process, _) = RunningCommand::until_ready(root, &format!("demo {arguments}"));
         (process, read_cluster(&root.join("meridian-demo/cluster.toml")))
     }
 
@@ -117,23 +117,23 @@ impl Demo {
     pub(crate) async fn heal(&self) {
         assert_eq!(self.logged("this node is stopping"), [] as [String; 0]);
         self.command("heal");
-        wait_for(&self.cluster, PATIENCE, Survey::is_healthy).await.unwrap();
+        wait_for(&self.cluster, TIMEOUT, ClusterStatus::is_healthy).await.unwrap();
     }
 
     /// Nothing is healed or waited for, since a node that has stalled has been harmed.
     pub(crate) async fn is_unharmed(&self) {
-        assert_eq!(Survey::take(&self.cluster).await.problems(), [] as [String; 0]);
+        assert_eq!(ClusterStatus::take(&self.cluster).await.problems(), [] as [String; 0]);
         for words in ["this node is stopping", "starts empty"] {
             assert_eq!(self.logged(words), [] as [String; 0]);
         }
     }
 
-    pub(crate) fn gateway(&self, node: &str) -> Gateway {
-        Gateway(self.cluster.nodes()[self.cluster.node_named(node).unwrap()].api.clone())
+    pub(crate) fn gateway(&self, node: &str) -> HttpGateway {
+        HttpGateway(self.cluster.nodes()[self.cluster.node_named(node).unwrap()].api.clone())
     }
 
     /// One in each region.
-    pub(crate) fn gateways(&self) -> [Gateway; 3] {
+    pub(crate) fn gateways(&self) -> [HttpGateway; 3] {
         REGIONS.map(|region| self.gateway(&format!("{region}-1")))
     }
 
@@ -149,7 +149,7 @@ impl Demo {
     }
 }
 
-impl Drop for Demo {
+impl Drop for DemoProcess {
     fn drop(&mut self) {
         if std::thread::panicking() {
             eprintln!("{}", self.logged("ERROR").join("\n"));
@@ -167,12 +167,12 @@ pub(crate) fn read_cluster(path: &Path) -> Arc<Cluster> {
 
 /// Its `host:port`.
 #[derive(Clone)]
-pub(crate) struct Gateway(pub(crate) String);
+pub(crate) struct HttpGateway(pub(crate) String);
 
-impl Gateway {
+impl HttpGateway {
     /// The status code is 0 if there was no answer.
     pub(crate) async fn send(&self, call: &str, body: Vec<u8>) -> (u16, Value) {
-        match http::request(&self.0, &format!("/v1/{call}"), Some(body), PATIENCE).await {
+        match http::request(&self.0, &format!("/v1/{call}"), Some(body), TIMEOUT).await {
             Ok((code, body)) => (code, serde_json::from_slice(&body).expect("answers are JSON")),
             Err(error) => (0, json!(error.to_string())),
         }
@@ -238,7 +238,7 @@ pub(crate) async fn eventually<T>(what: &str, mut check: impl AsyncFnMut() -> Op
         if let Some(found) = check().await {
             return found;
         }
-        assert!(started.elapsed() < PATIENCE, "it never came about that {what}");
+        assert!(started.elapsed() < TIMEOUT, "it never came about that {what}");
         tokio::time::sleep(Duration::from_millis(20)).await;
     }
 }

@@ -6,7 +6,7 @@ use futures_util::future::{join, join_all};
 use meridian_admin::http;
 use serde_json::{Value, json};
 
-use crate::harness::{Demo, Gateway, PATIENCE, eventually};
+use crate::harness::{DemoProcess, HttpGateway, TIMEOUT, eventually};
 
 const COUNTER: &str = "counter/\"busy\"";
 const CALLERS: usize = 24;
@@ -14,7 +14,7 @@ const EACH: u64 = 4;
 const COMMITS: u64 = CALLERS as u64 * EACH;
 
 /// Counts the attempts that were logged.
-async fn increment(gateway: &Gateway, name: &str, attempts: &Cell<u64>) {
+async fn increment(gateway: &HttpGateway, name: &str, attempts: &Cell<u64>) {
     loop {
         let read = gateway.ok("read", json!({"entities": [COUNTER]})).await;
         let count = read["entities"][COUNTER]["count"]["value"].as_i64().unwrap_or(0);
@@ -36,7 +36,7 @@ async fn increment(gateway: &Gateway, name: &str, attempts: &Cell<u64>) {
 }
 
 /// Gives the attempts that it took, once the counter has been checked.
-async fn fight(demo: &Demo) -> u64 {
+async fn fight(demo: &DemoProcess) -> u64 {
     let (gateways, attempts) = (demo.gateways(), Cell::new(0));
     join_all((0..CALLERS).map(async |caller| {
         for _ in 0..EACH {
@@ -50,10 +50,10 @@ async fn fight(demo: &Demo) -> u64 {
 
 #[tokio::test]
 async fn a_counter_that_a_crowd_fights_over_is_exact_and_is_named_as_hot() {
-    let demo = Demo::start();
+    let demo = DemoProcess::start();
     let [east, ..] = demo.gateways();
     let in_metrics = eventually("the metrics name the counter", async || {
-        let (_, text) = http::request(&east.0, "/metrics", None, PATIENCE).await.unwrap();
+        let (_, text) = http::request(&east.0, "/metrics", None, TIMEOUT).await.unwrap();
         let line =
             r#"hot_conflicts_per_second{role="hub",entity="counter/\"busy\"",attribute="count"}"#;
         String::from_utf8_lossy(&text).contains(line).then(|| demo.command("status"))
@@ -69,6 +69,6 @@ async fn a_counter_that_a_crowd_fights_over_is_exact_and_is_named_as_hot() {
 #[tokio::test]
 #[ignore = "it goes by the clock: a caller who is kept from its core loses its turn"]
 async fn the_crowd_takes_turns() {
-    let attempts = fight(&Demo::start()).await;
+    let attempts = fight(&DemoProcess::start()).await;
     assert!(attempts <= 5 * COMMITS, "{attempts} attempts");
 }

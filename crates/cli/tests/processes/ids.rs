@@ -4,7 +4,7 @@ use futures_util::future::join_all;
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
-use crate::harness::{Demo, Gateway, eventually};
+use crate::harness::{DemoProcess, HttpGateway, eventually};
 
 fn with_id(mut body: Value, client: &str) -> Value {
     body["id"] = json!({"client": client, "sequence": 2, "settled_below": 2});
@@ -12,14 +12,14 @@ fn with_id(mut body: Value, client: &str) -> Value {
 }
 
 /// Resends it as it is, until the answer is final.
-async fn answer(gateway: &Gateway, call: &str, body: &Value) -> (u16, Value) {
+async fn answer(gateway: &HttpGateway, call: &str, body: &Value) -> (u16, Value) {
     let is_final = |(code, _): &(u16, Value)| ![0, 429, 503, 504].contains(code);
     eventually(call, async || Some(gateway.call(call, body).await).filter(is_final)).await
 }
 
 #[tokio::test]
 async fn large_verdicts_crowd_nobody_out_and_ids_keep_their_meaning_across_a_restart() {
-    let mut demo = Demo::start();
+    let mut demo = DemoProcess::start();
     let [east, _, west] = demo.gateways();
     let write =
         |value: &str| json!({"entity": "manifest/1", "set": {value: value.repeat(999_000)}});
@@ -42,7 +42,7 @@ async fn large_verdicts_crowd_nobody_out_and_ids_keep_their_meaning_across_a_res
             demo.process.stop(Signal::TERM);
             demo.resume();
         }
-        join_all(demo.gateways().iter().map(Gateway::commit_something)).await;
+        join_all(demo.gateways().iter().map(HttpGateway::commit_something)).await;
 
         let (code, resent) =
             answer(&west, "transact", &with_id(costly.clone(), "clerk-19-0")).await;

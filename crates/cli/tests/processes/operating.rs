@@ -1,15 +1,17 @@
 //! Starting, founding, watching and stopping.
 
-use meridian_admin::{Survey, http, wait_for};
+use meridian_admin::{ClusterStatus, http, wait_for};
 use meridian_lab::local::Port;
 use meridian_model::{Attributes, Cluster};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 
-use crate::harness::{FREIGHT, Gateway, PATIENCE, Running, meridian, read_cluster, run, succeed};
+use crate::harness::{
+    FREIGHT, HttpGateway, RunningCommand, TIMEOUT, meridian, read_cluster, run, succeed,
+};
 
 async fn get(address: &str, path: &str) -> (u16, String) {
-    let (code, body) = http::request(address, path, None, PATIENCE).await.unwrap();
+    let (code, body) = http::request(address, path, None, TIMEOUT).await.unwrap();
     (code, String::from_utf8(body.into()).unwrap())
 }
 
@@ -17,9 +19,9 @@ async fn get(address: &str, path: &str) -> (u16, String) {
 async fn a_bare_start_founds_itself_serves_and_resumes() {
     let root = tempfile::tempdir().unwrap();
     let start = || {
-        let (node, said) = Running::until_ready(root.path(), "start --listen 127.0.0.1:0");
+        let (node, said) = RunningCommand::until_ready(root.path(), "start --listen 127.0.0.1:0");
         assert_eq!(succeed(root.path(), "status")["regions"][0]["http"], said["http"]);
-        (node, Gateway(said["http"].as_str().unwrap().replace("http://", "")))
+        (node, HttpGateway(said["http"].as_str().unwrap().replace("http://", "")))
     };
     let (mut node, gateway) = start();
     gateway.ok("write", json!({"entity": "shipment/1", "set": {"status": "loaded"}})).await;
@@ -68,8 +70,8 @@ async fn a_bare_start_has_only_the_attributes_that_it_was_first_given() {
     let (root, start) = (tempfile::tempdir().unwrap(), "start --dir data --listen 127.0.0.1:0");
     let root = root.path();
     for flags in ["--indexed colour,size --transactional owner", ""] {
-        let (_node, said) = Running::until_ready(root, &format!("{start} {flags}"));
-        let gateway = Gateway(said["http"].as_str().unwrap().replace("http://", ""));
+        let (_node, said) = RunningCommand::until_ready(root, &format!("{start} {flags}"));
+        let gateway = HttpGateway(said["http"].as_str().unwrap().replace("http://", ""));
         let write = |set| gateway.settle("write", json!({"entity": "a", "set": set}));
         assert_eq!(write(json!({"colour": "red", "holder": 1})).await.0, 200);
         assert_eq!(write(json!({"owner": 1})).await.0, 400);
@@ -101,7 +103,7 @@ fn a_bare_start_goes_on_from_a_folder_with_no_cluster_file() {
     let (root, start) = (tempfile::tempdir().unwrap(), "start --dir data --listen 127.0.0.1:0");
     let (file, mut ids) = (root.path().join("data/cluster.toml"), Vec::new());
     for _ in 0..2 {
-        drop(Running::until_ready(root.path(), start));
+        drop(RunningCommand::until_ready(root.path(), start));
         ids.push(read_cluster(&file).id());
         std::fs::remove_file(&file).unwrap();
     }
@@ -109,7 +111,7 @@ fn a_bare_start_goes_on_from_a_folder_with_no_cluster_file() {
 }
 
 #[tokio::test]
-async fn a_cluster_from_init_serves_once_founded_and_after_its_leader_is_stopped() {
+async fn a_cluster_from_init_serves_once_bootstrapped_and_after_its_leader_is_stopped() {
     let root = tempfile::tempdir().unwrap();
     let (root, path) = (root.path(), root.path().join("cluster.toml"));
     succeed(root, "init home=a,b,c,d --cores 1 --insecure --spread");
@@ -123,16 +125,18 @@ async fn a_cluster_from_init_serves_once_founded_and_after_its_leader_is_stopped
     let start = |name| format!("start --cluster cluster.toml --node {name} --dir {name}");
     let nodes = cluster.nodes().iter().map(|node| {
         let log = std::fs::File::create(root.join(format!("{}.log", node.name))).unwrap();
-        Running(meridian(root, &start(&node.name)).arg("--json").stderr(log).spawn().unwrap())
+        RunningCommand(
+            meridian(root, &start(&node.name)).arg("--json").stderr(log).spawn().unwrap(),
+        )
     });
-    let mut nodes: Vec<Running> = nodes.collect();
+    let mut nodes: Vec<RunningCommand> = nodes.collect();
 
-    wait_for(&cluster, PATIENCE, Survey::is_complete).await.unwrap();
+    wait_for(&cluster, TIMEOUT, ClusterStatus::is_complete).await.unwrap();
     assert!(run(root, "status").1.contains("has not been founded"));
     assert_eq!(get(&cluster.nodes()[0].api, "/readyz").await.0, 503);
     succeed(root, "init --found");
 
-    let leader = Survey::take(&cluster).await.merger_leader().unwrap();
+    let leader = ClusterStatus::take(&cluster).await.merger_leader().unwrap();
     let host = cluster.host(leader).unwrap();
     let logged = |message: &str| {
         let log = std::fs::read_to_string(root.join(format!("{}.log", cluster.nodes()[host].name)));
@@ -140,21 +144,25 @@ async fn a_cluster_from_init_serves_once_founded_and_after_its_leader_is_stopped
         let lines = whole.lines().map(|line| serde_json::from_str::<Value>(line).unwrap());
         lines.filter(|line| line["message"] == message).collect::<Vec<_>>()
     };
-    let says_it_leads = |_: &Survey| logged("leading").iter().any(|line| line["group"] == "merger");
-    wait_for(&cluster, PATIENCE, says_it_leads).await.unwrap();
+    let says_it_leads =
+        |_: &ClusterStatus| logged("leading").iter().any(|line| line["group"] == "merger");
+    wait_for(&cluster, TIMEOUT, says_it_leads).await.unwrap();
 
     kill_process(Pid::from_child(&nodes[host].0), Signal::TERM).unwrap();
     while get(&cluster.nodes()[host].api, "/readyz").await != (503, "stopping\n".into()) {}
     assert!(nodes[host].0.wait().unwrap().success());
     assert!(logged("handed over all that this node led")[0]["groups"].as_u64() > Some(0));
-    assert!(Survey::take(&cluster).await.merger_leader().is_some(), "nobody waits for an election");
+    assert!(
+        ClusterStatus::take(&cluster).await.merger_leader().is_some(),
+        "nobody waits for an election"
+    );
     let status = succeed(root, "status");
     assert!(status["problems"][0].as_str().unwrap().contains("does not answer"), "{status}");
     assert_eq!(
         status["findings"][0]["runbook"], "docs/operations/runbook.md#a-node-is-down",
         "{status}"
     );
-    Gateway(status["regions"][0]["http"].as_str().unwrap().replace("http://", ""))
+    HttpGateway(status["regions"][0]["http"].as_str().unwrap().replace("http://", ""))
         .commit_something()
         .await;
 }

@@ -1,24 +1,24 @@
 //! A destroyed region is rebuilt with one command, and loses only what the promises allow.
 
-use meridian_admin::{Survey, wait_for};
+use meridian_admin::{ClusterStatus, wait_for};
 use serde_json::{Value, json};
 
-use crate::faults::{Load, others_commit};
-use crate::harness::{Demo, Gateway, PATIENCE, eventually, run};
+use crate::faults::{BackgroundLoad, others_commit};
+use crate::harness::{DemoProcess, HttpGateway, TIMEOUT, eventually, run};
 
 /// Brings the region's nodes back with empty disks, and rebuilds it as `status` says to.
-async fn rebuild_west(demo: &Demo) -> Value {
+async fn rebuild_west(demo: &DemoProcess) -> Value {
     demo.command("heal");
     let advises =
-        |now: &Survey| now.problems().iter().any(|it| it.contains("meridian rebuild west"));
-    wait_for(&demo.cluster, PATIENCE, advises).await.unwrap();
+        |now: &ClusterStatus| now.problems().iter().any(|it| it.contains("meridian rebuild west"));
+    wait_for(&demo.cluster, TIMEOUT, advises).await.unwrap();
     let epoch = demo.command("rebuild west")["epoch"].take();
     demo.heal().await;
     epoch
 }
 
 /// Sends a write under this very id, until it is answered.
-async fn write(gateway: &Gateway, sequence: u64, entity: &str, ack: &str) -> Value {
+async fn write(gateway: &HttpGateway, sequence: u64, entity: &str, ack: &str) -> Value {
     let id = json!({"client": "depot", "sequence": sequence});
     let body = json!({"id": id, "entity": entity, "set": {"n": sequence}, "ack": ack});
     let acked = async || Some(gateway.call("write", &body).await).filter(|(code, _)| *code == 200);
@@ -27,8 +27,8 @@ async fn write(gateway: &Gateway, sequence: u64, entity: &str, ack: &str) -> Val
 
 #[tokio::test]
 async fn a_region_destroyed_twice_under_load_loses_no_global_ack() {
-    let demo = Demo::start();
-    let load = Load::new(&demo);
+    let demo = DemoProcess::start();
+    let load = BackgroundLoad::new(&demo);
     let story = async {
         for epoch in 1..=2 {
             load.more_acks(200).await;
@@ -48,7 +48,7 @@ async fn a_region_destroyed_twice_under_load_loses_no_global_ack() {
 
 #[tokio::test]
 async fn ids_and_bookmarks_outlive_their_region_as_far_as_they_were_merged() {
-    let demo = Demo::start();
+    let demo = DemoProcess::start();
     let [east, _, west] = demo.gateways();
     let (code, refusal) = run(demo.root.path(), "rebuild west");
     assert!(code == 1 && refusal.contains("west is not destroyed"), "{refusal}");

@@ -1,14 +1,14 @@
 //! `status` and the metrics tell of a stall whose cause they know nothing of, before any client has met it.
 
 use meridian_admin::http;
-use meridian_protocol::timing::PROBE_PACE;
+use meridian_protocol::timing::PROBE_INTERVAL;
 use serde_json::Value;
 
-use crate::harness::{Demo, PATIENCE, eventually};
+use crate::harness::{DemoProcess, TIMEOUT, eventually};
 
 #[tokio::test]
 async fn an_idle_region_that_could_decide_nothing_is_not_called_healthy() {
-    let demo = Demo::with("--idle");
+    let demo = DemoProcess::with("--idle");
     demo.fault("slow_disk west --ms 12000");
     let undecided = || {
         let findings = demo.command("status")["findings"].take();
@@ -19,13 +19,13 @@ async fn an_idle_region_that_could_decide_nothing_is_not_called_healthy() {
     let expected =
         ["Transactions", "Writes"].map(|it| format!("{it} are not being decided in west"));
     // Work that was decided just before the fault stands in for a probe.
-    tokio::time::sleep(2 * PROBE_PACE).await;
+    tokio::time::sleep(2 * PROBE_INTERVAL).await;
     let named = undecided();
     assert!(expected.iter().all(|headline| named.contains(headline)), "{named:?}");
 
     let mut scrapes = String::new();
     for node in demo.cluster.nodes().iter().filter(|node| node.region == "west") {
-        let (_, text) = http::request(&node.api, "/metrics", None, PATIENCE).await.unwrap();
+        let (_, text) = http::request(&node.api, "/metrics", None, TIMEOUT).await.unwrap();
         scrapes += str::from_utf8(&text).unwrap();
     }
     for (role, work) in [("gateway", "transactions"), ("stripe/1", "writes to stripe 1")] {

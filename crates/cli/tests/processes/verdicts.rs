@@ -5,12 +5,12 @@ use std::time::Duration;
 use futures_util::future::join_all;
 use serde_json::json;
 
-use crate::harness::{Demo, Gateway, REGIONS, swap};
+use crate::harness::{DemoProcess, HttpGateway, REGIONS, swap};
 
-/// Longer than a judge remembers. `MERIDIAN_OLD_READ_S=60` tries a whole minute.
+/// Longer than a certifier remembers. `MERIDIAN_OLD_READ_S=60` tries a whole minute.
 const OLD_READ_S: u64 = 8;
 
-async fn race(gateways: &[Gateway; 3], slot: String) {
+async fn race(gateways: &[HttpGateway; 3], slot: String) {
     let reads = join_all(gateways.iter().map(|gateway| gateway.get(&slot, "holder"))).await;
     let claims = (0..3).map(|at| {
         assert!(reads[at].0.is_null());
@@ -38,7 +38,7 @@ async fn race(gateways: &[Gateway; 3], slot: String) {
 
 #[tokio::test]
 async fn of_three_regions_racing_for_a_slot_exactly_one_wins_a_hundred_times_over() {
-    let demo = Demo::start();
+    let demo = DemoProcess::start();
     let gateways = demo.gateways();
     for wave in 0..10 {
         join_all((0..10).map(|n| race(&gateways, format!("slot/race-{wave}-{n}")))).await;
@@ -47,7 +47,7 @@ async fn of_three_regions_racing_for_a_slot_exactly_one_wins_a_hundred_times_ove
 
 #[tokio::test]
 async fn nothing_but_a_committed_write_to_what_was_read_causes_a_rejection() {
-    let demo = Demo::start();
+    let demo = DemoProcess::start();
     let [east, central, west] = demo.gateways();
     let (_, seen) = east.get("shipment/1", "status").await;
 
@@ -65,7 +65,7 @@ async fn nothing_but_a_committed_write_to_what_was_read_causes_a_rejection() {
 
 #[tokio::test]
 async fn an_old_read_commits_if_it_still_holds_and_is_rejected_if_not() {
-    let demo = Demo::start();
+    let demo = DemoProcess::start();
     let [east, _, west] = demo.gateways();
     let (_, seen) = east.get("shipment/2", "status").await;
     let write = json!({"entity": "shipment/2", "set": {"carrier": "other"}});

@@ -10,19 +10,19 @@ use std::process::Stdio;
 
 use rustix::process::Signal;
 
-use crate::harness::{Running, eventually, meridian};
+use crate::harness::{RunningCommand, eventually, meridian};
 
 const START: &str = "start --dir data --listen 127.0.0.1:0";
 
 /// By their paths inside a folder.
-type Files = BTreeMap<PathBuf, Vec<u8>>;
+type FolderContents = BTreeMap<PathBuf, Vec<u8>>;
 
 fn fixture() -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/folder-3")
 }
 
-fn files(dir: &Path) -> Files {
-    let mut found = Files::new();
+fn files(dir: &Path) -> FolderContents {
+    let mut found = FolderContents::new();
     for entry in fs::read_dir(dir).unwrap().map(Result::unwrap) {
         let name = PathBuf::from(entry.file_name());
         match fs::read(entry.path()) {
@@ -34,7 +34,7 @@ fn files(dir: &Path) -> Files {
     found
 }
 
-fn put(dir: &Path, files: &Files) {
+fn put(dir: &Path, files: &FolderContents) {
     let _ = fs::remove_dir_all(dir);
     for (path, bytes) in files {
         fs::create_dir_all(dir.join(path).with_file_name("")).unwrap();
@@ -47,7 +47,7 @@ async fn assert_refuses(root: &Path, format: &str) {
     let log = root.join("log");
     let mut command = meridian(root, START);
     command.stdout(Stdio::null()).stderr(fs::File::create(&log).unwrap());
-    let mut node = Running(command.spawn().unwrap());
+    let mut node = RunningCommand(command.spawn().unwrap());
     let exit = eventually("a refusal", async || node.0.try_wait().unwrap()).await;
     let said = fs::read_to_string(log).unwrap();
     assert_eq!(exit.code(), Some(1), "{said}");
@@ -69,7 +69,7 @@ async fn a_folder_of_another_release_is_refused_and_left_as_it_is() {
 async fn nor_is_one_roles_folder_of_another_release_taken_for_damaged() {
     let root = tempfile::tempdir().unwrap();
     let data = root.path().join("data");
-    assert!(Running::until_ready(root.path(), START).0.stop(Signal::TERM));
+    assert!(RunningCommand::until_ready(root.path(), START).0.stop(Signal::TERM));
     let new = files(&data);
     for (role, format) in [
         ("hub", "log"),

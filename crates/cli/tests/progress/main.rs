@@ -7,16 +7,16 @@
 
 #![allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "these tests do IO")]
 
-mod trial;
+mod harness;
 
 use meridian_model::{Lane, Peer, Region, Stripe};
 
-use self::trial::{Trial, USUAL_ROUND_TRIP_MS};
+use self::harness::{ProgressHarness, USUAL_ROUND_TRIP_MS};
 
 #[tokio::test]
 #[ignore = "it goes by the clock"]
 async fn the_mergers_leader_has_one_worker_paused_and_cannot_reach_another() {
-    let trial = Trial::start().await;
+    let trial = ProgressHarness::start().await;
     let (region, leader) = (trial.merger_leader().region(), trial.merger_leader());
     let [paused, lost] = two_workers(&trial, leader);
     let faults = [format!("pause {paused}"), format!("cut_link {}:{lost}", trial.name(leader))];
@@ -26,7 +26,7 @@ async fn the_mergers_leader_has_one_worker_paused_and_cannot_reach_another() {
 #[tokio::test]
 #[ignore = "it goes by the clock"]
 async fn a_sequencers_leader_cannot_reach_two_replicas_of_a_stripe() {
-    let trial = Trial::start().await;
+    let trial = ProgressHarness::start().await;
     let region = trial.all_but(trial.merger_leader().region())[0];
     let leader = trial.leader_beside(Peer::Hub { region, lane: Lane(0) });
     part_from_two_workers(&trial, leader).await;
@@ -35,17 +35,17 @@ async fn a_sequencers_leader_cannot_reach_two_replicas_of_a_stripe() {
 #[tokio::test]
 #[ignore = "it goes by the clock"]
 async fn the_leader_of_a_sequencer_and_the_merger_cannot_reach_two_replicas_of_a_stripe() {
-    let trial = Trial::start().await.with_one_hub_leading_both().await;
+    let trial = ProgressHarness::start().await.with_one_hub_leading_both().await;
     part_from_two_workers(&trial, trial.merger_leader()).await;
 }
 
-async fn part_from_two_workers(trial: &Trial, hub: Peer) {
+async fn part_from_two_workers(trial: &ProgressHarness, hub: Peer) {
     let faults = two_workers(trial, hub).map(|it| format!("cut_link {}:{it}", trial.name(hub)));
     trial.expect_progress(&faults, &trial.all(), USUAL_ROUND_TRIP_MS).await;
 }
 
 /// The one in the hub's own lane, and another.
-fn two_workers(trial: &Trial, hub: Peer) -> [&str; 2] {
+fn two_workers(trial: &ProgressHarness, hub: Peer) -> [&str; 2] {
     let own = Peer::Stripe { region: hub.region(), stripe: Stripe(0), lane: hub.lane().unwrap() };
     [own, trial.neighbours(own)[0]].map(|replica| trial.name(replica))
 }
@@ -54,13 +54,13 @@ fn two_workers(trial: &Trial, hub: Peer) -> [&str; 2] {
 #[ignore = "it goes by the clock"]
 async fn one_region_is_away_and_the_others_are_640_ms_apart() {
     let faults = ["round_trip east-west 640", "cut central"].map(String::from);
-    Trial::start().await.expect_progress(&faults, &[Region(0), Region(2)], 640).await;
+    ProgressHarness::start().await.expect_progress(&faults, &[Region(0), Region(2)], 640).await;
 }
 
 #[tokio::test]
 #[ignore = "it goes by the clock"]
 async fn the_mergers_leader_alone_is_334_ms_further_from_everyone() {
-    let trial = Trial::start().await.with_one_hub_leading_both().await;
+    let trial = ProgressHarness::start().await.with_one_hub_leading_both().await;
     let faults = [format!("slow_link {} 334", trial.name(trial.merger_leader()))];
     trial.expect_progress(&faults, &trial.all(), USUAL_ROUND_TRIP_MS).await;
 }
@@ -68,7 +68,7 @@ async fn the_mergers_leader_alone_is_334_ms_further_from_everyone() {
 #[tokio::test]
 #[ignore = "it goes by the clock"]
 async fn every_round_trip_becomes_two_seconds() {
-    let trial = Trial::start().await;
+    let trial = ProgressHarness::start().await;
     let links = ["east-central", "east-west", "central-west"];
     let faults = links.map(|link| format!("round_trip {link} 2000"));
     trial.expect_progress(&faults, &trial.all(), 2_000).await;
@@ -79,5 +79,5 @@ async fn every_round_trip_becomes_two_seconds() {
 #[ignore = "it goes by the clock"]
 async fn one_region_dies_and_the_others_are_two_seconds_apart() {
     let faults = ["round_trip east-west 2000", "kill central"].map(String::from);
-    Trial::secured().await.expect_progress(&faults, &[Region(0), Region(2)], 2_000).await;
+    ProgressHarness::secured().await.expect_progress(&faults, &[Region(0), Region(2)], 2_000).await;
 }

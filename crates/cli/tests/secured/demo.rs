@@ -5,15 +5,15 @@ use std::io::{BufRead, BufReader};
 use std::os::unix::fs::MetadataExt;
 use std::process::{Child, Command, Stdio};
 
-use meridian_admin::http::{self, Server};
+use meridian_admin::http::{self, HttpEndpoint};
 use meridian_api::trust::Secrets;
 use meridian_model::{Cluster, Credentials};
 use serde_json::{Value, json};
 use tempfile::TempDir;
 
-use crate::{BINARY, PATIENCE, eventually, run};
+use crate::{BINARY, TIMEOUT, eventually, run};
 
-struct Demo {
+struct SecuredDemo {
     process: Child,
     cluster: Cluster,
     operator: Credentials,
@@ -21,7 +21,7 @@ struct Demo {
     dir: TempDir,
 }
 
-impl Demo {
+impl SecuredDemo {
     fn start() -> Self {
         let dir = tempfile::tempdir().unwrap();
         let mut command = Command::new(BINARY);
@@ -43,17 +43,17 @@ impl Demo {
     /// The status of an order to heal, unless the port would not even talk.
     async fn heal(&self, credentials: Option<&Credentials>) -> Option<u16> {
         let order = json!({"cluster": self.cluster.id(), "fault": null}).to_string();
-        let control = Server { address: &self.control, credentials };
-        let answer = http::request(control, "/control", Some(order.into()), PATIENCE).await;
+        let control = HttpEndpoint { address: &self.control, credentials };
+        let answer = http::request(control, "/control", Some(order.into()), TIMEOUT).await;
         answer.ok().map(|(status, _)| status)
     }
 
-    fn console<'a>(&'a self, credentials: &'a Credentials) -> Server<'a> {
-        Server { address: &self.cluster.nodes()[0].api, credentials: Some(credentials) }
+    fn console<'a>(&'a self, credentials: &'a Credentials) -> HttpEndpoint<'a> {
+        HttpEndpoint { address: &self.cluster.nodes()[0].api, credentials: Some(credentials) }
     }
 }
 
-impl Drop for Demo {
+impl Drop for SecuredDemo {
     fn drop(&mut self) {
         let _ = self.process.kill().and_then(|()| self.process.wait());
     }
@@ -61,7 +61,7 @@ impl Drop for Demo {
 
 #[tokio::test]
 async fn only_an_administrator_breaks_a_secured_demo_and_its_faults_expose_no_data() {
-    let demo = Demo::start();
+    let demo = SecuredDemo::start();
     let forged = Credentials { token: "open.sesame".parse().unwrap(), ..demo.operator.clone() };
     let [user, monitor, deputy] =
         ["user --read= --write=", "probe --monitor", "deputy --admin"].map(|it| demo.token(it));
@@ -82,11 +82,11 @@ async fn only_an_administrator_breaks_a_secured_demo_and_its_faults_expose_no_da
 
     // The console acts with its reader's token.
     let is_listed = async || {
-        let overview = http::get::<Value>(demo.console(&monitor), "/admin/overview", PATIENCE);
+        let overview = http::get::<Value>(demo.console(&monitor), "/admin/overview", TIMEOUT);
         (overview.await.ok()?["faults"][0]["target"] == "west-3").then_some(())
     };
     eventually("the fault in the console", is_listed).await;
     let (console, heal) = (demo.console(&demo.operator), json!({"fault": null}));
-    let left: Value = http::post(console, "/admin/faults", &heal, PATIENCE).await.unwrap();
+    let left: Value = http::post(console, "/admin/faults", &heal, TIMEOUT).await.unwrap();
     assert_eq!(left, json!([]));
 }

@@ -3,7 +3,7 @@
 #![allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "these tests do IO")]
 
 mod demo;
-mod doors;
+mod endpoints;
 mod quotas;
 mod rights;
 
@@ -11,33 +11,33 @@ use std::path::Path;
 use std::process::Command;
 use std::time::{Duration, Instant, SystemTime};
 
-use meridian_admin::http::{self, Server};
+use meridian_admin::http::{self, HttpEndpoint};
 use meridian_admin::new_cluster_id;
 use meridian_api::trust::{Authority, Quota, Rights, Secrets};
 use meridian_client::{Client, Config};
-use meridian_lab::local::{LocalCluster, Options};
+use meridian_lab::local::{LocalCluster, LocalOptions};
 use meridian_model::cluster::ClusterFile;
 use meridian_model::{Credentials, Region};
 use serde_json::Value;
 use tempfile::TempDir;
 
 /// Only a test that is going to fail waits this long.
-const PATIENCE: Duration = Duration::from_secs(60);
+const TIMEOUT: Duration = Duration::from_secs(60);
 const BINARY: &str = env!("CARGO_BIN_EXE_meridian");
 
-struct Site {
+struct SecuredCluster {
     local: LocalCluster,
     secrets: Secrets,
     dir: TempDir,
 }
 
-impl Site {
+impl SecuredCluster {
     /// Three nodes, which talk to each other over TLS.
     async fn start() -> Self {
         let mut layout = ClusterFile::example(new_cluster_id(), &["east"], 3, 2);
         layout.nodes.iter_mut().for_each(|node| node.cores = Some(1));
         let dir = tempfile::tempdir().unwrap();
-        let options = Options {
+        let options = LocalOptions {
             binary: BINARY.into(),
             dir: dir.path().into(),
             round_trips: Vec::new(),
@@ -76,14 +76,14 @@ impl Site {
 
     fn client(&self, credentials: &Credentials) -> Client {
         let config = Config::for_cluster(self.local.cluster(), Region(0));
-        Client::new(config.credentials(credentials).timeout(PATIENCE))
+        Client::new(config.credentials(credentials).timeout(TIMEOUT))
     }
 
     /// It is sent again while it is refused, or its outcome is unknown and it has an id.
     async fn post(&self, credentials: &Credentials, path: &str, body: &Value) -> (u16, Value) {
-        let server = Server { address: self.address(), credentials: Some(credentials) };
+        let server = HttpEndpoint { address: self.address(), credentials: Some(credentials) };
         eventually(path, async || {
-            let sent = http::request(server, path, Some(body.to_string().into()), PATIENCE).await;
+            let sent = http::request(server, path, Some(body.to_string().into()), TIMEOUT).await;
             let (code, answer) = sent.unwrap();
             let is_final = code != 503 && (code != 504 || body["id"].is_null());
             is_final.then(|| (code, serde_json::from_slice(&answer).unwrap_or_default()))
@@ -107,7 +107,7 @@ async fn eventually<T>(what: &str, mut check: impl AsyncFnMut() -> Option<T>) ->
         if let Some(found) = check().await {
             return found;
         }
-        assert!(started.elapsed() < PATIENCE, "it never came about: {what}");
+        assert!(started.elapsed() < TIMEOUT, "it never came about: {what}");
         tokio::time::sleep(Duration::from_millis(20)).await;
     }
 }

@@ -1,12 +1,12 @@
 //! A token that makes the cluster remember too much is refused, and no other is.
 
 use futures_util::future::join_all;
-use meridian_admin::http::{self, Server};
-use meridian_admin::{Survey, wait_for};
+use meridian_admin::http::{self, HttpEndpoint};
+use meridian_admin::{ClusterStatus, wait_for};
 use meridian_model::Credentials;
 use serde_json::{Value, json};
 
-use crate::{PATIENCE, Site, eventually};
+use crate::{SecuredCluster, TIMEOUT, eventually};
 
 const CALLS: [&str; 2] = ["/v1/write", "/v1/transact"];
 
@@ -17,7 +17,7 @@ fn request(call: &str, client: &str, sequence: u64) -> Value {
     body
 }
 
-impl Site {
+impl SecuredCluster {
     /// It is sent again while the cluster is merely busy.
     async fn decided(&self, token: &Credentials, call: &str, body: &Value) -> (u16, Value) {
         let is_final = |(code, answer): &(u16, Value)| *code != 429 || is_about_quota(answer);
@@ -47,7 +47,7 @@ fn is_about_quota(answer: &Value) -> bool {
 
 #[tokio::test]
 async fn past_its_quota_of_ids_only_that_token_is_refused_and_status_names_it() {
-    let site = Site::start().await;
+    let site = SecuredCluster::start().await;
     let [greedy, modest] =
         ["greedy", "modest"].map(|it| site.token(&format!("{it} --write= --ids-mib 1")));
     for call in CALLS {
@@ -69,10 +69,10 @@ async fn past_its_quota_of_ids_only_that_token_is_refused_and_status_names_it() 
     let (_, status) =
         eventually("status", async || Some(site.run("status")).filter(is_named)).await;
     assert!(status.contains("greedy") && !status.contains("modest"), "{status}");
-    let is_serving = wait_for(site.local.cluster(), PATIENCE, Survey::is_healthy).await;
+    let is_serving = wait_for(site.local.cluster(), TIMEOUT, ClusterStatus::is_healthy).await;
     assert!(is_serving.is_ok(), "a cluster in this state must be able to start");
-    let server = Server { address: site.address(), credentials: Some(site.operator()) };
-    let (_, metrics) = http::request(server, "/metrics", None, PATIENCE).await.unwrap();
+    let server = HttpEndpoint { address: site.address(), credentials: Some(site.operator()) };
+    let (_, metrics) = http::request(server, "/metrics", None, TIMEOUT).await.unwrap();
     let metrics = String::from_utf8_lossy(&metrics);
     let mut gauges = metrics.lines().filter(|line| line.starts_with("meridian_ids_used_ratio{"));
     assert!(gauges.any(|line| line.contains(r#"holder="greedy""#) && line.contains("} 0.99")));

@@ -2,17 +2,17 @@
 
 use meridian_client::{Event, Start};
 use meridian_model::api::{At, Code};
-use meridian_model::query::Filter;
+use meridian_model::query::KeyFilter;
 use meridian_model::{Credentials, Position, Selection};
 use serde_json::{Value, json};
 
-use crate::Site;
+use crate::SecuredCluster;
 
 const SECRET: &str = "plutonium";
 
 /// Five of ours lie among fifty of theirs, and all match the same search.
-async fn stocked() -> (Site, Credentials) {
-    let site = Site::start().await;
+async fn stocked() -> (SecuredCluster, Credentials) {
+    let site = SecuredCluster::start().await;
     let write = |n: u32| match n % 11 {
         5 => json!({"entity": format!("ours/{n}"), "set": {"status": "loaded"}}),
         _ => json!({"entity": format!("theirs/{n}"),
@@ -23,7 +23,7 @@ async fn stocked() -> (Site, Credentials) {
     (site, ours)
 }
 
-impl Site {
+impl SecuredCluster {
     async fn transact(&self, credentials: &Credentials, mut body: Value) -> (u16, Value) {
         if body["id"].is_null() {
             body["id"] = json!({"client": rand::random::<u64>().to_string(), "sequence": 1});
@@ -125,8 +125,8 @@ async fn a_watch_shows_only_our_part_of_a_transaction() {
     let client = site.client(&ours);
     // Another client wrote them, so only a bookmark promises that the snapshot has them.
     client.read([("ours/5", Selection::All)], At::Latest).await.unwrap();
-    let prefix = |prefix: &str| Filter { prefix: prefix.into(), ..Filter::default() };
-    let theirs = Filter { entity: Some("theirs/1".into()), ..Filter::default() };
+    let prefix = |prefix: &str| KeyFilter { prefix: prefix.into(), ..KeyFilter::default() };
+    let theirs = KeyFilter { entity: Some("theirs/1".into()), ..KeyFilter::default() };
     for start in [Start::Snapshot, Start::After(Position::ZERO)] {
         for filter in [prefix(""), prefix("our"), prefix("inbox/"), theirs.clone()] {
             let refusal = client.watch(filter, start).next().await.unwrap_err();
@@ -171,7 +171,7 @@ async fn request_ids_belong_to_their_holder() {
     assert_ne!(position(&theirs).await, written);
     assert_eq!(position(&renewed).await, written);
 
-    let filter = Filter { prefix: "ours/".into(), ..Filter::default() };
+    let filter = KeyFilter { prefix: "ours/".into(), ..KeyFilter::default() };
     let after = Position(first.as_u64().unwrap() - 1);
     let (mut watch, mut names) = (site.client(&ours).watch(filter, Start::After(after)), vec![]);
     while names.len() < 2 {

@@ -1,6 +1,6 @@
 //! How a link is let in: as it is, or over TLS and with a token.
 
-use meridian_api::trust::{Dialler, Stream};
+use meridian_api::trust::{ClientTls, MaybeTlsStream};
 use meridian_model::api::{Code, Error};
 use meridian_model::{Credentials, Token};
 use tokio::net::TcpStream;
@@ -8,32 +8,36 @@ use tokio::net::TcpStream;
 #[derive(Clone, Debug)]
 pub(crate) enum Access {
     Plain,
-    Secured(Dialler, Token),
+    Secured(ClientTls, Token),
     /// Every call fails with this, and nothing is sent.
-    Barred(Box<Error>),
+    Unusable(Box<Error>),
 }
 
 impl Access {
     pub(crate) fn with(Credentials { roots, token }: &Credentials) -> Self {
-        match Dialler::new(roots) {
+        match ClientTls::new(roots) {
             Ok(dialler) => Self::Secured(dialler, token.clone()),
-            Err(error) => Self::barred(format!("the cluster's ca.pem is of no use: {error}")),
+            Err(error) => Self::unusable(format!("the cluster's ca.pem is of no use: {error}")),
         }
     }
 
     pub(crate) fn lacking() -> Self {
-        Self::barred("the cluster is secured, and this client has no credentials".into())
+        Self::unusable("the cluster is secured, and this client has no credentials".into())
     }
 
-    fn barred(why: String) -> Self {
-        Self::Barred(Box::new(Error::new(Code::Unauthenticated, why)))
+    fn unusable(why: String) -> Self {
+        Self::Unusable(Box::new(Error::new(Code::Unauthenticated, why)))
     }
 
-    pub(super) async fn open(&self, address: &str, socket: TcpStream) -> std::io::Result<Stream> {
+    pub(super) async fn open(
+        &self,
+        address: &str,
+        socket: TcpStream,
+    ) -> std::io::Result<MaybeTlsStream> {
         match self {
             Self::Plain => Ok(socket.into()),
             Self::Secured(dialler, _) => dialler.secure(address, socket).await,
-            Self::Barred(error) => Err(std::io::Error::other(error.clone())),
+            Self::Unusable(error) => Err(std::io::Error::other(error.clone())),
         }
     }
 
@@ -41,7 +45,7 @@ impl Access {
     pub(super) fn header(&self) -> String {
         match self {
             Self::Secured(_, token) => format!("Authorization: Bearer {}\r\n", token.reveal()),
-            Self::Plain | Self::Barred(_) => String::new(),
+            Self::Plain | Self::Unusable(_) => String::new(),
         }
     }
 }

@@ -13,14 +13,14 @@ use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use meridian_api::frames::{self, Deframer, PATH, PING, PROTOCOL};
-use meridian_api::trust::Stream;
+use meridian_api::trust::MaybeTlsStream;
 use meridian_model::api::{Code, Error};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::task::AbortHandle;
 use tokio::time::{Instant, Sleep, sleep, timeout};
 
-use super::{Access, Phase, Probe, Shared, Timing};
+use super::{Access, LinkPhase, LinkShared, LinkTiming, PingState};
 use crate::lock;
 
 /// Longer than a healthy cluster takes to answer, so that as a rule there are no pings.
@@ -31,20 +31,20 @@ const A_DAY: Duration = Duration::from_secs(24 * 3_600);
 const READ_BYTES: usize = 16 << 10;
 
 /// Why a link failed.
-type Failure = Box<dyn std::error::Error + Send + Sync>;
+type LinkFailure = Box<dyn std::error::Error + Send + Sync>;
 
 /// The gateway would not open a session.
 #[derive(Debug, thiserror::Error)]
 #[error(transparent)]
-struct TurnedAway(Error);
+struct SessionRefused(Error);
 
-pub(super) fn spawn(shared: Arc<Shared>, access: Access, timing: Timing) -> AbortHandle {
+pub(super) fn spawn(shared: Arc<LinkShared>, access: Access, timing: LinkTiming) -> AbortHandle {
     /// Fails the link's requests if its runtime is shut down under it.
-    struct Closing(Arc<Shared>);
+    struct Closing(Arc<LinkShared>);
 
     impl Drop for Closing {
         fn drop(&mut self) {
-            self.0.close(Phase::Broken, "the connection's task was stopped");
+            self.0.close(LinkPhase::Broken, "the connection's task was stopped");
         }
     }
 
@@ -52,25 +52,31 @@ pub(super) fn spawn(shared: Arc<Shared>, access: Access, timing: Timing) -> Abor
     let task = tokio::spawn(async move {
         match run(&link.0, access, timing).await {
             Ok(phase) => link.0.close(phase, "it does not answer"),
-            Err(failure) => match failure.downcast::<TurnedAway>() {
-                Ok(refusal) => link.0.close_with(Phase::Broken, refusal.0.code, &refusal.0.message),
-                Err(failure) => link.0.close(Phase::Broken, &failure.to_string()),
+            Err(failure) => match failure.downcast::<SessionRefused>() {
+                Ok(refusal) => {
+                    link.0.close_with(LinkPhase::Broken, refusal.0.code, &refusal.0.message)
+                }
+                Err(failure) => link.0.close(LinkPhase::Broken, &failure.to_string()),
             },
         }
     });
     task.abort_handle()
 }
 
-async fn run(shared: &Shared, access: Access, timing: Timing) -> Result<Phase, Failure> {
+async fn run(
+    shared: &LinkShared,
+    access: Access,
+    timing: LinkTiming,
+) -> Result<LinkPhase, LinkFailure> {
     if !timing.delay.is_zero() {
         sleep(timing.delay).await;
     }
     let address = &*shared.address;
-    let dialled = timeout(timing.patience, TcpStream::connect(address)).await;
+    let dialled = timeout(timing.timeout, TcpStream::connect(address)).await;
     let socket = dialled.map_err(|_| "it does not accept connections")??;
     socket.set_nodelay(true)?;
     // Boxed, so that the task does not keep a handshake's room for life.
-    let opened = timeout(timing.patience, Box::pin(access.open(address, socket))).await;
+    let opened = timeout(timing.timeout, Box::pin(access.open(address, socket))).await;
     let socket = opened.map_err(|_| "it does not answer")??;
     let upgrade = format!(
         "GET {PATH} HTTP/1.1\r\nHost: {address}\r\n{}Connection: upgrade\r\nUpgrade: {PROTOCOL}\r\n\r\n",
@@ -85,17 +91,17 @@ async fn run(shared: &Shared, access: Access, timing: Timing) -> Result<Phase, F
         deframer: Deframer::default(),
         up: false,
         sent_at: Instant::now(),
-        wait: Wait::Request(Instant::now()),
+        wait: LinkWait::Request(Instant::now()),
     };
     driver.ping();
-    let mut alarm = pin!(sleep(timing.patience));
+    let mut alarm = pin!(sleep(timing.timeout));
     poll_fn(|context| driver.poll(context, alarm.as_mut())).await
 }
 
 struct Driver<'a> {
-    shared: &'a Shared,
-    timing: Timing,
-    socket: Stream,
+    shared: &'a LinkShared,
+    timing: LinkTiming,
+    socket: MaybeTlsStream,
     /// Bounded by the link's room for requests.
     unsent: VecDeque<u8>,
     /// The HTTP response so far, until all of it has come.
@@ -103,12 +109,12 @@ struct Driver<'a> {
     deframer: Deframer,
     up: bool,
     sent_at: Instant,
-    wait: Wait,
+    wait: LinkWait,
 }
 
 /// What the link is waiting for, and since when.
 #[derive(Clone, Copy)]
-enum Wait {
+enum LinkWait {
     Request(Instant),
     Answer(Instant),
     Pong(Instant),
@@ -120,14 +126,14 @@ impl Driver<'_> {
         &mut self,
         context: &mut Context<'_>,
         mut alarm: Pin<&mut Sleep>,
-    ) -> Poll<Result<Phase, Failure>> {
+    ) -> Poll<Result<LinkPhase, LinkFailure>> {
         loop {
             self.receive(context)?;
             let next_round = self.send(context)?;
             let due = match (self.wait, self.timing.linger) {
-                (Wait::Request(since), linger) => since + linger.unwrap_or(A_DAY),
-                (Wait::Answer(since), _) => since + QUIET,
-                (Wait::Pong(since), _) => since + self.timing.patience,
+                (LinkWait::Request(since), linger) => since + linger.unwrap_or(A_DAY),
+                (LinkWait::Answer(since), _) => since + QUIET,
+                (LinkWait::Pong(since), _) => since + self.timing.timeout,
             };
             let soonest = next_round.map_or(due, |round| round.min(due));
             if alarm.deadline() != soonest {
@@ -136,15 +142,15 @@ impl Driver<'_> {
             ready!(alarm.as_mut().poll(context));
             match self.wait {
                 _ if soonest < due => {}
-                Wait::Request(_) => return Poll::Ready(Ok(Phase::Unused)),
-                Wait::Answer(_) => self.ping(),
-                Wait::Pong(_) => return Poll::Ready(Ok(Phase::Silent)),
+                LinkWait::Request(_) => return Poll::Ready(Ok(LinkPhase::Unused)),
+                LinkWait::Answer(_) => self.ping(),
+                LinkWait::Pong(_) => return Poll::Ready(Ok(LinkPhase::Silent)),
             }
         }
     }
 
     fn ping(&mut self) {
-        self.wait = Wait::Pong(Instant::now());
+        self.wait = LinkWait::Pong(Instant::now());
         let mut ping = Vec::new();
         frames::put_ping(&mut ping);
         self.unsent.extend(ping);
@@ -152,7 +158,7 @@ impl Driver<'_> {
 
     /// Sends whatever callers have queued, in as few writes as the socket allows. If it is left for
     /// the next round, says when that is.
-    fn send(&mut self, context: &mut Context<'_>) -> Result<Option<Instant>, Failure> {
+    fn send(&mut self, context: &mut Context<'_>) -> Result<Option<Instant>, LinkFailure> {
         let mut state = lock(&self.shared.state);
         state.driver.get_or_insert_with(|| context.waker().clone());
         let next_round = Some(self.sent_at + state.round)
@@ -165,8 +171,8 @@ impl Driver<'_> {
                 framed => self.unsent.extend(framed),
             }
             self.sent_at = Instant::now();
-            if let Wait::Request(_) = self.wait {
-                self.wait = Wait::Answer(self.sent_at);
+            if let LinkWait::Request(_) = self.wait {
+                self.wait = LinkWait::Answer(self.sent_at);
             }
         }
         while !self.unsent.is_empty() {
@@ -180,7 +186,7 @@ impl Driver<'_> {
         Ok(next_round)
     }
 
-    fn receive(&mut self, context: &mut Context<'_>) -> Result<(), Failure> {
+    fn receive(&mut self, context: &mut Context<'_>) -> Result<(), LinkFailure> {
         loop {
             let mut space = [MaybeUninit::uninit(); READ_BYTES];
             let mut piece = ReadBuf::uninit(&mut space);
@@ -190,19 +196,19 @@ impl Driver<'_> {
             self.take_in(piece.filled())?;
             if self.up {
                 let mut state = lock(&self.shared.state);
-                let idle = state.places.is_idle();
-                let was_probed = take(&mut state.probe) != Probe::None;
+                let idle = state.in_flight.is_idle();
+                let was_probed = take(&mut state.probe) != PingState::None;
                 drop(state);
                 if was_probed {
-                    self.shared.news.notify_waiters();
+                    self.shared.probe_result.notify_waiters();
                 }
-                self.wait = if idle { Wait::Request } else { Wait::Answer }(Instant::now());
+                self.wait = if idle { LinkWait::Request } else { LinkWait::Answer }(Instant::now());
             }
         }
     }
 
     /// Hands out whatever comes after the HTTP response.
-    fn take_in(&mut self, piece: &[u8]) -> Result<(), Failure> {
+    fn take_in(&mut self, piece: &[u8]) -> Result<(), LinkFailure> {
         if piece.is_empty() {
             return Err("it closed the connection".into());
         }
@@ -217,7 +223,7 @@ impl Driver<'_> {
                 self.hand_out(&rest)
             }
             Some(end) if is_refusal(head) => match refusal(&head[end + 4..]) {
-                Some(error) => Err(TurnedAway(error).into()),
+                Some(error) => Err(SessionRefused(error).into()),
                 None if head.len() < READ_BYTES => Ok(()),
                 None => Err("it refused, and did not say why".into()),
             },
@@ -226,7 +232,7 @@ impl Driver<'_> {
         }
     }
 
-    fn hand_out(&mut self, piece: &[u8]) -> Result<(), Failure> {
+    fn hand_out(&mut self, piece: &[u8]) -> Result<(), LinkFailure> {
         self.deframer.feed(piece, usize::MAX, |tag, body| {
             match tag {
                 PING if std::mem::replace(&mut self.up, true) => {}

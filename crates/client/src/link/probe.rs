@@ -6,11 +6,11 @@ use std::time::Duration;
 
 use meridian_api::frames;
 
-use super::Link;
+use super::GatewayLink;
 use crate::lock;
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
-pub(super) enum Probe {
+pub(super) enum PingState {
     #[default]
     None,
     Sent,
@@ -20,19 +20,19 @@ pub(super) enum Probe {
 
 /// How a probe ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum News {
+pub(crate) enum PingResult {
     Heard,
     Abandoned,
 }
 
-impl Link {
+impl GatewayLink {
     /// Starts a probe. False if there is one already.
     pub(crate) fn ping(&self) -> bool {
         let mut state = lock(&self.0.state);
-        if state.probe != Probe::None {
+        if state.probe != PingState::None {
             return false;
         }
-        (state.probe, state.round) = (Probe::Sent, Duration::ZERO);
+        (state.probe, state.round) = (PingState::Sent, Duration::ZERO);
         frames::put_ping(&mut state.outgoing);
         let driver = state.driver.take();
         drop(state);
@@ -41,21 +41,25 @@ impl Link {
     }
 
     /// Waits for the probe to end.
-    pub(crate) async fn news(&self) -> News {
-        let ended = self.0.news.notified();
-        if lock(&self.0.state).probe == Probe::Sent {
+    pub(crate) async fn probe_result(&self) -> PingResult {
+        let ended = self.0.probe_result.notified();
+        if lock(&self.0.state).probe == PingState::Sent {
             ended.await;
         }
-        if lock(&self.0.state).probe == Probe::Abandoned { News::Abandoned } else { News::Heard }
+        if lock(&self.0.state).probe == PingState::Abandoned {
+            PingResult::Abandoned
+        } else {
+            PingResult::Heard
+        }
     }
 
     /// Ends the probe, unless the gateway has just spoken. The link stays open for whoever waits on.
     pub(crate) fn abandon(&self) {
         let mut state = lock(&self.0.state);
-        if state.probe == Probe::Sent {
-            state.probe = Probe::Abandoned;
+        if state.probe == PingState::Sent {
+            state.probe = PingState::Abandoned;
             drop(state);
-            self.0.news.notify_waiters();
+            self.0.probe_result.notify_waiters();
         }
     }
 }

@@ -16,20 +16,20 @@ use super::*;
 const MILLISECOND: Duration = Duration::from_millis(1);
 
 /// A link, and a gateway that answers nothing but its first ping.
-struct Session {
-    link: Link,
+struct TestSession {
+    link: GatewayLink,
     gateway: TcpStream,
     deframer: Deframer,
 }
 
-impl Session {
+impl TestSession {
     /// With this many requests sent just now, and unanswered.
     async fn owed(requests: usize) -> Self {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let address = listener.local_addr().unwrap().to_string();
         let timing =
-            Timing { delay: Duration::ZERO, patience: Duration::from_secs(60), linger: None };
-        let link = Link::open(address.into(), Access::Plain, timing);
+            LinkTiming { delay: Duration::ZERO, timeout: Duration::from_secs(60), linger: None };
+        let link = GatewayLink::open(address.into(), Access::Plain, timing);
         let greet = move || {
             let (mut gateway, _) = listener.accept().unwrap();
             let (mut heard, mut ping) = (Vec::new(), Vec::new());
@@ -56,7 +56,7 @@ impl Session {
     }
 
     async fn queue(&self, call: Call) {
-        let request = Request { call, bookmark: None, timeout: Duration::from_secs(1) };
+        let request = CallRequest { call, bookmark: None, timeout: Duration::from_secs(1) };
         drop(self.link.reserve().await.unwrap().send(&request, request.timeout).unwrap());
     }
 
@@ -82,7 +82,12 @@ impl Session {
 }
 
 fn write() -> Call {
-    Call::Write { stamp: None, entity: "e".into(), changes: Default::default(), ack: Ack::Global }
+    Call::Write {
+        idempotency_key: None,
+        entity: "e".into(),
+        changes: Default::default(),
+        ack: Ack::Global,
+    }
 }
 
 fn other() -> Call {
@@ -91,8 +96,8 @@ fn other() -> Call {
 
 #[tokio::test]
 async fn short_of_a_crowd_a_call_waits_for_nothing() {
-    let mut session = Session::owed(0).await;
-    for call in [write(), other()].into_iter().cycle().take(CROWD - 1) {
+    let mut session = TestSession::owed(0).await;
+    for call in [write(), other()].into_iter().cycle().take(BATCH_THRESHOLD - 1) {
         session.queue(call).await;
         assert_eq!(session.arrivals().await, 1);
     }
@@ -100,7 +105,7 @@ async fn short_of_a_crowd_a_call_waits_for_nothing() {
 
 #[tokio::test]
 async fn a_crowd_of_writes_goes_in_few_packets_and_none_is_left_behind() {
-    let (mut session, mut packets) = (Session::owed(CROWD).await, Vec::new());
+    let (mut session, mut packets) = (TestSession::owed(BATCH_THRESHOLD).await, Vec::new());
     for _ in 0..100 {
         session.queue(write()).await;
         packets.push(session.arrivals_within(WRITE_ROUND / 10).await);
@@ -113,11 +118,11 @@ async fn a_crowd_of_writes_goes_in_few_packets_and_none_is_left_behind() {
 
 #[tokio::test]
 async fn another_call_cuts_the_writes_round_short_and_they_do_not_prolong_its() {
-    let mut session = Session::owed(CROWD).await;
+    let mut session = TestSession::owed(BATCH_THRESHOLD).await;
     for call in [write(), other(), write()] {
         session.queue(call).await;
         assert_eq!(session.arrivals().await, 0);
     }
     assert_eq!(session.arrivals_within(ROUND + MILLISECOND).await, 3);
-    assert_eq!(session.link.phase(), Phase::Up);
+    assert_eq!(session.link.phase(), LinkPhase::Up);
 }

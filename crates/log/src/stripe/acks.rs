@@ -4,33 +4,35 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use meridian_model::api::Ack;
 use meridian_model::{BlockId, Peer, StripeOffset};
-use meridian_protocol::records::Run;
-use meridian_protocol::{Appended, Denial, Effect, Message, Receipt, SendTo, Ticket};
+use meridian_protocol::records::BatchRun;
+use meridian_protocol::{
+    AppendResult, CorrelationId, DenialReason, Effect, Message, SendTo, WriteAck,
+};
 
-use super::places::position_in;
+use super::locator::position_in;
 
 /// Writes and resends are turned away while this many wait for the same kind of ack.
 const WAITERS: usize = 200_000;
 /// Of both lines, whose nodes may be half empty.
 #[expect(clippy::disallowed_methods, reason = "it only goes into the sum of a node's memory")]
-pub(super) const BYTES: usize = 4 * WAITERS * size_of::<(StripeOffset, Waiter)>();
+pub(super) const BYTES: usize = 4 * WAITERS * size_of::<(StripeOffset, AckWaiter)>();
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct Waiter {
+pub(super) struct AckWaiter {
     pub gateway: Peer,
-    pub ticket: Ticket,
+    pub correlation_id: CorrelationId,
 }
 
-type Line = BTreeSet<(StripeOffset, Waiter)>;
+type AckQueue = BTreeSet<(StripeOffset, AckWaiter)>;
 
 #[derive(Debug, Default)]
-pub(super) struct Acks {
-    regional: Line,
-    global: Line,
-    outbox: BTreeMap<Peer, Vec<Appended>>,
+pub(super) struct PendingAcks {
+    regional: AckQueue,
+    global: AckQueue,
+    outbox: BTreeMap<Peer, Vec<AppendResult>>,
 }
 
-impl Acks {
+impl PendingAcks {
     pub(super) fn len(&self) -> usize {
         self.regional.len() + self.global.len()
     }
@@ -43,7 +45,7 @@ impl Acks {
         !self.regional.is_empty()
     }
 
-    pub(super) fn wait(&mut self, waiter: Waiter, ack: Ack, offset: StripeOffset) {
+    pub(super) fn wait(&mut self, waiter: AckWaiter, ack: Ack, offset: StripeOffset) {
         let line = if ack == Ack::Regional { &mut self.regional } else { &mut self.global };
         line.insert((offset, waiter));
     }
@@ -55,21 +57,21 @@ impl Acks {
 
     pub(super) fn sealed(&mut self, block: BlockId, through: StripeOffset) {
         while let Some((_, waiter)) = next_through(&mut self.regional, through) {
-            self.answer(waiter, Ok(Receipt::Regional(block)));
+            self.answer(waiter, Ok(WriteAck::Regional(block)));
         }
     }
 
-    pub(super) fn placed(&mut self, run: &Run) {
+    pub(super) fn placed(&mut self, run: &BatchRun) {
         while let Some((offset, waiter)) = next_through(&mut self.global, run.growth.to.writes) {
             // If this replica has skipped its run, a resend gets it once the gap has been filled.
-            let position = position_in(run, offset).ok_or(Denial::Deferred);
-            self.answer(waiter, position.map(Receipt::Global));
+            let position = position_in(run, offset).ok_or(DenialReason::Deferred);
+            self.answer(waiter, position.map(WriteAck::Global));
         }
     }
 
-    pub(super) fn answer(&mut self, waiter: Waiter, result: Result<Receipt, Denial>) {
-        let Waiter { gateway, ticket } = waiter;
-        self.outbox.entry(gateway).or_default().push(Appended { ticket, result });
+    pub(super) fn answer(&mut self, waiter: AckWaiter, result: Result<WriteAck, DenialReason>) {
+        let AckWaiter { gateway, correlation_id } = waiter;
+        self.outbox.entry(gateway).or_default().push(AppendResult { correlation_id, result });
     }
 
     pub(super) fn send(&mut self, effects: &mut Vec<Effect>) {
@@ -79,7 +81,7 @@ impl Acks {
     }
 }
 
-fn next_through(line: &mut Line, through: StripeOffset) -> Option<(StripeOffset, Waiter)> {
+fn next_through(line: &mut AckQueue, through: StripeOffset) -> Option<(StripeOffset, AckWaiter)> {
     line.first().filter(|(offset, _)| *offset <= through)?;
     line.pop_first()
 }

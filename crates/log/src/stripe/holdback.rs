@@ -11,7 +11,7 @@
 use std::collections::VecDeque;
 
 use meridian_model::{BatchNumber, KeyHash};
-use meridian_protocol::records::Length;
+use meridian_protocol::records::StripeLength;
 
 use crate::RecentKeys;
 
@@ -20,15 +20,15 @@ const BATCHES: usize = 4_096;
 
 #[derive(Debug, Default)]
 pub(super) struct HoldBack {
-    released: Length,
+    released: StripeLength,
     /// Of the writes that have been released, and not yet reported.
     keys: RecentKeys,
     /// For each later batch: the stripe's length after it, and the keys of its writes if known.
-    held: VecDeque<(Length, Vec<KeyHash>)>,
+    held: VecDeque<(StripeLength, Vec<KeyHash>)>,
 }
 
 impl HoldBack {
-    pub(super) fn released(&self) -> Length {
+    pub(super) fn released(&self) -> StripeLength {
         self.released
     }
 
@@ -38,7 +38,7 @@ impl HoldBack {
     }
 
     /// Takes in a committed batch, which has brought the stripe to this length.
-    pub(super) fn hold(&mut self, length: Length, keys: Vec<KeyHash>) {
+    pub(super) fn hold(&mut self, length: StripeLength, keys: Vec<KeyHash>) {
         if self.held.len() == BATCHES {
             self.held.pop_front();
         }

@@ -4,9 +4,9 @@
 //! and those who read the tape in other regions need no memory of request ids.
 
 mod acks;
+pub mod dedup_snapshot;
 mod holdback;
-mod places;
-pub mod testament;
+mod locator;
 
 use std::cmp::{max_by_key, min_by_key};
 use std::time::Duration;
@@ -14,23 +14,25 @@ use std::time::Duration;
 use bytes::Bytes;
 use meridian_model::api::Ack;
 use meridian_model::{
-    Attributes, BlockId, Cluster, Epoch, Fingerprint, Index, Instant, KeyHash, LogTime, Lookup,
-    Peer, RequestId, StripeOffset, codec, cost, limits,
+    Attributes, BlockId, Cluster, Epoch, Fingerprint, Index, Instant, KeyHash, LogTime, Peer,
+    RequestId, StripeOffset, UnorderedMap, codec, cost, limits,
 };
 use meridian_protocol::planted::Bug;
-use meridian_protocol::records::{self, Batch, Length, LoggedUpdate, Run, Update};
-use meridian_protocol::status::IdsStatus;
+use meridian_protocol::records::{
+    self, Batch, BatchRun, BatchedWrite, BatchedWriteRef, StripeLength,
+};
+use meridian_protocol::status::DedupStatus;
 use meridian_protocol::timing::BEAT;
-use meridian_protocol::{Denial, Effect, Paces, Receipt, Ticket, TimeCheck};
+use meridian_protocol::{CorrelationId, DenialReason, Effect, SendIntervals, TimeCheck, WriteAck};
 use meridian_replication::{
-    DiskQueue, Group, Memory, Refusals, Reservation, Reservations, Sessions,
+    DedupResult, DedupTable, DiskQueue, RaftGroup, Refusals, Reservation, Reservations,
 };
 use serde::{Deserialize, Serialize};
 
-use self::acks::{Acks, Waiter};
+use self::acks::{AckWaiter, PendingAcks};
 use self::holdback::HoldBack;
-use self::places::{Place, Places};
-use crate::Witnesses;
+use self::locator::{WriteLocation, WriteLocator};
+use crate::ClockQuorum;
 use crate::pacer::{self, Pacer};
 
 /// Gateways send their writes on the beat. A batch is made this long after it, when they have come.
@@ -39,9 +41,9 @@ const AFTER_BEAT: Duration = Duration::from_millis(3);
 /// However small, a batch costs two dozen messages and eighteen syncs, with its block.
 const SPARSE_WRITES: usize = 4;
 /// Sessions are forgotten by log time. So while they are crowded, it is kept going with no writes.
-const IDLE_PACE: Duration = Duration::from_secs(5);
+const IDLE_INTERVAL: Duration = Duration::from_secs(5);
 /// How often a leader asks its witnesses for the time.
-const CHECK_PACE: Duration = Duration::from_secs(1);
+const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const UNCOMMITTED_BATCHES: u64 = 4;
 const BATCH_BYTES: usize = 1 << 20;
 /// Writes beyond this, waiting for a batch, are refused.
@@ -59,48 +61,53 @@ pub const LEADER_BYTES: usize = 2 * WRITES_BYTES + pacer::BYTES + acks::BYTES;
 const PACED_STRIPES: usize = 6;
 
 #[derive(Debug, Default, Serialize, Deserialize)]
-pub(crate) struct State {
+pub(crate) struct StripeState {
     /// This much of the log is folded, and the sessions have its positions. It comes first, so
     /// that it can be read without the rest.
-    settled: Length,
-    length: Length,
+    settled: StripeLength,
+    length: StripeLength,
     time: LogTime,
     /// See [`Batch::pack`].
     measured: LogTime,
-    sessions: Sessions<Place>,
+    sessions: DedupTable<WriteLocation>,
 }
 
-impl State {
+impl StripeState {
     /// Takes in the next batch, whose writes `remember` notes in the sessions.
     fn apply(
         &mut self,
         record: &[u8],
-        mut remember: impl FnMut(&mut Sessions<Place>, LogTime, &LoggedUpdate<'_>, Place),
+        mut remember: impl FnMut(
+            &mut DedupTable<WriteLocation>,
+            LogTime,
+            &BatchedWriteRef<'_>,
+            WriteLocation,
+        ),
     ) {
         let data = Batch::unpack(record);
         let (time, updates) = Batch::open(&data);
         self.length.batches += 1;
         self.length.bytes += data.len() as u64;
-        self.length.turnovers += u64::from(data.is_empty());
+        self.length.control_records += u64::from(data.is_empty());
         self.time = time.max(self.time);
         self.measured = self.measured.max(codec::decode_prefix(record).unwrap_or_default());
         self.sessions.sweep(self.time);
         for update in updates {
             self.length.writes += 1;
-            let place = Place::Regional(self.length.writes);
+            let place = WriteLocation::Regional(self.length.writes);
             remember(&mut self.sessions, self.time, &update, place);
         }
     }
 
     /// Gives the sessions their positions. Returns whether it had them all.
-    fn settle(&mut self, places: &Places) -> bool {
+    fn settle(&mut self, places: &WriteLocator) -> bool {
         let mut is_whole = true;
-        for place in self.sessions.endings_mut() {
+        for place in self.sessions.outcomes_mut() {
             let refined = places.refine(*place);
             is_whole &= refined.is_some();
             *place = refined.unwrap_or(*place);
         }
-        // A testament with gaps must not take the place of one without.
+        // A dedup snapshot with gaps must not take the place of one without.
         if is_whole {
             let placed = min_by_key(places.placed(), self.length, |length| length.batches);
             self.settled = max_by_key(placed, self.settled, |length| length.batches);
@@ -117,16 +124,16 @@ struct Uncommitted {
 }
 
 #[derive(Default)]
-struct Lead {
+struct StripeLeader {
     term: u64,
     /// The offset of the last write taken.
     taken: StripeOffset,
-    uncommitted: Lookup<RequestId, Uncommitted>,
+    uncommitted: UnorderedMap<RequestId, Uncommitted>,
     reservations: Reservations,
     refusals: Refusals,
     /// Heavy writes, until they may be taken.
-    pacer: Pacer<(Ack, Update)>,
-    queue: Vec<Update>,
+    pacer: Pacer<(Ack, BatchedWrite)>,
+    queue: Vec<BatchedWrite>,
     queue_bytes: usize,
     time: LogTime,
     measured: LogTime,
@@ -137,64 +144,69 @@ struct Lead {
     is_probing: bool,
 }
 
-impl Lead {
+impl StripeLeader {
     /// Takes a new write, if there is room to remember it.
     fn enqueue(
         &mut self,
-        sessions: &Sessions<Place>,
-        ticket: Ticket,
-        update: Update,
-    ) -> Result<Place, Denial> {
-        let (stamp, offset) = (&update.stamp, self.taken.next());
-        if self.refusals.covers(stamp, ticket) {
-            return Err(Denial::OverQuota);
+        sessions: &DedupTable<WriteLocation>,
+        correlation_id: CorrelationId,
+        update: BatchedWrite,
+    ) -> Result<WriteLocation, DenialReason> {
+        let (idempotency_key, offset) = (&update.idempotency_key, self.taken.next());
+        if self.refusals.covers(idempotency_key, correlation_id) {
+            return Err(DenialReason::OverQuota);
         }
-        let reserved = self.reservations.reserve(sessions, stamp, &Place::Regional(offset));
-        if let Err(Denial::OverQuota) = reserved {
-            self.refusals.add(self.time, stamp, ticket);
+        let reserved =
+            self.reservations.reserve(sessions, idempotency_key, &WriteLocation::Regional(offset));
+        if let Err(DenialReason::OverQuota) = reserved {
+            self.refusals.add(self.time, idempotency_key, correlation_id);
         }
-        let write = Uncommitted { offset, fingerprint: stamp.fingerprint, reservation: reserved? };
-        self.uncommitted.insert(stamp.id.clone(), write);
+        let write = Uncommitted {
+            offset,
+            fingerprint: idempotency_key.fingerprint,
+            reservation: reserved?,
+        };
+        self.uncommitted.insert(idempotency_key.id.clone(), write);
         self.taken = offset;
         self.queue_bytes += size(&update);
         self.queue.push(update);
-        Ok(Place::Regional(offset))
+        Ok(WriteLocation::Regional(offset))
     }
 }
 
 pub struct StripeLog {
-    pub group: Group,
-    pub witnesses: Witnesses,
+    pub group: RaftGroup,
+    pub clock_quorum: ClockQuorum,
     /// A batch that is held back has several beats in hand, since the other regions are that far.
     pub has_slack: bool,
-    state: State,
-    places: Places,
-    acks: Acks,
+    state: StripeState,
+    locator: WriteLocator,
+    acks: PendingAcks,
     holdback: HoldBack,
     /// How many of its bytes this replica has heard to be in blocks.
     sealed_bytes: u64,
     has_gaps: bool,
-    lead: Option<Lead>,
-    paces: Paces,
+    lead: Option<StripeLeader>,
+    intervals: SendIntervals,
     attributes: Attributes,
     heavy_cost_per_s: usize,
 }
 
 impl StripeLog {
-    pub fn new(group: Group, witnesses: Witnesses, paces: Paces) -> Self {
-        let (state, places, acks) = Default::default();
+    pub fn new(group: RaftGroup, clock_quorum: ClockQuorum, intervals: SendIntervals) -> Self {
+        let (state, locator, acks) = Default::default();
         let mut log = Self {
             group,
-            witnesses,
+            clock_quorum,
             has_slack: false,
             state,
-            places,
+            locator,
             acks,
             holdback: HoldBack::default(),
             sealed_bytes: 0,
             has_gaps: false,
             lead: None,
-            paces,
+            intervals,
             attributes: Attributes::default(),
             heavy_cost_per_s: pacer::COST_PER_S,
         };
@@ -211,12 +223,12 @@ impl StripeLog {
     }
 
     /// What is committed.
-    pub fn length(&self) -> Length {
+    pub fn length(&self) -> StripeLength {
         self.state.length
     }
 
     /// What the sequencer may seal. See [`holdback`].
-    pub fn released(&self) -> Length {
+    pub fn released(&self) -> StripeLength {
         self.holdback.released()
     }
 
@@ -234,8 +246,8 @@ impl StripeLog {
     }
 
     /// What is known to have its place in the global log.
-    pub fn placed(&self) -> Length {
-        self.places.placed()
+    pub fn placed(&self) -> StripeLength {
+        self.locator.placed()
     }
 
     pub fn awaits_seal(&self) -> bool {
@@ -246,7 +258,7 @@ impl StripeLog {
         self.acks.len()
     }
 
-    pub fn ids(&self) -> IdsStatus {
+    pub fn ids(&self) -> DedupStatus {
         self.state.sessions.status()
     }
 
@@ -256,10 +268,10 @@ impl StripeLog {
         &mut self,
         gateway: Peer,
         term: u64,
-        writes: Vec<(Ticket, Ack, Update)>,
+        writes: Vec<(CorrelationId, Ack, BatchedWrite)>,
         full: bool,
     ) {
-        for (ticket, ack, update) in writes {
+        for (correlation_id, ack, update) in writes {
             let mut cost = cost::write(&self.attributes, &update.entity, &update.changes);
             // One index may follow the stripes of every region, so its work counts twice here.
             if cost >= cost::HEAVY_CHANGE {
@@ -268,35 +280,43 @@ impl StripeLog {
             let write = (ack, update);
             let write = match &mut self.lead {
                 Some(lead) if lead.term == term && !full => {
-                    lead.pacer.hold((gateway, ticket), cost, write)
+                    lead.pacer.hold((gateway, correlation_id), cost, write)
                 }
                 _ => Some(write),
             };
             if let Some(write) = write {
-                self.append_one(term, Waiter { gateway, ticket }, write, full);
+                self.append_one(term, AckWaiter { gateway, correlation_id }, write, full);
             }
         }
     }
 
-    fn append_one(&mut self, term: u64, waiter: Waiter, (ack, update): (Ack, Update), full: bool) {
+    fn append_one(
+        &mut self,
+        term: u64,
+        waiter: AckWaiter,
+        (ack, update): (Ack, BatchedWrite),
+        full: bool,
+    ) {
         if self.acks.is_full(ack) {
-            return self.acks.answer(waiter, Err(Denial::Overloaded));
+            return self.acks.answer(waiter, Err(DenialReason::Overloaded));
         }
         match self.take(
             term,
-            waiter.ticket,
+            waiter.correlation_id,
             update,
             full || self.unsealed_bytes() >= UNSEALED_BYTES,
         ) {
-            Ok(Place::Global(position)) => self.acks.answer(waiter, Ok(Receipt::Global(position))),
-            Ok(Place::Regional(offset)) => self.acks.wait(waiter, ack, offset),
+            Ok(WriteLocation::Global(position)) => {
+                self.acks.answer(waiter, Ok(WriteAck::Global(position)))
+            }
+            Ok(WriteLocation::Regional(offset)) => self.acks.wait(waiter, ack, offset),
             Err(denial) => self.acks.answer(waiter, Err(denial)),
         }
     }
 
     /// When a heavy write may next be taken. They stop well short of the limits that refuse light ones.
     fn next_release(&self) -> Instant {
-        let has_room = |lead: &&Lead| {
+        let has_room = |lead: &&StripeLeader| {
             lead.queue_bytes < BATCH_BYTES && self.unsealed_bytes() < UNSEALED_BYTES / 2
         };
         self.lead.as_ref().filter(has_room).map_or(Instant::NEVER, |lead| lead.pacer.wake_at())
@@ -304,7 +324,7 @@ impl StripeLog {
 
     /// An offset names a write only once it is committed. This leader may have been deposed without
     /// knowing it, and then the writes that were sealed at its later offsets are its successor's.
-    pub fn on_sealed(&mut self, block: BlockId, length: Length) {
+    pub fn on_sealed(&mut self, block: BlockId, length: StripeLength) {
         if block.origin.epoch == self.group.epoch() {
             self.sealed_bytes = self.sealed_bytes.max(length.bytes);
             self.acks.sealed(block, length.writes.min(self.state.length.writes));
@@ -312,13 +332,13 @@ impl StripeLog {
     }
 
     /// Learns where a run of this log's own writes lies in the global log.
-    pub fn on_placed(&mut self, run: &Run) {
+    pub fn on_placed(&mut self, run: &BatchRun) {
         // A later epoch has other writes at the same offsets.
         if run.origin.epoch > self.group.epoch() {
             return;
         }
         self.sealed_bytes = self.sealed_bytes.max(run.growth.to.bytes);
-        self.places.learn(run);
+        self.locator.learn(run);
         if run.growth.to.writes <= self.state.length.writes {
             self.acks.placed(run);
         }
@@ -332,26 +352,26 @@ impl StripeLog {
             // Offsets that were never committed may now go to other writes. Nobody is told:
             // gateways resend when the leader changes.
             self.acks.forget_waiters();
-            let State { length, time, measured, .. } = self.state;
+            let StripeState { length, time, measured, .. } = self.state;
             let taken = length.writes;
-            self.lead = term.map(|term| Lead {
+            self.lead = term.map(|term| StripeLeader {
                 term,
                 taken,
                 time,
                 measured,
                 batched_at: now,
                 pacer: Pacer::new(self.heavy_cost_per_s),
-                ..Lead::default()
+                ..StripeLeader::default()
             });
         }
-        if let Some(Lead { term, time, .. }) = self.lead {
-            self.witnesses.check(now, TimeCheck { term, time }, CHECK_PACE, effects);
+        if let Some(StripeLeader { term, time, .. }) = self.lead {
+            self.clock_quorum.check(now, TimeCheck { term, time }, CHECK_INTERVAL, effects);
         }
         while now >= self.next_release()
-            && let Some(Lead { term, pacer, .. }) = &mut self.lead
-            && let (term, Some(((gateway, ticket), write))) = (*term, pacer.release(now))
+            && let Some(StripeLeader { term, pacer, .. }) = &mut self.lead
+            && let (term, Some(((gateway, correlation_id), write))) = (*term, pacer.release(now))
         {
-            self.append_one(term, Waiter { gateway, ticket }, write, false);
+            self.append_one(term, AckWaiter { gateway, correlation_id }, write, false);
         }
         if now >= self.next_batch() {
             self.batch(now);
@@ -373,10 +393,10 @@ impl StripeLog {
     }
 
     /// Writes down the sessions, with every position learned so far. The runs that gave those
-    /// positions are then not needed again. Returns what it wrote, which is a [`testament`].
+    /// positions are then not needed again. Returns what it wrote, which is a [`dedup_snapshot`].
     pub fn checkpoint(&mut self, disk: &mut DiskQueue) -> Bytes {
-        self.has_gaps = !self.state.settle(&self.places);
-        self.places.forget_through(self.state.length.writes);
+        self.has_gaps = !self.state.settle(&self.locator);
+        self.locator.forget_through(self.state.length.writes);
         let state = codec::encode(&self.state);
         self.group.checkpoint(self.state.length.batches.into(), state.clone(), disk);
         state
@@ -388,12 +408,12 @@ impl StripeLog {
         self.has_gaps
     }
 
-    /// Takes the positions that it lacks from anybody's [`testament`] of this log.
-    pub fn fill_gaps(&mut self, testament: &[u8]) {
-        let Ok(theirs) = codec::decode::<State>(testament) else { return };
+    /// Takes the positions that it lacks from anybody's [`dedup_snapshot`] of this log.
+    pub fn fill_gaps(&mut self, dedup_snapshot: &[u8]) {
+        let Ok(theirs) = codec::decode::<StripeState>(dedup_snapshot) else { return };
         self.state.sessions.merge(&theirs.sessions, |place, known| {
-            if matches!(*place, Place::Regional(offset) if offset <= theirs.length.writes)
-                && let Place::Global(_) = known
+            if matches!(*place, WriteLocation::Regional(offset) if offset <= theirs.length.writes)
+                && let WriteLocation::Global(_) = known
             {
                 *place = *known;
             }
@@ -401,20 +421,33 @@ impl StripeLog {
     }
 
     /// Gives up a log that has been closed, and is a blank replica of the next.
-    pub fn succeed(&mut self, epoch: Epoch, now: Instant, disk: &mut DiskQueue) {
-        self.group.succeed(epoch, now, disk);
-        (self.state, self.places, self.acks, self.lead, self.sealed_bytes) = Default::default();
+    pub fn enter_next_epoch(&mut self, epoch: Epoch, now: Instant, disk: &mut DiskQueue) {
+        self.group.enter_next_epoch(epoch, now, disk);
+        (self.state, self.locator, self.acks, self.lead, self.sealed_bytes) = Default::default();
         self.holdback = HoldBack::default();
-        self.witnesses.start(0);
+        self.clock_quorum.start(0);
     }
 
-    /// Takes up where the last epoch's log ended, if `testament` goes exactly that far.
-    pub fn inherit(&mut self, end: Length, testament: &[u8], now: Instant, disk: &mut DiskQueue) {
-        if let Some(mut state) = testament::open(testament).filter(|state| state.length == end) {
-            if Bug::ForgetTestament.is_planted() {
-                state.sessions = Sessions::default();
+    /// Takes up where the last epoch's log ended, if `dedup_snapshot` goes exactly that far.
+    pub fn install_initial_checkpoint(
+        &mut self,
+        end: StripeLength,
+        dedup_snapshot: &[u8],
+        now: Instant,
+        disk: &mut DiskQueue,
+    ) {
+        if let Some(mut state) =
+            dedup_snapshot::open(dedup_snapshot).filter(|state| state.length == end)
+        {
+            if Bug::ForgetDedupSnapshot.is_planted() {
+                state.sessions = DedupTable::default();
             }
-            self.group.inherit(end.batches.into(), codec::encode(&state), now, disk);
+            self.group.install_initial_checkpoint(
+                end.batches.into(),
+                codec::encode(&state),
+                now,
+                disk,
+            );
             (self.state, self.sealed_bytes) = (state, end.bytes);
         }
     }
@@ -427,26 +460,29 @@ impl StripeLog {
     fn take(
         &mut self,
         term: u64,
-        ticket: Ticket,
-        update: Update,
+        correlation_id: CorrelationId,
+        update: BatchedWrite,
         full: bool,
-    ) -> Result<Place, Denial> {
+    ) -> Result<WriteLocation, DenialReason> {
         // A leader's refusals end with its term, so it takes nothing that was sent to another.
-        let lead = self.lead.as_mut().filter(|lead| lead.term == term).ok_or(Denial::NotLeader)?;
-        let (sessions, stamp) = (&self.state.sessions, &update.stamp);
-        match (lead.uncommitted.get(&stamp.id), sessions.recall(stamp)) {
-            (Some(first), _) if first.fingerprint == stamp.fingerprint => {
-                Ok(Place::Regional(first.offset))
+        let lead =
+            self.lead.as_mut().filter(|lead| lead.term == term).ok_or(DenialReason::NotLeader)?;
+        let (sessions, idempotency_key) = (&self.state.sessions, &update.idempotency_key);
+        match (lead.uncommitted.get(&idempotency_key.id), sessions.lookup(idempotency_key)) {
+            (Some(first), _) if first.fingerprint == idempotency_key.fingerprint => {
+                Ok(WriteLocation::Regional(first.offset))
             }
             // The first may yet be lost with this leader, and then a copy of this one could run.
-            (Some(_), _) => Err(Denial::Deferred),
-            (None, Memory::Seen(place)) => self.places.refine(*place).ok_or(Denial::Deferred),
-            (None, Memory::Reused) => Err(Denial::IdReused),
-            (None, Memory::TooOld) => Err(Denial::TooOld),
-            (None, Memory::New) if full || lead.queue_bytes >= WRITES_BYTES => {
-                Err(Denial::Overloaded)
+            (Some(_), _) => Err(DenialReason::Deferred),
+            (None, DedupResult::Seen(place)) => {
+                self.locator.refine(*place).ok_or(DenialReason::Deferred)
             }
-            (None, Memory::New) => lead.enqueue(sessions, ticket, update),
+            (None, DedupResult::Reused) => Err(DenialReason::IdReused),
+            (None, DedupResult::TooOld) => Err(DenialReason::TooOld),
+            (None, DedupResult::New) if full || lead.queue_bytes >= WRITES_BYTES => {
+                Err(DenialReason::Overloaded)
+            }
+            (None, DedupResult::New) => lead.enqueue(sessions, correlation_id, update),
         }
     }
 
@@ -461,13 +497,13 @@ impl StripeLog {
         for batch in batches.between(applied, batches.head()) {
             let mut keys = Vec::new();
             self.state.apply(&batch, |sessions, time, update, place| {
-                let stamp = &update.stamp();
+                let idempotency_key = &update.idempotency_key();
                 keys.extend(self.lead.is_some().then(|| KeyHash::of(update.entity.0)));
-                sessions.remember(time, stamp, place);
+                sessions.insert(time, idempotency_key, place);
                 if let Some(lead) = &mut self.lead
-                    && let Some(write) = lead.uncommitted.remove(&stamp.id)
+                    && let Some(write) = lead.uncommitted.remove(&idempotency_key.id)
                 {
-                    lead.reservations.release(stamp, write.reservation);
+                    lead.reservations.release(idempotency_key, write.reservation);
                 }
             });
             self.holdback.hold(self.state.length, keys);
@@ -490,27 +526,27 @@ impl StripeLog {
             Some(lead) if self.acks.awaits_seal() && !lead.was_urgent => {
                 self.beat_after(lead.batched_at)
             }
-            Some(lead) if self.state.sessions.is_crowded() => lead.batched_at + IDLE_PACE,
+            Some(lead) if self.state.sessions.is_nearly_full() => lead.batched_at + IDLE_INTERVAL,
             _ => Instant::NEVER,
         }
     }
 
     /// When batches are next made.
     pub fn beat_after(&self, time: Instant) -> Instant {
-        time.next_beat_at(self.paces.beat, AFTER_BEAT)
+        time.next_beat_at(self.intervals.beat, AFTER_BEAT)
     }
 
     fn batch(&mut self, now: Instant) {
         let lead = self.lead.as_mut().expect("only a leader batches");
         let mut bytes = 0;
-        let fits = |update: &&Update| {
+        let fits = |update: &&BatchedWrite| {
             let fits = bytes < BATCH_BYTES;
             bytes += if fits { size(update) } else { 0 };
             fits
         };
         let count = lead.queue.iter().take_while(fits).count();
         lead.queue_bytes -= bytes;
-        lead.time = self.witnesses.advance(lead.time, now - lead.batched_at);
+        lead.time = self.clock_quorum.advance(lead.time, now - lead.batched_at);
         lead.measured = lead.measured.advanced(now - lead.batched_at);
         (lead.batched_at, lead.is_probing) = (now, false);
         let updates = lead.queue.drain(..count).collect();
@@ -518,10 +554,10 @@ impl StripeLog {
         self.group.propose(Batch { time: lead.time, updates }.pack(lead.measured, lead.was_urgent));
         // The followers have no use for it until it is folded, and the next batch will tell them.
         let can_wait = self.has_slack && !lead.was_urgent;
-        self.group.put_off_news(if can_wait { self.beat_after(now) + BEAT } else { now });
+        self.group.defer_announcement(if can_wait { self.beat_after(now) + BEAT } else { now });
     }
 }
 
-fn size(update: &Update) -> usize {
-    cost::PART + update.entity.len() + update.changes.as_bytes().len()
+fn size(update: &BatchedWrite) -> usize {
+    cost::ATTRIBUTE_OVERHEAD + update.entity.len() + update.changes.as_bytes().len()
 }

@@ -24,7 +24,7 @@ pub struct ClusterFile {
     #[serde(default)]
     pub attributes: Attributes,
     /// The order matters: a role's replicas take their lanes in the order of their nodes.
-    pub nodes: Vec<Node>,
+    pub nodes: Vec<NodeConfig>,
 }
 
 /// Drawn at random when the cluster file is made. It fits a TOML integer.
@@ -93,7 +93,7 @@ impl Attributes {
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
-pub struct Node {
+pub struct NodeConfig {
     pub name: String,
     pub region: String,
     /// `host:port` for other nodes.
@@ -200,14 +200,14 @@ impl ClusterFile {
         let stores: Vec<RoleName> = (StoreKind::ALL.into_iter())
             .flat_map(|kind| (0..stripes).map(move |shard| RoleName::Store(kind, Shard(shard))))
             .collect();
-        let node = |region: &str, lane: u8| Node {
+        let node = |region: &str, lane: u8| NodeConfig {
             name: format!("{region}-{}", lane + 1),
             region: region.to_owned(),
             roles: ([RoleName::Gateway, RoleName::Hub].into_iter())
                 .chain((0..stripes).map(|stripe| RoleName::Stripe(Stripe(stripe))))
                 .chain(stores.iter().copied().skip(lane.into()).step_by(replicas.into()))
                 .collect(),
-            ..Node::default()
+            ..NodeConfig::default()
         };
         Self {
             id,

@@ -10,7 +10,7 @@ mod peer;
 
 use std::collections::BTreeMap;
 
-pub use file::{Attributes, ClusterFile, ClusterId, Node, RoleName, Shards};
+pub use file::{Attributes, ClusterFile, ClusterId, NodeConfig, RoleName, Shards};
 pub use peer::{Peer, StoreKind};
 
 use crate::{Bucket, Buckets, Credentials, Lane, Region, Shard, Stripe, codec};
@@ -78,7 +78,7 @@ impl Cluster {
     }
 
     /// Where a node serves HTTP.
-    pub fn url(&self, node: &Node) -> String {
+    pub fn url(&self, node: &NodeConfig) -> String {
         format!("{}://{}", if self.is_secure() { "https" } else { "http" }, node.api)
     }
 
@@ -87,8 +87,8 @@ impl Cluster {
     }
 
     /// A hash of everything that verdicts, positions and stored data depend on. Nodes that differ
-    /// in it refuse to talk, and a folder refuses a node whose charter differs from its own.
-    pub fn charter(&self) -> u64 {
+    /// in it refuse to talk, and a folder refuses a node whose config hash differs from its own.
+    pub fn config_hash(&self) -> u64 {
         let ClusterFile { id, regions, replicas, stripes, shards, attributes, secure: _, nodes: _ } =
             &self.file;
         codec::fingerprint(&(id, regions, replicas, stripes, shards, attributes))
@@ -179,7 +179,7 @@ impl Cluster {
         if meant.is_empty() { others } else { meant }
     }
 
-    pub fn nodes(&self) -> &[Node] {
+    pub fn nodes(&self) -> &[NodeConfig] {
         &self.file.nodes
     }
 

@@ -8,7 +8,7 @@ use crate::{Lane, Region, Shard, Stripe};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Peer {
-    /// A replica of the region's sequencer, a voter in the merger, and a judge.
+    /// A replica of the region's sequencer, a voter in the merger, and a certifier.
     Hub {
         region: Region,
         lane: Lane,

@@ -15,27 +15,27 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use meridian_model::Instant;
-use meridian_protocol::timing::{HEARTBEAT, SILENCE};
-use meridian_protocol::{Boot, Obstacles, Standing};
+use meridian_protocol::timing::{FAILURE_TIMEOUT, HEARTBEAT};
+use meridian_protocol::{BootId, Obstacles, ReplicaState};
 use raft::eraftpb::{Message as RaftMessage, MessageType};
 use raft::{CAMPAIGN_ELECTION, INVALID_ID, StateRole};
 use rand::{RngExt, SeedableRng};
 use rand_pcg::Pcg32;
 
-use super::{Group, Member};
+use super::{MemberState, RaftGroup};
 
 pub(super) const TICK: Duration = Duration::from_millis(50);
 /// For this long after hearing from a leader, a replica ignores candidates.
-const LOYALTY_TICKS: usize = 4;
+const LEADER_LEASE_TICKS: usize = 4;
 /// The gap between one candidate and the next.
-const TURN_TICKS: usize = 3;
+const STAGGER_TICKS: usize = 3;
 /// A replica that reaches no quorum still stands in the end, in case it is wrong about that.
 const HOPELESS_TICKS: usize = 60;
 /// The longest round trip that is promised. Any further voter is waited for only if it is needed.
 const FURTHEST: Duration = Duration::from_secs(2);
 const MOST_TICKS: usize = 400;
 /// How long a leader that resigned leaves the field to the others.
-const SIT_OUT: Duration = Duration::from_millis(1_500);
+const ABSTAIN_FOR: Duration = Duration::from_millis(1_500);
 /// Timeouts allow for slow syncs, of up to this many ticks.
 const SLOWEST_SYNC: u32 = 60;
 
@@ -55,22 +55,22 @@ impl LogEnd {
 
 /// When a rival has asked for pre-votes, in one campaign.
 #[derive(Clone, Copy, Debug)]
-struct Canvass {
+struct PreVoteRound {
     term: u64,
     first: Instant,
     last: Instant,
 }
 
 #[derive(Debug)]
-pub(super) struct Timer {
+pub(super) struct ElectionTimer {
     due: Instant,
     random: Pcg32,
     /// The ticks without a leader after which this replica stands.
-    patience: usize,
-    /// The leader that `patience` was chosen for.
+    timeout: usize,
+    /// The leader that `timeout` was chosen for.
     leader: Option<usize>,
     led_at: Instant,
-    sits_out_until: Instant,
+    abstains_until: Instant,
     /// How long its own syncs have taken lately, beyond a tick. The others' may be as slow.
     sync_time: Duration,
     /// It has voted, pre-voted or stood, and leaves that campaign until then to finish.
@@ -82,16 +82,16 @@ pub(super) struct Timer {
     /// The last term for which it left the field to another candidate.
     yielded: u64,
     /// The members that have asked for a pre-vote since it had a leader.
-    canvassers: BTreeMap<usize, Canvass>,
+    pre_candidates: BTreeMap<usize, PreVoteRound>,
     /// Those that it has outbid since then. It may be wrong that it can win, so it does that once.
     outbid: BTreeSet<usize>,
 }
 
-impl Timer {
+impl ElectionTimer {
     pub(super) fn config() -> raft::Config {
         raft::Config {
             heartbeat_tick: (HEARTBEAT.as_millis() / TICK.as_millis()) as usize,
-            election_tick: LOYALTY_TICKS,
+            election_tick: LEADER_LEASE_TICKS,
             max_election_tick: MOST_TICKS,
             check_quorum: true,
             pre_vote: true,
@@ -99,22 +99,22 @@ impl Timer {
         }
     }
 
-    pub(super) fn new(boot: Boot, now: Instant) -> Self {
+    pub(super) fn new(boot: BootId, now: Instant) -> Self {
         let mut random = Pcg32::seed_from_u64(boot.0);
-        let patience = LOYALTY_TICKS + random.random_range(0..4 * TURN_TICKS);
+        let timeout = LEADER_LEASE_TICKS + random.random_range(0..4 * STAGGER_TICKS);
         Self {
             due: now,
             random,
-            patience,
+            timeout,
             leader: None,
             led_at: now,
-            sits_out_until: now,
+            abstains_until: now,
             sync_time: Duration::ZERO,
             awaits_votes_until: now,
             pledged_until: now,
             stood_with: Obstacles::default(),
             yielded: 0,
-            canvassers: BTreeMap::new(),
+            pre_candidates: BTreeMap::new(),
             outbid: BTreeSet::new(),
         }
     }
@@ -132,19 +132,19 @@ impl Timer {
     }
 }
 
-impl Group {
-    pub(super) fn stand_down_if_unfit(&mut self) {
+impl RaftGroup {
+    pub(super) fn step_down_if_unfit(&mut self) {
         if self.node.raft.state != StateRole::Follower && !self.may_lead() {
             let term = self.term();
             self.node.raft.become_follower(term, INVALID_ID);
         }
     }
 
-    pub(super) fn keep_time(&mut self, now: Instant) {
+    pub(super) fn tick_election(&mut self, now: Instant) {
         if now < self.timer.due {
             return;
         }
-        self.examine_self(now);
+        self.check_own_fitness(now);
         self.review_leadership(now);
         if self.node.raft.state == StateRole::Follower {
             self.timer.stood_with = self.fitness().obstacles;
@@ -153,8 +153,8 @@ impl Group {
         self.timer.due = now.next_beat(TICK);
         let leader = self.leader_index();
         self.time_syncs(now);
-        let holds_back = now < self.timer.sits_out_until.max(self.timer.awaits_votes_until);
-        if self.standing == Standing::Blank || (holds_back && !self.is_loyal()) {
+        let holds_back = now < self.timer.abstains_until.max(self.timer.awaits_votes_until);
+        if self.replica_state == ReplicaState::Empty || (holds_back && !self.is_in_leader_lease()) {
             return;
         }
         if self.members.len() == 1 && leader.is_none() && self.may_lead() {
@@ -167,17 +167,17 @@ impl Group {
         let stood = leader.is_none() && self.node.raft.election_elapsed == 0;
         if leader != self.timer.leader || stood {
             self.timer.leader = leader;
-            self.timer.patience = LOYALTY_TICKS + 1 + self.place_in_line(leader);
+            self.timer.timeout = LEADER_LEASE_TICKS + 1 + self.election_rank(leader);
         }
         // The library would draw its own, from a source that the simulator cannot seed.
-        let patience = self.timer.patience + self.handicap();
-        self.node.raft.set_randomized_election_timeout(patience.min(MOST_TICKS - 1));
+        let timeout = self.timer.timeout + self.election_delay();
+        self.node.raft.set_randomized_election_timeout(timeout.min(MOST_TICKS - 1));
         self.answer_roll_call(now);
         self.node.tick();
         let elapsed = self.node.raft.election_elapsed;
         // The tick at which the first in line stands is timed to the leader's silence, not to the beat.
-        if let Some(leader) = leader.filter(|it| *it != self.me && elapsed == LOYALTY_TICKS) {
-            self.timer.due = (self.members[leader].heard_at + SILENCE).max(now + TICK / 2);
+        if let Some(leader) = leader.filter(|it| *it != self.me && elapsed == LEADER_LEASE_TICKS) {
+            self.timer.due = (self.members[leader].heard_at + FAILURE_TIMEOUT).max(now + TICK / 2);
         }
     }
 
@@ -187,16 +187,16 @@ impl Group {
     }
 
     /// Whether it leads, or has heard from its leader lately.
-    fn is_loyal(&self) -> bool {
-        self.leader_index().is_some() && self.node.raft.election_elapsed < LOYALTY_TICKS
+    fn is_in_leader_lease(&self) -> bool {
+        self.leader_index().is_some() && self.node.raft.election_elapsed < LEADER_LEASE_TICKS
     }
 
     /// The ticks that it waits beyond its place in line, as things stand now.
-    fn handicap(&self) -> usize {
+    fn election_delay(&self) -> usize {
         let obstacles = self.fitness().obstacles;
         let for_obstacles = match obstacles {
             Obstacles { lacks_quorum: true, .. } => HOPELESS_TICKS,
-            _ if obstacles != Obstacles::default() => self.members.len() * TURN_TICKS / 2,
+            _ if obstacles != Obstacles::default() => self.members.len() * STAGGER_TICKS / 2,
             _ => 0,
         };
         // A campaign that it has voted in needs time, and the nearest voters may not be the ones that
@@ -227,12 +227,12 @@ impl Group {
     fn time_syncs(&mut self, now: Instant) {
         let waited = self.unsynced.front().map_or(0, |round| round.ticks.min(SLOWEST_SYNC));
         self.unsynced.iter_mut().for_each(|round| round.ticks += 1);
-        let (is_leaderless, is_loyal) = (self.leader_index().is_none(), self.is_loyal());
+        let (is_leaderless, is_loyal) = (self.leader_index().is_none(), self.is_in_leader_lease());
         let timer = &mut self.timer;
         timer.sync_time = timer.sync_time.saturating_sub(TICK / 10).max(TICK * waited);
         if is_loyal {
             (timer.awaits_votes_until, timer.pledged_until) = (now, now);
-            timer.canvassers.clear();
+            timer.pre_candidates.clear();
             timer.outbid.clear();
         } else if waited > 0 && is_leaderless {
             timer.awaits_votes_until = timer.awaits_votes_until.max(now + 2 * timer.sync_time);
@@ -289,7 +289,7 @@ impl Group {
     /// Answers a request for a pre-vote. A rival is deferred to for as long as it needs to win. One
     /// that cannot would otherwise keep everybody else from standing.
     pub(super) fn on_pre_vote(&mut self, now: Instant, rival: usize, request: RaftMessage) {
-        let turn = SILENCE + self.campaign_time();
+        let turn = FAILURE_TIMEOUT + self.campaign_time();
         // A rival may have withdrawn for the obstacles that this one stood with, so it goes by those.
         let mut mine = self.fitness().obstacles;
         if self.node.raft.state == StateRole::PreCandidate && !mine.lacks_quorum {
@@ -302,8 +302,8 @@ impl Group {
         }
         let has_my_log = self.members[rival].log_end >= self.log_end();
         let would_support = theirs.is_le() && has_my_log;
-        let fresh = Canvass { term: request.term, first: now, last: now };
-        let canvass = self.timer.canvassers.entry(rival).or_insert(fresh);
+        let fresh = PreVoteRound { term: request.term, first: now, last: now };
+        let canvass = self.timer.pre_candidates.entry(rival).or_insert(fresh);
         // After so long a silence it had withdrawn, and this is another campaign. If neither of two
         // candidates deferred to the other, they would split the vote. But if one has the better log
         // and the other fewer obstacles, they would take turns for ever.
@@ -339,19 +339,19 @@ impl Group {
     pub(super) fn stand_aside(&mut self, now: Instant) -> bool {
         let mine = self.fitness().obstacles;
         // An early voter, such as a neighbour, may since have met the same obstacles.
-        let is_fitter = |member: &Member| {
+        let is_fitter = |member: &MemberState| {
             let theirs = member.fitness.obstacles;
             // With a shorter log it would not have this replica's vote.
             let is_level = |grant| LogEnd::of(grant) >= self.log_end();
-            matches!(&member.grant, Some((grant, Standing::Vouched)) if is_level(grant))
-                && now - member.heard_at <= SILENCE
+            matches!(&member.grant, Some((grant, ReplicaState::Registered)) if is_level(grant))
+                && now - member.heard_at <= FAILURE_TIMEOUT
                 && theirs < mine
                 && !theirs.lacks_quorum
         };
         let fitter = self.members.iter().enumerate().filter(|(_, member)| is_fitter(member));
         let fittest = fitter.min_by_key(|(_, member)| member.fitness);
         let Some((to, _)) = fittest.filter(|_| mine > self.timer.stood_with) else { return false };
-        self.ask_to_stand(to, self.committed.0);
+        self.ask_to_campaign(to, self.committed.0);
         self.members.iter_mut().for_each(|member| member.grant = None);
         self.step_down(now);
         true
@@ -361,7 +361,7 @@ impl Group {
     pub(super) fn step_down(&mut self, now: Instant) {
         let term = self.term();
         self.node.raft.become_follower(term, INVALID_ID);
-        self.timer.sits_out_until = now + 2 * self.round_trip + SIT_OUT;
+        self.timer.abstains_until = now + 2 * self.round_trip + ABSTAIN_FOR;
     }
 
     pub(super) fn withdraw(&mut self) {
@@ -399,15 +399,15 @@ impl Group {
     }
 
     /// How many ticks after the first candidate this replica stands, should `leader` fall silent.
-    fn place_in_line(&mut self, leader: Option<usize>) -> usize {
-        let spread = self.members.len() * TURN_TICKS / 2 + 1;
+    fn election_rank(&mut self, leader: Option<usize>) -> usize {
+        let spread = self.members.len() * STAGGER_TICKS / 2 + 1;
         let Some(leader) = leader else { return self.timer.random.random_range(0..=spread) };
         let home = self.members[leader].peer.region();
         let neighbours = (0..self.members.len())
             .filter(|member| *member != leader && self.members[*member].peer.region() == home);
         match neighbours.clone().position(|member| member == self.me) {
-            Some(turn) => turn * TURN_TICKS,
-            None => neighbours.count() * TURN_TICKS + self.timer.random.random_range(0..spread),
+            Some(turn) => turn * STAGGER_TICKS,
+            None => neighbours.count() * STAGGER_TICKS + self.timer.random.random_range(0..spread),
         }
     }
 }

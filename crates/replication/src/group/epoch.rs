@@ -6,55 +6,65 @@
 
 use bytes::Bytes;
 use meridian_model::{Epoch, Index, Instant};
-use meridian_protocol::Boot;
+use meridian_protocol::BootId;
 
-use super::Group;
-use super::store::Ballot;
+use super::RaftGroup;
+use super::storage::PersistentState;
 use crate::DiskQueue;
 
-impl Group {
+impl RaftGroup {
     pub fn epoch(&self) -> Epoch {
         self.tape().id().epoch()
     }
 
     /// Forgets everything, and is a blank replica of a later epoch's group.
-    pub fn succeed(&mut self, epoch: Epoch, now: Instant, disk: &mut DiskQueue) {
+    pub fn enter_next_epoch(&mut self, epoch: Epoch, now: Instant, disk: &mut DiskQueue) {
         self.node.mut_store().tape.erase(epoch, disk);
-        self.restart(Ballot::default(), now, disk);
+        self.restart(PersistentState::default(), now, disk);
     }
 
     /// Whether it knows nothing of where its epoch starts, not even from a leader.
-    pub fn awaits_inheritance(&self) -> bool {
+    pub fn awaits_initial_checkpoint(&self) -> bool {
         self.term() < self.epoch().first_term()
     }
 
     /// Starts the tape after `last`, where the closed log ended in this state.
-    pub fn inherit(&mut self, last: Index, state: Bytes, now: Instant, disk: &mut DiskQueue) {
-        assert!(self.awaits_inheritance(), "only a replica that knows nothing inherits");
+    pub fn install_initial_checkpoint(
+        &mut self,
+        last: Index,
+        state: Bytes,
+        now: Instant,
+        disk: &mut DiskQueue,
+    ) {
+        assert!(self.awaits_initial_checkpoint(), "only a replica that knows nothing inherits");
         let term = self.epoch().first_term();
         // The library takes an index that it lacks to have term 0, so only index 0 may.
         let last_term = if last == Index::ZERO { 0 } else { term };
         self.node.mut_store().tape.rebase(last, last_term, Some((last, state)), disk);
-        self.restart(Ballot { term, commit: last, ..Ballot::default() }, now, disk);
+        self.restart(
+            PersistentState { term, commit: last, ..PersistentState::default() },
+            now,
+            disk,
+        );
     }
 
-    pub(super) fn found(&mut self, boot: Boot, epoch: Epoch, disk: &mut DiskQueue) {
+    pub(super) fn bootstrap(&mut self, boot: BootId, epoch: Epoch, disk: &mut DiskQueue) {
         let is_meant = (boot, epoch, epoch.first_term()) == (self.boot, self.epoch(), self.term());
         if is_meant && !self.abandoned {
-            self.enrol(disk);
+            self.join(disk);
         }
     }
 
     pub(super) fn abandon(&mut self, epoch: Epoch) {
-        self.abandoned |= epoch == self.epoch() && self.enrolling.is_none();
+        self.abandoned |= epoch == self.epoch() && self.joining.is_none();
     }
 
-    fn restart(&mut self, ballot: Ballot, now: Instant, disk: &mut DiskQueue) {
-        let cramped = self.cramped;
-        *self = Self::start(self.config.clone(), self.node.store().afresh(ballot), now);
-        self.set_cramped(cramped);
-        self.node.store().save_vouchers(disk);
-        self.last_sync = self.node.store().save_ballot(disk);
-        disk.hurry();
+    fn restart(&mut self, ballot: PersistentState, now: Instant, disk: &mut DiskQueue) {
+        let low_on_disk = self.low_on_disk;
+        *self = Self::start(self.config.clone(), self.node.store().reset(ballot), now);
+        self.set_low_on_disk(low_on_disk);
+        self.node.store().save_registrations(disk);
+        self.last_sync = self.node.store().save_state(disk);
+        disk.expedite();
     }
 }

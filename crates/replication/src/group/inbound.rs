@@ -3,41 +3,48 @@
 use std::time::Duration;
 
 use meridian_model::{Index, Instant, Peer};
-use meridian_protocol::timing::SILENCE;
-use meridian_protocol::{Effect, Message, Raft, SendTo, Standing};
+use meridian_protocol::timing::FAILURE_TIMEOUT;
+use meridian_protocol::{Effect, Message, RaftEnvelope, ReplicaState, SendTo};
 use protobuf::Message as _;
 use raft::eraftpb::{EntryType, Message as RaftMessage, MessageType};
 use raft::{StateRole, vote_resp_msg_type};
 
-use super::{GATED_APPENDS, Group, LogEnd, Member, raft_id, store};
+use super::{GATED_APPENDS, LogEnd, MemberState, RaftGroup, raft_id, storage};
 
 /// Only a group that has been leaderless for this long takes a blank replica's word.
 const LAST_RESORT: Duration = Duration::from_secs(2);
 
-impl Group {
-    pub fn receive(&mut self, now: Instant, from: Peer, raft: Raft, effects: &mut Vec<Effect>) {
+impl RaftGroup {
+    pub fn receive(
+        &mut self,
+        now: Instant,
+        from: Peer,
+        raft: RaftEnvelope,
+        effects: &mut Vec<Effect>,
+    ) {
         let sender = self.members.iter().position(|member| member.peer == from);
         let Some(sender) = sender.filter(|sender| *sender != self.me) else { return };
-        if !self.meet(now, sender, &raft) {
+        if !self.note_peer_boot(now, sender, &raft) {
             return;
         }
         let for_this_boot = raft.to_boot == Some(self.boot);
         if for_this_boot {
-            self.lineage = self.lineage.max(raft.lineage);
+            self.fork_check = self.fork_check.max(raft.fork_check);
         }
         let message = RaftMessage::parse_from_carllerche_bytes(&raft.body).ok();
-        let Some(mut message) = message.filter(|message| self.is_sound(sender, message)) else {
+        let Some(mut message) = message.filter(|message| self.is_well_formed(sender, message))
+        else {
             return;
         };
-        let blank = self.standing == Standing::Blank;
+        let empty = self.replica_state == ReplicaState::Empty;
         match message.msg_type {
             // The campaign may be older than this boot: see `quorum`.
-            MessageType::MsgRequestVote if self.standing != Standing::Vouched && !for_this_boot => {
+            MessageType::MsgRequestVote
+                if self.replica_state != ReplicaState::Registered && !for_this_boot => {}
+            MessageType::MsgRequestVote | MessageType::MsgRequestPreVote if empty => {
+                self.announce_empty(&message, effects);
             }
-            MessageType::MsgRequestVote | MessageType::MsgRequestPreVote if blank => {
-                self.say_blank(&message, effects);
-            }
-            MessageType::MsgTimeoutNow if blank => {}
+            MessageType::MsgTimeoutNow if empty => {}
             MessageType::MsgTimeoutNow => self.invitation = Some((now, message)),
             MessageType::MsgRequestPreVote => self.on_pre_vote(now, sender, message),
             MessageType::MsgRequestVote => self.on_vote_request(now, sender, message),
@@ -72,7 +79,7 @@ impl Group {
                 }
                 self.step(message);
             }
-            MessageType::MsgAppend if self.tape().is_clogged() => {}
+            MessageType::MsgAppend if self.tape().is_backed_up() => {}
             MessageType::MsgAppend if self.wide_area => self.hold_at_gate(message),
             _ => self.step(message),
         }
@@ -80,11 +87,17 @@ impl Group {
 
     /// For a replica that must keep out of its group for now. If it is blank it still tells
     /// candidates so, since that may be what lets the others vouch for themselves.
-    pub fn abstain(&mut self, now: Instant, from: Peer, raft: Raft, effects: &mut Vec<Effect>) {
+    pub fn abstain(
+        &mut self,
+        now: Instant,
+        from: Peer,
+        raft: RaftEnvelope,
+        effects: &mut Vec<Effect>,
+    ) {
         use MessageType::{MsgRequestPreVote, MsgRequestVote};
         let is_canvass =
             |it: RaftMessage| matches!(it.msg_type, MsgRequestVote | MsgRequestPreVote);
-        if self.standing == Standing::Blank
+        if self.replica_state == ReplicaState::Empty
             && RaftMessage::parse_from_carllerche_bytes(&raft.body).is_ok_and(is_canvass)
         {
             self.receive(now, from, raft, effects);
@@ -125,7 +138,7 @@ impl Group {
     }
 
     /// A blank replica answers every candidate, and promises nothing. Its answer has no weight.
-    fn say_blank(&mut self, request: &RaftMessage, effects: &mut Vec<Effect>) {
+    fn announce_empty(&mut self, request: &RaftMessage, effects: &mut Vec<Effect>) {
         let answer = RaftMessage {
             msg_type: vote_resp_msg_type(request.msg_type),
             from: request.to,
@@ -140,14 +153,17 @@ impl Group {
 
     /// Forgets all that was known of a member if it has restarted. Returns whether to listen: a
     /// process that has been superseded is heard only while its successor is not.
-    fn meet(&mut self, now: Instant, sender: usize, raft: &Raft) -> bool {
-        let standing = self.weigh(sender, raft.standing, raft.incarnation);
+    fn note_peer_boot(&mut self, now: Instant, sender: usize, raft: &RaftEnvelope) -> bool {
+        let replica_state = self.weigh(sender, raft.replica_state, raft.incarnation);
         let member = &mut self.members[sender];
         let is_rival = member.boot.is_some_and(|known| known != raft.boot);
-        if standing == Standing::Superseded && is_rival && now - member.heard_at <= SILENCE {
+        if replica_state == ReplicaState::Superseded
+            && is_rival
+            && now - member.heard_at <= FAILURE_TIMEOUT
+        {
             return false;
         }
-        (member.standing, member.fitness) = (standing, raft.fitness);
+        (member.replica_state, member.fitness) = (replica_state, raft.fitness);
         member.heard_at = now;
         let known = member.boot.replace(raft.boot);
         if is_rival {
@@ -167,24 +183,24 @@ impl Group {
             StateRole::Candidate => (MessageType::MsgRequestVoteResponse, self.term()),
             StateRole::Follower | StateRole::Leader => return,
         };
-        self.members[voter].grant = Some((grant, self.members[voter].standing));
+        self.members[voter].grant = Some((grant, self.members[voter].replica_state));
         for member in &mut self.members {
             member.grant.take_if(|(grant, _)| (grant.msg_type, grant.term) != wanted);
         }
-        let cast = |(at, member): (usize, &Member)| match &member.grant {
-            _ if at == self.me => Some(self.standing()),
-            grant => grant.as_ref().map(|(_, standing)| *standing),
+        let cast = |(at, member): (usize, &MemberState)| match &member.grant {
+            _ if at == self.me => Some(self.replica_state()),
+            grant => grant.as_ref().map(|(_, replica_state)| *replica_state),
         };
-        let votes: Vec<Option<Standing>> = self.members.iter().enumerate().map(cast).collect();
+        let votes: Vec<Option<ReplicaState>> = self.members.iter().enumerate().map(cast).collect();
         // A group has one bad disk at a time. If it is a blank replica's, the voters' are good.
-        let are_good = votes.contains(&Some(Standing::Blank))
+        let are_good = votes.contains(&Some(ReplicaState::Empty))
             && self.timer.leaderless_for(now) >= LAST_RESORT + 2 * self.round_trip;
-        let is_trusted = |at: &usize| are_good && votes[*at] == Some(Standing::Unvouched);
+        let is_trusted = |at: &usize| are_good && votes[*at] == Some(ReplicaState::Unregistered);
         let weight = |at: usize| match votes[at] {
-            _ if is_trusted(&at) => Standing::Vouched,
-            vote => vote.unwrap_or(Standing::Blank),
+            _ if is_trusted(&at) => ReplicaState::Registered,
+            vote => vote.unwrap_or(ReplicaState::Empty),
         };
-        if self.electorate.is_quorum(weight) && !self.stand_aside(now) {
+        if self.voter_set.is_quorum(weight) && !self.stand_aside(now) {
             self.win(now);
             self.trust(now, (0..votes.len()).filter(is_trusted));
         }
@@ -204,7 +220,7 @@ impl Group {
     }
 
     /// Turns away what no member sends, some of which would make the library panic.
-    fn is_sound(&self, sender: usize, message: &RaftMessage) -> bool {
+    fn is_well_formed(&self, sender: usize, message: &RaftMessage) -> bool {
         let addressed = (message.from, message.to) == (raft_id(sender), raft_id(self.me));
         let plausible = [message.term, message.index].iter().all(|number| *number < u64::MAX / 2);
         // The library says that a record it lacks is of term 0, and would find that they match.
@@ -216,7 +232,9 @@ impl Group {
                     && (1..=message.term).contains(&entry.term)
                     && entry.entry_type == EntryType::EntryNormal
             }),
-            MessageType::MsgSnapshot => store::Contents::of(message.get_snapshot()).is_ok(),
+            MessageType::MsgSnapshot => {
+                storage::SnapshotContents::of(message.get_snapshot()).is_ok()
+            }
             MessageType::MsgAppendResponse
             | MessageType::MsgHeartbeat
             | MessageType::MsgHeartbeatResponse

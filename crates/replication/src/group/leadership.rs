@@ -6,13 +6,13 @@
 use std::time::Duration;
 
 use meridian_model::{Instant, Peer};
-use meridian_protocol::timing::SILENCE;
-use meridian_protocol::{Advantage, Fitness, Obstacles, Standing};
+use meridian_protocol::timing::FAILURE_TIMEOUT;
+use meridian_protocol::{Advantage, Fitness, Obstacles, ReplicaState};
 use raft::eraftpb::{Message as RaftMessage, MessageType};
 
-use super::lead::NEARLY_LEVEL;
-use super::{Group, Member, raft_id};
-use crate::Links;
+use super::leader::NEARLY_CAUGHT_UP;
+use super::{MemberState, RaftGroup, raft_id};
+use crate::LinkMonitor;
 
 /// Another replica must look better for this long, beyond the time that its news takes to come. Any
 /// less, and the first to notice a fault that affects them all would give up the lead.
@@ -24,7 +24,7 @@ const DETOUR: Duration = Duration::from_millis(500);
 
 /// What a role knows of the work that its replica would be given as leader.
 #[derive(Clone, Copy, Debug, Default)]
-pub struct Inputs {
+pub struct FitnessInputs {
     /// See [`Obstacles::missing_inputs`].
     pub missing: u16,
     /// To the furthest of the others.
@@ -33,7 +33,7 @@ pub struct Inputs {
     pub to_quorum: Option<Duration>,
 }
 
-impl Inputs {
+impl FitnessInputs {
     /// For a group whose work comes from other groups, each at this round trip or out of reach.
     pub fn from_groups(round_trips: impl Iterator<Item = Option<Duration>>) -> Self {
         round_trips.fold(Self::default(), |inputs, round_trip| Self {
@@ -46,7 +46,7 @@ impl Inputs {
 
 /// A leader's steps towards another.
 #[derive(Clone, Copy, Debug, Default)]
-pub(super) enum Transfer {
+pub(super) enum LeaderTransfer {
     #[default]
     None,
     /// Some replica has looked better since then.
@@ -57,14 +57,14 @@ pub(super) enum Transfer {
     Begun { to: usize, invites_until: Instant, waits_until: Instant },
 }
 
-impl Group {
+impl RaftGroup {
     /// Works out this replica's fitness, and the round trip that its timeouts allow for. Call it
     /// every heartbeat.
-    pub fn survey(&mut self, links: &Links, inputs: Inputs) {
+    pub fn update_fitness(&mut self, links: &LinkMonitor, inputs: FitnessInputs) {
         self.members
             .iter_mut()
             .for_each(|member| member.round_trip = links.round_trip(member.peer));
-        let to_quorum = self.electorate.round_trip(|at| self.members[at].round_trip);
+        let to_quorum = self.voter_set.round_trip(|at| self.members[at].round_trip);
         self.round_trip = inputs.to_quorum.or(to_quorum).unwrap_or(self.round_trip);
 
         // Who must hear of each record: every region if there are several, and else every replica.
@@ -80,8 +80,8 @@ impl Group {
         let detour = DETOUR + 2 * self.round_trip;
         let to_audience: Duration =
             audience.iter().map(|it| it.unwrap_or(detour).min(detour)).sum();
-        let would_vote = |it: &Member| it.round_trip.is_some() && it.log_end <= self.log_end();
-        let could_win = self.electorate.includes_quorum(|at| would_vote(&self.members[at]));
+        let would_vote = |it: &MemberState| it.round_trip.is_some() && it.log_end <= self.log_end();
+        let could_win = self.voter_set.includes_quorum(|at| would_vote(&self.members[at]));
         let lacks_quorum = !could_win || !self.may_lead();
         let fitness = &mut self.members[self.me].fitness;
         fitness.latency = self.round_trip + to_audience + inputs.round_trip;
@@ -95,9 +95,9 @@ impl Group {
     }
 
     /// While its disk is nearly full, a replica passes the lead to any whose disk is not.
-    pub fn set_cramped(&mut self, cramped: bool) {
-        self.cramped = cramped;
-        self.members[self.me].fitness.obstacles.cannot_write |= cramped;
+    pub fn set_low_on_disk(&mut self, low_on_disk: bool) {
+        self.low_on_disk = low_on_disk;
+        self.members[self.me].fitness.obstacles.cannot_write |= low_on_disk;
     }
 
     pub(super) fn fitness(&self) -> Fitness {
@@ -105,32 +105,34 @@ impl Group {
     }
 
     /// The part of its fitness that depends on its own machine. Call it on every tick of the timer.
-    pub(super) fn examine_self(&mut self, now: Instant) {
+    pub(super) fn check_own_fitness(&mut self, now: Instant) {
         let is_disk_late = self.unsynced.front().is_some_and(|round| round.ticks > 0);
-        self.punctuality.on_tick(now, self.timer.due(), is_disk_late);
+        self.stall_detector.on_tick(now, self.timer.due(), is_disk_late);
         let log = &self.node.raft.raft_log;
         if log.persisted >= self.trailing.0 {
             self.trailing = (log.committed, now);
         }
         let fitness = &mut self.members[self.me].fitness;
-        fitness.lateness = self.punctuality.lateness();
-        fitness.obstacles.cannot_write = self.cramped || now - self.trailing.1 >= TRAIL;
+        fitness.stall_rate = self.stall_detector.stall_rate();
+        fitness.obstacles.cannot_write = self.low_on_disk || now - self.trailing.1 >= TRAIL;
     }
 
     /// For a leader to call on every tick of the timer.
     pub(super) fn review_leadership(&mut self, now: Instant) {
         let Some(transfer) = self.lead.as_ref().map(|lead| lead.transfer) else { return };
         match (transfer, self.fitter_member(now)) {
-            (Transfer::Begun { to, invites_until, .. }, _) if now < invites_until => {
+            (LeaderTransfer::Begun { to, invites_until, .. }, _) if now < invites_until => {
                 self.invite(to)
             }
-            (Transfer::Begun { waits_until, .. }, _) if now < waits_until => {}
-            (Transfer::Begun { .. }, _) | (_, None) => self.set_transfer(Transfer::None),
-            (Transfer::None, Some(_)) => self.set_transfer(Transfer::Considered(now)),
-            (Transfer::Considered(since), Some((advantage, to))) => {
-                if now - since >= self.patience(advantage, to) {
-                    if advantage == Advantage::MorePunctual {
-                        self.punctuality.note_hand_over(now);
+            (LeaderTransfer::Begun { waits_until, .. }, _) if now < waits_until => {}
+            (LeaderTransfer::Begun { .. }, _) | (_, None) => {
+                self.set_transfer(LeaderTransfer::None)
+            }
+            (LeaderTransfer::None, Some(_)) => self.set_transfer(LeaderTransfer::Considered(now)),
+            (LeaderTransfer::Considered(since), Some((advantage, to))) => {
+                if now - since >= self.timeout(advantage, to) {
+                    if advantage == Advantage::FewerStalls {
+                        self.stall_detector.note_hand_over(now);
                     }
                     self.begin_transfer(now, to);
                 }
@@ -139,24 +141,24 @@ impl Group {
     }
 
     /// Hands over to the fittest neighbour, even if that is less fit than this replica.
-    pub(super) fn resign(&mut self) {
+    pub(super) fn hand_over(&mut self) {
         let (now, home) = (self.timer.due(), self.config.me.region());
         let neighbours = self.successors(now).filter(|(_, member)| member.peer.region() == home);
         let fittest = neighbours.min_by_key(|(_, member)| member.fitness).map(|(at, _)| at);
-        if let Some(to) = fittest.filter(|_| self.is_leader() && !self.is_handing_over()) {
+        if let Some(to) = fittest.filter(|_| self.is_leader() && !self.is_transferring()) {
             self.begin_transfer(now, to);
         }
     }
 
-    pub(super) fn is_handing_over(&self) -> bool {
-        self.lead.as_ref().is_some_and(|lead| matches!(lead.transfer, Transfer::Begun { .. }))
+    pub(super) fn is_transferring(&self) -> bool {
+        self.lead.as_ref().is_some_and(|lead| matches!(lead.transfer, LeaderTransfer::Begun { .. }))
     }
 
     /// For a leader that is stuck, and about to step down. Its last records may be ones that nobody
     /// else can take, so a fitter replica is asked to stand without them.
     pub(super) fn name_successor(&mut self, now: Instant) {
         if let Some((Advantage::FewerObstacles, to)) = self.fitter_member(now) {
-            self.ask_to_stand(to, self.committed.0);
+            self.ask_to_campaign(to, self.committed.0);
         }
     }
 
@@ -164,7 +166,8 @@ impl Group {
     /// not, it will be asked again. Records at its gate get a moment, since whoever has taken them
     /// will not vote for it without.
     pub(super) fn answer_invitation(&mut self, now: Instant) {
-        let is_due = |(at, _): &mut (Instant, _)| self.gated.is_empty() || now - *at >= SILENCE / 2;
+        let is_due =
+            |(at, _): &mut (Instant, _)| self.gated.is_empty() || now - *at >= FAILURE_TIMEOUT / 2;
         let last = self.node.raft.raft_log.last_index();
         if let Some((_, invitation)) = self.invitation.take_if(is_due)
             && invitation.index <= last
@@ -178,15 +181,15 @@ impl Group {
     }
 
     /// How long a member must keep its advantage.
-    fn patience(&self, advantage: Advantage, member: usize) -> Duration {
-        let Member { round_trip, fitness, .. } = self.members[member];
+    fn timeout(&self, advantage: Advantage, member: usize) -> Duration {
+        let MemberState { round_trip, fitness, .. } = self.members[member];
         let more = match advantage {
             // An obstacle may pass by itself in less time than a slower leader would cost.
             // A latency is about four round trips.
             Advantage::FewerObstacles => (round_trip.unwrap_or_default() / 2)
                 .saturating_add(fitness.latency.saturating_sub(self.fitness().latency) / 4),
             // A change takes round trips, so at a distance it is seldom worth one.
-            Advantage::LessLatency | Advantage::MorePunctual => fitness.latency,
+            Advantage::LessLatency | Advantage::FewerStalls => fitness.latency,
         };
         STEADY.saturating_add(more)
     }
@@ -198,40 +201,40 @@ impl Group {
             Some((advantage, member.fitness, at))
         });
         let (advantage, _, at) = candidates.min()?;
-        let is_spent = advantage == Advantage::MorePunctual && self.punctuality.has_handed_over();
+        let is_spent = advantage == Advantage::FewerStalls && self.stall_detector.has_handed_over();
         (!is_spent).then_some((advantage, at))
     }
 
     /// The members that could take over now. Nothing is proposed during a transfer, so one that has
     /// died would never be seen to fall behind.
-    fn successors(&self, now: Instant) -> impl Iterator<Item = (usize, &Member)> {
+    fn successors(&self, now: Instant) -> impl Iterator<Item = (usize, &MemberState)> {
         self.members.iter().enumerate().filter(move |(at, member)| {
             let Obstacles { lacks_quorum, cannot_write, .. } = member.fitness.obstacles;
             *at != self.me
-                && member.standing == Standing::Vouched
+                && member.replica_state == ReplicaState::Registered
                 && !(lacks_quorum || cannot_write)
                 && member.round_trip.is_some()
-                && now - member.heard_at <= SILENCE
-                && self.committed - member.led.acked() <= NEARLY_LEVEL
+                && now - member.heard_at <= FAILURE_TIMEOUT
+                && self.committed - member.progress.acked() <= NEARLY_CAUGHT_UP
         })
     }
 
     fn begin_transfer(&mut self, now: Instant, to: usize) {
         let round_trip = self.members[to].round_trip.unwrap_or_default();
-        let invites_until = now + SILENCE / 2 + round_trip / 2;
+        let invites_until = now + FAILURE_TIMEOUT / 2 + round_trip / 2;
         let waits_until =
-            invites_until + SILENCE / 2 + round_trip * 3 / 2 + 2 * self.timer.sync_time();
-        self.set_transfer(Transfer::Begun { to, invites_until, waits_until });
+            invites_until + FAILURE_TIMEOUT / 2 + round_trip * 3 / 2 + 2 * self.timer.sync_time();
+        self.set_transfer(LeaderTransfer::Begun { to, invites_until, waits_until });
         self.invite(to);
     }
 
     /// The library would first wait to hear that the successor is level. Leaving that to the
     /// successor saves a round trip, in which nothing could be proposed.
     fn invite(&mut self, to: usize) {
-        self.ask_to_stand(to, self.node.raft.raft_log.last_index());
+        self.ask_to_campaign(to, self.node.raft.raft_log.last_index());
     }
 
-    pub(super) fn ask_to_stand(&mut self, to: usize, once_it_has: u64) {
+    pub(super) fn ask_to_campaign(&mut self, to: usize, once_it_has: u64) {
         let invitation = RaftMessage {
             msg_type: MessageType::MsgTimeoutNow,
             from: raft_id(self.me),
@@ -243,7 +246,7 @@ impl Group {
         self.node.raft.msgs.push(invitation);
     }
 
-    fn set_transfer(&mut self, transfer: Transfer) {
+    fn set_transfer(&mut self, transfer: LeaderTransfer) {
         self.lead.iter_mut().for_each(|lead| lead.transfer = transfer);
     }
 }

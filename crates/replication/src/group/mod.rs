@@ -2,46 +2,48 @@
 //!
 //! The library assumes that disks never forget. To survive old and empty ones, this module stands
 //! between it and the network, and counts votes and acknowledgements itself, by the rule in
-//! [`quorum`]. A restarted replica is vouched for again once it holds a committed record
+//! [`quorum`]. A restarted replica is registered again once it holds a committed record
 //! that names its current boot: such a record is newer than anything it can have forgotten. The
-//! same record retires the member's earlier boots, which may still be running: see [`vouchers`].
+//! same record retires the member's earlier boots, which may still be running: see
+//! [`registrations`].
 
 mod election;
 mod epoch;
-mod holdings;
+mod fork_check;
 mod inbound;
-mod lead;
+mod leader;
 mod leadership;
-mod lineage;
-mod punctuality;
 mod quorum;
+mod registrations;
 mod restored;
-pub(crate) mod store;
-mod vouchers;
+mod stall_detector;
+pub(crate) mod storage;
+mod sync_notices;
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use bytes::Bytes;
 use meridian_model::{Epoch, Index, Instant, Peer};
-use meridian_protocol::disk::{Recovered, SyncId, TapeId};
+use meridian_protocol::disk::{RecoveredDisk, SyncId, TapeId};
 use meridian_protocol::planted::Bug;
 use meridian_protocol::status::GroupStatus;
 use meridian_protocol::{
-    Boot, Effect, Fitness, Holding, Lineage, Message, Order, Raft, SendTo, Standing,
+    AdminCommand, BootId, Effect, Fitness, ForkCheck, Message, RaftEnvelope, ReplicaState, SendTo,
+    SyncNotice,
 };
 use protobuf::Message as _;
 use raft::eraftpb::{Message as RaftMessage, MessageType};
 use raft::{RawNode, StateRole};
 
-use self::election::{LogEnd, Timer};
-pub use self::leadership::Inputs;
-use self::lineage::Comparison;
-use self::punctuality::Punctuality;
-pub use self::quorum::Electorate;
-use self::store::Store;
-use self::vouchers::Vouchers;
-use crate::{Decided, DiskQueue, Tape};
+use self::election::{ElectionTimer, LogEnd};
+use self::fork_check::ForkComparison;
+pub use self::leadership::FitnessInputs;
+pub use self::quorum::VoterSet;
+use self::registrations::Registrations;
+use self::stall_detector::StallDetector;
+use self::storage::RaftStorage;
+use crate::{CommittedTape, DiskQueue, Tape};
 
 /// Appends that may be unacknowledged by one follower.
 const IN_FLIGHT: usize = 256;
@@ -49,11 +51,11 @@ const IN_FLIGHT: usize = 256;
 pub const GATED_APPENDS: usize = 2 * IN_FLIGHT;
 
 #[derive(Clone, Debug)]
-pub struct GroupConfig {
+pub struct RaftGroupConfig {
     pub tape: TapeId,
     pub members: Vec<Peer>,
     pub me: Peer,
-    pub boot: Boot,
+    pub boot: BootId,
     /// Synced records to keep in memory.
     pub tail_bytes: usize,
     /// The size of one append to a follower that is catching up.
@@ -65,51 +67,51 @@ pub struct GroupConfig {
 
 /// What this replica knows of another, or of itself.
 #[derive(Debug)]
-struct Member {
+struct MemberState {
     peer: Peer,
-    boot: Option<Boot>,
-    standing: Standing,
+    boot: Option<BootId>,
+    replica_state: ReplicaState,
     fitness: Fitness,
     /// `None` while the link to it is broken.
     round_trip: Option<Duration>,
     heard_at: Instant,
     /// What it has said that it holds, in whichever term it said so.
-    holding: Option<Holding>,
-    /// A vote for this replica, and its standing when it cast it. Being vouched for later does not
+    sync_notice: Option<SyncNotice>,
+    /// A vote for this replica, and its standing when it cast it. Being registered later does not
     /// make it any less likely to be a second vote.
-    grant: Option<(RaftMessage, Standing)>,
+    grant: Option<(RaftMessage, ReplicaState)>,
     /// As of its last request for a pre-vote, or refusal of one.
     log_end: LogEnd,
-    led: lead::Led,
+    progress: leader::FollowerProgress,
 }
 
 /// One round of the library's output, whose messages must wait for its sync.
 #[derive(Debug)]
-struct Unsynced {
+struct UnsyncedReady {
     sync: SyncId,
     ready: u64,
     /// The ticks that it has waited.
     ticks: u32,
-    messages: Vec<(Peer, Raft)>,
+    messages: Vec<(Peer, RaftEnvelope)>,
     /// Some of them ask for votes, or give them.
     has_votes: bool,
 }
 
-pub struct Group {
-    config: GroupConfig,
-    node: RawNode<Store>,
-    members: Vec<Member>,
-    electorate: Electorate,
+pub struct RaftGroup {
+    config: RaftGroupConfig,
+    node: RawNode<RaftStorage>,
+    members: Vec<MemberState>,
+    voter_set: VoterSet,
     me: usize,
-    boot: Boot,
-    /// Whether or not it is restored or superseded: see [`Group::standing`].
-    standing: Standing,
+    boot: BootId,
+    /// Whether or not it is restored or superseded: see [`RaftGroup::replica_state`].
+    replica_state: ReplicaState,
     wide_area: bool,
-    timer: Timer,
-    /// See [`Group::round_trip`].
+    timer: ElectionTimer,
+    /// See [`RaftGroup::round_trip`].
     round_trip: Duration,
-    punctuality: Punctuality,
-    cramped: bool,
+    stall_detector: StallDetector,
+    low_on_disk: bool,
     /// A commit index that its own disk had not reached, and since when.
     trailing: (u64, Instant),
     /// The leader's request that it stand, and when that came.
@@ -118,37 +120,38 @@ pub struct Group {
     committed: Index,
     /// Appends whose records the gate has yet to admit.
     gated: VecDeque<RaftMessage>,
-    unsynced: VecDeque<Unsynced>,
+    unsynced: VecDeque<UnsyncedReady>,
     /// Sent once more at the next tick of the timer, since one lost vote may cost an election.
-    repeats: Vec<(Peer, Raft)>,
+    repeats: Vec<(Peer, RaftEnvelope)>,
     last_sync: SyncId,
     synced: SyncId,
-    /// The index of the voucher that this boot has claimed.
+    /// The index of the registration that this boot has claimed.
     incarnation: Index,
     /// A blank replica has a say once this sync has recorded that it does.
-    enrolling: Option<SyncId>,
+    joining: Option<SyncId>,
     /// It will not found this epoch. Nor will a later boot, since an order to found one names a
     /// boot from before the epoch began.
     abandoned: bool,
     /// The furthest that others, outside the group, know the tape to go.
     copied: Index,
-    lineage: Lineage,
-    comparison: Comparison,
-    lead: Option<lead::Lead>,
-    announced: Option<Holding>,
-    /// See [`Group::put_off_news`].
+    fork_check: ForkCheck,
+    comparison: ForkComparison,
+    lead: Option<leader::LeaderState>,
+    announced: Option<SyncNotice>,
+    /// See [`RaftGroup::defer_announcement`].
     silent_until: Option<Instant>,
 }
 
-impl Group {
-    pub fn open(config: GroupConfig, disk: &Recovered, now: Instant) -> Self {
-        let store = Store::open(&config, disk);
+impl RaftGroup {
+    pub fn open(config: RaftGroupConfig, disk: &RecoveredDisk, now: Instant) -> Self {
+        let store = RaftStorage::open(&config, disk);
         Self::start(config, store, now)
     }
 
-    fn start(config: GroupConfig, store: Store, now: Instant) -> Self {
-        let ballot = store.ballot;
-        let GroupConfig { tape, members, me, boot, message_bytes, wide_area, .. } = config.clone();
+    fn start(config: RaftGroupConfig, store: RaftStorage, now: Instant) -> Self {
+        let ballot = store.state;
+        let RaftGroupConfig { tape, members, me, boot, message_bytes, wide_area, .. } =
+            config.clone();
         let me = members.iter().position(|peer| *peer == me).expect("a replica is in its group");
         let settings = raft::Config {
             id: raft_id(me),
@@ -156,39 +159,39 @@ impl Group {
             max_size_per_msg: message_bytes,
             max_inflight_msgs: IN_FLIGHT,
             skip_bcast_commit: true,
-            ..Timer::config()
+            ..ElectionTimer::config()
         };
         let quiet = slog::Logger::root(slog::Discard, slog::o!());
-        let unheard = |peer| Member {
+        let unheard = |peer| MemberState {
             peer,
             boot: None,
-            standing: Standing::Blank,
+            replica_state: ReplicaState::Empty,
             fitness: Fitness::default(),
             round_trip: Some(Duration::ZERO),
             heard_at: Instant::ZERO,
-            holding: None,
+            sync_notice: None,
             grant: None,
             log_end: LogEnd::default(),
-            led: lead::Led::default(),
+            progress: leader::FollowerProgress::default(),
         };
         Self {
             config,
             node: RawNode::new(&settings, store, &quiet).expect("the configuration is fixed"),
-            standing: match (ballot.enrolled, members.len()) {
-                (false, _) => Standing::Blank,
-                (true, 1) => Standing::Vouched,
-                (true, _) if Bug::IgnoreVouching.is_planted() => Standing::Vouched,
-                (true, _) => Standing::Unvouched,
+            replica_state: match (ballot.joined, members.len()) {
+                (false, _) => ReplicaState::Empty,
+                (true, 1) => ReplicaState::Registered,
+                (true, _) if Bug::IgnoreRegistration.is_planted() => ReplicaState::Registered,
+                (true, _) => ReplicaState::Unregistered,
             },
-            electorate: Electorate::of(members.iter().copied().enumerate()),
+            voter_set: VoterSet::of(members.iter().copied().enumerate()),
             members: members.into_iter().map(unheard).collect(),
             me,
             boot,
             wide_area,
-            timer: Timer::new(boot, now),
+            timer: ElectionTimer::new(boot, now),
             round_trip: Duration::ZERO,
-            punctuality: Punctuality::new(tape),
-            cramped: false,
+            stall_detector: StallDetector::new(tape),
+            low_on_disk: false,
             trailing: (0, now),
             invitation: None,
             committed: ballot.commit,
@@ -198,20 +201,20 @@ impl Group {
             last_sync: SyncId::default(),
             synced: SyncId::default(),
             incarnation: Index::ZERO,
-            enrolling: None,
+            joining: None,
             abandoned: false,
             copied: Index::ZERO,
             // Nobody outside a wide-area group has a copy of its tape.
-            lineage: if wide_area { Lineage::Checked } else { Lineage::Unchecked },
-            comparison: Comparison::default(),
+            fork_check: if wide_area { ForkCheck::Checked } else { ForkCheck::Unchecked },
+            comparison: ForkComparison::default(),
             lead: None,
             announced: None,
             silent_until: None,
         }
     }
 
-    pub fn decided(&self) -> Decided<'_> {
-        self.tape().decided_through(self.committed)
+    pub fn decided(&self) -> CommittedTape<'_> {
+        self.tape().committed_through(self.committed)
     }
 
     /// The last record on the tape, decided or not.
@@ -221,9 +224,9 @@ impl Group {
 
     /// A record and its term, whether or not it is decided. If a later call gives the same term,
     /// then nothing through there has been replaced.
-    pub fn foresee(&self, index: impl Into<Index>) -> Option<(u64, Bytes)> {
+    pub fn peek_uncommitted(&self, index: impl Into<Index>) -> Option<(u64, Bytes)> {
         let (index, tape) = (index.into(), self.tape());
-        tape.decided().get(index).map(|data| (tape.term(index), data))
+        tape.committed().get(index).map(|data| (tape.term(index), data))
     }
 
     /// The last record that is on the tape or waits at the gate.
@@ -232,17 +235,17 @@ impl Group {
         gated.map_or(Index::ZERO, |entry| Index(entry.index)).max(self.taken())
     }
 
-    pub fn standing(&self) -> Standing {
+    pub fn replica_state(&self) -> ReplicaState {
         if self.is_restored() {
-            return Standing::Restored;
+            return ReplicaState::Restored;
         }
-        self.weigh(self.me, self.standing, self.incarnation)
+        self.weigh(self.me, self.replica_state, self.incarnation)
     }
 
-    /// Whether it is vouched for, and has decided a record of its present leader's. Unless its disk
+    /// Whether it is registered, and has decided a record of its present leader's. Unless its disk
     /// was known to be good, it has then decided one that is newer than its boot.
     pub fn is_current(&self) -> bool {
-        self.standing() == Standing::Vouched
+        self.replica_state() == ReplicaState::Registered
             && self.leader_index().is_some()
             && self.tape().term(self.committed) == self.term()
     }
@@ -268,10 +271,10 @@ impl Group {
         GroupStatus {
             boot: self.boot,
             epoch: self.epoch(),
-            standing: self.standing(),
+            replica_state: self.replica_state(),
             abandoned: self.abandoned,
             outrun: self.is_outrun(),
-            lineage: self.lineage,
+            fork_check: self.fork_check,
             term: self.term(),
             leader: self.leader(),
             base: self.tape().base(),
@@ -280,12 +283,16 @@ impl Group {
         }
     }
 
-    pub fn order(&mut self, order: Order, disk: &mut DiskQueue) {
-        match (order, self.standing) {
-            (Order::Found(boot), Standing::Blank) => self.found(boot, Epoch(0), disk),
-            (Order::Refound(boot, epoch), Standing::Blank) => self.found(boot, epoch, disk),
-            (Order::Abandon(epoch), Standing::Blank) => self.abandon(epoch),
-            (Order::Resign, _) => self.resign(),
+    pub fn on_admin(&mut self, order: AdminCommand, disk: &mut DiskQueue) {
+        match (order, self.replica_state) {
+            (AdminCommand::Bootstrap(boot), ReplicaState::Empty) => {
+                self.bootstrap(boot, Epoch(0), disk)
+            }
+            (AdminCommand::Rebootstrap(boot, epoch), ReplicaState::Empty) => {
+                self.bootstrap(boot, epoch, disk)
+            }
+            (AdminCommand::Abandon(epoch), ReplicaState::Empty) => self.abandon(epoch),
+            (AdminCommand::StepDown, _) => self.hand_over(),
             _ => {}
         }
     }
@@ -308,8 +315,8 @@ impl Group {
     pub fn on_synced(&mut self, sync: SyncId, effects: &mut Vec<Effect>) {
         self.synced = sync;
         self.node.mut_store().tape.on_synced(sync);
-        if self.enrolling.take_if(|enrolling| *enrolling <= sync).is_some() {
-            self.standing = Standing::Vouched;
+        if self.joining.take_if(|joining| *joining <= sync).is_some() {
+            self.replica_state = ReplicaState::Registered;
         }
         self.release(effects);
     }
@@ -330,24 +337,24 @@ impl Group {
                 effects.send(to, Message::Raft(self.config.tape, raft));
             }
         }
-        self.keep_time(now);
-        self.stand_down_if_unfit();
-        self.oversee(now);
+        self.tick_election(now);
+        self.step_down_if_unfit();
+        self.tick_leader(now);
         self.flush(disk, effects);
-        self.oversee(now);
-        if self.count_holdings() {
+        self.tick_leader(now);
+        if self.count_sync_notices() {
             self.flush(disk, effects);
         }
-        self.claim_voucher(disk);
+        self.request_registration(disk);
         self.adopt_disk(disk);
         self.silent_until.take_if(|until| now >= *until);
         if self.silent_until.is_none() {
-            self.announce_holding(effects);
+            self.announce_sync_notice(effects);
         }
     }
 
     /// Tells nobody what it holds before then. A leader's next record says what is committed too.
-    pub fn put_off_news(&mut self, until: Instant) {
+    pub fn defer_announcement(&mut self, until: Instant) {
         self.silent_until = Some(until);
     }
 
@@ -375,7 +382,7 @@ impl Group {
             // Roles read the tape, so nothing waits to be applied. The library's own way of
             // saying so panics on a snapshot that is not yet synced.
             self.node.raft.raft_log.applied = self.node.raft.raft_log.committed;
-            self.unsynced.push_back(Unsynced {
+            self.unsynced.push_back(UnsyncedReady {
                 sync: self.last_sync,
                 ready: ready_number,
                 ticks: 0,
@@ -384,7 +391,7 @@ impl Group {
             });
             self.release(effects);
         }
-        self.committed = self.node.store().ballot.commit;
+        self.committed = self.node.store().state.commit;
     }
 
     fn store(&mut self, ready: &mut raft::Ready, disk: &mut DiskQueue) {
@@ -398,10 +405,10 @@ impl Group {
             store.set_hard_state(hard, disk);
         }
         if ready.must_sync() {
-            self.last_sync = store.save_ballot(disk);
-            disk.hurry();
+            self.last_sync = store.save_state(disk);
+            disk.expedite();
         } else if ready.hs().is_some() {
-            store.save_ballot(disk);
+            store.save_state(disk);
         }
     }
 
@@ -419,7 +426,7 @@ impl Group {
         }
     }
 
-    fn address(&mut self, messages: Vec<RaftMessage>) -> Vec<(Peer, Raft)> {
+    fn address(&mut self, messages: Vec<RaftMessage>) -> Vec<(Peer, RaftEnvelope)> {
         let mut addressed = Vec::with_capacity(messages.len());
         for mut message in messages {
             let to = message.to as usize - 1;
@@ -427,12 +434,12 @@ impl Group {
             // earlier leader may yet replace its records.
             use MessageType::{MsgRequestPreVoteResponse, MsgRequestVoteResponse};
             if matches!(message.msg_type, MsgRequestVoteResponse | MsgRequestPreVoteResponse)
-                && self.standing != Standing::Blank
+                && self.replica_state != ReplicaState::Empty
             {
                 LogEnd { term: message.log_term, index: message.index } = self.log_end();
             }
             if message.msg_type == MessageType::MsgSnapshot {
-                self.members[to].led.sent_snapshot();
+                self.members[to].progress.sent_snapshot();
             }
             let body = message.write_to_bytes().expect("a Raft message always encodes");
             addressed.push((self.members[to].peer, self.envelope(to, body.into())));
@@ -440,46 +447,53 @@ impl Group {
         addressed
     }
 
-    fn envelope(&self, to: usize, body: Bytes) -> Raft {
+    fn envelope(&self, to: usize, body: Bytes) -> RaftEnvelope {
         let (fitness, to_boot) = (self.fitness(), self.members[to].boot);
-        let Self { boot, incarnation, lineage, .. } = *self;
-        let standing = self.standing();
-        Raft { boot, incarnation, standing, lineage, fitness, to_boot, body }
+        let Self { boot, incarnation, fork_check, .. } = *self;
+        let replica_state = self.replica_state();
+        RaftEnvelope { boot, incarnation, replica_state, fork_check, fitness, to_boot, body }
     }
 
     /// What a member's word is worth, if that is what it says of itself.
-    fn weigh(&self, member: usize, standing: Standing, incarnation: Index) -> Standing {
-        let is_retired = standing == Standing::Vouched
-            && self.vouchers().supersede(member, incarnation)
+    fn weigh(
+        &self,
+        member: usize,
+        replica_state: ReplicaState,
+        incarnation: Index,
+    ) -> ReplicaState {
+        let is_retired = replica_state == ReplicaState::Registered
+            && self.registrations().supersede(member, incarnation)
             && !Bug::CountSuperseded.is_planted();
-        if is_retired { Standing::Superseded } else { standing }
+        if is_retired { ReplicaState::Superseded } else { replica_state }
     }
 
-    fn claim_voucher(&mut self, disk: &mut DiskQueue) {
-        let Some(voucher) = self.vouchers().committed().get(&(self.me as u8)) else { return };
-        let is_held = voucher.index <= self.committed.min(self.tape().synced());
-        if voucher.boot == self.boot && voucher.index > self.incarnation && is_held {
-            self.incarnation = voucher.index;
-            match self.standing {
-                Standing::Blank => self.enrol(disk),
-                _ => self.standing = Standing::Vouched,
+    fn request_registration(&mut self, disk: &mut DiskQueue) {
+        let Some(registration) = self.registrations().committed().get(&(self.me as u8)) else {
+            return;
+        };
+        let is_held = registration.index <= self.committed.min(self.tape().synced());
+        if registration.boot == self.boot && registration.index > self.incarnation && is_held {
+            self.incarnation = registration.index;
+            match self.replica_state {
+                ReplicaState::Empty => self.join(disk),
+                _ => self.replica_state = ReplicaState::Registered,
             }
         }
     }
 
     /// Asked again, it must not wait for a later sync: on a slow disk it would never be done.
-    fn enrol(&mut self, disk: &mut DiskQueue) {
-        if self.enrolling.is_some() {
+    fn join(&mut self, disk: &mut DiskQueue) {
+        if self.joining.is_some() {
             return;
         }
         let store = self.node.mut_store();
-        store.ballot.enrolled = true;
-        self.enrolling = Some(store.save_ballot(disk));
-        disk.hurry();
+        store.state.joined = true;
+        self.joining = Some(store.save_state(disk));
+        disk.expedite();
     }
 
-    fn vouchers(&self) -> &Vouchers {
-        &self.node.store().vouchers
+    fn registrations(&self) -> &Registrations {
+        &self.node.store().registrations
     }
 
     fn tape(&self) -> &Tape {

@@ -4,8 +4,9 @@
 //! a record. A quorum that counts such a replica needs one more than a majority. It then shares
 //! two members with every other quorum, and at most one of the two has forgotten.
 //!
-//! That needs its unvouched members to have been so at one moment, or each could have been the bad
-//! disk in its turn. So they speak only for a campaign or a record that is newer than their boot.
+//! That needs its unregistered members to have been so at one moment, or each could have been the
+//! bad disk in its turn. So they speak only for a campaign or a record that is newer than their
+//! boot.
 //!
 //! If a blank replica was there at that moment too, it was the bad disk, and the others are good.
 //!
@@ -18,26 +19,26 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use meridian_model::{Index, Peer, Region};
-use meridian_protocol::Standing;
+use meridian_protocol::ReplicaState;
 use meridian_protocol::planted::Bug;
 
 /// The members of one region that have spoken, and whose word has any weight.
 #[derive(Default)]
-struct Tally {
-    vouched: usize,
-    unvouched: usize,
+struct VoteTally {
+    registered: usize,
+    unregistered: usize,
     restored: usize,
 }
 
-impl Tally {
-    fn of(standings: impl Iterator<Item = Standing>) -> Self {
+impl VoteTally {
+    fn of(replica_states: impl Iterator<Item = ReplicaState>) -> Self {
         let mut tally = Self::default();
-        for standing in standings {
-            match standing {
-                Standing::Vouched => tally.vouched += 1,
-                Standing::Unvouched => tally.unvouched += 1,
-                Standing::Restored => tally.restored += 1,
-                Standing::Blank | Standing::Superseded => {}
+        for replica_state in replica_states {
+            match replica_state {
+                ReplicaState::Registered => tally.registered += 1,
+                ReplicaState::Unregistered => tally.unregistered += 1,
+                ReplicaState::Restored => tally.restored += 1,
+                ReplicaState::Empty | ReplicaState::Superseded => {}
             }
         }
         tally
@@ -46,37 +47,42 @@ impl Tally {
     fn is_quorum_of(&self, size: usize) -> bool {
         let majority = size / 2 + 1;
         // One more than a majority allows for one old disk, and no more.
-        self.vouched >= majority || self.vouched + self.unvouched + self.restored.min(1) > majority
+        self.registered >= majority
+            || self.registered + self.unregistered + self.restored.min(1) > majority
     }
 
     fn is_most_of(&self, size: usize) -> bool {
-        self.vouched + self.unvouched + self.restored > size / 2
+        self.registered + self.unregistered + self.restored > size / 2
     }
 }
 
 /// A replica's word for the records after `after`, through `through`.
 #[derive(Clone, Copy, Debug)]
-pub(super) struct Claim {
+pub(super) struct AckedRange {
     pub after: Index,
     pub through: Index,
-    pub standing: Standing,
+    pub replica_state: ReplicaState,
 }
 
-impl Claim {
-    pub(super) fn vouched(through: Index) -> Self {
-        Self { after: Index::ZERO, through, standing: Standing::Vouched }
+impl AckedRange {
+    pub(super) fn registered(through: Index) -> Self {
+        Self { after: Index::ZERO, through, replica_state: ReplicaState::Registered }
     }
 
-    fn standing_at(self, index: Index) -> Standing {
-        if self.after < index && index <= self.through { self.standing } else { Standing::Blank }
+    fn replica_state_at(self, index: Index) -> ReplicaState {
+        if self.after < index && index <= self.through {
+            self.replica_state
+        } else {
+            ReplicaState::Empty
+        }
     }
 }
 
 /// Some of a group's members, by region.
 #[derive(Debug, Default)]
-pub struct Electorate(Vec<Vec<usize>>);
+pub struct VoterSet(Vec<Vec<usize>>);
 
-impl Electorate {
+impl VoterSet {
     pub fn of(members: impl IntoIterator<Item = (usize, Peer)>) -> Self {
         let mut regions: BTreeMap<Region, Vec<usize>> = BTreeMap::new();
         for (member, peer) in members {
@@ -93,10 +99,10 @@ impl Electorate {
     }
 
     /// A member that has not spoken is given as blank.
-    pub fn is_quorum(&self, standing: impl Fn(usize) -> Standing) -> bool {
+    pub fn is_quorum(&self, replica_state: impl Fn(usize) -> ReplicaState) -> bool {
         let (mut assenting, mut is_everywhere) = (0, self.spans_regions());
         for members in &self.0 {
-            let tally = Tally::of(members.iter().map(|member| standing(*member)));
+            let tally = VoteTally::of(members.iter().map(|member| replica_state(*member)));
             assenting += usize::from(tally.is_quorum_of(members.len()));
             is_everywhere &= tally.is_most_of(members.len());
         }
@@ -107,9 +113,11 @@ impl Electorate {
         self.0.len() > 1
     }
 
-    /// Whether some members would make a quorum, if all were vouched for.
+    /// Whether some members would make a quorum, if all were registered.
     pub fn includes_quorum(&self, is_included: impl Fn(usize) -> bool) -> bool {
-        self.is_quorum(|at| if is_included(at) { Standing::Vouched } else { Standing::Blank })
+        self.is_quorum(
+            |at| if is_included(at) { ReplicaState::Registered } else { ReplicaState::Empty },
+        )
     }
 
     /// How long it takes to hear back from the nearest quorum, given that for each member.
@@ -120,10 +128,10 @@ impl Electorate {
     }
 
     /// The highest index that a quorum holds.
-    pub(super) fn held(&self, claim: impl Fn(usize) -> Claim) -> Index {
+    pub(super) fn held(&self, claim: impl Fn(usize) -> AckedRange) -> Index {
         let mut best = Index::ZERO;
         for index in self.0.iter().flatten().map(|member| claim(*member).through) {
-            if index > best && self.is_quorum(|member| claim(member).standing_at(index)) {
+            if index > best && self.is_quorum(|member| claim(member).replica_state_at(index)) {
                 best = index;
             }
         }
@@ -137,9 +145,9 @@ mod tests {
 
     use super::*;
 
-    fn nine() -> Electorate {
+    fn nine() -> VoterSet {
         let hub = |at: usize| Peer::Hub { region: Region(at as u8 / 3), lane: Lane(at as u8 % 3) };
-        Electorate::of((0..9).map(|at| (at, hub(at))))
+        VoterSet::of((0..9).map(|at| (at, hub(at))))
     }
 
     /// Every quorum of nine against every later one, with any one disk gone bad in between.
@@ -147,12 +155,12 @@ mod tests {
     fn any_two_quorums_share_a_good_disk() {
         let nine = nine();
         let quorums = |bad: usize| -> Vec<u32> {
-            let standing = |set: u32, member: usize| match set & (1u32 << member) {
-                0 => Standing::Blank,
-                _ if member == bad => Standing::Unvouched,
-                _ => Standing::Vouched,
+            let replica_state = |set: u32, member: usize| match set & (1u32 << member) {
+                0 => ReplicaState::Empty,
+                _ if member == bad => ReplicaState::Unregistered,
+                _ => ReplicaState::Registered,
             };
-            (0..1 << 9).filter(|set| nine.is_quorum(|member| standing(*set, member))).collect()
+            (0..1 << 9).filter(|set| nine.is_quorum(|member| replica_state(*set, member))).collect()
         };
         let earlier = quorums(9);
         assert_eq!(earlier.iter().filter(|set| set.count_ones() == 4).count(), 27);
@@ -166,25 +174,26 @@ mod tests {
     /// The model restarts too few of nine to need most of every region, so every mix is tried here.
     #[test]
     fn no_mix_of_restarts_and_copies_is_a_quorum_without_a_good_disk_of_each_earlier_one() {
-        use Standing::{Blank, Restored, Unvouched, Vouched};
+        use ReplicaState::{Empty, Registered, Restored, Unregistered};
         let nine = nine();
         let is_quorum = |set: &u32| nine.includes_quorum(|at| set >> at & 1 == 1);
         let smallest: Vec<u32> =
             (0..1 << 9).filter(is_quorum).filter(|set| set.count_ones() == 4).collect();
         for mix in 0..1usize << 18 {
-            let standing = |at: usize| [Blank, Vouched, Unvouched, Restored][mix >> (2 * at) & 3];
-            if !nine.is_quorum(standing) {
+            let replica_state =
+                |at: usize| [Empty, Registered, Unregistered, Restored][mix >> (2 * at) & 3];
+            if !nine.is_quorum(replica_state) {
                 continue;
             }
-            let those = |it| (0..9).map(|at| u32::from(standing(at) == it) << at).sum::<u32>();
-            let (restarted, restored) = (those(Unvouched), those(Restored));
-            let all = those(Vouched) | restarted | restored;
+            let those = |it| (0..9).map(|at| u32::from(replica_state(at) == it) << at).sum::<u32>();
+            let (restarted, restored) = (those(Unregistered), those(Restored));
+            let all = those(Registered) | restarted | restored;
             let one_disk = (0..9).map(|at| (restarted | restored) & 1 << at);
             let one_region = (0..3).map(|region| restored & 0b111 << (3 * region));
             for bad in one_disk.chain(one_region) {
                 assert!(smallest.iter().all(|set| set & all & !bad != 0), "{all:09b} {bad:09b}");
             }
         }
-        assert!(nine.is_quorum(|at| if at % 3 == 0 { Blank } else { Restored }));
+        assert!(nine.is_quorum(|at| if at % 3 == 0 { Empty } else { Restored }));
     }
 }

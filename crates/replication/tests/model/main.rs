@@ -10,26 +10,26 @@ mod world;
 use std::hash::BuildHasher;
 
 use foldhash::quality::FixedState;
-use meridian_model::Lookup;
-use state::State;
-use vocabulary::Breach::{Exposed, Forked, Lost};
+use meridian_model::UnorderedMap;
+use state::ModelState;
 use vocabulary::Safeguard::*;
-use vocabulary::{Bounds, Breach, Safeguard, Step};
+use vocabulary::SafetyViolation::{Exposed, Forked, Lost};
+use vocabulary::{Bounds, ModelStep, Safeguard, SafetyViolation};
 use world::Rules;
 
 /// Who did what.
-type History = Vec<(usize, Step)>;
+type TraceNode = Vec<(usize, ModelStep)>;
 
-struct Search<'a> {
+struct ModelSearch<'a> {
     rules: Rules,
-    sought: &'a [Breach],
+    sought: &'a [SafetyViolation],
     /// Only a 64-bit hash of each state is kept.
-    seen: Lookup<u64, ()>,
-    history: History,
+    seen: UnorderedMap<u64, ()>,
+    history: TraceNode,
 }
 
-impl Search<'_> {
-    fn visit(&mut self, state: State) -> Result<(), Breach> {
+impl ModelSearch<'_> {
+    fn visit(&mut self, state: ModelState) -> Result<(), SafetyViolation> {
         let hash = FixedState::default().hash_one({ state }.canonical(self.rules.bounds));
         if self.seen.insert(hash, ()).is_some() {
             return Ok(());
@@ -51,18 +51,19 @@ impl Search<'_> {
 fn search(
     bounds: Bounds,
     without: Option<Safeguard>,
-    sought: &[Breach],
-) -> Option<(Breach, History)> {
+    sought: &[SafetyViolation],
+) -> Option<(SafetyViolation, TraceNode)> {
     let rules = Rules::new(bounds, without);
-    let mut search = Search { rules, sought, seen: Lookup::default(), history: Vec::new() };
-    let found = search.visit(State::founded()).err();
+    let mut search =
+        ModelSearch { rules, sought, seen: UnorderedMap::default(), history: Vec::new() };
+    let found = search.visit(ModelState::bootstrapped()).err();
     let states = search.seen.len();
     println!("{bounds:?} without {without:?}: {states} states, {found:?} {:?}", search.history);
     found.map(|breach| (breach, search.history))
 }
 
 /// Within `bounds` there is no breach; and without each of these safeguards, there is that one.
-fn check(bounds: Bounds, needed: &[(Safeguard, Breach)]) {
+fn check(bounds: Bounds, needed: &[(Safeguard, SafetyViolation)]) {
     let found = search(bounds, None, &[Forked, Lost, Exposed]);
     assert!(found.is_none(), "{found:?}");
     for (safeguard, breach) in needed {
@@ -83,7 +84,8 @@ const THREE: Bounds = Bounds {
     restoration: false,
     replacement: false,
 };
-/// Among three, a voucher needs everybody else. Among five, a stale leader can go unaware of one.
+/// Among three, a registration needs everybody else. Among five, a stale leader can go unaware of
+/// one.
 const FIVE: Bounds = Bounds { lanes: 5, ..THREE };
 /// With fewer regions, any two quorums would meet even if one of them were counted by heads.
 const NINE: Bounds = Bounds { regions: 3, elections: 1, terms: 2, records: 1, ..THREE };
@@ -98,7 +100,7 @@ fn three_through_three_elections() {
 
 #[test]
 fn three_with_a_bad_disk() {
-    let needed = [OneMore, BlankHasNoSay, NoRepeatVote, VoteNamesBoot];
+    let needed = [OneMore, EmptyHasNoSay, NoRepeatVote, VoteNamesBoot];
     check(THREE, &needed.map(|safeguard| (safeguard, Forked)));
 }
 
@@ -107,10 +109,10 @@ fn three_with_one_bad_disk_after_another() {
     check(
         Bounds { elections: 1, terms: 2, restarts: 1, bad_disks: 2, ..THREE },
         &[
-            (FreshVoucher, Lost),
-            (CommittedVoucher, Lost),
-            (BlankNamesCampaign, Forked),
-            (EnrolFirst, Lost),
+            (FreshRegistration, Lost),
+            (CommittedRegistration, Lost),
+            (EmptyNamesCampaign, Forked),
+            (JoinFirst, Lost),
         ],
     );
 }
@@ -136,7 +138,7 @@ fn three_with_a_replaced_machine_and_records_enough_to_fork() {
 fn five_with_a_stale_leader() {
     check(
         Bounds { elections: 1, terms: 2, bad_disks: 2, ..FIVE },
-        &[(AckKeepsStanding, Forked), (FreshAck, Forked)],
+        &[(AckKeepsReplicaState, Forked), (FreshAck, Forked)],
     );
 }
 
@@ -144,7 +146,7 @@ fn five_with_a_stale_leader() {
 fn five_with_a_stale_candidate() {
     check(
         Bounds { terms: 2, bad_disks: 2, ..FIVE },
-        &[(VoteKeepsStanding, Forked), (FreshVote, Forked)],
+        &[(VoteKeepsReplicaState, Forked), (FreshVote, Forked)],
     );
 }
 
@@ -155,7 +157,7 @@ fn nine_with_a_bad_disk() {
 
 #[test]
 fn nine_with_a_destroyed_region() {
-    let needed = [VotesByRegion, AcksByRegion, BlankHasNoSay, CommittedVoucher];
+    let needed = [VotesByRegion, AcksByRegion, EmptyHasNoSay, CommittedRegistration];
     check(
         Bounds { bad_disks: 0, disasters: 1, ..NINE },
         &needed.map(|safeguard| (safeguard, Lost)),

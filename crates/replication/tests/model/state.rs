@@ -2,7 +2,7 @@
 
 use std::hash::Hash;
 
-use meridian_protocol::Standing::{self, Blank, Restored, Unvouched, Vouched};
+use meridian_protocol::ReplicaState::{self, Empty, Registered, Restored, Unregistered};
 
 use crate::vocabulary::Bounds;
 
@@ -15,9 +15,9 @@ pub(crate) const MOST_CAMPAIGNS: usize = 4;
 
 /// A record is its term, and then its place in the order of all proposals. Zero is no record.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub(crate) struct Log(pub [u8; MOST_RECORDS]);
+pub(crate) struct ModelLog(pub [u8; MOST_RECORDS]);
 
-impl Log {
+impl ModelLog {
     pub(crate) fn len(self) -> u8 {
         self.0.iter().take_while(|record| **record != 0).count() as u8
     }
@@ -52,45 +52,46 @@ impl Log {
     }
 }
 
-/// Three sets of indexes: those that a replica spoke for while vouched for, while not known to be
+/// Three sets of indexes: those that a replica spoke for while registered, while not known to be
 /// restored, and at any time.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub(crate) struct Word(pub [u8; 3]);
+pub(crate) struct ModelAck(pub [u8; 3]);
 
-impl Word {
-    const STANDINGS: [Standing; 3] = [Vouched, Unvouched, Restored];
+impl ModelAck {
+    const REPLICA_STATES: [ReplicaState; 3] = [Registered, Unregistered, Restored];
 
-    pub(crate) fn give(&mut self, index: u8, standing: Standing) {
-        let best = Self::STANDINGS.iter().position(|it| *it == standing).unwrap_or(self.0.len());
+    pub(crate) fn give(&mut self, index: u8, replica_state: ReplicaState) {
+        let best =
+            Self::REPLICA_STATES.iter().position(|it| *it == replica_state).unwrap_or(self.0.len());
         self.0[best..].iter_mut().for_each(|set| *set |= 1 << index);
     }
 
-    pub(crate) fn weight(self, index: u8) -> Standing {
+    pub(crate) fn weight(self, index: u8) -> ReplicaState {
         let best = self.0.iter().position(|set| set >> index & 1 == 1);
-        best.map_or(Blank, |best| Self::STANDINGS[best])
+        best.map_or(Empty, |best| Self::REPLICA_STATES[best])
     }
 }
 
 /// How many records and elections there had been.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub(crate) struct Moment {
+pub(crate) struct ModelTime {
     pub records: u8,
     pub elections: u8,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub(crate) struct Replica {
+pub(crate) struct ModelReplica {
     // On its disk.
     pub term: u8,
     /// The campaign that has its vote in `term`.
     pub vote: Option<u8>,
-    pub log: Log,
+    pub log: ModelLog,
     pub lacks_data: bool,
     pub unenrolled: bool,
     pub is_copy: bool,
     // In its memory.
-    /// When it started, until it is vouched for.
-    pub boot: Option<Moment>,
+    /// When it started, until it is registered.
+    pub boot: Option<ModelTime>,
     pub runs: Option<u8>,
     // Known only to the model.
     pub is_bad: bool,
@@ -99,22 +100,22 @@ pub(crate) struct Replica {
     pub is_ghost: bool,
     /// For each campaign.
     pub stood: [bool; MOST_CAMPAIGNS],
-    pub votes: [Word; MOST_CAMPAIGNS],
+    pub votes: [ModelAck; MOST_CAMPAIGNS],
     /// For each term.
-    pub acks: [Word; MOST_CAMPAIGNS],
+    pub acks: [ModelAck; MOST_CAMPAIGNS],
 }
 
-impl Replica {
-    pub(crate) fn standing(&self) -> Standing {
+impl ModelReplica {
+    pub(crate) fn replica_state(&self) -> ReplicaState {
         match self.boot {
-            None => Vouched,
-            Some(_) if self.unenrolled => Blank,
+            None => Registered,
+            Some(_) if self.unenrolled => Empty,
             Some(_) if self.is_copy => Restored,
-            Some(_) => Unvouched,
+            Some(_) => Unregistered,
         }
     }
 
-    /// Whether it is vouched for, or started before this campaign did.
+    /// Whether it is registered, or started before this campaign did.
     pub(crate) fn is_older_than(&self, campaign: usize) -> bool {
         self.boot.is_none_or(|boot| campaign > boot.elections as usize)
     }
@@ -130,15 +131,15 @@ impl Replica {
 #[derive(Clone, Copy, Default, Hash)]
 pub(crate) struct Campaign {
     pub term: u8,
-    pub log: Log,
+    pub log: ModelLog,
     pub won: bool,
     /// A blank replica has answered it.
-    pub saw_blank: bool,
+    pub saw_empty: bool,
 }
 
 #[derive(Clone, Copy, Default)]
-pub(crate) struct State {
-    pub replicas: [Replica; MOST_REPLICAS + 1],
+pub(crate) struct ModelState {
+    pub replicas: [ModelReplica; MOST_REPLICAS + 1],
     pub campaigns: [Campaign; MOST_CAMPAIGNS],
     /// For each term, the index that a quorum has acknowledged.
     pub decided: [u8; MOST_CAMPAIGNS],
@@ -149,14 +150,14 @@ pub(crate) struct State {
     pub disasters: u8,
     pub was_wiped: bool,
     /// The records that name the ghost's successor, as a set of their serial numbers.
-    pub vouchers: u8,
+    pub registrations: u8,
 }
 
-impl State {
-    pub(crate) fn founded() -> Self {
+impl ModelState {
+    pub(crate) fn bootstrapped() -> Self {
         let mut state = Self::default();
         state.campaigns[0] = Campaign { term: 1, won: true, ..Campaign::default() };
-        state.replicas.fill(Replica { term: 1, ..Replica::default() });
+        state.replicas.fill(ModelReplica { term: 1, ..ModelReplica::default() });
         (state.replicas[0].runs, state.replicas[0].stood[0]) = (Some(0), true);
         state
     }
@@ -169,7 +170,7 @@ impl State {
         regions.iter_mut().for_each(|region| region.sort_unstable());
         regions.sort_unstable();
         let counts = [self.elections, self.records, self.restarts, self.bad_disks, self.disasters];
-        (regions, self.campaigns, self.decided, counts, self.was_wiped, ghost, self.vouchers)
+        (regions, self.campaigns, self.decided, counts, self.was_wiped, ghost, self.registrations)
     }
 
     /// Those that can take a step.
@@ -178,16 +179,16 @@ impl State {
     }
 
     /// The most that any process has said for a member.
-    pub(crate) fn word(&self, member: usize, said: impl Fn(usize) -> Standing) -> Standing {
-        let ghost = if self.replicas[member].is_successor { said(GHOST) } else { Blank };
+    pub(crate) fn word(&self, member: usize, said: impl Fn(usize) -> ReplicaState) -> ReplicaState {
+        let ghost = if self.replicas[member].is_successor { said(GHOST) } else { Empty };
         match (ghost, said(member)) {
-            (Blank, word) | (_, word @ Vouched) => word,
+            (Empty, word) | (_, word @ Registered) => word,
             _ => ghost,
         }
     }
 
-    pub(crate) fn is_voucher(&self, log: Log, index: u8) -> bool {
-        self.vouchers >> log.serial(index) & 1 == 1
+    pub(crate) fn is_registration(&self, log: ModelLog, index: u8) -> bool {
+        self.registrations >> log.serial(index) & 1 == 1
     }
 
     pub(crate) fn reigns(&self) -> impl Iterator<Item = (usize, &Campaign)> + Clone {
@@ -200,7 +201,7 @@ impl State {
     }
 
     /// What each leader has committed, with its term.
-    pub(crate) fn committed(&self) -> impl Iterator<Item = (u8, Log)> + Clone {
+    pub(crate) fn committed(&self) -> impl Iterator<Item = (u8, ModelLog)> + Clone {
         let decided = |term: u8| self.decided[term as usize - 1];
         let reigns = self.reigns().map(|(_, reign)| reign);
         let reached = reigns.filter(move |reign| reign.log.len() >= decided(reign.term));

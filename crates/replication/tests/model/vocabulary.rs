@@ -11,7 +11,7 @@ pub(crate) struct Bounds {
     pub records: u8,
     /// Restarts that keep the disk.
     pub restarts: u8,
-    /// Restarts from an old or an empty disk, each after the last has been vouched for.
+    /// Restarts from an old or an empty disk, each after the last has been registered.
     pub bad_disks: u8,
     /// Times that all of a region's disks are emptied, likewise.
     pub disasters: u8,
@@ -35,39 +35,39 @@ pub(crate) enum Safeguard {
     SyncFirst,
     /// An acknowledgement counts only for a record of the term that it is given in.
     OwnTerm,
-    /// A quorum that counts an unvouched replica needs one more.
+    /// A quorum that counts an unregistered replica needs one more.
     OneMore,
     /// Votes are counted region by region, and not as so many heads.
     VotesByRegion,
     /// So are acknowledgements.
     AcksByRegion,
-    BlankHasNoSay,
-    /// A voucher is newer than the boot that it vouches for.
-    FreshVoucher,
-    CommittedVoucher,
+    EmptyHasNoSay,
+    /// A registration is newer than the boot that it vouches for.
+    FreshRegistration,
+    CommittedRegistration,
     /// A candidate that asks twice for one term is ignored.
     NoRepeatVote,
     VoteNamesBoot,
-    /// Being vouched for adds no weight to an earlier vote.
-    VoteKeepsStanding,
+    /// Being registered adds no weight to an earlier vote.
+    VoteKeepsReplicaState,
     /// Nor to an earlier acknowledgement.
-    AckKeepsStanding,
-    /// An unvouched replica votes only in a campaign that is newer than its boot.
+    AckKeepsReplicaState,
+    /// An unregistered replica votes only in a campaign that is newer than its boot.
     FreshVote,
     /// And its acknowledgement counts only for a record that is.
     FreshAck,
     /// A blank replica's word is good only for the campaign that it answers.
-    BlankNamesCampaign,
+    EmptyNamesCampaign,
     /// A blank replica syncs that it has caught up, before it acts on that.
-    EnrolFirst,
-    /// A replaced machine does not count where the log has its successor's voucher.
+    JoinFirst,
+    /// A replaced machine does not count where the log has its successor's registration.
     Supersede,
     /// Of a region's disks that are known to be restored, only one counts.
     OneRestored,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Breach {
+pub(crate) enum SafetyViolation {
     /// Two records are committed at one index.
     Forked,
     /// The leader of the last term lacks a record that was committed in an earlier one.
@@ -78,7 +78,7 @@ pub(crate) enum Breach {
 }
 
 #[derive(Clone, Copy, Debug)]
-pub(crate) enum Step {
+pub(crate) enum ModelStep {
     Stand {
         term: u8,
     },
@@ -88,7 +88,7 @@ pub(crate) enum Step {
     Win,
     Propose,
     /// Proposes a record that names the successor of the replaced machine.
-    ProposeVoucher,
+    ProposeRegistration,
     /// Takes an append, however old, that ends at `index`.
     Take {
         campaign: usize,
@@ -102,8 +102,8 @@ pub(crate) enum Step {
         campaign: usize,
         index: u8,
     },
-    ClaimVoucher,
-    SayBlank {
+    ClaimRegistration,
+    SayEmpty {
         campaign: usize,
     },
     Restart,

@@ -9,57 +9,59 @@
 //! A replaced machine goes on as the [`GHOST`], which everybody can hear beside its successor.
 
 use meridian_model::{Lane, Peer, Region};
-use meridian_protocol::Standing::{self, Blank, Restored, Unvouched, Vouched};
-use meridian_replication::Electorate;
+use meridian_protocol::ReplicaState::{self, Empty, Registered, Restored, Unregistered};
+use meridian_replication::VoterSet;
 
 use crate::state::{
-    Campaign, GHOST, Log, MOST_CAMPAIGNS, MOST_REPLICAS, Moment, Replica, State, Word,
+    Campaign, GHOST, MOST_CAMPAIGNS, MOST_REPLICAS, ModelAck, ModelLog, ModelReplica, ModelState,
+    ModelTime,
 };
-use crate::vocabulary::{Bounds, Breach, Safeguard, Step};
+use crate::vocabulary::{Bounds, ModelStep, Safeguard, SafetyViolation};
 
 pub(crate) struct Rules {
     pub bounds: Bounds,
     without: Option<Safeguard>,
-    voters: Electorate,
-    holders: Electorate,
+    voters: VoterSet,
+    holders: VoterSet,
 }
 
 impl Rules {
     pub(crate) fn new(bounds: Bounds, without: Option<Safeguard>) -> Self {
-        let electorate = |by_region| {
+        let voter_set = |by_region| {
             let lanes = if without == Some(by_region) { bounds.replicas() } else { bounds.lanes };
             let hub = |at| Peer::Hub {
                 region: Region((at / lanes) as u8),
                 lane: Lane((at % lanes) as u8),
             };
-            Electorate::of((0..bounds.replicas()).map(|at| (at, hub(at))))
+            VoterSet::of((0..bounds.replicas()).map(|at| (at, hub(at))))
         };
-        let [voters, holders] = [Safeguard::VotesByRegion, Safeguard::AcksByRegion].map(electorate);
+        let [voters, holders] = [Safeguard::VotesByRegion, Safeguard::AcksByRegion].map(voter_set);
         Self { bounds, without, voters, holders }
     }
 
-    pub(crate) fn breaks(&self, state: &State, breach: Breach) -> bool {
+    pub(crate) fn breaks(&self, state: &ModelState, breach: SafetyViolation) -> bool {
         let Bounds { regions, lanes, .. } = self.bounds;
         state.committed().any(|(term, log)| match breach {
-            Breach::Forked => state
+            SafetyViolation::Forked => state
                 .committed()
                 .any(|(_, other)| !other.starts_with(log) && !log.starts_with(other)),
-            Breach::Lost => {
+            SafetyViolation::Lost => {
                 let last = state.reigns().map(|(_, reign)| reign).max_by_key(|reign| reign.term);
                 last.is_some_and(|last| last.term > term && !last.log.starts_with(log))
             }
-            Breach::Exposed => {
-                let counts = |r: &&Replica| r.is_bad || (r.log.starts_with(log) && !r.lacks_data);
+            SafetyViolation::Exposed => {
+                let counts =
+                    |r: &&ModelReplica| r.is_bad || (r.log.starts_with(log) && !r.lacks_data);
                 let has_most =
-                    |region: &&[Replica]| region.iter().filter(counts).count() > lanes / 2;
+                    |region: &&[ModelReplica]| region.iter().filter(counts).count() > lanes / 2;
                 let safe = state.replicas.chunks(lanes).take(regions).filter(has_most);
                 log.len() > 0 && safe.count() <= regions / 2
             }
         })
     }
 
-    /// Who can do what next. Winning, or being vouched for, rules nothing out, so neither waits.
-    pub(crate) fn steps(&self, state: &State) -> Vec<(usize, Step)> {
+    /// Who can do what next. Winning, or being registered, rules nothing out, so neither waits.
+    pub(crate) fn steps(&self, state: &ModelState) -> Vec<(usize, ModelStep)> {
         let (mut all, mut steps) = (Vec::new(), Vec::new());
         for who in state.running(self.bounds) {
             let me = &state.replicas[who];
@@ -68,8 +70,9 @@ impl Rules {
             self.recoveries(state, me, &mut steps);
             self.faults(state, who, &mut steps);
             for step in steps.drain(..) {
-                if let (Step::Win, _) | (Step::ClaimVoucher, Unvouched | Restored) =
-                    (step, me.standing())
+                if let (ModelStep::Win, _)
+                | (ModelStep::ClaimRegistration, Unregistered | Restored) =
+                    (step, me.replica_state())
                 {
                     return vec![(who, step)];
                 }
@@ -79,147 +82,170 @@ impl Rules {
         all
     }
 
-    fn elections(&self, state: &State, who: usize, steps: &mut Vec<Step>) {
+    fn elections(&self, state: &ModelState, who: usize, steps: &mut Vec<ModelStep>) {
         let me = &state.replicas[who];
-        if self.weight(me) == Blank {
+        if self.weight(me) == Empty {
             return;
         }
         if state.elections < self.bounds.elections {
             // It may have been pushed to a later term by campaigns that came to nothing.
             let last = state.campaigns.iter().map(|campaign| campaign.term).max().unwrap_or(0);
             steps.extend(
-                (me.term + 1..=self.bounds.terms.min(last + 1)).map(|term| Step::Stand { term }),
+                (me.term + 1..=self.bounds.terms.min(last + 1))
+                    .map(|term| ModelStep::Stand { term }),
             );
         }
         for at in (0..MOST_CAMPAIGNS).filter(|at| state.is_open(*at)) {
-            let Campaign { term, log, saw_blank, .. } = state.campaigns[at];
+            let Campaign { term, log, saw_empty, .. } = state.campaigns[at];
             let by_same =
                 |vote: u8| state.replicas.iter().any(|r| r.stood[at] && r.stood[vote as usize]);
             let may_repeat = |vote| self.lacks(Safeguard::NoRepeatVote) && by_same(vote);
             let is_free = term > me.term || (term == me.term && me.vote.is_none_or(may_repeat));
             let is_fresh = me.is_older_than(at) || self.lacks(Safeguard::FreshVote);
             if is_free && is_fresh && me.runs != Some(at as u8) && log.rank() >= me.log.rank() {
-                steps.push(Step::Vote { campaign: at });
+                steps.push(ModelStep::Vote { campaign: at });
             }
             let cast = |voter: usize| match state.replicas[voter].votes[at].weight(0) {
                 _ if voter == who => self.weight_in(state, me, log),
                 weight => weight,
             };
             let vote = |member| match state.word(member, cast) {
-                Unvouched if saw_blank => Vouched,
+                Unregistered if saw_empty => Registered,
                 weight => weight,
             };
             if me.runs == Some(at as u8) && self.voters.is_quorum(vote) {
-                steps.push(Step::Win);
+                steps.push(ModelStep::Win);
             }
         }
     }
 
-    fn appends(&self, state: &State, me: &Replica, steps: &mut Vec<Step>) {
+    fn appends(&self, state: &ModelState, me: &ModelReplica, steps: &mut Vec<ModelStep>) {
         for (campaign, reign) in state.reigns().filter(|(_, reign)| reign.term >= me.term) {
             if me.runs == Some(campaign as u8) && state.records < self.bounds.records {
-                steps.push(Step::Propose);
-                let awaits = |r: &Replica| r.is_successor && r.boot.is_some();
+                steps.push(ModelStep::Propose);
+                let awaits = |r: &ModelReplica| r.is_successor && r.boot.is_some();
                 if !me.is_ghost && state.replicas.iter().any(awaits) {
-                    steps.push(Step::ProposeVoucher);
+                    steps.push(ModelStep::ProposeRegistration);
                 }
             }
             for index in 1..=reign.log.len() {
-                steps.push(Step::Take { campaign, index });
+                steps.push(ModelStep::Take { campaign, index });
                 match self.without {
-                    Some(Safeguard::Gate) => steps.push(Step::TakeWithoutData { campaign, index }),
-                    Some(Safeguard::SyncFirst) => steps.push(Step::AckUnsynced { campaign, index }),
+                    Some(Safeguard::Gate) => {
+                        steps.push(ModelStep::TakeWithoutData { campaign, index })
+                    }
+                    Some(Safeguard::SyncFirst) => {
+                        steps.push(ModelStep::AckUnsynced { campaign, index })
+                    }
                     _ => {}
                 }
             }
         }
     }
 
-    /// Any record that is newer than a boot will do as its voucher, unless there is a ghost to retire.
-    fn recoveries(&self, state: &State, me: &Replica, steps: &mut Vec<Step>) {
+    /// Any record that is newer than a boot will do as its registration, unless there is a ghost to
+    /// retire.
+    fn recoveries(&self, state: &ModelState, me: &ModelReplica, steps: &mut Vec<ModelStep>) {
         let Some(boot) = me.boot else { return };
-        let vouches = |index| {
+        let registers = |index| {
             let is_fresh = me.log.serial(index) > boot.records;
             let is_committed =
                 state.committed().any(|(_, log)| log.starts_with(me.log.through(index)));
-            (is_fresh || self.lacks(Safeguard::FreshVoucher))
-                && (!me.is_successor || state.is_voucher(me.log, index))
-                && (is_committed || self.lacks(Safeguard::CommittedVoucher))
+            (is_fresh || self.lacks(Safeguard::FreshRegistration))
+                && (!me.is_successor || state.is_registration(me.log, index))
+                && (is_committed || self.lacks(Safeguard::CommittedRegistration))
         };
-        if (1..=me.log.len()).any(vouches) {
-            steps.push(Step::ClaimVoucher);
+        if (1..=me.log.len()).any(registers) {
+            steps.push(ModelStep::ClaimRegistration);
         }
-        for campaign in (1..=state.elections as usize).filter(|at| !state.campaigns[*at].saw_blank)
+        for campaign in (1..=state.elections as usize).filter(|at| !state.campaigns[*at].saw_empty)
         {
-            if state.was_wiped || (me.standing() == Blank && me.is_older_than(campaign)) {
-                steps.push(Step::SayBlank { campaign });
+            if state.was_wiped || (me.replica_state() == Empty && me.is_older_than(campaign)) {
+                steps.push(ModelStep::SayEmpty { campaign });
             }
         }
     }
 
-    fn faults(&self, state: &State, who: usize, steps: &mut Vec<Step>) {
+    fn faults(&self, state: &ModelState, who: usize, steps: &mut Vec<ModelStep>) {
         if who == GHOST {
             return;
         }
         if state.restarts < self.bounds.restarts {
-            steps.push(Step::Restart);
+            steps.push(ModelStep::Restart);
         }
         let is_alone =
             (0..MOST_REPLICAS).all(|other| other == who || !state.replicas[other].is_bad);
         if state.bad_disks < self.bounds.bad_disks && is_alone {
-            steps.extend([Step::Wipe, Step::Restore]);
-            // One that is not vouched for would stay a bad disk for as long as it ran.
-            let is_vouched = state.replicas[who].boot.is_none();
-            if self.bounds.replacement && is_vouched && !state.replicas[GHOST].is_ghost {
-                steps.extend([false, true].map(|is_clone| Step::Replace { is_clone }));
+            steps.extend([ModelStep::Wipe, ModelStep::Restore]);
+            // One that is not registered would stay a bad disk for as long as it ran.
+            let is_registered = state.replicas[who].boot.is_none();
+            if self.bounds.replacement && is_registered && !state.replicas[GHOST].is_ghost {
+                steps.extend([false, true].map(|is_clone| ModelStep::Replace { is_clone }));
             }
         }
         if state.disasters < self.bounds.disasters && is_alone {
-            steps.push(if self.bounds.restoration { Step::RestoreRegion } else { Step::Destroy });
+            steps.push(if self.bounds.restoration {
+                ModelStep::RestoreRegion
+            } else {
+                ModelStep::Destroy
+            });
         }
     }
 
     /// `None` if the step changes nothing.
-    pub(crate) fn after(&self, mut state: State, who: usize, step: Step) -> Option<State> {
+    pub(crate) fn after(
+        &self,
+        mut state: ModelState,
+        who: usize,
+        step: ModelStep,
+    ) -> Option<ModelState> {
         let mut me = state.replicas[who];
         let log_of = |campaign: usize, index| state.campaigns[campaign].log.through(index);
         match step {
-            Step::Stand { term } => self.stand(&mut state, &mut me, term),
-            Step::Vote { campaign } => {
+            ModelStep::Stand { term } => self.stand(&mut state, &mut me, term),
+            ModelStep::Vote { campaign } => {
                 me.enter(state.campaigns[campaign].term);
                 me.vote = Some(campaign as u8);
                 let weight = self.weight_in(&state, &me, state.campaigns[campaign].log);
                 me.votes[campaign].give(0, weight);
             }
-            Step::Win => state.campaigns[me.runs.unwrap() as usize].won = true,
-            Step::Propose | Step::ProposeVoucher => {
+            ModelStep::Win => state.campaigns[me.runs.unwrap() as usize].won = true,
+            ModelStep::Propose | ModelStep::ProposeRegistration => {
                 let Campaign { term, log, .. } = &mut state.campaigns[me.runs.unwrap() as usize];
                 state.records += 1;
                 log.0[log.len() as usize] = *term << 4 | state.records;
-                state.vouchers |= u8::from(matches!(step, Step::ProposeVoucher)) << state.records;
+                state.registrations |=
+                    u8::from(matches!(step, ModelStep::ProposeRegistration)) << state.records;
             }
-            Step::Take { campaign, index } | Step::TakeWithoutData { campaign, index } => {
+            ModelStep::Take { campaign, index }
+            | ModelStep::TakeWithoutData { campaign, index } => {
                 me.log.accept(log_of(campaign, index));
-                me.lacks_data = matches!(step, Step::TakeWithoutData { .. });
+                me.lacks_data = matches!(step, ModelStep::TakeWithoutData { .. });
                 self.acknowledge(&state, &mut me, campaign, index);
             }
-            Step::AckUnsynced { campaign, index } => {
+            ModelStep::AckUnsynced { campaign, index } => {
                 self.acknowledge(&state, &mut me, campaign, index)
             }
-            Step::ClaimVoucher => self.vouch(&mut me),
-            Step::SayBlank { campaign } => state.campaigns[campaign].saw_blank = true,
-            Step::Replace { is_clone } => {
-                state.replicas[GHOST] = Replica { is_ghost: true, ..me };
+            ModelStep::ClaimRegistration => self.register(&mut me),
+            ModelStep::SayEmpty { campaign } => state.campaigns[campaign].saw_empty = true,
+            ModelStep::Replace { is_clone } => {
+                state.replicas[GHOST] = ModelReplica { is_ghost: true, ..me };
                 me.is_successor = true;
-                self.reboot(&mut state, &mut me, if is_clone { Step::Restore } else { Step::Wipe });
+                self.reboot(
+                    &mut state,
+                    &mut me,
+                    if is_clone { ModelStep::Restore } else { ModelStep::Wipe },
+                );
             }
-            Step::Restart | Step::Wipe | Step::Restore => self.reboot(&mut state, &mut me, step),
-            Step::Destroy | Step::RestoreRegion => {
+            ModelStep::Restart | ModelStep::Wipe | ModelStep::Restore => {
+                self.reboot(&mut state, &mut me, step)
+            }
+            ModelStep::Destroy | ModelStep::RestoreRegion => {
                 self.destroy(&mut state, who / self.bounds.lanes, step);
                 me = state.replicas[who];
             }
         }
-        if matches!(step, Step::Take { .. }) && me == state.replicas[who] {
+        if matches!(step, ModelStep::Take { .. }) && me == state.replicas[who] {
             return None;
         }
         state.replicas[who] = me;
@@ -228,32 +254,36 @@ impl Rules {
         Some(state)
     }
 
-    fn destroy(&self, state: &mut State, region: usize, fault: Step) {
-        let is_copy = matches!(fault, Step::RestoreRegion);
+    fn destroy(&self, state: &mut ModelState, region: usize, fault: ModelStep) {
+        let is_copy = matches!(fault, ModelStep::RestoreRegion);
         let bad_disks = state.bad_disks;
         for at in (0..self.bounds.lanes).map(|lane| region * self.bounds.lanes + lane) {
             let mut replica = state.replicas[at];
-            self.reboot(state, &mut replica, if is_copy { Step::Restore } else { Step::Wipe });
+            self.reboot(
+                state,
+                &mut replica,
+                if is_copy { ModelStep::Restore } else { ModelStep::Wipe },
+            );
             replica.is_copy = is_copy && !self.lacks(Safeguard::OneRestored);
             state.replicas[at] = replica;
         }
         (state.bad_disks, state.disasters) = (bad_disks, state.disasters + 1);
     }
 
-    fn reboot(&self, state: &mut State, me: &mut Replica, fault: Step) {
-        me.boot = Some(Moment { records: state.records, elections: state.elections });
+    fn reboot(&self, state: &mut ModelState, me: &mut ModelReplica, fault: ModelStep) {
+        me.boot = Some(ModelTime { records: state.records, elections: state.elections });
         me.runs = None;
-        if let Step::Restart = fault {
+        if let ModelStep::Restart = fault {
             state.restarts += 1;
             return;
         }
         state.bad_disks += 1;
-        (me.term, me.vote, me.log, me.is_bad) = (1, None, Log::default(), true);
-        me.unenrolled = matches!(fault, Step::Wipe);
-        state.was_wiped |= me.unenrolled && self.lacks(Safeguard::BlankNamesCampaign);
+        (me.term, me.vote, me.log, me.is_bad) = (1, None, ModelLog::default(), true);
+        me.unenrolled = matches!(fault, ModelStep::Wipe);
+        state.was_wiped |= me.unenrolled && self.lacks(Safeguard::EmptyNamesCampaign);
     }
 
-    fn stand(&self, state: &mut State, me: &mut Replica, term: u8) {
+    fn stand(&self, state: &mut ModelState, me: &mut ModelReplica, term: u8) {
         state.elections += 1;
         let new = state.elections as usize;
         state.campaigns[new] = Campaign { term, log: me.log, ..Campaign::default() };
@@ -265,37 +295,37 @@ impl Rules {
         me.stood[new] = true;
     }
 
-    fn acknowledge(&self, state: &State, me: &mut Replica, campaign: usize, through: u8) {
-        let Campaign { term, log, saw_blank, .. } = state.campaigns[campaign];
+    fn acknowledge(&self, state: &ModelState, me: &mut ModelReplica, campaign: usize, through: u8) {
+        let Campaign { term, log, saw_empty, .. } = state.campaigns[campaign];
         me.enter(term);
         me.runs.take_if(|own| *own as usize != campaign);
         for index in state.decided[term as usize - 1] + 1..=through {
             // A listener may have the log through here, and no further.
             let weight = match self.weight_in(state, me, log.through(index)) {
-                Unvouched if saw_blank && me.is_older_than(campaign) => Vouched,
+                Unregistered if saw_empty && me.is_older_than(campaign) => Registered,
                 weight => weight,
             };
             let is_fresh = me.boot.is_none_or(|boot| log.serial(index) > boot.records);
             if (log.term(index) == term || self.lacks(Safeguard::OwnTerm))
-                && (is_fresh || weight == Vouched || self.lacks(Safeguard::FreshAck))
+                && (is_fresh || weight == Registered || self.lacks(Safeguard::FreshAck))
             {
                 me.acks[term as usize - 1].give(index, weight);
             }
         }
     }
 
-    fn vouch(&self, me: &mut Replica) {
+    fn register(&self, me: &mut ModelReplica) {
         (me.boot, me.is_bad, me.is_copy) = (None, false, false);
-        me.unenrolled &= self.lacks(Safeguard::EnrolFirst);
+        me.unenrolled &= self.lacks(Safeguard::JoinFirst);
         let promoted = match self.without {
-            Some(Safeguard::VoteKeepsStanding) => &mut me.votes[..],
-            Some(Safeguard::AckKeepsStanding) => &mut me.acks[..],
+            Some(Safeguard::VoteKeepsReplicaState) => &mut me.votes[..],
+            Some(Safeguard::AckKeepsReplicaState) => &mut me.acks[..],
             _ => &mut [],
         };
         promoted.iter_mut().for_each(|word| word.0[0] = word.0[1]);
     }
 
-    fn count(&self, state: &mut State) {
+    fn count(&self, state: &mut ModelState) {
         for (term, decided) in state.decided.into_iter().enumerate() {
             let is_held = |index: &u8| {
                 let ack = |holder: usize| state.replicas[holder].acks[term].weight(*index);
@@ -306,16 +336,16 @@ impl Rules {
     }
 
     /// Drops what can no longer matter, so that more states are alike.
-    fn forget(&self, state: &mut State) {
+    fn forget(&self, state: &mut ModelState) {
         let is_open: [bool; MOST_CAMPAIGNS] = std::array::from_fn(|at| state.is_open(at));
         let needs_past =
             self.lacks(Safeguard::VoteNamesBoot) || self.lacks(Safeguard::NoRepeatVote);
         for who in state.running(self.bounds) {
             let replica = &mut state.replicas[who];
             for (at, decided) in state.decided.iter().enumerate() {
-                replica.acks[at] = Word(replica.acks[at].0.map(|set| set & !1 << decided));
+                replica.acks[at] = ModelAck(replica.acks[at].0.map(|set| set & !1 << decided));
                 if !is_open[at] && !needs_past {
-                    replica.votes[at] = Word::default();
+                    replica.votes[at] = ModelAck::default();
                 }
             }
             if !needs_past {
@@ -327,19 +357,20 @@ impl Rules {
     }
 
     /// What a replica's word counts for.
-    fn weight(&self, replica: &Replica) -> Standing {
-        match (replica.standing(), self.without) {
-            (Unvouched, Some(Safeguard::OneMore)) | (Blank, Some(Safeguard::BlankHasNoSay)) => {
-                Vouched
+    fn weight(&self, replica: &ModelReplica) -> ReplicaState {
+        match (replica.replica_state(), self.without) {
+            (Unregistered, Some(Safeguard::OneMore)) | (Empty, Some(Safeguard::EmptyHasNoSay)) => {
+                Registered
             }
-            (standing, _) => standing,
+            (replica_state, _) => replica_state,
         }
     }
 
     /// The same, to a listener with this log.
-    fn weight_in(&self, state: &State, replica: &Replica, log: Log) -> Standing {
-        let is_retired = replica.is_ghost && (1..=log.len()).any(|at| state.is_voucher(log, at));
-        if is_retired && !self.lacks(Safeguard::Supersede) { Blank } else { self.weight(replica) }
+    fn weight_in(&self, state: &ModelState, replica: &ModelReplica, log: ModelLog) -> ReplicaState {
+        let is_retired =
+            replica.is_ghost && (1..=log.len()).any(|at| state.is_registration(log, at));
+        if is_retired && !self.lacks(Safeguard::Supersede) { Empty } else { self.weight(replica) }
     }
 
     fn lacks(&self, safeguard: Safeguard) -> bool {

@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 
 use meridian_model::{Index, Instant, Lane, Peer, Region};
 use meridian_protocol::timing::HEARTBEAT;
-use meridian_protocol::{Effect, Flow, Message, Offer};
-use meridian_replication::{Follower, Source};
+use meridian_protocol::{Effect, Message, TapeMessage, TapeOffer};
+use meridian_replication::{Follower, TapeSource};
 
 use crate::disk::TAPE;
 
@@ -15,18 +15,20 @@ const ORIGIN: Peer = Peer::Hub { region: Region(1), lane: Lane(0) };
 /// Those that it follows between the second and the fifth second. At each heartbeat, `heads` gives
 /// the origin's, the near source's and its own. Both sources lead.
 fn followed(heads: impl Fn(u64) -> [u64; 3]) -> Vec<Peer> {
-    let near = Source::ranked(NEAR, 4).or_as_leader(0);
-    let mut follower = Follower::new(TAPE, [near, Source::ranked(ORIGIN, 1)]);
+    let near = TapeSource::ranked(NEAR, 4).or_as_leader(0);
+    let mut follower = Follower::new(TAPE, [near, TapeSource::ranked(ORIGIN, 1)]);
     let mut followed = BTreeSet::new();
     for beat in 1..50 {
         let (now, mut effects) = (Instant::ZERO + HEARTBEAT * beat as u32, Vec::new());
         let [origin, near, own] = heads(beat).map(Index);
         for (from, head) in [(ORIGIN, origin), (NEAR, near)] {
-            follower.offered(now, from, true, &[Offer { tape: TAPE, base: Index::ZERO, head }]);
+            follower.offered(now, from, true, &[TapeOffer { tape: TAPE, base: Index::ZERO, head }]);
         }
         follower.tick(now, own, own, &mut effects);
         for effect in effects.into_iter().filter(|_| beat >= 20) {
-            if let Effect::Send { to, message: Message::Flow(_, Flow::Follow { .. }) } = effect {
+            if let Effect::Send { to, message: Message::Tape(_, TapeMessage::Follow { .. }) } =
+                effect
+            {
                 followed.insert(to);
             }
         }

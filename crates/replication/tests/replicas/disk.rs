@@ -1,4 +1,5 @@
-//! A disk in memory. Its shelf has only what is synced, so reading anything else fails the test.
+//! A disk in memory. Its tape reader has only what is synced, so reading anything else fails the
+//! test.
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
@@ -8,45 +9,46 @@ use bytes::Bytes;
 use meridian_model::{Index, Instant};
 use meridian_protocol::Effect;
 use meridian_protocol::disk::{
-    Change, Identity, Note, Record, Recovered, RecoveredTape, Shelf, SyncId, TapeId,
+    DiskChange, DiskIdentity, MetadataKey, RecoveredDisk, RecoveredTape, SyncId, TapeId,
+    TapeReader, TapeRecord,
 };
 use meridian_replication::DiskQueue;
 
 pub(crate) const TAPE: TapeId = TapeId::Folds;
 
 #[derive(Clone, Default)]
-pub(crate) struct Image {
-    records: BTreeMap<Index, Record>,
-    notes: BTreeMap<Note, Bytes>,
-    identity: Identity,
+pub(crate) struct TestDiskImage {
+    records: BTreeMap<Index, TapeRecord>,
+    notes: BTreeMap<MetadataKey, Bytes>,
+    identity: DiskIdentity,
 }
 
-impl Image {
+impl TestDiskImage {
     /// The same, on a disk that its host can tell from the original.
     pub(crate) fn copied(mut self) -> Self {
         self.identity.id += 1;
         self
     }
 
-    fn apply(&mut self, change: Change) {
+    fn apply(&mut self, change: DiskChange) {
         match change {
-            Change::Append { first, records, .. } => {
+            DiskChange::Append { first, records, .. } => {
                 self.records.split_off(&first);
                 let last = self.records.keys().next_back();
                 assert!(last.is_none_or(|last| last.next() == first), "a gap before {first}");
                 self.records.extend((first.0..).map(Index).zip(records));
             }
-            Change::Trim { through, .. } => self.records.retain(|index, _| *index > through),
-            Change::Clear { .. } => self.records.clear(),
-            Change::Put { note, value, .. } => drop(self.notes.insert(note, value)),
+            DiskChange::Trim { through, .. } => self.records.retain(|index, _| *index > through),
+            DiskChange::Clear { .. } => self.records.clear(),
+            DiskChange::Put { key, value, .. } => drop(self.notes.insert(key, value)),
         }
     }
 }
 
-struct Platter(Mutex<Image>);
+struct TestMedia(Mutex<TestDiskImage>);
 
-impl Shelf for Platter {
-    fn read(&self, _: TapeId, range: RangeInclusive<Index>, max_bytes: usize) -> Vec<Record> {
+impl TapeReader for TestMedia {
+    fn read(&self, _: TapeId, range: RangeInclusive<Index>, max_bytes: usize) -> Vec<TapeRecord> {
         let image = self.0.lock().unwrap();
         let (mut records, mut bytes) = (Vec::new(), 0);
         for index in range.start().0..=range.end().0 {
@@ -62,32 +64,32 @@ impl Shelf for Platter {
 }
 
 /// The disk as one boot sees it. What is still in `queue` is lost in a crash.
-pub(crate) struct Disk {
+pub(crate) struct TestDisk {
     pub queue: DiskQueue,
-    platter: Arc<Platter>,
+    media: Arc<TestMedia>,
 }
 
-impl Disk {
-    pub(crate) fn holding(image: Image) -> Self {
-        Self { queue: DiskQueue::default(), platter: Arc::new(Platter(Mutex::new(image))) }
+impl TestDisk {
+    pub(crate) fn sync_notice(image: TestDiskImage) -> Self {
+        Self { queue: DiskQueue::default(), media: Arc::new(TestMedia(Mutex::new(image))) }
     }
 
-    pub(crate) fn image(&self) -> Image {
-        self.platter.0.lock().unwrap().clone()
+    pub(crate) fn image(&self) -> TestDiskImage {
+        self.media.0.lock().unwrap().clone()
     }
 
-    pub(crate) fn recover(&self) -> Recovered {
-        let Image { records, notes, identity } = self.image();
-        let tape = RecoveredTape { last: records.into_keys().next_back(), notes };
-        Recovered { tapes: [(TAPE, tape)].into(), shelf: self.platter.clone(), identity }
+    pub(crate) fn recover(&self) -> RecoveredDisk {
+        let TestDiskImage { records, notes: metadata, identity } = self.image();
+        let tape = RecoveredTape { last: records.into_keys().next_back(), metadata };
+        RecoveredDisk { tapes: [(TAPE, tape)].into(), tape_reader: self.media.clone(), identity }
     }
 
     pub(crate) fn sync(&mut self) -> Option<SyncId> {
         let mut effects = Vec::new();
-        self.queue.hurry();
+        self.queue.expedite();
         self.queue.flush(Instant::ZERO, &mut effects);
         let Some(Effect::Write { changes, sync }) = effects.pop() else { return None };
-        changes.into_iter().for_each(|change| self.platter.0.lock().unwrap().apply(change));
+        changes.into_iter().for_each(|change| self.media.0.lock().unwrap().apply(change));
         sync
     }
 }

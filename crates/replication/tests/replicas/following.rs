@@ -5,19 +5,19 @@ use std::time::Duration;
 use bytes::Bytes;
 use meridian_model::{Index, Instant, Lane, Peer, Region};
 use meridian_protocol::timing::HEARTBEAT;
-use meridian_protocol::{Effect, Flow, Message, Offer};
-use meridian_replication::{Follower, Mirror, Publisher, Source, Tape};
+use meridian_protocol::{Effect, Message, TapeMessage, TapeOffer};
+use meridian_replication::{Follower, Mirror, Publisher, Tape, TapeSource};
 use rand::{RngExt, SeedableRng};
 use rand_pcg::Pcg32;
 
-use crate::disk::{Disk, Image, TAPE};
+use crate::disk::{TAPE, TestDisk, TestDiskImage};
 
 const STEP: Duration = Duration::from_millis(10);
 const HOLDERS: usize = 3;
 
 /// Holder 0 makes the records, and each of the others prefers to copy them from it.
-struct Chain {
-    holders: Vec<(Mirror, Disk)>,
+struct FollowerChain {
+    holders: Vec<(Mirror, TestDisk)>,
     /// Each with when it arrives, its sender and its receiver.
     in_flight: Vec<(Instant, usize, usize, Message)>,
     /// The chance that a message is lost, by its sender and its receiver.
@@ -34,16 +34,16 @@ fn record(index: u64) -> Bytes {
     index.to_le_bytes().repeat(index as usize % 7 * 1_000).into()
 }
 
-fn holder(me: usize, image: Image) -> (Mirror, Disk) {
-    let disk = Disk::holding(image);
+fn holder(me: usize, image: TestDiskImage) -> (Mirror, TestDisk) {
+    let disk = TestDisk::sync_notice(image);
     let others = (0..HOLDERS).filter(|other| me != 0 && *other != me);
-    let sources = others.map(|other| Source::ranked(peer(other), other as u8));
+    let sources = others.map(|other| TapeSource::ranked(peer(other), other as u8));
     (Mirror::new(Tape::open(TAPE, &disk.recover(), 64 << 10), Publisher::new(TAPE), sources), disk)
 }
 
-impl Chain {
+impl FollowerChain {
     fn new(seed: u64, loss: fn(usize, usize) -> f64) -> Self {
-        let holders = (0..HOLDERS).map(|me| holder(me, Image::default())).collect();
+        let holders = (0..HOLDERS).map(|me| holder(me, TestDiskImage::default())).collect();
         let random = Pcg32::seed_from_u64(seed);
         Self { holders, in_flight: Vec::new(), loss, random, now: Instant::ZERO }
     }
@@ -60,7 +60,7 @@ impl Chain {
         for (_, from, to, message) in self.in_flight.extract_if(.., |(due, ..)| *due <= now) {
             let (mirror, disk) = &mut self.holders[to];
             match message {
-                Message::Flow(_, flow) => mirror.receive(now, peer(from), flow, &mut disk.queue),
+                Message::Tape(_, flow) => mirror.receive(now, peer(from), flow, &mut disk.queue),
                 Message::Offers { leads, tapes } => {
                     mirror.follower.offered(now, peer(from), leads, &tapes)
                 }
@@ -74,7 +74,7 @@ impl Chain {
             mirror.tick(now, &mut effects);
             if now.as_micros().is_multiple_of(HEARTBEAT.as_micros() as u64) {
                 let message =
-                    Message::Offers { leads: false, tapes: vec![mirror.tape.decided().offer()] };
+                    Message::Offers { leads: false, tapes: vec![mirror.tape.committed().offer()] };
                 effects.extend(
                     (0..HOLDERS).map(|to| Effect::Send { to: peer(to), message: message.clone() }),
                 );
@@ -105,7 +105,7 @@ impl Chain {
         assert!(is_level, "a follower is stuck");
         for (Mirror { tape, .. }, _) in &self.holders {
             let expected = (tape.base().0 + 1..=head.0).map(record);
-            assert!(tape.decided().between(tape.base(), head).eq(expected));
+            assert!(tape.committed().between(tape.base(), head).eq(expected));
         }
     }
 }
@@ -113,13 +113,13 @@ impl Chain {
 #[test]
 fn every_record_arrives_once_and_in_order_through_loss_and_restarts() {
     for seed in 0..20 {
-        let mut chain = Chain::new(seed, |_, _| 0.25);
+        let mut chain = FollowerChain::new(seed, |_, _| 0.25);
         for step in 0..300 {
             chain.make(step % 3);
             chain.step();
             match step {
                 100 => chain.holders[1] = holder(1, chain.holders[1].1.image()),
-                200 => chain.holders[2] = holder(2, Image::default()),
+                200 => chain.holders[2] = holder(2, TestDiskImage::default()),
                 _ => {}
             }
         }
@@ -129,7 +129,7 @@ fn every_record_arrives_once_and_in_order_through_loss_and_restarts() {
 
 #[test]
 fn the_loss_of_the_last_message_is_noticed() {
-    let mut chain = Chain::new(0, |_, _| 0.0);
+    let mut chain = FollowerChain::new(0, |_, _| 0.0);
     chain.make(1);
     chain.settle();
     chain.make(1);
@@ -145,7 +145,7 @@ fn a_tape_goes_round_a_link_that_is_broken_either_way() {
     let broken: [fn(usize, usize) -> f64; 2] =
         [|from, to| f64::from((from, to) == (0, 2)), |from, to| f64::from((from, to) == (2, 0))];
     for loss in broken {
-        let mut chain = Chain::new(0, loss);
+        let mut chain = FollowerChain::new(0, loss);
         chain.make(50);
         chain.settle();
     }
@@ -153,13 +153,13 @@ fn a_tape_goes_round_a_link_that_is_broken_either_way() {
 
 #[test]
 fn records_are_skipped_only_when_nobody_has_them() {
-    let mut chain = Chain::new(0, |_, _| 0.0);
+    let mut chain = FollowerChain::new(0, |_, _| 0.0);
     chain.make(50);
     chain.settle();
     for (trimmer, through, base) in [(0, 30, 0), (1, 20, 20)] {
         let (mirror, disk) = &mut chain.holders[trimmer];
         mirror.tape.trim(Index(through), &mut disk.queue);
-        chain.holders[2] = holder(2, Image::default());
+        chain.holders[2] = holder(2, TestDiskImage::default());
         chain.settle();
         assert_eq!(chain.holders[2].0.tape.base(), Index(base));
     }
@@ -167,20 +167,20 @@ fn records_are_skipped_only_when_nobody_has_them() {
 
 #[test]
 fn a_follower_that_finishes_nothing_is_sent_one_window() {
-    let mut chain = Chain::new(0, |_, _| 0.0);
+    let mut chain = FollowerChain::new(0, |_, _| 0.0);
     chain.make(1_000);
     let (source, disk) = &mut chain.holders[0];
     let mut effects = Vec::new();
     for _ in 0..200 {
         let (after, done) = (Index::ZERO, Index::ZERO);
-        let follow = Flow::Follow { after, done, rewind: false };
+        let follow = TapeMessage::Follow { after, done, rewind: false };
         source.receive(chain.now, peer(1), follow, &mut disk.queue);
         source.tick(chain.now, &mut effects);
     }
     let bytes = |effect: &Effect| match effect {
-        Effect::Send { message: Message::Flow(_, Flow::Records { records, .. }), .. } => {
-            records.iter().map(Bytes::len).sum()
-        }
+        Effect::Send {
+            message: Message::Tape(_, TapeMessage::Records { records, .. }), ..
+        } => records.iter().map(Bytes::len).sum(),
         _ => 0,
     };
     assert_eq!(effects.iter().map(bytes).sum::<usize>().div_ceil(1 << 19) / 2, 4, "MiB of 23");
@@ -190,8 +190,8 @@ fn a_follower_that_finishes_nothing_is_sent_one_window() {
 fn a_follower_that_only_its_last_choice_hears_is_mostly_served() {
     let hub = |nth: u8| Peer::Hub { region: Region(nth / 3), lane: Lane(nth % 3) };
     let sources: Vec<Peer> = (0..8).map(hub).collect();
-    let mut follower = Follower::new(TAPE, (0..8).map(|nth| Source::ranked(hub(nth), nth)));
-    let offers = [Offer { tape: TAPE, base: Index::ZERO, head: Index(1 << 20) }];
+    let mut follower = Follower::new(TAPE, (0..8).map(|nth| TapeSource::ranked(hub(nth), nth)));
+    let offers = [TapeOffer { tape: TAPE, base: Index::ZERO, head: Index(1 << 20) }];
     let (mut head, mut is_served) = (Index::ZERO, false);
     for step in 0..6_000 {
         let (now, mut effects) = (Instant::ZERO + step * STEP, Vec::new());

@@ -1,9 +1,9 @@
 //! Tapes, groups and followers, on disks and links that the tests control.
 
-mod bench;
 mod choosing;
 mod disk;
 mod following;
+mod harness;
 mod old_disks;
 mod placement;
 mod replaced;

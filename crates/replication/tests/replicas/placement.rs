@@ -3,21 +3,21 @@
 use std::time::Duration;
 
 use meridian_model::{Instant, Peer};
-use meridian_protocol::{Effect, Message, Ping};
-use meridian_replication::{Inputs, Links};
+use meridian_protocol::{Effect, Message, PeerPing};
+use meridian_replication::{FitnessInputs, LinkMonitor};
 
-use crate::bench::{Bench, MERGER, peer};
+use crate::harness::{GroupHarness, MERGER, peer};
 
 /// The region that leads after three seconds, and how often the lead moved. A link of `None` is
 /// broken. Only the pings are delayed.
 fn settle(first_region: usize, round_trips_ms: [Option<u64>; 3]) -> (usize, u64) {
-    let (mut bench, all) = (Bench::founded(MERGER), Vec::from_iter(0..MERGER));
+    let (mut bench, all) = (GroupHarness::bootstrapped(MERGER), Vec::from_iter(0..MERGER));
     assert!(bench.elects(3 * first_region, &all));
     let first_term = bench.replicas[0].group.term();
     let voters: Vec<Peer> = all.iter().map(|at| peer(MERGER, *at)).collect();
-    let mut links: Vec<Links> =
-        voters.iter().map(|me| Links::new(*me, voters.iter().copied())).collect();
-    let mut in_flight: Vec<(u64, usize, usize, Ping)> = Vec::new();
+    let mut links: Vec<LinkMonitor> =
+        voters.iter().map(|me| LinkMonitor::new(*me, voters.iter().copied())).collect();
+    let mut in_flight: Vec<(u64, usize, usize, PeerPing)> = Vec::new();
     for millisecond in 1..3_000 {
         let now = Instant::ZERO + Duration::from_millis(millisecond);
         for (_, from, to, ping) in in_flight.extract_if(.., |(due, ..)| *due <= millisecond) {
@@ -28,7 +28,7 @@ fn settle(first_region: usize, round_trips_ms: [Option<u64>; 3]) -> (usize, u64)
             links[from].heartbeat(now, &mut effects);
             // Until the first pings are back, nothing is known either way.
             if millisecond > 500 {
-                bench.replicas[from].group.survey(&links[from], Inputs::default());
+                bench.replicas[from].group.update_fitness(&links[from], FitnessInputs::default());
             }
             for effect in effects {
                 let Effect::Send { to, message: Message::Ping(ping) } = effect else { panic!() };

@@ -1,15 +1,15 @@
 //! A whole region of the merger's voters comes back from backups, and its hosts know it.
 
-use meridian_protocol::Standing::Vouched;
+use meridian_protocol::ReplicaState::Registered;
 
-use crate::bench::{Bench, MERGER};
+use crate::harness::{GroupHarness, MERGER};
 use crate::old_disks::led_by_the_first;
 
 const ALL: &[usize] = &[0, 1, 2, 3, 4, 5, 6, 7, 8];
 const SECOND_AND_THIRD: &[usize] = &[3, 4, 5, 6, 7, 8];
 
 /// The first two regions commit a record, and the second is then restored from before it.
-fn with_a_forgotten_record() -> Bench {
+fn with_a_forgotten_record() -> GroupHarness {
     let mut bench = led_by_the_first(MERGER);
     let backups = [3, 4, 5].map(|member| (member, bench.backup(member).copied()));
     bench.propose(0, "acked", &[0, 1, 2, 3, 4, 5]);
@@ -28,9 +28,11 @@ fn a_restored_region_cannot_help_the_third_to_forget_a_record() {
 }
 
 #[test]
-fn the_other_two_regions_vouch_for_it_and_it_then_counts_as_before() {
+fn the_other_two_regions_register_for_it_and_it_then_counts_as_before() {
     let mut bench = with_a_forgotten_record();
-    assert!(bench.reaches(ALL, |bench| (3..6).all(|member| bench.standing(member) == Vouched)));
+    assert!(
+        bench.reaches(ALL, |bench| (3..6).all(|member| bench.replica_state(member) == Registered))
+    );
     bench.propose(0, "", ALL);
 
     (3..9).for_each(|member| bench.restart(member));

@@ -2,11 +2,11 @@
 
 use raft::eraftpb::MessageType;
 
-use crate::bench::{Bench, MERGER};
+use crate::harness::{GroupHarness, MERGER};
 
 #[test]
 fn two_candidates_that_cannot_hear_each_other_do_not_split_the_vote() {
-    let mut bench = Bench::founded(MERGER);
+    let mut bench = GroupHarness::bootstrapped(MERGER);
     // Each passes the pre-vote with the middle region, before anybody is asked for a vote.
     for (candidate, side) in [(6, [3, 4, 6, 7]), (0, [0, 1, 3, 4])] {
         bench.favourite = candidate;

@@ -2,15 +2,15 @@
 
 use std::time::Duration;
 
-use meridian_protocol::{Order, Standing};
+use meridian_protocol::{AdminCommand, ReplicaState};
 
-use crate::bench::{Bench, MERGER};
+use crate::harness::{GroupHarness, MERGER};
 
 const ALL: [usize; 3] = [0, 1, 2];
 const FOR_EVER: Duration = Duration::MAX;
 
-fn led_by_the_first() -> Bench {
-    let mut bench = Bench::founded(3);
+fn led_by_the_first() -> GroupHarness {
+    let mut bench = GroupHarness::bootstrapped(3);
     assert!(bench.elects(0, &ALL));
     bench
 }
@@ -22,7 +22,7 @@ fn a_leader_whose_disk_hangs_hands_over() {
     bench.propose(0, "a", &ALL);
     assert!(bench.replicas[0].group.has_room(1), "its followers commit without its disk");
 
-    let has_room = |bench: &Bench| bench.replicas[1..].iter().any(|it| it.group.has_room(1));
+    let has_room = |bench: &GroupHarness| bench.replicas[1..].iter().any(|it| it.group.has_room(1));
     assert!(bench.reaches(&ALL, has_room));
     assert_eq!(bench.records(1), ["a"]);
 }
@@ -73,10 +73,10 @@ fn a_leader_does_not_take_slow_disks_for_silence() {
 fn slow_disks_elect_a_leader_and_keep_it() {
     for size in [3, MERGER] {
         for millis in [200, 500, 900, 1_500] {
-            let (mut bench, all) = (Bench::founded(size), Vec::from_iter(0..size));
+            let (mut bench, all) = (GroupHarness::bootstrapped(size), Vec::from_iter(0..size));
             bench.favourite = size;
             bench.replicas.iter_mut().for_each(|it| it.sync_time = Duration::from_millis(millis));
-            let leader = |bench: &Bench| {
+            let leader = |bench: &GroupHarness| {
                 bench.replicas.iter().position(|replica| replica.group.leading().is_some())
             };
             assert!(bench.reaches(&all, |bench| leader(bench).is_some()), "{size}, {millis} ms");
@@ -91,12 +91,12 @@ fn slow_disks_elect_a_leader_and_keep_it() {
 
 #[test]
 fn an_order_that_is_repeated_faster_than_the_disk_syncs_is_carried_out() {
-    let mut bench = Bench::founded(3);
+    let mut bench = GroupHarness::bootstrapped(3);
     bench.wipe(0);
     bench.replicas[0].sync_time = Duration::from_millis(100);
     for _ in 0..30 {
-        bench.order(0, Order::Found);
+        bench.order(0, AdminCommand::Bootstrap);
         bench.step(&[0]);
     }
-    assert_eq!(bench.standing(0), Standing::Vouched);
+    assert_eq!(bench.replica_state(0), ReplicaState::Registered);
 }

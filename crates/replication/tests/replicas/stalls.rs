@@ -3,22 +3,22 @@
 use rand::{RngExt, SeedableRng};
 use rand_pcg::Pcg32;
 
-use crate::bench::{Bench, MERGER};
+use crate::harness::{GroupHarness, MERGER};
 
 const ALL: [usize; 3] = [0, 1, 2];
 
-fn led_by_the_first(size: usize) -> Bench {
-    let mut bench = Bench::founded(size);
+fn led_by_the_first(size: usize) -> GroupHarness {
+    let mut bench = GroupHarness::bootstrapped(size);
     assert!(bench.elects(0, &Vec::from_iter(0..size)));
     bench
 }
 
-fn stall(bench: &mut Bench, members: &[usize]) {
+fn stall(bench: &mut GroupHarness, members: &[usize]) {
     members.iter().for_each(|member| bench.replicas[*member].stalls = true);
 }
 
 /// Whether the first would have taken a proposal at every moment.
-fn keeps_working(bench: &mut Bench, among: &[usize]) -> bool {
+fn keeps_working(bench: &mut GroupHarness, among: &[usize]) -> bool {
     !bench.reaches(among, |bench| !bench.replicas[0].group.has_room(1))
 }
 
@@ -56,32 +56,32 @@ fn the_lead_goes_round_only_once_when_it_is_leading_that_stalls() {
 
 #[test]
 fn a_punctual_neighbour_that_cannot_lead_is_passed_over() {
-    let (mut dead, mut cramped) = (led_by_the_first(3), led_by_the_first(3));
+    let (mut dead, mut low_on_disk) = (led_by_the_first(3), led_by_the_first(3));
     stall(&mut dead, &[0]);
     assert!(dead.reaches(&[0, 2], |bench| bench.leads(2)));
 
-    cramped.replicas[1].group.set_cramped(true);
-    stall(&mut cramped, &[0]);
-    assert!(cramped.reaches(&ALL, |bench| bench.leads(2)));
+    low_on_disk.replicas[1].group.set_low_on_disk(true);
+    stall(&mut low_on_disk, &[0]);
+    assert!(low_on_disk.reaches(&ALL, |bench| bench.leads(2)));
 }
 
 #[test]
 fn it_hands_over_as_soon_as_a_neighbour_is_fit() {
     let mut bench = led_by_the_first(3);
-    [1, 2].into_iter().for_each(|member| bench.replicas[member].group.set_cramped(true));
+    [1, 2].into_iter().for_each(|member| bench.replicas[member].group.set_low_on_disk(true));
     stall(&mut bench, &[0]);
     assert!(keeps_working(&mut bench, &ALL));
-    bench.replicas[2].group.set_cramped(false);
+    bench.replicas[2].group.set_low_on_disk(false);
     assert!(bench.reaches(&ALL, |bench| bench.leads(2)));
 }
 
 /// A leader proposes nothing while it hands over, so the dead one would never fall behind.
 #[test]
-fn a_cramped_leader_does_not_wait_for_an_heir_that_has_died() {
+fn a_low_on_disk_leader_does_not_wait_for_an_heir_that_has_died() {
     let mut bench = led_by_the_first(3);
-    bench.replicas[1].group.set_cramped(true);
+    bench.replicas[1].group.set_low_on_disk(true);
     bench.propose(0, "a", &ALL);
-    bench.replicas[0].group.set_cramped(true);
+    bench.replicas[0].group.set_low_on_disk(true);
     (0..100).for_each(|_| bench.step(&[0, 1]));
     assert!(keeps_working(&mut bench, &[0, 1]));
 }
@@ -116,7 +116,7 @@ fn the_lead_stays_put_when_all_stall_alike() {
 fn the_only_replica_that_has_every_record_is_elected_though_another_is_fitter() {
     let mut bench = led_by_the_first(3);
     bench.propose(0, "acked", &[0, 1]);
-    bench.replicas[1].group.set_cramped(true);
+    bench.replicas[1].group.set_low_on_disk(true);
     bench.favourite = usize::MAX;
     assert!(bench.reaches(&[1, 2], |bench| bench.records(2) == ["acked"]));
 }

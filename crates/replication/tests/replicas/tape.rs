@@ -2,13 +2,13 @@
 
 use bytes::Bytes;
 use meridian_model::{Index, Lane, Peer, Region};
-use meridian_replication::{Reel, Tape};
+use meridian_replication::{RecordSource, Tape};
 use proptest::prelude::*;
 
-use crate::disk::{Disk, Image, TAPE};
+use crate::disk::{TAPE, TestDisk, TestDiskImage};
 
 #[derive(Clone, Debug)]
-enum Action {
+enum TapeAction {
     /// Records of these sizes.
     Extend(Vec<usize>),
     /// This many records, or all of them.
@@ -23,13 +23,13 @@ enum Action {
 }
 
 #[derive(Clone, Default)]
-struct Twin {
+struct ReferenceTape {
     base: Index,
     records: Vec<Bytes>,
     checkpoint: Option<(Index, Bytes)>,
 }
 
-impl Twin {
+impl ReferenceTape {
     fn head(&self) -> Index {
         self.base + self.records.len() as u64
     }
@@ -37,7 +37,7 @@ impl Twin {
     fn assert_matches(&self, tape: &Tape) {
         assert_eq!((tape.base(), tape.head()), (self.base, self.head()));
         assert_eq!(tape.checkpoint(), self.checkpoint.as_ref());
-        let mut decided = tape.decided();
+        let mut decided = tape.committed();
         assert_eq!((decided.get(self.base), decided.get(self.head().next())), (None, None));
         let reader = Peer::Hub { region: Region(0), lane: Lane(0) };
         for skipped in 0..self.records.len() {
@@ -51,15 +51,15 @@ impl Twin {
     }
 }
 
-fn action() -> impl Strategy<Value = Action> {
+fn action() -> impl Strategy<Value = TapeAction> {
     prop_oneof![
-        6 => prop::collection::vec(0..500usize, 0..5).prop_map(Action::Extend),
-        2 => (0..8u64).prop_map(Action::Trim),
-        1 => (0..12u64).prop_map(Action::Rebase),
-        1 => Just(Action::Checkpoint),
-        3 => Just(Action::Sync),
-        3 => Just(Action::Notice),
-        1 => Just(Action::Crash),
+        6 => prop::collection::vec(0..500usize, 0..5).prop_map(TapeAction::Extend),
+        2 => (0..8u64).prop_map(TapeAction::Trim),
+        1 => (0..12u64).prop_map(TapeAction::Rebase),
+        1 => Just(TapeAction::Checkpoint),
+        3 => Just(TapeAction::Sync),
+        3 => Just(TapeAction::Notice),
+        1 => Just(TapeAction::Crash),
     ]
 }
 
@@ -69,45 +69,45 @@ proptest! {
         actions in prop::collection::vec(action(), 0..60),
         tail_limit in 0..2_000usize,
     ) {
-        let mut disk = Disk::holding(Image::default());
+        let mut disk = TestDisk::sync_notice(TestDiskImage::default());
         let mut tape = Tape::open(TAPE, &disk.recover(), tail_limit);
-        let (mut twin, mut durable) = (Twin::default(), Twin::default());
+        let (mut twin, mut durable) = (ReferenceTape::default(), ReferenceTape::default());
         let (mut unnoticed, mut is_clean) = (None, true);
         for (mark, action) in (0u8..).zip(actions) {
             is_clean = match action {
-                Action::Sync | Action::Crash => true,
-                Action::Notice => is_clean,
+                TapeAction::Sync | TapeAction::Crash => true,
+                TapeAction::Notice => is_clean,
                 _ => false,
             };
             match action {
-                Action::Extend(sizes) => {
+                TapeAction::Extend(sizes) => {
                     let records = sizes.iter().map(|size| Bytes::from(vec![mark; *size]));
                     tape.extend(records.clone(), &mut disk.queue);
                     twin.records.extend(records);
                 }
-                Action::Trim(count) => {
+                TapeAction::Trim(count) => {
                     tape.trim(twin.base + count, &mut disk.queue);
                     let count = twin.records.len().min(count as usize);
                     twin.base += twin.records.drain(..count).count() as u64;
                 }
-                Action::Rebase(skip) => {
-                    twin = Twin { base: twin.base + skip, records: Vec::new(), ..twin };
+                TapeAction::Rebase(skip) => {
+                    twin = ReferenceTape { base: twin.base + skip, records: Vec::new(), ..twin };
                     tape.rebase(twin.base, 0, None, &mut disk.queue);
                 }
-                Action::Checkpoint => {
+                TapeAction::Checkpoint => {
                     twin.checkpoint = Some((twin.head(), vec![mark].into()));
                     tape.set_checkpoint(twin.head(), vec![mark].into(), &mut disk.queue);
                 }
-                Action::Sync => {
+                TapeAction::Sync => {
                     unnoticed = disk.sync().or(unnoticed);
                     durable = twin.clone();
                 }
-                Action::Notice => {
+                TapeAction::Notice => {
                     unnoticed.take().into_iter().for_each(|sync| tape.on_synced(sync));
                     prop_assert!(!is_clean || tape.synced() == twin.head());
                 }
-                Action::Crash => {
-                    disk = Disk::holding(disk.image());
+                TapeAction::Crash => {
+                    disk = TestDisk::sync_notice(disk.image());
                     tape = Tape::open(TAPE, &disk.recover(), tail_limit);
                     (twin, unnoticed) = (durable.clone(), None);
                 }

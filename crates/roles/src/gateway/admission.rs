@@ -18,13 +18,13 @@ use meridian_protocol::credit::{self, Credit};
 use meridian_protocol::records::Proposal;
 use meridian_protocol::timing::HEARTBEAT;
 
-use super::fair_queue::{FairQueue, Flow};
-use super::{Freshness, Gateway, RETRY_HINT, Stage, Task, TaskId, overloaded};
+use super::fair_queue::{FairQueue, FlowId};
+use super::{Freshness, Gateway, RETRY_HINT, Task, TaskId, TaskStage, overloaded};
 
 /// How long a light call may wait: at first, and once its queue has stood for a while. A queue that does
 /// not drain serves nobody by being long.
-const PATIENCE: (Duration, Duration) = (Duration::from_millis(1_600), Duration::from_millis(250));
-const STANDING: Duration = Duration::from_secs(7);
+const TIMEOUT: (Duration, Duration) = (Duration::from_millis(1_600), Duration::from_millis(250));
+const STANDING_QUEUE: Duration = Duration::from_secs(7);
 /// Whatever the queue, a gateway may start this much of an equal share of what the log takes.
 const GUARANTEED_SHARE: f64 = 0.1;
 /// And this much in any case: of light calls, and of each heavy class's cost.
@@ -45,7 +45,7 @@ const RUNNING_TRANSACTIONS: (usize, usize) = (24_000, 2_000);
 const USUAL_BYTES: usize = 256;
 
 /// The lines, in order of priority. The last is followed by one for each larger size class.
-enum Class {
+enum Priority {
     Transaction,
     Read,
     Write,
@@ -54,7 +54,7 @@ enum Class {
 
 /// What a call needs of its line.
 #[derive(Clone, Copy, Debug)]
-pub(super) struct Claim {
+pub(super) struct HeavyCost {
     line: usize,
     /// In credit: one for a light call, and its cost for a heavy one.
     price: usize,
@@ -62,18 +62,18 @@ pub(super) struct Claim {
     weight: usize,
 }
 
-impl Claim {
+impl HeavyCost {
     /// `None` for watches and operators' calls, which need no credit.
     fn of(task: &Task) -> Option<Self> {
         let (bytes, cost) = (task.bytes.saturating_sub(USUAL_BYTES), task.cost);
         let (line, price, weight) = match (&task.call, cost::change_class(cost)) {
             (Call::Events { .. } | Call::Verify { .. } | Call::Import { .. }, _) => return None,
             (Call::Transact { .. } | Call::Write { .. }, Some(size)) => {
-                (Class::Heavy as usize + size, cost, cost)
+                (Priority::Heavy as usize + size, cost, cost)
             }
-            (Call::Transact { .. }, None) => (Class::Transaction as usize, 1, 1),
-            (Call::Write { .. }, None) => (Class::Write as usize, 1, bytes),
-            _ => (Class::Read as usize, 1, bytes),
+            (Call::Transact { .. }, None) => (Priority::Transaction as usize, 1, 1),
+            (Call::Write { .. }, None) => (Priority::Write as usize, 1, bytes),
+            _ => (Priority::Read as usize, 1, bytes),
         };
         Some(Self { line, price, weight })
     }
@@ -90,26 +90,26 @@ pub(super) fn cost_of(call: &Call, attributes: &Attributes) -> usize {
     }
 }
 
-struct Line {
+struct AdmissionQueue {
     credit: Credit,
     /// The weight of the calls that it has started and that have not ended, and the most of that.
     running: usize,
     most_running: usize,
     /// For each token's holder that has a call waiting.
-    waiting: BTreeMap<Option<Key>, Waiting>,
+    waiting: BTreeMap<Option<Key>, WaitingCalls>,
     last_served: Option<Key>,
     /// When a call last found nobody waiting.
     was_empty: Instant,
 }
 
 #[derive(Default)]
-struct Waiting {
+struct WaitingCalls {
     calls: FairQueue,
     /// When those that have been refused meanwhile will all have been served, if they come back.
     booked_until: Instant,
 }
 
-impl Line {
+impl AdmissionQueue {
     fn opens_at(&self) -> Instant {
         if self.running < self.most_running { self.credit.opens_at() } else { Instant::NEVER }
     }
@@ -138,7 +138,7 @@ impl Line {
 }
 
 pub(super) struct Admission {
-    lines: Vec<Line>,
+    queues: Vec<AdmissionQueue>,
     /// In the whole cluster.
     gateways: usize,
     /// The log's head at the last heartbeat.
@@ -147,7 +147,7 @@ pub(super) struct Admission {
 
 impl Admission {
     pub(super) fn new(now: Instant, gateways: usize) -> Self {
-        let line = |(window, most_running)| Line {
+        let line = |(window, most_running)| AdmissionQueue {
             credit: Credit::open(window),
             running: 0,
             most_running,
@@ -162,17 +162,17 @@ impl Admission {
             (credit::WRITES, usize::MAX),
         ];
         let heavy = [(credit::HEAVY_CHANGES, RUNNING_COST); cost::CHANGE_CLASSES];
-        let lines = light.into_iter().chain(heavy).map(line).collect();
-        Self { lines, gateways, head: Position::ZERO }
+        let queues = light.into_iter().chain(heavy).map(line).collect();
+        Self { queues, gateways, head: Position::ZERO }
     }
 
     /// For a gateway that has this much for its calls.
     pub(super) fn keep_within(&mut self, bytes: usize) {
-        self.lines[Class::Write as usize].most_running = bytes.div_ceil(PARTS_FOR_WRITES);
+        self.queues[Priority::Write as usize].most_running = bytes.div_ceil(PARTS_FOR_WRITES);
     }
 
-    fn start(&mut self, now: Instant, claim: Claim, task: &mut Task) {
-        let line = &mut self.lines[claim.line];
+    fn start(&mut self, now: Instant, claim: HeavyCost, task: &mut Task) {
+        let line = &mut self.queues[claim.line];
         line.credit.spend(now, claim.price);
         line.running += claim.weight;
         task.claim = Some(claim);
@@ -181,15 +181,16 @@ impl Admission {
     /// The call runs no longer.
     pub(super) fn release(&mut self, task: &mut Task) {
         if let Some(claim) = task.claim.take() {
-            self.lines[claim.line].running -= claim.weight;
+            self.queues[claim.line].running -= claim.weight;
         }
     }
 
     /// A light transaction that waits for its turn, or for its bookmark, keeps no other from running.
     pub(super) fn set_aside(&mut self, task: &mut Task) {
-        if let Some(claim) = task.claim.as_mut().filter(|it| it.line == Class::Transaction as usize)
+        if let Some(claim) =
+            task.claim.as_mut().filter(|it| it.line == Priority::Transaction as usize)
         {
-            self.lines[claim.line].running -= std::mem::take(&mut claim.weight);
+            self.queues[claim.line].running -= std::mem::take(&mut claim.weight);
         }
     }
 
@@ -199,7 +200,7 @@ impl Admission {
         let grown = if last == Position::ZERO { 0 } else { head - last };
         let equal_share = grown as f64 / HEARTBEAT.as_secs_f64() / self.gateways as f64;
         let least = LEAST_PER_S.0.max(GUARANTEED_SHARE * equal_share);
-        let (light, heavy) = self.lines.split_at_mut(Class::Heavy as usize);
+        let (light, heavy) = self.queues.split_at_mut(Priority::Heavy as usize);
         heavy.iter_mut().for_each(|line| line.credit.renew(now, queue, LEAST_PER_S.1));
         for line in light {
             if !line.waiting.is_empty() {
@@ -211,20 +212,21 @@ impl Admission {
 
     /// How many light calls wait, and how many heavy ones.
     pub(super) fn waiting(&self) -> [u64; 2] {
-        let (light, heavy) = self.lines.split_at(Class::Heavy as usize);
+        let (light, heavy) = self.queues.split_at(Priority::Heavy as usize);
         let holders = [light, heavy].map(|it| it.iter().flat_map(|line| line.waiting.values()));
         holders.map(|holders| holders.map(|it| it.calls.len() as u64).sum())
     }
 
-    pub(super) fn cancel(&mut self, claim: Claim, flow: &Flow, task: &Task) {
-        self.lines[claim.line].take(&task.holder, |calls| calls.remove(flow, task.id));
+    pub(super) fn cancel(&mut self, claim: HeavyCost, flow: &FlowId, task: &Task) {
+        self.queues[claim.line].take(&task.holder, |calls| calls.remove(flow, task.id));
     }
 
     /// Each is told to come back after all of its token who wait, or were refused before it.
-    pub(super) fn refuse(&mut self, now: Instant, claim: Claim, task: &Task) -> Error {
-        let Line { credit, waiting, .. } = &mut self.lines[claim.line];
+    pub(super) fn refuse(&mut self, now: Instant, claim: HeavyCost, task: &Task) -> Error {
+        let AdmissionQueue { credit, waiting, .. } = &mut self.queues[claim.line];
         let each = Duration::from_secs_f64((claim.price * waiting.len()) as f64 / credit.per_s());
-        let Waiting { calls, booked_until } = waiting.get_mut(&task.holder).expect("calls wait");
+        let WaitingCalls { calls, booked_until } =
+            waiting.get_mut(&task.holder).expect("calls wait");
         let ahead = (each * calls.len() as u32).max(*booked_until - now).max(RETRY_HINT) + each;
         // Bookings wrap round. If a crowd were all told the longest, nobody would come until then.
         *booked_until =
@@ -233,13 +235,14 @@ impl Admission {
     }
 
     pub(super) fn wake_at(&self) -> Instant {
-        let waiting = self.lines.iter().filter(|line| !line.waiting.is_empty());
-        waiting.map(Line::opens_at).min().unwrap_or(Instant::NEVER)
+        let waiting = self.queues.iter().filter(|line| !line.waiting.is_empty());
+        waiting.map(AdmissionQueue::opens_at).min().unwrap_or(Instant::NEVER)
     }
 
     fn next(&mut self, now: Instant) -> Option<TaskId> {
-        let is_due = |line: &&mut Line| !line.waiting.is_empty() && line.opens_at() <= now;
-        self.lines.iter_mut().find(is_due)?.pop()
+        let is_due =
+            |line: &&mut AdmissionQueue| !line.waiting.is_empty() && line.opens_at() <= now;
+        self.queues.iter_mut().find(is_due)?.pop()
     }
 }
 
@@ -251,12 +254,12 @@ impl Gateway {
         now: Instant,
         task: &mut Task,
     ) -> Result<bool, Error> {
-        let is_unpaid = |claim: &Claim| task.claim.is_none_or(|paid| paid.line < claim.line);
-        let Some(claim) = Claim::of(task).filter(is_unpaid) else { return Ok(false) };
+        let is_unpaid = |claim: &HeavyCost| task.claim.is_none_or(|paid| paid.line < claim.line);
+        let Some(claim) = HeavyCost::of(task).filter(is_unpaid) else { return Ok(false) };
         self.admission.release(task);
-        let is_heavy = claim.line >= Class::Heavy as usize;
+        let is_heavy = claim.line >= Priority::Heavy as usize;
         task.is_slow |= is_heavy;
-        let line = &mut self.admission.lines[claim.line];
+        let line = &mut self.admission.queues[claim.line];
         if line.waiting.is_empty() {
             line.was_empty = now;
             if line.opens_at() <= now {
@@ -264,8 +267,11 @@ impl Gateway {
                 return Ok(false);
             }
         }
-        let client = task.call.stamp_mut().map(|stamp| Flow::Client(stamp.id.client.clone()));
-        let flow = task.session.map(Flow::Session).or(client).unwrap_or(Flow::Alone(task.id));
+        let client = task
+            .call
+            .idempotency_key_mut()
+            .map(|idempotency_key| FlowId::Client(idempotency_key.id.client.clone()));
+        let flow = task.session.map(FlowId::Session).or(client).unwrap_or(FlowId::Alone(task.id));
         // Those that flood it cannot keep out one that has nothing waiting.
         let places = (self.most_task_bytes / BYTES_PER_PLACE).min(limits::QUEUED_CALLS);
         let calls = &mut line.waiting.entry(task.holder.clone()).or_default().calls;
@@ -273,13 +279,13 @@ impl Gateway {
             return Err(self.admission.refuse(now, claim, task));
         }
         calls.push(flow.clone(), task.id);
-        let stood = (now - line.was_empty).div_duration_f64(STANDING).min(1.0);
-        let patience = PATIENCE.0 - (PATIENCE.0 - PATIENCE.1).mul_f64(stood);
+        let stood = (now - line.was_empty).div_duration_f64(STANDING_QUEUE).min(1.0);
+        let timeout = TIMEOUT.0 - (TIMEOUT.0 - TIMEOUT.1).mul_f64(stood);
         // Or a long queue would start each call just in time for it to end as `unknown`.
         let half = (task.deadline - now) / 2;
-        let until = now + if is_heavy { half } else { half.min(patience) };
+        let until = now + if is_heavy { half } else { half.min(timeout) };
         self.abandon(task);
-        task.stage = Stage::Admitting { claim, flow, until };
+        task.stage = TaskStage::Admitting { claim, flow, until };
         Ok(true)
     }
 
@@ -287,10 +293,10 @@ impl Gateway {
     pub(super) fn start_admitted_calls(&mut self, now: Instant) {
         while let Some(id) = self.admission.next(now) {
             self.resume(now, id, |gateway, task| {
-                if let Stage::Admitting { claim, .. } = task.stage {
+                if let TaskStage::Admitting { claim, .. } = task.stage {
                     gateway.admission.start(now, claim, task);
                 }
-                task.stage = Stage::Waiting(Freshness::Unknown);
+                task.stage = TaskStage::Waiting(Freshness::Unknown);
                 gateway.start(now, task)
             });
         }

@@ -10,8 +10,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use meridian_model::{Cluster, Instant, Lookup, Peer, Position, Region, Shard, StoreKind};
-use meridian_protocol::Health;
+use meridian_model::{Cluster, Instant, Peer, Position, Region, Shard, StoreKind, UnorderedMap};
+use meridian_protocol::RegionHealth;
 
 /// How often a copy that is being passed over is given a query anyway, to see how it does.
 const PROBE_EVERY: Duration = Duration::from_millis(20);
@@ -20,17 +20,17 @@ pub(super) type ShardId = (StoreKind, Shard);
 
 /// How readily a copy is asked. The first is best.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Preference {
+enum CopyPreference {
     Local,
     /// It is milliseconds behind with an answer, so it is still nearer than any abroad.
     Late,
-    Abroad,
+    Remote,
     Slow,
 }
 
 /// Why a copy is being passed over.
 #[derive(Default)]
-struct Doubt {
+struct Suspicion {
     /// It has missed a whole timeout, or refused. Otherwise it is only late.
     is_slow: bool,
     /// The latest position at which it has been late.
@@ -38,20 +38,20 @@ struct Doubt {
     probed: Instant,
 }
 
-pub(super) struct Copies {
+pub(super) struct CopySelector {
     home: Region,
     /// Each shard's copies in the order that they are asked, which is the region's own first.
     all: BTreeMap<ShardId, Vec<Peer>>,
     /// The key-value copies that are in PostgreSQL.
     spares: BTreeMap<Shard, Vec<Peer>>,
-    doubts: BTreeMap<Peer, Doubt>,
+    suspicions: BTreeMap<Peer, Suspicion>,
     /// How far each of the region's copies had come when it last answered.
-    applied: Lookup<Peer, Position>,
+    applied: UnorderedMap<Peer, Position>,
     /// The region's head at the last two heartbeats, older first.
     heads: [Position; 2],
 }
 
-impl Copies {
+impl CopySelector {
     pub(super) fn new(cluster: &Cluster, home: Region, gateway: u16) -> Self {
         let here = cluster.host(Peer::Gateway { region: home, number: gateway });
         let mut regions: Vec<Region> = cluster.regions().collect();
@@ -77,8 +77,8 @@ impl Copies {
             home,
             all: shards.into_iter().flatten().map(with_copies).collect(),
             spares: cluster.shards(StoreKind::Kv).map(with_spares).collect(),
-            doubts: BTreeMap::new(),
-            applied: Lookup::default(),
+            suspicions: BTreeMap::new(),
+            applied: UnorderedMap::default(),
             heads: [Position::ZERO; 2],
         }
     }
@@ -88,9 +88,9 @@ impl Copies {
     }
 
     pub(super) fn heard(&mut self, from: Peer, applied: Position) {
-        let owed = |doubt: &Doubt| if doubt.is_slow { self.heads[0] } else { doubt.owes };
-        if self.doubts.get(&from).is_some_and(|doubt| applied >= owed(doubt)) {
-            self.doubts.remove(&from);
+        let owed = |doubt: &Suspicion| if doubt.is_slow { self.heads[0] } else { doubt.owes };
+        if self.suspicions.get(&from).is_some_and(|doubt| applied >= owed(doubt)) {
+            self.suspicions.remove(&from);
         }
         if from.region() == self.home {
             self.applied.insert(from, applied);
@@ -99,25 +99,31 @@ impl Copies {
 
     /// It has not answered at `at` as soon as is usual.
     pub(super) fn mark_late(&mut self, now: Instant, copy: Peer, at: Position) {
-        let doubt = self.doubts.entry(copy).or_insert(Doubt { probed: now, ..Doubt::default() });
+        let doubt = self
+            .suspicions
+            .entry(copy)
+            .or_insert(Suspicion { probed: now, ..Suspicion::default() });
         doubt.owes = doubt.owes.max(at);
     }
 
     /// If it was not in doubt before, it counts as last `probed` then.
     pub(super) fn mark_slow(&mut self, copy: Peer, probed: Instant) {
-        self.doubts.entry(copy).or_insert(Doubt { probed, ..Doubt::default() }).is_slow = true;
+        self.suspicions
+            .entry(copy)
+            .or_insert(Suspicion { probed, ..Suspicion::default() })
+            .is_slow = true;
     }
 
     pub(super) fn is_slow(&self, copy: Peer) -> bool {
-        self.preference(copy) == Preference::Slow
+        self.preference(copy) == CopyPreference::Slow
     }
 
-    fn preference(&self, copy: Peer) -> Preference {
-        match self.doubts.get(&copy) {
-            Some(Doubt { is_slow: true, .. }) => Preference::Slow,
-            _ if copy.region() != self.home => Preference::Abroad,
-            Some(_) => Preference::Late,
-            None => Preference::Local,
+    fn preference(&self, copy: Peer) -> CopyPreference {
+        match self.suspicions.get(&copy) {
+            Some(Suspicion { is_slow: true, .. }) => CopyPreference::Slow,
+            _ if copy.region() != self.home => CopyPreference::Remote,
+            Some(_) => CopyPreference::Late,
+            None => CopyPreference::Local,
         }
     }
 
@@ -127,7 +133,7 @@ impl Copies {
     }
 
     /// The latest position that the copy to be chosen is known to have; `None` if that is abroad.
-    pub(super) fn at_hand(&self, shard: ShardId) -> Option<Position> {
+    pub(super) fn nearby(&self, shard: ShardId) -> Option<Position> {
         let best = self.local(shard).iter().min_by_key(|copy| self.preference(**copy))?;
         (!self.is_slow(*best)).then(|| self.applied.get(best).copied().unwrap_or_default())
     }
@@ -142,7 +148,7 @@ impl Copies {
         let candidates = self.all[&shard].iter().copied();
         let choice = candidates.clone().min_by_key(|it| self.preference(*it)).expect("it has one");
         for copy in candidates.take_while(|copy| *copy != choice) {
-            let doubt = self.doubts.get_mut(&copy).expect("it was passed over for some reason");
+            let doubt = self.suspicions.get_mut(&copy).expect("it was passed over for some reason");
             if now - doubt.probed >= PROBE_EVERY {
                 doubt.probed = now;
                 probe(copy);
@@ -158,8 +164,8 @@ impl Copies {
     }
 
     /// The one after `last`, going round all that can be reached.
-    pub(super) fn after(&self, (kind, shard): ShardId, last: Peer, health: Health) -> Peer {
-        let reachable = |copy: &&Peer| health != Health::CutOff || copy.region() == self.home;
+    pub(super) fn after(&self, (kind, shard): ShardId, last: Peer, health: RegionHealth) -> Peer {
+        let reachable = |copy: &&Peer| health != RegionHealth::CutOff || copy.region() == self.home;
         let spares = self.spares.get(&shard).filter(|_| kind == StoreKind::Kv);
         let copies = self.all[&(kind, shard)].iter().chain(spares.into_iter().flatten());
         let later = copies.clone().skip_while(|copy| **copy != last).skip(1);
@@ -172,7 +178,7 @@ mod tests {
     use std::collections::BTreeSet;
 
     use meridian_model::ClusterId;
-    use meridian_model::cluster::{ClusterFile, Node, RoleName};
+    use meridian_model::cluster::{ClusterFile, NodeConfig, RoleName};
 
     use super::*;
 
@@ -186,11 +192,16 @@ mod tests {
         for at in 0..8 {
             let (name, roles) =
                 (format!("worker-{at}"), vec![RoleName::Gateway, kv(at), kv(at + 1)]);
-            file.nodes.push(Node { name, roles, region: "east".into(), ..Node::default() });
+            file.nodes.push(NodeConfig {
+                name,
+                roles,
+                region: "east".into(),
+                ..NodeConfig::default()
+            });
         }
         let cluster = Cluster::new(file).unwrap();
         let machines_asked = |gateway| {
-            let mut copies = Copies::new(&cluster, Region(0), gateway);
+            let mut copies = CopySelector::new(&cluster, Region(0), gateway);
             let first = |shard| copies.choose(Instant::ZERO, (StoreKind::Kv, shard), drop);
             BTreeSet::from_iter(
                 cluster.shards(StoreKind::Kv).map(first).filter_map(|it| cluster.host(it)),

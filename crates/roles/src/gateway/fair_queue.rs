@@ -8,7 +8,7 @@ use super::TaskId;
 
 /// Whose share a call comes out of.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Flow {
+pub(super) enum FlowId {
     Session(u64),
     Client(Key),
     Alone(TaskId),
@@ -17,8 +17,8 @@ pub(super) enum Flow {
 #[derive(Default)]
 pub(super) struct FairQueue {
     /// The keys of `flows`, in the order of their turns. One that has emptied stays until its turn.
-    turns: VecDeque<Flow>,
-    flows: BTreeMap<Flow, VecDeque<TaskId>>,
+    turns: VecDeque<FlowId>,
+    flows: BTreeMap<FlowId, VecDeque<TaskId>>,
     len: usize,
 }
 
@@ -31,11 +31,11 @@ impl FairQueue {
         self.len == 0
     }
 
-    pub(super) fn has(&self, flow: &Flow) -> bool {
+    pub(super) fn has(&self, flow: &FlowId) -> bool {
         self.flows.get(flow).is_some_and(|tasks| !tasks.is_empty())
     }
 
-    pub(super) fn push(&mut self, flow: Flow, task: TaskId) {
+    pub(super) fn push(&mut self, flow: FlowId, task: TaskId) {
         let tasks = self.flows.entry(flow).or_insert_with_key(|flow| {
             self.turns.push_back(flow.clone());
             VecDeque::new()
@@ -62,7 +62,7 @@ impl FairQueue {
     }
 
     /// If it is still waiting.
-    pub(super) fn remove(&mut self, flow: &Flow, task: TaskId) {
+    pub(super) fn remove(&mut self, flow: &FlowId, task: TaskId) {
         if let Some(tasks) = self.flows.get_mut(flow)
             && let Some(at) = tasks.iter().position(|waiting| *waiting == task)
         {

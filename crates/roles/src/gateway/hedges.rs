@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use meridian_model::Instant;
-use meridian_protocol::Ticket;
+use meridian_protocol::CorrelationId;
 
 /// The share of gets that take longer than the usual time.
 const SLOWER_SHARE: f64 = 0.25;
@@ -21,24 +21,24 @@ const USUAL_TIMES: (Duration, Duration) = (Duration::from_millis(1), Duration::f
 const EARNED: f64 = 0.08;
 const MOST_SAVED: f64 = 100.0;
 
-pub(super) struct Hedges {
+pub(super) struct HedgePolicy {
     /// The upper quartile.
     usual: Duration,
     saved: f64,
     /// The first tries, each with when it was sent, oldest first. Some have been answered.
-    sent: VecDeque<(Instant, Ticket)>,
+    sent: VecDeque<(Instant, CorrelationId)>,
     /// How many second tries there have been.
     pub(super) count: u64,
 }
 
-impl Hedges {
+impl HedgePolicy {
     pub(super) fn new() -> Self {
         Self { usual: USUAL_TIMES.0 * 2, saved: MOST_SAVED, sent: VecDeque::new(), count: 0 }
     }
 
-    pub(super) fn watch(&mut self, now: Instant, ticket: Ticket) {
+    pub(super) fn watch(&mut self, now: Instant, correlation_id: CorrelationId) {
         self.saved = (self.saved + EARNED).min(MOST_SAVED);
-        self.sent.push_back((now, ticket));
+        self.sent.push_back((now, correlation_id));
     }
 
     pub(super) fn record(&mut self, took: Duration) {
@@ -51,17 +51,17 @@ impl Hedges {
     pub(super) fn next_late(
         &mut self,
         now: Instant,
-        is_unanswered: impl Fn(Ticket) -> bool,
-    ) -> Option<Ticket> {
+        is_unanswered: impl Fn(CorrelationId) -> bool,
+    ) -> Option<CorrelationId> {
         loop {
-            let &(_, ticket) = self.sent.front()?;
-            let is_late = is_unanswered(ticket);
+            let &(_, correlation_id) = self.sent.front()?;
+            let is_late = is_unanswered(correlation_id);
             if is_late && now < self.wake_at() {
                 return None;
             }
             self.sent.pop_front();
             if is_late {
-                return Some(ticket);
+                return Some(correlation_id);
             }
         }
     }

@@ -6,18 +6,18 @@
 
 mod admission;
 mod copies;
-mod evidence;
+mod disk_pressure;
 mod fair_queue;
 mod hedges;
 pub(crate) mod pages;
+mod pre_read;
 mod queries;
-mod rack;
 mod reading;
-mod room;
 mod routes;
-mod sending;
+mod slab_map;
 mod slots;
 mod steps;
+mod submitter;
 mod turns;
 mod view;
 mod watchdog;
@@ -26,27 +26,28 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use meridian_model::api::{Call, Code, Error, Reply, Request, Response};
-use meridian_model::query::Answer;
+use meridian_model::api::{Call, CallRequest, CallResponse, Code, Error, Reply};
+use meridian_model::query::QueryAnswer;
 use meridian_model::{Bookmark, Cluster, Epoch, Instant, Key, Peer, Position, codec, cost, limits};
 use meridian_protocol::hop::Hop;
 use meridian_protocol::status::{GatewayStatus, Status};
 use meridian_protocol::timing::HEARTBEAT;
 use meridian_protocol::{
-    Appended, Boot, Effect, Input, Leader, Message, Order, Relay, Role, SendTo, Ticket,
+    AdminCommand, AppendResult, BootId, CorrelationId, Effect, Input, LeaderHint, Message,
+    RelayHop, Role, SendTo,
 };
 use serde::Serialize;
 use smallvec::SmallVec;
 
-use self::admission::{Admission, Claim};
-use self::fair_queue::Flow;
-use self::queries::Queries;
-use self::rack::Rack;
-use self::room::Rooms;
-use self::sending::{Logged, Sendings};
+use self::admission::{Admission, HeavyCost};
+use self::disk_pressure::DiskPressureView;
+use self::fair_queue::FlowId;
+use self::queries::QueryRouter;
+use self::slab_map::SlabMap;
 pub use self::slots::SLOTS_BYTES;
-use self::turns::{Pause, Standing, Turns};
-use self::view::View;
+use self::submitter::{Logged, Submitter};
+use self::turns::{TurnClient, TurnState, TurnWait};
+use self::view::RegionState;
 use self::watchdog::{PROBE, Watchdog, is_decision, is_failure};
 
 /// Calls beyond this are refused, unless its host says otherwise.
@@ -56,7 +57,7 @@ const SWEEP: Duration = Duration::from_millis(20);
 /// Hubs speak at every heartbeat. A gateway that has heard nobody for this long is cut off from its
 /// own region, and gives each call only a moment, so that its caller can turn to another gateway.
 const ISOLATED_AFTER: Duration = Duration::from_millis(600);
-const PATIENCE_IF_ISOLATED: Duration = Duration::from_millis(100);
+const TIMEOUT_IF_ISOLATED: Duration = Duration::from_millis(100);
 const RETRY_HINT: Duration = Duration::from_millis(250);
 
 /// The host's name for a call.
@@ -65,7 +66,7 @@ pub struct CallId(pub u64);
 
 /// Who a call is from, as far as fairness needs to know.
 #[derive(Clone, Debug, Default)]
-pub struct Sender {
+pub struct CallerId {
     /// Of its token.
     pub holder: Option<Key>,
     /// Tells its session from the others that are open, if it came in one.
@@ -93,31 +94,31 @@ struct Task {
     /// It is heavy or costly, and so slow by design.
     is_slow: bool,
     /// Once it has had credit.
-    claim: Option<Claim>,
-    stage: Stage,
-    standing: Standing,
+    claim: Option<HeavyCost>,
+    stage: TaskStage,
+    turn_state: TurnState,
 }
 
 impl Task {
     /// When it times out, if it stays in its stage.
     fn due(&self) -> Instant {
-        if let Stage::Admitting { until, .. } = self.stage { until } else { self.deadline }
+        if let TaskStage::Admitting { until, .. } = self.stage { until } else { self.deadline }
     }
 }
 
-enum Stage {
+enum TaskStage {
     /// For the region to catch up.
     Waiting(Freshness),
     /// For credit. It is refused if it has none by that time.
     Admitting {
-        claim: Claim,
-        flow: Flow,
+        claim: HeavyCost,
+        flow: FlowId,
         until: Instant,
     },
-    Asking(Asking),
-    Logging(Ticket),
+    Querying(PendingRead),
+    Logging(CorrelationId),
     /// For its turn on a hot field.
-    Paused(Box<Pause>),
+    Paused(Box<TurnWait>),
 }
 
 /// Whether the gateway knows of everything that was acked before the call.
@@ -125,17 +126,17 @@ enum Stage {
 enum Freshness {
     Unknown,
     /// A barrier is on its way through the sequencer.
-    Asked(Ticket),
+    Asked(CorrelationId),
     /// The bookmark covers the barrier.
     Known,
 }
 
-struct Asking {
+struct PendingRead {
     at: Position,
-    plan: reading::Plan,
+    plan: reading::ReadPlan,
     /// One for each part of the plan.
-    tickets: SmallVec<[Ticket; 2]>,
-    answers: Vec<Option<Answer>>,
+    correlation_ids: SmallVec<[CorrelationId; 2]>,
+    answers: Vec<Option<QueryAnswer>>,
     /// What those count for against [`limits::ANSWER_BYTES`].
     found: usize,
 }
@@ -143,49 +144,50 @@ struct Asking {
 pub struct Gateway {
     cluster: Arc<Cluster>,
     me: Peer,
-    view: View,
+    view: RegionState,
     admission: Admission,
-    rooms: Rooms,
-    sendings: Sendings,
-    queries: Queries,
-    turns: Turns,
+    disk_pressure: DiskPressureView,
+    submitter: Submitter,
+    queries: QueryRouter,
+    turns: TurnClient,
     watchdog: Watchdog,
-    tasks: Rack<TaskId, Task>,
+    tasks: SlabMap<TaskId, Task>,
     /// No task is due sooner, so until then a sweep need not look at them.
     first_deadline: Instant,
     task_bytes: usize,
     most_task_bytes: usize,
     next_task: TaskId,
-    /// The tasks in [`Stage::Waiting`], and whether anything that they wait for has changed.
+    /// The tasks in [`TaskStage::Waiting`], and whether anything that they wait for has changed.
     waiting: BTreeSet<TaskId>,
     has_news: bool,
-    finished: Vec<(CallId, Result<Response, Error>)>,
+    finished: Vec<(CallId, Result<CallResponse, Error>)>,
     /// For the next tick to report.
     timings: Vec<Effect>,
     /// When the last message came, from anyone.
     heard: Instant,
     next_heartbeat: Instant,
     /// Of the last two heartbeats.
-    lateness: [Duration; 2],
+    stall_time: [Duration; 2],
     next_sweep: Instant,
 }
 
 impl Gateway {
-    pub fn new(cluster: Arc<Cluster>, me: Peer, boot: Boot, now: Instant) -> Self {
+    pub fn new(cluster: Arc<Cluster>, me: Peer, boot: BootId, now: Instant) -> Self {
         let Peer::Gateway { region, number } = me else { panic!("{me} is not a gateway") };
-        // Verdicts for an earlier boot may still arrive, so its tickets must not be used again.
-        let first_ticket = Ticket(boot.0 >> 2);
+        // Verdicts for an earlier boot may still arrive, so its correlation ids must not be used
+        // again.
+        let first_correlation_id = CorrelationId(boot.0 >> 2);
         let gateways = cluster.peers().filter(|peer| matches!(peer, Peer::Gateway { .. })).count();
         Self {
             me,
-            view: View::new(&cluster, region),
+            view: RegionState::new(&cluster, region),
             admission: Admission::new(now, gateways),
-            rooms: Rooms::new(&cluster),
-            sendings: Sendings::new(&cluster, region, number, first_ticket),
-            queries: Queries::new(&cluster, region, number, first_ticket),
-            turns: Turns::default(),
+            disk_pressure: DiskPressureView::new(&cluster),
+            submitter: Submitter::new(&cluster, region, number, first_correlation_id),
+            queries: QueryRouter::new(&cluster, region, number, first_correlation_id),
+            turns: TurnClient::default(),
             watchdog: Watchdog::new(&cluster),
-            tasks: Rack::new(),
+            tasks: SlabMap::new(),
             first_deadline: Instant::NEVER,
             task_bytes: 0,
             most_task_bytes: TASK_BYTES,
@@ -196,7 +198,7 @@ impl Gateway {
             timings: Vec::new(),
             heard: now,
             next_heartbeat: now,
-            lateness: Default::default(),
+            stall_time: Default::default(),
             next_sweep: now,
             cluster,
         }
@@ -211,13 +213,19 @@ impl Gateway {
 
     /// Starts a call. Like any input, it is acted on at the next tick. Every call is
     /// [`Gateway::finished`] by its timeout.
-    pub fn call(&mut self, now: Instant, caller: CallId, request: Request) {
-        self.call_as(now, caller, Sender::default(), request);
+    pub fn call(&mut self, now: Instant, caller: CallId, request: CallRequest) {
+        self.call_as(now, caller, CallerId::default(), request);
     }
 
     /// The same, for a call of whose sender something is known.
-    pub fn call_as(&mut self, now: Instant, caller: CallId, sender: Sender, request: Request) {
-        let Request { mut call, bookmark, timeout } = request;
+    pub fn call_as(
+        &mut self,
+        now: Instant,
+        caller: CallId,
+        sender: CallerId,
+        request: CallRequest,
+    ) {
+        let CallRequest { mut call, bookmark, timeout } = request;
         let bookmark = bookmark.unwrap_or_else(|| Bookmark::at(self.cluster.id(), Position::ZERO));
         let bytes = call.memory();
         if let Err(error) = self.accept(&call, bytes, &bookmark) {
@@ -243,14 +251,14 @@ impl Gateway {
             started: now,
             deadline: now + timeout.min(limits::TIMEOUT),
             proceeded: now,
-            stage: Stage::Waiting(Freshness::Unknown),
-            standing: Standing::Unasked,
+            stage: TaskStage::Waiting(Freshness::Unknown),
+            turn_state: TurnState::NotRequested,
         };
         self.task_bytes += task.bytes;
         self.drive(now, task, |gateway, task| gateway.start(now, task));
     }
 
-    pub fn finished(&mut self) -> impl Iterator<Item = (CallId, Result<Response, Error>)> + '_ {
+    pub fn finished(&mut self) -> impl Iterator<Item = (CallId, Result<CallResponse, Error>)> + '_ {
         self.finished.drain(..)
     }
 
@@ -297,43 +305,45 @@ impl Gateway {
         &mut self,
         now: Instant,
         mut task: Task,
-        step: impl FnOnce(&mut Self, &mut Task) -> Step,
+        step: impl FnOnce(&mut Self, &mut Task) -> TaskResult,
     ) {
-        if matches!(task.stage, Stage::Waiting(_)) {
+        if matches!(task.stage, TaskStage::Waiting(_)) {
             self.waiting.remove(&task.id);
         }
         let ending = step(self, &mut task).transpose();
-        if ending.is_none() && matches!(task.stage, Stage::Waiting(_)) {
+        if ending.is_none() && matches!(task.stage, TaskStage::Waiting(_)) {
             self.waiting.insert(task.id);
         }
         let Some(ending) = ending else {
-            if matches!(task.stage, Stage::Waiting(_) | Stage::Paused(_)) {
+            if matches!(task.stage, TaskStage::Waiting(_) | TaskStage::Paused(_)) {
                 self.admission.set_aside(&mut task);
             }
             self.first_deadline = self.first_deadline.min(task.due());
             self.tasks.insert(task.id, task);
             return;
         };
-        self.note_ending(now, &task, &ending);
+        self.note_result(now, &task, &ending);
         self.abandon(&task);
         self.task_bytes -= task.bytes;
         self.admission.release(&mut task);
         let hop = match ending {
             Ok(Reply::Read { .. }) => Some(Hop::Read),
-            Ok(Reply::Transact(_)) if !matches!(task.stage, Stage::Paused(_)) => Some(Hop::Verdict),
+            Ok(Reply::Transact(_)) if !matches!(task.stage, TaskStage::Paused(_)) => {
+                Some(Hop::Verdict)
+            }
             _ => None,
         };
-        self.timings.extend(hop.map(|hop| Effect::Took(hop, now - task.proceeded)));
+        self.timings.extend(hop.map(|hop| Effect::HopTime(hop, now - task.proceeded)));
         let Task { caller, mut bookmark, .. } = task;
         self.view.settle(&mut bookmark);
-        self.finished.push((caller, ending.map(|reply| Response { reply, bookmark })));
+        self.finished.push((caller, ending.map(|reply| CallResponse { reply, bookmark })));
     }
 
     fn resume(
         &mut self,
         now: Instant,
         id: TaskId,
-        step: impl FnOnce(&mut Self, &mut Task) -> Step,
+        step: impl FnOnce(&mut Self, &mut Task) -> TaskResult,
     ) {
         if let Some(task) = self.tasks.remove(id) {
             self.drive(now, task, step);
@@ -343,14 +353,17 @@ impl Gateway {
     /// Stops whatever a task's stage still has outstanding.
     fn abandon(&mut self, task: &Task) {
         match &task.stage {
-            Stage::Waiting(Freshness::Asked(ticket)) | Stage::Logging(ticket) => {
-                self.sendings.cancel(*ticket);
-                self.turns.forget(*ticket);
+            TaskStage::Waiting(Freshness::Asked(correlation_id))
+            | TaskStage::Logging(correlation_id) => {
+                self.submitter.cancel(*correlation_id);
+                self.turns.forget(*correlation_id);
             }
-            Stage::Paused(pause) => self.turns.forget(pause.ticket),
-            Stage::Waiting(_) => {}
-            Stage::Admitting { claim, flow, .. } => self.admission.cancel(*claim, flow, task),
-            Stage::Asking(asking) => asking.tickets.iter().for_each(|t| self.queries.cancel(*t)),
+            TaskStage::Paused(pause) => self.turns.forget(pause.correlation_id),
+            TaskStage::Waiting(_) => {}
+            TaskStage::Admitting { claim, flow, .. } => self.admission.cancel(*claim, flow, task),
+            TaskStage::Querying(asking) => {
+                asking.correlation_ids.iter().for_each(|t| self.queries.cancel(*t))
+            }
         }
     }
 
@@ -360,37 +373,38 @@ impl Gateway {
         match (from, message) {
             (Peer::Store { .. }, Message::Answers { applied, answers }) => {
                 self.queries.copies.heard(from, applied);
-                for (ticket, answer) in answers {
-                    let ending = self.queries.answered(now, self.view.head(), from, ticket, answer);
+                for (correlation_id, answer) in answers {
+                    let ending =
+                        self.queries.answered(now, self.view.head(), from, correlation_id, answer);
                     if let Some((task, answer)) = ending {
                         self.resume(now, task, |gateway, task| {
-                            gateway.on_answer(now, task, ticket, answer)
+                            gateway.on_answer(now, task, correlation_id, answer)
                         });
                     }
                 }
             }
             _ if !is_local => {}
-            (_, Message::RouteProbe(sent)) => self.sendings.on_probe(now, (from, None), sent),
+            (_, Message::RouteProbe(sent)) => self.submitter.on_probe(now, (from, None), sent),
             // Only a replica of the leader's own group carries its answers.
-            (_, Message::Relay(Relay::From(leader), body))
+            (_, Message::Relay(RelayHop::From(leader), body))
                 if self.cluster.has(leader)
                     && from.lane().is_some_and(|lane| leader.in_lane(lane) == from) =>
             {
                 match codec::decode(&body) {
                     Ok(Message::RouteProbe(sent)) => {
-                        self.sendings.on_probe(now, (leader, from.lane()), sent);
+                        self.submitter.on_probe(now, (leader, from.lane()), sent);
                     }
                     Ok(Message::Relay(..)) | Err(_) => {}
                     Ok(answer) => self.receive(now, leader, answer),
                 }
             }
-            (Peer::Hub { lane, .. }, Message::Bulletin(bulletin)) => {
-                self.enter(now, bulletin.epoch);
-                self.rooms.on_bulletin(now, lane, &bulletin);
-                let has_new_leader = self.view.on_bulletin(now, lane, bulletin);
+            (Peer::Hub { lane, .. }, Message::RegionMetadata(region_metadata)) => {
+                self.enter(now, region_metadata.epoch);
+                self.disk_pressure.on_region_metadata(now, lane, &region_metadata);
+                let has_new_leader = self.view.on_region_metadata(now, lane, region_metadata);
                 if has_new_leader {
                     self.next_sweep = now;
-                    self.sendings.look_again(now);
+                    self.submitter.recheck_leaders(now);
                 }
             }
             (Peer::Hub { .. }, Message::Progress(mut progress)) => {
@@ -401,24 +415,31 @@ impl Gateway {
                 if verdicts.iter().any(|(_, verdict)| is_decision(verdict)) {
                     self.watchdog.on_decided(now, None);
                 }
-                for (ticket, verdict) in verdicts {
-                    let ending = self.sendings.answered(now, ticket, verdict.map(Logged::Ruled));
+                for (correlation_id, verdict) in verdicts {
+                    let ending = self.submitter.answered(
+                        now,
+                        correlation_id,
+                        verdict.map(Logged::Certified),
+                    );
                     self.on_logged(now, ending);
                 }
             }
-            (Peer::Hub { .. }, Message::Hot(fields)) => self.turns.on_hot(now, fields),
-            (Peer::Hub { .. }, Message::Cues(cues)) => {
-                cues.into_iter().for_each(|(ticket, cue)| self.on_cue(now, ticket, cue));
+            (Peer::Hub { .. }, Message::HotFields(fields)) => self.turns.on_hot(now, fields),
+            (Peer::Hub { .. }, Message::TurnSignals(turn_signals)) => {
+                turn_signals.into_iter().for_each(|(correlation_id, turn_signal)| {
+                    self.on_turn_signal(now, correlation_id, turn_signal)
+                });
             }
-            (Peer::Hub { .. }, Message::Passed(tickets, block)) => {
-                for ticket in tickets {
-                    let ending = self.sendings.answered(now, ticket, Ok(Logged::Passed(block)));
+            (Peer::Hub { .. }, Message::BarrierPassed(correlation_ids, block)) => {
+                for correlation_id in correlation_ids {
+                    let ending =
+                        self.submitter.answered(now, correlation_id, Ok(Logged::Passed(block)));
                     self.on_logged(now, ending);
                 }
             }
-            (Peer::Hub { .. }, Message::Refused(tickets, denial)) => {
-                for ticket in tickets {
-                    let ending = self.sendings.answered(now, ticket, Err(denial));
+            (Peer::Hub { .. }, Message::Refused(correlation_ids, denial)) => {
+                for correlation_id in correlation_ids {
+                    let ending = self.submitter.answered(now, correlation_id, Err(denial));
                     self.on_logged(now, ending);
                 }
             }
@@ -426,8 +447,9 @@ impl Gateway {
                 if answers.iter().any(|answer| answer.result.is_ok()) {
                     self.watchdog.on_decided(now, Some(stripe));
                 }
-                for Appended { ticket, result } in answers {
-                    let ending = self.sendings.answered(now, ticket, result.map(Logged::Written));
+                for AppendResult { correlation_id, result } in answers {
+                    let ending =
+                        self.submitter.answered(now, correlation_id, result.map(Logged::Written));
                     self.on_logged(now, ending);
                 }
             }
@@ -439,14 +461,14 @@ impl Gateway {
     /// been let through because the old log put it after its bookmark, which the new one does not.
     fn enter(&mut self, now: Instant, epoch: Epoch) {
         if self.view.enter(epoch) {
-            self.sendings.drop_unsent();
+            self.submitter.drop_unsent();
             for id in self.tasks.keys().collect::<Vec<_>>() {
                 self.resume(now, id, |gateway, task| gateway.time_out(now, task));
             }
         }
     }
 
-    fn on_logged(&mut self, now: Instant, ending: Option<(TaskId, sending::Ending)>) {
+    fn on_logged(&mut self, now: Instant, ending: Option<(TaskId, submitter::SubmitResult)>) {
         match ending {
             Some((PROBE, Ok(Logged::Passed(block)))) => self.on_probe_sealed(block),
             Some((task, ending)) => {
@@ -458,15 +480,15 @@ impl Gateway {
 
     fn tick(&mut self, now: Instant, effects: &mut Vec<Effect>) {
         if now >= self.next_heartbeat {
-            self.lateness = [self.lateness[1], now - self.next_heartbeat];
+            self.stall_time = [self.stall_time[1], now - self.next_heartbeat];
             self.admission.renew(now, self.queue(), self.view.head());
             self.next_heartbeat = now.next_beat(HEARTBEAT);
             self.has_news |= self.view.check_health(now);
-            self.sendings.heartbeat(now, &self.view, effects);
+            self.submitter.heartbeat(now, &self.view, effects);
             self.watch(now);
             self.queries.copies.heartbeat(self.view.head());
             for lane in self.cluster.lanes() {
-                effects.send(Peer::Hub { region: self.me.region(), lane }, Message::Listen);
+                effects.send(Peer::Hub { region: self.me.region(), lane }, Message::Subscribe);
             }
         }
         if std::mem::take(&mut self.has_news) {
@@ -478,17 +500,18 @@ impl Gateway {
             self.sweep(now);
         }
         self.start_admitted_calls(now);
-        self.sendings.flush(now, self.view.epoch(), effects);
+        self.submitter.flush(now, self.view.epoch(), effects);
         self.queries.flush(now, effects);
-        let usher = |Leader { lane, .. }| Peer::Hub { region: self.me.region(), lane };
-        self.turns.flush(self.view.leader(None).map(usher), effects);
+        let turn_coordinator =
+            |LeaderHint { lane, .. }| Peer::Hub { region: self.me.region(), lane };
+        self.turns.flush(self.view.leader(None).map(turn_coordinator), effects);
         effects.append(&mut self.timings);
     }
 
     /// The gateway's own thread is a stage too. A full one makes every heartbeat wait, and a stall
     /// only one.
     fn queue(&self) -> Duration {
-        self.view.queue().saturating_add(self.lateness[0].min(self.lateness[1]))
+        self.view.queue().saturating_add(self.stall_time[0].min(self.stall_time[1]))
     }
 
     fn sweep(&mut self, now: Instant) {
@@ -496,7 +519,7 @@ impl Gateway {
         let is_isolated = now - self.heard >= ISOLATED_AFTER;
         if is_isolated || now >= self.first_deadline {
             let overdue = self.tasks.values().filter(|task| {
-                task.due() <= now || is_isolated && now - task.started >= PATIENCE_IF_ISOLATED
+                task.due() <= now || is_isolated && now - task.started >= TIMEOUT_IF_ISOLATED
             });
             for id in overdue.map(|task| task.id).collect::<Vec<_>>() {
                 self.resume(now, id, |gateway, task| gateway.time_out(now, task));
@@ -505,7 +528,7 @@ impl Gateway {
             self.first_deadline = deadlines.min().unwrap_or(Instant::NEVER);
         }
         self.sweep_pauses(now);
-        for ending in self.sendings.sweep(now, &self.view) {
+        for ending in self.submitter.sweep(now, &self.view) {
             self.on_logged(now, Some(ending));
         }
         self.queries.sweep(now, self.view.head(), self.view.health());
@@ -517,8 +540,8 @@ impl Role for Gateway {
         match input {
             Input::Message { from, message } => self.receive(now, from, message),
             Input::Tick => self.tick(now, effects),
-            Input::Order(Order::Probe) => self.start_probe(now),
-            Input::Synced(_) | Input::Order(_) | Input::Cramped(_) => {}
+            Input::Admin(AdminCommand::Probe) => self.start_probe(now),
+            Input::Synced(_) | Input::Admin(_) | Input::LowOnDisk(_) => {}
         }
     }
 
@@ -527,7 +550,7 @@ impl Role for Gateway {
         self.next_heartbeat
             .min(sweep)
             .min(self.admission.wake_at())
-            .min(self.sendings.wake_at())
+            .min(self.submitter.wake_at())
             .min(self.queries.hedges.wake_at())
     }
 
@@ -550,7 +573,7 @@ impl Role for Gateway {
 }
 
 /// The reply, or `None` if the task goes on.
-type Step = Result<Option<Reply>, Error>;
+type TaskResult = Result<Option<Reply>, Error>;
 
 fn overloaded() -> Error {
     Error::new(Code::Overloaded, "the region has more work than it can take")

@@ -6,30 +6,30 @@
 
 use meridian_model::api::{At, Call, Error, PageToken};
 use meridian_model::codec::DecodeError;
-use meridian_model::query::{AuditId, Ordinal, Search};
+use meridian_model::query::{Ordinal, Search, VerifyId};
 use meridian_model::{ClusterId, Format, Position, Shard, codec};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct Page {
+pub(crate) struct PageCursor {
     cluster: ClusterId,
     /// A hash, so that a token cannot be used to continue another question.
     question: u64,
     /// The first page was asked for with `latest`, so later ones may repeat that.
     was_latest: bool,
     pub at: Position,
-    pub after: After,
+    pub after: ResumePoint,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) enum After {
+pub(crate) enum ResumePoint {
     Hit(Shard, Ordinal),
     Change(Position),
     /// Not a page, but a `verify` that is under way; with the position that changes count from.
-    Audit(AuditId, Position),
+    Verify(VerifyId, Position),
 }
 
-impl Page {
+impl PageCursor {
     /// The page that `call` asks for, unless that is the first.
     pub(crate) fn asked_for(call: &Call, cluster: ClusterId) -> Result<Option<Self>, Error> {
         let Some(token) = token_of(call) else { return Ok(None) };
@@ -55,7 +55,12 @@ impl Page {
     }
 
     /// For the pages that follow the answer to `call`, which is at `at`. They start at `after`.
-    pub(crate) fn following(call: &Call, cluster: ClusterId, at: Position, after: After) -> Self {
+    pub(crate) fn following(
+        call: &Call,
+        cluster: ClusterId,
+        at: Position,
+        after: ResumePoint,
+    ) -> Self {
         let was_latest = match Self::asked_for(call, cluster) {
             Ok(Some(page)) => page.was_latest,
             _ => snapshot_of(call) == At::Latest,
@@ -95,10 +100,10 @@ fn snapshot_of(call: &Call) -> At {
 /// The size of a page is no part of the question, and nor is the order of a search's conditions.
 fn question(call: &Call) -> u64 {
     match call {
-        Call::Search { search: Search { equals, text, fence }, .. } => {
+        Call::Search { search: Search { equals, text, key_scope }, .. } => {
             let mut equals: Vec<u64> = equals.iter().map(codec::fingerprint).collect();
             equals.sort_unstable();
-            codec::fingerprint(&("search", equals, text, fence))
+            codec::fingerprint(&("search", equals, text, key_scope))
         }
         Call::History { entity, .. } => codec::fingerprint(&("history", entity)),
         _ => codec::fingerprint("verify"),

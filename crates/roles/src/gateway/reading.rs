@@ -3,23 +3,23 @@
 use std::collections::BTreeMap;
 
 use meridian_model::api::{CopyDigest, Error, Reply};
-use meridian_model::query::{Answer, AuditId, Digest, EntityState, Filter, Query, Search};
+use meridian_model::query::{Digest, EntityState, KeyFilter, Query, QueryAnswer, Search, VerifyId};
 use meridian_model::{
     Cluster, Entry, Key, Peer, Position, Selection, Shard, StoreKind, Write, cost, limits,
 };
 use smallvec::{SmallVec, smallvec};
 
-use super::pages::{After, Page};
-use super::queries::Address;
+use super::pages::{PageCursor, ResumePoint};
+use super::queries::QueryTarget;
 use super::unavailable;
 
 /// A page that is made from those of several shards takes no more items once it is this large.
 const MERGED_PAGE_BYTES: usize = 4 * limits::PAGE_BYTES;
 /// A page of events is divided no further, since all of them may come from one shard.
-const MOST_SHARES: usize = 16;
+const MAX_PARTS: usize = 16;
 
 /// How the answers will be put together.
-pub(super) enum Plan {
+pub(super) enum ReadPlan {
     /// For each entity asked for, the part that has it.
     Get {
         kind: StoreKind,
@@ -32,18 +32,18 @@ pub(super) enum Plan {
     /// The copy behind each part.
     Verify {
         copies: Vec<Peer>,
-        audit: AuditId,
+        verify_id: VerifyId,
         changes_after: Position,
     },
 }
 
-pub(super) type Parts = SmallVec<[(Address, Query); 1]>;
+pub(super) type ShardParts = SmallVec<[(QueryTarget, Query); 1]>;
 
 pub(super) fn plan_get(
     cluster: &Cluster,
     kind: StoreKind,
     entities: &[(Key, Selection)],
-) -> (Plan, Parts) {
+) -> (ReadPlan, ShardParts) {
     let mut shards = SmallVec::<[(Shard, Vec<(Key, Selection)>); 4]>::new();
     let mut parts = SmallVec::with_capacity(entities.len());
     for entity in entities {
@@ -55,8 +55,8 @@ pub(super) fn plan_get(
         shards[part].1.push(entity.clone());
         parts.push(part as u16);
     }
-    let part = |(shard, entities)| (Address::AnyCopy(kind, shard), Query::Get(entities));
-    (Plan::Get { kind, parts }, shards.into_iter().map(part).collect())
+    let part = |(shard, entities)| (QueryTarget::AnyCopy(kind, shard), Query::Get(entities));
+    (ReadPlan::Get { kind, parts }, shards.into_iter().map(part).collect())
 }
 
 /// Hits come shard by shard, so a later page leaves out the shards that are done.
@@ -64,75 +64,79 @@ pub(super) fn plan_search(
     cluster: &Cluster,
     search: &Search,
     limit: u32,
-    page: Option<Page>,
-) -> (Plan, Parts) {
+    page: Option<PageCursor>,
+) -> (ReadPlan, ShardParts) {
     let (first, resume) = match page.map(|page| page.after) {
-        Some(After::Hit(shard, ordinal)) => (shard, Some(ordinal)),
+        Some(ResumePoint::Hit(shard, ordinal)) => (shard, Some(ordinal)),
         _ => (Shard(0), None),
     };
     let part = |shard| {
         let after = resume.filter(|_| shard == first);
         let query = Query::Search { search: search.clone(), after, limit };
-        (Address::AnyCopy(StoreKind::Index, shard), query)
+        (QueryTarget::AnyCopy(StoreKind::Index, shard), query)
     };
     let shards = cluster.shards(StoreKind::Index).filter(|shard| *shard >= first);
-    (Plan::Search { first }, shards.map(part).collect())
+    (ReadPlan::Search { first }, shards.map(part).collect())
 }
 
 pub(super) fn plan_history(
     cluster: &Cluster,
     entity: &Key,
     limit: u32,
-    page: Option<Page>,
-) -> (Plan, Parts) {
+    page: Option<PageCursor>,
+) -> (ReadPlan, ShardParts) {
     let after = match page.map(|page| page.after) {
-        Some(After::Change(position)) => Some(position),
+        Some(ResumePoint::Change(position)) => Some(position),
         _ => None,
     };
     let address =
-        Address::AnyCopy(StoreKind::Archive, cluster.shard_of(StoreKind::Archive, entity));
-    (Plan::Whole, smallvec![(address, Query::History { entity: entity.clone(), after, limit })])
+        QueryTarget::AnyCopy(StoreKind::Archive, cluster.shard_of(StoreKind::Archive, entity));
+    (ReadPlan::Whole, smallvec![(address, Query::History { entity: entity.clone(), after, limit })])
 }
 
 /// The same query for every shard that may hold something that passes `filter`.
 pub(super) fn plan_filtered(
     cluster: &Cluster,
     kind: StoreKind,
-    filter: &Filter,
+    filter: &KeyFilter,
     query: &Query,
-) -> (Plan, Parts) {
+) -> (ReadPlan, ShardParts) {
     let is_concerned = |shard: &Shard| match &filter.entity {
         Some(entity) => cluster.shard_of(kind, entity) == *shard,
         None => cluster.shard_buckets(kind, *shard).overlaps(filter.buckets),
     };
     let shards = cluster.shards(kind).filter(is_concerned);
-    (Plan::Whole, shards.map(|shard| (Address::AnyCopy(kind, shard), query.clone())).collect())
+    (
+        ReadPlan::Whole,
+        shards.map(|shard| (QueryTarget::AnyCopy(kind, shard), query.clone())).collect(),
+    )
 }
 
 /// The page is made from those of all the shards, so each is asked only for its share.
 pub(super) fn plan_events(
     cluster: &Cluster,
-    filter: &Filter,
+    filter: &KeyFilter,
     after: Position,
     limit: u32,
-) -> (Plan, Parts) {
+) -> (ReadPlan, ShardParts) {
     let query = |limit| Query::Events { filter: filter.clone(), after, limit };
     let (plan, mut parts) = plan_filtered(cluster, StoreKind::Stream, filter, &query(limit));
-    let share = limit.div_ceil(parts.len().clamp(1, MOST_SHARES) as u32);
+    let share = limit.div_ceil(parts.len().clamp(1, MAX_PARTS) as u32);
     parts.iter_mut().for_each(|(_, part)| *part = query(share));
     (plan, parts)
 }
 
 pub(super) fn plan_verify(
     cluster: &Cluster,
-    audit: AuditId,
+    verify_id: VerifyId,
     changes_after: Position,
-) -> (Plan, Parts) {
+) -> (ReadPlan, ShardParts) {
     let copies: Vec<Peer> =
         cluster.peers().filter(|peer| matches!(peer, Peer::Store { .. })).collect();
-    let part = |copy: &Peer| (Address::Exactly(*copy), Query::Digest { audit, changes_after });
+    let part =
+        |copy: &Peer| (QueryTarget::Exactly(*copy), Query::Digest { verify_id, changes_after });
     let parts = copies.iter().map(part).collect();
-    (Plan::Verify { copies, audit, changes_after }, parts)
+    (ReadPlan::Verify { copies, verify_id, changes_after }, parts)
 }
 
 /// No store of this version does that, but a peer's bytes must not be able to crash a gateway.
@@ -143,11 +147,11 @@ fn mismatch() -> Error {
 /// The entities in the order asked, and the position after which all their removals are known.
 pub(super) fn entities(
     parts: &[u16],
-    answers: Vec<Answer>,
+    answers: Vec<QueryAnswer>,
 ) -> Result<(Vec<EntityState>, Position), Error> {
     let (mut shards, mut known_after) = (SmallVec::<[_; 4]>::new(), Position::ZERO);
     for answer in answers {
-        let Answer::Entities { entities, removals_after, .. } = answer else {
+        let QueryAnswer::Entities { entities, removals_after, .. } = answer else {
             return Err(mismatch());
         };
         shards.push(entities.into_iter());
@@ -161,17 +165,17 @@ pub(super) fn entities(
 pub(super) fn hits(
     first: Shard,
     limit: u32,
-    answers: Vec<Answer>,
-) -> Result<(Vec<Key>, Option<After>), Error> {
+    answers: Vec<QueryAnswer>,
+) -> Result<(Vec<Key>, Option<ResumePoint>), Error> {
     let (mut keys, mut last) = (Vec::new(), None);
     for (shard, answer) in (first.0..).map(Shard).zip(answers) {
-        let Answer::Hits { hits, more } = answer else { return Err(mismatch()) };
+        let QueryAnswer::Hits { hits, more } = answer else { return Err(mismatch()) };
         for (ordinal, key) in hits {
             if keys.len() == limit as usize {
                 return Ok((keys, last));
             }
             keys.push(key);
-            last = Some(After::Hit(shard, ordinal));
+            last = Some(ResumePoint::Hit(shard, ordinal));
         }
         if more {
             return Ok((keys, last));
@@ -182,22 +186,28 @@ pub(super) fn hits(
 
 pub(super) fn history(
     position: Position,
-    answers: Vec<Answer>,
-    page: impl Fn(After) -> Page,
+    answers: Vec<QueryAnswer>,
+    page: impl Fn(ResumePoint) -> PageCursor,
 ) -> Result<Reply, Error> {
-    let Some(Answer::History { changes, more }) = answers.into_iter().next() else {
+    let Some(QueryAnswer::History { changes, more }) = answers.into_iter().next() else {
         return Err(mismatch());
     };
-    let last = changes.last().filter(|_| more).map(|(position, _)| After::Change(*position));
+    let last = changes.last().filter(|_| more).map(|(position, _)| ResumePoint::Change(*position));
     let next_page = last.map(|after| page(after).token());
     Ok(Reply::History { position, changes, next_page })
 }
 
 /// The keys are complete only up to the first one at which some shard stopped short.
-pub(super) fn scan(position: Position, limit: u32, answers: Vec<Answer>) -> Result<Reply, Error> {
+pub(super) fn scan(
+    position: Position,
+    limit: u32,
+    answers: Vec<QueryAnswer>,
+) -> Result<Reply, Error> {
     let (mut all, mut complete_through) = (Vec::new(), None::<(Key, bool)>);
     for answer in answers {
-        let Answer::Scanned { entities, more, partial } = answer else { return Err(mismatch()) };
+        let QueryAnswer::Scanned { entities, more, partial } = answer else {
+            return Err(mismatch());
+        };
         let stop = entities.last().filter(|_| more).map(|(key, _)| (key.clone(), partial));
         complete_through = complete_through.into_iter().chain(stop).min();
         all.extend(entities);
@@ -221,10 +231,15 @@ fn fitting(limit: u32, sizes: impl Iterator<Item = usize>) -> usize {
 }
 
 /// Goes only as far as every shard has, so that a transaction's writes come in one entry.
-pub(super) fn events(limit: u32, answers: Vec<Answer>) -> Result<(Vec<Entry>, Position), Error> {
+pub(super) fn events(
+    limit: u32,
+    answers: Vec<QueryAnswer>,
+) -> Result<(Vec<Entry>, Position), Error> {
     let (mut parts, mut through) = (Vec::new(), Position(u64::MAX));
     for answer in answers {
-        let Answer::Events { entries, through: reached } = answer else { return Err(mismatch()) };
+        let QueryAnswer::Events { entries, through: reached } = answer else {
+            return Err(mismatch());
+        };
         parts.extend(entries);
         through = through.min(reached);
     }
@@ -247,19 +262,23 @@ pub(super) fn events(limit: u32, answers: Vec<Answer>) -> Result<(Vec<Entry>, Po
 }
 
 /// How far the slowest copy has got, unless all have finished.
-pub(super) fn still_digesting(answers: &[Answer]) -> Option<u8> {
-    let percent = |answer: &Answer| match answer {
-        Answer::Digesting { percent } => Some(*percent),
+pub(super) fn still_digesting(answers: &[QueryAnswer]) -> Option<u8> {
+    let percent = |answer: &QueryAnswer| match answer {
+        QueryAnswer::Digesting { percent } => Some(*percent),
         _ => None,
     };
     answers.iter().filter_map(percent).min()
 }
 
 /// Where one shard has fewer copies than another, its last copy stands in for the missing ones.
-pub(super) fn digests(copies: &[Peer], answers: Vec<Answer>) -> Result<Vec<CopyDigest>, Error> {
+pub(super) fn digests(
+    copies: &[Peer],
+    answers: Vec<QueryAnswer>,
+) -> Result<Vec<CopyDigest>, Error> {
     let mut stores: BTreeMap<_, BTreeMap<Shard, Vec<Digest>>> = BTreeMap::new();
     for (copy, answer) in copies.iter().zip(answers) {
-        let (Peer::Store { region, kind, shard, .. }, Answer::Digest(digest)) = (*copy, answer)
+        let (Peer::Store { region, kind, shard, .. }, QueryAnswer::Digest(digest)) =
+            (*copy, answer)
         else {
             return Err(mismatch());
         };

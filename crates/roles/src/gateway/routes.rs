@@ -14,7 +14,7 @@ use meridian_protocol::{Effect, Message};
 const TRUSTED_FOR: Duration = Duration::from_secs(1);
 
 #[derive(Debug, Default)]
-struct Route {
+struct LeaderRoute {
     via: Option<Lane>,
     /// An answer to an earlier probe has lost its race already.
     probing_since: Option<Instant>,
@@ -22,13 +22,13 @@ struct Route {
 }
 
 #[derive(Debug)]
-pub(super) struct Routes {
+pub(super) struct LeaderRoutes {
     lanes: Vec<Lane>,
     /// By leader. One that is not here is sent to directly.
-    routes: BTreeMap<Peer, Route>,
+    routes: BTreeMap<Peer, LeaderRoute>,
 }
 
-impl Routes {
+impl LeaderRoutes {
     pub(super) fn new(cluster: &Cluster) -> Self {
         Self { lanes: cluster.lanes().collect(), routes: BTreeMap::new() }
     }
@@ -39,7 +39,7 @@ impl Routes {
     }
 
     /// Call it every heartbeat for each present leader, with whether it has kept a request waiting.
-    pub(super) fn tend(
+    pub(super) fn maintain(
         &mut self,
         now: Instant,
         leader: Peer,
@@ -73,7 +73,7 @@ impl Routes {
             return false;
         };
         let has_changed = route.via != via;
-        *route = Route { via, probing_since: None, trusted_until: now + TRUSTED_FOR };
+        *route = LeaderRoute { via, probing_since: None, trusted_until: now + TRUSTED_FOR };
         has_changed
     }
 }

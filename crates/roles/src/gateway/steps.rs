@@ -1,24 +1,24 @@
 //! The steps of a task, from its call to its reply.
 
 use meridian_model::api::{Ack, At, Call, Code, Error, Reply};
-use meridian_model::query::{Answer, Budget, Query, QueryError};
+use meridian_model::query::{Query, QueryAnswer, QueryBudget, QueryError};
 use meridian_model::{Instant, Outcome, Position, StoreKind, limits};
 use meridian_protocol::planted::Bug;
-use meridian_protocol::records::{Evidence, Motion, Proposal, Update};
-use meridian_protocol::{Health, Receipt, Ticket};
+use meridian_protocol::records::{BatchedWrite, Command, PreRead, Proposal};
+use meridian_protocol::{CorrelationId, RegionHealth, WriteAck};
 use smallvec::SmallVec;
 
-use super::pages::{After, Page};
+use super::pages::{PageCursor, ResumePoint};
 use super::queries::first_budget;
-use super::reading::{self, Parts, Plan};
-use super::sending::{self, Ending, Logged, Payload};
+use super::reading::{self, ReadPlan, ShardParts};
+use super::submitter::{self, Logged, Payload, SubmitResult};
 use super::view::refusal;
-use super::{Asking, Freshness, Gateway, Stage, Step, Task, evidence, unavailable};
+use super::{Freshness, Gateway, PendingRead, Task, TaskResult, TaskStage, pre_read, unavailable};
 
 impl Gateway {
     /// Waits, if it must, for the region to reach everything that the call refers to.
-    pub(super) fn start(&mut self, now: Instant, task: &mut Task) -> Step {
-        let Stage::Waiting(freshness) = task.stage else { unreachable!("it has started") };
+    pub(super) fn start(&mut self, now: Instant, task: &mut Task) -> TaskResult {
+        let TaskStage::Waiting(freshness) = task.stage else { unreachable!("it has started") };
         let at = self.snapshot_wanted(&task.call)?;
         let is_write =
             matches!(task.call, Call::Write { .. } | Call::Transact { .. } | Call::Import { .. });
@@ -29,34 +29,38 @@ impl Gateway {
         }
         self.view.settle(&mut task.bookmark);
         let known = self.view.head().max(task.bookmark.position);
-        let is_vouched_for = match at {
+        let is_registered_for = match at {
             At::Recent => true,
             At::Exactly(position) | At::AtLeast(position) => position <= known,
             At::Latest => Bug::StaleLatest.is_planted(),
         };
         // No store here will reach such a bookmark, and its caller had better try another region.
         let reads_at_bookmark = !is_write && !matches!(at, At::Exactly(_));
-        if reads_at_bookmark && known > self.view.head() && self.view.health() == Health::CutOff {
-            return Err(refusal(Health::CutOff));
+        if reads_at_bookmark
+            && known > self.view.head()
+            && self.view.health() == RegionHealth::CutOff
+        {
+            return Err(refusal(RegionHealth::CutOff));
         }
         // A position that the gateway has not heard of may be new, or may not exist. A barrier
         // tells which, and is also all that `latest` needs.
         let must_wait = match freshness {
-            Freshness::Unknown | Freshness::Asked(_) if !is_vouched_for => true,
-            Freshness::Known if !is_vouched_for => self.view.must_wait(&task.bookmark, false)?,
+            Freshness::Unknown | Freshness::Asked(_) if !is_registered_for => true,
+            Freshness::Known if !is_registered_for => self.view.must_wait(&task.bookmark, false)?,
             _ if matches!(at, At::Exactly(_)) => false,
             _ => self.view.must_wait(&task.bookmark, is_write)?,
         };
         if must_wait {
             self.view.require_open()?;
-            if !is_vouched_for && freshness == Freshness::Unknown {
-                let ticket = self.sendings.start(now, task.id, Payload::Barrier, &self.view);
-                task.stage = Stage::Waiting(Freshness::Asked(ticket));
+            if !is_registered_for && freshness == Freshness::Unknown {
+                let correlation_id =
+                    self.submitter.start(now, task.id, Payload::Barrier, &self.view);
+                task.stage = TaskStage::Waiting(Freshness::Asked(correlation_id));
             }
             return Ok(None);
         }
         match at {
-            At::Exactly(position) | At::AtLeast(position) if !is_vouched_for => {
+            At::Exactly(position) | At::AtLeast(position) if !is_registered_for => {
                 Err(Error::invalid(format!(
                     "position {position} is in the future; the log ends at {known}"
                 )))
@@ -85,21 +89,26 @@ impl Gateway {
         })
     }
 
-    fn page(&self, call: &Call) -> Result<Option<Page>, Error> {
-        Page::asked_for(call, self.cluster.id())
+    fn page(&self, call: &Call) -> Result<Option<PageCursor>, Error> {
+        PageCursor::asked_for(call, self.cluster.id())
     }
 
     /// Asks the stores at `at`, or goes straight to the log.
-    fn proceed(&mut self, now: Instant, task: &mut Task, at: Position) -> Step {
+    fn proceed(&mut self, now: Instant, task: &mut Task, at: Position) -> TaskResult {
         task.proceeded = now;
-        if self.knock(now, task) || self.queue_for_credit(now, task)? {
+        if self.request_turn(now, task) || self.queue_for_credit(now, task)? {
             return Ok(None);
         }
         let cluster = &*self.cluster;
         let plan = match &task.call {
-            Call::Write { stamp, entity, changes, ack } => {
-                let stamp = stamp.clone().unwrap_or_else(|| self.sendings.stamp());
-                let update = Update { stamp, entity: entity.clone(), changes: changes.clone() };
+            Call::Write { idempotency_key, entity, changes, ack } => {
+                let idempotency_key =
+                    idempotency_key.clone().unwrap_or_else(|| self.submitter.idempotency_key());
+                let update = BatchedWrite {
+                    idempotency_key,
+                    entity: entity.clone(),
+                    changes: changes.clone(),
+                };
                 return self.log(
                     now,
                     task,
@@ -107,8 +116,8 @@ impl Gateway {
                 );
             }
             Call::Transact { transaction, .. } => {
-                let recheck = evidence::has_stale_read(transaction, self.view.fresh_from());
-                match evidence::lookups(transaction, recheck) {
+                let recheck = pre_read::has_stale_read(transaction, self.view.fresh_from());
+                match pre_read::lookups(transaction, recheck) {
                     lookups if lookups.is_empty() => return self.propose(now, task, None),
                     lookups => reading::plan_get(cluster, StoreKind::Kv, &lookups),
                 }
@@ -134,8 +143,10 @@ impl Gateway {
                 reading::plan_events(cluster, filter, *after, *limit)
             }
             Call::Verify { .. } => match self.page(&task.call)?.map(|page| page.after) {
-                Some(After::Audit(audit, after)) => reading::plan_verify(cluster, audit, after),
-                _ => reading::plan_verify(cluster, self.queries.new_audit(), Position::ZERO),
+                Some(ResumePoint::Verify(audit, after)) => {
+                    reading::plan_verify(cluster, audit, after)
+                }
+                _ => reading::plan_verify(cluster, self.queries.new_verify_id(), Position::ZERO),
             },
         };
         let at = self.without_waiting(now, task, &plan.1).map_or(at, |earlier| earlier.min(at));
@@ -146,10 +157,10 @@ impl Gateway {
     /// bookmark says what it must see is given what the store has already, if that is recent. One
     /// with no bookmark may be looking for its own write, and is given the very latest; so is one that
     /// reads something hot, for which a few milliseconds are likely to make it stale.
-    fn without_waiting(&self, now: Instant, task: &Task, parts: &Parts) -> Option<Position> {
+    fn without_waiting(&self, now: Instant, task: &Task, parts: &ShardParts) -> Option<Position> {
         let least = match &task.call {
             // The store has just said that an earlier position is gone.
-            _ if matches!(task.stage, Stage::Asking(_)) => return None,
+            _ if matches!(task.stage, TaskStage::Querying(_)) => return None,
             Call::Read { entities, .. } if entities.iter().any(|it| self.turns.is_hot(&it.0)) => {
                 return None;
             }
@@ -163,7 +174,7 @@ impl Gateway {
             }
             _ => return None,
         };
-        let recent = self.queries.at_hand(parts).max(self.view.oldest_recent(now));
+        let recent = self.queries.nearby(parts).max(self.view.oldest_recent(now));
         Some(recent.max(task.bookmark.position).max(least.unwrap_or_default()))
     }
 
@@ -172,23 +183,24 @@ impl Gateway {
         now: Instant,
         task: &mut Task,
         at: Position,
-        (plan, parts): (Plan, Parts),
-    ) -> Step {
+        (plan, parts): (ReadPlan, ShardParts),
+    ) -> TaskResult {
         if parts.is_empty() {
             return Err(Error::invalid("the page token is for a shard that does not exist"));
         }
         self.abandon(task);
         // A store has `S(0)` only once it has passed the import, if there is one, at position 1.
         let once = at.max(self.view.head().min(Position(1)));
-        if parts.iter().any(|(_, query)| first_budget(query) > Budget::Light) {
+        if parts.iter().any(|(_, query)| first_budget(query) > QueryBudget::Light) {
             task.is_slow = true;
         }
         let owner = (task.id, task.deadline);
         let positions = (at, once, self.view.head());
         let start = |(address, query)| self.queries.start(now, owner, address, positions, query);
-        let tickets: SmallVec<_> = parts.into_iter().map(start).collect();
-        let answers = vec![None; tickets.len()];
-        task.stage = Stage::Asking(Asking { at, plan, tickets, answers, found: 0 });
+        let correlation_ids: SmallVec<_> = parts.into_iter().map(start).collect();
+        let answers = vec![None; correlation_ids.len()];
+        task.stage =
+            TaskStage::Querying(PendingRead { at, plan, correlation_ids, answers, found: 0 });
         Ok(None)
     }
 
@@ -196,9 +208,9 @@ impl Gateway {
         &mut self,
         now: Instant,
         task: &mut Task,
-        ticket: Ticket,
-        answer: Result<Answer, QueryError>,
-    ) -> Step {
+        correlation_id: CorrelationId,
+        answer: Result<QueryAnswer, QueryError>,
+    ) -> TaskResult {
         let answer = match answer {
             Ok(answer) => answer,
             Err(QueryError::OverBudget(_)) => {
@@ -207,8 +219,10 @@ impl Gateway {
             }
             Err(error) => return self.on_failure(now, task, error),
         };
-        let Stage::Asking(asking) = &mut task.stage else { unreachable!("it was not abandoned") };
-        if let Answer::Entities { bytes, .. } = answer {
+        let TaskStage::Querying(asking) = &mut task.stage else {
+            unreachable!("it was not abandoned")
+        };
+        if let QueryAnswer::Entities { bytes, .. } = answer {
             asking.found = asking.found.saturating_add(bytes);
         }
         if asking.found > limits::ANSWER_BYTES {
@@ -216,19 +230,23 @@ impl Gateway {
         } else if asking.answers.iter().filter(|answer| answer.is_none()).count() > 1 {
             self.charge(task, &answer)?;
         }
-        let Stage::Asking(asking) = &mut task.stage else { unreachable!("it is still asking") };
-        let part = asking.tickets.iter().position(|asked| *asked == ticket);
+        let TaskStage::Querying(asking) = &mut task.stage else {
+            unreachable!("it is still asking")
+        };
+        let part = asking.correlation_ids.iter().position(|asked| *asked == correlation_id);
         asking.answers[part.expect("the ticket is this task's")] = Some(answer);
         if asking.answers.iter().any(Option::is_none) {
             return Ok(None);
         }
-        let stage = std::mem::replace(&mut task.stage, Stage::Waiting(Freshness::Unknown));
-        let Stage::Asking(Asking { at, plan, answers, .. }) = stage else { unreachable!() };
+        let stage = std::mem::replace(&mut task.stage, TaskStage::Waiting(Freshness::Unknown));
+        let TaskStage::Querying(PendingRead { at, plan, answers, .. }) = stage else {
+            unreachable!()
+        };
         self.assemble(now, task, at, plan, answers.into_iter().flatten().collect())
     }
 
-    fn on_failure(&mut self, now: Instant, task: &mut Task, error: QueryError) -> Step {
-        let Stage::Asking(Asking { at, plan, .. }) = &task.stage else {
+    fn on_failure(&mut self, now: Instant, task: &mut Task, error: QueryError) -> TaskResult {
+        let TaskStage::Querying(PendingRead { at, plan, .. }) = &task.stage else {
             unreachable!("it was asking")
         };
         let (at, is_fixed) = (*at, matches!(self.snapshot_wanted(&task.call)?, At::Exactly(_)));
@@ -240,18 +258,25 @@ impl Gateway {
         };
         match (&task.call, plan) {
             // The archive keeps every position.
-            (Call::Read { entities, .. }, Plan::Get { kind: StoreKind::Kv, .. }) if is_fixed => {
+            (Call::Read { entities, .. }, ReadPlan::Get { kind: StoreKind::Kv, .. })
+                if is_fixed =>
+            {
                 let plan = reading::plan_get(&self.cluster, StoreKind::Archive, entities);
                 self.ask(now, task, at, plan)
             }
             // The stream has dropped its oldest events, and will drop more while this runs.
-            (_, &Plan::Verify { audit, changes_after, .. }) if oldest <= at => {
+            (_, &ReadPlan::Verify { verify_id, changes_after, .. }) if oldest <= at => {
                 let changes_after = changes_after.max(oldest + (at - oldest) / 2);
-                self.ask(now, task, at, reading::plan_verify(&self.cluster, audit, changes_after))
+                self.ask(
+                    now,
+                    task,
+                    at,
+                    reading::plan_verify(&self.cluster, verify_id, changes_after),
+                )
             }
             // A store did not begin in time, or has restarted since. They all start over.
-            (_, &Plan::Verify { audit, .. }) if newest > at => {
-                let plan = reading::plan_verify(&self.cluster, audit, Position::ZERO);
+            (_, &ReadPlan::Verify { verify_id, .. }) if newest > at => {
+                let plan = reading::plan_verify(&self.cluster, verify_id, Position::ZERO);
                 self.ask(now, task, newest, plan)
             }
             (call, _) if !is_fixed && newest > at && !matches!(call, Call::Events { .. }) => {
@@ -269,22 +294,22 @@ impl Gateway {
         now: Instant,
         task: &mut Task,
         at: Position,
-        plan: Plan,
-        answers: Vec<Answer>,
-    ) -> Step {
-        let page = |call, after| Page::following(call, self.cluster.id(), at, after);
+        plan: ReadPlan,
+        answers: Vec<QueryAnswer>,
+    ) -> TaskResult {
+        let page = |call, after| PageCursor::following(call, self.cluster.id(), at, after);
         let reply = match (&mut task.call, plan) {
-            (Call::Transact { transaction, .. }, Plan::Get { parts, .. }) => {
+            (Call::Transact { transaction, .. }, ReadPlan::Get { parts, .. }) => {
                 let (found, removals_after) = reading::entities(&parts, answers)?;
-                let evidence = evidence::gather(transaction, at, &found, removals_after);
-                return self.propose(now, task, evidence);
+                let pre_read = pre_read::gather(transaction, at, &found, removals_after);
+                return self.propose(now, task, pre_read);
             }
-            (Call::Read { entities, .. }, Plan::Get { parts, .. }) => {
+            (Call::Read { entities, .. }, ReadPlan::Get { parts, .. }) => {
                 let (states, _) = reading::entities(&parts, answers)?;
                 let keys = entities.drain(..).map(|(key, _)| key);
                 Reply::Read { position: at, entities: keys.zip(states).collect() }
             }
-            (Call::Search { limit, .. }, Plan::Search { first }) => {
+            (Call::Search { limit, .. }, ReadPlan::Search { first }) => {
                 let (entities, last) = reading::hits(first, *limit, answers)?;
                 let next_page = last.map(|after| page(&task.call, after).token());
                 Reply::Search { position: at, entities, next_page }
@@ -298,10 +323,10 @@ impl Gateway {
                 task.bookmark.position = task.bookmark.position.max(through);
                 return Ok(Some(Reply::Events { entries, through, more: through < at }));
             }
-            (_, Plan::Verify { copies, audit, changes_after }) => {
+            (_, ReadPlan::Verify { copies, verify_id, changes_after }) => {
                 match reading::still_digesting(&answers) {
                     Some(percent) => {
-                        let after = After::Audit(audit, changes_after);
+                        let after = ResumePoint::Verify(verify_id, changes_after);
                         let resume = page(&task.call, after).token();
                         Reply::Verifying { position: at, percent, resume }
                     }
@@ -316,71 +341,79 @@ impl Gateway {
         Ok(Some(reply))
     }
 
-    fn propose(&mut self, now: Instant, task: &mut Task, evidence: Option<Evidence>) -> Step {
-        if let (Call::Transact { transaction, .. }, Some(evidence)) = (&task.call, &evidence) {
-            task.cost = Proposal::budget_for(self.cluster.attributes(), transaction, Some(evidence))
+    fn propose(&mut self, now: Instant, task: &mut Task, pre_read: Option<PreRead>) -> TaskResult {
+        if let (Call::Transact { transaction, .. }, Some(pre_read)) = (&task.call, &pre_read) {
+            task.cost = Proposal::budget_for(self.cluster.attributes(), transaction, Some(pre_read))
                 as usize;
             if self.queue_for_credit(now, task)? {
                 return Ok(None);
             }
         }
-        self.charge(task, &evidence)?;
-        let (stamp, motion) = match &mut task.call {
-            // One with an id may be the resend of one that committed, which only a judge knows.
-            Call::Transact { stamp: None, transaction }
-                if evidence.is_none() && !transaction.inputs_as_named().is_empty() =>
+        self.charge(task, &pre_read)?;
+        let (idempotency_key, command) = match &mut task.call {
+            // One with an id may be the resend of one that committed, which only a certifier knows.
+            Call::Transact { idempotency_key: None, transaction }
+                if pre_read.is_none() && !transaction.inputs_as_named().is_empty() =>
             {
-                return Err(sending::too_large());
+                return Err(submitter::too_large());
             }
-            Call::Transact { stamp, transaction } => (
-                stamp.take(),
-                Motion::Transact { transaction: std::mem::take(transaction), evidence },
+            Call::Transact { idempotency_key, transaction } => (
+                idempotency_key.take(),
+                Command::Transact { transaction: std::mem::take(transaction), pre_read },
             ),
-            Call::Import { recipe } => (None, Motion::Import { recipe: std::mem::take(recipe) }),
+            Call::Import { recipe } => (None, Command::Import { recipe: std::mem::take(recipe) }),
             _ => unreachable!("no other call is proposed"),
         };
         let proposal = Proposal {
-            caller: self.sendings.caller(task.standing.bid()),
-            stamp: stamp.unwrap_or_else(|| self.sendings.stamp()),
+            caller: self.submitter.caller(task.turn_state.turn_claim()),
+            idempotency_key: idempotency_key.unwrap_or_else(|| self.submitter.idempotency_key()),
             deadline: self.view.log_time(task.deadline),
             budget: task.cost as u32,
-            motion,
+            command,
         };
         self.log(now, task, Payload::Proposal(Box::new(proposal)))
     }
 
-    fn log(&mut self, now: Instant, task: &mut Task, payload: Payload) -> Step {
-        self.rooms.require(payload.stripe())?;
-        self.sendings.require_room(now, &payload)?;
+    fn log(&mut self, now: Instant, task: &mut Task, payload: Payload) -> TaskResult {
+        self.disk_pressure.require(payload.stripe())?;
+        self.submitter.require_room(now, &payload)?;
         self.abandon(task);
-        let ticket = self.sendings.start(now, task.id, payload, &self.view);
-        if task.standing.bid().is_some() {
-            self.turns.expect(ticket, task.id);
+        let correlation_id = self.submitter.start(now, task.id, payload, &self.view);
+        if task.turn_state.turn_claim().is_some() {
+            self.turns.expect(correlation_id, task.id);
         }
-        task.stage = Stage::Logging(ticket);
+        task.stage = TaskStage::Logging(correlation_id);
         Ok(None)
     }
 
     /// Takes the log's answer.
-    pub(super) fn conclude(&mut self, now: Instant, task: &mut Task, ending: Ending) -> Step {
+    pub(super) fn conclude(
+        &mut self,
+        now: Instant,
+        task: &mut Task,
+        ending: SubmitResult,
+    ) -> TaskResult {
         let (position, reply) = match (ending?, &task.call) {
-            (Logged::Passed(block), _) if matches!(task.stage, Stage::Waiting(_)) => {
+            (Logged::Passed(block), _) if matches!(task.stage, TaskStage::Waiting(_)) => {
                 self.abandon(task);
                 task.bookmark.cover(block);
-                task.stage = Stage::Waiting(Freshness::Known);
+                task.stage = TaskStage::Waiting(Freshness::Known);
                 return self.start(now, task);
             }
-            (Logged::Written(Receipt::Regional(block)), Call::Write { ack: Ack::Regional, .. }) => {
+            (
+                Logged::Written(WriteAck::Regional(block)),
+                Call::Write { ack: Ack::Regional, .. },
+            ) => {
                 task.bookmark.cover(block);
                 return Ok(Some(Reply::Write { position: None }));
             }
-            (Logged::Written(Receipt::Global(position)), Call::Write { ack, .. }) => {
+            (Logged::Written(WriteAck::Global(position)), Call::Write { ack, .. }) => {
                 (position, Reply::Write { position: (*ack == Ack::Global).then_some(position) })
             }
-            (Logged::Ruled(Outcome::Committed { position }), Call::Import { .. }) => {
+            (Logged::Certified(Outcome::Committed { position }), Call::Import { .. }) => {
                 (position, Reply::Import { position })
             }
-            (Logged::Ruled(outcome), Call::Transact { .. }) => {
+            (Logged::Certified(outcome), Call::Transact { .. }) => {
                 (outcome.position(), Reply::Transact(outcome))
             }
             (Logged::OverBudget, _) => {
@@ -394,19 +427,25 @@ impl Gateway {
         Ok(self.hold(now, task, reply))
     }
 
-    pub(super) fn time_out(&mut self, now: Instant, task: &mut Task) -> Step {
+    pub(super) fn time_out(&mut self, now: Instant, task: &mut Task) -> TaskResult {
         let known = self.view.head().max(task.bookmark.position);
         match (&task.stage, &task.call) {
-            (Stage::Logging(ticket), _) => Err(self.sendings.overdue(*ticket, self.view.health())),
-            (Stage::Waiting(_), Call::Events { after: Some(after), .. }) if *after <= known => {
+            (TaskStage::Logging(correlation_id), _) => {
+                Err(self.submitter.overdue(*correlation_id, self.view.health()))
+            }
+            (TaskStage::Waiting(_), Call::Events { after: Some(after), .. }) if *after <= known => {
                 Ok(Some(no_events(task, *after)))
             }
-            (Stage::Waiting(_), _) => Err(unavailable(
+            (TaskStage::Waiting(_), _) => Err(unavailable(
                 "this region has not yet caught up with the request's bookmark or position",
             )),
-            (Stage::Admitting { claim, .. }, _) => Err(self.admission.refuse(now, *claim, task)),
-            (Stage::Paused(pause), _) => pause.cut_short(),
-            (Stage::Asking(_), _) => Err(unavailable("no copy of the store answered in time")),
+            (TaskStage::Admitting { claim, .. }, _) => {
+                Err(self.admission.refuse(now, *claim, task))
+            }
+            (TaskStage::Paused(pause), _) => pause.cut_short(),
+            (TaskStage::Querying(_), _) => {
+                Err(unavailable("no copy of the store answered in time"))
+            }
         }
     }
 }

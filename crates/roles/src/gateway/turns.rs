@@ -9,60 +9,60 @@ use std::time::Duration;
 
 use meridian_model::api::{Call, Code, Error, Reply};
 use meridian_model::{
-    Field, Instant, Intent, Key, Lookup, Name, Outcome, Peer, Position, Selection, Target,
-    Transaction,
+    Field, Instant, Key, Name, Outcome, Peer, Position, Selection, Transaction, UnorderedMap,
+    WriteIntent, WriteTarget,
 };
-use meridian_protocol::turns::{Bid, Cue, Knock, LineId};
-use meridian_protocol::{Effect, Leader, Message, SendTo, Ticket};
+use meridian_protocol::turns::{TurnClaim, TurnRequest, TurnSignal, WaitQueueId};
+use meridian_protocol::{CorrelationId, Effect, LeaderHint, Message, SendTo};
 
-use super::view::BULLETIN_LIFE;
-use super::{Freshness, Gateway, RETRY_HINT, SWEEP, Stage, Step, Task, TaskId};
+use super::view::REGION_METADATA_LIFE;
+use super::{Freshness, Gateway, RETRY_HINT, SWEEP, Task, TaskId, TaskResult, TaskStage};
 
 /// A little longer than the leader keeps anyone at the door.
-const DOOR_LIMIT: Duration = Duration::from_millis(400);
+const ENTRY_LIMIT: Duration = Duration::from_millis(400);
 /// The longest that a rejection is held, whatever its caller's timeout.
-const LINE_LIMIT: Duration = Duration::from_secs(4);
+const QUEUE_LIMIT: Duration = Duration::from_secs(4);
 /// The first part of a refusal's hint is waited out here, which also paces those who ignore hints.
 const REFUSAL_DELAY: Duration = Duration::from_millis(100);
 
 /// How far a transaction has come with its turn.
 #[derive(Clone, Copy, Debug, Default)]
-pub(super) enum Standing {
+pub(super) enum TurnState {
     #[default]
-    Unasked,
+    NotRequested,
     /// It is to be logged and answered like any other.
     Free,
     /// If it is rejected, its caller waits for a turn.
-    Bidding(Bid),
+    Claiming(TurnClaim),
 }
 
-impl Standing {
-    pub(super) fn bid(self) -> Option<Bid> {
-        if let Self::Bidding(bid) = self { Some(bid) } else { None }
+impl TurnState {
+    pub(super) fn turn_claim(self) -> Option<TurnClaim> {
+        if let Self::Claiming(turn_claim) = self { Some(turn_claim) } else { None }
     }
 }
 
-/// A task that waits for a cue, or for a time.
-pub(super) struct Pause {
-    pub(super) ticket: Ticket,
+/// A task that waits for a turn signal, or for a time.
+pub(super) struct TurnWait {
+    pub(super) correlation_id: CorrelationId,
     /// Who is to give it.
-    usher: Option<Leader>,
+    turn_coordinator: Option<LeaderHint>,
     until: Instant,
     /// The answer that is being held back; `None` at the door.
     answer: Option<Result<Outcome, Error>>,
 }
 
 #[derive(Default)]
-pub(super) struct Turns {
+pub(super) struct TurnClient {
     /// The hot attributes of each entity that has any, and when the leader last named them.
-    hot: Lookup<Key, BTreeSet<Name>>,
+    hot: UnorderedMap<Key, BTreeSet<Name>>,
     heard: Instant,
     /// The tasks that have knocked or bid.
-    expecting: BTreeMap<Ticket, TaskId>,
-    knocks: Vec<Knock>,
+    expecting: BTreeMap<CorrelationId, TaskId>,
+    turn_requests: Vec<TurnRequest>,
 }
 
-impl Turns {
+impl TurnClient {
     pub(super) fn on_hot(&mut self, now: Instant, fields: Vec<Field>) {
         self.hot.clear();
         self.heard = now;
@@ -75,25 +75,25 @@ impl Turns {
         self.hot.get(entity).is_some()
     }
 
-    pub(super) fn expect(&mut self, ticket: Ticket, task: TaskId) {
-        self.expecting.insert(ticket, task);
+    pub(super) fn expect(&mut self, correlation_id: CorrelationId, task: TaskId) {
+        self.expecting.insert(correlation_id, task);
     }
 
-    pub(super) fn forget(&mut self, ticket: Ticket) {
-        self.expecting.remove(&ticket);
+    pub(super) fn forget(&mut self, correlation_id: CorrelationId) {
+        self.expecting.remove(&correlation_id);
     }
 
-    pub(super) fn flush(&mut self, usher: Option<Peer>, effects: &mut Vec<Effect>) {
-        let knocks = std::mem::take(&mut self.knocks);
-        if let Some(usher) = usher.filter(|_| !knocks.is_empty()) {
-            effects.send(usher, Message::Knocks(knocks));
+    pub(super) fn flush(&mut self, turn_coordinator: Option<Peer>, effects: &mut Vec<Effect>) {
+        let turn_requests = std::mem::take(&mut self.turn_requests);
+        if let Some(turn_coordinator) = turn_coordinator.filter(|_| !turn_requests.is_empty()) {
+            effects.send(turn_coordinator, Message::TurnRequests(turn_requests));
         }
     }
 
     /// The first hot field, by name, that the transaction both reads and writes, and where it read it. Those
     /// that only read a field, or only write it, do not reject each other.
     fn contested(&self, now: Instant, transaction: &Transaction) -> Option<(Field, Position)> {
-        if now - self.heard >= BULLETIN_LIFE {
+        if now - self.heard >= REGION_METADATA_LIFE {
             return None;
         }
         let written = self.hot_writes(transaction);
@@ -114,8 +114,8 @@ impl Turns {
         transaction: &'a Transaction,
     ) -> BTreeMap<&'a Key, BTreeSet<&'a Name>> {
         let mut written = BTreeMap::<_, BTreeSet<_>>::new();
-        for Intent { target, remove, edits } in &transaction.writes {
-            let Target::Key(entity) = target else { continue };
+        for WriteIntent { target, remove, edits } in &transaction.writes {
+            let WriteTarget::Key(entity) = target else { continue };
             let Some(hot) = self.hot.get(entity) else { continue };
             let names = written.entry(entity).or_default();
             if *remove && names.len() < hot.len() {
@@ -129,55 +129,68 @@ impl Turns {
 
 impl Gateway {
     /// Returns whether the task must now wait at a door.
-    pub(super) fn knock(&mut self, now: Instant, task: &mut Task) -> bool {
-        let (Call::Transact { stamp, transaction }, Standing::Unasked) =
-            (&task.call, task.standing)
+    pub(super) fn request_turn(&mut self, now: Instant, task: &mut Task) -> bool {
+        let (Call::Transact { idempotency_key, transaction }, TurnState::NotRequested) =
+            (&task.call, task.turn_state)
         else {
             return false;
         };
         let Some((field, read)) = self.turns.contested(now, transaction) else { return false };
-        let (ticket, line) = (self.sendings.spare_ticket(), LineId::of(&field));
-        let patience = (task.deadline - now).min(LINE_LIMIT);
-        self.turns.knocks.push(Knock { ticket, line, read, stamp: stamp.clone(), patience });
-        task.standing = Standing::Free;
-        self.pause(task, ticket, now + DOOR_LIMIT, None);
+        let (correlation_id, wait_queue) =
+            (self.submitter.spare_correlation_id(), WaitQueueId::of(&field));
+        let timeout = (task.deadline - now).min(QUEUE_LIMIT);
+        self.turns.turn_requests.push(TurnRequest {
+            correlation_id,
+            wait_queue,
+            read,
+            idempotency_key: idempotency_key.clone(),
+            timeout,
+        });
+        task.turn_state = TurnState::Free;
+        self.pause(task, correlation_id, now + ENTRY_LIMIT, None);
         true
     }
 
     /// Returns the reply, unless it is a rejection that must wait for its caller's turn.
     pub(super) fn hold(&mut self, now: Instant, task: &mut Task, reply: Reply) -> Option<Reply> {
-        match (&task.stage, task.standing, reply) {
+        match (&task.stage, task.turn_state, reply) {
             (
-                &Stage::Logging(ticket),
-                Standing::Bidding(bid),
+                &TaskStage::Logging(correlation_id),
+                TurnState::Claiming(turn_claim),
                 Reply::Transact(rejection @ Outcome::Rejected { .. }),
             ) => {
                 if self.charge(task, &rejection).is_err() {
                     return Some(Reply::Transact(rejection));
                 }
-                self.pause(task, ticket, now + bid.patience(), Some(Ok(rejection)));
+                self.pause(task, correlation_id, now + turn_claim.timeout(), Some(Ok(rejection)));
                 None
             }
             (.., reply) => Some(reply),
         }
     }
 
-    pub(super) fn on_cue(&mut self, now: Instant, ticket: Ticket, cue: Cue) {
-        let Some(&id) = self.turns.expecting.get(&ticket) else { return };
+    pub(super) fn on_turn_signal(
+        &mut self,
+        now: Instant,
+        correlation_id: CorrelationId,
+        turn_signal: TurnSignal,
+    ) {
+        let Some(&id) = self.turns.expecting.get(&correlation_id) else { return };
         self.resume(now, id, |gateway, task| {
-            let is_at_door = matches!(&task.stage, Stage::Paused(pause) if pause.answer.is_none());
-            match cue {
-                Cue::Enter(bid) if is_at_door => {
-                    task.standing = bid.map_or(Standing::Free, Standing::Bidding);
+            let is_at_entry_queue =
+                matches!(&task.stage, TaskStage::Paused(pause) if pause.answer.is_none());
+            match turn_signal {
+                TurnSignal::Enter(turn_claim) if is_at_entry_queue => {
+                    task.turn_state = turn_claim.map_or(TurnState::Free, TurnState::Claiming);
                 }
-                Cue::Full(hint) if is_at_door => {
+                TurnSignal::Full(hint) if is_at_entry_queue => {
                     let refusal = contended(hint.saturating_sub(REFUSAL_DELAY));
-                    gateway.pause(task, ticket, now + REFUSAL_DELAY, Some(Err(refusal)));
+                    gateway.pause(task, correlation_id, now + REFUSAL_DELAY, Some(Err(refusal)));
                     return Ok(None);
                 }
                 // It may overtake the rejection, which is then not held at all.
-                Cue::Release(written) if !is_at_door => {
-                    task.standing = Standing::Free;
+                TurnSignal::Release(written) if !is_at_entry_queue => {
+                    task.turn_state = TurnState::Free;
                     task.bookmark.position = task.bookmark.position.max(written);
                     gateway.view.on_acked(written);
                 }
@@ -187,20 +200,20 @@ impl Gateway {
         });
     }
 
-    /// Ends the pauses that no cue will end in time.
+    /// Ends the pauses that no turn signal will end in time.
     pub(super) fn sweep_pauses(&mut self, now: Instant) {
-        let usher = self.view.leader(None);
+        let turn_coordinator = self.view.leader(None);
         let is_over = |id: &TaskId| {
-            let Some(Task { stage: Stage::Paused(pause), deadline, .. }) = self.tasks.get(*id)
+            let Some(Task { stage: TaskStage::Paused(pause), deadline, .. }) = self.tasks.get(*id)
             else {
                 return false;
             };
             let is_last_call = pause.answer.is_some() && now + 2 * SWEEP >= *deadline;
-            now >= pause.until || pause.usher != usher || is_last_call
+            now >= pause.until || pause.turn_coordinator != turn_coordinator || is_last_call
         };
         for id in self.turns.expecting.values().copied().filter(is_over).collect::<Vec<_>>() {
             self.resume(now, id, |gateway, task| {
-                task.standing = Standing::Free;
+                task.turn_state = TurnState::Free;
                 gateway.go_on(now, task)
             });
         }
@@ -209,31 +222,36 @@ impl Gateway {
     fn pause(
         &mut self,
         task: &mut Task,
-        ticket: Ticket,
+        correlation_id: CorrelationId,
         until: Instant,
         answer: Option<Result<Outcome, Error>>,
     ) {
         self.abandon(task);
-        self.turns.expect(ticket, task.id);
+        self.turns.expect(correlation_id, task.id);
         self.admission.release(task);
-        let usher = self.view.leader(None);
-        task.stage = Stage::Paused(Box::new(Pause { ticket, usher, until, answer }));
+        let turn_coordinator = self.view.leader(None);
+        task.stage = TaskStage::Paused(Box::new(TurnWait {
+            correlation_id,
+            turn_coordinator,
+            until,
+            answer,
+        }));
     }
 
-    fn go_on(&mut self, now: Instant, task: &mut Task) -> Step {
-        let Stage::Paused(pause) = &task.stage else { return Ok(None) };
+    fn go_on(&mut self, now: Instant, task: &mut Task) -> TaskResult {
+        let TaskStage::Paused(pause) = &task.stage else { return Ok(None) };
         if pause.answer.is_some() {
             return pause.cut_short();
         }
         self.abandon(task);
-        task.stage = Stage::Waiting(Freshness::Unknown);
+        task.stage = TaskStage::Waiting(Freshness::Unknown);
         self.start(now, task)
     }
 }
 
-impl Pause {
+impl TurnWait {
     /// What to tell the caller, if it is to wait no longer.
-    pub(super) fn cut_short(&self) -> Step {
+    pub(super) fn cut_short(&self) -> TaskResult {
         let answer = self.answer.clone().unwrap_or_else(|| Err(contended(RETRY_HINT)));
         answer.map(|rejection| Some(Reply::Transact(rejection)))
     }

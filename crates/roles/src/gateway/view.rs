@@ -8,14 +8,14 @@ use meridian_model::{
     BlockId, Bookmark, Cluster, Epoch, Instant, Lane, LogTime, Origin, Position, Region, Stripe,
 };
 use meridian_protocol::planted::Bug;
-use meridian_protocol::{Boot, Bulletin, Health, Leader, Progress};
+use meridian_protocol::{BootId, CertifierProgress, LeaderHint, RegionHealth, RegionMetadata};
 
 use super::unavailable;
 
 /// A hub's word on the region's health is good for this long.
-pub(super) const BULLETIN_LIFE: Duration = Duration::from_secs(1);
+pub(super) const REGION_METADATA_LIFE: Duration = Duration::from_secs(1);
 /// The gateway's idea of log time runs behind by up to an idle fold, and by the trips that the
-/// fold and its ruling have made.
+/// fold and its verdict batch have made.
 const DEADLINE_SLACK: Duration = Duration::from_secs(1);
 
 /// A read may leave out what the gateway has heard of within this long, rather than wait for it.
@@ -23,41 +23,41 @@ const LEEWAY: Duration = Duration::from_millis(25);
 
 /// What one hub said last.
 #[derive(Clone, Copy)]
-struct Word {
-    edition: (Boot, u64),
-    health: Health,
+struct HubReport {
+    revision: (BootId, u64),
+    health: RegionHealth,
     round_trip: Duration,
     heard: Instant,
 }
 
-pub(super) struct View {
+pub(super) struct RegionState {
     /// The region's log, in the latest epoch that any hub has named.
     home: Origin,
-    /// The furthest that any judge has come, and when its log time was first heard.
-    progress: (Progress, Instant),
-    /// Where the judges had come to before each recent piece of news, and when that came.
+    /// The furthest that any certifier has come, and when its log time was first heard.
+    progress: (CertifierProgress, Instant),
+    /// Where the certifiers had come to before each recent piece of news, and when that came.
     trail: VecDeque<(Instant, Position)>,
     /// The latest position given to any caller.
     acked: Position,
-    health: Health,
-    hubs: Vec<Option<Word>>,
+    health: RegionHealth,
+    hubs: Vec<Option<HubReport>>,
     /// Some hub has said that its position is not an old one.
     has_snapshot: bool,
     round_trip: Duration,
-    /// See [`Progress::queue`]. Any hub's will do.
+    /// See [`CertifierProgress::queue`]. Any hub's will do.
     queue: Duration,
-    sequencer: Option<Leader>,
-    stripes: Vec<Option<Leader>>,
+    sequencer: Option<LeaderHint>,
+    stripes: Vec<Option<LeaderHint>>,
 }
 
-impl View {
+impl RegionState {
     pub(super) fn new(cluster: &Cluster, home: Region) -> Self {
         Self {
             home: Origin::first(home),
             progress: Default::default(),
             trail: VecDeque::new(),
             acked: Position::ZERO,
-            health: Health::Starting,
+            health: RegionHealth::Starting,
             hubs: vec![None; cluster.lanes().len()],
             has_snapshot: false,
             round_trip: Duration::ZERO,
@@ -86,7 +86,7 @@ impl View {
         self.progress.0.fresh_from
     }
 
-    pub(super) fn health(&self) -> Health {
+    pub(super) fn health(&self) -> RegionHealth {
         self.health
     }
 
@@ -98,7 +98,7 @@ impl View {
         self.queue
     }
 
-    pub(super) fn leader(&self, stripe: Option<Stripe>) -> Option<Leader> {
+    pub(super) fn leader(&self, stripe: Option<Stripe>) -> Option<LeaderHint> {
         stripe.map_or(self.sequencer, |stripe| self.stripes[stripe.index()])
     }
 
@@ -120,7 +120,7 @@ impl View {
     }
 
     /// Returns whether it was news.
-    pub(super) fn on_progress(&mut self, now: Instant, progress: Progress) -> bool {
+    pub(super) fn on_progress(&mut self, now: Instant, progress: CertifierProgress) -> bool {
         self.queue = progress.queue;
         let is_news = progress.head.fold > self.progress.0.head.fold;
         if is_news {
@@ -134,20 +134,26 @@ impl View {
     }
 
     /// Returns whether a leader has changed.
-    pub(super) fn on_bulletin(&mut self, now: Instant, lane: Lane, bulletin: Bulletin) -> bool {
-        let (Bulletin { edition, health, .. }, last) = (&bulletin, &mut self.hubs[lane.index()]);
-        if last.is_some_and(|last| last.edition.0 == edition.0 && last.edition.1 > edition.1) {
+    pub(super) fn on_region_metadata(
+        &mut self,
+        now: Instant,
+        lane: Lane,
+        region_metadata: RegionMetadata,
+    ) -> bool {
+        let (RegionMetadata { revision, health, .. }, last) =
+            (&region_metadata, &mut self.hubs[lane.index()]);
+        if last.is_some_and(|last| last.revision.0 == revision.0 && last.revision.1 > revision.1) {
             return false;
         }
-        let round_trip = bulletin.round_trip.min(Duration::from_secs(10));
-        *last = Some(Word { edition: *edition, health: *health, round_trip, heard: now });
-        let known = self.stripes.iter_mut().zip(bulletin.stripes);
+        let round_trip = region_metadata.round_trip.min(Duration::from_secs(10));
+        *last = Some(HubReport { revision: *revision, health: *health, round_trip, heard: now });
+        let known = self.stripes.iter_mut().zip(region_metadata.stripes);
         let mut changed = false;
-        for (known, claimed) in known.chain([(&mut self.sequencer, bulletin.sequencer)]) {
+        for (known, claimed) in known.chain([(&mut self.sequencer, region_metadata.sequencer)]) {
             changed |= claimed > *known;
             *known = claimed.max(*known);
         }
-        if bulletin.health < self.health {
+        if region_metadata.health < self.health {
             self.check_health(now);
         }
         changed
@@ -155,21 +161,22 @@ impl View {
 
     /// Returns whether it has changed.
     pub(super) fn check_health(&mut self, now: Instant) -> bool {
-        let current = self.hubs.iter().flatten().filter(|word| now - word.heard < BULLETIN_LIFE);
+        let current =
+            self.hubs.iter().flatten().filter(|word| now - word.heard < REGION_METADATA_LIFE);
         let best = current.map(|word| (word.health, word.round_trip)).min();
-        let (best, round_trip) = best.unwrap_or((Health::Starting, self.round_trip));
+        let (best, round_trip) = best.unwrap_or((RegionHealth::Starting, self.round_trip));
         self.round_trip = round_trip;
-        self.has_snapshot |= best != Health::Starting && !self.progress.0.folded.is_empty();
+        self.has_snapshot |= best != RegionHealth::Starting && !self.progress.0.folded.is_empty();
         std::mem::replace(&mut self.health, best) != best
     }
 
     pub(super) fn require_snapshot(&self) -> Result<(), Error> {
-        if self.has_snapshot { Ok(()) } else { Err(refusal(Health::Starting)) }
+        if self.has_snapshot { Ok(()) } else { Err(refusal(RegionHealth::Starting)) }
     }
 
     /// For whatever needs a new position.
     pub(super) fn require_open(&self) -> Result<(), Error> {
-        if self.health == Health::Open { Ok(()) } else { Err(refusal(self.health)) }
+        if self.health == RegionHealth::Open { Ok(()) } else { Err(refusal(self.health)) }
     }
 
     /// Replaces the bookmark's blocks that have been folded with a position that covers them.
@@ -180,7 +187,7 @@ impl View {
     }
 
     pub(super) fn is_folded(&self, block: BlockId) -> bool {
-        let Progress { folded, closed, .. } = &self.progress.0;
+        let CertifierProgress { folded, closed, .. } = &self.progress.0;
         let mut ends = folded.iter().chain(closed);
         ends.any(|last| last.origin == block.origin && last.number >= block.number)
     }
@@ -206,11 +213,11 @@ impl View {
     }
 }
 
-pub(super) fn refusal(health: Health) -> Error {
+pub(super) fn refusal(health: RegionHealth) -> Error {
     unavailable(match health {
-        Health::CutOff => "this region is cut off from the others",
-        Health::Behind => "this region is catching up with the global log",
-        Health::Starting => "this region is starting, or its cluster has not been founded",
-        Health::Open => "this region is choosing a leader",
+        RegionHealth::CutOff => "this region is cut off from the others",
+        RegionHealth::Behind => "this region is catching up with the global log",
+        RegionHealth::Starting => "this region is starting, or its cluster has not been founded",
+        RegionHealth::Open => "this region is choosing a leader",
     })
 }

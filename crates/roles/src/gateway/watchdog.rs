@@ -1,8 +1,9 @@
 //! Notices that transactions, or a stripe's writes, are not being decided, whatever the cause.
 //!
 //! It goes by outcomes: calls wait or fail, and no answer comes from the log. If it is asked
-//! while nobody runs transactions, it sends a barrier, which goes their way as far as the judges and
-//! takes no position. Stripes test themselves. Nothing acts on what it finds; that is for the operator.
+//! while nobody runs transactions, it sends a barrier, which goes their way as far as the
+//! certifiers and takes no position. Stripes test themselves. Nothing acts on what it finds; that
+//! is for the operator.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -10,11 +11,11 @@ use std::time::Duration;
 use meridian_model::api::{Call, Code, Error, Reply};
 use meridian_model::{BlockId, Cluster, Instant, Outcome, Stripe};
 use meridian_protocol::status::Undecided;
-use meridian_protocol::timing::PROBE_PACE;
-use meridian_protocol::{Denial, Health, Leader, Ticket};
+use meridian_protocol::timing::PROBE_INTERVAL;
+use meridian_protocol::{CorrelationId, DenialReason, LeaderHint, RegionHealth};
 
-use super::sending::{Payload, is_over_quota};
-use super::{Gateway, Stage, Task, TaskId};
+use super::submitter::{Payload, is_over_quota};
+use super::{Gateway, Task, TaskId, TaskStage};
 
 /// No call has this id.
 pub(super) const PROBE: TaskId = TaskId(0);
@@ -25,40 +26,40 @@ const REMEMBERED: Duration = Duration::from_secs(15);
 
 /// What is known of the transactions, or of one stripe's writes.
 #[derive(Clone, Copy, Default)]
-struct Record {
+struct DecisionHistory {
     decided: Instant,
-    failures: Option<Failures>,
+    failures: Option<FailureStreak>,
 }
 
 /// Calls have failed from `since` to `until`, with none decided.
 #[derive(Clone, Copy)]
-struct Failures {
+struct FailureStreak {
     since: Instant,
     until: Instant,
     /// They say nothing of how calls would fare in others.
-    conditions: Conditions,
+    conditions: ObservedConditions,
 }
 
 /// What a call's fate depends on, as far as the gateway can see.
 #[derive(Clone, Copy, PartialEq, Eq)]
-struct Conditions {
-    health: Health,
-    leader: Option<Leader>,
+struct ObservedConditions {
+    health: RegionHealth,
+    leader: Option<LeaderHint>,
     has_room: bool,
 }
 
 #[derive(Clone, Copy)]
-enum Probe {
+enum BarrierProbe {
     Unsent,
-    Sent(Ticket, Instant),
+    Sent(CorrelationId, Instant),
     Sealed(BlockId),
 }
 
 pub(super) struct Watchdog {
     /// In the order of [`kinds`].
-    records: Vec<Record>,
+    records: Vec<DecisionHistory>,
     /// When a probe was asked for, and how far it has come.
-    probe: Option<(Instant, Probe)>,
+    probe: Option<(Instant, BarrierProbe)>,
     /// When the last one got through.
     probed: Instant,
 }
@@ -85,31 +86,31 @@ pub(super) fn is_failure(error: &Error) -> bool {
     (error.code.is_refusal() || error.code == Code::Unknown) && !is_over_quota(error)
 }
 
-pub(super) fn is_decision(verdict: &Result<Outcome, Denial>) -> bool {
+pub(super) fn is_decision(verdict: &Result<Outcome, DenialReason>) -> bool {
     !matches!(verdict, Err(_) | Ok(Outcome::Expired { .. }))
 }
 
 impl Watchdog {
     pub(super) fn new(cluster: &Cluster) -> Self {
-        let records = kinds(cluster).map(|_| Record::default()).collect();
+        let records = kinds(cluster).map(|_| DecisionHistory::default()).collect();
         Self { records, probe: None, probed: Instant::ZERO }
     }
 
     /// The log has given a verdict or an ack, whether or not its caller still waits.
     pub(super) fn on_decided(&mut self, now: Instant, kind: Option<Stripe>) {
-        self.records[index(kind)] = Record { decided: now, failures: None };
+        self.records[index(kind)] = DecisionHistory { decided: now, failures: None };
     }
 }
 
 impl Task {
     /// Whether its own request keeps it waiting: for a bookmark, credit or its turn, or because it is heavy.
     fn waits_by_design(&self) -> bool {
-        self.is_slow || !matches!(self.stage, Stage::Asking(_) | Stage::Logging(_))
+        self.is_slow || !matches!(self.stage, TaskStage::Querying(_) | TaskStage::Logging(_))
     }
 }
 
 impl Gateway {
-    pub(super) fn note_ending(&mut self, now: Instant, task: &Task, ending: &Result<Reply, Error>) {
+    pub(super) fn note_result(&mut self, now: Instant, task: &Task, ending: &Result<Reply, Error>) {
         match ending {
             Err(error) if !is_failure(error) => return,
             Err(_) | Ok(Reply::Transact(Outcome::Expired { .. })) => {}
@@ -117,7 +118,7 @@ impl Gateway {
         }
         let is_own_doing = match task.stage {
             _ if now >= task.deadline => task.waits_by_design() || now - task.started < NOTABLE,
-            Stage::Waiting(_) => task.is_slow,
+            TaskStage::Waiting(_) => task.is_slow,
             _ => task.waits_by_design(),
         };
         if !is_own_doing {
@@ -128,27 +129,28 @@ impl Gateway {
     pub(super) fn note_failure(&mut self, span: Range<Instant>, call: &Call) {
         let Some(kind) = kind_of(&self.cluster, call) else { return };
         let conditions = self.conditions(kind);
-        let Record { decided, failures } = &mut self.watchdog.records[index(kind)];
+        let DecisionHistory { decided, failures } = &mut self.watchdog.records[index(kind)];
         let since = failures
             .filter(|it| it.conditions == conditions)
             .map_or(span.start, |it| it.since.min(span.start))
             .max(*decided);
-        *failures = Some(Failures { since, until: span.end, conditions });
+        *failures = Some(FailureStreak { since, until: span.end, conditions });
     }
 
     pub(super) fn start_probe(&mut self, now: Instant) {
         let Watchdog { records, probe, probed } = &mut self.watchdog;
-        if now - records[0].decided.max(*probed) >= PROBE_PACE {
-            probe.get_or_insert((now, Probe::Unsent));
+        if now - records[0].decided.max(*probed) >= PROBE_INTERVAL {
+            probe.get_or_insert((now, BarrierProbe::Unsent));
             self.advance_probe(now);
         }
     }
 
     pub(super) fn on_probe_sealed(&mut self, block: BlockId) {
         if let Some((_, probe)) = &mut self.watchdog.probe
-            && let Probe::Sent(ticket, _) = std::mem::replace(probe, Probe::Sealed(block))
+            && let BarrierProbe::Sent(correlation_id, _) =
+                std::mem::replace(probe, BarrierProbe::Sealed(block))
         {
-            self.sendings.cancel(ticket);
+            self.submitter.cancel(correlation_id);
         }
     }
 
@@ -163,45 +165,48 @@ impl Gateway {
         self.advance_probe(now);
     }
 
-    fn conditions(&self, kind: Option<Stripe>) -> Conditions {
+    fn conditions(&self, kind: Option<Stripe>) -> ObservedConditions {
         let (health, leader) = (self.view.health(), self.view.leader(kind));
-        Conditions { health, leader, has_room: self.rooms.have_room(kind) }
+        ObservedConditions { health, leader, has_room: self.disk_pressure.have_room(kind) }
     }
 
     fn advance_probe(&mut self, now: Instant) {
-        let is_open = self.view.health() == Health::Open;
+        let is_open = self.view.health() == RegionHealth::Open;
         let Watchdog { records, probe, probed } = &mut self.watchdog;
         let Some((due, stage)) = probe else { return };
         let is_over = records[0].decided > *due
-            || matches!(*stage, Probe::Sealed(block) if is_open && self.view.is_folded(block));
-        if matches!(*stage, Probe::Sealed(block) if block.origin.epoch < self.view.epoch()) {
-            *stage = Probe::Unsent;
+            || matches!(*stage, BarrierProbe::Sealed(block) if is_open && self.view.is_folded(block));
+        if matches!(*stage, BarrierProbe::Sealed(block) if block.origin.epoch < self.view.epoch()) {
+            *stage = BarrierProbe::Unsent;
         }
-        if let Probe::Sent(ticket, at) = *stage
-            && (is_over || now - at >= PROBE_PACE)
+        if let BarrierProbe::Sent(correlation_id, at) = *stage
+            && (is_over || now - at >= PROBE_INTERVAL)
         {
             // It is sent afresh, since resends grow ever rarer. Whatever failed, it has seen too.
-            self.sendings.cancel(ticket);
-            (*stage, records[0].failures) = (Probe::Unsent, None);
+            self.submitter.cancel(correlation_id);
+            (*stage, records[0].failures) = (BarrierProbe::Unsent, None);
         }
         if is_over {
             (*probe, *probed) = (None, now);
-        } else if is_open && matches!(stage, Probe::Unsent) {
-            *stage =
-                Probe::Sent(self.sendings.start(now, PROBE, Payload::Barrier, &self.view), now);
+        } else if is_open && matches!(stage, BarrierProbe::Unsent) {
+            *stage = BarrierProbe::Sent(
+                self.submitter.start(now, PROBE, Payload::Barrier, &self.view),
+                now,
+            );
         }
     }
 
     pub(super) fn undecided(&self, now: Instant) -> Vec<Undecided> {
         let Watchdog { records, probe, .. } = &self.watchdog;
-        let failing = |it: &Record| it.failures.map_or(Duration::ZERO, |it| it.until - it.since);
+        let failing =
+            |it: &DecisionHistory| it.failures.map_or(Duration::ZERO, |it| it.until - it.since);
         let mut times: Vec<Duration> = records.iter().map(failing).collect();
         let old = self.tasks.values().take_while(|task| now - task.started >= NOTABLE);
         let waiting = old.filter(|task| !task.waits_by_design());
         let waits =
             waiting.filter_map(|it| Some((kind_of(&self.cluster, &it.call)?, it.proceeded)));
         for (kind, since) in waits.chain(probe.map(|(due, _)| (None, due))) {
-            let Record { decided, failures } = records[index(kind)];
+            let DecisionHistory { decided, failures } = records[index(kind)];
             let since = failures.map_or(since, |it| it.since.min(since)).max(decided);
             times[index(kind)] = times[index(kind)].max(now - since);
         }

@@ -7,60 +7,60 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use meridian_model::{BlockNumber, FoldNumber, Instant};
-use meridian_protocol::Health;
+use meridian_protocol::RegionHealth;
 
 const CUT_OFF_AFTER: Duration = Duration::from_millis(700);
 /// Each is a time and a number of round trips. This one outlasts a change of leader, and the
 /// measuring of a round trip that has suddenly grown to 2 s.
 const BEHIND_AFTER: (Duration, u32) = (Duration::from_millis(2_500), 5);
 /// Lower than `BEHIND_AFTER`, so that a region on the edge does not flap.
-const LEVEL_WITHIN: (Duration, u32) = (Duration::from_millis(500), 2);
+const CAUGHT_UP_WITHIN: (Duration, u32) = (Duration::from_millis(500), 2);
 
-pub(super) struct Signs {
+pub(super) struct HealthInputs {
     /// It reaches a majority of the regions, counting its own.
     pub has_majority: bool,
-    /// See [`meridian_protocol::Bulletin::round_trip`].
+    /// See [`meridian_protocol::RegionMetadata::round_trip`].
     pub round_trip: Duration,
-    pub is_enrolled: bool,
+    pub is_joined: bool,
     /// It holds a fold that was committed after it started.
-    pub is_vouched: bool,
+    pub is_registered: bool,
     /// This region's blocks: sealed, and ruled on.
     pub sealed: BlockNumber,
     pub folded: BlockNumber,
-    /// The folds: known to be committed, ruled on by other judges, and ruled on here.
+    /// The folds: known to be committed, ruled on by other certifiers, and ruled on here.
     pub known: FoldNumber,
     pub offered: FoldNumber,
-    pub ruled: FoldNumber,
+    pub certified: FoldNumber,
 }
 
 #[derive(Debug)]
-struct Goal {
+struct CatchUpTarget {
     set_at: Instant,
     block: BlockNumber,
     fold: FoldNumber,
 }
 
 #[derive(Debug)]
-pub(super) struct Vitals {
-    health: Health,
+pub(super) struct HealthMonitor {
+    health: RegionHealth,
     had_majority: Instant,
     /// What it was when it was cut off.
-    before_cut: Health,
+    before_cut: RegionHealth,
     /// Those that it has yet to reach, oldest first.
-    goals: VecDeque<Goal>,
+    targets: VecDeque<CatchUpTarget>,
 }
 
-impl Vitals {
+impl HealthMonitor {
     pub(super) fn new(now: Instant) -> Self {
-        let health = Health::Starting;
-        Self { health, had_majority: now, before_cut: health, goals: VecDeque::new() }
+        let health = RegionHealth::Starting;
+        Self { health, had_majority: now, before_cut: health, targets: VecDeque::new() }
     }
 
-    pub(super) fn health(&self) -> Health {
+    pub(super) fn health(&self) -> RegionHealth {
         self.health
     }
 
-    pub(super) fn check(&mut self, now: Instant, signs: Signs) {
+    pub(super) fn check(&mut self, now: Instant, signs: HealthInputs) {
         let allowed = |(time, trips): (Duration, u32)| time + trips * signs.round_trip;
         let alone_for = now - self.had_majority;
         if signs.has_majority {
@@ -68,32 +68,39 @@ impl Vitals {
         } else if alone_for >= CUT_OFF_AFTER {
             return self.cut_off(&signs);
         }
-        if self.health == Health::CutOff {
+        if self.health == RegionHealth::CutOff {
             // A round trip that suddenly grows looks like a cut for as long, and leaves no backlog.
-            let was_brief = self.before_cut == Health::Open && alone_for < allowed(BEHIND_AFTER);
-            self.health = if was_brief { Health::Open } else { Health::Behind };
+            let was_brief =
+                self.before_cut == RegionHealth::Open && alone_for < allowed(BEHIND_AFTER);
+            self.health = if was_brief { RegionHealth::Open } else { RegionHealth::Behind };
         }
-        let is_reached = |goal: &mut Goal| signs.folded >= goal.block && signs.ruled >= goal.fold;
-        while let Some(goal) = self.goals.pop_front_if(is_reached) {
-            if now - goal.set_at <= allowed(LEVEL_WITHIN) {
-                self.health = Health::Open;
+        let is_reached =
+            |goal: &mut CatchUpTarget| signs.folded >= goal.block && signs.certified >= goal.fold;
+        while let Some(goal) = self.targets.pop_front_if(is_reached) {
+            if now - goal.set_at <= allowed(CAUGHT_UP_WITHIN) {
+                self.health = RegionHealth::Open;
             }
         }
-        while self.goals.pop_front_if(|goal| now - goal.set_at >= allowed(BEHIND_AFTER)).is_some() {
-            self.health = self.health.max(Health::Behind);
+        while self.targets.pop_front_if(|goal| now - goal.set_at >= allowed(BEHIND_AFTER)).is_some()
+        {
+            self.health = self.health.max(RegionHealth::Behind);
         }
-        if (signs.is_vouched && signs.is_enrolled) || self.health == Health::Open {
-            self.goals.push_back(Goal { set_at: now, block: signs.sealed, fold: signs.known });
+        if (signs.is_registered && signs.is_joined) || self.health == RegionHealth::Open {
+            self.targets.push_back(CatchUpTarget {
+                set_at: now,
+                block: signs.sealed,
+                fold: signs.known,
+            });
         }
     }
 
-    fn cut_off(&mut self, signs: &Signs) {
-        self.goals.clear();
+    fn cut_off(&mut self, signs: &HealthInputs) {
+        self.targets.clear();
         // The best that a cut-off hub can do is to be level with its neighbours.
-        let has_snapshot =
-            self.health != Health::Starting || (signs.is_enrolled && signs.ruled >= signs.offered);
-        if has_snapshot && self.health != Health::CutOff {
-            self.before_cut = std::mem::replace(&mut self.health, Health::CutOff);
+        let has_snapshot = self.health != RegionHealth::Starting
+            || (signs.is_joined && signs.certified >= signs.offered);
+        if has_snapshot && self.health != RegionHealth::CutOff {
+            self.before_cut = std::mem::replace(&mut self.health, RegionHealth::CutOff);
         }
     }
 }

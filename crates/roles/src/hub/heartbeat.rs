@@ -1,5 +1,5 @@
 //! What a hub tells others of itself: its offers and readiness to its peers, once a heartbeat, and
-//! its bulletin to the gateways.
+//! its region metadata to the gateways.
 
 use std::time::Duration;
 
@@ -7,39 +7,41 @@ use meridian_model::{Instant, Peer};
 use meridian_protocol::disk::TapeId;
 use meridian_protocol::timing::HEARTBEAT;
 use meridian_protocol::{
-    Bulletin, Effect, Health, Leader, Message, Offer, Readiness, SendTo, Standing,
+    Effect, LeaderHint, Message, Readiness, RegionHealth, RegionMetadata, ReplicaState, SendTo,
+    TapeOffer,
 };
-use meridian_replication::{Decided, Inputs};
+use meridian_replication::{CommittedTape, FitnessInputs};
 
-use super::health::Signs;
+use super::health::HealthInputs;
 use super::{Hub, hubs, stripe_replicas};
 
 impl Hub {
     pub(super) fn heartbeat(&mut self, now: Instant, effects: &mut Vec<Effect>) {
         self.next_heartbeat = now.next_beat(HEARTBEAT);
         self.links.heartbeat(now, effects);
-        self.survey(now);
-        self.vitals.check(now, self.signs(now));
-        self.compare(now, effects);
-        self.tell_closings(effects);
-        self.name_hot_fields(now, effects);
+        self.update_fitness(now);
+        self.health_monitor.check(now, self.health_inputs(now));
+        self.compare_tails(now, effects);
+        self.announce_epoch_ends(effects);
+        self.announce_hot_fields(now, effects);
         let leads = self.logs.sequencer.group.leading().is_some();
-        let rulings = self.court.rulings().offer();
-        let tapes: Vec<Offer> = self.logs.all().map(Decided::offer).chain([rulings]).collect();
+        let verdict_batches = self.certifier.verdict_batches().offer();
+        let tapes: Vec<TapeOffer> =
+            self.logs.all().map(CommittedTape::offer).chain([verdict_batches]).collect();
         let readiness = Readiness {
-            health: self.vitals.health(),
+            health: self.health_monitor.health(),
             ready: self.logs.ready.clone(),
-            reach: self.shortfall.reach(),
+            reach: self.merge_lag.reach(),
             queue: self.lane_queue(now),
         };
-        for hub in hubs(&self.cluster).filter(|hub| *hub != self.me && self.deals_with(*hub)) {
+        for hub in hubs(&self.cluster).filter(|hub| *hub != self.me && self.may_talk_to(*hub)) {
             effects.send(hub, Message::Offers { leads, tapes: tapes.clone() });
             effects.send(hub, Message::Readiness(readiness.clone()));
         }
         self.backlogs.on_readiness(now, self.me, readiness);
-        self.listeners.queue = self.cluster_queue(now);
+        self.subscribers.queue = self.cluster_queue(now);
         for replica in stripe_replicas(&self.cluster, self.me.region()) {
-            let mut tapes = vec![Offer { tape: TapeId::Shares, ..rulings }];
+            let mut tapes = vec![TapeOffer { tape: TapeId::CommitBatches, ..verdict_batches }];
             tapes.extend(self.sealed_of(replica).filter(|_| leads));
             effects.send(replica, Message::Offers { leads, tapes });
         }
@@ -47,7 +49,7 @@ impl Hub {
 
     /// See [`Readiness::queue`].
     fn lane_queue(&self, now: Instant) -> Duration {
-        let local = self.shares.queues().filter(|(it, _)| it.region() == self.me.region());
+        let local = self.commit_batches.queues().filter(|(it, _)| it.region() == self.me.region());
         let to_stores =
             local.map(|(replica, queue)| queue.saturating_add(self.lane.store_queue(now, replica)));
         to_stores.max().unwrap_or_default()
@@ -58,23 +60,27 @@ impl Hub {
     pub(super) fn cluster_queue(&self, now: Instant) -> Duration {
         let heard = hubs(&self.cluster).filter_map(|hub| self.backlogs.readiness(now, hub));
         let mut queues: Vec<Duration> =
-            heard.filter(|it| it.health == Health::Open).map(|it| it.queue).collect();
+            heard.filter(|it| it.health == RegionHealth::Open).map(|it| it.queue).collect();
         queues.sort_unstable();
         queues.get(queues.len().saturating_sub(1) / 2).copied().unwrap_or_default()
     }
 
     /// Tells each part what the links are like, and each group what it would have to work with.
-    fn survey(&mut self, now: Instant) {
+    fn update_fitness(&mut self, now: Instant) {
         let (links, region) = (&self.links, self.me.region());
         let to_stripes = self.cluster.stripes().map(|stripe| {
             links.to_most_of(self.cluster.lanes().map(|lane| Peer::Stripe { region, stripe, lane }))
         });
-        self.logs.sequencer.group.survey(links, Inputs::from_groups(to_stripes));
-        let mut inputs = self.shortfall.review(now, &self.logs.ready, links, &self.backlogs);
+        self.logs.sequencer.group.update_fitness(links, FitnessInputs::from_groups(to_stripes));
+        let mut inputs = self.merge_lag.review(now, &self.logs.ready, links, &self.backlogs);
         inputs.missing = inputs.missing.max(self.regions_out_of_reach(now));
-        self.merger.group.survey(links, inputs);
-        self.logs.mirrors.iter_mut().flatten().for_each(|mirror| mirror.follower.survey(links));
-        self.court.survey(links);
+        self.merger.group.update_fitness(links, inputs);
+        self.logs
+            .mirrors
+            .iter_mut()
+            .flatten()
+            .for_each(|mirror| mirror.follower.update_sources(links));
+        self.certifier.update_sources(links);
 
         let to_voters = hubs(&self.cluster).filter_map(|hub| links.round_trip(hub));
         self.backlogs.round_trip = to_voters.max().unwrap_or_default();
@@ -96,9 +102,9 @@ impl Hub {
             let in_lane = self.me.lane().and_then(|lane| self.links.round_trip(replica(lane)));
             in_lane.or(self.links.to_most_of(lanes.clone().map(replica))).is_some()
         });
-        let abroad = self.cluster.regions().len() as u16 - 1;
+        let remote = self.cluster.regions().len() as u16 - 1;
         let gets_batches = hears_of_batches && !self.lane.has_isolated_stripe(now);
-        u16::from(hears_sequencer.is_none()) + if gets_batches { 0 } else { abroad }
+        u16::from(hears_sequencer.is_none()) + if gets_batches { 0 } else { remote }
     }
 
     /// To the nearest hub of each region.
@@ -109,34 +115,34 @@ impl Hub {
         })
     }
 
-    fn signs(&self, now: Instant) -> Signs {
+    fn health_inputs(&self, now: Instant) -> HealthInputs {
         let reachable = self.round_trips().flatten().count();
-        let offered = self.court.offered_head(now);
-        Signs {
+        let offered = self.certifier.offered_head(now);
+        HealthInputs {
             has_majority: 2 * reachable > self.cluster.regions().len(),
             round_trip: self.round_trip,
-            is_enrolled: self.logs.sequencer.group.standing() != Standing::Blank,
-            is_vouched: self.merger.group.standing() == Standing::Vouched,
+            is_joined: self.logs.sequencer.group.replica_state() != ReplicaState::Empty,
+            is_registered: self.merger.group.replica_state() == ReplicaState::Registered,
             sealed: self.logs.sequencer.group.decided().head().into(),
-            folded: self.court.layout().folded[self.me.region().index()].number,
+            folded: self.certifier.layout().folded[self.me.region().index()].number,
             known: self.merger.group.decided().head().max(offered).into(),
             offered: offered.into(),
-            ruled: self.court.head().fold,
+            certified: self.certifier.head().fold,
         }
     }
 
-    pub(super) fn bulletin(&self, now: Instant) -> Bulletin {
+    pub(super) fn region_metadata(&self, now: Instant) -> RegionMetadata {
         let group = &self.logs.sequencer.group;
         let leader = group.leader().and_then(Peer::lane);
-        Bulletin {
-            edition: self.listeners.edition(),
+        RegionMetadata {
+            revision: self.subscribers.revision(),
             epoch: group.epoch(),
-            health: self.vitals.health(),
+            health: self.health_monitor.health(),
             round_trip: self.round_trip,
-            sequencer: leader.map(|lane| Leader { term: group.term(), lane }),
+            sequencer: leader.map(|lane| LeaderHint { term: group.term(), lane }),
             stripes: self.lane.leaders().to_vec(),
-            room: self.room(),
-            stripe_room: self.lane.room(now),
+            disk_pressure: self.disk_pressure(),
+            stripe_disk_pressure: self.lane.disk_pressure(now),
         }
     }
 }

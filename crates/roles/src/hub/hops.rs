@@ -34,7 +34,7 @@ impl Hops {
 
 impl Hub {
     pub(super) fn time_hops(&mut self, now: Instant, effects: &mut Vec<Effect>) {
-        let Self { hops, logs, merger, court, me, .. } = self;
+        let Self { hops, logs, merger, certifier, me, .. } = self;
         let span = |entered: Index, left: Index| (entered.0, left.0);
         let (blocks, folds) = (&logs.sequencer.group, &merger.group);
         hops.seal.watch(now, logs.sequencer.proposals(), effects);
@@ -50,6 +50,6 @@ impl Hub {
         }
         hops.gate.watch(now, span(folds.arrived(), folds.taken()), effects);
         hops.vote.watch(now, span(folds.taken(), folds.decided().head()), effects);
-        hops.screen.watch(now, span(folds.decided().head(), court.head().fold.into()), effects);
+        hops.screen.watch(now, span(folds.decided().head(), certifier.head().fold.into()), effects);
     }
 }

@@ -4,28 +4,28 @@ use std::time::Duration;
 
 use meridian_model::{BatchNumber, Cluster, Epoch, Instant, Lane, Origin, Peer, Region, Stripe};
 use meridian_protocol::planted::Bug;
-use meridian_protocol::records::{Growth, Length};
-use meridian_protocol::timing::SILENCE;
-use meridian_protocol::{Leader, Report, Room};
+use meridian_protocol::records::{StripeGrowth, StripeLength};
+use meridian_protocol::timing::FAILURE_TIMEOUT;
+use meridian_protocol::{DiskPressure, LeaderHint, StripeReport};
 
 use crate::lanes_from;
 
 #[derive(Clone, Debug, Default)]
-struct Replica {
+struct StripeReplicaView {
     heard: Option<Instant>,
     /// For each region.
     held: Vec<(Epoch, BatchNumber)>,
     /// The stripe's, as it had counted them when it said so.
-    turnovers: u64,
+    control_records: u64,
     is_checked: bool,
-    reaches_abroad: bool,
+    reaches_remote_region: bool,
     store_queue: Option<Duration>,
-    room: Room,
+    disk_pressure: DiskPressure,
 }
 
-impl Replica {
+impl StripeReplicaView {
     fn is_alive(&self, now: Instant) -> bool {
-        self.heard.is_some_and(|heard| now - heard < SILENCE)
+        self.heard.is_some_and(|heard| now - heard < FAILURE_TIMEOUT)
     }
 }
 
@@ -35,10 +35,10 @@ pub(super) struct LaneView {
     /// This hub's lane, and then the others.
     lanes: Vec<Lane>,
     /// By stripe, and then by lane.
-    replicas: Vec<Vec<Replica>>,
-    leaders: Vec<Option<Leader>>,
+    replicas: Vec<Vec<StripeReplicaView>>,
+    leaders: Vec<Option<LeaderHint>>,
     /// For each stripe, those in sealed blocks.
-    turnovers: Vec<u64>,
+    control_records: Vec<u64>,
 }
 
 impl LaneView {
@@ -47,34 +47,55 @@ impl LaneView {
         Self {
             region,
             lanes: lanes_from(cluster, lane).collect(),
-            replicas: vec![vec![Replica::default(); cluster.lanes().len()]; stripes],
+            replicas: vec![vec![StripeReplicaView::default(); cluster.lanes().len()]; stripes],
             leaders: vec![None; stripes],
-            turnovers: vec![0; stripes],
+            control_records: vec![0; stripes],
         }
     }
 
-    pub(super) fn on_report(&mut self, now: Instant, stripe: Stripe, lane: Lane, report: Report) {
+    pub(super) fn on_report(
+        &mut self,
+        now: Instant,
+        stripe: Stripe,
+        lane: Lane,
+        report: StripeReport,
+    ) {
         let leader = &mut self.leaders[stripe.index()];
-        *leader = report.leads.map(|term| Leader { term, lane }).max(*leader);
-        let Report { held, length, is_checked, reaches_abroad, store_queue, room, .. } = report;
-        let (heard, turnovers) = (Some(now), length.turnovers);
-        self.replicas[stripe.index()][lane.index()] =
-            Replica { heard, held, turnovers, is_checked, reaches_abroad, store_queue, room };
+        *leader = report.leads.map(|term| LeaderHint { term, lane }).max(*leader);
+        let StripeReport {
+            held,
+            length,
+            is_checked,
+            reaches_remote_region,
+            store_queue,
+            disk_pressure,
+            ..
+        } = report;
+        let (heard, control_records) = (Some(now), length.control_records);
+        self.replicas[stripe.index()][lane.index()] = StripeReplicaView {
+            heard,
+            held,
+            control_records,
+            is_checked,
+            reaches_remote_region,
+            store_queue,
+            disk_pressure,
+        };
     }
 
     /// Takes in how far each stripe is sealed. Returns whether a replica may have restarted, which
     /// voids whatever was concluded from [`Self::holds`].
-    pub(super) fn on_sealed(&mut self, lengths: &[Length]) -> bool {
-        let turnovers = lengths.iter().map(|length| length.turnovers);
-        let is_news = !turnovers.clone().eq(self.turnovers.iter().copied());
+    pub(super) fn on_sealed(&mut self, lengths: &[StripeLength]) -> bool {
+        let control_records = lengths.iter().map(|length| length.control_records);
+        let is_news = !control_records.clone().eq(self.control_records.iter().copied());
         if is_news {
-            self.turnovers = turnovers.collect();
+            self.control_records = control_records.collect();
         }
         is_news
     }
 
     /// The region's log has been cut back, so the turnovers in old reports mean nothing.
-    pub(super) fn forget_holdings(&mut self) {
+    pub(super) fn forget_held(&mut self) {
         for replica in self.replicas.iter_mut().flatten() {
             (replica.held, replica.is_checked) = (Vec::new(), false);
         }
@@ -87,11 +108,12 @@ impl LaneView {
 
     /// Whether some stripe has no live replica that reaches another region.
     pub(super) fn has_isolated_stripe(&self, now: Instant) -> bool {
-        let is_connected = |replica: &Replica| replica.is_alive(now) && replica.reaches_abroad;
+        let is_connected =
+            |replica: &StripeReplicaView| replica.is_alive(now) && replica.reaches_remote_region;
         self.replicas.iter().any(|stripe| !stripe.iter().any(is_connected))
     }
 
-    pub(super) fn leaders(&self) -> &[Option<Leader>] {
+    pub(super) fn leaders(&self) -> &[Option<LeaderHint>] {
         &self.leaders
     }
 
@@ -100,15 +122,16 @@ impl LaneView {
     pub(super) fn store_queue(&self, now: Instant, replica: Peer) -> Duration {
         let Peer::Stripe { stripe, lane, .. } = replica else { return Duration::ZERO };
         let replicas = &self.replicas[stripe.index()];
-        let queue = |replica: &Replica| replica.store_queue.filter(|_| replica.is_alive(now));
+        let queue =
+            |replica: &StripeReplicaView| replica.store_queue.filter(|_| replica.is_alive(now));
         let shortest = || replicas.iter().filter_map(queue).min();
         queue(&replicas[lane.index()]).or_else(shortest).unwrap_or_default()
     }
 
     /// For each stripe.
-    pub(super) fn room(&self, now: Instant) -> Vec<Room> {
-        let word = |replica: &Replica| (replica.room, replica.is_alive(now));
-        self.replicas.iter().map(|stripe| Room::of_group(stripe.iter().map(word))).collect()
+    pub(super) fn disk_pressure(&self, now: Instant) -> Vec<DiskPressure> {
+        let word = |replica: &StripeReplicaView| (replica.disk_pressure, replica.is_alive(now));
+        self.replicas.iter().map(|stripe| DiskPressure::of_group(stripe.iter().map(word))).collect()
     }
 
     /// Whether this hub may speak for its region's copy of some batches: the replica in its own
@@ -117,19 +140,20 @@ impl LaneView {
     /// before any block names them. A replica that has yet to hear of a closing may hold other
     /// batches under the same numbers, and does not count. Nor does a report from before the
     /// stripe's last turnover, which may be about a disk that is gone.
-    pub(super) fn holds(&self, origin: Origin, growth: &Growth) -> bool {
+    pub(super) fn holds(&self, origin: Origin, growth: &StripeGrowth) -> bool {
         let has = |lane: &Lane| {
             let replica = &self.replicas[growth.stripe.index()][lane.index()];
             let held = replica.held.get(origin.region.index());
             let covers =
                 |&(epoch, last): &(Epoch, _)| epoch >= origin.epoch && last >= growth.to.batches;
-            replica.turnovers >= self.turnovers[growth.stripe.index()] && held.is_some_and(covers)
+            replica.control_records >= self.control_records[growth.stripe.index()]
+                && held.is_some_and(covers)
         };
         let (own, others) = self.lanes.split_first().expect("there is at least one lane");
         origin.region == self.region
             || has(own)
             || (!others.is_empty() && others.iter().all(has))
-            || (Bug::ShareOneDisk.is_planted() && others.iter().any(has))
+            || (Bug::PublishFromOneDisk.is_planted() && others.iter().any(has))
     }
 
     /// A stripe's live replicas, nearest first.
@@ -148,25 +172,25 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_report_from_before_a_restart_backs_nothing_once_the_voucher_is_sealed() {
+    fn a_report_from_before_a_restart_backs_nothing_once_the_registration_is_sealed() {
         let file = ClusterFile::example(ClusterId(1), &["east", "central", "west"], 3, 1);
         let mut view = LaneView::new(&Cluster::new(file).unwrap(), Region(0), Lane(0));
-        let after = |turnovers| Length { turnovers, ..Length::default() };
-        let report = |turnovers| Report {
+        let after = |control_records| StripeLength { control_records, ..StripeLength::default() };
+        let report = |control_records| StripeReport {
             epoch: Epoch(0),
             leads: None,
-            length: after(turnovers),
-            released: Length::default(),
+            length: after(control_records),
+            released: StripeLength::default(),
             keys: Vec::new(),
             awaits_seal: false,
             held: vec![(Epoch(0), BatchNumber(7)); 3],
             is_checked: true,
-            reaches_abroad: true,
+            reaches_remote_region: true,
             store_queue: None,
-            room: Room::Ample,
+            disk_pressure: DiskPressure::Normal,
         };
-        let to = Length { batches: BatchNumber(7), ..Length::default() };
-        let growth = Growth { stripe: Stripe(0), from: Length::default(), to };
+        let to = StripeLength { batches: BatchNumber(7), ..StripeLength::default() };
+        let growth = StripeGrowth { stripe: Stripe(0), from: StripeLength::default(), to };
         let holds = |view: &LaneView| view.holds(Origin::first(Region(2)), &growth);
 
         view.on_sealed(&[after(1)]);

@@ -2,29 +2,29 @@
 
 use meridian_log::Sequencer;
 use meridian_model::{BlockNumber, Cluster, Lane, Origin, Peer, Region};
-use meridian_protocol::disk::{Recovered, TapeId};
-use meridian_replication::{Decided, Group, Mirror, Publisher, Source, Tape};
+use meridian_protocol::disk::{RecoveredDisk, TapeId};
+use meridian_replication::{CommittedTape, Mirror, Publisher, RaftGroup, Tape, TapeSource};
 
-use crate::{Budget, lanes_from};
+use crate::{RoleBudget, lanes_from};
 
 /// Every region's log, as this hub holds it.
-pub(super) struct Logs {
+pub(super) struct RegionLogs {
     pub(super) sequencer: Sequencer,
     pub(super) publisher: Publisher,
     /// One for each region; `None` for this one.
     pub(super) mirrors: Vec<Option<Mirror>>,
-    /// For each region, see [`meridian_log::Supply::ready`].
+    /// For each region, see [`meridian_log::RegionLog::ready`].
     pub(super) ready: Vec<BlockNumber>,
 }
 
-impl Logs {
+impl RegionLogs {
     pub(super) fn open(
         cluster: &Cluster,
         home: Region,
         lane: Lane,
-        sequencers: Group,
-        disk: &Recovered,
-        budget: Budget,
+        sequencers: RaftGroup,
+        disk: &RecoveredDisk,
+        budget: RoleBudget,
     ) -> Self {
         let mirror = |region| {
             let blocks = TapeId::Blocks(Origin::first(region));
@@ -45,14 +45,14 @@ impl Logs {
         }
     }
 
-    pub(super) fn of(&self, region: usize) -> Decided<'_> {
+    pub(super) fn of(&self, region: usize) -> CommittedTape<'_> {
         match &self.mirrors[region] {
-            Some(mirror) => mirror.tape.decided(),
+            Some(mirror) => mirror.tape.committed(),
             None => self.sequencer.group.decided(),
         }
     }
 
-    pub(super) fn all(&self) -> impl Iterator<Item = Decided<'_>> {
+    pub(super) fn all(&self) -> impl Iterator<Item = CommittedTape<'_>> {
         (0..self.mirrors.len()).map(|region| self.of(region))
     }
 
@@ -73,12 +73,12 @@ impl Logs {
 /// A hub takes a foreign log from the leader that seals it. Each block has waited for that machine
 /// already, and any other would be one more that might be stalling. Failing that: its origin's other
 /// hubs, a third region, and its own neighbours.
-fn block_sources(cluster: &Cluster, home: Region, lane: Lane, origin: Region) -> Vec<Source> {
+fn block_sources(cluster: &Cluster, home: Region, lane: Lane, origin: Region) -> Vec<TapeSource> {
     let me = Peer::Hub { region: home, lane };
     let source = |peer: Peer| match peer.region() {
-        region if region == origin => Source::ranked(peer, 1).or_as_leader(0),
-        region if region != home => Source::ranked(peer, 2),
-        _ => Source::ranked(peer, 3),
+        region if region == origin => TapeSource::ranked(peer, 1).or_as_leader(0),
+        region if region != home => TapeSource::ranked(peer, 2),
+        _ => TapeSource::ranked(peer, 3),
     };
     let in_lane = |lane| cluster.regions().map(move |region| Peer::Hub { region, lane });
     lanes_from(cluster, lane).flat_map(in_lane).filter(|hub| *hub != me).map(source).collect()

@@ -1,46 +1,49 @@
-//! A sequencer replica, a merger voter and a judge, which share one thread and one disk.
+//! A sequencer replica, a merger voter and a certifier, which share one thread and one disk.
 //!
-//! Between a proposal and its verdict lie a block, a fold and a ruling. Keeping the three together
-//! takes the hops between them off a transaction's path, and lets one sync cover a fold and the
-//! blocks that it names.
+//! Between a proposal and its verdict lie a block, a fold and a verdict batch. Keeping the three
+//! together takes the hops between them off a transaction's path, and lets one sync cover a fold
+//! and the blocks that it names.
 
-mod closing;
-pub(crate) mod court;
+pub(crate) mod certifier_driver;
+pub(crate) mod commit_batches;
+mod epoch_end;
+mod fork_check;
 mod health;
 mod heartbeat;
 mod hops;
 mod lane;
-mod lineage;
-mod listeners;
 mod logs;
-pub(crate) mod shares;
-mod upkeep;
-mod usher;
+mod maintenance;
+mod subscribers;
+mod turn_coordinator;
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use meridian_certifier::Turns;
-use meridian_log::{Backlogs, Merger, Outline, Shortfall, Supply, Witnesses};
+use meridian_certifier::TurnScheduler;
+use meridian_log::{BacklogLimiter, BlockHeader, ClockQuorum, MergeLagDetector, Merger, RegionLog};
 use meridian_model::{BlockId, BlockNumber, Cluster, Instant, Lane, Origin, Peer, Region, Stripe};
-use meridian_protocol::disk::{Recovered, SyncId, TapeId};
-use meridian_protocol::records::{Closing, Motion, Proposal};
+use meridian_protocol::disk::{RecoveredDisk, SyncId, TapeId};
+use meridian_protocol::records::{Command, EpochEnd, Proposal};
 use meridian_protocol::status::{HubStatus, Status};
 use meridian_protocol::{
-    Boot, Effect, Flow, Input, Message, Offer, Order, Paces, Role, Room, SendTo, Submission,
+    AdminCommand, BootId, DiskPressure, Effect, Input, Message, Role, SendIntervals, SendTo,
+    Submission, TapeMessage, TapeOffer,
 };
-use meridian_replication::{Decided, DiskQueue, Group, GroupConfig, Links, Mirror, Retention};
+use meridian_replication::{
+    CommittedTape, DiskQueue, LinkMonitor, Mirror, RaftGroup, RaftGroupConfig, Retention,
+};
 
-use self::court::Court;
-use self::health::Vitals;
+use self::certifier_driver::CertifierDriver;
+use self::commit_batches::CommitBatchPublisher;
+use self::health::HealthMonitor;
 use self::hops::Hops;
 use self::lane::LaneView;
-use self::listeners::Listeners;
-use self::logs::Logs;
-use self::shares::Shares;
-use crate::Budget;
-use crate::cadence::Cadence;
-use crate::relay::Relays;
+use self::logs::RegionLogs;
+use self::subscribers::GatewaySubscriptions;
+use crate::RoleBudget;
+use crate::checkpoint_schedule::CheckpointSchedule;
+use crate::relay::RelayRouter;
 
 /// Blocks looked at in one tick, when catching up.
 const READY_BLOCKS: u64 = 1_024;
@@ -50,29 +53,29 @@ pub(crate) const FOLDS_MESSAGE_BYTES: u64 = 512;
 pub struct Hub {
     cluster: Arc<Cluster>,
     me: Peer,
-    budget: Budget,
-    cramped: bool,
+    budget: RoleBudget,
+    low_on_disk: bool,
     disk: DiskQueue,
-    logs: Logs,
+    logs: RegionLogs,
     /// All that it has heard of since it started, oldest first.
-    closings: Vec<Closing>,
+    epoch_ends: Vec<EpochEnd>,
     merger: Merger,
-    backlogs: Backlogs,
-    shortfall: Shortfall,
-    links: Links,
-    /// See [`meridian_protocol::Bulletin::round_trip`].
+    backlogs: BacklogLimiter,
+    merge_lag: MergeLagDetector,
+    links: LinkMonitor,
+    /// See [`meridian_protocol::RegionMetadata::round_trip`].
     round_trip: Duration,
-    relays: Relays,
+    relays: RelayRouter,
     lane: LaneView,
-    court: Court,
-    shares: Shares,
-    listeners: Listeners,
-    turns: Turns,
-    vitals: Vitals,
+    certifier: CertifierDriver,
+    commit_batches: CommitBatchPublisher,
+    subscribers: GatewaySubscriptions,
+    turns: TurnScheduler,
+    health_monitor: HealthMonitor,
     hops: Hops,
     retention: Retention,
     next_heartbeat: Instant,
-    cadence: Cadence,
+    checkpoint_schedule: CheckpointSchedule,
     resume_checkpoint_at: Option<Instant>,
     /// Work was left for the next tick, so as not to make this one long.
     unfinished: bool,
@@ -82,9 +85,9 @@ impl Hub {
     pub fn new(
         cluster: Arc<Cluster>,
         me: Peer,
-        boot: Boot,
-        disk: Recovered,
-        budget: Budget,
+        boot: BootId,
+        disk: RecoveredDisk,
+        budget: RoleBudget,
         now: Instant,
     ) -> Self {
         let Peer::Hub { region: home, lane } = me else { panic!("{me} is not a hub") };
@@ -92,44 +95,46 @@ impl Hub {
             let (wide_area, tail_bytes) = (tape == TapeId::Folds, budget.tail_bytes);
             let message_bytes = if wide_area { FOLDS_MESSAGE_BYTES } else { 256 << 10 };
             let config =
-                GroupConfig { tape, members, me, boot, tail_bytes, message_bytes, wide_area };
-            Group::open(config, &disk, now)
+                RaftGroupConfig { tape, members, me, boot, tail_bytes, message_bytes, wide_area };
+            RaftGroup::open(config, &disk, now)
         };
         let neighbours = hubs(&cluster).filter(|hub| hub.region() == home).collect();
         let sequencers = open(TapeId::Blocks(Origin::first(home)), neighbours);
-        let logs = Logs::open(&cluster, home, lane, sequencers, &disk, budget);
+        let logs = RegionLogs::open(&cluster, home, lane, sequencers, &disk, budget);
         let first = |region| BlockId { origin: Origin::first(region), number: BlockNumber::ZERO };
         let start: Vec<BlockId> = cluster.regions().map(first).collect();
         let others = hubs(&cluster).filter(|hub| *hub != me);
         let voters = open(TapeId::Folds, hubs(&cluster).collect());
-        let witnesses = Witnesses::among(hubs(&cluster), me);
-        let court = Court::open(cluster.clone(), me, start.clone(), &disk, budget);
+        let clock_quorum = ClockQuorum::among(hubs(&cluster), me);
+        let certifier = CertifierDriver::open(cluster.clone(), me, start.clone(), &disk, budget);
         let lanes = cluster.lanes().len() as u32;
         let readers = others.chain(stripe_replicas(&cluster, home));
         Self {
             me,
             budget,
-            cramped: false,
+            low_on_disk: false,
             disk: DiskQueue::default(),
             logs,
-            closings: Vec::new(),
-            merger: Merger::new(voters, witnesses, start, Paces::of(&cluster), now),
-            backlogs: Backlogs::new(cluster.regions().len(), hubs(&cluster).count()),
-            shortfall: Shortfall::new(me, cluster.regions().len(), hubs(&cluster)),
-            links: Links::new(me, readers.clone()),
+            epoch_ends: Vec::new(),
+            merger: Merger::new(voters, clock_quorum, start, SendIntervals::of(&cluster), now),
+            backlogs: BacklogLimiter::new(cluster.regions().len(), hubs(&cluster).count()),
+            merge_lag: MergeLagDetector::new(me, cluster.regions().len(), hubs(&cluster)),
+            links: LinkMonitor::new(me, readers.clone()),
             round_trip: Duration::ZERO,
-            relays: Relays::new(cluster.clone(), me),
+            relays: RelayRouter::new(cluster.clone(), me),
             lane: LaneView::new(&cluster, home, lane),
-            retention: Retention::new(readers, court.rulings().base().into()),
-            court,
-            shares: Shares::new(cluster.clone()),
-            turns: Turns::new(home),
-            listeners: Listeners::new(&cluster, me, boot),
-            vitals: Vitals::new(now),
+            retention: Retention::new(readers, certifier.verdict_batches().base().into()),
+            certifier,
+            commit_batches: CommitBatchPublisher::new(cluster.clone()),
+            turns: TurnScheduler::new(home),
+            subscribers: GatewaySubscriptions::new(&cluster, me, boot),
+            health_monitor: HealthMonitor::new(now),
             hops: Hops::new(cluster.regions().len()),
             next_heartbeat: now,
             // A large checkpoint holds up a disk, so hubs that start together write theirs apart.
-            cadence: Cadence::new(now + budget.checkpoint_every / lanes * u32::from(lane.0)),
+            checkpoint_schedule: CheckpointSchedule::new(
+                now + budget.checkpoint_every / lanes * u32::from(lane.0),
+            ),
             resume_checkpoint_at: None,
             unfinished: false,
             cluster,
@@ -138,58 +143,62 @@ impl Hub {
 
     fn receive(&mut self, now: Instant, from: Peer, message: Message, effects: &mut Vec<Effect>) {
         match (from, message) {
-            (_, Message::Raft(TapeId::Folds, raft)) if !self.deals_with(from) => {
+            (_, Message::Raft(TapeId::Folds, raft)) if !self.may_talk_to(from) => {
                 self.merger.group.abstain(now, from, raft, effects);
             }
-            (_, message) if message.moves_a_tape() && !self.deals_with(from) => {}
+            (_, message) if message.moves_a_tape() && !self.may_talk_to(from) => {}
             (_, Message::Raft(TapeId::Folds, raft)) => {
                 self.merger.group.receive(now, from, raft, effects);
             }
             (_, Message::Raft(tape, raft)) if tape == self.logs.own_tape() => {
                 self.logs.sequencer.group.receive(now, from, raft, effects);
             }
-            (_, Message::Holding(TapeId::Folds, holding)) => {
-                self.merger.group.on_holding(from, holding)
+            (_, Message::SyncNotice(TapeId::Folds, holding)) => {
+                self.merger.group.on_sync_notice(from, holding)
             }
-            (_, Message::Holding(tape, holding)) if tape == self.logs.own_tape() => {
-                self.logs.sequencer.group.on_holding(from, holding)
+            (_, Message::SyncNotice(tape, holding)) if tape == self.logs.own_tape() => {
+                self.logs.sequencer.group.on_sync_notice(from, holding)
             }
             (Peer::Hub { .. }, Message::Readiness(readiness)) => {
                 self.backlogs.on_readiness(now, from, readiness);
-                self.listeners.queue = self.cluster_queue(now);
+                self.subscribers.queue = self.cluster_queue(now);
             }
             (Peer::Hub { .. }, Message::CheckTime(check)) => {
                 let boot = self.merger.group.status().boot;
                 effects.send(from, Message::Clock { check, boot, reading: now });
             }
             (Peer::Hub { .. }, Message::Clock { check, boot, reading }) => {
-                self.merger.witnesses.on_clock(from, check, boot, reading);
+                self.merger.clock_quorum.on_clock(from, check, boot, reading);
             }
             (_, Message::Ping(ping)) => self.links.on_ping(now, from, ping),
             (Peer::Hub { .. }, Message::Offers { leads, tapes }) => {
                 self.on_offers(now, from, leads, &tapes);
             }
-            (Peer::Hub { .. }, Message::Flow(tape, flow)) => self.on_flow(now, from, tape, flow),
-            (Peer::Hub { .. }, Message::Compare(tape, boot)) => {
+            (Peer::Hub { .. }, Message::Tape(tape, flow)) => {
+                self.on_tape_message(now, from, tape, flow)
+            }
+            (Peer::Hub { .. }, Message::RequestTailDigest(tape, boot)) => {
                 if let Some(mirror) = self.logs.mirror(tape) {
-                    effects.send(from, mirror.likeness(boot));
+                    effects.send(from, mirror.tail_digest(boot));
                 }
             }
-            (Peer::Hub { .. }, Message::Likeness(likeness)) => {
-                self.logs.sequencer.group.on_likeness(from, likeness);
+            (Peer::Hub { .. }, Message::TailDigest(tail_digest)) => {
+                self.logs.sequencer.group.on_tail_digest(from, tail_digest);
             }
-            (Peer::Hub { .. }, Message::Closings(closings)) => self.learn_closings(now, closings),
+            (Peer::Hub { .. }, Message::EpochEnds(epoch_ends)) => {
+                self.learn_epoch_ends(now, epoch_ends)
+            }
             (Peer::Stripe { stripe, lane, .. }, message) => {
-                self.hear_stripe(now, from, stripe, lane, message);
+                self.on_stripe_message(now, from, stripe, lane, message);
             }
             (Peer::Gateway { number, .. }, message) if from.region() == self.me.region() => {
-                self.hear_gateway(now, from, number, message, effects);
+                self.on_gateway_message(now, from, number, message, effects);
             }
             _ => {}
         }
     }
 
-    fn hear_stripe(
+    fn on_stripe_message(
         &mut self,
         now: Instant,
         from: Peer,
@@ -199,20 +208,22 @@ impl Hub {
     ) {
         let is_local = from.region() == self.me.region();
         match message {
-            Message::Flow(TapeId::Shares, flow) => self.shares.requested(now, from, &flow),
-            Message::Report(report)
+            Message::Tape(TapeId::CommitBatches, flow) => {
+                self.commit_batches.requested(now, from, &flow)
+            }
+            Message::StripeReport(report)
                 if is_local && report.epoch == self.logs.sequencer.group.epoch() =>
             {
                 self.logs.sequencer.on_report(from, stripe, &report);
                 self.lane.on_report(now, stripe, lane, report);
             }
-            Message::Screened(screened) => self.court.on_screened(stripe, screened),
+            Message::ScreenResponse(screened) => self.certifier.on_screened(stripe, screened),
             Message::Saved(mark) => self.retention.heard(now, from, mark.fold),
             _ => {}
         }
     }
 
-    fn hear_gateway(
+    fn on_gateway_message(
         &mut self,
         now: Instant,
         from: Peer,
@@ -221,52 +232,63 @@ impl Hub {
         effects: &mut Vec<Effect>,
     ) {
         match message {
-            Message::Listen => self.listeners.renew(now, number),
-            Message::Knocks(knocks) => self.on_knocks(now, number, knocks),
+            Message::Subscribe => self.subscribers.renew(now, number),
+            Message::TurnRequests(turn_requests) => {
+                self.on_turn_requests(now, number, turn_requests)
+            }
             Message::Submit(epoch, mut submissions)
                 if epoch == self.logs.sequencer.group.epoch() =>
             {
                 submissions.retain(|submission| !self.answer_resend(number, submission));
-                let full = self.room() != Room::Ample;
+                let full = self.disk_pressure() != DiskPressure::Normal;
                 self.logs.sequencer.submit(from, submissions, full, effects);
             }
             _ => {}
         }
     }
 
-    /// Gives a resent transaction its first outcome at once, if the judge has ruled on it. So a
+    /// Gives a resent transaction its first outcome at once, if the certifier has ruled on it. So a
     /// client whose gateway stalls with the verdict can have it from another within milliseconds.
     fn answer_resend(&mut self, gateway: u16, submission: &Submission) -> bool {
         let Submission::Proposal(proposal) = submission else { return false };
-        let Proposal { caller, stamp, motion: Motion::Transact { .. }, .. } = &**proposal else {
+        let Proposal { caller, idempotency_key, command: Command::Transact { .. }, .. } =
+            &**proposal
+        else {
             return false;
         };
         // One that takes turns has its place in line by way of the log.
-        match self.court.judge().remembered(stamp).filter(|_| caller.bid.is_none()) {
-            Some(first @ Ok(_)) => self.listeners.tell(gateway, caller.ticket, first),
+        match self
+            .certifier
+            .core()
+            .remembered_outcome(idempotency_key)
+            .filter(|_| caller.turn_claim.is_none())
+        {
+            Some(first @ Ok(_)) => self.subscribers.tell(gateway, caller.correlation_id, first),
             _ => false,
         }
     }
 
-    fn on_offers(&mut self, now: Instant, from: Peer, leads: bool, offers: &[Offer]) {
+    fn on_offers(&mut self, now: Instant, from: Peer, leads: bool, offers: &[TapeOffer]) {
         if from.region() != self.me.region() {
             self.logs.sequencer.group.on_offers(from, offers);
         }
-        if !self.deals_with(from) {
+        if !self.may_talk_to(from) {
             return;
         }
         for mirror in self.logs.mirrors.iter_mut().flatten() {
             mirror.follower.offered(now, from, leads, offers);
         }
-        self.court.offered(now, from, offers);
-        if let Some(rulings) = offers.iter().find(|offer| offer.tape == TapeId::Rulings) {
-            self.retention.heard(now, from, rulings.head.into());
+        self.certifier.offered(now, from, offers);
+        if let Some(verdict_batches) =
+            offers.iter().find(|offer| offer.tape == TapeId::VerdictBatches)
+        {
+            self.retention.heard(now, from, verdict_batches.head.into());
         }
     }
 
-    fn on_flow(&mut self, now: Instant, from: Peer, tape: TapeId, flow: Flow) {
-        if tape == TapeId::Rulings {
-            self.court.on_flow(now, from, flow, &mut self.disk);
+    fn on_tape_message(&mut self, now: Instant, from: Peer, tape: TapeId, flow: TapeMessage) {
+        if tape == TapeId::VerdictBatches {
+            self.certifier.on_tape_message(now, from, flow, &mut self.disk);
         } else if let Some(mirror) = self.logs.mirror(tape) {
             mirror.receive(now, from, flow, &mut self.disk);
         } else if tape == self.logs.own_tape() {
@@ -278,16 +300,17 @@ impl Hub {
         self.logs.sequencer.group.on_synced(sync, effects);
         self.logs.mirrors.iter_mut().flatten().for_each(|mirror| mirror.tape.on_synced(sync));
         self.merger.group.on_synced(sync, effects);
-        self.court.on_synced(sync);
+        self.certifier.on_synced(sync);
     }
 
     /// Takes the stages in the order that a transaction does, so that one tick can carry it from
     /// a sealed block to a verdict.
     fn tick(&mut self, now: Instant, effects: &mut Vec<Effect>) {
-        self.learn_own_closings(now);
+        self.learn_own_epoch_ends(now);
         let logs = &mut self.logs;
         logs.sequencer.tick(now, &mut self.disk, effects);
-        logs.publisher.folded = self.court.layout().folded[self.me.region().index()].number.into();
+        logs.publisher.folded =
+            self.certifier.layout().folded[self.me.region().index()].number.into();
         logs.publisher.tick(now, &mut logs.sequencer.group.decided(), effects);
         logs.mirrors.iter_mut().flatten().for_each(|mirror| mirror.tick(now, effects));
         self.unfinished = self.find_ready();
@@ -295,57 +318,61 @@ impl Hub {
         let supply = |(region, blocks): (Region, _)| {
             let limit =
                 self.backlogs.limit(now, region, self.merger.proposed(region.index()), blocks);
-            Supply { blocks, ready: self.logs.ready[region.index()], limit }
+            RegionLog { blocks, ready: self.logs.ready[region.index()], limit }
         };
-        let supplies: Vec<Supply<'_>> =
+        let supplies: Vec<RegionLog<'_>> =
             self.cluster.regions().zip(self.logs.all()).map(supply).collect();
         self.merger.tick(now, &supplies, &mut self.disk, effects);
 
-        let blocks: Vec<Decided<'_>> = self.logs.all().collect();
-        self.court.open_trials(&self.merger.group, &blocks, &self.lane);
-        while let Some((fold, ruling)) =
-            self.court.next_ruling(&self.merger.group, &blocks, &self.lane, &mut self.disk)
-        {
-            self.shares.learn(fold, &ruling);
-            self.turns.learn(now, &ruling, self.court.judge());
-            self.listeners.learn(ruling.verdicts);
+        let blocks: Vec<CommittedTape<'_>> = self.logs.all().collect();
+        self.certifier.open_certifications(&self.merger.group, &blocks, &self.lane);
+        while let Some((fold, verdict_batch)) = self.certifier.next_verdict_batch(
+            &self.merger.group,
+            &blocks,
+            &self.lane,
+            &mut self.disk,
+        ) {
+            self.commit_batches.learn(fold, &verdict_batch);
+            self.turns.learn(now, &verdict_batch, self.certifier.core());
+            self.subscribers.learn(verdict_batch.verdicts);
         }
-        self.court.open_trials(&self.merger.group, &blocks, &self.lane);
-        self.court.tick(now, &self.merger.group, &self.lane, effects);
-        // Before anything goes by the judge's block numbers, which may now be of a later epoch.
-        self.learn_own_closings(now);
+        self.certifier.open_certifications(&self.merger.group, &blocks, &self.lane);
+        self.certifier.tick(now, &self.merger.group, &self.lane, effects);
+        // Before anything goes by the certifier's block numbers, which may now be of a later epoch.
+        self.learn_own_epoch_ends(now);
 
         if now >= self.next_heartbeat {
             self.heartbeat(now, effects);
         }
-        let bulletin = self.bulletin(now);
-        self.listeners.tick(now, bulletin, &self.court, effects);
+        let region_metadata = self.region_metadata(now);
+        self.subscribers.tick(now, region_metadata, &self.certifier, effects);
         // After the verdicts, since messages leave in order.
-        self.shares.tick(now, self.court.rulings(), effects);
-        self.give_cues(now, effects);
-        self.upkeep(now);
+        self.commit_batches.tick(now, self.certifier.verdict_batches(), effects);
+        self.send_turn_signals(now, effects);
+        self.maintenance(now);
         self.time_hops(now, effects);
         self.disk.flush(now, effects);
     }
 
     /// Moves each region's `ready` past the blocks whose batches this lane holds. Returns whether
-    /// it stopped early. It starts again from the last ruling when a replica may have lost its disk.
+    /// it stopped early. It starts again from the last verdict batch when a replica may have lost
+    /// its disk.
     fn find_ready(&mut self) -> bool {
         if self.lane.on_sealed(self.logs.sequencer.lengths()) {
-            let abroad = self.logs.mirrors.iter().zip(&mut self.logs.ready);
-            abroad
+            let remote = self.logs.mirrors.iter().zip(&mut self.logs.ready);
+            remote
                 .filter(|(mirror, _)| mirror.is_some())
                 .for_each(|(_, it)| *it = BlockNumber::ZERO);
         }
         let mut unfinished = false;
         for region in self.cluster.regions() {
             let (blocks, origin) = (self.logs.of(region.index()), self.logs.origin(region));
-            let ruled = self.court.layout().folded[region.index()].number;
-            let ready = self.logs.ready[region.index()].max(ruled.min(blocks.head().into()));
+            let certified = self.certifier.layout().folded[region.index()].number;
+            let ready = self.logs.ready[region.index()].max(certified.min(blocks.head().into()));
             let mut ready = ready.max(blocks.base().into());
             let most = ready + READY_BLOCKS;
             let is_held = |block: &[u8]| {
-                Outline::of(block).growth.iter().all(|growth| self.lane.holds(origin, growth))
+                BlockHeader::of(block).growth.iter().all(|growth| self.lane.holds(origin, growth))
             };
             while ready < most && blocks.get(ready.next()).is_some_and(|block| is_held(&block)) {
                 ready += 1;
@@ -367,19 +394,19 @@ impl Role for Hub {
                 }
             }
             Input::Synced(sync) => self.on_synced(sync, effects),
-            Input::Order(Order::Close(log)) => self.merger.close(log),
+            Input::Admin(AdminCommand::Close(log)) => self.merger.close(log),
             // A rebuilt region's hubs join the merger that the others have kept going.
-            Input::Order(order @ (Order::Refound(..) | Order::Abandon(_))) => {
-                self.logs.sequencer.group.order(order, &mut self.disk);
+            Input::Admin(order @ (AdminCommand::Rebootstrap(..) | AdminCommand::Abandon(_))) => {
+                self.logs.sequencer.group.on_admin(order, &mut self.disk);
             }
-            Input::Order(order) => {
-                self.logs.sequencer.group.order(order, &mut self.disk);
-                self.merger.group.order(order, &mut self.disk);
+            Input::Admin(order) => {
+                self.logs.sequencer.group.on_admin(order, &mut self.disk);
+                self.merger.group.on_admin(order, &mut self.disk);
             }
-            Input::Cramped(cramped) => {
-                self.cramped = cramped;
-                self.logs.sequencer.group.set_cramped(cramped);
-                self.merger.group.set_cramped(cramped);
+            Input::LowOnDisk(low_on_disk) => {
+                self.low_on_disk = low_on_disk;
+                self.logs.sequencer.group.set_low_on_disk(low_on_disk);
+                self.merger.group.set_low_on_disk(low_on_disk);
             }
             Input::Tick => self.tick(now, effects),
         }
@@ -387,7 +414,7 @@ impl Role for Hub {
     }
 
     fn wake_at(&self) -> Instant {
-        let Logs { sequencer, publisher, mirrors, .. } = &self.logs;
+        let RegionLogs { sequencer, publisher, mirrors, .. } = &self.logs;
         if self.unfinished {
             return Instant::ZERO;
         }
@@ -396,9 +423,9 @@ impl Role for Hub {
             publisher.wake_at(),
             self.merger.wake_at(),
             self.backlogs.wake_at(),
-            self.court.wake_at(),
-            self.shares.wake_at(),
-            self.listeners.wake_at(),
+            self.certifier.wake_at(),
+            self.commit_batches.wake_at(),
+            self.subscribers.wake_at(),
             self.turns.wake_at(),
             self.resume_checkpoint_at.unwrap_or(Instant::NEVER),
         ];
@@ -407,21 +434,21 @@ impl Role for Hub {
     }
 
     fn status(&self, _now: Instant) -> Status {
-        let taken = self.court.layout().taken[self.me.region().index()];
+        let taken = self.certifier.layout().taken[self.me.region().index()];
         let last_block = |region| BlockId {
             origin: self.logs.origin(region),
             number: self.logs.of(region.index()).head().into(),
         };
         Status::Hub(HubStatus {
-            ids: self.court.judge().ids(),
-            health: self.vitals.health(),
+            ids: self.certifier.core().ids(),
+            health: self.health_monitor.health(),
             sequencer: self.logs.sequencer.group.status(),
             merger: self.merger.group.status(),
             blocks: self.cluster.regions().map(last_block).collect(),
-            ruled: self.court.head(),
+            certified: self.certifier.head(),
             backlog: self.logs.sequencer.entries().saturating_sub(taken),
             round_trips: self.round_trips().collect(),
-            room: self.room(),
+            disk_pressure: self.disk_pressure(),
             hottest: self.turns.hottest().to_vec(),
         })
     }

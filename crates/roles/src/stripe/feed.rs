@@ -11,10 +11,10 @@ use bytes::Bytes;
 use meridian_model::{Buckets, Cluster, FoldNumber, Index, Instant, Peer, StoreKind};
 use meridian_protocol::disk::TapeId;
 use meridian_protocol::timing::{BEAT, HEARTBEAT};
-use meridian_protocol::{Effect, Flow};
-use meridian_replication::{Decided, Publisher, Reel};
+use meridian_protocol::{Effect, TapeMessage};
+use meridian_replication::{CommittedTape, Publisher, RecordSource};
 
-use super::Batches;
+use super::RegionBatches;
 use super::splice::splice;
 
 /// The latest records are kept, for the stores that are fed less often.
@@ -24,7 +24,7 @@ pub(crate) const CACHED_BYTES: usize = 8 << 20;
 const RECORD_BYTES: usize = 512;
 
 #[derive(Default)]
-struct Cache {
+struct FeedCache {
     records: BTreeMap<(Index, Buckets), Bytes>,
     bytes: usize,
 }
@@ -34,7 +34,7 @@ pub(super) struct Feed {
     publisher: Publisher,
     /// Those of its readers.
     shards: BTreeSet<Buckets>,
-    cache: Cache,
+    cache: FeedCache,
     /// The log is so large that no store may catch up at leisure. Its owner keeps this up.
     pub(super) is_pressed: bool,
 }
@@ -45,27 +45,35 @@ impl Feed {
         Self { cluster, publisher: Publisher::new(TapeId::Feed), shards, cache, is_pressed }
     }
 
-    pub(super) fn requested(&mut self, now: Instant, from: Peer, flow: &Flow) {
+    pub(super) fn requested(&mut self, now: Instant, from: Peer, flow: &TapeMessage) {
         self.publisher.requested(now, from, flow);
         self.shards = self.publisher.followers().map(|it| buckets_of(&self.cluster, it)).collect();
     }
 
-    pub(super) fn hurry(&mut self, reader: Peer) {
-        self.publisher.hurry(reader);
+    pub(super) fn expedite(&mut self, reader: Peer) {
+        self.publisher.expedite(reader);
     }
 
     pub(super) fn tick(
         &mut self,
         now: Instant,
-        shares: Decided<'_>,
+        commit_batches: CommittedTape<'_>,
         fed: FoldNumber,
-        batches: &Batches,
+        batches: &RegionBatches,
         effects: &mut Vec<Effect>,
     ) {
         let Self { cluster, publisher, shards, cache, is_pressed } = self;
         publisher.tick(
             now,
-            &mut FeedReel { cluster, shards, cache, shares, fed, batches, is_pressed: *is_pressed },
+            &mut FeedSource {
+                cluster,
+                shards,
+                cache,
+                commit_batches,
+                fed,
+                batches,
+                is_pressed: *is_pressed,
+            },
             effects,
         );
     }
@@ -85,24 +93,24 @@ fn is_urgent(reader: Peer) -> bool {
     matches!(reader, Peer::Store { kind: StoreKind::Kv, .. })
 }
 
-struct FeedReel<'a> {
+struct FeedSource<'a> {
     cluster: &'a Cluster,
     shards: &'a BTreeSet<Buckets>,
-    cache: &'a mut Cache,
-    shares: Decided<'a>,
+    cache: &'a mut FeedCache,
+    commit_batches: CommittedTape<'a>,
     fed: FoldNumber,
-    batches: &'a Batches,
+    batches: &'a RegionBatches,
     is_pressed: bool,
 }
 
-impl Reel for FeedReel<'_> {
+impl RecordSource for FeedSource<'_> {
     fn extent(&self) -> (Index, Index) {
-        (self.shares.base(), self.fed.into())
+        (self.commit_batches.base(), self.fed.into())
     }
 
     /// Transactions read the key-value store. The others are fed less often, and so more cheaply,
     /// unless they say that a query is waiting.
-    fn pace(&self, reader: Peer) -> Duration {
+    fn interval(&self, reader: Peer) -> Duration {
         match reader {
             Peer::Store { kind: StoreKind::Kv, .. } => Duration::ZERO,
             _ if self.is_pressed => BEAT,
@@ -126,7 +134,7 @@ impl Reel for FeedReel<'_> {
     }
 }
 
-impl FeedReel<'_> {
+impl FeedSource<'_> {
     fn record(&mut self, fold: Index, buckets: Buckets) -> Bytes {
         if let Some(record) = self.cache.records.get(&(fold, buckets)) {
             return record.clone();
@@ -135,16 +143,16 @@ impl FeedReel<'_> {
         let is_new = self.cache.records.last_key_value().is_none_or(|((last, _), _)| *last < fold);
         let others = self.shards.iter().copied().filter(|other| is_new && *other != buckets);
         let shards = Vec::from_iter([buckets].into_iter().chain(others));
-        let share = self.shares.get(fold).expect("the feed lies within the shares");
+        let commit_batch = self.commit_batches.get(fold).expect("the feed lies within the shares");
         let batches = |run: &_| self.batches.in_run(run).collect();
-        let records = splice(&share, batches, &shards, CACHED_BYTES);
+        let records = splice(&commit_batch, batches, &shards, CACHED_BYTES);
         let wanted = records[0].clone();
         shards.into_iter().zip(records).for_each(|(shard, it)| self.cache.keep(fold, shard, it));
         wanted
     }
 }
 
-impl Cache {
+impl FeedCache {
     fn keep(&mut self, fold: Index, shard: Buckets, record: Bytes) {
         self.bytes += record.len();
         self.records.insert((fold, shard), record);

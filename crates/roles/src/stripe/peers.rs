@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use meridian_model::{Cluster, Lane, Peer, Region, Stripe};
-use meridian_replication::Source;
+use meridian_replication::TapeSource;
 
 use crate::lanes_from;
 
@@ -33,22 +33,23 @@ pub(super) fn stores(cluster: &Cluster, stripe: Stripe) -> impl Iterator<Item = 
 
 /// Foreign batches cross to a region once, from leader to leader, and spread from there. Their
 /// origin holds them back from its blocks until it hears that they have arrived.
-pub(super) fn batch_source(peer: Peer, home: Region, origin: Region) -> Source {
+pub(super) fn batch_source(peer: Peer, home: Region, origin: Region) -> TapeSource {
     match peer.region() {
-        region if region == home => Source::ranked(peer, 4).or_as_leader(0),
+        region if region == home => TapeSource::ranked(peer, 4).or_as_leader(0),
         region if region == origin => {
-            Source { awaits_acks: true, ..Source::ranked(peer, 2).or_as_leader(1) }
+            TapeSource { awaits_acks: true, ..TapeSource::ranked(peer, 2).or_as_leader(1) }
         }
-        _ => Source::ranked(peer, 3),
+        _ => TapeSource::ranked(peer, 3),
     }
 }
 
-/// Shares come from a judge. Other replicas keep them for longer than judges do.
-pub(super) fn share_sources(cluster: &Cluster, me: Peer, peers: &[Peer]) -> Vec<Source> {
+/// Shares come from a certifier. Other replicas keep them for longer than judges do.
+pub(super) fn commit_batch_sources(cluster: &Cluster, me: Peer, peers: &[Peer]) -> Vec<TapeSource> {
     let (home, lane) = (me.region(), feeding_hub(cluster, me));
-    let hubs =
-        lanes_from(cluster, lane).map(|lane| Source::ranked(Peer::Hub { region: home, lane }, 0));
-    let replica = |peer: &Peer| Source::ranked(*peer, if peer.region() == home { 1 } else { 2 });
+    let hubs = lanes_from(cluster, lane)
+        .map(|lane| TapeSource::ranked(Peer::Hub { region: home, lane }, 0));
+    let replica =
+        |peer: &Peer| TapeSource::ranked(*peer, if peer.region() == home { 1 } else { 2 });
     hubs.chain(peers.iter().map(replica)).collect()
 }
 
@@ -74,7 +75,7 @@ fn feeding_hub(cluster: &Cluster, me: Peer) -> Lane {
 #[cfg(test)]
 mod tests {
     use meridian_model::ClusterId;
-    use meridian_model::cluster::{ClusterFile, Node, RoleName};
+    use meridian_model::cluster::{ClusterFile, NodeConfig, RoleName};
 
     use super::*;
 
@@ -84,12 +85,12 @@ mod tests {
         for node in &mut file.nodes {
             node.roles.retain(|role| !matches!(role, RoleName::Stripe(_)));
         }
-        file.nodes.extend((0..workers).map(|at| Node {
+        file.nodes.extend((0..workers).map(|at| NodeConfig {
             name: format!("worker-{at}"),
             region: "east".into(),
             roles:
                 (0..3).map(|nth| RoleName::Stripe(Stripe((at + nth * step) % workers))).collect(),
-            ..Node::default()
+            ..NodeConfig::default()
         }));
         Cluster::new(file).unwrap()
     }

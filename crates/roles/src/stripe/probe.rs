@@ -4,20 +4,20 @@ use std::time::Duration;
 
 use meridian_log::StripeLog;
 use meridian_model::{BatchNumber, Instant, Peer};
-use meridian_protocol::timing::PROBE_PACE;
+use meridian_protocol::timing::PROBE_INTERVAL;
 
 #[derive(Debug, Default)]
-pub(super) struct Probe {
+pub(super) struct LivenessProbe {
     /// The group's last batch to have reached the global log, and when that was noticed.
     placed: (BatchNumber, Instant),
     /// Since when it has waited for the next.
     started: Option<Instant>,
 }
 
-impl Probe {
+impl LivenessProbe {
     pub(super) fn start(&mut self, now: Instant, me: Peer, log: &mut StripeLog) {
         self.review(now, me, log);
-        if self.started.is_none() && now - self.placed.1 >= PROBE_PACE && !follows(me, log) {
+        if self.started.is_none() && now - self.placed.1 >= PROBE_INTERVAL && !follows(me, log) {
             self.started = Some(now);
             log.probe();
         }

@@ -7,23 +7,23 @@
 use meridian_model::{BatchNumber, Cluster, Epoch, Instant, Lane, Peer, Region};
 use meridian_protocol::disk::SyncId;
 use meridian_protocol::timing::BEAT;
-use meridian_protocol::{Effect, Message, Report, SendTo};
+use meridian_protocol::{Effect, Message, SendTo, StripeReport};
 
 #[derive(Debug)]
-pub(super) struct Reports {
+pub(super) struct Reporter {
     region: Region,
     lane: Lane,
     /// For each lane, whether its hub leads the sequencer.
     hub_leads: Vec<bool>,
-    last: Option<Report>,
+    last: Option<StripeReport>,
     /// When all the hubs are to hear of holdings that they have yet to.
     due: Instant,
     /// Through this sync, its own lane's hub hears of them at once.
-    hurried: Option<SyncId>,
+    expedited: Option<SyncId>,
     synced: SyncId,
 }
 
-impl Reports {
+impl Reporter {
     pub(super) fn new(cluster: &Cluster, region: Region, lane: Lane) -> Self {
         let hub_leads = vec![false; cluster.lanes().len()];
         Self {
@@ -32,7 +32,7 @@ impl Reports {
             hub_leads,
             last: None,
             due: Instant::NEVER,
-            hurried: None,
+            expedited: None,
             synced: SyncId::default(),
         }
     }
@@ -46,8 +46,8 @@ impl Reports {
     }
 
     /// A fold may be waiting for the batches that this sync makes durable.
-    pub(super) fn hurry_through(&mut self, sync: SyncId) {
-        self.hurried = Some(sync);
+    pub(super) fn expedite_through(&mut self, sync: SyncId) {
+        self.expedited = Some(sync);
     }
 
     pub(super) fn on_synced(&mut self, sync: SyncId) {
@@ -57,23 +57,25 @@ impl Reports {
     pub(super) fn tick(
         &mut self,
         now: Instant,
-        report: Report,
+        report: StripeReport,
         is_heartbeat: bool,
         effects: &mut Vec<Effect>,
     ) {
         let last = self.last.as_ref().unwrap_or(&report);
-        let state = |report: &Report| (report.leads, report.room, report.length.turnovers);
+        let state = |report: &StripeReport| {
+            (report.leads, report.disk_pressure, report.length.control_records)
+        };
         let for_all = is_heartbeat || state(last) != state(&report) || now >= self.due;
         let has_grown =
             last.released != report.released || (report.awaits_seal && !last.awaits_seal);
         let for_sequencer = report.leads.is_some() && has_grown;
-        let holds_more = !self.held_abroad(last).eq(self.held_abroad(&report));
-        let for_lane = holds_more && self.hurried.is_some();
-        self.hurried.take_if(|sync| *sync <= self.synced);
+        let holds_more = !self.held_remote_batches(last).eq(self.held_remote_batches(&report));
+        let for_lane = holds_more && self.expedited.is_some();
+        self.expedited.take_if(|sync| *sync <= self.synced);
         for (lane, leads) in (0..).map(Lane).zip(&self.hub_leads) {
             if for_all || (for_sequencer && *leads) || (for_lane && lane == self.lane) {
                 let hub = Peer::Hub { region: self.region, lane };
-                effects.send(hub, Message::Report(report.clone()));
+                effects.send(hub, Message::StripeReport(report.clone()));
             }
         }
         if for_all {
@@ -88,7 +90,10 @@ impl Reports {
         self.due
     }
 
-    fn held_abroad(&self, report: &Report) -> impl Iterator<Item = (Epoch, BatchNumber)> {
+    fn held_remote_batches(
+        &self,
+        report: &StripeReport,
+    ) -> impl Iterator<Item = (Epoch, BatchNumber)> {
         let all = (0..).map(Region).zip(&report.held);
         all.filter(|(region, _)| *region != self.region).map(|(_, held)| *held)
     }

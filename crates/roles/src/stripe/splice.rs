@@ -6,55 +6,55 @@
 use std::cell::LazyCell;
 
 use bytes::Bytes;
-use meridian_model::codec::{self, Raw};
+use meridian_model::codec::{self, RawBytes};
 use meridian_model::{Bucket, Buckets, LogTime, Position, Region, RequestId};
-use meridian_protocol::records::{Batch, LoggedUpdate, Mark, Run};
+use meridian_protocol::records::{Batch, BatchRun, BatchedWriteRef, Watermark};
 use serde::{Deserialize, Serialize};
 
 /// What the start of a record takes at most, besides its import; and each piece, besides its strings.
 const FRAMING_BYTES: usize = 40;
 
-/// A `Share`, where it lies.
+/// A `CommitBatch`, where it lies.
 #[derive(Deserialize)]
-struct RawShare<'a> {
+struct RawCommitBatch<'a> {
     after: Position,
     through: Position,
     time: LogTime,
-    _horizon: Mark,
-    runs: Vec<Run>,
+    _horizon: Watermark,
+    runs: Vec<BatchRun>,
     #[serde(borrow)]
-    entries: Vec<(Heading<'a>, Vec<RawWrite<'a>>)>,
+    entries: Vec<(EntryHeader<'a>, Vec<RawWrite<'a>>)>,
     import: Option<&'a str>,
 }
 
 /// An `Entry`, but for its writes.
 #[derive(Clone, Copy, Serialize, Deserialize)]
-struct Heading<'a> {
+struct EntryHeader<'a> {
     position: Position,
     origin: Region,
     #[serde(borrow)]
-    id: Option<(Raw<'a>, u64)>,
+    id: Option<(RawBytes<'a>, u64)>,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 struct RawWrite<'a> {
     #[serde(borrow)]
-    entity: Raw<'a>,
+    entity: RawBytes<'a>,
     removed: bool,
-    changes: Raw<'a>,
+    changes: RawBytes<'a>,
 }
 
-type Piece<'a> = (Heading<'a>, RawWrite<'a>);
+type SplicePart<'a> = (EntryHeader<'a>, RawWrite<'a>);
 
 /// The encoding of the `FeedBatch` for each of `shards`: the first, and as many more as fit in `most_bytes`.
 pub(super) fn splice(
-    share: &[u8],
-    batches: impl Fn(&Run) -> Vec<Bytes>,
+    commit_batch: &[u8],
+    batches: impl Fn(&BatchRun) -> Vec<Bytes>,
     shards: &[Buckets],
     most_bytes: usize,
 ) -> Vec<Bytes> {
-    let RawShare { after, through, time, runs, entries, import, .. } =
-        codec::decode(share).expect("a tape holds records of one type");
+    let RawCommitBatch { after, through, time, runs, entries, import, .. } =
+        codec::decode(commit_batch).expect("a tape holds records of one type");
     let batches: Vec<Vec<Bytes>> = runs.iter().map(batches).collect();
     let mut pieces = Vec::with_capacity(runs.iter().map(|run| run.growth.writes() as usize).sum());
     for (run, batches) in runs.iter().zip(&batches) {
@@ -79,7 +79,7 @@ pub(super) fn splice(
 }
 
 /// `start` is all of a `FeedBatch` but its entries.
-fn encode(start: impl Serialize, pieces: &[&Piece<'_>]) -> Bytes {
+fn encode(start: impl Serialize, pieces: &[&SplicePart<'_>]) -> Bytes {
     let entries = pieces.chunk_by(|a, b| a.0.position == b.0.position);
     let mut record =
         Vec::with_capacity(FRAMING_BYTES + pieces.iter().copied().map(size).sum::<usize>());
@@ -91,23 +91,23 @@ fn encode(start: impl Serialize, pieces: &[&Piece<'_>]) -> Bytes {
     record.into()
 }
 
-fn plain(position: Position, origin: Region, update: LoggedUpdate<'_>) -> Piece<'_> {
-    let LoggedUpdate { id: id @ (Raw(client), _), entity, changes, .. } = update;
+fn plain(position: Position, origin: Region, update: BatchedWriteRef<'_>) -> SplicePart<'_> {
+    let BatchedWriteRef { id: id @ (RawBytes(client), _), entity, changes, .. } = update;
     let is_public = client.first() != Some(&(RequestId::GATEWAY_PREFIX as u8));
-    let heading = Heading { position, origin, id: is_public.then_some(id) };
+    let heading = EntryHeader { position, origin, id: is_public.then_some(id) };
     (heading, RawWrite { entity, removed: false, changes })
 }
 
-fn size((heading, write): &Piece<'_>) -> usize {
-    let client = heading.id.map_or(0, |(Raw(client), _)| client.len());
+fn size((heading, write): &SplicePart<'_>) -> usize {
+    let client = heading.id.map_or(0, |(RawBytes(client), _)| client.len());
     FRAMING_BYTES + client + write.entity.0.len() + write.changes.0.len()
 }
 
 #[cfg(test)]
 mod tests {
-    use meridian_model::api::Stamp;
+    use meridian_model::api::IdempotencyKey;
     use meridian_model::{Entry, Origin, Stripe, ValueRef, Write};
-    use meridian_protocol::records::{FeedBatch, Growth, Share, Update};
+    use meridian_protocol::records::{BatchedWrite, CommitBatch, FeedBatch, StripeGrowth};
 
     use super::*;
 
@@ -132,36 +132,38 @@ mod tests {
         let batch = |first: u64| {
             let update = |n| {
                 let Write { entity, changes, .. } = write(n);
-                Update { stamp: Stamp::new(id(n), 3), entity, changes }
+                BatchedWrite { idempotency_key: IdempotencyKey::new(id(n), 3), entity, changes }
             };
             codec::encode(&Batch {
                 time: LogTime::ZERO,
                 updates: (first..first + 5).map(update).collect(),
             })
         };
-        let growth = Growth { stripe: Stripe(0), from: Default::default(), to: Default::default() };
-        let share = Share {
+        let growth =
+            StripeGrowth { stripe: Stripe(0), from: Default::default(), to: Default::default() };
+        let commit_batch = CommitBatch {
             after: Position(9),
             through: Position(31),
-            runs: [10, 21].map(|first| Run { origin, growth, first: Position(first) }).into(),
+            runs: [10, 21].map(|first| BatchRun { origin, growth, first: Position(first) }).into(),
             entries: [20, 31].map(|n| entry(n, (n * 10..n * 10 + 6).map(write).collect())).into(),
             import: Some("recipe".into()),
-            ..Share::default()
+            ..CommitBatch::default()
         };
         let shards = [Buckets::part(0, 2), Buckets::ALL, Buckets::part(5, 9)];
-        let batches = |run: &Run| vec![batch(run.first.0), Bytes::new(), batch(run.first.0 + 5)];
-        let [first, all] =
-            [0, 1 << 20].map(|bytes| splice(&codec::encode(&share), batches, &shards, bytes));
+        let batches =
+            |run: &BatchRun| vec![batch(run.first.0), Bytes::new(), batch(run.first.0 + 5)];
+        let [first, all] = [0, 1 << 20]
+            .map(|bytes| splice(&codec::encode(&commit_batch), batches, &shards, bytes));
         assert_eq!((&first[..], all.len()), (&all[..1], shards.len()));
         for (buckets, spliced) in shards.into_iter().zip(all) {
             let plain = (10..20).chain(21..31).map(|n| entry(n, vec![write(n)]));
-            let mut entries: Vec<Entry> = plain.chain(share.entries.clone()).collect();
+            let mut entries: Vec<Entry> = plain.chain(commit_batch.entries.clone()).collect();
             entries
                 .iter_mut()
                 .for_each(|it| it.writes.retain(|write| buckets.holds(&write.entity)));
             entries.retain(|entry| !entry.writes.is_empty());
             entries.sort_by_key(|entry| entry.position);
-            let Share { after, through, time, import, .. } = share.clone();
+            let CommitBatch { after, through, time, import, .. } = commit_batch.clone();
             assert_eq!(
                 spliced,
                 codec::encode(&FeedBatch { after, through, time, import, entries })

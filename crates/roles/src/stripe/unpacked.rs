@@ -11,9 +11,9 @@ const BATCHES: usize = 96;
 pub(crate) const BYTES: usize = 8 << 20;
 
 #[derive(Default)]
-pub(super) struct Unpacked(RefCell<VecDeque<(Bytes, Bytes)>>);
+pub(super) struct DecodedBatchCache(RefCell<VecDeque<(Bytes, Bytes)>>);
 
-impl Unpacked {
+impl DecodedBatchCache {
     pub(super) fn of(&self, record: Bytes) -> Bytes {
         let mut kept = self.0.borrow_mut();
         // A record is known by where it lies, and nothing else can lie there while it is kept.

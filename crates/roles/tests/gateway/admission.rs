@@ -3,14 +3,14 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use meridian_model::api::{Ack, Call, Code, Request};
+use meridian_model::api::{Ack, Call, CallRequest, Code};
 use meridian_model::cluster::ClusterFile;
 use meridian_model::*;
 use meridian_protocol::{
-    Appended, Boot, Bulletin, Effect, Health, Input, Leader, Message, Progress, Receipt, Role,
-    Room, Submission,
+    AppendResult, BootId, CertifierProgress, DiskPressure, Effect, Input, LeaderHint, Message,
+    RegionHealth, RegionMetadata, Role, Submission, WriteAck,
 };
-use meridian_roles::gateway::{CallId, Gateway, Sender};
+use meridian_roles::gateway::{CallId, CallerId, Gateway};
 
 const REGION: Region = Region(0);
 const HUB: Peer = Peer::Hub { region: REGION, lane: Lane(0) };
@@ -19,7 +19,7 @@ const STEP: Duration = Duration::from_millis(10);
 const LONG_QUEUE: Duration = Duration::from_millis(300);
 
 /// A gateway whose stripe acks every write at once, and whose hub reports `queue`.
-struct Rig {
+struct AdmissionHarness {
     gateway: Gateway,
     now: Instant,
     queue: Duration,
@@ -33,11 +33,11 @@ struct Rig {
     hints: Vec<Instant>,
 }
 
-impl Rig {
+impl AdmissionHarness {
     fn with_queue(queue: Duration) -> Self {
         let cluster = Cluster::new(ClusterFile::example(ClusterId(1), &["east"], 1, 1)).unwrap();
         let me = Peer::Gateway { region: REGION, number: 0 };
-        let gateway = Gateway::new(Arc::new(cluster), me, Boot(1), Instant::ZERO);
+        let gateway = Gateway::new(Arc::new(cluster), me, BootId(1), Instant::ZERO);
         let (now, holder, sent, hints) = Default::default();
         let mut rig = Self { gateway, now, queue, calls: 0, holder, sent, proposals: 0, hints };
         rig.pass(200);
@@ -46,14 +46,15 @@ impl Rig {
 
     fn call(&mut self, session: u64, call: Call) {
         self.calls += 1;
-        let request = Request { call, bookmark: None, timeout: Duration::from_secs(5) };
-        let sender = Sender { holder: self.holder.clone(), session: Some(session) };
+        let request = CallRequest { call, bookmark: None, timeout: Duration::from_secs(5) };
+        let sender = CallerId { holder: self.holder.clone(), session: Some(session) };
         self.gateway.call_as(self.now, CallId(self.calls), sender, request);
     }
 
     fn write(&mut self, session: u64, entity: &str) {
         let changes = [("a", Some(ValueRef::Integer(1)))].into_iter().collect();
-        let write = Call::Write { stamp: None, entity: entity.into(), changes, ack: Ack::Global };
+        let write =
+            Call::Write { idempotency_key: None, entity: entity.into(), changes, ack: Ack::Global };
         self.call(session, write);
     }
 
@@ -77,30 +78,30 @@ impl Rig {
 
     fn hear_hub(&mut self) {
         let (folded, queue) = (vec![BlockId::default()], self.queue);
-        let mut progress = Progress { folded, queue, ..Progress::default() };
+        let mut progress = CertifierProgress { folded, queue, ..CertifierProgress::default() };
         (progress.head.fold.0, progress.head.position) = (1, Position(1));
         self.hear(HUB, Message::Progress(progress));
-        let leader = Some(Leader { term: 1, lane: Lane(0) });
-        let bulletin = Bulletin {
-            edition: (Boot(0), 1),
+        let leader = Some(LeaderHint { term: 1, lane: Lane(0) });
+        let region_metadata = RegionMetadata {
+            revision: (BootId(0), 1),
             round_trip: Duration::ZERO,
             epoch: Epoch(0),
-            health: Health::Open,
+            health: RegionHealth::Open,
             sequencer: leader,
             stripes: vec![leader],
-            room: Room::Ample,
-            stripe_room: Vec::new(),
+            disk_pressure: DiskPressure::Normal,
+            stripe_disk_pressure: Vec::new(),
         };
-        self.hear(HUB, Message::Bulletin(bulletin));
+        self.hear(HUB, Message::RegionMetadata(region_metadata));
     }
 
     fn carry_out(&mut self, effect: Effect) {
         match effect {
             Effect::Send { to, message: Message::Append { writes, .. } } => {
-                for (ticket, _, update) in writes {
+                for (correlation_id, _, update) in writes {
                     self.sent.push(update.entity);
-                    let result = Ok(Receipt::Global(Position(1)));
-                    self.hear(to, Message::Appended(vec![Appended { ticket, result }]));
+                    let result = Ok(WriteAck::Global(Position(1)));
+                    self.hear(to, Message::Appended(vec![AppendResult { correlation_id, result }]));
                 }
             }
             Effect::Send { message: Message::Submit(_, all), .. } => {
@@ -114,12 +115,12 @@ impl Rig {
 
 #[test]
 fn writes_give_way_to_a_transaction_and_go_on_once_the_queue_has_gone() {
-    let mut rig = Rig::with_queue(LONG_QUEUE);
+    let mut rig = AdmissionHarness::with_queue(LONG_QUEUE);
     (0..1_000).for_each(|session| rig.write(session, "bulk"));
     let edits = vec![("a".into(), Edit::Set(Value::Integer(1)))];
-    let writes = vec![Intent { target: Target::Key("e".into()), remove: false, edits }];
+    let writes = vec![WriteIntent { target: WriteTarget::Key("e".into()), remove: false, edits }];
     let transaction = Transaction { writes, ..Transaction::default() };
-    rig.call(0, Call::Transact { stamp: None, transaction });
+    rig.call(0, Call::Transact { idempotency_key: None, transaction });
     rig.pass(10);
     assert!(rig.proposals == 1 && rig.sent.len() < 5);
 
@@ -131,7 +132,7 @@ fn writes_give_way_to_a_transaction_and_go_on_once_the_queue_has_gone() {
 
 #[test]
 fn a_session_that_floods_keeps_its_order_and_does_not_take_the_place_of_a_single_write() {
-    let mut rig = Rig::with_queue(LONG_QUEUE);
+    let mut rig = AdmissionHarness::with_queue(LONG_QUEUE);
     (0..limits::QUEUED_CALLS + 100).for_each(|nth| rig.write(1, &nth.to_string()));
     rig.write(2, "single");
     rig.pass(500);
@@ -141,7 +142,7 @@ fn a_session_that_floods_keeps_its_order_and_does_not_take_the_place_of_a_single
 
 #[test]
 fn a_token_with_many_sessions_does_not_take_the_turns_of_a_token_with_one() {
-    let mut rig = Rig::with_queue(LONG_QUEUE);
+    let mut rig = AdmissionHarness::with_queue(LONG_QUEUE);
     rig.holder = Some("flood".into());
     (0..1_000).for_each(|session| rig.write(session, "bulk"));
     rig.holder = Some("depot".into());
@@ -152,7 +153,7 @@ fn a_token_with_many_sessions_does_not_take_the_turns_of_a_token_with_one() {
 
 #[test]
 fn those_who_come_back_when_they_were_told_to_are_served() {
-    let mut rig = Rig::with_queue(LONG_QUEUE);
+    let mut rig = AdmissionHarness::with_queue(LONG_QUEUE);
     (0..60).for_each(|session| rig.write(session, "first try"));
     rig.pass(2_000);
     let hints = std::mem::take(&mut rig.hints);
@@ -167,7 +168,7 @@ fn those_who_come_back_when_they_were_told_to_are_served() {
 
 #[test]
 fn a_thread_that_stalls_is_not_taken_for_one_that_is_full() {
-    let mut rig = Rig::with_queue(Duration::ZERO);
+    let mut rig = AdmissionHarness::with_queue(Duration::ZERO);
     rig.pass(50);
     for _ in 0..50 {
         rig.now = rig.now + 10 * STEP;
@@ -181,12 +182,15 @@ fn a_thread_that_stalls_is_not_taken_for_one_that_is_full() {
 
 #[test]
 fn a_burst_of_sizeable_writes_is_let_in_as_others_end_and_a_lone_write_passes_it() {
-    let mut rig = Rig::with_queue(Duration::ZERO);
+    let mut rig = AdmissionHarness::with_queue(Duration::ZERO);
     rig.gateway = rig.gateway.within(4 << 20);
     let value = Value::from("x".repeat(2 << 10));
     for _ in 0..300 {
         let changes = [("a", Some(value.as_ref()))].into_iter().collect();
-        rig.call(1, Call::Write { stamp: None, entity: "bulk".into(), changes, ack: Ack::Global });
+        rig.call(
+            1,
+            Call::Write { idempotency_key: None, entity: "bulk".into(), changes, ack: Ack::Global },
+        );
     }
     rig.write(2, "lone");
     rig.pass(10);
@@ -199,7 +203,7 @@ fn a_burst_of_sizeable_writes_is_let_in_as_others_end_and_a_lone_write_passes_it
 
 #[test]
 fn a_bulk_load_after_a_trickle_is_let_in_at_once() {
-    let mut rig = Rig::with_queue(Duration::ZERO);
+    let mut rig = AdmissionHarness::with_queue(Duration::ZERO);
     for _ in 0..200 {
         rig.write(1, "trickle");
         rig.pass(30);
@@ -213,7 +217,7 @@ fn a_bulk_load_after_a_trickle_is_let_in_at_once() {
 
 #[test]
 fn a_crowd_that_is_refused_is_not_all_told_to_come_back_at_once() {
-    let mut rig = Rig::with_queue(LONG_QUEUE);
+    let mut rig = AdmissionHarness::with_queue(LONG_QUEUE);
     (0..5_000).for_each(|session| rig.write(session, "crowd"));
     rig.pass(2_000);
     let soon = rig.hints.iter().filter(|due| **due < rig.now + Duration::from_secs(5)).count();
@@ -222,12 +226,15 @@ fn a_crowd_that_is_refused_is_not_all_told_to_come_back_at_once() {
 
 #[test]
 fn a_flood_of_transactions_is_refused_before_it_reaches_a_log_that_reports_no_queue() {
-    let mut rig = Rig::with_queue(Duration::ZERO);
+    let mut rig = AdmissionHarness::with_queue(Duration::ZERO);
     let edits = vec![("a".into(), Edit::Set(Value::Integer(1)))];
-    let writes = vec![Intent { target: Target::Key("e".into()), remove: false, edits }];
+    let writes = vec![WriteIntent { target: WriteTarget::Key("e".into()), remove: false, edits }];
     let transaction = Transaction { writes, ..Transaction::default() };
     for session in 0..30_000 {
-        rig.call(session, Call::Transact { stamp: None, transaction: transaction.clone() });
+        rig.call(
+            session,
+            Call::Transact { idempotency_key: None, transaction: transaction.clone() },
+        );
     }
     rig.pass(100);
     let sent = rig.proposals;

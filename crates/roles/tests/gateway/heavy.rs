@@ -3,24 +3,24 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use meridian_model::api::{Ack, Call, Code, Request};
+use meridian_model::api::{Ack, Call, CallRequest, Code};
 use meridian_model::cluster::ClusterFile;
-use meridian_model::query::{Answer, Cell, EntityState, Query};
+use meridian_model::query::{Cell, EntityState, Query, QueryAnswer};
 use meridian_model::*;
-use meridian_protocol::records::{Motion, Proposal};
+use meridian_protocol::records::{Command, Proposal};
 use meridian_protocol::status::Status;
 use meridian_protocol::{
-    Asked, Boot, Bulletin, Denial, Effect, Health, Input, Leader, Message, Progress, Role, Room,
-    Submission, Ticket,
+    BootId, CertifierProgress, CorrelationId, DenialReason, DiskPressure, Effect, Input,
+    LeaderHint, Message, QueryRequest, RegionHealth, RegionMetadata, Role, Submission,
 };
-use meridian_roles::gateway::{CallId, Gateway, Sender};
+use meridian_roles::gateway::{CallId, CallerId, Gateway};
 
 const REGION: Region = Region(0);
 const HUB: Peer = Peer::Hub { region: REGION, lane: Lane(0) };
 const HEAD: Position = Position(100);
 
 /// A gateway whose leaders take all that it sends, and whose stores find `entity` under every key.
-struct Rig {
+struct HeavyHarness {
     gateway: Gateway,
     now: Instant,
     term: u64,
@@ -33,11 +33,11 @@ struct Rig {
     largest: usize,
 }
 
-impl Rig {
+impl HeavyHarness {
     fn new() -> Self {
         let cluster = Cluster::new(ClusterFile::example(ClusterId(1), &["east"], 1, 1)).unwrap();
         let me = Peer::Gateway { region: REGION, number: 0 };
-        let gateway = Gateway::new(Arc::new(cluster), me, Boot(1), Instant::ZERO);
+        let gateway = Gateway::new(Arc::new(cluster), me, BootId(1), Instant::ZERO);
         let (now, entity, proposals, writes) = Default::default();
         let mut rig = Self {
             gateway,
@@ -58,28 +58,34 @@ impl Rig {
         self.gateway.step(self.now, Input::Message { from, message }, &mut Vec::new());
     }
 
-    fn rule(&mut self, verdicts: Vec<(Ticket, Result<Outcome, Denial>)>) {
+    fn rule(&mut self, verdicts: Vec<(CorrelationId, Result<Outcome, DenialReason>)>) {
         let folded = vec![BlockId::default()];
-        let mut progress = Progress { folded, fresh_from: HEAD, verdicts, ..Progress::default() };
+        let mut progress = CertifierProgress {
+            folded,
+            fresh_from: HEAD,
+            verdicts,
+            ..CertifierProgress::default()
+        };
         (progress.head.fold.0, progress.head.position) = (1, HEAD);
         self.hear(HUB, Message::Progress(progress));
     }
 
     fn commit_all(&mut self) {
         let committed = Ok(Outcome::Committed { position: HEAD });
-        let verdicts = self.proposals.drain(..).map(|it| (it.caller.ticket, committed.clone()));
+        let verdicts =
+            self.proposals.drain(..).map(|it| (it.caller.correlation_id, committed.clone()));
         let verdicts = verdicts.collect();
         self.rule(verdicts);
     }
 
     fn call(&mut self, call: Call) {
         self.calls += 1;
-        let request = Request { call, bookmark: None, timeout: Duration::from_secs(5) };
+        let request = CallRequest { call, bookmark: None, timeout: Duration::from_secs(5) };
         self.gateway.call(self.now, CallId(self.calls), request);
     }
 
     fn transact(&mut self, transaction: Transaction) {
-        self.call(Call::Transact { stamp: None, transaction });
+        self.call(Call::Transact { idempotency_key: None, transaction });
     }
 
     /// The error of each call that has ended, if it had one.
@@ -90,19 +96,19 @@ impl Rig {
     fn pass(&mut self, ms: u64) {
         for _ in 0..ms / 10 {
             self.now = self.now + Duration::from_millis(10);
-            let leader = Some(Leader { term: self.term, lane: Lane(0) });
-            let bulletin = Bulletin {
-                edition: (Boot(0), self.term),
+            let leader = Some(LeaderHint { term: self.term, lane: Lane(0) });
+            let region_metadata = RegionMetadata {
+                revision: (BootId(0), self.term),
                 round_trip: Duration::ZERO,
                 epoch: Epoch(0),
-                health: Health::Open,
+                health: RegionHealth::Open,
                 sequencer: leader,
                 stripes: vec![leader],
-                room: Room::Ample,
-                stripe_room: Vec::new(),
+                disk_pressure: DiskPressure::Normal,
+                stripe_disk_pressure: Vec::new(),
             };
             self.rule(Vec::new());
-            self.hear(HUB, Message::Bulletin(bulletin));
+            self.hear(HUB, Message::RegionMetadata(region_metadata));
             let mut effects = Vec::new();
             self.gateway.step(self.now, Input::Tick, &mut effects);
             for effect in effects {
@@ -126,13 +132,17 @@ impl Rig {
                 self.writes.extend(writes.iter().map(|(.., it)| it.changes.as_bytes().len()));
             }
             Message::Queries(queries) => {
-                let answer = |Asked { ticket, query, .. }| {
+                let answer = |QueryRequest { correlation_id, query, .. }| {
                     let Query::Get(wanted) = query else { panic!("it was asked {query:?}") };
                     self.gets += wanted.len();
                     let entities = vec![self.entity.clone(); wanted.len()];
                     (
-                        ticket,
-                        Ok(Answer::Entities { entities, bytes: 0, removals_after: Position::ZERO }),
+                        correlation_id,
+                        Ok(QueryAnswer::Entities {
+                            entities,
+                            bytes: 0,
+                            removals_after: Position::ZERO,
+                        }),
                     )
                 };
                 let answers = queries.into_iter().map(answer).collect();
@@ -149,11 +159,15 @@ fn blob(bytes: usize) -> Value {
 
 fn write(bytes: usize) -> Call {
     let changes = [("a", Some(blob(bytes).as_ref()))].into_iter().collect();
-    Call::Write { stamp: None, entity: "e".into(), changes, ack: Ack::Global }
+    Call::Write { idempotency_key: None, entity: "e".into(), changes, ack: Ack::Global }
 }
 
-fn edit(key: &str, edits: impl IntoIterator<Item = (Name, Edit)>) -> Intent {
-    Intent { target: Target::Key(key.into()), remove: false, edits: edits.into_iter().collect() }
+fn edit(key: &str, edits: impl IntoIterator<Item = (Name, Edit)>) -> WriteIntent {
+    WriteIntent {
+        target: WriteTarget::Key(key.into()),
+        remove: false,
+        edits: edits.into_iter().collect(),
+    }
 }
 
 fn set(bytes: usize) -> Transaction {
@@ -172,7 +186,7 @@ fn entity(cells: impl IntoIterator<Item = (String, Value)>) -> EntityState {
 
 #[test]
 fn smaller_writes_pass_those_that_wait_and_those_that_wait_too_long_are_refused() {
-    let mut rig = Rig::new();
+    let mut rig = HeavyHarness::new();
     (0..20).for_each(|_| rig.call(write(1 << 20)));
     [20_000, 100].into_iter().for_each(|bytes| rig.call(write(bytes)));
     rig.pass(20);
@@ -186,7 +200,7 @@ fn smaller_writes_pass_those_that_wait_and_those_that_wait_too_long_are_refused(
 
 #[test]
 fn a_flood_of_writes_of_a_few_kilobytes_is_held_back_too() {
-    let mut rig = Rig::new();
+    let mut rig = HeavyHarness::new();
     (0..2_000).for_each(|_| rig.call(write(16_000)));
     rig.call(write(100));
     rig.pass(20);
@@ -195,11 +209,11 @@ fn a_flood_of_writes_of_a_few_kilobytes_is_held_back_too() {
 
 #[test]
 fn one_holders_queue_does_not_keep_anothers_call_of_the_same_size_waiting() {
-    let mut rig = Rig::new();
+    let mut rig = HeavyHarness::new();
     for (id, holder) in (0..).zip([["greedy"; 30].as_slice(), &["modest"]].concat()) {
-        let call = Call::Transact { stamp: None, transaction: set(1 << 20) };
-        let request = Request { call, bookmark: None, timeout: Duration::from_secs(5) };
-        let sender = Sender { holder: Some(holder.into()), session: None };
+        let call = Call::Transact { idempotency_key: None, transaction: set(1 << 20) };
+        let request = CallRequest { call, bookmark: None, timeout: Duration::from_secs(5) };
+        let sender = CallerId { holder: Some(holder.into()), session: None };
         rig.gateway.call_as(rig.now, CallId(id), sender, request);
     }
     for _ in 0..4 {
@@ -210,7 +224,7 @@ fn one_holders_queue_does_not_keep_anothers_call_of_the_same_size_waiting() {
 }
 
 #[test]
-fn a_small_transaction_is_heavy_if_its_evidence_or_its_copies_are() {
+fn a_small_transaction_is_heavy_if_its_pre_read_or_its_copies_are() {
     let source = Field::new("scan/1", "image");
     let conditions = vec![Condition::Test(source.clone(), Test::Present)];
     let copy = |n| edit(&format!("d/{n}"), [("a".into(), Edit::Copy(source.clone()))]);
@@ -218,7 +232,7 @@ fn a_small_transaction_is_heavy_if_its_evidence_or_its_copies_are() {
         (1 << 20, Transaction { conditions, ..Transaction::default() }),
         (15_000, Transaction { writes: (0..70).map(copy).collect(), ..Transaction::default() }),
     ] {
-        let mut rig = Rig::new();
+        let mut rig = HeavyHarness::new();
         rig.entity = entity([("image".into(), blob(bytes))]);
         (0..20).for_each(|_| rig.transact(transaction.clone()));
         for _ in 0..20 {
@@ -232,7 +246,7 @@ fn a_small_transaction_is_heavy_if_its_evidence_or_its_copies_are() {
 
 #[test]
 fn slow_heavy_transactions_are_not_taken_for_overload() {
-    let mut rig = Rig::new();
+    let mut rig = HeavyHarness::new();
     let mut late = std::collections::VecDeque::new();
     for _ in 0..30 {
         (0..8).for_each(|_| rig.transact(set(17_000)));
@@ -246,13 +260,13 @@ fn slow_heavy_transactions_are_not_taken_for_overload() {
 }
 
 #[test]
-fn a_transaction_that_was_over_budget_is_sent_once_more_with_the_budget_that_the_judges_name() {
-    let mut rig = Rig::new();
+fn a_transaction_that_was_over_budget_is_sent_once_more_with_the_budget_that_the_certifiers_name() {
+    let mut rig = HeavyHarness::new();
     rig.transact(set(10));
     rig.pass(20);
     let first = rig.proposals.remove(0);
     for _ in 0..3 {
-        rig.rule(vec![(first.caller.ticket, Err(Denial::OverBudget(50_000)))]);
+        rig.rule(vec![(first.caller.correlation_id, Err(DenialReason::OverBudget(50_000)))]);
         rig.pass(40);
     }
     assert_eq!(rig.proposals, [Proposal { budget: 50_000, ..first }]);
@@ -262,7 +276,7 @@ fn a_transaction_that_was_over_budget_is_sent_once_more_with_the_budget_that_the
 
 #[test]
 fn a_new_leader_is_sent_what_is_pending_in_messages_of_a_bounded_size() {
-    let mut rig = Rig::new();
+    let mut rig = HeavyHarness::new();
     for _ in 0..1_000 {
         rig.call(write(3_900));
         rig.transact(set(3_900));
@@ -272,21 +286,22 @@ fn a_new_leader_is_sent_what_is_pending_in_messages_of_a_bounded_size() {
     rig.pass(40);
     assert_eq!((rig.writes.len(), rig.proposals.len()), (2_000, 2_000));
     assert!(
-        rig.proposals[..1_000].is_sorted_by_key(|it| it.caller.ticket) && rig.largest < 2 << 20
+        rig.proposals[..1_000].is_sorted_by_key(|it| it.caller.correlation_id)
+            && rig.largest < 2 << 20
     );
 }
 
 #[test]
 fn an_entity_is_looked_up_once_for_all_its_inputs() {
-    let (mut rig, name) = (Rig::new(), |n: i64| format!("{n:04}"));
+    let (mut rig, name) = (HeavyHarness::new(), |n: i64| format!("{n:04}"));
     rig.entity = entity((0..1_000).step_by(2).map(|n| (name(n), n.into())));
     let adds = (0..1_000).map(|n| (name(n).into(), Edit::Add(1.into())));
     rig.transact(Transaction { writes: vec![edit("e", adds)], ..Transaction::default() });
     rig.pass(100);
-    let Motion::Transact { evidence: Some(evidence), .. } = &rig.proposals[0].motion else {
+    let Command::Transact { pre_read: Some(pre_read), .. } = &rig.proposals[0].command else {
         panic!()
     };
-    assert!(evidence.inputs.iter().cloned().eq((0..1_000).map(|n| (n % 2 == 0).then(|| n.into()))));
+    assert!(pre_read.inputs.iter().cloned().eq((0..1_000).map(|n| (n % 2 == 0).then(|| n.into()))));
     assert_eq!(rig.gets, 1);
 }
 
@@ -294,7 +309,7 @@ fn an_entity_is_looked_up_once_for_all_its_inputs() {
 #[test]
 fn a_recheck_is_given_up_when_its_conflicts_grow_too_many() {
     for (reads, conflicts) in [(2, Some(1_400)), (1_000, None)] {
-        let mut rig = Rig::new();
+        let mut rig = HeavyHarness::new();
         rig.entity = entity((0..700).map(|n| (format!("{n:03}"), true.into())));
         let read = Read {
             entity: "k".repeat(512).into(),
@@ -303,7 +318,7 @@ fn a_recheck_is_given_up_when_its_conflicts_grow_too_many() {
         };
         rig.transact(Transaction { reads: vec![read; reads], ..Transaction::default() });
         rig.pass(100);
-        let Motion::Transact { evidence: Some(it), .. } = &rig.proposals[0].motion else {
+        let Command::Transact { pre_read: Some(it), .. } = &rig.proposals[0].command else {
             panic!()
         };
         assert_eq!(it.overtaken.as_ref().map(Vec::len), conflicts);

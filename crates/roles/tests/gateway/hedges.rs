@@ -5,31 +5,34 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use meridian_model::api::{At, Call, Request};
-use meridian_model::cluster::{ClusterFile, Node, RoleName};
-use meridian_model::query::{Answer, EntityState};
+use meridian_model::api::{At, Call, CallRequest};
+use meridian_model::cluster::{ClusterFile, NodeConfig, RoleName};
+use meridian_model::query::{EntityState, QueryAnswer};
 use meridian_model::{
     BlockId, Cluster, ClusterId, Epoch, FoldNumber, Instant, Lane, Peer, Position, Region,
     Selection, Shard, StoreKind,
 };
-use meridian_protocol::records::Mark;
-use meridian_protocol::{Boot, Bulletin, Effect, Health, Input, Message, Progress, Role, Room};
+use meridian_protocol::records::Watermark;
+use meridian_protocol::{
+    BootId, CertifierProgress, DiskPressure, Effect, Input, Message, RegionHealth, RegionMetadata,
+    Role,
+};
 use meridian_roles::gateway::{CallId, Gateway};
 
 const REGION: Region = Region(0);
 /// Time is in ticks of a tenth of a millisecond. The log gains a position at each.
 const MS: u64 = 10;
 const RUN: u64 = 6_000 * MS;
-const ABROAD: u64 = 40 * MS;
+const REMOTE: u64 = 40 * MS;
 
 /// When a copy answers a query that was sent at a tick.
-type Conduct = fn(copy: u8, sent: u64) -> u64;
+type CopyBehaviour = fn(copy: u8, sent: u64) -> u64;
 
 struct Seen {
     p99: u64,
     /// Of the calls, in percent.
     second_tries: u64,
-    abroad: u64,
+    remote: u64,
 }
 
 /// A usual answer takes between half a millisecond and two.
@@ -45,41 +48,45 @@ fn after_stall(tick: u64) -> u64 {
 fn gateway() -> Gateway {
     let mut file = ClusterFile::example(ClusterId(1), &["east", "central", "west"], 1, 1);
     let roles = vec![RoleName::Store(StoreKind::Kv, Shard(0))];
-    file.nodes.push(Node {
+    file.nodes.push(NodeConfig {
         name: "second".into(),
         region: "east".into(),
         roles,
-        ..Node::default()
+        ..NodeConfig::default()
     });
     let me = Peer::Gateway { region: REGION, number: 0 };
-    Gateway::new(Arc::new(Cluster::new(file).unwrap()), me, Boot(1), Instant::ZERO)
+    Gateway::new(Arc::new(Cluster::new(file).unwrap()), me, BootId(1), Instant::ZERO)
 }
 
 fn news(tick: u64) -> [Message; 2] {
-    let head = Mark { fold: FoldNumber(tick + 1), position: Position(tick) };
-    let progress = Progress { head, folded: vec![BlockId::default()], ..Progress::default() };
-    let bulletin = Bulletin {
-        edition: (Boot(0), 0),
+    let head = Watermark { fold: FoldNumber(tick + 1), position: Position(tick) };
+    let progress = CertifierProgress {
+        head,
+        folded: vec![BlockId::default()],
+        ..CertifierProgress::default()
+    };
+    let region_metadata = RegionMetadata {
+        revision: (BootId(0), 0),
         round_trip: Duration::ZERO,
         epoch: Epoch(0),
-        health: Health::Open,
+        health: RegionHealth::Open,
         sequencer: None,
         stripes: vec![None],
-        room: Room::Ample,
-        stripe_room: Vec::new(),
+        disk_pressure: DiskPressure::Normal,
+        stripe_disk_pressure: Vec::new(),
     };
-    [Message::Progress(progress), Message::Bulletin(bulletin)]
+    [Message::Progress(progress), Message::RegionMetadata(region_metadata)]
 }
 
 /// One get each millisecond.
-fn run(conduct: Conduct) -> Seen {
+fn run(conduct: CopyBehaviour) -> Seen {
     run_with_gaps(MS, conduct)
 }
 
 /// Gets are at the newest position. The gateway is ticked only when it asks to be.
-fn run_with_gaps(gap: u64, conduct: Conduct) -> Seen {
+fn run_with_gaps(gap: u64, conduct: CopyBehaviour) -> Seen {
     let (mut gateway, mut due) = (gateway(), BTreeMap::<u64, Vec<(Peer, Message)>>::new());
-    let (mut waits, mut sent, mut abroad) = (Vec::new(), 0, 0);
+    let (mut waits, mut sent, mut remote) = (Vec::new(), 0, 0);
     for tick in 0..RUN {
         let (now, mut effects) = (Instant::from_micros(100 * tick), Vec::new());
         let mut mail = due.remove(&tick).unwrap_or_default();
@@ -94,7 +101,7 @@ fn run_with_gaps(gap: u64, conduct: Conduct) -> Seen {
         }
         if is_call {
             let call = Call::Read { entities: vec![("a".into(), Selection::All)], at: At::Recent };
-            let request = Request { call, bookmark: None, timeout: Duration::from_secs(5) };
+            let request = CallRequest { call, bookmark: None, timeout: Duration::from_secs(5) };
             gateway.call(now, CallId(tick), request);
         }
         gateway.step(now, Input::Tick, &mut effects);
@@ -103,12 +110,12 @@ fn run_with_gaps(gap: u64, conduct: Conduct) -> Seen {
         for effect in effects {
             let Effect::Send { to, message: Message::Queries(queries) } = effect else { continue };
             let Peer::Store { region, copy, .. } = to else { unreachable!() };
-            let when = if region == REGION { conduct(copy, tick) } else { tick + ABROAD };
+            let when = if region == REGION { conduct(copy, tick) } else { tick + REMOTE };
             for asked in queries {
-                (sent, abroad) = (sent + 1, abroad + u64::from(region != REGION));
+                (sent, remote) = (sent + 1, remote + u64::from(region != REGION));
                 let (entities, removals_after) = (vec![EntityState::default()], Position::ZERO);
-                let answer = Ok(Answer::Entities { entities, bytes: 0, removals_after });
-                let (applied, answers) = (asked.at, vec![(asked.ticket, answer)]);
+                let answer = Ok(QueryAnswer::Entities { entities, bytes: 0, removals_after });
+                let (applied, answers) = (asked.at, vec![(asked.correlation_id, answer)]);
                 due.entry(when).or_default().push((to, Message::Answers { applied, answers }));
             }
         }
@@ -116,21 +123,21 @@ fn run_with_gaps(gap: u64, conduct: Conduct) -> Seen {
     waits.sort_unstable();
     let calls = RUN / gap;
     let (p99, second_tries) = (waits[waits.len() * 99 / 100], 100 * (sent - calls) / calls);
-    println!("p99 {p99} ticks; {second_tries}% second tries; {abroad} abroad");
-    Seen { p99, second_tries, abroad }
+    println!("p99 {p99} ticks; {second_tries}% second tries; {remote} abroad");
+    Seen { p99, second_tries, remote }
 }
 
 #[test]
 fn when_all_is_well_few_gets_are_sent_twice() {
     let seen = run(|_, sent| usual(sent));
-    assert!(seen.p99 <= 2 * MS && seen.second_tries <= 4 && seen.abroad == 0);
+    assert!(seen.p99 <= 2 * MS && seen.second_tries <= 4 && seen.remote == 0);
 }
 
 #[test]
 fn a_copy_that_freezes_or_whose_feed_does_is_gone_round_in_milliseconds() {
     // Either way it answers when the stall is over, since it lacks the position until then.
     let seen = run(|copy, sent| usual(if copy == 0 { after_stall(sent) } else { sent }));
-    assert!(seen.p99 <= 4 * MS && seen.second_tries <= 8 && seen.abroad == 0);
+    assert!(seen.p99 <= 4 * MS && seen.second_tries <= 8 && seen.remote == 0);
 }
 
 /// So few gets go to it that the first of each stall are a good share of them all.
@@ -138,11 +145,11 @@ fn a_copy_that_freezes_or_whose_feed_does_is_gone_round_in_milliseconds() {
 fn a_copy_that_is_seldom_asked_is_gone_round_as_soon() {
     let conduct = |copy, sent| usual(if copy == 0 { after_stall(sent) } else { sent });
     let seen = run_with_gaps(9 * MS, conduct);
-    assert!(seen.p99 <= 7 * MS && seen.abroad == 0);
+    assert!(seen.p99 <= 7 * MS && seen.remote == 0);
 }
 
 #[test]
 fn when_both_are_slow_second_tries_stay_within_their_budget() {
     let seen = run(|_, sent| sent + 30 * MS + usual(sent) % 7);
-    assert!(seen.p99 <= 31 * MS && seen.second_tries <= 15 && seen.abroad == 0);
+    assert!(seen.p99 <= 31 * MS && seen.second_tries <= 15 && seen.remote == 0);
 }

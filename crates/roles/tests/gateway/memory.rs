@@ -3,15 +3,16 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use meridian_model::api::{At, Call, Code, Request, Stamp};
+use meridian_model::api::{At, Call, CallRequest, Code, IdempotencyKey};
 use meridian_model::cluster::ClusterFile;
-use meridian_model::query::{Answer, Cell, EntityState, Query};
+use meridian_model::query::{Cell, EntityState, Query, QueryAnswer};
 use meridian_model::{
     BlockId, Cluster, ClusterId, Condition, Epoch, Field, Instant, Lane, Peer, Position, Region,
     RequestId, Selection, Shard, Test, Transaction, Value,
 };
 use meridian_protocol::{
-    Asked, Boot, Bulletin, Effect, Health, Input, Message, Progress, Role, Room,
+    BootId, CertifierProgress, DiskPressure, Effect, Input, Message, QueryRequest, RegionHealth,
+    RegionMetadata, Role,
 };
 use meridian_roles::gateway::{CallId, Gateway};
 
@@ -26,27 +27,28 @@ const HELD: usize = 183;
 fn ended(call: &Call, code: Code) -> usize {
     let cluster = Cluster::new(ClusterFile::example(ClusterId(1), &["east"], 3, 2)).unwrap();
     let me = Peer::Gateway { region: REGION, number: 0 };
-    let mut gateway = Gateway::new(Arc::new(cluster), me, Boot(1), NOW);
-    let mut progress = Progress { folded: vec![BlockId::default()], ..Progress::default() };
+    let mut gateway = Gateway::new(Arc::new(cluster), me, BootId(1), NOW);
+    let mut progress =
+        CertifierProgress { folded: vec![BlockId::default()], ..CertifierProgress::default() };
     progress.head.fold.0 = 1;
-    let bulletin = Bulletin {
-        edition: (Boot(0), 0),
+    let region_metadata = RegionMetadata {
+        revision: (BootId(0), 0),
         round_trip: Duration::ZERO,
         epoch: Epoch(0),
-        health: Health::Open,
+        health: RegionHealth::Open,
         sequencer: None,
         stripes: vec![None; 2],
-        room: Room::Ample,
-        stripe_room: Vec::new(),
+        disk_pressure: DiskPressure::Normal,
+        stripe_disk_pressure: Vec::new(),
     };
-    for message in [Message::Progress(progress), Message::Bulletin(bulletin)] {
+    for message in [Message::Progress(progress), Message::RegionMetadata(region_metadata)] {
         let from = Peer::Hub { region: REGION, lane: Lane(0) };
         gateway.step(NOW, Input::Message { from, message }, &mut Vec::new());
     }
 
     let timeout = Duration::from_secs(5);
     for id in 0..300 {
-        gateway.call(NOW, CallId(id), Request { call: call.clone(), bookmark: None, timeout });
+        gateway.call(NOW, CallId(id), CallRequest { call: call.clone(), bookmark: None, timeout });
     }
     let mut effects = Vec::new();
     gateway.step(NOW, Input::Tick, &mut effects);
@@ -54,12 +56,12 @@ fn ended(call: &Call, code: Code) -> usize {
     let value = Some(Value::Bytes(vec![0; 1 << 20].into()));
     let cells = vec![Cell { attribute: "image".into(), version: Position::ZERO, value }];
     let state = EntityState { cells: cells.into(), removed_at: None };
-    let answer = |asked: &Asked| {
+    let answer = |asked: &QueryRequest| {
         let Query::Get(wanted) = &asked.query else { panic!("it was asked {asked:?}") };
         let entities = vec![state.clone(); wanted.len()];
         (
-            asked.ticket,
-            Ok(Answer::Entities {
+            asked.correlation_id,
+            Ok(QueryAnswer::Entities {
                 entities,
                 bytes: wanted.len() << 20,
                 removals_after: Position::ZERO,
@@ -98,8 +100,9 @@ fn inputs_that_are_too_large_are_not_logged_unless_they_may_be_a_resends() {
         Condition::Test(Field::new(key, "image"), Test::Present)
     };
     let transaction = Transaction { conditions: (0..3).map(image).collect(), ..Default::default() };
-    let call = |stamp| Call::Transact { stamp, transaction: transaction.clone() };
+    let call =
+        |idempotency_key| Call::Transact { idempotency_key, transaction: transaction.clone() };
     assert_eq!(ended(&call(None), Code::Invalid), 300);
     let id = RequestId { client: "depot".into(), sequence: 1 };
-    assert_eq!(ended(&call(Some(Stamp::new(id, 0))), Code::Invalid), 0);
+    assert_eq!(ended(&call(Some(IdempotencyKey::new(id, 0))), Code::Invalid), 0);
 }

@@ -3,16 +3,17 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use meridian_model::api::{At, Call, Code, PageToken, Reply, Request};
-use meridian_model::cluster::{ClusterFile, Node};
-use meridian_model::query::{Answer, Filter, Ordinal, Query, QueryError, Search};
+use meridian_model::api::{At, Call, CallRequest, Code, PageToken, Reply};
+use meridian_model::cluster::{ClusterFile, NodeConfig};
+use meridian_model::query::{KeyFilter, Ordinal, Query, QueryAnswer, QueryError, Search};
 use meridian_model::{
     BlockId, Bookmark, Changes, Cluster, ClusterId, Epoch, FoldNumber, Instant, Lane, Peer,
     Position, Region, Selection, Shard, StoreKind, Write,
 };
-use meridian_protocol::records::Mark;
+use meridian_protocol::records::Watermark;
 use meridian_protocol::{
-    Asked, Boot, Bulletin, Effect, Health, Input, Message, Progress, Role, Room,
+    BootId, CertifierProgress, DiskPressure, Effect, Input, Message, QueryRequest, RegionHealth,
+    RegionMetadata, Role,
 };
 use meridian_roles::gateway::{CallId, Gateway};
 
@@ -20,35 +21,39 @@ const REGION: Region = Region(0);
 const STORE: Peer = Peer::Store { region: REGION, kind: StoreKind::Kv, shard: Shard(0), copy: 0 };
 
 /// A gateway that heard of positions 10, 20 and 30 at 0, 100 and 101 ms.
-fn gateway(health: Health, applied: u64) -> Gateway {
+fn gateway(health: RegionHealth, applied: u64) -> Gateway {
     let file = ClusterFile::example(ClusterId(1), &["east", "central", "west"], 1, 1);
     gateway_of(file, health, applied)
 }
 
-fn gateway_of(file: ClusterFile, health: Health, applied: u64) -> Gateway {
+fn gateway_of(file: ClusterFile, health: RegionHealth, applied: u64) -> Gateway {
     let cluster = Cluster::new(file).unwrap();
     let me = Peer::Gateway { region: REGION, number: 0 };
-    let mut gateway = Gateway::new(Arc::new(cluster), me, Boot(1), at(0));
+    let mut gateway = Gateway::new(Arc::new(cluster), me, BootId(1), at(0));
     let mut hear = |millis, from, message| {
         gateway.step(at(millis), Input::Message { from, message }, &mut Vec::new());
     };
     let hub = Peer::Hub { region: REGION, lane: Lane(0) };
     for (millis, fold) in [(0, 1), (100, 2), (101, 3)] {
-        let head = Mark { fold: FoldNumber(fold), position: Position(10 * fold) };
-        let progress = Progress { head, folded: vec![BlockId::default()], ..Progress::default() };
+        let head = Watermark { fold: FoldNumber(fold), position: Position(10 * fold) };
+        let progress = CertifierProgress {
+            head,
+            folded: vec![BlockId::default()],
+            ..CertifierProgress::default()
+        };
         hear(millis, hub, Message::Progress(progress));
     }
-    let bulletin = Bulletin {
-        edition: (Boot(0), 0),
+    let region_metadata = RegionMetadata {
+        revision: (BootId(0), 0),
         round_trip: Duration::ZERO,
         epoch: Epoch(0),
         health,
         sequencer: None,
         stripes: vec![None],
-        room: Room::Ample,
-        stripe_room: Vec::new(),
+        disk_pressure: DiskPressure::Normal,
+        stripe_disk_pressure: Vec::new(),
     };
-    hear(101, hub, Message::Bulletin(bulletin));
+    hear(101, hub, Message::RegionMetadata(region_metadata));
     hear(101, STORE, Message::Answers { applied: Position(applied), answers: Vec::new() });
     gateway
 }
@@ -62,18 +67,18 @@ fn read(mut gateway: Gateway, millis: u64, bookmark: Option<u64>) -> Result<u64,
     asked.ok_or_else(|| gateway.finished().next().unwrap().1.unwrap_err().code)
 }
 
-fn start_read(gateway: &mut Gateway, millis: u64, bookmark: Option<u64>) -> Option<Asked> {
+fn start_read(gateway: &mut Gateway, millis: u64, bookmark: Option<u64>) -> Option<QueryRequest> {
     let call = Call::Read { entities: vec![("slot/7".into(), Selection::All)], at: At::Recent };
     let bookmark = bookmark.map(|position| Bookmark::at(ClusterId(1), Position(position)));
     gateway.call(
         at(millis),
         CallId(1),
-        Request { call, bookmark, timeout: Duration::from_secs(5) },
+        CallRequest { call, bookmark, timeout: Duration::from_secs(5) },
     );
     next_query(gateway, millis)
 }
 
-fn next_query(gateway: &mut Gateway, millis: u64) -> Option<Asked> {
+fn next_query(gateway: &mut Gateway, millis: u64) -> Option<QueryRequest> {
     let mut effects = Vec::new();
     gateway.step(at(millis), Input::Tick, &mut effects);
     effects.into_iter().find_map(|effect| match effect {
@@ -85,7 +90,7 @@ fn next_query(gateway: &mut Gateway, millis: u64) -> Option<Asked> {
 #[test]
 fn a_search_with_a_bookmark_does_not_wait_for_the_index_to_reach_the_head() {
     let position = |bookmark: Option<u64>| {
-        let mut gateway = gateway(Health::Open, 0);
+        let mut gateway = gateway(RegionHealth::Open, 0);
         let from = Peer::Store { region: REGION, kind: StoreKind::Index, shard: Shard(0), copy: 0 };
         let message = Message::Answers { applied: Position(15), answers: Vec::new() };
         gateway.step(at(101), Input::Message { from, message }, &mut Vec::new());
@@ -93,7 +98,7 @@ fn a_search_with_a_bookmark_does_not_wait_for_the_index_to_reach_the_head() {
         let call = Call::Search { search, limit: 1, page: None, at: At::Recent };
         let bookmark = bookmark.map(|position| Bookmark::at(ClusterId(1), Position(position)));
         let timeout = Duration::from_secs(5);
-        gateway.call(at(102), CallId(1), Request { call, bookmark, timeout });
+        gateway.call(at(102), CallId(1), CallRequest { call, bookmark, timeout });
         next_query(&mut gateway, 102).unwrap().at.0
     };
     assert_eq!([Some(5), Some(20), None].map(position), [15, 20, 30]);
@@ -101,19 +106,21 @@ fn a_search_with_a_bookmark_does_not_wait_for_the_index_to_reach_the_head() {
 
 #[test]
 fn once_a_position_is_gone_it_is_the_newest_that_the_store_has() {
-    let mut gateway = gateway(Health::Open, 20);
-    let Asked { ticket, at: first, .. } = start_read(&mut gateway, 102, Some(5)).unwrap();
+    let mut gateway = gateway(RegionHealth::Open, 20);
+    let QueryRequest { correlation_id, at: first, .. } =
+        start_read(&mut gateway, 102, Some(5)).unwrap();
     assert_eq!(first, Position(20));
     let gone = QueryError::TooOld { oldest: Position(25), newest: Position(30) };
     // What the gateway has heard of one copy or shard may be behind what another keeps.
-    let message = Message::Answers { applied: Position(20), answers: vec![(ticket, Err(gone))] };
+    let message =
+        Message::Answers { applied: Position(20), answers: vec![(correlation_id, Err(gone))] };
     gateway.step(at(103), Input::Message { from: STORE, message }, &mut Vec::new());
     assert_eq!(next_query(&mut gateway, 105).unwrap().at, Position(30));
 }
 
 #[test]
 fn it_is_what_the_store_has_if_that_is_recent_and_covers_the_bookmark() {
-    let open = |applied| gateway(Health::Open, applied);
+    let open = |applied| gateway(RegionHealth::Open, applied);
     assert_eq!(read(open(20), 102, Some(5)), Ok(20));
     assert_eq!(read(open(20), 102, Some(25)), Ok(25));
     assert_eq!(read(open(20), 102, None), Ok(30));
@@ -126,13 +133,19 @@ fn it_is_what_the_store_has_if_that_is_recent_and_covers_the_bookmark() {
 fn a_copy_in_postgresql_holds_no_read_back_and_is_asked_last() {
     let mut file = ClusterFile::example(ClusterId(1), &["east"], 1, 1);
     let (name, region, postgres) = ("sql".into(), "east".into(), Some(String::new()));
-    file.nodes.push(Node { name, region, roles: vec![STORE.into()], postgres, ..Node::default() });
-    let mut gateway = gateway_of(file, Health::Open, 20);
+    file.nodes.push(NodeConfig {
+        name,
+        region,
+        roles: vec![STORE.into()],
+        postgres,
+        ..NodeConfig::default()
+    });
+    let mut gateway = gateway_of(file, RegionHealth::Open, 20);
     let mut asked = |millis, call: Option<u64>| {
         if let Some(id) = call {
             let call = Call::Read { entities: vec![("a".into(), Selection::All)], at: At::Recent };
             let bookmark = Some(Bookmark::at(ClusterId(1), Position(5)));
-            let request = Request { call, bookmark, timeout: Duration::from_secs(5) };
+            let request = CallRequest { call, bookmark, timeout: Duration::from_secs(5) };
             gateway.call(at(millis), CallId(id), request);
         }
         let mut effects = Vec::new();
@@ -150,18 +163,19 @@ fn a_copy_in_postgresql_holds_no_read_back_and_is_asked_last() {
 
 #[test]
 fn a_cut_off_region_refuses_at_once_a_bookmark_from_after_the_cut() {
-    assert_eq!(read(gateway(Health::CutOff, 30), 102, Some(30)), Ok(30));
-    assert_eq!(read(gateway(Health::CutOff, 30), 102, Some(31)), Err(Code::Unavailable));
-    assert_eq!(read(gateway(Health::Open, 30), 102, Some(31)), Ok(31));
+    assert_eq!(read(gateway(RegionHealth::CutOff, 30), 102, Some(30)), Ok(30));
+    assert_eq!(read(gateway(RegionHealth::CutOff, 30), 102, Some(31)), Err(Code::Unavailable));
+    assert_eq!(read(gateway(RegionHealth::Open, 30), 102, Some(31)), Ok(31));
 }
 
 #[test]
-fn a_bookmark_from_the_future_sends_nobody_elses_read_abroad() {
+fn a_bookmark_from_the_future_sends_nobody_elses_read_remote() {
     for (bookmark, refuses) in [(30, false), (30, true), (1 << 40, false), (1 << 40, true)] {
-        let mut gateway = gateway(Health::Open, 30);
-        let Asked { ticket, .. } = start_read(&mut gateway, 102, Some(bookmark)).unwrap();
+        let mut gateway = gateway(RegionHealth::Open, 30);
+        let QueryRequest { correlation_id, .. } =
+            start_read(&mut gateway, 102, Some(bookmark)).unwrap();
         if refuses {
-            let answers = vec![(ticket, Err(QueryError::Unavailable))];
+            let answers = vec![(correlation_id, Err(QueryError::Unavailable))];
             let message = Message::Answers { applied: Position(30), answers };
             gateway.step(at(103), Input::Message { from: STORE, message }, &mut Vec::new());
         }
@@ -169,30 +183,32 @@ fn a_bookmark_from_the_future_sends_nobody_elses_read_abroad() {
 
         let call = Call::Read { entities: vec![("slot/8".into(), Selection::All)], at: At::Recent };
         let (timeout, mut effects) = (Duration::from_secs(5), Vec::new());
-        gateway.call(at(201), CallId(2), Request { call, bookmark: None, timeout });
+        gateway.call(at(201), CallId(2), CallRequest { call, bookmark: None, timeout });
         gateway.step(at(201), Input::Tick, &mut effects);
-        let goes_abroad = effects.iter().any(|effect| {
+        let goes_remote = effects.iter().any(|effect| {
             matches!(effect, Effect::Send { to, message: Message::Queries(_) } if *to != STORE)
         });
-        assert_eq!(goes_abroad, bookmark == 30, "after a read at {bookmark}");
+        assert_eq!(goes_remote, bookmark == 30, "after a read at {bookmark}");
     }
 }
 
 /// Makes a paged call of a store that always has more. Gives the position and the next page's token.
 fn turn_page(call: Call) -> Result<(u64, PageToken), Code> {
-    let mut gateway = gateway(Health::Open, 30);
+    let mut gateway = gateway(RegionHealth::Open, 30);
     let answer = match call {
-        Call::Search { .. } => Answer::Hits { hits: vec![(Ordinal(1), "a".into())], more: true },
+        Call::Search { .. } => {
+            QueryAnswer::Hits { hits: vec![(Ordinal(1), "a".into())], more: true }
+        }
         _ => {
             let write = Write { entity: "a".into(), removed: true, changes: Changes::default() };
-            Answer::History { changes: vec![(Position(1), write)], more: true }
+            QueryAnswer::History { changes: vec![(Position(1), write)], more: true }
         }
     };
-    let request = Request { call, bookmark: None, timeout: Duration::from_secs(5) };
+    let request = CallRequest { call, bookmark: None, timeout: Duration::from_secs(5) };
     gateway.call(at(102), CallId(1), request);
-    if let Some(Asked { ticket, .. }) = next_query(&mut gateway, 102) {
+    if let Some(QueryRequest { correlation_id, .. }) = next_query(&mut gateway, 102) {
         let message =
-            Message::Answers { applied: Position(30), answers: vec![(ticket, Ok(answer))] };
+            Message::Answers { applied: Position(30), answers: vec![(correlation_id, Ok(answer))] };
         gateway.step(at(103), Input::Message { from: STORE, message }, &mut Vec::new());
     }
     match gateway.finished().next().unwrap().1.map_err(|error| error.code)?.reply {
@@ -252,9 +268,10 @@ fn a_page_token_continues_only_its_own_question_however_that_is_spelled() {
 fn each_shard_gives_its_share_of_a_page_of_events_which_says_whether_there_are_more() {
     for (reached, more) in [(20, true), (30, false)] {
         let file = ClusterFile::example(ClusterId(1), &["east", "central", "west"], 1, 8);
-        let (mut gateway, mut effects) = (gateway_of(file, Health::Open, 30), Vec::new());
-        let call = Call::Events { filter: Filter::default(), after: Some(Position(5)), limit: 800 };
-        let request = Request { call, bookmark: None, timeout: Duration::from_secs(1) };
+        let (mut gateway, mut effects) = (gateway_of(file, RegionHealth::Open, 30), Vec::new());
+        let call =
+            Call::Events { filter: KeyFilter::default(), after: Some(Position(5)), limit: 800 };
+        let request = CallRequest { call, bookmark: None, timeout: Duration::from_secs(1) };
         gateway.call(at(102), CallId(1), request);
         gateway.step(at(102), Input::Tick, &mut effects);
         let through = Position(reached);
@@ -263,7 +280,10 @@ fn each_shard_gives_its_share_of_a_page_of_events_which_says_whether_there_are_m
                 continue;
             };
             assert!(matches!(asked[0].query, Query::Events { limit: 100, .. }));
-            let answers = vec![(asked[0].ticket, Ok(Answer::Events { entries: vec![], through }))];
+            let answers = vec![(
+                asked[0].correlation_id,
+                Ok(QueryAnswer::Events { entries: vec![], through }),
+            )];
             let message = Message::Answers { applied: Position(30), answers };
             gateway.step(at(103), Input::Message { from, message }, &mut Vec::new());
         }

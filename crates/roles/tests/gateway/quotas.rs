@@ -3,11 +3,12 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use meridian_model::api::{Ack, Call, Code, Request};
+use meridian_model::api::{Ack, Call, CallRequest, Code};
 use meridian_model::cluster::ClusterFile;
 use meridian_model::{Cluster, ClusterId, Epoch, Instant, Lane, Peer, Region, Stripe, ValueRef};
 use meridian_protocol::{
-    Appended, Boot, Bulletin, Denial, Effect, Health, Input, Leader, Message, Role, Room,
+    AppendResult, BootId, DenialReason, DiskPressure, Effect, Input, LeaderHint, Message,
+    RegionHealth, RegionMetadata, Role,
 };
 use meridian_roles::gateway::{CallId, Gateway};
 
@@ -17,27 +18,28 @@ const REGION: Region = Region(0);
 fn told_after(terms: &[u64]) -> Code {
     let cluster = Cluster::new(ClusterFile::example(ClusterId(1), &["east"], 3, 1)).unwrap();
     let me = Peer::Gateway { region: REGION, number: 0 };
-    let mut gateway = Gateway::new(Arc::new(cluster), me, Boot(1), Instant::ZERO);
+    let mut gateway = Gateway::new(Arc::new(cluster), me, BootId(1), Instant::ZERO);
     let changes = [("a", Some(ValueRef::Integer(1)))].into_iter().collect();
-    let call = Call::Write { stamp: None, entity: "e".into(), changes, ack: Ack::Regional };
-    let request = Request { call, bookmark: None, timeout: Duration::from_secs(5) };
+    let call =
+        Call::Write { idempotency_key: None, entity: "e".into(), changes, ack: Ack::Regional };
+    let request = CallRequest { call, bookmark: None, timeout: Duration::from_secs(5) };
     gateway.call(Instant::ZERO, CallId(1), request);
 
     let (mut now, mut effects) = (Instant::ZERO, Vec::new());
     for &term in terms {
         now = now + Duration::from_millis(50);
-        let bulletin = Bulletin {
-            edition: (Boot(0), term),
+        let region_metadata = RegionMetadata {
+            revision: (BootId(0), term),
             epoch: Epoch(0),
-            health: Health::Open,
+            health: RegionHealth::Open,
             round_trip: Duration::ZERO,
             sequencer: None,
-            stripes: vec![Some(Leader { term, lane: Lane(0) })],
-            room: Room::Ample,
-            stripe_room: Vec::new(),
+            stripes: vec![Some(LeaderHint { term, lane: Lane(0) })],
+            disk_pressure: DiskPressure::Normal,
+            stripe_disk_pressure: Vec::new(),
         };
         let (from, message) =
-            (Peer::Hub { region: REGION, lane: Lane(0) }, Message::Bulletin(bulletin));
+            (Peer::Hub { region: REGION, lane: Lane(0) }, Message::RegionMetadata(region_metadata));
         gateway.step(now, Input::Message { from, message }, &mut effects);
         gateway.step(now, Input::Tick, &mut effects);
     }
@@ -47,12 +49,14 @@ fn told_after(terms: &[u64]) -> Code {
         }
         _ => None,
     });
-    let (sent_to, tickets): (Vec<_>, Vec<_>) = copies.unzip();
+    let (sent_to, correlation_ids): (Vec<_>, Vec<_>) = copies.unzip();
     assert_eq!(sent_to, terms);
 
     let from = Peer::Stripe { region: REGION, stripe: Stripe(0), lane: Lane(0) };
-    let message =
-        Message::Appended(vec![Appended { ticket: tickets[0], result: Err(Denial::OverQuota) }]);
+    let message = Message::Appended(vec![AppendResult {
+        correlation_id: correlation_ids[0],
+        result: Err(DenialReason::OverQuota),
+    }]);
     gateway.step(now, Input::Message { from, message }, &mut Vec::new());
     gateway.finished().next().unwrap().1.unwrap_err().code
 }

@@ -3,15 +3,15 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use meridian_model::api::{Ack, Call, Request};
+use meridian_model::api::{Ack, Call, CallRequest};
 use meridian_model::cluster::ClusterFile;
 use meridian_model::{
-    BlockId, Cluster, ClusterId, Epoch, Instant, Intent, Lane, Outcome, Peer, Position, Region,
-    Stripe, Target, Transaction, ValueRef,
+    BlockId, Cluster, ClusterId, Epoch, Instant, Lane, Outcome, Peer, Position, Region, Stripe,
+    Transaction, ValueRef, WriteIntent, WriteTarget,
 };
 use meridian_protocol::{
-    Appended, Boot, Bulletin, Denial, Effect, Health, Input, Leader, Message, Order, Progress,
-    Receipt, Role, Room, Submission,
+    AdminCommand, AppendResult, BootId, CertifierProgress, DenialReason, DiskPressure, Effect,
+    Input, LeaderHint, Message, RegionHealth, RegionMetadata, Role, Submission, WriteAck,
 };
 use meridian_roles::gateway::{CallId, Gateway};
 
@@ -24,21 +24,22 @@ const TRANSACTIONS: Option<Stripe> = None;
 const WRITES: Option<Stripe> = Some(Stripe(0));
 
 /// A gateway whose status is asked for all the time, and a log that does as it is told.
-struct Scene {
+struct WatchdogHarness {
     gateway: Gateway,
     now: Instant,
-    progress: Progress,
+    progress: CertifierProgress,
     seals: bool,
     folds: bool,
-    denial: Option<Denial>,
-    room: Room,
+    denial: Option<DenialReason>,
+    room: DiskPressure,
 }
 
-impl Scene {
+impl WatchdogHarness {
     fn new() -> Self {
         let cluster = Cluster::new(ClusterFile::example(ClusterId(1), &["east"], 3, 1)).unwrap();
-        let gateway = Gateway::new(Arc::new(cluster), ME, Boot(1), Instant::ZERO);
-        let progress = Progress { folded: vec![BlockId::default()], ..Progress::default() };
+        let gateway = Gateway::new(Arc::new(cluster), ME, BootId(1), Instant::ZERO);
+        let progress =
+            CertifierProgress { folded: vec![BlockId::default()], ..CertifierProgress::default() };
         let mut scene = Self {
             gateway,
             now: Instant::ZERO,
@@ -46,7 +47,7 @@ impl Scene {
             seals: true,
             folds: true,
             denial: None,
-            room: Room::Ample,
+            room: DiskPressure::Normal,
         };
         scene.pass(SECOND);
         scene
@@ -62,10 +63,13 @@ impl Scene {
             self.hear(HUB, Message::Progress(progress));
             self.hear(
                 HUB,
-                Message::Bulletin(Bulletin { stripe_room: vec![self.room], ..all_is_well() }),
+                Message::RegionMetadata(RegionMetadata {
+                    stripe_disk_pressure: vec![self.room],
+                    ..all_is_well()
+                }),
             );
             let mut effects = Vec::new();
-            self.gateway.step(self.now, Input::Order(Order::Probe), &mut effects);
+            self.gateway.step(self.now, Input::Admin(AdminCommand::Probe), &mut effects);
             self.gateway.step(self.now, Input::Tick, &mut effects);
             effects.into_iter().for_each(|effect| self.answer(effect));
         }
@@ -82,8 +86,10 @@ impl Scene {
                 submissions.into_iter().for_each(|submission| self.seal(submission));
             }
             Effect::Send { to, message: Message::Append { writes, .. } } => {
-                let result = denial.map_or(Ok(Receipt::Global(position)), Err);
-                let answers = writes.into_iter().map(|(ticket, ..)| Appended { ticket, result });
+                let result = denial.map_or(Ok(WriteAck::Global(position)), Err);
+                let answers = writes
+                    .into_iter()
+                    .map(|(correlation_id, ..)| AppendResult { correlation_id, result });
                 self.hear(to, Message::Appended(answers.collect()));
             }
             _ => {}
@@ -92,15 +98,15 @@ impl Scene {
 
     fn seal(&mut self, submission: Submission) {
         match submission {
-            Submission::Barrier(ticket) => {
+            Submission::Barrier(correlation_id) => {
                 let last = self.progress.folded[0];
                 let block = BlockId { number: last.number.next(), ..last };
-                self.hear(HUB, Message::Passed(vec![ticket], block));
+                self.hear(HUB, Message::BarrierPassed(vec![correlation_id], block));
             }
             Submission::Proposal(proposal) => {
                 let verdict =
                     self.denial.map_or(Ok(Outcome::Committed { position: Position(1) }), Err);
-                self.progress.verdicts.push((proposal.caller.ticket, verdict));
+                self.progress.verdicts.push((proposal.caller.correlation_id, verdict));
             }
         }
     }
@@ -109,11 +115,21 @@ impl Scene {
     fn calls(&mut self, timeout: Duration) {
         for _ in 0..5 {
             let changes = [("n", Some(ValueRef::Integer(1)))].into_iter().collect();
-            let write = Call::Write { stamp: None, entity: "e".into(), changes, ack: Ack::Global };
-            let removal = Intent { target: Target::Key("e".into()), remove: true, edits: vec![] };
+            let write = Call::Write {
+                idempotency_key: None,
+                entity: "e".into(),
+                changes,
+                ack: Ack::Global,
+            };
+            let removal =
+                WriteIntent { target: WriteTarget::Key("e".into()), remove: true, edits: vec![] };
             let transaction = Transaction { writes: vec![removal], ..Transaction::default() };
-            for call in [write, Call::Transact { stamp: None, transaction }] {
-                self.gateway.call(self.now, CallId(0), Request { call, bookmark: None, timeout });
+            for call in [write, Call::Transact { idempotency_key: None, transaction }] {
+                self.gateway.call(
+                    self.now,
+                    CallId(0),
+                    CallRequest { call, bookmark: None, timeout },
+                );
             }
             self.pass(2 * SECOND);
         }
@@ -126,24 +142,24 @@ impl Scene {
     }
 }
 
-fn all_is_well() -> Bulletin {
-    let leader = Some(Leader { term: 1, lane: Lane(0) });
-    Bulletin {
-        edition: (Boot(0), 0),
+fn all_is_well() -> RegionMetadata {
+    let leader = Some(LeaderHint { term: 1, lane: Lane(0) });
+    RegionMetadata {
+        revision: (BootId(0), 0),
         epoch: Epoch(0),
-        health: Health::Open,
+        health: RegionHealth::Open,
         round_trip: Duration::ZERO,
         sequencer: leader,
         stripes: vec![leader],
-        room: Room::Ample,
-        stripe_room: Vec::new(),
+        disk_pressure: DiskPressure::Normal,
+        stripe_disk_pressure: Vec::new(),
     }
 }
 
 #[test]
 fn with_no_calls_it_still_finds_out_whether_any_could_be_decided() {
     for (seals, folds) in [(false, true), (true, false)] {
-        let mut scene = Scene::new();
+        let mut scene = WatchdogHarness::new();
         scene.pass(60 * SECOND);
         assert_eq!(scene.stalled(), []);
         (scene.seals, scene.folds) = (seals, folds);
@@ -158,9 +174,9 @@ fn with_no_calls_it_still_finds_out_whether_any_could_be_decided() {
 
 #[test]
 fn calls_that_only_wait_or_fail_are_told_of_though_its_probes_get_through() {
-    for denial in [Denial::Deferred, Denial::Overloaded, Denial::NotLeader] {
+    for denial in [DenialReason::Deferred, DenialReason::Overloaded, DenialReason::NotLeader] {
         for timeout in [3 * SECOND / 2, 100 * SECOND] {
-            let mut scene = Scene { denial: Some(denial), ..Scene::new() };
+            let mut scene = WatchdogHarness { denial: Some(denial), ..WatchdogHarness::new() };
             scene.calls(timeout);
             scene.pass(10 * SECOND);
             assert_eq!(scene.stalled(), [TRANSACTIONS, WRITES], "{denial:?}");
@@ -173,7 +189,8 @@ fn calls_that_only_wait_or_fail_are_told_of_though_its_probes_get_through() {
 
 #[test]
 fn failures_that_nobody_repeats_are_forgotten() {
-    let mut scene = Scene { denial: Some(Denial::Deferred), ..Scene::new() };
+    let mut scene =
+        WatchdogHarness { denial: Some(DenialReason::Deferred), ..WatchdogHarness::new() };
     scene.calls(2 * SECOND);
     scene.pass(40 * SECOND);
     assert_eq!(scene.stalled(), []);
@@ -181,19 +198,20 @@ fn failures_that_nobody_repeats_are_forgotten() {
 
 #[test]
 fn refusals_are_forgotten_as_soon_as_their_cause_has_gone() {
-    let mut scene = Scene { room: Room::OverBudget, ..Scene::new() };
+    let mut scene = WatchdogHarness { room: DiskPressure::OverBudget, ..WatchdogHarness::new() };
     scene.pass(SECOND);
     scene.calls(SECOND);
     assert_eq!(scene.stalled(), [WRITES]);
-    scene.room = Room::Ample;
+    scene.room = DiskPressure::Normal;
     scene.pass(SECOND);
     assert_eq!(scene.stalled(), []);
 }
 
 #[test]
 fn a_lone_client_that_is_past_its_quota_or_allows_no_time_raises_no_alarm() {
-    for (denial, timeout) in [(Denial::OverQuota, 2 * SECOND), (Denial::Deferred, STEP)] {
-        let mut scene = Scene { denial: Some(denial), ..Scene::new() };
+    for (denial, timeout) in [(DenialReason::OverQuota, 2 * SECOND), (DenialReason::Deferred, STEP)]
+    {
+        let mut scene = WatchdogHarness { denial: Some(denial), ..WatchdogHarness::new() };
         scene.calls(timeout);
         assert!(scene.gateway.finished().all(|(_, ending)| ending.is_err()));
         assert_eq!(scene.stalled(), [], "{denial:?}");

@@ -9,10 +9,10 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use tokio::runtime::Handle;
 use tokio::sync::mpsc;
 
-use super::service::{Answer, Responder};
+use super::service::{CallResult, Responder};
 
 /// Takes answers to a thread, to be sent from there. A batch of them wakes it once.
-pub(crate) type Answers = mpsc::UnboundedSender<(Responder, Answer)>;
+pub(crate) type Answers = mpsc::UnboundedSender<(Responder, CallResult)>;
 
 pub struct BulkThreads {
     threads: Vec<(Handle, Answers)>,

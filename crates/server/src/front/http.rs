@@ -16,12 +16,12 @@ use axum::routing::{any, get, post};
 use bytes::Bytes;
 use futures_util::{StreamExt, stream};
 use meridian_api::frames;
-use meridian_api::json::{self, BODY_BYTES, Endpoint, Event, WatchQuery};
+use meridian_api::json::{self, BODY_BYTES, Endpoint, SseEvent, WatchQuery};
 use meridian_model::Cluster;
 use meridian_model::api::{self, Code, Error};
 
-use super::allowance::Charge;
-use super::service::Front;
+use super::memory::MemoryCharge;
+use super::service::FrontEnd;
 use super::{upgrade, watch};
 
 /// A body must arrive within this long.
@@ -30,7 +30,7 @@ const BODY_TIMEOUT: Duration = Duration::from_secs(30);
 /// are sending, and never see the error.
 const DRAIN_BYTES: usize = 8 * BODY_BYTES;
 
-pub(crate) fn routes(front: Arc<Front>) -> Router {
+pub(crate) fn routes(front: Arc<FrontEnd>) -> Router {
     let misdirected = |status: StatusCode, advice: &'static str| {
         async move || json_response(status.as_u16(), error_text(&Error::invalid(advice)))
     };
@@ -56,15 +56,15 @@ async fn description() -> impl IntoResponse {
     ([(CONTENT_TYPE, "application/yaml")], include_str!("../../../../proto/openapi.yaml"))
 }
 
-pub(crate) struct Failure(Error);
+pub(crate) struct HttpError(Error);
 
-impl From<Error> for Failure {
+impl From<Error> for HttpError {
     fn from(error: Error) -> Self {
         Self(error)
     }
 }
 
-impl IntoResponse for Failure {
+impl IntoResponse for HttpError {
     fn into_response(self) -> Response {
         let mut response = json_response(json::error_status(&self.0), error_text(&self.0));
         if self.0.code.is_refusal() {
@@ -87,20 +87,20 @@ fn error_text(error: &Error) -> Bytes {
 }
 
 fn write_body(
-    response: &api::Response,
+    response: &api::CallResponse,
     cluster: &Cluster,
     to: &mut dyn io::Write,
 ) -> io::Result<()> {
-    serde_json::to_writer(&mut *to, &json::Body(response, cluster))?;
+    serde_json::to_writer(&mut *to, &json::ResponseBody(response, cluster))?;
     to.write_all(b"\n")
 }
 
 /// Takes any content type, since `curl -d` calls every body a form.
 async fn call(
-    front: Arc<Front>,
+    front: Arc<FrontEnd>,
     endpoint: Endpoint,
     request: Request,
-) -> Result<Response, Failure> {
+) -> Result<Response, HttpError> {
     let (front, body) = (front.for_caller(request.extensions()), request.into_body());
     let body = tokio::time::timeout(BODY_TIMEOUT, receive(&front, body)).await;
     // It may be this node that was paused, or whose clock leapt, so the request is not to blame.
@@ -114,7 +114,7 @@ async fn call(
 }
 
 /// Charges for the body as it arrives, so that many slow uploads cannot fill the memory.
-async fn receive(front: &Front, body: Body) -> Result<(Vec<u8>, Charge), Error> {
+async fn receive(front: &FrontEnd, body: Body) -> Result<(Vec<u8>, MemoryCharge), Error> {
     let mut chunks = body.into_data_stream();
     let (mut kept, mut seen, mut paid) = (Vec::new(), 0, front.charge(0));
     while seen <= DRAIN_BYTES
@@ -138,16 +138,16 @@ async fn receive(front: &Front, body: Body) -> Result<(Vec<u8>, Charge), Error> 
 }
 
 async fn subscribe(
-    State(front): State<Arc<Front>>,
+    State(front): State<Arc<FrontEnd>>,
     extensions: Extensions,
     headers: HeaderMap,
     query: Result<Query<WatchQuery>, QueryRejection>,
-) -> Result<Response, Failure> {
+) -> Result<Response, HttpError> {
     let front = front.for_caller(&extensions);
     let Query(query) = query.map_err(|rejection| Error::invalid(rejection.body_text()))?;
-    let patience = query.timeout();
+    let timeout = query.timeout();
     let start = query.parse(headers.get("last-event-id").map(|id| id.as_bytes()))?;
-    let steps = watch::open(front.clone(), start, patience).await?;
+    let steps = watch::open(front.clone(), start, timeout).await?;
     // One chunk for a whole step, so that its events cost one write. An error ends the stream.
     let text = stream::unfold(Some((front, steps.boxed())), async |watch| {
         let (front, mut steps) = watch?;
@@ -163,8 +163,12 @@ async fn subscribe(
     Ok((headers, Body::from_stream(text)).into_response())
 }
 
-fn write_events(step: &api::Response, cluster: &Cluster, to: &mut dyn io::Write) -> io::Result<()> {
-    json::events(step, cluster).iter().try_for_each(|Event { name, id, data }| {
+fn write_events(
+    step: &api::CallResponse,
+    cluster: &Cluster,
+    to: &mut dyn io::Write,
+) -> io::Result<()> {
+    json::events(step, cluster).iter().try_for_each(|SseEvent { name, id, data }| {
         name.iter().try_for_each(|name| writeln!(to, "event: {name}"))?;
         id.iter().try_for_each(|id| writeln!(to, "id: {id}"))?;
         to.write_all(b"data: ")?;

@@ -21,13 +21,13 @@ use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use hyper_util::server::conn::auto::Builder;
 use hyper_util::service::TowerToHyperService;
-use meridian_api::trust::Stream;
+use meridian_api::trust::MaybeTlsStream;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::{Id, JoinSet};
 use tokio::time::{MissedTickBehavior, interval, sleep, timeout};
 
-use super::gate::{Gate, Visit, turn_away};
+use super::auth::{Authenticator, ConnectionAuth, reject};
 use super::upgrade::Upgrade;
 
 /// About what an open connection takes, apart from its calls.
@@ -43,23 +43,28 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(75);
 const TOKEN_TIMEOUT: Duration = Duration::from_secs(10);
 /// A connection whose token has lapsed is closed after one or two of these.
 const REVIEW_EVERY: Duration = Duration::from_secs(5);
-const FAREWELL: Duration = Duration::from_secs(1);
+const CLOSE_GRACE: Duration = Duration::from_secs(1);
 /// A silent client is probed after this long, to find out whether its machine is still there.
 const KEEP_ALIVE: Duration = Duration::from_secs(30);
 /// After a failure to accept, such as running out of file descriptors.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
 
 /// What a task leaves to be served.
-type Opened = Option<(Stream, Arc<Visit>)>;
+type Opened = Option<(MaybeTlsStream, Arc<ConnectionAuth>)>;
 
 /// Serves `router` until the future is dropped, which closes every connection. With `most` of them
 /// open, new ones take the places of strangers, or else wait in the kernel's queue.
-pub async fn serve(listener: TcpListener, router: Router, gate: Gate, most: usize) -> Infallible {
+pub async fn serve(
+    listener: TcpListener,
+    router: Router,
+    gate: Authenticator,
+    most: usize,
+) -> Infallible {
     let builder = Arc::new(builder());
     // Builds each route's service now, and not again for every request.
     let router = router.with_state(());
-    let (mut connections, mut strangers) = (JoinSet::new(), Strangers::default());
-    let (mut visits, handshakes) = (BTreeMap::<Id, Weak<Visit>>::new(), gate.handshakes());
+    let (mut connections, mut strangers) = (JoinSet::new(), UnauthenticatedConnections::default());
+    let (mut visits, handshakes) = (BTreeMap::<Id, Weak<ConnectionAuth>>::new(), gate.handshakes());
     let mut reviews = interval(REVIEW_EVERY);
     reviews.set_missed_tick_behavior(MissedTickBehavior::Delay);
     loop {
@@ -68,11 +73,11 @@ pub async fn serve(listener: TcpListener, router: Router, gate: Gate, most: usiz
             Some(ended) = connections.join_next_with_id() => {
                 let (id, opened): (Id, Opened) = ended.unwrap_or_else(|error| (error.id(), None));
                 visits.remove(&id);
-                if let Some((stream, visit)) = opened.filter(|(_, it)| it.hook.is_attached()) {
-                    let task = converse(stream, visit.clone(), builder.clone(), router.clone());
+                if let Some((stream, visit)) = opened.filter(|(_, it)| it.disconnector.is_attached()) {
+                    let task = serve_connection(stream, visit.clone(), builder.clone(), router.clone());
                     let task = connections.spawn(task.map(|()| None));
                     visits.insert(task.id(), Arc::downgrade(&visit));
-                    visit.hook.attach(task);
+                    visit.disconnector.attach(task);
                 }
             }
             _ = reviews.tick(), if gate.is_secured() => {
@@ -83,9 +88,9 @@ pub async fn serve(listener: TcpListener, router: Router, gate: Gate, most: usiz
                     if connections.len() >= most {
                         strangers.close_oldest();
                     }
-                    let visit = gate.visit(&socket);
+                    let visit = gate.for_connection(&socket);
                     let task = connections.spawn_on(open(socket, visit.clone()), &handshakes);
-                    visit.hook.attach(task);
+                    visit.disconnector.attach(task);
                     strangers.push(Arc::downgrade(&visit), connections.len());
                 }
                 Err(error) => {
@@ -99,29 +104,33 @@ pub async fn serve(listener: TcpListener, router: Router, gate: Gate, most: usiz
 
 /// The connections that were strangers when last looked at, oldest first.
 #[derive(Default)]
-struct Strangers(VecDeque<Weak<Visit>>);
+struct UnauthenticatedConnections(VecDeque<Weak<ConnectionAuth>>);
 
-impl Strangers {
-    fn push(&mut self, visit: Weak<Visit>, open: usize) {
+impl UnauthenticatedConnections {
+    fn push(&mut self, visit: Weak<ConnectionAuth>, open: usize) {
         if self.0.len() > 2 * open {
-            self.0.retain(is_stranger);
+            self.0.retain(is_unauthenticated);
         }
         self.0.push_back(visit);
     }
 
     fn any(&mut self) -> bool {
-        while self.0.pop_front_if(|visit| !is_stranger(visit)).is_some() {}
+        while self.0.pop_front_if(|visit| !is_unauthenticated(visit)).is_some() {}
         !self.0.is_empty()
     }
 
     fn close_oldest(&mut self) {
         if self.any() {
-            self.0.pop_front().iter().filter_map(Weak::upgrade).for_each(|it| it.hook.hang_up());
+            self.0
+                .pop_front()
+                .iter()
+                .filter_map(Weak::upgrade)
+                .for_each(|it| it.disconnector.hang_up());
         }
     }
 }
 
-fn is_stranger(visit: &Weak<Visit>) -> bool {
+fn is_unauthenticated(visit: &Weak<ConnectionAuth>) -> bool {
     visit.upgrade().is_some_and(|visit| !visit.is_known())
 }
 
@@ -142,7 +151,7 @@ fn builder() -> Builder<TokioExecutor> {
     builder
 }
 
-async fn open(socket: TcpStream, visit: Arc<Visit>) -> Opened {
+async fn open(socket: TcpStream, visit: Arc<ConnectionAuth>) -> Opened {
     let opening = async {
         socket.set_nodelay(true)?;
         SockRef::from(&socket).set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEP_ALIVE))?;
@@ -152,14 +161,14 @@ async fn open(socket: TcpStream, visit: Arc<Visit>) -> Opened {
     Some((opening.await.inspect_err(failed).ok()?, visit))
 }
 
-async fn converse(
-    socket: Stream,
-    visit: Arc<Visit>,
+async fn serve_connection(
+    socket: MaybeTlsStream,
+    visit: Arc<ConnectionAuth>,
     builder: Arc<Builder<TokioExecutor>>,
     router: Router,
 ) {
     // Boxed, so that a connection that becomes a session gives back the memory of its HTTP.
-    let ended = match Box::pin(speak_http(socket, &visit, builder, router)).await {
+    let ended = match Box::pin(serve_http(socket, &visit, builder, router)).await {
         Ok(Some(upgrade)) => upgrade.run().await,
         ended => ended.map(drop),
     };
@@ -168,16 +177,16 @@ async fn converse(
     }
 }
 
-async fn speak_http(
-    socket: Stream,
-    visit: &Visit,
+async fn serve_http(
+    socket: MaybeTlsStream,
+    visit: &ConnectionAuth,
     builder: Arc<Builder<TokioExecutor>>,
     router: Router,
 ) -> Result<Option<Upgrade>, BoxError> {
     let (router, upgrade) = (TowerToHyperService::new(router), Arc::new(OnceLock::new()));
     let service = service_fn(|mut request| {
         if let Err(error) = visit.admit(&mut request) {
-            return Either::Left(ok(turn_away(&request, error)));
+            return Either::Left(ok(reject(&request, error)));
         }
         let upgrade = upgrade.clone();
         Either::Right(router.call(request).inspect_ok(move |response| {
@@ -194,7 +203,7 @@ async fn speak_http(
         Err(_) if visit.is_known() => connection.await?,
         Err(_) => {
             connection.as_mut().graceful_shutdown();
-            timeout(FAREWELL, connection).await??;
+            timeout(CLOSE_GRACE, connection).await??;
         }
     }
     Ok(upgrade.get().cloned())

@@ -11,14 +11,14 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 /// How many of the smallest class have a turn together, for a few milliseconds in all. The heavy
 /// classes have one each.
-const MIDDLING_TURNS: usize = 8;
+const MEDIUM_TURNS: usize = 8;
 
 #[derive(Clone)]
 pub(crate) struct Offload([Arc<Semaphore>; cost::CHANGE_CLASSES]);
 
 impl Default for Offload {
     fn default() -> Self {
-        let turns = |class| if class == 0 { MIDDLING_TURNS } else { 1 };
+        let turns = |class| if class == 0 { MEDIUM_TURNS } else { 1 };
         Self(std::array::from_fn(|class| Semaphore::new(turns(class)).into()))
     }
 }
@@ -45,7 +45,7 @@ impl Offload {
 
     /// For work that cannot be moved to another thread, and is to be done as soon as this returns.
     /// Everything else that is ready runs between one such piece and the next of its class.
-    pub(crate) async fn give_way(self, bytes: usize) {
+    pub(crate) async fn yield_to_others(self, bytes: usize) {
         if let Some(_turn) = self.turn(bytes).await {
             tokio::task::yield_now().await;
         }

@@ -12,8 +12,8 @@ use meridian_model::api::{Code, Error, Reply};
 use meridian_model::query::EntityState;
 use meridian_model::{Key, Outcome, Write, codec};
 
-use super::allowance::{Allowance, Postage};
-use super::service::{Answer, overloaded};
+use super::memory::{MemoryBudget, ResponseCharge};
+use super::service::{CallResult, overloaded};
 
 /// With this much unsent, further answers to queries become refusals.
 const UNSENT_BYTES: usize = 16 << 20;
@@ -22,50 +22,52 @@ const FREE_BYTES: usize = 8 << 10;
 /// The outcome of a transaction is always given, unless it quotes more than this.
 const OUTCOME_BYTES: usize = 1 << 10;
 
-pub(crate) struct Outbox {
-    state: Mutex<State>,
-    allowance: Allowance,
+pub(crate) struct SessionOutbox {
+    state: Mutex<OutboxState>,
+    memory: MemoryBudget,
 }
 
-pub(crate) struct Letter {
+pub(crate) struct QueuedResponse {
     pub tag: u64,
     pub weight: usize,
-    pub postage: Option<Postage>,
-    pub answer: Answer,
+    pub response_charge: Option<ResponseCharge>,
+    pub answer: CallResult,
 }
 
 #[derive(Default)]
-struct State {
+struct OutboxState {
     /// The oldest lies here, since a quiet connection's own buffer would have left the cache.
-    first: Option<Letter>,
-    later: VecDeque<Letter>,
+    first: Option<QueuedResponse>,
+    later: VecDeque<QueuedResponse>,
     is_closed: bool,
     weight: usize,
     pong: bool,
     sender: Option<Waker>,
 }
 
-impl Outbox {
-    pub(crate) fn new(allowance: Allowance) -> Self {
-        Self { state: Mutex::default(), allowance }
+impl SessionOutbox {
+    pub(crate) fn new(memory: MemoryBudget) -> Self {
+        Self { state: Mutex::default(), memory }
     }
 
-    pub(crate) fn push(&self, tag: u64, answer: Answer) {
+    pub(crate) fn push(&self, tag: u64, answer: CallResult) {
         let weight = answer.as_ref().map_or(0, |response| weight(&response.reply));
         self.change(|state| {
             if state.is_closed {
                 return;
             }
             let is_free = weight == 0 || state.weight + weight <= FREE_BYTES;
-            let postage = (!is_free && state.weight < UNSENT_BYTES)
-                .then(|| self.allowance.postage(weight))
+            let response_charge = (!is_free && state.weight < UNSENT_BYTES)
+                .then(|| self.memory.response_charge(weight))
                 .flatten();
             let (weight, answer) = match answer {
-                Ok(response) if !is_free && postage.is_none() => (0, Err(no_room(&response.reply))),
+                Ok(response) if !is_free && response_charge.is_none() => {
+                    (0, Err(no_room(&response.reply)))
+                }
                 answer => (weight, answer),
             };
             state.weight += weight;
-            let letter = Letter { tag, weight, postage, answer };
+            let letter = QueuedResponse { tag, weight, response_charge, answer };
             match state.first {
                 None if state.later.is_empty() => state.first = Some(letter),
                 _ => state.later.push_back(letter),
@@ -74,7 +76,7 @@ impl Outbox {
     }
 
     pub(crate) fn close(&self) {
-        *self.state() = State { is_closed: true, ..State::default() };
+        *self.state() = OutboxState { is_closed: true, ..OutboxState::default() };
     }
 
     pub(crate) fn is_closed(&self) -> bool {
@@ -86,7 +88,7 @@ impl Outbox {
     }
 
     /// If there is none, `sender` is woken at the next change.
-    pub(crate) fn pop(&self, sender: &Waker) -> Option<Letter> {
+    pub(crate) fn pop(&self, sender: &Waker) -> Option<QueuedResponse> {
         let mut state = self.state();
         let next = state.first.take().or_else(|| state.later.pop_front());
         match (&next, &state.sender) {
@@ -101,7 +103,7 @@ impl Outbox {
         std::mem::take(&mut self.state().pong)
     }
 
-    fn change(&self, change: impl FnOnce(&mut State)) {
+    fn change(&self, change: impl FnOnce(&mut OutboxState)) {
         let mut state = self.state();
         change(&mut state);
         let sender = state.sender.take();
@@ -111,7 +113,7 @@ impl Outbox {
         }
     }
 
-    fn state(&self) -> MutexGuard<'_, State> {
+    fn state(&self) -> MutexGuard<'_, OutboxState> {
         self.state.lock().expect("nothing panics while it holds the outbox")
     }
 }
@@ -157,21 +159,25 @@ pub(crate) fn weight(reply: &Reply) -> usize {
 
 #[cfg(test)]
 mod tests {
-    use meridian_model::api::Response;
+    use meridian_model::api::CallResponse;
     use meridian_model::{Bookmark, ClusterId, Position};
 
     use super::*;
 
     #[test]
     fn clients_that_do_not_read_share_one_allowance() {
-        let allowance = Allowance::new(10 << 20);
+        let allowance = MemoryBudget::new(10 << 20);
         let entities = vec![Key::from("k".repeat(1 << 20))];
         let reply = Reply::Search { position: Position(1), entities, next_page: None };
-        let answer = Ok(Response { reply, bookmark: Bookmark::at(ClusterId(1), Position(1)) });
-        let outboxes: Vec<_> = (0..100).map(|_| Outbox::new(allowance.clone())).collect();
+        let answer = Ok(CallResponse { reply, bookmark: Bookmark::at(ClusterId(1), Position(1)) });
+        let outboxes: Vec<_> = (0..100).map(|_| SessionOutbox::new(allowance.clone())).collect();
         outboxes.iter().for_each(|outbox| outbox.push(0, answer.clone()));
-        let is_answered = |outbox: &&Outbox| outbox.pop(Waker::noop()).unwrap().answer.is_ok();
-        assert!(allowance.postage(10 << 10).is_some(), "they leave room for a small answer");
+        let is_answered =
+            |outbox: &&SessionOutbox| outbox.pop(Waker::noop()).unwrap().answer.is_ok();
+        assert!(
+            allowance.response_charge(10 << 10).is_some(),
+            "they leave room for a small answer"
+        );
         assert_eq!(outboxes.iter().filter(is_answered).count(), 3);
         let all = Vec::from_iter(std::iter::from_fn(|| allowance.charge(1 << 10)));
         assert_eq!(all.len(), 10 << 10);

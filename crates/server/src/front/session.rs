@@ -7,31 +7,31 @@ use std::sync::Arc;
 use std::task::Waker;
 
 use meridian_api::proto::SESSION_REQUESTS;
-use meridian_model::api::{Call, Error, Request};
+use meridian_model::api::{Call, CallRequest, Error};
 
-use super::allowance::Postage;
 use super::bulk::Answers;
-use super::outbox::Outbox;
-use super::service::{Answer, Caller, Front, Job, Ping};
+use super::memory::ResponseCharge;
+use super::outbox::SessionOutbox;
+use super::service::{CallResult, ClientPing, FrontEnd, GatewayJob, ResponseTarget};
 
 /// Answers are gathered for one write until they have about this much.
 const MESSAGE_BYTES: usize = 64 << 10;
 /// A session runs transactions, if one was among its last so many calls.
 const RECENT_CALLS: u8 = 64;
 
-pub(crate) struct Session {
-    pub front: Arc<Front>,
+pub(crate) struct ServerSession {
+    pub front: Arc<FrontEnd>,
     /// The way to its bulk thread, while it is on one.
     pub thread: Option<Answers>,
     unanswered: usize,
     /// A ping is with the service. Its answer will do for any that come meanwhile.
     pinged: bool,
     calls_since_transaction: u8,
-    outbox: Arc<Outbox>,
+    outbox: Arc<SessionOutbox>,
 }
 
-impl Session {
-    pub(crate) fn new(front: Arc<Front>) -> Self {
+impl ServerSession {
+    pub(crate) fn new(front: Arc<FrontEnd>) -> Self {
         let (outbox, calls_since_transaction) = (front.outbox(), RECENT_CALLS);
         Self { outbox, front, thread: None, unanswered: 0, pinged: false, calls_since_transaction }
     }
@@ -49,7 +49,12 @@ impl Session {
         self.calls_since_transaction < RECENT_CALLS
     }
 
-    pub(crate) fn start(&mut self, tag: u64, wire_bytes: usize, request: Result<Request, Error>) {
+    pub(crate) fn start(
+        &mut self,
+        tag: u64,
+        wire_bytes: usize,
+        request: Result<CallRequest, Error>,
+    ) {
         self.unanswered += 1;
         match request {
             Ok(request) => {
@@ -58,7 +63,7 @@ impl Session {
                     _ => self.calls_since_transaction.saturating_add(1),
                 };
                 let thread = self.thread.clone().filter(|_| !self.runs_transactions());
-                let caller = Caller::Session { outbox: self.outbox.clone(), tag, thread };
+                let caller = ResponseTarget::Session { outbox: self.outbox.clone(), tag, thread };
                 self.front.submit(request, wire_bytes, caller);
             }
             Err(error) => self.outbox.push(tag, Err(error)),
@@ -67,33 +72,33 @@ impl Session {
 
     pub(crate) fn ping(&mut self) {
         if !std::mem::replace(&mut self.pinged, true) {
-            self.front.service.submit(Job::Ping(Ping(self.outbox.clone())));
+            self.front.service.submit(GatewayJob::Ping(ClientPing(self.outbox.clone())));
         }
     }
 
     /// Gives `send` one message's worth of answers, and returns whether a pong goes with them,
-    /// and their postage. If that leaves nothing to send, `sender` is woken when there is.
+    /// and their response charge. If that leaves nothing to send, `sender` is woken when there is.
     pub(crate) fn take(
         &mut self,
         sender: &Waker,
-        mut send: impl FnMut(u64, Answer),
-    ) -> (bool, Vec<Postage>) {
-        let (mut taken, mut postage) = (0, Vec::new());
+        mut send: impl FnMut(u64, CallResult),
+    ) -> (bool, Vec<ResponseCharge>) {
+        let (mut taken, mut response_charge) = (0, Vec::new());
         while taken < MESSAGE_BYTES
             && let Some(letter) = self.outbox.pop(sender)
         {
             taken += letter.weight;
             self.unanswered -= 1;
-            postage.extend(letter.postage);
+            response_charge.extend(letter.response_charge);
             send(letter.tag, letter.answer);
         }
         let pong = self.pinged && self.outbox.take_pong();
         self.pinged &= !pong;
-        (pong, postage)
+        (pong, response_charge)
     }
 }
 
-impl Drop for Session {
+impl Drop for ServerSession {
     /// Calls in progress may keep the outbox for minutes.
     fn drop(&mut self) {
         self.outbox.close();

@@ -19,17 +19,17 @@ use hyper_util::rt::TokioIo;
 use hyper_util::server::conn::auto::upgrade::downcast;
 use meridian_api::frames::{self, Deframer, PING, PROTOCOL};
 use meridian_api::proto::MESSAGE_BYTES;
-use meridian_api::trust::Stream;
+use meridian_api::trust::MaybeTlsStream;
 use meridian_model::api::Error;
 use meridian_model::cost;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::task::JoinSet;
 
-use super::allowance::{Charge, Postage};
 use super::bulk::Answers;
-use super::http::Failure;
-use super::service::Front;
-use super::session::Session;
+use super::http::HttpError;
+use super::memory::{MemoryCharge, ResponseCharge};
+use super::service::FrontEnd;
+use super::session::ServerSession;
 
 /// Read at once, onto the stack. A message that needs more is charged for while it arrives.
 const READ_BYTES: usize = 16 << 10;
@@ -39,14 +39,14 @@ const ANSWER_BYTES: usize = 1 << 10;
 /// Left in the response, for the task that owns the connection.
 #[derive(Clone)]
 pub(crate) struct Upgrade {
-    front: Arc<Front>,
+    front: Arc<FrontEnd>,
     connection: OnUpgrade,
 }
 
 pub(crate) async fn accept(
-    State(front): State<Arc<Front>>,
+    State(front): State<Arc<FrontEnd>>,
     mut request: Request,
-) -> Result<impl IntoResponse, Failure> {
+) -> Result<impl IntoResponse, HttpError> {
     let wanted = request.headers().get(UPGRADE).is_some_and(|protocol| protocol == PROTOCOL);
     let connection = (request.extensions_mut().remove().filter(|_| wanted))
         .ok_or_else(|| Error::invalid(format!("use HTTP/1.1, with `Upgrade: {PROTOCOL}`")))?;
@@ -59,9 +59,9 @@ impl Upgrade {
     pub(crate) async fn run(self) -> Result<(), BoxError> {
         let service = Arc::clone(&self.front.service);
         let mut connection = {
-            let parts = downcast::<TokioIo<Stream>>(self.connection.await?);
+            let parts = downcast::<TokioIo<MaybeTlsStream>>(self.connection.await?);
             let parts = parts.map_err(|_| "the connection is not one of ours")?;
-            let mut connection = Connection::new(self.front, parts.io.into_inner());
+            let mut connection = UpgradedConnection::new(self.front, parts.io.into_inner());
             connection.admit(&parts.read_buf)?;
             connection
         };
@@ -83,12 +83,12 @@ impl Upgrade {
     }
 }
 
-struct Connection {
-    session: Session,
-    socket: Stream,
+struct UpgradedConnection {
+    session: ServerSession,
+    socket: MaybeTlsStream,
     deframer: Deframer,
     /// For what the deframer holds, if that is much.
-    charge: Option<Charge>,
+    charge: Option<MemoryCharge>,
     /// The deframer holds a request that there was no room for.
     is_blocked: bool,
     /// Or a large one, which is not decoded until this has finished.
@@ -98,13 +98,13 @@ struct Connection {
     /// One message's worth of answers, and how much of it the socket has taken.
     unsent: Vec<u8>,
     sent: usize,
-    postage: Vec<Postage>,
+    response_charge: Vec<ResponseCharge>,
 }
 
-impl Connection {
-    fn new(front: Arc<Front>, socket: Stream) -> Self {
+impl UpgradedConnection {
+    fn new(front: Arc<FrontEnd>, socket: MaybeTlsStream) -> Self {
         Self {
-            session: Session::new(front),
+            session: ServerSession::new(front),
             socket,
             deframer: Deframer::default(),
             charge: None,
@@ -113,7 +113,7 @@ impl Connection {
             is_closed: false,
             unsent: Vec::new(),
             sent: 0,
-            postage: Vec::new(),
+            response_charge: Vec::new(),
         }
     }
 
@@ -140,10 +140,10 @@ impl Connection {
                 self.sent += ready!(Pin::new(&mut self.socket).poll_write(context, rest))?;
             }
             ready!(Pin::new(&mut self.socket).poll_flush(context))?;
-            (self.unsent, self.sent, self.postage) = Default::default();
+            (self.unsent, self.sent, self.response_charge) = Default::default();
             self.receive(context)?;
             let pong;
-            (pong, self.postage) = self.session.take(context.waker(), |tag, answer| {
+            (pong, self.response_charge) = self.session.take(context.waker(), |tag, answer| {
                 self.unsent.reserve(ANSWER_BYTES);
                 frames::put_answer(tag, answer, &mut self.unsent);
             });
@@ -192,7 +192,7 @@ impl Connection {
                 PING => session.ping(),
                 _ if !session.has_room() => return false,
                 _ if body.len() >= cost::HEAVY && !std::mem::take(&mut has_turn) => {
-                    *turn = Some(session.front.offload.clone().give_way(body.len()).boxed());
+                    *turn = Some(session.front.offload.clone().yield_to_others(body.len()).boxed());
                     return false;
                 }
                 _ => session.start(tag, body.len(), frames::read_request(body)),

@@ -5,12 +5,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::{Stream, StreamExt, stream};
-use meridian_api::watch::{Cursor, PROGRESS};
+use meridian_api::watch::{PROGRESS, WatchCursor};
 use meridian_model::Bookmark;
-use meridian_model::api::{Error, Reply, Request};
+use meridian_model::api::{CallRequest, Error, Reply};
 use tokio::time::{Instant, sleep, sleep_until};
 
-use super::service::{Front, Parcel};
+use super::service::{ChargedResult, FrontEnd};
 
 /// The first call waits only this long for entries, since the subscriber has no headers yet.
 const OPENING_WAIT: Duration = Duration::from_millis(200);
@@ -19,14 +19,15 @@ const RETRY_WAIT: Duration = Duration::from_millis(100);
 
 /// Takes the first step, so that a watch that cannot start fails as a plain call does. Each item
 /// is a `Scan` or `Events` reply, or an error that ends the stream. Refusals are waited out for
-/// `patience`; after that the subscriber does better to resume at another gateway.
+/// `timeout`; after that the subscriber does better to resume at another gateway.
 pub(crate) async fn open(
-    front: Arc<Front>,
-    (cursor, bookmark): (Cursor, Option<Bookmark>),
-    patience: Duration,
-) -> Result<impl Stream<Item = Parcel> + Send, Error> {
+    front: Arc<FrontEnd>,
+    (cursor, bookmark): (WatchCursor, Option<Bookmark>),
+    timeout: Duration,
+) -> Result<impl Stream<Item = ChargedResult> + Send, Error> {
     let now = Instant::now();
-    let mut watch = Watch { front, cursor, bookmark, patience, next_call: now, next_mark: now };
+    let mut watch =
+        WatchStream { front, cursor, bookmark, timeout, next_call: now, next_mark: now };
     let first = watch.step(OPENING_WAIT).await?;
     let rest = stream::unfold(Some(watch), async |watch| {
         let mut watch = watch?;
@@ -37,24 +38,24 @@ pub(crate) async fn open(
     Ok(stream::iter([Ok(first)]).chain(rest))
 }
 
-struct Watch {
-    front: Arc<Front>,
-    cursor: Cursor,
+struct WatchStream {
+    front: Arc<FrontEnd>,
+    cursor: WatchCursor,
     bookmark: Option<Bookmark>,
-    patience: Duration,
+    timeout: Duration,
     next_call: Instant,
     /// A step with no entries is shown, as a progress mark, no earlier than this.
     next_mark: Instant,
 }
 
-impl Watch {
-    async fn step(&mut self, wait: Duration) -> Parcel {
+impl WatchStream {
+    async fn step(&mut self, wait: Duration) -> ChargedResult {
         loop {
             if Instant::now() < self.next_call {
                 sleep_until(self.next_call).await;
             }
             let asked = Instant::now();
-            let (mut response, postage) = self.fetch(wait).await?;
+            let (mut response, response_charge) = self.fetch(wait).await?;
             self.next_call = asked + self.cursor.advance(&response.reply)?;
             self.bookmark = Some(response.bookmark.clone());
             if let Reply::Events { entries, through, .. } = &mut response.reply {
@@ -64,16 +65,16 @@ impl Watch {
                 }
             }
             self.next_mark = asked + PROGRESS;
-            return Ok((response, postage));
+            return Ok((response, response_charge));
         }
     }
 
-    async fn fetch(&self, wait: Duration) -> Parcel {
-        let give_up = Instant::now() + self.patience;
-        let mut timeout = if self.cursor.is_scanning() { self.patience } else { wait };
+    async fn fetch(&self, wait: Duration) -> ChargedResult {
+        let give_up = Instant::now() + self.timeout;
+        let mut timeout = if self.cursor.is_scanning() { self.timeout } else { wait };
         loop {
             let (call, bookmark) = (self.cursor.next_call(), self.bookmark.clone());
-            let refusal = match self.front.call(Request { call, bookmark, timeout }, 0).await {
+            let refusal = match self.front.call(CallRequest { call, bookmark, timeout }, 0).await {
                 Err(error) if error.code.is_refusal() => error,
                 answer => return answer,
             };

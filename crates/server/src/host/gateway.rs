@@ -3,53 +3,53 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use meridian_model::api::{Call, Code, Error, Request};
-use meridian_model::{Instant, Lookup};
-use meridian_protocol::{Boot, Role};
-use meridian_roles::gateway::{CallId, Sender};
-use meridian_storage::failure::Failure;
+use meridian_model::api::{Call, CallRequest, Code, Error};
+use meridian_model::{Instant, UnorderedMap};
+use meridian_protocol::{BootId, Role};
+use meridian_roles::gateway::{CallId, CallerId};
+use meridian_storage::failure::RoleFailure;
 use meridian_stores::Recipes;
 
-use super::backlog::Backlog;
-use super::{Clock, Host, Tenant};
-use crate::front::{Job, Responder};
-use crate::inbox::Mail;
+use super::write_queue::WriteQueue;
+use super::{HostedRole, NodeClock, RoleHost};
+use crate::front::{GatewayJob, Responder};
+use crate::inbox::InboxItem;
 use crate::metrics::{CallKind, CallMetrics};
 
 /// How often the callers of costly reads are checked for having hung up.
 const CHECK_EVERY: Duration = Duration::from_millis(50);
 
-pub(super) struct Gateway {
+pub(super) struct HostedGateway {
     role: meridian_roles::gateway::Gateway,
     /// The front bounds these, and the role finishes each by its timeout.
-    callers: Lookup<u64, (Responder, CallKind, Instant)>,
-    backlog: Backlog<Responder>,
+    callers: UnorderedMap<u64, (Responder, CallKind, Instant)>,
+    write_queue: WriteQueue<Responder>,
     calls: u64,
     check_at: Instant,
-    clock: Clock,
+    clock: NodeClock,
     metrics: CallMetrics,
     recipes: Recipes,
 }
 
-impl Gateway {
-    fn start(&mut self, now: Instant, came: Instant, request: Request, caller: Responder) {
+impl HostedGateway {
+    fn start(&mut self, now: Instant, came: Instant, request: CallRequest, caller: Responder) {
         self.calls += 1;
-        let sender = Sender { holder: caller.holder(), session: caller.session() };
+        let sender = CallerId { holder: caller.holder(), session: caller.session() };
         self.callers.insert(self.calls, (caller, CallKind::of(&request.call), came));
         self.role.call_as(now, CallId(self.calls), sender, request);
     }
 }
 
-impl Tenant for Gateway {
-    fn open(host: &Arc<Host>, boot: Boot) -> Result<Self, Failure> {
+impl HostedRole for HostedGateway {
+    fn open(host: &Arc<RoleHost>, boot: BootId) -> Result<Self, RoleFailure> {
         let cluster = Arc::clone(&host.cluster);
         let role = meridian_roles::gateway::Gateway::new(cluster, host.me, boot, host.clock.now());
-        let role = role.within(host.allowance.queues().calls);
-        let (clock, metrics) = (host.clock, host.turns.calls.clone());
+        let role = role.within(host.resources.queues().calls);
+        let (clock, metrics) = (host.clock, host.loop_metrics.calls.clone());
         Ok(Self {
             role,
-            callers: Lookup::default(),
-            backlog: Backlog::new(),
+            callers: UnorderedMap::default(),
+            write_queue: WriteQueue::new(),
             calls: 0,
             check_at: clock.now(),
             clock,
@@ -62,11 +62,11 @@ impl Tenant for Gateway {
         &mut self.role
     }
 
-    fn take(&mut self, now: Instant, mail: Mail) {
-        let Mail::Call(job) = mail else { return };
+    fn take(&mut self, now: Instant, mail: InboxItem) {
+        let InboxItem::Call(job) = mail else { return };
         match *job {
-            Job::Ping(ping) => ping.answer(),
-            Job::Call(request, caller) => {
+            GatewayJob::Ping(ping) => ping.answer(),
+            GatewayJob::Call(request, caller) => {
                 // A log takes one import in its life, so a mistyped recipe must not use it up.
                 if let Call::Import { recipe } = &request.call
                     && let Err(why) = self.recipes.open(recipe)
@@ -75,7 +75,9 @@ impl Tenant for Gateway {
                     return caller.send(Err(Error::invalid(why)));
                 }
                 let session = caller.session();
-                if let Some((request, caller)) = self.backlog.offer(now, session, request, caller) {
+                if let Some((request, caller)) =
+                    self.write_queue.offer(now, session, request, caller)
+                {
                     self.start(now, now, request, caller);
                 }
             }
@@ -83,11 +85,11 @@ impl Tenant for Gateway {
     }
 
     fn catch_up(&mut self, now: Instant) -> bool {
-        for _ in 0..self.backlog.end_turn() {
-            let (came, request, caller) = self.backlog.pop(now).expect("so many are waiting");
+        for _ in 0..self.write_queue.end_turn() {
+            let (came, request, caller) = self.write_queue.pop(now).expect("so many are waiting");
             self.start(now, came, request, caller);
         }
-        !self.backlog.is_empty()
+        !self.write_queue.is_empty()
     }
 
     fn dispatch(&mut self) {

@@ -1,9 +1,9 @@
 //! Runs one role: takes its mail, steps it, ticks it, and carries out its effects.
 
-mod backlog;
 mod gateway;
 mod replica;
 mod store;
+mod write_queue;
 
 use std::convert::Infallible;
 use std::path::PathBuf;
@@ -12,21 +12,21 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use meridian_model::{Cluster, Instant, Peer, Region};
-use meridian_protocol::disk::Identity;
-use meridian_protocol::{Boot, Effect, Input, Paces, Role};
-use meridian_storage::failure::{Failure, catch, halt};
-use meridian_storage::log::{Disk, DiskMetrics};
-use meridian_storage::space::{Level, Space};
+use meridian_protocol::disk::DiskIdentity;
+use meridian_protocol::{BootId, Effect, Input, Role, SendIntervals};
+use meridian_storage::failure::{RoleFailure, catch, halt};
+use meridian_storage::log::{DiskMetrics, LogStore};
+use meridian_storage::space::{SpaceLevel, SpaceMonitor};
 use meridian_stores::{Recipes, StoreError};
 use rustix::time::{ClockId, clock_gettime};
 use tokio::runtime::Handle;
 use tokio::task::yield_now;
 
-use crate::allowance::Allowance;
 use crate::folder::set_aside;
-use crate::inbox::{Inbox, Mail};
+use crate::inbox::{Inbox, InboxItem};
 use crate::log_pool::LogPool;
-use crate::metrics::TurnMetrics;
+use crate::metrics::LoopMetrics;
+use crate::resources::NodeResources;
 use crate::throttle::Throttle;
 use crate::transport::Transport;
 
@@ -36,27 +36,27 @@ const LONGEST_SLEEP: Duration = Duration::from_secs(60);
 const REOPEN_PAUSE: Duration = Duration::from_millis(500);
 
 /// A role, with whatever it needs besides messages.
-trait Tenant: Send + Sized + 'static {
+trait HostedRole: Send + Sized + 'static {
     /// The level at which the role is told that it is cramped.
-    const CRAMPED_AT: Level = Level::Low;
+    const LOW_ON_DISK_AT: SpaceLevel = SpaceLevel::Low;
 
     /// Where it is opened. Any threads that it starts have the priority of that one.
-    fn opener(_host: &Host) -> Handle {
+    fn opener(_host: &RoleHost) -> Handle {
         Handle::current()
     }
 
     /// May block.
-    fn open(host: &Arc<Host>, boot: Boot) -> Result<Self, Failure>;
+    fn open(host: &Arc<RoleHost>, boot: BootId) -> Result<Self, RoleFailure>;
 
     fn role(&mut self) -> &mut dyn Role;
 
     /// The disk has become cramped while the role ran.
-    fn cramp(&mut self) -> Result<(), Failure> {
+    fn set_low_on_disk(&mut self) -> Result<(), RoleFailure> {
         Ok(())
     }
 
     /// Takes mail that only this kind of role is sent.
-    fn take(&mut self, _now: Instant, _mail: Mail) {}
+    fn take(&mut self, _now: Instant, _mail: InboxItem) {}
 
     /// Does what comes before a tick, such as mail that it has put off. True if there is more, for the next turn.
     fn catch_up(&mut self, _now: Instant) -> bool {
@@ -66,7 +66,7 @@ trait Tenant: Send + Sized + 'static {
     /// Passes on what a tick has produced besides effects.
     fn dispatch(&mut self) {}
 
-    fn disk(&mut self) -> Option<&Disk> {
+    fn disk(&mut self) -> Option<&LogStore> {
         None
     }
 
@@ -76,15 +76,16 @@ trait Tenant: Send + Sized + 'static {
 
 /// One clock for all of a node's roles, so that their heartbeats share wake-ups and frames.
 #[derive(Clone, Copy)]
-pub(crate) struct Clock(tokio::time::Instant);
+pub(crate) struct NodeClock(tokio::time::Instant);
 
-impl Clock {
+impl NodeClock {
     /// Its phase is the wall clock's, so that a region's nodes beat together, as nearly as their
     /// clocks agree. Nothing else is taken from that clock. The regions take turns within a beat:
     /// where they share a disk, a hub's sync would else queue behind those of every stripe at once.
     pub(crate) fn start(cluster: &Cluster, region: Region) -> Self {
         let past_the_second = Duration::from_nanos(clock_gettime(ClockId::Realtime).tv_nsec as u64);
-        let lead = Paces::of(cluster).beat * region.index() as u32 / cluster.regions().len() as u32;
+        let lead = SendIntervals::of(cluster).beat * region.index() as u32
+            / cluster.regions().len() as u32;
         Self(tokio::time::Instant::now() - past_the_second - lead)
     }
 
@@ -97,70 +98,74 @@ impl Clock {
     }
 }
 
-pub(crate) struct Host {
+pub(crate) struct RoleHost {
     pub(crate) cluster: Arc<Cluster>,
     pub(crate) me: Peer,
     pub(crate) dir: PathBuf,
-    pub(crate) identity: Identity,
+    pub(crate) identity: DiskIdentity,
     /// Takes the place of `dir`, for an archive that is kept on a server.
-    pub(crate) archive: Option<meridian_stores::s3::Folder>,
+    pub(crate) archive: Option<meridian_stores::s3::S3Folder>,
     /// The same, for a key-value copy.
-    pub(crate) postgres: Option<meridian_stores::postgres::Place>,
+    pub(crate) postgres: Option<meridian_stores::postgres::PgShard>,
     pub(crate) recipes: Recipes,
-    pub(crate) allowance: Allowance,
-    pub(crate) space: Arc<Space>,
+    pub(crate) resources: NodeResources,
+    pub(crate) space: Arc<SpaceMonitor>,
     pub(crate) log_pool: Arc<LogPool>,
-    pub(crate) clock: Clock,
+    pub(crate) clock: NodeClock,
     pub(crate) inbox: Arc<Inbox>,
     pub(crate) transport: Arc<Transport>,
-    pub(crate) chores: Handle,
+    pub(crate) background: Handle,
     /// Shared by all the stores of the node.
     pub(crate) digests: Arc<Throttle>,
-    pub(crate) turns: TurnMetrics,
+    pub(crate) loop_metrics: LoopMetrics,
     pub(crate) disk: DiskMetrics,
 }
 
-impl Host {
+impl RoleHost {
     pub(crate) fn spawn(self) {
         let host = Arc::new(self);
         let threads = &host.transport.threads;
-        let seat = threads.runtime(threads.seat(host.me)).clone();
+        let executor = threads.runtime(threads.executor(host.me)).clone();
         match host.me {
-            Peer::Hub { .. } | Peer::Stripe { .. } => seat.spawn(host.run::<replica::Replica>()),
-            Peer::Store { .. } => seat.spawn(host.run::<store::Store>()),
-            Peer::Gateway { .. } => seat.spawn(host.run::<gateway::Gateway>()),
+            Peer::Hub { .. } | Peer::Stripe { .. } => {
+                executor.spawn(host.run::<replica::HostedReplica>())
+            }
+            Peer::Store { .. } => executor.spawn(host.run::<store::HostedStore>()),
+            Peer::Gateway { .. } => executor.spawn(host.run::<gateway::HostedGateway>()),
         };
     }
 
-    async fn run<T: Tenant>(self: Arc<Self>) -> Infallible {
+    async fn run<T: HostedRole>(self: Arc<Self>) -> Infallible {
         let mut is_emptied = false;
         loop {
-            let (host, boot) = (Arc::clone(&self), Boot(rand::random()));
+            let (host, boot) = (Arc::clone(&self), BootId(rand::random()));
             let open = move || catch(|| T::open(&host, boot)).flatten();
             let failure = match blocking(&T::opener(&self), open).await {
                 Ok(mut tenant) => {
                     is_emptied = false;
                     let Err(failure) = self.serve(&mut tenant).await;
                     self.halt_if_fatal(&failure);
-                    blocking(&self.chores, move || tenant.close()).await;
+                    blocking(&self.background, move || tenant.close()).await;
                     failure
                 }
                 // Setting that aside as well would only destroy the folder that had the data.
-                Err(failure @ Failure::Damaged(_)) if is_emptied => {
+                Err(failure @ RoleFailure::Damaged(_)) if is_emptied => {
                     halt(format!("{}, though empty: {failure}", self.me))
                 }
                 Err(failure) => failure,
             };
             self.halt_if_fatal(&failure);
-            if let Failure::Damaged(_) = failure {
+            if let RoleFailure::Damaged(_) = failure {
                 self.start_empty(&failure).await;
                 is_emptied = true;
             } else {
                 match failure {
-                    Failure::Unreachable(_) => {
+                    RoleFailure::Unreachable(_) => {
                         tracing::warn!("{}: {failure}; trying again", self.me)
                     }
-                    Failure::Import(_) => tracing::error!("{}: {failure}; trying again", self.me),
+                    RoleFailure::Import(_) => {
+                        tracing::error!("{}: {failure}; trying again", self.me)
+                    }
                     _ => {}
                 }
                 tokio::time::sleep(REOPEN_PAUSE).await;
@@ -170,33 +175,34 @@ impl Host {
         }
     }
 
-    async fn start_empty(&self, failure: &Failure) {
+    async fn start_empty(&self, failure: &RoleFailure) {
         let (me, dir, space) = (self.me, self.dir.clone(), Arc::clone(&self.space));
         let fate = match (self.archive.clone(), self.postgres.clone()) {
             (Some(folder), _) => {
-                format!("is left in {}", self.insist(move || folder.set_aside()).await)
+                format!("is left in {}", self.retry(move || folder.set_aside()).await)
             }
             (None, Some(place)) => {
-                self.insist(move || place.discard()).await;
+                self.retry(move || place.discard()).await;
                 "is dropped".to_owned()
             }
-            (None, None) => match blocking(&self.chores, move || set_aside(&dir, &space)).await {
+            (None, None) => match blocking(&self.background, move || set_aside(&dir, &space)).await
+            {
                 Ok(Some(aside)) => format!("is now in {}", aside.display()),
                 Ok(None) => "was too large to keep".to_owned(),
                 Err(error) => halt(format!("{me}: {failure}, and then: {error}")),
             },
         };
         tracing::error!("{me}: {failure}; it {fate}, and {me} starts empty");
-        self.turns.damaged_disks.inc();
+        self.loop_metrics.damaged_disks.inc();
     }
 
     /// Asks a server until it answers.
-    async fn insist<T: Send + 'static>(
+    async fn retry<T: Send + 'static>(
         &self,
         request: impl FnOnce() -> Result<T, StoreError> + Clone + Send + 'static,
     ) -> T {
         loop {
-            match blocking(&self.chores, request.clone()).await {
+            match blocking(&self.background, request.clone()).await {
                 Ok(answer) => return answer,
                 Err(error) => tracing::warn!("{}: {error}; trying again", self.me),
             }
@@ -204,27 +210,27 @@ impl Host {
         }
     }
 
-    fn halt_if_fatal(&self, failure: &Failure) {
-        if let Failure::Disk(_) | Failure::Version(_) = failure {
+    fn halt_if_fatal(&self, failure: &RoleFailure) {
+        if let RoleFailure::Disk(_) | RoleFailure::Version(_) = failure {
             halt(format!("{} in {}: {failure}", self.me, self.dir.display()));
         }
     }
 
-    async fn serve<T: Tenant>(&self, tenant: &mut T) -> Result<Infallible, Failure> {
+    async fn serve<T: HostedRole>(&self, tenant: &mut T) -> Result<Infallible, RoleFailure> {
         let (mut mail, mut effects) = (Vec::new(), Vec::new());
         let mut alarm = pin!(tokio::time::sleep(Duration::ZERO));
-        let mut was_cramped = None;
+        let mut was_low_on_disk = None;
         loop {
             self.inbox.take(&mut mail);
-            let cramped = self.space.level() >= T::CRAMPED_AT;
-            if was_cramped == Some(false) && cramped {
-                tenant.cramp()?;
+            let low_on_disk = self.space.level() >= T::LOW_ON_DISK_AT;
+            if was_low_on_disk == Some(false) && low_on_disk {
+                tenant.set_low_on_disk()?;
             }
-            if was_cramped.replace(cramped) != Some(cramped) {
-                mail.insert(0, Mail::Input(Input::Cramped(cramped)));
+            if was_low_on_disk.replace(low_on_disk) != Some(low_on_disk) {
+                mail.insert(0, InboxItem::Input(Input::LowOnDisk(low_on_disk)));
             }
             let now = self.clock.now();
-            let wake_at = catch(|| turn(tenant, now, &mut mail, &mut effects))?;
+            let wake_at = catch(|| run_once(tenant, now, &mut mail, &mut effects))?;
             // The disk goes first, so that it syncs while the messages are encoded.
             for write in effects.extract_if(.., |effect| matches!(effect, Effect::Write { .. })) {
                 if let Effect::Write { changes, sync } = write {
@@ -234,13 +240,13 @@ impl Host {
             for effect in effects.drain(..) {
                 match effect {
                     Effect::Send { to, message } => self.transport.send(self.me, to, message),
-                    Effect::Took(hop, time) => self.turns.hop(hop).observe(time),
+                    Effect::HopTime(hop, time) => self.loop_metrics.hop(hop).observe(time),
                     Effect::Write { .. } => unreachable!("they were taken out"),
                 }
             }
             tenant.dispatch();
             let after = self.clock.now();
-            self.turns.seconds.observe((after - now).as_secs_f64());
+            self.loop_metrics.seconds.observe((after - now).as_secs_f64());
 
             if wake_at <= after || self.inbox.depth() > 0 {
                 yield_now().await;
@@ -260,18 +266,18 @@ impl Host {
 }
 
 /// Gives the time of the role's next tick.
-fn turn(
-    tenant: &mut impl Tenant,
+fn run_once(
+    tenant: &mut impl HostedRole,
     now: Instant,
-    mail: &mut Vec<Mail>,
+    mail: &mut Vec<InboxItem>,
     effects: &mut Vec<Effect>,
 ) -> Instant {
     for mail in mail.drain(..) {
         match mail {
-            Mail::Input(input) => tenant.role().step(now, input, effects),
-            Mail::Status(asker) => drop(asker.send(tenant.role().status(now))),
-            Mail::Failed(failure) => failure.unwind(),
-            Mail::Call(_) | Mail::Done(_) => tenant.take(now, mail),
+            InboxItem::Input(input) => tenant.role().step(now, input, effects),
+            InboxItem::Status(asker) => drop(asker.send(tenant.role().status(now))),
+            InboxItem::Failed(failure) => failure.unwind(),
+            InboxItem::Call(_) | InboxItem::Done(_) => tenant.take(now, mail),
         }
     }
     let has_more = tenant.catch_up(now);

@@ -3,35 +3,35 @@
 use std::sync::Arc;
 
 use meridian_model::{Instant, Peer};
-use meridian_protocol::disk::Recovered;
+use meridian_protocol::disk::RecoveredDisk;
 use meridian_protocol::timing::HEARTBEAT;
-use meridian_protocol::{Boot, Input, Role};
+use meridian_protocol::{BootId, Input, Role};
 use meridian_roles::{Hub, LogRole, StripeReplica};
-use meridian_storage::failure::{Failure, catch};
-use meridian_storage::log::Disk;
+use meridian_storage::failure::{RoleFailure, catch};
+use meridian_storage::log::LogStore;
 
-use super::{Host, Tenant};
-use crate::inbox::Mail;
+use super::{HostedRole, RoleHost};
+use crate::inbox::InboxItem;
 use crate::scrub::Scrubber;
 
-pub(super) struct Replica {
+pub(super) struct HostedReplica {
     role: Box<dyn LogRole + Send>,
-    disk: Disk,
+    disk: LogStore,
     scrubber: Scrubber,
-    host: Arc<Host>,
+    host: Arc<RoleHost>,
     next_budget: Instant,
 }
 
-impl Tenant for Replica {
-    fn open(host: &Arc<Host>, boot: Boot) -> Result<Self, Failure> {
+impl HostedRole for HostedReplica {
+    fn open(host: &Arc<RoleHost>, boot: BootId) -> Result<Self, RoleFailure> {
         let inbox = Arc::clone(&host.inbox);
         let report = move |news: Result<_, _>| {
-            inbox.put(news.map(Input::Synced).map_or_else(Mail::Failed, Mail::Input))
+            inbox.put(news.map(Input::Synced).map_or_else(InboxItem::Failed, InboxItem::Input))
         };
-        let (disk, found) = Disk::open(&host.dir, &host.space, host.disk.clone(), report)?;
-        let found = Recovered { identity: host.identity, ..found };
+        let (disk, found) = LogStore::open(&host.dir, &host.space, host.disk.clone(), report)?;
+        let found = RecoveredDisk { identity: host.identity, ..found };
         let (cluster, budget, now) =
-            (Arc::clone(&host.cluster), host.allowance.budget(host.me), host.clock.now());
+            (Arc::clone(&host.cluster), host.resources.budget(host.me), host.clock.now());
         let role = catch(|| -> Box<dyn LogRole + Send> {
             match host.me {
                 Peer::Hub { .. } => Box::new(Hub::new(cluster, host.me, boot, found, budget, now)),
@@ -63,7 +63,7 @@ impl Tenant for Replica {
         false
     }
 
-    fn disk(&mut self) -> Option<&Disk> {
+    fn disk(&mut self) -> Option<&LogStore> {
         Some(&self.disk)
     }
 

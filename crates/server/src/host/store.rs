@@ -8,25 +8,25 @@
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
-use meridian_model::query::Budget;
+use meridian_model::query::QueryBudget;
 use meridian_model::{Instant, Peer, Position, StoreKind};
-use meridian_protocol::{Boot, Role};
-use meridian_storage::failure::Failure;
-use meridian_storage::space::Level;
-use meridian_stores::{Desk, Job, Medium, Replica, Spec, StoreError};
+use meridian_protocol::{BootId, Role};
+use meridian_storage::failure::RoleFailure;
+use meridian_storage::space::SpaceLevel;
+use meridian_stores::{JobClass, Medium, StoreError, StoreJob, StoreReplica, StoreSpec};
 use tokio::runtime::Handle;
 
-use super::{Host, Tenant};
-use crate::inbox::Mail;
+use super::{HostedRole, RoleHost};
+use crate::inbox::InboxItem;
 use crate::scrub::Scrubber;
 
 /// Jobs may take this share of the time of the role's own thread, and this much more in a burst.
 const OWN_THREAD_SHARE: f64 = 0.5;
 const OWN_THREAD_BURST: Duration = Duration::from_millis(5);
 
-pub(super) struct Store {
-    role: Replica,
-    workshop: Arc<Workshop>,
+pub(super) struct HostedStore {
+    role: StoreReplica,
+    context: Arc<JobContext>,
     scrubber: Scrubber,
     closed: mpsc::Receiver<()>,
     /// When the time that jobs have taken on the role's own thread will have been made up for.
@@ -34,37 +34,39 @@ pub(super) struct Store {
 }
 
 /// What every job holds on to.
-struct Workshop {
+struct JobContext {
     store: Arc<dyn meridian_stores::Store>,
-    host: Arc<Host>,
+    host: Arc<RoleHost>,
     /// Dropped after the store, with the last job.
     _open: mpsc::Sender<()>,
 }
 
-impl Tenant for Store {
-    const CRAMPED_AT: Level = Level::Full;
+impl HostedRole for HostedStore {
+    const LOW_ON_DISK_AT: SpaceLevel = SpaceLevel::Full;
 
     /// Its compactor is a chore.
-    fn opener(host: &Host) -> Handle {
-        host.chores.clone()
+    fn opener(host: &RoleHost) -> Handle {
+        host.background.clone()
     }
 
-    fn open(host: &Arc<Host>, boot: Boot) -> Result<Self, Failure> {
+    fn open(host: &Arc<RoleHost>, boot: BootId) -> Result<Self, RoleFailure> {
         let Peer::Store { kind, shard, .. } = host.me else { unreachable!("it was matched on") };
-        let spec = Spec::new(&host.cluster, kind, shard, host.allowance.tuning().scattered(boot.0));
+        let spec =
+            StoreSpec::new(&host.cluster, kind, shard, host.resources.tuning().scattered(boot.0));
         let store = match (&host.archive, &host.postgres) {
             (Some(folder), _) => meridian_stores::open_archive(&spec, folder.open()?)?,
             (None, Some(place)) => place.open(&spec, boot, &host.dir.with_extension("landing"))?,
             (None, None) => meridian_stores::open(&spec, Medium::Folder(&host.dir))?,
         };
         let recipes = host.recipes.clone();
-        let role = Replica::new(&host.cluster, host.me, boot, &*store, recipes, host.clock.now());
+        let role =
+            StoreReplica::new(&host.cluster, host.me, boot, &*store, recipes, host.clock.now());
         let (_open, closed) = mpsc::channel();
         let scrubbed = Arc::clone(&store);
         Ok(Self {
             role,
             scrubber: Scrubber::start(&host.inbox, move |pace| Ok(scrubbed.scrub(pace)?)),
-            workshop: Arc::new(Workshop { store, host: Arc::clone(host), _open }),
+            context: Arc::new(JobContext { store, host: Arc::clone(host), _open }),
             closed,
             repaid_at: Instant::ZERO,
         })
@@ -75,18 +77,18 @@ impl Tenant for Store {
     }
 
     /// Its own compaction may be what took the space, and only opening it again gives that back.
-    fn cramp(&mut self) -> Result<(), Failure> {
-        Err(Failure::Full)
+    fn set_low_on_disk(&mut self) -> Result<(), RoleFailure> {
+        Err(RoleFailure::Full)
     }
 
-    fn take(&mut self, now: Instant, mail: Mail) {
-        if let Mail::Done(done) = mail {
+    fn take(&mut self, now: Instant, mail: InboxItem) {
+        if let InboxItem::Done(done) = mail {
             self.role.done(now, *done);
         }
     }
 
     fn dispatch(&mut self) {
-        let Workshop { store, host, .. } = &*self.workshop;
+        let JobContext { store, host, .. } = &*self.context;
         let is_kv = matches!(host.me, Peer::Store { kind: StoreKind::Kv, .. });
         let is_index = matches!(host.me, Peer::Store { kind: StoreKind::Index, .. });
         let is_at_hand = is_kv && host.postgres.is_none();
@@ -97,22 +99,27 @@ impl Tenant for Store {
                 (is_at_hand || is_index) && store.applied().position > Position::ZERO;
             let is_read = is_at_hand && is_under_way;
             if is_read && job.is_small() && self.repaid_at <= started + OWN_THREAD_BURST {
-                self.workshop.run(job);
+                self.context.run(job);
                 let cost = (host.clock.now() - started).div_f64(OWN_THREAD_SHARE);
                 self.repaid_at = self.repaid_at.max(started) + cost;
                 continue;
             }
-            let is_awaited = match job.desk() {
-                Desk::Urgent | Desk::Disk | Desk::Query | Desk::Costly(Budget::Medium) => true,
+            let is_awaited = match job.job_class() {
+                JobClass::Urgent
+                | JobClass::Disk
+                | JobClass::Query
+                | JobClass::Costly(QueryBudget::Medium) => true,
                 // Reads and searches wait for these. If the large ones gave way, a store that fell
                 // behind on a busy machine would stay so.
-                Desk::Apply => is_under_way,
-                Desk::Save | Desk::Costly(_) | Desk::Digest | Desk::Checkpoint => false,
+                JobClass::Apply => is_under_way,
+                JobClass::Save | JobClass::Costly(_) | JobClass::Digest | JobClass::Checkpoint => {
+                    false
+                }
             };
-            let pool = if is_awaited { Handle::current() } else { host.chores.clone() };
-            let workshop = Arc::clone(&self.workshop);
-            match job.desk() {
-                Desk::Digest => pool.spawn_blocking(move || workshop.run_throttled(job)),
+            let pool = if is_awaited { Handle::current() } else { host.background.clone() };
+            let workshop = Arc::clone(&self.context);
+            match job.job_class() {
+                JobClass::Digest => pool.spawn_blocking(move || workshop.run_throttled(job)),
                 _ => pool.spawn_blocking(move || workshop.run(job)),
             };
         }
@@ -120,30 +127,30 @@ impl Tenant for Store {
 
     fn close(self) {
         self.scrubber.stop();
-        drop((self.role, self.workshop));
+        drop((self.role, self.context));
         let _ = self.closed.recv();
     }
 }
 
-impl Workshop {
-    fn run_throttled(&self, job: Job) {
+impl JobContext {
+    fn run_throttled(&self, job: StoreJob) {
         let throttle = Arc::clone(&self.host.digests);
         job.throttle(move || throttle.pause());
         self.host.digests.run(|| self.run(job));
     }
 
-    fn run(&self, job: Job) {
-        let Host { me, transport, inbox, .. } = &*self.host;
+    fn run(&self, job: StoreJob) {
+        let RoleHost { me, transport, inbox, .. } = &*self.host;
         match job.run(&*self.store) {
             Ok(mut done) => {
                 done.replies().for_each(|(to, message)| transport.send(*me, to, message));
-                inbox.put(Mail::Done(Box::new(done)));
+                inbox.put(InboxItem::Done(Box::new(done)));
             }
             Err(error) => {
                 if error == StoreError::Full {
                     self.host.space.ran_out();
                 }
-                inbox.put(Mail::Failed(error.into()));
+                inbox.put(InboxItem::Failed(error.into()));
             }
         }
     }

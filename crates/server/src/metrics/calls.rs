@@ -4,13 +4,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use meridian_model::Outcome;
-use meridian_model::api::{Call, Code, Error, Reply, Response};
+use meridian_model::api::{Call, CallResponse, Code, Error, Reply};
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::registry::Registry;
 
 use super::Labels;
-use crate::timings::{Labelled, Timings};
+use crate::timings::{DurationHistogram, HistogramFamily};
 
 /// Declares the values of a label.
 macro_rules! label {
@@ -83,17 +83,22 @@ impl Ending {
 }
 
 #[derive(Clone, Default)]
-pub(crate) struct CallMetrics(Arc<[OfKind; Kind::ALL.len()]>);
+pub(crate) struct CallMetrics(Arc<[CallKindMetrics; Kind::ALL.len()]>);
 
 #[derive(Default)]
-struct OfKind {
+struct CallKindMetrics {
     endings: [Counter; Ending::ALL.len()],
-    timings: Timings,
+    timings: DurationHistogram,
 }
 
 impl CallMetrics {
     /// A refusal is not timed: it is quick, and would flatter a gateway that is in trouble.
-    pub(crate) fn finished(&self, kind: Kind, answer: &Result<Response, Error>, time: Duration) {
+    pub(crate) fn finished(
+        &self,
+        kind: Kind,
+        answer: &Result<CallResponse, Error>,
+        time: Duration,
+    ) {
         let ending = Ending::of(answer.as_ref().map(|it| &it.reply).map_err(|it| it.code));
         let of_kind = &self.0[kind as usize];
         of_kind.endings[ending as usize].inc();
@@ -131,6 +136,6 @@ impl CallMetrics {
         }
         registry.register("calls", "Calls that a gateway has answered", calls);
         let help = "Time that a gateway took over a call that it did not refuse";
-        registry.register("call_seconds", help, Labelled(timings));
+        registry.register("call_seconds", help, HistogramFamily(timings));
     }
 }

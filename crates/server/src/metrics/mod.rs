@@ -1,7 +1,7 @@
 //! What a node counts as it runs, and how that and its roles' statuses are shown to Prometheus.
 
 mod calls;
-mod levels;
+mod gauges;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -21,20 +21,20 @@ use prometheus_client::registry::Registry;
 
 pub(crate) use self::calls::{CallMetrics, Kind as CallKind};
 use crate::inbox::Inbox;
-use crate::timings::{Labelled, Labels, Spread, Timings};
-use crate::{NodeStatus, RoleStatus, Tallies};
+use crate::timings::{DurationHistogram, HistogramFamily, Labels, SparseHistogram};
+use crate::{ConsoleCounters, NodeStatus, RoleStatus};
 
 type Inboxes = BTreeMap<Peer, Arc<Inbox>>;
 
 type Durations = Family<Labels, Histogram, fn() -> Histogram>;
 
 pub(crate) struct Metrics {
-    pub(crate) traffic: Traffic,
+    pub(crate) traffic: TransportMetrics,
     pub(crate) calls: CallMetrics,
     /// Since the Unix epoch.
     started: Duration,
-    hops: [Timings; Hop::ALL.len()],
-    turn_seconds: Durations,
+    hops: [DurationHistogram; Hop::ALL.len()],
+    loop_seconds: Durations,
     sync_seconds: Durations,
     new_file_seconds: Durations,
     written_bytes: Family<Labels, Counter>,
@@ -42,7 +42,7 @@ pub(crate) struct Metrics {
 }
 
 #[derive(Clone, Default)]
-pub(crate) struct Traffic {
+pub(crate) struct TransportMetrics {
     pub(crate) local_messages: Counter,
     pub(crate) sent_messages: Counter,
     pub(crate) sent_frames: Counter,
@@ -54,15 +54,15 @@ pub(crate) struct Traffic {
     pub(crate) refused_connections: Counter,
 }
 
-pub(crate) struct TurnMetrics {
+pub(crate) struct LoopMetrics {
     pub(crate) seconds: Histogram,
     pub(crate) damaged_disks: Counter,
     pub(crate) calls: CallMetrics,
-    hops: [Timings; Hop::ALL.len()],
+    hops: [DurationHistogram; Hop::ALL.len()],
 }
 
-impl TurnMetrics {
-    pub(crate) fn hop(&self, hop: Hop) -> &Timings {
+impl LoopMetrics {
+    pub(crate) fn hop(&self, hop: Hop) -> &DurationHistogram {
         &self.hops[hop as usize]
     }
 }
@@ -70,11 +70,11 @@ impl TurnMetrics {
 impl Default for Metrics {
     fn default() -> Self {
         Self {
-            traffic: Traffic::default(),
+            traffic: TransportMetrics::default(),
             calls: CallMetrics::default(),
             started: UNIX_EPOCH.elapsed().unwrap_or_default(),
             hops: Default::default(),
-            turn_seconds: Durations::new_with_constructor(durations),
+            loop_seconds: Durations::new_with_constructor(durations),
             sync_seconds: Durations::new_with_constructor(durations),
             new_file_seconds: Durations::new_with_constructor(durations),
             written_bytes: Family::default(),
@@ -84,11 +84,11 @@ impl Default for Metrics {
 }
 
 impl Metrics {
-    pub(crate) fn turns(&self, role: Peer) -> TurnMetrics {
-        TurnMetrics {
+    pub(crate) fn for_loop(&self, role: Peer) -> LoopMetrics {
+        LoopMetrics {
             calls: self.calls.clone(),
             hops: self.hops.clone(),
-            seconds: self.turn_seconds.get_or_create_owned(&labels(role)),
+            seconds: self.loop_seconds.get_or_create_owned(&labels(role)),
             damaged_disks: self.damaged_disks.get_or_create_owned(&labels(role)),
         }
     }
@@ -102,13 +102,16 @@ impl Metrics {
         })
     }
 
-    pub(crate) fn tallies(&self) -> Tallies {
-        let hops = Hop::ALL.map(|hop| (hop.name(), self.hops[hop as usize].spread()));
-        Tallies {
+    pub(crate) fn counters(&self) -> ConsoleCounters {
+        let hops = Hop::ALL.map(|hop| (hop.name(), self.hops[hop as usize].snapshot()));
+        ConsoleCounters {
             started_ms: self.started.as_millis() as u64,
             calls: self.calls.counts(false).map(|(name, count)| (name.into(), count)).collect(),
             refusals: self.calls.counts(true).map(|(_, count)| count).sum(),
-            hops: hops.into_iter().filter(|(_, spread)| *spread != Spread::default()).collect(),
+            hops: hops
+                .into_iter()
+                .filter(|(_, spread)| *spread != SparseHistogram::default())
+                .collect(),
         }
     }
 
@@ -139,8 +142,8 @@ impl Metrics {
         }
         let hops = Hop::ALL.map(|hop| (vec![("hop", hop.name())], self.hops[hop as usize].clone()));
         let help = "Time spent in one hop of a transaction";
-        ours.register("hop_seconds", help, Labelled(hops.into()));
-        levels::register(ours, status, inboxes, unsent_bytes);
+        ours.register("hop_seconds", help, HistogramFamily(hops.into()));
+        gauges::register(ours, status, inboxes, unsent_bytes);
 
         let mut text = String::new();
         prometheus_client::encoding::text::encode(&mut text, &registry).expect("a string has room");
@@ -164,7 +167,7 @@ impl Metrics {
             registry.register(name, help, counters.clone());
         }
         for (name, help, durations) in [
-            ("turn_seconds", "Time a role took over one batch of inputs", &self.turn_seconds),
+            ("loop_seconds", "Time a role took over one batch of inputs", &self.loop_seconds),
             ("log_sync_seconds", "Time to write and sync one batch", &self.sync_seconds),
             ("log_new_file_seconds", "Time to start a log file", &self.new_file_seconds),
         ] {
@@ -173,7 +176,7 @@ impl Metrics {
     }
 }
 
-impl Traffic {
+impl TransportMetrics {
     fn register(&self, registry: &mut Registry) {
         for (name, help, counter) in [
             ("local_messages", "Messages between this node's roles", &self.local_messages),

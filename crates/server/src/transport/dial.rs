@@ -9,42 +9,42 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
-use meridian_api::trust::Stream;
+use meridian_api::trust::MaybeTlsStream;
 use tokio::io::AsyncWriteExt;
 use tokio::net::{TcpSocket, TcpStream, lookup_host};
 use tokio::task::JoinSet;
 use tokio::time::error::Elapsed;
 use tokio::time::{Instant, sleep_until, timeout};
 
-use super::{HANDSHAKE_PATIENCE, Transport, Way, mismatch};
+use super::{HANDSHAKE_TIMEOUT, LinkKey, Transport, mismatch};
 use crate::Hello;
 
 pub(super) const DIAL_INTERVAL: Duration = Duration::from_millis(150);
-/// One attempt in this many has the whole of [`HANDSHAKE_PATIENCE`]; twice as many have half of it,
+/// One attempt in this many has the whole of [`HANDSHAKE_TIMEOUT`]; twice as many have half of it,
 /// and so on. So no more than this many reach the other node before the first has been answered.
 pub(super) const SPARE_ATTEMPTS: u32 = 8;
 
 /// A connection that has been greeted, and the process that it reached.
-pub(super) type Reached = (Stream, u64);
+pub(super) type DialResult = (MaybeTlsStream, u64);
 
 /// Its attempts end when it is dropped.
 pub(super) struct Dialler<'a> {
-    way: Way,
+    key: LinkKey,
     node: &'a Arc<Transport>,
-    attempts: JoinSet<Result<Result<Reached>, Elapsed>>,
+    attempts: JoinSet<Result<Result<DialResult>, Elapsed>>,
     started: u32,
     next_attempt: Instant,
-    complaint: String,
+    last_warning: String,
 }
 
 impl<'a> Dialler<'a> {
-    pub(super) fn new(way: Way, node: &'a Arc<Transport>) -> Self {
-        let (attempts, complaint) = Default::default();
-        Self { way, node, attempts, started: 0, next_attempt: Instant::now(), complaint }
+    pub(super) fn new(key: LinkKey, node: &'a Arc<Transport>) -> Self {
+        let (attempts, last_warning) = Default::default();
+        Self { key, node, attempts, started: 0, next_attempt: Instant::now(), last_warning }
     }
 
     /// Tries until it succeeds.
-    pub(super) async fn reach(mut self) -> Reached {
+    pub(super) async fn reach(mut self) -> DialResult {
         loop {
             if let Some(reached) = self.step(true).await {
                 return reached;
@@ -53,12 +53,12 @@ impl<'a> Dialler<'a> {
     }
 
     /// Returns when an attempt has ended; or, if it `may_start` one, when it has done that.
-    pub(super) async fn step(&mut self, may_start: bool) -> Option<Reached> {
+    pub(super) async fn step(&mut self, may_start: bool) -> Option<DialResult> {
         tokio::select! {
             biased;
             Some(ended) = self.attempts.join_next() => match ended.ok()?.ok()? {
                 Ok(reached) => return Some(reached),
-                Err(error) => self.complain(error.to_string()),
+                Err(error) => self.warn(error.to_string()),
             },
             () = sleep_until(self.next_attempt), if may_start => self.start(),
             else => std::future::pending().await,
@@ -68,17 +68,17 @@ impl<'a> Dialler<'a> {
 
     fn start(&mut self) {
         let shares = 1 << (self.started | SPARE_ATTEMPTS).trailing_zeros();
-        let patience = HANDSHAKE_PATIENCE * shares / SPARE_ATTEMPTS;
-        self.attempts.spawn(timeout(patience, attempt(self.way, Arc::clone(self.node))));
+        let patience = HANDSHAKE_TIMEOUT * shares / SPARE_ATTEMPTS;
+        self.attempts.spawn(timeout(patience, attempt(self.key, Arc::clone(self.node))));
         self.started = self.started.wrapping_add(1);
         self.next_attempt = Instant::now() + DIAL_INTERVAL;
     }
 
-    fn complain(&mut self, complaint: String) {
-        if complaint != self.complaint {
-            let (to, address) = (self.node.name(self.way.host), self.node.address(self.way.host));
+    fn warn(&mut self, complaint: String) {
+        if complaint != self.last_warning {
+            let (to, address) = (self.node.name(self.key.host), self.node.address(self.key.host));
             tracing::warn!("cannot talk to {to} at {address}: {complaint}");
-            self.complaint = complaint;
+            self.last_warning = complaint;
         }
     }
 }
@@ -97,7 +97,7 @@ async fn connect(address: &str) -> io::Result<TcpStream> {
     Err(last_error)
 }
 
-async fn attempt(way: Way, node: Arc<Transport>) -> Result<Reached> {
+async fn attempt(way: LinkKey, node: Arc<Transport>) -> Result<DialResult> {
     let mut stream = connect(node.address(way.host)).await?;
     super::tune(&stream)?;
     let ours = node.hello_to(node.name(way.host), way.channel);

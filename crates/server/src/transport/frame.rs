@@ -6,21 +6,21 @@
 //! ```
 
 use meridian_model::codec::{self, DecodeError};
-use meridian_model::{Format, Inventory, Peer, Region};
+use meridian_model::{Format, FormatRegistry, Peer, Region};
 use meridian_protocol::Message;
 
 /// A checkpoint travels as one message, so this is generous.
 pub(super) const MAX_BYTES: usize = 256 << 20;
 const _: () =
-    assert!(meridian_roles::MOST_RECORD_BYTES < MAX_BYTES, "a fold could stop every judge");
+    assert!(meridian_roles::MOST_RECORD_BYTES < MAX_BYTES, "a fold could stop every certifier");
 const HEADER_BYTES: usize = 8;
 /// Of a frame with no envelope, which is the only kind that needs no answer.
 pub(super) const RECEIPT_BYTES: usize = HEADER_BYTES + 1;
 
 /// A frame that is being filled.
-pub(super) struct Frame(Vec<u8>);
+pub(super) struct FrameBuilder(Vec<u8>);
 
-impl Frame {
+impl FrameBuilder {
     pub(super) fn new() -> Self {
         let mut bytes = Vec::with_capacity(1024);
         bytes.extend([0; HEADER_BYTES]);
@@ -106,8 +106,9 @@ fn take_u32(bytes: &[u8]) -> Option<(u32, &[u8])> {
     bytes.split_first_chunk().map(|(number, rest)| (u32::from_le_bytes(*number), rest))
 }
 
-pub(crate) fn describe_format(formats: &mut impl Inventory) {
-    let (mut frame, gateway) = (Frame::probe(), Peer::Gateway { region: Region(1), number: 2 });
-    frame.push(gateway, gateway, &Message::Listen);
+pub(crate) fn describe_format(formats: &mut impl FormatRegistry) {
+    let (mut frame, gateway) =
+        (FrameBuilder::probe(), Peer::Gateway { region: Region(1), number: 2 });
+    frame.push(gateway, gateway, &Message::Subscribe);
     formats.sample(Format::Peer, "frame", &frame.seal());
 }

@@ -1,4 +1,5 @@
-//! Takes the connections that other nodes dial, learns whose they are, and hands each to its seat.
+//! Takes the connections that other nodes dial, learns whose they are, and hands each to its
+//! executor.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::convert::Infallible;
@@ -7,22 +8,22 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use meridian_api::trust::Stream;
+use meridian_api::trust::MaybeTlsStream;
 use meridian_model::codec::DecodeError::Version;
 use tokio::io::{AsyncRead, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::line::Ending;
-use super::{HANDSHAKE_PATIENCE, Transport, Way, mismatch, most_with_attempts, seats};
+use super::connection::CloseReason;
+use super::{HANDSHAKE_TIMEOUT, LinkKey, Transport, executors, mismatch, most_with_attempts};
 use crate::{Channel, Hello, HelloError};
 
 /// A dialler's first hello comes with the connection, however far away it is.
-const HELLO_PATIENCE: Duration = Duration::from_secs(2);
+const HELLO_TIMEOUT: Duration = Duration::from_secs(2);
 const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
 /// A stranger is retrying several times a second, and must not fill the log.
-const COMPLAINT_INTERVAL: Duration = Duration::from_secs(10);
+const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 
 impl Transport {
     pub(crate) async fn listen(self: Arc<Self>, listener: TcpListener) -> Infallible {
@@ -33,7 +34,7 @@ impl Transport {
             tokio::select! {
                 accepted = listener.accept(), if handshakes.len() < self.handshakes => match accepted {
                     Ok((stream, address)) => {
-                        let greeting = timeout(HANDSHAKE_PATIENCE, Arc::clone(&self).greet(stream));
+                        let greeting = timeout(HANDSHAKE_TIMEOUT, Arc::clone(&self).greet(stream));
                         handshakes.spawn(async move { (address, greeting.await) });
                     }
                     Err(error) => {
@@ -51,7 +52,7 @@ impl Transport {
                     Ok(Err(error)) => {
                         self.traffic.refused_connections.inc();
                         if Instant::now() >= quiet_until {
-                            quiet_until = Instant::now() + COMPLAINT_INTERVAL;
+                            quiet_until = Instant::now() + WARNING_INTERVAL;
                             tracing::warn!("refused a connection from {address}: {error:#}");
                         }
                     }
@@ -74,7 +75,10 @@ impl Transport {
     }
 
     /// Gives the way back, and the process that dialled; `None` if it hung up, as a spare attempt does.
-    async fn greet(self: Arc<Self>, socket: TcpStream) -> Result<Option<(Stream, Way, u64)>> {
+    async fn greet(
+        self: Arc<Self>,
+        socket: TcpStream,
+    ) -> Result<Option<(MaybeTlsStream, LinkKey, u64)>> {
         let Some((mut stream, theirs)) = self.identify(socket).await? else { return Ok(None) };
         let host = self.cluster.node_named(&theirs.from);
         // It is answered even if it will be refused, so that both logs can say why.
@@ -90,22 +94,23 @@ impl Transport {
         if let Some(why) = mismatch(&ours, &theirs) {
             bail!(why);
         }
-        // Its cluster file may give a node other cores, and so other seats. Any will do for those.
-        let known = |node, seat| {
-            let seats = seats(&self.cluster, &self.threads, node);
-            seats.get(&seat).or(seats.first()).copied().context("a node with no roles")
+        // Its cluster file may give a node other cores, and so other executors. Any will do for
+        // those.
+        let known = |node, executor| {
+            let seats = executors(&self.cluster, &self.threads, node);
+            seats.get(&executor).or(seats.first()).copied().context("a node with no roles")
         };
         let (from, to) = (known(self.me, ours.channel.from)?, known(host, ours.channel.to)?);
         let channel = Channel { from, to, ..ours.channel };
-        Ok(Some((stream, Way { host, channel }, theirs.process)))
+        Ok(Some((stream, LinkKey { host, channel }, theirs.process)))
     }
 
     /// In a secured cluster, the hello that it gives is from the node that the certificate names.
-    async fn identify(&self, mut socket: TcpStream) -> Result<Option<(Stream, Hello)>> {
+    async fn identify(&self, mut socket: TcpStream) -> Result<Option<(MaybeTlsStream, Hello)>> {
         if super::tune(&socket).is_err() {
             return Ok(None);
         }
-        let claim = timeout(HELLO_PATIENCE, hello(&mut socket)).await.unwrap_or(Ok(None));
+        let claim = timeout(HELLO_TIMEOUT, hello(&mut socket)).await.unwrap_or(Ok(None));
         if self.keyring.is_none() && matches!(claim, Err(HelloError::Decode(Version(_)))) {
             // So that its log can say why too. One that expects TLS learns it when we dial it.
             let _ = socket.write_all(&self.hello_to("", Channel::default()).to_bytes()).await;
@@ -124,13 +129,14 @@ impl Transport {
         Ok(Some((stream, theirs)))
     }
 
-    /// Runs on the seat that the connection is for.
-    async fn serve(self: Arc<Self>, mut stream: Stream, way: Way, process: u64) {
+    /// Runs on the executor that the connection is for.
+    async fn serve(self: Arc<Self>, mut stream: MaybeTlsStream, way: LinkKey, process: u64) {
         // A connection that only breaks is its dialler's to report.
         if stream.move_here().is_ok()
-            && let ending @ Ending::Refused(_) = self.link(way).accept(stream, process, &self).await
+            && let ending @ CloseReason::Refused(_) =
+                self.link(way).accept(stream, process, &self).await
         {
-            self.mourn(way.host, ending);
+            self.log_lost_connection(way.host, ending);
         }
     }
 }

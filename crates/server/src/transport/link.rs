@@ -1,4 +1,4 @@
-//! What one seat has to say to another: a queue of frames, and a task that dials.
+//! What one executor has to say to another: a queue of frames, and a task that dials.
 //!
 //! When two nodes have dialled each other, the later in the cluster file answers on the other's
 //! connection. TCP's acknowledgements then ride on messages, and are no longer half of all packets.
@@ -12,17 +12,17 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
-use meridian_api::trust::Stream;
+use meridian_api::trust::MaybeTlsStream;
 use meridian_model::Peer;
 use meridian_protocol::Message;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 
-use super::dial::{DIAL_INTERVAL, Dialler, Reached};
-use super::frame::Frame;
-use super::line::{Ending, Line};
-use super::{Transport, Way};
-use crate::metrics::Traffic;
+use super::connection::{CloseReason, PeerConnection};
+use super::dial::{DIAL_INTERVAL, DialResult, Dialler};
+use super::frame::FrameBuilder;
+use super::{LinkKey, Transport};
+use crate::metrics::TransportMetrics;
 
 /// With this much queued, further messages are dropped.
 pub(super) const QUEUE_BYTES: usize = 32 << 20;
@@ -35,12 +35,12 @@ const PROBE_INTERVAL: Duration = Duration::from_secs(2);
 pub(super) const STALE: Duration = Duration::from_millis(500);
 
 /// What all of a node's links hold beyond their free bytes.
-pub(super) struct Backlog {
+pub(super) struct SendBudget {
     bytes: AtomicUsize,
     most: usize,
 }
 
-impl Backlog {
+impl SendBudget {
     pub(super) fn new(most: usize) -> Self {
         Self { bytes: AtomicUsize::new(0), most }
     }
@@ -59,58 +59,58 @@ impl Backlog {
     }
 }
 
-pub(super) struct Link {
-    pub(super) way: Way,
+pub(super) struct OutboundLink {
+    pub(super) key: LinkKey,
     /// It answers on the other node's connection.
     defers: bool,
-    queue: Mutex<Queue>,
+    queue: Mutex<SendQueue>,
     /// There is something to send, and no connection.
     wanted: Notify,
-    backlog: Arc<Backlog>,
-    traffic: Traffic,
+    backlog: Arc<SendBudget>,
+    traffic: TransportMetrics,
 }
 
 #[derive(Default)]
-struct Queue {
-    frames: VecDeque<Queued>,
+struct SendQueue {
+    frames: VecDeque<QueuedFrame>,
     bytes: usize,
     dialled: Option<Dialled>,
     /// The newest connection that the other node has dialled, if this link defers.
-    accepted: Option<Arc<Line>>,
+    accepted: Option<Arc<PeerConnection>>,
     /// The next `dialled`, until the link's task has taken it up.
-    replacement: Option<Reached>,
+    replacement: Option<DialResult>,
 }
 
 struct Dialled {
-    line: Arc<Line>,
+    connection: Arc<PeerConnection>,
     hang_up: Arc<Notify>,
 }
 
-impl Queue {
+impl SendQueue {
     /// The connection that frames leave by.
-    fn carrier(&self) -> Option<&Line> {
-        let dialled = &self.dialled.as_ref()?.line;
+    fn carrier(&self) -> Option<&PeerConnection> {
+        let dialled = &self.dialled.as_ref()?.connection;
         Some(self.accepted.as_ref().filter(|it| it.process == dialled.process).unwrap_or(dialled))
     }
 
-    fn is_carried_by(&self, line: &Line) -> bool {
+    fn is_carried_by(&self, line: &PeerConnection) -> bool {
         self.carrier().is_some_and(|carrier| std::ptr::eq(carrier, line))
     }
 }
 
-struct Queued {
-    frame: Frame,
+struct QueuedFrame {
+    frame: FrameBuilder,
     messages: u64,
     /// When the link first saw it waiting for a connection. It then takes no more messages.
     stranded: Option<Instant>,
 }
 
-impl Link {
-    /// Call it inside the runtime of the seat that sends.
-    pub(super) fn open(way: Way, node: Arc<Transport>) -> Arc<Self> {
+impl OutboundLink {
+    /// Call it inside the runtime of the executor that sends.
+    pub(super) fn open(key: LinkKey, node: Arc<Transport>) -> Arc<Self> {
         let link = Arc::new(Self {
-            way,
-            defers: way.host < node.me,
+            key,
+            defers: key.host < node.me,
             queue: Mutex::default(),
             wanted: Notify::new(),
             backlog: Arc::clone(&node.sending),
@@ -122,18 +122,23 @@ impl Link {
 
     pub(super) fn push(&self, from: Peer, to: Peer, message: &Message) {
         let mut queue = self.queue();
-        let Queue { frames, bytes, .. } = &mut *queue;
+        let SendQueue { frames, bytes, .. } = &mut *queue;
         let before = *bytes;
         if !self.backlog.has_room(before) {
             self.traffic.dropped_messages.inc();
             return;
         }
         let was_empty = frames.is_empty();
-        let is_open = |last: &Queued| last.stranded.is_none() && last.frame.len() < FRAME_BYTES;
+        let is_open =
+            |last: &QueuedFrame| last.stranded.is_none() && last.frame.len() < FRAME_BYTES;
         if frames.back().is_some_and(is_open) {
             *bytes -= frames[frames.len() - 1].frame.len();
         } else {
-            frames.push_back(Queued { frame: Frame::new(), messages: 0, stranded: None });
+            frames.push_back(QueuedFrame {
+                frame: FrameBuilder::new(),
+                messages: 0,
+                stranded: None,
+            });
         }
         let last = frames.back_mut().expect("there is an open frame");
         if last.frame.push(from, to, message) {
@@ -153,22 +158,22 @@ impl Link {
         self.queue().bytes
     }
 
-    fn queue(&self) -> MutexGuard<'_, Queue> {
+    fn queue(&self) -> MutexGuard<'_, SendQueue> {
         self.queue.lock().expect("a panic stops the process")
     }
 
     /// Serves a connection that the other node has dialled.
     pub(super) async fn accept(
         self: &Arc<Self>,
-        stream: Stream,
+        stream: MaybeTlsStream,
         process: u64,
         node: &Arc<Transport>,
-    ) -> Ending {
-        let line = Arc::new(Line::to(process));
+    ) -> CloseReason {
+        let line = Arc::new(PeerConnection::to(process));
         let offer = async {
             // Until then it may be a spare attempt, which its dialler is about to drop.
             line.first_message.notified().await;
-            let _offer = Offer::of(self, &line);
+            let _offer = AcceptedConnection::of(self, &line);
             std::future::pending().await
         };
         tokio::select! {
@@ -187,17 +192,18 @@ impl Link {
             };
             self.traffic.connections.inc();
             let opened = Instant::now();
-            let (line, hang_up) = (Arc::new(Line::to(process)), Arc::new(Notify::new()));
+            let (line, hang_up) = (Arc::new(PeerConnection::to(process)), Arc::new(Notify::new()));
             self.rewire(|queue| {
-                queue.dialled = Some(Dialled { line: line.clone(), hang_up: hang_up.clone() });
+                queue.dialled =
+                    Some(Dialled { connection: line.clone(), hang_up: hang_up.clone() });
             });
             let ending = tokio::select! {
                 biased;
-                () = hang_up.notified() => Ending::lost("the one that it shared has ended"),
+                () = hang_up.notified() => CloseReason::lost("the one that it shared has ended"),
                 ending = line.serve(stream, &self, &node) => ending,
                 never = self.probe_while_spare(&line), if self.defers => match never {},
             };
-            node.mourn(self.way.host, ending);
+            node.log_lost_connection(self.key.host, ending);
             self.queue().dialled = None;
             self.drop_while(|_| true);
             // A peer that hangs up at once must not be dialled in a tight loop.
@@ -205,7 +211,7 @@ impl Link {
         }
     }
 
-    async fn probe_while_spare(&self, line: &Line) -> Infallible {
+    async fn probe_while_spare(&self, line: &PeerConnection) -> Infallible {
         loop {
             sleep(PROBE_INTERVAL).await;
             if !self.queue().is_carried_by(line) {
@@ -215,7 +221,7 @@ impl Link {
     }
 
     /// Whichever connection is then the carrier must look at the queue.
-    fn rewire(&self, change: impl FnOnce(&mut Queue)) {
+    fn rewire(&self, change: impl FnOnce(&mut SendQueue)) {
         let mut queue = self.queue();
         change(&mut queue);
         queue.carrier().inspect(|line| line.filled.notify_one());
@@ -223,9 +229,9 @@ impl Link {
 
     /// Within a region it makes no attempt while there is nothing to send. Between regions a
     /// handshake takes several long round trips, so the connection is kept ready.
-    async fn dial(&self, node: &Arc<Transport>) -> Reached {
-        let mut dialler = Dialler::new(self.way, node);
-        let is_kept_ready = node.is_in_another_region(self.way.host);
+    async fn dial(&self, node: &Arc<Transport>) -> DialResult {
+        let mut dialler = Dialler::new(self.key, node);
+        let is_kept_ready = node.is_in_another_region(self.key.host);
         loop {
             let is_wanted = is_kept_ready || self.queued_bytes() > 0;
             let reached = tokio::select! {
@@ -241,9 +247,10 @@ impl Link {
 
     /// Goes over to a connection that was opened while `silent` brought nothing, unless that one
     /// has been given up meanwhile.
-    pub(super) fn replace(&self, silent: &Line, fresh: Reached) {
+    pub(super) fn replace(&self, silent: &PeerConnection, fresh: DialResult) {
         let mut queue = self.queue();
-        let is_dialled = queue.dialled.as_ref().is_some_and(|it| std::ptr::eq(&*it.line, silent));
+        let is_dialled =
+            queue.dialled.as_ref().is_some_and(|it| std::ptr::eq(&*it.connection, silent));
         if is_dialled || queue.is_carried_by(silent) {
             queue.accepted.take_if(|accepted| accepted.is_silent());
             queue.dialled.take().inspect(|dialled| dialled.hang_up.notify_one());
@@ -259,7 +266,7 @@ impl Link {
         self.drop_while(|queued| queued.stranded.is_some_and(|since| now - since > STALE));
     }
 
-    fn drop_while(&self, unwanted: impl Fn(&Queued) -> bool) {
+    fn drop_while(&self, unwanted: impl Fn(&QueuedFrame) -> bool) {
         let mut queue = self.queue();
         while let Some(queued) = queue.frames.pop_front_if(|queued| unwanted(queued)) {
             self.release(&mut queue, &queued);
@@ -267,8 +274,8 @@ impl Link {
         }
     }
 
-    /// The next frame and its count of messages, if `line` is the carrier.
-    pub(super) fn pop(&self, line: &Line) -> Option<(Frame, u64)> {
+    /// The next frame and its count of messages, if `connection` is the carrier.
+    pub(super) fn pop(&self, line: &PeerConnection) -> Option<(FrameBuilder, u64)> {
         let mut queue = self.queue();
         let is_carrier = queue.is_carried_by(line);
         let queued = queue.frames.pop_front_if(|_| is_carrier)?;
@@ -276,23 +283,23 @@ impl Link {
         Some((queued.frame, queued.messages))
     }
 
-    fn release(&self, queue: &mut Queue, queued: &Queued) {
+    fn release(&self, queue: &mut SendQueue, queued: &QueuedFrame) {
         self.backlog.note(queue.bytes, queue.bytes - queued.frame.len());
         queue.bytes -= queued.frame.len();
     }
 }
 
 /// Lets a link answer on an accepted connection, for as long as that is being served.
-struct Offer<'a>(&'a Link, &'a Arc<Line>);
+struct AcceptedConnection<'a>(&'a OutboundLink, &'a Arc<PeerConnection>);
 
-impl<'a> Offer<'a> {
-    fn of(link: &'a Link, line: &'a Arc<Line>) -> Self {
+impl<'a> AcceptedConnection<'a> {
+    fn of(link: &'a OutboundLink, line: &'a Arc<PeerConnection>) -> Self {
         link.rewire(|queue| queue.accepted = Some(Arc::clone(line)));
         Self(link, line)
     }
 }
 
-impl Drop for Offer<'_> {
+impl Drop for AcceptedConnection<'_> {
     /// The link's own connection has been idle, and has most likely died of the same cause.
     fn drop(&mut self) {
         let Self(link, line) = *self;

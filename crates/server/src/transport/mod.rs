@@ -1,19 +1,19 @@
 //! Carries messages between roles: by hand within a node, and over framed TCP between nodes.
 //!
 //! A message may be lost, so every queue here drops when it is full and nothing ever waits. A
-//! connection joins one seat to another, so that no message is handed from thread to thread, and is
-//! dialled when there is first something to say, or ahead of time if it leads to another region. Bulk
-//! has connections of its own, so that it never queues ahead of a verdict.
+//! connection joins one executor to another, so that no message is handed from thread to thread,
+//! and is dialled when there is first something to say, or ahead of time if it leads to another
+//! region. Bulk has connections of its own, so that it never queues ahead of a verdict.
 //!
 //! In a secured cluster the dialler first says its hello in the clear, which only tells the other
 //! end whose certificate to expect. Then TLS begins, and everything is said again inside it.
 
+mod connection;
 mod dial;
 pub(crate) mod frame;
 mod inbound;
-mod intake;
-mod line;
 mod link;
+mod read_buffer;
 #[cfg(test)]
 mod tests;
 
@@ -29,13 +29,13 @@ use meridian_protocol::Message;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::net::{TcpSocket, TcpStream};
 
-use self::intake::Pool;
-use self::line::Ending;
-use self::link::{Backlog, Link};
+use self::connection::CloseReason;
+use self::link::{OutboundLink, SendBudget};
+use self::read_buffer::BufferPool;
+use crate::executors::{Executor, Executors};
 use crate::inbox::Inbox;
-use crate::metrics::{Metrics, Traffic};
-use crate::queues::Queues;
-use crate::seats::{Seat, Threads};
+use crate::metrics::{Metrics, TransportMetrics};
+use crate::queues::QueueLimits;
 use crate::{Channel, Hello};
 
 /// As much as a tape may have in flight.
@@ -43,30 +43,30 @@ const RECEIVE_BUFFER: u32 = 4 << 20;
 /// The kernel probes a connection that has been idle this long, in case the other end has gone.
 const KEEPALIVE: Duration = Duration::from_secs(10);
 /// A handshake takes three round trips with TLS, and each may take two seconds.
-const HANDSHAKE_PATIENCE: Duration = Duration::from_secs(8);
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(8);
 /// What a connection each way and a link may hold without drawing on what the node's others share.
-pub(crate) const CONNECTION_BYTES: usize = 3 * intake::FREE_BYTES + link::FREE_BYTES;
+pub(crate) const CONNECTION_BYTES: usize = 3 * read_buffer::FREE_BYTES + link::FREE_BYTES;
 
 pub(crate) struct Transport {
     cluster: Arc<Cluster>,
     /// This node's index in the cluster file.
     me: usize,
-    charter: u64,
+    config_hash: u64,
     process: u64,
     pub(crate) keyring: Option<Arc<Keyring>>,
     pub(crate) inboxes: BTreeMap<Peer, Arc<Inbox>>,
-    pub(crate) threads: Threads,
-    links: RwLock<HashMap<Way, Arc<Link>>>,
-    sending: Arc<Backlog>,
-    receiving: Pool,
+    pub(crate) threads: Executors,
+    links: RwLock<HashMap<LinkKey, Arc<OutboundLink>>>,
+    sending: Arc<SendBudget>,
+    receiving: BufferPool,
     /// With this many strangers yet to say hello, others wait in the kernel's queue.
     handshakes: usize,
-    traffic: Traffic,
+    traffic: TransportMetrics,
 }
 
 /// What the messages on one link have in common.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
-struct Way {
+struct LinkKey {
     host: usize,
     channel: Channel,
 }
@@ -76,20 +76,20 @@ impl Transport {
         cluster: Arc<Cluster>,
         me: usize,
         keyring: Option<Arc<Keyring>>,
-        threads: Threads,
-        queues: Queues,
+        threads: Executors,
+        queues: QueueLimits,
         metrics: &Metrics,
     ) -> Arc<Self> {
         let inbox = |peer| (peer, Arc::new(Inbox::new(queues.inbox)));
         Arc::new(Self {
-            charter: cluster.charter(),
+            config_hash: cluster.config_hash(),
             process: rand::random(),
             inboxes: cluster.hosted_by(me).map(inbox).collect(),
             keyring,
             threads,
             links: RwLock::default(),
-            sending: Arc::new(Backlog::new(queues.sending)),
-            receiving: Pool::new(queues.receiving),
+            sending: Arc::new(SendBudget::new(queues.sending)),
+            receiving: BufferPool::new(queues.receiving),
             handshakes: queues.handshakes,
             traffic: metrics.traffic.clone(),
             cluster,
@@ -99,14 +99,17 @@ impl Transport {
 
     pub(crate) fn send(self: &Arc<Self>, from: Peer, to: Peer, message: Message) {
         // An address may have come from the network, so one that names nobody is not a bug.
-        let Some((host, seat)) = self.threads.locate(to) else { return };
+        let Some((host, executor)) = self.threads.locate(to) else { return };
         if host == self.me {
             self.traffic.local_messages.inc();
             self.inboxes[&to].deliver(from, message, 0);
         } else {
-            let channel =
-                Channel { from: self.threads.seat(from), to: seat, is_bulk: message.is_bulk() };
-            self.link(Way { host, channel }).push(from, to, &message);
+            let channel = Channel {
+                from: self.threads.executor(from),
+                to: executor,
+                is_bulk: message.is_bulk(),
+            };
+            self.link(LinkKey { host, channel }).push(from, to, &message);
         }
     }
 
@@ -122,10 +125,10 @@ impl Transport {
             let remote = self.cluster.peers().filter(|peer| peer.region() != mine.region());
             let replicas = remote.filter(|peer| log_of(*peer) == log_of(mine));
             for (host, to) in replicas.filter_map(|peer| self.threads.locate(peer)) {
-                let channel = Channel { from: self.threads.seat(mine), to, is_bulk: false };
-                self.link(Way { host, channel });
+                let channel = Channel { from: self.threads.executor(mine), to, is_bulk: false };
+                self.link(LinkKey { host, channel });
                 if matches!(mine, Peer::Stripe { .. }) {
-                    self.link(Way { host, channel: Channel { is_bulk: true, ..channel } });
+                    self.link(LinkKey { host, channel: Channel { is_bulk: true, ..channel } });
                 }
             }
         }
@@ -140,16 +143,18 @@ impl Transport {
         self.links().values().map(|link| link.queued_bytes()).sum()
     }
 
-    fn links(&self) -> RwLockReadGuard<'_, HashMap<Way, Arc<Link>>> {
+    fn links(&self) -> RwLockReadGuard<'_, HashMap<LinkKey, Arc<OutboundLink>>> {
         self.links.read().expect("a panic stops the process")
     }
 
-    fn link(self: &Arc<Self>, way: Way) -> Arc<Link> {
+    fn link(self: &Arc<Self>, way: LinkKey) -> Arc<OutboundLink> {
         let known = self.links().get(&way).cloned();
         known.unwrap_or_else(|| {
             let mut links = self.links.write().expect("a panic stops the process");
             let _inside = self.threads.runtime(way.channel.from).enter();
-            Arc::clone(links.entry(way).or_insert_with(|| Link::open(way, Arc::clone(self))))
+            Arc::clone(
+                links.entry(way).or_insert_with(|| OutboundLink::open(way, Arc::clone(self))),
+            )
         })
     }
 
@@ -164,13 +169,15 @@ impl Transport {
 
     fn hello_to(&self, name: &str, channel: Channel) -> Hello {
         let (from, to) = (self.name(self.me).to_owned(), name.to_owned());
-        Hello { charter: self.charter, from, to, process: self.process, channel }
+        Hello { config_hash: self.config_hash, from, to, process: self.process, channel }
     }
 
-    fn mourn(&self, host: usize, ending: Ending) {
+    fn log_lost_connection(&self, host: usize, ending: CloseReason) {
         match ending {
-            Ending::Lost(error) => tracing::info!(to = self.name(host), "connection lost: {error}"),
-            Ending::Refused(error) => {
+            CloseReason::Lost(error) => {
+                tracing::info!(to = self.name(host), "connection lost: {error}")
+            }
+            CloseReason::Refused(error) => {
                 self.traffic.refused_connections.inc();
                 tracing::warn!("closed a connection with {}: {error:#}", self.name(host));
             }
@@ -217,31 +224,31 @@ fn avoid_bbr(socket: &SockRef<'_>) {
     }
 }
 
-fn seats(cluster: &Cluster, threads: &Threads, node: usize) -> BTreeSet<Seat> {
-    cluster.hosted_by(node).map(|peer| threads.seat(peer)).collect()
+fn executors(cluster: &Cluster, threads: &Executors, node: usize) -> BTreeSet<Executor> {
+    cluster.hosted_by(node).map(|peer| threads.executor(peer)).collect()
 }
 
-/// How many connections `host` may have open to `me`: one for each [`Way`], and as many again that
-/// it has given up.
+/// How many connections `host` may have open to `me`: one for each [`LinkKey`], and as many again
+/// that it has given up.
 pub(crate) fn most_connections(
     cluster: &Cluster,
-    threads: &Threads,
+    threads: &Executors,
     me: usize,
     host: usize,
 ) -> usize {
-    2 * 2 * seats(cluster, threads, host).len() * seats(cluster, threads, me).len()
+    2 * 2 * executors(cluster, threads, host).len() * executors(cluster, threads, me).len()
 }
 
 /// The same, with the spare attempts that a far node makes before it hears that one has succeeded.
 /// Those carry nothing, and are closed a round trip later.
-fn most_with_attempts(cluster: &Cluster, threads: &Threads, me: usize, host: usize) -> usize {
+fn most_with_attempts(cluster: &Cluster, threads: &Executors, me: usize, host: usize) -> usize {
     most_connections(cluster, threads, me, host) * (1 + dial::SPARE_ATTEMPTS as usize / 2)
 }
 
 /// Why a node that said `theirs` is not the one that `ours` was meant for.
 fn mismatch(ours: &Hello, theirs: &Hello) -> Option<String> {
     let Hello { from, to, .. } = theirs;
-    if theirs.charter != ours.charter {
+    if theirs.config_hash != ours.config_hash {
         Some(format!(
             "{from:?} runs from a cluster file with another id, regions, counts or attributes"
         ))

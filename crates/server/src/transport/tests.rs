@@ -4,16 +4,16 @@ use bytes::Bytes;
 use meridian_api::trust::{Authority, Secrets};
 use meridian_model::cluster::ClusterFile;
 use meridian_model::{ClusterId, Lane, Region};
-use meridian_protocol::{Input, Seeding};
+use meridian_protocol::{Input, SeedMessage};
 use proptest::prelude::*;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use super::frame::Frame;
+use super::frame::FrameBuilder;
 use super::*;
-use crate::inbox::Mail;
+use crate::inbox::InboxItem;
 
 const A: Peer = Peer::Hub { region: Region(0), lane: Lane(0) };
 const B: Peer = Peer::Hub { region: Region(0), lane: Lane(1) };
@@ -31,8 +31,8 @@ fn node(index: usize, id: i64, address: &str) -> Arc<Transport> {
 }
 
 fn host(cluster: &Arc<Cluster>, index: usize, keyring: Option<Arc<Keyring>>) -> Arc<Transport> {
-    let threads = Threads::start(cluster, index, 1).unwrap();
-    let queues = Queues {
+    let threads = Executors::start(cluster, index, 1).unwrap();
+    let queues = QueueLimits {
         inbox: 64 << 20,
         sending: POOL,
         receiving: POOL,
@@ -58,7 +58,7 @@ async fn start_b() -> (Arc<Transport>, String) {
 
 fn numbered(chunk: u64, bytes: usize) -> Message {
     let data = Bytes::from(vec![chunk as u8; bytes]);
-    Message::Seeding(Seeding::Chunk { transfer: 0, chunk, data, last: false })
+    Message::Seeding(SeedMessage::Chunk { transfer: 0, chunk, data, last: false })
 }
 
 async fn receive(b: &Transport, count: usize) -> Vec<Message> {
@@ -70,7 +70,7 @@ async fn receive(b: &Transport, count: usize) -> Vec<Message> {
         mail.extend(more);
     }
     let message = |mail| match mail {
-        Mail::Input(Input::Message { from: A, message }) => message,
+        InboxItem::Input(Input::Message { from: A, message }) => message,
         _ => panic!("only A sends"),
     };
     mail.into_iter().map(message).collect()
@@ -92,8 +92,8 @@ async fn a_verdict_overtakes_bulk() {
     let (b, address) = start_b().await;
     let a = node(0, 1, &address);
     (0..30).for_each(|n| a.send(A, B, numbered(n, 1 << 20)));
-    a.send(A, B, Message::Listen);
-    assert_ne!(receive(&b, 31).await.last(), Some(&Message::Listen));
+    a.send(A, B, Message::Subscribe);
+    assert_ne!(receive(&b, 31).await.last(), Some(&Message::Subscribe));
 }
 
 #[tokio::test]
@@ -130,14 +130,14 @@ async fn a_connection_that_goes_silent_is_replaced() {
         }
     });
     let a = node(0, 1, &address);
-    a.send(A, B, Message::Listen);
+    a.send(A, B, Message::Subscribe);
     receive(&b, 1).await;
 
     silenced.notify_one();
     let chatter = async {
         loop {
-            sleep(line::RECEIPT_INTERVAL / 10).await;
-            a.send(A, B, Message::Listen);
+            sleep(connection::RECEIPT_INTERVAL / 10).await;
+            a.send(A, B, Message::Subscribe);
         }
     };
     tokio::select! {
@@ -187,7 +187,7 @@ async fn a_connection_opens_over_a_round_trip_of_two_seconds_and_is_kept() {
     let a = node(0, 1, &far_away(behind, Arc::new(1_000.into())).await);
     let chatter = async {
         loop {
-            a.send(A, B, Message::Listen);
+            a.send(A, B, Message::Subscribe);
             sleep(Duration::from_millis(100)).await;
         }
     };
@@ -237,32 +237,32 @@ async fn a_node_answers_on_the_connection_that_asked_and_never_on_a_namesakes() 
     let [a, b] = neighbours().await;
     let ask_as = async |process| {
         let mut stream = TcpStream::connect(b.address(1)).await.unwrap();
-        let (hello, mut frame) = (a.hello_to("east-2", Channel::default()), Frame::new());
-        frame.push(A, B, &Message::Listen);
+        let (hello, mut frame) = (a.hello_to("east-2", Channel::default()), FrameBuilder::new());
+        frame.push(A, B, &Message::Subscribe);
         let opening = [Hello { process, ..hello }.to_bytes(), frame.seal()].concat();
         stream.write_all(&opening).await.unwrap();
         Hello::read(&mut stream).await.unwrap();
         next_for(B, &b).await;
-        b.send(B, A, Message::Listen);
+        b.send(B, A, Message::Subscribe);
         stream
     };
     // A receipt is an empty frame, and the last thing that the namesake is sent.
     let mut namesake = ask_as(a.process + 1).await;
     next_for(A, &a).await;
-    let mut heard = vec![0; Frame::new().len()];
+    let mut heard = vec![0; FrameBuilder::new().len()];
     namesake.read_exact(&mut heard).await.unwrap();
-    assert_eq!(heard, Frame::new().seal());
+    assert_eq!(heard, FrameBuilder::new().seal());
 
     let mut asker = ask_as(a.process).await;
     asker.read_exact(&mut heard).await.unwrap();
-    assert_ne!(heard, Frame::new().seal());
+    assert_ne!(heard, FrameBuilder::new().seal());
     assert_eq!(a.inboxes[&A].depth(), 0);
 
     // That connection now goes silent, so B must dial again.
     let chatter = async {
         loop {
-            b.send(B, A, Message::Listen);
-            sleep(line::RECEIPT_INTERVAL / 10).await;
+            b.send(B, A, Message::Subscribe);
+            sleep(connection::RECEIPT_INTERVAL / 10).await;
         }
     };
     tokio::select! {
@@ -282,13 +282,13 @@ async fn a_node_that_answers_on_anothers_connection_still_needs_its_own() {
     let cluster = Arc::new(Cluster::new(file).unwrap());
     let [a, b] = [0, 1].map(|index| host(&cluster, index, None));
     tokio::spawn(Arc::clone(&b).listen(for_b));
-    a.send(A, B, Message::Listen);
+    a.send(A, B, Message::Subscribe);
     next_for(B, &b).await;
 
     let chatter = async {
         loop {
-            b.send(B, A, Message::Listen);
-            sleep(line::RECEIPT_INTERVAL / 10).await;
+            b.send(B, A, Message::Subscribe);
+            sleep(connection::RECEIPT_INTERVAL / 10).await;
         }
     };
     let greet_and_fall_silent = async {
@@ -308,11 +308,11 @@ async fn a_probe_is_answered_and_delivers_nothing() {
     let (b, address) = start_b().await;
     let mut stream = TcpStream::connect(&address).await.unwrap();
     let hello = node(0, 1, &address).hello_to("east-2", Channel::default());
-    stream.write_all(&[hello.to_bytes(), Frame::probe().seal()].concat()).await.unwrap();
+    stream.write_all(&[hello.to_bytes(), FrameBuilder::probe().seal()].concat()).await.unwrap();
     Hello::read(&mut stream).await.unwrap();
     let mut heard = vec![0; frame::RECEIPT_BYTES];
     timeout(LONG, stream.read_exact(&mut heard)).await.unwrap().unwrap();
-    assert_eq!((heard, b.inboxes[&B].depth()), (Frame::new().seal(), 0));
+    assert_eq!((heard, b.inboxes[&B].depth()), (FrameBuilder::new().seal(), 0));
 }
 
 /// Machines are resized one at a time, and each reads the cluster file only when it starts.
@@ -323,7 +323,7 @@ async fn nodes_that_disagree_about_their_cores_still_talk() {
         let mut file = ClusterFile::example(ClusterId(1), &["east"], 3, 1);
         file.nodes[1].peer = address;
         [file.nodes[0].cores, file.nodes[1].cores] = cores;
-        host(&Arc::new(Cluster::new(file).unwrap()), 0, None).send(A, B, Message::Listen);
+        host(&Arc::new(Cluster::new(file).unwrap()), 0, None).send(A, B, Message::Subscribe);
         next_for(B, &b).await;
     }
 }
@@ -334,7 +334,7 @@ async fn strangers_liars_and_garbage_lose_their_connection_and_nothing_else() {
     let a = node(0, 1, &address);
     let hello = a.hello_to("east-2", Channel::default());
     let frame = |from, to| {
-        let mut frame = Frame::new();
+        let mut frame = FrameBuilder::new();
         frame.push(from, to, &numbered(0, 100));
         frame.seal()
     };
@@ -356,8 +356,8 @@ async fn strangers_liars_and_garbage_lose_their_connection_and_nothing_else() {
         let _reset =
             timeout(LONG, stream.read_to_end(&mut Vec::new())).await.expect("it is closed");
     }
-    a.send(A, B, Message::Listen);
-    assert_eq!(receive(&b, 1).await, [Message::Listen]);
+    a.send(A, B, Message::Subscribe);
+    assert_eq!(receive(&b, 1).await, [Message::Subscribe]);
 }
 
 #[tokio::test]
@@ -378,13 +378,13 @@ async fn a_peer_that_differs_in_any_format_is_told_our_versions_and_is_not_heard
         let mut stream = TcpStream::connect(&address).await.unwrap();
         stream.write_all(&hello).await.unwrap();
         Hello::read(&mut stream).await.expect("it is answered");
-        let mut frame = Frame::new();
+        let mut frame = FrameBuilder::new();
         frame.push(A, B, &numbered(0, 100));
         let _reset = stream.write_all(&frame.seal()).await;
         assert!(timeout(LONG, stream.read_u8()).await.expect("it is closed").is_err());
     }
-    a.send(A, B, Message::Listen);
-    assert_eq!(receive(&b, 1).await, [Message::Listen]);
+    a.send(A, B, Message::Subscribe);
+    assert_eq!(receive(&b, 1).await, [Message::Subscribe]);
 }
 
 #[tokio::test]
@@ -396,7 +396,7 @@ async fn all_links_together_are_bounded_and_each_still_takes_a_heartbeat() {
     }
     let (queued, dropped) = (a.queued_bytes(), a.traffic.dropped_messages.get());
     assert!((POOL..POOL + (2 << 20)).contains(&queued));
-    a.send(A, B, Message::Listen);
+    a.send(A, B, Message::Subscribe);
     assert_eq!(a.traffic.dropped_messages.get(), dropped);
 }
 
@@ -412,21 +412,21 @@ async fn a_node_that_dials_too_often_loses_its_oldest_connections() {
         streams.push(stream);
     }
     let _reset = timeout(LONG, streams[0].read_u8()).await.expect("the oldest is closed");
-    let mut frame = Frame::new();
-    frame.push(A, B, &Message::Listen);
+    let mut frame = FrameBuilder::new();
+    frame.push(A, B, &Message::Subscribe);
     streams[1].write_all(&frame.seal()).await.unwrap();
-    assert_eq!(receive(&b, 1).await, [Message::Listen]);
+    assert_eq!(receive(&b, 1).await, [Message::Subscribe]);
 }
 
 #[tokio::test]
 async fn a_large_frame_waits_for_others_to_end_and_a_small_one_does_not() {
-    let pool = Pool::new(4 << 20);
+    let pool = BufferPool::new(4 << 20);
     let begun = |length: u32| {
-        let mut intake = intake::Intake::default();
+        let mut intake = read_buffer::ReadBuffer::default();
         intake.buffer.extend(length.to_le_bytes());
         intake
     };
-    let has_room = |intake: &mut intake::Intake| {
+    let has_room = |intake: &mut read_buffer::ReadBuffer| {
         let mut context = std::task::Context::from_waker(std::task::Waker::noop());
         std::pin::pin!(intake.make_room(&pool)).poll(&mut context).is_ready()
     };
@@ -463,7 +463,7 @@ async fn in_a_secured_cluster_a_node_speaks_only_as_its_certificate_says() {
         (host(&cluster, 0, Some(keyring("east-1"))), host(&cluster, 1, Some(keyring("east-2"))));
     tokio::spawn(Arc::clone(&b).listen(listener));
 
-    let mut frame = Frame::new();
+    let mut frame = FrameBuilder::new();
     frame.push(A, B, &numbered(0, 100));
     let as_a = [a.hello_to("east-2", Channel::default()).to_bytes(), frame.seal()].concat();
     // C has a certificate, and poses as A from the start, or only once it is inside.

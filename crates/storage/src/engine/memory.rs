@@ -9,24 +9,27 @@ use bytes::Bytes;
 use meridian_model::Position;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::{Engine, Fate, Limits, RESERVED, Reach, Row, Rows, Slice, Sweeper, Visit};
+use super::{
+    CompactionFilterFactory, CompactionScope, Engine, FilterDecision, LookupLimits, RESERVED, Row,
+    Rows, Slice, VersionVisitor,
+};
 use crate::StoreError;
 
-type Files = Arc<BTreeMap<String, Bytes>>;
+type MemoryFiles = Arc<BTreeMap<String, Bytes>>;
 /// A row's key and version, which sort as rows do.
-type Place = (Slice, Reverse<Position>);
-type Table = Arc<BTreeMap<Place, Slice>>;
+type VersionedKey = (Slice, Reverse<Position>);
+type MemoryTable = Arc<BTreeMap<VersionedKey, Slice>>;
 
 /// What survives a [`MemoryEngine`]. Clones are handles to the same disk.
 #[derive(Clone, Default)]
-pub struct MemoryDisk(Arc<Mutex<Platter>>);
+pub struct MemoryDisk(Arc<Mutex<MemoryMedia>>);
 
 #[derive(Clone, Default)]
-struct Platter {
-    rows: Table,
-    note: Option<Vec<u8>>,
+struct MemoryMedia {
+    rows: MemoryTable,
+    metadata: Option<Vec<u8>>,
     /// For a store that keeps files instead of rows.
-    files: Files,
+    files: MemoryFiles,
     steps: u64,
     fails_at: Option<u64>,
     is_uncached: bool,
@@ -36,54 +39,54 @@ impl MemoryDisk {
     /// Another disk with what this one holds now.
     #[must_use]
     pub fn copy(&self) -> Self {
-        Self(Arc::new(Mutex::new(Platter { fails_at: None, ..self.platter().clone() })))
+        Self(Arc::new(Mutex::new(MemoryMedia { fails_at: None, ..self.media().clone() })))
     }
 
     /// Lets this many more steps of writing succeed, and fails all that follow, until it is
     /// mended. A save has a step on each side of the moment at which it takes effect.
     pub fn fail_after(&self, steps: u64) {
-        let mut platter = self.platter();
-        platter.fails_at = Some(platter.steps + steps);
+        let mut media = self.media();
+        media.fails_at = Some(media.steps + steps);
     }
 
     /// From now on, a lookup that comes to a saved row has to wait for it.
     pub fn stop_caching(&self) {
-        self.platter().is_uncached = true;
+        self.media().is_uncached = true;
     }
 
-    pub fn mend(&self) {
-        self.platter().fails_at = None;
+    pub fn repair(&self) {
+        self.media().fails_at = None;
     }
 
     pub fn used_bytes(&self) -> usize {
-        let platter = self.platter();
-        let rows = platter.rows.iter().map(|((key, _), value)| key.len() + value.len());
-        rows.chain(platter.files.values().map(Bytes::len)).sum()
+        let media = self.media();
+        let rows = media.rows.iter().map(|((key, _), value)| key.len() + value.len());
+        rows.chain(media.files.values().map(Bytes::len)).sum()
     }
 
-    pub fn files(&self) -> Files {
-        Arc::clone(&self.platter().files)
+    pub fn files(&self) -> MemoryFiles {
+        Arc::clone(&self.media().files)
     }
 
     /// Writes or deletes a whole file, with a step on each side.
     pub fn set_file(&self, path: &str, bytes: Option<Bytes>) -> Result<(), StoreError> {
-        let mut platter = self.platter();
-        platter.step()?;
-        let files = Arc::make_mut(&mut platter.files);
+        let mut media = self.media();
+        media.step()?;
+        let files = Arc::make_mut(&mut media.files);
         match bytes {
             Some(bytes) => files.insert(path.into(), bytes),
             None => files.remove(path),
         };
-        platter.step()
+        media.step()
     }
 
-    fn platter(&self) -> MutexGuard<'_, Platter> {
+    fn media(&self) -> MutexGuard<'_, MemoryMedia> {
         self.0.lock().expect("no holder panics")
     }
 }
 
-impl Platter {
-    fn must_read(&self, place: &Place) -> bool {
+impl MemoryMedia {
+    fn must_read(&self, place: &VersionedKey) -> bool {
         self.is_uncached && self.rows.contains_key(place)
     }
 
@@ -99,22 +102,22 @@ impl Platter {
 /// Dropping it is a crash.
 pub struct MemoryEngine {
     disk: MemoryDisk,
-    recovered_note: Option<Vec<u8>>,
-    live: Mutex<Live>,
+    recovered_metadata: Option<Vec<u8>>,
+    live: Mutex<MemoryState>,
 }
 
 #[derive(Default)]
-struct Live {
-    rows: Table,
+struct MemoryState {
+    rows: MemoryTable,
     /// The writes since the last save, oldest first.
-    unsaved: Vec<(Place, Option<Slice>)>,
+    unsaved: Vec<(VersionedKey, Option<Slice>)>,
     /// How many of those are sealed, and with what note.
     sealed: Option<(usize, Vec<u8>)>,
     unsealed_bytes: usize,
-    sweeper: Option<Sweeper>,
+    sweeper: Option<CompactionFilterFactory>,
 }
 
-fn set(rows: &mut Table, key: Place, value: Option<Slice>) {
+fn set(rows: &mut MemoryTable, key: VersionedKey, value: Option<Slice>) {
     match value {
         Some(value) => Arc::make_mut(rows).insert(key, value),
         None => Arc::make_mut(rows).remove(&key),
@@ -123,12 +126,12 @@ fn set(rows: &mut Table, key: Place, value: Option<Slice>) {
 
 impl MemoryEngine {
     pub fn open(disk: &MemoryDisk) -> Self {
-        let Platter { rows, note, .. } = disk.platter().clone();
-        let live = Mutex::new(Live { rows, ..Live::default() });
-        Self { disk: disk.clone(), recovered_note: note, live }
+        let MemoryMedia { rows, metadata, .. } = disk.media().clone();
+        let live = Mutex::new(MemoryState { rows, ..MemoryState::default() });
+        Self { disk: disk.clone(), recovered_metadata: metadata, live }
     }
 
-    fn live(&self) -> MutexGuard<'_, Live> {
+    fn live(&self) -> MutexGuard<'_, MemoryState> {
         self.live.lock().expect("no holder panics")
     }
 
@@ -142,35 +145,37 @@ impl MemoryEngine {
     }
 }
 
-impl Live {
-    fn write_out(&mut self, writes: usize, platter: &mut Platter) {
+impl MemoryState {
+    fn flush(&mut self, writes: usize, media: &mut MemoryMedia) {
         for (key, value) in self.unsaved.drain(..writes) {
-            set(&mut platter.rows, key, value);
+            set(&mut media.rows, key, value);
         }
     }
 
     /// A real compaction meets only some rows, so every other sweep here skips half of them.
-    fn sweep(&mut self, platter: &mut Platter) {
-        let seed = platter.steps;
+    fn sweep(&mut self, media: &mut MemoryMedia) {
+        let seed = media.steps;
         let whole = xxh3_64_with_seed(&[], seed).is_multiple_of(2);
-        let reach = if whole { Reach::Oldest } else { Reach::Some };
+        let reach = if whole { CompactionScope::Oldest } else { CompactionScope::Some };
         let Some(mut sweep) = self.sweeper.as_ref().map(|sweeper| sweeper(reach)) else { return };
-        let met = |(key, Reverse(version)): &Place| {
+        let met = |(key, Reverse(version)): &VersionedKey| {
             whole || xxh3_64_with_seed(key, seed ^ version.0 << 32).is_multiple_of(2)
         };
         let mut changes = Vec::new();
-        for (place, value) in platter.rows.iter().filter(|(place, _)| met(place)) {
-            match sweep.fate(&place.0, place.1.0, value) {
-                Fate::Keep => {}
-                Fate::Replace(value) => changes.push((place.clone(), Some(Slice::from(value)))),
-                Fate::Vanish => changes.push((place.clone(), None)),
+        for (place, value) in media.rows.iter().filter(|(place, _)| met(place)) {
+            match sweep.decide(&place.0, place.1.0, value) {
+                FilterDecision::Keep => {}
+                FilterDecision::Replace(value) => {
+                    changes.push((place.clone(), Some(Slice::from(value))))
+                }
+                FilterDecision::Remove => changes.push((place.clone(), None)),
             }
         }
         for (key, value) in changes {
             if !self.unsaved.iter().any(|(overwritten, _)| *overwritten == key) {
                 set(&mut self.rows, key.clone(), value.clone());
             }
-            set(&mut platter.rows, key, value);
+            set(&mut media.rows, key, value);
         }
     }
 }
@@ -180,12 +185,12 @@ impl Engine for MemoryEngine {
         &self,
         key: &[u8],
         at: Position,
-        limits: &mut Limits,
-        visit: Visit<'_>,
+        limits: &mut LookupLimits,
+        visit: VersionVisitor<'_>,
     ) -> Result<(), StoreError> {
         let places = (key.into(), Reverse(at))..=(key.into(), Reverse(Position::ZERO));
         for (place @ (_, Reverse(version)), value) in self.live().rows.range(places) {
-            if !limits.may_wait && self.disk.platter().must_read(place) {
+            if !limits.may_wait && self.disk.media().must_read(place) {
                 return Err(StoreError::WouldBlock);
             }
             if visit(*version, value)?.is_break() {
@@ -199,7 +204,7 @@ impl Engine for MemoryEngine {
         let (rows, end) = (self.live().rows.clone(), Slice::from(end));
         let mut from = Bound::Included((Slice::from(start), Reverse(Position(u64::MAX))));
         Box::new(std::iter::from_fn(move || {
-            let next = rows.range::<Place, _>((from.as_ref(), Bound::Unbounded)).next();
+            let next = rows.range::<VersionedKey, _>((from.as_ref(), Bound::Unbounded)).next();
             let (place @ (key, Reverse(version)), value) = next.filter(|(it, _)| it.0 < end)?;
             from = Bound::Excluded(place.clone());
             Some(Ok(Row { key: key.clone(), version: *version, value: value.clone() }))
@@ -211,7 +216,7 @@ impl Engine for MemoryEngine {
     }
 
     fn last_saved_key(&self) -> Option<Slice> {
-        self.disk.platter().rows.keys().next_back().map(|(key, _)| key.clone())
+        self.disk.media().rows.keys().next_back().map(|(key, _)| key.clone())
     }
 
     fn put_version(&self, key: &[u8], version: Position, value: &[u8]) {
@@ -233,27 +238,27 @@ impl Engine for MemoryEngine {
     }
 
     fn save(&self) -> Result<(), StoreError> {
-        let (mut live, mut platter) = (self.live(), self.disk.platter());
-        platter.step()?;
+        let (mut live, mut media) = (self.live(), self.disk.media());
+        media.step()?;
         let Some((writes, note)) = live.sealed.take() else { return Ok(()) };
         // Sweeping first shows up a store that drops what only its unsaved state can do without.
-        live.sweep(&mut platter);
-        platter.step()?;
-        live.write_out(writes, &mut platter);
-        platter.note = Some(note);
-        platter.step()
+        live.sweep(&mut media);
+        media.step()?;
+        live.flush(writes, &mut media);
+        media.metadata = Some(note);
+        media.step()
     }
 
-    fn recovered_note(&self) -> Option<Vec<u8>> {
-        self.recovered_note.clone()
+    fn recovered_metadata(&self) -> Option<Vec<u8>> {
+        self.recovered_metadata.clone()
     }
 
     fn clear(&self, note: &[u8]) -> Result<(), StoreError> {
-        let (mut live, mut platter) = (self.live(), self.disk.platter());
-        platter.step()?;
-        platter.note = Some(note.to_vec());
-        platter.step()?;
-        (*live, platter.rows) = Default::default();
+        let (mut live, mut media) = (self.live(), self.disk.media());
+        media.step()?;
+        media.metadata = Some(note.to_vec());
+        media.step()?;
+        (*live, media.rows) = Default::default();
         Ok(())
     }
 
@@ -262,26 +267,26 @@ impl Engine for MemoryEngine {
         let in_order = |a: &Row, b: &Row| (&a.key, b.version) < (&b.key, a.version);
         assert!(rows.is_sorted_by(in_order), "loaded rows must be in order");
         rows.iter().for_each(|row| self.put_version(&row.key, row.version, &row.value));
-        let (mut live, mut platter) = (self.live(), self.disk.platter());
-        platter.step()?;
+        let (mut live, mut media) = (self.live(), self.disk.media());
+        media.step()?;
         let writes = live.unsaved.len();
-        live.write_out(writes, &mut platter);
+        live.flush(writes, &mut media);
         (live.sealed, live.unsealed_bytes) = (None, 0);
-        platter.step()
+        media.step()
     }
 
     fn discard(&self, start: &[u8], end: &[u8]) -> Result<(), StoreError> {
-        let (mut live, mut platter) = (self.live(), self.disk.platter());
-        let spent = platter.rows.keys().filter(|it| *start <= *it.0 && *it.0 < *end);
+        let (mut live, mut media) = (self.live(), self.disk.media());
+        let spent = media.rows.keys().filter(|it| *start <= *it.0 && *it.0 < *end);
         for key in Vec::from_iter(spent.cloned()) {
-            platter.step()?;
+            media.step()?;
             set(&mut live.rows, key.clone(), None);
-            set(&mut platter.rows, key, None);
+            set(&mut media.rows, key, None);
         }
         Ok(())
     }
 
-    fn sweep_with(&self, sweeper: Sweeper) {
+    fn set_compaction_filter(&self, sweeper: CompactionFilterFactory) {
         self.live().sweeper = Some(sweeper);
     }
 }

@@ -19,7 +19,7 @@ use meridian_model::Position;
 use meridian_model::codec::DecodeError;
 pub use tuning::EngineTuning;
 
-use crate::{Pace, StoreError};
+use crate::{ScrubThrottle, StoreError};
 
 /// Keys are at most this long. They are never empty, and never start with [`RESERVED`].
 pub const KEY_BYTES: usize = u16::MAX as usize;
@@ -48,10 +48,11 @@ pub type Rows = Box<dyn Iterator<Item = Result<Row, StoreError>> + Send>;
 
 /// Is shown a version and its value, and says whether it wants the next older one. It must be
 /// quick, and must not call the engine.
-pub type Visit<'a> = &'a mut dyn FnMut(Position, &[u8]) -> Result<ControlFlow<()>, DecodeError>;
+pub type VersionVisitor<'a> =
+    &'a mut dyn FnMut(Position, &[u8]) -> Result<ControlFlow<()>, DecodeError>;
 
 /// How far one lookup may go.
-pub struct Limits {
+pub struct LookupLimits {
     /// An engine that has to step over later rows takes one for each, and gives up when none is left.
     pub steps: usize,
     /// For the disk. If not, the lookup fails with [`StoreError::WouldBlock`].
@@ -61,16 +62,26 @@ pub struct Limits {
 /// One thread at a time writes and seals. Meanwhile one more may save, and any number may read.
 pub trait Engine: Send + Sync {
     /// Shows `visit` the rows of `key` that are no later than `at`, newest first.
-    fn versions(&self, key: &[u8], at: Position, visit: Visit<'_>) -> Result<(), StoreError> {
-        self.versions_within(key, at, &mut Limits { steps: usize::MAX, may_wait: true }, visit)
+    fn versions(
+        &self,
+        key: &[u8],
+        at: Position,
+        visit: VersionVisitor<'_>,
+    ) -> Result<(), StoreError> {
+        self.versions_within(
+            key,
+            at,
+            &mut LookupLimits { steps: usize::MAX, may_wait: true },
+            visit,
+        )
     }
 
     fn versions_within(
         &self,
         key: &[u8],
         at: Position,
-        limits: &mut Limits,
-        visit: Visit<'_>,
+        limits: &mut LookupLimits,
+        visit: VersionVisitor<'_>,
     ) -> Result<(), StoreError>;
 
     /// For a key that has no history.
@@ -120,7 +131,7 @@ pub trait Engine: Send + Sync {
     fn save(&self) -> Result<(), StoreError>;
 
     /// The note that was durable when the engine was opened.
-    fn recovered_note(&self) -> Option<Vec<u8>>;
+    fn recovered_metadata(&self) -> Option<Vec<u8>>;
 
     /// Saves `note`, and then drops every row and the sweeper. A crash may leave rows behind, so
     /// the note should say not to trust them. It must not overlap a save.
@@ -137,20 +148,21 @@ pub trait Engine: Send + Sync {
     fn discard(&self, start: &[u8], end: &[u8]) -> Result<(), StoreError>;
 
     /// From now on, offers rows to `sweeper` as it rewrites them.
-    fn sweep_with(&self, sweeper: Sweeper);
+    fn set_compaction_filter(&self, sweeper: CompactionFilterFactory);
 
     /// Reads every saved file against its checksum. An engine with no files has nothing to do.
-    fn scrub(&self, _pace: Pace<'_>) -> Result<(), StoreError> {
+    fn scrub(&self, _pace: ScrubThrottle<'_>) -> Result<(), StoreError> {
         Ok(())
     }
 }
 
 /// Starts one sweep.
-pub type Sweeper = Arc<dyn Fn(Reach) -> Box<dyn Sweep> + Send + Sync>;
+pub type CompactionFilterFactory =
+    Arc<dyn Fn(CompactionScope) -> Box<dyn CompactionFilter> + Send + Sync>;
 
 /// Which of the saved rows one sweep is shown.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Reach {
+pub enum CompactionScope {
     /// Between two that it sees there may be others, and there may be older ones.
     Some,
     /// With each row, all the older rows of its key.
@@ -158,8 +170,8 @@ pub enum Reach {
 }
 
 /// Drops old versions. It is shown rows in order, and is only for those that are written once.
-pub trait Sweep: Send {
-    fn fate(&mut self, key: &[u8], version: Position, value: &[u8]) -> Fate;
+pub trait CompactionFilter: Send {
+    fn decide(&mut self, key: &[u8], version: Position, value: &[u8]) -> FilterDecision;
 
     /// It keeps every version after this one, so there is no gain yet in rewriting those.
     fn keeps_after(&self) -> Position {
@@ -168,10 +180,10 @@ pub trait Sweep: Send {
 }
 
 #[derive(Debug, PartialEq, Eq)]
-pub enum Fate {
+pub enum FilterDecision {
     Keep,
     Replace(Vec<u8>),
-    Vanish,
+    Remove,
 }
 
 /// The first key after all those that start with `prefix`.

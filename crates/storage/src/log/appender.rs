@@ -6,7 +6,7 @@
 use std::io;
 use std::path::Path;
 
-use crate::volume::{BLOCK_BYTES as BLOCK, Handle, Volume};
+use crate::volume::{BLOCK_BYTES as BLOCK, FileHandle, Volume};
 
 /// While writes are about this small, one that makes the file longer takes zeros along, for the next
 /// ones to land on. With larger ones, writing everything twice would cost the disk more than it saved.
@@ -15,8 +15,8 @@ const ZEROS_BYTES: usize = 128 << 10;
 /// A buffer that one large write grew past this is given back.
 pub(super) const KEPT_BYTES: usize = 4 << 20;
 
-pub(super) struct Appender {
-    file: Box<dyn Handle>,
+pub(super) struct DirectAppender {
+    file: Box<dyn FileHandle>,
     /// Of the file, which may go on past `end` with zeros, or with what it held in an earlier use.
     length: usize,
     end: usize,
@@ -26,7 +26,7 @@ pub(super) struct Appender {
     buffer: Vec<u8>,
 }
 
-impl Appender {
+impl DirectAppender {
     /// Starts from the beginning of the file, which it creates if need be.
     pub(super) fn open(volume: &dyn Volume, path: &Path) -> io::Result<Self> {
         let file = volume.open_direct(path)?;

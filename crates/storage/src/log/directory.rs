@@ -9,12 +9,12 @@ use crate::volume::Volume;
 
 const EXTENSION: &str = ".raftlog";
 
-pub(super) struct Directory {
+pub(super) struct LogDirectory {
     pub(super) volume: Arc<dyn Volume>,
     pub(super) path: PathBuf,
 }
 
-impl Directory {
+impl LogDirectory {
     pub(super) fn path_of(&self, file: u64) -> PathBuf {
         self.path.join(format!("{file:016}{EXTENSION}"))
     }

@@ -10,8 +10,8 @@
 //! and a salt that is drawn for each use of the file, so that nothing left over can pass for new.
 
 use bytes::Bytes;
-use meridian_model::{Format, Index, Inventory, UnknownVersion, codec};
-use meridian_protocol::disk::{Note, TapeId};
+use meridian_model::{Format, FormatRegistry, Index, UnknownVersion, codec};
+use meridian_protocol::disk::{MetadataKey, TapeId};
 use serde::{Deserialize, Serialize};
 
 const HEADER_BYTES: usize = 8;
@@ -19,7 +19,7 @@ const HEADER_BYTES: usize = 8;
 const COMMIT_BYTES: usize = 32;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) enum Label {
+pub(super) enum ItemHeader {
     /// It is salted with the file's number. The file before this one ends at `previous_end`.
     /// Every version must begin alike as far as `versions`, or others would take it for a tear.
     Start {
@@ -38,9 +38,9 @@ pub(super) enum Label {
         tape: TapeId,
         through: Index,
     },
-    Note {
+    Metadata {
         tape: TapeId,
-        note: Note,
+        key: MetadataKey,
     },
     /// Ends the write that began at `began`. No file before `oldest` is needed any more.
     Commit {
@@ -51,28 +51,28 @@ pub(super) enum Label {
 
 /// Where an item lies.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) struct Place {
+pub(super) struct ItemLocation {
     pub(super) file: u64,
     pub(super) offset: u32,
     pub(super) length: u32,
 }
 
-impl Place {
+impl ItemLocation {
     pub(super) fn end(self) -> u32 {
         self.offset + self.length
     }
 }
 
-pub(super) struct Item<'a> {
-    pub(super) label: Label,
+pub(super) struct LogItem<'a> {
+    pub(super) header: ItemHeader,
     pub(super) payload: &'a [u8],
     pub(super) length: u32,
 }
 
-impl<'a> Item<'a> {
+impl<'a> LogItem<'a> {
     /// Appends an item that will lie at `offset`, and gives its length.
     pub(super) fn write(
-        label: &Label,
+        label: &ItemHeader,
         payload: &Bytes,
         (salt, offset): (u32, u32),
         buffer: &mut Vec<u8>,
@@ -95,29 +95,29 @@ impl<'a> Item<'a> {
 
     /// The sound item at the start of `bytes`, which were read from `offset`.
     pub(super) fn read(bytes: &'a [u8], (salt, offset): (u32, u32)) -> Option<Self> {
-        let body = sound_body(bytes, salt, offset)?;
-        let (label, payload) = codec::decode(body).ok()?;
-        Some(Self { label, payload, length: (HEADER_BYTES + body.len()) as u32 })
+        let body = verified_body(bytes, salt, offset)?;
+        let (header, payload) = codec::decode(body).ok()?;
+        Some(Self { header, payload, length: (HEADER_BYTES + body.len()) as u32 })
     }
 
     /// The first item of the file with this number. Its versions are checked before it is decoded.
     pub(super) fn read_start(bytes: &'a [u8], file: u64) -> Result<Option<Self>, UnknownVersion> {
-        if let Some([_variant, header @ ..]) = sound_body(bytes, file as u32, 0) {
+        if let Some([_variant, header @ ..]) = verified_body(bytes, file as u32, 0) {
             Format::Log.strip_header(header)?;
         }
         Ok(Self::read(bytes, (file as u32, 0)))
     }
 }
 
-impl Label {
+impl ItemHeader {
     pub(super) fn start(salt: u32, previous_end: u32) -> Self {
         let versions = Vec::from_iter(Format::Log.header()).try_into();
         Self::Start { versions: versions.expect("a log carries two formats"), salt, previous_end }
     }
 }
 
-fn sound_body(bytes: &[u8], salt: u32, offset: u32) -> Option<&[u8]> {
-    let (stated, length) = (bytes.first_chunk()?, Item::length(bytes)? as usize);
+fn verified_body(bytes: &[u8], salt: u32, offset: u32) -> Option<&[u8]> {
+    let (stated, length) = (bytes.first_chunk()?, LogItem::length(bytes)? as usize);
     let body = bytes.get(HEADER_BYTES..length)?;
     (checksum(salt, offset, &bytes[4..length]) == u32::from_le_bytes(*stated)).then_some(body)
 }
@@ -125,8 +125,10 @@ fn sound_body(bytes: &[u8], salt: u32, offset: u32) -> Option<&[u8]> {
 /// Whether a write that began after `end` was committed anywhere in `file`.
 pub(super) fn has_later_commit(file: &[u8], salt: u32, end: u32) -> bool {
     (end as usize..file.len()).any(|at| {
-        let item = Item::read(&file[at..file.len().min(at + COMMIT_BYTES)], (salt, at as u32));
-        item.is_some_and(|item| matches!(item.label, Label::Commit { began, .. } if began > end))
+        let item = LogItem::read(&file[at..file.len().min(at + COMMIT_BYTES)], (salt, at as u32));
+        item.is_some_and(
+            |item| matches!(item.header, ItemHeader::Commit { began, .. } if began > end),
+        )
     })
 }
 
@@ -134,9 +136,14 @@ fn checksum(salt: u32, offset: u32, bytes: &[u8]) -> u32 {
     crc32c::crc32c_append(salt ^ offset, bytes)
 }
 
-pub(crate) fn describe_format(formats: &mut impl Inventory) {
-    formats.shape::<(Label, Bytes)>(Format::Log, "item");
+pub(crate) fn describe_format(formats: &mut impl FormatRegistry) {
+    formats.shape::<(ItemHeader, Bytes)>(Format::Log, "item");
     let mut item = Vec::new();
-    Item::write(&Label::Commit { began: 1, oldest: 2 }, &"payload".into(), (3, 4), &mut item);
+    LogItem::write(
+        &ItemHeader::Commit { began: 1, oldest: 2 },
+        &"payload".into(),
+        (3, 4),
+        &mut item,
+    );
     formats.sample(Format::Log, "item with salt 3 at offset 4", &item);
 }

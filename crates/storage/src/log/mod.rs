@@ -6,8 +6,8 @@
 #![allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "it does IO")]
 
 mod appender;
-mod catalog;
 mod directory;
+mod index;
 pub(crate) mod item;
 mod recovery;
 mod tapes;
@@ -20,17 +20,17 @@ use std::sync::Arc;
 use std::thread::JoinHandle;
 use std::time::Instant;
 
-use meridian_protocol::disk::{Change, Recovered, SyncId};
+use meridian_protocol::disk::{DiskChange, RecoveredDisk, SyncId};
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::histogram::Histogram;
 use tokio::sync::mpsc::{Receiver, Sender};
 
-use self::directory::Directory;
-use self::tapes::Tapes;
-use self::writer::Writer;
-use crate::Pace;
-use crate::failure::{Failure, halt, spawn_thread};
-use crate::space::Space;
+use self::directory::LogDirectory;
+use self::tapes::LogReader;
+use self::writer::LogWriter;
+use crate::ScrubThrottle;
+use crate::failure::{RoleFailure, halt, spawn_thread};
+use crate::space::SpaceMonitor;
 use crate::volume::FileSystem;
 
 /// With this many writes waiting, the role waits too, and its inbox fills and drops.
@@ -40,7 +40,7 @@ const BATCH_BYTES: usize = 8 << 20;
 /// The writer's buffers. What waits for it is its role's, and is counted there.
 pub const WRITER_BYTES: usize = 2 * BATCH_BYTES + appender::KEPT_BYTES;
 /// What the index takes for each record, in a table that may be half empty.
-pub const INDEX_BYTES: u64 = 2 * size_of::<item::Place>() as u64;
+pub const INDEX_BYTES: u64 = 2 * size_of::<item::ItemLocation>() as u64;
 
 #[derive(Clone)]
 pub struct DiskMetrics {
@@ -57,24 +57,27 @@ impl Default for DiskMetrics {
     }
 }
 
-pub struct Disk {
-    tapes: Arc<Tapes>,
-    writes: Sender<(Vec<Change>, Option<SyncId>)>,
+pub struct LogStore {
+    tapes: Arc<LogReader>,
+    writes: Sender<(Vec<DiskChange>, Option<SyncId>)>,
     writer: JoinHandle<()>,
 }
 
-impl Disk {
+impl LogStore {
     /// Blocks while it reads the folder. The writing thread `report`s each sync, and any damage.
     pub fn open(
         dir: &Path,
-        space: &Arc<Space>,
+        space: &Arc<SpaceMonitor>,
         metrics: DiskMetrics,
-        report: impl Fn(Result<SyncId, Failure>) + Send + 'static,
-    ) -> Result<(Self, Recovered), Failure> {
-        let directory = Directory { volume: Arc::new(FileSystem), path: dir.into() };
-        let (tapes, writer) = Tapes::open(directory, space)?;
-        let found =
-            Recovered { tapes: tapes.found()?, shelf: tapes.clone(), identity: Default::default() };
+        report: impl Fn(Result<SyncId, RoleFailure>) + Send + 'static,
+    ) -> Result<(Self, RecoveredDisk), RoleFailure> {
+        let directory = LogDirectory { volume: Arc::new(FileSystem), path: dir.into() };
+        let (tapes, writer) = LogReader::open(directory, space)?;
+        let found = RecoveredDisk {
+            tapes: tapes.found()?,
+            tape_reader: tapes.clone(),
+            identity: Default::default(),
+        };
         let (writes, queue) = tokio::sync::mpsc::channel(QUEUED_WRITES);
         let dir = dir.to_owned();
         let writer = spawn_thread("log-writer", move || {
@@ -85,12 +88,12 @@ impl Disk {
         Ok((Self { tapes, writes, writer }, found))
     }
 
-    pub async fn write(&self, changes: Vec<Change>, sync: Option<SyncId>) {
+    pub async fn write(&self, changes: Vec<DiskChange>, sync: Option<SyncId>) {
         self.writes.send((changes, sync)).await.expect("the writer outlives its disk");
     }
 
     /// Each call of it reads the log back once, against its checksums.
-    pub fn scrub(&self) -> impl FnMut(Pace<'_>) -> Result<(), Failure> + Send + use<> {
+    pub fn scrub(&self) -> impl FnMut(ScrubThrottle<'_>) -> Result<(), RoleFailure> + Send + use<> {
         let (tapes, mut oldest) = (Arc::clone(&self.tapes), 0);
         move |pace| tapes.scrub(&mut oldest, pace)
     }
@@ -103,14 +106,14 @@ impl Disk {
 }
 
 fn write(
-    mut writer: Writer,
-    mut queue: Receiver<(Vec<Change>, Option<SyncId>)>,
+    mut writer: LogWriter,
+    mut queue: Receiver<(Vec<DiskChange>, Option<SyncId>)>,
     metrics: &DiskMetrics,
-    report: impl Fn(Result<SyncId, Failure>),
+    report: impl Fn(Result<SyncId, RoleFailure>),
 ) -> std::io::Result<()> {
     while let Some(first) = queue.blocking_recv() {
         let (mut next, mut last_sync) = (Some(first), None);
-        writer.rescue_notes().unwrap_or_else(|failure| report(Err(failure)));
+        writer.carry_metadata_forward().unwrap_or_else(|failure| report(Err(failure)));
         while let Some((changes, sync)) = next {
             changes.into_iter().for_each(|change| writer.stage(change));
             last_sync = last_sync.max(sync);

@@ -12,14 +12,14 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use meridian_model::Index;
-use meridian_protocol::disk::{Change, Record};
+use meridian_protocol::disk::{DiskChange, TapeRecord};
 
-use super::appender::Appender;
-use super::directory::Directory;
-use super::item::{Item, Label, Place};
-use super::tapes::Tapes;
-use crate::failure::{Failure, spawn_thread};
-use crate::space::{Level, Space};
+use super::appender::DirectAppender;
+use super::directory::LogDirectory;
+use super::item::{ItemHeader, ItemLocation, LogItem};
+use super::tapes::LogReader;
+use crate::failure::{RoleFailure, spawn_thread};
+use crate::space::{SpaceLevel, SpaceMonitor};
 
 /// A new file is started once about this much is in the last, or this share of a small disk.
 const FILE_BYTES: u64 = 16 << 20;
@@ -29,68 +29,72 @@ const SPARE_FOR: Duration = Duration::from_secs(30);
 /// Freeing gigabytes at once can hold up every sync on the disk for minutes.
 const FREEING_PAUSE: Duration = Duration::from_secs(1);
 
-pub(super) struct Writer {
-    tapes: Arc<Tapes>,
-    space: Arc<Space>,
-    current: Current,
+pub(super) struct LogWriter {
+    tapes: Arc<LogReader>,
+    space: Arc<SpaceMonitor>,
+    current: ActiveFile,
     staged: Vec<u8>,
-    items: Vec<(Label, Place)>,
+    items: Vec<(ItemHeader, ItemLocation)>,
     /// The first file that is needed, as of the last commit.
     oldest: u64,
-    spares: Spares,
+    spares: RecycledFiles,
 }
 
 /// The file that is being written.
-struct Current {
+struct ActiveFile {
     number: u64,
     salt: u32,
-    appender: Appender,
+    appender: DirectAppender,
     /// Starting a file holds up writes, and a group's replicas all write the same bytes. So each
     /// draws its own moment, and the other two carry the quorum.
     full_at: usize,
 }
 
 /// Files that nothing needs, oldest first, each with the time that it became so.
-struct Spares {
+struct RecycledFiles {
     files: VecDeque<(u64, Instant)>,
     freed_at: Instant,
 }
 
-impl Writer {
+impl LogWriter {
     /// Every boot starts a file, so nothing is ever written after a tear.
     pub(super) fn new(
-        tapes: Arc<Tapes>,
-        space: Arc<Space>,
+        tapes: Arc<LogReader>,
+        space: Arc<SpaceMonitor>,
         (newest, end): (u64, u32),
         spares: Vec<u64>,
-    ) -> Result<Self, Failure> {
+    ) -> Result<Self, RoleFailure> {
         let now = Instant::now();
         let files = spares.into_iter().map(|file| (file, now)).collect();
-        let mut spares = Spares { files, freed_at: now };
-        let current = Current::start(newest + 1, &tapes.dir, &space, &mut spares)?;
-        let oldest = tapes.catalog().files.keys().next().copied().unwrap_or(current.number);
+        let mut spares = RecycledFiles { files, freed_at: now };
+        let current = ActiveFile::start(newest + 1, &tapes.dir, &space, &mut spares)?;
+        let oldest = tapes.index().files.keys().next().copied().unwrap_or(current.number);
         let (staged, items) = Default::default();
         let mut writer = Self { tapes, space, current, staged, items, oldest, spares };
         writer.stage_start(end);
         Ok(writer)
     }
 
-    pub(super) fn stage(&mut self, change: Change) {
+    pub(super) fn stage(&mut self, change: DiskChange) {
         let nothing = Bytes::new();
         match change {
-            Change::Append { tape, first, records } => {
+            DiskChange::Append { tape, first, records } => {
                 assert!(!records.is_empty(), "a tape is cut short only by replacing its end");
-                for (Record { term, context, data }, index) in records.into_iter().zip(first.0..) {
+                for (TapeRecord { term, context, data }, index) in
+                    records.into_iter().zip(first.0..)
+                {
                     let (tape, index) = (tape.slot(), Index(index));
-                    self.add(Label::Record { tape, index, term, context }, &data);
+                    self.add(ItemHeader::Record { tape, index, term, context }, &data);
                 }
             }
-            Change::Trim { tape, through } => {
-                self.add(Label::Trim { tape: tape.slot(), through }, &nothing);
+            DiskChange::Trim { tape, through } => {
+                self.add(ItemHeader::Trim { tape: tape.slot(), through }, &nothing);
             }
-            Change::Clear { tape } => self.stage(Change::Trim { tape, through: Index(u64::MAX) }),
-            Change::Put { tape, note, value } => {
-                self.add(Label::Note { tape: tape.slot(), note }, &value);
+            DiskChange::Clear { tape } => {
+                self.stage(DiskChange::Trim { tape, through: Index(u64::MAX) })
+            }
+            DiskChange::Put { tape, key, value } => {
+                self.add(ItemHeader::Metadata { tape: tape.slot(), key }, &value);
             }
         }
     }
@@ -102,13 +106,13 @@ impl Writer {
     /// Makes what is staged durable, as a whole.
     pub(super) fn commit(&mut self) -> io::Result<usize> {
         let (began, oldest) = (self.current.appender.end() as u32, self.oldest_needed());
-        self.add(Label::Commit { began, oldest }, &Bytes::new());
-        self.space.insist(|| {
+        self.add(ItemHeader::Commit { began, oldest }, &Bytes::new());
+        self.space.retry_until_space(|| {
             self.spares.shed(&self.tapes.dir, &self.space);
             self.current.appender.write(&self.staged)
         })?;
         self.current.appender.sync()?;
-        let mut catalog = self.tapes.catalog();
+        let mut catalog = self.tapes.index();
         self.items.drain(..).for_each(|(label, place)| catalog.enter(&label, place));
         let dead = std::mem::replace(&mut self.oldest, oldest)..oldest;
         self.spares.files.extend(dead.map(|file| (file, Instant::now())));
@@ -125,20 +129,20 @@ impl Writer {
     /// Call it straight after a commit.
     pub(super) fn start_file(&mut self) -> io::Result<()> {
         let (number, end) = (self.current.number + 1, self.current.appender.end() as u32);
-        self.current = Current::start(number, &self.tapes.dir, &self.space, &mut self.spares)?;
+        self.current = ActiveFile::start(number, &self.tapes.dir, &self.space, &mut self.spares)?;
         self.stage_start(end);
         Ok(())
     }
 
     /// Stages the notes in files that hold nothing else. Call it before staging anything newer.
-    pub(super) fn rescue_notes(&mut self) -> Result<(), Failure> {
-        let catalog = self.tapes.catalog();
+    pub(super) fn carry_metadata_forward(&mut self) -> Result<(), RoleFailure> {
+        let catalog = self.tapes.index();
         let kept = catalog.oldest_record().unwrap_or(self.current.number);
-        let stranded = catalog.notes.iter().filter(|(_, place)| place.file < kept);
+        let stranded = catalog.metadata.iter().filter(|(_, place)| place.file < kept);
         let stranded: Vec<_> = stranded.map(|(name, place)| (*name, *place)).collect();
         drop(catalog);
-        for ((tape, note), place) in stranded {
-            self.add(Label::Note { tape, note }, &self.tapes.note_at(place)?);
+        for ((tape, key), place) in stranded {
+            self.add(ItemHeader::Metadata { tape, key }, &self.tapes.metadata_at(place)?);
             // However large the notes grow, they must not fill each file as soon as it starts.
             self.current.full_at += 2 * place.length as usize;
         }
@@ -148,12 +152,12 @@ impl Writer {
     /// Deletes what a trim has left dead, if the disk is short of room. That takes up to two more
     /// commits, which an idle log might not otherwise make. Call it straight after a commit.
     pub(super) fn make_room(&mut self) -> io::Result<()> {
-        if self.space.level() == Level::Ample {
+        if self.space.level() == SpaceLevel::Normal {
             return Ok(());
         }
-        let kept = self.tapes.catalog().oldest_record().unwrap_or(self.current.number);
+        let kept = self.tapes.index().oldest_record().unwrap_or(self.current.number);
         // A damaged note is reported before the next write.
-        while self.oldest < kept && self.rescue_notes().is_ok() {
+        while self.oldest < kept && self.carry_metadata_forward().is_ok() {
             self.commit()?;
         }
         self.spares.delete_all(&self.tapes.dir);
@@ -162,35 +166,40 @@ impl Writer {
 
     /// By what is durable already, so that a torn write cannot have given away what it replaces.
     fn oldest_needed(&self) -> u64 {
-        let catalog = self.tapes.catalog();
-        let notes = catalog.notes.values().map(|place| place.file);
+        let catalog = self.tapes.index();
+        let notes = catalog.metadata.values().map(|place| place.file);
         notes.chain(catalog.oldest_record()).fold(self.current.number, u64::min)
     }
 
     fn stage_start(&mut self, previous_end: u32) {
-        self.add(Label::start(self.current.salt, previous_end), &Bytes::new());
+        self.add(ItemHeader::start(self.current.salt, previous_end), &Bytes::new());
     }
 
-    fn add(&mut self, label: Label, payload: &Bytes) {
-        let Current { number: file, salt, ref appender, .. } = self.current;
+    fn add(&mut self, label: ItemHeader, payload: &Bytes) {
+        let ActiveFile { number: file, salt, ref appender, .. } = self.current;
         let offset = u32::try_from(appender.end() + self.staged.len());
         let offset = offset.expect("no write is gigabytes long");
         let salt = if offset == 0 { file as u32 } else { salt };
-        let length = Item::write(&label, payload, (salt, offset), &mut self.staged);
-        self.items.push((label, Place { file, offset, length }));
+        let length = LogItem::write(&label, payload, (salt, offset), &mut self.staged);
+        self.items.push((label, ItemLocation { file, offset, length }));
     }
 }
 
-impl Current {
-    fn start(number: u64, dir: &Directory, space: &Space, spares: &mut Spares) -> io::Result<Self> {
+impl ActiveFile {
+    fn start(
+        number: u64,
+        dir: &LogDirectory,
+        space: &SpaceMonitor,
+        spares: &mut RecycledFiles,
+    ) -> io::Result<Self> {
         let path = dir.path_of(number);
         if let Some((spare, _)) = spares.files.pop_back() {
             // If it cannot be had, a new file will do.
             let _ = dir.volume.rename(&dir.path_of(spare), &path);
         }
-        let appender = space.insist(|| {
+        let appender = space.retry_until_space(|| {
             spares.shed(dir, space);
-            Appender::open(&*dir.volume, &path)
+            DirectAppender::open(&*dir.volume, &path)
         })?;
         dir.volume.sync_parent(&path)?;
         let usual = FILE_BYTES.min(space.bytes() / FILES_PER_DISK) as f64;
@@ -199,14 +208,14 @@ impl Current {
     }
 }
 
-impl Spares {
-    fn delete_all(&mut self, dir: &Directory) {
+impl RecycledFiles {
+    fn delete_all(&mut self, dir: &LogDirectory) {
         self.files.drain(..).for_each(|(file, _)| dir.remove(file));
     }
 
     /// Deletes one that has not been wanted; or all of them, if the disk is short of room.
-    fn shed(&mut self, dir: &Directory, space: &Space) {
-        if space.level() > Level::Ample {
+    fn shed(&mut self, dir: &LogDirectory, space: &SpaceMonitor) {
+        if space.level() > SpaceLevel::Normal {
             self.delete_all(dir);
         }
         let is_surplus = |(_, since): &mut (u64, Instant)| {

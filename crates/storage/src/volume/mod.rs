@@ -3,11 +3,11 @@
 
 #![allow(clippy::disallowed_types, clippy::disallowed_methods, reason = "a store meets the disk")]
 
-mod gentle;
-mod janitor;
+mod delete_scheduler;
 #[cfg(any(test, feature = "platter"))]
-pub mod platter;
+pub mod sim_volume;
 pub mod slow;
+mod throttled;
 
 use std::fs::{self, File};
 use std::io::{ErrorKind, Result, Write};
@@ -16,8 +16,8 @@ use std::os::unix::fs::FileExt;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
-pub use gentle::{GentleWriter, Haste};
-pub use janitor::Janitor;
+pub use delete_scheduler::DeleteScheduler;
+pub use throttled::{ThrottledWriter, WritePriority};
 
 /// A direct write must start and end on a multiple of this, both in the file and in memory.
 pub const BLOCK_BYTES: usize = 4_096;
@@ -29,16 +29,16 @@ pub trait Volume: Send + Sync {
     fn list(&self, folder: &Path) -> Result<Vec<PathBuf>>;
     fn sync_folder(&self, folder: &Path) -> Result<()>;
     /// Empties the file, if there is one.
-    fn create(&self, path: &Path) -> Result<Box<dyn Handle>>;
-    fn open(&self, path: &Path) -> Result<Box<dyn Handle>>;
+    fn create(&self, path: &Path) -> Result<Box<dyn FileHandle>>;
+    fn open(&self, path: &Path) -> Result<Box<dyn FileHandle>>;
     /// For writes of whole blocks, which bypass the page cache where the file system allows it.
     /// Creates the file, or keeps what it holds.
-    fn open_direct(&self, path: &Path) -> Result<Box<dyn Handle>>;
+    fn open_direct(&self, path: &Path) -> Result<Box<dyn FileHandle>>;
     fn rename(&self, from: &Path, to: &Path) -> Result<()>;
     fn remove(&self, path: &Path) -> Result<()>;
 
     /// For a large file that nobody has open. Its space may come back a little later.
-    fn remove_gently(&self, path: &Path, _: &Janitor) -> Result<()> {
+    fn remove_throttled(&self, path: &Path, _: &DeleteScheduler) -> Result<()> {
         self.remove(path)
     }
 
@@ -78,7 +78,7 @@ pub trait Volume: Send + Sync {
     }
 }
 
-pub trait Handle: Send + Sync {
+pub trait FileHandle: Send + Sync {
     fn bytes(&self) -> Result<u64>;
     fn read(&self, at: u64, into: &mut [u8]) -> Result<()>;
     fn append(&mut self, bytes: &[u8]) -> Result<()>;
@@ -117,15 +117,15 @@ impl Volume for FileSystem {
         File::open(if is_current { Path::new(".") } else { folder })?.sync_all()
     }
 
-    fn create(&self, path: &Path) -> Result<Box<dyn Handle>> {
+    fn create(&self, path: &Path) -> Result<Box<dyn FileHandle>> {
         Ok(Box::new(File::create(path)?))
     }
 
-    fn open(&self, path: &Path) -> Result<Box<dyn Handle>> {
+    fn open(&self, path: &Path) -> Result<Box<dyn FileHandle>> {
         Ok(Box::new(File::open(path)?))
     }
 
-    fn open_direct(&self, path: &Path) -> Result<Box<dyn Handle>> {
+    fn open_direct(&self, path: &Path) -> Result<Box<dyn FileHandle>> {
         let mut options = File::options();
         options.write(true).create(true).truncate(false);
         #[cfg(target_os = "linux")]
@@ -145,12 +145,12 @@ impl Volume for FileSystem {
         fs::remove_file(path)
     }
 
-    fn remove_gently(&self, path: &Path, janitor: &Janitor) -> Result<()> {
-        janitor.remove(path)
+    fn remove_throttled(&self, path: &Path, delete_scheduler: &DeleteScheduler) -> Result<()> {
+        delete_scheduler.remove(path)
     }
 }
 
-impl Handle for File {
+impl FileHandle for File {
     fn bytes(&self) -> Result<u64> {
         Ok(self.metadata()?.len())
     }

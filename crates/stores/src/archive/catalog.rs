@@ -1,4 +1,4 @@
-//! Everything that is on the shelf at one moment, and the manifest that makes it count.
+//! Everything that is on the blob store at one moment, and the manifest that makes it count.
 //!
 //! `manifest.json` is the only file that is ever replaced, and replacing it is the atomic step of a
 //! save. It lists the newest objects itself, and the rest through immutable *pages*, so that a save
@@ -8,17 +8,17 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use meridian_model::{LogTime, codec};
-use meridian_protocol::records::Mark;
+use meridian_protocol::records::Watermark;
 use serde::{Deserialize, Serialize};
 
 use super::FORMAT;
-use super::draft::Draft;
-use super::file::File;
-use super::names::Names;
-use super::object::Object;
-use super::postings::{FAN_IN, GroupNumber, Merge, Run, RunHeader};
-use super::shelf::{Shelf, damaged};
-use super::unsaved::Unsaved;
+use super::blob_store::{BlobStore, damaged};
+use super::file::FileRef;
+use super::names::AttributeBits;
+use super::object::ObjectMeta;
+use super::object_writer::ObjectWriter;
+use super::postings::{FAN_IN, GroupNumber, PostingRun, RunHeader, RunMerge};
+use super::write_buffer::WriteBuffer;
 use crate::{StoreError, Tuning};
 
 pub const MANIFEST: &str = "manifest.json";
@@ -26,7 +26,7 @@ pub(super) const PAGE_FOLDER: &str = "pages";
 
 /// How large things are cut. They shrink with the memory budget, so that tests meet every edge.
 #[derive(Clone, Copy)]
-pub(super) struct Sizes {
+pub(super) struct ArchiveSizes {
     /// The bytes of a row group's writes. A lookup decodes at least this much.
     pub(super) group_bytes: usize,
     block_postings: usize,
@@ -35,7 +35,7 @@ pub(super) struct Sizes {
     page_objects: usize,
 }
 
-impl Sizes {
+impl ArchiveSizes {
     pub(super) fn new(Tuning { save_bytes, .. }: &Tuning) -> Self {
         Self {
             group_bytes: (save_bytes / 8).min(128 << 10),
@@ -47,34 +47,34 @@ impl Sizes {
 }
 
 #[derive(Clone, Default)]
-pub(super) struct Catalog {
-    pub(super) mark: Mark,
+pub(super) struct ArchiveCatalog {
+    pub(super) mark: Watermark,
     pub(super) time: LogTime,
-    pub(super) names: Names,
+    pub(super) names: AttributeBits,
     /// In order of position, with no write in two of them.
-    pub(super) objects: Vec<Arc<Object>>,
+    pub(super) objects: Vec<Arc<ObjectMeta>>,
     /// Oldest first. Together they cover, once, every row group that was not imported.
-    pub(super) runs: Vec<Arc<Run>>,
-    pages: Vec<File>,
+    pub(super) runs: Vec<Arc<PostingRun>>,
+    pages: Vec<FileRef>,
     /// How many of the objects are listed in pages.
     paged: usize,
 }
 
 #[derive(Serialize, Deserialize)]
-pub(super) struct Manifest {
+pub(super) struct ArchiveManifest {
     format: u8,
-    saved: Mark,
+    saved: Watermark,
     log_time: LogTime,
-    pages: Vec<File>,
-    objects: Vec<Arc<Object>>,
+    pages: Vec<FileRef>,
+    objects: Vec<Arc<ObjectMeta>>,
     index: Vec<RunHeader>,
-    attributes: Names,
+    attributes: AttributeBits,
     /// Of the other fields' values, in the binary encoding.
     checksum: u32,
 }
 
-impl Manifest {
-    fn stamp(&mut self) {
+impl ArchiveManifest {
+    fn with_checksum(&mut self) {
         self.checksum = 0;
         self.checksum = crc32c::crc32c(&codec::encode(self));
     }
@@ -98,7 +98,7 @@ impl Manifest {
         let manifest: Self = serde_json::from_slice(json).map_err(|why| damaged(MANIFEST, why))?;
         let claimed = manifest.checksum;
         let mut manifest = Self { format: FORMAT.version(), ..manifest };
-        manifest.stamp();
+        manifest.with_checksum();
         if manifest.checksum != claimed {
             return Err(damaged(MANIFEST, codec::DecodeError::Checksum));
         }
@@ -107,34 +107,35 @@ impl Manifest {
 }
 
 #[derive(Serialize, Deserialize)]
-pub(super) struct Page {
-    objects: Vec<Arc<Object>>,
+pub(super) struct ManifestPage {
+    objects: Vec<Arc<ObjectMeta>>,
 }
 
 fn json(value: &impl Serialize) -> Vec<u8> {
     serde_json::to_vec(value).expect("a manifest is plain JSON")
 }
 
-impl Catalog {
-    pub(super) fn empty(mark: Mark) -> Self {
+impl ArchiveCatalog {
+    pub(super) fn empty(mark: Watermark) -> Self {
         Self { mark, ..Self::default() }
     }
 
-    /// Reads the manifest, given the size of each file on the shelf.
+    /// Reads the manifest, given the size of each file on the blob store.
     pub(super) fn load(
-        shelf: &dyn Shelf,
+        blob_store: &dyn BlobStore,
         sizes: &BTreeMap<String, u64>,
     ) -> Result<Self, StoreError> {
         let size = sizes.get(MANIFEST).ok_or_else(|| damaged(MANIFEST, "it is missing"))?;
-        let manifest = Manifest::parse(&shelf.read(MANIFEST, 0..*size)?)?;
+        let manifest = ArchiveManifest::parse(&blob_store.read(MANIFEST, 0..*size)?)?;
         let mut objects = Vec::new();
         for file in &manifest.pages {
-            let page = file.read_on(shelf, &mut File::default(), usize::MAX)?;
-            let page: Page =
+            let page = file.read_on(blob_store, &mut FileRef::default(), usize::MAX)?;
+            let page: ManifestPage =
                 serde_json::from_slice(&page).map_err(|why| damaged(&file.path, why))?;
             objects.extend(page.objects);
         }
-        let runs = manifest.index.into_iter().map(|run| Run::open(shelf, run).map(Arc::new));
+        let runs =
+            manifest.index.into_iter().map(|run| PostingRun::open(blob_store, run).map(Arc::new));
         let catalog = Self {
             mark: manifest.saved,
             time: manifest.log_time,
@@ -151,16 +152,20 @@ impl Catalog {
     }
 
     /// Makes this the catalog that a restart will find.
-    pub(super) fn commit(&mut self, shelf: &dyn Shelf, sizes: Sizes) -> Result<(), StoreError> {
+    pub(super) fn commit(
+        &mut self,
+        blob_store: &dyn BlobStore,
+        sizes: ArchiveSizes,
+    ) -> Result<(), StoreError> {
         while let Some(objects) = self.objects.get(self.paged..self.paged + sizes.page_objects) {
-            let page = json(&Page { objects: objects.into() });
-            let mut file = File::of(String::new(), &page);
+            let page = json(&ManifestPage { objects: objects.into() });
+            let mut file = FileRef::of(String::new(), &page);
             file.path = format!("{PAGE_FOLDER}/{:08}-{:08x}.json", self.pages.len(), file.crc32c);
-            shelf.put(&file.path, page.into())?;
+            blob_store.put(&file.path, page.into())?;
             self.pages.push(file);
             self.paged += sizes.page_objects;
         }
-        let mut manifest = Manifest {
+        let mut manifest = ArchiveManifest {
             format: FORMAT.version(),
             saved: self.mark,
             log_time: self.time,
@@ -170,25 +175,28 @@ impl Catalog {
             attributes: self.names.clone(),
             checksum: 0,
         };
-        manifest.stamp();
-        shelf.put(MANIFEST, json(&manifest).into())
+        manifest.with_checksum();
+        blob_store.put(MANIFEST, json(&manifest).into())
     }
 
     /// Shelves and indexes one more object, unless there are no `writes`.
     pub(super) fn append(
         &mut self,
-        shelf: &dyn Shelf,
-        sizes: Sizes,
-        writes: &Unsaved,
+        blob_store: &dyn BlobStore,
+        sizes: ArchiveSizes,
+        writes: &WriteBuffer,
     ) -> Result<(), StoreError> {
-        let Some(draft) = Draft::begin(shelf, writes, self.groups(), sizes)? else { return Ok(()) };
+        let Some(draft) = ObjectWriter::begin(blob_store, writes, self.groups(), sizes)? else {
+            return Ok(());
+        };
         let (object, postings) = draft.write(&mut self.names)?;
         if object.is_imported() {
             self.objects.push(object.into());
             return Ok(());
         }
         let groups = object.groups.clone();
-        let run = Run::create(shelf, &object.file, groups, postings, sizes.block_postings)?;
+        let run =
+            PostingRun::create(blob_store, &object.file, groups, postings, sizes.block_postings)?;
         self.objects.push(object.into());
         self.runs.push(run.into());
         Ok(())
@@ -198,20 +206,20 @@ impl Catalog {
     /// long for one save stays `under_way`, by tier, so that it never holds up the next.
     pub(super) fn merge(
         &mut self,
-        shelf: &dyn Shelf,
-        sizes: Sizes,
-        under_way: &mut BTreeMap<u8, Merge>,
+        blob_store: &dyn BlobStore,
+        sizes: ArchiveSizes,
+        under_way: &mut BTreeMap<u8, RunMerge>,
     ) -> Result<(), StoreError> {
         for tier in 0..u8::MAX {
             let first = self.runs.partition_point(|run| run.header.tier > tier);
             let is_alike =
-                |runs: &&[Arc<Run>; FAN_IN]| runs.iter().all(|it| it.header.tier == tier);
+                |runs: &&[Arc<PostingRun>; FAN_IN]| runs.iter().all(|it| it.header.tier == tier);
             let Some(runs) = self.runs[first..].first_chunk().filter(is_alike) else { continue };
             let mut merge = match under_way.remove(&tier) {
                 Some(merge) => merge,
-                None => Merge::begin(shelf, runs, sizes.block_postings)?,
+                None => RunMerge::begin(blob_store, runs, sizes.block_postings)?,
             };
-            if merge.step(shelf, sizes.merge_postings)? {
+            if merge.step(blob_store, sizes.merge_postings)? {
                 self.runs.splice(first..first + FAN_IN, [merge.finish()?.into()]);
             } else {
                 under_way.insert(tier, merge);
@@ -225,7 +233,7 @@ impl Catalog {
         self.objects.last().map_or_else(GroupNumber::default, |object| object.groups.end)
     }
 
-    pub(super) fn imported(&self) -> &[Arc<Object>] {
+    pub(super) fn imported(&self) -> &[Arc<ObjectMeta>] {
         &self.objects[..self.objects.partition_point(|object| object.is_imported())]
     }
 
@@ -235,7 +243,7 @@ impl Catalog {
         self.runs.last().map(|run| run.header.groups.end).or(imported).unwrap_or_default()
     }
 
-    pub(super) fn files(&self) -> impl Iterator<Item = &File> {
+    pub(super) fn files(&self) -> impl Iterator<Item = &FileRef> {
         let objects = self.objects.iter().map(|object| &object.file);
         objects.chain(self.runs.iter().map(|run| &run.header.file)).chain(&self.pages)
     }

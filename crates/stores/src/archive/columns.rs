@@ -117,14 +117,14 @@ pub(super) fn file_writer() -> Result<FileWriter> {
 }
 
 /// One row group as it is stored: the bytes of each column.
-pub(super) struct Chunks {
+pub(super) struct ColumnChunks {
     pub(super) rows: usize,
     pub(super) columns: [Bytes; COLUMNS],
 }
 
 /// Some rows of one column.
 #[derive(Default)]
-struct Decoded<T> {
+struct DecodedColumn<T> {
     values: Vec<T>,
     definition: Vec<i16>,
     repetition: Vec<i16>,
@@ -132,27 +132,27 @@ struct Decoded<T> {
 
 /// A write, borrowed from wherever it lies.
 #[derive(Clone, Copy)]
-pub(super) struct Row<'a> {
+pub(super) struct ArchiveRow<'a> {
     pub(super) position: Position,
     pub(super) entity: &'a str,
     pub(super) removed: bool,
     pub(super) changes: &'a [(&'a str, Option<ValueRef<'a>>)],
 }
 
-impl Row<'_> {
+impl ArchiveRow<'_> {
     pub(super) fn to_write(self) -> Write {
         let changes = self.changes.iter().copied().collect();
         Write { entity: self.entity.into(), removed: self.removed, changes }
     }
 }
 
-impl Chunks {
+impl ColumnChunks {
     /// Visits the rows of the entities from `first` up to, but not including, `end`.
     pub(super) fn scan(
         &self,
         first: &str,
         end: Option<&str>,
-        mut visit: impl FnMut(Row<'_>),
+        mut visit: impl FnMut(ArchiveRow<'_>),
     ) -> Result<()> {
         let entities = self.read::<ByteArrayType>(Leaf::Entity, 0..self.rows)?.values;
         let place = |key: &str| entities.partition_point(|entity| entity.data() < key.as_bytes());
@@ -173,15 +173,15 @@ impl Chunks {
                 changes.push((name?, value));
             }
             let (position, entity) = (Position(position.cast_unsigned()), entities[row].as_utf8()?);
-            visit(Row { position, entity, removed, changes: &changes });
+            visit(ArchiveRow { position, entity, removed, changes: &changes });
         }
         Ok(())
     }
 
-    fn values(&self, rows: Range<usize>) -> Result<Values> {
+    fn values(&self, rows: Range<usize>) -> Result<ValueColumns> {
         let strings = self.read::<ByteArrayType>(Leaf::String, rows.clone())?;
         let rows = if strings.definition.contains(&OTHER_TYPE) { rows } else { 0..0 };
-        Ok(Values {
+        Ok(ValueColumns {
             strings,
             integers: self.read::<Int64Type>(Leaf::Integer, rows.clone())?,
             floats: self.read::<DoubleType>(Leaf::Float, rows.clone())?,
@@ -190,8 +190,8 @@ impl Chunks {
         })
     }
 
-    fn read<T: DataType>(&self, leaf: Leaf, rows: Range<usize>) -> Result<Decoded<T::T>> {
-        let mut decoded = Decoded::default();
+    fn read<T: DataType>(&self, leaf: Leaf, rows: Range<usize>) -> Result<DecodedColumn<T::T>> {
+        let mut decoded = DecodedColumn::default();
         if rows.is_empty() {
             return Ok(decoded);
         }
@@ -202,7 +202,7 @@ impl Chunks {
             .build()?;
         let pages = SerializedPageReader::new(Arc::new(bytes.clone()), &chunk, self.rows, None)?;
         let mut reader = ColumnReaderImpl::<T>::new(column, Box::new(pages));
-        let Decoded { values, definition, repetition } = &mut decoded;
+        let DecodedColumn { values, definition, repetition } = &mut decoded;
         reader.skip_records(rows.start)?;
         let (read, ..) =
             reader.read_records(rows.len(), Some(definition), Some(repetition), values)?;
@@ -214,15 +214,15 @@ impl Chunks {
 }
 
 /// The same rows of the five columns that hold values.
-struct Values {
-    strings: Decoded<ByteArray>,
-    integers: Decoded<i64>,
-    floats: Decoded<f64>,
-    booleans: Decoded<bool>,
-    bytes: Decoded<ByteArray>,
+struct ValueColumns {
+    strings: DecodedColumn<ByteArray>,
+    integers: DecodedColumn<i64>,
+    floats: DecodedColumn<f64>,
+    booleans: DecodedColumn<bool>,
+    bytes: DecodedColumn<ByteArray>,
 }
 
-impl Values {
+impl ValueColumns {
     /// One for each change, and one for a write with none.
     fn in_order(&self) -> Result<Vec<Option<ValueRef<'_>>>> {
         let mut all = vec![None; self.strings.definition.len()];
@@ -235,7 +235,7 @@ impl Values {
     }
 }
 
-impl<T> Decoded<T> {
+impl<T> DecodedColumn<T> {
     /// Puts this column's values among those of the other types.
     fn place<'a>(
         &'a self,

@@ -10,11 +10,11 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::FORMAT;
-use super::shelf::{Shelf, damaged};
-use crate::{Pace, StoreError};
+use super::blob_store::{BlobStore, damaged};
+use crate::{ScrubThrottle, StoreError};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct File {
+pub(super) struct FileRef {
     pub(super) path: String,
     pub(super) bytes: u64,
     pub(super) crc32c: u32,
@@ -24,15 +24,15 @@ pub(super) struct File {
 /// sound, and so is the same part of another archive's file. This is no CRC, since all sealed
 /// bytes have the same one.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct Hallmark(u32);
+pub(super) struct PartChecksum(u32);
 
-impl Hallmark {
+impl PartChecksum {
     pub(super) fn of(sealed: &[u8]) -> Self {
         Self(xxh3_64(sealed) as u32)
     }
 }
 
-impl File {
+impl FileRef {
     pub(super) fn empty(path: String) -> Self {
         Self { path, ..Self::default() }
     }
@@ -50,12 +50,12 @@ impl File {
 
     pub(super) fn unseal<T: DeserializeOwned>(
         &self,
-        shelf: &dyn Shelf,
+        blob_store: &dyn BlobStore,
         place: Range<u64>,
-        expected: Hallmark,
+        expected: PartChecksum,
     ) -> Result<T, StoreError> {
-        let sealed = shelf.read(&self.path, place)?;
-        if Hallmark::of(&sealed) != expected {
+        let sealed = blob_store.read(&self.path, place)?;
+        if PartChecksum::of(&sealed) != expected {
             return Err(damaged(&self.path, "it is not what the manifest names"));
         }
         codec::unseal(FORMAT, &sealed).map_err(|why| damaged(&self.path, why))
@@ -64,12 +64,12 @@ impl File {
     /// Reads on from the part already `seen`. The last piece is given only if the whole is sound.
     pub(super) fn read_on(
         &self,
-        shelf: &dyn Shelf,
+        blob_store: &dyn BlobStore,
         seen: &mut Self,
         most: usize,
     ) -> Result<Bytes, StoreError> {
         let end = self.bytes.min(seen.bytes.saturating_add(most as u64));
-        let piece = shelf.read(&self.path, seen.bytes..end)?;
+        let piece = blob_store.read(&self.path, seen.bytes..end)?;
         seen.extend(&piece);
         if end == self.bytes && seen.crc32c != self.crc32c {
             return Err(damaged(&self.path, "its checksum does not match"));
@@ -77,15 +77,19 @@ impl File {
         Ok(piece)
     }
 
-    pub(super) fn verify(&self, shelf: &dyn Shelf) -> Result<(), StoreError> {
-        self.scrub(shelf, &mut |_| true).map(drop)
+    pub(super) fn verify(&self, blob_store: &dyn BlobStore) -> Result<(), StoreError> {
+        self.scrub(blob_store, &mut |_| true).map(drop)
     }
 
     /// Whether it read to the end.
-    pub(super) fn scrub(&self, shelf: &dyn Shelf, pace: Pace<'_>) -> Result<bool, StoreError> {
+    pub(super) fn scrub(
+        &self,
+        blob_store: &dyn BlobStore,
+        pace: ScrubThrottle<'_>,
+    ) -> Result<bool, StoreError> {
         let mut seen = Self::default();
         while seen.bytes < self.bytes {
-            if !pace(self.read_on(shelf, &mut seen, SCRUB_BYTES)?.len()) {
+            if !pace(self.read_on(blob_store, &mut seen, SCRUB_BYTES)?.len()) {
                 return Ok(false);
             }
         }

@@ -1,4 +1,4 @@
-//! A shelf in a folder on this machine.
+//! A blob store in a folder on this machine.
 //!
 //! A file is drafted under another name, gently, since the log shares the disk. It is renamed once
 //! it is durable, so a crash leaves a whole file or a draft; and drafts go at the next opening.
@@ -12,22 +12,22 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
-use meridian_storage::volume::{GentleWriter, Haste, Volume};
+use meridian_storage::volume::{ThrottledWriter, Volume, WritePriority};
 
-use super::shelf::{Shelf, Upload, damaged};
+use super::blob_store::{BlobStore, Upload, damaged};
 use super::{FOLDERS, object};
 use crate::StoreError;
 
 /// It ends a draft's name, so that no outside reader takes one for an object.
-const DRAFT: &str = "#draft";
+const TEMPORARY: &str = "#draft";
 
-pub(super) struct Folder {
+pub(super) struct LocalBlobStore {
     volume: Arc<dyn Volume>,
     root: PathBuf,
     keeps_up: Arc<AtomicBool>,
 }
 
-impl Folder {
+impl LocalBlobStore {
     pub(super) fn open(
         volume: Arc<dyn Volume>,
         root: &Path,
@@ -39,11 +39,11 @@ impl Folder {
         }
         volume.sync_folder(root)?;
         volume.sync_parent(root)?;
-        let shelf = Self { volume, root: root.into(), keeps_up };
-        for draft in shelf.names("")?.iter().filter(|name| name.ends_with(DRAFT)) {
-            shelf.delete(draft)?;
+        let blob_store = Self { volume, root: root.into(), keeps_up };
+        for draft in blob_store.names("")?.iter().filter(|name| name.ends_with(TEMPORARY)) {
+            blob_store.delete(draft)?;
         }
-        Ok(shelf)
+        Ok(blob_store)
     }
 
     /// Of files and drafts.
@@ -70,7 +70,7 @@ fn unreadable(path: &str, error: io::Error) -> StoreError {
     }
 }
 
-impl Shelf for Folder {
+impl BlobStore for LocalBlobStore {
     fn put(&self, path: &str, bytes: Bytes) -> Result<(), StoreError> {
         let mut upload = self.upload(path)?;
         upload.write(&bytes)?;
@@ -78,16 +78,16 @@ impl Shelf for Folder {
     }
 
     fn upload(&self, path: &str) -> Result<Box<dyn Upload>, StoreError> {
-        let draft = self.root.join([path, DRAFT].concat());
+        let draft = self.root.join([path, TEMPORARY].concat());
         // Even an import is made more slowly than a brisk writer takes it.
         let keeps_up = Arc::clone(&self.keeps_up);
-        let haste = move || Haste::brisk_if(!keeps_up.load(Relaxed));
-        let file = GentleWriter::new(self.volume.create(&draft)?, haste)
+        let write_priority = move || WritePriority::normal_if(!keeps_up.load(Relaxed));
+        let file = ThrottledWriter::new(self.volume.create(&draft)?, write_priority)
             .seldom_read(path.starts_with(object::FOLDER));
-        Ok(Box::new(Draft {
+        Ok(Box::new(LocalUpload {
             volume: Arc::clone(&self.volume),
             file,
-            draft: Some(draft),
+            temporary: Some(draft),
             path: self.root.join(path),
         }))
     }
@@ -106,7 +106,7 @@ impl Shelf for Folder {
 
     fn list(&self, folder: &str) -> Result<BTreeMap<String, u64>, StoreError> {
         let size = |name: &str| self.volume.open(&self.root.join(name))?.bytes();
-        let files = self.names(folder)?.into_iter().filter(|name| !name.ends_with(DRAFT));
+        let files = self.names(folder)?.into_iter().filter(|name| !name.ends_with(TEMPORARY));
         files.map(|name| Ok((name.clone(), size(&name)?))).collect()
     }
 
@@ -115,30 +115,30 @@ impl Shelf for Folder {
     }
 }
 
-struct Draft<H> {
+struct LocalUpload<H> {
     volume: Arc<dyn Volume>,
-    file: GentleWriter<H>,
+    file: ThrottledWriter<H>,
     /// `None` once it has been renamed.
-    draft: Option<PathBuf>,
+    temporary: Option<PathBuf>,
     path: PathBuf,
 }
 
-impl<H: Fn() -> Haste + Send> Upload for Draft<H> {
+impl<H: Fn() -> WritePriority + Send> Upload for LocalUpload<H> {
     fn write(&mut self, bytes: &[u8]) -> Result<(), StoreError> {
         Ok(self.file.write_all(bytes)?)
     }
 
     fn finish(mut self: Box<Self>) -> Result<(), StoreError> {
         self.file.flush()?;
-        self.volume.rename(self.draft.as_ref().expect("it is finished once"), &self.path)?;
-        self.draft = None;
+        self.volume.rename(self.temporary.as_ref().expect("it is finished once"), &self.path)?;
+        self.temporary = None;
         Ok(self.volume.sync_parent(&self.path)?)
     }
 }
 
-impl<H> Drop for Draft<H> {
+impl<H> Drop for LocalUpload<H> {
     fn drop(&mut self) {
         // If this fails, the next opening clears it away.
-        self.draft.take().map(|draft| self.volume.remove(&draft));
+        self.temporary.take().map(|draft| self.volume.remove(&draft));
     }
 }

@@ -13,44 +13,44 @@
 //!   that means that its save crashed, or that the whole copy is being seeded afresh.
 //! - Nothing is decoded before its checksum has been checked.
 
-mod audit;
+mod blob_store;
 mod catalog;
 mod columns;
-mod draft;
+mod digest;
 mod file;
 mod folder;
 mod integers;
 mod names;
 mod object;
+mod object_writer;
 mod postings;
-mod shelf;
 mod shred;
 mod snapshot;
 #[cfg(test)]
 mod tests;
 mod transfer;
-mod unsaved;
+mod write_buffer;
 
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
 
+pub use blob_store::{BlobStore, Upload};
 pub use catalog::MANIFEST;
-use catalog::{Catalog, Sizes};
-use folder::Folder;
-use meridian_model::query::{Answer, Query, QueryError};
-use meridian_model::{FoldNumber, Format, Inventory, LogTime, Position, StoreKind, Write};
-use meridian_protocol::records::{FeedBatch, Mark};
+use catalog::{ArchiveCatalog, ArchiveSizes};
+use folder::LocalBlobStore;
+use meridian_model::query::{Query, QueryAnswer, QueryError};
+use meridian_model::{FoldNumber, Format, FormatRegistry, LogTime, Position, StoreKind, Write};
+use meridian_protocol::records::{FeedBatch, Watermark};
 use meridian_storage::volume::FileSystem;
-use postings::Merge;
-pub use shelf::{Shelf, Upload};
-use snapshot::Snapshot;
-use transfer::{Incoming, Outgoing, Piece};
-use unsaved::{Spares, Unsaved};
+use postings::RunMerge;
+use snapshot::ArchiveSnapshot;
+use transfer::{ArchiveExport, ArchiveRestore, ChunkBody};
+use write_buffer::{SpareSegments, WriteBuffer};
 
 use crate::{
-    AnswerError, Checkpoint, Chunk, Dataset, Gauge, Medium, Pace, Spec, Store, StoreError, Urge,
-    assert_follows,
+    AnswerError, Checkpoint, Chunk, Dataset, Medium, QueryMeter, SaveUrgency, ScrubThrottle, Store,
+    StoreError, StoreSpec, assert_follows,
 };
 
 const FORMAT: Format = Format::Store(StoreKind::Archive);
@@ -61,36 +61,37 @@ const IMPORT_BYTES: usize = 32 << 20;
 
 /// Locks are taken in the order of the fields.
 pub(crate) struct Archive {
-    shelf: Arc<dyn Shelf>,
-    spec: Spec,
-    sizes: Sizes,
-    keeper: Mutex<Keeper>,
+    blob_store: Arc<dyn BlobStore>,
+    spec: StoreSpec,
+    sizes: ArchiveSizes,
+    writer: Mutex<ArchiveWriter>,
     /// Never held during IO.
-    live: Mutex<Live>,
+    live: Mutex<ArchiveState>,
     /// It is following the log, and the next save is far from due. A folder then takes its time.
     keeps_up: Arc<AtomicBool>,
 }
 
-/// Held by whoever changes the shelf.
+/// Held by whoever changes the blob store.
 #[derive(Default)]
-struct Keeper {
+struct ArchiveWriter {
     /// Every catalog that someone may still be reading.
-    published: Vec<Weak<Catalog>>,
-    /// An object or a page may be on the shelf only because an old catalog was still being read.
-    untidy: bool,
-    incoming: Option<Incoming>,
-    merges: BTreeMap<u8, Merge>,
+    published: Vec<Weak<ArchiveCatalog>>,
+    /// An object or a page may be on the blob store only because an old catalog was still being
+    /// read.
+    has_orphans: bool,
+    incoming: Option<ArchiveRestore>,
+    merges: BTreeMap<u8, RunMerge>,
 }
 
 #[derive(Default)]
-struct Live {
+struct ArchiveState {
     /// What the manifest says.
-    saved: Arc<Catalog>,
+    saved: Arc<ArchiveCatalog>,
     /// The same, but for an import that is not saved yet. `None` while it is being replaced.
-    current: Option<Arc<Catalog>>,
-    unsaved: Unsaved,
-    spares: Spares,
-    applied: Mark,
+    current: Option<Arc<ArchiveCatalog>>,
+    unsaved: WriteBuffer,
+    spares: SpareSegments,
+    applied: Watermark,
     time: LogTime,
     /// When the last save began, and the memory taken by what has been applied since.
     cut_at: LogTime,
@@ -99,15 +100,15 @@ struct Live {
     imported: bool,
 }
 
-impl Live {
-    fn new(saved: Arc<Catalog>, serving: bool) -> Self {
+impl ArchiveState {
+    fn new(saved: Arc<ArchiveCatalog>, serving: bool) -> Self {
         let (applied, time, current) = (saved.mark, saved.time, serving.then(|| saved.clone()));
         Self { saved, current, applied, time, cut_at: time, ..Self::default() }
     }
 }
 
-impl Keeper {
-    fn publish(&mut self, catalog: Catalog) -> Arc<Catalog> {
+impl ArchiveWriter {
+    fn publish(&mut self, catalog: ArchiveCatalog) -> Arc<ArchiveCatalog> {
         let catalog = Arc::new(catalog);
         self.published.retain(|old| old.strong_count() > 0);
         self.published.push(Arc::downgrade(&catalog));
@@ -115,31 +116,35 @@ impl Keeper {
     }
 
     /// Deletes the files in `folders` that no catalog in use names.
-    fn tidy(&self, shelf: &dyn Shelf, folders: &[&str]) -> Result<(), StoreError> {
+    fn remove_orphans(
+        &self,
+        blob_store: &dyn BlobStore,
+        folders: &[&str],
+    ) -> Result<(), StoreError> {
         let in_use: Vec<_> = self.published.iter().filter_map(Weak::upgrade).collect();
         for folder in folders {
-            let mut orphans = shelf.list(folder)?;
+            let mut orphans = blob_store.list(folder)?;
             for file in in_use.iter().flat_map(|catalog| catalog.files()) {
                 orphans.remove(&file.path);
             }
-            orphans.keys().try_for_each(|path| shelf.delete(path))?;
+            orphans.keys().try_for_each(|path| blob_store.delete(path))?;
         }
         Ok(())
     }
 
-    fn tidy_all(&mut self, shelf: &dyn Shelf) -> Result<(), StoreError> {
-        self.untidy = self.published.iter().filter(|it| it.strong_count() > 0).count() > 1;
-        self.tidy(shelf, &FOLDERS)
+    fn remove_all_orphans(&mut self, blob_store: &dyn BlobStore) -> Result<(), StoreError> {
+        self.has_orphans = self.published.iter().filter(|it| it.strong_count() > 0).count() > 1;
+        self.remove_orphans(blob_store, &FOLDERS)
     }
 }
 
-pub(crate) fn describe_format(formats: &mut impl Inventory) {
-    formats.shape::<catalog::Manifest>(FORMAT, "manifest");
-    formats.shape::<catalog::Page>(FORMAT, "page");
-    formats.shape::<Vec<object::Group>>(FORMAT, "directory");
-    formats.shape::<Vec<postings::Posting>>(FORMAT, "postings");
-    formats.shape::<Vec<postings::Fence>>(FORMAT, "fences");
-    formats.shape::<(u64, Piece)>(FORMAT, "chunk");
+pub(crate) fn describe_format(formats: &mut impl FormatRegistry) {
+    formats.shape::<catalog::ArchiveManifest>(FORMAT, "manifest");
+    formats.shape::<catalog::ManifestPage>(FORMAT, "page");
+    formats.shape::<Vec<object::RowGroupMeta>>(FORMAT, "directory");
+    formats.shape::<Vec<postings::GroupPosting>>(FORMAT, "postings");
+    formats.shape::<Vec<postings::FencePointer>>(FORMAT, "fences");
+    formats.shape::<(u64, ChunkBody)>(FORMAT, "chunk");
 }
 
 fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
@@ -147,59 +152,61 @@ fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 }
 
 impl Archive {
-    pub(crate) fn open(spec: &Spec, medium: Medium<'_>) -> Result<Self, StoreError> {
+    pub(crate) fn open(spec: &StoreSpec, medium: Medium<'_>) -> Result<Self, StoreError> {
         match medium {
             Medium::Folder(folder) => {
                 let keeps_up = Arc::default();
-                let folder = Folder::open(Arc::new(FileSystem), folder, Arc::clone(&keeps_up))?;
+                let folder =
+                    LocalBlobStore::open(Arc::new(FileSystem), folder, Arc::clone(&keeps_up))?;
                 Ok(Self { keeps_up, ..Self::on(Arc::new(folder), spec)? })
             }
             Medium::Memory(disk) => Self::on(Arc::new(disk.clone()), spec),
         }
     }
 
-    pub(crate) fn on(shelf: Arc<dyn Shelf>, spec: &Spec) -> Result<Self, StoreError> {
-        let (sizes, mut keeper) = (Sizes::new(&spec.tuning), Keeper::default());
-        let mut files = shelf.list("")?;
+    pub(crate) fn on(blob_store: Arc<dyn BlobStore>, spec: &StoreSpec) -> Result<Self, StoreError> {
+        let (sizes, mut writer) = (ArchiveSizes::new(&spec.tuning), ArchiveWriter::default());
+        let mut files = blob_store.list("")?;
         // From now on there is always a manifest, so files without one are never taken for orphans.
         if !files.keys().any(|path| FOLDERS.iter().any(|folder| path.starts_with(folder)))
             && !files.contains_key(catalog::MANIFEST)
         {
-            Catalog::default().commit(&*shelf, sizes)?;
-            files = shelf.list("")?;
+            ArchiveCatalog::default().commit(&*blob_store, sizes)?;
+            files = blob_store.list("")?;
         }
-        let live = Live::new(keeper.publish(Catalog::load(&*shelf, &files)?), true);
-        keeper.tidy_all(&*shelf)?;
-        let (keeper, live, keeps_up) = (keeper.into(), live.into(), Arc::default());
-        Ok(Self { shelf, spec: spec.clone(), sizes, keeper, live, keeps_up })
+        let live =
+            ArchiveState::new(writer.publish(ArchiveCatalog::load(&*blob_store, &files)?), true);
+        writer.remove_all_orphans(&*blob_store)?;
+        let (writer, live, keeps_up) = (writer.into(), live.into(), Arc::default());
+        Ok(Self { blob_store, spec: spec.clone(), sizes, writer, live, keeps_up })
     }
 
     /// Saves `catalog` in place of everything that the archive had.
     fn replace(
         &self,
-        keeper: &mut Keeper,
-        mut catalog: Catalog,
+        keeper: &mut ArchiveWriter,
+        mut catalog: ArchiveCatalog,
         serving: bool,
     ) -> Result<(), StoreError> {
         keeper.merges.clear();
         self.keeps_up.store(false, Ordering::Relaxed);
-        catalog.commit(&*self.shelf, self.sizes)?;
-        *lock(&self.live) = Live::new(keeper.publish(catalog), serving);
-        keeper.tidy_all(&*self.shelf)
+        catalog.commit(&*self.blob_store, self.sizes)?;
+        *lock(&self.live) = ArchiveState::new(keeper.publish(catalog), serving);
+        keeper.remove_all_orphans(&*self.blob_store)
     }
 }
 
 impl Store for Archive {
     fn import(&self, dataset: &dyn Dataset, done: &AtomicU64) -> Result<(), StoreError> {
-        let (mut keeper, mark) = (lock(&self.keeper), self.applied());
+        let (mut keeper, mark) = (lock(&self.writer), self.applied());
         assert_eq!(mark.position, Position::ZERO, "only an empty log imports");
         done.store(0, Ordering::Relaxed);
-        let mut catalog = Catalog::empty(mark);
+        let mut catalog = ArchiveCatalog::empty(mark);
         self.replace(&mut keeper, catalog.clone(), false)?;
         let mut entities = dataset.entities(self.spec.buckets).peekable();
-        let mut spares = Spares::default();
+        let mut spares = SpareSegments::default();
         while entities.peek().is_some() {
-            let (mut writes, mut bytes) = (Unsaved::default(), 0);
+            let (mut writes, mut bytes) = (WriteBuffer::default(), 0);
             while bytes < self.spec.tuning.save_bytes.min(IMPORT_BYTES)
                 && let Some((entity, changes)) = entities.next()
             {
@@ -207,7 +214,7 @@ impl Store for Archive {
                 bytes += writes.extend([(Position::ZERO, &write)].into_iter(), &mut spares);
                 done.fetch_add(1, Ordering::Relaxed);
             }
-            catalog.append(&*self.shelf, self.sizes, &writes)?;
+            catalog.append(&*self.blob_store, self.sizes, &writes)?;
             spares = writes.into_spares();
         }
         let mut live = lock(&self.live);
@@ -230,30 +237,30 @@ impl Store for Archive {
         Ok(())
     }
 
-    fn applied(&self) -> Mark {
+    fn applied(&self) -> Watermark {
         lock(&self.live).applied
     }
 
-    fn saved(&self) -> Mark {
+    fn saved(&self) -> Watermark {
         lock(&self.live).saved.mark
     }
 
-    fn urge(&self) -> Urge {
+    fn save_urgency(&self) -> SaveUrgency {
         let (live, tuning) = (lock(&self.live), &self.spec.tuning);
         if live.uncut_bytes >= 2 * tuning.save_bytes {
-            Urge::Full
+            SaveUrgency::Full
         } else if live.uncut_bytes >= tuning.save_bytes
             || live.time - live.cut_at >= tuning.save_every
             || live.imported
         {
-            Urge::Due
+            SaveUrgency::Due
         } else {
-            Urge::Content
+            SaveUrgency::NotNeeded
         }
     }
 
     fn save(&self) -> Result<(), StoreError> {
-        let (mut keeper, mut live) = (lock(&self.keeper), lock(&self.live));
+        let (mut keeper, mut live) = (lock(&self.writer), lock(&self.live));
         let Some(mut catalog) = live.current.as_deref().cloned() else { return Ok(()) };
         (catalog.mark, catalog.time) = (live.applied, live.time);
         (live.cut_at, live.uncut_bytes, live.imported) = (live.time, 0, false);
@@ -261,39 +268,40 @@ impl Store for Archive {
         let cut = live.unsaved.cut();
         drop(live);
 
-        catalog.append(&*self.shelf, self.sizes, &cut)?;
-        catalog.merge(&*self.shelf, self.sizes, &mut keeper.merges)?;
-        catalog.commit(&*self.shelf, self.sizes)?;
+        catalog.append(&*self.blob_store, self.sizes, &cut)?;
+        catalog.merge(&*self.blob_store, self.sizes, &mut keeper.merges)?;
+        catalog.commit(&*self.blob_store, self.sizes)?;
 
         let (catalog, mut live) = (keeper.publish(catalog), lock(&self.live));
         (live.saved, live.current) = (Arc::clone(&catalog), Some(catalog));
         live.unsaved.forget(&cut);
         live.spares = cut.into_spares();
         drop(live);
-        if keeper.untidy {
-            keeper.tidy_all(&*self.shelf)
+        if keeper.has_orphans {
+            keeper.remove_all_orphans(&*self.blob_store)
         } else {
-            keeper.tidy(&*self.shelf, &[postings::FOLDER])
+            keeper.remove_orphans(&*self.blob_store, &[postings::FOLDER])
         }
     }
 
     fn answer_under(
         &self,
-        gauge: &Gauge,
+        query_meter: &QueryMeter,
         at: Position,
         query: &Query,
-    ) -> Result<Answer, AnswerError> {
+    ) -> Result<QueryAnswer, AnswerError> {
         let live = lock(&self.live);
         let catalog = live.current.clone().filter(|_| at <= live.applied.position);
         let (catalog, unsaved) = (catalog.ok_or(QueryError::Unavailable)?, live.unsaved.clone());
         drop(live);
-        let snapshot = Snapshot { shelf: &*self.shelf, catalog, unsaved, at, gauge };
+        let snapshot =
+            ArchiveSnapshot { blob_store: &*self.blob_store, catalog, unsaved, at, query_meter };
         match query {
             Query::History { entity, after, limit } => snapshot.history(entity, *after, *limit),
             Query::Get(entities) => snapshot.get(entities),
             Query::Digest { changes_after, .. } => {
                 let memory = self.spec.tuning.save_bytes;
-                Ok(Answer::Digest(audit::digest(&snapshot, *changes_after, memory)?))
+                Ok(QueryAnswer::Digest(digest::digest(&snapshot, *changes_after, memory)?))
             }
             Query::Scan { .. } | Query::Search { .. } | Query::Events { .. } => {
                 Err(QueryError::Unsupported.into())
@@ -303,33 +311,34 @@ impl Store for Archive {
 
     fn checkpoint(&self) -> Result<Option<Box<dyn Checkpoint>>, StoreError> {
         let live = lock(&self.live);
-        let (shelf, chunk_bytes) = (Arc::clone(&self.shelf), self.spec.tuning.chunk_bytes);
+        let (blob_store, chunk_bytes) =
+            (Arc::clone(&self.blob_store), self.spec.tuning.chunk_bytes);
         let saved = live.current.is_some().then(|| Arc::clone(&live.saved));
-        Ok(saved.map(|saved| Box::new(Outgoing::new(shelf, saved, chunk_bytes)) as _))
+        Ok(saved.map(|saved| Box::new(ArchiveExport::new(blob_store, saved, chunk_bytes)) as _))
     }
 
     fn restore(&self, chunk: &Chunk) -> Result<(), StoreError> {
-        let mut keeper = lock(&self.keeper);
-        let (mut incoming, piece) = (keeper.incoming.take(), Piece::unpack(chunk)?);
+        let mut keeper = lock(&self.writer);
+        let (mut incoming, piece) = (keeper.incoming.take(), ChunkBody::unpack(chunk)?);
         if chunk.number == 0 {
-            incoming = Some(Incoming::default());
-            self.replace(&mut keeper, Catalog::default(), false)?;
+            incoming = Some(ArchiveRestore::default());
+            self.replace(&mut keeper, ArchiveCatalog::default(), false)?;
         }
         let incoming = incoming.filter(|incoming| incoming.chunks == chunk.number);
         let mut incoming = incoming.ok_or(StoreError::BadCheckpoint)?;
-        if let Some(catalog) = incoming.take(&*self.shelf, piece)? {
+        if let Some(catalog) = incoming.take(&*self.blob_store, piece)? {
             return self.replace(&mut keeper, catalog, true);
         }
         keeper.incoming = Some(incoming);
         Ok(())
     }
 
-    fn scrub(&self, pace: Pace<'_>) -> Result<(), StoreError> {
+    fn scrub(&self, pace: ScrubThrottle<'_>) -> Result<(), StoreError> {
         // Holding a catalog keeps its files, so each is held only for as long as one file takes.
         for nth in 0.. {
             let catalog = Arc::clone(&lock(&self.live).saved);
             let Some(file) = catalog.files().nth(nth) else { break };
-            if !file.scrub(&*self.shelf, pace)? {
+            if !file.scrub(&*self.blob_store, pace)? {
                 break;
             }
         }

@@ -2,7 +2,7 @@
 //!
 //! A name keeps its bit for ever. Those that come after the bits have run out share one.
 
-use meridian_model::{Lookup, Name};
+use meridian_model::{Name, UnorderedMap};
 use serde::{Deserialize, Serialize};
 
 /// The bits that stand for no one name.
@@ -10,9 +10,9 @@ const RESERVED: usize = 2;
 const MOST_NAMES: usize = u128::BITS as usize - RESERVED;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct Touched(u128);
+pub(super) struct AttributeMask(u128);
 
-impl Touched {
+impl AttributeMask {
     pub(super) const NOTHING: Self = Self(0);
     pub(super) const EVERYTHING: Self = Self(u128::MAX);
     /// The whole entity was removed.
@@ -36,21 +36,21 @@ impl Touched {
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(from = "Vec<Name>", into = "Vec<Name>")]
-pub(super) struct Names {
+pub(super) struct AttributeBits {
     in_order: Vec<Name>,
-    bits: Lookup<Name, Touched>,
+    bits: UnorderedMap<Name, AttributeMask>,
 }
 
-impl Names {
-    pub(super) fn bit(&self, name: &str) -> Touched {
-        self.bits.get(name).copied().unwrap_or(Touched::OTHER)
+impl AttributeBits {
+    pub(super) fn bit(&self, name: &str) -> AttributeMask {
+        self.bits.get(name).copied().unwrap_or(AttributeMask::OTHER)
     }
 
-    /// The same as [`Names::bit`], after giving the name a bit if one is left.
-    pub(super) fn learn(&mut self, name: &str) -> Touched {
+    /// The same as [`AttributeBits::bit`], after giving the name a bit if one is left.
+    pub(super) fn learn(&mut self, name: &str) -> AttributeMask {
         let mut bit = self.bit(name);
-        if bit == Touched::OTHER && self.in_order.len() < MOST_NAMES {
-            bit = Touched(1 << (RESERVED + self.in_order.len()));
+        if bit == AttributeMask::OTHER && self.in_order.len() < MOST_NAMES {
+            bit = AttributeMask(1 << (RESERVED + self.in_order.len()));
             self.in_order.push(name.into());
             self.bits.insert(name.into(), bit);
         }
@@ -58,7 +58,7 @@ impl Names {
     }
 }
 
-impl From<Vec<Name>> for Names {
+impl From<Vec<Name>> for AttributeBits {
     fn from(in_order: Vec<Name>) -> Self {
         let mut names = Self::default();
         for name in in_order {
@@ -68,8 +68,8 @@ impl From<Vec<Name>> for Names {
     }
 }
 
-impl From<Names> for Vec<Name> {
-    fn from(names: Names) -> Self {
+impl From<AttributeBits> for Vec<Name> {
+    fn from(names: AttributeBits) -> Self {
         names.in_order
     }
 }

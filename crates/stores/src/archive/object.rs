@@ -9,32 +9,32 @@ use std::ops::Range;
 use meridian_model::{Key, Position};
 use serde::{Deserialize, Serialize};
 
-use super::columns::{COLUMNS, Chunks, Row};
-use super::file::{File, Hallmark};
+use super::blob_store::{BlobStore, damaged};
+use super::columns::{ArchiveRow, COLUMNS, ColumnChunks};
+use super::file::{FileRef, PartChecksum};
 use super::postings::GroupNumber;
-use super::shelf::{Shelf, damaged};
 use crate::StoreError;
 
 pub(super) const FOLDER: &str = "objects";
 
 /// What the manifest says of an object.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct Object {
-    pub(super) file: File,
+pub(super) struct ObjectMeta {
+    pub(super) file: FileRef,
     pub(super) first_entity: Key,
     pub(super) first_position: Position,
     pub(super) last_position: Position,
     pub(super) rows: u64,
     pub(super) groups: Range<GroupNumber>,
     pub(super) directory: Range<u64>,
-    pub(super) directory_hash: Hallmark,
+    pub(super) directory_hash: PartChecksum,
     /// A hash of what it was made from.
     pub(super) source: u64,
 }
 
 /// What an object's directory says of a row group.
 #[derive(Serialize, Deserialize)]
-pub(super) struct Group {
+pub(super) struct RowGroupMeta {
     pub(super) first_entity: Key,
     pub(super) least_position: Position,
     pub(super) most_position: Position,
@@ -44,7 +44,7 @@ pub(super) struct Group {
     pub(super) checksum: u32,
 }
 
-impl Object {
+impl ObjectMeta {
     /// Names sort by position. The source is part of one, so no name is used for other bytes.
     pub(super) fn path(&self) -> String {
         let (first, last) = (self.first_position.0, self.last_position.0);
@@ -57,27 +57,30 @@ impl Object {
         self.last_position == Position::ZERO
     }
 
-    pub(super) fn directory(&self, shelf: &dyn Shelf) -> Result<Vec<Group>, StoreError> {
-        self.file.unseal(shelf, self.directory.clone(), self.directory_hash)
+    pub(super) fn directory(
+        &self,
+        blob_store: &dyn BlobStore,
+    ) -> Result<Vec<RowGroupMeta>, StoreError> {
+        self.file.unseal(blob_store, self.directory.clone(), self.directory_hash)
     }
 
     /// Visits a group's rows of the entities from `first` up to, but not including, `end`.
     pub(super) fn scan(
         &self,
-        shelf: &dyn Shelf,
-        group: &Group,
+        blob_store: &dyn BlobStore,
+        group: &RowGroupMeta,
         first: &str,
         end: Option<&str>,
-        visit: impl FnMut(Row<'_>),
+        visit: impl FnMut(ArchiveRow<'_>),
     ) -> Result<(), StoreError> {
         let path = &self.file.path;
         let length: u64 = group.lengths.into_iter().map(u64::from).sum();
-        let mut bytes = shelf.read(path, group.offset..group.offset.saturating_add(length))?;
+        let mut bytes = blob_store.read(path, group.offset..group.offset.saturating_add(length))?;
         if crc32c::crc32c(&bytes) != group.checksum {
             return Err(damaged(path, "a row group's checksum does not match"));
         }
         let columns = group.lengths.map(|length| bytes.split_to(length as usize));
-        Chunks { rows: group.rows, columns }
+        ColumnChunks { rows: group.rows, columns }
             .scan(first, end, visit)
             .map_err(|why| damaged(path, why))
     }

@@ -13,9 +13,9 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::FORMAT;
-use super::file::{File, Hallmark};
-use super::names::Touched;
-use super::shelf::{Shelf, Upload};
+use super::blob_store::{BlobStore, Upload};
+use super::file::{FileRef, PartChecksum};
+use super::names::AttributeMask;
 use crate::StoreError;
 
 pub(super) const FOLDER: &str = "index";
@@ -25,9 +25,9 @@ pub(super) const FAN_IN: usize = 4;
 
 /// 48 bits of hash: in a shard of a hundred million keys, one in three million shares its own.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(super) struct KeyHash(u64);
+pub(super) struct PostingHash(u64);
 
-impl KeyHash {
+impl PostingHash {
     pub(super) fn of(key: &[u8]) -> Self {
         // The low bits chose the shard, so they say little here.
         Self(xxh3_64(key) >> 16)
@@ -45,14 +45,14 @@ impl GroupNumber {
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(super) struct Posting {
-    pub(super) key: KeyHash,
+pub(super) struct GroupPosting {
+    pub(super) key: PostingHash,
     pub(super) group: GroupNumber,
-    pub(super) touched: Touched,
+    pub(super) touched: AttributeMask,
 }
 
-impl Posting {
-    fn order(&self) -> (KeyHash, GroupNumber) {
+impl GroupPosting {
+    fn order(&self) -> (PostingHash, GroupNumber) {
         (self.key, self.group)
     }
 }
@@ -60,13 +60,13 @@ impl Posting {
 /// What the manifest says of a run. Its file is sealed blocks of postings, then sealed fences.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct RunHeader {
-    pub(super) file: File,
+    pub(super) file: FileRef,
     pub(super) groups: Range<GroupNumber>,
     pub(super) tier: u8,
     /// A hash of what it was made from, so that no name is used for other bytes.
     source: u64,
     fences_at: u64,
-    fences_hash: Hallmark,
+    fences_hash: PartChecksum,
 }
 
 impl RunHeader {
@@ -78,38 +78,38 @@ impl RunHeader {
 
 /// A block's first posting, and its place in the file.
 #[derive(Serialize, Deserialize)]
-pub(super) struct Fence {
-    first: (KeyHash, GroupNumber),
+pub(super) struct FencePointer {
+    first: (PostingHash, GroupNumber),
     offset: u64,
-    hash: Hallmark,
+    hash: PartChecksum,
 }
 
-pub(super) struct Run {
+pub(super) struct PostingRun {
     pub(super) header: RunHeader,
-    fences: Vec<Fence>,
+    fences: Vec<FencePointer>,
 }
 
-impl Run {
-    pub(super) fn open(shelf: &dyn Shelf, header: RunHeader) -> Result<Self, StoreError> {
+impl PostingRun {
+    pub(super) fn open(blob_store: &dyn BlobStore, header: RunHeader) -> Result<Self, StoreError> {
         let place = header.fences_at..header.file.bytes;
-        Ok(Self { fences: header.file.unseal(shelf, place, header.fences_hash)?, header })
+        Ok(Self { fences: header.file.unseal(blob_store, place, header.fences_hash)?, header })
     }
 
     /// Writes the run for one object.
     pub(super) fn create(
-        shelf: &dyn Shelf,
-        object: &File,
+        blob_store: &dyn BlobStore,
+        object: &FileRef,
         groups: Range<GroupNumber>,
-        mut postings: Vec<Posting>,
+        mut postings: Vec<GroupPosting>,
         block_postings: usize,
     ) -> Result<Self, StoreError> {
-        postings.sort_unstable_by_key(Posting::order);
+        postings.sort_unstable_by_key(GroupPosting::order);
         postings.dedup_by(|twin, kept| {
             let same = twin.order() == kept.order();
-            kept.touched.add(if same { twin.touched } else { Touched::NOTHING });
+            kept.touched.add(if same { twin.touched } else { AttributeMask::NOTHING });
             same
         });
-        let mut writer = Writer::new(shelf, groups, 0, &[object], block_postings)?;
+        let mut writer = RunWriter::new(blob_store, groups, 0, &[object], block_postings)?;
         postings.into_iter().try_for_each(|posting| writer.push(posting))?;
         writer.finish()
     }
@@ -117,25 +117,30 @@ impl Run {
     /// The postings of `key` within `groups`, in order. Blocks are read as they are needed.
     pub(super) fn find<'a>(
         &'a self,
-        shelf: &'a dyn Shelf,
-        key: KeyHash,
+        blob_store: &'a dyn BlobStore,
+        key: PostingHash,
         groups: Range<GroupNumber>,
-    ) -> impl DoubleEndedIterator<Item = Result<Posting, StoreError>> + 'a {
+    ) -> impl DoubleEndedIterator<Item = Result<GroupPosting, StoreError>> + 'a {
         let own = &self.header.groups;
         let wanted = (key, groups.start.max(own.start))..(key, groups.end.min(own.end));
         let start = self.fences.partition_point(|fence| fence.first <= wanted.start);
         let end = self.fences.partition_point(|fence| fence.first < wanted.end);
         let blocks = if wanted.is_empty() { 0..0 } else { start.saturating_sub(1)..end };
-        blocks.flat_map(move |block| match self.block(shelf, block) {
+        blocks.flat_map(move |block| match self.block(blob_store, block) {
             Ok(all) => all.into_iter().filter(|it| wanted.contains(&it.order())).map(Ok).collect(),
             Err(error) => vec![Err(error)],
         })
     }
 
-    fn block(&self, shelf: &dyn Shelf, block: usize) -> Result<Vec<Posting>, StoreError> {
+    fn block(
+        &self,
+        blob_store: &dyn BlobStore,
+        block: usize,
+    ) -> Result<Vec<GroupPosting>, StoreError> {
         let (file, fence) = (&self.header.file, &self.fences[block]);
         let end = self.fences.get(block + 1).map_or(self.header.fences_at, |next| next.offset);
-        let mut postings: Vec<Posting> = file.unseal(shelf, fence.offset..end, fence.hash)?;
+        let mut postings: Vec<GroupPosting> =
+            file.unseal(blob_store, fence.offset..end, fence.hash)?;
         let mut key = fence.first.0;
         for posting in &mut postings {
             key.0 = key.0.wrapping_add(posting.key.0);
@@ -146,41 +151,48 @@ impl Run {
 }
 
 /// Writes one run with the postings of consecutive others, holding a block of each at a time.
-pub(super) struct Merge {
-    inputs: [Input; FAN_IN],
-    writer: Writer,
+pub(super) struct RunMerge {
+    inputs: [MergeInput; FAN_IN],
+    writer: RunWriter,
 }
 
-struct Input {
-    run: Arc<Run>,
+struct MergeInput {
+    run: Arc<PostingRun>,
     unread: Range<usize>,
     /// What is left of the block in hand.
-    block: std::vec::IntoIter<Posting>,
+    block: std::vec::IntoIter<GroupPosting>,
 }
 
-impl Merge {
+impl RunMerge {
     pub(super) fn begin(
-        shelf: &dyn Shelf,
-        runs: &[Arc<Run>; FAN_IN],
+        blob_store: &dyn BlobStore,
+        runs: &[Arc<PostingRun>; FAN_IN],
         block_postings: usize,
     ) -> Result<Self, StoreError> {
         let (first, last) = (&runs[0].header, &runs[FAN_IN - 1].header);
         let (groups, tier) = (first.groups.start..last.groups.end, first.tier.saturating_add(1));
         let sources = runs.each_ref().map(|run| &run.header.file);
-        let writer = Writer::new(shelf, groups, tier, &sources, block_postings)?;
-        let input =
-            |run: Arc<Run>| Input { unread: 0..run.fences.len(), run, block: Default::default() };
+        let writer = RunWriter::new(blob_store, groups, tier, &sources, block_postings)?;
+        let input = |run: Arc<PostingRun>| MergeInput {
+            unread: 0..run.fences.len(),
+            run,
+            block: Default::default(),
+        };
         Ok(Self { inputs: runs.clone().map(input), writer })
     }
 
     /// Moves up to so many postings. Returns whether none is left.
-    pub(super) fn step(&mut self, shelf: &dyn Shelf, postings: usize) -> Result<bool, StoreError> {
+    pub(super) fn step(
+        &mut self,
+        blob_store: &dyn BlobStore,
+        postings: usize,
+    ) -> Result<bool, StoreError> {
         for _ in 0..postings {
-            for Input { run, unread, block } in &mut self.inputs {
+            for MergeInput { run, unread, block } in &mut self.inputs {
                 if block.as_slice().is_empty()
                     && let Some(next) = unread.next()
                 {
-                    *block = run.block(shelf, next)?.into_iter();
+                    *block = run.block(blob_store, next)?.into_iter();
                 }
             }
             let blocks = self.inputs.iter_mut().map(|input| &mut input.block);
@@ -193,50 +205,50 @@ impl Merge {
         Ok(false)
     }
 
-    pub(super) fn finish(self) -> Result<Run, StoreError> {
+    pub(super) fn finish(self) -> Result<PostingRun, StoreError> {
         self.writer.finish()
     }
 }
 
-struct Writer {
-    run: Run,
+struct RunWriter {
+    run: PostingRun,
     upload: Box<dyn Upload>,
-    block: Vec<Posting>,
+    block: Vec<GroupPosting>,
     block_postings: usize,
 }
 
-impl Writer {
+impl RunWriter {
     fn new(
-        shelf: &dyn Shelf,
+        blob_store: &dyn BlobStore,
         groups: Range<GroupNumber>,
         tier: u8,
-        sources: &[&File],
+        sources: &[&FileRef],
         block_postings: usize,
     ) -> Result<Self, StoreError> {
         let source = xxh3_64(&codec::encode(&(sources, block_postings)));
         let (file, fences_at, fences_hash) = Default::default();
         let mut header = RunHeader { file, groups, tier, source, fences_at, fences_hash };
         header.file.path = header.path();
-        let upload = shelf.upload(&header.file.path)?;
-        let run = Run { header, fences: Vec::new() };
+        let upload = blob_store.upload(&header.file.path)?;
+        let run = PostingRun { header, fences: Vec::new() };
         Ok(Self { run, upload, block: Vec::new(), block_postings })
     }
 
-    fn push(&mut self, posting: Posting) -> Result<(), StoreError> {
+    fn push(&mut self, posting: GroupPosting) -> Result<(), StoreError> {
         self.block.push(posting);
         if self.block.len() >= self.block_postings { self.end_block() } else { Ok(()) }
     }
 
     /// Each hash is stored as its distance from the one before, which takes half the bytes.
     fn end_block(&mut self) -> Result<(), StoreError> {
-        let Some(first) = self.block.first().map(Posting::order) else { return Ok(()) };
+        let Some(first) = self.block.first().map(GroupPosting::order) else { return Ok(()) };
         let mut before = first.0;
         for posting in &mut self.block {
             (posting.key.0, before) = (posting.key.0.wrapping_sub(before.0), posting.key);
         }
         let bytes = codec::seal(FORMAT, &self.block);
-        let (offset, hash) = (self.run.header.file.bytes, Hallmark::of(&bytes));
-        self.run.fences.push(Fence { first, offset, hash });
+        let (offset, hash) = (self.run.header.file.bytes, PartChecksum::of(&bytes));
+        self.run.fences.push(FencePointer { first, offset, hash });
         self.block.clear();
         self.write(&bytes)
     }
@@ -246,11 +258,11 @@ impl Writer {
         self.upload.write(bytes)
     }
 
-    fn finish(mut self) -> Result<Run, StoreError> {
+    fn finish(mut self) -> Result<PostingRun, StoreError> {
         self.end_block()?;
         self.run.header.fences_at = self.run.header.file.bytes;
         let fences = codec::seal(FORMAT, &self.run.fences);
-        self.run.header.fences_hash = Hallmark::of(&fences);
+        self.run.header.fences_hash = PartChecksum::of(&fences);
         self.write(&fences)?;
         self.upload.finish()?;
         Ok(self.run)

@@ -18,12 +18,12 @@ use zstd::bulk::Compressor;
 
 use super::columns::{Leaf, NO_CHANGES, NULL_VALUE, OTHER_TYPE, PRESENT, ZSTD_LEVEL};
 use super::integers::{deltas, hybrid, width};
-use super::names::{Names, Touched};
-use super::unsaved::Packed;
+use super::names::{AttributeBits, AttributeMask};
+use super::write_buffer::BufferedWrite;
 
 /// Takes rows, and gives them back as a row group; and then starts on the next.
 pub(super) struct Shredder {
-    rows: Rows,
+    rows: ColumnBuffers,
     compressor: Compressor<'static>,
     page: Vec<u8>,
 }
@@ -35,7 +35,7 @@ pub(super) struct Shredded {
 }
 
 #[derive(Default)]
-struct Rows {
+struct ColumnBuffers {
     first_entity: Vec<u8>,
     last_entity: Vec<u8>,
     /// How much of each key is as in the one before, and the rest of it.
@@ -47,7 +47,7 @@ struct Rows {
     repeats: Vec<bool>,
     /// For each of those, the column that has its value; or its level in all of them.
     homes: Vec<Home>,
-    dictionary: IndexMap<Name, Touched, foldhash::fast::RandomState>,
+    dictionary: IndexMap<Name, AttributeMask, foldhash::fast::RandomState>,
     attributes: Vec<u32>,
     strings: Strings,
     integers: Vec<i64>,
@@ -67,16 +67,21 @@ struct Strings {
 impl Shredder {
     pub(super) fn new() -> Self {
         let compressor = Compressor::new(ZSTD_LEVEL).expect("the level is valid");
-        Self { rows: Rows::default(), compressor, page: Vec::new() }
+        Self { rows: ColumnBuffers::default(), compressor, page: Vec::new() }
     }
 
     /// Adds a row, which is not before the last. Returns what it touches.
-    pub(super) fn push(&mut self, write: Packed<'_>, names: &mut Names) -> Touched {
+    pub(super) fn push(
+        &mut self,
+        write: BufferedWrite<'_>,
+        names: &mut AttributeBits,
+    ) -> AttributeMask {
         let rows = &mut self.rows;
         rows.push_entity(write.entity());
         rows.positions.push(write.position().0.cast_signed());
         rows.removed.push(write.removed());
-        let mut touched = if write.removed() { Touched::REMOVAL } else { Touched::NOTHING };
+        let mut touched =
+            if write.removed() { AttributeMask::REMOVAL } else { AttributeMask::NOTHING };
         let first = rows.homes.len();
         for (attribute, value) in Changes::unpack(write.changes()) {
             touched.add(rows.push_attribute(attribute, names));
@@ -157,7 +162,7 @@ impl Shredder {
     }
 }
 
-impl Rows {
+impl ColumnBuffers {
     fn push_entity(&mut self, entity: &[u8]) {
         if self.shared.is_empty() {
             entity.clone_into(&mut self.first_entity);
@@ -168,7 +173,7 @@ impl Rows {
         entity.clone_into(&mut self.last_entity);
     }
 
-    fn push_attribute(&mut self, name: &str, names: &mut Names) -> Touched {
+    fn push_attribute(&mut self, name: &str, names: &mut AttributeBits) -> AttributeMask {
         let number = (self.dictionary.get_index_of(name))
             .unwrap_or_else(|| self.dictionary.insert_full(name.into(), names.learn(name)).0);
         self.attributes.push(number as u32);

@@ -6,39 +6,39 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use meridian_model::query::{Answer, QueryError};
+use meridian_model::query::{QueryAnswer, QueryError};
 use meridian_model::{Key, Name, Position, Selection, Value, ValueRef, Write, limits};
 
-use super::catalog::Catalog;
-use super::names::{Names, Touched};
-use super::object::Group;
-use super::postings::{GroupNumber, KeyHash, Posting};
-use super::shelf::{Shelf, damaged};
-use super::unsaved::{Packed, Unsaved};
-use crate::answers::{self, Found, Wanted};
-use crate::{AnswerError, Gauge, ITEM_WORK, LOOKUP_WORK, StoreError};
+use super::blob_store::{BlobStore, damaged};
+use super::catalog::ArchiveCatalog;
+use super::names::{AttributeBits, AttributeMask};
+use super::object::RowGroupMeta;
+use super::postings::{GroupNumber, GroupPosting, PostingHash};
+use super::write_buffer::{BufferedWrite, WriteBuffer};
+use crate::answers::{self, GetBuilder, SelectedNames};
+use crate::{AnswerError, ITEM_WORK, LOOKUP_WORK, QueryMeter, StoreError};
 
 /// Decoding costs this much for each byte of a row group as it is stored.
 const DECODING_WORK: usize = 4;
 
-type Change = Result<(Position, Write), AnswerError>;
+type HistoryChange = Result<(Position, Write), AnswerError>;
 
-pub(super) struct Snapshot<'a> {
-    pub(super) shelf: &'a dyn Shelf,
-    pub(super) catalog: Arc<Catalog>,
-    pub(super) unsaved: Unsaved,
+pub(super) struct ArchiveSnapshot<'a> {
+    pub(super) blob_store: &'a dyn BlobStore,
+    pub(super) catalog: Arc<ArchiveCatalog>,
+    pub(super) unsaved: WriteBuffer,
     pub(super) at: Position,
-    pub(super) gauge: &'a Gauge,
+    pub(super) query_meter: &'a QueryMeter,
 }
 
-impl Snapshot<'_> {
+impl ArchiveSnapshot<'_> {
     pub(super) fn history(
         &self,
         entity: &str,
         after: Option<Position>,
         limit: u32,
-    ) -> Result<Answer, AnswerError> {
-        let mut lookup = Lookup::new(self, entity, after)?;
+    ) -> Result<QueryAnswer, AnswerError> {
+        let mut lookup = EntityLookup::new(self, entity, after)?;
         let saved = lookup.postings().flat_map(|posting| {
             match posting.map_err(Into::into).and_then(|posting| lookup.writes(posting.group)) {
                 Ok(writes) => writes.into_iter().map(Ok).collect(),
@@ -52,19 +52,19 @@ impl Snapshot<'_> {
             bytes += write.weight();
             let full = changes.len() >= limit as usize || bytes > limits::PAGE_BYTES;
             if full && !changes.is_empty() {
-                return Ok(Answer::History { changes, more: true });
+                return Ok(QueryAnswer::History { changes, more: true });
             }
-            self.gauge.hold(bytes)?;
+            self.query_meter.hold(bytes)?;
             changes.push((position, write));
         }
-        Ok(Answer::History { changes, more: false })
+        Ok(QueryAnswer::History { changes, more: false })
     }
 
-    pub(super) fn get(&self, asked: &[(Key, Selection)]) -> Result<Answer, AnswerError> {
-        answers::charge_for_names(self.gauge, asked)?;
-        let mut found = Found::new(self.gauge, asked.len());
+    pub(super) fn get(&self, asked: &[(Key, Selection)]) -> Result<QueryAnswer, AnswerError> {
+        answers::charge_for_names(self.query_meter, asked)?;
+        let mut found = GetBuilder::new(self.query_meter, asked.len());
         for (nth, (entity, selection)) in asked.iter().enumerate() {
-            let Rewind { cells, removed_at, .. } = self.rewind(entity, selection)?;
+            let StateBuilder { cells, removed_at, .. } = self.rewind(entity, selection)?;
             for (name, (version, value)) in &cells {
                 found.push((name, *version, value.as_ref().map(Value::as_ref)))?;
             }
@@ -79,15 +79,16 @@ impl Snapshot<'_> {
         &'a self,
         entity: &'a str,
         selection: &'a Selection,
-    ) -> Result<Rewind<'a>, AnswerError> {
-        let mut rewind = Rewind::new(&self.catalog.names, Wanted::new(selection), self.gauge);
+    ) -> Result<StateBuilder<'a>, AnswerError> {
+        let mut rewind =
+            StateBuilder::new(&self.catalog.names, SelectedNames::new(selection), self.query_meter);
         rewind.undo(self.unsaved_of(entity, None)?)?;
-        let mut lookup = Lookup::new(self, entity, None)?;
+        let mut lookup = EntityLookup::new(self, entity, None)?;
         let mut postings = lookup.postings();
         while rewind.removed_at.is_none()
             && let Some(posting) = postings.next_back().transpose()?
         {
-            self.gauge.spend(ITEM_WORK)?;
+            self.query_meter.spend(ITEM_WORK)?;
             if posting.touched.meets(rewind.unknown) {
                 rewind.undo(lookup.writes(posting.group)?.into_iter().map(Ok))?;
             }
@@ -100,13 +101,13 @@ impl Snapshot<'_> {
         &'a self,
         entity: &'a str,
         after: Option<Position>,
-    ) -> Result<impl DoubleEndedIterator<Item = Change> + 'a, QueryError> {
+    ) -> Result<impl DoubleEndedIterator<Item = HistoryChange> + 'a, QueryError> {
         // Several keys' hashes are compared in a nanosecond.
-        self.gauge.spend(self.unsaved.writes() / 4)?;
-        let unpack = move |write: Packed<'_>| {
+        self.query_meter.spend(self.unsaved.writes() / 4)?;
+        let unpack = move |write: BufferedWrite<'_>| {
             let is_wanted = self.spans(after, write.position());
             let work = if is_wanted { ITEM_WORK + write.0.len() } else { ITEM_WORK / 8 };
-            let change = self.gauge.spend(work).map(|()| is_wanted.then(|| write.unpack()));
+            let change = self.query_meter.spend(work).map(|()| is_wanted.then(|| write.unpack()));
             change.map_err(Into::into).transpose()
         };
         Ok(self.unsaved.of(entity).filter_map(unpack))
@@ -117,7 +118,8 @@ impl Snapshot<'_> {
         let objects = self.catalog.imported();
         let earlier = &objects[..objects.partition_point(|it| *it.first_entity <= *entity)];
         let Some(object) = earlier.last() else { return Ok(None) };
-        let later = object.directory(self.shelf)?.partition_point(|it| *it.first_entity <= *entity);
+        let later =
+            object.directory(self.blob_store)?.partition_point(|it| *it.first_entity <= *entity);
         Ok(later.checked_sub(1).map(|nth| object.groups.start.plus(nth)))
     }
 
@@ -127,48 +129,52 @@ impl Snapshot<'_> {
 }
 
 /// One entity's saved writes after a position, through the snapshot's.
-struct Lookup<'a> {
-    snapshot: &'a Snapshot<'a>,
+struct EntityLookup<'a> {
+    snapshot: &'a ArchiveSnapshot<'a>,
     entity: &'a str,
     after: Option<Position>,
     /// The directory that was read last, and which object it is of.
-    directory: Option<(usize, Vec<Group>)>,
+    directory: Option<(usize, Vec<RowGroupMeta>)>,
 }
 
-impl<'a> Lookup<'a> {
+impl<'a> EntityLookup<'a> {
     fn new(
-        snapshot: &'a Snapshot<'a>,
+        snapshot: &'a ArchiveSnapshot<'a>,
         entity: &'a str,
         after: Option<Position>,
     ) -> Result<Self, QueryError> {
-        snapshot.gauge.spend(LOOKUP_WORK * (1 + snapshot.catalog.runs.len()))?;
+        snapshot.query_meter.spend(LOOKUP_WORK * (1 + snapshot.catalog.runs.len()))?;
         Ok(Self { snapshot, entity, after, directory: None })
     }
 
-    fn postings(&self) -> impl DoubleEndedIterator<Item = Result<Posting, StoreError>> + use<'a> {
-        let Snapshot { shelf, catalog, at, .. } = self.snapshot;
+    fn postings(
+        &self,
+    ) -> impl DoubleEndedIterator<Item = Result<GroupPosting, StoreError>> + use<'a> {
+        let ArchiveSnapshot { blob_store, catalog, at, .. } = self.snapshot;
         let objects = &catalog.objects;
         let edge = |nth: usize| objects.get(nth).map_or(catalog.groups(), |it| it.groups.start);
         let start = edge(objects.partition_point(|it| Some(it.last_position) <= self.after));
         let end = edge(objects.partition_point(|it| it.first_position <= *at));
-        let (key, entity) = (KeyHash::of(self.entity.as_bytes()), self.entity);
+        let (key, entity) = (PostingHash::of(self.entity.as_bytes()), self.entity);
         let snapshot = self.snapshot;
         let imported = self.after.is_none().then_some(()).into_iter().flat_map(move |()| {
-            let posting = |group| Posting { key, group, touched: Touched::EVERYTHING };
+            let posting = |group| GroupPosting { key, group, touched: AttributeMask::EVERYTHING };
             snapshot.imported_group(entity).map(|group| group.map(posting)).transpose()
         });
-        imported.chain(catalog.runs.iter().flat_map(move |run| run.find(*shelf, key, start..end)))
+        imported
+            .chain(catalog.runs.iter().flat_map(move |run| run.find(*blob_store, key, start..end)))
     }
 
     fn writes(&mut self, number: GroupNumber) -> Result<Vec<(Position, Write)>, AnswerError> {
-        let Snapshot { shelf, catalog, at, gauge, .. } = self.snapshot;
+        let ArchiveSnapshot { blob_store, catalog, at, query_meter, .. } = self.snapshot;
         let nth = catalog.objects.partition_point(|object| object.groups.end <= number);
         let object = &catalog.objects[nth];
         let directory = match &mut self.directory {
             Some((of, directory)) if *of == nth => directory,
             other => {
-                gauge.spend(object.directory.end.saturating_sub(object.directory.start) as usize)?;
-                &mut other.insert((nth, object.directory(*shelf)?)).1
+                query_meter
+                    .spend(object.directory.end.saturating_sub(object.directory.start) as usize)?;
+                &mut other.insert((nth, object.directory(*blob_store)?)).1
             }
         };
         let group = directory.get((number.0 - object.groups.start.0) as usize);
@@ -177,48 +183,63 @@ impl<'a> Lookup<'a> {
             return Ok(Vec::new());
         }
         let stored: usize = group.lengths.iter().map(|length| *length as usize).sum();
-        gauge.spend(LOOKUP_WORK + DECODING_WORK * stored)?;
+        query_meter.spend(LOOKUP_WORK + DECODING_WORK * stored)?;
         let (next_key, mut writes) = ([self.entity, "\0"].concat(), Vec::new());
-        object.scan(*shelf, group, self.entity, Some(&next_key), |row| {
+        object.scan(*blob_store, group, self.entity, Some(&next_key), |row| {
             if self.snapshot.spans(self.after, row.position) {
                 writes.push((row.position, row.to_write()));
             }
         })?;
         // How far they were compressed is known only now.
-        gauge.spend(writes.iter().map(|(_, write)| DECODING_WORK * write.weight()).sum())?;
+        query_meter.spend(writes.iter().map(|(_, write)| DECODING_WORK * write.weight()).sum())?;
         Ok(writes)
     }
 }
 
 /// An entity's state, gathered from its newest write backwards.
-struct Rewind<'a> {
-    names: &'a Names,
-    wanted: Wanted<'a>,
-    gauge: &'a Gauge,
+struct StateBuilder<'a> {
+    names: &'a AttributeBits,
+    wanted: SelectedNames<'a>,
+    query_meter: &'a QueryMeter,
     /// What an earlier write could still add.
-    unknown: Touched,
+    unknown: AttributeMask,
     cells: BTreeMap<Name, (Position, Option<Value>)>,
     /// Removed attributes count in full, since each must be remembered to the end.
     bytes: usize,
     removed_at: Option<Position>,
 }
 
-impl<'a> Rewind<'a> {
-    fn new(names: &'a Names, wanted: Wanted<'a>, gauge: &'a Gauge) -> Self {
-        let mut unknown = Touched::REMOVAL;
+impl<'a> StateBuilder<'a> {
+    fn new(
+        names: &'a AttributeBits,
+        wanted: SelectedNames<'a>,
+        query_meter: &'a QueryMeter,
+    ) -> Self {
+        let mut unknown = AttributeMask::REMOVAL;
         match wanted.names() {
-            None => unknown.add(Touched::EVERYTHING),
+            None => unknown.add(AttributeMask::EVERYTHING),
             Some(only) => only.iter().for_each(|name| unknown.add(names.bit(name))),
         }
-        Self { names, wanted, gauge, unknown, cells: BTreeMap::new(), bytes: 0, removed_at: None }
+        Self {
+            names,
+            wanted,
+            query_meter,
+            unknown,
+            cells: BTreeMap::new(),
+            bytes: 0,
+            removed_at: None,
+        }
     }
 
     /// `writes` are in order, and all earlier than those it has had.
-    fn undo(&mut self, writes: impl DoubleEndedIterator<Item = Change>) -> Result<(), AnswerError> {
+    fn undo(
+        &mut self,
+        writes: impl DoubleEndedIterator<Item = HistoryChange>,
+    ) -> Result<(), AnswerError> {
         for change in writes.rev() {
             let (version, write) = change?;
             for (name, value) in write.changes.iter() {
-                self.gauge.spend(ITEM_WORK / 4)?;
+                self.query_meter.spend(ITEM_WORK / 4)?;
                 if !self.wanted.contains(name) || self.cells.contains_key(name) {
                     continue;
                 }
@@ -226,7 +247,7 @@ impl<'a> Rewind<'a> {
                 if self.bytes > limits::ANSWER_BYTES {
                     return Err(QueryError::TooLarge.into());
                 }
-                self.gauge.hold(self.bytes)?;
+                self.query_meter.hold(self.bytes)?;
                 self.unknown.take(self.names.bit(name));
                 self.cells.insert(name.into(), (version, value.map(ValueRef::to_owned)));
             }
@@ -237,7 +258,7 @@ impl<'a> Rewind<'a> {
         }
         // Names that share a bit are known only when all are.
         if self.wanted.names().is_some_and(|names| names.len() == self.cells.len()) {
-            self.unknown = Touched::REMOVAL;
+            self.unknown = AttributeMask::REMOVAL;
         }
         Ok(())
     }

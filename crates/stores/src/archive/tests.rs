@@ -7,18 +7,18 @@ use std::ops::Range;
 use bytes::Bytes;
 use meridian_model::query::EntityState;
 use meridian_model::{Attributes, Buckets, Changes, Entry, Region, Selection, StoreKind, ValueRef};
-use meridian_storage::volume::platter::{Platter, State};
+use meridian_storage::volume::sim_volume::{SimVolume, VolumeState};
 use parquet::file::reader::{FileReader, SerializedFileReader};
 use parquet::record::RowAccessor;
 use rand::{RngExt, SeedableRng};
 use rand_pcg::Pcg64Mcg;
 
-use super::shelf::Upload;
+use super::blob_store::Upload;
 use super::*;
 use crate::{MemoryDisk, Tuning};
 
-fn spec(tuning: Tuning) -> Spec {
-    Spec {
+fn spec(tuning: Tuning) -> StoreSpec {
+    StoreSpec {
         kind: StoreKind::Archive,
         buckets: Buckets::ALL,
         attributes: Attributes::default(),
@@ -37,7 +37,7 @@ fn set(entity: &str, attribute: &str, value: i64) -> Write {
 
 /// Applies one fold, with a position for each write, and saves it.
 fn save(archive: &Archive, writes: impl IntoIterator<Item = Write>) -> Result<(), StoreError> {
-    let Mark { fold, position: after } = archive.applied();
+    let Watermark { fold, position: after } = archive.applied();
     let entry = |(write, nth)| Entry {
         position: after + nth,
         origin: Region(0),
@@ -60,7 +60,7 @@ fn history(entity: &str, after: Option<u64>, limit: u32) -> Query {
 
 fn get(archive: &Archive, entity: &str, at: Position) -> EntityState {
     match archive.answer(at, &Query::Get(vec![(entity.into(), Selection::All)])) {
-        Ok(Answer::Entities { mut entities, .. }) => entities.remove(0),
+        Ok(QueryAnswer::Entities { mut entities, .. }) => entities.remove(0),
         other => panic!("{other:?}"),
     }
 }
@@ -124,7 +124,7 @@ fn a_crashed_save_leaves_nothing_behind() {
         if save(&archive, shipments(0..20)).is_ok() {
             return assert!(step > 10);
         }
-        disk.mend();
+        disk.repair();
         open(&disk).unwrap();
         assert!([start.files(), finished.files()].contains(&disk.files()), "after step {step}");
     }
@@ -136,7 +136,7 @@ fn a_draft_on_a_real_disk_is_removed() {
     let open = || Archive::open(&spec(Tuning::tiny()), Medium::Folder(folder.path())).unwrap();
     let archive = open();
     save(&archive, shipments(0..5)).unwrap();
-    std::mem::forget(archive.shelf.upload("objects/cut-short.parquet").unwrap());
+    std::mem::forget(archive.blob_store.upload("objects/cut-short.parquet").unwrap());
     let count = || fs::read_dir(folder.path().join(object::FOLDER)).unwrap().count();
     assert_eq!(count(), 2);
     open();
@@ -268,7 +268,7 @@ fn answers_stay_within_their_size() {
     };
     save(&archive, (0..17).map(large)).unwrap();
     let page = archive.answer(Position(17), &history("large", None, 100));
-    assert!(matches!(page, Ok(Answer::History { changes, more: true }) if changes.len() == 1));
+    assert!(matches!(page, Ok(QueryAnswer::History { changes, more: true }) if changes.len() == 1));
     let whole = archive.answer(Position(17), &Query::Get(vec![("large".into(), Selection::All)]));
     assert_eq!(whole, Err(QueryError::TooLarge.into()));
 }
@@ -277,7 +277,7 @@ fn answers_stay_within_their_size() {
 #[derive(Default)]
 struct Meter(MemoryDisk, AtomicU64);
 
-impl Shelf for Meter {
+impl BlobStore for Meter {
     fn read(&self, path: &str, range: Range<u64>) -> Result<Bytes, StoreError> {
         self.1.fetch_add(1, Ordering::Relaxed);
         self.0.read(path, range)
@@ -362,7 +362,7 @@ fn values_of_every_type_and_width_come_back_from_full_row_groups() {
         save(&archive, writes.clone()).unwrap();
         let changes = (1..).map(|nth| first + nth).zip(writes).collect();
         let answer = archive.answer(first + count, &history(&entity, None, u32::MAX));
-        assert!(answer == Ok(Answer::History { changes, more: false }), "round {round}");
+        assert!(answer == Ok(QueryAnswer::History { changes, more: false }), "round {round}");
     }
 }
 
@@ -388,11 +388,11 @@ fn a_long_merge_is_spread_over_saves_and_a_restart_begins_it_again() {
         save(&archive, (0..100).map(|n| set(&format!("shipment/{n}"), "weight", round))).unwrap();
         let answer = archive.answer(archive.applied().position, &history("shipment/7", None, 100));
         assert!(
-            matches!(answer, Ok(Answer::History { changes, .. }) if changes.len() as i64 == round)
+            matches!(answer, Ok(QueryAnswer::History { changes, .. }) if changes.len() as i64 == round)
         );
-        waited += lock(&archive.keeper).merges.len();
+        waited += lock(&archive.writer).merges.len();
         if round == 70 {
-            assert!(lock(&archive.keeper).merges.contains_key(&2));
+            assert!(lock(&archive.writer).merges.contains_key(&2));
             archive = open(&disk).unwrap();
         }
     }
@@ -404,38 +404,39 @@ fn a_long_merge_is_spread_over_saves_and_a_restart_begins_it_again() {
 
 #[test]
 fn a_folder_may_be_killed_or_lose_power_at_any_step_and_again_as_it_reopens() {
-    let open = |platter: &Platter| {
-        let folder = Folder::open(Arc::new(platter.clone()), "/archive".as_ref(), Arc::default());
+    let open = |sim_volume: &SimVolume| {
+        let folder =
+            LocalBlobStore::open(Arc::new(sim_volume.clone()), "/archive".as_ref(), Arc::default());
         Archive::on(Arc::new(folder.unwrap()), &spec(Tuning::tiny())).unwrap()
     };
-    let platter = Platter::new(State::default(), None);
-    let (archive, mut saved_at) = (open(&platter), Vec::new());
+    let sim_volume = SimVolume::new(VolumeState::default(), None);
+    let (archive, mut saved_at) = (open(&sim_volume), Vec::new());
     // Enough for pages, and for runs to be merged and deleted.
     for round in 0..10 {
         save(&archive, shipments(round * 7..round * 7 + 7)).unwrap();
-        saved_at.push(platter.steps());
+        saved_at.push(sim_volume.steps());
     }
     // Gives the disk that it recovered on, and the saves that it found.
-    let check = |state: State, at_least: usize| {
-        let platter = Platter::new(state, None);
-        let archive = open(&platter);
-        let Mark { fold, position } = archive.saved();
+    let check = |state: VolumeState, at_least: usize| {
+        let sim_volume = SimVolume::new(state, None);
+        let archive = open(&sim_volume);
+        let Watermark { fold, position } = archive.saved();
         assert!(fold.0 as usize >= at_least, "a save was lost");
         archive.scrub(&mut |_| true).unwrap();
         let changes = archive.answer(position, &history("shipment/0", None, 100)).unwrap();
         assert!(
-            matches!(changes, Answer::History { changes, .. } if changes.len() as u64 == fold.0)
+            matches!(changes, QueryAnswer::History { changes, .. } if changes.len() as u64 == fold.0)
         );
-        (platter, fold.0 as usize)
+        (sim_volume, fold.0 as usize)
     };
-    for (step, state) in platter.states().into_iter().enumerate() {
+    for (step, state) in sim_volume.states().into_iter().enumerate() {
         let saves = saved_at.partition_point(|at| *at <= step);
         let (reopened, found) = check(state, saves);
-        let dice = &mut Pcg64Mcg::seed_from_u64(step as u64);
+        let rng = &mut Pcg64Mcg::seed_from_u64(step as u64);
         for (again, state) in reopened.states().iter().enumerate() {
             for luck in [0.0, 0.5, 0.5] {
                 let promised = if again == reopened.steps() { found } else { saves };
-                check(state.after_power_loss(|| dice.random_bool(luck)), promised);
+                check(state.after_power_loss(|| rng.random_bool(luck)), promised);
             }
         }
     }

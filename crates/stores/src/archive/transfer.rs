@@ -4,28 +4,28 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use meridian_model::{LogTime, codec};
-use meridian_protocol::records::Mark;
+use meridian_protocol::records::Watermark;
 use serde::{Deserialize, Serialize};
 
 use super::FORMAT;
-use super::catalog::Catalog;
-use super::file::File;
-use super::names::Names;
-use super::object::Object;
-use super::postings::{Run, RunHeader};
-use super::shelf::{Shelf, Upload};
+use super::blob_store::{BlobStore, Upload};
+use super::catalog::ArchiveCatalog;
+use super::file::FileRef;
+use super::names::AttributeBits;
+use super::object::ObjectMeta;
+use super::postings::{PostingRun, RunHeader};
 use crate::StoreError::{self, BadCheckpoint};
 use crate::{Checkpoint, Chunk};
 
 /// What a chunk holds, beside its number.
 #[derive(Serialize, Deserialize)]
-pub(super) enum Piece {
+pub(super) enum ChunkBody {
     /// The next bytes of a file.
-    Of(Part, Bytes),
-    End(Mark, LogTime, Names),
+    Of(TransferFile, Bytes),
+    End(Watermark, LogTime, AttributeBits),
 }
 
-impl Piece {
+impl ChunkBody {
     pub(super) fn unpack(chunk: &Chunk) -> Result<Self, StoreError> {
         let (number, piece): (u64, Self) =
             codec::unseal(FORMAT, &chunk.data).map_err(|_| BadCheckpoint)?;
@@ -35,13 +35,13 @@ impl Piece {
 }
 
 #[derive(Serialize, Deserialize)]
-pub(super) enum Part {
-    Object(Arc<Object>),
+pub(super) enum TransferFile {
+    Object(Arc<ObjectMeta>),
     Run(RunHeader),
 }
 
-impl Part {
-    fn file(&self) -> &File {
+impl TransferFile {
+    fn file(&self) -> &FileRef {
         match self {
             Self::Object(object) => &object.file,
             Self::Run(run) => &run.file,
@@ -49,74 +49,78 @@ impl Part {
     }
 }
 
-pub(super) struct Outgoing {
-    shelf: Arc<dyn Shelf>,
-    /// Holding it keeps its files on the shelf.
-    catalog: Arc<Catalog>,
+pub(super) struct ArchiveExport {
+    blob_store: Arc<dyn BlobStore>,
+    /// Holding it keeps its files on the blob store.
+    catalog: Arc<ArchiveCatalog>,
     chunk_bytes: usize,
     chunks: u64,
     parts: usize,
     /// What has been sent of the next part.
-    sent: File,
+    sent: FileRef,
 }
 
-impl Outgoing {
-    pub(super) fn new(shelf: Arc<dyn Shelf>, catalog: Arc<Catalog>, chunk_bytes: usize) -> Self {
-        Self { shelf, catalog, chunk_bytes, chunks: 0, parts: 0, sent: File::default() }
+impl ArchiveExport {
+    pub(super) fn new(
+        blob_store: Arc<dyn BlobStore>,
+        catalog: Arc<ArchiveCatalog>,
+        chunk_bytes: usize,
+    ) -> Self {
+        Self { blob_store, catalog, chunk_bytes, chunks: 0, parts: 0, sent: FileRef::default() }
     }
 
-    fn next_piece(&mut self) -> Result<Piece, StoreError> {
-        let Catalog { mark, time, names, objects, runs, .. } = &*self.catalog;
+    fn next_piece(&mut self) -> Result<ChunkBody, StoreError> {
+        let ArchiveCatalog { mark, time, names, objects, runs, .. } = &*self.catalog;
         let part = match self.parts.checked_sub(objects.len()).map(|run| runs.get(run)) {
-            None => Part::Object(Arc::clone(&objects[self.parts])),
-            Some(Some(run)) => Part::Run(run.header.clone()),
-            Some(None) => return Ok(Piece::End(*mark, *time, names.clone())),
+            None => TransferFile::Object(Arc::clone(&objects[self.parts])),
+            Some(Some(run)) => TransferFile::Run(run.header.clone()),
+            Some(None) => return Ok(ChunkBody::End(*mark, *time, names.clone())),
         };
-        let bytes = part.file().read_on(&*self.shelf, &mut self.sent, self.chunk_bytes)?;
+        let bytes = part.file().read_on(&*self.blob_store, &mut self.sent, self.chunk_bytes)?;
         if self.sent.bytes == part.file().bytes {
-            (self.parts, self.sent) = (self.parts + 1, File::default());
+            (self.parts, self.sent) = (self.parts + 1, FileRef::default());
         }
-        Ok(Piece::Of(part, bytes))
+        Ok(ChunkBody::Of(part, bytes))
     }
 }
 
-impl Checkpoint for Outgoing {
-    fn mark(&self) -> Mark {
+impl Checkpoint for ArchiveExport {
+    fn mark(&self) -> Watermark {
         self.catalog.mark
     }
 
     fn next_chunk(&mut self) -> Result<Chunk, StoreError> {
         let (number, piece) = (self.chunks, self.next_piece()?);
         self.chunks += 1;
-        let last = matches!(piece, Piece::End(..));
+        let last = matches!(piece, ChunkBody::End(..));
         Ok(Chunk { number, data: codec::seal(FORMAT, &(number, piece)).into(), last })
     }
 }
 
 #[derive(Default)]
-pub(super) struct Incoming {
+pub(super) struct ArchiveRestore {
     pub(super) chunks: u64,
-    catalog: Catalog,
+    catalog: ArchiveCatalog,
     /// The file that is arriving, and what has come of it.
-    file: Option<(Box<dyn Upload>, File)>,
+    file: Option<(Box<dyn Upload>, FileRef)>,
 }
 
-impl Incoming {
+impl ArchiveRestore {
     /// Returns the catalog, not yet committed, if this was the last piece.
     pub(super) fn take(
         &mut self,
-        shelf: &dyn Shelf,
-        piece: Piece,
-    ) -> Result<Option<Catalog>, StoreError> {
+        blob_store: &dyn BlobStore,
+        piece: ChunkBody,
+    ) -> Result<Option<ArchiveCatalog>, StoreError> {
         self.chunks += 1;
         match piece {
-            Piece::Of(part, bytes) => self.receive(shelf, part, &bytes).map(|()| None),
-            Piece::End(..)
+            ChunkBody::Of(part, bytes) => self.receive(blob_store, part, &bytes).map(|()| None),
+            ChunkBody::End(..)
                 if self.file.is_some() || self.catalog.indexed() != self.catalog.groups() =>
             {
                 Err(BadCheckpoint)
             }
-            Piece::End(mark, time, names) => {
+            ChunkBody::End(mark, time, names) => {
                 let mut catalog = std::mem::take(&mut self.catalog);
                 (catalog.mark, catalog.time, catalog.names) = (mark, time, names);
                 Ok(Some(catalog))
@@ -124,18 +128,23 @@ impl Incoming {
         }
     }
 
-    fn receive(&mut self, shelf: &dyn Shelf, part: Part, bytes: &[u8]) -> Result<(), StoreError> {
+    fn receive(
+        &mut self,
+        blob_store: &dyn BlobStore,
+        part: TransferFile,
+        bytes: &[u8],
+    ) -> Result<(), StoreError> {
         // The path is worked out here, so that no chunk can choose where it is written.
         let (path, groups, next) = match &part {
-            Part::Object(object) => (object.path(), &object.groups, self.catalog.groups()),
-            Part::Run(run) => (run.path(), &run.groups, self.catalog.indexed()),
+            TransferFile::Object(object) => (object.path(), &object.groups, self.catalog.groups()),
+            TransferFile::Run(run) => (run.path(), &run.groups, self.catalog.indexed()),
         };
         if groups.start != next || groups.is_empty() {
             return Err(BadCheckpoint);
         }
         let (mut upload, mut arrived) = match self.file.take() {
             Some(begun) => begun,
-            None => (shelf.upload(&path)?, File::empty(path)),
+            None => (blob_store.upload(&path)?, FileRef::empty(path)),
         };
         upload.write(bytes)?;
         arrived.extend(bytes);
@@ -148,8 +157,10 @@ impl Incoming {
         }
         upload.finish()?;
         match part {
-            Part::Object(object) => self.catalog.objects.push(object),
-            Part::Run(run) => self.catalog.runs.push(Run::open(shelf, run)?.into()),
+            TransferFile::Object(object) => self.catalog.objects.push(object),
+            TransferFile::Run(run) => {
+                self.catalog.runs.push(PostingRun::open(blob_store, run)?.into())
+            }
         }
         Ok(())
     }

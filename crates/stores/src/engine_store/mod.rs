@@ -13,17 +13,17 @@ pub(crate) mod transfer;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, RwLock, RwLockReadGuard};
 
-use meridian_model::query::{Answer, Query, QueryError};
+use meridian_model::query::{Query, QueryAnswer, QueryError};
 use meridian_model::{FoldNumber, LogTime, Position, codec};
-use meridian_protocol::records::{FeedBatch, Mark};
-use meridian_storage::engine::{Engine, Sweeper};
+use meridian_protocol::records::{FeedBatch, Watermark};
+use meridian_storage::engine::{CompactionFilterFactory, Engine};
 use serde::{Deserialize, Serialize};
-use transfer::Incoming;
-pub(crate) use transfer::Outgoing;
+pub(crate) use transfer::EngineExport;
+use transfer::EngineRestore;
 
 use crate::{
-    AnswerError, Checkpoint, Chunk, Dataset, Gauge, Pace, Spec, Store, StoreError, Timeline,
-    Tuning, Urge, assert_follows,
+    AnswerError, Checkpoint, Chunk, Dataset, QueryMeter, SaveUrgency, ScrubThrottle, Store,
+    StoreError, StoreSpec, TimeIndex, Tuning, assert_follows,
 };
 
 /// How one kind of store lays itself out in rows.
@@ -34,7 +34,7 @@ pub trait Schema: Sized + Send + Sync + 'static {
     const PART_BYTES: Option<usize> = None;
 
     /// Takes up the rows that `engine` holds, which are none or those of a save.
-    fn open(engine: Arc<dyn Engine>, spec: &Spec) -> Result<Self, StoreError>;
+    fn open(engine: Arc<dyn Engine>, spec: &StoreSpec) -> Result<Self, StoreError>;
 
     /// Fills an empty engine. To bound its memory it may call [`Engine::load`].
     fn import(&self, dataset: &dyn Dataset, done: &AtomicU64) -> Result<(), StoreError>;
@@ -59,7 +59,7 @@ pub trait Schema: Sized + Send + Sync + 'static {
     }
 
     /// Something to drop the rows that no answer within `horizon` needs.
-    fn sweeper(&self, horizon: Horizon) -> Option<Sweeper>;
+    fn compaction_filter(&self, horizon: Horizon) -> Option<CompactionFilterFactory>;
 
     /// Asked after `seal`: the [rising](crate::Tuning::rising_from) keys before this one may go once
     /// that save, and with it `horizon`, is durable.
@@ -67,9 +67,9 @@ pub trait Schema: Sized + Send + Sync + 'static {
         None
     }
 
-    /// `view.at` was kept when the call began. Call [`View::check`] after the last read has been
-    /// started, in case it no longer is.
-    fn answer(&self, view: &View<'_>, query: &Query) -> Result<Answer, AnswerError>;
+    /// `view.at` was kept when the call began. Call [`QueryView::check`] after the last read has
+    /// been started, in case it no longer is.
+    fn answer(&self, view: &QueryView<'_>, query: &Query) -> Result<QueryAnswer, AnswerError>;
 }
 
 /// What a store may forget.
@@ -82,20 +82,20 @@ pub struct Horizon {
 }
 
 /// A query's position, and its window on what the store keeps.
-pub struct View<'a> {
+pub struct QueryView<'a> {
     pub at: Position,
-    pub gauge: &'a Gauge,
-    standing: &'a Mutex<Standing>,
+    pub query_meter: &'a QueryMeter,
+    progress: &'a Mutex<SharedProgress>,
 }
 
-impl View<'_> {
+impl QueryView<'_> {
     pub fn newest(&self) -> Position {
-        lock(self.standing).applied.position
+        lock(self.progress).applied.position
     }
 
     /// The horizon as it is now, or `TooOld` if it has passed `position`.
     pub fn check(&self, position: Position) -> Result<Horizon, QueryError> {
-        let Standing { horizon, applied, .. } = *lock(self.standing);
+        let SharedProgress { horizon, applied, .. } = *lock(self.progress);
         if position < horizon.oldest {
             return Err(QueryError::TooOld { oldest: horizon.oldest, newest: applied.position });
         }
@@ -105,17 +105,17 @@ impl View<'_> {
 
 /// Where a store stands, and what it may forget. It is saved with the rows, as the engine's note.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Header {
+pub struct StoreHeader {
     /// False from the start of an import or a restore until the first save after it.
     whole: bool,
-    mark: Mark,
+    mark: Watermark,
     time: LogTime,
-    versions: Timeline,
-    removals: Timeline,
+    versions: TimeIndex,
+    removals: TimeIndex,
     floor: Position,
 }
 
-impl Header {
+impl StoreHeader {
     /// Panics if `batch` is not the next.
     pub fn advance(&mut self, fold: FoldNumber, batch: &FeedBatch, tuning: &Tuning) {
         self.mark = assert_follows(self.mark, fold, batch);
@@ -124,7 +124,7 @@ impl Header {
         self.removals.advance(self.time, batch.through, tuning.removals);
     }
 
-    pub fn mark(&self) -> Mark {
+    pub fn mark(&self) -> Watermark {
         self.mark
     }
 
@@ -135,37 +135,37 @@ impl Header {
 }
 
 /// What holds once a save is durable.
-struct Cut {
-    mark: Mark,
+struct SavePoint {
+    mark: Watermark,
     horizon: Horizon,
     spent_before: Option<Vec<u8>>,
 }
 
 /// What other threads may know without waiting for the writer.
 #[derive(Clone, Copy, Default)]
-struct Standing {
-    applied: Mark,
+struct SharedProgress {
+    applied: Watermark,
     horizon: Horizon,
-    saved: Mark,
-    urge: Urge,
+    saved: Watermark,
+    save_urgency: SaveUrgency,
 }
 
 #[derive(Default)]
-struct Writer {
-    header: Header,
+struct StoreWriter {
+    header: StoreHeader,
     sealed_at: LogTime,
-    incoming: Option<Incoming>,
+    incoming: Option<EngineRestore>,
 }
 
 /// Locks are taken in the order of the fields.
 pub struct EngineStore<S> {
     engine: Arc<dyn Engine>,
-    spec: Spec,
+    spec: StoreSpec,
     saving: Mutex<()>,
-    writer: Mutex<Writer>,
+    writer: Mutex<StoreWriter>,
     /// `None` while the rows are being replaced.
     schema: RwLock<Option<S>>,
-    standing: Mutex<Standing>,
+    progress: Mutex<SharedProgress>,
 }
 
 fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
@@ -173,10 +173,10 @@ fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 }
 
 impl<S: Schema> EngineStore<S> {
-    pub fn open(engine: Arc<dyn Engine>, spec: &Spec) -> Result<Self, StoreError> {
-        let note = engine.recovered_note();
-        let header: Header =
-            note.map_or(Ok(Header::default()), |note| codec::unseal(spec.format(), &note))?;
+    pub fn open(engine: Arc<dyn Engine>, spec: &StoreSpec) -> Result<Self, StoreError> {
+        let note = engine.recovered_metadata();
+        let header: StoreHeader =
+            note.map_or(Ok(StoreHeader::default()), |note| codec::unseal(spec.format(), &note))?;
         if !header.whole {
             engine.clear(&codec::seal(spec.format(), &header))?;
         }
@@ -186,13 +186,13 @@ impl<S: Schema> EngineStore<S> {
             saving: Mutex::default(),
             writer: Mutex::default(),
             schema: RwLock::new(None),
-            standing: Mutex::default(),
+            progress: Mutex::default(),
         };
         store.resume(&mut lock(&store.writer), header)?;
         Ok(store)
     }
 
-    pub(crate) fn header(&self) -> Header {
+    pub(crate) fn header(&self) -> StoreHeader {
         lock(&self.writer).header.clone()
     }
 
@@ -205,38 +205,48 @@ impl<S: Schema> EngineStore<S> {
     }
 
     /// Starts serving rows that are saved with `header`.
-    fn resume(&self, writer: &mut Writer, header: Header) -> Result<(), StoreError> {
+    fn resume(&self, writer: &mut StoreWriter, header: StoreHeader) -> Result<(), StoreError> {
         let schema = S::open(Arc::clone(&self.engine), &self.spec)?;
         let (mark, horizon) = (header.mark, header.horizon());
-        schema.sweeper(horizon).into_iter().for_each(|sweeper| self.engine.sweep_with(sweeper));
-        *lock(&self.standing) =
-            Standing { applied: mark, horizon, saved: mark, urge: Urge::Content };
-        let header = Header { whole: true, ..header };
-        *writer = Writer { sealed_at: header.time, header, incoming: None };
+        schema
+            .compaction_filter(horizon)
+            .into_iter()
+            .for_each(|sweeper| self.engine.set_compaction_filter(sweeper));
+        *lock(&self.progress) = SharedProgress {
+            applied: mark,
+            horizon,
+            saved: mark,
+            save_urgency: SaveUrgency::NotNeeded,
+        };
+        let header = StoreHeader { whole: true, ..header };
+        *writer = StoreWriter { sealed_at: header.time, header, incoming: None };
         self.set_schema(Some(schema));
         Ok(())
     }
 
     /// Stops serving and drops every row. A crash will now resume at `mark`, which is position 0.
-    fn empty(&self, mark: Mark) -> Result<(), StoreError> {
+    fn empty(&self, mark: Watermark) -> Result<(), StoreError> {
         self.set_schema(None);
-        self.engine
-            .clear(&codec::seal(self.spec.format(), &Header { mark, ..Header::default() }))?;
-        *lock(&self.standing) = Standing { applied: mark, saved: mark, ..Standing::default() };
+        self.engine.clear(&codec::seal(
+            self.spec.format(),
+            &StoreHeader { mark, ..StoreHeader::default() },
+        ))?;
+        *lock(&self.progress) =
+            SharedProgress { applied: mark, saved: mark, ..SharedProgress::default() };
         Ok(())
     }
 
-    fn urge_of(&self, writer: &Writer, schema: &S) -> Urge {
+    fn save_urgency_of(&self, writer: &StoreWriter, schema: &S) -> SaveUrgency {
         let tuning = &self.spec.tuning;
         let bytes = self.engine.unsealed_bytes() + schema.buffered_bytes();
         if bytes >= 2 * tuning.save_bytes {
-            Urge::Full
+            SaveUrgency::Full
         } else if bytes >= tuning.save_bytes
             || writer.header.time - writer.sealed_at >= tuning.save_every
         {
-            Urge::Due
+            SaveUrgency::Due
         } else {
-            Urge::Content
+            SaveUrgency::NotNeeded
         }
     }
 
@@ -260,24 +270,27 @@ impl<S: Schema> EngineStore<S> {
         writer.header.floor = writer.header.floor.max(schema.floor());
         // An import is too costly to risk doing twice.
         let imported = batches.iter().any(|batch| batch.import.is_some());
-        let urge =
-            self.urge_of(&writer, schema).max(if imported { Urge::Due } else { Urge::Content });
-        let mut standing = lock(&self.standing);
+        let save_urgency = self.save_urgency_of(&writer, schema).max(if imported {
+            SaveUrgency::Due
+        } else {
+            SaveUrgency::NotNeeded
+        });
+        let mut standing = lock(&self.progress);
         (standing.applied, standing.horizon) = (writer.header.mark, writer.header.horizon());
-        standing.urge = standing.urge.max(urge);
+        standing.save_urgency = standing.save_urgency.max(save_urgency);
         Ok(())
     }
 
     /// Cuts the next save.
-    fn seal(&self) -> Result<Option<Cut>, StoreError> {
+    fn seal(&self) -> Result<Option<SavePoint>, StoreError> {
         let mut writer = lock(&self.writer);
         let Some(schema) = &*self.schema() else { return Ok(None) };
         schema.seal()?;
         self.engine.seal(&codec::seal(self.spec.format(), &writer.header));
         writer.sealed_at = writer.header.time;
-        lock(&self.standing).urge = Urge::Content;
+        lock(&self.progress).save_urgency = SaveUrgency::NotNeeded;
         let (mark, horizon) = (writer.header.mark, writer.header.horizon());
-        Ok(Some(Cut { mark, horizon, spent_before: schema.spent_before(horizon) }))
+        Ok(Some(SavePoint { mark, horizon, spent_before: schema.spent_before(horizon) }))
     }
 }
 
@@ -302,7 +315,7 @@ impl<S: Schema> Store for EngineStore<S> {
             for part in parts::split(batch, bytes) {
                 let ends_fold = part.through == batch.through;
                 self.apply_at_once(first + nth, &[part], ends_fold)?;
-                if self.urge() == Urge::Full {
+                if self.save_urgency() == SaveUrgency::Full {
                     self.save()?;
                 }
             }
@@ -310,38 +323,41 @@ impl<S: Schema> Store for EngineStore<S> {
         Ok(())
     }
 
-    fn applied(&self) -> Mark {
-        lock(&self.standing).applied
+    fn applied(&self) -> Watermark {
+        lock(&self.progress).applied
     }
 
-    fn saved(&self) -> Mark {
-        lock(&self.standing).saved
+    fn saved(&self) -> Watermark {
+        lock(&self.progress).saved
     }
 
-    fn urge(&self) -> Urge {
-        lock(&self.standing).urge
+    fn save_urgency(&self) -> SaveUrgency {
+        lock(&self.progress).save_urgency
     }
 
     fn save(&self) -> Result<(), StoreError> {
         let _saving = lock(&self.saving);
-        let Some(Cut { mark, horizon, spent_before }) = self.seal()? else { return Ok(()) };
+        let Some(SavePoint { mark, horizon, spent_before }) = self.seal()? else { return Ok(()) };
         self.engine.save()?;
-        lock(&self.standing).saved = mark;
+        lock(&self.progress).saved = mark;
         let Some(schema) = &*self.schema() else { return Ok(()) };
-        schema.sweeper(horizon).into_iter().for_each(|sweeper| self.engine.sweep_with(sweeper));
+        schema
+            .compaction_filter(horizon)
+            .into_iter()
+            .for_each(|sweeper| self.engine.set_compaction_filter(sweeper));
         spent_before
             .map_or(Ok(()), |end| self.engine.discard(&[self.spec.tuning.rising_from], &end))
     }
 
     fn answer_under(
         &self,
-        gauge: &Gauge,
+        query_meter: &QueryMeter,
         at: Position,
         query: &Query,
-    ) -> Result<Answer, AnswerError> {
+    ) -> Result<QueryAnswer, AnswerError> {
         // The lock is contended only when the rows are about to be replaced.
         let schema = self.schema.try_read().map_err(|_| QueryError::Unavailable)?;
-        let view = View { at, gauge, standing: &self.standing };
+        let view = QueryView { at, query_meter, progress: &self.progress };
         let schema = schema.as_ref().filter(|_| at <= view.newest());
         let schema = schema.ok_or(QueryError::Unavailable)?;
         view.check(at)?;
@@ -357,7 +373,7 @@ impl<S: Schema> Store for EngineStore<S> {
         let Some(schema) = &*self.schema() else { return Ok(None) };
         schema.seal()?;
         let (header, rows) = (writer.header.clone(), self.engine.snapshot());
-        Ok(Some(Box::new(Outgoing::new(
+        Ok(Some(Box::new(EngineExport::new(
             self.spec.format(),
             header,
             rows,
@@ -368,11 +384,11 @@ impl<S: Schema> Store for EngineStore<S> {
     fn restore(&self, chunk: &Chunk) -> Result<(), StoreError> {
         let (_saving, mut writer) = (lock(&self.saving), lock(&self.writer));
         let incoming =
-            if chunk.number == 0 { Some(Incoming::default()) } else { writer.incoming.take() };
+            if chunk.number == 0 { Some(EngineRestore::default()) } else { writer.incoming.take() };
         let mut incoming = incoming.ok_or(StoreError::BadCheckpoint)?;
         let header = incoming.take(self.spec.format(), chunk)?;
         if chunk.number == 0 {
-            self.empty(Mark::default())?;
+            self.empty(Watermark::default())?;
         }
         if chunk.last || incoming.bytes() >= self.spec.tuning.save_bytes / 2 {
             self.engine.load(&mut incoming.drain())?;
@@ -386,7 +402,7 @@ impl<S: Schema> Store for EngineStore<S> {
         self.resume(&mut writer, header)
     }
 
-    fn scrub(&self, pace: Pace<'_>) -> Result<(), StoreError> {
+    fn scrub(&self, pace: ScrubThrottle<'_>) -> Result<(), StoreError> {
         self.engine.scrub(pace)
     }
 }

@@ -2,47 +2,47 @@
 
 use bytes::Bytes;
 use meridian_model::{Format, Position, codec};
-use meridian_protocol::records::Mark;
+use meridian_protocol::records::Watermark;
 use meridian_storage::engine::{KEY_BYTES, RESERVED, Row, Rows};
 use serde::{Deserialize, Serialize, Serializer};
 
-use super::Header;
+use super::StoreHeader;
 use crate::{Checkpoint, Chunk, StoreError};
 
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Body<'a> {
+pub(crate) struct CheckpointChunk<'a> {
     number: u64,
     #[serde(borrow)]
-    rows: Vec<(Raw<'a>, Position, Raw<'a>)>,
-    header: Option<Header>,
+    rows: Vec<(RawChunkBytes<'a>, Position, RawChunkBytes<'a>)>,
+    header: Option<StoreHeader>,
 }
 
 /// Bytes that are copied whole, and not one at a time.
 #[derive(Deserialize)]
-struct Raw<'a>(&'a [u8]);
+struct RawChunkBytes<'a>(&'a [u8]);
 
-impl Serialize for Raw<'_> {
+impl Serialize for RawChunkBytes<'_> {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         serializer.serialize_bytes(self.0)
     }
 }
 
-pub(crate) struct Outgoing {
+pub(crate) struct EngineExport {
     format: Format,
-    header: Header,
+    header: StoreHeader,
     rows: Rows,
     chunk_bytes: usize,
     sent: u64,
 }
 
-impl Outgoing {
-    pub(crate) fn new(format: Format, header: Header, rows: Rows, chunk_bytes: usize) -> Self {
-        Self { format, header: Header { whole: true, ..header }, rows, chunk_bytes, sent: 0 }
+impl EngineExport {
+    pub(crate) fn new(format: Format, header: StoreHeader, rows: Rows, chunk_bytes: usize) -> Self {
+        Self { format, header: StoreHeader { whole: true, ..header }, rows, chunk_bytes, sent: 0 }
     }
 }
 
-impl Checkpoint for Outgoing {
-    fn mark(&self) -> Mark {
+impl Checkpoint for EngineExport {
+    fn mark(&self) -> Watermark {
         self.header.mark
     }
 
@@ -56,15 +56,18 @@ impl Checkpoint for Outgoing {
         }
         let (number, last) = (self.sent, bytes < self.chunk_bytes);
         self.sent += 1;
-        let rows = rows.iter().map(|row| (Raw(&row.key), row.version, Raw(&row.value))).collect();
-        let body = Body { number, rows, header: last.then(|| self.header.clone()) };
+        let rows = rows
+            .iter()
+            .map(|row| (RawChunkBytes(&row.key), row.version, RawChunkBytes(&row.value)))
+            .collect();
+        let body = CheckpointChunk { number, rows, header: last.then(|| self.header.clone()) };
         Ok(Chunk { number, data: Bytes::from(codec::seal(self.format, &body)), last })
     }
 }
 
 /// Checks chunks, and gathers their rows until they are worth a table.
 #[derive(Default)]
-pub(super) struct Incoming {
+pub(super) struct EngineRestore {
     taken: u64,
     last_key: Vec<u8>,
     last_version: Position,
@@ -72,14 +75,14 @@ pub(super) struct Incoming {
     bytes: usize,
 }
 
-impl Incoming {
+impl EngineRestore {
     /// Returns the header if this was the last chunk.
     pub(super) fn take(
         &mut self,
         format: Format,
         chunk: &Chunk,
-    ) -> Result<Option<Header>, StoreError> {
-        let body: Body =
+    ) -> Result<Option<StoreHeader>, StoreError> {
+        let body: CheckpointChunk =
             codec::unseal(format, &chunk.data).map_err(|_| StoreError::BadCheckpoint)?;
         if (body.number, chunk.number, chunk.last)
             != (self.taken, self.taken, body.header.is_some())
@@ -87,7 +90,7 @@ impl Incoming {
             return Err(StoreError::BadCheckpoint);
         }
         self.taken += 1;
-        for (Raw(key), version, Raw(value)) in body.rows {
+        for (RawChunkBytes(key), version, RawChunkBytes(value)) in body.rows {
             let follows = (key, self.last_version) > (&self.last_key[..], version);
             if !follows || key[0] == RESERVED || key.len() > KEY_BYTES {
                 return Err(StoreError::BadCheckpoint);

@@ -1,27 +1,27 @@
-//! Numbers the searchable attributes. Their lists are part of the cluster's charter, so the
+//! Numbers the searchable attributes. Their lists are part of the cluster's config hash, so the
 //! numbers never change.
 
 use meridian_model::query::{Search, words};
 use meridian_model::{Attributes, Name, ValueRef, Write};
 
-use super::rows::Column;
+use super::rows::ColumnId;
 use crate::Term;
-use crate::terms::Uses;
+use crate::terms::TermKinds;
 
-pub(super) struct Columns {
+pub(super) struct IndexColumns {
     names: Vec<Name>,
-    uses: Vec<Uses>,
-    all: Vec<Column>,
-    text: Vec<Column>,
+    uses: Vec<TermKinds>,
+    all: Vec<ColumnId>,
+    text: Vec<ColumnId>,
 }
 
-impl Columns {
+impl IndexColumns {
     pub(super) fn new(attributes: &Attributes) -> Self {
         let names: Vec<Name> = attributes.indexed.union(&attributes.text).cloned().collect();
-        let all: Vec<Column> = (0..).take(names.len()).collect();
-        let is_text = |column: &Column| attributes.is_text(&names[*column as usize]);
+        let all: Vec<ColumnId> = (0..).take(names.len()).collect();
+        let is_text = |column: &ColumnId| attributes.is_text(&names[*column as usize]);
         let text = all.iter().copied().filter(is_text).collect();
-        let uses = names.iter().map(|name| Uses::of(attributes, name)).collect();
+        let uses = names.iter().map(|name| TermKinds::of(attributes, name)).collect();
         Self { names, uses, all, text }
     }
 
@@ -29,15 +29,15 @@ impl Columns {
         self.names.len()
     }
 
-    pub(super) fn named(&self, name: &str) -> Option<Column> {
+    pub(super) fn named(&self, name: &str) -> Option<ColumnId> {
         // There are few, and most differ from `name` in length.
-        self.names.iter().position(|known| known == name).map(|column| column as Column)
+        self.names.iter().position(|known| known == name).map(|column| column as ColumnId)
     }
 
     /// Visits the terms that `value` gives its entity, spelling each in `scratch`. They may repeat.
     pub(super) fn terms(
         &self,
-        column: Column,
+        column: ColumnId,
         value: Option<ValueRef<'_>>,
         scratch: &mut Term,
         visit: impl FnMut(&Term),
@@ -51,7 +51,7 @@ impl Columns {
     pub(super) fn written<'a>(
         &self,
         write: &'a Write,
-        mut visit: impl FnMut(Column, Option<ValueRef<'a>>),
+        mut visit: impl FnMut(ColumnId, Option<ValueRef<'a>>),
     ) {
         if write.removed {
             let values = self.names.iter().map(|name| write.changes.get(name).flatten());
@@ -63,7 +63,7 @@ impl Columns {
     }
 
     /// The terms that a hit must have, each with the columns that could give it.
-    pub(super) fn wanted(&self, search: &Search) -> Vec<(Term, &[Column])> {
+    pub(super) fn wanted(&self, search: &Search) -> Vec<(Term, &[ColumnId])> {
         let exact = search.equals.iter().map(|(name, value)| {
             let column = self.named(name).map(|column| column as usize);
             let columns = column.map_or(&[][..], |column| &self.all[column..=column]);

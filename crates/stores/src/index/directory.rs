@@ -1,8 +1,8 @@
 //! Numbers entities in the order that the log first makes them searchable, for ever.
 //!
-//! *Sheets* list the keys by number. *Buckets* lead the other way: they pair numbers with
-//! fingerprints, and a match is confirmed on its sheet. Both are so small (about a dozen bytes an
-//! entity) that their caches usually hold them all, and then a write costs the engine no read.
+//! *Key pages* list the keys by number. *Buckets* lead the other way: they pair numbers with
+//! fingerprints, and a match is confirmed on its key page. Both are so small (about a dozen bytes
+//! an entity) that their caches usually hold them all, and then a write costs the engine no read.
 //! They are filled in one pass at opening, which is far cheaper than a miss for each.
 
 use std::hint::black_box;
@@ -11,27 +11,27 @@ use std::sync::Arc;
 use meridian_model::Key;
 use meridian_storage::engine::Engine;
 
-use super::rows::{Entity, Shape, Table, damaged, group_in};
-use super::sheet::{self, KEYS_PER_SHEET, Keys, place};
+use super::key_page::{self, KEYS_PER_PAGE, KeyReader, place};
+use super::rows::{DocId, RowLayout, RowTable, damaged, group_in};
 use crate::StoreError;
 
 /// Two bytes of a key's hash, and its entity.
-pub(super) type Pointer = [u8; 6];
+pub(super) type DirectoryEntry = [u8; 6];
 
 /// A key's bucket, and its fingerprint there.
-pub(super) type Located = (u16, [u8; 2]);
+pub(super) type BucketSlot = (u16, [u8; 2]);
 
-pub(super) fn locate(shape: Shape, key: &str) -> Located {
+pub(super) fn locate(shape: RowLayout, key: &str) -> BucketSlot {
     let [a, b, c, d, ..] = shape.hash(key.as_bytes()).to_le_bytes();
     (u16::from_le_bytes([a, b]), [c, d])
 }
 
-pub(super) fn pointer([a, b]: [u8; 2], entity: Entity) -> Pointer {
+pub(super) fn pointer([a, b]: [u8; 2], entity: DocId) -> DirectoryEntry {
     let [c, d, e, f] = entity.to_le_bytes();
     [a, b, c, d, e, f]
 }
 
-fn rank(pointer: &Pointer) -> u16 {
+fn rank(pointer: &DirectoryEntry) -> u16 {
     u16::from_be_bytes([pointer[0], pointer[1]])
 }
 
@@ -48,39 +48,40 @@ fn seek(bucket: &[u8], fingerprint: [u8; 2]) -> usize {
     before.len() - back + after.iter().take_while(|pointer| rank(pointer) < wanted).count()
 }
 
-fn matches(bucket: &[u8], fingerprint: [u8; 2]) -> impl Iterator<Item = Entity> {
-    let rest: &[Pointer] = &bucket.as_chunks().0[seek(bucket, fingerprint)..];
+fn matches(bucket: &[u8], fingerprint: [u8; 2]) -> impl Iterator<Item = DocId> {
+    let rest: &[DirectoryEntry] = &bucket.as_chunks().0[seek(bucket, fingerprint)..];
     let matching = rest.iter().take_while(move |pointer| pointer[..2] == fingerprint);
-    matching.map(|&[_, _, a, b, c, d]| Entity::from_le_bytes([a, b, c, d]))
+    matching.map(|&[_, _, a, b, c, d]| DocId::from_le_bytes([a, b, c, d]))
 }
 
-pub(super) struct Directory {
+pub(super) struct EntityDirectory {
     engine: Arc<dyn Engine>,
-    shape: Shape,
+    shape: RowLayout,
     entities: u32,
     /// Each is sorted by fingerprint.
-    buckets: Cache,
-    sheets: Cache,
-    /// The keys of the last sheet, until it is full.
-    open_sheet: Vec<Key>,
+    buckets: DirectoryCache,
+    key_pages: DirectoryCache,
+    /// The keys of the last key page, until it is full.
+    open_key_page: Vec<Key>,
     /// The engine lacks some of them.
     behind: bool,
 }
 
-impl Directory {
+impl EntityDirectory {
     pub(super) fn open(
         engine: Arc<dyn Engine>,
-        shape: Shape,
+        shape: RowLayout,
         entities: u32,
         cache_bytes: usize,
     ) -> Result<Self, StoreError> {
-        let mut keys = Keys::new(&*engine);
-        let open_sheet = (entities - entities % KEYS_PER_SHEET..entities).map(|at| keys.get(at));
-        let open_sheet = open_sheet.collect::<Result<_, _>>()?;
-        let (mut buckets, mut sheets) = (Cache::new(cache_bytes / 2), Cache::new(cache_bytes / 2));
-        buckets.fill(&*engine, Table::Buckets, u32::from(u16::MAX) + 1, sorted)?;
-        sheets.fill(&*engine, Table::Sheets, place(entities).0, |sheet| sheet)?;
-        Ok(Self { engine, shape, entities, buckets, sheets, open_sheet, behind: false })
+        let mut keys = KeyReader::new(&*engine);
+        let open_key_page = (entities - entities % KEYS_PER_PAGE..entities).map(|at| keys.get(at));
+        let open_key_page = open_key_page.collect::<Result<_, _>>()?;
+        let (mut buckets, mut key_pages) =
+            (DirectoryCache::new(cache_bytes / 2), DirectoryCache::new(cache_bytes / 2));
+        buckets.fill(&*engine, RowTable::Buckets, u32::from(u16::MAX) + 1, sorted)?;
+        key_pages.fill(&*engine, RowTable::KeyPages, place(entities).0, |key_page| key_page)?;
+        Ok(Self { engine, shape, entities, buckets, key_pages, open_key_page, behind: false })
     }
 
     pub(super) fn entities(&self) -> u32 {
@@ -88,10 +89,10 @@ impl Directory {
     }
 
     /// Also touches the memory that finding the keys will need, so that the cache misses overlap.
-    pub(super) fn locate<'a>(&self, keys: impl Iterator<Item = &'a str>) -> Vec<Located> {
-        let located: Vec<Located> = keys.map(|key| locate(self.shape, key)).collect();
+    pub(super) fn locate<'a>(&self, keys: impl Iterator<Item = &'a str>) -> Vec<BucketSlot> {
+        let located: Vec<BucketSlot> = keys.map(|key| locate(self.shape, key)).collect();
         let bucket =
-            |&(bucket, fingerprint): &Located| (self.buckets.peek(bucket.into()), fingerprint);
+            |&(bucket, fingerprint): &BucketSlot| (self.buckets.peek(bucket.into()), fingerprint);
         let buckets: Vec<_> = located.iter().map(bucket).collect();
         touch(
             buckets
@@ -101,29 +102,31 @@ impl Directory {
         let first =
             |&(bucket, fingerprint): &(_, _)| matches(bucket, fingerprint).next().map(place);
         let places: Vec<_> = buckets.iter().filter_map(first).collect();
-        let sheet = |&(sheet, line): &(u32, _)| (self.sheets.peek(sheet as usize), line);
-        let sheets: Vec<_> = places.iter().map(sheet).collect();
-        touch(sheets.iter().flat_map(|(sheet, line)| sheet::landmarks(sheet, *line)));
+        let key_page =
+            |&(key_page, line): &(u32, _)| (self.key_pages.peek(key_page as usize), line);
+        let key_pages: Vec<_> = places.iter().map(key_page).collect();
+        touch(key_pages.iter().flat_map(|(key_page, line)| key_page::landmarks(key_page, *line)));
         located
     }
 
     pub(super) fn find(
         &mut self,
         key: &str,
-        (bucket, fingerprint): Located,
-    ) -> Result<Option<Entity>, StoreError> {
+        (bucket, fingerprint): BucketSlot,
+    ) -> Result<Option<DocId>, StoreError> {
         let engine = &*self.engine;
         let pointers = self.buckets.get(bucket.into(), || read_bucket(engine, bucket))?;
         for entity in matches(pointers, fingerprint) {
             if entity >= self.entities {
                 return Err(damaged("a bucket points past the last entity"));
             }
-            let (sheet, line) = place(entity);
-            let found = if sheet == place(self.entities).0 {
-                self.open_sheet.get(line).is_some_and(|open| open == key)
+            let (key_page, line) = place(entity);
+            let found = if key_page == place(self.entities).0 {
+                self.open_key_page.get(line).is_some_and(|open| open == key)
             } else {
-                let sheet = self.sheets.get(sheet as usize, || sheet::read(engine, sheet))?;
-                let (prefix, suffix) = sheet::line(sheet, line)?;
+                let key_page =
+                    self.key_pages.get(key_page as usize, || key_page::read(engine, key_page))?;
+                let (prefix, suffix) = key_page::line(key_page, line)?;
                 key.as_bytes().strip_prefix(prefix) == Some(suffix)
             };
             if found {
@@ -133,31 +136,33 @@ impl Directory {
         Ok(None)
     }
 
-    /// Numbers a key that [`Directory::find`] did not find.
+    /// Numbers a key that [`EntityDirectory::find`] did not find.
     pub(super) fn add(
         &mut self,
         key: &Key,
-        (bucket, fingerprint): Located,
-    ) -> Result<Entity, StoreError> {
+        (bucket, fingerprint): BucketSlot,
+    ) -> Result<DocId, StoreError> {
         let entity = self.entities;
         self.entities = one_more(entity)?;
         let pointer = pointer(fingerprint, entity);
-        self.engine.put(&Table::Buckets.key(bucket.into(), entity.into()), &pointer);
-        self.buckets
-            .insert(bucket.into(), &pointer, |held| seek(held, fingerprint) * size_of::<Pointer>());
-        self.open_sheet.push(key.clone());
+        self.engine.put(&RowTable::Buckets.key(bucket.into(), entity.into()), &pointer);
+        self.buckets.insert(bucket.into(), &pointer, |held| {
+            seek(held, fingerprint) * size_of::<DirectoryEntry>()
+        });
+        self.open_key_page.push(key.clone());
         self.behind = true;
-        if self.open_sheet.len() == KEYS_PER_SHEET as usize {
+        if self.open_key_page.len() == KEYS_PER_PAGE as usize {
             self.publish();
-            self.open_sheet.clear();
+            self.open_key_page.clear();
         }
         Ok(entity)
     }
 
-    /// Lets [`Keys`] see every key that was added.
+    /// Lets [`KeyReader`] see every key that was added.
     pub(super) fn publish(&mut self) {
         if std::mem::take(&mut self.behind) {
-            self.engine.put(&sheet::row_key(self.entities - 1), &sheet::write(&self.open_sheet));
+            self.engine
+                .put(&key_page::row_key(self.entities - 1), &key_page::write(&self.open_key_page));
         }
     }
 }
@@ -179,7 +184,7 @@ fn sorted(mut bucket: Vec<u8>) -> Vec<u8> {
 
 fn read_bucket(engine: &dyn Engine, bucket: u16) -> Result<Vec<u8>, StoreError> {
     let mut pointers = Vec::new();
-    for row in Table::Buckets.group(engine, bucket.into()) {
+    for row in RowTable::Buckets.group(engine, bucket.into()) {
         pointers.extend_from_slice(&row?.value);
     }
     Ok(sorted(pointers))
@@ -187,14 +192,14 @@ fn read_bucket(engine: &dyn Engine, bucket: u16) -> Result<Vec<u8>, StoreError> 
 
 /// Byte strings by number. Each stands for dozens of unrelated entities, so none is much hotter
 /// than another, and they are evicted simply in turn.
-struct Cache {
+struct DirectoryCache {
     slots: Vec<Option<Vec<u8>>>,
     next_victim: usize,
     bytes: usize,
     limit: usize,
 }
 
-impl Cache {
+impl DirectoryCache {
     fn new(limit: usize) -> Self {
         Self { slots: Vec::new(), next_victim: 0, bytes: 0, limit }
     }
@@ -203,7 +208,7 @@ impl Cache {
     fn fill(
         &mut self,
         engine: &dyn Engine,
-        table: Table,
+        table: RowTable,
         count: u32,
         finish: impl Fn(Vec<u8>) -> Vec<u8>,
     ) -> Result<(), StoreError> {

@@ -9,37 +9,37 @@ use indexmap::IndexMap;
 use meridian_model::{Changes, Key, ValueRef};
 use meridian_storage::engine::{Engine, Row};
 
-use super::columns::Columns;
-use super::directory::{self, Pointer};
-use super::page::{self, List, Superseded};
-use super::rows::{Column, Offset, Shape, Table};
-use super::sheet::{self, KEYS_PER_SHEET};
+use super::columns::IndexColumns;
+use super::directory::{self, DirectoryEntry};
+use super::key_page::{self, KEYS_PER_PAGE};
+use super::page::{self, PostingList, Superseded};
+use super::rows::{ColumnId, RowLayout, RowTable, ZoneOffset};
 use crate::{StoreError, Term};
 
 /// What a list takes in memory beside its term and its offsets.
 const LIST_BYTES: usize = 128;
 
-pub(super) struct Importer<'a> {
+pub(super) struct IndexBuilder<'a> {
     engine: &'a dyn Engine,
-    shape: Shape,
-    columns: &'a Columns,
-    /// Lists, sheets and buckets are each written out when they take this much memory.
+    shape: RowLayout,
+    columns: &'a IndexColumns,
+    /// Lists, key pages and buckets are each written out when they take this much memory.
     limit: usize,
     entities: u32,
     /// By column.
-    lists: Vec<IndexMap<Term, Vec<Offset>, foldhash::fast::RandomState>>,
+    lists: Vec<IndexMap<Term, Vec<ZoneOffset>, foldhash::fast::RandomState>>,
     lists_bytes: usize,
     scratch: Term,
-    open_sheet: Vec<Key>,
-    sheets: Load<'a>,
-    pointers: Vec<(u16, Pointer)>,
+    open_key_page: Vec<Key>,
+    key_pages: BulkLoad<'a>,
+    pointers: Vec<(u16, DirectoryEntry)>,
 }
 
-impl<'a> Importer<'a> {
+impl<'a> IndexBuilder<'a> {
     pub(super) fn new(
         engine: &'a dyn Engine,
-        shape: Shape,
-        columns: &'a Columns,
+        shape: RowLayout,
+        columns: &'a IndexColumns,
         limit: usize,
     ) -> Self {
         Self {
@@ -51,8 +51,8 @@ impl<'a> Importer<'a> {
             lists: vec![IndexMap::default(); columns.len()],
             scratch: Term::default(),
             lists_bytes: 0,
-            open_sheet: Vec::new(),
-            sheets: Load::new(engine, limit),
+            open_key_page: Vec::new(),
+            key_pages: BulkLoad::new(engine, limit),
             pointers: Vec::new(),
         }
     }
@@ -73,9 +73,9 @@ impl<'a> Importer<'a> {
         self.entities = directory::one_more(entity)?;
         let (bucket, fingerprint) = directory::locate(self.shape, &key);
         self.pointers.push((bucket, directory::pointer(fingerprint, entity)));
-        self.open_sheet.push(key);
-        if self.open_sheet.len() == KEYS_PER_SHEET as usize {
-            self.close_sheet()?;
+        self.open_key_page.push(key);
+        if self.open_key_page.len() == KEYS_PER_PAGE as usize {
+            self.close_key_page()?;
         }
         if self.lists_bytes >= self.limit || self.shape.split(self.entities).1 == 0 {
             self.write_lists()?;
@@ -90,15 +90,15 @@ impl<'a> Importer<'a> {
     pub(super) fn finish(mut self) -> Result<u32, StoreError> {
         self.write_lists()?;
         self.write_buckets()?;
-        self.close_sheet()?;
-        self.sheets.flush()?;
+        self.close_key_page()?;
+        self.key_pages.flush()?;
         Ok(self.entities)
     }
 
-    fn post(&mut self, column: Column, value: Option<ValueRef<'_>>, offset: Offset) {
+    fn post(&mut self, column: ColumnId, value: Option<ValueRef<'_>>, offset: ZoneOffset) {
         let lists = &mut self.lists[column as usize];
         self.columns.terms(column, value, &mut self.scratch, |term| {
-            self.lists_bytes += size_of::<Offset>();
+            self.lists_bytes += size_of::<ZoneOffset>();
             match lists.get_mut(term) {
                 Some(offsets) => offsets.push(offset),
                 None => {
@@ -109,12 +109,12 @@ impl<'a> Importer<'a> {
         });
     }
 
-    fn close_sheet(&mut self) -> Result<(), StoreError> {
-        if self.open_sheet.is_empty() {
+    fn close_key_page(&mut self) -> Result<(), StoreError> {
+        if self.open_key_page.is_empty() {
             return Ok(());
         }
-        let sheet = sheet::write(&std::mem::take(&mut self.open_sheet));
-        self.sheets.push(&sheet::row_key(self.entities - 1), &sheet)
+        let key_page = key_page::write(&std::mem::take(&mut self.open_key_page));
+        self.key_pages.push(&key_page::row_key(self.entities - 1), &key_page)
     }
 
     fn write_lists(&mut self) -> Result<(), StoreError> {
@@ -123,15 +123,15 @@ impl<'a> Importer<'a> {
         for (column, lists) in (0..).zip(&mut self.lists) {
             for (term, mut offsets) in lists.drain(..) {
                 offsets.dedup();
-                let list = List { term: term.as_bytes().to_vec(), column, offsets };
+                let list = PostingList { term: term.as_bytes().to_vec(), column, offsets };
                 pages.entry(self.shape.hash(&list.term)).or_default().push(list);
             }
         }
         self.lists_bytes = 0;
-        let mut load = Load::new(self.engine, self.limit);
+        let mut load = BulkLoad::new(self.engine, self.limit);
         for (hash, added) in pages {
             // A zone with many terms is written in several goes.
-            let key = Table::Pages.key(zone, hash);
+            let key = RowTable::Pages.key(zone, hash);
             let lists = page::amend(self.engine.get(&key)?.as_deref(), &Superseded::new(), added)?;
             load.push(&key, &page::write(self.shape, &lists))?;
         }
@@ -143,10 +143,10 @@ impl<'a> Importer<'a> {
         self.pointers.sort_unstable_by_key(|&(bucket, [a, b, c, d, e, f])| {
             u64::from(bucket) << 48 | u64::from_be_bytes([0, 0, a, b, c, d, e, f])
         });
-        let mut load = Load::new(self.engine, self.limit);
+        let mut load = BulkLoad::new(self.engine, self.limit);
         for same in self.pointers.chunk_by(|a, b| a.0 == b.0) {
             let row: Vec<u8> = same.iter().flat_map(|(_, pointer)| *pointer).collect();
-            load.push(&Table::Buckets.key(same[0].0.into(), first), &row)?;
+            load.push(&RowTable::Buckets.key(same[0].0.into(), first), &row)?;
         }
         self.pointers.clear();
         load.flush()
@@ -154,14 +154,14 @@ impl<'a> Importer<'a> {
 }
 
 /// Rows of rising keys, on their way to [`Engine::load`].
-struct Load<'a> {
+struct BulkLoad<'a> {
     engine: &'a dyn Engine,
     rows: Vec<Row>,
     bytes: usize,
     limit: usize,
 }
 
-impl<'a> Load<'a> {
+impl<'a> BulkLoad<'a> {
     fn new(engine: &'a dyn Engine, limit: usize) -> Self {
         Self { engine, rows: Vec::new(), bytes: 0, limit }
     }

@@ -12,7 +12,7 @@ use std::ops::Range;
 use indexmap::IndexMap;
 use indexmap::map::RawEntryApiV1;
 
-use super::rows::Entity;
+use super::rows::DocId;
 use crate::Term;
 
 /// What a term takes beside its bytes: half of it here, and half while it is being settled.
@@ -22,13 +22,13 @@ const TERM_BYTES: usize = 256;
 const NOTED_BYTES: usize = 64 << 10;
 
 /// A change's number. It wraps, since far fewer than 2^31 are ever held.
-pub(super) type Number = u32;
+pub(super) type ChangeNumber = u32;
 
 /// Says that a change gave its entity some term.
 #[derive(Clone, Copy)]
 pub(super) struct Posting {
-    pub(super) entity: Entity,
-    pub(super) change: Number,
+    pub(super) entity: DocId,
+    pub(super) change: ChangeNumber,
 }
 
 /// A term's postings, in the order of their changes.

@@ -8,24 +8,24 @@ use std::collections::BTreeMap;
 use meridian_model::codec::{self, DecodeError};
 use serde::{Deserialize, Serialize, Serializer};
 
-use super::rows::{Column, Offset, Shape};
+use super::rows::{ColumnId, RowLayout, ZoneOffset};
 use crate::StoreError;
 
 /// The entities of one zone that have one term in one column.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub(super) struct List {
+pub(super) struct PostingList {
     pub(super) term: Vec<u8>,
-    pub(super) column: Column,
+    pub(super) column: ColumnId,
     /// Strictly rising.
-    pub(super) offsets: Vec<Offset>,
+    pub(super) offsets: Vec<ZoneOffset>,
 }
 
-/// A [`List`] as it lies on a page.
+/// A [`PostingList`] as it lies on a page.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Packed<'a> {
+pub(crate) struct PackedList<'a> {
     #[serde(serialize_with = "whole")]
     pub(super) term: &'a [u8],
-    pub(super) column: Column,
+    pub(super) column: ColumnId,
     pub(super) count: usize,
     /// `members` is a bitmap of the zone if that is smaller, and otherwise three bytes an offset.
     dense: bool,
@@ -38,17 +38,17 @@ fn whole<S: Serializer>(bytes: &[u8], serializer: S) -> Result<S::Ok, S::Error> 
     serializer.serialize_bytes(bytes)
 }
 
-fn widen(&[low, middle, high]: &[u8; 3]) -> Offset {
-    Offset::from_le_bytes([low, middle, high, 0])
+fn widen(&[low, middle, high]: &[u8; 3]) -> ZoneOffset {
+    ZoneOffset::from_le_bytes([low, middle, high, 0])
 }
 
-impl Packed<'_> {
+impl PackedList<'_> {
     /// Those of `candidates` that it has, in order. They must be the ones that are `marked`.
-    pub(super) fn among(&self, candidates: &[Offset], marked: &Bitmap) -> Vec<Offset> {
+    pub(super) fn among(&self, candidates: &[ZoneOffset], marked: &Bitmap) -> Vec<ZoneOffset> {
         /// A binary search costs about as much as passing over this many offsets.
         const SEARCH_COST: usize = 32;
         let candidates = candidates.iter().copied();
-        let mut found: Vec<Offset> = if self.dense {
+        let mut found: Vec<ZoneOffset> = if self.dense {
             candidates.filter(|offset| has_bit(self.members, *offset)).collect()
         } else if candidates.len() * SEARCH_COST < self.count {
             candidates.filter(|it| self.sparse().binary_search_by_key(it, widen).is_ok()).collect()
@@ -60,7 +60,7 @@ impl Packed<'_> {
     }
 
     /// Appends its offsets, in order.
-    pub(super) fn unpack_into(&self, offsets: &mut Vec<Offset>) {
+    pub(super) fn unpack_into(&self, offsets: &mut Vec<ZoneOffset>) {
         if !self.dense {
             return offsets.extend(self.sparse().iter().map(widen));
         }
@@ -78,39 +78,42 @@ impl Packed<'_> {
     }
 }
 
-pub(super) fn read(page: &[u8]) -> Result<Vec<Packed<'_>>, DecodeError> {
+pub(super) fn read(page: &[u8]) -> Result<Vec<PackedList<'_>>, DecodeError> {
     codec::decode(page)
 }
 
-pub(super) fn write(shape: Shape, lists: &[List]) -> Vec<u8> {
+pub(super) fn write(shape: RowLayout, lists: &[PostingList]) -> Vec<u8> {
     let mut page = Vec::new();
     codec::encode_into(&lists.len(), &mut page);
-    for List { term, column, offsets } in lists {
+    for PostingList { term, column, offsets } in lists {
         let dense = offsets.len() * 3 > shape.zone_size() / 8;
         let members = if dense {
             let mut bitmap = Bitmap::new(shape);
             offsets.iter().for_each(|offset| bitmap.insert(*offset));
             bitmap.0
         } else {
-            let narrow = |at: &Offset| [*at as u8, (at >> 8) as u8, (at >> 16) as u8];
+            let narrow = |at: &ZoneOffset| [*at as u8, (at >> 8) as u8, (at >> 16) as u8];
             offsets.iter().map(narrow).collect::<Vec<_>>().into_flattened()
         };
         let (column, count) = (*column, offsets.len());
-        codec::encode_into(&Packed { term, column, count, dense, members: &members }, &mut page);
+        codec::encode_into(
+            &PackedList { term, column, count, dense, members: &members },
+            &mut page,
+        );
     }
     page
 }
 
 /// For each column, the entities of one zone whose settled postings are out of date.
-pub(super) type Superseded = BTreeMap<Column, Bitmap>;
+pub(super) type Superseded = BTreeMap<ColumnId, Bitmap>;
 
 /// The lists on `page`, less what is `superseded`, and with what is `added`. They come in order of
 /// term and column, and none is empty.
 pub(super) fn amend(
     page: Option<&[u8]>,
     superseded: &Superseded,
-    added: Vec<List>,
-) -> Result<Vec<List>, StoreError> {
+    added: Vec<PostingList>,
+) -> Result<Vec<PostingList>, StoreError> {
     let mut lists = added;
     for packed in page.map_or(Ok(Vec::new()), read)? {
         let mut offsets = Vec::new();
@@ -118,7 +121,7 @@ pub(super) fn amend(
         if let Some(superseded) = superseded.get(&packed.column) {
             offsets.retain(|offset| !superseded.contains(*offset));
         }
-        lists.push(List { term: packed.term.to_vec(), column: packed.column, offsets });
+        lists.push(PostingList { term: packed.term.to_vec(), column: packed.column, offsets });
     }
     lists.retain(|list| !list.offsets.is_empty());
     lists.sort_by(|a, b| (&a.term, a.column).cmp(&(&b.term, b.column)));
@@ -138,28 +141,28 @@ pub(super) fn amend(
 pub(super) struct Bitmap(Vec<u8>);
 
 impl Bitmap {
-    pub(super) fn new(shape: Shape) -> Self {
+    pub(super) fn new(shape: RowLayout) -> Self {
         Self(vec![0; shape.zone_size() / 8])
     }
 
-    pub(super) fn insert(&mut self, offset: Offset) {
+    pub(super) fn insert(&mut self, offset: ZoneOffset) {
         if let Some(byte) = self.0.get_mut(offset as usize / 8) {
             *byte |= 1 << (offset % 8);
         }
     }
 
-    pub(super) fn contains(&self, offset: Offset) -> bool {
+    pub(super) fn contains(&self, offset: ZoneOffset) -> bool {
         has_bit(&self.0, offset)
     }
 
     /// Takes out `all`, which are all that it has.
-    pub(super) fn clear(&mut self, all: &[Offset]) {
+    pub(super) fn clear(&mut self, all: &[ZoneOffset]) {
         for offset in all {
             self.0.get_mut(*offset as usize / 8).into_iter().for_each(|byte| *byte = 0);
         }
     }
 }
 
-fn has_bit(bits: &[u8], offset: Offset) -> bool {
+fn has_bit(bits: &[u8], offset: ZoneOffset) -> bool {
     bits.get(offset as usize / 8).is_some_and(|byte| byte >> (offset % 8) & 1 == 1)
 }

@@ -6,13 +6,13 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use meridian_model::{Lookup, Position};
+use meridian_model::{Position, UnorderedMap};
 
-use super::columns::Columns;
-use super::lexicon::{Lexicon, Number, Posting, Postings};
-use super::page::{Bitmap, List, Superseded};
-use super::rows::{Column, Entity, Shape, Zone};
-use super::spool::Record;
+use super::change_log::ChangeLogRecord;
+use super::columns::IndexColumns;
+use super::lexicon::{ChangeNumber, Lexicon, Posting, Postings};
+use super::page::{Bitmap, PostingList, Superseded};
+use super::rows::{ColumnId, DocId, RowLayout, Zone};
 use crate::Term;
 
 /// Changes are kept in runs of this many, so that growing never copies them.
@@ -24,36 +24,36 @@ const TAKING_EFFORT: usize = 16;
 /// What a change takes in `latest`, on average.
 const LATEST_BYTES: usize = 8;
 
-struct Change {
+struct ColumnChange {
     position: Position,
-    entity: Entity,
-    column: Column,
+    entity: DocId,
+    column: ColumnId,
     /// How many changes back and forward its neighbours in the chain are; 0 if there is none.
     previous: u32,
     next: u32,
 }
 
 #[derive(Default)]
-pub(super) struct Recent {
-    runs: VecDeque<Vec<Change>>,
+pub(super) struct RecentChanges {
+    runs: VecDeque<Vec<ColumnChange>>,
     /// The number of the first change of the first run.
-    origin: Number,
+    origin: ChangeNumber,
     /// How many changes of the first run are forgotten.
     skipped: usize,
     len: usize,
     /// By column: the end of each entity's chain.
-    latest: Vec<Lookup<Entity, Number>>,
+    latest: Vec<UnorderedMap<DocId, ChangeNumber>>,
     lexicon: Lexicon,
 }
 
-impl Recent {
+impl RecentChanges {
     pub(super) fn len(&self) -> usize {
         self.len
     }
 
     /// Roughly the memory it takes.
     pub(super) fn bytes(&self) -> usize {
-        self.len * (size_of::<Change>() + LATEST_BYTES) + self.lexicon.bytes()
+        self.len * (size_of::<ColumnChange>() + LATEST_BYTES) + self.lexicon.bytes()
     }
 
     /// The position of the change that has this many before it.
@@ -65,17 +65,19 @@ impl Recent {
     ///
     /// Nearly every step here misses the processor's cache. So each is done for all the records
     /// in a short loop of its own, where the misses overlap.
-    pub(super) fn record(&mut self, records: &[Record<'_>], columns: &Columns) {
+    pub(super) fn record(&mut self, records: &[ChangeLogRecord<'_>], columns: &IndexColumns) {
         let (start, first) = (self.len, self.first());
         let numbers = (start..).map(|nth| first.wrapping_add(nth as u32));
-        self.latest.resize_with(columns.len(), Lookup::default);
-        let link = |(record, number): (&Record<'_>, Number)| {
+        self.latest.resize_with(columns.len(), UnorderedMap::default);
+        let link = |(record, number): (&ChangeLogRecord<'_>, ChangeNumber)| {
             let before = self.latest[record.column as usize].insert(record.entity, number);
             number.wrapping_sub(before.unwrap_or(number))
         };
         let links: Vec<u32> = records.iter().zip(numbers.clone()).map(link).collect();
-        for (&Record { position, entity, column, .. }, &previous) in records.iter().zip(&links) {
-            self.push(Change { position, entity, column, previous, next: 0 });
+        for (&ChangeLogRecord { position, entity, column, .. }, &previous) in
+            records.iter().zip(&links)
+        {
+            self.push(ColumnChange { position, entity, column, previous, next: 0 });
         }
         for (slot, &back) in (self.skipped + start..).zip(&links).filter(|(_, back)| **back != 0) {
             let before = slot - back as usize;
@@ -83,14 +85,15 @@ impl Recent {
         }
 
         let mut scratch = Term::default();
-        for (&Record { entity, column, value, .. }, change) in records.iter().zip(numbers) {
+        for (&ChangeLogRecord { entity, column, value, .. }, change) in records.iter().zip(numbers)
+        {
             let note = |term: &Term| self.lexicon.note(term, Posting { entity, change });
             columns.terms(column, value, &mut scratch, note);
         }
         self.lexicon.file();
     }
 
-    fn push(&mut self, change: Change) {
+    fn push(&mut self, change: ColumnChange) {
         if self.runs.back().is_none_or(|run| run.len() == RUN) {
             self.runs.push_back(Vec::with_capacity(RUN));
         }
@@ -99,7 +102,7 @@ impl Recent {
     }
 
     pub(super) fn as_of(&self, position: Position) -> AsOf<'_> {
-        let is_included = |change: &Change| change.position <= position;
+        let is_included = |change: &ColumnChange| change.position <= position;
         let whole = self.runs.partition_point(|run| run.get(RUN - 1).is_some_and(is_included));
         let part = self.runs.get(whole).map_or(0, |run| run.partition_point(is_included));
         AsOf { recent: self, len: (whole * RUN + part).saturating_sub(self.skipped) }
@@ -108,7 +111,7 @@ impl Recent {
     /// Drops the oldest changes. Their postings count for nothing, and stay until `tidy`.
     pub(super) fn forget(&mut self, count: usize) {
         for nth in 0..count {
-            let Change { entity, column, next, .. } = *self.change(nth);
+            let ColumnChange { entity, column, next, .. } = *self.change(nth);
             if next == 0 {
                 self.latest[column as usize].remove(&entity);
             }
@@ -127,39 +130,39 @@ impl Recent {
         self.lexicon.tidy(|posting| rank(posting.change, first) < 0);
     }
 
-    fn first(&self) -> Number {
+    fn first(&self) -> ChangeNumber {
         self.origin.wrapping_add(self.skipped as u32)
     }
 
-    fn change(&self, nth: usize) -> &Change {
+    fn change(&self, nth: usize) -> &ColumnChange {
         let slot = self.skipped + nth;
         &self.runs[slot / RUN][slot % RUN]
     }
 }
 
 /// How many changes lie between the first and this one; negative if it is forgotten.
-fn rank(change: Number, first: Number) -> isize {
+fn rank(change: ChangeNumber, first: ChangeNumber) -> isize {
     change.wrapping_sub(first).cast_signed() as isize
 }
 
 /// The changes through one position.
 #[derive(Clone, Copy)]
 pub(super) struct AsOf<'a> {
-    recent: &'a Recent,
+    recent: &'a RecentChanges,
     len: usize,
 }
 
 /// What one zone's pages must lose and gain to show the state at some position.
-pub(super) struct Amendment {
+pub(super) struct ZoneDelta {
     pub(super) superseded: Superseded,
     /// By page.
-    pub(super) added: BTreeMap<u64, Vec<List>>,
+    pub(super) added: BTreeMap<u64, Vec<PostingList>>,
     /// It has yet to take account of the terms, and of the changes, whose places are below these.
     terms: usize,
     changes: usize,
 }
 
-impl Default for Amendment {
+impl Default for ZoneDelta {
     fn default() -> Self {
         let (superseded, added) = Default::default();
         Self { superseded, added, terms: usize::MAX, changes: usize::MAX }
@@ -185,14 +188,14 @@ impl<'a> AsOf<'a> {
     }
 
     /// The column of a posting that was `made`, if it still stands.
-    pub(super) fn standing(self, posting: Posting) -> Option<Column> {
+    pub(super) fn current(self, posting: Posting) -> Option<ColumnId> {
         let nth = rank(posting.change, self.recent.first()) as usize;
-        let Change { column, next, .. } = *self.recent.change(nth);
+        let ColumnChange { column, next, .. } = *self.recent.change(nth);
         (next == 0 || nth + next as usize >= self.len).then_some(column)
     }
 
     /// Whether the entity's column has the term; `None` if only the settled pages know.
-    pub(super) fn has(self, postings: &Postings, entity: Entity, column: Column) -> Option<bool> {
+    pub(super) fn has(self, postings: &Postings, entity: DocId, column: ColumnId) -> Option<bool> {
         let first = self.recent.first();
         let latest = self.recent.latest.get(column as usize)?.get(&entity)?;
         let mut nth = rank(*latest, first) as usize;
@@ -203,7 +206,7 @@ impl<'a> AsOf<'a> {
         Some(postings.binary_search_by_key(&(nth as isize), |p| rank(p.change, first)).is_ok())
     }
 
-    /// Spends some `effort` on an amendment, and returns whether it is complete.
+    /// Spends some `effort` on a zone delta, and returns whether it is complete.
     ///
     /// Changes may be settled and forgotten between two calls, if the pages are read after the last.
     /// That moves the rest to earlier places, so it goes backwards and misses none. It takes terms
@@ -211,12 +214,12 @@ impl<'a> AsOf<'a> {
     /// or one that the pages have.
     pub(super) fn gather(
         self,
-        amendment: &mut Amendment,
-        shape: Shape,
+        zone_delta: &mut ZoneDelta,
+        shape: RowLayout,
         zone: Zone,
         effort: &mut usize,
     ) -> bool {
-        let Amendment { superseded, added, terms, changes } = amendment;
+        let ZoneDelta { superseded, added, terms, changes } = zone_delta;
         (*terms, *changes) = (self.recent.lexicon.len().min(*terms), self.len.min(*changes));
         let offset_of = |entity| Some(shape.split(entity)).filter(|at| at.0 == zone).map(|at| at.1);
         let mut found = Vec::new();
@@ -226,12 +229,12 @@ impl<'a> AsOf<'a> {
             found.clear();
             self.made(postings).for_each(|posting| {
                 let offset = offset_of(posting.entity);
-                found.extend(offset.and_then(|offset| Some((self.standing(posting)?, offset))));
+                found.extend(offset.and_then(|offset| Some((self.current(posting)?, offset))));
             });
             found.sort_unstable();
             for same in found.chunk_by(|a, b| a.0 == b.0) {
                 let offsets = same.iter().map(|(_, offset)| *offset).collect();
-                let list = List { term: term.to_vec(), column: same[0].0, offsets };
+                let list = PostingList { term: term.to_vec(), column: same[0].0, offsets };
                 // A term nearly always has a page to itself.
                 added.entry(shape.hash(term)).or_insert_with(|| Vec::with_capacity(1)).push(list);
             }
@@ -257,30 +260,30 @@ mod tests {
     use super::*;
 
     #[test]
-    fn an_amendment_goes_on_in_small_steps_whenever_changes_are_forgotten() {
+    fn a_zone_delta_goes_on_in_small_steps_whenever_changes_are_forgotten() {
         let attributes = Attributes { text: ["notes".into()].into(), ..Attributes::default() };
         let words = Vec::from_iter((0..20).map(|nth| format!("word{nth}")));
         let records = Vec::from_iter((0..).zip(&words).map(|(entity, word)| {
             let (position, value) = (Position(u64::from(entity) + 1), Some(ValueRef::String(word)));
-            Record { position, entity, column: 0, value }
+            ChangeLogRecord { position, entity, column: 0, value }
         }));
-        let gather = |recent: &Recent, amendment: &mut Amendment, mut effort| {
-            recent.as_of(Position(15)).gather(amendment, Shape::CRAMPED, 0, &mut effort)
+        let gather = |recent: &RecentChanges, zone_delta: &mut ZoneDelta, mut effort| {
+            recent.as_of(Position(15)).gather(zone_delta, RowLayout::TINY, 0, &mut effort)
         };
         for steps in 0..35 {
-            let (mut recent, mut amendment) = <(Recent, Amendment)>::default();
-            recent.record(&records, &Columns::new(&attributes));
-            assert!((0..steps).all(|_| !gather(&recent, &mut amendment, 1)));
+            let (mut recent, mut zone_delta) = <(RecentChanges, ZoneDelta)>::default();
+            recent.record(&records, &IndexColumns::new(&attributes));
+            assert!((0..steps).all(|_| !gather(&recent, &mut zone_delta, 1)));
             recent.forget(5);
             recent.tidy();
-            let more = (1..).find(|_| gather(&recent, &mut amendment, 1)).unwrap();
+            let more = (1..).find(|_| gather(&recent, &mut zone_delta, 1)).unwrap();
             assert!((25..=35).contains(&(steps + more)), "{steps} steps and then {more}");
             for (offset, word) in (0..).zip(&words) {
-                let is_it = |list: &List| {
+                let is_it = |list: &PostingList| {
                     list.term == Term::word(word).as_bytes() && list.offsets == [offset]
                 };
-                let is_added = amendment.added.values().flatten().any(is_it);
-                let is_superseded = amendment.superseded[&0].contains(offset);
+                let is_added = zone_delta.added.values().flatten().any(is_it);
+                let is_superseded = zone_delta.superseded[&0].contains(offset);
                 match offset {
                     // The pages have these by now.
                     ..5 => assert!(is_added || !is_superseded),
@@ -293,19 +296,20 @@ mod tests {
 
     #[test]
     fn numbers_may_wrap() {
-        let mut recent = Recent { origin: Number::MAX - RUN as u32, ..Recent::default() };
+        let mut recent =
+            RecentChanges { origin: ChangeNumber::MAX - RUN as u32, ..RecentChanges::default() };
         let records = (1..=3 * RUN).map(|nth| {
             let value = Some(ValueRef::String(["even", "odd"][nth % 2]));
-            Record { position: Position(nth as u64), entity: 7, column: 0, value }
+            ChangeLogRecord { position: Position(nth as u64), entity: 7, column: 0, value }
         });
         let attributes = Attributes { text: ["notes".into()].into(), ..Attributes::default() };
-        recent.record(&records.collect::<Vec<_>>(), &Columns::new(&attributes));
+        recent.record(&records.collect::<Vec<_>>(), &IndexColumns::new(&attributes));
         recent.forget(RUN - 5);
         for position in RUN - 10..RUN + 10 {
             let then = recent.as_of(Position(position as u64));
             let (even, held) = (then.postings(&Term::word("even")), position > RUN - 5);
             assert_eq!(then.has(even, 7, 0), held.then_some(position % 2 == 0));
-            let standing = then.made(even).filter_map(|posting| then.standing(posting));
+            let standing = then.made(even).filter_map(|posting| then.current(posting));
             assert_eq!(standing.count(), usize::from(held && position % 2 == 0));
         }
     }

@@ -7,26 +7,26 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::StoreError;
 
 /// An entity's number in this shard, which is its ordinal.
-pub(super) type Entity = u32;
+pub(super) type DocId = u32;
 /// A searchable attribute's number.
-pub(super) type Column = u32;
+pub(super) type ColumnId = u32;
 /// A range of entities that is indexed by itself.
 pub(super) type Zone = u32;
 /// An entity's place in its zone.
-pub(super) type Offset = u32;
+pub(super) type ZoneOffset = u32;
 
 /// How rows are cut. It is saved with them, and shows in no answer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Shape {
+pub struct RowLayout {
     zone_bits: u8,
     hash_mask: u64,
 }
 
-impl Shape {
+impl RowLayout {
     /// A zone's bitmap fits in a core's cache, and a large shard has a few dozen zones.
-    pub(super) const ROOMY: Self = Self { zone_bits: 20, hash_mask: u64::MAX };
+    pub(super) const DEFAULT: Self = Self { zone_bits: 20, hash_mask: u64::MAX };
     /// Many zones, and hashes that collide all the time.
-    pub(super) const CRAMPED: Self = Self { zone_bits: 7, hash_mask: 0x3_000f };
+    pub(super) const TINY: Self = Self { zone_bits: 7, hash_mask: 0x3_000f };
 
     pub(super) fn zone_size(self) -> usize {
         1 << self.zone_bits
@@ -36,11 +36,11 @@ impl Shape {
         entities.div_ceil(1 << self.zone_bits)
     }
 
-    pub(super) fn split(self, entity: Entity) -> (Zone, Offset) {
+    pub(super) fn split(self, entity: DocId) -> (Zone, ZoneOffset) {
         (entity >> self.zone_bits, entity & ((1 << self.zone_bits) - 1))
     }
 
-    pub(super) fn join(self, zone: Zone, offset: Offset) -> Entity {
+    pub(super) fn join(self, zone: Zone, offset: ZoneOffset) -> DocId {
         zone << self.zone_bits | offset
     }
 
@@ -52,19 +52,19 @@ impl Shape {
 
 /// A row's key is its table, a group and a number within the group.
 #[derive(Clone, Copy)]
-pub(super) enum Table {
+pub(super) enum RowTable {
     Shape = 1,
     /// By bucket, and then by the first entity in the row.
     Buckets,
-    /// By sheet.
-    Sheets,
+    /// By key page.
+    KeyPages,
     /// By zone, and then by the hash of the terms on the page.
     Pages,
     /// By the last position in the row. These keys rise, so they come last.
-    Spool,
+    ChangeLog,
 }
 
-impl Table {
+impl RowTable {
     pub(super) fn key(self, group: u32, number: u64) -> [u8; 13] {
         let mut key = [self as u8; 13];
         key[1..5].copy_from_slice(&group.to_be_bytes());
@@ -78,13 +78,13 @@ impl Table {
     }
 }
 
-/// The `group` that [`Table::key`] was given.
+/// The `group` that [`RowTable::key`] was given.
 pub(super) fn group_in(key: &[u8]) -> Result<u32, StoreError> {
     let group = key.get(1..).and_then(<[u8]>::first_chunk);
     Ok(u32::from_be_bytes(*group.ok_or_else(|| damaged("a row's key is too short"))?))
 }
 
-/// The `number` that [`Table::key`] was given.
+/// The `number` that [`RowTable::key`] was given.
 pub(super) fn number_in(key: &[u8]) -> Result<u64, StoreError> {
     let number = key.last_chunk().ok_or_else(|| damaged("a row's key is too short"))?;
     Ok(u64::from_be_bytes(*number))

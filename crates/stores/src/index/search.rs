@@ -8,18 +8,18 @@
 
 use std::cell::OnceCell;
 
-use meridian_model::query::{Answer, Budget, Ordinal, QueryError};
-use meridian_model::{Fence, Key, limits};
+use meridian_model::query::{Ordinal, QueryAnswer, QueryBudget, QueryError};
+use meridian_model::{Key, KeyScope, limits};
 use meridian_protocol::planted::Bug;
 use meridian_storage::engine::Engine;
 
-use super::common::CommonPages;
+use super::key_page::KeyReader;
 use super::lexicon::{Posting, Postings};
-use super::page::{self, Bitmap, Packed};
+use super::page::{self, Bitmap, PackedList};
+use super::page_cache::PageCache;
 use super::recent::AsOf;
-use super::rows::{Column, Entity, Offset, Shape, Zone};
-use super::sheet::Keys;
-use crate::{AnswerError, Gauge, ITEM_WORK, LOOKUP_WORK, Term};
+use super::rows::{ColumnId, DocId, RowLayout, Zone, ZoneOffset};
+use crate::{AnswerError, ITEM_WORK, LOOKUP_WORK, QueryMeter, Term};
 
 /// Checking a candidate exactly costs about as much as passing over this many recent postings.
 const CHECK_COST: usize = 64;
@@ -31,91 +31,96 @@ const POSTING_WORK: usize = 2;
 const ZONE_STEPS: usize = 32;
 
 /// A search pauses at the end of the step in which it has done this much work.
-const TURN_WORK: u64 = Budget::Medium.work() / 4;
+const TURN_WORK: u64 = QueryBudget::Medium.work() / 4;
 
 /// What a hit counts for in a page, besides its key.
 const HIT_OVERHEAD: usize = 32;
 
 /// One page of hits, in the making.
-pub(super) struct Hits<'a> {
-    fence: &'a Fence,
+pub(super) struct HitPage<'a> {
+    key_scope: &'a KeyScope,
     limit: usize,
     /// The entities before this one have been looked at.
-    next: Entity,
+    next: DocId,
     found: Vec<(Ordinal, Key)>,
     bytes: usize,
 }
 
-impl<'a> Hits<'a> {
-    pub(super) fn new(fence: &'a Fence, after: Option<Ordinal>, limit: u32) -> Self {
+impl<'a> HitPage<'a> {
+    pub(super) fn new(key_scope: &'a KeyScope, after: Option<Ordinal>, limit: u32) -> Self {
         let next = after.map_or(0, |after| after.0.saturating_add(1));
-        let next = Entity::try_from(next).unwrap_or(Entity::MAX);
+        let next = DocId::try_from(next).unwrap_or(DocId::MAX);
         let limit = limit.clamp(1, limits::PAGE) as usize;
-        Self { fence, limit, next, found: Vec::new(), bytes: 0 }
+        Self { key_scope, limit, next, found: Vec::new(), bytes: 0 }
     }
 
     /// False if it is a hit for the next page.
-    fn offer(&mut self, entity: Entity, key: Key, gauge: &Gauge) -> Result<bool, QueryError> {
-        if !self.fence.admits(&key) && !Bug::SearchPastFence.is_planted() {
+    fn offer(
+        &mut self,
+        entity: DocId,
+        key: Key,
+        query_meter: &QueryMeter,
+    ) -> Result<bool, QueryError> {
+        if !self.key_scope.admits(&key) && !Bug::SearchOutsideScope.is_planted() {
             return Ok(true);
         } else if self.found.len() == self.limit || self.bytes >= limits::PAGE_BYTES {
             return Ok(false);
         }
         self.bytes += HIT_OVERHEAD + key.len();
-        gauge.hold(self.bytes)?;
+        query_meter.hold(self.bytes)?;
         self.found.push((Ordinal(entity.into()), key));
         Ok(true)
     }
 
-    fn answer(&mut self, more: bool) -> Answer {
-        Answer::Hits { hits: std::mem::take(&mut self.found), more }
+    fn answer(&mut self, more: bool) -> QueryAnswer {
+        QueryAnswer::Hits { hits: std::mem::take(&mut self.found), more }
     }
 }
 
 /// The index at one position.
 pub(super) struct Searcher<'a> {
     pub(super) engine: &'a dyn Engine,
-    pub(super) pages: &'a CommonPages,
-    pub(super) shape: Shape,
+    pub(super) pages: &'a PageCache,
+    pub(super) shape: RowLayout,
     pub(super) zones: Zone,
     pub(super) recent: AsOf<'a>,
-    pub(super) gauge: &'a Gauge,
+    pub(super) query_meter: &'a QueryMeter,
 }
 
 /// A term that a hit must have, in any of these columns.
 struct Clause<'a> {
     term: &'a Term,
-    columns: &'a [Column],
+    columns: &'a [ColumnId],
     postings: &'a Postings,
     by_zone: OnceCell<Vec<Vec<Posting>>>,
     /// About how many postings it had in the zone where its page was last read.
     size: usize,
     /// For each column, the candidates of that zone that the page has, in order.
-    settled: Vec<(Column, Vec<Offset>)>,
+    flushed: Vec<(ColumnId, Vec<ZoneOffset>)>,
 }
 
 impl Searcher<'_> {
     /// There must be at least one term. `None` if it has paused, and is to be called again.
     pub(super) fn search(
         &self,
-        terms: &[(Term, &[Column])],
-        hits: &mut Hits<'_>,
-    ) -> Result<Option<Answer>, AnswerError> {
-        let (began, first) = (self.gauge.spent(), self.shape.split(hits.next).0);
+        terms: &[(Term, &[ColumnId])],
+        hits: &mut HitPage<'_>,
+    ) -> Result<Option<QueryAnswer>, AnswerError> {
+        let (began, first) = (self.query_meter.spent(), self.shape.split(hits.next).0);
         let clauses = terms.iter().map(|(term, columns)| self.clause(first, term, columns));
         let mut clauses = clauses.collect::<Result<Vec<_>, _>>()?;
-        let (mut keys, mut marks) = (Keys::new(self.engine), Bitmap::new(self.shape));
+        let (mut keys, mut marks) = (KeyReader::new(self.engine), Bitmap::new(self.shape));
         while let (zone, from) = self.shape.split(hits.next)
             && zone < self.zones
         {
             clauses.sort_by_key(|clause| clause.size);
             let (proposed, rest) = self.propose(zone, from, &mut clauses[0])?;
-            for offset in self.strike_out(zone, proposed, &mut clauses[1..], &mut marks)? {
+            for offset in self.eliminate(zone, proposed, &mut clauses[1..], &mut marks)? {
                 let entity = self.shape.join(zone, offset);
-                self.gauge.spend(ITEM_WORK * clauses.len())?;
+                self.query_meter.spend(ITEM_WORK * clauses.len())?;
                 if clauses.iter().all(|clause| self.holds(clause, entity)) {
-                    self.gauge.spend(if keys.has(entity) { 0 } else { LOOKUP_WORK / 2 })?;
-                    if !hits.offer(entity, keys.get(entity)?, self.gauge)? {
+                    self.query_meter.spend(if keys.has(entity) { 0 } else { LOOKUP_WORK / 2 })?;
+                    if !hits.offer(entity, keys.get(entity)?, self.query_meter)? {
                         return Ok(Some(hits.answer(true)));
                     }
                 }
@@ -125,7 +130,7 @@ impl Searcher<'_> {
                 None if zone + 1 < self.zones => self.shape.join(zone + 1, 0),
                 None => break,
             };
-            if self.gauge.spent() - began >= TURN_WORK {
+            if self.query_meter.spent() - began >= TURN_WORK {
                 return Ok(None);
             }
         }
@@ -136,10 +141,10 @@ impl Searcher<'_> {
         &'a self,
         zone: Zone,
         term: &'a Term,
-        columns: &'a [Column],
+        columns: &'a [ColumnId],
     ) -> Result<Clause<'a>, AnswerError> {
         let (postings, by_zone) = (self.recent.postings(term), OnceCell::new());
-        let mut clause = Clause { term, columns, postings, by_zone, size: 0, settled: Vec::new() };
+        let mut clause = Clause { term, columns, postings, by_zone, size: 0, flushed: Vec::new() };
         self.read(zone, &mut clause, |_| Vec::new())?;
         Ok(clause)
     }
@@ -149,16 +154,16 @@ impl Searcher<'_> {
         &self,
         zone: Zone,
         clause: &mut Clause<'_>,
-        choose: impl Fn(&Packed<'_>) -> Vec<Offset>,
+        choose: impl Fn(&PackedList<'_>) -> Vec<ZoneOffset>,
     ) -> Result<(), AnswerError> {
         let term = clause.term.as_bytes();
-        self.gauge.spend(LOOKUP_WORK + term.len())?;
+        self.query_meter.spend(LOOKUP_WORK + term.len())?;
         clause.size = clause.postings.len() / self.zones.max(1) as usize;
-        clause.settled.clear();
+        clause.flushed.clear();
         self.pages.read(self.engine, (zone, self.shape.hash(term)), |page| {
             for list in page::read(page)?.iter().filter(|list| list.term == term) {
                 clause.size += list.count;
-                clause.settled.push((list.column, choose(list)));
+                clause.flushed.push((list.column, choose(list)));
             }
             Ok(())
         })?;
@@ -169,11 +174,11 @@ impl Searcher<'_> {
     fn propose(
         &self,
         zone: Zone,
-        from: Offset,
+        from: ZoneOffset,
         rarest: &mut Clause<'_>,
-    ) -> Result<(Vec<Offset>, Option<Offset>), AnswerError> {
+    ) -> Result<(Vec<ZoneOffset>, Option<ZoneOffset>), AnswerError> {
         let most = self.shape.zone_size() / ZONE_STEPS;
-        self.gauge.spend(rarest.size)?;
+        self.query_meter.spend(rarest.size)?;
         self.read(zone, rarest, |list| {
             let mut offsets = Vec::new();
             list.unpack_into(&mut offsets);
@@ -181,9 +186,9 @@ impl Searcher<'_> {
             offsets.truncate(most + 1);
             offsets
         })?;
-        let mut candidates: Vec<Offset> = rarest.settled().collect();
+        let mut candidates: Vec<ZoneOffset> = rarest.flushed().collect();
         // A busy entity has had every term at some time. Only those that stand count.
-        let stands = |posting: &&Posting| self.recent.standing(**posting).is_some();
+        let stands = |posting: &&Posting| self.recent.current(**posting).is_some();
         let recent = self.recent_in(zone, rarest)?.iter().filter(stands);
         let offsets = recent.map(|posting| self.shape.split(posting.entity).1);
         candidates.extend(offsets.filter(|offset| *offset >= from));
@@ -195,28 +200,29 @@ impl Searcher<'_> {
 
     /// Leaves every hit and a few that are not, in order. The last and largest pages are not read at
     /// all if no candidate gets that far. `marks` is empty before and after.
-    fn strike_out(
+    fn eliminate(
         &self,
         zone: Zone,
-        mut candidates: Vec<Offset>,
+        mut candidates: Vec<ZoneOffset>,
         others: &mut [Clause<'_>],
         marks: &mut Bitmap,
-    ) -> Result<Vec<Offset>, AnswerError> {
+    ) -> Result<Vec<ZoneOffset>, AnswerError> {
         for clause in others {
             if candidates.is_empty() {
                 break;
             }
-            self.gauge.spend(POSTING_WORK * candidates.len())?;
+            self.query_meter.spend(POSTING_WORK * candidates.len())?;
             candidates.iter().for_each(|offset| marks.insert(*offset));
             self.read(zone, clause, |list| list.among(&candidates, marks))?;
-            let mut left: Vec<Offset> = clause.settled().collect();
+            let mut left: Vec<ZoneOffset> = clause.flushed().collect();
             if clause.postings.len() < candidates.len() * CHECK_COST * self.zones as usize {
                 let offset = |posting: &Posting| self.shape.split(posting.entity).1;
                 let recent = self.recent_in(zone, clause)?.iter().map(offset);
                 left.extend(recent.filter(|offset| marks.contains(*offset)));
             } else {
-                self.gauge.spend(POSTING_WORK * CHECK_COST * candidates.len())?;
-                let holds = |offset: &&Offset| self.holds(clause, self.shape.join(zone, **offset));
+                self.query_meter.spend(POSTING_WORK * CHECK_COST * candidates.len())?;
+                let holds =
+                    |offset: &&ZoneOffset| self.holds(clause, self.shape.join(zone, **offset));
                 left.extend(candidates.iter().filter(holds));
             }
             marks.clear(&candidates);
@@ -231,7 +237,7 @@ impl Searcher<'_> {
         clause: &'a Clause<'_>,
     ) -> Result<&'a [Posting], QueryError> {
         let in_zone = clause.by_zone.get().map(|by_zone| by_zone[zone as usize].len());
-        self.gauge.spend(POSTING_WORK * in_zone.unwrap_or(clause.postings.len()))?;
+        self.query_meter.spend(POSTING_WORK * in_zone.unwrap_or(clause.postings.len()))?;
         let by_zone = clause.by_zone.get_or_init(|| {
             let usual = clause.postings.len() / self.zones as usize;
             let mut by_zone = Vec::from_iter((0..self.zones).map(|_| Vec::with_capacity(usual)));
@@ -244,24 +250,24 @@ impl Searcher<'_> {
     }
 
     /// For a candidate of the zone where the clause's page was last read.
-    fn holds(&self, clause: &Clause<'_>, entity: Entity) -> bool {
+    fn holds(&self, clause: &Clause<'_>, entity: DocId) -> bool {
         let offset = self.shape.split(entity).1;
         clause.columns.iter().any(|&column| {
             let has =
                 |(its, list): &(_, Vec<_>)| *its == column && list.binary_search(&offset).is_ok();
-            let settled = || clause.settled.iter().any(has);
-            self.recent.has(clause.postings, entity, column).unwrap_or_else(settled)
+            let flushed = || clause.flushed.iter().any(has);
+            self.recent.has(clause.postings, entity, column).unwrap_or_else(flushed)
         })
     }
 }
 
 impl Clause<'_> {
-    fn settled(&self) -> impl Iterator<Item = Offset> {
-        self.settled.iter().flat_map(|(_, offsets)| offsets).copied()
+    fn flushed(&self) -> impl Iterator<Item = ZoneOffset> {
+        self.flushed.iter().flat_map(|(_, offsets)| offsets).copied()
     }
 }
 
-fn distinct(mut offsets: Vec<Offset>) -> Vec<Offset> {
+fn distinct(mut offsets: Vec<ZoneOffset>) -> Vec<ZoneOffset> {
     offsets.sort();
     offsets.dedup();
     offsets
@@ -276,13 +282,13 @@ mod tests {
 
     use super::*;
     use crate::index::Index;
-    use crate::index::rows::Table;
-    use crate::{EngineStore, Medium, MemoryDisk, Spec, Store, StoreError, Tuning};
+    use crate::index::rows::RowTable;
+    use crate::{EngineStore, Medium, MemoryDisk, Store, StoreError, StoreSpec, Tuning};
 
     #[test]
     fn a_common_term_is_read_only_where_the_page_lies() {
         let (attributes, tuning) = (Attributes::freight(), Tuning::tiny());
-        let spec = Spec { kind: StoreKind::Index, buckets: Buckets::ALL, attributes, tuning };
+        let spec = StoreSpec { kind: StoreKind::Index, buckets: Buckets::ALL, attributes, tuning };
         let engine = Medium::Memory(&MemoryDisk::default()).engine(&tuning).unwrap();
         let store = EngineStore::<Index>::open(engine.clone(), &spec).unwrap();
         let fish = Changes::from_iter([("description", Some(ValueRef::String("fish")))]);
@@ -290,7 +296,7 @@ mod tests {
         store.import(&entities.collect::<BTreeMap<_, _>>(), &0.into()).unwrap();
         let shape = tuning.index.shape;
         for zone in (0..shape.zones(1_000)).filter(|zone| *zone != 3) {
-            engine.put(&Table::Pages.key(zone, shape.hash(Term::word("fish").as_bytes())), &[9]);
+            engine.put(&RowTable::Pages.key(zone, shape.hash(Term::word("fish").as_bytes())), &[9]);
         }
 
         let ask = |limit| {
@@ -298,7 +304,9 @@ mod tests {
             let after = Some(Ordinal(shape.join(3, 0).into()));
             store.answer(Position::ZERO, &Query::Search { search, after, limit })
         };
-        assert!(matches!(ask(100), Ok(Answer::Hits { hits, more: true }) if hits.len() == 100));
+        assert!(
+            matches!(ask(100), Ok(QueryAnswer::Hits { hits, more: true }) if hits.len() == 100)
+        );
         assert!(matches!(ask(200), Err(AnswerError::Store(StoreError::Damaged(_)))));
     }
 }

@@ -5,11 +5,11 @@
 
 use std::collections::BTreeSet;
 
-use meridian_model::query::{Answer, CellPacker, CellRef, Digest, EntityState, QueryError};
+use meridian_model::query::{CellPacker, CellRef, Digest, EntityState, QueryAnswer, QueryError};
 use meridian_model::{Attributes, Key, Name, Position, Selection, cost, limits};
 
-use super::Few;
-use crate::{Gauge, ITEM_WORK, Term, digest};
+use super::ShortVec;
+use crate::{ITEM_WORK, QueryMeter, Term, digest};
 
 /// An answer has this much of removed attributes at most, and says that the rest are forgotten.
 /// Otherwise an entity would stay too large to read after it had been emptied.
@@ -21,13 +21,13 @@ pub fn cell_weight((name, _, value): CellRef<'_>) -> usize {
 }
 
 /// A [`Selection`] that is quick to search.
-pub struct Wanted<'a>(Option<Few<&'a str>>);
+pub struct SelectedNames<'a>(Option<ShortVec<&'a str>>);
 
-impl<'a> Wanted<'a> {
+impl<'a> SelectedNames<'a> {
     #[inline]
     pub fn new(selection: &'a Selection) -> Self {
         let Selection::Only(names) = selection else { return Self(None) };
-        let mut names: Few<&str> = names.iter().map(Name::as_str).collect();
+        let mut names: ShortVec<&str> = names.iter().map(Name::as_str).collect();
         names.sort_unstable();
         names.dedup();
         Self(Some(names))
@@ -45,19 +45,19 @@ impl<'a> Wanted<'a> {
 }
 
 /// The answer to a get, in the making.
-pub struct Found<'a> {
-    gauge: &'a Gauge,
+pub struct GetBuilder<'a> {
+    query_meter: &'a QueryMeter,
     entities: Vec<EntityState>,
     packer: CellPacker,
     bytes: usize,
     removals_bytes: usize,
 }
 
-impl<'a> Found<'a> {
+impl<'a> GetBuilder<'a> {
     #[inline]
-    pub fn new(gauge: &'a Gauge, entities: usize) -> Self {
+    pub fn new(query_meter: &'a QueryMeter, entities: usize) -> Self {
         let entities = std::iter::repeat_with(EntityState::default).take(entities).collect();
-        Self { gauge, entities, packer: CellPacker::default(), bytes: 0, removals_bytes: 0 }
+        Self { query_meter, entities, packer: CellPacker::default(), bytes: 0, removals_bytes: 0 }
     }
 
     /// Adds to the entity in hand. Its cells come in order of name.
@@ -65,11 +65,11 @@ impl<'a> Found<'a> {
     pub fn push(&mut self, cell: CellRef<'_>) -> Result<(), QueryError> {
         let (weight, is_removal) = (cell_weight(cell), cell.2.is_none());
         *(if is_removal { &mut self.removals_bytes } else { &mut self.bytes }) += weight;
-        self.gauge.spend(weight)?;
+        self.query_meter.spend(weight)?;
         if self.bytes > limits::ANSWER_BYTES {
             return Err(QueryError::TooLarge);
         }
-        self.gauge.hold(self.bytes + self.removals_bytes.min(REMOVALS_BYTES))?;
+        self.query_meter.hold(self.bytes + self.removals_bytes.min(REMOVALS_BYTES))?;
         if !is_removal || self.removals_bytes <= REMOVALS_BYTES {
             self.packer.push(cell);
         }
@@ -83,15 +83,15 @@ impl<'a> Found<'a> {
     }
 
     #[inline]
-    pub fn finish(self, at: Position, removals_after: Position) -> Answer {
+    pub fn finish(self, at: Position, removals_after: Position) -> QueryAnswer {
         let removals_after = if self.removals_bytes > REMOVALS_BYTES { at } else { removals_after };
-        Answer::Entities { entities: self.entities, bytes: self.bytes, removals_after }
+        QueryAnswer::Entities { entities: self.entities, bytes: self.bytes, removals_after }
     }
 }
 
 /// One page of a scan, in the making. It splits an entity only if that alone overfills it.
-pub struct Page<'a> {
-    gauge: &'a Gauge,
+pub struct ScanBuilder<'a> {
+    query_meter: &'a QueryMeter,
     limit: usize,
     entities: Vec<(Key, EntityState)>,
     /// The entity whose cells are in `packer`.
@@ -101,10 +101,10 @@ pub struct Page<'a> {
     more: bool,
 }
 
-impl<'a> Page<'a> {
-    pub fn new(gauge: &'a Gauge, limit: u32) -> Self {
+impl<'a> ScanBuilder<'a> {
+    pub fn new(query_meter: &'a QueryMeter, limit: u32) -> Self {
         let (limit, packer) = (limit.max(1) as usize, CellPacker::default());
-        Self { gauge, limit, entities: Vec::new(), open: None, packer, bytes: 0, more: false }
+        Self { query_meter, limit, entities: Vec::new(), open: None, packer, bytes: 0, more: false }
     }
 
     /// Whether it has been shown a cell that is for the next page. It then takes no more.
@@ -129,7 +129,7 @@ impl<'a> Page<'a> {
             return Ok(());
         }
         self.bytes += weight;
-        self.gauge.spend(weight).and(self.gauge.hold(self.bytes))?;
+        self.query_meter.spend(weight).and(self.query_meter.hold(self.bytes))?;
         self.open.get_or_insert_with(|| entity.clone());
         self.packer.push(cell);
         Ok(())
@@ -142,15 +142,15 @@ impl<'a> Page<'a> {
         }
     }
 
-    pub fn finish(mut self) -> Answer {
+    pub fn finish(mut self) -> QueryAnswer {
         let partial = self.more && self.open.is_some();
         self.close();
-        Answer::Scanned { entities: self.entities, more: self.more, partial }
+        QueryAnswer::Scanned { entities: self.entities, more: self.more, partial }
     }
 }
 
 /// A digest in the making. Entities may come in any order, each with all of its cells together.
-pub struct Sums<'a> {
+pub struct DigestBuilder<'a> {
     attributes: &'a Attributes,
     state: u64,
     terms: u64,
@@ -160,7 +160,7 @@ pub struct Sums<'a> {
     scratch: Term,
 }
 
-impl<'a> Sums<'a> {
+impl<'a> DigestBuilder<'a> {
     pub fn new(attributes: &'a Attributes) -> Self {
         let (entity, counted, scratch) = Default::default();
         Self { attributes, state: 0, terms: 0, entity, counted, scratch }
@@ -181,18 +181,21 @@ impl<'a> Sums<'a> {
     }
 }
 
-impl From<Sums<'_>> for Answer {
-    fn from(Sums { state, terms, .. }: Sums<'_>) -> Self {
+impl From<DigestBuilder<'_>> for QueryAnswer {
+    fn from(DigestBuilder { state, terms, .. }: DigestBuilder<'_>) -> Self {
         Self::Digest(Digest { state: Some(state), terms: Some(terms), changes: None })
     }
 }
 
 /// Charges for sorting out what a get asks for, before that is done.
 #[inline]
-pub fn charge_for_names(gauge: &Gauge, wanted: &[(Key, Selection)]) -> Result<(), QueryError> {
+pub fn charge_for_names(
+    query_meter: &QueryMeter,
+    wanted: &[(Key, Selection)],
+) -> Result<(), QueryError> {
     let names = |(_, selection): &(Key, Selection)| match selection {
         Selection::All => 1,
         Selection::Only(names) => names.len(),
     };
-    gauge.spend(ITEM_WORK * wanted.iter().map(names).sum::<usize>())
+    query_meter.spend(ITEM_WORK * wanted.iter().map(names).sum::<usize>())
 }

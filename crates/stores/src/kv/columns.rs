@@ -12,9 +12,9 @@ use meridian_model::codec::{self, DecodeError};
 use meridian_model::{Changes, Name, ValueRef};
 use meridian_storage::engine::Engine;
 
-use super::Few;
-use super::row::{self, Attribute, Cell, Form};
-use super::symbols::{Packer, Symbols};
+use super::ShortVec;
+use super::row::{self, AttributeRef, CellEncoding, RawCell};
+use super::symbols::{SymbolEncoder, Symbols};
 use crate::{StoreError, Tuning};
 
 /// Later names are spelled out in every cell.
@@ -28,31 +28,31 @@ const EXAMPLE_BYTES: usize = 512;
 const GROUP_BYTES: usize = 4 << 10;
 
 /// For readers, who take no lock.
-pub(super) struct Columns([OnceLock<Column>; COLUMNS]);
+pub(super) struct KvColumns([OnceLock<KvColumn>; COLUMNS]);
 
-struct Column {
+struct KvColumn {
     name: Name,
     symbols: OnceLock<Box<Symbols>>,
 }
 
 /// A column's row: its name, and its symbols if it has them.
-pub(crate) type Stored<'a> = (&'a str, Option<Vec<u64>>);
+pub(crate) type EncodedColumn<'a> = (&'a str, Option<Vec<u64>>);
 
 /// For the writer.
-pub(super) struct Learner {
+pub(super) struct ColumnTrainer {
     /// In the order of their numbers.
-    examples: IndexMap<Name, Examples, foldhash::fast::RandomState>,
+    examples: IndexMap<Name, TrainingSamples, foldhash::fast::RandomState>,
     enough_bytes: usize,
 }
 
 /// The cells of consecutive writes.
-pub(super) struct Cells {
+pub(super) struct CellBuffer {
     bytes: Vec<u8>,
     /// Where each write's cells end.
     ends: Vec<usize>,
 }
 
-impl Cells {
+impl CellBuffer {
     /// For each write in turn.
     pub(super) fn iter(&self) -> impl Iterator<Item = &[u8]> {
         let starts = std::iter::once(&0).chain(&self.ends);
@@ -61,19 +61,21 @@ impl Cells {
 }
 
 /// A change on its way to becoming a cell.
-struct Pending<'a> {
-    attribute: Attribute<'a>,
+struct PendingCell<'a> {
+    attribute: AttributeRef<'a>,
     value: Option<ValueRef<'a>>,
     /// The packer has been given it.
     is_packed: bool,
 }
 
-impl Pending<'_> {
+impl PendingCell<'_> {
     #[inline]
     fn write<'a>(self, codes: &mut impl Iterator<Item = &'a [u8]>, into: &mut Vec<u8>) {
         let codes = if self.is_packed { codes.next() } else { None };
         match (self.attribute, codes, self.value) {
-            (Attribute::Column(number), Some(codes), Some(text)) if codes.len() <= text.size() => {
+            (AttributeRef::Column(number), Some(codes), Some(text))
+                if codes.len() <= text.size() =>
+            {
                 row::put_packed_cell(number, codes, into);
             }
             _ => row::put_cell(self.attribute, self.value, into),
@@ -82,71 +84,75 @@ impl Pending<'_> {
 }
 
 #[derive(Default)]
-struct Examples {
+struct TrainingSamples {
     texts: Vec<Vec<u8>>,
     bytes: usize,
 }
 
-pub(super) fn open(engine: &dyn Engine, tuning: &Tuning) -> Result<(Columns, Learner), StoreError> {
-    let columns = Columns(std::array::from_fn(|_| OnceLock::new()));
+pub(super) fn open(
+    engine: &dyn Engine,
+    tuning: &Tuning,
+) -> Result<(KvColumns, ColumnTrainer), StoreError> {
+    let columns = KvColumns(std::array::from_fn(|_| OnceLock::new()));
     let enough_bytes = EXAMPLES_BYTES.min(tuning.table_bytes / 16);
-    let mut learner = Learner { examples: IndexMap::default(), enough_bytes };
+    let mut learner = ColumnTrainer { examples: IndexMap::default(), enough_bytes };
     for (number, slot) in (0..).zip(&columns.0) {
         let Some(row) = engine.get(&row::column_key(number))? else { break };
-        let (name, symbols): Stored = codec::decode(&row)?;
-        if learner.examples.insert(name.into(), Examples::default()).is_some() {
+        let (name, symbols): EncodedColumn = codec::decode(&row)?;
+        if learner.examples.insert(name.into(), TrainingSamples::default()).is_some() {
             return Err(DecodeError::Malformed.into());
         }
         let symbols = symbols.map_or_else(OnceLock::new, |it| Box::new(Symbols::new(&it)).into());
-        slot.get_or_init(|| Column { name: name.into(), symbols });
+        slot.get_or_init(|| KvColumn { name: name.into(), symbols });
     }
     Ok((columns, learner))
 }
 
-impl Columns {
-    fn column(&self, number: u8) -> Result<&Column, DecodeError> {
+impl KvColumns {
+    fn column(&self, number: u8) -> Result<&KvColumn, DecodeError> {
         self.0.get(usize::from(number)).and_then(OnceLock::get).ok_or(DecodeError::Malformed)
     }
 
-    pub(super) fn name<'a>(&'a self, attribute: Attribute<'a>) -> Result<&'a str, DecodeError> {
+    pub(super) fn name<'a>(&'a self, attribute: AttributeRef<'a>) -> Result<&'a str, DecodeError> {
         match attribute {
-            Attribute::Column(number) => Ok(&self.column(number)?.name),
-            Attribute::Spelled(name) => str::from_utf8(name).map_err(|_| DecodeError::Malformed),
+            AttributeRef::Column(number) => Ok(&self.column(number)?.name),
+            AttributeRef::Spelled(name) => str::from_utf8(name).map_err(|_| DecodeError::Malformed),
         }
     }
 
     pub(super) fn value<'a>(
         &self,
-        cell: &Cell<'a>,
+        cell: &RawCell<'a>,
         buffer: &'a mut Vec<u8>,
     ) -> Result<Option<ValueRef<'a>>, DecodeError> {
         match (cell.form, cell.attribute) {
-            (Form::Removal, _) => Ok(None),
-            (Form::Plain, _) => codec::decode(cell.value).map(Some),
-            (Form::Packed, Attribute::Column(number)) => {
+            (CellEncoding::Removal, _) => Ok(None),
+            (CellEncoding::Plain, _) => codec::decode(cell.value).map(Some),
+            (CellEncoding::Packed, AttributeRef::Column(number)) => {
                 let symbols = self.column(number)?.symbols.get().ok_or(DecodeError::Malformed)?;
                 let text = str::from_utf8(symbols.unpack(cell.value, buffer)?);
                 Ok(Some(ValueRef::String(text.map_err(|_| DecodeError::Malformed)?)))
             }
-            (Form::Packed, Attribute::Spelled(_)) => Err(DecodeError::Malformed),
+            (CellEncoding::Packed, AttributeRef::Spelled(_)) => Err(DecodeError::Malformed),
         }
     }
 }
 
-impl Learner {
+impl ColumnTrainer {
     /// Makes a cell of each change of each of `writes`.
     pub(super) fn cells<'a>(
         &mut self,
-        (engine, columns): (&dyn Engine, &Columns),
+        (engine, columns): (&dyn Engine, &KvColumns),
         writes: impl Iterator<Item = &'a Changes> + Clone,
-    ) -> Cells {
+    ) -> CellBuffer {
         let (count, bytes) = writes
             .clone()
             .fold((0, 0), |(count, bytes), changes| (count + 1, bytes + changes.as_bytes().len()));
-        let mut cells = Cells { bytes: Vec::with_capacity(bytes), ends: Vec::with_capacity(count) };
-        let mut packer = Packer::with_capacity(bytes.min(GROUP_BYTES));
+        let mut cells =
+            CellBuffer { bytes: Vec::with_capacity(bytes), ends: Vec::with_capacity(count) };
+        let mut packer = SymbolEncoder::with_capacity(bytes.min(GROUP_BYTES));
         let mut pending = Vec::with_capacity(bytes.min(GROUP_BYTES) / 16);
-        let (mut writes, mut counts) = (writes.peekable(), Few::new());
+        let (mut writes, mut counts) = (writes.peekable(), ShortVec::new());
         while writes.peek().is_some() {
             let mut taken = 0;
             while taken < GROUP_BYTES
@@ -175,13 +181,13 @@ impl Learner {
     fn take<'a, 'b>(
         &mut self,
         engine: &dyn Engine,
-        columns: &'b Columns,
+        columns: &'b KvColumns,
         (name, value): (&'a str, Option<ValueRef<'a>>),
-        packer: &mut Packer<'b>,
-    ) -> Pending<'a> {
+        packer: &mut SymbolEncoder<'b>,
+    ) -> PendingCell<'a> {
         let Some(number) = self.number(engine, columns, name) else {
-            let attribute = Attribute::Spelled(name.as_bytes());
-            return Pending { attribute, value, is_packed: false };
+            let attribute = AttributeRef::Spelled(name.as_bytes());
+            return PendingCell { attribute, value, is_packed: false };
         };
         let (column, mut is_packed) = (columns.column(number).expect("it has a number"), false);
         if let Some(ValueRef::String(text)) = value {
@@ -193,24 +199,27 @@ impl Learner {
                 None => self.learn(engine, number, column, text),
             }
         }
-        Pending { attribute: Attribute::Column(number), value, is_packed }
+        PendingCell { attribute: AttributeRef::Column(number), value, is_packed }
     }
 
     #[inline]
-    fn number(&mut self, engine: &dyn Engine, columns: &Columns, name: &str) -> Option<u8> {
+    fn number(&mut self, engine: &dyn Engine, columns: &KvColumns, name: &str) -> Option<u8> {
         let number = self.examples.get_index_of(name).or_else(|| {
             let number = self.examples.len();
             columns
                 .0
                 .get(number)?
-                .get_or_init(|| Column { name: name.into(), symbols: OnceLock::new() });
-            engine.put(&row::column_key(number as u8), &codec::encode::<Stored>(&(name, None)));
-            Some(self.examples.insert_full(name.into(), Examples::default()).0)
+                .get_or_init(|| KvColumn { name: name.into(), symbols: OnceLock::new() });
+            engine.put(
+                &row::column_key(number as u8),
+                &codec::encode::<EncodedColumn>(&(name, None)),
+            );
+            Some(self.examples.insert_full(name.into(), TrainingSamples::default()).0)
         });
         number.map(|number| number as u8)
     }
 
-    fn learn(&mut self, engine: &dyn Engine, number: u8, column: &Column, text: &str) {
+    fn learn(&mut self, engine: &dyn Engine, number: u8, column: &KvColumn, text: &str) {
         let examples = &mut self.examples[usize::from(number)];
         if Symbols::is_example(text) {
             let text = &text.as_bytes()[..text.len().min(EXAMPLE_BYTES)];
@@ -220,7 +229,7 @@ impl Learner {
         if examples.bytes >= self.enough_bytes {
             let found = Symbols::find(&std::mem::take(examples).texts);
             column.symbols.get_or_init(|| Symbols::new(&found).into());
-            let stored: Stored = (&column.name, Some(found));
+            let stored: EncodedColumn = (&column.name, Some(found));
             engine.put(&row::column_key(number), &codec::encode(&stored));
         }
     }

@@ -1,7 +1,7 @@
 //! Lets a key-value copy that is not made of these rows seed one that is, and be seeded by it.
 //!
 //! A checkpoint is the engine's own rows, which keeps seeding cheap between the usual copies. Any
-//! other [`Store`] of this kind gives and takes [`Version`]s, and this module translates.
+//! other [`Store`] of this kind gives and takes [`EntityVersion`]s, and this module translates.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::iter::Peekable;
@@ -14,13 +14,14 @@ use meridian_storage::engine::{Engine, MemoryEngine, Row, Rows};
 use serde::{Deserialize, Serialize};
 
 use super::Kv;
-use super::columns::{self, Columns, Learner};
-use super::merge::Merge;
-use super::row::{self, Attribute};
+use super::columns::{self, ColumnTrainer, KvColumns};
+use super::merge::RowMerger;
+use super::row::{self, AttributeRef};
 use super::split::{self, SplitId};
-use crate::engine_store::Outgoing;
+use crate::engine_store::EngineExport;
 use crate::{
-    Checkpoint, Chunk, EngineStore, Header, Medium, MemoryDisk, Spec, Store, StoreError, Tuning,
+    Checkpoint, Chunk, EngineStore, Medium, MemoryDisk, Store, StoreError, StoreHeader, StoreSpec,
+    Tuning,
 };
 
 /// A whole entity, from one write until its next.
@@ -28,14 +29,14 @@ use crate::{
 /// A large entity is *split* instead. It then has one version with no cells, which lasts until it is
 /// removed, and each of its attributes has versions of its own, with one cell.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Version {
+pub struct EntityVersion {
     pub entity: Key,
     pub since: Position,
     pub split_at: Option<Position>,
     pub state: EntityState,
 }
 
-impl Version {
+impl EntityVersion {
     /// Its name, if this is a version of one attribute.
     pub fn attribute(&self) -> Option<&str> {
         self.split_at.and_then(|_| self.state.cells.borrowed().next()).map(|(name, ..)| name)
@@ -44,39 +45,39 @@ impl Version {
 
 /// Each with the position at which it was overtaken, if it has been.
 pub type Versions =
-    Box<dyn Iterator<Item = Result<(Version, Option<Position>), StoreError>> + Send>;
+    Box<dyn Iterator<Item = Result<(EntityVersion, Option<Position>), StoreError>> + Send>;
 
 /// `versions` are all that a position within the horizon of `header` can see. Those of entities come
 /// first, by key; and then those of attributes, by `split_at`, key and name. The newer comes first.
 pub fn checkpoint(
-    header: Header,
+    header: StoreHeader,
     versions: Versions,
     tuning: &Tuning,
 ) -> Result<Box<dyn Checkpoint>, StoreError> {
     let engine = MemoryEngine::open(&MemoryDisk::default());
     let (columns, learner) = columns::open(&engine, tuning)?;
     let (versions, splits) = (versions.peekable(), BTreeMap::new());
-    let mut packer = Packer { versions, engine, columns, learner, splits, learnt: None };
+    let mut packer = RowEncoder { versions, engine, columns, learner, splits, learnt: None };
     let rows = std::iter::from_fn(move || packer.next_row());
     let format = Format::Store(StoreKind::Kv);
-    Ok(Box::new(Outgoing::new(format, header, Box::new(rows), tuning.chunk_bytes)))
+    Ok(Box::new(EngineExport::new(format, header, Box::new(rows), tuning.chunk_bytes)))
 }
 
 /// Turns versions into rows, in the order of their keys.
-struct Packer {
+struct RowEncoder {
     versions: Peekable<Versions>,
     /// Collects the rows of columns and of splits, which lie between entities and attributes.
     engine: MemoryEngine,
-    columns: Columns,
-    learner: Learner,
+    columns: KvColumns,
+    learner: ColumnTrainer,
     splits: BTreeMap<(Position, Key), SplitId>,
     /// What is left of those rows, once the entities are done.
     learnt: Option<Rows>,
 }
 
-impl Packer {
+impl RowEncoder {
     fn next_row(&mut self) -> Option<Result<Row, StoreError>> {
-        let is_entity = |next: &Result<(Version, _), _>| {
+        let is_entity = |next: &Result<(EntityVersion, _), _>| {
             next.as_ref().map_or(true, |(version, _)| version.attribute().is_none())
         };
         if let Some(next) = self.versions.next_if(is_entity) {
@@ -86,8 +87,8 @@ impl Packer {
         learnt.or_else(|| Some(self.versions.next()?.and_then(|(it, _)| self.attribute_row(it))))
     }
 
-    fn entity_row(&mut self, version: Version, until: Option<Position>) -> Row {
-        let (Version { entity, since, split_at, state }, mut image) = (version, Vec::new());
+    fn entity_row(&mut self, version: EntityVersion, until: Option<Position>) -> Row {
+        let (EntityVersion { entity, since, split_at, state }, mut image) = (version, Vec::new());
         if split_at.is_some() {
             let split = SplitId { at: since, number: self.splits.len() as u32 };
             self.splits.insert((since, entity.clone()), split);
@@ -105,34 +106,34 @@ impl Packer {
     }
 
     /// It is too late to learn a column, so the name is spelled out.
-    fn attribute_row(&self, version: Version) -> Result<Row, StoreError> {
-        let Version { entity, since, split_at, state } = version;
+    fn attribute_row(&self, version: EntityVersion) -> Result<Row, StoreError> {
+        let EntityVersion { entity, since, split_at, state } = version;
         let split = split_at.and_then(|at| self.splits.get(&(at, entity)));
         let (split, (name, version, value)) =
             split.zip(state.cells.borrowed().next()).ok_or(DecodeError::Malformed)?;
         let (mut whole, mut image) = (Vec::new(), Vec::new());
-        row::put_cell(Attribute::Spelled(name.as_bytes()), value, &mut whole);
+        row::put_cell(AttributeRef::Spelled(name.as_bytes()), value, &mut whole);
         row::write_image(since, None, [(version, &whole[..])].into_iter(), &mut image);
         Ok(Row { version: since, ..Row::new(&split.attribute_key(name), &image) })
     }
 }
 
 /// Holds a sibling's checkpoint until it is whole, since no row can be read before the last.
-pub struct Landing {
+pub struct StagingStore {
     engine: Arc<dyn Engine>,
     store: EngineStore<Kv>,
     tuning: Tuning,
 }
 
-impl Landing {
-    pub fn open(spec: &Spec, medium: Medium<'_>) -> Result<Self, StoreError> {
+impl StagingStore {
+    pub fn open(spec: &StoreSpec, medium: Medium<'_>) -> Result<Self, StoreError> {
         let engine = medium.engine(&spec.tuning)?;
         let store = EngineStore::open(Arc::clone(&engine), spec)?;
         Ok(Self { engine, store, tuning: spec.tuning })
     }
 
     /// As [`Store::restore`]. With the last chunk it gives every version, in no useful order.
-    pub fn take(&self, chunk: &Chunk) -> Result<Option<(Header, Versions)>, StoreError> {
+    pub fn take(&self, chunk: &Chunk) -> Result<Option<(StoreHeader, Versions)>, StoreError> {
         self.store.restore(chunk)?;
         if !chunk.last {
             return Ok(None);
@@ -140,14 +141,14 @@ impl Landing {
         let header = self.store.header();
         let entities = self.engine.range(&row::key(""), &row::column_key(0));
         let rows: Rows = Box::new(entities.chain(split::all_attributes(&*self.engine)));
-        let mut unpacker = Unpacker {
+        let mut unpacker = RowDecoder {
             rows: rows.peekable(),
             columns: columns::open(&*self.engine, &self.tuning)?.0,
             oldest: header.horizon().oldest,
             chain: VecDeque::new(),
             newer: None,
             splits: BTreeMap::new(),
-            merge: Merge::new(),
+            merge: RowMerger::new(),
         };
         let versions = std::iter::from_fn(move || unpacker.next_version().transpose());
         Ok(Some((header, Box::new(versions))))
@@ -155,20 +156,20 @@ impl Landing {
 }
 
 /// Turns rows into versions, holding only those back to the next image.
-struct Unpacker {
+struct RowDecoder {
     rows: Peekable<Rows>,
-    columns: Columns,
+    columns: KvColumns,
     oldest: Position,
     chain: VecDeque<Row>,
     /// The last row that was turned into a version.
     newer: Option<Row>,
     /// The entity of each split that a kept position can see, and when that was removed.
     splits: BTreeMap<SplitId, (Key, Option<Position>)>,
-    merge: Merge,
+    merge: RowMerger,
 }
 
-impl Unpacker {
-    fn next_version(&mut self) -> Result<Option<(Version, Option<Position>)>, StoreError> {
+impl RowDecoder {
+    fn next_version(&mut self) -> Result<Option<(EntityVersion, Option<Position>)>, StoreError> {
         while let Some(row) = self.next_row()? {
             let newer = self.newer.replace(row.clone()).filter(|newer| newer.key == row.key);
             let until = newer.map(|newer| newer.version);
@@ -189,7 +190,7 @@ impl Unpacker {
                 row.as_ref().ok().zip(chain.back()).is_none_or(|(row, last)| row.key == last.key)
             };
             while let Some(row) = self.rows.next_if(|row| is_older(&self.chain, row)).transpose()? {
-                let is_image = row::Version::parse(row.version, &row.value)?.is_image();
+                let is_image = row::EntityRow::parse(row.version, &row.value)?.is_image();
                 self.chain.push_back(row);
                 if is_image {
                     break;
@@ -203,7 +204,7 @@ impl Unpacker {
         &mut self,
         row: &Row,
         until: Option<Position>,
-    ) -> Result<Option<(Version, Option<Position>)>, StoreError> {
+    ) -> Result<Option<(EntityVersion, Option<Position>)>, StoreError> {
         let (merge, mut packer) = (&mut self.merge, CellPacker::default());
         merge.clear();
         for row in std::iter::once(row).chain(&self.chain) {
@@ -221,11 +222,14 @@ impl Unpacker {
             let known = self.splits.get(&split).filter(|_| merge.bytes() > 0);
             return Ok(known.map(|(entity, ended)| {
                 let (entity, split_at) = (entity.clone(), Some(split.at));
-                (Version { entity, since, split_at, state }, until.or(*ended))
+                (EntityVersion { entity, since, split_at, state }, until.or(*ended))
             }));
         }
         let entity = row::entity_of(&row.key)?;
         self.splits.extend(merge.split.map(|split| (split, (entity.clone(), until))));
-        Ok(Some((Version { entity, since, split_at: merge.split.map(|it| it.at), state }, until)))
+        Ok(Some((
+            EntityVersion { entity, since, split_at: merge.split.map(|it| it.at), state },
+            until,
+        )))
     }
 }

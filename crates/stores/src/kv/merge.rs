@@ -9,31 +9,31 @@ use meridian_model::codec::DecodeError;
 use meridian_model::query::CellRef;
 use smallvec::SmallVec;
 
-use super::Few;
-use super::columns::{COLUMNS, Columns};
-use super::row::{Attribute, Cell, Version};
+use super::ShortVec;
+use super::columns::{COLUMNS, KvColumns};
+use super::row::{AttributeRef, EntityRow, RawCell};
 use super::split::SplitId;
 use crate::ITEM_WORK;
 
 /// The attributes that newer rows have already settled.
-pub(super) struct Settled {
+pub(super) struct ResolvedAttributes {
     columns: [bool; COLUMNS],
     spelled: BTreeSet<Vec<u8>>,
 }
 
-impl Settled {
+impl ResolvedAttributes {
     pub(super) fn new() -> Self {
         Self { columns: [false; COLUMNS], spelled: BTreeSet::new() }
     }
 
     /// Whether `attribute` is new.
     #[inline]
-    pub(super) fn insert(&mut self, attribute: Attribute<'_>) -> bool {
+    pub(super) fn insert(&mut self, attribute: AttributeRef<'_>) -> bool {
         match attribute {
-            Attribute::Column(number) => {
+            AttributeRef::Column(number) => {
                 !std::mem::replace(&mut self.columns[usize::from(number)], true)
             }
-            Attribute::Spelled(name) => {
+            AttributeRef::Spelled(name) => {
                 !self.spelled.contains(name) && self.spelled.insert(name.to_vec())
             }
         }
@@ -41,13 +41,13 @@ impl Settled {
 }
 
 /// The newest cell of each attribute, among the rows seen so far.
-pub(super) struct Merge {
-    settled: Settled,
+pub(super) struct RowMerger {
+    resolved: ResolvedAttributes,
     /// Each one's version, and where it has been copied to in `cells`.
-    winners: Few<(Position, Range<usize>)>,
+    winners: ShortVec<(Position, Range<usize>)>,
     cells: SmallVec<[u8; 512]>,
     buffer: Vec<u8>,
-    /// What its rows have cost, for a [`Gauge`](crate::Gauge).
+    /// What its rows have cost, for a [`QueryMeter`](crate::QueryMeter).
     pub(super) work: usize,
     pub(super) split: Option<SplitId>,
     pub(super) removed_at: Option<Position>,
@@ -55,11 +55,11 @@ pub(super) struct Merge {
     is_whole: bool,
 }
 
-impl Merge {
+impl RowMerger {
     pub(super) fn new() -> Self {
         Self {
-            settled: Settled::new(),
-            winners: Few::new(),
+            resolved: ResolvedAttributes::new(),
+            winners: ShortVec::new(),
             cells: SmallVec::new(),
             buffer: Vec::new(),
             work: 0,
@@ -82,18 +82,18 @@ impl Merge {
         &mut self,
         position: Position,
         value: &[u8],
-        wanted: impl Fn(Attribute<'_>) -> bool,
+        wanted: impl Fn(AttributeRef<'_>) -> bool,
     ) -> Result<(), DecodeError> {
-        let mut row = Version::parse(position, value)?;
+        let mut row = EntityRow::parse(position, value)?;
         (self.is_whole, self.removed_at, self.split) = (row.is_image(), row.removed_at, row.split);
         self.work += ITEM_WORK + value.len();
-        while let Some(Cell { attribute, version, whole, .. }) = row.next_cell()? {
+        while let Some(RawCell { attribute, version, whole, .. }) = row.next_cell()? {
             let wins = match attribute {
-                Attribute::Column(_) => self.settled.insert(attribute) && wanted(attribute),
+                AttributeRef::Column(_) => self.resolved.insert(attribute) && wanted(attribute),
                 // These cost more to remember than to look for.
-                Attribute::Spelled(_) => {
+                AttributeRef::Spelled(_) => {
                     self.work += ITEM_WORK;
-                    wanted(attribute) && self.settled.insert(attribute)
+                    wanted(attribute) && self.resolved.insert(attribute)
                 }
             };
             if wins {
@@ -112,13 +112,13 @@ impl Merge {
     /// Shows `visit` the cells whose names are `wanted`, in order of name.
     pub(super) fn unpack<E: From<DecodeError>>(
         &mut self,
-        columns: &Columns,
+        columns: &KvColumns,
         wanted: impl Fn(&str) -> bool,
         mut visit: impl FnMut(CellRef<'_>) -> Result<(), E>,
     ) -> Result<(), E> {
-        let mut named = Few::new();
+        let mut named = ShortVec::new();
         for (version, place) in &self.winners {
-            let cell = Cell::take(*version, &mut &self.cells[place.clone()])?;
+            let cell = RawCell::take(*version, &mut &self.cells[place.clone()])?;
             named.extend(Some((columns.name(cell.attribute)?, cell)).filter(|it| wanted(it.0)));
         }
         named.sort_unstable_by(|(one, _), (other, _)| one.bytes().cmp(other.bytes()));
@@ -128,7 +128,7 @@ impl Merge {
     }
 
     pub(super) fn clear(&mut self) {
-        self.settled = Settled::new();
+        self.resolved = ResolvedAttributes::new();
         self.cells.clear();
         self.winners.clear();
         (self.removed_at, self.split, self.is_whole, self.work) = (None, None, false, 0);

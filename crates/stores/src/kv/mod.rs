@@ -2,84 +2,88 @@
 //!
 //! A write is stored in one row and without a read: a *delta*. A get starts at its
 //! position and merges older and older rows, until it meets an *image*, which holds the whole
-//! entity. Imported entities are images, and so is an occasional write ([`heat`]).
+//! entity. Imported entities are images, and so is an occasional write ([`image_policy`]).
 //! Names are numbered and strings are shortened, a cell at a time ([`columns`]), so the work is done
 //! once: merges only copy cells, and a get unpacks only those that it returns.
 //!
 //! An entity that grows large is given a row for each attribute instead ([`split`]).
 //!
-//! A row is written once, and only [`sweep`] changes it. That alters no answer at a kept position,
+//! A row is written once, and only [`gc`] changes it. That alters no answer at a kept position,
 //! except by forgetting a removal from before the horizon for those.
 
 pub mod answers;
 pub(crate) mod columns;
 pub mod exchange;
-mod heat;
+mod gc;
+mod image_policy;
 mod merge;
 mod read;
 mod row;
 mod split;
-mod sweep;
 mod symbols;
 
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
 
-use columns::{Columns, Learner};
-use heat::Heat;
-use merge::Merge;
-use meridian_model::query::{Answer, Query, QueryError};
+use columns::{ColumnTrainer, KvColumns};
+use image_policy::ImagePolicy;
+use merge::RowMerger;
+use meridian_model::query::{Query, QueryAnswer, QueryError};
 use meridian_model::{Attributes, Buckets, Position, Write};
 use meridian_protocol::records::FeedBatch;
-use meridian_storage::engine::{Engine, Row, Sweeper};
-use split::{SplitId, Splits, Visible};
+use meridian_storage::engine::{CompactionFilterFactory, Engine, Row};
+use split::{SplitId, Splits, VisibleSplits};
 
-use crate::{AnswerError, Dataset, Gauge, Horizon, Schema, Spec, StoreError, Tuning, View};
+use crate::{
+    AnswerError, Dataset, Horizon, QueryMeter, QueryView, Schema, StoreError, StoreSpec, Tuning,
+};
 
 /// An import packs this many entities together.
 const IMPORT_STEP: usize = 32;
 
 /// One for each attribute of an entity or a write, which as a rule fit on the stack.
-type Few<T> = smallvec::SmallVec<[T; 16]>;
+type ShortVec<T> = smallvec::SmallVec<[T; 16]>;
 
 pub(crate) struct Kv {
     engine: Arc<dyn Engine>,
     buckets: Buckets,
     attributes: Attributes,
-    columns: Columns,
+    columns: KvColumns,
     split_bytes: usize,
-    splits: Visible,
-    writer: Mutex<Writer>,
+    splits: VisibleSplits,
+    writer: Mutex<KvWriter>,
 }
 
-struct Writer {
-    learner: Learner,
-    heat: Heat,
+struct KvWriter {
+    trainer: ColumnTrainer,
+    image_policy: ImagePolicy,
     splits: Splits,
-    merge: Merge,
+    merge: RowMerger,
     key: Vec<u8>,
     value: Vec<u8>,
 }
 
 impl Schema for Kv {
-    fn open(engine: Arc<dyn Engine>, spec: &Spec) -> Result<Self, StoreError> {
+    fn open(engine: Arc<dyn Engine>, spec: &StoreSpec) -> Result<Self, StoreError> {
         let Tuning { cache_bytes, split_bytes, seed, .. } = spec.tuning;
-        let (heat, splits) = (Heat::within(cache_bytes / 32, seed), Splits::open(&*engine)?);
-        let (columns, learner) = columns::open(&*engine, &spec.tuning)?;
-        let (merge, visible) = (Merge::new(), splits.visible.clone());
-        let writer = Writer { learner, heat, splits, merge, key: vec![], value: vec![] }.into();
+        let (image_policy, splits) =
+            (ImagePolicy::within(cache_bytes / 32, seed), Splits::open(&*engine)?);
+        let (columns, trainer) = columns::open(&*engine, &spec.tuning)?;
+        let (merge, visible) = (RowMerger::new(), splits.visible.clone());
+        let writer =
+            KvWriter { trainer, image_policy, splits, merge, key: vec![], value: vec![] }.into();
         let (buckets, attributes) = (spec.buckets, spec.attributes.clone());
         Ok(Self { engine, buckets, attributes, columns, split_bytes, splits: visible, writer })
     }
 
     fn import(&self, dataset: &dyn Dataset, done: &AtomicU64) -> Result<(), StoreError> {
-        let Writer { learner, key, value, .. } =
+        let KvWriter { trainer, key, value, .. } =
             &mut *self.writer.lock().expect("no holder panics");
         let mut entities = dataset.entities(self.buckets);
         let next_rows = || {
             let some = Vec::from_iter(entities.by_ref().take(IMPORT_STEP));
             let changes = some.iter().map(|(_, changes)| changes);
-            let cells = learner.cells((&*self.engine, &self.columns), changes);
+            let cells = trainer.cells((&*self.engine, &self.columns), changes);
             let rows = some.iter().zip(cells.iter()).map(|((entity, _), cells)| {
                 row::write_key(entity, key);
                 row::begin_image(None, value);
@@ -99,25 +103,23 @@ impl Schema for Kv {
             .iter()
             .flat_map(|entry| entry.writes.iter().map(|write| (entry.position, write)));
         let changes = writes.clone().map(|(_, write)| &write.changes);
-        let cells = writer.learner.cells((&*self.engine, &self.columns), changes);
+        let cells = writer.trainer.cells((&*self.engine, &self.columns), changes);
         // Each write misses the processor's cache twice. In a tight loop those waits overlap.
         let entities = writes.clone().map(|(_, write)| write.entity.as_str());
-        writer.heat.prefetch(entities.clone());
+        writer.image_policy.prefetch(entities.clone());
         self.engine.prefetch(&mut entities.map(row::key));
         writes
             .zip(cells.iter())
             .try_for_each(|((at, write), cells)| self.write(&mut writer, at, write, cells))
     }
 
-    fn sweeper(&self, horizon: Horizon) -> Option<Sweeper> {
+    fn compaction_filter(&self, horizon: Horizon) -> Option<CompactionFilterFactory> {
         self.splits.forget_through(horizon.oldest);
         let splits = self.splits.clone();
-        Some(Arc::new(move |reach| {
-            Box::new(sweep::OldVersions::new(horizon, reach, splits.clone()))
-        }))
+        Some(Arc::new(move |reach| Box::new(gc::VersionGc::new(horizon, reach, splits.clone()))))
     }
 
-    fn answer(&self, view: &View<'_>, query: &Query) -> Result<Answer, AnswerError> {
+    fn answer(&self, view: &QueryView<'_>, query: &Query) -> Result<QueryAnswer, AnswerError> {
         match query {
             Query::Get(wanted) => self.get(view, wanted),
             Query::Scan { filter, after, after_attribute, limit } => {
@@ -133,12 +135,12 @@ impl Kv {
     /// `cells` are those of the write's changes.
     fn write(
         &self,
-        writer: &mut Writer,
+        writer: &mut KvWriter,
         at: Position,
         write: &Write,
         cells: &[u8],
     ) -> Result<(), StoreError> {
-        let Writer { heat, splits, merge, key, value, .. } = writer;
+        let KvWriter { image_policy, splits, merge, key, value, .. } = writer;
         let (engine, entity) = (&*self.engine, &write.entity);
         row::write_key(entity, key);
         if write.removed {
@@ -152,10 +154,10 @@ impl Kv {
             return self.write_attributes(split, at, value);
         }
         let is_large = value.len() > self.split_bytes;
-        if (is_large || (!write.removed && heat.wants_image(entity, at, value.len())))
+        if (is_large || (!write.removed && image_policy.wants_image(entity, at, value.len())))
             && self.make_image(merge, (key, at), value, is_large)?
         {
-            heat.imaged(entity, value.len().min(self.split_bytes));
+            image_policy.imaged(entity, value.len().min(self.split_bytes));
             if merge.bytes() > self.split_bytes {
                 let split = splits.begin(engine, entity, at);
                 self.write_attributes(split, at, value)?;
@@ -171,16 +173,18 @@ impl Kv {
     /// write tries again, and finds its rows in the cache by then.
     fn make_image(
         &self,
-        merge: &mut Merge,
+        merge: &mut RowMerger,
         (key, at): (&[u8], Position),
         value: &mut Vec<u8>,
         must: bool,
     ) -> Result<bool, StoreError> {
-        let gauge = if must { Gauge::default() } else { Gauge::default().without_waiting() };
+        let query_meter =
+            if must { QueryMeter::default() } else { QueryMeter::default().without_waiting() };
         merge.clear();
         merge.add(at, value, |_| true)?;
         if merge.wants_more()
-            && let Err(AnswerError::Store(error)) = self.merge(merge, (key, at), &gauge, |_| true)
+            && let Err(AnswerError::Store(error)) =
+                self.merge(merge, (key, at), &query_meter, |_| true)
         {
             return if error == StoreError::WouldBlock { Ok(false) } else { Err(error) };
         }
@@ -195,7 +199,7 @@ impl Kv {
         at: Position,
         value: &[u8],
     ) -> Result<(), StoreError> {
-        let (mut cells, mut image) = (row::Version::parse(at, value)?, Vec::new());
+        let (mut cells, mut image) = (row::EntityRow::parse(at, value)?, Vec::new());
         while let Some(cell) = cells.next_cell()? {
             row::write_image(at, None, [(cell.version, cell.whole)].into_iter(), &mut image);
             let key = split.attribute_key(self.columns.name(cell.attribute)?);

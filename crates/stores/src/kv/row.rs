@@ -94,14 +94,14 @@ pub(super) fn write_split_image(removed_at: Option<Position>, split: SplitId, in
 }
 
 #[derive(Clone, Copy)]
-pub(super) enum Attribute<'a> {
+pub(super) enum AttributeRef<'a> {
     /// Below [`COLUMNS`].
     Column(u8),
     Spelled(&'a [u8]),
 }
 
 #[derive(Clone, Copy, PartialEq)]
-pub(super) enum Form {
+pub(super) enum CellEncoding {
     Removal,
     /// A [`ValueRef`], encoded.
     Plain,
@@ -109,8 +109,16 @@ pub(super) enum Form {
     Packed,
 }
 
-pub(super) fn put_cell(attribute: Attribute<'_>, value: Option<ValueRef<'_>>, into: &mut Vec<u8>) {
-    put_head(attribute, if value.is_some() { Form::Plain } else { Form::Removal }, into);
+pub(super) fn put_cell(
+    attribute: AttributeRef<'_>,
+    value: Option<ValueRef<'_>>,
+    into: &mut Vec<u8>,
+) {
+    put_head(
+        attribute,
+        if value.is_some() { CellEncoding::Plain } else { CellEncoding::Removal },
+        into,
+    );
     if let Some(value) = value {
         varint::put(codec::encoded_len(&value) as u64, into);
         codec::encode_into(&value, into);
@@ -119,15 +127,17 @@ pub(super) fn put_cell(attribute: Attribute<'_>, value: Option<ValueRef<'_>>, in
 
 #[inline]
 pub(super) fn put_packed_cell(column: u8, codes: &[u8], into: &mut Vec<u8>) {
-    put_head(Attribute::Column(column), Form::Packed, into);
+    put_head(AttributeRef::Column(column), CellEncoding::Packed, into);
     varint::put_bytes(codes, into);
 }
 
 #[inline]
-fn put_head(attribute: Attribute<'_>, form: Form, into: &mut Vec<u8>) {
+fn put_head(attribute: AttributeRef<'_>, form: CellEncoding, into: &mut Vec<u8>) {
     match attribute {
-        Attribute::Column(number) => varint::put(4 * (u64::from(number) + 1) + form as u64, into),
-        Attribute::Spelled(name) => {
+        AttributeRef::Column(number) => {
+            varint::put(4 * (u64::from(number) + 1) + form as u64, into)
+        }
+        AttributeRef::Spelled(name) => {
             into.push(form as u8);
             varint::put_bytes(name, into);
         }
@@ -136,7 +146,7 @@ fn put_head(attribute: Attribute<'_>, form: Form, into: &mut Vec<u8>) {
 
 /// One row of one entity.
 #[derive(Clone, Copy)]
-pub(super) struct Version<'a> {
+pub(super) struct EntityRow<'a> {
     position: Position,
     /// Only an image has one.
     pub(super) removed_at: Option<Position>,
@@ -148,16 +158,16 @@ pub(super) struct Version<'a> {
 
 /// Most cells are passed over, so their text is left unchecked until it is wanted.
 #[derive(Clone, Copy)]
-pub(super) struct Cell<'a> {
-    pub(super) attribute: Attribute<'a>,
+pub(super) struct RawCell<'a> {
+    pub(super) attribute: AttributeRef<'a>,
     pub(super) version: Position,
-    pub(super) form: Form,
+    pub(super) form: CellEncoding,
     pub(super) value: &'a [u8],
     /// All of it, as it is stored.
     pub(super) whole: &'a [u8],
 }
 
-impl<'a> Version<'a> {
+impl<'a> EntityRow<'a> {
     #[inline]
     pub(super) fn parse(position: Position, value: &'a [u8]) -> Result<Self, DecodeError> {
         let (kind, rest) = value.split_first().ok_or(DecodeError::Malformed)?;
@@ -177,28 +187,29 @@ impl<'a> Version<'a> {
     }
 
     #[inline(always)]
-    pub(super) fn next_cell(&mut self) -> Result<Option<Cell<'a>>, DecodeError> {
+    pub(super) fn next_cell(&mut self) -> Result<Option<RawCell<'a>>, DecodeError> {
         if self.cells.is_empty() {
             return Ok(None);
         }
         let age = if self.kind == IMAGE { varint::take(&mut self.cells)? } else { 0 };
-        Cell::take(Position(self.position.0.saturating_sub(age)), &mut self.cells).map(Some)
+        RawCell::take(Position(self.position.0.saturating_sub(age)), &mut self.cells).map(Some)
     }
 }
 
-impl<'a> Cell<'a> {
+impl<'a> RawCell<'a> {
     #[inline(always)]
     pub(super) fn take(version: Position, rest: &mut &'a [u8]) -> Result<Self, DecodeError> {
         let start = *rest;
         let head = varint::take(rest)?;
         let attribute = match head / 4 {
-            0 => Attribute::Spelled(varint::take_bytes(rest)?),
-            column if column <= COLUMNS as u64 => Attribute::Column(column as u8 - 1),
+            0 => AttributeRef::Spelled(varint::take_bytes(rest)?),
+            column if column <= COLUMNS as u64 => AttributeRef::Column(column as u8 - 1),
             _ => return Err(DecodeError::Malformed),
         };
-        let form = [Form::Removal, Form::Plain, Form::Packed].get(head as usize % 4);
+        let form = [CellEncoding::Removal, CellEncoding::Plain, CellEncoding::Packed]
+            .get(head as usize % 4);
         let form = *form.ok_or(DecodeError::Malformed)?;
-        let value = if form == Form::Removal { &[] } else { varint::take_bytes(rest)? };
+        let value = if form == CellEncoding::Removal { &[] } else { varint::take_bytes(rest)? };
         Ok(Self { attribute, version, form, value, whole: &start[..start.len() - rest.len()] })
     }
 }

@@ -12,7 +12,7 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use meridian_model::codec::DecodeError;
-use meridian_model::{Key, Lookup, Position};
+use meridian_model::{Key, Position, UnorderedMap};
 use meridian_storage::engine::{Engine, Rows};
 
 use super::row::{ATTRIBUTE, SPLIT};
@@ -55,9 +55,9 @@ pub(super) fn all_attributes(engine: &dyn Engine) -> Rows {
 
 /// The splits that a kept position can see, each with the removal that ended it, if any has.
 #[derive(Clone, Default)]
-pub(super) struct Visible(Arc<Mutex<BTreeMap<SplitId, Option<Position>>>>);
+pub(super) struct VisibleSplits(Arc<Mutex<BTreeMap<SplitId, Option<Position>>>>);
 
-impl Visible {
+impl VisibleSplits {
     pub(super) fn contains(&self, split: SplitId) -> bool {
         self.lock().contains_key(&split)
     }
@@ -76,9 +76,9 @@ impl Visible {
 /// given 64 KiB, which is less than the engine's own filters and indexes take for that much.
 #[derive(Default)]
 pub(super) struct Splits {
-    current: Lookup<Key, SplitId>,
+    current: UnorderedMap<Key, SplitId>,
     last: SplitId,
-    pub(super) visible: Visible,
+    pub(super) visible: VisibleSplits,
 }
 
 impl Splits {

@@ -101,24 +101,24 @@ impl Symbols {
 ///
 /// Where a symbol starts depends on the one before it, and each takes three loads in a row to
 /// find. Taking a step of each string in turn lets the processor overlap those.
-pub(super) struct Packer<'a> {
+pub(super) struct SymbolEncoder<'a> {
     /// For each string: its text, eight zeros, and room for its codes. No symbol ends in a zero, so
     /// none can reach past the text.
     buffer: Vec<u8>,
-    lanes: Vec<Lane<'a>>,
+    lanes: Vec<EncoderSlot<'a>>,
     /// The numbers of the lanes that have text left.
     unfinished: Vec<usize>,
 }
 
 /// One string's places in the buffer.
-struct Lane<'a> {
+struct EncoderSlot<'a> {
     symbols: &'a Symbols,
     read: usize,
     end: usize,
     written: usize,
 }
 
-impl<'a> Packer<'a> {
+impl<'a> SymbolEncoder<'a> {
     const PADDING: usize = 8;
 
     /// With room for about so many `bytes` of text.
@@ -133,7 +133,7 @@ impl<'a> Packer<'a> {
         self.buffer.extend_from_slice(text);
         self.buffer.resize(end + Self::PADDING + 2 * text.len(), 0);
         self.unfinished.extend((read < end).then_some(self.lanes.len()));
-        self.lanes.push(Lane { symbols, read, end, written: end + Self::PADDING });
+        self.lanes.push(EncoderSlot { symbols, read, end, written: end + Self::PADDING });
     }
 
     /// Gives each string's codes, in the order that they were added.
@@ -144,7 +144,7 @@ impl<'a> Packer<'a> {
             let mut left = 0;
             for nth in 0..unfinished.len() {
                 let lane = &mut lanes[unfinished[nth]];
-                let Lane { symbols, read, end, written } = *lane;
+                let EncoderSlot { symbols, read, end, written } = *lane;
                 let word = u64::from_le_bytes(*buffer[read..].first_chunk().expect("padded"));
                 let (code, length) = symbols.longest(word);
                 buffer[written..][..2].copy_from_slice(&[code, word as u8]);
@@ -174,7 +174,8 @@ mod tests {
     use super::*;
 
     fn round_trip(symbols: &Symbols, text: &[u8]) -> usize {
-        let (texts, mut packer) = ([&text[..text.len() / 2], text], Packer::with_capacity(0));
+        let (texts, mut packer) =
+            ([&text[..text.len() / 2], text], SymbolEncoder::with_capacity(0));
         texts.iter().for_each(|text| packer.add(symbols, text));
         let codes = Vec::from_iter(packer.pack());
         for (codes, text) in codes.iter().zip(texts) {
@@ -185,11 +186,11 @@ mod tests {
 
     #[test]
     fn any_text_comes_back_under_any_table() {
-        let dice = &mut Pcg64Mcg::seed_from_u64(1);
+        let rng = &mut Pcg64Mcg::seed_from_u64(1);
         // With so few letters, symbols match often, and share slots.
         let mut text = |most| -> Vec<u8> {
-            let length = dice.random_range(0..=most);
-            (0..length).map(|_| [0, 1, 42, 50, 0xff][dice.random_range(0..5)]).collect()
+            let length = rng.random_range(0..=most);
+            (0..length).map(|_| [0, 1, 42, 50, 0xff][rng.random_range(0..5)]).collect()
         };
         for count in 0..300 {
             let word =

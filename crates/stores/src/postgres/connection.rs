@@ -17,7 +17,7 @@ use tokio_postgres_rustls::MakeRustlsConnect;
 use crate::StoreError;
 
 /// How long a server may be silent before the connection is given up, unless the URL says.
-const PATIENCE: Duration = Duration::from_secs(20);
+const TIMEOUT: Duration = Duration::from_secs(20);
 
 /// The URL's own options come after these. A plan is made once, perhaps while the table is empty,
 /// so it must use the indexes whatever the statistics say.
@@ -41,22 +41,22 @@ static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
 pub(crate) type Parameters<'a> = &'a [&'a (dyn ToSql + Sync)];
 
 /// Dropping it closes the socket, which rolls back whatever was not committed.
-pub(crate) struct Connection {
+pub(crate) struct PgConnection {
     client: Client,
     socket: AbortHandle,
     prepared: BTreeMap<&'static str, Statement>,
 }
 
 /// The server sends them only as fast as they are taken.
-pub(crate) struct Rows(Pin<Box<RowStream>>);
+pub(crate) struct PgRows(Pin<Box<RowStream>>);
 
-impl Connection {
+impl PgConnection {
     pub(crate) fn open(config: &Config) -> Result<Self, StoreError> {
         let mut config = config.clone();
         config.options(format!("{OPTIONS} {}", config.get_options().unwrap_or_default()));
-        config.connect_timeout(config.get_connect_timeout().copied().unwrap_or(PATIENCE));
-        config.tcp_user_timeout(config.get_tcp_user_timeout().copied().unwrap_or(PATIENCE));
-        config.keepalives_idle(config.get_keepalives_idle().min(PATIENCE));
+        config.connect_timeout(config.get_connect_timeout().copied().unwrap_or(TIMEOUT));
+        config.tcp_user_timeout(config.get_tcp_user_timeout().copied().unwrap_or(TIMEOUT));
+        config.keepalives_idle(config.get_keepalives_idle().min(TIMEOUT));
         let (client, socket) = if config.get_ssl_mode() == SslMode::Require {
             let (tls, _) = MakeRustlsConnect::with_native_certs().map_err(|why| {
                 StoreError::Unreachable(format!("no certificate is trusted: {why:?}"))
@@ -90,9 +90,9 @@ impl Connection {
         &mut self,
         sql: &'static str,
         parameters: Parameters<'_>,
-    ) -> Result<Rows, StoreError> {
+    ) -> Result<PgRows, StoreError> {
         let statement = self.prepare(sql)?;
-        Ok(Rows(Box::pin(wait(self.client.query_raw(&statement, parameters.iter().copied()))?)))
+        Ok(PgRows(Box::pin(wait(self.client.query_raw(&statement, parameters.iter().copied()))?)))
     }
 
     pub(crate) fn row(
@@ -112,13 +112,13 @@ impl Connection {
     }
 }
 
-impl Drop for Connection {
+impl Drop for PgConnection {
     fn drop(&mut self) {
         self.socket.abort();
     }
 }
 
-impl Iterator for Rows {
+impl Iterator for PgRows {
     type Item = Result<Row, StoreError>;
 
     fn next(&mut self) -> Option<Self::Item> {

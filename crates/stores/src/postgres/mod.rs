@@ -22,16 +22,16 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use meridian_model::{Cluster, ClusterId, Peer, Shard, StoreKind};
-use meridian_protocol::Boot;
+use meridian_protocol::BootId;
 use tokio_postgres::Config;
 
-use self::connection::Connection;
+use self::connection::PgConnection;
 pub use self::formats::describe_formats;
-use crate::{Spec, Store, StoreError};
+use crate::{Store, StoreError, StoreSpec};
 
 /// Where one copy is kept, and whose it is. Making one sends no request.
 #[derive(Clone)]
-pub struct Place {
+pub struct PgShard {
     database: Config,
     cluster: ClusterId,
     node: String,
@@ -39,7 +39,7 @@ pub struct Place {
     shards: u16,
 }
 
-impl Place {
+impl PgShard {
     /// `None` unless the cluster file puts this role in PostgreSQL.
     pub fn of(cluster: &Cluster, peer: Peer) -> Result<Option<Self>> {
         let (Some(url), Some(host), Peer::Store { shard, .. }) =
@@ -65,22 +65,22 @@ impl Place {
     /// sibling's checkpoint in the folder `landing`.
     pub fn open(
         &self,
-        spec: &Spec,
-        boot: Boot,
+        spec: &StoreSpec,
+        boot: BootId,
         landing: &Path,
     ) -> Result<Arc<dyn Store>, StoreError> {
-        Ok(Arc::new(store::Postgres::open(Claim { place: self.clone(), boot }, spec, landing)?))
+        Ok(Arc::new(store::Postgres::open(PgLease { place: self.clone(), boot }, spec, landing)?))
     }
 
     /// Whether the copy could be opened now. It changes nothing.
     pub fn check(&self) -> Result<(), StoreError> {
-        write::begin_claim(&Claim { place: self.clone(), boot: Boot(0) }).map(drop)
+        write::begin_claim(&PgLease { place: self.clone(), boot: BootId(0) }).map(drop)
     }
 
     /// Makes the copy empty.
     pub fn discard(&self) -> Result<(), StoreError> {
         let forget = "DELETE FROM shards WHERE shard = $1 AND cluster = $2 AND node = $3";
-        let mut connection = Connection::open(&self.database)?;
+        let mut connection = PgConnection::open(&self.database)?;
         connection.execute(forget, &[&self.number(), &self.cluster.0, &self.node]).map(drop)
     }
 
@@ -90,12 +90,12 @@ impl Place {
 }
 
 /// One boot's hold on its place.
-struct Claim {
-    place: Place,
-    boot: Boot,
+struct PgLease {
+    place: PgShard,
+    boot: BootId,
 }
 
-impl Claim {
+impl PgLease {
     fn boot(&self) -> i64 {
         self.boot.0.cast_signed()
     }

@@ -2,17 +2,18 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use meridian_model::query::{Answer, Filter, QueryError};
+use meridian_model::query::{KeyFilter, QueryAnswer, QueryError};
 use meridian_model::{Buckets, Key, Name, Position, Selection, limits};
 use tokio_postgres::Row;
 
-use super::connection::{Connection, Rows};
+use super::connection::{PgConnection, PgRows};
 use super::row::{self, FOR_EVER, bigint, column, escape};
-use super::{Claim, write};
-use crate::answers::{self, Found, Page, Sums, Wanted};
-use crate::exchange::{self, Version};
+use super::{PgLease, write};
+use crate::answers::{self, DigestBuilder, GetBuilder, ScanBuilder, SelectedNames};
+use crate::exchange::{self, EntityVersion};
 use crate::{
-    AnswerError, Checkpoint, Gauge, Header, ITEM_WORK, LOOKUP_WORK, Pace, Spec, StoreError,
+    AnswerError, Checkpoint, ITEM_WORK, LOOKUP_WORK, QueryMeter, ScrubThrottle, StoreError,
+    StoreHeader, StoreSpec,
 };
 
 /// What one statement of a scan or a scrub gives, and the entities that one of a get looks up.
@@ -51,19 +52,19 @@ const SCRUB: &str = "SELECT key, name, until, state FROM versions
     WHERE bucket >= $1 AND bucket < $2 AND (key, name, until) > ($3, $4, $5)
     ORDER BY key, name, until LIMIT $6";
 
-pub(crate) struct Snapshot {
-    connection: Connection,
-    header: Header,
+pub(crate) struct PgSnapshot {
+    connection: PgConnection,
+    header: StoreHeader,
 }
 
-impl Snapshot {
-    pub(crate) fn begin(mut connection: Connection, claim: &Claim) -> Result<Self, StoreError> {
+impl PgSnapshot {
+    pub(crate) fn begin(mut connection: PgConnection, claim: &PgLease) -> Result<Self, StoreError> {
         connection.run("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY")?;
         let own = connection.row(HEADER, &[&claim.place.number(), &claim.boot()])?;
-        Ok(Self { connection, header: write::header(&own.ok_or_else(Claim::lost)?)? })
+        Ok(Self { connection, header: write::header(&own.ok_or_else(PgLease::lost)?)? })
     }
 
-    pub(crate) fn end(self) -> Result<Connection, StoreError> {
+    pub(crate) fn end(self) -> Result<PgConnection, StoreError> {
         self.connection.run("COMMIT")?;
         Ok(self.connection)
     }
@@ -78,21 +79,26 @@ impl Snapshot {
 
     pub(crate) fn get(
         &mut self,
-        (at, gauge): (Position, &Gauge),
+        (at, query_meter): (Position, &QueryMeter),
         asked: &[(Key, Selection)],
-    ) -> Result<Answer, AnswerError> {
-        answers::charge_for_names(gauge, asked)?;
-        let mut found = Found::new(gauge, asked.len());
+    ) -> Result<QueryAnswer, AnswerError> {
+        answers::charge_for_names(query_meter, asked)?;
+        let mut found = GetBuilder::new(query_meter, asked.len());
         for (some, first) in asked.chunks(ROWS).zip((0..).step_by(ROWS)) {
             let keys = BTreeSet::from_iter(some.iter().map(|(key, _)| (key.as_str(), "")));
-            let whole = self.look_up((at, gauge), keys)?.map(|row| {
-                let version = charged(&row?, gauge)?;
+            let whole = self.look_up((at, query_meter), keys)?.map(|row| {
+                let version = charged(&row?, query_meter)?;
                 Ok((version.entity.clone(), version))
             });
             let whole = whole.collect::<Result<BTreeMap<_, _>, AnswerError>>()?;
             for ((key, selection), nth) in some.iter().zip(first..) {
                 if let Some(version) = whole.get(key) {
-                    self.select((at, gauge), version, &Wanted::new(selection), &mut found)?;
+                    self.select(
+                        (at, query_meter),
+                        version,
+                        &SelectedNames::new(selection),
+                        &mut found,
+                    )?;
                     found.end_entity(nth, version.state.removed_at);
                 }
             }
@@ -103,24 +109,24 @@ impl Snapshot {
     /// The rows with these keys and names, in the same order.
     fn look_up<'a>(
         &mut self,
-        (at, gauge): (Position, &Gauge),
+        (at, query_meter): (Position, &QueryMeter),
         places: impl IntoIterator<Item = (&'a str, &'a str)>,
-    ) -> Result<Rows, AnswerError> {
+    ) -> Result<PgRows, AnswerError> {
         let (keys, names): (Vec<_>, Vec<_>) =
             places.into_iter().map(|(key, name)| (escape(key), escape(name))).unzip();
-        gauge.spend(LOOKUP_WORK * keys.len())?;
+        query_meter.spend(LOOKUP_WORK * keys.len())?;
         Ok(self.connection.query(GET, &[&keys, &names, &bigint(at)])?)
     }
 
     fn select(
         &mut self,
-        (at, gauge): (Position, &Gauge),
-        whole: &Version,
-        wanted: &Wanted<'_>,
-        found: &mut Found<'_>,
+        (at, query_meter): (Position, &QueryMeter),
+        whole: &EntityVersion,
+        wanted: &SelectedNames<'_>,
+        found: &mut GetBuilder<'_>,
     ) -> Result<(), AnswerError> {
-        let mut take = |version: &Version| {
-            gauge.spend(version.state.cells.weight())?;
+        let mut take = |version: &EntityVersion| {
+            query_meter.spend(version.state.cells.weight())?;
             let mut cells = version.state.cells.borrowed().filter(|cell| wanted.contains(cell.0));
             Ok(cells.try_for_each(|cell| found.push(cell))?)
         };
@@ -128,18 +134,20 @@ impl Snapshot {
         let mut rows = match (whole.split_at, wanted.names()) {
             (None, _) => return take(whole),
             (_, None) => self.connection.query(GET_SPLIT, &[&escape(key), &at_sql])?,
-            (_, Some(names)) => self.look_up((at, gauge), names.iter().map(|name| (key, *name)))?,
+            (_, Some(names)) => {
+                self.look_up((at, query_meter), names.iter().map(|name| (key, *name)))?
+            }
         };
-        rows.try_for_each(|row| take(&charged(&row?, gauge)?))
+        rows.try_for_each(|row| take(&charged(&row?, query_meter)?))
     }
 
     pub(crate) fn scan(
         &mut self,
-        (at, gauge): (Position, &Gauge),
-        (own, filter): (Buckets, &Filter),
+        (at, query_meter): (Position, &QueryMeter),
+        (own, filter): (Buckets, &KeyFilter),
         (after, after_attribute): (Option<&Key>, Option<&Name>),
         limit: u32,
-    ) -> Result<Answer, AnswerError> {
+    ) -> Result<QueryAnswer, AnswerError> {
         // No key that starts with the prefix comes after this.
         let last =
             format!("{}{}", filter.prefix, char::MAX.to_string().repeat(limits::KEY_BYTES / 4));
@@ -150,7 +158,7 @@ impl Snapshot {
         let [first, last] = [first, last].map(escape);
         let start = own.start.max(filter.buckets.start).min(own.end) as i16;
         let end = own.end.min(filter.buckets.end) as i16;
-        let mut page = Page::new(gauge, limit);
+        let mut page = ScanBuilder::new(query_meter, limit);
         let past_all = char::MAX.to_string().repeat(limits::NAME_BYTES);
         let key = after.map_or_else(String::new, |key| escape(key));
         let mut place = (key, after_attribute.map_or(past_all, |name| escape(name)));
@@ -158,8 +166,8 @@ impl Snapshot {
         if let Some((entity, past)) = after.zip(after_attribute).filter(|it| filter.matches(it.0))
             && own.holds(entity)
         {
-            for row in self.look_up((at, gauge), [(entity.as_str(), "")])? {
-                let version = charged(&row?, gauge)?;
+            for row in self.look_up((at, query_meter), [(entity.as_str(), "")])? {
+                let version = charged(&row?, query_meter)?;
                 let mut rest = version.state.cells.borrowed().filter(|cell| cell.0 > past.as_str());
                 rest.try_for_each(|cell| page.push(entity, cell))?;
             }
@@ -176,7 +184,7 @@ impl Snapshot {
                 let (row, is_full) = (row?, page.is_full());
                 (count, place) = (count + 1, (column(&row, "key")?, column(&row, "name")?));
                 if !is_full {
-                    let Version { entity, state, .. } = charged(&row, gauge)?;
+                    let EntityVersion { entity, state, .. } = charged(&row, query_meter)?;
                     state.cells.borrowed().try_for_each(|cell| page.push(&entity, cell))?;
                 }
             }
@@ -187,22 +195,26 @@ impl Snapshot {
     pub(crate) fn digest(
         &mut self,
         at: Position,
-        spec: &Spec,
-        gauge: &Gauge,
-    ) -> Result<Answer, AnswerError> {
+        spec: &StoreSpec,
+        query_meter: &QueryMeter,
+    ) -> Result<QueryAnswer, AnswerError> {
         let (start, end, at) = (spec.buckets.start as i16, spec.buckets.end as i16, bigint(at));
-        let count = self.connection.row(COUNT, &[&start, &end, &at])?.ok_or_else(Claim::lost)?;
-        let (count, mut sums) = (column::<i64>(&count, "count")?, Sums::new(&spec.attributes));
+        let count = self.connection.row(COUNT, &[&start, &end, &at])?.ok_or_else(PgLease::lost)?;
+        let (count, mut sums) =
+            (column::<i64>(&count, "count")?, DigestBuilder::new(&spec.attributes));
         for (row, done) in self.connection.query(DIGEST, &[&start, &end, &at])?.zip(0..) {
-            gauge.show(done, count as u64)?;
-            let Version { entity, state, .. } = row::version(&row?)?;
+            query_meter.show(done, count as u64)?;
+            let EntityVersion { entity, state, .. } = row::version(&row?)?;
             state.cells.borrowed().for_each(|cell| sums.add(&entity, cell));
         }
         Ok(sums.into())
     }
 
     /// `None` at position 0, where an import may be waiting for its fold.
-    pub(crate) fn checkpoint(self, spec: &Spec) -> Result<Option<Box<dyn Checkpoint>>, StoreError> {
+    pub(crate) fn checkpoint(
+        self,
+        spec: &StoreSpec,
+    ) -> Result<Option<Box<dyn Checkpoint>>, StoreError> {
         let Self { mut connection, header } = self;
         if header.mark().position == Position::ZERO {
             return Ok(None);
@@ -226,16 +238,16 @@ impl Snapshot {
     }
 }
 
-fn charged(row: &Row, gauge: &Gauge) -> Result<Version, AnswerError> {
-    gauge.spend(ITEM_WORK + column::<&[u8]>(row, "state")?.len())?;
+fn charged(row: &Row, query_meter: &QueryMeter) -> Result<EntityVersion, AnswerError> {
+    query_meter.spend(ITEM_WORK + column::<&[u8]>(row, "state")?.len())?;
     Ok(row::version(row)?)
 }
 
 /// It holds no snapshot, which would keep the server from vacuuming for hours.
 pub(crate) fn scrub(
-    mut connection: Connection,
+    mut connection: PgConnection,
     own: Buckets,
-    pace: Pace<'_>,
+    pace: ScrubThrottle<'_>,
 ) -> Result<(), StoreError> {
     let (start, end, most) = (own.start as i16, own.end as i16, ROWS as i64);
     let mut after = (String::new(), String::new(), 0_i64);

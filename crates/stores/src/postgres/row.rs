@@ -9,9 +9,9 @@ use meridian_model::{Bucket, Format, Position, Value, Write, codec};
 use tokio_postgres::Row;
 use tokio_postgres::types::FromSql;
 
-use super::connection::{Connection, Parameters, unreachable};
+use super::connection::{Parameters, PgConnection, unreachable};
 use crate::StoreError;
-use crate::exchange::Version;
+use crate::exchange::EntityVersion;
 
 /// The `until` of an entity's newest version.
 pub(crate) const FOR_EVER: i64 = i64::MAX;
@@ -40,12 +40,12 @@ pub(crate) fn column<'a, T: FromSql<'a>>(row: &'a Row, name: &str) -> Result<T, 
 }
 
 /// From a row's `state`, which has a checksum.
-pub(crate) fn version(row: &Row) -> Result<Version, StoreError> {
+pub(crate) fn version(row: &Row) -> Result<EntityVersion, StoreError> {
     Ok(codec::unseal(Format::Postgres, column(row, "state")?)?)
 }
 
 /// Makes `version` the next, forgetting the removals that are due.
-pub(crate) fn advance(version: &mut Version, at: Position, write: &Write, due: Position) {
+pub(crate) fn advance(version: &mut EntityVersion, at: Position, write: &Write, due: Position) {
     let (since, state) = (&mut version.since, &mut version.state);
     *since = at;
     if write.removed {
@@ -63,7 +63,7 @@ pub(crate) fn advance(version: &mut Version, at: Position, write: &Write, due: P
 }
 
 /// `None` if nothing is left of the entity or the attribute, so that its row may go in time.
-fn attributes(version: &Version) -> Option<String> {
+fn attributes(version: &EntityVersion) -> Option<String> {
     let (state, is_split) = (&version.state, version.split_at.is_some());
     let spelt = |cell: &Cell| {
         let value = match cell.value.as_ref()? {
@@ -96,8 +96,8 @@ pub(crate) struct Inserts {
 impl Inserts {
     pub(crate) fn add(
         &mut self,
-        connection: &mut Connection,
-        version: &Version,
+        connection: &mut PgConnection,
+        version: &EntityVersion,
         until: i64,
     ) -> Result<(), StoreError> {
         let sealed = codec::seal(Format::Postgres, version);
@@ -114,7 +114,7 @@ impl Inserts {
         if self.bytes >= INSERT_BYTES { self.flush(connection) } else { Ok(()) }
     }
 
-    pub(crate) fn flush(&mut self, connection: &mut Connection) -> Result<(), StoreError> {
+    pub(crate) fn flush(&mut self, connection: &mut PgConnection) -> Result<(), StoreError> {
         let Self { since, until, buckets, keys, names, splits, attributes, states, bytes, .. } =
             &std::mem::replace(self, Self { added: self.added, ..Self::default() });
         if *bytes > 0 {

@@ -5,29 +5,30 @@ use std::path::{Path, PathBuf};
 use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use meridian_model::query::{Answer, Query, QueryError};
+use meridian_model::query::{Query, QueryAnswer, QueryError};
 use meridian_model::{FoldNumber, Position};
-use meridian_protocol::records::{FeedBatch, Mark};
+use meridian_protocol::records::{FeedBatch, Watermark};
 
-use super::Claim;
-use super::connection::Connection;
-use super::read::{self, Snapshot};
-use super::write::Writer;
-use crate::exchange::Landing;
+use super::PgLease;
+use super::connection::PgConnection;
+use super::read::{self, PgSnapshot};
+use super::write::PgWriter;
+use crate::exchange::StagingStore;
 use crate::{
-    AnswerError, Checkpoint, Chunk, Dataset, Gauge, Medium, Pace, Spec, Store, StoreError, Urge,
+    AnswerError, Checkpoint, Chunk, Dataset, Medium, QueryMeter, SaveUrgency, ScrubThrottle, Store,
+    StoreError, StoreSpec,
 };
 
 pub(crate) struct Postgres {
-    claim: Arc<Claim>,
-    spec: Spec,
-    writer: Mutex<Writer>,
+    claim: Arc<PgLease>,
+    spec: StoreSpec,
+    writer: Mutex<PgWriter>,
     /// What is committed, and whether `save` has been called since. That is how a host learns of it.
-    standing: Mutex<(Mark, Urge)>,
+    progress: Mutex<(Watermark, SaveUrgency)>,
     /// Never more than have been in use at once, which the desks limit.
-    idle: Mutex<Vec<Connection>>,
-    landing: Mutex<Option<Landing>>,
-    landing_folder: PathBuf,
+    idle: Mutex<Vec<PgConnection>>,
+    staging: Mutex<Option<StagingStore>>,
+    staging_folder: PathBuf,
 }
 
 fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
@@ -35,39 +36,43 @@ fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 }
 
 impl Postgres {
-    pub(crate) fn open(claim: Claim, spec: &Spec, landing: &Path) -> Result<Self, StoreError> {
+    pub(crate) fn open(
+        claim: PgLease,
+        spec: &StoreSpec,
+        landing: &Path,
+    ) -> Result<Self, StoreError> {
         let claim = Arc::new(claim);
-        let writer = Writer::open(Arc::clone(&claim), spec)?;
+        let writer = PgWriter::open(Arc::clone(&claim), spec)?;
         let store = Self {
             claim,
             spec: spec.clone(),
-            standing: Mutex::new((writer.header.mark(), Urge::Content)),
+            progress: Mutex::new((writer.header.mark(), SaveUrgency::NotNeeded)),
             writer: Mutex::new(writer),
             idle: Mutex::default(),
-            landing: Mutex::default(),
-            landing_folder: landing.to_owned(),
+            staging: Mutex::default(),
+            staging_folder: landing.to_owned(),
         };
-        store.clear_landing(&mut None)?;
+        store.clear_staging(&mut None)?;
         Ok(store)
     }
 
     fn write(
         &self,
-        step: impl FnOnce(&mut Writer) -> Result<(), StoreError>,
+        step: impl FnOnce(&mut PgWriter) -> Result<(), StoreError>,
     ) -> Result<(), StoreError> {
         let mut writer = lock(&self.writer);
         step(&mut writer)?;
-        *lock(&self.standing) = (writer.header.mark(), Urge::Due);
+        *lock(&self.progress) = (writer.header.mark(), SaveUrgency::Due);
         Ok(())
     }
 
-    fn connect(&self) -> Result<Connection, StoreError> {
-        Connection::open(&self.claim.place.database)
+    fn connect(&self) -> Result<PgConnection, StoreError> {
+        PgConnection::open(&self.claim.place.database)
     }
 
-    fn clear_landing(&self, landing: &mut Option<Landing>) -> Result<(), StoreError> {
+    fn clear_staging(&self, landing: &mut Option<StagingStore>) -> Result<(), StoreError> {
         *landing = None;
-        match std::fs::remove_dir_all(&self.landing_folder) {
+        match std::fs::remove_dir_all(&self.staging_folder) {
             Err(error) if error.kind() != ErrorKind::NotFound => Err(error.into()),
             _ => Ok(()),
         }
@@ -83,43 +88,44 @@ impl Store for Postgres {
         self.write(|writer| writer.apply(first, batches))
     }
 
-    fn applied(&self) -> Mark {
-        lock(&self.standing).0
+    fn applied(&self) -> Watermark {
+        lock(&self.progress).0
     }
 
-    fn saved(&self) -> Mark {
+    fn saved(&self) -> Watermark {
         self.applied()
     }
 
-    fn urge(&self) -> Urge {
-        lock(&self.standing).1
+    fn save_urgency(&self) -> SaveUrgency {
+        lock(&self.progress).1
     }
 
     fn save(&self) -> Result<(), StoreError> {
-        lock(&self.standing).1 = Urge::Content;
+        lock(&self.progress).1 = SaveUrgency::NotNeeded;
         Ok(())
     }
 
     fn answer_under(
         &self,
-        gauge: &Gauge,
+        query_meter: &QueryMeter,
         at: Position,
         query: &Query,
-    ) -> Result<Answer, AnswerError> {
+    ) -> Result<QueryAnswer, AnswerError> {
         if at > self.applied().position {
             return Err(QueryError::Unavailable.into());
         }
         let idle = lock(&self.idle).pop();
-        let mut snapshot = Snapshot::begin(idle.map_or_else(|| self.connect(), Ok)?, &self.claim)?;
+        let mut snapshot =
+            PgSnapshot::begin(idle.map_or_else(|| self.connect(), Ok)?, &self.claim)?;
         // A query that fails may have left rows unread, so its connection is not kept.
         let answer = match (snapshot.check(at), query) {
             (Err(error), _) => Err(error),
-            (Ok(()), Query::Get(asked)) => Ok(snapshot.get((at, gauge), asked)?),
+            (Ok(()), Query::Get(asked)) => Ok(snapshot.get((at, query_meter), asked)?),
             (Ok(()), Query::Scan { filter, after, after_attribute, limit }) => {
                 let after = (after.as_ref(), after_attribute.as_ref());
-                Ok(snapshot.scan((at, gauge), (self.spec.buckets, filter), after, *limit)?)
+                Ok(snapshot.scan((at, query_meter), (self.spec.buckets, filter), after, *limit)?)
             }
-            (Ok(()), Query::Digest { .. }) => Ok(snapshot.digest(at, &self.spec, gauge)?),
+            (Ok(()), Query::Digest { .. }) => Ok(snapshot.digest(at, &self.spec, query_meter)?),
             (Ok(()), _) => Err(QueryError::Unsupported),
         };
         let connection = snapshot.end()?;
@@ -128,22 +134,22 @@ impl Store for Postgres {
     }
 
     fn checkpoint(&self) -> Result<Option<Box<dyn Checkpoint>>, StoreError> {
-        Snapshot::begin(self.connect()?, &self.claim)?.checkpoint(&self.spec)
+        PgSnapshot::begin(self.connect()?, &self.claim)?.checkpoint(&self.spec)
     }
 
     fn restore(&self, chunk: &Chunk) -> Result<(), StoreError> {
-        let mut landing = lock(&self.landing);
+        let mut landing = lock(&self.staging);
         if chunk.number == 0 {
-            self.clear_landing(&mut landing)?;
-            *landing = Some(Landing::open(&self.spec, Medium::Folder(&self.landing_folder))?);
+            self.clear_staging(&mut landing)?;
+            *landing = Some(StagingStore::open(&self.spec, Medium::Folder(&self.staging_folder))?);
         }
         let landed = landing.as_ref().ok_or(StoreError::BadCheckpoint)?.take(chunk)?;
         let Some((header, versions)) = landed else { return Ok(()) };
         self.write(|writer| writer.restore(header, versions))?;
-        self.clear_landing(&mut landing)
+        self.clear_staging(&mut landing)
     }
 
-    fn scrub(&self, pace: Pace<'_>) -> Result<(), StoreError> {
+    fn scrub(&self, pace: ScrubThrottle<'_>) -> Result<(), StoreError> {
         read::scrub(self.connect()?, self.spec.buckets, pace)
     }
 }

@@ -8,11 +8,11 @@ use meridian_model::query::EntityState;
 use meridian_model::{FoldNumber, Format, Key, Position, Write, codec};
 use meridian_protocol::records::FeedBatch;
 
-use super::Claim;
-use super::connection::Connection;
+use super::PgLease;
+use super::connection::PgConnection;
 use super::row::{self, FOR_EVER, Inserts, bigint, column, escape};
-use crate::exchange::{Version, Versions};
-use crate::{Dataset, Header, Horizon, Spec, StoreError, answers};
+use crate::exchange::{EntityVersion, Versions};
+use crate::{Dataset, Horizon, StoreError, StoreHeader, StoreSpec, answers};
 
 /// One step drops this many spent rows more than it adds, so that none takes long.
 const SWEEP_ROWS: usize = 1_000;
@@ -63,20 +63,20 @@ const SWEEP: &str = "DELETE FROM versions WHERE ctid = ANY (ARRAY(
     LIMIT $5))";
 
 /// Those of one entity, in order.
-type Writes<'a> = Vec<(Position, &'a Write)>;
+type EntityWrites<'a> = Vec<(Position, &'a Write)>;
 
 /// After an error it must be dropped.
-pub(crate) struct Writer {
-    claim: Arc<Claim>,
-    spec: Spec,
-    connection: Connection,
-    pub(crate) header: Header,
+pub(crate) struct PgWriter {
+    claim: Arc<PgLease>,
+    spec: StoreSpec,
+    connection: PgConnection,
+    pub(crate) header: StoreHeader,
     /// No row is left that this horizon has no need of.
     swept: Horizon,
 }
 
-impl Writer {
-    pub(crate) fn open(claim: Arc<Claim>, spec: &Spec) -> Result<Self, StoreError> {
+impl PgWriter {
+    pub(crate) fn open(claim: Arc<PgLease>, spec: &StoreSpec) -> Result<Self, StoreError> {
         let (connection, header) = begin_claim(&claim)?;
         connection.run("COMMIT")?;
         let (spec, swept) = (spec.clone(), Horizon::default());
@@ -104,7 +104,11 @@ impl Writer {
         self.replace(self.header.clone(), versions)
     }
 
-    pub(crate) fn restore(&mut self, header: Header, versions: Versions) -> Result<(), StoreError> {
+    pub(crate) fn restore(
+        &mut self,
+        header: StoreHeader,
+        versions: Versions,
+    ) -> Result<(), StoreError> {
         self.swept = Horizon::default();
         self.replace(header, versions)
     }
@@ -118,7 +122,7 @@ impl Writer {
         for (batch, nth) in batches.iter().zip(0..) {
             header.advance(first + nth, batch, &self.spec.tuning);
         }
-        let mut by_entity = BTreeMap::<&Key, Writes<'_>>::new();
+        let mut by_entity = BTreeMap::<&Key, EntityWrites<'_>>::new();
         for entry in batches.iter().flat_map(|batch| &batch.entries) {
             for write in &entry.writes {
                 by_entity.entry(&write.entity).or_default().push((entry.position, write));
@@ -141,8 +145,8 @@ impl Writer {
     /// Ends the newest version of each entity at its first write, and gives those versions.
     fn overtake(
         &mut self,
-        by_entity: &[(&Key, Writes<'_>)],
-    ) -> Result<BTreeMap<Key, Version>, StoreError> {
+        by_entity: &[(&Key, EntityWrites<'_>)],
+    ) -> Result<BTreeMap<Key, EntityVersion>, StoreError> {
         let firsts = by_entity.iter().map(|(key, writes)| (escape(key), bigint(writes[0].0)));
         let (keys, firsts): (Vec<_>, Vec<_>) = firsts.unzip();
         let rows = self.connection.query(OVERTAKE, &[&keys, &firsts])?;
@@ -153,8 +157,8 @@ impl Writer {
     fn write(
         &mut self,
         inserts: &mut Inserts,
-        mut version: Version,
-        writes: &Writes<'_>,
+        mut version: EntityVersion,
+        writes: &EntityWrites<'_>,
         horizon: Horizon,
     ) -> Result<(), StoreError> {
         for (nth, &(at, write)) in writes.iter().enumerate() {
@@ -194,7 +198,7 @@ impl Writer {
     fn add_attributes(
         &mut self,
         inserts: &mut Inserts,
-        version: &mut Version,
+        version: &mut EntityVersion,
     ) -> Result<(), StoreError> {
         let cells = std::mem::take(&mut version.state.cells);
         if version.split_at.is_none() {
@@ -203,7 +207,7 @@ impl Writer {
         }
         cells.into_iter().try_for_each(|cell| {
             let state = EntityState { cells: vec![cell].into(), removed_at: None };
-            inserts.add(&mut self.connection, &Version { state, ..version.clone() }, FOR_EVER)
+            inserts.add(&mut self.connection, &EntityVersion { state, ..version.clone() }, FOR_EVER)
         })
     }
 
@@ -224,8 +228,8 @@ impl Writer {
     /// Queries see the old rows until the new ones are all there.
     fn replace(
         &mut self,
-        header: Header,
-        versions: impl Iterator<Item = Result<(Version, Option<Position>), StoreError>>,
+        header: StoreHeader,
+        versions: impl Iterator<Item = Result<(EntityVersion, Option<Position>), StoreError>>,
     ) -> Result<(), StoreError> {
         let ((start, end), mut inserts) = (self.buckets(), Inserts::default());
         self.begin(&header)?;
@@ -239,16 +243,16 @@ impl Writer {
     }
 
     /// The lock on the shard's row keeps a later boot waiting until this transaction has ended.
-    fn begin(&mut self, next: &Header) -> Result<(), StoreError> {
+    fn begin(&mut self, next: &StoreHeader) -> Result<(), StoreError> {
         let (shard, boot, header) =
             (self.claim.place.number(), self.claim.boot(), codec::seal(Format::Postgres, next));
         let (position, oldest) = (bigint(next.mark().position), bigint(next.horizon().oldest));
         self.connection.run("BEGIN")?;
         let moved = self.connection.execute(MOVE, &[&shard, &boot, &position, &oldest, &header])?;
-        if moved == 1 { Ok(()) } else { Err(Claim::lost()) }
+        if moved == 1 { Ok(()) } else { Err(PgLease::lost()) }
     }
 
-    fn commit(&mut self, next: Header) -> Result<(), StoreError> {
+    fn commit(&mut self, next: StoreHeader) -> Result<(), StoreError> {
         self.connection.run("COMMIT")?;
         self.header = next;
         Ok(())
@@ -260,8 +264,8 @@ impl Writer {
 }
 
 /// Nothing has changed until the connection commits.
-pub(crate) fn begin_claim(claim: &Claim) -> Result<(Connection, Header), StoreError> {
-    let mut connection = Connection::open(&claim.place.database)?;
+pub(crate) fn begin_claim(claim: &PgLease) -> Result<(PgConnection, StoreHeader), StoreError> {
+    let mut connection = PgConnection::open(&claim.place.database)?;
     connection.run(IMPATIENT)?;
     connection
         .run("BEGIN; SELECT pg_advisory_xact_lock(hashtext(current_setting('search_path')))")?;
@@ -270,14 +274,14 @@ pub(crate) fn begin_claim(claim: &Claim) -> Result<(Connection, Header), StoreEr
     Ok((connection, header))
 }
 
-fn absent(entity: &Key) -> Version {
+fn absent(entity: &Key) -> EntityVersion {
     let (since, split_at, state) = Default::default();
-    Version { entity: entity.clone(), since, split_at, state }
+    EntityVersion { entity: entity.clone(), since, split_at, state }
 }
 
 /// Asking first spares a role the right to create what is already there.
-fn create_tables(connection: &mut Connection) -> Result<(), StoreError> {
-    let found = connection.row(SURVEY, &[])?.ok_or_else(Claim::lost)?;
+fn create_tables(connection: &mut PgConnection) -> Result<(), StoreError> {
+    let found = connection.row(SURVEY, &[])?.ok_or_else(PgLease::lost)?;
     if !column::<bool>(&found, "is_utf8")? {
         return Err(StoreError::Unreachable("the database's encoding must be UTF8".into()));
     }
@@ -291,7 +295,7 @@ fn create_tables(connection: &mut Connection) -> Result<(), StoreError> {
 }
 
 /// Two nodes that shared a place would count as two safe copies, and be one.
-fn take_over(connection: &mut Connection, claim: &Claim) -> Result<Header, StoreError> {
+fn take_over(connection: &mut PgConnection, claim: &PgLease) -> Result<StoreHeader, StoreError> {
     let (place, shard) = (&claim.place, claim.place.number());
     if let Some(rival) = connection.row(RIVAL, &[&shard, &place.cluster.0, &place.node])? {
         let node: &str = column(&rival, "node")?;
@@ -302,10 +306,10 @@ fn take_over(connection: &mut Connection, claim: &Claim) -> Result<Header, Store
     }
     let (of, boot) = (place.shards as i16, claim.boot());
     let own = connection.row(CLAIM, &[&shard, &of, &place.cluster.0, &place.node, &boot])?;
-    header(&own.ok_or_else(Claim::lost)?)
+    header(&own.ok_or_else(PgLease::lost)?)
 }
 
-pub(crate) fn header(shard: &tokio_postgres::Row) -> Result<Header, StoreError> {
+pub(crate) fn header(shard: &tokio_postgres::Row) -> Result<StoreHeader, StoreError> {
     let sealed: Option<&[u8]> = column(shard, "header")?;
     Ok(sealed.map(|it| codec::unseal(Format::Postgres, it)).transpose()?.unwrap_or_default())
 }

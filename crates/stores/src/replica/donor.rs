@@ -2,16 +2,16 @@
 //!
 //! A checkpoint can be read only once, so the last window of its chunks is kept for pulls that
 //! are repeated. A late first pull can start a second checkpoint under the name of one that is
-//! gone, so each chunk says which [`Edition`] it is of.
+//! gone, so each chunk says which [`CheckpointId`] it is of.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use meridian_model::{FoldNumber, Instant, Peer, codec};
-use meridian_protocol::{Boot, Effect, Message, Seeding, SendTo};
+use meridian_protocol::{BootId, Effect, Message, SeedMessage, SendTo};
 
-use super::job::{Job, Work};
-use super::seeker::WINDOW;
+use super::job::{JobKind, StoreJob};
+use super::recipient::WINDOW;
 use crate::{Checkpoint, Chunk, Store, StoreError};
 
 /// Each holds a window of chunks, and keeps old files from being deleted.
@@ -21,13 +21,13 @@ pub(super) const MAX_TRANSFERS: usize = 3;
 const LEASE: Duration = Duration::from_secs(30);
 
 /// Tells one checkpoint from every other.
-pub(crate) type Edition = (Boot, u64);
+pub(crate) type CheckpointId = (BootId, u64);
 
 /// Who pulls, and the number that they chose.
-type Name = (Peer, u64);
+type TransferKey = (Peer, u64);
 
-struct Transfer {
-    edition: Edition,
+struct SeedTransfer {
+    checkpoint_id: CheckpointId,
     at_least: FoldNumber,
     /// `None` before the first job, during any, and after the last.
     checkpoint: Option<Box<dyn Checkpoint>>,
@@ -38,56 +38,56 @@ struct Transfer {
     pulled: Instant,
 }
 
-impl Transfer {
+impl SeedTransfer {
     fn is_all_cut(&self) -> bool {
         self.recent.back().is_some_and(|chunk| chunk.last)
     }
 }
 
 pub(super) struct Donor {
-    last_edition: Edition,
-    transfers: BTreeMap<Name, Transfer>,
+    last_checkpoint_id: CheckpointId,
+    transfers: BTreeMap<TransferKey, SeedTransfer>,
     job_out: bool,
 }
 
 /// The job of cutting one more chunk.
-pub(super) struct Cutting {
-    edition: Edition,
+pub(super) struct ChunkJob {
+    checkpoint_id: CheckpointId,
     at_least: FoldNumber,
     checkpoint: Option<Box<dyn Checkpoint>>,
 }
 
-pub(super) struct Cut {
-    edition: Edition,
+pub(super) struct ChunkResult {
+    checkpoint_id: CheckpointId,
     /// `None` if the store has no checkpoint that is late enough.
     chunk: Option<Chunk>,
     checkpoint: Option<Box<dyn Checkpoint>>,
 }
 
-impl Cutting {
-    pub(super) fn run(self, store: &dyn Store) -> Result<Cut, StoreError> {
-        let Self { edition, at_least, checkpoint } = self;
+impl ChunkJob {
+    pub(super) fn run(self, store: &dyn Store) -> Result<ChunkResult, StoreError> {
+        let Self { checkpoint_id, at_least, checkpoint } = self;
         let checkpoint = if checkpoint.is_some() { checkpoint } else { store.checkpoint()? };
         let Some(mut checkpoint) = checkpoint.filter(|it| it.mark().fold >= at_least) else {
-            return Ok(Cut { edition, chunk: None, checkpoint: None });
+            return Ok(ChunkResult { checkpoint_id, chunk: None, checkpoint: None });
         };
         let mut chunk = checkpoint.next_chunk()?;
-        chunk.data = codec::encode(&(edition, chunk.data));
+        chunk.data = codec::encode(&(checkpoint_id, chunk.data));
         let checkpoint = (!chunk.last).then_some(checkpoint);
-        Ok(Cut { edition, chunk: Some(chunk), checkpoint })
+        Ok(ChunkResult { checkpoint_id, chunk: Some(chunk), checkpoint })
     }
 }
 
 impl Donor {
-    pub(super) fn new(boot: Boot) -> Self {
-        Self { last_edition: (boot, 0), transfers: BTreeMap::new(), job_out: false }
+    pub(super) fn new(boot: BootId) -> Self {
+        Self { last_checkpoint_id: (boot, 0), transfers: BTreeMap::new(), job_out: false }
     }
 
     /// `at_least` is `None` if this copy is in no state to start a transfer.
     pub(super) fn pulled(
         &mut self,
         now: Instant,
-        name: Name,
+        name: TransferKey,
         number: u64,
         at_least: Option<FoldNumber>,
         effects: &mut Vec<Effect>,
@@ -103,7 +103,7 @@ impl Donor {
         }
     }
 
-    fn start(&mut self, now: Instant, name: Name, at_least: FoldNumber) {
+    fn start(&mut self, now: Instant, name: TransferKey, at_least: FoldNumber) {
         if self.transfers.contains_key(&name) {
             return;
         }
@@ -113,9 +113,9 @@ impl Donor {
             let Some((&old, _)) = spent.min_by_key(|(_, transfer)| transfer.pulled) else { return };
             self.transfers.remove(&old);
         }
-        self.last_edition.1 += 1;
-        let transfer = Transfer {
-            edition: self.last_edition,
+        self.last_checkpoint_id.1 += 1;
+        let transfer = SeedTransfer {
+            checkpoint_id: self.last_checkpoint_id,
             at_least,
             checkpoint: None,
             cut: 0,
@@ -126,21 +126,25 @@ impl Donor {
         self.transfers.insert(name, transfer);
     }
 
-    pub(super) fn job(&mut self) -> Option<Job> {
+    pub(super) fn job(&mut self) -> Option<StoreJob> {
         if self.job_out {
             return None;
         }
         let hungry =
             self.transfers.values_mut().filter(|it| it.cut < it.wanted && !it.is_all_cut());
-        let Transfer { edition, at_least, checkpoint, .. } = hungry.min_by_key(|it| it.pulled)?;
+        let SeedTransfer { checkpoint_id, at_least, checkpoint, .. } =
+            hungry.min_by_key(|it| it.pulled)?;
         self.job_out = true;
-        let (edition, at_least, checkpoint) = (*edition, *at_least, checkpoint.take());
-        Some(Job(Work::Cut(Cutting { edition, at_least, checkpoint })))
+        let (checkpoint_id, at_least, checkpoint) = (*checkpoint_id, *at_least, checkpoint.take());
+        Some(StoreJob(JobKind::ReadChunk(ChunkJob { checkpoint_id, at_least, checkpoint })))
     }
 
-    pub(super) fn cut(&mut self, cut: Cut, effects: &mut Vec<Effect>) {
+    pub(super) fn cut(&mut self, cut: ChunkResult, effects: &mut Vec<Effect>) {
         self.job_out = false;
-        let found = self.transfers.iter_mut().find(|(_, transfer)| transfer.edition == cut.edition);
+        let found = self
+            .transfers
+            .iter_mut()
+            .find(|(_, transfer)| transfer.checkpoint_id == cut.checkpoint_id);
         let Some((&name, transfer)) = found else { return };
         let Some(chunk) = cut.chunk else {
             self.transfers.remove(&name);
@@ -160,11 +164,11 @@ impl Donor {
     }
 }
 
-fn send((to, transfer): Name, chunk: &Chunk, effects: &mut Vec<Effect>) {
+fn send((to, transfer): TransferKey, chunk: &Chunk, effects: &mut Vec<Effect>) {
     let Chunk { number: chunk, data, last } = chunk.clone();
-    effects.send(to, Message::Seeding(Seeding::Chunk { transfer, chunk, data, last }));
+    effects.send(to, Message::Seeding(SeedMessage::Chunk { transfer, chunk, data, last }));
 }
 
-fn decline((to, transfer): Name, effects: &mut Vec<Effect>) {
-    effects.send(to, Message::Seeding(Seeding::Declined { transfer }));
+fn decline((to, transfer): TransferKey, effects: &mut Vec<Effect>) {
+    effects.send(to, Message::Seeding(SeedMessage::Declined { transfer }));
 }

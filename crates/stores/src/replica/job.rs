@@ -5,26 +5,26 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use bytes::Bytes;
-use meridian_model::query::{Answer, Budget, Query, QueryError};
+use meridian_model::query::{Query, QueryAnswer, QueryBudget, QueryError};
 use meridian_model::{Buckets, Peer, Position, StoreKind, codec, limits};
 use meridian_protocol::planted::Bug;
-use meridian_protocol::records::{FeedBatch, Mark};
-use meridian_protocol::{Message, Ticket};
+use meridian_protocol::records::{FeedBatch, Watermark};
+use meridian_protocol::{CorrelationId, Message};
 
-use super::donor::{Cut, Cutting};
+use super::donor::{ChunkJob, ChunkResult};
 use super::feed;
-use super::queries::Waiting;
-use super::seeker::Progress;
+use super::queries::WaitingQuery;
+use super::recipient::RestoreProgress;
 use crate::engine_store::parts;
-use crate::{AnswerError, Chunk, Gauge, Recipes, Store, StoreError, Urge};
+use crate::{AnswerError, Chunk, QueryMeter, Recipes, SaveUrgency, Store, StoreError};
 
 /// Answers to one gateway share a message until it is this large.
 const MESSAGE_BYTES: usize = 1 << 20;
 const SMALL_APPLY_BYTES: usize = 192 << 10;
 
-/// Jobs at one desk must never wait for those at another.
+/// Jobs at one job class must never wait for those at another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Desk {
+pub enum JobClass {
     /// Applies, imports and restores.
     Apply,
     Save,
@@ -35,23 +35,23 @@ pub enum Desk {
     /// Light searches, histories and scans.
     Query,
     /// Queries of any kind that have needed this budget.
-    Costly(Budget),
+    Costly(QueryBudget),
     /// Reads of the whole store, which may take minutes.
     Digest,
     /// Cuts a checkpoint into chunks for a sibling.
     Checkpoint,
 }
 
-impl Desk {
+impl JobClass {
     pub const ALL: [Self; 10] = [
         Self::Apply,
         Self::Save,
         Self::Urgent,
         Self::Disk,
         Self::Query,
-        Self::Costly(Budget::Medium),
-        Self::Costly(Budget::Heavy),
-        Self::Costly(Budget::Unlimited),
+        Self::Costly(QueryBudget::Medium),
+        Self::Costly(QueryBudget::Heavy),
+        Self::Costly(QueryBudget::Unlimited),
         Self::Digest,
         Self::Checkpoint,
     ];
@@ -62,15 +62,15 @@ impl Desk {
             // Enough to keep a solid-state disk busy.
             Self::Disk => 32,
             Self::Urgent => 4,
-            Self::Query | Self::Costly(Budget::Medium) | Self::Digest => 2,
+            Self::Query | Self::Costly(QueryBudget::Medium) | Self::Digest => 2,
             Self::Apply | Self::Save | Self::Costly(_) | Self::Checkpoint => 1,
         }
     }
 }
 
-pub struct Job(pub(super) Work);
+pub struct StoreJob(pub(super) JobKind);
 
-pub(super) enum Work {
+pub(super) enum JobKind {
     /// The records that come next after what the store has applied.
     Apply {
         records: Vec<Bytes>,
@@ -79,66 +79,66 @@ pub(super) enum Work {
     },
     Save,
     Answer {
-        desk: Desk,
-        questions: Vec<Waiting>,
+        job_class: JobClass,
+        questions: Vec<WaitingQuery>,
     },
     /// One query, which the replica can watch and stop.
     AnswerCostly {
-        question: Question,
-        gauge: Arc<Gauge>,
+        question: QueuedQuery,
+        query_meter: Arc<QueryMeter>,
     },
-    Audit {
+    Digest {
         at: Position,
         query: Query,
-        gauge: Arc<Gauge>,
+        query_meter: Arc<QueryMeter>,
     },
-    Cut(Cutting),
+    ReadChunk(ChunkJob),
     Restore {
         transfer: u64,
         chunk: Chunk,
     },
 }
 
-pub(super) struct Question {
+pub(super) struct QueuedQuery {
     pub(super) from: Peer,
-    pub(super) ticket: Ticket,
+    pub(super) correlation_id: CorrelationId,
     pub(super) at: Position,
-    pub(super) budget: Budget,
+    pub(super) budget: QueryBudget,
     pub(super) query: Query,
 }
 
-pub(super) type Response = Result<Answer, QueryError>;
+pub(super) type QueryResponse = Result<QueryAnswer, QueryError>;
 
-pub struct Done {
-    pub(super) outcome: Outcome,
+pub struct JobDone {
+    pub(super) outcome: JobOutcome,
     replies: Vec<(Peer, Message)>,
 }
 
-pub(super) enum Outcome {
+pub(super) enum JobOutcome {
     /// Unless it is `whole`, the job stopped at a record that made no sense.
     Applied {
-        mark: Mark,
+        mark: Watermark,
         whole: bool,
-        urge: Urge,
+        save_urgency: SaveUrgency,
     },
     Saved {
-        mark: Mark,
-        urge: Urge,
+        mark: Watermark,
+        save_urgency: SaveUrgency,
     },
-    /// With the gets that it left for [`Desk::Disk`].
-    Answered(Desk, Vec<Waiting>),
-    AnsweredCostly(Arc<Gauge>),
-    Audited(Arc<Gauge>, Response),
-    Cut(Cut),
+    /// With the gets that it left for [`JobClass::Disk`].
+    Answered(JobClass, Vec<WaitingQuery>),
+    AnsweredCostly(Arc<QueryMeter>),
+    Digested(Arc<QueryMeter>, QueryResponse),
+    ChunkRead(ChunkResult),
     Restored {
         transfer: u64,
-        progress: Progress,
-        applied: Mark,
-        saved: Mark,
+        progress: RestoreProgress,
+        applied: Watermark,
+        saved: Watermark,
     },
 }
 
-impl Done {
+impl JobDone {
     /// A host may send these from the thread that ran the job, which spares a get one hand-off.
     /// The replica sends any that are left.
     pub fn replies(&mut self) -> impl Iterator<Item = (Peer, Message)> + '_ {
@@ -146,78 +146,88 @@ impl Done {
     }
 }
 
-impl Job {
-    pub fn desk(&self) -> Desk {
+impl StoreJob {
+    pub fn job_class(&self) -> JobClass {
         match &self.0 {
-            Work::Apply { .. } | Work::Restore { .. } => Desk::Apply,
-            Work::Save => Desk::Save,
-            Work::Answer { desk, .. } => *desk,
-            Work::AnswerCostly { question, .. } => Desk::Costly(question.budget),
-            Work::Audit { .. } => Desk::Digest,
-            Work::Cut(_) => Desk::Checkpoint,
+            JobKind::Apply { .. } | JobKind::Restore { .. } => JobClass::Apply,
+            JobKind::Save => JobClass::Save,
+            JobKind::Answer { job_class, .. } => *job_class,
+            JobKind::AnswerCostly { question, .. } => JobClass::Costly(question.budget),
+            JobKind::Digest { .. } => JobClass::Digest,
+            JobKind::ReadChunk(_) => JobClass::Checkpoint,
         }
     }
 
     /// Whether it is only urgent queries, or a few records to apply.
     pub fn is_small(&self) -> bool {
         match &self.0 {
-            Work::Apply { records, .. } => {
+            JobKind::Apply { records, .. } => {
                 records.iter().map(Bytes::len).sum::<usize>() <= SMALL_APPLY_BYTES
             }
-            Work::Answer { desk, .. } => *desk == Desk::Urgent,
+            JobKind::Answer { job_class, .. } => *job_class == JobClass::Urgent,
             _ => false,
         }
     }
 
     /// Has a digest call `pause` often, at points where it keeps nobody waiting.
     pub fn throttle(&self, pause: impl Fn() + Send + Sync + 'static) {
-        if let Work::Audit { gauge, .. } = &self.0 {
-            gauge.throttle(pause);
+        if let JobKind::Digest { query_meter, .. } = &self.0 {
+            query_meter.throttle(pause);
         }
     }
 
     /// After an error, drop the replica and its store, and do what the error says.
-    pub fn run(self, store: &dyn Store) -> Result<Done, StoreError> {
+    pub fn run(self, store: &dyn Store) -> Result<JobDone, StoreError> {
         let mut replies = Vec::new();
         let outcome = match self.0 {
-            Work::Apply { records, kind, importer } => {
+            JobKind::Apply { records, kind, importer } => {
                 let whole = apply(store, kind, &records, &importer)?;
-                Outcome::Applied { mark: store.applied(), whole, urge: store.urge() }
+                JobOutcome::Applied {
+                    mark: store.applied(),
+                    whole,
+                    save_urgency: store.save_urgency(),
+                }
             }
-            Work::Save => {
+            JobKind::Save => {
                 store.save()?;
-                Outcome::Saved { mark: store.saved(), urge: store.urge() }
+                JobOutcome::Saved { mark: store.saved(), save_urgency: store.save_urgency() }
             }
-            Work::Answer { desk, questions } => {
+            JobKind::Answer { job_class, questions } => {
                 let mut left = Vec::new();
-                replies = answer(store, desk, questions, &mut left)?;
-                Outcome::Answered(desk, left)
+                replies = answer(store, job_class, questions, &mut left)?;
+                JobOutcome::Answered(job_class, left)
             }
-            Work::AnswerCostly { question: Question { from, ticket, at, query, .. }, gauge } => {
-                let answers = vec![(ticket, for_asker(store.answer_under(&gauge, at, &query))?)];
-                if !gauge.is_abandoned() {
+            JobKind::AnswerCostly {
+                question: QueuedQuery { from, correlation_id, at, query, .. },
+                query_meter,
+            } => {
+                let answers = vec![(
+                    correlation_id,
+                    for_asker(store.answer_under(&query_meter, at, &query))?,
+                )];
+                if !query_meter.is_abandoned() {
                     let applied = store.applied().position;
                     replies.push((from, Message::Answers { applied, answers }));
                 }
-                Outcome::AnsweredCostly(gauge)
+                JobOutcome::AnsweredCostly(query_meter)
             }
-            Work::Audit { at, query, gauge } => {
-                let response = for_asker(store.answer_under(&gauge, at, &query))?;
-                Outcome::Audited(gauge, response)
+            JobKind::Digest { at, query, query_meter } => {
+                let response = for_asker(store.answer_under(&query_meter, at, &query))?;
+                JobOutcome::Digested(query_meter, response)
             }
-            Work::Cut(cutting) => Outcome::Cut(cutting.run(store)?),
-            Work::Restore { transfer, chunk } => {
+            JobKind::ReadChunk(cutting) => JobOutcome::ChunkRead(cutting.run(store)?),
+            JobKind::Restore { transfer, chunk } => {
                 let progress = match store.restore(&chunk) {
-                    Ok(()) if chunk.last => Progress::Finished,
-                    Ok(()) => Progress::Taken,
-                    Err(StoreError::BadCheckpoint) => Progress::Refused,
+                    Ok(()) if chunk.last => RestoreProgress::Finished,
+                    Ok(()) => RestoreProgress::Taken,
+                    Err(StoreError::BadCheckpoint) => RestoreProgress::Refused,
                     Err(failure) => return Err(failure),
                 };
                 let (applied, saved) = (store.applied(), store.saved());
-                Outcome::Restored { transfer, progress, applied, saved }
+                JobOutcome::Restored { transfer, progress, applied, saved }
             }
         };
-        Ok(Done { outcome, replies })
+        Ok(JobDone { outcome, replies })
     }
 }
 
@@ -231,7 +241,7 @@ fn apply(
     let mut reached = store.applied().position;
     let decode = |record: &Bytes| {
         let batch = parts::rest(feed::decode(record, kind)?, reached);
-        let batch = Some(batch).filter(|batch| is_sound(reached, batch))?;
+        let batch = Some(batch).filter(|batch| is_well_formed(reached, batch))?;
         reached = batch.through;
         Some(batch)
     };
@@ -249,7 +259,7 @@ fn apply(
 }
 
 /// A store panics at a batch that does not fit, and nothing from the network may cause that.
-fn is_sound(reached: Position, batch: &FeedBatch) -> bool {
+fn is_well_formed(reached: Position, batch: &FeedBatch) -> bool {
     let positions = batch.entries.iter().map(|entry| entry.position);
     let bounded = [batch.after].into_iter().chain(positions).chain([batch.through.next()]);
     let mut writes = batch.entries.iter().flat_map(|entry| &entry.writes);
@@ -260,7 +270,7 @@ fn is_sound(reached: Position, batch: &FeedBatch) -> bool {
 }
 
 /// Sorts what the asker is told from what the host is.
-fn for_asker(result: Result<Answer, AnswerError>) -> Result<Response, StoreError> {
+fn for_asker(result: Result<QueryAnswer, AnswerError>) -> Result<QueryResponse, StoreError> {
     match result {
         Ok(answer) => Ok(Ok(answer)),
         Err(AnswerError::Query(error)) => Ok(Err(error)),
@@ -270,18 +280,19 @@ fn for_asker(result: Result<Answer, AnswerError>) -> Result<Response, StoreError
 
 fn answer(
     store: &dyn Store,
-    desk: Desk,
-    questions: Vec<Waiting>,
-    left: &mut Vec<Waiting>,
+    job_class: JobClass,
+    questions: Vec<WaitingQuery>,
+    left: &mut Vec<WaitingQuery>,
 ) -> Result<Vec<(Peer, Message)>, StoreError> {
     let mut replies = Vec::new();
     let mut gathered = BTreeMap::<Peer, (Vec<_>, usize)>::new();
     let message = |answers| Message::Answers { applied: store.applied().position, answers };
     for waiting in questions {
-        let Question { from, ticket, at, budget, ref query } = waiting.question;
-        let gauge = Gauge::new(budget);
-        let gauge = if desk == Desk::Urgent { gauge.without_waiting() } else { gauge };
-        let result = match for_asker(store.answer_under(&gauge, at, query)) {
+        let QueuedQuery { from, correlation_id, at, budget, ref query } = waiting.question;
+        let query_meter = QueryMeter::new(budget);
+        let query_meter =
+            if job_class == JobClass::Urgent { query_meter.without_waiting() } else { query_meter };
+        let result = match for_asker(store.answer_under(&query_meter, at, query)) {
             Err(StoreError::WouldBlock) => {
                 left.push(waiting);
                 continue;
@@ -290,7 +301,7 @@ fn answer(
         };
         let (answers, bytes) = gathered.entry(from).or_default();
         *bytes += codec::encoded_len(&result);
-        answers.push((ticket, result));
+        answers.push((correlation_id, result));
         if *bytes >= MESSAGE_BYTES {
             replies.extend(gathered.remove(&from).map(|(answers, _)| (from, message(answers))));
         }
@@ -335,7 +346,7 @@ mod tests {
     use meridian_model::{Attributes, Changes, Entry, Region, ValueRef, Write};
 
     use super::*;
-    use crate::{Medium, MemoryDisk, Spec, Tuning};
+    use crate::{Medium, MemoryDisk, StoreSpec, Tuning};
 
     /// One fold of 1.6 MB, in which each of ten entities is described twice.
     fn large_fold() -> Bytes {
@@ -354,7 +365,7 @@ mod tests {
         let (attributes, mut tuning) = (Attributes::freight(), Tuning::tiny());
         // So that some of the fold is settled into pages before each save.
         tuning.index.recent_bytes = 1 << 10;
-        let spec = Spec { kind: StoreKind::Index, buckets: Buckets::ALL, attributes, tuning };
+        let spec = StoreSpec { kind: StoreKind::Index, buckets: Buckets::ALL, attributes, tuning };
         let open = |disk: &MemoryDisk| crate::open(&spec, Medium::Memory(disk)).unwrap();
         let (fold, importer) = ([large_fold()], Importer::new(Recipes::default(), Buckets::ALL));
         let state = |store: &dyn Store| {
@@ -372,7 +383,7 @@ mod tests {
             if apply(&*store, spec.kind, &fold, &importer).is_ok() {
                 break;
             }
-            disk.mend();
+            disk.repair();
             let store = open(&disk);
             resumed_at.push(store.applied().position.0);
             if store.applied().fold != unharmed.applied().fold {

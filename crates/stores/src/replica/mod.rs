@@ -1,21 +1,21 @@
 //! The role that runs one copy of one shard: it follows a feed, answers queries, and re-seeds.
 //!
-//! A [`Replica`] never touches its [`Store`]. It hands out [`Job`]s, which its host runs wherever
-//! it likes and gives back as [`Done`], in any order:
+//! A [`StoreReplica`] never touches its [`Store`]. It hands out [`StoreJob`]s, which its host runs
+//! wherever it likes and gives back as [`JobDone`], in any order:
 //!
 //! ```text
 //! step(inputs)*, done(..)*, step(Tick)  ->  jobs()  ->  job.run(store)  ->  done(..)
 //! ```
 //!
-//! No [`Desk`] ever has more jobs out than its width, so a host's queues need no limits of their
-//! own. Whatever has to wait, waits here, where it can be batched, refused or dropped.
+//! No [`JobClass`] ever has more jobs out than its width, so a host's queues need no limits of
+//! their own. Whatever has to wait, waits here, where it can be batched, refused or dropped.
 
-mod audits;
+mod digests;
 pub(crate) mod donor;
 mod feed;
 mod job;
 mod queries;
-mod seeker;
+mod recipient;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -24,19 +24,21 @@ use std::time::Duration;
 use bytes::Bytes;
 use meridian_model::{Cluster, FoldNumber, Index, Instant, Lane, Peer, StoreKind};
 use meridian_protocol::disk::TapeId;
-use meridian_protocol::records::Mark;
-use meridian_protocol::status::{Activity, Status, StoreStatus};
-use meridian_protocol::timing::{HEARTBEAT, SILENCE};
-use meridian_protocol::{Boot, Effect, Flow, Input, Message, Order, Role, Seeding, SendTo};
-use meridian_replication::{EARLY_BYTES, Follower, Source};
+use meridian_protocol::records::Watermark;
+use meridian_protocol::status::{Status, StoreActivity, StoreStatus};
+use meridian_protocol::timing::{FAILURE_TIMEOUT, HEARTBEAT};
+use meridian_protocol::{
+    AdminCommand, BootId, Effect, Input, Message, Role, SeedMessage, SendTo, TapeMessage,
+};
+use meridian_replication::{EARLY_BYTES, Follower, TapeSource};
 
-use crate::{Recipes, Store, Urge};
+use crate::{Recipes, SaveUrgency, Store};
 use donor::Donor;
 pub use feed::decode as decode_feed;
-pub use job::{Desk, Done, Job};
-use job::{Importer, Outcome, Work};
-use queries::Queries;
-use seeker::Seeker;
+use job::{Importer, JobKind, JobOutcome};
+pub use job::{JobClass, JobDone, StoreJob};
+use queries::QueryScheduler;
+use recipient::Recipient;
 
 /// How often the stripe is told what it may trim.
 const REPORT_EVERY: Duration = Duration::from_secs(1);
@@ -47,12 +49,13 @@ const APPLY_RECORDS: usize = 1_024;
 
 /// The publisher's window keeps the backlog well below this. Records past it are asked for again.
 const BACKLOG_BYTES: usize = 32 << 20;
-/// The most that waits in a replica: its feed, its parked queries, and a line at each of six desks.
+/// The most that waits in a replica: its feed, its parked queries, and a line at each of six job
+/// classes.
 pub const REPLICA_BYTES: usize = BACKLOG_BYTES + EARLY_BYTES + 7 * queries::QUEUE_BYTES;
 /// The most chunks of checkpoints that it holds. It either seeds others or is seeded, and then has fewer.
-pub const SEEDING_CHUNKS: usize = donor::MAX_TRANSFERS * seeker::WINDOW as usize;
+pub const SEEDING_CHUNKS: usize = donor::MAX_TRANSFERS * recipient::WINDOW as usize;
 
-pub struct Replica {
+pub struct StoreReplica {
     kind: StoreKind,
     /// The replicas in every region: none trims what is not saved in two.
     stripe: Vec<Peer>,
@@ -61,26 +64,26 @@ pub struct Replica {
     follower: Follower,
     /// The last record that had arrived when it last asked for the next in a hurry. It is `None` if
     /// it never does that: a key-value store's feed is prompt anyway, and a stream's readers always wait.
-    hurried_after: Option<Index>,
-    backlog: Backlog,
-    applied: Mark,
-    saved: Mark,
-    urge: Urge,
+    expedited_after: Option<Index>,
+    apply_queue: ApplyQueue,
+    applied: Watermark,
+    saved: Watermark,
+    save_urgency: SaveUrgency,
     /// A fold that a stripe replica has asked to have saved.
     wanted: FoldNumber,
-    /// Whether a job is out at [`Desk::Apply`], and at [`Desk::Save`].
+    /// Whether a job is out at [`JobClass::Apply`], and at [`JobClass::Save`].
     applying: bool,
     saving: bool,
     held: bool,
-    cramped: bool,
+    low_on_disk: bool,
     stranded_since: Option<Instant>,
-    seeker: Option<Seeker>,
+    recipient: Option<Recipient>,
     /// Names the next transfer that this replica asks for.
     transfer: u64,
     seedings: u64,
     donor: Donor,
-    queries: Queries,
-    jobs: Vec<Job>,
+    queries: QueryScheduler,
+    jobs: Vec<StoreJob>,
     outbox: Vec<Effect>,
     report_at: Instant,
     beat_at: Instant,
@@ -88,15 +91,15 @@ pub struct Replica {
 
 /// Feed records that have arrived, and are not in a job yet.
 #[derive(Default)]
-struct Backlog {
+struct ApplyQueue {
     /// The last record that has arrived.
     head: Index,
     records: VecDeque<Bytes>,
     bytes: usize,
 }
 
-impl Backlog {
-    fn after(applied: Mark) -> Self {
+impl ApplyQueue {
+    fn after(applied: Watermark) -> Self {
         Self { head: applied.fold.into(), ..Self::default() }
     }
 
@@ -125,12 +128,12 @@ impl Backlog {
     }
 }
 
-impl Replica {
+impl StoreReplica {
     /// `store` is newly opened, and is the one that every job will be run on.
     pub fn new(
         cluster: &Cluster,
         me: Peer,
-        boot: Boot,
+        boot: BootId,
         store: &dyn Store,
         recipes: Recipes,
         now: Instant,
@@ -143,12 +146,12 @@ impl Replica {
         let source = |lane: Lane| {
             let peer = Peer::Stripe { region, stripe, lane };
             if cluster.host(peer) == cluster.host(me) {
-                return Source::ranked(peer, 0);
+                return TapeSource::ranked(peer, 0);
             }
             let lanes = cluster.lanes().len();
             let turn =
                 if spread.is_multiple_of(2) { lane.index() } else { lanes - 1 - lane.index() };
-            Source::ranked(peer, 1 + turn as u8).or_as_leader(u8::MAX)
+            TapeSource::ranked(peer, 1 + turn as u8).or_as_leader(u8::MAX)
         };
         let follower = Follower::new(TapeId::Feed, cluster.lanes().map(source));
         let copies = cluster.regions().flat_map(|region| cluster.copies(region, kind, shard));
@@ -162,23 +165,23 @@ impl Replica {
             siblings,
             importer: Arc::new(Importer::new(recipes, cluster.shard_buckets(kind, shard))),
             follower,
-            hurried_after: matches!(kind, StoreKind::Index | StoreKind::Archive)
+            expedited_after: matches!(kind, StoreKind::Index | StoreKind::Archive)
                 .then_some(Index::ZERO),
-            backlog: Backlog::after(store.applied()),
+            apply_queue: ApplyQueue::after(store.applied()),
             applied: store.applied(),
             saved: store.saved(),
-            urge: store.urge(),
+            save_urgency: store.save_urgency(),
             wanted: FoldNumber::ZERO,
             applying: false,
             saving: false,
             held: false,
-            cramped: false,
+            low_on_disk: false,
             stranded_since: None,
-            seeker: None,
+            recipient: None,
             transfer: boot.0,
             seedings: 0,
             donor: Donor::new(boot),
-            queries: Queries::default(),
+            queries: QueryScheduler::default(),
             jobs: Vec::new(),
             outbox: Vec::new(),
             report_at: now,
@@ -187,36 +190,38 @@ impl Replica {
     }
 
     /// Drain it after each `Tick`.
-    pub fn jobs(&mut self) -> impl Iterator<Item = Job> + '_ {
+    pub fn jobs(&mut self) -> impl Iterator<Item = StoreJob> + '_ {
         self.jobs.drain(..)
     }
 
     /// Counts as an input: follow a batch of them with one `Tick`.
-    pub fn done(&mut self, now: Instant, mut done: Done) {
+    pub fn done(&mut self, now: Instant, mut done: JobDone) {
         done.replies().for_each(|(to, message)| self.outbox.send(to, message));
         match done.outcome {
-            Outcome::Applied { mark, whole, urge } => {
-                (self.applying, self.applied, self.urge) = (false, mark, urge);
+            JobOutcome::Applied { mark, whole, save_urgency } => {
+                (self.applying, self.applied, self.save_urgency) = (false, mark, save_urgency);
                 if !whole {
-                    self.backlog = Backlog::after(mark);
+                    self.apply_queue = ApplyQueue::after(mark);
                 }
             }
-            Outcome::Saved { mark, urge } => {
-                (self.saving, self.saved, self.urge) = (false, mark, urge);
+            JobOutcome::Saved { mark, save_urgency } => {
+                (self.saving, self.saved, self.save_urgency) = (false, mark, save_urgency);
                 self.report_at = now;
             }
-            Outcome::Answered(desk, left) => self.queries.answered(desk, left),
-            Outcome::AnsweredCostly(gauge) => self.queries.answered_costly(&gauge),
-            Outcome::Audited(gauge, response) => self.queries.audits.finished(&gauge, response),
-            Outcome::Cut(cut) => self.donor.cut(cut, &mut self.outbox),
-            Outcome::Restored { transfer, progress, applied, saved } => {
+            JobOutcome::Answered(job_class, left) => self.queries.answered(job_class, left),
+            JobOutcome::AnsweredCostly(query_meter) => self.queries.answered_costly(&query_meter),
+            JobOutcome::Digested(query_meter, response) => {
+                self.queries.digests.finished(&query_meter, response)
+            }
+            JobOutcome::ChunkRead(cut) => self.donor.cut(cut, &mut self.outbox),
+            JobOutcome::Restored { transfer, progress, applied, saved } => {
                 (self.applying, self.applied, self.saved) = (false, applied, saved);
-                let seeker = self.seeker.as_mut().expect("it stays while a restore is out");
-                if seeker.restored(now, transfer, progress) {
-                    self.stop_seeking();
-                    self.backlog = Backlog::after(applied);
+                let recipient = self.recipient.as_mut().expect("it stays while a restore is out");
+                if recipient.restored(now, transfer, progress) {
+                    self.stop_seeding();
+                    self.apply_queue = ApplyQueue::after(applied);
                     self.seedings += 1;
-                    self.urge = Urge::Content;
+                    self.save_urgency = SaveUrgency::NotNeeded;
                 }
             }
         }
@@ -225,10 +230,10 @@ impl Replica {
     fn receive(&mut self, now: Instant, from: Peer, message: Message) {
         match message {
             Message::Offers { leads, tapes } => self.follower.offered(now, from, leads, &tapes),
-            Message::Flow(TapeId::Feed, Flow::Records { first, records }) => {
-                let next = self.follower.received(now, from, self.backlog.head, first, records);
-                if self.seeker.is_none() {
-                    self.backlog.extend(next);
+            Message::Tape(TapeId::Feed, TapeMessage::Records { first, records }) => {
+                let next = self.follower.received(now, from, self.apply_queue.head, first, records);
+                if self.recipient.is_none() {
+                    self.apply_queue.extend(next);
                 }
             }
             Message::Queries(asked) => self.queries.admit(now, from, asked, self.applied.position),
@@ -236,14 +241,14 @@ impl Replica {
             Message::Save(fold) if self.wanted <= self.saved.fold || fold < self.wanted => {
                 self.wanted = fold;
             }
-            Message::Cancel(tickets) => self.queries.cancel(from, &tickets),
+            Message::Cancel(correlation_ids) => self.queries.cancel(from, &correlation_ids),
             Message::Seeding(seeding) if self.siblings.contains(&from) => match seeding {
-                Seeding::Pull { transfer, chunk, at_least } => {
-                    let fit = self.seeker.is_none() && self.applied.fold >= at_least;
+                SeedMessage::Pull { transfer, chunk, at_least } => {
+                    let fit = self.recipient.is_none() && self.applied.fold >= at_least;
                     let at_least = fit.then_some(at_least);
                     self.donor.pulled(now, (from, transfer), chunk, at_least, &mut self.outbox);
                 }
-                reply => self.seeker.iter_mut().for_each(|it| it.receive(now, from, &reply)),
+                reply => self.recipient.iter_mut().for_each(|it| it.receive(now, from, &reply)),
             },
             _ => {}
         }
@@ -252,12 +257,12 @@ impl Replica {
     fn tick(&mut self, now: Instant, effects: &mut Vec<Effect>) {
         effects.append(&mut self.outbox);
         self.check_stranded(now);
-        if let Some(seeker) = &mut self.seeker {
-            self.follower.rest(now, effects);
+        if let Some(recipient) = &mut self.recipient {
+            self.follower.pause(now, effects);
             self.queries.refuse_all();
-            seeker.tick(now, &self.siblings, effects);
-            if !self.applying && !self.held && !self.cramped {
-                self.jobs.extend(seeker.job().inspect(|_| self.applying = true));
+            recipient.tick(now, &self.siblings, effects);
+            if !self.applying && !self.held && !self.low_on_disk {
+                self.jobs.extend(recipient.job().inspect(|_| self.applying = true));
             }
         } else {
             self.follow(now, effects);
@@ -268,7 +273,7 @@ impl Replica {
             self.donor.expire(now);
         }
         self.queries.tick(now, self.applied.position, &mut self.jobs, effects);
-        self.hurry(effects);
+        self.expedite(effects);
         self.jobs.extend(self.donor.job());
         if now >= self.report_at {
             self.report_at = now + REPORT_EVERY;
@@ -278,73 +283,78 @@ impl Replica {
 
     fn follow(&mut self, now: Instant, effects: &mut Vec<Effect>) {
         if self.is_stopped() {
-            self.follower.rest(now, effects);
+            self.follower.pause(now, effects);
         } else {
-            self.follower.tick(now, self.backlog.head, self.applied.fold.into(), effects);
+            self.follower.tick(now, self.apply_queue.head, self.applied.fold.into(), effects);
         }
-        if !self.applying && !self.is_stopped() && self.urge < Urge::Full && self.backlog.bytes > 0
+        if !self.applying
+            && !self.is_stopped()
+            && self.save_urgency < SaveUrgency::Full
+            && self.apply_queue.bytes > 0
         {
             self.applying = true;
-            let (records, importer) = (self.backlog.take(), Arc::clone(&self.importer));
-            self.jobs.push(Job(Work::Apply { records, kind: self.kind, importer }));
+            let (records, importer) = (self.apply_queue.take(), Arc::clone(&self.importer));
+            self.jobs.push(StoreJob(JobKind::Apply { records, kind: self.kind, importer }));
         }
         let is_wanted = self.saved.fold < self.wanted && self.wanted <= self.applied.fold;
-        if !self.saving && (self.urge >= Urge::Due || is_wanted) {
+        if !self.saving && (self.save_urgency >= SaveUrgency::Due || is_wanted) {
             self.saving = true;
-            self.jobs.push(Job(Work::Save));
+            self.jobs.push(StoreJob(JobKind::Save));
         }
     }
 
     /// Asks once for each message of the feed, and only when it has nothing left to apply.
-    fn hurry(&mut self, effects: &mut Vec<Effect>) {
-        let is_starved = self.queries.are_parked() && !self.applying && self.backlog.bytes == 0;
-        if let Some(asked) = self.hurried_after.as_mut().filter(|it| **it != self.backlog.head)
+    fn expedite(&mut self, effects: &mut Vec<Effect>) {
+        let is_starved = self.queries.are_parked() && !self.applying && self.apply_queue.bytes == 0;
+        if let Some(asked) =
+            self.expedited_after.as_mut().filter(|it| **it != self.apply_queue.head)
             && let Some(source) = self.follower.source().filter(|_| is_starved)
         {
-            *asked = self.backlog.head;
-            effects.send(source, Message::Hurry);
+            *asked = self.apply_queue.head;
+            effects.send(source, Message::Expedite);
         }
     }
 
     /// Starts re-seeding if the feed is gone, and stops if it is back before any harm is done.
     fn check_stranded(&mut self, now: Instant) {
-        let base = self.follower.stranded(now, self.backlog.head).map(FoldNumber::from);
+        let base = self.follower.is_stranded(now, self.apply_queue.head).map(FoldNumber::from);
         self.stranded_since = base.map(|_| self.stranded_since.unwrap_or(now));
         // A replica of the stripe that has not been heard from yet may still have the records.
-        let is_sure = self.stranded_since.is_some_and(|since| now - since >= 2 * SILENCE);
+        let is_sure = self.stranded_since.is_some_and(|since| now - since >= 2 * FAILURE_TIMEOUT);
         let is_still =
-            !self.applying && !self.saving && !self.is_stopped() && self.backlog.bytes == 0;
-        match (&mut self.seeker, base) {
+            !self.applying && !self.saving && !self.is_stopped() && self.apply_queue.bytes == 0;
+        match (&mut self.recipient, base) {
             (None, Some(base)) if is_sure && is_still => {
-                self.seeker = Some(Seeker::new(now, base, self.transfer));
+                self.recipient = Some(Recipient::new(now, base, self.transfer));
             }
-            (Some(seeker), Some(base)) => seeker.need(base),
-            (Some(seeker), None)
-                if !seeker.has_touched_store() && self.follower.offered_head(now).is_some() =>
+            (Some(recipient), Some(base)) => recipient.need(base),
+            (Some(recipient), None)
+                if !recipient.has_touched_store() && self.follower.offered_head(now).is_some() =>
             {
-                self.stop_seeking();
+                self.stop_seeding();
             }
             _ => {}
         }
     }
 
     fn is_stopped(&self) -> bool {
-        self.held || self.cramped
+        self.held || self.low_on_disk
     }
 
-    fn stop_seeking(&mut self) {
-        self.transfer = self.seeker.take().map_or(self.transfer, |seeker| seeker.next_transfer());
+    fn stop_seeding(&mut self) {
+        self.transfer =
+            self.recipient.take().map_or(self.transfer, |recipient| recipient.next_transfer());
         self.stranded_since = None;
     }
 }
 
-impl Role for Replica {
+impl Role for StoreReplica {
     fn step(&mut self, now: Instant, input: Input, effects: &mut Vec<Effect>) {
         match input {
             Input::Message { from, message } => self.receive(now, from, message),
-            Input::Order(Order::Hold(held)) => self.held = held,
-            Input::Cramped(cramped) => self.cramped = cramped,
-            Input::Order(_) | Input::Synced(_) => {}
+            Input::Admin(AdminCommand::Hold(held)) => self.held = held,
+            Input::LowOnDisk(low_on_disk) => self.low_on_disk = low_on_disk,
+            Input::Admin(_) | Input::Synced(_) => {}
             Input::Tick => self.tick(now, effects),
         }
     }
@@ -355,11 +365,11 @@ impl Role for Replica {
 
     fn status(&self, _: Instant) -> Status {
         let activity = match self.importer.progress() {
-            Some((done, of)) => Activity::Importing { done, of },
-            None if self.cramped => Activity::Cramped,
-            None if self.held => Activity::Held,
-            None if self.seeker.is_some() => Activity::Seeding,
-            None => Activity::Following,
+            Some((done, of)) => StoreActivity::Importing { done, of },
+            None if self.low_on_disk => StoreActivity::LowOnDisk,
+            None if self.held => StoreActivity::Held,
+            None if self.recipient.is_some() => StoreActivity::Seeding,
+            None => StoreActivity::Following,
         };
         let Self { applied, saved, seedings, .. } = *self;
         let waiting = self.queries.waiting() as u64;

@@ -10,7 +10,7 @@
 //! - A server that fails is [`StoreError::Unreachable`], which costs the copy time and nothing else.
 //!   Only a file that the server says is missing or short is damage.
 
-mod shelf;
+mod blob_store;
 
 use std::fmt;
 use std::sync::{Arc, LazyLock};
@@ -22,8 +22,8 @@ use object_store::path::Path;
 use object_store::{ObjectStore, ObjectStoreExt, PutPayload, RetryConfig};
 use tokio::runtime::{Builder, Runtime};
 
-use self::shelf::Generation;
-use crate::{Shelf, StoreError};
+use self::blob_store::S3BlobStore;
+use crate::{BlobStore, StoreError};
 
 /// A request that fails is retried this often, and for this long, before the copy starts again
 /// from its last save.
@@ -38,13 +38,13 @@ static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
 
 /// A place on an S3 server. Making one sends no request.
 #[derive(Clone)]
-pub struct Folder {
+pub struct S3Folder {
     server: Arc<dyn ObjectStore>,
     bucket: String,
     path: Path,
 }
 
-impl Folder {
+impl S3Folder {
     /// `url` is `s3://BUCKET/PREFIX`. The endpoint and the credentials come from the usual `AWS_*`
     /// variables, or from the machine's role.
     pub fn new(url: &str) -> Result<Self> {
@@ -67,8 +67,8 @@ impl Folder {
     }
 
     /// The files of the copy that is kept here. Whoever opened it before can no longer save, or tidy.
-    pub fn open(&self) -> Result<Arc<dyn Shelf>, StoreError> {
-        Ok(Arc::new(Generation::claim(self.join(&self.generation()?.to_string()))?))
+    pub fn open(&self) -> Result<Arc<dyn BlobStore>, StoreError> {
+        Ok(Arc::new(S3BlobStore::claim(self.join(&self.generation()?.to_string()))?))
     }
 
     /// Makes the copy empty, without deleting anything. Gives the place of what it held.
@@ -86,7 +86,7 @@ impl Folder {
     }
 }
 
-impl fmt::Display for Folder {
+impl fmt::Display for S3Folder {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "s3://{}/{}", self.bucket, self.path)
     }

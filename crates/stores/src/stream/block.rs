@@ -13,7 +13,7 @@ use meridian_storage::varint;
 pub(super) const PARTITIONS: u8 = 16;
 
 /// In order of position. An entry's writes are never split between two blocks.
-pub(super) struct Block {
+pub(super) struct EventBlock {
     shard: Buckets,
     buckets: Vec<Bucket>,
     positions: Vec<Position>,
@@ -25,12 +25,12 @@ pub(super) struct Block {
 }
 
 /// A write as it is stored: its entity comes first, and the rest only if that matches.
-pub(super) struct Record<'a> {
+pub(super) struct EventRecord<'a> {
     pub(super) position: Position,
     bytes: &'a [u8],
 }
 
-impl<'a> Record<'a> {
+impl<'a> EventRecord<'a> {
     pub(super) fn entity(&self) -> Result<&'a str, DecodeError> {
         postcard::from_bytes(self.bytes).map_err(|_| DecodeError::Malformed)
     }
@@ -44,7 +44,7 @@ impl<'a> Record<'a> {
     }
 }
 
-impl Block {
+impl EventBlock {
     pub(super) fn new(shard: Buckets) -> Self {
         let (buckets, positions, spans, partitions) = Default::default();
         Self { shard, buckets, positions, spans, partitions, bytes: 0 }
@@ -85,14 +85,14 @@ impl Block {
         buckets: Buckets,
         after: Position,
         through: Position,
-    ) -> impl Iterator<Item = Record<'_>> {
+    ) -> impl Iterator<Item = EventRecord<'_>> {
         let edge = |edge| self.positions.partition_point(|position| *position <= edge);
         let (start, end) = (edge(after), edge(through.max(after)));
         let chosen = (start..).zip(&self.buckets[start..end]);
         chosen.filter(move |(_, bucket)| buckets.contains(**bucket)).map(|(nth, bucket)| {
             let Range { start, end } = self.spans[nth];
             let bytes = &self.partitions[self.partition_of(*bucket)][start as usize..end as usize];
-            Record { position: self.positions[nth], bytes }
+            EventRecord { position: self.positions[nth], bytes }
         })
     }
 

@@ -1,13 +1,13 @@
 //! The event stream: the committed entries by position, for as long as time and bytes allow.
 //!
-//! Entries are packed into [`Block`]s, and each block is a few rows of the engine, keyed by its last
-//! position. The newest blocks also stay in memory, so a subscriber that keeps up never meets the
-//! engine. Old blocks go a whole table at a time, and only once a save has recorded that nobody
-//! may ask for them.
+//! Entries are packed into [`EventBlock`]s, and each block is a few rows of the engine, keyed by
+//! its last position. The newest blocks also stay in memory, so a subscriber that keeps up never
+//! meets the engine. Old blocks go a whole table at a time, and only once a save has recorded that
+//! nobody may ask for them.
 
 mod block;
-pub(crate) mod ledger;
 mod page;
+pub(crate) mod size_index;
 #[cfg(test)]
 mod tests;
 
@@ -16,16 +16,17 @@ use std::ops::ControlFlow;
 use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, Mutex, MutexGuard, RwLock, RwLockReadGuard, RwLockWriteGuard};
 
-use block::{Block, PARTITIONS};
-use ledger::Ledger;
-use meridian_model::query::{Answer, Digest, Query, QueryError};
+use block::{EventBlock, PARTITIONS};
+use meridian_model::query::{Digest, Query, QueryAnswer, QueryError};
 use meridian_model::{Buckets, Position, codec};
 use meridian_protocol::records::FeedBatch;
-use meridian_storage::engine::{Engine, Sweeper};
-use page::Page;
+use meridian_storage::engine::{CompactionFilterFactory, Engine};
+use page::EventPage;
+use size_index::SizeIndex;
 
 use crate::{
-    AnswerError, Dataset, Horizon, LOOKUP_WORK, Schema, Spec, StoreError, Tuning, View, digest,
+    AnswerError, Dataset, Horizon, LOOKUP_WORK, QueryView, Schema, StoreError, StoreSpec, Tuning,
+    digest,
 };
 
 const BLOCK_TAG: u8 = b'b';
@@ -48,54 +49,54 @@ fn partition_key(block_key: &[u8], number: u8) -> Vec<u8> {
 
 /// Each save ends with the ledger, right behind its last block. So keys only ever rise, and no
 /// table is rewritten.
-fn ledger_key(last: Position) -> Vec<u8> {
+fn size_index_key(last: Position) -> Vec<u8> {
     partition_key(&block_key(last), PARTITIONS)
 }
 
-pub(crate) struct Stream {
+pub(crate) struct EventStream {
     engine: Arc<dyn Engine>,
     buckets: Buckets,
     tuning: Tuning,
-    ledger: Mutex<Ledger>,
-    tail: RwLock<Tail>,
+    size_index: Mutex<SizeIndex>,
+    tail: RwLock<StreamTail>,
 }
 
 /// Every write after `after`.
-struct Tail {
+struct StreamTail {
     after: Position,
     /// These are in the engine too.
-    closed: VecDeque<Arc<Block>>,
+    closed: VecDeque<Arc<EventBlock>>,
     closed_bytes: usize,
-    open: Block,
+    open: EventBlock,
     /// Where a header is encoded. Fresh memory costs more than filling it does.
     row: Vec<u8>,
 }
 
-impl Stream {
+impl EventStream {
     /// The stream outlasts the other stores' old versions, so that subscribers can be away longer.
-    pub(crate) fn spec(spec: &Spec) -> Spec {
+    pub(crate) fn spec(spec: &StoreSpec) -> StoreSpec {
         let retention = spec.tuning.stream_retention;
         let save_bytes = spec.tuning.save_bytes.min(SAVE_BYTES);
         let tuning = Tuning { retention, save_bytes, rising_from: BLOCK_TAG, ..spec.tuning };
-        Spec { tuning, ..spec.clone() }
+        StoreSpec { tuning, ..spec.clone() }
     }
 
-    fn tail(&self) -> RwLockReadGuard<'_, Tail> {
+    fn tail(&self) -> RwLockReadGuard<'_, StreamTail> {
         self.tail.read().expect("no writer panics")
     }
 
-    fn tail_mut(&self) -> RwLockWriteGuard<'_, Tail> {
+    fn tail_mut(&self) -> RwLockWriteGuard<'_, StreamTail> {
         self.tail.write().expect("no writer panics")
     }
 
-    fn ledger(&self) -> MutexGuard<'_, Ledger> {
-        self.ledger.lock().expect("no holder panics")
+    fn size_index(&self) -> MutexGuard<'_, SizeIndex> {
+        self.size_index.lock().expect("no holder panics")
     }
 
     /// Gives the open block to the engine.
-    fn close(&self, tail: &mut Tail) {
+    fn close(&self, tail: &mut StreamTail) {
         let Some(last) = tail.open.last() else { return };
-        let block = std::mem::replace(&mut tail.open, Block::new(self.buckets));
+        let block = std::mem::replace(&mut tail.open, EventBlock::new(self.buckets));
         tail.row.clear();
         block.encode_header(&mut tail.row);
         self.engine.put(&block_key(last), &tail.row);
@@ -104,7 +105,7 @@ impl Stream {
             self.engine.put(&partition_key(&block_key(last), number), records);
             bytes += records.len();
         }
-        self.ledger().add(last, bytes as u64, self.tuning.stream_bytes);
+        self.size_index().add(last, bytes as u64, self.tuning.stream_bytes);
         tail.closed_bytes += block.bytes();
         tail.closed.push_back(block.into());
         while tail.closed_bytes > self.tuning.save_bytes / 2
@@ -112,7 +113,7 @@ impl Stream {
         {
             tail.closed_bytes -= oldest.bytes();
             tail.after = oldest.last().expect("a closed block has writes");
-            tail.open = Arc::into_inner(oldest).unwrap_or_else(|| Block::new(self.buckets));
+            tail.open = Arc::into_inner(oldest).unwrap_or_else(|| EventBlock::new(self.buckets));
         }
         tail.open.clear(2 * BLOCK_BYTES);
     }
@@ -121,11 +122,11 @@ impl Stream {
     /// position that it has been shown everything up to. It may select only from `buckets`.
     fn walk(
         &self,
-        view: &View<'_>,
+        view: &QueryView<'_>,
         buckets: Buckets,
         after: Position,
         through: Position,
-        mut visit: impl FnMut(&Block, Position) -> Result<ControlFlow<()>, AnswerError>,
+        mut visit: impl FnMut(&EventBlock, Position) -> Result<ControlFlow<()>, AnswerError>,
     ) -> Result<ControlFlow<()>, AnswerError> {
         view.check(after)?;
         let mut seen = after;
@@ -153,20 +154,20 @@ impl Stream {
     /// The next block after `seen`, for a walk that began at `after`.
     fn stored_after(
         &self,
-        view: &View<'_>,
+        view: &QueryView<'_>,
         buckets: Buckets,
         after: Position,
         seen: Position,
-    ) -> Result<Arc<Block>, AnswerError> {
+    ) -> Result<Arc<EventBlock>, AnswerError> {
         let missing = || StoreError::Damaged(format!("the stream has no block after {seen}"));
         // A byte is unpacked, and then copied.
-        let charge = |bytes: usize| view.gauge.spend(LOOKUP_WORK + 2 * bytes);
+        let charge = |bytes: usize| view.query_meter.spend(LOOKUP_WORK + 2 * bytes);
         let mut rows = self.engine.range(&block_key(seen.next()), &AFTER_BLOCKS);
         // Had the next block been dropped just now, a later one would come in its place.
         view.check(after)?;
         let header = rows.next().transpose()?.ok_or_else(missing)?;
         charge(LOOKUP_WORK + 2 * header.value.len())?;
-        let block = Block::decode(&header.value, self.buckets, buckets, |number, bytes| {
+        let block = EventBlock::decode(&header.value, self.buckets, buckets, |number, bytes| {
             charge(bytes)?;
             let records = self.engine.get(&partition_key(&header.key, number))?;
             view.check(after)?;
@@ -176,11 +177,11 @@ impl Stream {
     }
 
     /// Each block is a walk of its own, so the stream may drop those that have been read.
-    fn digest(&self, view: &View<'_>, after: Position) -> Result<Digest, AnswerError> {
+    fn digest(&self, view: &QueryView<'_>, after: Position) -> Result<Digest, AnswerError> {
         view.check(after)?;
         let (mut sum, mut done) = (0_u64, after);
         while done < view.at {
-            view.gauge.show(done - after, view.at - after)?;
+            view.query_meter.show(done - after, view.at - after)?;
             let _ = self.walk(view, Buckets::ALL, done, view.at, |block, seen| {
                 for record in block.select(Buckets::ALL, seen, view.at) {
                     sum = sum.wrapping_add(digest::write(record.position, &record.decode()?.0));
@@ -193,15 +194,15 @@ impl Stream {
     }
 }
 
-impl Schema for Stream {
-    fn open(engine: Arc<dyn Engine>, spec: &Spec) -> Result<Self, StoreError> {
+impl Schema for EventStream {
+    fn open(engine: Arc<dyn Engine>, spec: &StoreSpec) -> Result<Self, StoreError> {
         let ledger = engine.last_saved_key().map_or(Ok(None), |key| engine.get(&key))?;
-        let ledger = ledger.map(|row| codec::decode::<Ledger>(&row));
+        let ledger = ledger.map(|row| codec::decode::<SizeIndex>(&row));
         let ledger = ledger.transpose()?.unwrap_or_default();
-        let Spec { buckets, tuning, .. } = *spec;
-        let (open, (closed, row)) = (Block::new(buckets), Default::default());
-        let tail = Tail { after: ledger.last(), closed, closed_bytes: 0, open, row };
-        Ok(Self { engine, buckets, tuning, ledger: ledger.into(), tail: tail.into() })
+        let StoreSpec { buckets, tuning, .. } = *spec;
+        let (open, (closed, row)) = (EventBlock::new(buckets), Default::default());
+        let tail = StreamTail { after: ledger.last(), closed, closed_bytes: 0, open, row };
+        Ok(Self { engine, buckets, tuning, size_index: ledger.into(), tail: tail.into() })
     }
 
     /// The starting state is no event.
@@ -223,8 +224,8 @@ impl Schema for Stream {
     fn seal(&self) -> Result<(), StoreError> {
         self.close(&mut self.tail_mut());
         if self.engine.unsealed_bytes() > 0 {
-            let ledger = self.ledger();
-            self.engine.put(&ledger_key(ledger.last()), &codec::encode(&*ledger));
+            let ledger = self.size_index();
+            self.engine.put(&size_index_key(ledger.last()), &codec::encode(&*ledger));
         }
         Ok(())
     }
@@ -234,10 +235,10 @@ impl Schema for Stream {
     }
 
     fn floor(&self) -> Position {
-        self.ledger().floor
+        self.size_index().floor
     }
 
-    fn sweeper(&self, _: Horizon) -> Option<Sweeper> {
+    fn compaction_filter(&self, _: Horizon) -> Option<CompactionFilterFactory> {
         None
     }
 
@@ -245,18 +246,18 @@ impl Schema for Stream {
         Some(block_key(horizon.oldest.next()).into())
     }
 
-    fn answer(&self, view: &View<'_>, query: &Query) -> Result<Answer, AnswerError> {
+    fn answer(&self, view: &QueryView<'_>, query: &Query) -> Result<QueryAnswer, AnswerError> {
         match query {
             Query::Events { filter, after, limit } => {
                 let newest = view.newest().max(*after);
-                let mut page = Page::new(filter, view.gauge, *limit, (*after, newest));
+                let mut page = EventPage::new(filter, view.query_meter, *limit, (*after, newest));
                 let walked = self.walk(view, page.buckets, *after, newest, |block, seen| {
                     page.gather(block, seen)
                 });
                 page.finish(walked)
             }
             Query::Digest { changes_after, .. } => {
-                Ok(Answer::Digest(self.digest(view, *changes_after)?))
+                Ok(QueryAnswer::Digest(self.digest(view, *changes_after)?))
             }
             Query::Get(_) | Query::Scan { .. } | Query::Search { .. } | Query::History { .. } => {
                 Err(QueryError::Unsupported.into())

@@ -2,15 +2,15 @@
 
 use std::ops::ControlFlow;
 
-use meridian_model::query::{Answer, Budget, Filter, QueryError};
+use meridian_model::query::{KeyFilter, QueryAnswer, QueryBudget, QueryError};
 use meridian_model::{Bucket, Buckets, Entry, Position, cost, limits};
 
-use super::block::Block;
-use crate::{AnswerError, Gauge, ITEM_WORK};
+use super::block::EventBlock;
+use crate::{AnswerError, ITEM_WORK, QueryMeter};
 
-pub(super) struct Page<'a> {
-    filter: &'a Filter,
-    gauge: &'a Gauge,
+pub(super) struct EventPage<'a> {
+    filter: &'a KeyFilter,
+    query_meter: &'a QueryMeter,
     /// No write outside these can match.
     pub(super) buckets: Buckets,
     limit: usize,
@@ -22,10 +22,10 @@ pub(super) struct Page<'a> {
     through: Position,
 }
 
-impl<'a> Page<'a> {
+impl<'a> EventPage<'a> {
     pub(super) fn new(
-        filter: &'a Filter,
-        gauge: &'a Gauge,
+        filter: &'a KeyFilter,
+        query_meter: &'a QueryMeter,
         limit: u32,
         (after, newest): (Position, Position),
     ) -> Self {
@@ -35,19 +35,29 @@ impl<'a> Page<'a> {
             None => filter.buckets,
         };
         let (limit, entries) = (limit.max(1) as usize, Vec::new());
-        Self { filter, gauge, buckets, limit, newest, entries, bytes: 0, after, through: after }
+        Self {
+            filter,
+            query_meter,
+            buckets,
+            limit,
+            newest,
+            entries,
+            bytes: 0,
+            after,
+            through: after,
+        }
     }
 
     /// Takes the matches in `block` that are after `after`. It has had all those before.
     pub(super) fn gather(
         &mut self,
-        block: &Block,
+        block: &EventBlock,
         after: Position,
     ) -> Result<ControlFlow<()>, AnswerError> {
-        let Filter { entity, prefix, .. } = self.filter;
+        let KeyFilter { entity, prefix, .. } = self.filter;
         for record in block.select(self.buckets, after, self.newest) {
             self.through = record.position.previous();
-            self.gauge.spend(ITEM_WORK / 8)?;
+            self.query_meter.spend(ITEM_WORK / 8)?;
             let (position, key) = (record.position, record.entity()?);
             if entity.as_ref().is_some_and(|only| only != key) || !key.starts_with(&**prefix) {
                 continue;
@@ -57,8 +67,10 @@ impl<'a> Page<'a> {
             if is_new && (self.entries.len() == self.limit || self.bytes >= limits::PAGE_BYTES) {
                 return Ok(ControlFlow::Break(()));
             }
-            self.bytes += cost::PART + record.bytes();
-            self.gauge.spend(ITEM_WORK + record.bytes()).and(self.gauge.hold(self.bytes))?;
+            self.bytes += cost::ATTRIBUTE_OVERHEAD + record.bytes();
+            self.query_meter
+                .spend(ITEM_WORK + record.bytes())
+                .and(self.query_meter.hold(self.bytes))?;
             let (write, origin, id) = record.decode()?;
             match self.entries.last_mut().filter(|_| !is_new) {
                 Some(entry) => entry.writes.push(write),
@@ -74,18 +86,18 @@ impl<'a> Page<'a> {
     pub(super) fn finish(
         mut self,
         walked: Result<ControlFlow<()>, AnswerError>,
-    ) -> Result<Answer, AnswerError> {
+    ) -> Result<QueryAnswer, AnswerError> {
         let through = match walked {
             Ok(ControlFlow::Continue(())) => self.newest,
             Ok(ControlFlow::Break(())) => self.through,
             Err(AnswerError::Query(QueryError::OverBudget(spent)))
-                if spent > Budget::Light && self.through > self.after =>
+                if spent > QueryBudget::Light && self.through > self.after =>
             {
                 self.through
             }
             Err(error) => return Err(error),
         };
         self.entries.pop_if(|unfinished| unfinished.position > through);
-        Ok(Answer::Events { entries: self.entries, through })
+        Ok(QueryAnswer::Events { entries: self.entries, through })
     }
 }

@@ -3,18 +3,19 @@
 use std::fs;
 use std::time::Duration;
 
-use meridian_model::query::{Budget, Filter};
+use meridian_model::query::{KeyFilter, QueryBudget};
 use meridian_model::{Attributes, Entry, Region, StoreKind, ValueRef, Write, limits};
 use rand::{Rng, SeedableRng};
 
 use super::*;
-use crate::{Gauge, Medium, MemoryDisk, Store, Urge};
+use crate::{Medium, MemoryDisk, QueryMeter, SaveUrgency, Store};
 
 fn open(medium: Medium<'_>, save_bytes: usize, stream_bytes: u64) -> Arc<dyn Store> {
     let stream_retention = Duration::from_secs(3_600);
     let tuning = Tuning { save_bytes, stream_bytes, stream_retention, ..Tuning::tiny() };
     let (buckets, attributes) = (Buckets::ALL, Attributes::default());
-    crate::open(&Spec { kind: StoreKind::Stream, buckets, attributes, tuning }, medium).unwrap()
+    crate::open(&StoreSpec { kind: StoreKind::Stream, buckets, attributes, tuning }, medium)
+        .unwrap()
 }
 
 /// Applies this many folds of one write each, whose values do not compress.
@@ -30,17 +31,17 @@ fn fill(store: &dyn Store, folds: u64, value_bytes: usize) {
         let entries = vec![Entry { position, origin: Region(0), id: None, writes }];
         let batch = FeedBatch { after, through: position, entries, ..FeedBatch::default() };
         store.apply(applied.fold.next(), &[batch]).unwrap();
-        if store.urge() >= Urge::Due {
+        if store.save_urgency() >= SaveUrgency::Due {
             store.save().unwrap();
         }
     }
 }
 
 fn events(store: &dyn Store, prefix: &str, after: u64) -> Result<(Vec<u64>, u64), AnswerError> {
-    let filter = Filter { prefix: prefix.into(), ..Filter::default() };
+    let filter = KeyFilter { prefix: prefix.into(), ..KeyFilter::default() };
     let query = Query::Events { filter, after: Position(after), limit: limits::PAGE };
     match store.answer(store.applied().position, &query)? {
-        Answer::Events { entries, through } => {
+        QueryAnswer::Events { entries, through } => {
             Ok((entries.iter().map(|entry| entry.position.0).collect(), through.0))
         }
         other => panic!("{other:?}"),
@@ -97,10 +98,10 @@ fn a_subscriber_that_is_far_behind_needs_no_more_than_a_medium_budget() {
     for (prefix, matches) in [("slot/", 0), ("shipment/", 1_020)] {
         let (mut after, mut found, mut pages) = (Position::ZERO, Vec::new(), 0);
         while after < store.applied().position {
-            let filter = Filter { prefix: prefix.into(), ..Filter::default() };
+            let filter = KeyFilter { prefix: prefix.into(), ..KeyFilter::default() };
             let query = Query::Events { filter, after, limit: limits::PAGE };
-            let answer = store.answer_under(&Gauge::new(Budget::Medium), after, &query);
-            let Ok(Answer::Events { entries, through }) = answer else { panic!("{answer:?}") };
+            let answer = store.answer_under(&QueryMeter::new(QueryBudget::Medium), after, &query);
+            let Ok(QueryAnswer::Events { entries, through }) = answer else { panic!("{answer:?}") };
             found.extend(entries.iter().map(|entry| entry.position.0));
             assert!(through > after && found.last() <= Some(&through.0));
             (after, pages) = (through, pages + 1);
@@ -115,15 +116,16 @@ fn subscribers_that_share_the_buckets_share_the_cost_of_catching_up() {
     let store = open(Medium::Memory(&MemoryDisk::default()), 2 << 20, u64::MAX);
     fill(&*store, 4_000, 1_000);
     let work = |buckets| {
-        let (gauge, filter) = (Gauge::default(), Filter { buckets, ..Filter::default() });
+        let (query_meter, filter) =
+            (QueryMeter::default(), KeyFilter { buckets, ..KeyFilter::default() });
         let (mut after, mut found) = (Position::ZERO, 0);
         while after < store.applied().position {
             let query = Query::Events { filter: filter.clone(), after, limit: limits::PAGE };
-            let answer = store.answer_under(&gauge, after, &query);
-            let Ok(Answer::Events { entries, through }) = answer else { panic!("{answer:?}") };
+            let answer = store.answer_under(&query_meter, after, &query);
+            let Ok(QueryAnswer::Events { entries, through }) = answer else { panic!("{answer:?}") };
             (after, found) = (through, found + entries.len());
         }
-        (found, gauge.spent())
+        (found, query_meter.spent())
     };
     let (_, alone) = work(Buckets::ALL);
     let (found, together): (Vec<_>, Vec<_>) = (0..64).map(|it| work(Buckets::part(it, 64))).unzip();

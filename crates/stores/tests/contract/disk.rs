@@ -2,15 +2,15 @@
 
 use std::sync::Arc;
 
-use meridian_stores::{Medium, MemoryDisk, Spec, Store, StoreError};
+use meridian_stores::{Medium, MemoryDisk, Store, StoreError, StoreSpec};
 use tempfile::TempDir;
 
-pub(crate) enum Disk {
+pub(crate) enum StoreDisk {
     Memory(MemoryDisk),
     Folder(TempDir),
 }
 
-impl Disk {
+impl StoreDisk {
     pub(crate) fn fallible() -> Self {
         Self::Memory(MemoryDisk::default())
     }
@@ -19,7 +19,7 @@ impl Disk {
         Self::Folder(TempDir::new().expect("a temporary folder"))
     }
 
-    pub(crate) fn open(&self, spec: &Spec) -> Result<Arc<dyn Store>, StoreError> {
+    pub(crate) fn open(&self, spec: &StoreSpec) -> Result<Arc<dyn Store>, StoreError> {
         match self {
             Self::Memory(disk) => meridian_stores::open(spec, Medium::Memory(disk)),
             Self::Folder(folder) => meridian_stores::open(spec, Medium::Folder(folder.path())),
@@ -31,7 +31,7 @@ impl Disk {
     }
 
     pub(crate) fn mend(&self) {
-        self.memory().mend();
+        self.memory().repair();
     }
 
     pub(crate) fn copy(&self) -> Self {

@@ -1,9 +1,9 @@
 //! The contract suite, on the four stores. `meridian-postgres` runs it too, with a `disk` of its own.
 
+mod compare;
 mod disk;
-mod exam;
+mod harness;
 mod model;
-mod rig;
 mod suite;
 mod traffic;
 

@@ -3,14 +3,14 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use meridian_model::query::{Cell, Digest, EntityState, Filter, Search, words};
+use meridian_model::query::{Cell, Digest, EntityState, KeyFilter, Search, words};
 use meridian_model::{Attributes, Changes, Entry, FoldNumber, Key, Position, Value, Write};
-use meridian_protocol::records::{FeedBatch, Mark};
+use meridian_protocol::records::{FeedBatch, Watermark};
 use meridian_stores::{Term, digest};
 
 use crate::traffic::BUCKETS;
 
-pub(crate) type State = BTreeMap<Key, EntityState>;
+pub(crate) type ReferenceState = BTreeMap<Key, EntityState>;
 
 pub(crate) fn attributes() -> Attributes {
     let mut attributes = Attributes::freight();
@@ -19,16 +19,16 @@ pub(crate) fn attributes() -> Attributes {
 }
 
 #[derive(Default)]
-pub(crate) struct Model {
+pub(crate) struct ReferenceStore {
     pub(crate) dataset: BTreeMap<Key, Changes>,
     /// The first is that of fold 1.
     pub(crate) feed: Vec<FeedBatch>,
 }
 
-impl Model {
-    pub(crate) fn mark(&self, fold: FoldNumber) -> Mark {
+impl ReferenceStore {
+    pub(crate) fn mark(&self, fold: FoldNumber) -> Watermark {
         let last = self.feed[..fold.0 as usize].last();
-        Mark { fold, position: last.map_or(Position::ZERO, |batch| batch.through) }
+        Watermark { fold, position: last.map_or(Position::ZERO, |batch| batch.through) }
     }
 
     /// Where the log had got to, `span` before `fold`.
@@ -57,8 +57,8 @@ impl Model {
         )
     }
 
-    pub(crate) fn state(&self, at: Position) -> State {
-        let mut state = State::new();
+    pub(crate) fn state(&self, at: Position) -> ReferenceState {
+        let mut state = ReferenceState::new();
         for (version, write) in self.writes(at) {
             let entity = state.entry(write.entity.clone()).or_default();
             if write.removed {
@@ -74,7 +74,12 @@ impl Model {
         state
     }
 
-    pub(crate) fn events(&self, filter: &Filter, after: Position, through: Position) -> Vec<Entry> {
+    pub(crate) fn events(
+        &self,
+        filter: &KeyFilter,
+        after: Position,
+        through: Position,
+    ) -> Vec<Entry> {
         let within = self.entries().filter(|it| after < it.position && it.position <= through);
         let mut entries: Vec<Entry> = within.cloned().collect();
         entries.iter_mut().for_each(|it| it.writes.retain(|write| filter.matches(&write.entity)));

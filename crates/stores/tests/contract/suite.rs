@@ -5,14 +5,14 @@ use std::time::Duration;
 
 use meridian_model::query::{Query, QueryError};
 use meridian_model::{Entry, FoldNumber, Position, Region, StoreKind, ValueRef, Write, limits};
-use meridian_protocol::records::Mark;
-use meridian_stores::{Chunk, Gauge, StoreError, Tuning};
+use meridian_protocol::records::Watermark;
+use meridian_stores::{Chunk, QueryMeter, StoreError, Tuning};
 use rand::RngExt;
 
-use crate::disk::Disk;
-use crate::exam::{Exam, oldest};
-use crate::rig::{Rig, chunks};
-use crate::traffic::{BUCKETS, Traffic};
+use crate::compare::{ModelComparison, oldest};
+use crate::disk::StoreDisk;
+use crate::harness::{StoreHarness, chunks};
+use crate::traffic::{BUCKETS, RandomFeed};
 
 macro_rules! contract {
     ($($name:ident: $kind:ident),* $(,)?) => {$(
@@ -45,12 +45,12 @@ macro_rules! contract {
 
 pub(crate) use contract;
 
-type Outcome = Result<(), StoreError>;
+type ContractResult = Result<(), StoreError>;
 
 pub(crate) fn answers_at_every_kept_position(kind: StoreKind) {
     for seed in 0..4 {
-        let mut rig = Rig::new(kind, seed);
-        let store = rig.open(&Disk::fallible());
+        let mut rig = StoreHarness::new(kind, seed);
+        let store = rig.open(&StoreDisk::fallible());
         for fold in [5, 60, 250] {
             rig.follow(&*store, fold).unwrap();
             rig.examine(&*store, 1);
@@ -59,7 +59,7 @@ pub(crate) fn answers_at_every_kept_position(kind: StoreKind) {
 }
 
 pub(crate) fn an_entity_larger_than_a_page_is_like_any_other(kind: StoreKind) {
-    let (mut rig, disk) = (Rig::new(kind, 40), Disk::real());
+    let (mut rig, disk) = (StoreHarness::new(kind, 40), StoreDisk::real());
     let entity =
         std::iter::repeat_with(|| rig.traffic.key()).find(|key| BUCKETS.holds(key)).unwrap();
     let value = "x".repeat(limits::PAGE_BYTES / 10);
@@ -77,7 +77,7 @@ pub(crate) fn an_entity_larger_than_a_page_is_like_any_other(kind: StoreKind) {
     rig.follow(&*store, 40).unwrap();
     rig.examine(&*store, 3);
     store.save().unwrap();
-    let other = Disk::real();
+    let other = StoreDisk::real();
     let twin = rig.open(&other);
     chunks(&*store, || ()).1.iter().for_each(|chunk| twin.restore(chunk).unwrap());
     rig.follow(&*twin, 60).unwrap();
@@ -86,8 +86,8 @@ pub(crate) fn an_entity_larger_than_a_page_is_like_any_other(kind: StoreKind) {
 
 pub(crate) fn resumes_from_a_real_disk(kind: StoreKind) {
     for seed in 4..6 {
-        let (mut rig, disk) = (Rig::new(kind, seed), Disk::real());
-        let mut saved = Mark::default();
+        let (mut rig, disk) = (StoreHarness::new(kind, seed), StoreDisk::real());
+        let mut saved = Watermark::default();
         for fold in [2, 4, 30, 100, 200, 300] {
             let store = rig.open(&disk);
             assert_eq!((store.applied(), store.saved()), (saved, saved));
@@ -103,12 +103,12 @@ pub(crate) fn resumes_from_a_real_disk(kind: StoreKind) {
 pub(crate) fn resumes_after_a_failure_at_every_step(kind: StoreKind) {
     const FOLDS: u64 = 110;
     for step in 0.. {
-        let (mut rig, disk) = (Rig::new(kind, 7), Disk::fallible());
+        let (mut rig, disk) = (StoreHarness::new(kind, 7), StoreDisk::fallible());
         disk.fail_after(step);
         let marks = match rig.try_open(&disk) {
             Ok(store) if rig.follow(&*store, FOLDS).is_ok() => return assert!(step > 10),
             Ok(store) => [store.saved(), store.applied()],
-            Err(_) => [Mark::default(); 2],
+            Err(_) => [Watermark::default(); 2],
         };
         disk.mend();
         let store = rig.open(&disk);
@@ -120,7 +120,7 @@ pub(crate) fn resumes_after_a_failure_at_every_step(kind: StoreKind) {
 }
 
 pub(crate) fn answers_while_it_applies_and_saves(kind: StoreKind) {
-    let (mut rig, disk) = (Rig::new(kind, 9), Disk::real());
+    let (mut rig, disk) = (StoreHarness::new(kind, 9), StoreDisk::real());
     let store = rig.open(&disk);
     rig.follow(&*store, 10).unwrap();
     // All at one log time, so that the position being examined cannot expire meanwhile.
@@ -135,10 +135,11 @@ pub(crate) fn answers_while_it_applies_and_saves(kind: StoreKind) {
             }
         });
         let examiner = threads.spawn(|| {
-            let mut traffic = Traffic::new(0);
+            let mut traffic = RandomFeed::new(0);
             while store.applied().fold < FoldNumber(300) {
                 let (at, oldest) = (store.applied().position, Position::ZERO);
-                Exam { kind, store: &*store, model, traffic: &mut traffic, oldest, at }.run();
+                ModelComparison { kind, store: &*store, model, traffic: &mut traffic, oldest, at }
+                    .run();
             }
         });
         let applier = threads.spawn(|| {
@@ -159,10 +160,12 @@ pub(crate) fn answers_while_it_applies_and_saves(kind: StoreKind) {
 }
 
 pub(crate) fn a_checkpoint_makes_a_twin(kind: StoreKind) {
-    for (seed, disk) in
-        [(10, Disk::fallible as fn() -> Disk), (11, Disk::fallible), (13, Disk::real)]
-    {
-        let (mut rig, disks) = (Rig::new(kind, seed), [disk(), disk()]);
+    for (seed, disk) in [
+        (10, StoreDisk::fallible as fn() -> StoreDisk),
+        (11, StoreDisk::fallible),
+        (13, StoreDisk::real),
+    ] {
+        let (mut rig, disks) = (StoreHarness::new(kind, seed), [disk(), disk()]);
         let [source, twin] = [rig.open(&disks[0]), rig.open(&disks[1])];
         rig.follow(&*twin, 20).unwrap();
         rig.apply(&*twin, 2).unwrap();
@@ -195,18 +198,18 @@ pub(crate) fn a_checkpoint_makes_a_twin(kind: StoreKind) {
 }
 
 pub(crate) fn a_broken_restore_is_never_served(kind: StoreKind) {
-    let mut rig = Rig::new(kind, 15);
-    let (source, before) = (rig.open(&Disk::fallible()), Disk::fallible());
+    let mut rig = StoreHarness::new(kind, 15);
+    let (source, before) = (rig.open(&StoreDisk::fallible()), StoreDisk::fallible());
     rig.follow(&*source, 40).unwrap();
     let (fold, chunks) = chunks(&*source, || ());
     let old = rig.open(&before);
     rig.follow(&*old, 15).unwrap();
-    let marks = [Mark::default(), old.saved(), rig.model.mark(fold)];
+    let marks = [Watermark::default(), old.saved(), rig.model.mark(fold)];
     for step in 0.. {
         let disk = before.copy();
         let store = rig.open(&disk);
         disk.fail_after(step);
-        let outcome: Outcome = chunks.iter().try_for_each(|chunk| {
+        let outcome: ContractResult = chunks.iter().try_for_each(|chunk| {
             store.restore(chunk)?;
             let at = store.applied().position;
             if !chunk.last && store.answer(at, &Query::digest(at)).is_ok() {
@@ -228,12 +231,12 @@ pub(crate) fn a_broken_restore_is_never_served(kind: StoreKind) {
 }
 
 pub(crate) fn a_malformed_checkpoint_is_refused(kind: StoreKind) {
-    let mut rig = Rig::new(kind, 17);
-    let [source, twin] = [(); 2].map(|()| rig.open(&Disk::fallible()));
+    let mut rig = StoreHarness::new(kind, 17);
+    let [source, twin] = [(); 2].map(|()| rig.open(&StoreDisk::fallible()));
     rig.follow(&*source, 30).unwrap();
     let (_, chunks) = chunks(&*source, || ());
     let restore =
-        |chunks: &[Chunk]| -> Outcome { chunks.iter().try_for_each(|it| twin.restore(it)) };
+        |chunks: &[Chunk]| -> ContractResult { chunks.iter().try_for_each(|it| twin.restore(it)) };
     for _ in 0..30 {
         let mut spoiled = chunks.clone();
         let victim = rig.traffic.rng.random_range(1..chunks.len() - 1);
@@ -252,8 +255,8 @@ pub(crate) fn a_malformed_checkpoint_is_refused(kind: StoreKind) {
 }
 
 pub(crate) fn an_idle_store_saves_its_mark(kind: StoreKind) {
-    for disk in [Disk::fallible(), Disk::real()] {
-        let mut rig = Rig::new(kind, 18);
+    for disk in [StoreDisk::fallible(), StoreDisk::real()] {
+        let mut rig = StoreHarness::new(kind, 18);
         rig.grow(10);
         rig.model.feed.extend((0..200).map(|_| rig.traffic.empty_batch(0)));
         let store = rig.open(&disk);
@@ -270,8 +273,8 @@ pub(crate) fn an_idle_store_saves_its_mark(kind: StoreKind) {
 }
 
 pub(crate) fn refuses_what_it_cannot_answer(kind: StoreKind) {
-    let mut rig = Rig::new(kind, 20);
-    let store = rig.open(&Disk::fallible());
+    let mut rig = StoreHarness::new(kind, 20);
+    let store = rig.open(&StoreDisk::fallible());
     rig.follow(&*store, 200).unwrap();
     let (oldest, newest) = (oldest(&*store), store.applied().position);
     let digest = |at| store.answer(at, &Query::digest(at));
@@ -290,20 +293,20 @@ pub(crate) fn refuses_what_it_cannot_answer(kind: StoreKind) {
 }
 
 pub(crate) fn a_digest_shows_progress_and_can_be_called_off(kind: StoreKind) {
-    let mut rig = Rig::new(kind, 21);
-    let store = rig.open(&Disk::fallible());
+    let mut rig = StoreHarness::new(kind, 21);
+    let store = rig.open(&StoreDisk::fallible());
     rig.follow(&*store, 200).unwrap();
-    let (gauge, query) = (Gauge::default(), Query::digest(oldest(&*store)));
-    let digest = || store.answer_under(&gauge, store.applied().position, &query);
+    let (query_meter, query) = (QueryMeter::default(), Query::digest(oldest(&*store)));
+    let digest = || store.answer_under(&query_meter, store.applied().position, &query);
     digest().unwrap();
-    assert!((30..100).contains(&gauge.percent()), "{}", gauge.percent());
-    gauge.abandon();
+    assert!((30..100).contains(&query_meter.percent()), "{}", query_meter.percent());
+    query_meter.abandon();
     assert_eq!(digest(), Err(QueryError::Unavailable.into()));
 }
 
 fn apply_after_five(kind: StoreKind, fold: usize) {
-    let mut rig = Rig::new(kind, 22);
-    let store = rig.open(&Disk::fallible());
+    let mut rig = StoreHarness::new(kind, 22);
+    let store = rig.open(&StoreDisk::fallible());
     rig.grow(7);
     rig.follow(&*store, 5).unwrap();
     store.apply(FoldNumber(fold as u64), &rig.model.feed[fold - 1..fold]).unwrap();

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use meridian_model::query::{Filter, Search};
+use meridian_model::query::{KeyFilter, Search};
 use meridian_model::{
     Buckets, Changes, Entry, Key, LogTime, Position, Region, RequestId, Selection, Value, Write,
 };
@@ -20,14 +20,14 @@ const TEXTS: [&str; 7] = ["loaded", "Frozen fish", "fish, fish & chips", "ÉCLAI
 /// Keys that are prefixes of each other, or that a careless encoding would put out of order.
 const AWKWARD: [&str; 9] = ["a", "a\0", "a\0\0", "a\0\x01", "a\x01", "ab", "a/", "é", "\u{10ffff}"];
 
-pub(crate) struct Traffic {
+pub(crate) struct RandomFeed {
     pub(crate) rng: Pcg64Mcg,
     keys: Vec<Key>,
     position: Position,
     time: LogTime,
 }
 
-impl Traffic {
+impl RandomFeed {
     pub(crate) fn new(seed: u64) -> Self {
         let numbered = (0..40).map(|n| format!("{}/{n}", ["shipment", "slot"][n % 2]).into());
         let keys = numbered.chain(AWKWARD.map(Key::from)).chain(["k".repeat(512).into()]).collect();
@@ -132,8 +132,8 @@ impl Traffic {
         }
     }
 
-    pub(crate) fn filter(&mut self) -> Filter {
-        let mut filter = Filter::default();
+    pub(crate) fn filter(&mut self) -> KeyFilter {
+        let mut filter = KeyFilter::default();
         if self.rng.random_bool(0.2) {
             filter.entity = Some(self.key_to_read());
         }

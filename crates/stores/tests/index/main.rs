@@ -1,7 +1,7 @@
 //! The index against its slow twin.
 
 mod overtaken;
-mod twin;
+mod reference;
 mod world;
 
 use std::sync::Arc;
@@ -10,33 +10,33 @@ use std::time::Duration;
 
 use meridian_model::query::{Ordinal, QueryError, Search};
 use meridian_model::{
-    Changes, Entry, Fence, FoldNumber, Key, LogTime, Position, Region, ValueRef, Write,
+    Changes, Entry, FoldNumber, Key, KeyScope, LogTime, Position, Region, ValueRef, Write,
 };
 use meridian_protocol::records::FeedBatch;
 use meridian_stores::{IndexTuning, Medium, MemoryDisk, Store, Tuning, open};
 use rand::RngExt;
-use world::{World, digest, page, spec};
+use world::{IndexWorld, digest, page, spec};
 
 /// One copy of the shard, on a disk that fails now and then.
-struct Copy {
+struct IndexCopy {
     disk: MemoryDisk,
     tuning: Tuning,
     store: Arc<dyn Store>,
 }
 
-impl Copy {
+impl IndexCopy {
     fn new(tuning: Tuning) -> Self {
         let disk = MemoryDisk::default();
         Self { store: open(&spec(tuning), Medium::Memory(&disk)).unwrap(), disk, tuning }
     }
 
     fn crash(&mut self) {
-        self.disk.mend();
+        self.disk.repair();
         self.store = open(&spec(self.tuning), Medium::Memory(&self.disk)).unwrap();
     }
 
     /// Catches up with the log, after whatever else befalls it.
-    fn live(&mut self, world: &mut World) {
+    fn live(&mut self, world: &mut IndexWorld) {
         match world.rng.random_range(0..30) {
             0 => self.crash(),
             1 => {
@@ -63,15 +63,15 @@ impl Copy {
 }
 
 /// A client part of the way through the pages of one search.
-struct Reader {
+struct IndexReader {
     at: Position,
     search: Search,
     after: Option<Ordinal>,
     expected: Vec<(Ordinal, Key)>,
 }
 
-impl Reader {
-    fn new(world: &mut World, oldest: Position) -> Self {
+impl IndexReader {
+    fn new(world: &mut IndexWorld, oldest: Position) -> Self {
         let at = Position(world.rng.random_range(oldest.0..=world.end().0));
         let search = world.search();
         Self { at, expected: world.twin.search(at, &search), search, after: None }
@@ -92,9 +92,9 @@ impl Reader {
 /// Reads pages from three copies in turn, while each applies, saves, crashes and is re-seeded at
 /// its own times. Positions younger than `kept` must be answered. Returns how many were not.
 fn churn(seed: u64, tunings: [Tuning; 3], kept: Duration) -> usize {
-    let mut world = World::new(seed, [20, 300, 700][seed as usize % 3]);
-    let mut copies = tunings.map(Copy::new);
-    let (mut readers, mut too_old) = (Vec::<Reader>::new(), 0);
+    let mut world = IndexWorld::new(seed, [20, 300, 700][seed as usize % 3]);
+    let mut copies = tunings.map(IndexCopy::new);
+    let (mut readers, mut too_old) = (Vec::<IndexReader>::new(), 0);
     for _ in 0..200 {
         world.grow();
         copies.iter_mut().for_each(|copy| copy.live(&mut world));
@@ -109,7 +109,7 @@ fn churn(seed: u64, tunings: [Tuning; 3], kept: Duration) -> usize {
             too_old += 1;
         };
         let oldest = world.ago(Tuning::tiny().retention);
-        readers.extend((0..4).map(|_| Reader::new(&mut world, oldest)));
+        readers.extend((0..4).map(|_| IndexReader::new(&mut world, oldest)));
         readers.retain_mut(|reader| {
             let turned = reader.turn(store, world.rng.random_range(1..40));
             turned.map_err(|error| may_refuse(reader.at, error)).unwrap_or(false)
@@ -134,7 +134,7 @@ fn tuned(change: impl FnOnce(&mut IndexTuning)) -> Tuning {
 #[test]
 fn pages_match_the_twin_whichever_copy_gives_them() {
     let roomy = tuned(|index| index.shape = Tuning::default().index.shape);
-    let slow = tuned(|index| (index.settle_pace, index.directory_bytes) = (8, 600));
+    let slow = tuned(|index| (index.flush_effort, index.directory_bytes) = (8, 600));
     for seed in 0..12 {
         churn(seed, [Tuning::tiny(), roomy, slow], Tuning::tiny().retention);
     }
@@ -159,7 +159,7 @@ fn its_own_shorter_retention_holds_across_restarts() {
 
 #[test]
 fn steady_churn_takes_steady_disk() {
-    let (mut world, copy) = (World::new(1, 100), Copy::new(Tuning::tiny()));
+    let (mut world, copy) = (IndexWorld::new(1, 100), IndexCopy::new(Tuning::tiny()));
     let mut used_after = |folds| {
         for _ in 0..folds {
             world.grow();
@@ -174,7 +174,7 @@ fn steady_churn_takes_steady_disk() {
 
 #[test]
 fn on_a_real_disk_readers_race_with_settlements_and_saves() {
-    let mut world = World::new(7, 700);
+    let mut world = IndexWorld::new(7, 700);
     (0..600).for_each(|_| world.grow());
     let log = std::mem::take(&mut world.log);
     let folder = tempfile::tempdir().unwrap();
@@ -251,7 +251,7 @@ fn values_and_words_longer_than_any_row_key_are_told_apart() {
 
 #[test]
 fn odd_queries_get_plain_answers() {
-    let (mut world, copy) = (World::new(1, 300), Copy::new(Tuning::tiny()));
+    let (mut world, copy) = (IndexWorld::new(1, 300), IndexCopy::new(Tuning::tiny()));
     world.grow();
     world.feed(&*copy.store).unwrap();
     let ask = |search: &Search, after, limit| page(&*copy.store, world.end(), search, after, limit);
@@ -266,11 +266,12 @@ fn odd_queries_get_plain_answers() {
     assert_eq!(ask(&unlisted, None, 5), Ok((vec![], false)));
     assert_eq!(ask(&fish, None, 0), ask(&fish, None, 1));
     assert_eq!(ask(&fish, None, u32::MAX), Ok((world.twin.search(world.end(), &fish), false)));
-    let fenced = Search { fence: Fence::Around(["thing/2".into()].into()), ..fish.clone() };
-    let inside = world.twin.search(world.end(), &fenced);
+    let scoped =
+        Search { key_scope: KeyScope::Prefixes(["thing/2".into()].into()), ..fish.clone() };
+    let inside = world.twin.search(world.end(), &scoped);
     assert!((2..world.twin.search(world.end(), &fish).len()).contains(&inside.len()));
-    assert_eq!(ask(&fenced, None, 1), Ok((inside[..1].to_vec(), true)));
-    assert_eq!(ask(&fenced, None, inside.len() as u32), Ok((inside, false)));
+    assert_eq!(ask(&scoped, None, 1), Ok((inside[..1].to_vec(), true)));
+    assert_eq!(ask(&scoped, None, inside.len() as u32), Ok((inside, false)));
     for after in [1 << 20, u32::MAX.into(), 1 << 32, u64::MAX] {
         assert_eq!(ask(&fish, Some(Ordinal(after)), 5), Ok((vec![], false)));
     }

@@ -4,29 +4,31 @@ use std::sync::{Arc, Mutex};
 
 use meridian_model::Position;
 use meridian_model::query::QueryError;
-use meridian_storage::engine::{Engine, Limits, Row, Rows, Slice, Sweeper, Visit};
+use meridian_storage::engine::{
+    CompactionFilterFactory, Engine, LookupLimits, Row, Rows, Slice, VersionVisitor,
+};
 use meridian_stores::{EngineStore, Index, Medium, MemoryDisk, StoreError, Tuning};
 
 use crate::tuned;
-use crate::world::{World, digest, spec};
+use crate::world::{IndexWorld, digest, spec};
 
-type Trap = Box<dyn FnOnce() + Send>;
+type ReadHook = Box<dyn FnOnce() + Send>;
 
 /// A digest takes its snapshots with ranges, and then begins to read with a point read.
 #[derive(PartialEq)]
-enum Moment {
+enum HookPoint {
     Snapshot,
     Reading,
 }
 
 /// An engine that springs a trap at one moment of a digest.
-struct Ambush {
+struct HookedEngine {
     engine: Arc<dyn Engine>,
-    trap: Mutex<Option<(Moment, Trap)>>,
+    trap: Mutex<Option<(HookPoint, ReadHook)>>,
 }
 
-impl Ambush {
-    fn reach(&self, moment: &Moment) {
+impl HookedEngine {
+    fn reach(&self, moment: &HookPoint) {
         let trap = self.trap.lock().unwrap().take_if(|(when, _)| when == moment);
         trap.into_iter().for_each(|(_, spring)| spring());
     }
@@ -40,9 +42,9 @@ macro_rules! forward {
     )*};
 }
 
-impl Engine for Ambush {
+impl Engine for HookedEngine {
     fn range(&self, start: &[u8], end: &[u8]) -> Rows {
-        self.reach(&Moment::Snapshot);
+        self.reach(&HookPoint::Snapshot);
         self.engine.range(start, end)
     }
 
@@ -50,10 +52,10 @@ impl Engine for Ambush {
         &self,
         key: &[u8],
         at: Position,
-        limits: &mut Limits,
-        visit: Visit<'_>,
+        limits: &mut LookupLimits,
+        visit: VersionVisitor<'_>,
     ) -> Result<(), StoreError> {
-        self.reach(&Moment::Reading);
+        self.reach(&HookPoint::Reading);
         self.engine.versions_within(key, at, limits, visit)
     }
 
@@ -66,27 +68,27 @@ impl Engine for Ambush {
         unsealed_bytes() -> usize;
         seal(note: &[u8]);
         save() -> Result<(), StoreError>;
-        recovered_note() -> Option<Vec<u8>>;
+        recovered_metadata() -> Option<Vec<u8>>;
         clear(note: &[u8]) -> Result<(), StoreError>;
         load(rows: &mut dyn Iterator<Item = Row>) -> Result<(), StoreError>;
         discard(start: &[u8], end: &[u8]) -> Result<(), StoreError>;
-        sweep_with(sweeper: Sweeper);
+        set_compaction_filter(sweeper: CompactionFilterFactory);
     }
 }
 
 /// A digest of the newest position, and the right one, if `folds` are applied at `moment`.
-fn digest_during(moment: Moment, folds: usize) -> (Result<u64, QueryError>, u64) {
+fn digest_during(moment: HookPoint, folds: usize) -> (Result<u64, QueryError>, u64) {
     let tuning = tuned(|index| index.shape = Tuning::default().index.shape);
     let engine = Medium::Memory(&MemoryDisk::default()).engine(&tuning).unwrap();
-    let engine = Arc::new(Ambush { engine, trap: Mutex::default() });
+    let engine = Arc::new(HookedEngine { engine, trap: Mutex::default() });
     let store = Arc::new(EngineStore::<Index>::open(engine.clone(), &spec(tuning)).unwrap());
-    let run = |world: &mut World, store: &EngineStore<Index>, folds| {
+    let run = |world: &mut IndexWorld, store: &EngineStore<Index>, folds| {
         for _ in 0..folds {
             world.grow();
             world.feed(store).unwrap();
         }
     };
-    let mut world = World::new(3, 100);
+    let mut world = IndexWorld::new(3, 100);
     run(&mut world, &store, 60);
     let (at, writer) = (world.end(), store.clone());
     let expected = world.twin.digest(at);
@@ -99,17 +101,17 @@ fn digest_during(moment: Moment, folds: usize) -> (Result<u64, QueryError>, u64)
 
 #[test]
 fn a_settlement_behind_a_digest_does_not_change_it() {
-    let (found, expected) = digest_during(Moment::Snapshot, 35);
+    let (found, expected) = digest_during(HookPoint::Snapshot, 35);
     assert_eq!(found, Ok(expected));
 }
 
 #[test]
 fn a_digest_that_a_settlement_passes_is_refused() {
-    assert!(matches!(digest_during(Moment::Snapshot, 100).0, Err(QueryError::TooOld { .. })));
+    assert!(matches!(digest_during(HookPoint::Snapshot, 100).0, Err(QueryError::TooOld { .. })));
 }
 
 #[test]
 fn a_digest_that_has_begun_to_read_outlasts_its_position() {
-    let (found, expected) = digest_during(Moment::Reading, 100);
+    let (found, expected) = digest_during(HookPoint::Reading, 100);
     assert_eq!(found, Ok(expected));
 }

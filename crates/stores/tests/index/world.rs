@@ -4,18 +4,18 @@ use std::collections::BTreeMap;
 use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
-use meridian_model::query::{Answer, Ordinal, Query, QueryError, Search};
+use meridian_model::query::{Ordinal, Query, QueryAnswer, QueryError, Search};
 use meridian_model::{
     Attributes, Buckets, Changes, Entry, FoldNumber, Key, LogTime, Name, Position, Region,
     StoreKind, Value, Write,
 };
 use meridian_protocol::records::FeedBatch;
-use meridian_stores::{AnswerError, Spec, Store, StoreError, Tuning};
+use meridian_stores::{AnswerError, Store, StoreError, StoreSpec, Tuning};
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use rand_pcg::Pcg64Mcg;
 
-use crate::twin::Twin;
+use crate::reference::ReferenceIndex;
 
 pub(crate) const FOLD: Duration = Duration::from_millis(100);
 
@@ -23,25 +23,25 @@ const INDEXED: [&str; 3] = ["status", "size", "title"];
 const TEXT: [&str; 3] = ["title", "notes", "label"];
 const NAMES: [&str; 6] = ["status", "size", "title", "notes", "label", "plain"];
 
-pub(crate) fn spec(tuning: Tuning) -> Spec {
+pub(crate) fn spec(tuning: Tuning) -> StoreSpec {
     let (indexed, text) = (INDEXED.map(Name::from).into(), TEXT.map(Name::from).into());
     let attributes = Attributes { indexed, text, ..Attributes::default() };
-    Spec { kind: StoreKind::Index, buckets: Buckets::ALL, attributes, tuning }
+    StoreSpec { kind: StoreKind::Index, buckets: Buckets::ALL, attributes, tuning }
 }
 
-pub(crate) struct World {
+pub(crate) struct IndexWorld {
     pub(crate) rng: Pcg64Mcg,
-    pub(crate) twin: Twin,
+    pub(crate) twin: ReferenceIndex,
     pub(crate) log: Vec<FeedBatch>,
     imported: BTreeMap<Key, Changes>,
     entities: u32,
 }
 
-impl World {
+impl IndexWorld {
     /// Half of the entities are imported, and the rest appear as they are written.
     pub(crate) fn new(seed: u64, entities: u32) -> Self {
         let (rng, twin) =
-            (Pcg64Mcg::seed_from_u64(seed), Twin::new(spec(Tuning::tiny()).attributes));
+            (Pcg64Mcg::seed_from_u64(seed), ReferenceIndex::new(spec(Tuning::tiny()).attributes));
         let mut world = Self { rng, twin, log: Vec::new(), imported: BTreeMap::new(), entities };
         let imported = (0..entities).step_by(2).map(|number| (key(number), world.changes(0.0)));
         world.imported = imported.filter(|(_, changes)| !changes.is_empty()).collect();
@@ -157,19 +157,19 @@ pub(crate) fn page(
     limit: u32,
 ) -> Result<(Vec<(Ordinal, Key)>, bool), QueryError> {
     match ask(store, at, &Query::Search { search: search.clone(), after, limit })? {
-        Answer::Hits { hits, more } => Ok((hits, more)),
+        QueryAnswer::Hits { hits, more } => Ok((hits, more)),
         other => panic!("a search was answered with {other:?}"),
     }
 }
 
 pub(crate) fn digest(store: &dyn Store, at: Position) -> Result<u64, QueryError> {
     match ask(store, at, &Query::digest(at))? {
-        Answer::Digest(digest) => Ok(digest.terms.unwrap()),
+        QueryAnswer::Digest(digest) => Ok(digest.terms.unwrap()),
         other => panic!("a digest was answered with {other:?}"),
     }
 }
 
-fn ask(store: &dyn Store, at: Position, query: &Query) -> Result<Answer, QueryError> {
+fn ask(store: &dyn Store, at: Position, query: &Query) -> Result<QueryAnswer, QueryError> {
     store.answer(at, query).map_err(|error| match error {
         AnswerError::Query(error) => error,
         AnswerError::Store(error) => panic!("{error}"),

@@ -8,11 +8,11 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::thread;
 
-use meridian_model::cluster::{ClusterFile, Node, RoleName};
+use meridian_model::cluster::{ClusterFile, NodeConfig, RoleName};
 use meridian_model::{Cluster, ClusterId, Peer, Region, Shard, StoreKind};
-use meridian_protocol::Boot;
-use meridian_stores::postgres::Place;
-use meridian_stores::{Spec, Store, StoreError};
+use meridian_protocol::BootId;
+use meridian_stores::postgres::PgShard;
+use meridian_stores::{Store, StoreError, StoreSpec};
 use tempfile::TempDir;
 
 use crate::server::SERVER;
@@ -25,14 +25,14 @@ const REQUESTS_PER_STEP: u64 = 7;
 
 static COUNTER: AtomicU64 = AtomicU64::new(0);
 
-pub(crate) struct Disk {
+pub(crate) struct StoreDisk {
     schema: String,
     folder: Arc<TempDir>,
     /// How many more requests get through. `None` if there is no relay.
     allowed: Option<Arc<AtomicU64>>,
 }
 
-impl Disk {
+impl StoreDisk {
     pub(crate) fn real() -> Self {
         let schema = format!("s{}", COUNTER.fetch_add(1, Relaxed));
         Self { schema, folder: TempDir::new().unwrap().into(), allowed: None }
@@ -42,7 +42,7 @@ impl Disk {
         Self { allowed: Some(Arc::new(u64::MAX.into())), ..Self::real() }
     }
 
-    pub(crate) fn open(&self, spec: &Spec) -> Result<Arc<dyn Store>, StoreError> {
+    pub(crate) fn open(&self, spec: &StoreSpec) -> Result<Arc<dyn Store>, StoreError> {
         let host = self.allowed.as_ref().map_or_else(|| SERVER.folder.clone(), |it| self.relay(it));
         let (host, schema) = (host.display(), &self.schema);
         let url =
@@ -51,10 +51,16 @@ impl Disk {
         let (kind, shard) = (StoreKind::Kv, Shard(0));
         let (name, region, roles) =
             ("sql".into(), "east".into(), vec![RoleName::Store(kind, shard)]);
-        file.nodes.push(Node { name, region, roles, postgres: Some(url), ..Node::default() });
+        file.nodes.push(NodeConfig {
+            name,
+            region,
+            roles,
+            postgres: Some(url),
+            ..NodeConfig::default()
+        });
         let copy = Peer::Store { region: Region(0), kind, shard, copy: 1 };
-        let place = Place::of(&Cluster::new(file).unwrap(), copy).unwrap().unwrap();
-        place.open(spec, Boot(COUNTER.fetch_add(1, Relaxed)), &self.folder.path().join("landing"))
+        let place = PgShard::of(&Cluster::new(file).unwrap(), copy).unwrap().unwrap();
+        place.open(spec, BootId(COUNTER.fetch_add(1, Relaxed)), &self.folder.path().join("landing"))
     }
 
     pub(crate) fn sql(&self, statements: &str) -> String {

@@ -2,13 +2,13 @@
 
 #![allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "it runs a server")]
 
+#[path = "../contract/compare.rs"]
+mod compare;
 mod disk;
-#[path = "../contract/exam.rs"]
-mod exam;
+#[path = "../contract/harness.rs"]
+mod harness;
 #[path = "../contract/model.rs"]
 mod model;
-#[path = "../contract/rig.rs"]
-mod rig;
 mod server;
 #[path = "../contract/suite.rs"]
 mod suite;
@@ -17,22 +17,22 @@ mod traffic;
 
 use meridian_model::query::{EntityState, Query};
 use meridian_model::{Position, StoreKind};
-use meridian_stores::{AnswerError, Medium, MemoryDisk, Spec, Store, StoreError, Tuning};
+use meridian_stores::{AnswerError, Medium, MemoryDisk, Store, StoreError, StoreSpec, Tuning};
 
-use disk::Disk;
-use rig::{Rig, chunks};
+use disk::StoreDisk;
+use harness::{StoreHarness, chunks};
 
 suite::contract! { kv: Kv }
 
 #[test]
 fn it_is_seeded_by_a_usual_copy_and_seeds_one() {
     for seed in 30..34 {
-        let mut rig = Rig::new(StoreKind::Kv, seed);
+        let mut rig = StoreHarness::new(StoreKind::Kv, seed);
         let (attributes, tuning) = (model::attributes(), Tuning::tiny());
-        let spec = Spec { kind: rig.kind, buckets: traffic::BUCKETS, attributes, tuning };
+        let spec = StoreSpec { kind: rig.kind, buckets: traffic::BUCKETS, attributes, tuning };
         let usual =
             || meridian_stores::open(&spec, Medium::Memory(&MemoryDisk::default())).unwrap();
-        let copies = [usual(), rig.open(&Disk::real()), usual(), rig.open(&Disk::real())];
+        let copies = [usual(), rig.open(&StoreDisk::real()), usual(), rig.open(&StoreDisk::real())];
         rig.follow(&*copies[0], 150).unwrap();
         for pair in copies.windows(2) {
             let (fold, chunks) = chunks(&*pair[0], || ());
@@ -46,7 +46,7 @@ fn it_is_seeded_by_a_usual_copy_and_seeds_one() {
 
 #[test]
 fn sql_shows_each_entity_whole_whether_or_not_it_is_split() {
-    let (mut rig, disk) = (Rig::new(StoreKind::Kv, 32), Disk::real());
+    let (mut rig, disk) = (StoreHarness::new(StoreKind::Kv, 32), StoreDisk::real());
     let store = rig.open(&disk);
     rig.follow(&*store, 150).unwrap();
     let present = |it: &EntityState| it.cells.iter().filter(|cell| cell.value.is_some()).count();
@@ -60,7 +60,7 @@ fn sql_shows_each_entity_whole_whether_or_not_it_is_split() {
 
 #[test]
 fn an_earlier_boot_can_neither_write_nor_read() {
-    let (mut rig, disk) = (Rig::new(StoreKind::Kv, 34), Disk::real());
+    let (mut rig, disk) = (StoreHarness::new(StoreKind::Kv, 34), StoreDisk::real());
     let earlier = rig.open(&disk);
     rig.follow(&*earlier, 10).unwrap();
     let later = rig.open(&disk);
@@ -73,7 +73,7 @@ fn an_earlier_boot_can_neither_write_nor_read() {
 
 #[test]
 fn rows_that_no_kept_position_can_see_are_dropped() {
-    let (mut rig, disk) = (Rig::new(StoreKind::Kv, 36), Disk::real());
+    let (mut rig, disk) = (StoreHarness::new(StoreKind::Kv, 36), StoreDisk::real());
     let store = rig.open(&disk);
     rig.grow(100);
     let spent = "SELECT count(*) FILTER (WHERE until < 9223372036854775807),
@@ -87,7 +87,7 @@ fn rows_that_no_kept_position_can_see_are_dropped() {
 
 #[test]
 fn a_scrub_finds_a_row_that_was_altered() {
-    let (mut rig, disk) = (Rig::new(StoreKind::Kv, 38), Disk::real());
+    let (mut rig, disk) = (StoreHarness::new(StoreKind::Kv, 38), StoreDisk::real());
     let store = rig.open(&disk);
     rig.follow(&*store, 200).unwrap();
     let scrub = |store: &dyn Store| store.scrub(&mut |_| true);
@@ -100,7 +100,7 @@ fn a_scrub_finds_a_row_that_was_altered() {
 
 #[test]
 fn a_copy_of_another_version_is_refused_and_kept() {
-    let (mut rig, disk) = (Rig::new(StoreKind::Kv, 40), Disk::real());
+    let (mut rig, disk) = (StoreHarness::new(StoreKind::Kv, 40), StoreDisk::real());
     let store = rig.open(&disk);
     rig.follow(&*store, 20).unwrap();
     // A header that is only the version 3, and its checksum.

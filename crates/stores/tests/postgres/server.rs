@@ -15,15 +15,15 @@ const SERVE: &str = r#""$0/initdb" data -Umeridian -Atrust -EUTF8 --no-locale -N
     "$0/pg_ctl" stop -sD data -m immediate; rm -r "$PWD""#;
 const NOBODY: u32 = 65_534;
 
-pub(crate) static SERVER: LazyLock<Server> = LazyLock::new(Server::start);
+pub(crate) static SERVER: LazyLock<PgServer> = LazyLock::new(PgServer::start);
 
-pub(crate) struct Server {
+pub(crate) struct PgServer {
     pub(crate) folder: PathBuf,
     programs: PathBuf,
     _shell: Child,
 }
 
-impl Server {
+impl PgServer {
     fn start() -> Self {
         let programs =
             programs().expect("install PostgreSQL, or run `cargo xtask test`, which does");

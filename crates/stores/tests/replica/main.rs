@@ -1,36 +1,36 @@
 //! The role that runs one copy of a shard.
 
-mod hurry;
+mod expedite;
 mod seeding;
 mod world;
 
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use meridian_model::query::{Answer, AuditId, Budget, Filter, Query, QueryError};
+use meridian_model::query::{KeyFilter, Query, QueryAnswer, QueryBudget, QueryError, VerifyId};
 use meridian_model::{FoldNumber, Index, Peer, Position, Region, Selection, Value, codec};
 use meridian_protocol::disk::TapeId;
 use meridian_protocol::records::FeedBatch;
-use meridian_protocol::status::Activity;
-use meridian_protocol::{Flow, Input, Message, Order, Ticket};
-use meridian_stores::Desk;
+use meridian_protocol::status::StoreActivity;
+use meridian_protocol::{AdminCommand, CorrelationId, Input, Message, TapeMessage};
+use meridian_stores::JobClass;
 
-use world::{GATEWAY, ME, NEAR, World, stripe};
+use world::{GATEWAY, ME, NEAR, ReplicaWorld, stripe};
 
 fn get(entity: &str) -> Query {
     Query::Get(vec![(entity.into(), Selection::All)])
 }
 
-/// The `n` that the get with this ticket found.
-fn found(world: &World, ticket: u64) -> Option<Value> {
-    match world.answers()[&ticket] {
-        Ok(Answer::Entities { entities, .. }) => entities[0].value("n").cloned(),
+/// The `n` that the get with this correlation id found.
+fn found(world: &ReplicaWorld, correlation_id: u64) -> Option<Value> {
+    match world.answers()[&correlation_id] {
+        Ok(QueryAnswer::Entities { entities, .. }) => entities[0].value("n").cloned(),
         other => panic!("{other:?} does not answer a get"),
     }
 }
 
-fn following(folds: usize) -> World {
-    let mut world = World::new(0, &[ME]);
+fn following(folds: usize) -> ReplicaWorld {
+    let mut world = ReplicaWorld::new(0, &[ME]);
     world.write(folds);
     world.catch_up();
     world
@@ -39,8 +39,10 @@ fn following(folds: usize) -> World {
 #[test]
 fn follows_the_stripe_replica_on_its_own_node() {
     let world = following(10);
-    let follows =
-        world.sent.iter().filter(|(_, _, it)| matches!(it, Message::Flow(_, Flow::Follow { .. })));
+    let follows = world
+        .sent
+        .iter()
+        .filter(|(_, _, it)| matches!(it, Message::Tape(_, TapeMessage::Follow { .. })));
     let sources: BTreeSet<Peer> = follows.map(|(_, to, _)| *to).collect();
     assert_eq!(sources, [stripe(Region(0), 1)].into());
 }
@@ -65,7 +67,7 @@ fn gets_that_wait_for_the_disk_do_so_together_and_hold_up_nothing_else() {
     world.write(1);
     world.until(|world| world.status(ME).saved.position == Position(4));
     world.disks[&ME].stop_caching();
-    world.stuck = vec![Desk::Disk, Desk::Save];
+    world.stuck = vec![JobClass::Disk, JobClass::Save];
     // So many writes would make an image, if that needed no read.
     (0..100).for_each(|_| world.write_to("entity/1"));
     world.write(1);
@@ -74,7 +76,10 @@ fn gets_that_wait_for_the_disk_do_so_together_and_hold_up_nothing_else() {
     world.ask([10], 105, &get("entity/105"));
     world.run_for(10);
     assert_eq!((world.answers().len(), found(&world, 10)), (1, Some(Value::Integer(105))));
-    assert_eq!(world.copies[&ME].jobs.iter().filter(|job| job.desk() == Desk::Disk).count(), 10);
+    assert_eq!(
+        world.copies[&ME].jobs.iter().filter(|job| job.job_class() == JobClass::Disk).count(),
+        10
+    );
     world.stuck.clear();
     world.ask([11], 105, &get("entity/1"));
     world.until(|world| world.answers().len() == 12);
@@ -94,7 +99,7 @@ fn a_store_that_trails_what_it_is_asked_to_save_still_saves() {
 }
 
 #[test]
-fn a_query_is_dropped_when_its_patience_ends() {
+fn a_query_is_dropped_when_its_timeout_ends() {
     let mut world = following(3);
     world.ask([1], 4, &get("entity/4"));
     world.until(|world| world.status(ME).waiting == 0);
@@ -115,9 +120,9 @@ fn answers_to_one_gateway_share_a_message() {
 #[test]
 fn a_flood_of_slow_or_early_queries_is_refused_and_holds_up_no_get() {
     let mut world = following(3);
-    world.stuck = vec![Desk::Query, Desk::Digest, Desk::Save];
+    world.stuck = vec![JobClass::Query, JobClass::Digest, JobClass::Save];
     let scan =
-        Query::Scan { filter: Filter::default(), after: None, after_attribute: None, limit: 1 };
+        Query::Scan { filter: KeyFilter::default(), after: None, after_attribute: None, limit: 1 };
     let floods = [(3, scan), (3, Query::digest(Position(0))), (9, get("a"))];
     for ((at, query), first) in floods.iter().zip([100_000, 200_000, 300_000]) {
         world.ask(first..first + 100_000, *at, query);
@@ -134,34 +139,34 @@ fn a_query_that_passes_its_budget_says_so_and_holds_up_no_lighter_one() {
     let mut world = following(3);
     let many =
         Query::Get(Vec::from_iter((0..150).map(|nth| (format!("e{nth}").into(), Selection::All))));
-    world.stuck = vec![Desk::Costly(Budget::Heavy)];
-    world.ask_within(Budget::Heavy, 10..20, 3, &many);
+    world.stuck = vec![JobClass::Costly(QueryBudget::Heavy)];
+    world.ask_within(QueryBudget::Heavy, 10..20, 3, &many);
     world.ask([1], 3, &many);
-    world.ask_within(Budget::Medium, [2], 3, &many);
+    world.ask_within(QueryBudget::Medium, [2], 3, &many);
     world.run_for(2);
-    assert_eq!(world.answers()[&1], &Err(QueryError::OverBudget(Budget::Light)));
+    assert_eq!(world.answers()[&1], &Err(QueryError::OverBudget(QueryBudget::Light)));
     assert_eq!(found(&world, 2), None);
 }
 
 #[test]
-fn a_costly_query_is_reported_on_only_while_its_desk_moves_and_is_stopped_when_unwanted() {
+fn a_costly_query_is_reported_on_only_while_its_job_class_moves_and_is_stopped_when_unwanted() {
     let mut world = following(3);
-    world.stuck = vec![Desk::Costly(Budget::Heavy)];
-    world.ask_within(Budget::Heavy, [1, 2, 3, 3], 3, &get("entity/1"));
+    world.stuck = vec![JobClass::Costly(QueryBudget::Heavy)];
+    world.ask_within(QueryBudget::Heavy, [1, 2, 3, 3], 3, &get("entity/1"));
     world.until(|world| world.answers().len() == 3);
     assert!(world.answers().values().all(|answer| **answer == Err(QueryError::InProgress)));
-    let answers = |world: &World| -> Vec<u64> {
+    let answers = |world: &ReplicaWorld| -> Vec<u64> {
         let sent = world.sent.iter().flat_map(|(_, _, message)| match message {
             Message::Answers { answers, .. } => &answers[..],
             _ => &[],
         });
-        sent.map(|(ticket, _)| ticket.0).collect()
+        sent.map(|(correlation_id, _)| correlation_id.0).collect()
     };
     world.run_for(1_000);
     assert_eq!(answers(&world), [1, 2, 3]);
 
     // The first is running, and the second is waiting.
-    let message = Message::Cancel(vec![Ticket(1), Ticket(2)]);
+    let message = Message::Cancel(vec![CorrelationId(1), CorrelationId(2)]);
     world.input(ME, Input::Message { from: GATEWAY, message });
     world.stuck.clear();
     world.run_for(10);
@@ -182,19 +187,19 @@ fn queries_for_a_far_position_give_way_to_one_for_the_next() {
 #[test]
 fn a_digest_outlasts_its_queries_and_is_given_only_to_its_own_verify() {
     let mut world = following(3);
-    let audit = |id| Query::Digest { audit: AuditId(id), changes_after: Position(3) };
-    let ask = |world: &mut World, ticket, id| {
-        world.ask([ticket], 3, &audit(id));
-        world.until(|world| world.answers().contains_key(&ticket));
-        world.answers()[&ticket].clone()
+    let audit = |id| Query::Digest { verify_id: VerifyId(id), changes_after: Position(3) };
+    let ask = |world: &mut ReplicaWorld, correlation_id, id| {
+        world.ask([correlation_id], 3, &audit(id));
+        world.until(|world| world.answers().contains_key(&correlation_id));
+        world.answers()[&correlation_id].clone()
     };
-    let unfinished = Ok(Answer::Digesting { percent: 0 });
-    world.stuck = vec![Desk::Digest];
-    (1..4).for_each(|ticket| assert_eq!(ask(&mut world, ticket, 7), unfinished));
+    let unfinished = Ok(QueryAnswer::Digesting { percent: 0 });
+    world.stuck = vec![JobClass::Digest];
+    (1..4).for_each(|correlation_id| assert_eq!(ask(&mut world, correlation_id, 7), unfinished));
     assert_eq!(world.copies[&ME].jobs.len(), 1, "asking again starts nothing");
     world.stuck.clear();
     world.run_for(2);
-    world.stuck = vec![Desk::Digest];
+    world.stuck = vec![JobClass::Digest];
     assert_eq!(ask(&mut world, 4, 7), Ok(world.digest(ME)));
     assert_eq!(ask(&mut world, 5, 8), unfinished);
 
@@ -202,14 +207,14 @@ fn a_digest_outlasts_its_queries_and_is_given_only_to_its_own_verify() {
     world.run_for(121_000);
     world.stuck.clear();
     world.run_for(2);
-    world.stuck = vec![Desk::Digest];
+    world.stuck = vec![JobClass::Digest];
     assert_eq!([ask(&mut world, 6, 7), ask(&mut world, 7, 8)], [unfinished.clone(), unfinished]);
 }
 
 #[test]
 fn reports_only_what_is_saved_and_stops_applying_when_saves_fall_behind() {
-    let mut world = World::new(0, &[ME]);
-    let reports = |world: &World| -> BTreeSet<_> {
+    let mut world = ReplicaWorld::new(0, &[ME]);
+    let reports = |world: &ReplicaWorld| -> BTreeSet<_> {
         let reports = world.sent.iter().filter_map(|(_, to, message)| match message {
             Message::Saved(mark) => Some((*to, mark.position)),
             _ => None,
@@ -218,7 +223,7 @@ fn reports_only_what_is_saved_and_stops_applying_when_saves_fall_behind() {
     };
     let to_all =
         |position| (0..9).map(|nth| (stripe(Region(nth / 3), nth % 3), position)).collect();
-    world.stuck = vec![Desk::Save];
+    world.stuck = vec![JobClass::Save];
     world.write(5_000);
     world.run_for(3_000);
     assert!((100..5_000).contains(&world.status(ME).applied.position.0));
@@ -234,15 +239,15 @@ fn reports_only_what_is_saved_and_stops_applying_when_saves_fall_behind() {
 #[test]
 fn a_held_store_answers_at_its_honest_position() {
     let mut world = following(3);
-    world.input(ME, Input::Order(Order::Hold(true)));
+    world.input(ME, Input::Admin(AdminCommand::Hold(true)));
     world.write(5);
     world.run_for(2_000);
     world.ask([1], 3, &get("entity/3"));
     world.run_for(2);
     let status = world.status(ME);
-    assert_eq!((status.applied.position, status.activity), (Position(3), Activity::Held));
+    assert_eq!((status.applied.position, status.activity), (Position(3), StoreActivity::Held));
     assert_eq!(found(&world, 1), Some(Value::Integer(3)));
-    world.input(ME, Input::Order(Order::Hold(false)));
+    world.input(ME, Input::Admin(AdminCommand::Hold(false)));
     world.catch_up();
 }
 
@@ -265,8 +270,8 @@ fn a_recipe_that_it_cannot_open_is_an_error_and_not_an_empty_import() {
 }
 
 /// With two writes after the import, and a get of what it brings.
-fn importing(recipe: &str) -> World {
-    let mut world = World::new(0, &[ME]);
+fn importing(recipe: &str) -> ReplicaWorld {
+    let mut world = ReplicaWorld::new(0, &[ME]);
     world.feed.records.push(codec::encode(&FeedBatch::default()));
     world.fold(Some(recipe), Vec::new());
     world.write(2);
@@ -284,8 +289,8 @@ fn a_record_that_makes_no_sense_is_asked_for_again() {
     ];
     for record in senseless.iter().map(codec::encode).chain([Bytes::from_static(b"\xff")]) {
         let mut world = following(3);
-        let flow = Flow::Records { first: Index(4), records: vec![record] };
-        let (from, message) = (stripe(Region(0), 1), Message::Flow(TapeId::Feed, flow));
+        let flow = TapeMessage::Records { first: Index(4), records: vec![record] };
+        let (from, message) = (stripe(Region(0), 1), Message::Tape(TapeId::Feed, flow));
         world.input(ME, Input::Message { from, message });
         world.write(2);
         world.ask([1], 5, &get("entity/4"));
@@ -296,7 +301,7 @@ fn a_record_that_makes_no_sense_is_asked_for_again() {
 
 #[test]
 fn crashes_and_a_bad_network_skip_and_repeat_nothing() {
-    let mut world = World::new(1, &[ME, NEAR]);
+    let mut world = ReplicaWorld::new(1, &[ME, NEAR]);
     world.trouble = 0.1;
     world.fold(Some("50"), Vec::new());
     for round in 0..30 {

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use meridian_model::cluster::{ClusterFile, Node, Shards};
-use meridian_model::query::{Answer, Budget, Query, QueryError};
+use meridian_model::cluster::{ClusterFile, NodeConfig, Shards};
+use meridian_model::query::{Query, QueryAnswer, QueryBudget, QueryError};
 use meridian_model::{
     Changes, Cluster, ClusterId, Entry, Index, Instant, Key, Lane, LogTime, Peer, Position, Region,
     Shard, StoreKind, Stripe, ValueRef, Write, codec,
@@ -14,10 +14,13 @@ use meridian_model::{
 use meridian_protocol::disk::TapeId;
 use meridian_protocol::records::FeedBatch;
 use meridian_protocol::status::{Status, StoreStatus};
-use meridian_protocol::{Asked, Boot, Effect, Input, Message, Offer, Role, SendTo, Ticket};
-use meridian_replication::{Publisher, Reel};
+use meridian_protocol::{
+    BootId, CorrelationId, Effect, Input, Message, QueryRequest, Role, SendTo, TapeOffer,
+};
+use meridian_replication::{Publisher, RecordSource};
 use meridian_stores::{
-    Desk, Job, Medium, MemoryDisk, Recipes, Replica, Spec, Store, StoreError, Tuning,
+    JobClass, Medium, MemoryDisk, Recipes, Store, StoreError, StoreJob, StoreReplica, StoreSpec,
+    Tuning,
 };
 use rand::{RngExt, SeedableRng};
 use rand_pcg::Pcg64Mcg;
@@ -43,7 +46,7 @@ fn cluster() -> Cluster {
     let second = "hub stripe/0 kv/0 index/0 archive/0 stream/0";
     let roles = ["hub stripe/0 gateway", second, "hub stripe/0"];
     let places = regions.iter().flat_map(|region| roles.map(|roles| (region.as_str(), roles)));
-    let node = |(nth, (region, roles)): (usize, (&str, &str))| Node {
+    let node = |(nth, (region, roles)): (usize, (&str, &str))| NodeConfig {
         name: format!("node{nth}"),
         region: region.into(),
         peer: format!("node{nth}:1"),
@@ -76,13 +79,13 @@ fn changes(number: i64) -> Changes {
 }
 
 #[derive(Default)]
-pub(crate) struct Feed {
+pub(crate) struct FakeFeed {
     pub(crate) base: Index,
     pub(crate) records: Vec<Bytes>,
     pub(crate) position: Position,
 }
 
-impl Reel for Feed {
+impl RecordSource for FakeFeed {
     fn extent(&self) -> (Index, Index) {
         (self.base, Index(self.records.len() as u64))
     }
@@ -92,18 +95,18 @@ impl Reel for Feed {
     }
 }
 
-pub(crate) struct Copy {
-    pub(crate) replica: Replica,
+pub(crate) struct TestCopy {
+    pub(crate) replica: StoreReplica,
     pub(crate) store: Arc<dyn Store>,
-    pub(crate) jobs: Vec<Job>,
+    pub(crate) jobs: Vec<StoreJob>,
 }
 
-pub(crate) struct World {
+pub(crate) struct ReplicaWorld {
     pub(crate) now: Instant,
-    pub(crate) feed: Feed,
-    pub(crate) copies: BTreeMap<Peer, Copy>,
-    /// Jobs at these desks do not finish.
-    pub(crate) stuck: Vec<Desk>,
+    pub(crate) feed: FakeFeed,
+    pub(crate) copies: BTreeMap<Peer, TestCopy>,
+    /// Jobs at these job classes do not finish.
+    pub(crate) stuck: Vec<JobClass>,
     /// The chance that a message is lost, and that one is repeated; it also turns on reordering.
     pub(crate) trouble: f64,
     /// Everything that was sent: from, to, and what.
@@ -118,13 +121,13 @@ pub(crate) struct World {
     rng: Pcg64Mcg,
 }
 
-impl World {
+impl ReplicaWorld {
     pub(crate) fn new(seed: u64, copies: &[Peer]) -> Self {
         let cluster = cluster();
         let stripes = cluster.peers().filter(|peer| matches!(peer, Peer::Stripe { .. }));
         let mut world = Self {
             now: Instant::ZERO,
-            feed: Feed::default(),
+            feed: FakeFeed::default(),
             copies: BTreeMap::new(),
             stuck: Vec::new(),
             trouble: 0.0,
@@ -142,16 +145,16 @@ impl World {
 
     /// If it is running, it crashes first. A recipe is a number of entities.
     pub(crate) fn start(&mut self, me: Peer) {
-        let spec = Spec::new(&self.cluster, StoreKind::Kv, Shard(0), Tuning::tiny());
+        let spec = StoreSpec::new(&self.cluster, StoreKind::Kv, Shard(0), Tuning::tiny());
         let disk = Medium::Memory(self.disks.entry(me).or_default());
         let store = meridian_stores::open(&spec, disk).unwrap();
         let recipes = Recipes::new(|recipe| {
             let entity = |number| (Key::from(format!("imported/{number}")), changes(number));
             recipe.parse().map(|count| (0..count).map(entity).collect::<BTreeMap<_, _>>())
         });
-        let boot = Boot(self.rng.random());
-        let replica = Replica::new(&self.cluster, me, boot, &*store, recipes, self.now);
-        self.copies.insert(me, Copy { replica, store, jobs: Vec::new() });
+        let boot = BootId(self.rng.random());
+        let replica = StoreReplica::new(&self.cluster, me, boot, &*store, recipes, self.now);
+        self.copies.insert(me, TestCopy { replica, store, jobs: Vec::new() });
     }
 
     /// Adds folds that each set `n` of `entity/P` to their one position, P.
@@ -187,30 +190,41 @@ impl World {
         }
     }
 
-    pub(crate) fn ask(&mut self, tickets: impl IntoIterator<Item = u64>, at: u64, query: &Query) {
-        self.ask_within(Budget::Light, tickets, at, query);
+    pub(crate) fn ask(
+        &mut self,
+        correlation_ids: impl IntoIterator<Item = u64>,
+        at: u64,
+        query: &Query,
+    ) {
+        self.ask_within(QueryBudget::Light, correlation_ids, at, query);
     }
 
     pub(crate) fn ask_within(
         &mut self,
-        budget: Budget,
-        tickets: impl IntoIterator<Item = u64>,
+        budget: QueryBudget,
+        correlation_ids: impl IntoIterator<Item = u64>,
         at: u64,
         query: &Query,
     ) {
-        let (at, patience) = (Position(at), Duration::from_secs(2));
-        let ask =
-            |it| Asked { ticket: Ticket(it), at, once: at, patience, budget, query: query.clone() };
-        let message = Message::Queries(tickets.into_iter().map(ask).collect());
+        let (at, timeout) = (Position(at), Duration::from_secs(2));
+        let ask = |it| QueryRequest {
+            correlation_id: CorrelationId(it),
+            at,
+            once: at,
+            timeout,
+            budget,
+            query: query.clone(),
+        };
+        let message = Message::Queries(correlation_ids.into_iter().map(ask).collect());
         self.input(ME, Input::Message { from: GATEWAY, message });
     }
 
-    pub(crate) fn answers(&self) -> BTreeMap<u64, &Result<Answer, QueryError>> {
+    pub(crate) fn answers(&self) -> BTreeMap<u64, &Result<QueryAnswer, QueryError>> {
         let answers = self.sent.iter().flat_map(|(_, _, message)| match message {
             Message::Answers { answers, .. } => &answers[..],
             _ => &[],
         });
-        answers.map(|(ticket, result)| (ticket.0, result)).collect()
+        answers.map(|(correlation_id, result)| (correlation_id.0, result)).collect()
     }
 
     pub(crate) fn status(&self, copy: Peer) -> StoreStatus {
@@ -220,7 +234,7 @@ impl World {
         }
     }
 
-    pub(crate) fn digest(&self, copy: Peer) -> Answer {
+    pub(crate) fn digest(&self, copy: Peer) -> QueryAnswer {
         let at = self.feed.position;
         self.copies[&copy].store.answer(at, &Query::digest(at)).unwrap()
     }
@@ -248,7 +262,7 @@ impl World {
         for place in self.in_flight.remove(&self.now).unwrap_or_default() {
             let (from, to, message) = self.sent[place].clone();
             match (self.stripes.get_mut(&to), message) {
-                (Some(stripe), Message::Flow(_, flow)) => stripe.requested(self.now, from, &flow),
+                (Some(stripe), Message::Tape(_, flow)) => stripe.requested(self.now, from, &flow),
                 (_, message) => self.input(to, Input::Message { from, message }),
             }
         }
@@ -265,7 +279,7 @@ impl World {
         self.stripes.get_mut(&me).unwrap().tick(self.now, &mut self.feed, &mut effects);
         if self.now.as_micros().is_multiple_of(100_000) {
             let (base, head) = self.feed.extent();
-            let tapes = vec![Offer { tape: TapeId::Feed, base, head }];
+            let tapes = vec![TapeOffer { tape: TapeId::Feed, base, head }];
             for copy in self.cluster.copies(me.region(), StoreKind::Kv, Shard(0)) {
                 effects.send(copy, Message::Offers { leads: false, tapes: tapes.clone() });
             }
@@ -274,9 +288,9 @@ impl World {
     }
 
     fn tick_copy(&mut self, me: Peer) {
-        let Copy { replica, store, jobs } = self.copies.get_mut(&me).unwrap();
-        let finishes = |job: &mut Job| {
-            !self.stuck.contains(&job.desk()) && !self.rng.random_bool(self.trouble)
+        let TestCopy { replica, store, jobs } = self.copies.get_mut(&me).unwrap();
+        let finishes = |job: &mut StoreJob| {
+            !self.stuck.contains(&job.job_class()) && !self.rng.random_bool(self.trouble)
         };
         for job in jobs.extract_if(.., finishes) {
             match job.run(&**store) {
@@ -286,11 +300,13 @@ impl World {
             }
         }
         self.input(me, Input::Tick);
-        let Copy { replica, jobs, .. } = self.copies.get_mut(&me).unwrap();
+        let TestCopy { replica, jobs, .. } = self.copies.get_mut(&me).unwrap();
         assert!(replica.wake_at() > self.now, "an idle replica sleeps");
         jobs.extend(replica.jobs());
-        for desk in Desk::ALL {
-            assert!(jobs.iter().filter(|job| job.desk() == desk).count() <= desk.width());
+        for job_class in JobClass::ALL {
+            assert!(
+                jobs.iter().filter(|job| job.job_class() == job_class).count() <= job_class.width()
+            );
         }
     }
 

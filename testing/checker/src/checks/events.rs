@@ -5,12 +5,12 @@
 
 use meridian_model::{Bucket, Position};
 
-use crate::findings::{Findings, breach};
-use crate::rebuild::log::Log;
-use crate::rebuild::survey::Sighting;
+use crate::findings::{BreachCollector, breach};
+use crate::rebuild::frame_index::ObservedWrite;
+use crate::rebuild::log::RebuiltLog;
 use crate::record::EntryHead;
 
-pub(crate) fn check(log: &Log<'_>, sightings: &[Sighting], findings: &Findings) {
+pub(crate) fn check(log: &RebuiltLog<'_>, sightings: &[ObservedWrite], findings: &BreachCollector) {
     let mut shown = foldhash::HashMap::<&str, Vec<Position>>::default();
     for sighting in sightings {
         let entry: EntryHead<'_> = log.record.read(sighting.entry);

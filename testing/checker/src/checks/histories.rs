@@ -4,30 +4,30 @@
 
 use meridian_model::Position;
 
-use crate::findings::{Findings, breach};
+use crate::findings::{BreachCollector, breach};
 use crate::rebuild::coverage::Coverage;
-use crate::rebuild::log::Log;
-use crate::rebuild::pages::{Fill, Linked, UNSEEN_BYTES, change_bytes, link};
-use crate::record::{Record, Spot, Written};
+use crate::rebuild::log::RebuiltLog;
+use crate::rebuild::pages::{LinkedPage, PageFill, UNSEEN_BYTES, change_bytes, link};
+use crate::record::{FrameOffset, RecordedHistory, WriteRef};
 
 /// One page, and the stretch of the log that it claims to show.
-struct History<'r> {
+struct HistoryPage<'r> {
     key: &'r str,
-    entries: Vec<(Position, Written<'r>)>,
+    entries: Vec<(Position, WriteRef<'r>)>,
     /// `None` on a first page, which begins with the import.
     after: Option<Position>,
     through: Position,
 }
 
-fn entries<'r>(page: &Linked<'r>) -> (&'r str, Vec<(Position, Written<'r>)>) {
+fn entries<'r>(page: &LinkedPage<'r>) -> (&'r str, Vec<(Position, WriteRef<'r>)>) {
     let mut body = page.query;
     let key = body.take();
     (key, body.entries().map(|(_, head, writes)| (head.position, writes[0].1)).collect())
 }
 
-impl<'r> History<'r> {
-    fn of(page: &Linked<'r>, all: &[Linked<'r>]) -> Self {
-        let last = |entries: &[(Position, Written<'_>)]| entries.last().map(|(at, _)| *at);
+impl<'r> HistoryPage<'r> {
+    fn of(page: &LinkedPage<'r>, all: &[LinkedPage<'r>]) -> Self {
+        let last = |entries: &[(Position, WriteRef<'_>)]| entries.last().map(|(at, _)| *at);
         let left_off = page.previous.and_then(|previous| last(&entries(&all[previous]).1));
         let (key, entries) = entries(page);
         let begins = entries.first().map_or(page.position, |(at, _)| at.previous());
@@ -39,7 +39,7 @@ impl<'r> History<'r> {
         Self { key, entries, after, through }
     }
 
-    fn check(&self, spot: Spot, log: &Log<'_>, findings: &Findings) {
+    fn check(&self, spot: FrameOffset, log: &RebuiltLog<'_>, findings: &BreachCollector) {
         let entity = log.entity(self.key);
         let mut previous = self.after;
         for (at, written) in &self.entries {
@@ -50,9 +50,9 @@ impl<'r> History<'r> {
         }
         if self.after.is_none() {
             let due = entity.imported().map(|changes| changes.as_bytes());
-            let due = due.map(|changes| Written { entity: self.key, removed: false, changes });
+            let due = due.map(|changes| WriteRef { entity: self.key, removed: false, changes });
             let got = self.entries.iter().find(|(at, _)| *at == Position::ZERO).map(|it| it.1);
-            if due.map(Written::content) != got.map(Written::content) {
+            if due.map(WriteRef::content) != got.map(WriteRef::content) {
                 breach!(findings, WrongHistory, [spot], "the import is {due:?}, not {got:?}");
             }
         }
@@ -67,27 +67,33 @@ impl<'r> History<'r> {
     }
 }
 
-fn linked<'r>(record: &'r Record, spots: &[Spot]) -> Vec<Linked<'r>> {
+fn linked<'r>(record: &'r RecordedHistory, spots: &[FrameOffset]) -> Vec<LinkedPage<'r>> {
     link(spots.iter().map(|spot| record.frame(*spot)).collect())
 }
 
-pub(crate) fn add_coverage(record: &Record, spots: &[Spot], coverage: &mut Coverage) {
+pub(crate) fn add_coverage(
+    record: &RecordedHistory,
+    spots: &[FrameOffset],
+    coverage: &mut Coverage,
+) {
     let pages = linked(record, spots);
-    for History { key, after, through, .. } in pages.iter().map(|page| History::of(page, &pages)) {
+    for HistoryPage { key, after, through, .. } in
+        pages.iter().map(|page| HistoryPage::of(page, &pages))
+    {
         coverage.add_history(key, after.unwrap_or_default(), through);
     }
 }
 
-pub(crate) fn check(log: &Log<'_>, spots: &[Spot], findings: &Findings) {
+pub(crate) fn check(log: &RebuiltLog<'_>, spots: &[FrameOffset], findings: &BreachCollector) {
     let pages = linked(&log.record, spots);
     let mut next_bytes = vec![UNSEEN_BYTES; pages.len()];
     for (page, previous) in pages.iter().filter_map(|page| Some((page, page.previous?))) {
         next_bytes[previous] = entries(page).1.first().map_or(0, |(_, it)| change_bytes(*it));
     }
     for (page, next) in pages.iter().zip(next_bytes) {
-        let history = History::of(page, &pages);
+        let history = HistoryPage::of(page, &pages);
         let filled: usize = history.entries.iter().map(|(_, it)| change_bytes(*it)).sum();
-        let fill = Fill { items: history.entries.len(), bytes: filled + next };
+        let fill = PageFill { items: history.entries.len(), bytes: filled + next };
         page.check_shape(fill, &pages, findings);
         history.check(page.frame.spot, log, findings);
         let start_is_known = page.page.token.is_none() || page.previous.is_some();

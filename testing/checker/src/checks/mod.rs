@@ -1,10 +1,10 @@
 //! The promises that one share can judge, each held against its rebuilt log.
 
-pub(crate) mod closing;
 pub(crate) mod events;
+pub(crate) mod final_state;
 pub(crate) mod histories;
+pub(crate) mod observations;
 pub(crate) mod order;
 pub(crate) mod reads;
 pub(crate) mod scans;
 pub(crate) mod searches;
-pub(crate) mod testimony;

@@ -1,14 +1,19 @@
 //! A request comes after all that had been seen before it was sent, and all that it carried.
 
 use crate::BreachKind;
-use crate::facts::{Fact, Facts};
-use crate::findings::{Findings, breach};
+use crate::facts::{Fact, FactWriter};
+use crate::findings::{BreachCollector, breach};
 use crate::rebuild::request::Placed;
-use crate::record::{Frame, Record, Spot};
+use crate::record::{Frame, FrameOffset, RecordedHistory};
 
 impl Placed {
     /// Regional acks have no positions of their own, so they are left to the slice.
-    pub(crate) fn check(&self, record: &Record, findings: &Findings, facts: &mut Facts<'_>) {
+    pub(crate) fn check(
+        &self,
+        record: &RecordedHistory,
+        findings: &BreachCollector,
+        facts: &mut FactWriter<'_>,
+    ) {
         let Self { position, first, region, is_repeated } = *self;
         let Frame { head, .. } = record.frame(first);
         facts.tell(position, &head, &Fact::Placed { region, is_repeated });
@@ -29,10 +34,10 @@ impl Placed {
 
 /// However often the import was asked for, it has one position.
 pub(crate) fn tell_import(
-    record: &Record,
-    answers: &[Spot],
-    findings: &Findings,
-    facts: &mut Facts<'_>,
+    record: &RecordedHistory,
+    answers: &[FrameOffset],
+    findings: &BreachCollector,
+    facts: &mut FactWriter<'_>,
 ) {
     let first = answers.iter().map(|spot| record.frame(*spot)).min_by_key(|it| it.head.sent);
     if let Some((position, first)) = first.and_then(|it| Some((it.position()?, it.spot))) {

@@ -3,17 +3,17 @@
 use meridian_model::query::EntityState;
 use meridian_model::{Position, Selection, Value};
 
-use crate::findings::{Findings, breach};
-use crate::rebuild::log::{Entity, Log};
+use crate::findings::{BreachCollector, breach};
+use crate::rebuild::log::{EntityHistory, RebuiltLog};
 use crate::rebuild::timeline::WHOLE;
-use crate::record::Spot;
+use crate::record::FrameOffset;
 
-pub(crate) fn check(log: &Log<'_>, reads: &[Spot], findings: &Findings) {
+pub(crate) fn check(log: &RebuiltLog<'_>, reads: &[FrameOffset], findings: &BreachCollector) {
     for &spot in reads {
         let frame = log.record.frame(spot);
         let (mut body, at) = (frame.body, frame.position().expect("it was answered"));
         let asked: Vec<(&str, Selection)> = body.take();
-        let (read, mut sure) = (Read { spot, at, findings }, true);
+        let (read, mut sure) = (ReadCheck { spot, at, findings }, true);
         for ((key, selection), (_, given)) in asked.iter().zip(body.items::<(&str, EntityState)>())
         {
             sure &= read.check(&log.entity(key), selection, &given.1);
@@ -22,15 +22,20 @@ pub(crate) fn check(log: &Log<'_>, reads: &[Spot], findings: &Findings) {
     }
 }
 
-pub(crate) struct Read<'a> {
-    pub spot: Spot,
+pub(crate) struct ReadCheck<'a> {
+    pub spot: FrameOffset,
     pub at: Position,
-    pub findings: &'a Findings,
+    pub findings: &'a BreachCollector,
 }
 
-impl Read<'_> {
+impl ReadCheck<'_> {
     /// Returns whether nothing in it was in doubt.
-    pub(crate) fn check(&self, entity: &Entity<'_>, asked: &Selection, got: &EntityState) -> bool {
+    pub(crate) fn check(
+        &self,
+        entity: &EntityHistory<'_>,
+        asked: &Selection,
+        got: &EntityState,
+    ) -> bool {
         let (key, findings) = (entity.key, self.findings);
         let names = match asked {
             Selection::All => entity.names(),
@@ -54,7 +59,7 @@ impl Read<'_> {
     /// A store may forget a removal, so an absent attribute need not come with a version.
     fn check_cell(
         &self,
-        entity: &Entity<'_>,
+        entity: &EntityHistory<'_>,
         name: &str,
         got: Option<(Position, Option<&Value>)>,
     ) -> bool {

@@ -2,20 +2,20 @@
 
 use std::cell::Cell;
 
-use meridian_model::query::{EntityState, Filter};
+use meridian_model::query::{EntityState, KeyFilter};
 use meridian_model::{Bucket, Key, Position, Selection};
 
-use super::reads::Read;
-use crate::findings::{Findings, breach};
+use super::reads::ReadCheck;
+use crate::findings::{BreachCollector, breach};
 use crate::rebuild::coverage::admits;
-use crate::rebuild::log::{Entity, Log};
-use crate::record::{Record, Spot, StateRef};
+use crate::rebuild::log::{EntityHistory, RebuiltLog};
+use crate::record::{FrameOffset, RecordedHistory, StateRef};
 
-pub(crate) struct Scan {
-    pub spot: Spot,
+pub(crate) struct ScanPage {
+    pub spot: FrameOffset,
     pub closing: bool,
     at: Position,
-    filter: Filter,
+    filter: KeyFilter,
     after: Option<Key>,
     /// `None` on the last page, which reaches past every key.
     through: Option<Key>,
@@ -26,15 +26,17 @@ pub(crate) struct Scan {
 
 /// Pages in lanes. Those in one lane are in order and do not overlap, so a key is looked up once
 /// for each whole scan, and not once for each page.
-pub(crate) struct Scans(Vec<Vec<Scan>>);
+pub(crate) struct Scans(Vec<Vec<ScanPage>>);
 
 impl Scans {
-    pub(crate) fn of(record: &Record, spots: &[Spot]) -> Self {
-        let mut pages: Vec<Scan> = spots.iter().map(|spot| Scan::of(record, *spot)).collect();
+    pub(crate) fn of(record: &RecordedHistory, spots: &[FrameOffset]) -> Self {
+        let mut pages: Vec<ScanPage> =
+            spots.iter().map(|spot| ScanPage::of(record, *spot)).collect();
         pages.sort_by(|a, b| a.after.cmp(&b.after));
-        let mut lanes: Vec<Vec<Scan>> = Vec::new();
+        let mut lanes: Vec<Vec<ScanPage>> = Vec::new();
         for page in pages {
-            let ends_before = |last: &Scan| last.through.is_some() && last.through <= page.after;
+            let ends_before =
+                |last: &ScanPage| last.through.is_some() && last.through <= page.after;
             match lanes.iter_mut().find(|lane| lane.last().is_some_and(ends_before)) {
                 Some(lane) => lane.push(page),
                 None => lanes.push(vec![page]),
@@ -44,7 +46,7 @@ impl Scans {
     }
 
     /// The pages which say that `key` does not exist.
-    pub(crate) fn omitting<'s>(&'s self, key: &str) -> impl Iterator<Item = &'s Scan> {
+    pub(crate) fn omitting<'s>(&'s self, key: &str) -> impl Iterator<Item = &'s ScanPage> {
         let bucket = Bucket::of(key);
         let pages = self.0.iter().filter_map(move |lane| {
             lane[..lane.partition_point(|page| page.after.as_deref() < Some(key))].last()
@@ -56,7 +58,7 @@ impl Scans {
         })
     }
 
-    pub(crate) fn check(&self, log: &Log<'_>, findings: &Findings) {
+    pub(crate) fn check(&self, log: &RebuiltLog<'_>, findings: &BreachCollector) {
         if self.0.is_empty() {
             return;
         }
@@ -67,8 +69,8 @@ impl Scans {
     }
 }
 
-impl Scan {
-    fn of(record: &Record, spot: Spot) -> Self {
+impl ScanPage {
+    fn of(record: &RecordedHistory, spot: FrameOffset) -> Self {
         let frame = record.frame(spot);
         let mut body = frame.body;
         let (filter, after, through) = body.take();
@@ -78,7 +80,7 @@ impl Scan {
         Self { spot, closing: frame.head.closing, at, filter, after, through, keys, in_doubt }
     }
 
-    fn check_omitted(&self, entity: &Entity<'_>, findings: &Findings) {
+    fn check_omitted(&self, entity: &EntityHistory<'_>, findings: &BreachCollector) {
         for name in entity.names() {
             if !entity.is_sure(name, self.at) {
                 self.in_doubt.set(true);
@@ -89,10 +91,10 @@ impl Scan {
         }
     }
 
-    fn check_listed(&self, log: &Log<'_>, findings: &Findings) {
+    fn check_listed(&self, log: &RebuiltLog<'_>, findings: &BreachCollector) {
         let mut body = log.record.frame(self.spot).body;
-        body.take::<(Filter, Option<&str>, Option<&str>)>();
-        let read = Read { spot: self.spot, at: self.at, findings };
+        body.take::<(KeyFilter, Option<&str>, Option<&str>)>();
+        let read = ReadCheck { spot: self.spot, at: self.at, findings };
         let mut sure = !self.in_doubt.get();
         for (_, (key, state)) in body.items::<(&str, EntityState)>() {
             sure &= read.check(&log.entity(key), &Selection::All, &state);

@@ -11,22 +11,22 @@ use foldhash::fast::FixedState;
 use meridian_model::query::Search;
 use meridian_model::{Attributes, Changes, Position, ValueRef};
 
-use crate::findings::{Findings, breach};
-use crate::rebuild::log::{Entity, Log};
+use crate::findings::{BreachCollector, breach};
+use crate::rebuild::log::{EntityHistory, RebuiltLog};
 use crate::rebuild::timeline::WHOLE;
-use crate::record::{Frame, Page, Spot};
+use crate::record::{Frame, FrameOffset, RecordedPage};
 use crate::rules;
 
 /// The hash of a word, or of an attribute with its value. It finds candidates, and decides nothing.
-type Term = u64;
+type TermHash = u64;
 
 /// This share's part of one search, from its first page as far as it was followed.
-struct Chain<'r> {
-    spot: Spot,
+struct SearchChain<'r> {
+    spot: FrameOffset,
     at: Position,
     search: Search,
     words: Vec<String>,
-    terms: Vec<Term>,
+    terms: Vec<TermHash>,
     /// Sorted.
     hits: Vec<&'r str>,
     /// It was followed to its end. Hits come in the index's own order, so one that was not
@@ -35,11 +35,11 @@ struct Chain<'r> {
     in_doubt: Cell<bool>,
 }
 
-pub(crate) fn check(log: &Log<'_>, spots: &[Spot], findings: &Findings) {
+pub(crate) fn check(log: &RebuiltLog<'_>, spots: &[FrameOffset], findings: &BreachCollector) {
     let attributes = log.setup.attributes;
-    let chains = Vec::from_iter(spots.iter().map(|spot| Chain::of(&log.record.frame(*spot))));
+    let chains = Vec::from_iter(spots.iter().map(|spot| SearchChain::of(&log.record.frame(*spot))));
     chains.iter().for_each(|chain| chain.check_hits(log, attributes, findings));
-    let index = Index::of(&chains, attributes, log);
+    let index = SearchIndex::of(&chains, attributes, log);
     if !index.positions.is_empty() {
         let mut terms = Vec::new();
         log.for_each_entity(|entity| index.show(entity, &mut terms, findings));
@@ -49,9 +49,9 @@ pub(crate) fn check(log: &Log<'_>, spots: &[Spot], findings: &Findings) {
     }
 }
 
-impl<'r> Chain<'r> {
+impl<'r> SearchChain<'r> {
     fn of(frame: &Frame<'r>) -> Self {
-        let (page, search, hits): (Page<'_>, Search, _) = { frame.body }.take();
+        let (page, search, hits): (RecordedPage<'_>, Search, _) = { frame.body }.take();
         let mut words = Vec::new();
         for_each_word(&search.text, |word| words.push(word.to_owned()));
         let values = search.equals.iter().map(|(name, value)| value_term(name, value.as_ref()));
@@ -69,7 +69,12 @@ impl<'r> Chain<'r> {
         }
     }
 
-    fn check_hits(&self, log: &Log<'_>, attributes: &Attributes, findings: &Findings) {
+    fn check_hits(
+        &self,
+        log: &RebuiltLog<'_>,
+        attributes: &Attributes,
+        findings: &BreachCollector,
+    ) {
         for key in &self.hits {
             if self.matches(&log.entity(key), attributes) == Some(false) {
                 breach!(findings, StaleHit, [self.spot], "{key} does not match");
@@ -78,8 +83,8 @@ impl<'r> Chain<'r> {
     }
 
     /// `None`, and the search is marked, if that depends on a write in doubt.
-    fn matches(&self, entity: &Entity<'_>, attributes: &Attributes) -> Option<bool> {
-        if !rules::is_inside(&self.search.fence, entity.key) {
+    fn matches(&self, entity: &EntityHistory<'_>, attributes: &Attributes) -> Option<bool> {
+        if !rules::is_inside(&self.search.key_scope, entity.key) {
             return Some(false);
         }
         let mut sure = true;
@@ -110,9 +115,9 @@ impl<'r> Chain<'r> {
 }
 
 /// The searches that were followed to their ends.
-struct Index<'a> {
+struct SearchIndex<'a> {
     /// Each search is under the term that the fewest others share, which is likely to be rare.
-    by_term: HashMap<Term, Vec<Filed<'a>>>,
+    by_term: HashMap<TermHash, Vec<IndexedSearch<'a>>>,
     /// Sorted.
     positions: Vec<Position>,
     attributes: &'a Attributes,
@@ -121,10 +126,10 @@ struct Index<'a> {
 }
 
 /// With enough of its search that most entities are turned away without going there.
-struct Filed<'a> {
+struct IndexedSearch<'a> {
     at: Position,
     signature: u64,
-    chain: &'a Chain<'a>,
+    chain: &'a SearchChain<'a>,
 }
 
 struct Searchable<'a> {
@@ -134,12 +139,12 @@ struct Searchable<'a> {
 }
 
 /// A bit for each term. Whatever has all of a search's terms has all the bits of its signature.
-fn signature(terms: &[Term]) -> u64 {
+fn signature(terms: &[TermHash]) -> u64 {
     terms.iter().fold(0, |bits, term| bits | 1 << (term % 64))
 }
 
-impl<'a> Index<'a> {
-    fn of(chains: &'a [Chain<'a>], attributes: &'a Attributes, log: &Log<'_>) -> Self {
+impl<'a> SearchIndex<'a> {
+    fn of(chains: &'a [SearchChain<'a>], attributes: &'a Attributes, log: &RebuiltLog<'_>) -> Self {
         let names = attributes.indexed.union(&attributes.text).map(|name| name.as_str());
         let searchable = Vec::from_iter(names.chain([WHOLE]).map(|name| Searchable {
             name,
@@ -147,18 +152,19 @@ impl<'a> Index<'a> {
             by_words: attributes.text.contains(name),
         }));
         let whole = || chains.iter().filter(|chain| chain.whole);
-        let mut uses = HashMap::<Term, usize>::default();
+        let mut uses = HashMap::<TermHash, usize>::default();
         whole()
             .flat_map(|chain| &chain.terms)
             .for_each(|term| *uses.entry(*term).or_default() += 1);
-        let mut by_term = HashMap::<Term, Vec<_>>::default();
+        let mut by_term = HashMap::<TermHash, Vec<_>>::default();
         // A write with no known target could make any entity match, even one that is in no list.
         let wild = searchable.iter().filter_map(|it| log.timelines.anywhere.doubt(it.name));
         let wild = wild.map(|doubt| log.coverage.reach_everywhere(doubt.after)).min();
         for chain in whole() {
             let rarest = chain.terms.iter().min_by_key(|term| uses[term]);
             if let Some(term) = rarest {
-                let filed = Filed { at: chain.at, signature: signature(&chain.terms), chain };
+                let filed =
+                    IndexedSearch { at: chain.at, signature: signature(&chain.terms), chain };
                 by_term.entry(*term).or_default().push(filed);
             }
             chain.in_doubt.update(|it| it || wild.is_some_and(|after| after < chain.at));
@@ -170,7 +176,12 @@ impl<'a> Index<'a> {
     }
 
     /// Reports each search that lacks the entity although it matched. `terms` is only room to work.
-    fn show(&self, entity: &Entity<'_>, terms: &mut Vec<Term>, findings: &Findings) {
+    fn show(
+        &self,
+        entity: &EntityHistory<'_>,
+        terms: &mut Vec<TermHash>,
+        findings: &BreachCollector,
+    ) {
         let doubtful = self.terms_in_doubt(entity);
         let mut later = &self.positions[..];
         while let Some(&from) = later.first() {
@@ -199,7 +210,7 @@ impl<'a> Index<'a> {
         }
     }
 
-    fn add_terms_at(&self, entity: &Entity<'_>, at: Position, terms: &mut Vec<Term>) {
+    fn add_terms_at(&self, entity: &EntityHistory<'_>, at: Position, terms: &mut Vec<TermHash>) {
         // Most entities are as they were imported, and then one pass finds every attribute.
         if entity.changes().first().is_none_or(|first| first.position > at) {
             for (name, value) in entity.imported().into_iter().flat_map(Changes::iter) {
@@ -213,7 +224,12 @@ impl<'a> Index<'a> {
         }
     }
 
-    fn check_candidate(&self, chain: &Chain<'_>, entity: &Entity<'_>, findings: &Findings) {
+    fn check_candidate(
+        &self,
+        chain: &SearchChain<'_>,
+        entity: &EntityHistory<'_>,
+        findings: &BreachCollector,
+    ) {
         if chain.hits.binary_search(&entity.key).is_err()
             && chain.matches(entity, self.attributes) == Some(true)
         {
@@ -222,7 +238,7 @@ impl<'a> Index<'a> {
     }
 
     /// The terms that writes in doubt could give the entity; `None` if that could be any.
-    fn terms_in_doubt(&self, entity: &Entity<'_>) -> Option<Vec<Term>> {
+    fn terms_in_doubt(&self, entity: &EntityHistory<'_>) -> Option<Vec<TermHash>> {
         let mut terms = Vec::new();
         let end = self.positions[self.positions.len() - 1];
         for attribute in &self.searchable {
@@ -235,16 +251,16 @@ impl<'a> Index<'a> {
 }
 
 fn between<'l, 'a>(
-    list: &'l [Filed<'a>],
+    list: &'l [IndexedSearch<'a>],
     from: Position,
     until: Position,
-) -> impl Iterator<Item = &'l Filed<'a>> {
+) -> impl Iterator<Item = &'l IndexedSearch<'a>> {
     let later = &list[list.partition_point(|filed| filed.at < from)..];
     later.iter().take_while(move |filed| filed.at < until)
 }
 
 impl Searchable<'_> {
-    fn add_terms(&self, value: Option<ValueRef<'_>>, terms: &mut Vec<Term>) {
+    fn add_terms(&self, value: Option<ValueRef<'_>>, terms: &mut Vec<TermHash>) {
         let Some(value) = value else { return };
         if self.by_value {
             terms.push(value_term(self.name, value));
@@ -274,11 +290,11 @@ pub(crate) fn for_each_word(text: &str, mut visit: impl FnMut(&str)) {
     }
 }
 
-fn word_term(word: &str) -> Term {
+fn word_term(word: &str) -> TermHash {
     FixedState::default().hash_one(word)
 }
 
-fn value_term(name: &str, value: ValueRef<'_>) -> Term {
+fn value_term(name: &str, value: ValueRef<'_>) -> TermHash {
     let hasher = FixedState::default();
     match value {
         ValueRef::String(text) => hasher.hash_one((name, text)),

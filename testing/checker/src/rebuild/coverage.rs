@@ -3,11 +3,11 @@
 //! A write whose position is not known cannot lie in such a stretch, or it would have been seen.
 
 use foldhash::HashMap;
-use meridian_model::query::Filter;
+use meridian_model::query::KeyFilter;
 use meridian_model::{Bucket, Buckets, Key, Position};
 use serde::{Deserialize, Serialize};
 
-pub(crate) fn admits(filter: &Filter, key: &str, bucket: Bucket) -> bool {
+pub(crate) fn admits(filter: &KeyFilter, key: &str, bucket: Bucket) -> bool {
     filter.buckets.start <= bucket.0
         && bucket.0 < filter.buckets.end
         && key.as_bytes().get(..filter.prefix.len()) == Some(filter.prefix.as_bytes())
@@ -16,9 +16,9 @@ pub(crate) fn admits(filter: &Filter, key: &str, bucket: Bucket) -> bool {
 
 /// Stretches `(after, through]`, which may overlap.
 #[derive(Clone, Default, Serialize, Deserialize)]
-struct Stretches(Vec<(Position, Position)>);
+struct Intervals(Vec<(Position, Position)>);
 
-impl Stretches {
+impl Intervals {
     /// Makes one stretch of each run in which one begins where another ended. Every position then
     /// lies in as many as it did before.
     fn chain(&mut self) {
@@ -41,10 +41,10 @@ impl Stretches {
 
 /// What subscribers were told was complete. There are few filters, and many deliveries for each.
 #[derive(Default, Serialize, Deserialize)]
-pub(crate) struct Watches(Vec<(Filter, Stretches)>);
+pub(crate) struct Watches(Vec<(KeyFilter, Intervals)>);
 
 impl Watches {
-    pub(crate) fn add(&mut self, filter: Filter, after: Position, through: Position) {
+    pub(crate) fn add(&mut self, filter: KeyFilter, after: Position, through: Position) {
         let stretches = &mut self.watching(filter).0;
         match stretches.last_mut() {
             Some(last) if last.1 == after => last.1 = through,
@@ -68,14 +68,14 @@ impl Watches {
         stretches.filter(|(after, through)| *after < at && at <= *through).count()
     }
 
-    fn of(&self, key: &str, bucket: Bucket) -> impl Iterator<Item = &Stretches> {
+    fn of(&self, key: &str, bucket: Bucket) -> impl Iterator<Item = &Intervals> {
         self.0.iter().filter(move |(filter, _)| admits(filter, key, bucket)).map(|it| &it.1)
     }
 
-    fn watching(&mut self, filter: Filter) -> &mut Stretches {
+    fn watching(&mut self, filter: KeyFilter) -> &mut Intervals {
         let known = self.0.iter().position(|(known, _)| *known == filter);
         let index = known.unwrap_or_else(|| {
-            self.0.push((filter, Stretches::default()));
+            self.0.push((filter, Intervals::default()));
             self.0.len() - 1
         });
         &mut self.0[index].1
@@ -86,7 +86,7 @@ impl Watches {
 pub(crate) struct Coverage {
     pub watches: Watches,
     buckets: Buckets,
-    histories: HashMap<Key, Stretches>,
+    histories: HashMap<Key, Intervals>,
 }
 
 impl Coverage {

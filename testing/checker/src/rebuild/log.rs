@@ -6,33 +6,33 @@
 use std::cell::OnceCell;
 
 use foldhash::HashMap;
-use meridian_model::{Changes, Field, Key, Position, Target, Transaction, ValueRef};
+use meridian_model::{Changes, Field, Key, Position, Transaction, ValueRef, WriteTarget};
 
 use super::coverage::Coverage;
-use super::timeline::{Change, Doubt, Left, Timeline, WHOLE};
+use super::timeline::{PlacedWrite, Timeline, UnplacedWrites, WHOLE, WrittenValue};
 use crate::Setup;
-use crate::record::{Record, Spot, Written};
-use crate::roll::Roll;
-use crate::rules::Found;
-use crate::setup::Share;
+use crate::imported::ImportedEntities;
+use crate::record::{FrameOffset, RecordedHistory, WriteRef};
+use crate::rules::KnownValue;
+use crate::setup::Partition;
 
-pub(crate) struct Log<'a> {
-    pub record: Record,
+pub(crate) struct RebuiltLog<'a> {
+    pub record: RecordedHistory,
     pub setup: &'a Setup<'a>,
     pub coverage: Coverage,
     pub timelines: Timelines,
-    pub imported: Roll,
+    pub imported: ImportedEntities,
 }
 
 pub(crate) struct Timelines {
-    pub share: Share,
+    pub share: Partition,
     pub entities: HashMap<Key, Timeline>,
     /// Doubts about writes whose target is not known, and so could be any entity.
     pub anywhere: Timeline,
 }
 
 impl Timelines {
-    pub(crate) fn new(share: Share, anywhere: Timeline) -> Self {
+    pub(crate) fn new(share: Partition, anywhere: Timeline) -> Self {
         Self { share, entities: HashMap::default(), anywhere }
     }
 
@@ -48,22 +48,27 @@ impl Timelines {
     pub(crate) fn add_doubts(&mut self, transaction: &Transaction, after: Position) {
         for intent in &transaction.writes {
             let timeline = match &intent.target {
-                Target::Key(key) if self.share.holds(key) => self.get_mut(key),
-                Target::Key(_) => continue,
-                Target::From(_) => &mut self.anywhere,
+                WriteTarget::Key(key) if self.share.holds(key) => self.get_mut(key),
+                WriteTarget::Key(_) => continue,
+                WriteTarget::From(_) => &mut self.anywhere,
             };
-            Left::by(intent).for_each(|(name, left)| timeline.add_doubt(name, left, after));
+            WrittenValue::by(intent).for_each(|(name, left)| timeline.add_doubt(name, left, after));
         }
     }
 }
 
-impl Log<'_> {
-    pub(crate) fn entity<'e>(&'e self, key: &'e str) -> Entity<'e> {
-        Entity { log: self, key, timeline: self.timelines.get(key), imported: OnceCell::new() }
+impl RebuiltLog<'_> {
+    pub(crate) fn entity<'e>(&'e self, key: &'e str) -> EntityHistory<'e> {
+        EntityHistory {
+            log: self,
+            key,
+            timeline: self.timelines.get(key),
+            imported: OnceCell::new(),
+        }
     }
 
     /// A field in `S(at)`. It is never sure of another share's.
-    pub(crate) fn look(&self, field: &Field, at: Position) -> Found {
+    pub(crate) fn look(&self, field: &Field, at: Position) -> KnownValue {
         if !self.timelines.share.holds(&field.entity) {
             return (None, false);
         }
@@ -72,7 +77,7 @@ impl Log<'_> {
     }
 
     /// Visits each sampled entity that was imported, written or may have been written.
-    pub(crate) fn for_each_entity(&self, mut visit: impl FnMut(&Entity<'_>)) {
+    pub(crate) fn for_each_entity(&self, mut visit: impl FnMut(&EntityHistory<'_>)) {
         let Setup { imported, sample, .. } = self.setup;
         let written = self.timelines.entities.keys().filter(|key| sample.holds(key));
         written.for_each(|key| visit(&self.entity(key)));
@@ -86,29 +91,29 @@ impl Log<'_> {
     }
 }
 
-/// One entity through time. Its values take no account of doubts: ask [`Entity::is_sure`].
-pub(crate) struct Entity<'e> {
-    log: &'e Log<'e>,
+/// One entity through time. Its values take no account of doubts: ask [`EntityHistory::is_sure`].
+pub(crate) struct EntityHistory<'e> {
+    log: &'e RebuiltLog<'e>,
     pub key: &'e str,
     timeline: Option<&'e Timeline>,
     imported: OnceCell<Option<Changes>>,
 }
 
-impl<'e> Entity<'e> {
+impl<'e> EntityHistory<'e> {
     pub(crate) fn imported(&self) -> Option<&Changes> {
         self.imported.get_or_init(|| self.log.setup.imported.get(self.key)).as_ref()
     }
 
-    pub(crate) fn changes(&self) -> &'e [Change] {
+    pub(crate) fn changes(&self) -> &'e [PlacedWrite] {
         self.timeline.map_or(&[], Timeline::changes)
     }
 
-    pub(crate) fn change(&self, position: Position) -> Option<&'e Change> {
+    pub(crate) fn change(&self, position: Position) -> Option<&'e PlacedWrite> {
         self.timeline?.change(position)
     }
 
     /// `exchange`, and the one behind the write at `version` if there is one.
-    pub(crate) fn involving(&self, exchange: Spot, version: Position) -> Vec<Spot> {
+    pub(crate) fn involving(&self, exchange: FrameOffset, version: Position) -> Vec<FrameOffset> {
         [exchange].into_iter().chain(self.change(version).map(|change| change.by)).collect()
     }
 
@@ -140,7 +145,7 @@ impl<'e> Entity<'e> {
         let version = self.version(name, at);
         let value = match self.change(version) {
             Some(change) => {
-                let written: Written<'_> = self.log.record.read(change.write);
+                let written: WriteRef<'_> = self.log.record.read(change.write);
                 written.changes().find(|(changed, _)| *changed == name).and_then(|(_, it)| it)
             }
             None => self.imported().and_then(|imported| imported.get(name)?),
@@ -152,7 +157,7 @@ impl<'e> Entity<'e> {
         self.timeline.into_iter().chain([&self.log.timelines.anywhere])
     }
 
-    pub(crate) fn doubts(&self, name: &str) -> impl Iterator<Item = &'e Doubt> {
+    pub(crate) fn doubts(&self, name: &str) -> impl Iterator<Item = &'e UnplacedWrites> {
         let both = move |timeline: &'e Timeline| [timeline.doubt(name), timeline.doubt(WHOLE)];
         self.timelines().flat_map(both).flatten()
     }
@@ -163,13 +168,13 @@ impl<'e> Entity<'e> {
         name: &str,
         after: Position,
         through: Position,
-    ) -> impl Iterator<Item = &'e Doubt> {
+    ) -> impl Iterator<Item = &'e UnplacedWrites> {
         self.doubts(name).filter(move |doubt| {
             self.log.coverage.reach(self.key, after.max(doubt.after)) < through
         })
     }
 
-    /// Whether [`Entity::cell`] is right, wherever the writes in doubt lie.
+    /// Whether [`EntityHistory::cell`] is right, wherever the writes in doubt lie.
     pub(crate) fn is_sure(&self, name: &str, at: Position) -> bool {
         self.doubts(name).next().is_none()
             || self.doubts_in(name, self.version(name, at), at).next().is_none()

@@ -4,8 +4,8 @@ use foldhash::HashMap;
 use meridian_model::query::{CellRef, Search};
 use meridian_model::{Position, codec, limits};
 
-use crate::findings::{Findings, breach};
-use crate::record::{Cursor, Frame, Kind, Page, StateRef, Written};
+use crate::findings::{BreachCollector, breach};
+use crate::record::{Frame, FrameCursor, FrameKind, RecordedPage, StateRef, WriteRef};
 
 /// What a page counts for each attribute of a scan, each hit and each change, beside its bytes. These
 /// are from the documentation, and not from the stores' code.
@@ -26,37 +26,37 @@ pub(crate) fn hit_bytes(key: &str) -> usize {
     HIT_BYTES + key.len()
 }
 
-pub(crate) fn change_bytes(written: Written<'_>) -> usize {
+pub(crate) fn change_bytes(written: WriteRef<'_>) -> usize {
     CHANGE_BYTES + written.entity.len() + written.changes.len()
 }
 
 /// How full a page is.
 #[derive(Clone, Copy)]
-pub(crate) struct Fill {
+pub(crate) struct PageFill {
     pub items: usize,
     /// With the next item, in the kinds of page that end before one that does not fit.
     pub bytes: usize,
 }
 
-pub(crate) struct Linked<'r> {
+pub(crate) struct LinkedPage<'r> {
     pub frame: Frame<'r>,
     pub position: Position,
-    pub page: Page<'r>,
+    pub page: RecordedPage<'r>,
     /// At the search, or the entity's key.
-    pub query: Cursor<'r>,
+    pub query: FrameCursor<'r>,
     /// An earlier index in the same list. `None` for a first page, and for one whose token came
     /// from outside the record.
     pub previous: Option<usize>,
 }
 
-pub(crate) fn link<'r>(mut frames: Vec<Frame<'r>>) -> Vec<Linked<'r>> {
+pub(crate) fn link<'r>(mut frames: Vec<Frame<'r>>) -> Vec<LinkedPage<'r>> {
     frames.sort_by_key(|frame| (frame.head.clock, frame.head.sent));
     let mut givers = HashMap::default();
     let linked = frames.into_iter().enumerate().map(|(index, frame)| {
         let mut body = frame.body;
-        let (page, query) = (body.take::<Page<'r>>(), body);
+        let (page, query) = (body.take::<RecordedPage<'r>>(), body);
         let asked = match frame.head.kind {
-            Kind::Search => codec::encode(&body.take::<Search>()),
+            FrameKind::Search => codec::encode(&body.take::<Search>()),
             _ => codec::encode(body.take::<&str>()),
         };
         let previous = page.token.and_then(|token| givers.get(&(asked.clone(), token)).copied());
@@ -64,13 +64,13 @@ pub(crate) fn link<'r>(mut frames: Vec<Frame<'r>>) -> Vec<Linked<'r>> {
             givers.insert((asked, next), index);
         }
         let position = frame.position().expect("only answered pages are listed");
-        Linked { frame, position, page, query, previous }
+        LinkedPage { frame, position, page, query, previous }
     });
     linked.collect()
 }
 
-impl Linked<'_> {
-    pub(crate) fn check_shape(&self, fill: Fill, all: &[Self], findings: &Findings) {
+impl LinkedPage<'_> {
+    pub(crate) fn check_shape(&self, fill: PageFill, all: &[Self], findings: &BreachCollector) {
         check_length(&self.frame, fill, self.page.limit, self.page.next.is_some(), findings);
         if let Some(previous) = self.previous.map(|index| &all[index])
             && previous.position != self.position
@@ -83,10 +83,10 @@ impl Linked<'_> {
 
 pub(crate) fn check_length(
     page: &Frame<'_>,
-    Fill { items, bytes }: Fill,
+    PageFill { items, bytes }: PageFill,
     limit: u32,
     more: bool,
-    findings: &Findings,
+    findings: &BreachCollector,
 ) {
     let short = more && items < limit as usize && bytes < limits::PAGE_BYTES;
     if short || items > limit as usize {

@@ -10,23 +10,25 @@ use foldhash::HashMap;
 use meridian_model::{Key, Origin, Position};
 
 use super::coverage::Coverage;
-use super::request::{Fate, Request};
-use super::survey::{Sighting, Survey};
-use super::timeline::{Change, Left, Timeline, could_explain};
-use super::transactions::Transactions;
+use super::frame_index::{FrameIndex, ObservedWrite};
+use super::request::{LogicalRequest, RequestFate};
+use super::timeline::{PlacedWrite, Timeline, WrittenValue, could_explain};
+use super::transactions::RebuiltTransactions;
 use crate::Setup;
-use crate::facts::{Fact, Facts, Hearsay};
-use crate::findings::{Findings, breach};
-use crate::record::{EntryHead, Frame, Id, Kind, Record, Spot, Written};
-use crate::staircase::Staircase;
+use crate::facts::{Fact, FactWriter, ReportedBy};
+use crate::findings::{BreachCollector, breach};
+use crate::prefix_max::PrefixMax;
+use crate::record::{
+    EntryHead, Frame, FrameKind, FrameOffset, RecordedHistory, RequestIdRef, WriteRef,
+};
 
 /// What is already known when plain writes are placed.
 pub(crate) struct Placer<'a> {
-    pub record: &'a Record,
+    pub record: &'a RecordedHistory,
     pub setup: &'a Setup<'a>,
-    pub findings: &'a Findings,
+    pub findings: &'a BreachCollector,
     pub coverage: &'a Coverage,
-    pub transactions: &'a Transactions,
+    pub transactions: &'a RebuiltTransactions,
     pub anywhere: &'a Timeline,
     /// Of those doubts, the ones from transactions that this share may never have been dealt.
     pub elsewhere: &'a Timeline,
@@ -35,40 +37,43 @@ pub(crate) struct Placer<'a> {
 }
 
 pub(crate) struct Placings<'a, 'f> {
-    pub facts: &'a mut Facts<'f>,
+    pub facts: &'a mut FactWriter<'f>,
     /// The least positions of regional acks, by block.
-    pub blocks: BTreeMap<Origin, Staircase>,
+    pub blocks: BTreeMap<Origin, PrefixMax>,
     /// Sightings at the positions of committed transactions, which have yet to be replayed.
-    pub of_transactions: Vec<(Position, Sighting)>,
+    pub of_transactions: Vec<(Position, ObservedWrite)>,
 }
 
-pub(crate) struct Plain<'r> {
-    pub request: Request,
-    pub written: Written<'r>,
-    write: Spot,
-    id: Option<Id<'r>>,
+pub(crate) struct ObservedPlainWrite<'r> {
+    pub request: LogicalRequest,
+    pub written: WriteRef<'r>,
+    write: FrameOffset,
+    id: Option<RequestIdRef<'r>>,
     /// It is still open, but a sighting with no id could be its write.
     maybe_seen: bool,
 }
 
 #[derive(Clone, Copy)]
-struct Shown<'r> {
-    sighting: Sighting,
+struct ShownWrite<'r> {
+    sighting: ObservedWrite,
     entry: EntryHead<'r>,
-    written: Written<'r>,
+    written: WriteRef<'r>,
 }
 
 /// One entity's plain writes, in order of id, and its sightings.
 #[derive(Default)]
-pub(crate) struct Dossier<'r> {
-    pub writes: Vec<Plain<'r>>,
-    sends: Vec<(Option<Id<'r>>, Spot)>,
-    sightings: Vec<Sighting>,
+pub(crate) struct EntityObservations<'r> {
+    pub writes: Vec<ObservedPlainWrite<'r>>,
+    sends: Vec<(Option<RequestIdRef<'r>>, FrameOffset)>,
+    sightings: Vec<ObservedWrite>,
 }
 
 impl<'r> Placer<'r> {
-    pub(crate) fn dossiers(&self, survey: &Survey) -> HashMap<&'r str, Dossier<'r>> {
-        let mut dossiers = HashMap::<&str, Dossier<'_>>::default();
+    pub(crate) fn by_entity(
+        &self,
+        survey: &FrameIndex,
+    ) -> HashMap<&'r str, EntityObservations<'r>> {
+        let mut dossiers = HashMap::<&str, EntityObservations<'_>>::default();
         for send in &survey.writes {
             let (id, entity) = self.record.frame(*send).body.take();
             dossiers.entry(entity).or_default().sends.push((id, *send));
@@ -84,15 +89,15 @@ impl<'r> Placer<'r> {
     pub(crate) fn place(
         &self,
         key: &str,
-        dossier: &mut Dossier<'r>,
+        dossier: &mut EntityObservations<'r>,
         timelines: &mut HashMap<Key, Timeline>,
         out: &mut Placings<'_, '_>,
     ) {
-        let Dossier { writes, sends, sightings } = dossier;
+        let EntityObservations { writes, sends, sightings } = dossier;
         sends.sort_unstable();
         let groups = sends.chunk_by(|a, b| a.0.is_some() && a.0 == b.0);
         *writes = groups.map(|group| self.plain(group)).collect();
-        let mut shown: Vec<Shown<'r>> = sightings.iter().map(|it| self.shown(*it)).collect();
+        let mut shown: Vec<ShownWrite<'r>> = sightings.iter().map(|it| self.shown(*it)).collect();
         shown.sort_unstable_by_key(|shown| (shown.entry.position, shown.sighting.write));
 
         place_by_id(writes, &shown);
@@ -103,7 +108,7 @@ impl<'r> Placer<'r> {
         for plain in writes.iter() {
             if let Some(placed) = plain.request.placed() {
                 let (position, by) = (placed.position, placed.first);
-                changes.push((Change { position, write: plain.write, by }, plain.written));
+                changes.push((PlacedWrite { position, write: plain.write, by }, plain.written));
                 placed.check(self.record, self.findings, out.facts);
             }
             self.account_for(plain, timeline, out);
@@ -111,30 +116,30 @@ impl<'r> Placer<'r> {
         timeline.fill(changes);
     }
 
-    fn plain(&self, sends: &[(Option<Id<'r>>, Spot)]) -> Plain<'r> {
+    fn plain(&self, sends: &[(Option<RequestIdRef<'r>>, FrameOffset)]) -> ObservedPlainWrite<'r> {
         let frames: Vec<_> = sends.iter().map(|(_, send)| self.record.frame(*send)).collect();
-        let request = Request::of(&frames, self.findings);
+        let request = LogicalRequest::of(&frames, self.findings);
         let mut body = self.record.frame(request.first).body;
         let (id, write, written) = (body.take(), body.spot(), body.take());
-        Plain { request, written, write, id, maybe_seen: false }
+        ObservedPlainWrite { request, written, write, id, maybe_seen: false }
     }
 
-    fn shown(&self, sighting: Sighting) -> Shown<'r> {
+    fn shown(&self, sighting: ObservedWrite) -> ShownWrite<'r> {
         let (entry, written) = (self.record.read(sighting.entry), self.record.read(sighting.write));
-        Shown { sighting, entry, written }
+        ShownWrite { sighting, entry, written }
     }
 
     /// Holds each sighting against the request at its position. Returns those that have neither
     /// such a request nor an id.
     fn match_sightings(
         &self,
-        writes: &[Plain<'r>],
-        shown: &[Shown<'r>],
-        believed: &mut Vec<(Change, Written<'r>)>,
+        writes: &[ObservedPlainWrite<'r>],
+        shown: &[ShownWrite<'r>],
+        believed: &mut Vec<(PlacedWrite, WriteRef<'r>)>,
         out: &mut Placings<'_, '_>,
-    ) -> Vec<Shown<'r>> {
+    ) -> Vec<ShownWrite<'r>> {
         let placed = writes.iter().filter_map(|it| Some((it.request.placed()?.position, it)));
-        let placed: HashMap<Position, &Plain<'r>> = placed.collect();
+        let placed: HashMap<Position, &ObservedPlainWrite<'r>> = placed.collect();
         let mut nameless = Vec::new();
         for shown in shown {
             let (position, spot) = (shown.entry.position, shown.sighting.write);
@@ -151,7 +156,8 @@ impl<'r> Placer<'r> {
                 let plain = named(writes, id).map(|index| writes[index].request);
                 match plain.or_else(|| Some(self.transactions.named(self.record, id)?.request)) {
                     None if self.refer(shown, out.facts) => {
-                        believed.push((Change { position, write: spot, by: spot }, shown.written));
+                        believed
+                            .push((PlacedWrite { position, write: spot, by: spot }, shown.written));
                     }
                     request => self.report_stray(request, shown),
                 }
@@ -162,7 +168,7 @@ impl<'r> Placer<'r> {
         nameless
     }
 
-    fn compare(&self, plain: &Plain<'_>, shown: &Shown<'_>) {
+    fn compare(&self, plain: &ObservedPlainWrite<'_>, shown: &ShownWrite<'_>) {
         let EntryHead { position, origin, id, .. } = shown.entry;
         let involved = [shown.sighting.write, plain.request.first];
         if !plain.written.same_as(shown.written) {
@@ -178,28 +184,28 @@ impl<'r> Placer<'r> {
 
     /// If another share's transaction could have made this write, leaves it to the slice to say
     /// whether it did.
-    fn refer(&self, shown: &Shown<'_>, facts: &mut Facts<'_>) -> bool {
-        let Shown { sighting, entry, written } = *shown;
+    fn refer(&self, shown: &ShownWrite<'_>, facts: &mut FactWriter<'_>) -> bool {
+        let ShownWrite { sighting, entry, written } = *shown;
         let could_have = could_explain([self.elsewhere; 2], written, entry.position);
         if could_have {
             let hearsay = match entry.origin {
-                Some(_) => Hearsay::Event(entry.id.map(Id::to_owned)),
-                None => Hearsay::History,
+                Some(_) => ReportedBy::Event(entry.id.map(RequestIdRef::to_owned)),
+                None => ReportedBy::History,
             };
-            let taken = Fact::Taken { write: written.to_owned(), hearsay: Some(hearsay) };
+            let taken = Fact::Taken { write: written.to_owned(), reported_by: Some(hearsay) };
             facts.tell(entry.position, &self.record.frame_around(sighting.write).head, &taken);
         }
         could_have
     }
 
     /// An event has an id, but no request with that id is at its position.
-    fn report_stray(&self, request: Option<Request>, shown: &Shown<'_>) {
+    fn report_stray(&self, request: Option<LogicalRequest>, shown: &ShownWrite<'_>) {
         let (position, spot, written) = (shown.entry.position, shown.sighting.write, shown.written);
         match request {
-            Some(Request { fate: Fate::Refused, first, .. }) => {
+            Some(LogicalRequest { fate: RequestFate::Refused, first, .. }) => {
                 breach!(self.findings, RefusalTookEffect, [spot, first], "it is at {position}");
             }
-            Some(Request { fate: Fate::At(own), first, .. }) => {
+            Some(LogicalRequest { fate: RequestFate::At(own), first, .. }) => {
                 let involved = [spot, first];
                 breach!(self.findings, RepeatedRequest, involved, "it is at {own} and {position}");
             }
@@ -211,22 +217,24 @@ impl<'r> Placer<'r> {
     /// the write is believed but none of them is placed; such changes are returned.
     fn place_by_content(
         &self,
-        writes: &mut [Plain<'r>],
-        nameless: &[Shown<'r>],
+        writes: &mut [ObservedPlainWrite<'r>],
+        nameless: &[ShownWrite<'r>],
         timeline: &Timeline,
-        facts: &mut Facts<'_>,
-    ) -> Vec<(Change, Written<'r>)> {
+        facts: &mut FactWriter<'_>,
+    ) -> Vec<(PlacedWrite, WriteRef<'r>)> {
         if nameless.is_empty() {
             return Vec::new();
         }
         // For each content: the open requests that have it, and the positions it was shown at.
         let mut alike = HashMap::<Vec<u8>, (Vec<usize>, usize)>::default();
-        for (index, it) in writes.iter().enumerate().filter(|it| it.1.request.fate == Fate::Open) {
+        for (index, it) in
+            writes.iter().enumerate().filter(|it| it.1.request.fate == RequestFate::Open)
+        {
             alike.entry(it.written.content()).or_default().0.push(index);
         }
         let mut believed = Vec::new();
         for same in nameless.chunk_by(|a, b| a.entry.position == b.entry.position) {
-            let Shown { sighting: Sighting { write, .. }, entry, written } = same[0];
+            let ShownWrite { sighting: ObservedWrite { write, .. }, entry, written } = same[0];
             let position = entry.position;
             if let Some(other) = same.iter().find(|other| !other.written.same_as(written)) {
                 let involved = [write, other.sighting.write];
@@ -238,12 +246,12 @@ impl<'r> Placer<'r> {
             if !by_transaction && *uses > candidates.len() {
                 breach!(self.findings, InventedWrite, [write], "{written:?} at {position}");
             } else if let ([only], false) = (&candidates[..], by_transaction) {
-                writes[*only].request.fate = Fate::At(position);
+                writes[*only].request.fate = RequestFate::At(position);
             } else {
                 if candidates.is_empty() {
                     same.iter().for_each(|shown| _ = self.refer(shown, facts));
                 }
-                believed.push((Change { position, write, by: write }, written));
+                believed.push((PlacedWrite { position, write, by: write }, written));
             }
         }
         let maybe_seen = alike.values().filter(|(_, uses)| *uses > 0).flat_map(|(open, _)| open);
@@ -252,35 +260,40 @@ impl<'r> Placer<'r> {
     }
 
     /// Counts a request, casts its doubt if it is open, and follows up its regional ack.
-    fn account_for(&self, plain: &Plain<'_>, timeline: &mut Timeline, out: &mut Placings<'_, '_>) {
-        let Request { fate, first, answer, .. } = plain.request;
+    fn account_for(
+        &self,
+        plain: &ObservedPlainWrite<'_>,
+        timeline: &mut Timeline,
+        out: &mut Placings<'_, '_>,
+    ) {
+        let LogicalRequest { fate, first, answer, .. } = plain.request;
         let least = match fate {
-            Fate::Refused => return,
-            Fate::At(position) => position,
-            Fate::Open => {
+            RequestFate::Refused => return,
+            RequestFate::At(position) => position,
+            RequestFate::Open => {
                 let after = self.record.frame(first).head.sent_after();
                 for (name, value) in plain.written.changes() {
-                    timeline.add_doubt(name, Left::Value(value), after);
+                    timeline.add_doubt(name, WrittenValue::Value(value), after);
                 }
                 let unseen_through = self.coverage.reach(plain.written.entity, after);
                 if plain.maybe_seen { after.next() } else { unseen_through.next() }
             }
         };
         let Some(ack) = answer.map(|answer| self.record.frame(answer)) else {
-            if fate == Fate::Open {
+            if fate == RequestFate::Open {
                 self.findings.count(|report| &mut report.unsettled);
             }
             return;
         };
         self.findings.answer(|tally| &mut tally.writes);
-        self.findings.judged(fate != Fate::Open, |tally| &mut tally.writes);
-        if fate == Fate::Open && may_be_lost(&ack, self.setup) {
+        self.findings.judged(fate != RequestFate::Open, |tally| &mut tally.writes);
+        if fate == RequestFate::Open && may_be_lost(&ack, self.setup) {
             return;
         }
         if let Some(end) = self.end.filter(|end| *end < least) {
             breach!(self.findings, LostAck, [ack.spot], "it is not in the log through {end}");
         }
-        if ack.head.kind == Kind::RegionalWrite {
+        if ack.head.kind == FrameKind::RegionalWrite {
             self.follow_up(&ack, least, out);
         }
     }
@@ -304,19 +317,19 @@ pub(crate) fn may_be_lost(ack: &Frame<'_>, setup: &Setup<'_>) -> bool {
     ack.position().is_none() && setup.destroyed.contains(&ack.head.region)
 }
 
-fn named(writes: &[Plain<'_>], id: Id<'_>) -> Option<usize> {
+fn named(writes: &[ObservedPlainWrite<'_>], id: RequestIdRef<'_>) -> Option<usize> {
     writes.binary_search_by(|plain| plain.id.cmp(&Some(id))).ok()
 }
 
-fn place_by_id(writes: &mut [Plain<'_>], shown: &[Shown<'_>]) {
-    if writes.iter().all(|plain| plain.request.fate != Fate::Open) {
+fn place_by_id(writes: &mut [ObservedPlainWrite<'_>], shown: &[ShownWrite<'_>]) {
+    if writes.iter().all(|plain| plain.request.fate != RequestFate::Open) {
         return;
     }
-    for Shown { entry, .. } in shown {
+    for ShownWrite { entry, .. } in shown {
         if let Some(index) = entry.id.and_then(|id| named(writes, id))
-            && writes[index].request.fate == Fate::Open
+            && writes[index].request.fate == RequestFate::Open
         {
-            writes[index].request.fate = Fate::At(entry.position);
+            writes[index].request.fate = RequestFate::At(entry.position);
         }
     }
 }

@@ -1,13 +1,13 @@
 //! One request: all the sends of one id, and what their answers say became of it.
 
-use meridian_model::{Fence, Position, Region, Transaction, codec};
+use meridian_model::{KeyScope, Position, Region, Transaction, codec};
 
 use super::transactions::transaction_of;
-use crate::findings::{Findings, breach};
-use crate::record::{Frame, Id, Kind, Spot, Written};
+use crate::findings::{BreachCollector, breach};
+use crate::record::{Frame, FrameKind, FrameOffset, RequestIdRef, WriteRef};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Fate {
+pub(crate) enum RequestFate {
     /// Every send was turned away.
     Refused,
     /// It may be in the log, and must be if it got a regional ack, but its position is not known.
@@ -16,23 +16,28 @@ pub(crate) enum Fate {
 }
 
 #[derive(Clone, Copy)]
-pub(crate) struct Request {
-    pub fate: Fate,
+pub(crate) struct LogicalRequest {
+    pub fate: RequestFate,
     /// The first send that may have had an effect; for a refused request, the first of all.
-    pub first: Spot,
+    pub first: FrameOffset,
     /// The first send to be acked, or given a verdict.
-    pub answer: Option<Spot>,
+    pub answer: Option<FrameOffset>,
     /// Where it entered the log, unless it was sent to several regions.
     pub region: Option<Region>,
 }
 
-impl Request {
-    pub(crate) fn of(sends: &[Frame<'_>], findings: &Findings) -> Self {
+impl LogicalRequest {
+    pub(crate) fn of(sends: &[Frame<'_>], findings: &BreachCollector) -> Self {
         // The refusal of a resend says nothing about the other sends.
         let live = same_request(sends.iter().filter(|send| may_have_run(send)), findings);
         let live = live.iter().copied();
         let Some(first) = live.clone().min_by_key(|send| send.head.sent) else {
-            return Self { fate: Fate::Refused, first: sends[0].spot, answer: None, region: None };
+            return Self {
+                fate: RequestFate::Refused,
+                first: sends[0].spot,
+                answer: None,
+                region: None,
+            };
         };
         let answers = live.clone().filter(|send| send.head.answer.is_ok());
         let placed = answers.clone().filter_map(|send| Some((send, send.position()?)));
@@ -45,7 +50,7 @@ impl Request {
         }
         let region = first.head.region;
         Self {
-            fate: earliest.map_or(Fate::Open, |(_, position)| Fate::At(position)),
+            fate: earliest.map_or(RequestFate::Open, |(_, position)| RequestFate::At(position)),
             first: first.spot,
             answer: answers.min_by_key(|send| send.head.answered).map(|send| send.spot),
             region: live.clone().all(|send| send.head.region == region).then_some(region),
@@ -53,7 +58,7 @@ impl Request {
     }
 
     pub(crate) fn placed(&self) -> Option<Placed> {
-        let Fate::At(position) = self.fate else { return None };
+        let RequestFate::At(position) = self.fate else { return None };
         Some(Placed { position, first: self.first, region: self.region, is_repeated: false })
     }
 }
@@ -61,7 +66,7 @@ impl Request {
 /// A request that has a position.
 pub(crate) struct Placed {
     pub position: Position,
-    pub first: Spot,
+    pub first: FrameOffset,
     pub region: Option<Region>,
     /// Other shares may tell of it too.
     pub is_repeated: bool,
@@ -75,7 +80,7 @@ pub(crate) fn may_have_run(send: &Frame<'_>) -> bool {
 /// out, so any effect that they had will be found to be invented.
 fn same_request<'a, 'r>(
     sends: impl Iterator<Item = &'a Frame<'r>>,
-    findings: &Findings,
+    findings: &BreachCollector,
 ) -> Vec<&'a Frame<'r>> {
     let mut sends = Vec::from_iter(sends);
     let answers = sends.iter().filter(|send| send.head.answer.is_ok());
@@ -95,17 +100,17 @@ fn same_request<'a, 'r>(
 /// Equal for two sends of one request, however they spell it.
 pub(crate) fn content(send: &Frame<'_>) -> Vec<u8> {
     match send.head.kind {
-        Kind::Transact => transaction_content(transaction_of(send)),
-        _ => write_content({ send.body }.take::<(Option<Id<'_>>, Written<'_>)>().1),
+        FrameKind::Transact => transaction_content(transaction_of(send)),
+        _ => write_content({ send.body }.take::<(Option<RequestIdRef<'_>>, WriteRef<'_>)>().1),
     }
 }
 
-pub(crate) fn write_content(written: Written<'_>) -> Vec<u8> {
+pub(crate) fn write_content(written: WriteRef<'_>) -> Vec<u8> {
     codec::encode(&(written.entity, written.content())).into()
 }
 
 pub(crate) fn transaction_content(mut transaction: Transaction) -> Vec<u8> {
-    transaction.fence = Fence::Open;
+    transaction.key_scope = KeyScope::Unrestricted;
     transaction.writes.iter_mut().for_each(|intent| intent.edits.sort_by(|a, b| a.0.cmp(&b.0)));
     codec::encode(&transaction).into()
 }

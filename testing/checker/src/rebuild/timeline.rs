@@ -1,47 +1,47 @@
 //! The writes to one entity: those with a position, and doubts about those without.
 
 use foldhash::HashSet;
-use meridian_model::{Edit, Intent, Name, Position, ValueRef, codec};
+use meridian_model::{Edit, Name, Position, ValueRef, WriteIntent, codec};
 
-use crate::record::{Spot, Written};
+use crate::record::{FrameOffset, WriteRef};
 
 /// Removing a whole entity is kept as a write to this attribute, which no client can name.
 pub(crate) const WHOLE: &str = "";
 
 #[derive(Clone, Copy)]
-pub(crate) struct Change {
+pub(crate) struct PlacedWrite {
     pub position: Position,
-    pub write: Spot,
+    pub write: FrameOffset,
     /// The exchange that asked for it, or else one that showed it.
-    pub by: Spot,
+    pub by: FrameOffset,
 }
 
 /// What a write leaves in an attribute, as far as the request alone tells.
 #[derive(Clone, Copy, PartialEq)]
-pub(crate) enum Left<'a> {
+pub(crate) enum WrittenValue<'a> {
     Value(Option<ValueRef<'a>>),
     Anything,
 }
 
-impl Left<'_> {
-    pub(crate) fn by(intent: &Intent) -> impl Iterator<Item = (&str, Left<'_>)> {
+impl WrittenValue<'_> {
+    pub(crate) fn by(intent: &WriteIntent) -> impl Iterator<Item = (&str, WrittenValue<'_>)> {
         let edits = intent.edits.iter().map(|(name, edit)| match edit {
-            Edit::Set(value) => (name.as_str(), Left::Value(Some(value.as_ref()))),
-            Edit::Remove => (name.as_str(), Left::Value(None)),
-            Edit::Add(_) | Edit::Copy(_) => (name.as_str(), Left::Anything),
+            Edit::Set(value) => (name.as_str(), WrittenValue::Value(Some(value.as_ref()))),
+            Edit::Remove => (name.as_str(), WrittenValue::Value(None)),
+            Edit::Add(_) | Edit::Copy(_) => (name.as_str(), WrittenValue::Anything),
         });
-        edits.chain(intent.remove.then_some((WHOLE, Left::Value(None))))
+        edits.chain(intent.remove.then_some((WHOLE, WrittenValue::Value(None))))
     }
 }
 
 /// Writes to one attribute that may lie anywhere after a position, or nowhere.
-pub(crate) struct Doubt {
+pub(crate) struct UnplacedWrites {
     pub after: Position,
     /// The encoded values that they would leave; `None` if that could be anything.
     values: Option<HashSet<Box<[u8]>>>,
 }
 
-impl Doubt {
+impl UnplacedWrites {
     pub(crate) fn admits(&self, value: Option<ValueRef<'_>>) -> bool {
         self.values.as_ref().is_none_or(|values| values.contains(&*codec::encode(&value)))
     }
@@ -52,22 +52,22 @@ impl Doubt {
     }
 }
 
-struct Attribute {
+struct AttributeTimeline {
     name: Name,
     versions: Vec<Position>,
-    doubt: Option<Box<Doubt>>,
+    doubt: Option<Box<UnplacedWrites>>,
 }
 
 #[derive(Default)]
 pub(crate) struct Timeline {
     /// In order of position.
-    changes: Vec<Change>,
-    attributes: Vec<Attribute>,
+    changes: Vec<PlacedWrite>,
+    attributes: Vec<AttributeTimeline>,
 }
 
 impl Timeline {
     /// Inserts many changes, and leaves no spare room: there are millions of timelines.
-    pub(crate) fn fill(&mut self, mut changes: Vec<(Change, Written<'_>)>) {
+    pub(crate) fn fill(&mut self, mut changes: Vec<(PlacedWrite, WriteRef<'_>)>) {
         changes.sort_unstable_by_key(|(change, _)| (change.position, change.by));
         self.changes.reserve_exact(changes.len());
         changes.into_iter().for_each(|(change, written)| self.insert(change, written));
@@ -76,7 +76,7 @@ impl Timeline {
     }
 
     /// Of two changes at one position, which is a breach found elsewhere, the first is kept.
-    pub(crate) fn insert(&mut self, change: Change, written: Written<'_>) {
+    pub(crate) fn insert(&mut self, change: PlacedWrite, written: WriteRef<'_>) {
         let position = change.position;
         let Some(index) = place(&self.changes, position, |change| change.position) else { return };
         self.changes.insert(index, change);
@@ -89,26 +89,26 @@ impl Timeline {
         }
     }
 
-    pub(crate) fn add_doubt(&mut self, name: &str, left: Left<'_>, after: Position) {
-        let fresh = || Box::new(Doubt { after, values: Some(HashSet::default()) });
+    pub(crate) fn add_doubt(&mut self, name: &str, left: WrittenValue<'_>, after: Position) {
+        let fresh = || Box::new(UnplacedWrites { after, values: Some(HashSet::default()) });
         let doubt = self.attribute_mut(name).doubt.get_or_insert_with(fresh);
         doubt.after = doubt.after.min(after);
         match (left, &mut doubt.values) {
-            (Left::Value(value), Some(values)) => {
+            (WrittenValue::Value(value), Some(values)) => {
                 values.insert((*codec::encode(&value)).into());
             }
             _ => doubt.values = None,
         }
     }
 
-    fn attribute(&self, name: &str) -> Option<&Attribute> {
+    fn attribute(&self, name: &str) -> Option<&AttributeTimeline> {
         self.attributes.iter().find(|attribute| attribute.name == name)
     }
 
-    fn attribute_mut(&mut self, name: &str) -> &mut Attribute {
+    fn attribute_mut(&mut self, name: &str) -> &mut AttributeTimeline {
         let known = self.attributes.iter().position(|attribute| attribute.name == name);
         let index = known.unwrap_or_else(|| {
-            self.attributes.push(Attribute {
+            self.attributes.push(AttributeTimeline {
                 name: name.into(),
                 versions: Vec::new(),
                 doubt: None,
@@ -118,11 +118,11 @@ impl Timeline {
         &mut self.attributes[index]
     }
 
-    pub(crate) fn changes(&self) -> &[Change] {
+    pub(crate) fn changes(&self) -> &[PlacedWrite] {
         &self.changes
     }
 
-    pub(crate) fn change(&self, position: Position) -> Option<&Change> {
+    pub(crate) fn change(&self, position: Position) -> Option<&PlacedWrite> {
         let index = self.changes.binary_search_by_key(&position, |change| change.position).ok()?;
         Some(&self.changes[index])
     }
@@ -135,7 +135,7 @@ impl Timeline {
         self.attribute(name).map_or(&[], |attribute| &attribute.versions)
     }
 
-    pub(crate) fn doubt(&self, name: &str) -> Option<&Doubt> {
+    pub(crate) fn doubt(&self, name: &str) -> Option<&UnplacedWrites> {
         self.attribute(name)?.doubt.as_deref()
     }
 }
@@ -149,7 +149,7 @@ fn place<T>(sorted: &[T], position: Position, of: fn(&T) -> Position) -> Option<
 }
 
 /// Whether the writes in doubt on these timelines could account for `written`, at `position`.
-pub(crate) fn could_explain(doubts: [&Timeline; 2], written: Written<'_>, at: Position) -> bool {
+pub(crate) fn could_explain(doubts: [&Timeline; 2], written: WriteRef<'_>, at: Position) -> bool {
     written.changes().chain(written.removed.then_some((WHOLE, None))).all(|(name, value)| {
         let mut doubts = doubts.iter().filter_map(|timeline| timeline.doubt(name));
         doubts.any(|doubt| doubt.after < at && doubt.admits(value))

@@ -5,61 +5,66 @@ use std::mem::discriminant;
 
 use meridian_model::{Field, Outcome, Position, RequestId, Transaction};
 
-use super::log::{Log, Timelines};
-use super::request::{Fate, Request};
-use super::survey::{Sighting, Survey};
-use super::timeline::{Change, Timeline, could_explain};
-use crate::facts::{Fact, Facts, Who};
-use crate::findings::{Findings, breach};
-use crate::record::{EntryHead, Frame, Id, Record, Spot, Written};
-use crate::rules::{self, Before};
+use super::frame_index::{FrameIndex, ObservedWrite};
+use super::log::{RebuiltLog, Timelines};
+use super::request::{LogicalRequest, RequestFate};
+use super::timeline::{PlacedWrite, Timeline, could_explain};
+use crate::facts::{Fact, FactWriter, SendId};
+use crate::findings::{BreachCollector, breach};
+use crate::record::{EntryHead, Frame, FrameOffset, RecordedHistory, RequestIdRef, WriteRef};
+use crate::rules::{self, StateBefore};
 
 #[derive(Clone, Copy)]
-pub(crate) struct Attempt {
-    pub request: Request,
+pub(crate) struct TransactionAttempt {
+    pub request: LogicalRequest,
     /// As its verdict said, or as an event showed.
     pub committed: bool,
 }
 
-pub(crate) struct Transactions {
+pub(crate) struct RebuiltTransactions {
     /// In order of id.
-    pub all: Vec<Attempt>,
+    pub all: Vec<TransactionAttempt>,
     /// Those that have a position, in that order.
-    pub decided: Vec<(Position, Attempt)>,
+    pub decided: Vec<(Position, TransactionAttempt)>,
 }
 
-pub(crate) fn id_of(record: &Record, send: Spot) -> Option<Id<'_>> {
+pub(crate) fn id_of(record: &RecordedHistory, send: FrameOffset) -> Option<RequestIdRef<'_>> {
     record.frame(send).body.take()
 }
 
 pub(crate) fn outcome_of(send: &Frame<'_>) -> Option<Outcome> {
-    { send.body }.take::<(Option<Id<'_>>, Option<Outcome>)>().1
+    { send.body }.take::<(Option<RequestIdRef<'_>>, Option<Outcome>)>().1
 }
 
 pub(crate) fn transaction_of(send: &Frame<'_>) -> Transaction {
-    { send.body }.take::<(Option<Id<'_>>, Option<Outcome>, Transaction)>().2
+    { send.body }.take::<(Option<RequestIdRef<'_>>, Option<Outcome>, Transaction)>().2
 }
 
-impl Transactions {
-    pub(crate) fn of(record: &Record, survey: &Survey, findings: &Findings) -> Self {
+impl RebuiltTransactions {
+    pub(crate) fn of(
+        record: &RecordedHistory,
+        survey: &FrameIndex,
+        findings: &BreachCollector,
+    ) -> Self {
         let sends = survey.transactions.iter().map(|send| (id_of(record, *send), *send));
         let mut sends: Vec<_> = sends.collect();
         sends.sort_unstable();
         let all = sends.chunk_by(|a, b| a.0.is_some() && a.0 == b.0).map(|group| {
             let sends: Vec<_> = group.iter().map(|(_, send)| record.frame(*send)).collect();
-            Attempt::of(&sends, findings)
+            TransactionAttempt::of(&sends, findings)
         });
         let mut this = Self { all: all.collect(), decided: Vec::new() };
         this.settle_from_events(record, &survey.sightings);
-        let decided = |it: &Attempt| Some((it.request.placed()?.position, *it));
+        let decided = |it: &TransactionAttempt| Some((it.request.placed()?.position, *it));
         this.decided = this.all.iter().filter_map(decided).collect();
         this.decided.sort_by_key(|(position, _)| *position);
         this
     }
 
-    fn settle_from_events(&mut self, record: &Record, sightings: &[Sighting]) {
-        let open = self.all.iter().enumerate().filter(|(_, it)| it.request.fate == Fate::Open);
-        let open: foldhash::HashMap<Id<'_>, usize> = open
+    fn settle_from_events(&mut self, record: &RecordedHistory, sightings: &[ObservedWrite]) {
+        let open =
+            self.all.iter().enumerate().filter(|(_, it)| it.request.fate == RequestFate::Open);
+        let open: foldhash::HashMap<RequestIdRef<'_>, usize> = open
             .filter_map(|(index, it)| Some((id_of(record, it.request.first)?, index)))
             .collect();
         if open.is_empty() {
@@ -73,37 +78,41 @@ impl Transactions {
         shown.sort_unstable();
         shown.dedup_by_key(|(index, _)| *index);
         for (index, position) in shown {
-            self.all[index].request.fate = Fate::At(position);
+            self.all[index].request.fate = RequestFate::At(position);
             self.all[index].committed = true;
         }
     }
 
-    pub(crate) fn at(&self, position: Position) -> Option<&Attempt> {
+    pub(crate) fn at(&self, position: Position) -> Option<&TransactionAttempt> {
         let index = self.decided.binary_search_by_key(&position, |(at, _)| *at).ok()?;
         Some(&self.decided[index].1)
     }
 
-    pub(crate) fn named(&self, record: &Record, id: Id<'_>) -> Option<&Attempt> {
-        let order = |it: &Attempt| id_of(record, it.request.first).cmp(&Some(id));
+    pub(crate) fn named(
+        &self,
+        record: &RecordedHistory,
+        id: RequestIdRef<'_>,
+    ) -> Option<&TransactionAttempt> {
+        let order = |it: &TransactionAttempt| id_of(record, it.request.first).cmp(&Some(id));
         Some(&self.all[self.all.binary_search_by(order).ok()?])
     }
 
     /// Adds the doubts that unsettled transactions cast, and returns their ids.
     pub(crate) fn cast_doubts(
         &self,
-        record: &Record,
+        record: &RecordedHistory,
         timelines: &mut Timelines,
-        findings: &Findings,
+        findings: &BreachCollector,
     ) -> BTreeSet<Option<RequestId>> {
         let mut ids = BTreeSet::new();
-        for open in self.all.iter().filter(|it| it.request.fate == Fate::Open) {
+        for open in self.all.iter().filter(|it| it.request.fate == RequestFate::Open) {
             let first = record.frame(open.request.first);
             let transaction = transaction_of(&first);
             timelines.add_doubts(&transaction, first.head.sent_after());
             if timelines.share.holds(&rules::entities(&transaction)[0]) {
                 findings.count(|report| &mut report.unsettled);
             }
-            ids.insert(id_of(record, first.spot).map(Id::to_owned));
+            ids.insert(id_of(record, first.spot).map(RequestIdRef::to_owned));
         }
         ids
     }
@@ -113,22 +122,23 @@ impl Transactions {
     /// sightings at their positions, in that order.
     pub(crate) fn replay(
         &self,
-        log: &mut Log<'_>,
-        shown: &[(Position, Sighting)],
-        facts: &mut Facts<'_>,
+        log: &mut RebuiltLog<'_>,
+        shown: &[(Position, ObservedWrite)],
+        facts: &mut FactWriter<'_>,
     ) {
-        for &(position, Attempt { request, .. }) in self.decided.iter().filter(|it| it.1.committed)
+        for &(position, TransactionAttempt { request, .. }) in
+            self.decided.iter().filter(|it| it.1.committed)
         {
             let first = log.record.frame(request.first);
-            let (who, transaction) = (Who::from(&first.head), transaction_of(&first));
+            let (who, transaction) = (SendId::from(&first.head), transaction_of(&first));
             let may_differ =
                 request.answer.is_none() || rules::writes_depend_on_state(&transaction);
             for write in writes_of(log, position, &transaction, shown) {
-                let written: Written<'_> = log.record.read(write);
-                let change = Change { position, write, by: request.first };
+                let written: WriteRef<'_> = log.record.read(write);
+                let change = PlacedWrite { position, write, by: request.first };
                 log.timelines.get_mut(written.entity).insert(change, written);
                 if may_differ {
-                    let taken = Fact::Taken { write: written.to_owned(), hearsay: None };
+                    let taken = Fact::Taken { write: written.to_owned(), reported_by: None };
                     facts.tell(position, who, &taken);
                 }
             }
@@ -136,9 +146,9 @@ impl Transactions {
     }
 }
 
-impl Attempt {
-    fn of(sends: &[Frame<'_>], findings: &Findings) -> Self {
-        let request = Request::of(sends, findings);
+impl TransactionAttempt {
+    fn of(sends: &[Frame<'_>], findings: &BreachCollector) -> Self {
+        let request = LogicalRequest::of(sends, findings);
         let answer = sends.iter().find(|send| Some(send.spot) == request.answer);
         let Some((answer, outcome)) = answer.and_then(|it| Some((it.spot, outcome_of(it)?))) else {
             return Self { request, committed: false };
@@ -154,13 +164,13 @@ impl Attempt {
 
 /// What a committed transaction wrote to this share's entities.
 fn writes_of(
-    log: &mut Log<'_>,
+    log: &mut RebuiltLog<'_>,
     position: Position,
     transaction: &Transaction,
-    shown: &[(Position, Sighting)],
-) -> Vec<Spot> {
+    shown: &[(Position, ObservedWrite)],
+) -> Vec<FrameOffset> {
     let look = |field: &Field| log.look(field, position.previous());
-    let (before, share) = (Before::new(&look), log.timelines.share);
+    let (before, share) = (StateBefore::new(&look), log.timelines.share);
     if let Some(writes) = before.writes(transaction).ok().filter(|_| before.is_sure()) {
         let own = writes.iter().filter(|write| share.holds(&write.entity));
         return own.map(|write| log.record.keep(write)).collect();
@@ -170,8 +180,8 @@ fn writes_of(
     log.timelines.add_doubts(transaction, position.previous());
     let from = shown.partition_point(|(at, _)| *at < position);
     let seen = shown[from..].iter().take_while(|(at, _)| *at == position);
-    let is_explained = |write: &Spot| {
-        let (written, blank): (Written<'_>, _) = (log.record.read(*write), Timeline::default());
+    let is_explained = |write: &FrameOffset| {
+        let (written, blank): (WriteRef<'_>, _) = (log.record.read(*write), Timeline::default());
         let own = log.timelines.get(written.entity).unwrap_or(&blank);
         could_explain([own, &log.timelines.anywhere], written, position)
     };
@@ -180,16 +190,16 @@ fn writes_of(
 
 /// Holds a write that was shown at a committed transaction's position against the replay.
 pub(crate) fn check_sighting(
-    log: &Log<'_>,
-    attempt: &Attempt,
-    sighting: Sighting,
-    findings: &Findings,
+    log: &RebuiltLog<'_>,
+    attempt: &TransactionAttempt,
+    sighting: ObservedWrite,
+    findings: &BreachCollector,
 ) {
     let entry: EntryHead<'_> = log.record.read(sighting.entry);
-    let shown: Written<'_> = log.record.read(sighting.write);
+    let shown: WriteRef<'_> = log.record.read(sighting.write);
     let (position, involved) = (entry.position, [sighting.write, attempt.request.first]);
     let change = log.entity(shown.entity).change(position);
-    match change.map(|change| log.record.read::<Written<'_>>(change.write)) {
+    match change.map(|change| log.record.read::<WriteRef<'_>>(change.write)) {
         None => breach!(findings, InventedWrite, involved, "{shown:?} is not part of {position}"),
         Some(due) if !due.same_as(shown) => {
             breach!(findings, AlteredWrite, involved, "{position} is {due:?}, not {shown:?}");

@@ -1,25 +1,27 @@
-//! How one exchange is laid out: a length, a [`Head`], and a body that depends on its [`Kind`].
+//! How one exchange is laid out: a length, a [`FrameHeader`], and a body that depends on its
+//! [`FrameKind`].
 //!
 //! | kind | body |
 //! |---|---|
-//! | writes | `Option<Id>`, [`Written`] |
-//! | `Transact` | `Option<Id>`, `Option<Outcome>`, `Transaction` |
+//! | writes | `Option<RequestIdRef>`, [`WriteRef`] |
+//! | `Transact` | `Option<RequestIdRef>`, `Option<Outcome>`, `Transaction` |
 //! | `Read` | a count, that many `(key, Selection)`, then `(key, EntityState)` to the end |
-//! | `Scan` | `Filter`, `Option<key>`, limit, more, then `(key, EntityState)` to the end |
-//! | `Search` | [`Page`], `Search`, `Vec<key>` |
-//! | `History` | [`Page`], key, then entries to the end |
-//! | `Events` | `Filter`, `Option<Position>`, then entries to the end |
+//! | `Scan` | `KeyFilter`, `Option<key>`, limit, more, then `(key, EntityState)` to the end |
+//! | `Search` | [`RecordedPage`], `Search`, `Vec<key>` |
+//! | `History` | [`RecordedPage`], key, then entries to the end |
+//! | `Events` | `KeyFilter`, `Option<Position>`, then entries to the end |
 //! | `Verify` | `Vec<Digest>` |
 //! | `Invalid` | `Call`, `Option<Bookmark>` |
 //!
-//! An entry is an [`EntryHead`] and its [`Written`]s. A query that failed has no body, and nor has a
-//! read that is not sampled. In a share, a scan has its last key in place of its limit and `more`.
+//! An entry is an [`EntryHead`] and its [`WriteRef`]s. A query that failed has no body, and nor has
+//! a read that is not sampled. In a share, a scan has its last key in place of its limit and
+//! `more`.
 
 use std::fmt;
 
-use meridian_model::api::{Ack, At, Call, Code, PageToken, Reply, Stamp};
+use meridian_model::api::{Ack, At, Call, Code, IdempotencyKey, PageToken, Reply};
 use meridian_model::codec::encode_into as put;
-use meridian_model::query::{CellRef, Filter};
+use meridian_model::query::{CellRef, KeyFilter};
 use meridian_model::{
     BlockId, Bookmark, Condition, Entry, Instant, Position, Region, RequestId, Transaction,
     ValueRef, Write, limits,
@@ -27,10 +29,10 @@ use meridian_model::{
 use serde::{Deserialize, Serialize};
 
 use super::{Delivery, Exchange};
-use crate::Sample;
+use crate::EntitySample;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum Kind {
+pub(crate) enum FrameKind {
     GlobalWrite,
     RegionalWrite,
     Transact,
@@ -48,8 +50,8 @@ pub(crate) enum Kind {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Head {
-    pub kind: Kind,
+pub(crate) struct FrameHeader {
+    pub kind: FrameKind,
     /// The dealer fills in these two: the machine, and the furthest position that any of its
     /// clients had been told of before this was sent.
     pub clock: u16,
@@ -58,17 +60,17 @@ pub(crate) struct Head {
     pub region: Region,
     pub sent: Instant,
     pub answered: Instant,
-    pub snapshot: Snapshot,
+    pub snapshot: SnapshotChoice,
     /// The position that the reply names. Only a regional ack has none.
-    pub answer: Result<Option<Position>, Failure>,
-    pub carried: Option<Mark>,
-    pub returned: Option<Mark>,
+    pub answer: Result<Option<Position>, RecordedError>,
+    pub carried: Option<RecordedBookmark>,
+    pub returned: Option<RecordedBookmark>,
     /// The two bookmarks are from different clusters.
     pub foreign: bool,
     pub closing: bool,
 }
 
-impl Head {
+impl FrameHeader {
     /// The log had reached this position before it was sent.
     pub(crate) fn sent_after(&self) -> Position {
         self.carried.as_ref().map_or(self.seen, |mark| mark.position.max(self.seen))
@@ -81,7 +83,7 @@ impl Head {
 
 /// Which snapshot a query asked for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum Snapshot {
+pub(crate) enum SnapshotChoice {
     /// The call does not choose one: it is a later page, or no query.
     Implied,
     Recent,
@@ -91,25 +93,25 @@ pub(crate) enum Snapshot {
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct Failure {
+pub(crate) struct RecordedError {
     pub code: Code,
     pub kept: Option<(Position, Position)>,
 }
 
 /// A bookmark, without its cluster.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Mark {
+pub(crate) struct RecordedBookmark {
     pub position: Position,
     pub unmerged: Vec<BlockId>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub(crate) struct Id<'a> {
+pub(crate) struct RequestIdRef<'a> {
     pub client: &'a str,
     pub sequence: u64,
 }
 
-impl Id<'_> {
+impl RequestIdRef<'_> {
     pub(crate) fn to_owned(self) -> RequestId {
         RequestId { client: self.client.into(), sequence: self.sequence }
     }
@@ -143,14 +145,14 @@ fn each<'a, T: Deserialize<'a>>(mut rest: &'a [u8]) -> impl Iterator<Item = T> {
 
 /// A [`Write`], borrowed. The two have the same encoding.
 #[derive(Clone, Copy, Serialize, Deserialize)]
-pub(crate) struct Written<'a> {
+pub(crate) struct WriteRef<'a> {
     pub entity: &'a str,
     pub removed: bool,
     #[serde(serialize_with = "as_bytes")]
     pub changes: &'a [u8],
 }
 
-impl<'a> Written<'a> {
+impl<'a> WriteRef<'a> {
     pub(crate) fn of(write: &'a Write) -> Self {
         Self { entity: &write.entity, removed: write.removed, changes: write.changes.as_bytes() }
     }
@@ -176,13 +178,13 @@ impl<'a> Written<'a> {
         content
     }
 
-    pub(crate) fn same_as(self, other: Written<'_>) -> bool {
+    pub(crate) fn same_as(self, other: WriteRef<'_>) -> bool {
         (self.removed, self.changes) == (other.removed, other.changes)
             || self.content() == other.content()
     }
 }
 
-impl fmt::Debug for Written<'_> {
+impl fmt::Debug for WriteRef<'_> {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{} {}", self.entity, if self.removed { "removed, then " } else { "" })?;
         f.debug_map().entries(self.changes()).finish()
@@ -195,12 +197,12 @@ pub(crate) struct EntryHead<'a> {
     /// A history tells neither the origin nor the id.
     pub origin: Option<Region>,
     #[serde(borrow)]
-    pub id: Option<Id<'a>>,
+    pub id: Option<RequestIdRef<'a>>,
     pub writes: usize,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
-pub(crate) struct Page<'a> {
+pub(crate) struct RecordedPage<'a> {
     pub limit: u32,
     pub token: Option<&'a str>,
     pub next: Option<&'a str>,
@@ -210,12 +212,13 @@ fn as_bytes<S: serde::Serializer>(bytes: &[u8], serializer: S) -> Result<S::Ok, 
     serializer.serialize_bytes(bytes)
 }
 
-pub(super) fn put_exchange(exchange: &Exchange<'_>, sample: Sample, block: &mut Vec<u8>) {
+pub(super) fn put_exchange(exchange: &Exchange<'_>, sample: EntitySample, block: &mut Vec<u8>) {
     let Exchange { client, region, sent, answered, call, bookmark, result, closing } = *exchange;
-    let mark = |of: &Bookmark| Mark { position: of.position, unmerged: of.unmerged.clone() };
+    let mark =
+        |of: &Bookmark| RecordedBookmark { position: of.position, unmerged: of.unmerged.clone() };
     let response = result.ok();
     let reply = response.map(|response| &response.reply);
-    let head = Head {
+    let head = FrameHeader {
         kind: kind(call, reply),
         clock: 0,
         seen: Position::ZERO,
@@ -226,7 +229,7 @@ pub(super) fn put_exchange(exchange: &Exchange<'_>, sample: Sample, block: &mut 
         snapshot: snapshot(call),
         answer: result
             .map(|response| position(&response.reply))
-            .map_err(|error| Failure { code: error.code, kept: error.kept }),
+            .map_err(|error| RecordedError { code: error.code, kept: error.kept }),
         carried: bookmark.map(mark),
         returned: response.map(|response| mark(&response.bookmark)),
         foreign: bookmark.zip(response).is_some_and(|(a, b)| a.cluster != b.bookmark.cluster),
@@ -238,20 +241,22 @@ pub(super) fn put_exchange(exchange: &Exchange<'_>, sample: Sample, block: &mut 
         _ => put_body(call, reply, block),
     });
     if result.is_err_and(|error| error.code == Code::Invalid) {
-        put_frame(&Head { kind: Kind::Invalid, ..head }, block, |it| put(&(call, bookmark), it));
+        put_frame(&FrameHeader { kind: FrameKind::Invalid, ..head }, block, |it| {
+            put(&(call, bookmark), it)
+        });
     }
 }
 
 pub(super) fn put_delivery(delivery: &Delivery<'_>, block: &mut Vec<u8>) {
-    let head = Head {
-        kind: Kind::Events,
+    let head = FrameHeader {
+        kind: FrameKind::Events,
         clock: 0,
         seen: Position::ZERO,
         client: delivery.subscriber,
         region: delivery.region,
         sent: delivery.received,
         answered: delivery.received,
-        snapshot: Snapshot::Implied,
+        snapshot: SnapshotChoice::Implied,
         answer: Ok(Some(delivery.through)),
         carried: None,
         returned: None,
@@ -262,7 +267,7 @@ pub(super) fn put_delivery(delivery: &Delivery<'_>, block: &mut Vec<u8>) {
     put_frame(&head, block, |block| put_events(filter, Some(after), entries, block));
 }
 
-pub(crate) fn put_frame(head: &Head, block: &mut Vec<u8>, body: impl FnOnce(&mut Vec<u8>)) {
+pub(crate) fn put_frame(head: &FrameHeader, block: &mut Vec<u8>, body: impl FnOnce(&mut Vec<u8>)) {
     let start = block.len();
     block.extend_from_slice(&[0; 4]);
     put(head, block);
@@ -273,16 +278,16 @@ pub(crate) fn put_frame(head: &Head, block: &mut Vec<u8>, body: impl FnOnce(&mut
 
 fn put_body(call: &Call, reply: Option<&Reply>, block: &mut Vec<u8>) {
     match (call, reply) {
-        (Call::Write { stamp, entity, changes, .. }, _) => {
-            let written = Written { entity, removed: false, changes: changes.as_bytes() };
-            put(&(stamped(stamp.as_ref()), written), block);
+        (Call::Write { idempotency_key, entity, changes, .. }, _) => {
+            let written = WriteRef { entity, removed: false, changes: changes.as_bytes() };
+            put(&(stamped(idempotency_key.as_ref()), written), block);
         }
-        (Call::Transact { stamp, transaction }, _) => {
+        (Call::Transact { idempotency_key, transaction }, _) => {
             let outcome = if let Some(Reply::Transact(it)) = reply { Some(it) } else { None };
             // One that nests too deeply could not be read back. It is invalid, and must do nothing.
             let readable = nests_within(&transaction.conditions, limits::CONDITION_DEPTH);
             let transaction = if readable { transaction } else { &Transaction::default() };
-            put(&(stamped(stamp.as_ref()), outcome, transaction), block);
+            put(&(stamped(idempotency_key.as_ref()), outcome, transaction), block);
         }
         (Call::Read { entities: asked, .. }, Some(Reply::Read { entities, .. })) => {
             put(asked, block);
@@ -319,7 +324,7 @@ fn put_body(call: &Call, reply: Option<&Reply>, block: &mut Vec<u8>) {
     }
 }
 
-fn put_events(filter: &Filter, after: Option<Position>, entries: &[Entry], block: &mut Vec<u8>) {
+fn put_events(filter: &KeyFilter, after: Option<Position>, entries: &[Entry], block: &mut Vec<u8>) {
     put(&(filter, after), block);
     for Entry { position, origin, id, writes } in entries {
         let id = id.as_ref().filter(|id| !id.client.starts_with(RequestId::GATEWAY_PREFIX));
@@ -338,54 +343,58 @@ fn nests_within(conditions: &[Condition], depth: usize) -> bool {
     })
 }
 
-fn borrowed(id: &RequestId) -> Id<'_> {
-    Id { client: &id.client, sequence: id.sequence }
+fn borrowed(id: &RequestId) -> RequestIdRef<'_> {
+    RequestIdRef { client: &id.client, sequence: id.sequence }
 }
 
-fn stamped(stamp: Option<&Stamp>) -> Option<Id<'_>> {
-    stamp.map(|stamp| borrowed(&stamp.id))
+fn stamped(idempotency_key: Option<&IdempotencyKey>) -> Option<RequestIdRef<'_>> {
+    idempotency_key.map(|idempotency_key| borrowed(&idempotency_key.id))
 }
 
-fn paged<'a>(limit: u32, token: Option<&'a PageToken>, next: Option<&'a PageToken>) -> Page<'a> {
-    Page { limit, token: token.map(|it| &*it.0), next: next.map(|it| &*it.0) }
+fn paged<'a>(
+    limit: u32,
+    token: Option<&'a PageToken>,
+    next: Option<&'a PageToken>,
+) -> RecordedPage<'a> {
+    RecordedPage { limit, token: token.map(|it| &*it.0), next: next.map(|it| &*it.0) }
 }
 
-fn kind(call: &Call, reply: Option<&Reply>) -> Kind {
+fn kind(call: &Call, reply: Option<&Reply>) -> FrameKind {
     match (call, reply) {
         (Call::Write { ack: Ack::Global, .. }, None | Some(Reply::Write { position: Some(_) })) => {
-            Kind::GlobalWrite
+            FrameKind::GlobalWrite
         }
         (Call::Write { ack: Ack::Regional, .. }, None | Some(Reply::Write { .. })) => {
-            Kind::RegionalWrite
+            FrameKind::RegionalWrite
         }
-        (Call::Transact { .. }, None | Some(Reply::Transact(_))) => Kind::Transact,
-        (Call::Read { .. }, None | Some(Reply::Read { .. })) => Kind::Read,
-        (Call::Scan { .. }, None | Some(Reply::Scan { .. })) => Kind::Scan,
-        (Call::Search { .. }, None | Some(Reply::Search { .. })) => Kind::Search,
-        (Call::History { .. }, None | Some(Reply::History { .. })) => Kind::History,
-        (Call::Events { .. }, None | Some(Reply::Events { .. })) => Kind::Events,
+        (Call::Transact { .. }, None | Some(Reply::Transact(_))) => FrameKind::Transact,
+        (Call::Read { .. }, None | Some(Reply::Read { .. })) => FrameKind::Read,
+        (Call::Scan { .. }, None | Some(Reply::Scan { .. })) => FrameKind::Scan,
+        (Call::Search { .. }, None | Some(Reply::Search { .. })) => FrameKind::Search,
+        (Call::History { .. }, None | Some(Reply::History { .. })) => FrameKind::History,
+        (Call::Events { .. }, None | Some(Reply::Events { .. })) => FrameKind::Events,
         (Call::Verify { .. }, None | Some(Reply::Verify { .. } | Reply::Verifying { .. })) => {
-            Kind::Verify
+            FrameKind::Verify
         }
-        (Call::Import { .. }, None | Some(Reply::Import { .. })) => Kind::Import,
-        _ => Kind::Garbled,
+        (Call::Import { .. }, None | Some(Reply::Import { .. })) => FrameKind::Import,
+        _ => FrameKind::Garbled,
     }
 }
 
-fn snapshot(call: &Call) -> Snapshot {
+fn snapshot(call: &Call) -> SnapshotChoice {
     match call {
         Call::Read { at, .. }
         | Call::Scan { at, .. }
         | Call::Search { at, page: None, .. }
         | Call::History { at, page: None, .. } => match *at {
-            At::Recent => Snapshot::Recent,
-            At::Exactly(position) => Snapshot::Exactly(position),
-            At::AtLeast(position) => Snapshot::AtLeast(position),
-            At::Latest => Snapshot::Latest,
+            At::Recent => SnapshotChoice::Recent,
+            At::Exactly(position) => SnapshotChoice::Exactly(position),
+            At::AtLeast(position) => SnapshotChoice::AtLeast(position),
+            At::Latest => SnapshotChoice::Latest,
         },
         Call::Search { at: At::Exactly(position), .. }
-        | Call::History { at: At::Exactly(position), .. } => Snapshot::Exactly(*position),
-        _ => Snapshot::Implied,
+        | Call::History { at: At::Exactly(position), .. } => SnapshotChoice::Exactly(*position),
+        _ => SnapshotChoice::Implied,
     }
 }
 

@@ -1,7 +1,7 @@
 //! The record: what clients sent and got, as compact frames in append-only blocks.
 //!
 //! The frames of a share are never decoded as a whole. The checker keeps their blocks, and its
-//! tables point into them with eight-byte `Spot`s: a few words for each write.
+//! tables point into them with eight-byte `FrameOffset`s: a few words for each write.
 
 mod frame;
 mod packed;
@@ -10,16 +10,17 @@ mod spool;
 
 use std::io;
 
-use meridian_model::api::{Call, Error, Response};
-use meridian_model::query::Filter;
+use meridian_model::api::{Call, CallResponse, Error};
+use meridian_model::query::KeyFilter;
 use meridian_model::{Bookmark, Entry, Instant, Position, Region};
 
 pub(crate) use frame::{
-    EntryHead, Failure, Head, Id, Kind, Mark, Page, Snapshot, StateRef, Written, put_frame,
+    EntryHead, FrameHeader, FrameKind, RecordedBookmark, RecordedError, RecordedPage, RequestIdRef,
+    SnapshotChoice, StateRef, WriteRef, put_frame,
 };
-pub(crate) use packed::Packed;
-pub(crate) use reader::{Cursor, Frame, Spot};
-pub(crate) use spool::Reel;
+pub(crate) use packed::CompressedBlock;
+pub(crate) use reader::{Frame, FrameCursor, FrameOffset};
+pub(crate) use spool::SpoolReader;
 pub use spool::{Recorder, Spool};
 
 /// A block is closed by the first frame that takes it past this size.
@@ -42,7 +43,7 @@ pub struct Exchange<'a> {
     pub answered: Instant,
     pub call: &'a Call,
     pub bookmark: Option<&'a Bookmark>,
-    pub result: Result<&'a Response, &'a Error>,
+    pub result: Result<&'a CallResponse, &'a Error>,
     /// Marks a read or scan of the final state. All of these must be at one position, taken after
     /// the last write was answered and every backlog was merged.
     pub closing: bool,
@@ -55,7 +56,7 @@ pub struct Delivery<'a> {
     pub subscriber: u32,
     pub region: Region,
     pub received: Instant,
-    pub filter: &'a Filter,
+    pub filter: &'a KeyFilter,
     /// Where the subscriber started, or else the `through` of its previous delivery.
     pub after: Position,
     pub entries: &'a [Entry],
@@ -64,14 +65,16 @@ pub struct Delivery<'a> {
 
 /// Some frames in memory.
 #[derive(Default)]
-pub(crate) struct Record {
+pub(crate) struct RecordedHistory {
     blocks: Vec<Vec<u8>>,
     /// More blocks, of writes without frames, that checking adds.
     kept: Vec<Vec<u8>>,
 }
 
-impl Record {
-    pub(crate) fn unpack(blocks: impl IntoIterator<Item = io::Result<Packed>>) -> io::Result<Self> {
+impl RecordedHistory {
+    pub(crate) fn unpack(
+        blocks: impl IntoIterator<Item = io::Result<CompressedBlock>>,
+    ) -> io::Result<Self> {
         let blocks = blocks.into_iter().map(|block| block?.unpack());
         Ok(Self { blocks: blocks.collect::<io::Result<_>>()?, kept: Vec::new() })
     }

@@ -5,9 +5,9 @@ use std::io::{self, Read, Write};
 const HEADER_BYTES: usize = 8;
 
 /// With its header, so that it takes one write.
-pub(crate) struct Packed(Vec<u8>);
+pub(crate) struct CompressedBlock(Vec<u8>);
 
-impl Packed {
+impl CompressedBlock {
     /// Ends a file, which is otherwise refused as unfinished.
     pub(crate) const END: Self = Self(Vec::new());
 

@@ -1,7 +1,8 @@
 //! Keeps a record in a file, at little cost to the threads that make it.
 //!
 //! A [`Recorder`] only appends to its own buffer. Compression and the disk are left to one thread
-//! for each [`Spool`]. The file is a magic number with a version, and then [`Packed`] blocks.
+//! for each [`Spool`]. The file is a magic number with a version, and then [`CompressedBlock`]
+//! blocks.
 
 #![allow(clippy::disallowed_types, clippy::disallowed_methods, reason = "a spool is a file")]
 
@@ -12,10 +13,10 @@ use std::sync::mpsc::{self, Receiver, SyncSender};
 use std::sync::{Arc, Mutex};
 use std::thread::{self, JoinHandle};
 
-use meridian_model::api::{Ack, Call, PlainWrite, Reply, Response};
+use meridian_model::api::{Ack, Call, CallResponse, PlainWrite, Reply};
 
-use super::{BLOCK_BYTES, Delivery, Exchange, Packed, frame};
-use crate::{Sample, lock};
+use super::{BLOCK_BYTES, CompressedBlock, Delivery, Exchange, frame};
+use crate::{EntitySample, lock};
 
 const MAGIC: &[u8; 8] = b"mrdnrec3";
 /// Blocks that may wait for the disk. Past this, recording waits too: it never drops anything.
@@ -28,27 +29,27 @@ const TRIM_BYTES: u64 = 64 << 20;
 
 /// The record of one machine. All the times in it must be readings of one monotonic clock.
 pub struct Spool {
-    intake: Arc<Intake>,
+    intake: Arc<SpoolQueue>,
     writer: JoinHandle<io::Result<()>>,
 }
 
-struct Intake {
+struct SpoolQueue {
     queue: SyncSender<Vec<u8>>,
     /// Buffers that have been written out. A fresh one would cost a page fault every few calls.
     spares: Mutex<Receiver<Vec<u8>>>,
-    sample: Sample,
+    sample: EntitySample,
 }
 
 impl Spool {
     /// Of a read that names no entity in the `sample`, it keeps only the
     /// position and the bookmarks.
-    pub fn create(path: &Path, sample: Sample) -> io::Result<Self> {
+    pub fn create(path: &Path, sample: EntitySample) -> io::Result<Self> {
         let file = File::create(path)?;
         let (queue, blocks) = mpsc::sync_channel(QUEUED_BLOCKS);
         let (used, spares) = mpsc::sync_channel(SPARE_BLOCKS);
         let writer = thread::Builder::new().name("spool".into());
         let writer = writer.spawn(move || write(file, &blocks, &used))?;
-        Ok(Self { intake: Arc::new(Intake { queue, spares: spares.into(), sample }), writer })
+        Ok(Self { intake: Arc::new(SpoolQueue { queue, spares: spares.into(), sample }), writer })
     }
 
     /// Each holds a buffer of about 256 KiB, so make one for each thread, not for each client.
@@ -69,7 +70,7 @@ impl Spool {
 /// One thread's way into a [`Spool`]. Dropping it hands over what it still holds.
 pub struct Recorder {
     block: Vec<u8>,
-    intake: Arc<Intake>,
+    intake: Arc<SpoolQueue>,
 }
 
 impl Recorder {
@@ -85,14 +86,14 @@ impl Recorder {
     /// result for each is recorded as the wrong kind of reply.
     fn each_write(&mut self, exchange: &Exchange<'_>, writes: &[PlainWrite], ack: Ack) {
         for (index, write) in writes.iter().enumerate() {
-            let result = exchange.result.and_then(|Response { reply, bookmark }| {
+            let result = exchange.result.and_then(|CallResponse { reply, bookmark }| {
                 let reply = match reply {
                     Reply::Writes(results) if results.len() == writes.len() => {
                         Reply::Write { position: *results[index].as_ref()? }
                     }
                     _ => Reply::Writes(Vec::new()),
                 };
-                Ok(Response { reply, bookmark: bookmark.clone() })
+                Ok(CallResponse { reply, bookmark: bookmark.clone() })
             });
             let (call, result) = (&write.clone().into_call(ack), result.as_ref().map_err(|it| *it));
             self.exchange(&Exchange { call, result, ..*exchange });
@@ -130,9 +131,9 @@ fn write(mut file: File, blocks: &Receiver<Vec<u8>>, used: &SyncSender<Vec<u8>>)
             Err(_) => (blocks.recv().map_err(io::Error::other)?, true),
         };
         if block.is_empty() {
-            return Packed::END.write(&mut file);
+            return CompressedBlock::END.write(&mut file);
         }
-        let packed = Packed::of(&block);
+        let packed = CompressedBlock::of(&block);
         block.clear();
         let _ = used.try_send(block);
         packed.write(&mut file)?;
@@ -146,7 +147,7 @@ fn write(mut file: File, blocks: &Receiver<Vec<u8>>, used: &SyncSender<Vec<u8>>)
 }
 
 /// A finished spool, which is read once forwards and once backwards.
-pub(crate) struct Reel {
+pub(crate) struct SpoolReader {
     file: File,
     /// Where each block that has been read begins.
     starts: Vec<u64>,
@@ -154,7 +155,7 @@ pub(crate) struct Reel {
     is_consumed: bool,
 }
 
-impl Reel {
+impl SpoolReader {
     pub(crate) fn open(path: &Path, is_consumed: bool) -> io::Result<Self> {
         let mut file = File::options().read(true).write(is_consumed).open(path)?;
         let mut magic = [0; MAGIC.len()];
@@ -165,23 +166,23 @@ impl Reel {
         Ok(Self { file, starts: Vec::new(), is_consumed })
     }
 
-    pub(crate) fn forwards(&mut self) -> impl Iterator<Item = io::Result<Packed>> {
+    pub(crate) fn forwards(&mut self) -> impl Iterator<Item = io::Result<CompressedBlock>> {
         let mut start = MAGIC.len() as u64;
         let blocks = std::iter::from_fn(move || {
-            let block = Packed::read(&mut self.file).transpose()?;
+            let block = CompressedBlock::read(&mut self.file).transpose()?;
             self.starts.push(start);
-            start += block.as_ref().map_or(0, Packed::len) as u64;
+            start += block.as_ref().map_or(0, CompressedBlock::len) as u64;
             Some(block)
         });
         blocks.fuse()
     }
 
-    pub(crate) fn backwards(self) -> impl Iterator<Item = io::Result<Packed>> {
+    pub(crate) fn backwards(self) -> impl Iterator<Item = io::Result<CompressedBlock>> {
         let Self { mut file, starts, is_consumed } = self;
         let (first, mut end) = (MAGIC.len() as u64, u64::MAX);
         starts.into_iter().rev().map(move |start| {
             file.seek(SeekFrom::Start(start))?;
-            let block = Packed::read(&mut file)?.ok_or(io::ErrorKind::UnexpectedEof)?;
+            let block = CompressedBlock::read(&mut file)?.ok_or(io::ErrorKind::UnexpectedEof)?;
             if is_consumed && (end - start >= TRIM_BYTES || start == first) {
                 file.set_len(start)?;
                 end = start;

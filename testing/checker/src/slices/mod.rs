@@ -8,29 +8,29 @@ use std::io;
 
 use meridian_model::{Key, Name, Position, ValueRef, codec};
 
-use crate::Report;
-use crate::alone::Overview;
-use crate::facts::{Fact, Who};
-use crate::findings::{Findings, breach};
-use crate::record::Packed;
-use crate::share::Gleanings;
-use order::Order;
+use crate::CheckReport;
+use crate::facts::{Fact, SendId};
+use crate::findings::{BreachCollector, breach};
+use crate::local::RunOverview;
+use crate::partition::PartitionSummary;
+use crate::record::CompressedBlock;
+use order::OrderCheck;
 pub(crate) use order::{Edges, check_edges};
-use verdicts::Docket;
+use verdicts::PositionFacts;
 
 pub(crate) fn check(
-    blocks: impl Iterator<Item = io::Result<Packed>>,
-    overview: &Overview,
-    gleanings: &Gleanings,
-) -> io::Result<(Report, Edges)> {
-    let findings = Findings::new();
-    let (mut order, mut held) = (Order::default(), Vec::new());
-    let mut dockets = BTreeMap::<Position, Docket>::new();
+    blocks: impl Iterator<Item = io::Result<CompressedBlock>>,
+    overview: &RunOverview,
+    gleanings: &PartitionSummary,
+) -> io::Result<(CheckReport, Edges)> {
+    let findings = BreachCollector::new();
+    let (mut order, mut held) = (OrderCheck::default(), Vec::new());
+    let mut dockets = BTreeMap::<Position, PositionFacts>::new();
     for block in blocks {
         let block = block?.unpack()?;
         let mut rest = &block[..];
         while !rest.is_empty() {
-            let (at, who, fact): (Position, Who, Fact);
+            let (at, who, fact): (Position, SendId, Fact);
             ((at, who, fact), rest) = postcard::take_from_bytes(rest).map_err(io::Error::other)?;
             match fact {
                 Fact::Placed { region, is_repeated } => order.place(at, who, region, is_repeated),
@@ -43,9 +43,11 @@ pub(crate) fn check(
                     }
                 }
                 Fact::Case(case) => dockets.entry(at).or_default().open(who, case),
-                Fact::Testimony(testimony) => dockets.entry(at).or_default().hear(who, testimony),
-                Fact::Taken { write, hearsay } => {
-                    dockets.entry(at).or_default().taken.push((who, write, hearsay));
+                Fact::Observations(observations) => {
+                    dockets.entry(at).or_default().add(who, observations)
+                }
+                Fact::Taken { write, reported_by } => {
+                    dockets.entry(at).or_default().taken.push((who, write, reported_by));
                 }
                 Fact::Held { name, value, entity } => {
                     held.push((name, codec::encode(&value).into(), entity, who));
@@ -62,7 +64,10 @@ pub(crate) fn check(
 }
 
 /// No two entities end with the same value in an exclusive attribute.
-fn check_exclusive(mut held: Vec<(Name, Vec<u8>, Key, Who)>, findings: &Findings<Who>) {
+fn check_exclusive(
+    mut held: Vec<(Name, Vec<u8>, Key, SendId)>,
+    findings: &BreachCollector<SendId>,
+) {
     held.sort_unstable();
     for [(name, value, one, first), (other_name, other_value, other, second)] in
         held.array_windows()

@@ -8,30 +8,36 @@ use std::collections::BTreeMap;
 use meridian_model::{Instant, Position, Region};
 use serde::{Deserialize, Serialize};
 
-use crate::Report;
-use crate::facts::Who;
-use crate::findings::{Findings, breach};
-use crate::staircase::Staircase;
+use crate::CheckReport;
+use crate::facts::SendId;
+use crate::findings::{BreachCollector, breach};
+use crate::prefix_max::PrefixMax;
 
 /// Times can be compared on one clock, and regional acks order only their own region.
-type Line = (u16, Region);
+type OrderKey = (u16, Region);
 
 #[derive(Default)]
-pub(super) struct Order {
-    placed: Vec<(Position, Who, Option<Region>, bool)>,
-    acks: BTreeMap<Line, Staircase>,
+pub(super) struct OrderCheck {
+    placed: Vec<(Position, SendId, Option<Region>, bool)>,
+    acks: BTreeMap<OrderKey, PrefixMax>,
     edges: Edges,
 }
 
 /// All that one slice need know of another. Each comes with its time and position.
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Edges {
-    last_sent: BTreeMap<Line, (Instant, Position, Who)>,
-    first_acked: BTreeMap<Line, (Instant, Position, Who)>,
+    last_sent: BTreeMap<OrderKey, (Instant, Position, SendId)>,
+    first_acked: BTreeMap<OrderKey, (Instant, Position, SendId)>,
 }
 
-impl Order {
-    pub(super) fn place(&mut self, at: Position, who: Who, region: Option<Region>, repeat: bool) {
+impl OrderCheck {
+    pub(super) fn place(
+        &mut self,
+        at: Position,
+        who: SendId,
+        region: Option<Region>,
+        repeat: bool,
+    ) {
         self.placed.push((at, who, region, repeat));
         if let Some(region) = region {
             let sent = (who.sent, at, who);
@@ -40,15 +46,15 @@ impl Order {
         }
     }
 
-    pub(super) fn ack(&mut self, least: Position, who: Who, region: Region, answered: Instant) {
+    pub(super) fn ack(&mut self, least: Position, who: SendId, region: Region, answered: Instant) {
         let (line, acked) = ((who.clock, region), (answered, least, who));
         self.acks.entry(line).or_default().raise(answered.as_micros(), least);
         let first = self.edges.first_acked.entry(line).or_insert(acked);
         *first = acked.min(*first);
     }
 
-    pub(super) fn check(mut self, findings: &Findings<Who>) -> Edges {
-        self.acks.values_mut().for_each(Staircase::settle);
+    pub(super) fn check(mut self, findings: &BreachCollector<SendId>) -> Edges {
+        self.acks.values_mut().for_each(PrefixMax::settle);
         self.placed.sort_unstable();
         self.placed.dedup_by(|later, kept| later == kept && later.3);
         for [(at, one, ..), (next, other, ..)] in self.placed.array_windows() {
@@ -70,8 +76,8 @@ impl Order {
 
 /// Takes the slices in the order of the log. Each that has a write which was acked before some
 /// request of an earlier slice was sent counts as one breach, however many it has.
-pub(crate) fn check_edges(slices: impl Iterator<Item = Edges>) -> Report {
-    let (findings, mut earlier) = (Findings::new(), BTreeMap::new());
+pub(crate) fn check_edges(slices: impl Iterator<Item = Edges>) -> CheckReport {
+    let (findings, mut earlier) = (BreachCollector::new(), BTreeMap::new());
     for Edges { last_sent, first_acked } in slices {
         for (line, (answered, acked, ack)) in first_acked {
             if let Some(&(_, at, who)) = earlier.get(&line).filter(|(sent, _, _)| answered < *sent)
@@ -84,5 +90,5 @@ pub(crate) fn check_edges(slices: impl Iterator<Item = Edges>) -> Report {
             *last = sent.max(*last);
         }
     }
-    findings.into_report(|who: Who| who.to_string())
+    findings.into_report(|who: SendId| who.to_string())
 }

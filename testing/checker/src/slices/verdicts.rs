@@ -10,33 +10,33 @@ use meridian_model::{
 };
 
 use crate::BreachKind::{self, *};
-use crate::facts::{Case, Hearsay, Testimony, Who};
-use crate::findings::{Findings, breach};
+use crate::facts::{Observations, ReportedBy, SendId, VerdictCase};
+use crate::findings::{BreachCollector, breach};
 use crate::rebuild::coverage::Watches;
 use crate::rebuild::timeline::WHOLE;
-use crate::record::Written;
-use crate::rules::{self, Before};
+use crate::record::WriteRef;
+use crate::rules::{self, StateBefore};
 
 /// All that the shares said about one position. It has one case, unless there is a breach.
 #[derive(Default)]
-pub(super) struct Docket {
-    cases: Vec<(Who, Option<Box<Case>>, Testimony)>,
+pub(super) struct PositionFacts {
+    cases: Vec<(SendId, Option<Box<VerdictCase>>, Observations)>,
     pub taken: Vec<Taken>,
 }
 
-impl Docket {
-    pub(super) fn open(&mut self, who: Who, case: Box<Case>) {
+impl PositionFacts {
+    pub(super) fn open(&mut self, who: SendId, case: Box<VerdictCase>) {
         self.of(who).1 = Some(case);
     }
 
-    pub(super) fn hear(&mut self, who: Who, testimony: Testimony) {
-        self.of(who).2.add(testimony);
+    pub(super) fn add(&mut self, who: SendId, observations: Observations) {
+        self.of(who).2.add(observations);
     }
 
-    fn of(&mut self, who: Who) -> &mut (Who, Option<Box<Case>>, Testimony) {
+    fn of(&mut self, who: SendId) -> &mut (SendId, Option<Box<VerdictCase>>, Observations) {
         let index = self.cases.iter().position(|case| case.0 == who).unwrap_or_else(|| {
             self.cases.reserve_exact(1);
-            self.cases.push((who, None, Testimony::default()));
+            self.cases.push((who, None, Observations::default()));
             self.cases.len() - 1
         });
         &mut self.cases[index]
@@ -48,17 +48,17 @@ impl Docket {
         position: Position,
         watches: &Watches,
         open: &BTreeSet<Option<RequestId>>,
-        findings: &Findings<Who>,
+        findings: &BreachCollector<SendId>,
     ) {
-        for (who, case, testimony) in &self.cases {
+        for (who, case, observations) in &self.cases {
             let Some(case) = case else { continue };
-            let hearing = Hearing { position, who: *who, case, testimony, findings };
+            let hearing = VerdictCheck { position, who: *who, case, observations, findings };
             findings.answer(|tally| &mut tally.verdicts);
             findings.judged(hearing.check(&self.taken, watches), |tally| &mut tally.verdicts);
         }
         for (who, write, hearsay) in self.taken.iter().filter(|_| self.cases.is_empty()) {
             let is_excused = match hearsay {
-                Some(Hearsay::Event(id)) => open.contains(id),
+                Some(ReportedBy::Event(id)) => open.contains(id),
                 _ => !open.is_empty(),
             };
             if !is_excused {
@@ -68,28 +68,29 @@ impl Docket {
     }
 }
 
-struct Hearing<'a> {
+struct VerdictCheck<'a> {
     position: Position,
-    who: Who,
-    case: &'a Case,
-    testimony: &'a Testimony,
-    findings: &'a Findings<Who>,
+    who: SendId,
+    case: &'a VerdictCase,
+    observations: &'a Observations,
+    findings: &'a BreachCollector<SendId>,
 }
 
-type Taken = (Who, Write, Option<Hearsay>);
+type Taken = (SendId, Write, Option<ReportedBy>);
 
-impl Hearing<'_> {
+impl VerdictCheck<'_> {
     /// Returns whether nothing that bears on the verdict was in doubt.
     fn check(&self, taken: &[Taken], watches: &Watches) -> bool {
-        let (Case { transaction, outcome, .. }, testimony) = (self.case, self.testimony);
-        let look = |field: &Field| testimony.needed.get(field).cloned().unwrap_or((None, false));
-        let before = Before::new(&look);
-        let reads_are_sure =
-            !testimony.is_in_doubt && testimony.entities == rules::entities(transaction).len();
+        let (VerdictCase { transaction, outcome, .. }, observations) =
+            (self.case, self.observations);
+        let look = |field: &Field| observations.needed.get(field).cloned().unwrap_or((None, false));
+        let before = StateBefore::new(&look);
+        let reads_are_sure = !observations.is_in_doubt
+            && observations.entities == rules::entities(transaction).len();
         match outcome {
             None | Some(Outcome::Committed { .. }) => {
                 self.check_commit(&before);
-                self.check_writes(&Before::new(&look), taken, watches);
+                self.check_writes(&StateBefore::new(&look), taken, watches);
             }
             Some(other) => {
                 taken.iter().for_each(|it| self.fail(RefusalTookEffect, || format!("{:?}", it.1)));
@@ -108,14 +109,14 @@ impl Hearing<'_> {
     }
 
     fn fail(&self, kind: BreachKind, say: impl FnOnce() -> String) {
-        let (Case { id, transaction, outcome }, at) = (self.case, self.position);
+        let (VerdictCase { id, transaction, outcome }, at) = (self.case, self.position);
         let id = id.as_ref().map_or(String::new(), |id| format!("{}#{} ", id.client, id.sequence));
         let say = || format!("{}; {id}at {at} got {outcome:?} for {transaction:?}", say());
         self.findings.breach(kind, &[self.who], say);
     }
 
-    fn check_commit(&self, before: &Before<'_>) {
-        if let Some((field, (at, _))) = self.testimony.overtaken.first_key_value() {
+    fn check_commit(&self, before: &StateBefore<'_>) {
+        if let Some((field, (at, _))) = self.observations.overtaken.first_key_value() {
             self.fail(StaleCommit, || format!("{field} was written at {at}"));
         }
         if self.case.transaction.reads.iter().any(|read| read.position >= self.position) {
@@ -128,16 +129,16 @@ impl Hearing<'_> {
     }
 
     /// The shares tell of a commit's writes only if they may disagree about them.
-    fn check_writes(&self, before: &Before<'_>, taken: &[Taken], watches: &Watches) {
-        let Case { id, transaction, outcome } = self.case;
+    fn check_writes(&self, before: &StateBefore<'_>, taken: &[Taken], watches: &Watches) {
+        let VerdictCase { id, transaction, outcome } = self.case;
         let due = before.writes(transaction).ok().filter(|_| before.is_sure());
         for (_, write, hearsay) in taken {
-            if matches!(hearsay, Some(Hearsay::Event(shown)) if shown != id) {
+            if matches!(hearsay, Some(ReportedBy::Event(shown)) if shown != id) {
                 self.fail(WrongEvent, || format!("an event with another id has {write:?}"));
             }
             match due.as_ref().map(|due| due.iter().find(|it| it.entity == write.entity)) {
                 Some(None) => self.fail(InventedWrite, || format!("{write:?} is no part of it")),
-                Some(Some(due)) if !Written::of(due).same_as(Written::of(write)) => {
+                Some(Some(due)) if !WriteRef::of(due).same_as(WriteRef::of(write)) => {
                     self.fail(AlteredWrite, || format!("it writes {due:?}, not {write:?}"));
                 }
                 _ => {}
@@ -154,7 +155,7 @@ impl Hearing<'_> {
     }
 
     fn check_rejection(&self, conflicts: &[Conflict], omitted: bool, sure: bool) {
-        let Testimony { overtaken, excused, .. } = self.testimony;
+        let Observations { overtaken, excused, .. } = self.observations;
         if overtaken.is_empty() && sure {
             return self.fail(NeedlessRejection, || "nothing it read was written".into());
         }
@@ -189,7 +190,7 @@ impl Hearing<'_> {
         }
     }
 
-    fn check_decline(&self, given: &Decline, omitted: bool, before: &Before<'_>) {
+    fn check_decline(&self, given: &Decline, omitted: bool, before: &StateBefore<'_>) {
         let transaction = &self.case.transaction;
         let due = before.obstacle(transaction);
         let right = match (given, &due) {
@@ -208,7 +209,7 @@ impl Hearing<'_> {
             }
             _ => Some(given) == due.as_ref(),
         };
-        if let Some((field, (at, _))) = self.testimony.overtaken.first_key_value() {
+        if let Some((field, (at, _))) = self.observations.overtaken.first_key_value() {
             self.fail(WrongDecline, || format!("it is due a rejection, for {field} at {at}"));
         } else if !right && before.is_sure() {
             self.fail(WrongDecline, || format!("it is due {due:?}"));

@@ -1,18 +1,18 @@
 //! Random runs with lost requests, lost answers, late arrivals, refusals and backlogs.
 
-use meridian_checker::Tally;
+use meridian_checker::CheckCounts;
 use meridian_model::api::{Ack, At, Call, Code, Reply};
-use meridian_model::query::{Filter, Search};
+use meridian_model::query::{KeyFilter, Search};
 use meridian_model::*;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use rand_pcg::Pcg64Mcg;
 
-use crate::world::{Op, World};
+use crate::world::{CheckerWorld, Op};
 
 /// How much of the truth the record shows.
 #[derive(Clone, Copy, PartialEq)]
-pub(crate) enum Witness {
+pub(crate) enum Observer {
     /// No subscriber, and no unknown outcome is settled on purpose.
     Nobody,
     /// Subscribers that follow some entities for some of the time.
@@ -21,30 +21,31 @@ pub(crate) enum Witness {
     Fully,
 }
 
-struct Run {
-    world: World,
+struct RandomRun {
+    world: CheckerWorld,
     rng: Pcg64Mcg,
-    witness: Witness,
+    witness: Observer,
     /// Requests with ids, which may be sent again.
     resendable: Vec<Op>,
     /// Sends that the network holds back.
     delayed: Vec<Op>,
 }
 
-pub(crate) fn run(seed: u64, witness: Witness) -> World {
+pub(crate) fn run(seed: u64, witness: Observer) -> CheckerWorld {
     let rng = Pcg64Mcg::seed_from_u64(seed);
-    let mut run = Run { world: World::new(), rng, witness, resendable: vec![], delayed: vec![] };
+    let mut run =
+        RandomRun { world: CheckerWorld::new(), rng, witness, resendable: vec![], delayed: vec![] };
     run.world.exclusive.clear();
     (0..250).for_each(|_| run.step());
     run.world.system.lag = 0;
     run.world.close();
-    if witness == Witness::Fully {
+    if witness == Observer::Fully {
         run.world.watch();
     }
     run.world
 }
 
-impl Run {
+impl RandomRun {
     fn pick<T: Clone>(&mut self, from: &[T]) -> T {
         from.choose(&mut self.rng).unwrap().clone()
     }
@@ -54,9 +55,14 @@ impl Run {
         format!("{kind}/{}", self.rng.random_range(0..7)).into()
     }
 
-    fn fence(&mut self) -> Fence {
-        let around = |prefix: &str| Fence::Around([prefix.into()].into());
-        self.pick(&[Fence::Open, Fence::Open, around("s"), around("shipment/")])
+    fn key_scope(&mut self) -> KeyScope {
+        let around = |prefix: &str| KeyScope::Prefixes([prefix.into()].into());
+        self.pick(&[
+            KeyScope::Unrestricted,
+            KeyScope::Unrestricted,
+            around("s"),
+            around("shipment/"),
+        ])
     }
 
     fn name(&mut self) -> Name {
@@ -83,13 +89,13 @@ impl Run {
         if self.rng.random() { Selection::All } else { Selection::only([self.name()]) }
     }
 
-    fn filter(&mut self) -> Filter {
+    fn filter(&mut self) -> KeyFilter {
         let (entity, half) = (Some(self.key()), self.rng.random_range(0..2));
         self.pick(&[
-            Filter::default(),
-            Filter { entity, ..Filter::default() },
-            Filter { prefix: "s".into(), ..Filter::default() },
-            Filter { buckets: Buckets::part(half, 2), ..Filter::default() },
+            KeyFilter::default(),
+            KeyFilter { entity, ..KeyFilter::default() },
+            KeyFilter { prefix: "s".into(), ..KeyFilter::default() },
+            KeyFilter { buckets: Buckets::part(half, 2), ..KeyFilter::default() },
         ])
     }
 
@@ -116,25 +122,25 @@ impl Run {
         }
     }
 
-    fn intent(&mut self) -> Intent {
+    fn intent(&mut self) -> WriteIntent {
         let edits = [Edit::Set(self.value()), Edit::Remove, Edit::Copy(self.field())];
         let (target, edit) = match self.rng.random_range(0..8) {
-            0 => (Target::From(self.field()), self.pick(&edits)),
-            1 => (Target::Key(self.key()), Edit::Add(1.into())),
-            _ => (Target::Key(self.key()), self.pick(&edits)),
+            0 => (WriteTarget::From(self.field()), self.pick(&edits)),
+            1 => (WriteTarget::Key(self.key()), Edit::Add(1.into())),
+            _ => (WriteTarget::Key(self.key()), self.pick(&edits)),
         };
-        Intent { target, remove: self.rng.random_bool(0.1), edits: vec![(self.name(), edit)] }
+        WriteIntent { target, remove: self.rng.random_bool(0.1), edits: vec![(self.name(), edit)] }
     }
 
     fn request(&mut self) -> Call {
-        let named = self.witness == Witness::Fully || self.rng.random_bool(0.8);
-        let stamp = self.world.stamp().filter(|_| named);
+        let named = self.witness == Observer::Fully || self.rng.random_bool(0.8);
+        let idempotency_key = self.world.idempotency_key().filter(|_| named);
         if self.rng.random() {
             let values = [Some(self.value()), Some(self.value()), None];
             let (name, value) = (self.name(), self.pick(&values));
             let changes = [(name, value.as_ref().map(Value::as_ref))].into_iter().collect();
             let ack = self.pick(&[Ack::Global, Ack::Regional]);
-            return Call::Write { stamp, entity: self.key(), changes, ack };
+            return Call::Write { idempotency_key, entity: self.key(), changes, ack };
         }
         let reads = self.some(2, |run| Read {
             entity: run.key(),
@@ -144,8 +150,8 @@ impl Run {
         let (conditions, writes) =
             (self.some(1, |run| run.condition(3)), self.some(3, Self::intent));
         Call::Transact {
-            stamp,
-            transaction: Transaction { reads, conditions, writes, fence: self.fence() },
+            idempotency_key,
+            transaction: Transaction { reads, conditions, writes, key_scope: self.key_scope() },
         }
     }
 
@@ -159,7 +165,7 @@ impl Run {
                 let after = self.rng.random::<bool>().then(|| self.key());
                 Call::Scan { filter: self.filter(), after, after_attribute: None, limit, at }
             }
-            2 | 3 if self.witness != Witness::Nobody => {
+            2 | 3 if self.witness != Observer::Nobody => {
                 let after = self.rng.random_bool(0.9).then_some(past);
                 Call::Events { filter: self.filter(), after, limit: 999 }
             }
@@ -167,7 +173,7 @@ impl Run {
                 let equals = self.some(1, |run| ("status".into(), run.value()));
                 let text = self.pick(&["fish", "CAFÉ", "fish frozen"]).into();
                 Call::Search {
-                    search: Search { equals, text, fence: self.fence() },
+                    search: Search { equals, text, key_scope: self.key_scope() },
                     limit,
                     page: None,
                     at,
@@ -213,8 +219,8 @@ impl Run {
             5..14 => {
                 let call = self.request();
                 self.attempt(client, call.clone());
-                if let Call::Write { stamp: Some(_), .. } | Call::Transact { stamp: Some(_), .. } =
-                    call
+                if let Call::Write { idempotency_key: Some(_), .. }
+                | Call::Transact { idempotency_key: Some(_), .. } = call
                 {
                     self.resendable.push(self.world.last().clone());
                 }
@@ -229,7 +235,7 @@ impl Run {
 
 #[test]
 fn valid_records_pass_however_little_they_show() {
-    for witness in [Witness::Nobody, Witness::Partly] {
+    for witness in [Observer::Nobody, Observer::Partly] {
         let (mut checked, mut unchecked) = (0, 0);
         for seed in 0..150 {
             let world = run(seed, witness);
@@ -246,16 +252,16 @@ fn valid_records_pass_however_little_they_show() {
 #[test]
 fn with_one_whole_subscriber_every_answer_is_checked() {
     for seed in 0..150 {
-        let report = run(seed, Witness::Fully).report();
+        let report = run(seed, Observer::Fully).report();
         assert!(report.breaches.is_empty(), "seed {seed}: {report}");
-        assert_eq!(report.unchecked, Tally::default(), "seed {seed}");
+        assert_eq!(report.unchecked, CheckCounts::default(), "seed {seed}");
     }
 }
 
 #[test]
 fn several_machines_check_as_much_as_one() {
     for seed in 0..60 {
-        let world = run(seed, Witness::Fully);
+        let world = run(seed, Observer::Fully);
         let (whole, split) = (world.report(), world.report_on(3, 7));
         assert!(split.breaches.is_empty(), "seed {seed}: {split}");
         // A transaction that was never answered is placed only by the shares that it names and
@@ -263,10 +269,14 @@ fn several_machines_check_as_much_as_one() {
         let unanswered = world.ops.iter().filter(|op| op.result.is_err()).count() as u64;
         let verdicts = split.unchecked.verdicts;
         assert!(verdicts <= unanswered, "seed {seed}");
-        assert_eq!(split.unchecked, Tally { verdicts, ..Tally::default() }, "seed {seed}");
+        assert_eq!(
+            split.unchecked,
+            CheckCounts { verdicts, ..CheckCounts::default() },
+            "seed {seed}"
+        );
         let unplaced = whole.checked.verdicts - split.checked.verdicts - verdicts;
         assert!(unplaced <= split.unsettled - whole.unsettled, "seed {seed}");
-        let all = Tally { verdicts: whole.checked.verdicts, ..split.checked };
+        let all = CheckCounts { verdicts: whole.checked.verdicts, ..split.checked };
         assert_eq!(all, whole.checked, "seed {seed}");
     }
 }
@@ -287,7 +297,7 @@ fn drop_something(reply: &mut Reply) -> Option<()> {
 #[test]
 fn any_omission_from_any_answer_is_caught() {
     for seed in 0..4 {
-        let mut world = run(seed, Witness::Fully);
+        let mut world = run(seed, Observer::Fully);
         for index in 0..world.ops.len() {
             let honest = world.ops[index].clone();
             let resent = world.ops[..index].iter().any(|op| op.call == honest.call);

@@ -2,17 +2,17 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use meridian_model::api::{Ack, At, Call, PageToken, Reply, Response};
+use meridian_model::api::{Ack, At, Call, CallResponse, PageToken, Reply};
 use meridian_model::query::{Cell, EntityState, Search, words};
 use meridian_model::*;
 
 pub(crate) const CLUSTER: ClusterId = ClusterId(7);
 
-type State = BTreeMap<Key, EntityState>;
+type ReferenceSnapshot = BTreeMap<Key, EntityState>;
 
 pub(crate) struct Reference {
     /// By position.
-    states: Vec<State>,
+    states: Vec<ReferenceSnapshot>,
     log: Vec<Entry>,
     /// Regional acks that have no position yet, each in a block of its own.
     backlogs: [VecDeque<(BlockNumber, Option<RequestId>, Write)>; 3],
@@ -87,7 +87,7 @@ impl Reference {
         self.answers.clear();
     }
 
-    pub(crate) fn call(&mut self, region: Region, call: &Call, carried: &Bookmark) -> Response {
+    pub(crate) fn call(&mut self, region: Region, call: &Call, carried: &Bookmark) -> CallResponse {
         let mut bookmark = carried.clone();
         // A regional write need not wait for its own region's blocks, since it queues behind them.
         let queues = matches!(call, Call::Write { ack: Ack::Regional, .. });
@@ -100,8 +100,8 @@ impl Reference {
             }
         }
         let (reply, block) = match call {
-            Call::Write { stamp, .. } | Call::Transact { stamp, .. } => {
-                let id = stamp.as_ref().map(|stamp| stamp.id.clone());
+            Call::Write { idempotency_key, .. } | Call::Transact { idempotency_key, .. } => {
+                let id = idempotency_key.as_ref().map(|idempotency_key| idempotency_key.id.clone());
                 let known = id.as_ref().and_then(|id| self.answers.get(id)).cloned();
                 let answer = known.unwrap_or_else(|| self.run(region, call, id.clone()));
                 self.answers.extend(id.map(|id| (id, answer.clone())));
@@ -114,7 +114,7 @@ impl Reference {
         };
         bookmark.position = bookmark.position.max(position_of(&reply).unwrap_or_default());
         block.into_iter().for_each(|block| bookmark.cover(block));
-        Response { reply, bookmark }
+        CallResponse { reply, bookmark }
     }
 
     fn run(
@@ -234,12 +234,12 @@ impl Reference {
 
     fn effects(&self, transaction: &Transaction) -> Result<Vec<Write>, Decline> {
         let mut writes = BTreeMap::<Key, Write>::new();
-        for Intent { target, remove, edits } in &transaction.writes {
+        for WriteIntent { target, remove, edits } in &transaction.writes {
             let entity = match target {
-                Target::Key(key) => key.clone(),
-                Target::From(field) => match self.value(field) {
+                WriteTarget::Key(key) => key.clone(),
+                WriteTarget::From(field) => match self.value(field) {
                     None => continue,
-                    Some(Value::String(key)) if transaction.fence.admits(&key) => key,
+                    Some(Value::String(key)) if transaction.key_scope.admits(&key) => key,
                     Some(found) => {
                         return Err(Decline::WrongType {
                             field: field.clone(),
@@ -316,7 +316,8 @@ impl Reference {
                 let (position, skip) = resume(token, at);
                 // Backwards, since nothing promises that hits come in key order.
                 let all = self.states[position.0 as usize].iter().rev();
-                let hits = all.filter(|(key, it)| search.fence.admits(key) && finds(search, it));
+                let hits =
+                    all.filter(|(key, it)| search.key_scope.admits(key) && finds(search, it));
                 let hits = hits.map(|(key, _)| key.clone());
                 let (entities, next_page) = page(hits, position, skip, *limit);
                 Reply::Search { position, entities, next_page }

@@ -1,18 +1,18 @@
 //! Breaches that no one share, slice or machine can see.
 
 use meridian_checker::BreachKind::{self, *};
-use meridian_checker::Sample;
+use meridian_checker::EntitySample;
 use meridian_model::api::Ack::Regional;
 use meridian_model::api::{At, Reply};
 use meridian_model::*;
 
-use crate::world::World;
+use crate::world::CheckerWorld;
 
 /// Enough that no two of the world's entities are likely to meet.
 const APART: u16 = 64;
 
 #[track_caller]
-fn shows(world: &World, kinds: &[BreachKind]) {
+fn shows(world: &CheckerWorld, kinds: &[BreachKind]) {
     for machines in [1, 3] {
         let report = world.report_on(machines, APART);
         assert_eq!(Vec::from_iter(report.breach_counts.keys().copied()), kinds, "{report}");
@@ -21,10 +21,10 @@ fn shows(world: &World, kinds: &[BreachKind]) {
 }
 
 /// The transaction frees slot 0, which it names only by `from`. Its writes are in order of key.
-fn moved(tamper: impl FnOnce(&mut Vec<Write>)) -> World {
+fn moved(tamper: impl FnOnce(&mut Vec<Write>)) -> CheckerWorld {
     let share = |key| Bucket::of(key).part(APART);
     assert!(["container/0", "slot/3"].iter().all(|named| share(named) != share("slot/0")));
-    let mut world = World::new();
+    let mut world = CheckerWorld::new();
     world.transact(0, 3, None);
     tamper(&mut world.watch()[0].writes);
     world
@@ -45,7 +45,7 @@ fn a_write_to_an_entity_that_was_not_named_is_held_to_account() {
 
 #[test]
 fn a_write_that_any_transaction_might_make_needs_one_at_its_position() {
-    let mut world = World::new();
+    let mut world = CheckerWorld::new();
     world.transact(0, 3, None);
     world.transact(1, 4, None);
     world.ops.pop();
@@ -57,7 +57,7 @@ fn a_write_that_any_transaction_might_make_needs_one_at_its_position() {
 fn any_two_writes_of_a_backlog_that_change_places_are_caught() {
     const BACKLOG: usize = 12;
     for (one, other) in (0..BACKLOG).flat_map(|one| (0..=one).map(move |other| (one, other))) {
-        let mut world = World::new();
+        let mut world = CheckerWorld::new();
         for n in 0..BACKLOG {
             world.bookmarks[1] = crate::world::blank();
             world.write(1, n as u8, "held", Regional);
@@ -73,10 +73,10 @@ fn any_two_writes_of_a_backlog_that_change_places_are_caught() {
 
 #[test]
 fn outside_the_sample_reads_are_not_counted_but_verdicts_are_checked() {
-    let sample = Sample::of(0.5);
+    let sample = EntitySample::of(0.5);
     let find = |held| (0..6).map(|n| format!("shipment/{n}")).find(|it| sample.holds(it) == held);
     let misread = |key: String| {
-        let mut world = World::new();
+        let mut world = CheckerWorld::new();
         world.sample = sample;
         let Reply::Read { entities, .. } = world.read(0, &key, At::Recent).reply() else {
             panic!()

@@ -4,19 +4,19 @@ use std::fs;
 use std::net::TcpListener;
 use std::thread;
 
-use meridian_checker::{BreachKind, Crew, Delivery, Sample, Spool};
+use meridian_checker::{BreachKind, Delivery, EntitySample, Mesh, Spool};
 use meridian_model::api::{Ack, Call, PlainWrite, Reply};
-use meridian_model::query::Filter;
+use meridian_model::query::KeyFilter;
 use meridian_model::{Instant, Position, Region};
 
-use crate::random::{Witness, run};
-use crate::world::{Op, World, spool};
+use crate::random::{Observer, run};
+use crate::world::{CheckerWorld, Op, spool};
 
 #[test]
 fn machines_are_merged_without_comparing_their_clocks() {
-    let mut world = World::new();
+    let mut world = CheckerWorld::new();
     // That puts the next write on the first of two machines, and all that follows on the other.
-    world.stamp();
+    world.idempotency_key();
     world.write(0, 0, "first", Ack::Global).sent += 1_000_000;
     world.write(1, 0, "second", Ack::Global);
     world.close();
@@ -27,12 +27,12 @@ fn machines_are_merged_without_comparing_their_clocks() {
 
 #[test]
 fn a_machine_that_leaves_fails_the_others_at_once() {
-    let (folder, world) = (tempfile::tempdir().unwrap(), run(1, Witness::Fully));
-    let path = spool(folder.path(), Sample::ALL, &world.ops);
+    let (folder, world) = (tempfile::tempdir().unwrap(), run(1, Observer::Fully));
+    let path = spool(folder.path(), EntitySample::ALL, &world.ops);
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let address = listener.local_addr().unwrap().to_string();
-    let deserter = thread::spawn(move || drop(Crew::join(&address).unwrap()));
-    let crew = Crew::lead(&listener, 2).unwrap();
+    let deserter = thread::spawn(move || drop(Mesh::join(&address).unwrap()));
+    let crew = Mesh::lead(&listener, 2).unwrap();
     deserter.join().unwrap();
     let error = world.check(&path, &crew, 2).unwrap_err();
     assert!(error.to_string().contains("machine 1"), "{error}");
@@ -40,37 +40,37 @@ fn a_machine_that_leaves_fails_the_others_at_once() {
 
 #[test]
 fn a_progress_mark_promises_that_nothing_was_skipped() {
-    let (folder, mut world) = (tempfile::tempdir().unwrap(), World::new());
+    let (folder, mut world) = (tempfile::tempdir().unwrap(), CheckerWorld::new());
     world.write(0, 0, "held", Ack::Global);
     let path = folder.path().join("record");
-    let spool = Spool::create(&path, Sample::ALL).unwrap();
+    let spool = Spool::create(&path, EntitySample::ALL).unwrap();
     world.ops.iter().for_each(|op| spool.recorder().exchange(&op.exchange()));
     spool.recorder().delivery(&Delivery {
         subscriber: 0,
         region: Region(0),
         received: Instant::from_micros(99),
-        filter: &Filter::default(),
+        filter: &KeyFilter::default(),
         after: Position(1),
         entries: &[],
         through: Position(2),
     });
     spool.finish().unwrap();
-    let report = world.check(&path, &Crew::alone(), 3).unwrap();
+    let report = world.check(&path, &Mesh::alone(), 3).unwrap();
     assert_eq!(report.breach_counts, [(BreachKind::MissingEvent, 1)].into());
 }
 
 #[test]
 fn a_damaged_or_unfinished_file_is_refused() {
-    let (folder, world) = (tempfile::tempdir().unwrap(), run(1, Witness::Nobody));
-    let path = spool(folder.path(), Sample::ALL, &world.ops);
+    let (folder, world) = (tempfile::tempdir().unwrap(), run(1, Observer::Nobody));
+    let path = spool(folder.path(), EntitySample::ALL, &world.ops);
     let whole = fs::read(&path).unwrap();
     let mut flipped = whole.clone();
     flipped[100] ^= 1;
     for damaged in [&flipped, &whole[..whole.len() - 8], &whole[..100], &whole[1..]] {
         fs::write(&path, damaged).unwrap();
-        assert!(world.check(&path, &Crew::alone(), 1).is_err());
+        assert!(world.check(&path, &Mesh::alone(), 1).is_err());
     }
-    let spool = Spool::create(&path, Sample::ALL).unwrap();
+    let spool = Spool::create(&path, EntitySample::ALL).unwrap();
     let _in_use = spool.recorder();
     assert!(spool.finish().is_err());
 }
@@ -78,14 +78,14 @@ fn a_damaged_or_unfinished_file_is_refused() {
 #[test]
 fn each_of_many_writes_in_one_call_is_held_to_its_own_position() {
     for is_swapped in [false, true] {
-        let mut world = World::new();
+        let mut world = CheckerWorld::new();
         world.write(0, 0, "first", Ack::Global);
         world.write(0, 1, "second", Ack::Global);
         let ops = world.ops.split_off(world.ops.len() - 2);
         let mut joined = Op { result: ops[1].result.clone(), ..ops[0].clone() };
         let part = |op: Op| match (op.call, op.result.unwrap().reply) {
-            (Call::Write { stamp, entity, changes, .. }, Reply::Write { position }) => {
-                (PlainWrite { stamp, entity, changes }, Ok(position))
+            (Call::Write { idempotency_key, entity, changes, .. }, Reply::Write { position }) => {
+                (PlainWrite { idempotency_key, entity, changes }, Ok(position))
             }
             _ => unreachable!(),
         };

@@ -4,9 +4,13 @@ use std::net::TcpListener;
 use std::path::{Path, PathBuf};
 use std::{io, thread};
 
-use meridian_checker::{BreachKind, Crew, Exchange, Report, Room, Sample, Setup, Spool, check};
-use meridian_model::api::{Ack, At, Call, Code, Error, PageToken, Reply, Response, Stamp};
-use meridian_model::query::{Filter, Search};
+use meridian_checker::{
+    BreachKind, CheckReport, CheckResources, EntitySample, Exchange, Mesh, Setup, Spool, check,
+};
+use meridian_model::api::{
+    Ack, At, Call, CallResponse, Code, Error, IdempotencyKey, PageToken, Reply,
+};
+use meridian_model::query::{KeyFilter, Search};
 use meridian_model::*;
 
 use crate::reference::{CLUSTER, Reference};
@@ -18,7 +22,7 @@ pub(crate) struct Op {
     pub sent: u64,
     pub call: Call,
     pub bookmark: Bookmark,
-    pub result: Result<Response, Error>,
+    pub result: Result<CallResponse, Error>,
     pub closing: bool,
 }
 
@@ -39,14 +43,15 @@ impl Op {
     /// Every send of one id comes from one machine.
     fn machine(&self, machines: usize) -> usize {
         match &self.call {
-            Call::Write { stamp: Some(stamp), .. } | Call::Transact { stamp: Some(stamp), .. } => {
-                stamp.id.sequence as usize % machines
+            Call::Write { idempotency_key: Some(idempotency_key), .. }
+            | Call::Transact { idempotency_key: Some(idempotency_key), .. } => {
+                idempotency_key.id.sequence as usize % machines
             }
             _ => usize::from(self.client) % machines,
         }
     }
 
-    pub(crate) fn response(&mut self) -> &mut Response {
+    pub(crate) fn response(&mut self) -> &mut CallResponse {
         self.result.as_mut().expect("it was answered")
     }
 
@@ -57,18 +62,18 @@ impl Op {
 
 /// Shipments 0 to 5, containers 0 to 2 in the slots of their numbers, and free slots 3 to 5.
 /// Client `n` of six lives in region `n % 3`.
-pub(crate) struct World {
+pub(crate) struct CheckerWorld {
     pub system: Reference,
     pub ops: Vec<Op>,
     pub bookmarks: Vec<Bookmark>,
     pub exclusive: Vec<Name>,
     pub destroyed: Vec<Region>,
-    pub sample: Sample,
+    pub sample: EntitySample,
     imported: Vec<(Key, Changes)>,
     sequence: u64,
 }
 
-impl World {
+impl CheckerWorld {
     pub(crate) fn new() -> Self {
         let mut imported = Vec::new();
         for n in 0..6 {
@@ -88,7 +93,7 @@ impl World {
             bookmarks: vec![blank(); 6],
             exclusive: vec!["slot".into(), "holder".into()],
             destroyed: Vec::new(),
-            sample: Sample::ALL,
+            sample: EntitySample::ALL,
             imported,
             sequence: 0,
         };
@@ -96,10 +101,10 @@ impl World {
         world
     }
 
-    pub(crate) fn stamp(&mut self) -> Option<Stamp> {
+    pub(crate) fn idempotency_key(&mut self) -> Option<IdempotencyKey> {
         self.sequence += 1;
         let id = RequestId { client: "depot".into(), sequence: self.sequence };
-        Some(Stamp::new(id, 0))
+        Some(IdempotencyKey::new(id, 0))
     }
 
     /// Records a send that the system never saw.
@@ -137,7 +142,7 @@ impl World {
     pub(crate) fn set_status(&mut self, shipment: u8, status: &str, ack: Ack) -> Call {
         let (entity, changes) =
             (format!("shipment/{shipment}").into(), strings(&[("status", status)]));
-        Call::Write { stamp: self.stamp(), entity, changes, ack }
+        Call::Write { idempotency_key: self.idempotency_key(), entity, changes, ack }
     }
 
     pub(crate) fn write(&mut self, client: u8, shipment: u8, status: &str, ack: Ack) -> &mut Op {
@@ -148,7 +153,7 @@ impl World {
     /// Moves a container to a slot that it saw free at `seen`, or else that is free at the commit.
     pub(crate) fn reassign(&mut self, container: u8, slot: u8, seen: Option<Position>) -> Call {
         let (container, slot) = (format!("container/{container}"), format!("slot/{slot}"));
-        let intent = |target, name: &str, edit| Intent {
+        let intent = |target, name: &str, edit| WriteIntent {
             target,
             remove: false,
             edits: vec![(name.into(), edit)],
@@ -160,13 +165,13 @@ impl World {
             reads: read.into_iter().collect(),
             conditions: seen.is_none().then_some(free).into_iter().collect(),
             writes: vec![
-                intent(Target::From(Field::new(&container, "slot")), "holder", Edit::Remove),
-                intent(Target::Key((&slot).into()), "holder", Edit::Set((&*container).into())),
-                intent(Target::Key(container.into()), "slot", Edit::Set(slot.into())),
+                intent(WriteTarget::From(Field::new(&container, "slot")), "holder", Edit::Remove),
+                intent(WriteTarget::Key((&slot).into()), "holder", Edit::Set((&*container).into())),
+                intent(WriteTarget::Key(container.into()), "slot", Edit::Set(slot.into())),
             ],
             ..Default::default()
         };
-        Call::Transact { stamp: self.stamp(), transaction }
+        Call::Transact { idempotency_key: self.idempotency_key(), transaction }
     }
 
     pub(crate) fn transact(&mut self, container: u8, slot: u8, seen: Option<Position>) -> &mut Op {
@@ -212,7 +217,8 @@ impl World {
 
     /// The whole log so far, as one delivery.
     pub(crate) fn watch(&mut self) -> &mut Vec<Entry> {
-        let call = Call::Events { filter: Filter::default(), after: Some(Position(0)), limit: 999 };
+        let call =
+            Call::Events { filter: KeyFilter::default(), after: Some(Position(0)), limit: 999 };
         let Reply::Events { entries, .. } = self.send(2, call).reply() else { unreachable!() };
         entries
     }
@@ -229,7 +235,7 @@ impl World {
             let op = self.send(
                 5,
                 Call::Scan {
-                    filter: Filter::default(),
+                    filter: KeyFilter::default(),
                     after,
                     after_attribute: None,
                     limit: 5,
@@ -242,7 +248,7 @@ impl World {
         }
     }
 
-    pub(crate) fn check(&self, spool: &Path, crew: &Crew, shares: u16) -> io::Result<Report> {
+    pub(crate) fn check(&self, spool: &Path, crew: &Mesh, shares: u16) -> io::Result<CheckReport> {
         let Self { imported, exclusive, destroyed, sample, .. } = self;
         let setup = Setup {
             cluster: CLUSTER,
@@ -254,27 +260,28 @@ impl World {
             entity_bytes: 1_000,
         };
         let folder = spool.parent().unwrap();
-        let room = Room { folder, threads: 2, consumes_spool: true, shares: Some(shares) };
+        let room =
+            CheckResources { folder, threads: 2, consumes_spool: true, shares: Some(shares) };
         check(spool, &setup, crew, &room)
     }
 
     /// In one share, which has everything at hand.
-    pub(crate) fn report(&self) -> Report {
+    pub(crate) fn report(&self) -> CheckReport {
         self.report_on(1, 1)
     }
 
-    pub(crate) fn report_on(&self, machines: usize, shares: u16) -> Report {
+    pub(crate) fn report_on(&self, machines: usize, shares: u16) -> CheckReport {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let address = listener.local_addr().unwrap().to_string();
-        let work = |crew: io::Result<Crew>| {
+        let work = |crew: io::Result<Mesh>| {
             let (crew, folder) = (crew.unwrap(), tempfile::tempdir().unwrap());
             let own = self.ops.iter().filter(|op| op.machine(machines) == crew.number());
             self.check(&spool(folder.path(), self.sample, own), &crew, shares).unwrap()
         };
         thread::scope(|scope| {
-            let join = |_| scope.spawn(|| work(Crew::join(&address)));
+            let join = |_| scope.spawn(|| work(Mesh::join(&address)));
             let others: Vec<_> = (1..machines).map(join).collect();
-            let report = work(Crew::lead(&listener, machines));
+            let report = work(Mesh::lead(&listener, machines));
             for other in others {
                 assert_eq!(other.join().unwrap().to_string(), report.to_string());
             }
@@ -285,7 +292,7 @@ impl World {
     /// Requires exactly these kinds of breach from one share. Several must believe a subscriber about
     /// `from`, so without one they may say that they could not check it. They must then, with one.
     #[track_caller]
-    pub(crate) fn shows(&mut self, kinds: &[BreachKind]) -> Report {
+    pub(crate) fn shows(&mut self, kinds: &[BreachKind]) -> CheckReport {
         let (report, mut split) = (self.report(), self.report_on(1, 5));
         assert_eq!(report.breach_counts.keys().copied().collect::<Vec<_>>(), kinds, "{report}");
         let is_watched = self.ops.iter().any(|op| matches!(op.call, Call::Events { .. }));
@@ -305,7 +312,7 @@ impl World {
 
 pub(crate) fn spool<'a>(
     folder: &Path,
-    sample: Sample,
+    sample: EntitySample,
     ops: impl IntoIterator<Item = &'a Op>,
 ) -> PathBuf {
     let path = folder.join("record");

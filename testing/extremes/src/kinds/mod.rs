@@ -1,8 +1,8 @@
 //! The kinds of extreme request. Each draws its shape from the limits, and says how it is sent.
 //!
-//! A shape has one count that is left open, such as how many reads a transaction has. [`Plan::fit`]
-//! lowers it until the gateway's own decoder and checks accept the request. So every request is
-//! valid, and near a limit, whatever the limits become.
+//! A shape has one count that is left open, such as how many reads a transaction has.
+//! [`RequestPlan::fit`] lowers it until the gateway's own decoder and checks accept the request. So
+//! every request is valid, and near a limit, whatever the limits become.
 
 mod connections;
 mod queries;
@@ -13,15 +13,15 @@ mod writes;
 
 use std::time::Duration;
 
-use meridian_model::api::{Call, Request, Stamp};
+use meridian_model::api::{Call, CallRequest, IdempotencyKey};
 use meridian_model::{
-    Attributes, BlockId, BlockNumber, Bookmark, ClusterId, Epoch, Fence, Key, Origin, Position,
+    Attributes, BlockId, BlockNumber, Bookmark, ClusterId, Epoch, Key, KeyScope, Origin, Position,
     Region, RequestId, cost, limits,
 };
 
-use crate::dice::{Dice, PREFIX, name};
-use crate::subjects::Subject;
-use crate::wire::Spelling;
+use crate::rng::{EdgeRng, PREFIX, name};
+use crate::subjects::TargetEntity;
+use crate::wire::WireProtocol;
 
 /// How many are in progress at once in a crowd: of requests that cost much, and that cost little.
 const HEAVY: usize = 64;
@@ -29,20 +29,20 @@ const LIGHT: usize = 2_048;
 /// The shapes that a kind with several has.
 const MIXED: usize = 4;
 
-pub(crate) struct Kind {
+pub(crate) struct RequestKind {
     pub name: &'static str,
-    draw: fn(&mut Dice) -> Plan,
+    draw: fn(&mut EdgeRng) -> RequestPlan,
     /// How many are drawn, to be sent together.
     shapes: usize,
     /// It takes minutes, and is run only when it is named.
     pub is_slow: bool,
 }
 
-const fn kind(name: &'static str, draw: fn(&mut Dice) -> Plan) -> Kind {
-    Kind { name, draw, shapes: 1, is_slow: false }
+const fn kind(name: &'static str, draw: fn(&mut EdgeRng) -> RequestPlan) -> RequestKind {
+    RequestKind { name, draw, shapes: 1, is_slow: false }
 }
 
-pub(crate) const KINDS: &[Kind] = &[
+pub(crate) const KINDS: &[RequestKind] = &[
     kind("large-writes", writes::large),
     kind("wide-writes", writes::wide),
     kind("words", writes::words),
@@ -54,7 +54,7 @@ pub(crate) const KINDS: &[Kind] = &[
     kind("pointers", transactions::pointers),
     kind("conditions", transactions::conditions),
     kind("contention", transactions::contention),
-    Kind { shapes: MIXED, ..kind("any-transaction", transactions::any) },
+    RequestKind { shapes: MIXED, ..kind("any-transaction", transactions::any) },
     kind("many-names", queries::many_names),
     kind("whole-entities", queries::whole_entities),
     kind("searches", queries::searches),
@@ -66,51 +66,51 @@ pub(crate) const KINDS: &[Kind] = &[
     kind("slow-senders", connections::slow_senders),
     kind("idle-connections", connections::idle),
     kind("probes", connections::probes),
-    kind("middling-writes", |dice| middling(dice, &[writes::large, writes::wide, writes::words])),
-    kind("middling-transactions", |dice| middling(dice, &[transactions::any])),
-    kind("middling-queries", |dice| {
+    kind("middling-writes", |rng| medium(rng, &[writes::large, writes::wide, writes::words])),
+    kind("middling-transactions", |rng| medium(rng, &[transactions::any])),
+    kind("middling-queries", |rng| {
         use queries::{histories, many_names, searches, watches, whole_entities};
-        middling(dice, &[many_names, whole_entities, searches, histories, watches])
+        medium(rng, &[many_names, whole_entities, searches, histories, watches])
     }),
-    kind("light-writes", |dice| barely_light(dice, &[writes::large, writes::wide, writes::words])),
-    kind("light-transactions", |dice| barely_light(dice, &[transactions::any])),
-    Kind { shapes: MIXED, ..kind("mixture", mixture) },
+    kind("light-writes", |rng| barely_light(rng, &[writes::large, writes::wide, writes::words])),
+    kind("light-transactions", |rng| barely_light(rng, &[transactions::any])),
+    RequestKind { shapes: MIXED, ..kind("mixture", mixture) },
     kind("many-writes", writes::many),
-    Kind { is_slow: true, shapes: MIXED, ..kind("archived-reads", queries::archived_reads) },
+    RequestKind { is_slow: true, shapes: MIXED, ..kind("archived-reads", queries::archived_reads) },
 ];
 
-impl Kind {
-    pub(crate) fn plans(&self, seed: u64) -> Vec<Plan> {
-        let mut dice = Dice::new(seed, self.name);
+impl RequestKind {
+    pub(crate) fn plans(&self, seed: u64) -> Vec<RequestPlan> {
+        let mut rng = EdgeRng::new(seed, self.name);
         let draw = |_| {
-            let mut plan = (self.draw)(&mut dice);
-            plan.spelling = dice.pick(plan.spellings);
+            let mut plan = (self.draw)(&mut rng);
+            plan.spelling = rng.pick(plan.spellings);
             plan.in_flight = plan.in_flight.div_ceil(self.shapes);
-            plan.gateways = dice.pick(&[1, 1, 3, 9]);
-            plan.first_gateway = dice.below(9);
+            plan.gateways = rng.pick(&[1, 1, 3, 9]);
+            plan.first_gateway = rng.below(9);
             plan.fit()
         };
         (0..self.shapes).map(draw).collect()
     }
 }
 
-fn mixture(dice: &mut Dice) -> Plan {
+fn mixture(rng: &mut EdgeRng) -> RequestPlan {
     let simple = KINDS.iter().filter(|kind| kind.shapes == 1);
-    (dice.pick(&Vec::from_iter(simple)).draw)(dice)
+    (rng.pick(&Vec::from_iter(simple)).draw)(rng)
 }
 
 /// Far smaller requests, and as many more of them. Wherever a cluster draws the line between large
 /// and small, some of these are just under it.
-fn middling(dice: &mut Dice, kinds: &[fn(&mut Dice) -> Plan]) -> Plan {
-    let (plan, divisor) = (dice.pick(kinds)(dice), 4 << dice.below(7));
-    Plan { divisor, in_flight: (plan.in_flight * divisor).min(LIGHT), ..plan }
+fn medium(rng: &mut EdgeRng, kinds: &[fn(&mut EdgeRng) -> RequestPlan]) -> RequestPlan {
+    let (plan, divisor) = (rng.pick(kinds)(rng), 4 << rng.below(7));
+    RequestPlan { divisor, in_flight: (plan.in_flight * divisor).min(LIGHT), ..plan }
 }
 
 /// The costliest that do not count as heavy, and so are not paced.
-fn barely_light(dice: &mut Dice, kinds: &[fn(&mut Dice) -> Plan]) -> Plan {
+fn barely_light(rng: &mut EdgeRng, kinds: &[fn(&mut EdgeRng) -> RequestPlan]) -> RequestPlan {
     loop {
-        let mut plan = dice.pick(kinds)(dice);
-        let is_light = |count| match (plan.shape)(count, Turn::LAST) {
+        let mut plan = rng.pick(kinds)(rng);
+        let is_light = |count| match (plan.shape)(count, RequestContext::LAST) {
             Call::Write { entity, changes, .. } => {
                 cost::write(&Attributes::freight(), &entity, &changes) < cost::HEAVY_CHANGE
             }
@@ -120,15 +120,15 @@ fn barely_light(dice: &mut Dice, kinds: &[fn(&mut Dice) -> Plan]) -> Plan {
         let counts = Vec::from_iter(1..=plan.count.min(cost::HEAVY_CHANGE));
         plan.count = counts.partition_point(|count| is_light(*count));
         if plan.count > 0 {
-            return Plan { in_flight: LIGHT, ..plan };
+            return RequestPlan { in_flight: LIGHT, ..plan };
         }
     }
 }
 
 /// What a request may depend on, besides the seed.
 #[derive(Clone, Copy)]
-pub(crate) struct Turn {
-    /// How many were made before it. It is 0 for all, if they are to be [`Plan::alike`].
+pub(crate) struct RequestContext {
+    /// How many were made before it. It is 0 for all, if they are to be [`RequestPlan::alike`].
     pub nth: usize,
     /// The latest position that is known.
     pub head: Position,
@@ -137,7 +137,7 @@ pub(crate) struct Turn {
     pub cluster: ClusterId,
 }
 
-impl Turn {
+impl RequestContext {
     /// No real one has longer numbers.
     const LAST: Self = Self {
         nth: 1 << 24,
@@ -148,7 +148,7 @@ impl Turn {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Conduct {
+pub(crate) enum ClientBehaviour {
     Prompt,
     NeverReads,
     NeverFinishes,
@@ -158,22 +158,22 @@ pub(crate) enum Conduct {
     WaitsAtGateway,
 }
 
-type Shape = dyn Fn(usize, Turn) -> Call + Send + Sync;
+type RequestShape = dyn Fn(usize, RequestContext) -> Call + Send + Sync;
 
-pub(crate) struct Plan {
+pub(crate) struct RequestPlan {
     /// What was drawn, for a report.
     about: String,
-    shape: Box<Shape>,
+    shape: Box<RequestShape>,
     count: usize,
     /// What the count is divided by, once it fits.
     divisor: usize,
-    pub subjects: Vec<Subject>,
+    pub subjects: Vec<TargetEntity>,
     /// Those that it may have, and the one that it has.
-    spellings: &'static [Spelling],
-    pub spelling: Spelling,
+    spellings: &'static [WireProtocol],
+    pub spelling: WireProtocol,
     /// It is fetched, in place of any call.
     pub page: Option<&'static str>,
-    pub conduct: Conduct,
+    pub behaviour: ClientBehaviour,
     /// One request is made, and sent again and again.
     pub is_alike: bool,
     pub is_for_admin: bool,
@@ -183,12 +183,12 @@ pub(crate) struct Plan {
     pub first_gateway: usize,
 }
 
-impl Plan {
+impl RequestPlan {
     /// `shape` is given a count, of at most `most`.
     fn new(
         about: String,
         most: usize,
-        shape: impl Fn(usize, Turn) -> Call + Send + Sync + 'static,
+        shape: impl Fn(usize, RequestContext) -> Call + Send + Sync + 'static,
     ) -> Self {
         Self {
             about,
@@ -196,10 +196,10 @@ impl Plan {
             count: most,
             divisor: 1,
             subjects: Vec::new(),
-            spellings: &Spelling::ALL,
-            spelling: Spelling::Session,
+            spellings: &WireProtocol::ALL,
+            spelling: WireProtocol::Session,
             page: None,
-            conduct: Conduct::Prompt,
+            behaviour: ClientBehaviour::Prompt,
             is_alike: false,
             is_for_admin: false,
             in_flight: HEAVY,
@@ -208,7 +208,7 @@ impl Plan {
         }
     }
 
-    fn on(mut self, subject: Subject) -> Self {
+    fn on(mut self, subject: TargetEntity) -> Self {
         self.subjects.push(subject);
         self
     }
@@ -217,24 +217,32 @@ impl Plan {
         Self { is_alike: true, ..self }
     }
 
-    pub(crate) fn request(&self, turn: Turn, timeout: Duration) -> Request {
+    pub(crate) fn request(&self, turn: RequestContext, timeout: Duration) -> CallRequest {
         let never = |region| BlockId {
             origin: Origin { region: Region(region), epoch: Epoch(0) },
             number: BlockNumber(u64::MAX / 2),
         };
         let start = Bookmark::at(turn.cluster, Position::ZERO);
-        let bookmark = match self.conduct {
-            Conduct::WaitsAtStore => Some(Bookmark { position: Position(u64::MAX / 2), ..start }),
-            Conduct::WaitsAtGateway => {
+        let bookmark = match self.behaviour {
+            ClientBehaviour::WaitsAtStore => {
+                Some(Bookmark { position: Position(u64::MAX / 2), ..start })
+            }
+            ClientBehaviour::WaitsAtGateway => {
                 Some(Bookmark { unmerged: vec![never(0), never(1)], ..start })
             }
-            Conduct::Prompt | Conduct::NeverReads | Conduct::NeverFinishes => None,
+            ClientBehaviour::Prompt
+            | ClientBehaviour::NeverReads
+            | ClientBehaviour::NeverFinishes => None,
         };
-        Request { call: (self.shape)(self.count, turn), bookmark, timeout }
+        CallRequest { call: (self.shape)(self.count, turn), bookmark, timeout }
     }
 
     fn fit(mut self) -> Self {
-        let turn = if self.is_alike { Turn { nth: 0, ..Turn::LAST } } else { Turn::LAST };
+        let turn = if self.is_alike {
+            RequestContext { nth: 0, ..RequestContext::LAST }
+        } else {
+            RequestContext::LAST
+        };
         while let Err(error) = check(self.spelling, &self.request(turn, limits::DEFAULT_TIMEOUT)) {
             assert!(self.count > 1, "no request is valid with {}: {error}", self.about);
             self.count = self.count * 4 / 5;
@@ -243,7 +251,7 @@ impl Plan {
     }
 }
 
-impl std::fmt::Display for Plan {
+impl std::fmt::Display for RequestPlan {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         let about = self.about.replace("{}", &self.count.to_string());
         let Self { spelling, in_flight, gateways, .. } = self;
@@ -261,13 +269,13 @@ pub(crate) fn prefixes() -> Vec<Key> {
 }
 
 /// Whether a gateway would take the request, even with its token's prefixes added.
-fn check(spelling: Spelling, request: &Request) -> anyhow::Result<()> {
+fn check(spelling: WireProtocol, request: &CallRequest) -> anyhow::Result<()> {
     let validate = |mut call: Call| {
         match &mut call {
             Call::Transact { transaction, .. } => {
-                transaction.fence = Fence::Around(prefixes().into())
+                transaction.key_scope = KeyScope::Prefixes(prefixes().into())
             }
-            Call::Search { search, .. } => search.fence = Fence::Around(prefixes().into()),
+            Call::Search { search, .. } => search.key_scope = KeyScope::Prefixes(prefixes().into()),
             _ => {}
         }
         call.validate(&Attributes::freight())
@@ -279,7 +287,7 @@ fn check(spelling: Spelling, request: &Request) -> anyhow::Result<()> {
 
 /// Ways to number requests, each of which makes the cluster remember as much as it can.
 #[derive(Clone, Copy, Debug)]
-enum Ids {
+enum IdPattern {
     /// The gateway gives its own, which all such callers share.
     None,
     NewClients,
@@ -289,7 +297,7 @@ enum Ids {
     Resent,
 }
 
-impl Ids {
+impl IdPattern {
     const NEW: [Self; 3] = [Self::NewClients, Self::NewCarefulClients, Self::OneClientBackwards];
     const ALL: [Self; 5] = [
         Self::None,
@@ -300,7 +308,11 @@ impl Ids {
     ];
 
     /// `family` keeps one plan's ids apart from another's.
-    fn stamp(self, family: usize, Turn { nth, head, .. }: Turn) -> Option<Stamp> {
+    fn idempotency_key(
+        self,
+        family: usize,
+        RequestContext { nth, head, .. }: RequestContext,
+    ) -> Option<IdempotencyKey> {
         let (client, sequence, settled_below) = match self {
             Self::None => return None,
             Self::NewClients => (nth, 1, 0),
@@ -311,6 +323,6 @@ impl Ids {
         };
         // A token's holder is put before the name, and counts towards its length.
         let client = format!("{family:08x}{}", name(client, limits::CLIENT_BYTES - 32)).into();
-        Some(Stamp::new(RequestId { client, sequence }, settled_below))
+        Some(IdempotencyKey::new(RequestId { client, sequence }, settled_below))
     }
 }

@@ -1,78 +1,88 @@
 //! Reads, searches, histories, watches and `verify`.
 
 use meridian_model::api::{At, Call};
-use meridian_model::query::{Filter, Search};
+use meridian_model::query::{KeyFilter, Search};
 use meridian_model::{Buckets, Position, Selection, limits};
 
-use super::{Conduct, HEAVY, LIGHT, Plan, Turn};
-use crate::dice::{Dice, Filling, PREFIX, key, name};
-use crate::subjects::{LARGE, Subject, WIDE, common_words, plain_write};
+use super::{ClientBehaviour, HEAVY, LIGHT, RequestContext, RequestPlan};
+use crate::rng::{EdgeRng, Filling, PREFIX, key, name};
+use crate::subjects::{LARGE, TargetEntity, WIDE, common_words, plain_write};
 
-fn snapshot(dice: &mut Dice) -> At {
-    dice.pick(&[At::Recent, At::Recent, At::Latest])
+fn snapshot(rng: &mut EdgeRng) -> At {
+    rng.pick(&[At::Recent, At::Recent, At::Latest])
 }
 
-fn read(subject: Subject, count: usize, selection: &Selection, at: At) -> Call {
+fn read(subject: TargetEntity, count: usize, selection: &Selection, at: At) -> Call {
     let entities = (0..count).map(|nth| (subject.key(nth), selection.clone()));
     Call::Read { entities: entities.collect(), at }
 }
 
 /// Names to look for, and how to describe them.
-fn names(dice: &mut Dice) -> (Selection, String) {
-    let (count, distinct) =
-        (dice.up_to(limits::ATTRIBUTES), dice.pick(&[1, usize::MAX, usize::MAX]));
-    let are_absent = dice.flip();
+fn names(rng: &mut EdgeRng) -> (Selection, String) {
+    let (count, distinct) = (rng.up_to(limits::ATTRIBUTES), rng.pick(&[1, usize::MAX, usize::MAX]));
+    let are_absent = rng.flip();
     let one = |nth: usize| name(nth % distinct, 1 + 2 * usize::from(are_absent));
     let about = format!("{count} names, {} different, absent: {are_absent}", count.min(distinct));
     (Selection::Only((0..count).map(one).collect()), about)
 }
 
 /// Much to look through, for an answer that may be empty.
-pub(super) fn many_names(dice: &mut Dice) -> Plan {
-    let subject = dice.pick(&[WIDE[2], WIDE[3], Subject::Hot, Subject::Huge, Subject::Many]);
-    let ((selection, about), at) = (names(dice), snapshot(dice));
+pub(super) fn many_names(rng: &mut EdgeRng) -> RequestPlan {
+    let subject =
+        rng.pick(&[WIDE[2], WIDE[3], TargetEntity::Hot, TargetEntity::Huge, TargetEntity::Many]);
+    let ((selection, about), at) = (names(rng), snapshot(rng));
     let about = format!("a read of {subject:?} {{}} times, for {about}");
-    let plan =
-        Plan::new(about, limits::ENTITIES, move |count, _| read(subject, count, &selection, at));
+    let plan = RequestPlan::new(about, limits::ENTITIES, move |count, _| {
+        read(subject, count, &selection, at)
+    });
     plan.on(subject).alike()
 }
 
 /// The largest answers, of the longest values or of the most cells; and some too large to give.
-pub(super) fn whole_entities(dice: &mut Dice) -> Plan {
-    let (subject, most) = dice.pick(&[
-        (Subject::Large, LARGE),
+pub(super) fn whole_entities(rng: &mut EdgeRng) -> RequestPlan {
+    let (subject, most) = rng.pick(&[
+        (TargetEntity::Large, LARGE),
         (WIDE[0], limits::ENTITIES),
         (WIDE[1], 64),
         (WIDE[2], 4),
         (WIDE[3], 5),
-        (Subject::Huge, limits::ENTITIES),
+        (TargetEntity::Huge, limits::ENTITIES),
     ]);
-    let (about, at) = (format!("a read of all of {subject:?} {{}} times"), snapshot(dice));
-    let plan = Plan::new(about, most, move |count, _| read(subject, count, &Selection::All, at));
+    let (about, at) = (format!("a read of all of {subject:?} {{}} times"), snapshot(rng));
+    let plan =
+        RequestPlan::new(about, most, move |count, _| read(subject, count, &Selection::All, at));
     plan.on(subject).alike()
 }
 
 /// The same two, at a position that only the archive still has.
-pub(super) fn archived_reads(dice: &mut Dice) -> Plan {
-    let subject =
-        dice.pick(&[WIDE[0], WIDE[2], WIDE[3], Subject::Hot, Subject::Huge, Subject::Many]);
-    let (selection, about) = if dice.flip() { names(dice) } else { (Selection::All, "all".into()) };
+pub(super) fn archived_reads(rng: &mut EdgeRng) -> RequestPlan {
+    let subject = rng.pick(&[
+        WIDE[0],
+        WIDE[2],
+        WIDE[3],
+        TargetEntity::Hot,
+        TargetEntity::Huge,
+        TargetEntity::Many,
+    ]);
+    let (selection, about) = if rng.flip() { names(rng) } else { (Selection::All, "all".into()) };
     let about = format!("a read of {subject:?} {{}} times, for {about}, from the archive");
-    let shape = move |count, turn: Turn| read(subject, count, &selection, At::Exactly(turn.grown));
-    Plan::new(about, limits::ENTITIES, shape).on(subject).on(Subject::Aged).alike()
+    let shape = move |count, turn: RequestContext| {
+        read(subject, count, &selection, At::Exactly(turn.grown))
+    };
+    RequestPlan::new(about, limits::ENTITIES, shape).on(subject).on(TargetEntity::Aged).alike()
 }
 
 /// The most hits by the most terms, or the longest terms.
-pub(super) fn searches(dice: &mut Dice) -> Plan {
-    let (terms, at) = (dice.up_to(limits::SEARCH_TERMS), snapshot(dice));
+pub(super) fn searches(rng: &mut EdgeRng) -> RequestPlan {
+    let (terms, at) = (rng.up_to(limits::SEARCH_TERMS), snapshot(rng));
     let search = move |search| Call::Search { search, limit: limits::PAGE, page: None, at };
-    let plan = match dice.below(4) {
-        0 => Plan::new(
+    let plan = match rng.below(4) {
+        0 => RequestPlan::new(
             "a search for a word of {} letters".into(),
             limits::REQUEST_BYTES,
             move |count, _| search(Search { text: "İ".repeat(count), ..Search::default() }),
         ),
-        1 => Plan::new(
+        1 => RequestPlan::new(
             "a search for a status of {} bytes".into(),
             limits::VALUE_BYTES,
             move |bytes, _| {
@@ -80,18 +90,20 @@ pub(super) fn searches(dice: &mut Dice) -> Plan {
                 search(Search { equals, ..Search::default() })
             },
         ),
-        _ => Plan::new("a search for a full page by {} words".into(), terms, move |count, _| {
-            search(Search { text: common_words(count), ..Search::default() })
-        })
-        .on(Subject::Many),
+        _ => RequestPlan::new(
+            "a search for a full page by {} words".into(),
+            terms,
+            move |count, _| search(Search { text: common_words(count), ..Search::default() }),
+        )
+        .on(TargetEntity::Many),
     };
     plan.alike()
 }
 
-pub(super) fn histories(dice: &mut Dice) -> Plan {
-    let subject = dice.pick(&[Subject::Hot, Subject::Hot, Subject::Huge, WIDE[3]]);
-    let (about, at) = (format!("a history of {subject:?}, {{}} to a page"), snapshot(dice));
-    let plan = Plan::new(about, limits::PAGE as usize, move |limit, _| Call::History {
+pub(super) fn histories(rng: &mut EdgeRng) -> RequestPlan {
+    let subject = rng.pick(&[TargetEntity::Hot, TargetEntity::Hot, TargetEntity::Huge, WIDE[3]]);
+    let (about, at) = (format!("a history of {subject:?}, {{}} to a page"), snapshot(rng));
+    let plan = RequestPlan::new(about, limits::PAGE as usize, move |limit, _| Call::History {
         entity: subject.key(0),
         limit: limit as u32,
         page: None,
@@ -101,13 +113,14 @@ pub(super) fn histories(dice: &mut Dice) -> Plan {
 }
 
 /// From the start of the log or from a snapshot, taking everything or next to nothing.
-pub(super) fn watches(dice: &mut Dice) -> Plan {
-    let subject = dice.pick(&[Subject::Hot, Subject::Large, Subject::Many, WIDE[2], WIDE[3]]);
-    let buckets = dice.pick(&[Buckets::ALL, Buckets::ALL, Buckets { start: 7, end: 8 }]);
-    let prefix = dice.pick(&[PREFIX, &subject.key(0)[..2], "xnothing"]).into();
-    let (filter, scans) = (Filter { entity: None, prefix, buckets }, dice.flip());
+pub(super) fn watches(rng: &mut EdgeRng) -> RequestPlan {
+    let subject =
+        rng.pick(&[TargetEntity::Hot, TargetEntity::Large, TargetEntity::Many, WIDE[2], WIDE[3]]);
+    let buckets = rng.pick(&[Buckets::ALL, Buckets::ALL, Buckets { start: 7, end: 8 }]);
+    let prefix = rng.pick(&[PREFIX, &subject.key(0)[..2], "xnothing"]).into();
+    let (filter, scans) = (KeyFilter { entity: None, prefix, buckets }, rng.flip());
     let about = format!("a watch of {subject:?} with {filter:?}, from a snapshot: {scans}");
-    let plan = Plan::new(about, limits::PAGE as usize, move |limit, _| {
+    let plan = RequestPlan::new(about, limits::PAGE as usize, move |limit, _| {
         let (filter, limit) = (filter.clone(), limit as u32);
         match scans {
             true => {
@@ -116,20 +129,20 @@ pub(super) fn watches(dice: &mut Dice) -> Plan {
             false => Call::Events { filter, after: Some(Position::ZERO), limit },
         }
     });
-    Plan { in_flight: dice.pick(&[HEAVY, 512]), ..plan.on(subject).alike() }
+    RequestPlan { in_flight: rng.pick(&[HEAVY, 512]), ..plan.on(subject).alike() }
 }
 
 /// Calls that wait until their timeout, holding their places and their bytes.
-pub(super) fn waiters(dice: &mut Dice) -> Plan {
+pub(super) fn waiters(rng: &mut EdgeRng) -> RequestPlan {
     let (bytes, in_flight) =
-        dice.pick(&[(1, LIGHT), (1 << 15, LIGHT), (limits::VALUE_BYTES, HEAVY)]);
-    let (calls, conduct) = dice.pick(&[
-        ("writes", Conduct::WaitsAtGateway),
-        ("searches", Conduct::WaitsAtGateway),
-        ("searches", Conduct::WaitsAtStore),
+        rng.pick(&[(1, LIGHT), (1 << 15, LIGHT), (limits::VALUE_BYTES, HEAVY)]);
+    let (calls, behaviour) = rng.pick(&[
+        ("writes", ClientBehaviour::WaitsAtGateway),
+        ("searches", ClientBehaviour::WaitsAtGateway),
+        ("searches", ClientBehaviour::WaitsAtStore),
     ]);
-    let about = format!("{calls} of {{}} bytes, each of which {conduct:?}");
-    let plan = Plan::new(about, bytes, move |bytes, _| {
+    let about = format!("{calls} of {{}} bytes, each of which {behaviour:?}");
+    let plan = RequestPlan::new(about, bytes, move |bytes, _| {
         let value = Filling::OneWord.value(bytes, 0);
         if calls == "writes" {
             return plain_write(key('b', 0, 1), &[(name(0, 1), Some(value))]);
@@ -137,13 +150,14 @@ pub(super) fn waiters(dice: &mut Dice) -> Plan {
         let search = Search { equals: vec![("status".into(), value)], ..Search::default() };
         Call::Search { search, limit: 1, page: None, at: At::Recent }
     });
-    Plan { conduct, in_flight, ..plan.alike() }
+    RequestPlan { behaviour, in_flight, ..plan.alike() }
 }
 
 /// Every store reads all that it has.
-pub(super) fn verify(dice: &mut Dice) -> Plan {
-    let subject = dice.pick(&[Subject::Huge, WIDE[2], Subject::Hot]);
-    let plan =
-        Plan::new(format!("verify, with {subject:?}"), 1, |_, _| Call::Verify { resume: None });
-    Plan { is_for_admin: true, ..plan.on(subject).alike() }
+pub(super) fn verify(rng: &mut EdgeRng) -> RequestPlan {
+    let subject = rng.pick(&[TargetEntity::Huge, WIDE[2], TargetEntity::Hot]);
+    let plan = RequestPlan::new(format!("verify, with {subject:?}"), 1, |_, _| Call::Verify {
+        resume: None,
+    });
+    RequestPlan { is_for_admin: true, ..plan.on(subject).alike() }
 }

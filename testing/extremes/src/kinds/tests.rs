@@ -1,6 +1,6 @@
 use super::*;
 
-const TURN: Turn = Turn { nth: 0, ..Turn::LAST };
+const TURN: RequestContext = RequestContext { nth: 0, ..RequestContext::LAST };
 
 /// A request that its spelling had changed, or that was too large, would test nothing.
 #[test]
@@ -10,7 +10,7 @@ fn every_kind_arrives_valid_and_as_it_was_drawn() {
             let mut request = plan.request(TURN, limits::DEFAULT_TIMEOUT);
             let arrived = plan.spelling.round_trip(&request).unwrap();
             // A read in JSON has each entity once, however often it is named.
-            if let (Call::Read { entities, .. }, Spelling::Json) =
+            if let (Call::Read { entities, .. }, WireProtocol::Json) =
                 (&mut request.call, plan.spelling)
             {
                 let mut seen = std::collections::BTreeSet::new();
@@ -28,6 +28,6 @@ fn a_count_is_lowered_only_to_near_its_limit() {
         entities: vec![("x".into(), meridian_model::Selection::All); count],
         at: Default::default(),
     };
-    let plan = Plan::new(String::new(), 100 * limits::ENTITIES, entities).fit();
+    let plan = RequestPlan::new(String::new(), 100 * limits::ENTITIES, entities).fit();
     assert!((limits::ENTITIES * 4 / 5..=limits::ENTITIES).contains(&plan.count));
 }

@@ -10,16 +10,19 @@ use meridian_api::proto::v1::request::Call;
 use meridian_api::proto::v1::response::Reply;
 use meridian_api::proto::v1::watch_request::Start;
 use meridian_api::proto::{self, v1};
-use meridian_model::api::Request;
+use meridian_model::api::CallRequest;
 use prost::Message;
 
-use super::{ANSWERED, Encoded, Ending, Endpoint, HUNG_UP, Manner, Spelling, drain, over};
+use super::{
+    ANSWERED, EncodedRequests, GatewayEndpoint, HUNG_UP, ReadBehaviour, RequestOutcome,
+    WireProtocol, drain, over,
+};
 
-fn call(request: &Request) -> Call {
+fn call(request: &CallRequest) -> Call {
     proto::encode_request(&request.call, request.bookmark.as_ref(), request.timeout)
 }
 
-fn session_message(requests: &[Request]) -> v1::SessionRequest {
+fn session_message(requests: &[CallRequest]) -> v1::SessionRequest {
     let tagged = |(tag, request)| v1::Request { tag, call: Some(call(request)) };
     v1::SessionRequest { requests: (1..).zip(requests).map(tagged).collect(), ping: false }
 }
@@ -37,7 +40,7 @@ fn message(method: &str, message: &impl Message) -> (String, Bytes) {
 }
 
 /// A scan, or a call for events, is sent as the watch that begins with it.
-pub(super) fn encode(request: &Request) -> (String, Bytes) {
+pub(super) fn encode(request: &CallRequest) -> (String, Bytes) {
     let watch = |filter, start, bookmark| v1::WatchRequest { filter, start, bookmark };
     match call(request) {
         Call::Write(it) => message("Write", &it),
@@ -58,7 +61,7 @@ pub(super) fn encode(request: &Request) -> (String, Bytes) {
 }
 
 /// In one message if a gateway would take that, and otherwise in one each.
-pub(super) fn encode_session(requests: &[Request]) -> (String, Bytes) {
+pub(super) fn encode_session(requests: &[CallRequest]) -> (String, Bytes) {
     let whole = session_message(requests);
     let (path, bytes) = message("Session", &whole);
     if proto::check_size::<v1::SessionRequest>(&whole.encode_to_vec()).is_ok() {
@@ -71,17 +74,17 @@ pub(super) fn encode_session(requests: &[Request]) -> (String, Bytes) {
     (path, bytes.freeze())
 }
 
-pub(super) fn round_trip(request: &Request) -> Result<Request> {
+pub(super) fn round_trip(request: &CallRequest) -> Result<CallRequest> {
     let bytes = session_message(std::slice::from_ref(request)).encode_to_vec();
     let mut message: v1::SessionRequest = proto::decode(bytes.into())?;
     Ok(proto::decode_request(message.requests.remove(0).call)?)
 }
 
 pub(super) async fn exchange(
-    to: &Endpoint,
-    encoded: &Encoded,
-    manner: Manner,
-) -> Result<Vec<Ending>> {
+    to: &GatewayEndpoint,
+    encoded: &EncodedRequests,
+    manner: ReadBehaviour,
+) -> Result<Vec<RequestOutcome>> {
     let stream = TokioIo::new(to.connect().await?);
     let (sender, connection) =
         hyper::client::conn::http2::handshake(TokioExecutor::new(), stream).await?;
@@ -91,7 +94,7 @@ pub(super) async fn exchange(
         let response = sender.clone().send_request(request.body(manner.body(body))?).await?;
         manner.before_reading().await;
         let (mut failure, mut answers) = (failure_in(response.headers()), BytesMut::new());
-        let is_session = encoded.spelling == Spelling::GrpcSession;
+        let is_session = encoded.spelling == WireProtocol::GrpcSession;
         let mut endings = Vec::new();
         drain(response.into_body(), encoded.is_watch, |frame| match frame.data_ref() {
             Some(data) if is_session => {
@@ -111,13 +114,13 @@ pub(super) async fn exchange(
     Ok(over(connection, try_join_all(calls)).await?.concat())
 }
 
-fn failure_in(headers: &HeaderMap) -> Option<Ending> {
+fn failure_in(headers: &HeaderMap) -> Option<RequestOutcome> {
     let status = tonic::Status::from_header_map(headers).filter(|it| it.code() != tonic::Code::Ok);
     status.map(|status| proto::error_from_status(&status).code.name())
 }
 
 /// Takes the whole messages from the start of a session's responses.
-fn take_answers(bytes: &mut BytesMut, endings: &mut Vec<Ending>) {
+fn take_answers(bytes: &mut BytesMut, endings: &mut Vec<RequestOutcome>) {
     while let Some([_, length @ ..]) = bytes.first_chunk::<5>()
         && let length = u32::from_be_bytes(*length) as usize
         && bytes.len() >= 5 + length

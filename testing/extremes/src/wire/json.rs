@@ -6,28 +6,31 @@ use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use hyper_util::rt::TokioIo;
 use meridian_api::json::{self, BODY_BYTES};
-use meridian_model::api::{At, Call, PlainWrite, Request, Stamp};
-use meridian_model::query::Filter;
+use meridian_model::api::{At, Call, CallRequest, IdempotencyKey, PlainWrite};
+use meridian_model::query::KeyFilter;
 use meridian_model::{
-    Bucket, Buckets, Condition, Edit, Field, Intent, Name, Read, Selection, Target, Test, Value,
+    Bucket, Buckets, Condition, Edit, Field, Name, Read, Selection, Test, Value, WriteIntent,
+    WriteTarget,
 };
 use serde_json::{Value as Json, json};
 
-use super::{ANSWERED, Encoded, Ending, Endpoint, Manner, drain, over};
+use super::{
+    ANSWERED, EncodedRequests, GatewayEndpoint, ReadBehaviour, RequestOutcome, drain, over,
+};
 
 /// A scan, or a call for events, is sent as the watch that begins with it.
-pub(super) fn encode(request: &Request) -> (String, Bytes) {
+pub(super) fn encode(request: &CallRequest) -> (String, Bytes) {
     let (call, mut body) = match &request.call {
-        Call::Write { stamp, entity, changes, ack } => {
+        Call::Write { idempotency_key, entity, changes, ack } => {
             let set = json::changes(changes);
-            ("write", json!({"entity": entity, "set": set, "ack": ack, "id": id(stamp)}))
+            ("write", json!({"entity": entity, "set": set, "ack": ack, "id": id(idempotency_key)}))
         }
         Call::Writes { writes, ack } => {
-            let write = |PlainWrite { stamp, entity, changes }: &_| json!({"entity": entity, "set": json::changes(changes), "id": id(stamp)});
+            let write = |PlainWrite { idempotency_key, entity, changes }: &_| json!({"entity": entity, "set": json::changes(changes), "id": id(idempotency_key)});
             ("writes", json!({"writes": Json::from_iter(writes.iter().map(write)), "ack": ack}))
         }
-        Call::Transact { stamp, transaction } => {
-            let mut body = json!({"id": id(stamp)});
+        Call::Transact { idempotency_key, transaction } => {
+            let mut body = json!({"id": id(idempotency_key)});
             body["reads"] = transaction.reads.iter().map(read).collect();
             body["conditions"] = transaction.conditions.iter().map(condition).collect();
             body["writes"] = transaction.writes.iter().map(intent).collect();
@@ -60,13 +63,13 @@ pub(super) fn encode(request: &Request) -> (String, Bytes) {
 }
 
 /// Only for a filter with a plain prefix, and with all the buckets or one.
-fn watch(Filter { prefix, buckets, .. }: &Filter) -> String {
+fn watch(KeyFilter { prefix, buckets, .. }: &KeyFilter) -> String {
     let share = if *buckets == Buckets::ALL { (0, 1) } else { (buckets.start, Bucket::COUNT) };
     format!("/v1/watch?prefix={prefix}&share={}/{}", share.0, share.1)
 }
 
-fn id(stamp: &Option<Stamp>) -> Json {
-    stamp.as_ref().map_or(Json::Null, |Stamp { id, settled_below, .. }| {
+fn id(idempotency_key: &Option<IdempotencyKey>) -> Json {
+    idempotency_key.as_ref().map_or(Json::Null, |IdempotencyKey { id, settled_below, .. }| {
         json!({"client": id.client, "sequence": id.sequence, "settled_below": settled_below})
     })
 }
@@ -122,10 +125,10 @@ fn condition(tested: &Condition) -> Json {
     json
 }
 
-fn intent(Intent { target, remove, edits }: &Intent) -> Json {
+fn intent(WriteIntent { target, remove, edits }: &WriteIntent) -> Json {
     let mut json = match target {
-        Target::Key(key) => json!({"entity": key, "remove": remove}),
-        Target::From(pointer) => json!({"entity": {"from": field(pointer)}, "remove": remove}),
+        WriteTarget::Key(key) => json!({"entity": key, "remove": remove}),
+        WriteTarget::From(pointer) => json!({"entity": {"from": field(pointer)}, "remove": remove}),
     };
     for (name, edit) in edits {
         let (word, operand) = match edit {
@@ -140,7 +143,7 @@ fn intent(Intent { target, remove, edits }: &Intent) -> Json {
 }
 
 /// A watch has no body, and comes back as it is.
-pub(super) fn round_trip(request: &Request) -> Result<Request> {
+pub(super) fn round_trip(request: &CallRequest) -> Result<CallRequest> {
     let (path, body) = encode(request);
     ensure!(body.len() <= BODY_BYTES, "the body is too large");
     match BTreeMap::from(json::Endpoint::PATHS).get(&*path) {
@@ -150,10 +153,10 @@ pub(super) fn round_trip(request: &Request) -> Result<Request> {
 }
 
 pub(super) async fn exchange(
-    to: &Endpoint,
-    encoded: &Encoded,
-    manner: Manner,
-) -> Result<Vec<Ending>> {
+    to: &GatewayEndpoint,
+    encoded: &EncodedRequests,
+    manner: ReadBehaviour,
+) -> Result<Vec<RequestOutcome>> {
     let stream = TokioIo::new(to.connect().await?);
     let (mut sender, connection) = hyper::client::conn::http1::handshake(stream).await?;
     let (path, body) = &encoded.messages[0];

@@ -15,27 +15,27 @@ use futures_util::{StreamExt, stream};
 use http_body_util::combinators::BoxBody;
 use http_body_util::{BodyExt, StreamBody};
 use hyper::body::{Frame, Incoming};
-use meridian_api::trust::{Dialler, Stream};
+use meridian_api::trust::{ClientTls, MaybeTlsStream};
 use meridian_model::Credentials;
-use meridian_model::api::{Call, Request};
+use meridian_model::api::{Call, CallRequest};
 use tokio::net::TcpStream;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
-pub(crate) use self::session::Session;
+pub(crate) use self::session::RawSession;
 
 /// A subscriber hangs up after this long.
 const WATCH_FOR: Duration = Duration::from_millis(500);
 
 /// A gateway, and what to show there.
 #[derive(Clone)]
-pub(crate) struct Endpoint {
+pub(crate) struct GatewayEndpoint {
     pub name: String,
     pub address: String,
     pub credentials: Option<Credentials>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Spelling {
+pub(crate) enum WireProtocol {
     Json,
     /// A stream for each call.
     Grpc,
@@ -46,7 +46,7 @@ pub(crate) enum Spelling {
 }
 
 #[derive(Clone, Copy, Debug)]
-pub(crate) enum Manner {
+pub(crate) enum ReadBehaviour {
     Prompt,
     /// It leaves the answers unread until then, and hangs up.
     NeverReads(Instant),
@@ -56,8 +56,8 @@ pub(crate) enum Manner {
 
 /// Some requests as they cross one connection: each message, with its path.
 #[derive(Clone)]
-pub(crate) struct Encoded {
-    spelling: Spelling,
+pub(crate) struct EncodedRequests {
+    spelling: WireProtocol,
     method: &'static str,
     messages: Vec<(String, Bytes)>,
     pub requests: usize,
@@ -65,12 +65,12 @@ pub(crate) struct Encoded {
 }
 
 /// What came of a request: one of the following, or an error's code.
-pub(crate) type Ending = &'static str;
-pub(crate) const ANSWERED: Ending = "answered";
-const ABANDONED: Ending = "abandoned";
-pub(crate) const HUNG_UP: Ending = "hung up on";
+pub(crate) type RequestOutcome = &'static str;
+pub(crate) const ANSWERED: RequestOutcome = "answered";
+const ABANDONED: RequestOutcome = "abandoned";
+pub(crate) const HUNG_UP: RequestOutcome = "hung up on";
 
-impl Spelling {
+impl WireProtocol {
     pub(crate) const ALL: [Self; 4] = [Self::Json, Self::Grpc, Self::GrpcSession, Self::Session];
 
     /// The most requests that one connection can have in progress.
@@ -83,7 +83,7 @@ impl Spelling {
     }
 
     /// What a gateway would make of the request, if it arrived in this spelling.
-    pub(crate) fn round_trip(self, request: &Request) -> Result<Request> {
+    pub(crate) fn round_trip(self, request: &CallRequest) -> Result<CallRequest> {
         match self {
             Self::Json => json::round_trip(request),
             Self::Grpc | Self::GrpcSession => grpc::round_trip(request),
@@ -91,7 +91,7 @@ impl Spelling {
         }
     }
 
-    pub(crate) fn encode(self, requests: &[Request]) -> Result<Encoded> {
+    pub(crate) fn encode(self, requests: &[CallRequest]) -> Result<EncodedRequests> {
         let messages = match self {
             Self::Json => requests.iter().map(json::encode).collect(),
             Self::Grpc => requests.iter().map(grpc::encode).collect(),
@@ -101,46 +101,52 @@ impl Spelling {
         let is_watch = matches!(self, Self::Json | Self::Grpc)
             && matches!(requests[0].call, Call::Events { .. } | Call::Scan { .. });
         let method = if is_watch && self == Self::Json { "GET" } else { "POST" };
-        Ok(Encoded { spelling: self, method, messages, requests: requests.len(), is_watch })
+        Ok(EncodedRequests { spelling: self, method, messages, requests: requests.len(), is_watch })
     }
 
     /// Requests for a page that is no call. Only [`Self::Json`] and [`Self::Grpc`] can make them.
-    pub(crate) fn get(self, path: &str, requests: usize) -> Encoded {
+    pub(crate) fn get(self, path: &str, requests: usize) -> EncodedRequests {
         let messages = vec![(path.into(), Bytes::new()); requests];
-        Encoded { spelling: self, method: "GET", messages, requests, is_watch: false }
+        EncodedRequests { spelling: self, method: "GET", messages, requests, is_watch: false }
     }
 }
 
-impl Encoded {
+impl EncodedRequests {
     pub(crate) fn bytes(&self) -> usize {
         self.messages.iter().map(|(_, body)| body.len()).sum()
     }
 
-    /// On a connection of their own. Gives an ending for each request; over a [`Session`], in
+    /// On a connection of their own. Gives an ending for each request; over a [`RawSession`], in
     /// their order.
-    pub(crate) async fn send(&self, to: &Endpoint, manner: Manner) -> Result<Vec<Ending>> {
+    pub(crate) async fn send(
+        &self,
+        to: &GatewayEndpoint,
+        manner: ReadBehaviour,
+    ) -> Result<Vec<RequestOutcome>> {
         let exchange = async {
             match self.spelling {
-                Spelling::Json => json::exchange(to, self, manner).await,
-                Spelling::Grpc | Spelling::GrpcSession => grpc::exchange(to, self, manner).await,
-                Spelling::Session => Session::open(to).await?.exchange(self, manner).await,
+                WireProtocol::Json => json::exchange(to, self, manner).await,
+                WireProtocol::Grpc | WireProtocol::GrpcSession => {
+                    grpc::exchange(to, self, manner).await
+                }
+                WireProtocol::Session => RawSession::open(to).await?.exchange(self, manner).await,
             }
         };
         match manner {
-            Manner::Prompt => exchange.await,
-            Manner::NeverReads(until) | Manner::NeverFinishes(until) => {
+            ReadBehaviour::Prompt => exchange.await,
+            ReadBehaviour::NeverReads(until) | ReadBehaviour::NeverFinishes(until) => {
                 timeout_at(until, exchange).await.unwrap_or(Ok(vec![ABANDONED; self.requests]))
             }
         }
     }
 }
 
-impl Endpoint {
-    async fn connect(&self) -> Result<Stream> {
+impl GatewayEndpoint {
+    async fn connect(&self) -> Result<MaybeTlsStream> {
         let socket = TcpStream::connect(&self.address).await?;
         socket.set_nodelay(true)?;
         Ok(match &self.credentials {
-            Some(it) => Dialler::new(&it.roots)?.secure(&self.address, socket).await?,
+            Some(it) => ClientTls::new(&it.roots)?.secure(&self.address, socket).await?,
             None => socket.into(),
         })
     }
@@ -157,7 +163,7 @@ impl Endpoint {
     }
 }
 
-impl Manner {
+impl ReadBehaviour {
     /// What is sent of a message, and whether anything is held back.
     fn split(self, message: &Bytes) -> (Bytes, bool) {
         let holds_back = matches!(self, Self::NeverFinishes(_)) && !message.is_empty();

@@ -5,19 +5,19 @@ use std::collections::BTreeMap;
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use meridian_api::frames::{self, PATH, PROTOCOL};
-use meridian_api::trust::Stream;
-use meridian_model::api::{Error, Request, Response};
+use meridian_api::trust::MaybeTlsStream;
+use meridian_model::api::{CallRequest, CallResponse, Error};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt, BufReader};
 
-use super::{ANSWERED, Encoded, Ending, Endpoint, Manner};
+use super::{ANSWERED, EncodedRequests, GatewayEndpoint, ReadBehaviour, RequestOutcome};
 
 /// A frame's length, and its tag.
 const HEADER_BYTES: usize = 12;
 
-pub(crate) struct Session(BufReader<Stream>);
+pub(crate) struct RawSession(BufReader<MaybeTlsStream>);
 
-impl Session {
-    pub(crate) async fn open(to: &Endpoint) -> Result<Self> {
+impl RawSession {
+    pub(crate) async fn open(to: &GatewayEndpoint) -> Result<Self> {
         let mut stream = BufReader::new(to.connect().await?);
         let token = to.authorization().map(|it| format!("Authorization: {it}\r\n"));
         let (host, token) = (&to.address, token.unwrap_or_default());
@@ -35,13 +35,20 @@ impl Session {
     }
 
     /// The outer error is the connection's, and the inner one the gateway's answer.
-    pub(crate) async fn call(&mut self, request: Request) -> Result<Result<Response, Error>> {
+    pub(crate) async fn call(
+        &mut self,
+        request: CallRequest,
+    ) -> Result<Result<CallResponse, Error>> {
         self.0.write_all(&encode(&[request])?).await?;
         self.0.flush().await?;
         Ok(next_answer(&mut self.0).await?.1)
     }
 
-    pub(super) async fn exchange(self, encoded: &Encoded, manner: Manner) -> Result<Vec<Ending>> {
+    pub(super) async fn exchange(
+        self,
+        encoded: &EncodedRequests,
+        manner: ReadBehaviour,
+    ) -> Result<Vec<RequestOutcome>> {
         let (mut reader, mut writer) = tokio::io::split(self.0);
         let send = async {
             writer.write_all(&manner.split(&encoded.messages[0].1).0).await?;
@@ -62,14 +69,14 @@ impl Session {
 
 async fn next_answer(
     from: &mut (impl AsyncRead + Unpin),
-) -> Result<(u64, Result<Response, Error>)> {
+) -> Result<(u64, Result<CallResponse, Error>)> {
     let length = from.read_u32_le().await.context("the gateway hung up")?;
     let (tag, mut body) = (from.read_u64_le().await?, vec![0; length as usize]);
     from.read_exact(&mut body).await?;
     Ok((tag, frames::read_answer(&body)))
 }
 
-pub(super) fn encode(requests: &[Request]) -> Result<Bytes> {
+pub(super) fn encode(requests: &[CallRequest]) -> Result<Bytes> {
     let mut bytes = Vec::new();
     for (tag, request) in (1..).zip(requests) {
         frames::put_request(tag, request, request.timeout, &mut bytes)?;
@@ -77,6 +84,6 @@ pub(super) fn encode(requests: &[Request]) -> Result<Bytes> {
     Ok(bytes.into())
 }
 
-pub(super) fn round_trip(request: &Request) -> Result<Request> {
+pub(super) fn round_trip(request: &CallRequest) -> Result<CallRequest> {
     Ok(frames::read_request(&encode(std::slice::from_ref(request))?[HEADER_BYTES..])?)
 }

@@ -3,17 +3,19 @@
 use std::time::Duration;
 
 use meridian_api::frames;
-use meridian_model::api::{Call, Error, Request, Response, Stamp};
+use meridian_model::api::{Call, CallRequest, CallResponse, Error, IdempotencyKey};
 use meridian_model::cluster::RoleName;
 use meridian_model::query::{Cell, Cells};
 use meridian_model::{
-    Bookmark, Bucket, Changes, Cluster, ClusterId, Fingerprint, Format, Inventory, LogTime, Peer,
-    Position, RequestId, StoreKind, Transaction, Value, ValueRef, codec,
+    Bookmark, Bucket, Changes, Cluster, ClusterId, Fingerprint, Format, FormatRegistry, LogTime,
+    Peer, Position, RequestId, StoreKind, Transaction, Value, ValueRef, codec,
 };
 use meridian_protocol::Message;
-use meridian_protocol::records::{Batch, Block, FeedBatch, Fold, Proposal, Ruling, Share, Update};
+use meridian_protocol::records::{
+    Batch, BatchedWrite, Block, CommitBatch, FeedBatch, Fold, Proposal, VerdictBatch,
+};
 
-pub(crate) fn describe(formats: &mut impl Inventory) {
+pub(crate) fn describe(formats: &mut impl FormatRegistry) {
     formats.shape::<(Peer, Peer, Message)>(Format::Peer, "envelope");
     formats.shape::<FeedBatch>(Format::Peer, "feed batch");
     records(formats);
@@ -54,13 +56,13 @@ pub(crate) fn changes() -> Changes {
     ["status", "eta", "weight", "sealed", "photo", "notes"].into_iter().zip(values).collect()
 }
 
-fn records(formats: &mut impl Inventory) {
+fn records(formats: &mut impl FormatRegistry) {
     formats.shape::<Batch>(Format::Records, "batch");
     formats.shape::<Block>(Format::Records, "block");
     formats.shape::<Proposal>(Format::Records, "proposal");
     formats.shape::<Fold>(Format::Records, "fold");
-    formats.shape::<Ruling>(Format::Records, "ruling");
-    formats.shape::<Share>(Format::Records, "share");
+    formats.shape::<VerdictBatch>(Format::Records, "verdict_batch");
+    formats.shape::<CommitBatch>(Format::Records, "share");
 
     let id = RequestId { client: "depot-17".into(), sequence: 42 };
     let (entity, changes) = ("shipment/1".into(), changes());
@@ -68,8 +70,9 @@ fn records(formats: &mut impl Inventory) {
     let fingerprint = Fingerprint::of_write(&id, &entity, &changes);
     let of_transaction = Fingerprint::of_transaction(&id, &Transaction::default());
     formats.sample(Format::Records, "fingerprints", &codec::encode(&(fingerprint, of_transaction)));
-    let stamp = Stamp { id, settled_below: 40, fingerprint, quota_kib: Default::default() };
-    let updates = vec![Update { stamp, entity, changes }];
+    let idempotency_key =
+        IdempotencyKey { id, settled_below: 40, fingerprint, quota_kib: Default::default() };
+    let updates = vec![BatchedWrite { idempotency_key, entity, changes }];
     let batch = Batch { time: LogTime::from_micros(5), updates };
     let packed = batch.pack(LogTime::from_micros(6), true);
     assert_eq!(Batch::unpack(&packed), codec::encode(&batch));
@@ -81,13 +84,13 @@ fn records(formats: &mut impl Inventory) {
     formats.sample(Format::Records, "buckets", &codec::encode(&buckets));
 }
 
-fn session(formats: &mut impl Inventory) {
+fn session(formats: &mut impl FormatRegistry) {
     assert_eq!(frames::PROTOCOL, format!("meridian-session/{}", Format::Session.version()));
     formats.shape::<frames::RequestBody>(Format::Session, "request");
-    formats.shape::<Result<Response, Error>>(Format::Session, "answer");
+    formats.shape::<Result<CallResponse, Error>>(Format::Session, "answer");
 
     let (timeout, mut sent) = (Duration::from_secs(1), Vec::new());
-    let request = Request { call: Call::Verify { resume: None }, bookmark: None, timeout };
+    let request = CallRequest { call: Call::Verify { resume: None }, bookmark: None, timeout };
     frames::put_ping(&mut sent);
     frames::put_request(9, &request, timeout, &mut sent).unwrap();
     frames::put_answer(9, Err(Error::invalid("no")), &mut sent);
@@ -95,10 +98,10 @@ fn session(formats: &mut impl Inventory) {
 }
 
 /// A stamp and a hello hold a hash of the cluster file, and a role's folder has its name.
-fn folder(formats: &mut impl Inventory) {
+fn folder(formats: &mut impl FormatRegistry) {
     let cluster = cluster();
     for format in [Format::Folder, Format::Peer] {
-        formats.sample(format, "charter", &cluster.charter().to_le_bytes());
+        formats.sample(format, "config_hash", &cluster.config_hash().to_le_bytes());
     }
     let roles = Vec::from_iter(cluster.peers().map(|peer| RoleName::from(peer).to_string()));
     formats.sample(Format::Folder, "roles", roles.join(" ").as_bytes());

@@ -22,7 +22,7 @@ const EXEMPT: &[&str] = &[
     "meridian_roles::stripe::splice::",
     // These are only ever JSON or TOML, which name their fields.
     "meridian_model::cluster::file::",
-    "meridian_protocol::role::Order",
+    "meridian_protocol::role::AdminCommand",
     "meridian_protocol::status::",
     "meridian_protocol::trouble::",
     "meridian_server::report::",

@@ -8,13 +8,13 @@ use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 
-use meridian_model::query::{Answer, Query};
+use meridian_model::query::{Query, QueryAnswer};
 use meridian_model::{
-    Changes, Entry, FoldNumber, Format, Inventory, Key, LogTime, Position, Region, RequestId,
+    Changes, Entry, FoldNumber, Format, FormatRegistry, Key, LogTime, Position, Region, RequestId,
     Shard, StoreKind, ValueRef, Write,
 };
 use meridian_protocol::records::FeedBatch;
-use meridian_stores::{Medium, MemoryDisk, Spec, Store, Tuning};
+use meridian_stores::{Medium, MemoryDisk, Store, StoreSpec, Tuning};
 
 use crate::public::{changes, cluster};
 
@@ -22,7 +22,7 @@ const ENTITIES: u64 = 24;
 const FOLDS: u64 = 6;
 const WRITES_PER_FOLD: u64 = 8;
 
-pub(crate) fn describe(formats: &mut impl Inventory) {
+pub(crate) fn describe(formats: &mut impl FormatRegistry) {
     for kind in [StoreKind::Kv, StoreKind::Index, StoreKind::Stream] {
         rows(formats, kind);
     }
@@ -31,7 +31,7 @@ pub(crate) fn describe(formats: &mut impl Inventory) {
 }
 
 /// A checkpoint is a store's rows as they are, without the engine's tables around them.
-fn rows(formats: &mut impl Inventory, kind: StoreKind) {
+fn rows(formats: &mut impl FormatRegistry, kind: StoreKind) {
     let [store, sibling] = [(); 2].map(|()| open(kind, Medium::Memory(&MemoryDisk::default())));
     fill(&*store);
     let mut checkpoint = store.checkpoint().unwrap().unwrap();
@@ -45,7 +45,7 @@ fn rows(formats: &mut impl Inventory, kind: StoreKind) {
     }
 }
 
-fn archive(formats: &mut impl Inventory) {
+fn archive(formats: &mut impl FormatRegistry) {
     let dir = tempfile::tempdir().unwrap();
     let open = || open(StoreKind::Archive, Medium::Folder(dir.path()));
     let written = digest(fill(&*open()));
@@ -54,7 +54,7 @@ fn archive(formats: &mut impl Inventory) {
 }
 
 /// One save of plain rows, versions and a deletion; and of rising rows, which are compressed.
-fn tables(formats: &mut impl Inventory) {
+fn tables(formats: &mut impl FormatRegistry) {
     let (dir, tuning) =
         (tempfile::tempdir().unwrap(), Tuning { rising_from: b'r', ..Tuning::tiny() });
     let open = || Medium::Folder(dir.path()).engine(&tuning).unwrap();
@@ -72,7 +72,7 @@ fn tables(formats: &mut impl Inventory) {
     assert_eq!(Vec::from_iter(open().snapshot()), written);
 }
 
-fn files(formats: &mut impl Inventory, format: Format, dir: &Path, prefix: &str) {
+fn files(formats: &mut impl FormatRegistry, format: Format, dir: &Path, prefix: &str) {
     let paths = fs::read_dir(dir).unwrap().map(|entry| entry.unwrap().path());
     for path in paths.collect::<BTreeSet<_>>() {
         let name = format!("{prefix}{}", path.file_name().unwrap().display());
@@ -84,7 +84,8 @@ fn files(formats: &mut impl Inventory, format: Format, dir: &Path, prefix: &str)
 }
 
 fn open(kind: StoreKind, medium: Medium<'_>) -> Arc<dyn Store> {
-    meridian_stores::open(&Spec::new(&cluster(), kind, Shard(0), Tuning::tiny()), medium).unwrap()
+    meridian_stores::open(&StoreSpec::new(&cluster(), kind, Shard(0), Tuning::tiny()), medium)
+        .unwrap()
 }
 
 /// An import, and then writes, rewrites and removals, with a save after each fold.
@@ -122,6 +123,6 @@ fn shipment(nth: u64) -> Changes {
     values.map(|(name, text)| (name, Some(ValueRef::String(text)))).into_iter().collect()
 }
 
-fn digest(store: &dyn Store) -> Answer {
+fn digest(store: &dyn Store) -> QueryAnswer {
     store.answer(store.applied().position, &Query::digest(Position::ZERO)).unwrap()
 }

@@ -2,7 +2,8 @@
 //!
 //! Three regions each have a real hub and real stripe replicas. They run on one thread, by a pretend
 //! clock, and a hub is charged the CPU time of its steps and of encoding and decoding its messages.
-//! There are no sockets or disks. Every run with the same arguments gives the same digest of the rulings.
+//! There are no sockets or disks. Every run with the same arguments gives the same digest of the
+//! verdict batches.
 
 mod traffic;
 
@@ -14,9 +15,11 @@ use std::time::Duration;
 use bytes::Bytes;
 use meridian_model::cluster::ClusterFile;
 use meridian_model::{Cluster, ClusterId, Index, Instant, Peer, codec};
-use meridian_protocol::disk::{Change, Identity, Record, Recovered, Shelf, TapeId};
-use meridian_protocol::{Boot, Effect, Input, Message, Order, Role};
-use meridian_roles::{Budget, Hub, StripeReplica};
+use meridian_protocol::disk::{
+    DiskChange, DiskIdentity, RecoveredDisk, TapeId, TapeReader, TapeRecord,
+};
+use meridian_protocol::{AdminCommand, BootId, Effect, Input, Message, Role};
+use meridian_roles::{Hub, RoleBudget, StripeReplica};
 use rustix::time::{ClockId, clock_gettime};
 
 use self::traffic::Traffic;
@@ -27,7 +30,7 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 const STRIPES: u16 = 8;
 /// The clock's step, and so the least time that a message or a sync takes.
 const STEP: Duration = Duration::from_millis(1);
-const FOUNDING: Duration = Duration::from_secs(5);
+const BOOTSTRAPPING: Duration = Duration::from_secs(5);
 /// For the certifier's window to fill, so that memory is reused as it is in a long run.
 const WARM_UP: Duration = Duration::from_secs(5);
 /// So that a hub never reads its disk.
@@ -66,10 +69,10 @@ impl Network {
     }
 }
 
-struct NoShelf;
+struct NoTapeReader;
 
-impl Shelf for NoShelf {
-    fn read(&self, _: TapeId, _: RangeInclusive<Index>, _: usize) -> Vec<Record> {
+impl TapeReader for NoTapeReader {
+    fn read(&self, _: TapeId, _: RangeInclusive<Index>, _: usize) -> Vec<TapeRecord> {
         unreachable!("every record is kept in memory")
     }
 }
@@ -79,19 +82,20 @@ struct Replica {
     role: Box<dyn Role>,
     busy: Duration,
     longest_turn: Duration,
-    rulings_digest: u64,
+    verdict_batches_digest: u64,
     checkpoint_bytes: usize,
 }
 
 impl Replica {
     fn found(cluster: &Arc<Cluster>, peer: Peer) -> Option<Self> {
-        let (cluster, boot, now) = (cluster.clone(), Boot(1), Instant::ZERO);
-        let (shelf, identity) = (Arc::new(NoShelf), Identity::default());
-        let disk = Recovered { tapes: BTreeMap::new(), shelf, identity };
-        let budget = Budget { checkpoint_every: Duration::from_secs(1), ..Budget::default() };
+        let (cluster, boot, now) = (cluster.clone(), BootId(1), Instant::ZERO);
+        let (tape_reader, identity) = (Arc::new(NoTapeReader), DiskIdentity::default());
+        let disk = RecoveredDisk { tapes: BTreeMap::new(), tape_reader, identity };
+        let budget =
+            RoleBudget { checkpoint_every: Duration::from_secs(1), ..RoleBudget::default() };
         let mut role: Box<dyn Role> = match peer {
             Peer::Hub { .. } => {
-                let budget = Budget { tail_bytes: HUB_TAIL_BYTES, ..budget };
+                let budget = RoleBudget { tail_bytes: HUB_TAIL_BYTES, ..budget };
                 Box::new(Hub::new(cluster, peer, boot, disk, budget, now))
             }
             Peer::Stripe { .. } => {
@@ -99,9 +103,9 @@ impl Replica {
             }
             _ => return None,
         };
-        role.step(now, Input::Order(Order::Found(boot)), &mut Vec::new());
-        let (busy, longest_turn, rulings_digest, checkpoint_bytes) = Default::default();
-        Some(Self { peer, role, busy, longest_turn, rulings_digest, checkpoint_bytes })
+        role.step(now, Input::Admin(AdminCommand::Bootstrap(boot)), &mut Vec::new());
+        let (busy, longest_turn, verdict_batches_digest, checkpoint_bytes) = Default::default();
+        Some(Self { peer, role, busy, longest_turn, verdict_batches_digest, checkpoint_bytes })
     }
 
     fn turn(&mut self, now: Instant, network: &mut Network) {
@@ -117,7 +121,7 @@ impl Replica {
                     let synced = sync.map(|sync| Mail::Input(Input::Synced(sync)));
                     synced.into_iter().for_each(|mail| network.post(now + STEP, self.peer, mail));
                 }
-                Effect::Took(..) => {}
+                Effect::HopTime(..) => {}
             }
         }
         let took = cpu_time() - start;
@@ -125,13 +129,14 @@ impl Replica {
         written.into_iter().for_each(|change| self.note(change));
     }
 
-    fn note(&mut self, change: Change) {
+    fn note(&mut self, change: DiskChange) {
         match change {
-            Change::Append { tape: TapeId::Rulings, records, .. } => {
-                let add = |digest, record: Record| codec::fingerprint(&(digest, record.data));
-                self.rulings_digest = records.into_iter().fold(self.rulings_digest, add);
+            DiskChange::Append { tape: TapeId::VerdictBatches, records, .. } => {
+                let add = |digest, record: TapeRecord| codec::fingerprint(&(digest, record.data));
+                self.verdict_batches_digest =
+                    records.into_iter().fold(self.verdict_batches_digest, add);
             }
-            Change::Put { value, .. } => {
+            DiskChange::Put { value, .. } => {
                 self.checkpoint_bytes = self.checkpoint_bytes.max(value.len());
             }
             _ => {}
@@ -154,10 +159,10 @@ fn main() {
     let gateway = |region| Traffic::new(cluster.clone(), region, per_s / 3, clients / 3);
     let mut gateways = Vec::from_iter(cluster.regions().map(gateway));
     let (mut network, mut now) = (Network::default(), Instant::ZERO);
-    let start = now + FOUNDING + WARM_UP;
+    let start = now + BOOTSTRAPPING + WARM_UP;
     while now < start + Duration::from_secs(seconds) {
         now = now + STEP;
-        let is_on = now > Instant::ZERO + FOUNDING;
+        let is_on = now > Instant::ZERO + BOOTSTRAPPING;
         gateways.iter_mut().for_each(|gateway| gateway.turn(now, is_on, &mut network));
         replicas.iter_mut().for_each(|replica| replica.turn(now, &mut network));
         if now == start {
@@ -170,12 +175,12 @@ fn main() {
     println!("{verdicts} verdicts, of which {commits} commits");
     for hub in replicas.iter().filter(|replica| matches!(replica.peer, Peer::Hub { .. })) {
         println!(
-            "{}: {:.2} µs a verdict; longest turn {:.1?}; checkpoint {} KiB; rulings {:016x}",
+            "{}: {:.2} µs a verdict; longest turn {:.1?}; checkpoint {} KiB; verdict batches {:016x}",
             hub.peer,
             hub.busy.as_secs_f64() * 1e6 / verdicts as f64,
             hub.longest_turn,
             hub.checkpoint_bytes >> 10,
-            hub.rulings_digest,
+            hub.verdict_batches_digest,
         );
     }
 }

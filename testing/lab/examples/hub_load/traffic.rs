@@ -3,15 +3,15 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use meridian_freight::{Kind, Popularity};
-use meridian_model::api::{Ack, Stamp};
+use meridian_freight::{EntityKind, Zipfian};
+use meridian_model::api::{Ack, IdempotencyKey};
 use meridian_model::{
-    Cluster, Edit, Epoch, Instant, Intent, Key, Lane, Outcome, Peer, Read, Region, RequestId,
-    Selection, Target, Transaction, ValueRef,
+    Cluster, Edit, Epoch, Instant, Key, Lane, Outcome, Peer, Read, Region, RequestId, Selection,
+    Transaction, ValueRef, WriteIntent, WriteTarget,
 };
-use meridian_protocol::records::{Caller, Motion, Proposal, Update};
+use meridian_protocol::records::{BatchedWrite, Command, Proposal, ReplyTo};
 use meridian_protocol::timing::HEARTBEAT;
-use meridian_protocol::{Input, Leader, Message, Progress, Submission, Ticket};
+use meridian_protocol::{CertifierProgress, CorrelationId, Input, LeaderHint, Message, Submission};
 use rand::{RngExt, SeedableRng};
 use rand_pcg::Pcg64Mcg;
 
@@ -27,13 +27,13 @@ pub(crate) struct Traffic {
     cluster: Arc<Cluster>,
     region: Region,
     rng: Pcg64Mcg,
-    hot_containers: Popularity,
-    written_shipments: Popularity,
+    hot_containers: Zipfian,
+    written_shipments: Zipfian,
     per_s: u64,
     clients: u64,
     sent: u64,
-    stripe_leaders: Vec<Option<Leader>>,
-    progress: Progress,
+    stripe_leaders: Vec<Option<LeaderHint>>,
+    progress: CertifierProgress,
     next_heartbeat: Instant,
     pub verdicts: u64,
     pub commits: u64,
@@ -45,13 +45,13 @@ impl Traffic {
             cluster,
             region,
             rng: Pcg64Mcg::seed_from_u64(region.0.into()),
-            hot_containers: Popularity::new(10_000, 0.99).expect("it has some"),
-            written_shipments: Popularity::new(SHIPMENTS, 0.9).expect("it has some"),
+            hot_containers: Zipfian::new(10_000, 0.99).expect("it has some"),
+            written_shipments: Zipfian::new(SHIPMENTS, 0.9).expect("it has some"),
             per_s,
             clients,
             sent: 0,
             stripe_leaders: Vec::new(),
-            progress: Progress::default(),
+            progress: CertifierProgress::default(),
             next_heartbeat: Instant::ZERO,
             verdicts: 0,
             commits: 0,
@@ -64,7 +64,7 @@ impl Traffic {
         network.take(now, me).for_each(|input| self.receive(input));
         if now >= self.next_heartbeat {
             self.next_heartbeat = now + HEARTBEAT;
-            network.send(now, me, hub, &Message::Listen);
+            network.send(now, me, hub, &Message::Subscribe);
         }
         if !is_on {
             return;
@@ -74,9 +74,9 @@ impl Traffic {
         network.send(now, me, hub, &Message::Submit(Epoch(0), proposals.collect()));
         let mut writes = vec![Vec::new(); self.stripe_leaders.len()];
         for _ in due(WRITES_PER_S) {
-            let (ticket, update) = self.update();
+            let (correlation_id, update) = self.update();
             let stripe = self.cluster.stripe_of(&update.entity);
-            writes[stripe.index()].push((ticket, Ack::Global, update));
+            writes[stripe.index()].push((correlation_id, Ack::Global, update));
         }
         for (stripe, writes) in self.cluster.stripes().zip(writes) {
             let term = self.stripe_leaders[stripe.index()].expect("it is founded").term;
@@ -87,8 +87,8 @@ impl Traffic {
 
     fn receive(&mut self, input: Input) {
         match input {
-            Input::Message { message: Message::Bulletin(bulletin), .. } => {
-                self.stripe_leaders = bulletin.stripes;
+            Input::Message { message: Message::RegionMetadata(region_metadata), .. } => {
+                self.stripe_leaders = region_metadata.stripes;
             }
             Input::Message { message: Message::Progress(progress), .. } => {
                 for (_, verdict) in &progress.verdicts {
@@ -102,28 +102,33 @@ impl Traffic {
     }
 
     /// A client has one request in flight, or few.
-    fn stamp(&mut self) -> (Ticket, Stamp) {
+    fn idempotency_key(&mut self) -> (CorrelationId, IdempotencyKey) {
         self.sent += 1;
         let client = self.rng.random_range(0..self.clients);
         let client = format!("{}-{client:014}", self.region).into();
-        (Ticket(self.sent), Stamp::new(RequestId { client, sequence: self.sent }, self.sent))
+        (
+            CorrelationId(self.sent),
+            IdempotencyKey::new(RequestId { client, sequence: self.sent }, self.sent),
+        )
     }
 
-    fn update(&mut self) -> (Ticket, Update) {
-        let entity = Kind::Shipment.numbered(self.written_shipments.draw(&mut self.rng)).key();
+    fn update(&mut self) -> (CorrelationId, BatchedWrite) {
+        let entity =
+            EntityKind::Shipment.numbered(self.written_shipments.draw(&mut self.rng)).key();
         let changes = [("status", Some(ValueRef::String("loaded")))].into_iter().collect();
-        let (ticket, stamp) = self.stamp();
-        (ticket, Update { stamp, entity, changes })
+        let (correlation_id, idempotency_key) = self.idempotency_key();
+        (correlation_id, BatchedWrite { idempotency_key, entity, changes })
     }
 
     fn proposal(&mut self) -> Proposal {
-        let ((ticket, stamp), transaction) = (self.stamp(), self.reassign());
+        let ((correlation_id, idempotency_key), transaction) =
+            (self.idempotency_key(), self.reassign());
         Proposal {
-            caller: Caller { gateway: 0, ticket, bid: None },
-            stamp,
+            caller: ReplyTo { gateway: 0, correlation_id, turn_claim: None },
+            idempotency_key,
             deadline: self.progress.time + Duration::from_secs(5),
             budget: Proposal::budget_for(self.cluster.attributes(), &transaction, None),
-            motion: Motion::Transact { transaction, evidence: None },
+            command: Command::Transact { transaction, pre_read: None },
         }
     }
 
@@ -134,13 +139,13 @@ impl Traffic {
             true => self.hot_containers.draw(rng),
             false => rng.random_range(0..CONTAINERS),
         };
-        let container = Kind::Container.numbered(container).key();
+        let container = EntityKind::Container.numbered(container).key();
         let [old, new] =
-            [(); 2].map(|()| Kind::Slot.numbered(rng.random_range(0..16 * CONTAINERS)));
+            [(); 2].map(|()| EntityKind::Slot.numbered(rng.random_range(0..16 * CONTAINERS)));
         let position = self.progress.head.position;
         let read = |entity, name| Read { entity, attributes: Selection::only([name]), position };
-        let write = |entity: Key, name: &str, edit| Intent {
-            target: Target::Key(entity),
+        let write = |entity: Key, name: &str, edit| WriteIntent {
+            target: WriteTarget::Key(entity),
             remove: false,
             edits: vec![(name.into(), edit)],
         };
@@ -151,7 +156,7 @@ impl Traffic {
             write(container, "slot", Edit::Set(new.key().into())),
         ];
         for _ in 0..rng.random_range(0..=2) {
-            let shipment = Kind::Shipment.numbered(rng.random_range(0..SHIPMENTS)).key();
+            let shipment = EntityKind::Shipment.numbered(rng.random_range(0..SHIPMENTS)).key();
             reads.push(read(shipment.clone(), "status"));
             writes.push(write(shipment, "truck", Edit::Set("truck/12345".into())));
         }

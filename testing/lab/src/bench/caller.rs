@@ -5,30 +5,30 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use meridian_checker::{Exchange, Recorder, Spool};
-use meridian_client::{Client, Config, Ticket};
-use meridian_model::api::{Call, Code, Error, Reply, Response};
-use meridian_model::cluster::{Node, RoleName};
+use meridian_client::{Client, Config, PreparedRequest};
+use meridian_model::api::{Call, CallResponse, Code, Error, Reply};
+use meridian_model::cluster::{NodeConfig, RoleName};
 use meridian_model::{Cluster, Region};
 
 use super::lock;
 
 /// For connecting, and for the calls that are not measured.
-pub(crate) const PATIENCE: Duration = Duration::from_secs(60);
+pub(crate) const TIMEOUT: Duration = Duration::from_secs(60);
 /// The label of the clients that run transactions.
 pub(crate) const DISPATCHER: &str = "desk";
 
 /// The gateway that this machine's clients in one region try first.
-pub(crate) struct Nearest {
+pub(crate) struct PreferredGateway {
     region: Region,
     address: String,
 }
 
-impl Nearest {
+impl PreferredGateway {
     /// An address that the cluster file does not list, such as a loopback one, is taken to be in
     /// the one region that this machine loads.
     pub(crate) fn find(address: String, loaded: Option<&str>, cluster: &Cluster) -> Result<Self> {
         let listed = cluster.nodes().iter().find(|node| node.api == address);
-        if let Some(Node { name, region, roles, .. }) = listed {
+        if let Some(NodeConfig { name, region, roles, .. }) = listed {
             ensure!(roles.contains(&RoleName::Gateway), "{name}, at {address}, runs no gateway");
             ensure!(loaded.is_none_or(|it| it == region), "{name}, at {address}, is in {region}");
         }
@@ -42,7 +42,7 @@ impl Nearest {
 
 /// Makes callers that share one recorder, and so should share one thread.
 #[derive(Clone)]
-pub(crate) struct Desk {
+pub(crate) struct CallerFactory {
     /// For each region: one for dispatchers, and one for all others. Clones share the addresses.
     configs: Arc<[[Config; 2]]>,
     /// The zero of the record's clock.
@@ -52,17 +52,17 @@ pub(crate) struct Desk {
     doomed: Vec<Region>,
 }
 
-impl Desk {
+impl CallerFactory {
     pub(crate) fn new(
         cluster: &Cluster,
-        nearest: Option<&Nearest>,
+        nearest: Option<&PreferredGateway>,
         spool: &Spool,
         epoch: Instant,
         doomed: Vec<Region>,
     ) -> Self {
         let configs = |region| {
             [Config::for_transactions, Config::for_cluster].map(|among| {
-                let config = among(cluster, region).home_only().timeout(PATIENCE);
+                let config = among(cluster, region).home_only().timeout(TIMEOUT);
                 match nearest {
                     Some(nearest) if nearest.region == region => config.prefer(&nearest.address),
                     _ => config,
@@ -79,11 +79,16 @@ impl Desk {
 
     /// The caller stays in its region: nothing would delay its way to another, as a real network
     /// would.
-    pub(crate) async fn connect(&self, label: &str, number: u32, region: usize) -> Result<Caller> {
+    pub(crate) async fn connect(
+        &self,
+        label: &str,
+        number: u32,
+        region: usize,
+    ) -> Result<RecordingClient> {
         let config = self.configs[region][usize::from(label != DISPATCHER)].clone();
         let (client, region) = (Client::connect(config.label(label)).await, Region(region as u8));
         let client = client.with_context(|| format!("client {number} could not connect"))?;
-        Ok(Caller { client, number, region, desk: self.clone() })
+        Ok(RecordingClient { client, number, region, factory: self.clone() })
     }
 
     fn now(&self) -> meridian_model::Instant {
@@ -91,24 +96,24 @@ impl Desk {
     }
 }
 
-pub(crate) struct Caller {
+pub(crate) struct RecordingClient {
     client: Client,
     number: u32,
     region: Region,
-    desk: Desk,
+    factory: CallerFactory,
 }
 
-impl Caller {
+impl RecordingClient {
     pub(crate) fn number(&self) -> u32 {
         self.number
     }
 
     /// Gives the call an id and the client's bookmark, and until `deadline` to be answered.
-    pub(crate) fn prepare(&self, call: Call, deadline: Instant) -> Ticket {
+    pub(crate) fn prepare(&self, call: Call, deadline: Instant) -> PreparedRequest {
         self.client.prepare(call).with_timeout(deadline.saturating_duration_since(Instant::now()))
     }
 
-    pub(crate) async fn send(&self, ticket: &mut Ticket) -> Result<Response, Error> {
+    pub(crate) async fn send(&self, ticket: &mut PreparedRequest) -> Result<CallResponse, Error> {
         let answer = self.exchange(ticket, false).await;
         if answer.as_ref().is_err_and(|error| error.code == Code::Invalid)
             && self.may_have_lost(ticket)
@@ -120,9 +125,9 @@ impl Caller {
 
     /// Whether its bookmark covers a regional ack from a region that is to be destroyed. No other
     /// bookmark may be refused, so no other is ever given up.
-    pub(crate) fn may_have_lost(&self, ticket: &Ticket) -> bool {
+    pub(crate) fn may_have_lost(&self, ticket: &PreparedRequest) -> bool {
         let mut blocks = ticket.request().bookmark.iter().flat_map(|bookmark| &bookmark.unmerged);
-        blocks.any(|block| self.desk.doomed.contains(&block.origin.region))
+        blocks.any(|block| self.factory.doomed.contains(&block.origin.region))
     }
 
     /// A call that is not measured.
@@ -135,14 +140,18 @@ impl Caller {
         self.exchange(&mut self.client.prepare(call), true).await.map(|response| response.reply)
     }
 
-    async fn exchange(&self, ticket: &mut Ticket, closing: bool) -> Result<Response, Error> {
-        let sent = self.desk.now();
+    async fn exchange(
+        &self,
+        ticket: &mut PreparedRequest,
+        closing: bool,
+    ) -> Result<CallResponse, Error> {
+        let sent = self.factory.now();
         let result = self.client.send(ticket).await;
-        lock(&self.desk.recorder).exchange(&Exchange {
+        lock(&self.factory.recorder).exchange(&Exchange {
             client: self.number,
             region: self.region,
             sent,
-            answered: self.desk.now(),
+            answered: self.factory.now(),
             call: &ticket.request().call,
             bookmark: ticket.request().bookmark.as_ref(),
             result: result.as_ref(),

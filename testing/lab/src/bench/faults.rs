@@ -9,14 +9,14 @@ use meridian_admin::rebuild;
 use meridian_model::{Cluster, Region};
 use tokio::time::sleep_until;
 
-use super::workload::{Fault, Plan};
-use crate::local::{FaultKind, LocalCluster, Target};
+use super::workload::{RunPlan, ScheduledFault};
+use crate::local::{FaultKind, FaultTarget, LocalCluster};
 
-const REBUILD_PATIENCE: Duration = Duration::from_secs(60);
+const REBUILD_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// One fault as it happened. Times are since the load began.
 #[derive(Clone, Debug)]
-pub(crate) struct Episode {
+pub(crate) struct FaultEpisode {
     pub kind: FaultKind,
     pub target: String,
     pub span: Range<Duration>,
@@ -31,11 +31,11 @@ pub(crate) struct Episode {
 
 /// Returns when the last fault has ended. The end of the load cuts a fault short.
 pub(crate) async fn run(
-    plan: &Plan,
+    plan: &RunPlan,
     cluster: &Cluster,
     local: Option<&LocalCluster>,
     began: Instant,
-) -> Result<Vec<Episode>> {
+) -> Result<Vec<FaultEpisode>> {
     let episodes = plan.faults().map(|fault| async move {
         let [start, end] = [fault.at_s, fault.at_s + fault.for_s].map(Duration::from_secs_f64);
         let episode = match local {
@@ -48,22 +48,22 @@ pub(crate) async fn run(
 }
 
 async fn apply(
-    fault: &Fault,
+    fault: &ScheduledFault,
     span: Range<Duration>,
     local: &LocalCluster,
     began: Instant,
-) -> Result<Episode> {
+) -> Result<FaultEpisode> {
     sleep_until((began + span.start).into()).await;
-    let injected = local.inject(&fault.lever()).await?;
+    let injected = local.inject(&fault.fault_spec()).await?;
     sleep_until((began + span.end).into()).await;
     let end = began.elapsed();
     local.undo(&injected).await?;
     // The one fault that needs an operator.
     if let (FaultKind::Wipe, [region]) = (fault.kind, &injected.regions[..]) {
-        rebuild(local.cluster(), *region, REBUILD_PATIENCE, |_| {}).await?;
+        rebuild(local.cluster(), *region, REBUILD_TIMEOUT, |_| {}).await?;
     }
     let name = |node: &usize| local.cluster().nodes()[*node].name.clone();
-    Ok(Episode {
+    Ok(FaultEpisode {
         kind: fault.kind,
         target: injected.target,
         span: span.start..end,
@@ -75,22 +75,22 @@ async fn apply(
 }
 
 async fn note(
-    fault: &Fault,
+    fault: &ScheduledFault,
     span: Range<Duration>,
     cluster: &Cluster,
     began: Instant,
-) -> Result<Episode> {
-    let (whole, within): (Vec<Region>, Vec<Region>) = match fault.lever().aim(cluster)? {
-        Target::All => (cluster.regions().collect(), cluster.regions().collect()),
-        Target::Region(region) => (vec![region], vec![region]),
-        Target::One(Some(region), _) => (Vec::new(), vec![region]),
+) -> Result<FaultEpisode> {
+    let (whole, within): (Vec<Region>, Vec<Region>) = match fault.fault_spec().aim(cluster)? {
+        FaultTarget::All => (cluster.regions().collect(), cluster.regions().collect()),
+        FaultTarget::Region(region) => (vec![region], vec![region]),
+        FaultTarget::One(Some(region), _) => (Vec::new(), vec![region]),
         _ => (Vec::new(), cluster.regions().collect()),
     };
     let may_be_hit = |node: &usize| {
         within.iter().any(|region| cluster.region_name(*region) == cluster.nodes()[*node].region)
     };
     sleep_until((began + span.end).into()).await;
-    Ok(Episode {
+    Ok(FaultEpisode {
         kind: fault.kind,
         target: fault.target.clone(),
         undone: span.end,

@@ -6,27 +6,27 @@
 //! Several machines can share all of that.
 
 mod caller;
-mod closing;
 mod faults;
+mod final_reads;
+mod latencies;
 mod load;
 mod monitor;
-mod onlookers;
+mod observers;
+mod own_cluster;
 mod progress;
 pub mod report;
 mod run;
 pub mod schedule;
-mod site;
+mod steps;
 mod subscribers;
 mod tally;
 mod team;
-mod trial;
-mod waits;
 pub mod workload;
 
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
-pub use run::{Options, run};
-pub use team::Muster;
+pub use run::{BenchOptions, run};
+pub use team::Rendezvous;
 
 fn cores() -> usize {
     std::thread::available_parallelism().map_or(2, usize::from)

@@ -9,7 +9,7 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use futures_util::future::join_all;
-use meridian_admin::http::{Connection, Server};
+use meridian_admin::http::{AdminConnection, HttpEndpoint};
 use meridian_model::{Cluster, Peer, Position};
 use meridian_protocol::status::Status;
 use meridian_server::{NodeStatus, STATUS_PATH, Usage};
@@ -25,32 +25,32 @@ use super::team::Team;
 const GAP: std::ops::Range<Duration> = Duration::from_millis(20)..Duration::from_millis(180);
 /// With more nodes than this the gaps grow in proportion, so that the sweeps fit in memory.
 const NODES: usize = 250;
-const PATIENCE: Duration = Duration::from_secs(1);
+const TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Debug)]
-pub(crate) struct Sweep {
+pub(crate) struct ClusterSample {
     /// When it was due, since the load began.
     pub at: Duration,
     /// In the order of the cluster file; `None` if the node did not answer.
-    pub nodes: Vec<Option<Sighting>>,
+    pub nodes: Vec<Option<NodeSample>>,
 }
 
 /// One machine's part of a sweep: when it was due, and the nodes that answered.
-pub(crate) type Glimpse = (Duration, Vec<(usize, Sighting)>);
+pub(crate) type PartialSample = (Duration, Vec<(usize, NodeSample)>);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Sighting {
+pub(crate) struct NodeSample {
     /// When the answer came.
     pub at: Duration,
     pub usage: Usage,
     /// Every role answered, and is fit for its full duties.
-    pub well: bool,
+    pub is_healthy: bool,
     /// Entries of its region's log that have no position yet, if it runs a hub.
     pub backlog: u64,
     pub positions: Vec<(Peer, Position)>,
 }
 
-impl Sweep {
+impl ClusterSample {
     /// The furthest that any role has come.
     pub(crate) fn head(&self) -> Position {
         let positions = self.nodes.iter().flatten().flat_map(|node| &node.positions);
@@ -58,7 +58,7 @@ impl Sweep {
     }
 }
 
-impl Sighting {
+impl NodeSample {
     fn new(node: &NodeStatus, at: Duration) -> Self {
         let roles =
             || node.roles.iter().filter_map(|role| Some((role.peer, role.status.as_ref()?)));
@@ -69,7 +69,8 @@ impl Sighting {
         Self {
             at,
             usage: node.usage,
-            well: roles().filter(|(_, role)| role.trouble().is_none()).count() == node.roles.len(),
+            is_healthy: roles().filter(|(_, role)| role.trouble().is_none()).count()
+                == node.roles.len(),
             backlog: roles().map(backlog).sum(),
             positions: roles().map(|(peer, status)| (peer, status.position())).collect(),
         }
@@ -82,7 +83,7 @@ impl Sighting {
 }
 
 /// The sweeps that every machine completed, in order.
-pub(crate) fn join(machines: Vec<Vec<Glimpse>>, nodes: usize) -> Vec<Sweep> {
+pub(crate) fn join(machines: Vec<Vec<PartialSample>>, nodes: usize) -> Vec<ClusterSample> {
     let (count, mut sweeps) = (machines.len(), BTreeMap::new());
     for (at, sightings) in machines.into_iter().flatten() {
         let (parts, nodes) = sweeps.entry(at).or_insert_with(|| (0, vec![None; nodes]));
@@ -90,25 +91,25 @@ pub(crate) fn join(machines: Vec<Vec<Glimpse>>, nodes: usize) -> Vec<Sweep> {
         sightings.into_iter().for_each(|(node, sighting)| nodes[node] = Some(sighting));
     }
     let whole = sweeps.into_iter().filter(|(_, (parts, _))| *parts == count);
-    whole.map(|(at, (_, nodes))| Sweep { at, nodes }).collect()
+    whole.map(|(at, (_, nodes))| ClusterSample { at, nodes }).collect()
 }
 
 /// Sweeps until it is stopped or dropped.
-pub(crate) struct Monitor {
-    beat: Arc<Beat>,
+pub(crate) struct Sampler {
+    state: Arc<SamplerState>,
     task: JoinSet<()>,
 }
 
 /// This machine's nodes, and what it has seen of them.
-struct Beat {
+struct SamplerState {
     cluster: Arc<Cluster>,
     /// Each with the connection that was last used for it.
-    nodes: Vec<(usize, Mutex<Connection>)>,
+    nodes: Vec<(usize, Mutex<AdminConnection>)>,
     began: Instant,
-    glimpses: Mutex<Vec<Glimpse>>,
+    samples: Mutex<Vec<PartialSample>>,
 }
 
-impl Monitor {
+impl Sampler {
     pub(crate) fn start(cluster: &Arc<Cluster>, team: &Team, began: Instant) -> Self {
         let own = cluster.regions().flat_map(|region| {
             let nodes = cluster.nodes().iter().enumerate();
@@ -116,22 +117,22 @@ impl Monitor {
             there.enumerate().filter(move |(nth, _)| team.has(region.index(), *nth))
         });
         let nodes = own.map(|(_, (index, _))| (index, Mutex::default())).collect();
-        let glimpses = Mutex::default();
-        let beat = Arc::new(Beat { cluster: Arc::clone(cluster), nodes, began, glimpses });
+        let samples = Mutex::default();
+        let state = Arc::new(SamplerState { cluster: Arc::clone(cluster), nodes, began, samples });
         let mut task = JoinSet::new();
-        task.spawn(Arc::clone(&beat).keep_sweeping());
-        Self { beat, task }
+        task.spawn(Arc::clone(&state).keep_sweeping());
+        Self { state, task }
     }
 
     /// Ends with one more sweep, which is dated `at`.
-    pub(crate) async fn stop(mut self, at: Duration) -> Vec<Glimpse> {
+    pub(crate) async fn stop(mut self, at: Duration) -> Vec<PartialSample> {
         self.task.shutdown().await;
-        Arc::clone(&self.beat).sweep(at).await;
-        std::mem::take(&mut lock(&self.beat.glimpses))
+        Arc::clone(&self.state).sweep(at).await;
+        std::mem::take(&mut lock(&self.state.samples))
     }
 }
 
-impl Beat {
+impl SamplerState {
     /// Sweeps overlap, so that a paused node does not thin them out just when they matter.
     async fn keep_sweeping(self: Arc<Self>) {
         let (mut rng, mut at) = (Pcg64Mcg::seed_from_u64(0), Duration::ZERO);
@@ -145,15 +146,15 @@ impl Beat {
     }
 
     async fn sweep(self: Arc<Self>, at: Duration) {
-        let ask = async |node: usize, kept: &Mutex<Connection>| {
-            let server = Server::of(&self.cluster, &self.cluster.nodes()[node]);
+        let ask = async |node: usize, kept: &Mutex<AdminConnection>| {
+            let server = HttpEndpoint::of(&self.cluster, &self.cluster.nodes()[node]);
             let mut connection = std::mem::take(&mut *lock(kept));
-            let status = connection.get(server, STATUS_PATH, PATIENCE).await;
+            let status = connection.get(server, STATUS_PATH, TIMEOUT).await;
             *lock(kept) = connection;
-            Some((node, Sighting::new(&status.ok()?, self.began.elapsed())))
+            Some((node, NodeSample::new(&status.ok()?, self.began.elapsed())))
         };
         let asks: Vec<_> = self.nodes.iter().map(|(node, kept)| ask(*node, kept)).collect();
         let sightings = join_all(asks).await.into_iter().flatten().collect();
-        lock(&self.glimpses).push((at, sightings));
+        lock(&self.samples).push((at, sightings));
     }
 }

@@ -5,9 +5,9 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
-use meridian_admin::Survey;
+use meridian_admin::ClusterStatus;
 use meridian_model::{Cluster, Position};
-use meridian_protocol::status::{Activity, Status};
+use meridian_protocol::status::{Status, StoreActivity};
 
 const POLL: Duration = Duration::from_millis(200);
 /// A cluster that is not well, and has come no further for this long, is taken to be stuck.
@@ -15,9 +15,9 @@ const STUCK: Duration = Duration::from_secs(120);
 const STEPS: u64 = 1_000;
 
 /// One stage of a run. The bar shows only on a terminal.
-pub(crate) struct Stage(ProgressBar);
+pub(crate) struct RunStage(ProgressBar);
 
-impl Stage {
+impl RunStage {
     pub(crate) fn announce(title: impl std::fmt::Display) -> Self {
         eprintln!("{title}");
         let style = ProgressStyle::with_template("{bar:50} {percent:>3}%, {eta} to go");
@@ -42,7 +42,7 @@ impl Stage {
     pub(crate) async fn wait_for(&self, cluster: &Arc<Cluster>, position: Position) -> Result<()> {
         let (mut furthest, mut advanced) = (0.0, Instant::now());
         loop {
-            let survey = Survey::take(cluster).await;
+            let survey = ClusterStatus::take(cluster).await;
             let problems = shortfalls(&survey, position);
             if problems.is_empty() {
                 return Ok(());
@@ -60,7 +60,7 @@ impl Stage {
     }
 }
 
-fn shortfalls(survey: &Survey, position: Position) -> Vec<String> {
+fn shortfalls(survey: &ClusterStatus, position: Position) -> Vec<String> {
     let behind = survey.roles().filter_map(|(peer, status)| match status {
         Status::Hub(hub) if hub.backlog > 0 => Some(format!("{peer} has a backlog")),
         _ if status.position() < position => Some(format!("{peer} is short of {position}")),
@@ -70,10 +70,10 @@ fn shortfalls(survey: &Survey, position: Position) -> Vec<String> {
 }
 
 /// The mean over the stores, from 0 to 1.
-fn built(survey: &Survey, position: Position) -> f64 {
+fn built(survey: &ClusterStatus, position: Position) -> f64 {
     let share = |(_, status): (_, &Status)| match status {
         Status::Store(store) => Some(match store.activity {
-            Activity::Importing { done, of } => done as f64 / of.max(1) as f64,
+            StoreActivity::Importing { done, of } => done as f64 / of.max(1) as f64,
             _ => f64::from(store.applied.position >= position),
         }),
         _ => None,

@@ -5,18 +5,18 @@ use std::sync::Arc;
 use std::time::{Instant, SystemTime};
 
 use anyhow::{Context, Result, ensure};
-use meridian_checker::{Crew, Imported, Room, Sample, Setup, Spool};
-use meridian_freight::{Freight, Kind};
+use meridian_checker::{CheckResources, EntitySample, Imported, Mesh, Setup, Spool};
+use meridian_freight::{EntityKind, Freight};
 use meridian_model::{Attributes, Changes, Cluster, Key, Region, limits};
 
-use super::caller::Nearest;
-use super::load::{Notes, Roster};
-use super::progress::Stage;
-use super::report::{Measured, Report};
-use super::site;
-use super::team::{Muster, Team};
-use super::trial::Trial;
-use super::workload::Plan;
+use super::caller::PreferredGateway;
+use super::load::{ClientAssignment, SharedStats};
+use super::own_cluster;
+use super::progress::RunStage;
+use super::report::{BenchReport, Measured};
+use super::steps::BenchRun;
+use super::team::{Rendezvous, Team};
+use super::workload::RunPlan;
 use crate::local::{FaultKind, LocalCluster};
 
 /// Open files that a run needs beside one for each client.
@@ -27,7 +27,7 @@ const RECORD: &str = "record";
 const IN_MEMORY: &str = "the nodes' disks were in memory, where a sync costs nothing: every wait \
     is shorter than it would be on a real disk";
 
-pub struct Options {
+pub struct BenchOptions {
     /// A founded, empty cluster to use. Without one, the run starts its own.
     pub cluster: Option<Cluster>,
     /// The `meridian` binary, for that cluster's nodes.
@@ -42,7 +42,7 @@ pub struct Options {
     pub dir: Option<PathBuf>,
     /// Leave that folder, with the record and the nodes' disks and logs.
     pub keep: bool,
-    pub muster: Muster,
+    pub rendezvous: Rendezvous,
     /// The only region that this machine loads.
     pub region: Option<String>,
     /// The `host:port` of the gateway that this machine's clients try first.
@@ -55,12 +55,12 @@ pub struct Options {
 
 /// Every machine of the run gets the same report. Dropping this future stops the nodes that it
 /// started, and deletes its folder.
-pub async fn run(plan: Plan, options: Options) -> Result<Report> {
-    let Options { muster, region, keep, start_at, .. } = options;
+pub async fn run(plan: RunPlan, options: BenchOptions) -> Result<BenchReport> {
+    let BenchOptions { rendezvous, region, keep, start_at, .. } = options;
     ensure!(options.check_share > 0.0, "the share of entities to check must be above 0");
-    let sample = Sample::of(options.check_share);
+    let sample = EntitySample::of(options.check_share);
     meridian_server::raise_open_file_limit();
-    let mut dir = site::scratch(options.dir.as_deref())?;
+    let mut dir = own_cluster::scratch(options.dir.as_deref())?;
     if keep {
         dir.disable_cleanup(true);
         eprintln!("keeping {}", dir.path().display());
@@ -68,25 +68,30 @@ pub async fn run(plan: Plan, options: Options) -> Result<Report> {
     let (cluster, local) = match options.cluster {
         Some(cluster) => (Arc::new(cluster), None),
         None => {
-            Stage::announce("starting a local cluster");
-            let local =
-                site::start(&plan, &options.binary, dir.path(), options.nodes, options.secure)
-                    .await?;
+            RunStage::announce("starting a local cluster");
+            let local = own_cluster::start(
+                &plan,
+                &options.binary,
+                dir.path(),
+                options.nodes,
+                options.secure,
+            )
+            .await?;
             (Arc::clone(local.cluster()), Some(local))
         }
     };
     let plan = Arc::new(fit(plan, &cluster)?);
-    let near = |address| Nearest::find(address, region.as_deref(), &cluster);
+    let near = |address| PreferredGateway::find(address, region.as_deref(), &cluster);
     let nearest = options.gateway.map(near).transpose()?;
-    let team = Team::form(muster, region.as_deref(), &plan, &cluster, sample).await?;
+    let team = Team::form(rendezvous, region.as_deref(), &plan, &cluster, sample).await?;
     let most_workers =
         if local.is_some() { crate::bench::cores().div_ceil(2) } else { crate::bench::cores() };
-    let roster = Roster::new(&plan, &team, most_workers);
+    let roster = ClientAssignment::new(&plan, &team, most_workers);
     check_open_files(roster.own.len() as u64 + plan.subscribers)?;
 
     let spool = Spool::create(&dir.path().join(RECORD), sample);
     let spool = spool.context("cannot create the record")?;
-    let trial = Trial {
+    let trial = BenchRun {
         plan: &plan,
         cluster: &cluster,
         local: local.as_ref(),
@@ -96,21 +101,21 @@ pub async fn run(plan: Plan, options: Options) -> Result<Report> {
         sample,
         watched: options.watched,
         epoch: Instant::now(),
-        notes: Arc::new(Notes::new(plan.freight.count(Kind::Shipment))),
+        stats: Arc::new(SharedStats::new(plan.freight.count(EntityKind::Shipment))),
     };
     let measured = trial.measure(roster, start_at).await.map_err(|error| {
         let crashes = local.iter().flat_map(LocalCluster::crashes);
         crashes.fold(error, anyhow::Error::context)
     })?;
     spool.finish().context("cannot write the record")?;
-    let flattered = local.is_some() && site::is_memory(dir.path());
+    let flattered = local.is_some() && own_cluster::is_memory(dir.path());
     drop(local);
 
-    Stage::announce("checking every answer");
+    RunStage::announce("checking every answer");
     let folder = dir.path().to_owned();
     let checking = tokio::task::spawn_blocking(move || {
-        let checked = check(&plan, &cluster, &measured, sample, &team.crew, &folder, keep)?;
-        let mut report = Report::new(&plan, &cluster, measured, checked, sample);
+        let checked = check(&plan, &cluster, &measured, sample, &team.mesh, &folder, keep)?;
+        let mut report = BenchReport::new(&plan, &cluster, measured, checked, sample);
         report.notes.extend(flattered.then(|| IN_MEMORY.into()));
         Ok(report)
     });
@@ -118,21 +123,21 @@ pub async fn run(plan: Plan, options: Options) -> Result<Report> {
 }
 
 fn check(
-    plan: &Plan,
+    plan: &RunPlan,
     cluster: &Cluster,
     measured: &Measured,
-    sample: Sample,
-    crew: &Crew,
+    sample: EntitySample,
+    crew: &Mesh,
     folder: &Path,
     keep: bool,
-) -> Result<meridian_checker::Report> {
+) -> Result<meridian_checker::CheckReport> {
     let wipes = measured.episodes.iter().filter(|episode| episode.kind == FaultKind::Wipe);
     let destroyed: Vec<Region> = wipes.flat_map(|wipe| wipe.regions.clone()).collect();
     let data = &plan.workload.data;
     let attribute_bytes = limits::NAME_BYTES + data.value_bytes.1 as usize;
     let setup = Setup {
         cluster: cluster.id(),
-        imported: &Import(&plan.freight),
+        imported: &FreightImport(&plan.freight),
         attributes: cluster.attributes(),
         exclusive: &["slot".into(), "holder".into()],
         destroyed: &destroyed,
@@ -141,7 +146,7 @@ fn check(
         entity_bytes: (usize::from(data.attributes) + 4) * attribute_bytes,
     };
     let threads = crate::bench::cores().min(MOST_CHECKERS);
-    let room = Room { folder, threads, consumes_spool: !keep, shares: None };
+    let room = CheckResources { folder, threads, consumes_spool: !keep, shares: None };
     meridian_checker::check(&folder.join(RECORD), &setup, crew, &room).context("checking failed")
 }
 
@@ -157,7 +162,7 @@ fn check_open_files(clients: u64) -> Result<()> {
 }
 
 /// Checks that the workload can run on this cluster, and lists its regions in the cluster's order.
-fn fit(plan: Plan, cluster: &Cluster) -> Result<Plan> {
+fn fit(plan: RunPlan, cluster: &Cluster) -> Result<RunPlan> {
     let (has, needs) = (cluster.attributes(), Attributes::freight());
     ensure!(
         has.indexed.is_superset(&needs.indexed) && has.text.is_superset(&needs.text),
@@ -165,14 +170,14 @@ fn fit(plan: Plan, cluster: &Cluster) -> Result<Plan> {
         needs.indexed,
         needs.text
     );
-    plan.faults().try_for_each(|fault| fault.lever().aim(cluster).map(drop))?;
+    plan.faults().try_for_each(|fault| fault.fault_spec().aim(cluster).map(drop))?;
     plan.in_order(&cluster.file().regions)
 }
 
 /// The freight, as the checker asks for it.
-struct Import<'a>(&'a Freight);
+struct FreightImport<'a>(&'a Freight);
 
-impl Imported for Import<'_> {
+impl Imported for FreightImport<'_> {
     fn get(&self, key: &str) -> Option<Changes> {
         self.0.get(key)
     }
@@ -184,9 +189,9 @@ impl Imported for Import<'_> {
     fn key(&self, number: u64) -> Key {
         let recipe = self.0.recipe();
         let entity = match number.checked_sub(recipe.shipments) {
-            None => Kind::Shipment.numbered(number),
-            Some(rest) if rest % 2 == 0 => Kind::Container.numbered(rest / 2),
-            Some(rest) => Kind::Slot.numbered(self.0.first_slot(rest / 2)),
+            None => EntityKind::Shipment.numbered(number),
+            Some(rest) if rest % 2 == 0 => EntityKind::Container.numbered(rest / 2),
+            Some(rest) => EntityKind::Slot.numbered(self.0.first_slot(rest / 2)),
         };
         entity.key()
     }

@@ -14,7 +14,7 @@ use rand::{Rng, RngExt, SeedableRng};
 use rand_distr::Exp1;
 use rand_pcg::Pcg64Mcg;
 
-use super::workload::{Burst, Plan};
+use super::workload::{Burst, RunPlan};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Operation {
@@ -36,7 +36,7 @@ impl Operation {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Arrival {
+pub struct ScheduledOperation {
     /// Since the load began.
     pub due: Duration,
     pub operation: Operation,
@@ -49,15 +49,15 @@ pub struct Arrival {
 
 /// The operations of some clients, in order. Their rates step at the edges of the bursts.
 pub struct Schedule<'a> {
-    plan: &'a Plan,
-    groups: Vec<Group>,
-    clients: Vec<Source>,
+    plan: &'a RunPlan,
+    groups: Vec<ClientGroup>,
+    clients: Vec<ArrivalProcess>,
     /// When each of `clients` is next due, in nanoseconds.
     next: BinaryHeap<Reverse<(u64, u32)>>,
 }
 
 /// The depots, or the dispatchers, of one region.
-struct Group {
+struct ClientGroup {
     region: usize,
     /// Of each of its clients, outside any burst: in all, and of updates.
     rate: f64,
@@ -65,7 +65,7 @@ struct Group {
     operations: WeightedIndex<f64>,
 }
 
-struct Source {
+struct ArrivalProcess {
     rng: Pcg64Mcg,
     now_s: f64,
     /// The chance that its next operation is one that a burst of updates has added.
@@ -75,12 +75,12 @@ struct Source {
 }
 
 impl<'a> Schedule<'a> {
-    pub fn new(plan: &'a Plan) -> Self {
+    pub fn new(plan: &'a RunPlan) -> Self {
         Self::of(plan, |_| true)
     }
 
     /// Only of the clients whose numbers are `wanted`.
-    pub fn of(plan: &'a Plan, wanted: impl Fn(u32) -> bool) -> Self {
+    pub fn of(plan: &'a RunPlan, wanted: impl Fn(u32) -> bool) -> Self {
         let salt = Pcg64Mcg::seed_from_u64(plan.workload.seed).next_u64();
         let (mut groups, mut clients, mut numbers) = (Vec::new(), Vec::new(), 0..0);
         for (transacts, counts) in [(false, &plan.depots), (true, &plan.dispatchers)] {
@@ -90,20 +90,22 @@ impl<'a> Schedule<'a> {
                 numbers = numbers.end..numbers.end + *count as u32;
                 // It fails if every rate is 0.
                 let Ok(operations) = WeightedIndex::new(rates) else { continue };
-                clients.extend(numbers.clone().filter(|it| wanted(*it)).map(|number| Source {
-                    rng: Pcg64Mcg::seed_from_u64(salt ^ u64::from(number)),
-                    now_s: 0.0,
-                    extra_updates: 0.0,
-                    number,
-                    group: groups.len() as u32,
+                clients.extend(numbers.clone().filter(|it| wanted(*it)).map(|number| {
+                    ArrivalProcess {
+                        rng: Pcg64Mcg::seed_from_u64(salt ^ u64::from(number)),
+                        now_s: 0.0,
+                        extra_updates: 0.0,
+                        number,
+                        group: groups.len() as u32,
+                    }
                 }));
                 let [rate, update_rate] =
                     [operations.total_weight(), rates[Operation::Write as usize]]
                         .map(|whole| whole * plan.shares[region] / *count as f64);
-                groups.push(Group { region, rate, update_rate, operations });
+                groups.push(ClientGroup { region, rate, update_rate, operations });
             }
         }
-        let first = |(nth, client): (u32, &mut Source)| {
+        let first = |(nth, client): (u32, &mut ArrivalProcess)| {
             Some(Reverse((client.advance(plan, &groups[client.group as usize])?, nth)))
         };
         let next = (0..).zip(&mut clients).filter_map(first).collect();
@@ -111,10 +113,10 @@ impl<'a> Schedule<'a> {
     }
 }
 
-impl Source {
+impl ArrivalProcess {
     /// Moves to its next operation, and gives the time in nanoseconds. A gap that crosses an edge
     /// is drawn afresh from that edge, which is exact because a Poisson process has no memory.
-    fn advance(&mut self, plan: &Plan, group: &Group) -> Option<u64> {
+    fn advance(&mut self, plan: &RunPlan, group: &ClientGroup) -> Option<u64> {
         let end_s = plan.duration.as_secs_f64();
         while self.now_s < end_s {
             let ([factor, for_updates], edge_s) = factors_at(&plan.workload.bursts, self.now_s);
@@ -132,15 +134,15 @@ impl Source {
 }
 
 impl Iterator for Schedule<'_> {
-    type Item = Arrival;
+    type Item = ScheduledOperation;
 
-    fn next(&mut self) -> Option<Arrival> {
+    fn next(&mut self) -> Option<ScheduledOperation> {
         let mut first = self.next.peek_mut()?;
         let Reverse((due, nth)) = *first;
         let client = &mut self.clients[nth as usize];
         let group = &self.groups[client.group as usize];
         let is_extra = client.extra_updates > 0.0 && client.rng.random_bool(client.extra_updates);
-        let arrival = Arrival {
+        let arrival = ScheduledOperation {
             due: Duration::from_nanos(due),
             operation: if is_extra {
                 Operation::Write

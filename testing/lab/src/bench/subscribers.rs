@@ -4,17 +4,17 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use meridian_api::watch::{Cursor, PROGRESS, Start};
+use meridian_api::watch::{PROGRESS, Start, WatchCursor};
 use meridian_model::api::{Code, Error, Reply};
-use meridian_model::query::Filter;
+use meridian_model::query::KeyFilter;
 use meridian_model::{Bucket, Buckets, Position};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, sleep_until};
 
-use super::caller::{Caller, Desk, PATIENCE};
-use super::load::Notes;
+use super::caller::{CallerFactory, RecordingClient, TIMEOUT};
+use super::load::SharedStats;
 use super::team::Team;
-use super::workload::Plan;
+use super::workload::RunPlan;
 
 /// After a call that was refused to the end.
 const RETRY_WAIT: Duration = Duration::from_millis(250);
@@ -31,10 +31,10 @@ impl Subscribers {
     pub(crate) async fn start(
         count: u64,
         after: Position,
-        plan: &Plan,
+        plan: &RunPlan,
         team: &Team,
-        notes: &Arc<Notes>,
-        new_desk: impl Fn() -> Desk,
+        notes: &Arc<SharedStats>,
+        new_desk: impl Fn() -> CallerFactory,
     ) -> Result<Self> {
         let (end, mut tasks) = (Arc::new(OnceLock::new()), JoinSet::new());
         let parts = count.min(Bucket::COUNT.into());
@@ -46,8 +46,8 @@ impl Subscribers {
             let buckets = Buckets::part((nth % parts) as u16, parts as u16);
             let subscriber = Subscriber {
                 caller: new_desk().connect("subscriber", number as u32, region).await?,
-                filter: Filter { buckets, ..Filter::default() },
-                notes: Arc::clone(notes),
+                filter: KeyFilter { buckets, ..KeyFilter::default() },
+                stats: Arc::clone(notes),
                 end: Arc::clone(&end),
             };
             tasks.spawn(subscriber.follow(after));
@@ -67,16 +67,16 @@ impl Subscribers {
 }
 
 struct Subscriber {
-    caller: Caller,
-    filter: Filter,
-    notes: Arc<Notes>,
+    caller: RecordingClient,
+    filter: KeyFilter,
+    stats: Arc<SharedStats>,
     end: Arc<OnceLock<(Position, Instant)>>,
 }
 
 impl Subscriber {
     /// Makes the calls that the client's watch makes, so that each can go into the record.
     async fn follow(self, after: Position) -> Result<()> {
-        let mut cursor = Cursor::new(self.filter.clone(), Start::After(after));
+        let mut cursor = WatchCursor::new(self.filter.clone(), Start::After(after));
         let mut advanced = Instant::now();
         loop {
             let (asked, before) = (Instant::now(), cursor.through());
@@ -84,7 +84,7 @@ impl Subscriber {
                 if before >= Some(*end) {
                     return Ok(());
                 }
-                let stuck = asked.saturating_duration_since(advanced.max(*since)) > PATIENCE;
+                let stuck = asked.saturating_duration_since(advanced.max(*since)) > TIMEOUT;
                 anyhow::ensure!(!stuck, "a subscriber is stuck at {before:?}, short of {end}");
             }
             let mut ticket = self.caller.prepare(cursor.next_call(), asked + 2 * PROGRESS);
@@ -92,14 +92,14 @@ impl Subscriber {
                 Ok(reply) => {
                     let pause = cursor.advance(&reply)?;
                     if let Reply::Events { entries, .. } = reply {
-                        self.notes.delivered(&entries);
+                        self.stats.delivered(&entries);
                     }
                     sleep_until((asked + pause).into()).await;
                 }
                 Err(error) if error.code.is_refusal() => sleep(RETRY_WAIT).await,
                 Err(Error { code: Code::TooOld, kept: Some((oldest, _)), .. }) => {
-                    self.notes.mishap("subscriber fell out of the stream");
-                    cursor = Cursor::new(self.filter.clone(), Start::After(oldest));
+                    self.stats.note_error("subscriber fell out of the stream");
+                    cursor = WatchCursor::new(self.filter.clone(), Start::After(oldest));
                 }
                 Err(error) => return Err(error).context("a subscriber could not go on"),
             }

@@ -9,11 +9,11 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use super::waits::Waits;
+use super::latencies::Latencies;
 
 /// Operations whose waits are reported together.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) enum Class {
+pub(crate) enum LatencyClass {
     Update,
     Cold,
     Hot,
@@ -24,7 +24,7 @@ pub(crate) enum Class {
     History,
 }
 
-impl Class {
+impl LatencyClass {
     pub(crate) const NAMED: [(Self, &str); 7] = [
         (Self::Update, "updates"),
         (Self::Cold, "cold transactions"),
@@ -38,8 +38,8 @@ impl Class {
 
 /// How one operation ended.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Sample {
-    pub class: Class,
+pub(crate) struct OperationSample {
+    pub class: LatencyClass,
     pub region: usize,
     pub due: Duration,
     /// How long after `due` the generator got round to it. This is part of the wait.
@@ -47,12 +47,12 @@ pub(crate) struct Sample {
     pub ended: Duration,
     /// Why it got no final answer.
     pub failure: Option<&'static str>,
-    pub work: Work,
+    pub work: WorkCounts,
 }
 
 /// What an operation did, or the sum over many.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Work {
+pub(crate) struct WorkCounts {
     pub attributes_offered: u64,
     pub attributes_acked: u64,
     /// Transactions whose final answer was that their slot is taken.
@@ -68,7 +68,7 @@ pub(crate) struct Work {
     pub busiest_commits: u64,
 }
 
-impl std::ops::AddAssign for Work {
+impl std::ops::AddAssign for WorkCounts {
     fn add_assign(&mut self, other: Self) {
         self.attributes_offered += other.attributes_offered;
         self.attributes_acked += other.attributes_acked;
@@ -84,11 +84,11 @@ impl std::ops::AddAssign for Work {
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Second {
-    pub waits: BTreeMap<(Class, usize), Waits>,
+    pub waits: BTreeMap<(LatencyClass, usize), Latencies>,
     /// For each region, the longest wait in ms of a cold transaction that was never rejected.
     pub longest_unrejected_ms: BTreeMap<usize, f64>,
     /// Of the operations that ended in this second.
-    pub done: Work,
+    pub done: WorkCounts,
     pub reads_answered: u64,
     pub latest_start: Duration,
 }
@@ -96,7 +96,7 @@ pub(crate) struct Second {
 impl Second {
     fn add(&mut self, other: &Self) {
         for (group, waits) in &other.waits {
-            self.waits.entry(*group).or_insert_with(Waits::coarse).add(waits);
+            self.waits.entry(*group).or_insert_with(Latencies::coarse).add(waits);
         }
         for (region, ms) in &other.longest_unrejected_ms {
             let longest = self.longest_unrejected_ms.entry(*region).or_default();
@@ -109,23 +109,23 @@ impl Second {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Tally {
-    totals: BTreeMap<(Class, usize), (Waits, Work)>,
+pub(crate) struct LoadTally {
+    totals: BTreeMap<(LatencyClass, usize), (Latencies, WorkCounts)>,
     pub seconds: Vec<Second>,
-    pub lateness: Waits,
+    pub lateness: Latencies,
     pub failures: BTreeMap<Cow<'static, str>, u64>,
 }
 
-impl Default for Tally {
+impl Default for LoadTally {
     fn default() -> Self {
-        let lateness = Waits::fine();
+        let lateness = Latencies::fine();
         Self { totals: BTreeMap::new(), seconds: Vec::new(), lateness, failures: BTreeMap::new() }
     }
 }
 
-impl Tally {
-    pub(crate) fn record(&mut self, sample: &Sample) {
-        let Sample { class, region, due, late, ended, failure, work } = *sample;
+impl LoadTally {
+    pub(crate) fn record(&mut self, sample: &OperationSample) {
+        let OperationSample { class, region, due, late, ended, failure, work } = *sample;
         let wait = failure.is_none().then(|| ended.saturating_sub(due));
         let (waits, total) = self.total(class, region);
         waits.record(wait);
@@ -136,15 +136,15 @@ impl Tally {
         }
 
         let second = self.second(due);
-        second.waits.entry((class, region)).or_insert_with(Waits::coarse).record(wait);
-        if class == Class::Cold && work.rejections == 0 {
+        second.waits.entry((class, region)).or_insert_with(Latencies::coarse).record(wait);
+        if class == LatencyClass::Cold && work.rejections == 0 {
             let longest = second.longest_unrejected_ms.entry(region).or_default();
             *longest = longest.max(wait.map_or(f64::INFINITY, |it| it.as_micros() as f64 / 1e3));
         }
         second.latest_start = second.latest_start.max(late);
         let second = self.second(ended);
         second.done += work;
-        second.reads_answered += u64::from(class >= Class::Get && failure.is_none());
+        second.reads_answered += u64::from(class >= LatencyClass::Get && failure.is_none());
     }
 
     /// The sum is what one tally of both would have been.
@@ -164,24 +164,30 @@ impl Tally {
     }
 
     /// Of one region, or of all.
-    pub(crate) fn waits(&self, class: Class, region: Option<usize>) -> Waits {
+    pub(crate) fn waits(&self, class: LatencyClass, region: Option<usize>) -> Latencies {
         self.of(class, region).map(|(waits, _)| waits).collect()
     }
 
     /// Of one region, or of all.
-    pub(crate) fn work(&self, class: Class, region: Option<usize>) -> Work {
-        let mut sum = Work::default();
+    pub(crate) fn work(&self, class: LatencyClass, region: Option<usize>) -> WorkCounts {
+        let mut sum = WorkCounts::default();
         self.of(class, region).for_each(|(_, work)| sum += *work);
         sum
     }
 
-    fn of(&self, class: Class, region: Option<usize>) -> impl Iterator<Item = &(Waits, Work)> {
+    fn of(
+        &self,
+        class: LatencyClass,
+        region: Option<usize>,
+    ) -> impl Iterator<Item = &(Latencies, WorkCounts)> {
         let regions = region.map_or((0, usize::MAX), |region| (region, region));
         self.totals.range((class, regions.0)..=(class, regions.1)).map(|(_, total)| total)
     }
 
-    fn total(&mut self, class: Class, region: usize) -> &mut (Waits, Work) {
-        self.totals.entry((class, region)).or_insert_with(|| (Waits::fine(), Work::default()))
+    fn total(&mut self, class: LatencyClass, region: usize) -> &mut (Latencies, WorkCounts) {
+        self.totals
+            .entry((class, region))
+            .or_insert_with(|| (Latencies::fine(), WorkCounts::default()))
     }
 
     fn second(&mut self, at: Duration) -> &mut Second {

@@ -9,21 +9,21 @@ use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result, anyhow, ensure};
-use meridian_checker::{Crew, Sample};
+use meridian_checker::{EntitySample, Mesh};
 use meridian_model::{Cluster, codec};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::task::spawn_blocking;
 
-use super::progress::Stage;
-use super::workload::Plan;
+use super::progress::RunStage;
+use super::workload::RunPlan;
 
 /// Between agreeing on the start and starting, for the word to reach the furthest machine.
 const NOTICE: Duration = Duration::from_secs(1);
 
 /// How this machine finds the others.
 #[derive(Clone, Debug, Default)]
-pub enum Muster {
+pub enum Rendezvous {
     #[default]
     Alone,
     /// It is the first of so many, and the others join it at this address.
@@ -37,26 +37,26 @@ pub enum Muster {
 }
 
 pub(crate) struct Team {
-    pub crew: Arc<Crew>,
+    pub mesh: Arc<Mesh>,
     /// For each region, the machines that load it.
-    hands: Vec<Vec<usize>>,
+    members: Vec<Vec<usize>>,
 }
 
 impl Team {
     /// Given a `region`, this machine loads and watches no other.
     pub(crate) async fn form(
-        muster: Muster,
+        muster: Rendezvous,
         region: Option<&str>,
-        plan: &Plan,
+        plan: &RunPlan,
         cluster: &Cluster,
-        sample: Sample,
+        sample: EntitySample,
     ) -> Result<Self> {
         let place = |name| cluster.region_named(name).with_context(|| format!("no region {name}"));
         let region = region.map(place).transpose()?.map(|region| region.index());
-        let crew = Arc::new(spawn_blocking(move || assemble(muster)).await??);
-        let team = Self { crew, hands: Vec::new() };
+        let mesh = Arc::new(spawn_blocking(move || assemble(muster)).await??);
+        let team = Self { mesh, members: Vec::new() };
 
-        let Plan { workload, scale, data_scale, duration, .. } = plan;
+        let RunPlan { workload, scale, data_scale, duration, .. } = plan;
         let run = format!("{:?}", (workload, scale, data_scale, duration, cluster.id(), sample));
         let run = codec::fingerprint(&(run, cluster.nodes().len()));
         let all = team.gather((run, region)).await?;
@@ -70,23 +70,23 @@ impl Team {
             ensure!(!hands.is_empty(), "no machine loads {}", cluster.region_name(region));
             Ok(hands)
         });
-        Ok(Self { hands: hands.collect::<Result<_>>()?, ..team })
+        Ok(Self { members: hands.collect::<Result<_>>()?, ..team })
     }
 
     pub(crate) fn is_first(&self) -> bool {
-        self.crew.number() == 0
+        self.mesh.number() == 0
     }
 
     /// Those that this machine loads.
     pub(crate) fn regions(&self) -> impl Iterator<Item = usize> {
-        (0..self.hands.len()).filter(|region| self.hands[*region].contains(&self.crew.number()))
+        (0..self.members.len()).filter(|region| self.members[*region].contains(&self.mesh.number()))
     }
 
     /// Whether a region's `nth` client, subscriber or node falls to this machine.
     pub(crate) fn has(&self, region: usize, nth: usize) -> bool {
-        let hands = &self.hands[region];
+        let hands = &self.members[region];
         // Turns start at a different machine in each region, in case there are few to deal.
-        hands[(nth + region) % hands.len()] == self.crew.number()
+        hands[(nth + region) % hands.len()] == self.mesh.number()
     }
 
     /// Waits for all the machines, and gives what each brought.
@@ -94,7 +94,7 @@ impl Team {
     where
         T: Serialize + DeserializeOwned + Send + 'static,
     {
-        let crew = Arc::clone(&self.crew);
+        let crew = Arc::clone(&self.mesh);
         Ok(spawn_blocking(move || crew.gather(&own)).await??)
     }
 
@@ -114,9 +114,9 @@ impl Team {
     /// Once all are ready, the same moment on every machine: soon, or else `at` by the first
     /// machine's calendar.
     pub(crate) async fn start(&self, at: Option<SystemTime>) -> Result<Instant> {
-        let crew = Arc::clone(&self.crew);
+        let crew = Arc::clone(&self.mesh);
         let zero = spawn_blocking(move || crew.common_moment()).await??;
-        let notice = if self.crew.machines() > 1 { NOTICE } else { NOTICE / 10 };
+        let notice = if self.mesh.machines() > 1 { NOTICE } else { NOTICE / 10 };
         let after = self.once(async {
             let wait = at.map_or(Ok(notice), |at| at.duration_since(SystemTime::now()));
             let wait = wait.ok().filter(|wait| *wait >= notice);
@@ -126,19 +126,21 @@ impl Team {
     }
 }
 
-fn assemble(muster: Muster) -> Result<Crew> {
+fn assemble(muster: Rendezvous) -> Result<Mesh> {
     Ok(match muster {
-        Muster::Alone => Crew::alone(),
-        Muster::Lead { address, machines } => {
+        Rendezvous::Alone => Mesh::alone(),
+        Rendezvous::Lead { address, machines } => {
             let listener = TcpListener::bind(&address);
             let listener = listener.with_context(|| format!("cannot listen on {address}"))?;
             let (others, address) = (machines.saturating_sub(1), listener.local_addr()?);
-            Stage::announce(format_args!("waiting for {others} more machines to join {address}"));
-            Crew::lead(&listener, machines)?
+            RunStage::announce(format_args!(
+                "waiting for {others} more machines to join {address}"
+            ));
+            Mesh::lead(&listener, machines)?
         }
-        Muster::Join { address } => {
-            Stage::announce(format_args!("joining {address}"));
-            Crew::join(&address).with_context(|| format!("cannot join {address}"))?
+        Rendezvous::Join { address } => {
+            RunStage::announce(format_args!("joining {address}"));
+            Mesh::join(&address).with_context(|| format!("cannot join {address}"))?
         }
     })
 }

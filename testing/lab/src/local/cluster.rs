@@ -8,23 +8,23 @@ use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::join_all;
-use meridian_admin::{POLL, Survey, found};
+use meridian_admin::{ClusterStatus, POLL, bootstrap};
 use meridian_api::trust::{Authority, Quota, Rights, Secrets};
-use meridian_model::cluster::{ClusterFile, Node};
+use meridian_model::cluster::{ClusterFile, NodeConfig};
 use meridian_model::{Cluster, Credentials, Key, Peer};
 use rand::SeedableRng;
 use rand_pcg::Pcg64Mcg;
 
 use super::port::Port;
-use super::process::Process;
-use super::relay::{Relay, Route, Way};
-use super::{Fault, FaultKind, mirror};
+use super::process::NodeProcess;
+use super::relay::{Direction, RelayRoute, WanRelay};
+use super::{FaultKind, InjectedFault, folder_copy};
 
-pub(crate) const START_PATIENCE: Duration = Duration::from_secs(120);
+pub(crate) const START_TIMEOUT: Duration = Duration::from_secs(120);
 const TOKEN_LIFE: Duration = Duration::from_secs(30 * 24 * 3_600);
 
 #[derive(Clone, Debug)]
-pub struct Options {
+pub struct LocalOptions {
     /// The `meridian` binary.
     pub binary: PathBuf,
     /// It gets `cluster.toml`, and a folder and a log for each node.
@@ -41,17 +41,17 @@ pub struct Options {
 pub struct LocalCluster {
     cluster: Arc<Cluster>,
     file: PathBuf,
-    processes: Vec<Arc<Mutex<Process>>>,
-    relays: Vec<Relay>,
-    state: Mutex<State>,
+    processes: Vec<Arc<Mutex<NodeProcess>>>,
+    relays: Vec<WanRelay>,
+    state: Mutex<FaultState>,
     /// Faults start and end one at a time.
     pub(crate) turn: tokio::sync::Mutex<()>,
     _ports: Vec<Port>,
     _lock: File,
 }
 
-pub(crate) struct State {
-    pub(crate) faults: Vec<Fault>,
+pub(crate) struct FaultState {
+    pub(crate) faults: Vec<InjectedFault>,
     pub(crate) injected: u64,
     /// The stores that were last told to hold.
     pub(crate) held: BTreeSet<Peer>,
@@ -62,21 +62,21 @@ impl LocalCluster {
     /// Returns once the cluster is founded and nothing is wrong with it. It fills in the layout's
     /// addresses, keeping any that are free. Given the layout that a folder holds, it resumes.
     /// A secured layout is given its secrets, and [`LocalCluster::cluster`] the operator's token.
-    pub async fn start(layout: ClusterFile, options: Options) -> Result<Self> {
+    pub async fn start(layout: ClusterFile, options: LocalOptions) -> Result<Self> {
         meridian_server::raise_open_file_limit();
         let local = Self::prepare(layout, &options)?;
         // Nobody has used a cluster whose founding was interrupted, so it is begun again.
         let unfinished = options.dir.join("founding");
         let all: Vec<usize> = (0..local.processes.len()).collect();
         if unfinished.exists() {
-            local.each(&all, |_, process| Ok(mirror::remove(&process.dir)?)).await?;
+            local.each(&all, |_, process| Ok(folder_copy::remove(&process.dir)?)).await?;
         }
         if all.iter().all(|node| !local.process(*node).dir.exists()) {
             meridian_server::write_durably(&unfinished, b"")?;
         }
         local.each(&all, |_, process| process.start()).await?;
         if unfinished.exists() {
-            found(&local.wait_for(Survey::is_complete).await?).await?;
+            bootstrap(&local.wait_for(ClusterStatus::is_complete).await?).await?;
         }
         local.wait_until_ready().await?;
         if unfinished.exists() {
@@ -117,13 +117,13 @@ impl LocalCluster {
     }
 
     /// Leaves out the nodes that a fault has killed or paused.
-    pub async fn survey(&self) -> Survey {
-        Survey::take_of(&self.cluster, |node| self.is_running(node)).await
+    pub async fn survey(&self) -> ClusterStatus {
+        ClusterStatus::take_of(&self.cluster, |node| self.is_running(node)).await
     }
 
     /// Waits until nothing is wrong.
-    pub async fn wait_until_ready(&self) -> Result<Survey> {
-        self.wait_for(Survey::is_healthy).await
+    pub async fn wait_until_ready(&self) -> Result<ClusterStatus> {
+        self.wait_for(ClusterStatus::is_healthy).await
     }
 
     /// A sentence for each node that has ended though no fault killed it. That is always a bug.
@@ -134,37 +134,38 @@ impl LocalCluster {
                 Some(format!(
                     "{} stopped by itself:\n{}",
                     node.name,
-                    self.process(index).last_words()?
+                    self.process(index).log_tail()?
                 ))
             });
         // A node that is being restarted from an old disk is dead for a moment, on purpose.
         self.turn.try_lock().map(|_turn| crashes.collect()).unwrap_or_default()
     }
 
-    fn prepare(mut layout: ClusterFile, options: &Options) -> Result<Self> {
+    fn prepare(mut layout: ClusterFile, options: &LocalOptions) -> Result<Self> {
         let dir = &options.dir;
         fs::create_dir_all(dir).with_context(|| format!("cannot create {}", dir.display()))?;
         let lock = File::create(dir.join("lock"))?;
         ensure!(lock.try_lock().is_ok(), "a cluster is already running in {}", dir.display());
         let file = dir.join("cluster.toml");
-        let charter = Cluster::new(layout.clone())?.charter();
+        let config_hash = Cluster::new(layout.clone())?.config_hash();
         if let Ok(text) = fs::read_to_string(&file) {
-            let same = Cluster::parse(&text).is_ok_and(|before| before.charter() == charter);
+            let same =
+                Cluster::parse(&text).is_ok_and(|before| before.config_hash() == config_hash);
             ensure!(same, "{} holds another cluster; use an empty folder", dir.display());
         }
 
         let (mut ports, mut relays) = (Vec::new(), Vec::new());
         for index in 0..layout.nodes.len() {
             let (api, peer) = (Port::reserve(&layout.nodes[index].api)?, Port::reserve("")?);
-            let mut routes = crate::local::relay::Routes::new();
+            let mut routes = crate::local::relay::RelayRoutes::new();
             let mut relayed = BTreeSet::new();
             for dialler in &layout.nodes {
                 if let Some(trip) = round_trip(&layout, options, dialler, &layout.nodes[index])? {
-                    routes.insert(dialler.name.clone(), Route::new(trip));
+                    routes.insert(dialler.name.clone(), RelayRoute::new(trip));
                     relayed.insert(dialler.region.clone());
                 }
             }
-            let relay = Relay::start(peer.address, routes)?;
+            let relay = WanRelay::start(peer.address, routes)?;
             let node = &mut layout.nodes[index];
             (node.api, node.peer) = (api.address.to_string(), peer.address.to_string());
             node.via = relayed.into_iter().map(|from| (from, relay.address.to_string())).collect();
@@ -174,16 +175,17 @@ impl LocalCluster {
 
         let cluster = Arc::new(secure(Cluster::new(layout)?, &Secrets::beside(&file))?);
         meridian_server::write_durably(&file, cluster.to_toml().as_bytes())?;
-        let process = |node: &Node| Process::new(&options.binary, &file, &node.name);
+        let process = |node: &NodeConfig| NodeProcess::new(&options.binary, &file, &node.name);
         let processes = cluster.nodes().iter().map(|node| Arc::new(process(node).into())).collect();
         let rng = Pcg64Mcg::seed_from_u64(options.seed);
-        let state = State { faults: Vec::new(), injected: 0, held: BTreeSet::new(), rng }.into();
+        let state =
+            FaultState { faults: Vec::new(), injected: 0, held: BTreeSet::new(), rng }.into();
         let turn = tokio::sync::Mutex::new(());
         Ok(Self { cluster, file, processes, relays, state, turn, _ports: ports, _lock: lock })
     }
 
     /// Surveys the cluster until it is `done`, and gives up at once if a node crashes.
-    pub async fn wait_for(&self, done: impl Fn(&Survey) -> bool) -> Result<Survey> {
+    pub async fn wait_for(&self, done: impl Fn(&ClusterStatus) -> bool) -> Result<ClusterStatus> {
         let started = Instant::now();
         loop {
             let survey = self.survey().await;
@@ -193,16 +195,16 @@ impl LocalCluster {
             if let Some(crash) = self.crashes().first() {
                 bail!("{crash}");
             }
-            survey.give_up_after(started, START_PATIENCE)?;
+            survey.give_up_after(started, START_TIMEOUT)?;
             tokio::time::sleep(POLL).await;
         }
     }
 
-    pub(crate) fn state(&self) -> MutexGuard<'_, State> {
+    pub(crate) fn state(&self) -> MutexGuard<'_, FaultState> {
         lock(&self.state)
     }
 
-    pub(crate) fn process(&self, node: usize) -> MutexGuard<'_, Process> {
+    pub(crate) fn process(&self, node: usize) -> MutexGuard<'_, NodeProcess> {
         lock(&self.processes[node])
     }
 
@@ -210,7 +212,7 @@ impl LocalCluster {
     pub(crate) async fn each(
         &self,
         nodes: &[usize],
-        work: impl Fn(usize, &mut Process) -> Result<()> + Clone + Send + 'static,
+        work: impl Fn(usize, &mut NodeProcess) -> Result<()> + Clone + Send + 'static,
     ) -> Result<()> {
         let start = |&node: &usize| {
             let (process, work) = (Arc::clone(&self.processes[node]), work.clone());
@@ -226,10 +228,10 @@ impl LocalCluster {
         &self,
         kind: FaultKind,
         pairs: &[(usize, usize)],
-    ) -> impl Iterator<Item = (&Route, Way)> {
+    ) -> impl Iterator<Item = (&RelayRoute, Direction)> {
         let ways = pairs.iter().flat_map(move |&(from, to)| {
             let (dialler, host) = if kind.bars() { (from, to) } else { (to, from) };
-            [(from, to, Way::FromDialler), (dialler, host, Way::ToDialler)]
+            [(from, to, Direction::FromDialler), (dialler, host, Direction::ToDialler)]
         });
         ways.filter_map(|(dialler, host, way)| {
             Some((&**self.relays[host].routes.get(&self.cluster.nodes()[dialler].name)?, way))
@@ -260,9 +262,9 @@ fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 /// `None` if the two nodes talk with no relay.
 fn round_trip(
     layout: &ClusterFile,
-    options: &Options,
-    a: &Node,
-    b: &Node,
+    options: &LocalOptions,
+    a: &NodeConfig,
+    b: &NodeConfig,
 ) -> Result<Option<Duration>> {
     if a.region == b.region {
         return Ok(options.relay_within_regions.then_some(Duration::ZERO));

@@ -15,37 +15,37 @@ use axum::routing::{get, post};
 use axum::{Json, Router};
 use futures_util::future::BoxFuture;
 use meridian_admin::console::Demo;
-use meridian_admin::http::{self, Server};
+use meridian_admin::http::{self, HttpEndpoint};
 use meridian_api::trust::{Keyring, Secrets};
 use meridian_model::{ClusterId, Credentials};
 use meridian_server::STATUS_PATH;
-use meridian_server::front::Gate;
+use meridian_server::front::Authenticator;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use tokio::net::TcpListener;
 
-use super::{Fault, Lever, LocalCluster};
+use super::{FaultSpec, InjectedFault, LocalCluster};
 
 const PATH: &str = "/control";
 const CONNECTIONS: usize = 64;
 /// A disk may have to be copied.
-const FAULT_PATIENCE: Duration = Duration::from_secs(300);
-const LIST_PATIENCE: Duration = Duration::from_secs(3);
+const FAULT_TIMEOUT: Duration = Duration::from_secs(300);
+const LIST_TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(Serialize, Deserialize)]
-struct Request {
+struct ControlRequest {
     cluster: ClusterId,
     /// `None` heals.
-    fault: Option<Lever>,
+    fault: Option<FaultSpec>,
 }
 
 /// The way to the demo that runs a cluster, if one does.
-pub struct Control {
+pub struct DemoControl {
     cluster: ClusterId,
     address_file: PathBuf,
 }
 
-impl Control {
+impl DemoControl {
     pub fn beside(cluster_file: &Path, cluster: ClusterId) -> Self {
         Self { cluster, address_file: cluster_file.with_file_name("control") }
     }
@@ -59,7 +59,7 @@ impl Control {
         let list = async |local: State<Arc<LocalCluster>>| Json(local.faults());
         let gate = gate(&local, &address)?;
         // The gate lets a monitor ask for a status, and keeps other paths for administrators.
-        let routes = Router::new().route(PATH, post(obey)).route(STATUS_PATH, get(list));
+        let routes = Router::new().route(PATH, post(handle)).route(STATUS_PATH, get(list));
         tokio::spawn(meridian_server::front::serve(
             listener,
             routes.with_state(local),
@@ -70,14 +70,14 @@ impl Control {
     }
 
     /// Injects `fault`, or heals everything. Gives the faults that began or ended.
-    pub async fn pull(
+    pub async fn inject(
         &self,
-        fault: Option<Lever>,
+        fault: Option<FaultSpec>,
         credentials: Option<&Credentials>,
-    ) -> Result<Vec<Fault>> {
-        let (address, request) = (self.address()?, Request { cluster: self.cluster, fault });
-        let demo = Server { address: &address, credentials };
-        http::post(demo, PATH, &request, FAULT_PATIENCE).await.context("the demo did not do it")
+    ) -> Result<Vec<InjectedFault>> {
+        let (address, request) = (self.address()?, ControlRequest { cluster: self.cluster, fault });
+        let demo = HttpEndpoint { address: &address, credentials };
+        http::post(demo, PATH, &request, FAULT_TIMEOUT).await.context("the demo did not do it")
     }
 
     fn address(&self) -> Result<String> {
@@ -86,7 +86,7 @@ impl Control {
     }
 }
 
-impl Demo for Control {
+impl Demo for DemoControl {
     fn is_running(&self) -> bool {
         self.address_file.exists()
     }
@@ -98,7 +98,7 @@ impl Demo for Control {
     ) -> BoxFuture<'a, Result<()>> {
         Box::pin(async move {
             let fault = fault.map(serde_json::from_value).transpose()?;
-            self.pull(fault, credentials).await.map(drop)
+            self.inject(fault, credentials).await.map(drop)
         })
     }
 
@@ -107,34 +107,34 @@ impl Demo for Control {
         credentials: Option<&'a Credentials>,
     ) -> BoxFuture<'a, Result<Vec<Value>>> {
         Box::pin(async move {
-            let demo = Server { address: &self.address()?, credentials };
-            http::get(demo, STATUS_PATH, LIST_PATIENCE).await
+            let demo = HttpEndpoint { address: &self.address()?, credentials };
+            http::get(demo, STATUS_PATH, LIST_TIMEOUT).await
         })
     }
 }
 
 /// A secured demo shows its first node's certificate, which is for the same host.
-fn gate(local: &LocalCluster, address: &str) -> Result<Gate> {
+fn gate(local: &LocalCluster, address: &str) -> Result<Authenticator> {
     let cluster = local.cluster();
     if !cluster.is_secure() {
-        return Ok(Gate::plain(address));
+        return Ok(Authenticator::plain(address));
     }
     let secrets = Secrets::beside(local.cluster_file());
     let keyring = Keyring::open(secrets, cluster.id(), &cluster.nodes()[0].name)?;
-    let gate = Gate::secured(Arc::clone(&keyring), tokio::runtime::Handle::current());
+    let gate = Authenticator::secured(Arc::clone(&keyring), tokio::runtime::Handle::current());
     std::thread::Builder::new().name("keyring".into()).spawn(move || keyring.keep_fresh())?;
     Ok(gate)
 }
 
-async fn obey(
+async fn handle(
     State(local): State<Arc<LocalCluster>>,
-    Json(request): Json<Request>,
-) -> Result<Json<Vec<Fault>>, (StatusCode, String)> {
+    Json(request): Json<ControlRequest>,
+) -> Result<Json<Vec<InjectedFault>>, (StatusCode, String)> {
     // In a task of its own, so that a caller who hangs up cannot leave a fault half made.
     let done = tokio::spawn(async move {
         ensure!(request.cluster == local.cluster().id(), "this is another cluster's demo");
-        if let Some(lever) = request.fault {
-            return Ok(vec![local.inject(&lever).await?]);
+        if let Some(fault_spec) = request.fault {
+            return Ok(vec![local.inject(&fault_spec).await?]);
         }
         let healed = local.heal().await?;
         local.restart_crashed().await?;

@@ -5,18 +5,18 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use meridian_admin::{POLL, Survey, order};
+use meridian_admin::{ClusterStatus, POLL, order};
 use meridian_model::{Peer, Region};
-use meridian_protocol::Order;
+use meridian_protocol::AdminCommand;
 use serde::{Deserialize, Serialize};
 
-use super::cluster::{LocalCluster, START_PATIENCE};
-use super::target::{Part, Target};
-use super::{FaultKind, Lever, mirror};
+use super::cluster::{LocalCluster, START_TIMEOUT};
+use super::target::{FaultTarget, TargetRole};
+use super::{FaultKind, FaultSpec, folder_copy};
 
 /// A fault that has been injected, and what it hit.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Fault {
+pub struct InjectedFault {
     id: u64,
     pub kind: FaultKind,
     pub target: String,
@@ -30,7 +30,7 @@ pub struct Fault {
     held: Vec<Peer>,
 }
 
-impl Fault {
+impl InjectedFault {
     fn delay(&self) -> Duration {
         Duration::from_millis(self.ms.unwrap_or(0).into())
     }
@@ -55,9 +55,9 @@ impl Fault {
 
 impl LocalCluster {
     /// Starts a fault, which lasts until it is undone. Targets are those of a workload file.
-    pub async fn inject(&self, lever: &Lever) -> Result<Fault> {
+    pub async fn inject(&self, fault_spec: &FaultSpec) -> Result<InjectedFault> {
         let _turn = self.turn.lock().await;
-        let fault = self.aim(lever).await?;
+        let fault = self.aim(fault_spec).await?;
         self.state().faults.push(fault.clone());
         match fault.kind {
             FaultKind::Cut
@@ -73,13 +73,14 @@ impl LocalCluster {
             FaultKind::Pause => fault.nodes.iter().for_each(|node| self.process(*node).pause()),
             FaultKind::Wipe => {
                 self.kill(&fault.nodes).await?;
-                self.each(&fault.nodes, |_, process| Ok(mirror::remove(&process.dir)?)).await?;
+                self.each(&fault.nodes, |_, process| Ok(folder_copy::remove(&process.dir)?))
+                    .await?;
             }
             FaultKind::OldDisk => {
                 let id = fault.id;
                 let copied = self.each(&fault.nodes, move |_, process| {
                     let copy = copy_of(&process.dir, id);
-                    Ok(mirror::snapshot(&process.dir, &copy, || process.pause())?)
+                    Ok(folder_copy::snapshot(&process.dir, &copy, || process.pause())?)
                 });
                 let copied = copied.await;
                 self.settle(&fault.nodes).await.and(copied)?;
@@ -90,13 +91,13 @@ impl LocalCluster {
     }
 
     /// Ends a fault, unless it has ended already. It does not wait for anything to catch up.
-    pub async fn undo(&self, fault: &Fault) -> Result<()> {
+    pub async fn undo(&self, fault: &InjectedFault) -> Result<()> {
         let _turn = self.turn.lock().await;
         if self.state().faults.extract_if(.., |active| active.id == fault.id).count() == 0 {
             return Ok(());
         }
         if fault.kind.cuts() {
-            self.routes(fault.kind, &fault.links).for_each(|(route, way)| route.mend(way));
+            self.routes(fault.kind, &fault.links).for_each(|(route, way)| route.heal(way));
         } else {
             self.set_delays(fault);
         }
@@ -104,7 +105,7 @@ impl LocalCluster {
             let id = fault.id;
             self.kill(&fault.nodes).await?;
             let restored = self.each(&fault.nodes, move |_, process| {
-                mirror::remove(&process.dir)?;
+                folder_copy::remove(&process.dir)?;
                 Ok(std::fs::rename(copy_of(&process.dir, id), &process.dir)?)
             });
             restored.await?;
@@ -113,7 +114,7 @@ impl LocalCluster {
     }
 
     /// Ends every fault, and says which there were.
-    pub async fn heal(&self) -> Result<Vec<Fault>> {
+    pub async fn heal(&self) -> Result<Vec<InjectedFault>> {
         let faults = self.faults();
         for fault in &faults {
             self.undo(fault).await?;
@@ -125,12 +126,12 @@ impl LocalCluster {
     pub async fn restart_crashed(&self) -> Result<()> {
         let _turn = self.turn.lock().await;
         let nodes = 0..self.cluster().nodes().len();
-        let crashed: Vec<_> = nodes.filter(|at| self.process(*at).last_words().is_some()).collect();
+        let crashed: Vec<_> = nodes.filter(|at| self.process(*at).log_tail().is_some()).collect();
         self.kill(&crashed).await?;
         self.settle(&crashed).await
     }
 
-    pub fn faults(&self) -> Vec<Fault> {
+    pub fn faults(&self) -> Vec<InjectedFault> {
         self.state().faults.clone()
     }
 
@@ -139,17 +140,18 @@ impl LocalCluster {
         !self.state().faults.iter().any(|fault| fault.kills(node) || fault.pauses(node))
     }
 
-    async fn aim(&self, lever: &Lever) -> Result<Fault> {
-        let (cluster, kind) = (self.cluster(), lever.kind);
-        let target = lever.aim(cluster)?;
-        let survey = Survey::take_of(&self.as_operator()?, |node| self.is_running(node)).await;
-        let resolve = |target: &Target| target.resolve(&survey, &mut self.state().rng);
+    async fn aim(&self, fault_spec: &FaultSpec) -> Result<InjectedFault> {
+        let (cluster, kind) = (self.cluster(), fault_spec.kind);
+        let target = fault_spec.aim(cluster)?;
+        let survey =
+            ClusterStatus::take_of(&self.as_operator()?, |node| self.is_running(node)).await;
+        let resolve = |target: &FaultTarget| target.resolve(&survey, &mut self.state().rng);
         let (mut links, mut held) = (Vec::new(), Vec::new());
         let mut nodes = match &target {
-            Target::Link(ends) => {
+            FaultTarget::Link(ends) => {
                 let (these, those) = (resolve(&ends[0])?, resolve(&ends[1])?);
                 links = kind.parts(&these, &those);
-                ensure!(!links.is_empty(), "both ends of {} are the same node", lever.target);
+                ensure!(!links.is_empty(), "both ends of {} are the same node", fault_spec.target);
                 [these, those].concat()
             }
             _ if kind.is_on_links() => {
@@ -160,7 +162,11 @@ impl LocalCluster {
             }
             _ if kind == FaultKind::Lag => {
                 held = self.stores_of(&target, &resolve(&target)?);
-                ensure!(!held.is_empty(), "only a store can lag, and {} names none", lever.target);
+                ensure!(
+                    !held.is_empty(),
+                    "only a store can lag, and {} names none",
+                    fault_spec.target
+                );
                 held.iter().filter_map(|peer| cluster.host(*peer)).collect()
             }
             _ => resolve(&target)?,
@@ -175,23 +181,23 @@ impl LocalCluster {
         );
         let regions = match target {
             _ if kind.only_slows() => Vec::new(),
-            Target::All => cluster.regions().collect(),
-            Target::Region(region) => vec![region],
+            FaultTarget::All => cluster.regions().collect(),
+            FaultTarget::Region(region) => vec![region],
             _ => Vec::new(),
         };
-        let (Lever { target, ms, .. }, mut state) = (lever.clone(), self.state());
+        let (FaultSpec { target, ms, .. }, mut state) = (fault_spec.clone(), self.state());
         state.injected += 1;
-        Ok(Fault { id: state.injected, kind, target, ms, nodes, regions, links, held })
+        Ok(InjectedFault { id: state.injected, kind, target, ms, nodes, regions, links, held })
     }
 
     /// Gives each way that `fault` acts on the delay that the active faults call for. The latest
     /// round trip replaces the usual one, and slowness adds to that.
-    fn set_delays(&self, fault: &Fault) {
+    fn set_delays(&self, fault: &InjectedFault) {
         let faults = self.faults();
         for link in &fault.links {
             let delays = |kind| {
                 let active = faults.iter().filter(move |it| it.kind == kind && it.acts_on(link));
-                active.map(Fault::delay)
+                active.map(InjectedFault::delay)
             };
             for (route, way) in self.routes(fault.kind, &[*link]) {
                 let trip = delays(FaultKind::RoundTrip).next_back().unwrap_or(route.round_trip);
@@ -201,14 +207,14 @@ impl LocalCluster {
     }
 
     /// The whole of the store that `target` names, or else every store on `nodes`.
-    fn stores_of(&self, target: &Target, nodes: &[usize]) -> Vec<Peer> {
+    fn stores_of(&self, target: &FaultTarget, nodes: &[usize]) -> Vec<Peer> {
         let cluster = self.cluster();
         let hosted: Vec<Peer> = nodes.iter().flat_map(|node| cluster.hosted_by(*node)).collect();
         let named = |peer: &Peer| match *target {
-            Target::One(_, store @ Part::Store(_)) => {
+            FaultTarget::One(_, store @ TargetRole::Store(_)) => {
                 store.includes(*peer) && hosted.iter().any(|near| near.region() == peer.region())
             }
-            Target::One(_, part) if part != Part::Any => false,
+            FaultTarget::One(_, part) if part != TargetRole::Any => false,
             _ => hosted.contains(peer),
         };
         cluster.peers().filter(|peer| matches!(peer, Peer::Store { .. })).filter(named).collect()
@@ -255,8 +261,8 @@ impl LocalCluster {
 
     async fn hold(&self, store: Peer, hold: bool) -> Result<()> {
         let started = Instant::now();
-        while let Err(error) = order(&*self.as_operator()?, store, Order::Hold(hold)).await {
-            if started.elapsed() > START_PATIENCE {
+        while let Err(error) = order(&*self.as_operator()?, store, AdminCommand::Hold(hold)).await {
+            if started.elapsed() > START_TIMEOUT {
                 return Err(error).context("a store could not be held or released");
             }
             tokio::time::sleep(POLL).await;

@@ -3,8 +3,8 @@
 use anyhow::Result;
 use meridian_admin::new_cluster_id;
 use meridian_model::Attributes;
-use meridian_model::cluster::{ClusterFile, Node};
-use meridian_planner::{Brief, Load, Part, Size, plan};
+use meridian_model::cluster::{ClusterFile, NodeConfig};
+use meridian_planner::{ExpectedLoad, MachineSize, PlanInput, RoleKind, plan};
 
 /// A region needs a node for each replica. Few, large nodes are the cheapest, because roles on one
 /// node talk without a socket.
@@ -18,21 +18,21 @@ const BUSIEST_CORE_OF_A_WORKER: f64 = 0.25;
 
 /// What a [`crate::local::LocalCluster`] is planned for.
 #[derive(Clone, Copy, Debug)]
-pub struct Layout<'a> {
+pub struct LocalLayout<'a> {
     pub regions: &'a [&'a str],
     /// In each region. They are named `REGION-1` and so on; of six or more, the first three are hubs
     /// and nothing else.
     pub nodes: u16,
     pub fewest_stripes: u16,
-    pub load: Load,
+    pub load: ExpectedLoad,
     /// Of this machine.
     pub cores: usize,
 }
 
-impl<'a> Layout<'a> {
+impl<'a> LocalLayout<'a> {
     /// For almost no load. Each node runs all its roles on one thread.
     pub fn light(regions: &'a [&'a str], nodes: u16) -> Self {
-        Self { regions, nodes, fewest_stripes: 1, load: Load::PEAK.scaled(0.0), cores: 1 }
+        Self { regions, nodes, fewest_stripes: 1, load: ExpectedLoad::PEAK.scaled(0.0), cores: 1 }
     }
 
     /// Its addresses are empty, for the cluster to fill in.
@@ -40,20 +40,23 @@ impl<'a> Layout<'a> {
         // A node's cores decide how many threads it has, and those are not rationed. So a node of a
         // large cluster may have as many as one of the smallest.
         let share = self.cores / (self.regions.len() * usize::from(FEWEST_NODES)).max(1);
-        let size = Size { cores: share.clamp(1, u16::MAX.into()) as u16, disk_gb: u32::MAX };
+        let size = MachineSize { cores: share.clamp(1, u16::MAX.into()) as u16, disk_gb: u32::MAX };
         let machine = |region: &str, number| {
             let (name, region) = (format!("{region}-{number}"), region.to_owned());
-            (Node { name, region, ..Node::default() }, size)
+            (NodeConfig { name, region, ..NodeConfig::default() }, size)
         };
         let machines =
             self.regions.iter().flat_map(|it| (1..=self.nodes).map(move |nth| machine(it, nth)));
-        let brief =
-            Brief { spread: true, fewest_stripes: self.fewest_stripes, ..Brief::new(self.load) };
+        let brief = PlanInput {
+            spread: true,
+            fewest_stripes: self.fewest_stripes,
+            ..PlanInput::new(self.load)
+        };
         let plan = plan(new_cluster_id(), &brief, &machines.collect::<Vec<_>>())?;
 
-        let busiest = plan.hands.iter().map(|hand| hand.demand.work).fold(0.0, f64::max);
+        let busiest = plan.assignments.iter().map(|hand| hand.demand.work).fold(0.0, f64::max);
         let has_lone_hubs =
-            plan.hands.iter().any(|hand| matches!(hand.roles[..], [(_, Part::Hub)]));
+            plan.assignments.iter().any(|hand| matches!(hand.roles[..], [(_, RoleKind::Hub)]));
         let most = if has_lone_hubs { BUSIEST_CORE_OF_A_WORKER } else { BUSIEST_CORE };
         let cores = ((busiest / most).ceil() as u16).clamp(1, size.cores);
         let mut file = plan.with_attributes(Attributes::freight()).cluster.file().clone();
@@ -71,8 +74,10 @@ mod tests {
     #[test]
     fn a_node_plans_on_no_more_cores_than_its_load_needs_or_the_machine_has() {
         let cores = |nodes, scale, cores| {
-            let load = Load::PEAK.scaled(scale);
-            Layout { load, cores, ..Layout::light(&REGIONS, nodes) }.plan().unwrap().nodes[0].cores
+            let load = ExpectedLoad::PEAK.scaled(scale);
+            LocalLayout { load, cores, ..LocalLayout::light(&REGIONS, nodes) }.plan().unwrap().nodes
+                [0]
+            .cores
         };
         assert_eq!(cores(3, 0.02, 32), Some(1));
         assert_eq!(cores(3, 0.1, 32), Some(3));
@@ -84,7 +89,8 @@ mod tests {
 
     #[test]
     fn three_light_nodes_are_the_compact_layout() {
-        let planned = Layout { fewest_stripes: 2, ..Layout::light(&REGIONS, 3) }.plan().unwrap();
+        let planned =
+            LocalLayout { fewest_stripes: 2, ..LocalLayout::light(&REGIONS, 3) }.plan().unwrap();
         let mut compact = ClusterFile::example(planned.id, &REGIONS, 3, 2);
         for node in &mut compact.nodes {
             node.cores = Some(1);

@@ -7,18 +7,18 @@
 mod cluster;
 pub mod control;
 mod fault;
+mod fault_spec;
+mod folder_copy;
 mod layout;
-mod lever;
-mod mirror;
 mod port;
 mod process;
 mod relay;
 mod target;
 
-pub use cluster::{LocalCluster, Options};
-pub use fault::Fault;
-pub use layout::{FEWEST_NODES, Layout};
-pub use lever::{FaultKind, Lever};
+pub use cluster::{LocalCluster, LocalOptions};
+pub use fault::InjectedFault;
+pub use fault_spec::{FaultKind, FaultSpec};
+pub use layout::{FEWEST_NODES, LocalLayout};
 pub use port::Port;
-pub use process::obey_parent;
-pub use target::{Part, Target};
+pub use process::follow_parent;
+pub use target::{FaultTarget, TargetRole};

@@ -16,20 +16,20 @@ use anyhow::{Context, Result};
 use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
 
 /// The node's end. It blocks, and ends this process when its parent has gone.
-pub fn obey_parent() -> ! {
+pub fn follow_parent() -> ! {
     let delays = io::stdin().lines().map_while(Result::ok).filter_map(|line| line.parse().ok());
     delays.for_each(meridian_storage::volume::slow::delay_syncs);
     std::process::exit(0)
 }
 
-pub(crate) struct Process {
+pub(crate) struct NodeProcess {
     command: Command,
     pub(crate) dir: PathBuf,
     pub(crate) log: PathBuf,
     child: Option<Child>,
 }
 
-impl Process {
+impl NodeProcess {
     pub(crate) fn new(binary: &Path, cluster_file: &Path, name: &str) -> Self {
         let dir = cluster_file.with_file_name(name);
         let log = cluster_file.with_file_name(format!("{name}.log"));
@@ -85,7 +85,7 @@ impl Process {
     }
 
     /// If it ended without being asked to: the end of its log.
-    pub(crate) fn last_words(&self) -> Option<String> {
+    pub(crate) fn log_tail(&self) -> Option<String> {
         self.has_become(WaitIdOptions::EXITED | WaitIdOptions::NOHANG).then(|| {
             let log = std::fs::read_to_string(&self.log).unwrap_or_default();
             let lines: Vec<&str> = log.lines().collect();
@@ -109,7 +109,7 @@ impl Process {
     }
 }
 
-impl Drop for Process {
+impl Drop for NodeProcess {
     fn drop(&mut self) {
         self.reap();
     }

@@ -1,35 +1,35 @@
 //! What a fault is aimed at, and which nodes that means just now.
 
 use anyhow::{Context, Result, bail};
-use meridian_admin::Survey;
+use meridian_admin::ClusterStatus;
 use meridian_model::{Cluster, Peer, Region, StoreKind};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Target {
+pub enum FaultTarget {
     /// Every node.
     All,
     Region(Region),
     /// Between every node of the one and every node of the other.
-    Link(Box<[Target; 2]>),
+    Link(Box<[FaultTarget; 2]>),
     Node(usize),
     /// One node, picked when the fault starts, in that region or in any.
-    One(Option<Region>, Part),
+    One(Option<Region>, TargetRole),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Part {
+pub enum TargetRole {
     Any,
     Sequencer,
     Stripe,
     Merger,
-    Judge,
+    Certifier,
     Store(StoreKind),
     Gateway,
 }
 
-impl Target {
+impl FaultTarget {
     pub fn parse(cluster: &Cluster, text: &str) -> Result<Self> {
         let part = |text: &str| Self::part(cluster, text);
         let region = |name| cluster.region_named(name).map(Self::Region);
@@ -52,9 +52,9 @@ impl Target {
     fn part(cluster: &Cluster, text: &str) -> Option<Self> {
         let one = || match text.split_once('/') {
             Some((at, part)) => {
-                Some(Self::One(Some(cluster.region_named(at)?), Part::named(part)?))
+                Some(Self::One(Some(cluster.region_named(at)?), TargetRole::named(part)?))
             }
-            None => Some(Self::One(None, Part::named(text)?)),
+            None => Some(Self::One(None, TargetRole::named(text)?)),
         };
         (cluster.region_named(text).map(Self::Region))
             .or_else(|| cluster.node_named(text).map(Self::Node))
@@ -84,7 +84,7 @@ impl Target {
     }
 
     /// The nodes that it names. Only those that answered `survey` can be picked.
-    pub(crate) fn resolve(&self, survey: &Survey, rng: &mut impl Rng) -> Result<Vec<usize>> {
+    pub(crate) fn resolve(&self, survey: &ClusterStatus, rng: &mut impl Rng) -> Result<Vec<usize>> {
         let nodes = survey.cluster.nodes();
         Ok(match *self {
             Self::All => (0..nodes.len()).collect(),
@@ -103,14 +103,14 @@ fn nodes_of(cluster: &Cluster, region: Region) -> Vec<usize> {
     (0..cluster.nodes().len()).filter(inside).collect()
 }
 
-impl Part {
+impl TargetRole {
     fn named(name: &str) -> Option<Self> {
         match name {
             "any" => Some(Self::Any),
             "log" => Some(Self::Sequencer),
             "stripe" => Some(Self::Stripe),
             "merger" => Some(Self::Merger),
-            "certifier" => Some(Self::Judge),
+            "certifier" => Some(Self::Certifier),
             "gateway" => Some(Self::Gateway),
             _ => StoreKind::named(name).map(Self::Store),
         }
@@ -120,7 +120,7 @@ impl Part {
         match (self, peer) {
             (Self::Store(wanted), Peer::Store { kind, .. }) => kind == wanted,
             (Self::Any, _)
-            | (Self::Sequencer | Self::Merger | Self::Judge, Peer::Hub { .. })
+            | (Self::Sequencer | Self::Merger | Self::Certifier, Peer::Hub { .. })
             | (Self::Stripe, Peer::Stripe { .. })
             | (Self::Gateway, Peer::Gateway { .. }) => true,
             _ => false,
@@ -128,11 +128,17 @@ impl Part {
     }
 
     /// The leader, or else the busiest node.
-    fn pick(self, region: Option<Region>, survey: &Survey, rng: &mut impl Rng) -> Option<usize> {
+    fn pick(
+        self,
+        region: Option<Region>,
+        survey: &ClusterStatus,
+        rng: &mut impl Rng,
+    ) -> Option<usize> {
         let leads = |peer| match self {
             Self::Merger => survey.merger_leader() == Some(peer),
-            // Every judge is active, but verdicts come soonest from beside the sequencer's leader.
-            Self::Sequencer | Self::Stripe | Self::Judge => {
+            // Every certifier is active, but verdicts come soonest from beside the sequencer's
+            // leader.
+            Self::Sequencer | Self::Stripe | Self::Certifier => {
                 survey.leader_beside(peer) == Some(peer)
             }
             _ => false,
@@ -164,16 +170,16 @@ mod tests {
     fn targets_are_told_apart_even_when_regions_have_hyphens() {
         let file = ClusterFile::example(ClusterId(1), &["us-east", "us", "west"], 3, 1);
         let cluster = Cluster::new(file).unwrap();
-        let parse = |text| Target::parse(&cluster, text).ok();
-        assert_eq!(parse("us-east"), Some(Target::Region(Region(0))));
-        let link = |a, b| Some(Target::Link(Box::new([a, b])));
-        let [us_east, west] = [0, 2].map(|at| Target::Region(Region(at)));
+        let parse = |text| FaultTarget::parse(&cluster, text).ok();
+        assert_eq!(parse("us-east"), Some(FaultTarget::Region(Region(0))));
+        let link = |a, b| Some(FaultTarget::Link(Box::new([a, b])));
+        let [us_east, west] = [0, 2].map(|at| FaultTarget::Region(Region(at)));
         assert_eq!(parse("us-east-west"), link(us_east, west.clone()));
-        assert_eq!(parse("us-2:west"), link(Target::Node(4), west));
-        assert_eq!(parse("us-2"), Some(Target::Node(4)));
-        assert_eq!(parse("merger"), Some(Target::One(None, Part::Merger)));
-        let kv = Part::Store(StoreKind::Kv);
-        assert_eq!(parse("west/kv"), Some(Target::One(Some(Region(2)), kv)));
+        assert_eq!(parse("us-2:west"), link(FaultTarget::Node(4), west));
+        assert_eq!(parse("us-2"), Some(FaultTarget::Node(4)));
+        assert_eq!(parse("merger"), Some(FaultTarget::One(None, TargetRole::Merger)));
+        let kv = TargetRole::Store(StoreKind::Kv);
+        assert_eq!(parse("west/kv"), Some(FaultTarget::One(Some(Region(2)), kv)));
         for wrong in
             ["", "-", "north", "us-us", "north/kv", "west/disk", "us-4", "us-2:us-2", "all:us"]
         {

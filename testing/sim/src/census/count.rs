@@ -5,13 +5,13 @@ use std::fmt;
 use std::time::Duration;
 
 use meridian_model::{Cluster, Peer};
-use meridian_planner::Part;
+use meridian_planner::RoleKind;
 use meridian_protocol::disk::TapeId;
-use meridian_protocol::{Flow, Message};
+use meridian_protocol::{Message, TapeMessage};
 
 /// Of one role, while it was being counted.
 #[derive(Clone, Debug, Default)]
-pub(super) struct Count {
+pub(super) struct RoleCounters {
     /// Both ways, by topic. Those that leave for one machine together count as the first of them.
     pub(super) messages: BTreeMap<&'static str, u64>,
     pub(super) bytes: u64,
@@ -23,7 +23,7 @@ pub(super) struct Count {
 
 /// Each figure is the most that any role of one part came to.
 #[derive(Clone, Debug, Default)]
-pub struct Row {
+pub struct CensusRow {
     pub roles: usize,
     /// The other machines that it heard from or spoke to.
     pub peers: usize,
@@ -41,7 +41,7 @@ pub struct Row {
 pub struct Census {
     pub nodes: usize,
     pub cores: u32,
-    pub rows: BTreeMap<Part, Row>,
+    pub rows: BTreeMap<RoleKind, CensusRow>,
     /// For each region, how long its transactions took, their reads included, in order.
     pub transactions: Vec<Vec<Duration>>,
     pub writes: Vec<Vec<Duration>>,
@@ -61,32 +61,40 @@ const QUERIES: &str = "queries";
 
 pub(super) fn topic(message: &Message) -> &'static str {
     match message {
-        Message::Flow(_, Flow::Follow { .. }) => "follows",
-        Message::Raft(tape, _) | Message::Holding(tape, _) | Message::Flow(tape, _) => match tape {
-            TapeId::Batches(_) => "batches",
-            TapeId::Blocks(_) => "blocks",
-            TapeId::Folds => "folds",
-            TapeId::Rulings | TapeId::Shares => "shares",
-            TapeId::Feed => "feeds",
-        },
+        Message::Tape(_, TapeMessage::Follow { .. }) => "follows",
+        Message::Raft(tape, _) | Message::SyncNotice(tape, _) | Message::Tape(tape, _) => {
+            match tape {
+                TapeId::Batches(_) => "batches",
+                TapeId::Blocks(_) => "blocks",
+                TapeId::Folds => "folds",
+                TapeId::VerdictBatches | TapeId::CommitBatches => "shares",
+                TapeId::Feed => "feeds",
+            }
+        }
         Message::Append { .. } | Message::Appended(_) => "writes",
-        Message::Report(_) | Message::Sealed { .. } => "reports",
-        Message::Submit(..) | Message::Refused(..) | Message::Passed(..) => "proposals",
+        Message::StripeReport(_) | Message::Sealed { .. } => "reports",
+        Message::Submit(..) | Message::Refused(..) | Message::BarrierPassed(..) => "proposals",
         Message::Progress(_) => "progress",
-        Message::Ask(_) | Message::Screened(_) => "screens",
+        Message::ScreenRequest(_) | Message::ScreenResponse(_) => "screens",
         Message::Queries(_) | Message::Answers { .. } => QUERIES,
         _ => "heartbeats",
     }
 }
 
 impl Census {
-    pub(super) fn add(&mut self, cluster: &Cluster, peer: Peer, count: &Count, span: Duration) {
+    pub(super) fn add(
+        &mut self,
+        cluster: &Cluster,
+        peer: Peer,
+        count: &RoleCounters,
+        span: Duration,
+    ) {
         let part = match peer {
-            Peer::Hub { .. } => Part::Hub,
-            Peer::Stripe { .. } => Part::Stripe,
-            Peer::Store { kind, .. } => Part::Store(kind),
-            Peer::Gateway { .. } if cluster.is_express(peer) => Part::Express,
-            Peer::Gateway { .. } => Part::Gateway,
+            Peer::Hub { .. } => RoleKind::Hub,
+            Peer::Stripe { .. } => RoleKind::Stripe,
+            Peer::Store { kind, .. } => RoleKind::Store(kind),
+            Peer::Gateway { .. } if cluster.is_express(peer) => RoleKind::Express,
+            Peer::Gateway { .. } => RoleKind::Gateway,
         };
         let rate = |count: u64| count as f64 / span.as_secs_f64();
         let topics: BTreeMap<_, _> = count.messages.iter().map(|(it, n)| (*it, rate(*n))).collect();
@@ -123,7 +131,9 @@ impl fmt::Display for Census {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         writeln!(f, "{} nodes, {} cores, {} failed calls", self.nodes, self.cores, self.failures)?;
         writeln!(f, "{:<16} roles peers messages/s in rounds  MB/s    MB", "the busiest")?;
-        for (part, Row { roles, peers, messages, rounds, bytes, memory, topics }) in &self.rows {
+        for (part, CensusRow { roles, peers, messages, rounds, bytes, memory, topics }) in
+            &self.rows
+        {
             let (part, bytes, memory) = (part.to_string(), bytes / 1e6, *memory as f64 / 1e6);
             write!(f, "{part:<16} {roles:>5} {peers:>5} {messages:>10.0} {rounds:>9.0} ")?;
             write!(f, "{bytes:>5.1} {memory:>5.1} ")?;

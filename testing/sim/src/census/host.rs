@@ -3,173 +3,179 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use meridian_model::api::{Call, Error, Request, Response};
-use meridian_model::{Bookmark, Cluster, Instant, Lookup, Peer, Position, codec, limits};
-use meridian_planner::Load;
+use meridian_model::api::{Call, CallRequest, CallResponse, Error};
+use meridian_model::{Bookmark, Cluster, Instant, Peer, Position, UnorderedMap, codec, limits};
+use meridian_planner::ExpectedLoad;
 use meridian_protocol::disk::SyncId;
 use meridian_protocol::status::Status;
-use meridian_protocol::{Boot, Effect, Input, Message, Order};
+use meridian_protocol::{AdminCommand, BootId, Effect, Input, Message};
 use meridian_roles::gateway::CallId;
-use meridian_stores::Job;
+use meridian_stores::StoreJob;
 
-use super::count::{CLIENTS, Census, Count, topic};
-use super::traffic::{Errand, POLL, Traffic};
-use super::{Costs, Site};
-use crate::dice::Dice;
-use crate::plan::Plan;
-use crate::world::{Agenda, Disk, Hosted, Process};
+use super::count::{CLIENTS, Census, RoleCounters, topic};
+use super::traffic::{CensusOperation, CensusTraffic, POLL};
+use super::{CpuCosts, Topology};
+use crate::plan::SimPlan;
+use crate::rng::SimRng;
+use crate::world::{EventQueue, SimDisk, SimProcess, SimRole};
 
 const SYNC: Duration = Duration::from_micros(800);
 /// A store's job, on a thread of its own.
 const JOB: Duration = Duration::from_micros(100);
 /// After founding, for the merger's lead to move to the best region.
 const SETTLING: Duration = Duration::from_secs(4);
-const FOUNDING: Duration = Duration::from_secs(30);
+const BOOTSTRAPPING: Duration = Duration::from_secs(30);
 
-type Pid = usize;
+type RoleIndex = usize;
 
-enum Event {
-    Arrive(Pid, Mail),
-    Turn(Pid),
-    Alarm(Pid),
+enum CensusEvent {
+    Arrive(RoleIndex, CensusInput),
+    Turn(RoleIndex),
+    Alarm(RoleIndex),
     /// The next call is due.
     Draw,
     Pause,
 }
 
-enum Mail {
+enum CensusInput {
     Input(Input),
     /// From another machine, with what its bytes cost. It has no topic if it came with another.
     Message(Peer, Message, Option<&'static str>, f64),
-    Call(Box<(Caller, Call)>),
-    Job(Box<Job>),
+    Call(Box<(PendingCall, Call)>),
+    Job(Box<StoreJob>),
 }
 
 #[derive(Clone, Copy)]
-struct Caller {
-    errand: Errand,
+struct PendingCall {
+    operation: CensusOperation,
     started: Duration,
 }
 
-struct Seat {
+struct CensusRole {
     peer: Peer,
     node: usize,
-    hosted: Hosted,
-    disk: Disk,
+    hosted: SimRole,
+    disk: SimDisk,
     syncing: Option<SyncId>,
-    inbox: Vec<Mail>,
+    inbox: Vec<CensusInput>,
     has_turn: bool,
     last_turn: Duration,
     alarm: Duration,
-    count: Count,
+    count: RoleCounters,
 }
 
-struct Machine {
+struct CensusMachine {
     cores: f64,
     /// Its clock is this far ahead.
     lead: Duration,
     busy_until: Duration,
     /// When it last sent to each machine, in bulk or not. What leaves at one instant is one packet.
-    sent: Lookup<(usize, bool), Duration>,
+    sent: UnorderedMap<(usize, bool), Duration>,
 }
 
-pub(super) struct Host {
-    plan: Plan,
-    costs: Costs,
-    agenda: Agenda<Event>,
-    seats: Vec<Seat>,
-    pids: Lookup<Peer, Pid>,
-    machines: Vec<Machine>,
-    traffic: Option<(Traffic, f64)>,
-    callers: Lookup<u64, Caller>,
+pub(super) struct CensusHost {
+    plan: SimPlan,
+    costs: CpuCosts,
+    event_queue: EventQueue<CensusEvent>,
+    roles: Vec<CensusRole>,
+    pids: UnorderedMap<Peer, RoleIndex>,
+    machines: Vec<CensusMachine>,
+    traffic: Option<(CensusTraffic, f64)>,
+    callers: UnorderedMap<u64, PendingCall>,
     calls: u64,
     census: Census,
 }
 
-impl Host {
-    pub(super) fn new(cluster: Arc<Cluster>, costs: Costs, site: Site) -> Self {
-        let (mut plan, mut dice) = (Plan::calm(cluster), Dice::new(1));
+impl CensusHost {
+    pub(super) fn new(cluster: Arc<Cluster>, costs: CpuCosts, site: Topology) -> Self {
+        let (mut plan, mut rng) = (SimPlan::calm(cluster), SimRng::new(1));
         plan.round_trips = (site.round_trip, site.to_other_regions);
-        let machine = |cores: Option<u16>| Machine {
+        let machine = |cores: Option<u16>| CensusMachine {
             cores: cores.unwrap_or(1).into(),
-            lead: dice.micros(0..=site.clock_skew.as_micros() as u64),
+            lead: rng.micros(0..=site.clock_skew.as_micros() as u64),
             busy_until: Duration::ZERO,
-            sent: Lookup::default(),
+            sent: UnorderedMap::default(),
         };
         let machines: Vec<_> =
             plan.cluster.nodes().iter().map(|it| it.cores).map(machine).collect();
         let seat = |peer| {
-            let process = Process::new(&plan, peer);
+            let process = SimProcess::new(&plan, peer);
             let now = Instant::ZERO + machines[process.node].lead;
-            Seat {
+            CensusRole {
                 peer,
                 node: process.node,
-                hosted: process.open(&plan, Boot(dice.any()), now).expect("its disk is sound"),
+                hosted: process.open(&plan, BootId(rng.any()), now).expect("its disk is sound"),
                 disk: process.tapes,
                 syncing: None,
                 inbox: Vec::new(),
                 has_turn: false,
                 last_turn: Duration::ZERO,
                 alarm: Duration::MAX,
-                count: Count::default(),
+                count: RoleCounters::default(),
             }
         };
-        let seats = plan.cluster.peers().map(seat).collect();
-        let mut pids = Lookup::default();
+        let roles = plan.cluster.peers().map(seat).collect();
+        let mut pids = UnorderedMap::default();
         plan.cluster.peers().zip(0..).for_each(|(peer, pid)| _ = pids.insert(peer, pid));
-        let (agenda, (traffic, callers, calls, census)) = (Agenda::new(), Default::default());
-        Self { plan, costs, agenda, seats, pids, machines, traffic, callers, calls, census }
+        let (event_queue, (traffic, callers, calls, census)) =
+            (EventQueue::new(), Default::default());
+        Self { plan, costs, event_queue, roles, pids, machines, traffic, callers, calls, census }
     }
 
-    pub(super) fn found(&mut self) {
+    pub(super) fn bootstrap(&mut self) {
         self.start_counting();
-        for pid in 0..self.seats.len() {
-            let boot = self.status(pid).groups().next().map_or(Boot(0), |group| group.boot);
-            self.arrive(pid, Mail::Input(Input::Order(Order::Found(boot))));
+        for pid in 0..self.roles.len() {
+            let boot = self.status(pid).groups().next().map_or(BootId(0), |group| group.boot);
+            self.arrive(pid, CensusInput::Input(Input::Admin(AdminCommand::Bootstrap(boot))));
         }
         self.run_for(SETTLING);
-        while (0..self.seats.len()).any(|pid| self.status(pid).trouble().is_some()) {
-            assert!(self.agenda.now() < FOUNDING, "the cluster was not founded");
+        while (0..self.roles.len()).any(|pid| self.status(pid).trouble().is_some()) {
+            assert!(self.event_queue.now() < BOOTSTRAPPING, "the cluster was not founded");
             self.run_for(SETTLING / 8);
         }
     }
 
-    pub(super) fn offer(&mut self, load: Load) {
-        let mut traffic = Traffic::new(&self.plan.cluster, load);
-        for (gateway, errand, call) in traffic.subscribers() {
-            self.call(gateway, Caller { errand, started: self.agenda.now() }, call, Duration::ZERO);
+    pub(super) fn offer(&mut self, load: ExpectedLoad) {
+        let mut traffic = CensusTraffic::new(&self.plan.cluster, load);
+        for (gateway, operation, call) in traffic.subscribers() {
+            self.call(
+                gateway,
+                PendingCall { operation, started: self.event_queue.now() },
+                call,
+                Duration::ZERO,
+            );
         }
-        self.traffic = Some((traffic, self.agenda.now().as_secs_f64()));
-        self.agenda.after(Duration::ZERO, Event::Draw);
+        self.traffic = Some((traffic, self.event_queue.now().as_secs_f64()));
+        self.event_queue.after(Duration::ZERO, CensusEvent::Draw);
     }
 
     pub(super) fn start_counting(&mut self) {
-        self.seats.iter_mut().for_each(|seat| seat.count = Count::default());
+        self.roles.iter_mut().for_each(|seat| seat.count = RoleCounters::default());
         let waits = vec![Vec::new(); self.plan.cluster.regions().len()];
         self.census.waits_mut().into_iter().for_each(|it| it.clone_from(&waits));
     }
 
     pub(super) fn run_for(&mut self, span: Duration) {
-        self.agenda.after(span, Event::Pause);
+        self.event_queue.after(span, CensusEvent::Pause);
         loop {
-            match self.agenda.advance().expect("there is a pause to come") {
-                Event::Arrive(pid, mail) => self.arrive(pid, mail),
-                Event::Turn(pid) => self.turn(pid),
-                Event::Alarm(pid) if self.seats[pid].alarm == self.agenda.now() => {
-                    self.seats[pid].alarm = Duration::MAX;
+            match self.event_queue.advance().expect("there is a pause to come") {
+                CensusEvent::Arrive(pid, mail) => self.arrive(pid, mail),
+                CensusEvent::Turn(pid) => self.turn(pid),
+                CensusEvent::Alarm(pid) if self.roles[pid].alarm == self.event_queue.now() => {
+                    self.roles[pid].alarm = Duration::MAX;
                     self.wake(pid);
                 }
-                Event::Alarm(_) => {}
-                Event::Draw => self.draw(),
-                Event::Pause => return,
+                CensusEvent::Alarm(_) => {}
+                CensusEvent::Draw => self.draw(),
+                CensusEvent::Pause => return,
             }
         }
     }
 
     pub(super) fn finish(self, span: Duration, allocated: impl Fn() -> usize) -> Census {
-        let Self { plan, seats, machines, mut census, agenda, .. } = self;
-        drop(agenda);
-        for Seat { peer, hosted, mut count, disk, .. } in seats {
+        let Self { plan, roles, machines, mut census, event_queue, .. } = self;
+        drop(event_queue);
+        for CensusRole { peer, hosted, mut count, disk, .. } in roles {
             // A role and its disk share records, which are the role's if the disk goes first.
             drop(disk);
             let before = allocated();
@@ -183,153 +189,160 @@ impl Host {
         census
     }
 
-    fn status(&mut self, pid: Pid) -> Status {
+    fn status(&mut self, pid: RoleIndex) -> Status {
         let now = self.clock(pid);
-        self.seats[pid].hosted.role().status(now)
+        self.roles[pid].hosted.role().status(now)
     }
 
-    fn clock(&self, pid: Pid) -> Instant {
-        Instant::ZERO + self.agenda.now() + self.machines[self.seats[pid].node].lead
+    fn clock(&self, pid: RoleIndex) -> Instant {
+        Instant::ZERO + self.event_queue.now() + self.machines[self.roles[pid].node].lead
     }
 
     fn draw(&mut self) {
-        let (now, (traffic, due)) = (self.agenda.now(), self.traffic.as_mut().expect("it is on"));
-        let (gap, (gateway, errand, call)) = traffic.draw();
+        let (now, (traffic, due)) =
+            (self.event_queue.now(), self.traffic.as_mut().expect("it is on"));
+        let (gap, (gateway, operation, call)) = traffic.draw();
         *due += gap;
-        self.agenda.after(Duration::from_secs_f64(*due).saturating_sub(now), Event::Draw);
-        self.call(gateway, Caller { errand, started: now }, call, Duration::ZERO);
+        self.event_queue
+            .after(Duration::from_secs_f64(*due).saturating_sub(now), CensusEvent::Draw);
+        self.call(gateway, PendingCall { operation, started: now }, call, Duration::ZERO);
     }
 
-    fn call(&mut self, gateway: Peer, caller: Caller, call: Call, after: Duration) {
-        let (pid, mail) = (self.pid(gateway), Mail::Call(Box::new((caller, call))));
-        self.agenda.after(after + self.journey(gateway, gateway), Event::Arrive(pid, mail));
+    fn call(&mut self, gateway: Peer, caller: PendingCall, call: Call, after: Duration) {
+        let (pid, mail) = (self.pid(gateway), CensusInput::Call(Box::new((caller, call))));
+        self.event_queue
+            .after(after + self.transit_time(gateway, gateway), CensusEvent::Arrive(pid, mail));
     }
 
-    fn arrive(&mut self, pid: Pid, mail: Mail) {
-        self.seats[pid].inbox.push(mail);
+    fn arrive(&mut self, pid: RoleIndex, mail: CensusInput) {
+        self.roles[pid].inbox.push(mail);
         self.wake(pid);
     }
 
     /// A role takes one turn in a round at most, and none while its machine is busy.
-    fn wake(&mut self, pid: Pid) {
-        let seat = &mut self.seats[pid];
+    fn wake(&mut self, pid: RoleIndex) {
+        let seat = &mut self.roles[pid];
         if !std::mem::replace(&mut seat.has_turn, true) {
             let rested = seat.last_turn + Duration::from_secs_f64(self.costs.round_ms / 1e3);
             let at = rested.max(self.machines[seat.node].busy_until);
-            self.agenda.after(at.saturating_sub(self.agenda.now()), Event::Turn(pid));
+            self.event_queue
+                .after(at.saturating_sub(self.event_queue.now()), CensusEvent::Turn(pid));
         }
     }
 
-    fn turn(&mut self, pid: Pid) {
-        let (time, now, mut effects) = (self.agenda.now(), self.clock(pid), Vec::new());
-        (self.seats[pid].has_turn, self.seats[pid].last_turn) = (false, time);
-        for mail in std::mem::take(&mut self.seats[pid].inbox) {
+    fn turn(&mut self, pid: RoleIndex) {
+        let (time, now, mut effects) = (self.event_queue.now(), self.clock(pid), Vec::new());
+        (self.roles[pid].has_turn, self.roles[pid].last_turn) = (false, time);
+        for mail in std::mem::take(&mut self.roles[pid].inbox) {
             self.take(pid, now, mail, &mut effects);
         }
-        self.seats[pid].hosted.role().step(now, Input::Tick, &mut effects);
-        self.seats[pid].count.turns += 1;
+        self.roles[pid].hosted.role().step(now, Input::Tick, &mut effects);
+        self.roles[pid].count.turns += 1;
         for effect in effects {
             match effect {
-                Effect::Took(..) => {}
+                Effect::HopTime(..) => {}
                 Effect::Send { to, message } => self.send(pid, to, message),
                 Effect::Write { changes, sync } => {
-                    let disk = &mut self.seats[pid].disk;
+                    let disk = &mut self.roles[pid].disk;
                     changes.iter().for_each(|change| disk.change(change));
                     disk.queue(changes, sync);
                 }
             }
         }
         self.dispatch(pid);
-        let seat = &mut self.seats[pid];
+        let seat = &mut self.roles[pid];
         let sleep = seat.hosted.role().wake_at() - now;
         if time + sleep < seat.alarm {
             seat.alarm = time + sleep;
-            self.agenda.after(sleep, Event::Alarm(pid));
+            self.event_queue.after(sleep, CensusEvent::Alarm(pid));
         }
     }
 
-    fn take(&mut self, pid: Pid, now: Instant, mail: Mail, effects: &mut Vec<Effect>) {
+    fn take(&mut self, pid: RoleIndex, now: Instant, mail: CensusInput, effects: &mut Vec<Effect>) {
         match mail {
-            Mail::Message(_, _, topic, carrying) => {
+            CensusInput::Message(_, _, topic, carrying) => {
                 self.charge(pid, carrying);
                 topic.into_iter().for_each(|topic| _ = self.charge_for_message(pid, topic));
             }
-            Mail::Call(_) => _ = self.charge_for_message(pid, CLIENTS),
+            CensusInput::Call(_) => _ = self.charge_for_message(pid, CLIENTS),
             _ => {}
         }
-        let seat = &mut self.seats[pid];
+        let seat = &mut self.roles[pid];
         match (mail, &mut seat.hosted) {
-            (Mail::Input(input), hosted) => {
+            (CensusInput::Input(input), hosted) => {
                 if let Input::Synced(sync) = input {
                     seat.syncing = None;
                     seat.disk.sync(sync);
                 }
                 hosted.role().step(now, input, effects);
             }
-            (Mail::Message(from, message, ..), hosted) => {
+            (CensusInput::Message(from, message, ..), hosted) => {
                 hosted.role().step(now, Input::Message { from, message }, effects);
             }
-            (Mail::Job(job), Hosted::Store(replica, store)) => {
+            (CensusInput::Job(job), SimRole::Store(replica, store)) => {
                 replica.done(now, job.run(&**store).expect("its disk is sound"));
             }
-            (Mail::Call(call), Hosted::Gateway(gateway)) => {
+            (CensusInput::Call(call), SimRole::Gateway(gateway)) => {
                 let ((caller, call), timeout) = (*call, limits::DEFAULT_TIMEOUT);
                 self.calls += 1;
                 self.callers.insert(self.calls, caller);
                 // Every client has been answered before, though long ago.
                 let bookmark = Some(Bookmark::at(self.plan.cluster.id(), Position(1)));
-                gateway.call(now, CallId(self.calls), Request { call, bookmark, timeout });
+                gateway.call(now, CallId(self.calls), CallRequest { call, bookmark, timeout });
             }
             _ => unreachable!("{} was sent what is meant for another kind of role", seat.peer),
         }
     }
 
-    fn send(&mut self, pid: Pid, to: Peer, message: Message) {
-        let (from, receiver) = (self.seats[pid].peer, self.pid(to));
-        let (here, there) = (self.seats[pid].node, self.seats[receiver].node);
+    fn send(&mut self, pid: RoleIndex, to: Peer, message: Message) {
+        let (from, receiver) = (self.roles[pid].peer, self.pid(to));
+        let (here, there) = (self.roles[pid].node, self.roles[receiver].node);
         // Encoded, so that each role's memory is its own.
         let bytes = codec::encode(&message);
         let message: Message = codec::decode(&bytes).expect("whatever a role sends can be decoded");
         if here == there {
-            let mail = Mail::Input(Input::Message { from, message });
-            return self.agenda.after(Duration::ZERO, Event::Arrive(receiver, mail));
+            let mail = CensusInput::Input(Input::Message { from, message });
+            return self.event_queue.after(Duration::ZERO, CensusEvent::Arrive(receiver, mail));
         }
         for (pid, other) in [(pid, there), (receiver, here)] {
-            self.seats[pid].count.bytes += bytes.len() as u64;
-            self.seats[pid].count.machines.insert(other);
+            self.roles[pid].count.bytes += bytes.len() as u64;
+            self.roles[pid].count.machines.insert(other);
         }
         let carrying = bytes.len() as f64 / 1e3 * self.costs.kilobyte_us;
         self.charge(pid, carrying);
-        let (now, link) = (self.agenda.now(), (there, message.is_bulk()));
+        let (now, link) = (self.event_queue.now(), (there, message.is_bulk()));
         let is_first = self.machines[here].sent.insert(link, now) != Some(now);
         let topic = is_first.then(|| topic(&message));
         let queued = match topic {
             Some(topic) => self.charge_for_message(pid, topic),
             None => self.charge(pid, 0.0),
         };
-        let mail = Mail::Message(from, message, topic, carrying);
-        self.agenda.after(queued + self.journey(from, to), Event::Arrive(receiver, mail));
+        let mail = CensusInput::Message(from, message, topic, carrying);
+        self.event_queue
+            .after(queued + self.transit_time(from, to), CensusEvent::Arrive(receiver, mail));
     }
 
     /// Starts a sync, or a store's jobs, or sends a gateway's answers.
-    fn dispatch(&mut self, pid: Pid) {
-        let seat = &mut self.seats[pid];
+    fn dispatch(&mut self, pid: RoleIndex) {
+        let seat = &mut self.roles[pid];
         match &mut seat.hosted {
-            Hosted::Log(_) => {
+            SimRole::Log(_) => {
                 if let Some(sync) = seat.disk.wanted().filter(|_| seat.syncing.is_none()) {
                     seat.syncing = Some(sync);
                     seat.count.syncs += 1;
-                    let (mail, queued) = (Mail::Input(Input::Synced(sync)), self.charge(pid, 0.0));
+                    let (mail, queued) =
+                        (CensusInput::Input(Input::Synced(sync)), self.charge(pid, 0.0));
                     self.charge(pid, self.costs.sync_us);
-                    self.agenda.after(queued + SYNC, Event::Arrive(pid, mail));
+                    self.event_queue.after(queued + SYNC, CensusEvent::Arrive(pid, mail));
                 }
             }
-            Hosted::Store(replica, _) => {
+            SimRole::Store(replica, _) => {
                 for job in replica.jobs() {
-                    self.agenda.after(JOB, Event::Arrive(pid, Mail::Job(Box::new(job))));
+                    self.event_queue
+                        .after(JOB, CensusEvent::Arrive(pid, CensusInput::Job(Box::new(job))));
                 }
             }
-            Hosted::Gateway(gateway) => {
+            SimRole::Gateway(gateway) => {
                 for (CallId(id), answer) in gateway.finished().collect::<Vec<_>>() {
                     let caller = self.callers.remove(&id).expect("a call finishes once");
                     self.answer(pid, caller, answer);
@@ -338,47 +351,47 @@ impl Host {
         }
     }
 
-    fn answer(&mut self, pid: Pid, caller: Caller, answer: Result<Response, Error>) {
-        let (gateway, Caller { errand, started }) = (self.seats[pid].peer, caller);
-        let delay = self.charge_for_message(pid, CLIENTS) + self.journey(gateway, gateway);
-        let (now, region) = (self.agenda.now(), gateway.region().index());
-        let Ok(Response { reply, .. }) = answer else { return self.census.failures += 1 };
+    fn answer(&mut self, pid: RoleIndex, caller: PendingCall, answer: Result<CallResponse, Error>) {
+        let (gateway, PendingCall { operation, started }) = (self.roles[pid].peer, caller);
+        let delay = self.charge_for_message(pid, CLIENTS) + self.transit_time(gateway, gateway);
+        let (now, region) = (self.event_queue.now(), gateway.region().index());
+        let Ok(CallResponse { reply, .. }) = answer else { return self.census.failures += 1 };
         let (waited, (traffic, _)) =
             (now + delay - started, self.traffic.as_mut().expect("it is on"));
-        match (errand, traffic.follow(errand, reply)) {
-            (Errand::Write, _) => self.census.writes[region].push(waited),
-            (Errand::Get, _) => self.census.gets[region].push(waited),
-            (Errand::Search, _) => self.census.searches[region].push(waited),
-            (Errand::Commit, _) => self.census.transactions[region].push(waited),
-            (Errand::Watch(_), Some((errand, call))) => {
+        match (operation, traffic.follow(operation, reply)) {
+            (CensusOperation::Write, _) => self.census.writes[region].push(waited),
+            (CensusOperation::Get, _) => self.census.gets[region].push(waited),
+            (CensusOperation::Search, _) => self.census.searches[region].push(waited),
+            (CensusOperation::Commit, _) => self.census.transactions[region].push(waited),
+            (CensusOperation::Watch(_), Some((operation, call))) => {
                 let after = delay + POLL.saturating_sub(waited);
-                self.call(gateway, Caller { errand, started: now + after }, call, after);
+                self.call(gateway, PendingCall { operation, started: now + after }, call, after);
             }
-            (_, Some((errand, call))) => {
-                self.call(gateway, Caller { errand, started }, call, delay)
+            (_, Some((operation, call))) => {
+                self.call(gateway, PendingCall { operation, started }, call, delay)
             }
             (_, None) => {}
         }
     }
 
-    fn charge_for_message(&mut self, pid: Pid, topic: &'static str) -> Duration {
-        *self.seats[pid].count.messages.entry(topic).or_default() += 1;
+    fn charge_for_message(&mut self, pid: RoleIndex, topic: &'static str) -> Duration {
+        *self.roles[pid].count.messages.entry(topic).or_default() += 1;
         self.charge(pid, self.costs.message_us)
     }
 
     /// Gives the role's machine some work, and returns how long it is until that is done.
-    fn charge(&mut self, pid: Pid, micros: f64) -> Duration {
-        let (now, machine) = (self.agenda.now(), &mut self.machines[self.seats[pid].node]);
+    fn charge(&mut self, pid: RoleIndex, micros: f64) -> Duration {
+        let (now, machine) = (self.event_queue.now(), &mut self.machines[self.roles[pid].node]);
         let work = Duration::from_secs_f64(micros / 1e6 / machine.cores);
         machine.busy_until = machine.busy_until.max(now) + work;
         machine.busy_until - now
     }
 
-    fn journey(&self, from: Peer, to: Peer) -> Duration {
+    fn transit_time(&self, from: Peer, to: Peer) -> Duration {
         self.plan.round_trip(from.region(), to.region()) / 2
     }
 
-    fn pid(&self, peer: Peer) -> Pid {
+    fn pid(&self, peer: Peer) -> RoleIndex {
         *self.pids.get(&peer).expect("roles speak only to those in the cluster")
     }
 }

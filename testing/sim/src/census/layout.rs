@@ -1,27 +1,27 @@
 //! The clusters that a census is taken of.
 
-use meridian_model::cluster::{ClusterFile, Node, RoleName, Shards};
+use meridian_model::cluster::{ClusterFile, NodeConfig, RoleName, Shards};
 use meridian_model::{Attributes, Cluster, ClusterId, Shard, StoreKind, Stripe};
-use meridian_planner::{Brief, Plan, PlanError, Size, plan, plan_for_size};
+use meridian_planner::{ClusterPlan, MachineSize, PlanError, PlanInput, plan, plan_for_size};
 
 const REGIONS: [&str; 3] = ["east", "central", "west"];
-const MACHINE: Size = Size { cores: 8, disk_gb: 200 };
+const MACHINE: MachineSize = MachineSize { cores: 8, disk_gb: 200 };
 
 /// What `meridian init` would make of the machines that it asks for.
-pub fn as_planned(brief: &Brief) -> Result<Plan, PlanError> {
+pub fn as_planned(brief: &PlanInput) -> Result<ClusterPlan, PlanError> {
     plan_for_size(ClusterId(1), brief, &REGIONS, MACHINE).map(for_freight)
 }
 
 /// What `meridian bench --nodes` makes of so many machines in each region.
-pub fn spread_over(nodes: u16, brief: &Brief) -> Result<Plan, PlanError> {
-    let size = Size { cores: 3, disk_gb: u32::MAX };
+pub fn spread_over(nodes: u16, brief: &PlanInput) -> Result<ClusterPlan, PlanError> {
+    let size = MachineSize { cores: 3, disk_gb: u32::MAX };
     let in_region =
         |region| (1..=nodes).map(move |number| (node(region, number, size.cores), size));
     let machines: Vec<_> = REGIONS.into_iter().flat_map(in_region).collect();
-    plan(ClusterId(1), &Brief { spread: true, ..*brief }, &machines).map(for_freight)
+    plan(ClusterId(1), &PlanInput { spread: true, ..*brief }, &machines).map(for_freight)
 }
 
-fn for_freight(plan: Plan) -> Plan {
+fn for_freight(plan: ClusterPlan) -> ClusterPlan {
     plan.with_attributes(Attributes::freight())
 }
 
@@ -39,7 +39,7 @@ pub fn thousand_nodes() -> Cluster {
     let large = [(RoleName::Hub, 4); 3].into_iter().chain([(RoleName::Gateway, 2); EXPRESS]);
     let roles: Vec<(RoleName, u16)> = large.chain(small).collect();
     let nodes = REGIONS.iter().flat_map(|region| {
-        (1..).zip(&roles).map(move |(number, (role, cores))| Node {
+        (1..).zip(&roles).map(move |(number, (role, cores))| NodeConfig {
             roles: vec![*role],
             express: *role == RoleName::Gateway && *cores > 1,
             ..node(region, number, *cores)
@@ -58,7 +58,7 @@ pub fn thousand_nodes() -> Cluster {
     Cluster::new(file).expect("it is complete")
 }
 
-fn node(region: &str, number: u16, cores: u16) -> Node {
+fn node(region: &str, number: u16, cores: u16) -> NodeConfig {
     let (name, region) = (format!("{region}-{number}"), region.to_owned());
-    Node { name, region, cores: Some(cores), ..Node::default() }
+    NodeConfig { name, region, cores: Some(cores), ..NodeConfig::default() }
 }

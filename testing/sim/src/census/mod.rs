@@ -12,18 +12,18 @@ mod traffic;
 use std::sync::Arc;
 use std::time::Duration;
 
-pub use count::{Census, Row};
-use host::Host;
+pub use count::{Census, CensusRow};
+use host::CensusHost;
 pub use layout::{as_planned, spread_over, thousand_nodes};
 use meridian_model::Cluster;
-use meridian_planner::Load;
+use meridian_planner::ExpectedLoad;
 
 /// Long enough for the far region's first verdicts, and for the bursts that follow them.
 const WARM_UP: Duration = Duration::from_millis(400);
 
 /// Where the machines stand.
 #[derive(Clone, Copy, Debug)]
-pub struct Site {
+pub struct Topology {
     /// Within a region.
     pub round_trip: Duration,
     /// Between the two regions other than the first, the second, and the third.
@@ -32,7 +32,7 @@ pub struct Site {
     pub clock_skew: Duration,
 }
 
-impl Default for Site {
+impl Default for Topology {
     /// Small virtual machines, with clocks set by NTP.
     fn default() -> Self {
         Self {
@@ -45,7 +45,7 @@ impl Default for Site {
 
 /// What a machine charges, in microseconds of CPU.
 #[derive(Clone, Copy, Debug)]
-pub struct Costs {
+pub struct CpuCosts {
     /// To send or to receive one.
     pub message_us: f64,
     pub kilobyte_us: f64,
@@ -54,7 +54,7 @@ pub struct Costs {
     pub round_ms: f64,
 }
 
-impl Default for Costs {
+impl Default for CpuCosts {
     /// As measured on one-core virtual machines, whose network is a tunnel in user space. A real
     /// network card is several times cheaper.
     fn default() -> Self {
@@ -64,20 +64,20 @@ impl Default for Costs {
 
 /// What to count, and for how long.
 #[derive(Clone, Debug)]
-pub struct Survey {
+pub struct CensusConfig {
     pub cluster: Cluster,
-    pub load: Load,
-    pub costs: Costs,
-    pub site: Site,
+    pub load: ExpectedLoad,
+    pub costs: CpuCosts,
+    pub site: Topology,
     /// A whole number of heartbeats gives the truest count.
     pub span: Duration,
 }
 
-impl Survey {
+impl CensusConfig {
     /// `allocated` gives the bytes that this process holds; what a role's end frees was its memory.
     pub fn take(self, allocated: impl Fn() -> usize) -> Census {
-        let mut host = Host::new(Arc::new(self.cluster), self.costs, self.site);
-        host.found();
+        let mut host = CensusHost::new(Arc::new(self.cluster), self.costs, self.site);
+        host.bootstrap();
         host.offer(self.load);
         host.run_for(WARM_UP);
         host.start_counting();

@@ -2,14 +2,14 @@
 
 use std::time::Duration;
 
-use meridian_freight::{Freight, Kind, Recipe};
-use meridian_model::api::{Ack, At, Call, Reply, Stamp};
-use meridian_model::query::Filter;
+use meridian_freight::{EntityKind, Freight, Recipe};
+use meridian_model::api::{Ack, At, Call, IdempotencyKey, Reply};
+use meridian_model::query::KeyFilter;
 use meridian_model::{
-    Buckets, Cluster, Edit, Intent, Key, Peer, Position, Read, RequestId, Selection, Target,
-    Transaction, Value,
+    Buckets, Cluster, Edit, Key, Peer, Position, Read, RequestId, Selection, Transaction, Value,
+    WriteIntent, WriteTarget,
 };
-use meridian_planner::Load;
+use meridian_planner::ExpectedLoad;
 use rand::{RngExt, SeedableRng};
 use rand_pcg::Pcg64Mcg;
 
@@ -20,7 +20,7 @@ pub(super) const POLL: Duration = Duration::from_millis(20);
 
 /// What a client is doing, and so what it does with its answer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Errand {
+pub(super) enum CensusOperation {
     Write,
     Get,
     Search,
@@ -31,8 +31,8 @@ pub(super) enum Errand {
     Watch(Buckets),
 }
 
-pub(super) struct Traffic {
-    load: Load,
+pub(super) struct CensusTraffic {
+    load: ExpectedLoad,
     freight: Freight,
     /// Every region's gateways: for other calls, and for transactions.
     gateways: Vec<[Vec<Peer>; 2]>,
@@ -40,8 +40,8 @@ pub(super) struct Traffic {
     sequence: u64,
 }
 
-impl Traffic {
-    pub(super) fn new(cluster: &Cluster, load: Load) -> Self {
+impl CensusTraffic {
+    pub(super) fn new(cluster: &Cluster, load: ExpectedLoad) -> Self {
         let entities = (load.entities as u64).max(1_000);
         let of_region = |region| [false, true].map(|kind| cluster.gateways_for(region, kind));
         Self {
@@ -53,18 +53,18 @@ impl Traffic {
         }
     }
 
-    pub(super) fn subscribers(&mut self) -> Vec<(Peer, Errand, Call)> {
+    pub(super) fn subscribers(&mut self) -> Vec<(Peer, CensusOperation, Call)> {
         let count = self.load.subscribers.ceil() as u16;
         let subscriber = |nth| {
             let buckets = Buckets::part(nth, count);
-            (self.gateway(false), Errand::Watch(buckets), events(buckets, None))
+            (self.gateway(false), CensusOperation::Watch(buckets), events(buckets, None))
         };
         (0..count).map(subscriber).collect()
     }
 
     /// The next call, and the seconds from the last one until it.
-    pub(super) fn draw(&mut self) -> (f64, (Peer, Errand, Call)) {
-        let Load { transactions, gets, searches, histories, .. } = self.load;
+    pub(super) fn draw(&mut self) -> (f64, (Peer, CensusOperation, Call)) {
+        let ExpectedLoad { transactions, gets, searches, histories, .. } = self.load;
         let rates = [self.load.writes(), transactions, gets, searches, histories];
         let total: f64 = rates.iter().sum();
         let mut left = self.random.random_range(0.0..total);
@@ -72,30 +72,36 @@ impl Traffic {
             left -= rate;
             left < 0.0
         });
-        let (entity, at) = (self.key(Kind::Shipment), At::Recent);
-        let (errand, call) = match drawn {
-            Some(0) => (Errand::Write, self.write(entity)),
-            Some(1) => (Errand::Look, self.look()),
-            Some(2) => (Errand::Get, Call::Read { entities: vec![(entity, Selection::All)], at }),
+        let (entity, at) = (self.key(EntityKind::Shipment), At::Recent);
+        let (operation, call) = match drawn {
+            Some(0) => (CensusOperation::Write, self.write(entity)),
+            Some(1) => (CensusOperation::Look, self.look()),
+            Some(2) => {
+                (CensusOperation::Get, Call::Read { entities: vec![(entity, Selection::All)], at })
+            }
             Some(3) => {
                 let search = self.freight.search_for(0, &mut self.random);
-                (Errand::Search, Call::Search { search, limit: PAGE, page: None, at })
+                (CensusOperation::Search, Call::Search { search, limit: PAGE, page: None, at })
             }
-            _ => (Errand::History, Call::History { entity, limit: PAGE, page: None, at }),
+            _ => (CensusOperation::History, Call::History { entity, limit: PAGE, page: None, at }),
         };
         let gap = -(1.0 - self.random.random::<f64>()).ln() / total;
-        (gap, (self.gateway(errand == Errand::Look), errand, call))
+        (gap, (self.gateway(operation == CensusOperation::Look), operation, call))
     }
 
     /// What the same client does next.
-    pub(super) fn follow(&mut self, errand: Errand, reply: Reply) -> Option<(Errand, Call)> {
-        match (errand, reply) {
-            (Errand::Look, Reply::Read { position, entities }) => {
+    pub(super) fn follow(
+        &mut self,
+        operation: CensusOperation,
+        reply: Reply,
+    ) -> Option<(CensusOperation, Call)> {
+        match (operation, reply) {
+            (CensusOperation::Look, Reply::Read { position, entities }) => {
                 let keys: Vec<Key> = entities.into_iter().map(|(key, _)| key).collect();
-                Some((Errand::Commit, self.commit(position, keys)))
+                Some((CensusOperation::Commit, self.commit(position, keys)))
             }
-            (Errand::Watch(buckets), Reply::Events { through, .. }) => {
-                Some((errand, events(buckets, Some(through))))
+            (CensusOperation::Watch(buckets), Reply::Events { through, .. }) => {
+                Some((operation, events(buckets, Some(through))))
             }
             _ => None,
         }
@@ -103,9 +109,9 @@ impl Traffic {
 
     fn write(&mut self, entity: Key) -> Call {
         let count = self.load.attributes_per_write as usize;
-        let changes = self.freight.update(Kind::Shipment, count, &mut self.random);
+        let changes = self.freight.update(EntityKind::Shipment, count, &mut self.random);
         Call::Write {
-            stamp: self.stamp(self.load.other_clients),
+            idempotency_key: self.idempotency_key(self.load.other_clients),
             entity,
             changes,
             ack: Ack::Global,
@@ -113,7 +119,8 @@ impl Traffic {
     }
 
     fn look(&mut self) -> Call {
-        let kinds = [Kind::Container, Kind::Slot].into_iter().chain([Kind::Shipment; 8]);
+        let kinds =
+            [EntityKind::Container, EntityKind::Slot].into_iter().chain([EntityKind::Shipment; 8]);
         let kinds = kinds.take(self.load.entities_per_transaction as usize).enumerate();
         let entities = kinds.map(|(nth, kind)| (self.key(kind), Selection::only([fields(nth).0])));
         Call::Read { entities: entities.collect(), at: At::Recent }
@@ -127,25 +134,28 @@ impl Traffic {
         };
         let write = |(nth, entity): (usize, Key)| {
             let edits = vec![(fields(nth).1.into(), Edit::Set(Value::from(keys[0].as_str())))];
-            Intent { target: Target::Key(entity), remove: false, edits }
+            WriteIntent { target: WriteTarget::Key(entity), remove: false, edits }
         };
-        let written = keys.iter().cloned().enumerate().chain([(1, self.key(Kind::Slot))]);
+        let written = keys.iter().cloned().enumerate().chain([(1, self.key(EntityKind::Slot))]);
         let transaction = Transaction {
             reads: keys.iter().enumerate().map(read).collect(),
             conditions: Vec::new(),
             writes: written.map(write).collect(),
             ..Default::default()
         };
-        Call::Transact { stamp: self.stamp(self.load.transacting_clients), transaction }
+        Call::Transact {
+            idempotency_key: self.idempotency_key(self.load.transacting_clients),
+            transaction,
+        }
     }
 
-    fn stamp(&mut self, clients: f64) -> Option<Stamp> {
+    fn idempotency_key(&mut self, clients: f64) -> Option<IdempotencyKey> {
         self.sequence += 1;
         let client = format!("client-{:x}", self.sequence % (clients as u64).max(1)).into();
-        Some(Stamp::new(RequestId { client, sequence: self.sequence }, 0))
+        Some(IdempotencyKey::new(RequestId { client, sequence: self.sequence }, 0))
     }
 
-    fn key(&mut self, kind: Kind) -> Key {
+    fn key(&mut self, kind: EntityKind) -> Key {
         kind.numbered(self.random.random_range(0..self.freight.count(kind))).key()
     }
 
@@ -162,5 +172,9 @@ fn fields(nth: usize) -> (&'static str, &'static str) {
 }
 
 fn events(buckets: Buckets, after: Option<Position>) -> Call {
-    Call::Events { filter: Filter { buckets, ..Filter::default() }, after, limit: EVENTS_PAGE }
+    Call::Events {
+        filter: KeyFilter { buckets, ..KeyFilter::default() },
+        after,
+        limit: EVENTS_PAGE,
+    }
 }

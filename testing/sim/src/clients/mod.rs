@@ -3,8 +3,8 @@
 //! They check nothing themselves, apart from [`probe`]s for progress. They tell the oracle only
 //! what it cannot see in a request: what their bookmark ought to cover.
 
-mod cargo;
-mod habits;
+mod actions;
+mod data;
 pub(crate) mod probe;
 mod reuse;
 mod token;
@@ -14,86 +14,86 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
-pub(crate) use cargo::{imported, set};
-pub(crate) use habits::Habit;
-use meridian_model::api::{Call, Code, Error, Reply, Request, Response, Stamp};
+pub(crate) use actions::ClientAction;
+pub(crate) use data::{imported, set};
+use meridian_model::api::{Call, CallRequest, CallResponse, Code, Error, IdempotencyKey, Reply};
 use meridian_model::{Bookmark, Peer, Position, Region, RequestId};
 use meridian_roles::gateway::CallId;
-pub(crate) use token::Token;
+pub(crate) use token::SimToken;
 
-use crate::dice::Dice;
-use crate::oracle::{Context, Cover, Tag, position_in, stamp_of};
-use crate::tasks::{Handle, Sim};
+use crate::oracle::{CallContext, ExpectedBookmark, OperationId, idempotency_key_of, position_in};
+use crate::rng::SimRng;
+use crate::tasks::{Sim, TaskHandle};
 
 /// Sends of one request before a client puts it aside until the faults are over.
-const PERSISTENCE: u64 = 4;
+const MAX_RESENDS: u64 = 4;
 const LOST_ANSWERS: f64 = 0.03;
 /// The share of requests that also go out a second time, up to seconds later, with nobody waiting.
-const ECHOES: f64 = 0.05;
+const DUPLICATES: f64 = 0.05;
 /// Where ids are reused, the share of requests that race a different one under the same id.
 const RIVALS: f64 = 0.1;
 
 /// A bookmark, and what it stands for.
 #[derive(Clone, Debug, Default)]
-struct Session {
+struct TrackedBookmark {
     bookmark: Option<Bookmark>,
-    cover: Cover,
+    cover: ExpectedBookmark,
 }
 
 /// A client's name and sequence. Clients that share one have several requests in flight under it.
 #[derive(Debug)]
-struct Identity {
+struct ClientIdentity {
     name: String,
     last: u64,
     unsettled: BTreeSet<u64>,
     /// Whether it tells the cluster what it will never resend.
     settles: bool,
-    token: Option<Token>,
+    token: Option<SimToken>,
 }
 
 /// A write or a transaction, ready to be sent any number of times.
 #[derive(Clone, Debug)]
-struct Errand {
+struct ClientOperation {
     call: Call,
-    session: Session,
+    session: TrackedBookmark,
     /// Where it was first sent.
     home: Region,
     /// Some send may yet take effect.
     in_doubt: bool,
 }
 
-pub(crate) struct Client {
+pub(crate) struct SimClient {
     sim: Sim,
-    dice: Dice,
+    rng: SimRng,
     region: Region,
-    identity: Rc<RefCell<Identity>>,
-    session: Session,
+    identity: Rc<RefCell<ClientIdentity>>,
+    session: TrackedBookmark,
     /// Where clients leave their bookmarks for each other.
-    noticeboard: Rc<RefCell<Session>>,
+    shared_bookmarks: Rc<RefCell<TrackedBookmark>>,
     /// A probe keeps to one gateway until that fails it.
     turn: usize,
     /// How far it has watched.
     cursor: Option<Position>,
-    /// Its errands whose outcomes are still unknown, and those that it knows the end of.
-    doubts: Vec<Errand>,
-    finished: Vec<Errand>,
+    /// Its operations whose outcomes are still unknown, and those that it knows the end of.
+    unknown_outcomes: Vec<ClientOperation>,
+    finished: Vec<ClientOperation>,
 }
 
 /// Starts the plan's clients. They work until `end`, and then settle every unknown outcome.
-pub(crate) fn start(sim: &Sim, end: Duration) -> Vec<Handle> {
-    let noticeboard: Rc<RefCell<Session>> = Rc::default();
-    let mut clients: Vec<Client> = Vec::new();
+pub(crate) fn start(sim: &Sim, end: Duration) -> Vec<TaskHandle> {
+    let noticeboard: Rc<RefCell<TrackedBookmark>> = Rc::default();
+    let mut clients: Vec<SimClient> = Vec::new();
     for region in sim.plan.cluster.regions() {
         for number in 0..sim.plan.clients_per_region {
-            let mut client = Client::new(sim, region, &format!("client-{number}"));
-            client.noticeboard = noticeboard.clone();
-            if let Some(twin) = clients.last().filter(|_| client.dice.chance(0.3)) {
+            let mut client = SimClient::new(sim, region, &format!("client-{number}"));
+            client.shared_bookmarks = noticeboard.clone();
+            if let Some(twin) = clients.last().filter(|_| client.rng.chance(0.3)) {
                 client.identity = twin.identity.clone();
-            } else if sim.plan.tokens && client.dice.chance(0.7) {
+            } else if sim.plan.tokens && client.rng.chance(0.7) {
                 // They all go by one name, and count from 1. Only their holders keep them apart.
                 let identity = &mut *client.identity.borrow_mut();
                 let holder = std::mem::replace(&mut identity.name, "desk".into());
-                identity.token = Some(Token::draw(&mut client.dice, &holder));
+                identity.token = Some(SimToken::draw(&mut client.rng, &holder));
             }
             clients.push(client);
         }
@@ -101,51 +101,52 @@ pub(crate) fn start(sim: &Sim, end: Duration) -> Vec<Handle> {
     clients.into_iter().map(|client| sim.spawn(client.work_until(end))).collect()
 }
 
-impl Client {
+impl SimClient {
     pub(crate) fn new(sim: &Sim, region: Region, name: &str) -> Self {
-        let mut dice = sim.dice();
-        let (name, settles) = (format!("r{region}-{name}"), dice.chance(0.6));
+        let mut rng = sim.rng();
+        let (name, settles) = (format!("r{region}-{name}"), rng.chance(0.6));
         Self {
             identity: Rc::new(
-                Identity { name, last: 0, unsettled: BTreeSet::new(), settles, token: None }.into(),
+                ClientIdentity { name, last: 0, unsettled: BTreeSet::new(), settles, token: None }
+                    .into(),
             ),
             sim: sim.clone(),
-            dice,
+            rng,
             region,
-            session: Session::default(),
-            noticeboard: Rc::default(),
+            session: TrackedBookmark::default(),
+            shared_bookmarks: Rc::default(),
             turn: 0,
             cursor: None,
-            doubts: Vec::new(),
+            unknown_outcomes: Vec::new(),
             finished: Vec::new(),
         }
     }
 
     async fn work_until(mut self, end: Duration) {
         while self.sim.now() < end {
-            let habit = self.dice.pick(&self.sim.plan.habits);
-            self.act(habit).await;
-            self.pause(self.sim.plan.pace).await;
+            let action = self.rng.pick(&self.sim.plan.actions);
+            self.act(action).await;
+            self.pause(self.sim.plan.interval).await;
         }
-        for mut errand in std::mem::take(&mut self.doubts) {
-            while self.send(&mut errand).await.is_err_and(|error| !is_final(&error)) {
+        for mut operation in std::mem::take(&mut self.unknown_outcomes) {
+            while self.send(&mut operation).await.is_err_and(|error| !is_final(&error)) {
                 self.pause(Duration::from_millis(500)).await;
             }
-            self.sim.world().tally.note("client: unknown outcome settled");
+            self.sim.world().coverage.note("client: unknown outcome settled");
         }
     }
 
     async fn pause(&mut self, most: Duration) {
-        self.sim.sleep(self.dice.up_to(most)).await;
+        self.sim.sleep(self.rng.up_to(most)).await;
     }
 
-    fn stamp(&mut self) -> Stamp {
+    fn idempotency_key(&mut self) -> IdempotencyKey {
         let identity = &mut *self.identity.borrow_mut();
         identity.last += 1;
         identity.unsettled.insert(identity.last);
         let oldest = identity.unsettled.first().filter(|_| identity.settles);
         let id = RequestId { client: identity.name.as_str().into(), sequence: identity.last };
-        Stamp::new(id, oldest.copied().unwrap_or(0))
+        IdempotencyKey::new(id, oldest.copied().unwrap_or(0))
     }
 
     /// `None` if its token forbids the call.
@@ -156,32 +157,37 @@ impl Client {
         }
     }
 
-    fn errand(&self, call: Call) -> Option<Errand> {
+    fn operation(&self, call: Call) -> Option<ClientOperation> {
         let call = self.admit(call)?;
-        Some(Errand { call, session: self.session.clone(), home: self.region, in_doubt: false })
+        Some(ClientOperation {
+            call,
+            session: self.session.clone(),
+            home: self.region,
+            in_doubt: false,
+        })
     }
 
     /// Sends a write or a transaction, and resends it a few times if that is safe.
     async fn submit(&mut self, call: Call) -> Option<Reply> {
-        let sequence = stamp_of(&call).map(|stamp| stamp.id.sequence);
-        let Some(mut errand) = self.errand(call) else {
+        let sequence = idempotency_key_of(&call).map(|idempotency_key| idempotency_key.id.sequence);
+        let Some(mut operation) = self.operation(call) else {
             let identity = &mut *self.identity.borrow_mut();
             identity.unsettled.remove(&sequence?);
             return None;
         };
         let Some(sequence) = sequence else {
-            return self.send(&mut errand).await.ok();
+            return self.send(&mut operation).await.ok();
         };
-        if self.dice.chance(ECHOES) {
-            let region = self.resend_region(&errand);
-            self.echo(&errand, region, Duration::from_secs(4));
+        if self.rng.chance(DUPLICATES) {
+            let region = self.resend_region(&operation);
+            self.duplicate(&operation, region, Duration::from_secs(4));
         }
-        if self.sim.plan.habits.contains(&Habit::Reuse) && self.dice.chance(RIVALS) {
-            self.reuse_id(&errand, Duration::from_millis(10));
+        if self.sim.plan.actions.contains(&ClientAction::Reuse) && self.rng.chance(RIVALS) {
+            self.reuse_id(&operation, Duration::from_millis(10));
         }
         let mut reply = None;
-        for _ in 0..self.dice.within(1..=PERSISTENCE) {
-            reply = self.send(&mut errand).await.ok();
+        for _ in 0..self.rng.within(1..=MAX_RESENDS) {
+            reply = self.send(&mut operation).await.ok();
             if reply.is_some() {
                 break;
             }
@@ -189,38 +195,39 @@ impl Client {
         }
         // Few outcomes have values that are too large to remember, so those are all sent again.
         if matches!(&reply, Some(Reply::Transact(outcome)) if outcome.abridged() != *outcome) {
-            let region = self.resend_region(&errand);
-            self.echo(&errand, region, Duration::ZERO);
+            let region = self.resend_region(&operation);
+            self.duplicate(&operation, region, Duration::ZERO);
         }
-        if reply.is_none() && errand.in_doubt && self.dice.chance(0.8) {
-            self.doubts.push(errand);
+        if reply.is_none() && operation.in_doubt && self.rng.chance(0.8) {
+            self.unknown_outcomes.push(operation);
         } else {
             self.identity.borrow_mut().unsettled.remove(&sequence);
-            self.finished.push(errand);
+            self.finished.push(operation);
         }
         reply
     }
 
-    async fn send(&mut self, errand: &mut Errand) -> Result<Reply, Error> {
-        let region = if errand.in_doubt { self.resend_region(errand) } else { errand.home };
-        let (request, context) = self.request(errand.call.clone(), &errand.session);
+    async fn send(&mut self, operation: &mut ClientOperation) -> Result<Reply, Error> {
+        let region =
+            if operation.in_doubt { self.resend_region(operation) } else { operation.home };
+        let (request, context) = self.request(operation.call.clone(), &operation.session);
         let gateway = self.gateway(region);
         let (_, mut answer) = self.sim.call(gateway, request, context).await;
-        if self.dice.chance(LOST_ANSWERS) {
+        if self.rng.chance(LOST_ANSWERS) {
             answer = Err(Error::new(Code::Unknown, "the answer was lost"));
         }
-        errand.in_doubt |= answer.as_ref().is_err_and(|error| error.code == Code::Unknown);
-        let response = answer.inspect_err(|error| self.drop_if_lost(&mut errand.session, error))?;
+        operation.in_doubt |= answer.as_ref().is_err_and(|error| error.code == Code::Unknown);
+        let response =
+            answer.inspect_err(|error| self.drop_if_lost(&mut operation.session, error))?;
         // Its bookmark covers only what the client knew when it first sent the request.
-        self.session = errand.session.clone();
-        Ok(self.learn(&errand.call, response))
+        self.session = operation.session.clone();
+        Ok(self.learn(&operation.call, response))
     }
 
-    /// Sends an errand once more, within `delay`, and does not wait.
-    fn echo(&mut self, errand: &Errand, region: Region, delay: Duration) {
-        let (request, context) = self.request(errand.call.clone(), &errand.session);
-        let (sim, gateway, delay) =
-            (self.sim.clone(), self.gateway(region), self.dice.up_to(delay));
+    /// Sends an operation once more, within `delay`, and does not wait.
+    fn duplicate(&mut self, operation: &ClientOperation, region: Region, delay: Duration) {
+        let (request, context) = self.request(operation.call.clone(), &operation.session);
+        let (sim, gateway, delay) = (self.sim.clone(), self.gateway(region), self.rng.up_to(delay));
         self.sim.spawn(async move {
             sim.sleep(delay).await;
             sim.world().call(gateway, request, context, None);
@@ -228,8 +235,12 @@ impl Client {
     }
 
     /// Promise 8: a transaction may be resent anywhere, and a plain write only where it first went.
-    fn resend_region(&mut self, errand: &Errand) -> Region {
-        if matches!(errand.call, Call::Transact { .. }) { self.any_region() } else { errand.home }
+    fn resend_region(&mut self, operation: &ClientOperation) -> Region {
+        if matches!(operation.call, Call::Transact { .. }) {
+            self.any_region()
+        } else {
+            operation.home
+        }
     }
 
     /// Makes a call that changes nothing.
@@ -237,7 +248,8 @@ impl Client {
         let call = self.admit(call)?;
         let (request, context) = self.request(call.clone(), &self.session.clone());
         let gateway = self.gateway(self.region);
-        let (id, answer) = self.sim.call(gateway, request, Context { continues, ..context }).await;
+        let (id, answer) =
+            self.sim.call(gateway, request, CallContext { continues, ..context }).await;
         if let Err(error) = &answer {
             let mut session = std::mem::take(&mut self.session);
             self.drop_if_lost(&mut session, error);
@@ -247,40 +259,40 @@ impl Client {
     }
 
     /// Goes on without the regional acks in a bookmark that has been refused.
-    fn drop_if_lost(&self, session: &mut Session, error: &Error) {
+    fn drop_if_lost(&self, session: &mut TrackedBookmark, error: &Error) {
         let mut world = self.sim.world();
         if error.code == Code::Invalid && world.oracle.covers_a_loss(session.bookmark.as_ref()) {
-            world.tally.note("rebuild: bookmark refused");
+            world.coverage.note("rebuild: bookmark refused");
             session.bookmark.iter_mut().for_each(|bookmark| bookmark.unmerged.clear());
             session.cover.writes.clear();
         }
     }
 
-    fn request(&mut self, call: Call, session: &Session) -> (Request, Context) {
-        let timeout = Duration::from_millis(self.dice.pick(&[80, 400, 1_000, 1_000, 1_000, 2_500]));
+    fn request(&mut self, call: Call, session: &TrackedBookmark) -> (CallRequest, CallContext) {
+        let timeout = Duration::from_millis(self.rng.pick(&[80, 400, 1_000, 1_000, 1_000, 2_500]));
         // Whoever lives seconds from the next region learns to wait longer.
         let timeout = timeout * (1 + (2 * self.sim.plan.longest_round_trip()).as_secs() as u32);
         let token = self.identity.borrow().token.clone();
-        let context = Context { cover: session.cover.clone(), token, ..Context::default() };
-        (Request { call, bookmark: session.bookmark.clone(), timeout }, context)
+        let context = CallContext { cover: session.cover.clone(), token, ..CallContext::default() };
+        (CallRequest { call, bookmark: session.bookmark.clone(), timeout }, context)
     }
 
-    fn learn(&mut self, call: &Call, Response { reply, bookmark }: Response) -> Reply {
-        let Session { bookmark: known, cover } = &mut self.session;
+    fn learn(&mut self, call: &Call, CallResponse { reply, bookmark }: CallResponse) -> Reply {
+        let TrackedBookmark { bookmark: known, cover } = &mut self.session;
         *known = Some(bookmark);
         cover.position = cover.position.max(position_in(&reply));
         if reply == (Reply::Write { position: None }) {
-            cover.writes.extend(Tag::of_call(call));
+            cover.writes.extend(OperationId::of_call(call));
         }
         reply
     }
 
     fn gateway(&mut self, region: Region) -> Peer {
-        self.dice.pick(&self.sim.plan.cluster.gateways(region))
+        self.rng.pick(&self.sim.plan.cluster.gateways(region))
     }
 
     fn any_region(&mut self) -> Region {
-        Region(self.dice.below(self.sim.plan.cluster.regions().len()) as u8)
+        Region(self.rng.below(self.sim.plan.cluster.regions().len()) as u8)
     }
 }
 

@@ -2,47 +2,47 @@
 
 use std::time::Duration;
 
-use meridian_model::api::{Ack, At, Call, Code, Reply, Response};
-use meridian_model::query::{Filter, Search};
+use meridian_model::api::{Ack, At, Call, CallResponse, Code, Reply};
+use meridian_model::query::{KeyFilter, Search};
 use meridian_model::{
-    Edit, Intent, Key, Outcome, Peer, Position, Read, Region, Selection, StoreKind, Target,
-    Transaction, Value,
+    Edit, Key, Outcome, Peer, Position, Read, Region, Selection, StoreKind, Transaction, Value,
+    WriteIntent, WriteTarget,
 };
 
-use super::{Client, Session, cargo};
+use super::{SimClient, TrackedBookmark, data};
 use crate::tasks::Sim;
 
 /// The longest that one fault may keep a region that it spares from a final answer.
 const STALL: Duration = Duration::from_secs(4);
 /// By this long after a cut, the region knows of it.
 const NOTICE: Duration = Duration::from_secs(2);
-pub(crate) const LONG_THOUGHT: Duration = Duration::from_secs(60);
+pub(crate) const LONG_THINK_TIME: Duration = Duration::from_secs(60);
 const TIMEOUT: Duration = Duration::from_secs(1);
-const PACE: Duration = Duration::from_millis(150);
+const INTERVAL: Duration = Duration::from_millis(150);
 
 /// Promise 19: until `end`, this region gives final answers.
 pub(crate) async fn final_answers(sim: Sim, region: Region, end: Duration, needs_store: bool) {
-    let mut client = Client::new(&sim, region, "probe");
+    let mut client = SimClient::new(&sim, region, "probe");
     while sim.now() < end {
         for ack in [Ack::Global, Ack::Regional] {
             let write = client.plain_write(ack);
-            client.insist(write, sim.now()).await;
+            client.retry_until_answered(write, sim.now()).await;
         }
         let start = sim.now();
         loop {
             let transaction = client.transaction(needs_store);
-            match client.insist(transaction, start).await {
+            match client.retry_until_answered(transaction, start).await {
                 Reply::Transact(Outcome::Expired { .. }) => {}
                 _ => break,
             }
         }
-        sim.sleep(PACE).await;
+        sim.sleep(INTERVAL).await;
     }
 }
 
 /// What a gateway may be owed under promise 19.
 #[derive(Clone, Copy, Debug, PartialEq)]
-pub(crate) enum Duty {
+pub(crate) enum RequiredService {
     /// To each stripe in turn.
     Writes(Ack),
     Transactions,
@@ -52,52 +52,63 @@ pub(crate) enum Duty {
 
 /// Promise 19, to the letter: until `end`, no call to this gateway goes for longer than `stall`
 /// without a final answer.
-pub(crate) async fn held_to(sim: Sim, gateway: Peer, duty: Duty, stall: Duration, end: Duration) {
-    let mut client = Client::new(&sim, gateway.region(), &format!("{gateway}-{duty:?}"));
+pub(crate) async fn held_to(
+    sim: Sim,
+    gateway: Peer,
+    duty: RequiredService,
+    stall: Duration,
+    end: Duration,
+) {
+    let mut client = SimClient::new(&sim, gateway.region(), &format!("{gateway}-{duty:?}"));
     let cluster = &sim.plan.cluster;
     let key_in = |shard| {
         let mut keys = (0..).map(|nth| Key::from(format!("shipment/{nth}")));
         keys.find(|key| cluster.shard_of(StoreKind::Kv, key) == shard).expect("it is endless")
     };
     let keys: Vec<Key> = cluster.shards(StoreKind::Kv).map(key_in).collect();
-    let (mut turns, mut session) = (keys.iter().cycle(), Session::default());
+    let (mut turns, mut session) = (keys.iter().cycle(), TrackedBookmark::default());
     while sim.now() < end {
         let due = sim.now() + stall;
-        let call = |client: &mut Client, entity| match duty {
-            Duty::Writes(ack) => {
-                let changes = cargo::changes(&mut client.dice, None);
-                Call::Write { stamp: Some(client.stamp()), entity, changes, ack }
+        let call = |client: &mut SimClient, entity| match duty {
+            RequiredService::Writes(ack) => {
+                let changes = data::changes(&mut client.rng, None);
+                Call::Write {
+                    idempotency_key: Some(client.idempotency_key()),
+                    entity,
+                    changes,
+                    ack,
+                }
             }
-            Duty::Transactions => client.transaction(false),
-            Duty::ReadThenCommit => client.transaction(true),
+            RequiredService::Transactions => client.transaction(false),
+            RequiredService::ReadThenCommit => client.transaction(true),
         };
         let entity = turns.next().expect("it is endless");
         loop {
             let call = call(&mut client, entity.clone());
-            let response = client.demand(gateway, call, &Session::default(), due).await;
+            let response = client.demand(gateway, call, &TrackedBookmark::default(), due).await;
             session.bookmark = Some(response.bookmark);
             if !matches!(response.reply, Reply::Transact(Outcome::Expired { .. })) {
                 break;
             }
         }
-        if matches!(duty, Duty::ReadThenCommit) {
+        if matches!(duty, RequiredService::ReadThenCommit) {
             let entities = keys.iter().map(|key| (key.clone(), Selection::All)).collect();
             let read = Call::Read { entities, at: At::Recent };
             client.demand(gateway, read, &session, sim.now() + stall).await;
         }
-        sim.sleep(client.dice.up_to(stall / 4)).await;
+        sim.sleep(client.rng.up_to(stall / 4)).await;
     }
 }
 
 /// Promise 5: from now until `end`, this region is cut off, and does all that it still can.
 pub(crate) async fn while_cut_off(sim: Sim, region: Region, end: Duration) {
-    let mut client = Client::new(&sim, region, "castaway");
+    let mut client = SimClient::new(&sim, region, "castaway");
     let known = sim.now() + NOTICE;
     while sim.now() + TIMEOUT < end {
         let write = client.plain_write(Ack::Regional);
-        client.insist(write, sim.now()).await;
-        let entities = vec![(cargo::entity(&mut client.dice), Selection::All)];
-        client.insist(Call::Read { entities, at: At::Recent }, sim.now()).await;
+        client.retry_until_answered(write, sim.now()).await;
+        let entities = vec![(data::entity(&mut client.rng), Selection::All)];
+        client.retry_until_answered(Call::Read { entities, at: At::Recent }, sim.now()).await;
         for call in [client.transaction(false), client.plain_write(Ack::Global)] {
             if (known..end - TIMEOUT).contains(&sim.now()) {
                 let start = sim.now();
@@ -106,71 +117,70 @@ pub(crate) async fn while_cut_off(sim: Sim, region: Region, end: Duration) {
                 assert!(prompt, "cut-off r{region} did not refuse promptly: {answer:?}");
             }
         }
-        sim.sleep(PACE).await;
+        sim.sleep(INTERVAL).await;
     }
 }
 
 /// A read that is a minute old, of something that nobody has written since, still commits.
 pub(crate) async fn slow_reader(sim: Sim) {
-    let mut client = Client::new(&sim, Region(0), "thinker");
-    let (entity, attributes) = (cargo::entity(&mut client.dice), Selection::only(["unwritten"]));
+    let mut client = SimClient::new(&sim, Region(0), "thinker");
+    let (entity, attributes) = (data::entity(&mut client.rng), Selection::only(["unwritten"]));
     let reads = vec![Read { entity, attributes, position: sim.world().oracle.head() }];
-    sim.sleep(LONG_THOUGHT).await;
+    sim.sleep(LONG_THINK_TIME).await;
     let transaction = Transaction { reads, ..Transaction::default() };
-    let call = Call::Transact { stamp: Some(client.stamp()), transaction };
+    let call = Call::Transact { idempotency_key: Some(client.idempotency_key()), transaction };
     // Only the entity's removal can overtake it, and the oracle knows whether there was one.
-    let reply = client.insist(call, sim.now()).await;
+    let reply = client.retry_until_answered(call, sim.now()).await;
     if matches!(reply, Reply::Transact(outcome) if outcome.is_committed()) {
-        sim.world().tally.note("client: a minute-old read committed");
+        sim.world().coverage.note("client: a minute-old read committed");
     }
 }
 
 /// Asks every store of one region for all that it has, so that the oracle sees the end state.
 pub(crate) async fn audit(sim: Sim, region: Region) {
-    let mut client = Client::new(&sim, region, "auditor");
+    let mut client = SimClient::new(&sim, region, "auditor");
     let (at, limit) = (At::AtLeast(sim.world().oracle.head()), 1_000);
     let search = Search { text: "fish".into(), ..Search::default() };
     let mut calls = vec![
         Call::Verify { resume: None },
-        Call::Scan { filter: Filter::default(), after: None, after_attribute: None, limit, at },
+        Call::Scan { filter: KeyFilter::default(), after: None, after_attribute: None, limit, at },
         Call::Search { search, limit, page: None, at },
     ];
-    let entities = (0..4).map(|_| cargo::entity(&mut client.dice));
+    let entities = (0..4).map(|_| data::entity(&mut client.rng));
     calls.extend(entities.map(|entity| Call::History { entity, limit, page: None, at }));
     for call in calls {
         while !client.page_through(call.clone(), usize::MAX).await {}
     }
     // The stream may have dropped its oldest events, and then the error is checked instead.
-    let events = Call::Events { filter: Filter::default(), after: Some(Position::ZERO), limit };
+    let events = Call::Events { filter: KeyFilter::default(), after: Some(Position::ZERO), limit };
     client.ask(events, None).await;
 }
 
-impl Client {
+impl SimClient {
     fn plain_write(&mut self, ack: Ack) -> Call {
-        let (entity, changes) =
-            (cargo::entity(&mut self.dice), cargo::changes(&mut self.dice, None));
-        Call::Write { stamp: Some(self.stamp()), entity, changes, ack }
+        let (entity, changes) = (data::entity(&mut self.rng), data::changes(&mut self.rng, None));
+        Call::Write { idempotency_key: Some(self.idempotency_key()), entity, changes, ack }
     }
 
     /// An addition needs the key-value store and a screen; setting a value needs neither.
     fn transaction(&mut self, needs_store: bool) -> Call {
         let edit = if needs_store { Edit::Add } else { Edit::Set };
-        let target = Target::Key(Key::from(format!("probe/{}", self.dice.below(8))));
+        let target = WriteTarget::Key(Key::from(format!("probe/{}", self.rng.below(8))));
         let edits = vec![("weight".into(), edit(Value::Integer(1)))];
-        let writes = vec![Intent { target, remove: false, edits }];
+        let writes = vec![WriteIntent { target, remove: false, edits }];
         let transaction = Transaction { writes, ..Transaction::default() };
-        Call::Transact { stamp: Some(self.stamp()), transaction }
+        Call::Transact { idempotency_key: Some(self.idempotency_key()), transaction }
     }
 
     /// Tries the region's gateways in turn until one answers, which must be soon after `start`.
-    async fn insist(&mut self, call: Call, start: Duration) -> Reply {
+    async fn retry_until_answered(&mut self, call: Call, start: Duration) -> Reply {
         loop {
             let answer = self.attempt(call.clone()).await;
             let (region, waited) = (self.region, self.sim.now() - start);
             assert!(waited <= STALL, "r{region} stalled for {waited:?}: {call:?} got {answer:?}");
             match answer {
                 Ok(reply) => return reply,
-                Err(_) => self.sim.sleep(PACE / 3).await,
+                Err(_) => self.sim.sleep(INTERVAL / 3).await,
             }
         }
     }
@@ -180,9 +190,9 @@ impl Client {
         &mut self,
         gateway: Peer,
         call: Call,
-        session: &Session,
+        session: &TrackedBookmark,
         due: Duration,
-    ) -> Response {
+    ) -> CallResponse {
         loop {
             let (mut request, context) = self.request(call.clone(), session);
             request.timeout = due.saturating_sub(self.sim.now()) + TIMEOUT;
@@ -193,13 +203,13 @@ impl Client {
             );
             match answer {
                 Ok(response) => return response,
-                Err(_) => self.sim.sleep(PACE / 3).await,
+                Err(_) => self.sim.sleep(INTERVAL / 3).await,
             }
         }
     }
 
     async fn attempt(&mut self, call: Call) -> Result<Reply, Code> {
-        let (mut request, context) = self.request(call, &Session::default());
+        let (mut request, context) = self.request(call, &TrackedBookmark::default());
         request.timeout = TIMEOUT;
         let gateways = self.sim.plan.cluster.gateways(self.region);
         let (_, answer) =

@@ -3,26 +3,26 @@
 use std::time::Duration;
 
 use meridian_model::api::{Ack, Call};
-use meridian_model::{Target, Transaction};
+use meridian_model::{Transaction, WriteTarget};
 
-use super::{Client, Errand, cargo};
+use super::{ClientOperation, SimClient, data};
 
-impl Client {
-    /// Sends a different request of the same kind under the errand's id, within `delay`.
-    pub(super) fn reuse_id(&mut self, errand: &Errand, delay: Duration) {
+impl SimClient {
+    /// Sends a different request of the same kind under the operation's id, within `delay`.
+    pub(super) fn reuse_id(&mut self, operation: &ClientOperation, delay: Duration) {
         let (name, value) = self.serial();
-        let call = match errand.call.clone() {
-            Call::Write { stamp, entity, ack, .. } => {
+        let call = match operation.call.clone() {
+            Call::Write { idempotency_key, entity, ack, .. } => {
                 let entity =
-                    if self.dice.chance(0.7) { entity } else { cargo::entity(&mut self.dice) };
-                let changes = cargo::changes(&mut self.dice, Some((name, value)));
-                Call::Write { stamp, entity, changes, ack }
+                    if self.rng.chance(0.7) { entity } else { data::entity(&mut self.rng) };
+                let changes = data::changes(&mut self.rng, Some((name, value)));
+                Call::Write { idempotency_key, entity, changes, ack }
             }
-            Call::Transact { stamp, transaction: Transaction { reads, .. } } => {
-                let target = Target::Key(cargo::entity(&mut self.dice));
-                let writes = vec![cargo::set(target, &name, Some(value))];
+            Call::Transact { idempotency_key, transaction: Transaction { reads, .. } } => {
+                let target = WriteTarget::Key(data::entity(&mut self.rng));
+                let writes = vec![data::set(target, &name, Some(value))];
                 Call::Transact {
-                    stamp,
+                    idempotency_key,
                     transaction: Transaction { reads, writes, ..Default::default() },
                 }
             }
@@ -30,19 +30,19 @@ impl Client {
         };
         // The stamp has been through the door already.
         if self.admit(call.clone()).is_some() {
-            let region = if self.dice.chance(0.8) { errand.home } else { self.any_region() };
-            self.echo(&Errand { call, ..errand.clone() }, region, delay);
+            let region = if self.rng.chance(0.8) { operation.home } else { self.any_region() };
+            self.duplicate(&ClientOperation { call, ..operation.clone() }, region, delay);
         }
     }
 
     /// The same write, perhaps with its attributes in another order, or asking for another ack.
-    pub(super) fn respelled(&mut self, mut errand: Errand) -> Errand {
-        if let Call::Write { changes, ack, .. } = &mut errand.call
-            && self.dice.chance(0.5)
+    pub(super) fn respelled(&mut self, mut operation: ClientOperation) -> ClientOperation {
+        if let Call::Write { changes, ack, .. } = &mut operation.call
+            && self.rng.chance(0.5)
         {
             *changes = Vec::from_iter(changes.iter()).into_iter().rev().collect();
-            *ack = self.dice.pick(&[Ack::Global, Ack::Regional]);
+            *ack = self.rng.pick(&[Ack::Global, Ack::Regional]);
         }
-        errand
+        operation
     }
 }

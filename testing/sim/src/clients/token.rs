@@ -1,17 +1,18 @@
 //! Some clients hold tokens, and their calls go through the real door.
 //!
 //! The door can only turn a call away, or give it a fence and a scoped id to carry. Whether those
-//! hold is decided far from it: by a judge at the commit, by each shard of the index, and by the
-//! tables of ids. The oracle is told what the token allows, and never believes the call's own fence.
+//! hold is decided far from it: by a certifier at the commit, by each shard of the index, and by
+//! the tables of ids. The oracle is told what the token allows, and never believes the call's own
+//! fence.
 
 use std::num::NonZeroU32;
 
-use meridian_api::trust::{Grant, Quota, Rights};
+use meridian_api::trust::{Claims, Quota, Rights};
 use meridian_model::Key;
 use meridian_model::api::Call;
 use serde_json::json;
 
-use crate::dice::Dice;
+use crate::rng::SimRng;
 
 /// Each leaves out a few entities, so that most calls get in and some pointers lead outside.
 const PREFIXES: [&[&str]; 4] = [
@@ -22,15 +23,15 @@ const PREFIXES: [&[&str]; 4] = [
 ];
 
 #[derive(Clone, Debug)]
-pub(crate) struct Token(Grant);
+pub(crate) struct SimToken(Claims);
 
-impl Token {
-    pub(super) fn draw(dice: &mut Dice, holder: &str) -> Self {
+impl SimToken {
+    pub(super) fn draw(rng: &mut SimRng, holder: &str) -> Self {
         let [read, write] =
-            [(); 2].map(|()| dice.pick(&PREFIXES).iter().map(|it| Key::from(*it)).collect());
+            [(); 2].map(|()| rng.pick(&PREFIXES).iter().map(|it| Key::from(*it)).collect());
         let rights = Rights { read, write, ..Rights::default() };
         // A few requests that are not settled will fill it.
-        let ids_kib = NonZeroU32::new(dice.pick(&[0, 1, 1, 2]));
+        let ids_kib = NonZeroU32::new(rng.pick(&[0, 1, 1, 2]));
         let claims = json!({
             "sub": holder, "exp": u64::MAX, "aud": "", "generation": 0,
             "rights": rights, "quota": Quota { ids_kib, ..Quota::default() },

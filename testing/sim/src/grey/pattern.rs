@@ -6,16 +6,16 @@ use std::time::Duration;
 use meridian_model::{Cluster, Region};
 use meridian_protocol::status::Status;
 
-use crate::dice::Dice;
-use crate::plan::Plan;
+use crate::plan::SimPlan;
+use crate::rng::SimRng;
 use crate::tasks::Sim;
-use crate::world::{Node, World, regions_of_nodes};
+use crate::world::{NodeIndex, World, regions_of_nodes};
 
 /// The longest round trip between regions that promise 19 covers.
 pub(super) const FURTHEST: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Ailment {
+pub(super) enum NodeFault {
     Paused,
     Down,
     SlowDisk,
@@ -26,74 +26,74 @@ pub(super) enum Ailment {
 
 /// Links go from one node to another, so each direction fails by itself.
 #[derive(Clone, Debug, Default)]
-pub(crate) struct Pattern {
-    pub(super) sick: BTreeMap<Node, Ailment>,
-    pub(super) broken: BTreeSet<(Node, Node)>,
+pub(crate) struct GreyPattern {
+    pub(super) sick: BTreeMap<NodeIndex, NodeFault>,
+    pub(super) broken: BTreeSet<(NodeIndex, NodeIndex)>,
     /// Added to a link's usual delay.
-    pub(super) slowed: BTreeMap<(Node, Node), Duration>,
+    pub(super) slowed: BTreeMap<(NodeIndex, NodeIndex), Duration>,
     /// All the links between two regions have this round trip, if that is longer than their usual one.
     pub(super) rerouted: BTreeMap<BTreeSet<Region>, Duration>,
 }
 
-impl Pattern {
+impl GreyPattern {
     /// Mostly a few faults, which leave somebody owed, and now and then very many.
     pub(crate) fn draw(sim: &Sim) -> Self {
-        let (mut pattern, mut dice) = (Self::default(), sim.dice());
-        let targets = Targets::of(&sim.plan.cluster, &sim.world());
-        for _ in 0..dice.pick(&[1, 2, 2, 3, 3, 4, 6, 10]) {
-            pattern.add_fault(&targets, &mut dice);
+        let (mut pattern, mut rng) = (Self::default(), sim.rng());
+        let targets = GreyTargets::of(&sim.plan.cluster, &sim.world());
+        for _ in 0..rng.pick(&[1, 2, 2, 3, 3, 4, 6, 10]) {
+            pattern.add_fault(&targets, &mut rng);
         }
         pattern
     }
 
-    fn add_fault(&mut self, targets: &Targets, dice: &mut Dice) {
-        let victim = targets.victim(dice);
+    fn add_fault(&mut self, targets: &GreyTargets, rng: &mut SimRng) {
+        let victim = targets.victim(rng);
         let home = targets.regions[victim];
-        match dice.below(17) {
+        match rng.below(17) {
             0..=2 => {
-                use Ailment::{Down, FullDisk, Paused, SlowDisk, Starved};
-                let starved = Starved(dice.pick(&targets.regions));
+                use NodeFault::{Down, FullDisk, Paused, SlowDisk, Starved};
+                let starved = Starved(rng.pick(&targets.regions));
                 let ailments = [Paused, Paused, Down, SlowDisk, FullDisk, starved];
-                self.sick.insert(victim, dice.pick(&ailments));
+                self.sick.insert(victim, rng.pick(&ailments));
             }
             3 => {
-                let ailment = dice.pick(&[Ailment::Paused, Ailment::Down]);
+                let ailment = rng.pick(&[NodeFault::Paused, NodeFault::Down]);
                 self.sick.extend(targets.region(home).into_iter().map(|node| (node, ailment)));
             }
             4 => {
-                let round_trip = dice.millis(100..=3_000).min(FURTHEST);
-                for _ in 0..dice.pick(&[1, 2, 12]) {
-                    self.reroute([(); 2].map(|()| dice.pick(&targets.regions)), round_trip);
+                let round_trip = rng.millis(100..=3_000).min(FURTHEST);
+                for _ in 0..rng.pick(&[1, 2, 12]) {
+                    self.reroute([(); 2].map(|()| rng.pick(&targets.regions)), round_trip);
                 }
             }
             5 => {
-                let share = dice.pick(&[0.02, 0.05, 0.15]);
-                let all: Vec<Node> = (0..targets.regions.len()).collect();
+                let share = rng.pick(&[0.02, 0.05, 0.15]);
+                let all: Vec<NodeIndex> = (0..targets.regions.len()).collect();
                 for from in &all {
-                    self.sever(&[*from], &dice.some(&all, share));
+                    self.sever(&[*from], &rng.some(&all, share));
                 }
             }
             6..=8 => {
-                let (near, far) = (targets.side(victim, dice), targets.far_side(victim, dice));
-                let delay = dice.up_to(Duration::from_secs(3));
+                let (near, far) = (targets.side(victim, rng), targets.far_side(victim, rng));
+                let delay = rng.up_to(Duration::from_secs(3));
                 self.slow(&near, &far, delay);
-                self.slow(&far, &near, if dice.chance(0.7) { delay } else { Duration::ZERO });
+                self.slow(&far, &near, if rng.chance(0.7) { delay } else { Duration::ZERO });
             }
             9 => {
                 // A region keeps only some of its links abroad.
-                let (own, share) = (targets.region(home), dice.pick(&[0.3, 0.5, 0.7]));
-                let mut abroad: Vec<Node> = (0..targets.regions.len()).collect();
-                abroad.retain(|node| !own.contains(node));
+                let (own, share) = (targets.region(home), rng.pick(&[0.3, 0.5, 0.7]));
+                let mut remote: Vec<NodeIndex> = (0..targets.regions.len()).collect();
+                remote.retain(|node| !own.contains(node));
                 for node in own {
-                    let lost = dice.some(&abroad, share);
+                    let lost = rng.some(&remote, share);
                     self.sever(&[node], &lost);
                     self.sever(&lost, &[node]);
                 }
             }
             _ => {
-                let (near, far) = (targets.side(victim, dice), targets.far_side(victim, dice));
+                let (near, far) = (targets.side(victim, rng), targets.far_side(victim, rng));
                 let (outward, inward) =
-                    dice.pick(&[(true, true), (true, true), (true, false), (false, true)]);
+                    rng.pick(&[(true, true), (true, true), (true, false), (false, true)]);
                 self.sever(if outward { &near } else { &[] }, &far);
                 self.sever(if inward { &far } else { &[] }, &near);
             }
@@ -101,12 +101,12 @@ impl Pattern {
     }
 
     /// One way only.
-    pub(super) fn sever(&mut self, from: &[Node], to: &[Node]) {
+    pub(super) fn sever(&mut self, from: &[NodeIndex], to: &[NodeIndex]) {
         self.broken.extend(links(from, to));
     }
 
     /// One way only.
-    pub(super) fn slow(&mut self, from: &[Node], to: &[Node], delay: Duration) {
+    pub(super) fn slow(&mut self, from: &[NodeIndex], to: &[NodeIndex], delay: Duration) {
         self.slowed.extend(links(from, to).filter(|_| !delay.is_zero()).map(|link| (link, delay)));
     }
 
@@ -115,19 +115,25 @@ impl Pattern {
     }
 
     /// Between regions, leaving out what is added to the links of single machines.
-    pub(super) fn longest_round_trip(&self, plan: &Plan) -> Duration {
+    pub(super) fn longest_round_trip(&self, plan: &SimPlan) -> Duration {
         self.rerouted.values().copied().fold(plan.longest_round_trip(), Duration::max)
     }
 
     /// Inside a region, only what has been added to it.
-    pub(super) fn round_trip(&self, plan: &Plan, regions: &[Region], a: Node, b: Node) -> Duration {
+    pub(super) fn round_trip(
+        &self,
+        plan: &SimPlan,
+        regions: &[Region],
+        a: NodeIndex,
+        b: NodeIndex,
+    ) -> Duration {
         let added = self.delay(plan, regions, (a, b)) + self.delay(plan, regions, (b, a));
-        let is_abroad = regions[a] != regions[b];
-        if is_abroad { added + plan.round_trip(regions[a], regions[b]) } else { added }
+        let is_remote = regions[a] != regions[b];
+        if is_remote { added + plan.round_trip(regions[a], regions[b]) } else { added }
     }
 
     /// All that is added to the usual delay of a link.
-    fn delay(&self, plan: &Plan, regions: &[Region], link: (Node, Node)) -> Duration {
+    fn delay(&self, plan: &SimPlan, regions: &[Region], link: (NodeIndex, NodeIndex)) -> Duration {
         let (from, to) = (regions[link.0], regions[link.1]);
         let detour = self.rerouted.get(&[from, to].into());
         let detour = detour.map(|trip| trip.saturating_sub(plan.round_trip(from, to)) / 2);
@@ -136,11 +142,11 @@ impl Pattern {
 
     /// Inflicts it, waits, and mends it.
     pub(crate) async fn hold(&self, sim: &Sim, span: Duration) {
-        sim.world().tell(format_args!("FAULT {self:?}, for {span:.2?}"));
+        sim.world().narrate(format_args!("FAULT {self:?}, for {span:.2?}"));
         self.apply(sim, true);
         sim.sleep(span).await;
         self.apply(sim, false);
-        sim.world().tell(format_args!("MENDED the pattern"));
+        sim.world().narrate(format_args!("MENDED the pattern"));
     }
 
     fn apply(&self, sim: &Sim, begins: bool) {
@@ -148,48 +154,48 @@ impl Pattern {
         for (node, ailment) in &self.sick {
             for peer in plan.cluster.hosted_by(*node) {
                 match (ailment, begins) {
-                    (Ailment::Paused, true) => world.pause(peer),
-                    (Ailment::Paused, false) => world.resume(peer),
-                    (Ailment::Down, true) => world.crash(peer),
-                    (Ailment::Down, false) => world.restart(peer),
-                    (Ailment::SlowDisk, true) => world.slow_disk(peer),
-                    (Ailment::SlowDisk, false) => world.restore_disk_speed(peer),
-                    (Ailment::FullDisk, true) => world.fill_disk(peer),
-                    (Ailment::FullDisk, false) => world.free_disk(peer),
-                    (Ailment::Starved(of), _) => world.starve(peer, begins.then_some(*of)),
+                    (NodeFault::Paused, true) => world.pause(peer),
+                    (NodeFault::Paused, false) => world.resume(peer),
+                    (NodeFault::Down, true) => world.crash(peer),
+                    (NodeFault::Down, false) => world.restart(peer),
+                    (NodeFault::SlowDisk, true) => world.slow_disk(peer),
+                    (NodeFault::SlowDisk, false) => world.restore_disk_speed(peer),
+                    (NodeFault::FullDisk, true) => world.fill_disk(peer),
+                    (NodeFault::FullDisk, false) => world.free_disk(peer),
+                    (NodeFault::Starved(of), _) => world.starve(peer, begins.then_some(*of)),
                 }
             }
         }
         let regions = regions_of_nodes(&plan.cluster);
-        let all: Vec<Node> = (0..regions.len()).collect();
+        let all: Vec<NodeIndex> = (0..regions.len()).collect();
         for link @ (from, to) in links(&all, &all) {
             let (delay, is_broken) =
                 (self.delay(plan, &regions, link), self.broken.contains(&link));
             match (begins, is_broken) {
                 (true, true) => world.network.cut(from, to),
-                (false, true) => world.network.mend(from, to),
+                (false, true) => world.network.heal(from, to),
                 (true, false) => world.network.slow(from, to, delay),
-                (false, false) => world.network.hasten(from, to, delay),
+                (false, false) => world.network.speed_up(from, to, delay),
             }
         }
     }
 }
 
-fn links(from: &[Node], to: &[Node]) -> impl Iterator<Item = (Node, Node)> {
+fn links(from: &[NodeIndex], to: &[NodeIndex]) -> impl Iterator<Item = (NodeIndex, NodeIndex)> {
     from.iter().flat_map(|from| to.iter().map(|to| (*from, *to))).filter(|(from, to)| from != to)
 }
 
 /// The nodes that faults are aimed at.
-struct Targets {
+struct GreyTargets {
     /// For each node.
     regions: Vec<Region>,
     /// The merger's is there twice, since it leads most.
-    leaders: Vec<Node>,
+    leaders: Vec<NodeIndex>,
     /// The nodes of each region's hubs, and of each of its stripes.
-    groups: Vec<Vec<Node>>,
+    groups: Vec<Vec<NodeIndex>>,
 }
 
-impl Targets {
+impl GreyTargets {
     fn of(cluster: &Cluster, world: &World) -> Self {
         let host = |peer| cluster.host(peer).expect("it is in the cluster");
         let mut leaders = Vec::new();
@@ -199,50 +205,50 @@ impl Targets {
                 leaders.extend(vec![host(peer); nth + 1]);
             }
         }
-        let groups = cluster.regions().flat_map(|region| super::owed::groups(cluster, region));
+        let groups = cluster.regions().flat_map(|region| super::liveness::groups(cluster, region));
         Self { regions: regions_of_nodes(cluster), leaders, groups: groups.collect() }
     }
 
-    fn victim(&self, dice: &mut Dice) -> Node {
-        if !self.leaders.is_empty() && dice.chance(0.6) {
-            return dice.pick(&self.leaders);
+    fn victim(&self, rng: &mut SimRng) -> NodeIndex {
+        if !self.leaders.is_empty() && rng.chance(0.6) {
+            return rng.pick(&self.leaders);
         }
-        dice.below(self.regions.len())
+        rng.below(self.regions.len())
     }
 
-    fn region(&self, region: Region) -> Vec<Node> {
+    fn region(&self, region: Region) -> Vec<NodeIndex> {
         (0..self.regions.len()).filter(|node| self.regions[*node] == region).collect()
     }
 
     /// One end of the links that fail together: the victim, one of its groups, or its region.
-    fn side(&self, victim: Node, dice: &mut Dice) -> Vec<Node> {
+    fn side(&self, victim: NodeIndex, rng: &mut SimRng) -> Vec<NodeIndex> {
         let own: Vec<_> = self.groups.iter().filter(|group| group.contains(&victim)).collect();
-        match dice.below(8) {
-            0 if !own.is_empty() => dice.pick(&own).clone(),
+        match rng.below(8) {
+            0 if !own.is_empty() => rng.pick(&own).clone(),
             1 => self.region(self.regions[victim]),
             _ => vec![victim],
         }
     }
 
-    fn far_side(&self, victim: Node, dice: &mut Dice) -> Vec<Node> {
+    fn far_side(&self, victim: NodeIndex, rng: &mut SimRng) -> Vec<NodeIndex> {
         let (home, all) = (self.regions[victim], Vec::from_iter(0..self.regions.len()));
-        let is_local = |group: &&Vec<Node>| self.regions[group[0]] == home;
+        let is_local = |group: &&Vec<NodeIndex>| self.regions[group[0]] == home;
         let local: Vec<_> = self.groups.iter().filter(is_local).collect();
-        match dice.below(10) {
-            0 => vec![self.victim(dice)],
-            1 => vec![dice.pick(&self.region(home))],
-            2 => dice.some(&self.region(home), 0.4),
+        match rng.below(10) {
+            0 => vec![self.victim(rng)],
+            1 => vec![rng.pick(&self.region(home))],
+            2 => rng.some(&self.region(home), 0.4),
             3 | 4 => {
-                let group = dice.pick(&local);
-                dice.some(group, 0.5)
+                let group = rng.pick(&local);
+                rng.some(group, 0.5)
             }
             5 => {
-                let group = dice.pick(&self.groups);
-                dice.some(&group, 0.5)
+                let group = rng.pick(&self.groups);
+                rng.some(&group, 0.5)
             }
-            6 => self.region(dice.pick(&self.regions)),
+            6 => self.region(rng.pick(&self.regions)),
             7 => all.into_iter().filter(|node| self.regions[*node] != home).collect(),
-            8 => dice.some(&all, 0.5),
+            8 => rng.some(&all, 0.5),
             _ => all,
         }
     }

@@ -1,21 +1,22 @@
 //! Holds each reply against the model.
 //!
 //! Durability is checked at the moment of the reply. The rest waits for the scan to reach the
-//! reply's position, because a judge may speak of a ruling before it has written it down.
+//! reply's position, because a certifier may speak of a verdict batch before it has written it
+//! down.
 
-use meridian_model::api::{Ack, At, Call, Code, CopyDigest, Error, Reply, Response};
-use meridian_model::query::{Cell, Digest, EntityState, Filter, Search};
+use meridian_model::api::{Ack, At, Call, CallResponse, Code, CopyDigest, Error, Reply};
+use meridian_model::query::{Cell, Digest, EntityState, KeyFilter, Search};
 use meridian_model::{Entry, Key, Origin, Outcome, Position, Selection, StoreKind, Write};
 use meridian_roles::gateway::CallId;
 
 use super::ids::as_remembered;
-use super::{Asked, Oracle, Pages, Tag, stamp_of};
+use super::{OpenCall, OperationId, Oracle, PagedQuery, idempotency_key_of};
 use crate::clients::{is_about_quota, is_about_reuse};
 
 impl Oracle {
-    pub(crate) fn answered(&mut self, id: CallId, answer: &Result<Response, Error>) {
+    pub(crate) fn answered(&mut self, id: CallId, answer: &Result<CallResponse, Error>) {
         let asked = self.asked.remove(&id.0).expect("a call is answered once");
-        let (call, is_errand) = (&asked.call, Tag::of_call(&asked.call).is_some());
+        let (call, is_operation) = (&asked.call, OperationId::of_call(&asked.call).is_some());
         assert!(answer.is_err() || !asked.context.invalid, "bad input was accepted: {call:?}");
         let is_lost = self.covers_a_loss(answer.as_ref().ok().map(|response| &response.bookmark));
         let answer = answer.clone().map(|response| response.reply);
@@ -23,19 +24,19 @@ impl Oracle {
             (Call::Write { ack: Ack::Regional, .. }, Ok(Reply::Write { position: None })) => {
                 // Unless its log is doomed, or it was on its way while that was being closed.
                 if self.forks.logs.contains(&Origin { region: asked.region, epoch: asked.epoch }) {
-                    self.forks.doomed.extend(Tag::of_call(call));
+                    self.forks.doomed.extend(OperationId::of_call(call));
                 } else if !is_lost || asked.epoch == self.log.origin(asked.region).epoch {
                     self.check_regional_ack(&asked);
                 }
                 return;
             }
-            (_, Err(error)) if is_errand => return self.check_error(&asked, error),
+            (_, Err(error)) if is_operation => return self.check_error(&asked, error),
             (_, Err(_)) => {}
             (_, Ok(reply)) => {
                 // The log has seen to it that whatever has a position is synced in two regions.
                 let (position, head) = (position_in(reply), self.head());
                 assert!(position <= head, "not durable: the log ends at {head}, before {reply:?}");
-                if is_errand {
+                if is_operation {
                     self.acked = self.acked.max(position);
                 }
             }
@@ -56,7 +57,7 @@ impl Oracle {
         }
     }
 
-    fn check_reply(&mut self, id: CallId, asked: &Asked, reply: &Reply) {
+    fn check_reply(&mut self, id: CallId, asked: &OpenCall, reply: &Reply) {
         match (&asked.call, reply) {
             (Call::Write { .. }, &Reply::Write { position: Some(position) }) => {
                 self.check_global_ack(asked, &Outcome::Committed { position });
@@ -111,25 +112,25 @@ impl Oracle {
     }
 
     /// The ledger has seen to it that whatever is final is synced on a majority.
-    fn check_regional_ack(&mut self, asked: &Asked) {
-        let (tag, errand) = self.errand(Tag::of_call(&asked.call));
-        let sealed = errand.batch.is_some_and(|(region, stripe, batch)| {
+    fn check_regional_ack(&mut self, asked: &OpenCall) {
+        let (tag, operation) = self.operation(OperationId::of_call(&asked.call));
+        let sealed = operation.batch.is_some_and(|(region, stripe, batch)| {
             self.sealed.get(&(region, stripe)).is_some_and(|sealed| batch <= *sealed)
         });
         assert!(sealed, "not durable: {tag:?} was acked before a final block covered it");
         self.regional_acks[asked.region.index()].push(Some(tag));
     }
 
-    fn check_global_ack(&mut self, asked: &Asked, told: &Outcome) {
-        let (tag, errand) = self.errand(Tag::of_call(&asked.call));
+    fn check_global_ack(&mut self, asked: &OpenCall, told: &Outcome) {
+        let (tag, operation) = self.operation(OperationId::of_call(&asked.call));
         // Even a first send may be answered for a copy of it.
-        let first = errand.outcome.as_ref();
+        let first = operation.outcome.as_ref();
         let logged = if told.omits_values() { first.map(as_remembered) } else { first.cloned() };
         assert_eq!(Some(told), logged.as_ref(), "the answer to {tag:?} is not in the log");
     }
 
-    fn check_error(&mut self, asked: &Asked, error: &Error) {
-        let tag = Tag::of_call(&asked.call);
+    fn check_error(&mut self, asked: &OpenCall, error: &Error) {
+        let tag = OperationId::of_call(&asked.call);
         let fitting = match (error.code, &tag) {
             (Code::Invalid, Some(tag)) if is_about_reuse(error) => {
                 let log = Origin { region: asked.region, epoch: asked.epoch };
@@ -138,14 +139,14 @@ impl Oracle {
                     && !self.forks.logs.contains(&log)
                     && self.is_open(log);
                 if is_exact {
-                    self.stripe_has_a_rival(tag, asked.region)
-                        || self.stripe_has_a_lost_rival(tag, asked.region)
+                    self.stripe_saw_reuse(tag, asked.region)
+                        || self.stripe_lost_a_reuse(tag, asked.region)
                 } else {
-                    self.may_have_a_rival(tag)
+                    self.may_be_reused(tag)
                 }
             }
             (Code::Overloaded, Some(tag)) if is_about_quota(error) => {
-                self.errands[tag].may_pass_its_quota()
+                self.operations[tag].may_pass_its_quota()
             }
             (Code::Invalid, _) => {
                 asked.context.invalid
@@ -154,7 +155,7 @@ impl Oracle {
             }
             (Code::Unauthenticated | Code::Forbidden, _) => false,
             (Code::TooOld, Some(tag)) => {
-                stamp_of(&asked.call).is_some_and(|it| self.may_be_forgotten(tag, &it.id))
+                idempotency_key_of(&asked.call).is_some_and(|it| self.may_be_forgotten(tag, &it.id))
             }
             (Code::TooOld, None) => error.kept.is_some_and(|(oldest, _)| {
                 self.named_position(asked).is_none_or(|position| position < oldest)
@@ -164,16 +165,16 @@ impl Oracle {
         assert!(fitting, "{error:?} does not fit {:?}", asked.call);
         // A gateway's own resend may meet a forgotten id, so `too_old` is not a refusal.
         if tag.is_some() && !matches!(error.code, Code::Unknown | Code::TooOld) {
-            let (tag, errand) = self.errand(tag);
-            errand.sends[asked.send].refused = true;
-            if let Some(region) = errand.batch.map(|(region, ..)| region).or(errand.origin) {
-                errand.cause(&tag, region);
+            let (tag, operation) = self.operation(tag);
+            operation.sends[asked.send].refused = true;
+            if let Some(region) = operation.batch.map(|(region, ..)| region).or(operation.origin) {
+                operation.cause(&tag, region);
             }
         }
     }
 
     /// The position that the call names, if any.
-    fn named_position(&self, asked: &Asked) -> Option<Position> {
+    fn named_position(&self, asked: &OpenCall) -> Option<Position> {
         match (&asked.call, asked.context.continues) {
             (_, Some(earlier)) => Some(self.pages[&earlier.0].position),
             (Call::Events { after, .. }, _) => *after,
@@ -192,8 +193,8 @@ impl Oracle {
     }
 
     /// Whether `position` is a fit snapshot to answer from.
-    fn check_snapshot(&self, asked: &Asked, at: At, position: Position) {
-        let Asked { call, context, .. } = asked;
+    fn check_snapshot(&self, asked: &OpenCall, at: At, position: Position) {
+        let OpenCall { call, context, .. } = asked;
         let floor = match at {
             At::Exactly(wanted) => return assert_eq!(position, wanted, "the position of {call:?}"),
             At::Recent => Position::ZERO,
@@ -210,10 +211,10 @@ impl Oracle {
     }
 
     /// The pages before this one.
-    fn turn_page(&self, asked: &Asked, at: At, position: Position) -> Pages {
+    fn turn_page(&self, asked: &OpenCall, at: At, position: Position) -> PagedQuery {
         let Some(earlier) = asked.context.continues else {
             self.check_snapshot(asked, at, position);
-            return Pages { position, ..Pages::default() };
+            return PagedQuery { position, ..PagedQuery::default() };
         };
         let pages = self.pages[&earlier.0].clone();
         assert_eq!(position, pages.position, "a later page moved: {:?}", asked.call);
@@ -228,7 +229,7 @@ impl Oracle {
         }
     }
 
-    fn check_hits(&self, search: &Search, pages: &Pages, complete: bool) {
+    fn check_hits(&self, search: &Search, pages: &PagedQuery, complete: bool) {
         let at = pages.position;
         let matches = self.state.search(search, self.cluster().attributes(), at);
         let mut hits = pages.hits.clone();
@@ -239,7 +240,13 @@ impl Oracle {
         assert!(right, "wrong hits at {at} for {search:?}: {hits:?}, not {matches:?}");
     }
 
-    fn check_history(&self, key: &str, pages: &Pages, got: &[(Position, Write)], complete: bool) {
+    fn check_history(
+        &self,
+        key: &str,
+        pages: &PagedQuery,
+        got: &[(Position, Write)],
+        complete: bool,
+    ) {
         let at = pages.position;
         let rest = &self.state.history(key, at)[pages.changes..];
         let right = if complete { rest == got } else { rest.starts_with(got) };
@@ -248,7 +255,7 @@ impl Oracle {
 
     fn check_scan(
         &self,
-        (filter, after): (&Filter, Option<&Key>),
+        (filter, after): (&KeyFilter, Option<&Key>),
         at: Position,
         got: &[(Key, EntityState)],
         more: bool,
@@ -263,7 +270,7 @@ impl Oracle {
         assert!(more || rest.next().is_none(), "a scan at {at} ended early, after {got:?}");
     }
 
-    fn check_events(&self, filter: &Filter, after: Position, through: Position, got: &[Entry]) {
+    fn check_events(&self, filter: &KeyFilter, after: Position, through: Position, got: &[Entry]) {
         assert!(through >= after, "events after {after} went back to {through}");
         let entries = self.state.events(filter, after, through);
         assert!(got == entries, "wrong events in {after}..={through}: {got:?}, not {entries:?}");

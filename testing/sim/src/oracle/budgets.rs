@@ -1,17 +1,19 @@
-//! Whether a judge had any cause to stop a transaction for its cost.
+//! Whether a certifier had any cause to stop a transaction for its cost.
 //!
-//! The answer goes by the transaction's own entities alone. So a judge that puts one off for what
-//! others in its fold have cost is caught.
+//! The answer goes by the transaction's own entities alone. So a certifier that puts one off for
+//! what others in its fold have cost is caught.
 
-use meridian_model::{Edit, Field, Key, Position, Selection, Target, Transaction, Write, cost};
+use meridian_model::{
+    Edit, Field, Key, Position, Selection, Transaction, Write, WriteTarget, cost,
+};
 use meridian_protocol::records::Proposal;
 
-use super::state::State;
+use super::state::OracleState;
 
 /// Whether all that was written to its entities since `since`, or all that it could write, is more
 /// than its budget covers.
 pub(super) fn may_pass(
-    state: &State,
+    state: &OracleState,
     transaction: &Transaction,
     since: Position,
     position: Position,
@@ -35,7 +37,7 @@ pub(super) fn may_pass(
     let size = |field: &Field| state.value(field, before).map_or(0, |value| value.size());
     let mut written = transaction.cost();
     for intent in &transaction.writes {
-        if let Target::From(pointer) = &intent.target {
+        if let WriteTarget::From(pointer) = &intent.target {
             written += size(pointer);
         }
         for (_, edit) in &intent.edits {

@@ -10,17 +10,17 @@ use bytes::Bytes;
 use meridian_model::{Index, Origin, Peer, Region};
 use meridian_protocol::disk::TapeId;
 
-use super::ledger::{self, Reel};
-use super::{Oracle, Tag};
+use super::records::{self, GlobalTapeId};
+use super::{OperationId, Oracle};
 
 #[derive(Debug, Default)]
 pub(super) struct Forks {
     /// Those that may fork.
     pub(super) logs: BTreeSet<Origin>,
     /// Those that have.
-    reels: BTreeSet<Reel>,
+    tapes: BTreeSet<GlobalTapeId>,
     /// The writes that were given a regional ack meanwhile.
-    pub(super) doomed: BTreeSet<Tag>,
+    pub(super) doomed: BTreeSet<OperationId>,
 }
 
 impl Oracle {
@@ -29,7 +29,7 @@ impl Oracle {
     }
 
     pub(crate) fn has_forked(&self) -> bool {
-        !self.forks.reels.is_empty()
+        !self.forks.tapes.is_empty()
     }
 
     pub(super) fn is_on_a_fork(
@@ -40,10 +40,10 @@ impl Oracle {
         data: &Bytes,
     ) -> bool {
         let (TapeId::Batches(log) | TapeId::Blocks(log)) = tape else { return false };
-        let reel = ledger::reel(holder, tape);
-        if self.forks.logs.contains(&log) && self.ledger.has_another(reel, at, data) {
-            self.forks.reels.insert(reel);
+        let reel = records::global_tape_id(holder, tape);
+        if self.forks.logs.contains(&log) && self.records.has_another(reel, at, data) {
+            self.forks.tapes.insert(reel);
         }
-        self.forks.reels.contains(&reel)
+        self.forks.tapes.contains(&reel)
     }
 }

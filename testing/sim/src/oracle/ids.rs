@@ -2,10 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use meridian_model::api::{Call, Stamp};
+use meridian_model::api::{Call, IdempotencyKey};
 use meridian_model::{Decline, Key, Outcome, Region, RequestId, Value};
 
-use super::{Oracle, Tag, stamp_of};
+use super::{OperationId, Oracle, idempotency_key_of};
 
 /// The most that a resend is owed of the values in its first outcome.
 const VALUES_BYTES: usize = 1_024;
@@ -13,18 +13,18 @@ const VALUES_BYTES: usize = 1_024;
 const LATER_REQUESTS: usize = 64;
 
 #[derive(Debug, Default)]
-pub(super) struct Ids {
+pub(super) struct UsedIds {
     /// The highest `settled_below` that each client has sent.
     settled: BTreeMap<Key, u64>,
     /// For each client and sequence, the requests that have been sent under it.
-    requests: BTreeMap<Key, BTreeMap<u64, BTreeSet<Tag>>>,
+    requests: BTreeMap<Key, BTreeMap<u64, BTreeSet<OperationId>>>,
 }
 
-impl Ids {
-    pub(super) fn note(&mut self, stamp: &Stamp, tag: &Tag) {
-        let RequestId { client, sequence } = &stamp.id;
+impl UsedIds {
+    pub(super) fn note(&mut self, idempotency_key: &IdempotencyKey, tag: &OperationId) {
+        let RequestId { client, sequence } = &idempotency_key.id;
         let settled = self.settled.entry(client.clone()).or_default();
-        *settled = stamp.settled_below.max(*settled);
+        *settled = idempotency_key.settled_below.max(*settled);
         let sequences = self.requests.entry(client.clone()).or_default();
         sequences.entry(*sequence).or_default().insert(tag.clone());
     }
@@ -33,44 +33,46 @@ impl Ids {
 impl Oracle {
     /// Whether its client has moved on from this id, so that a resend may get `too_old`. Only a small
     /// quota is ever short enough of room to forget what has not been settled.
-    pub(super) fn may_be_forgotten(&self, tag: &Tag, id: &RequestId) -> bool {
+    pub(super) fn may_be_forgotten(&self, tag: &OperationId, id: &RequestId) -> bool {
         let mut later = self.ids.requests[&id.client].range(id.sequence + 1..);
         id.sequence < self.ids.settled[&id.client]
-            || (self.errands[tag].may_pass_its_quota() && later.nth(LATER_REQUESTS - 1).is_some())
+            || (self.operations[tag].may_pass_its_quota()
+                && later.nth(LATER_REQUESTS - 1).is_some())
     }
 
     /// The other requests that have been sent under this one's id.
-    fn rivals<'a>(&'a self, tag: &'a Tag) -> impl Iterator<Item = &'a Tag> {
-        let id = stamp_of(&self.errands[tag].call).map(|stamp| &stamp.id);
+    fn id_reuses<'a>(&'a self, tag: &'a OperationId) -> impl Iterator<Item = &'a OperationId> {
+        let id = idempotency_key_of(&self.operations[tag].call)
+            .map(|idempotency_key| &idempotency_key.id);
         let all = id.into_iter().flat_map(|id| &self.ids.requests[&id.client][&id.sequence]);
         all.filter(move |other| *other != tag)
     }
 
     /// Whether another transaction has been given a verdict under this one's id.
-    pub(super) fn judges_have_a_rival(&self, tag: &Tag) -> bool {
-        let mut rivals = self.rivals(tag).map(|rival| &self.errands[rival]);
+    pub(super) fn certifiers_saw_reuse(&self, tag: &OperationId) -> bool {
+        let mut rivals = self.id_reuses(tag).map(|rival| &self.operations[rival]);
         rivals.any(|it| matches!(it.call, Call::Transact { .. }) && it.outcome.is_some())
     }
 
     /// Whether another write under this one's id is final, where this one would go in `region`.
-    pub(super) fn stripe_has_a_rival(&self, tag: &Tag, region: Region) -> bool {
-        let Call::Write { entity, .. } = &self.errands[tag].call else { return false };
-        let mut batches = self.rivals(tag).filter_map(|rival| self.errands[rival].batch);
+    pub(super) fn stripe_saw_reuse(&self, tag: &OperationId, region: Region) -> bool {
+        let Call::Write { entity, .. } = &self.operations[tag].call else { return false };
+        let mut batches = self.id_reuses(tag).filter_map(|rival| self.operations[rival].batch);
         batches
             .any(|(home, stripe, _)| (home, stripe) == (region, self.cluster().stripe_of(entity)))
     }
 
     /// The same, for one that was committed there after the region's log had been closed.
-    pub(super) fn stripe_has_a_lost_rival(&self, tag: &Tag, region: Region) -> bool {
-        let Call::Write { entity, .. } = &self.errands[tag].call else { return false };
+    pub(super) fn stripe_lost_a_reuse(&self, tag: &OperationId, region: Region) -> bool {
+        let Call::Write { entity, .. } = &self.operations[tag].call else { return false };
         let stripe = self.cluster().stripe_of(entity);
-        self.rivals(tag).any(|rival| self.lost_writes.contains(&(region, stripe, rival.clone())))
+        self.id_reuses(tag).any(|rival| self.lost_writes.contains(&(region, stripe, rival.clone())))
     }
 
     /// Whether a transaction may be told that its id is another's. The scan sees to the verdict
     /// itself, but may not have come to it.
-    pub(super) fn may_have_a_rival(&self, tag: &Tag) -> bool {
-        self.rivals(tag).next().is_some()
+    pub(super) fn may_be_reused(&self, tag: &OperationId) -> bool {
+        self.id_reuses(tag).next().is_some()
     }
 }
 

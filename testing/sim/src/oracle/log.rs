@@ -7,38 +7,40 @@ use std::collections::{BTreeMap, VecDeque};
 
 use meridian_model::{BlockId, BlockNumber, Index, LogTime, Origin, Position, Region, Stripe};
 use meridian_protocol::disk::TapeId;
-use meridian_protocol::records::{Batch, Block, Fold, Growth, Length, Proposal, Update};
+use meridian_protocol::records::{
+    Batch, BatchedWrite, Block, Fold, Proposal, StripeGrowth, StripeLength,
+};
 use serde::de::DeserializeOwned;
 
-use super::ledger::{Ledger, Reel};
+use super::records::{FinalRecords, GlobalTapeId};
 
 #[derive(Debug)]
-pub(super) enum Item {
-    Write(Update),
+pub(super) enum LogPosition {
+    Write(BatchedWrite),
     Proposal(Proposal),
 }
 
 /// One fold's stretch of the global log: an item for each position.
 #[derive(Debug)]
-pub(super) struct Stretch {
+pub(super) struct FoldSpan {
     pub(super) time: LogTime,
-    pub(super) items: Vec<(Region, Item)>,
+    pub(super) items: Vec<(Region, LogPosition)>,
 }
 
 #[derive(Debug, Default)]
-pub(super) struct Log {
+pub(super) struct GlobalLog {
     pub(super) head: Position,
-    /// The folds that no judge has yet written a ruling on.
-    pub(super) unruled: VecDeque<Stretch>,
+    /// The folds that no certifier has yet written a ruling on.
+    pub(super) uncertified: VecDeque<FoldSpan>,
     fold: Index,
     time: LogTime,
     /// For each region, the last block that is folded.
     folded: Vec<BlockId>,
-    lengths: BTreeMap<(Region, Stripe), Length>,
+    lengths: BTreeMap<(Region, Stripe), StripeLength>,
     lanes: usize,
 }
 
-impl Log {
+impl GlobalLog {
     pub(super) fn new(regions: usize, lanes: usize) -> Self {
         let start = |region| BlockId { origin: Origin::first(region), number: BlockNumber::ZERO };
         Self {
@@ -59,12 +61,12 @@ impl Log {
     }
 
     /// How much of a region's stripe is folded.
-    pub(super) fn length(&self, region: Region, stripe: Stripe) -> Length {
+    pub(super) fn length(&self, region: Region, stripe: Stripe) -> StripeLength {
         self.lengths.get(&(region, stripe)).copied().unwrap_or_default()
     }
 
     /// Returns the last block of each regional log that the fold closes.
-    pub(super) fn fold_is_final(&mut self, ledger: &Ledger, number: Index) -> Vec<BlockId> {
+    pub(super) fn fold_is_final(&mut self, ledger: &FinalRecords, number: Index) -> Vec<BlockId> {
         assert_eq!(number, self.fold.next(), "folds become final in order");
         self.fold = number;
         let fold: Fold = self.durable(ledger, (TapeId::Folds, None), number);
@@ -85,29 +87,41 @@ impl Log {
                 let block: Block = self.durable(ledger, (TapeId::Blocks(origin), None), index);
                 for growth in &block.growth {
                     let writes = self.writes(ledger, origin, growth);
-                    items.extend(writes.into_iter().map(|write| (region, Item::Write(write))));
+                    items.extend(
+                        writes.into_iter().map(|write| (region, LogPosition::Write(write))),
+                    );
                 }
-                items.extend(block.proposals.iter().map(|p| (region, Item::Proposal(p))));
+                items.extend(block.proposals.iter().map(|p| (region, LogPosition::Proposal(p))));
             }
         }
         self.head += items.len() as u64;
-        self.unruled.push_back(Stretch { time: self.time, items });
+        self.uncertified.push_back(FoldSpan { time: self.time, items });
         closed
     }
 
-    fn writes(&mut self, ledger: &Ledger, origin: Origin, growth: &Growth) -> Vec<Update> {
-        let Growth { stripe, from, to } = *growth;
+    fn writes(
+        &mut self,
+        ledger: &FinalRecords,
+        origin: Origin,
+        growth: &StripeGrowth,
+    ) -> Vec<BatchedWrite> {
+        let StripeGrowth { stripe, from, to } = *growth;
         let known = self.lengths.insert((origin.region, stripe), to).unwrap_or_default();
         assert_eq!(from, known, "the merge skips or repeats in {origin:?}, stripe {stripe}");
         let reel = (TapeId::Batches(origin), Some(stripe));
         let indexes = (from.batches.0 + 1..=to.batches.0).map(Index);
-        let writes: Vec<Update> =
+        let writes: Vec<BatchedWrite> =
             indexes.flat_map(|index| self.durable::<Batch>(ledger, reel, index).updates).collect();
         assert_eq!(writes.len() as u64, to.writes - from.writes, "a block miscounts: {growth:?}");
         writes
     }
 
-    fn durable<T: DeserializeOwned + Default>(&self, ledger: &Ledger, reel: Reel, at: Index) -> T {
+    fn durable<T: DeserializeOwned + Default>(
+        &self,
+        ledger: &FinalRecords,
+        reel: GlobalTapeId,
+        at: Index,
+    ) -> T {
         let fold = self.fold;
         let Some(record) = ledger.get(reel, at) else {
             panic!("fold {fold} names {at} of {reel:?}, which is not final");

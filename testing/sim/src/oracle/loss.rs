@@ -2,14 +2,14 @@
 //! folded when that log was closed. A bookmark that covers one must be refused.
 
 use meridian_model::{BlockId, Bookmark, Origin, Peer, Region};
-use meridian_protocol::disk::{Recovered, TapeId};
+use meridian_protocol::disk::{RecoveredDisk, TapeId};
 use meridian_replication::Tape;
 
-use super::{Oracle, ledger};
+use super::{Oracle, records};
 
 impl Oracle {
     /// Every disk of the region is gone, so all that is folded of its log must be on the others.
-    pub(crate) fn destroyed(&mut self, region: Region, others: &[(Peer, Recovered)]) {
+    pub(crate) fn destroyed(&mut self, region: Region, others: &[(Peer, RecoveredDisk)]) {
         let log = self.log.origin(region);
         self.destroyed.insert(log);
         let blocks = ((TapeId::Blocks(log), None), self.log.blocks(region).into());
@@ -17,7 +17,8 @@ impl Oracle {
             ((TapeId::Batches(log), Some(stripe)), self.log.length(region, stripe).batches.into())
         };
         for (reel @ (tape, _), folded) in self.cluster().stripes().map(batches).chain([blocks]) {
-            let copies = others.iter().filter(|(holder, _)| ledger::reel(*holder, tape) == reel);
+            let copies =
+                others.iter().filter(|(holder, _)| records::global_tape_id(*holder, tape) == reel);
             let left = copies.map(|(_, disk)| Tape::open(tape, disk, 0).head()).max();
             assert!(
                 left >= Some(folded),
@@ -41,27 +42,27 @@ impl Oracle {
 
     pub(crate) fn covers_a_loss(&self, bookmark: Option<&Bookmark>) -> bool {
         let is_lost = |block: &BlockId| {
-            self.ledger.is_lost((TapeId::Blocks(block.origin), None), block.number.into())
+            self.records.is_lost((TapeId::Blocks(block.origin), None), block.number.into())
         };
         bookmark.is_some_and(|bookmark| bookmark.unmerged.iter().any(is_lost))
     }
 
     pub(super) fn closed(&mut self, last: BlockId) {
         let heir @ Origin { region, .. } = last.origin.next();
-        self.ledger.inherit((TapeId::Blocks(heir), None), last.number.into());
+        self.records.inherit((TapeId::Blocks(heir), None), last.number.into());
         for stripe in self.cluster().stripes() {
             let folded = self.log.length(region, stripe).batches;
-            self.ledger.inherit((TapeId::Batches(heir), Some(stripe)), folded.into());
+            self.records.inherit((TapeId::Batches(heir), Some(stripe)), folded.into());
             self.sealed.insert((region, stripe), folded);
         }
-        for errand in self.errands.values_mut() {
+        for operation in self.operations.values_mut() {
             // A resend may now run it.
-            errand.batch.take_if(|(home, stripe, batch)| {
+            operation.batch.take_if(|(home, stripe, batch)| {
                 *home == region && *batch > self.log.length(region, *stripe).batches
             });
         }
         for ack in &mut self.regional_acks[region.index()] {
-            if let Some(tag) = ack.take_if(|tag| self.errands[tag].batch.is_none()) {
+            if let Some(tag) = ack.take_if(|tag| self.operations[tag].batch.is_none()) {
                 let excused = self.destroyed.contains(&last.origin);
                 assert!(excused, "not durable: closing {last:?} lost {tag:?} for no good reason");
             }

@@ -1,21 +1,21 @@
 //! The judge of a run. It watches the disks and the gateways, and panics at the first breach.
 //!
-//! It shares no logic with the certifier or the stores. The [`ledger`] remembers the tapes, [`log`]
-//! lays them out as the global log, [`scan`] runs that through a plain model, and [`answers`] holds
-//! every reply against the model.
+//! It shares no logic with the certifier or the stores. The [`records`] remembers the tapes,
+//! [`log`] lays them out as the global log, [`scan`] runs that through a plain model, and
+//! [`answers`] holds every reply against the model.
 
 mod answers;
 mod budgets;
-mod errand;
 mod fork;
 mod ids;
-mod ledger;
 mod log;
 mod loss;
+mod operation;
+mod records;
+mod redundancy;
 mod rights;
 mod scan;
 mod serial;
-mod spares;
 mod state;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -23,33 +23,33 @@ use std::sync::Arc;
 
 pub(crate) use answers::position_in;
 use bytes::Bytes;
-pub(crate) use errand::{Cover, SERIAL, Tag, stamp_of};
-use errand::{Errand, Send};
 use fork::Forks;
-use ids::Ids;
-use ledger::Ledger;
-pub(crate) use ledger::decides;
-use log::Log;
-use meridian_model::api::{Call, Error, Reply, Request};
+use ids::UsedIds;
+use log::GlobalLog;
+use meridian_model::api::{Call, CallRequest, Error, Reply};
 use meridian_model::{
     BatchNumber, Bookmark, Changes, Cluster, Epoch, Index, Key, Origin, Peer, Position, Region,
     Stripe, ValueRef,
 };
-use meridian_protocol::disk::{Change, TapeId};
+use meridian_protocol::disk::{DiskChange, TapeId};
 use meridian_protocol::records::{Batch, Block};
 use meridian_roles::gateway::CallId;
-use scan::Scan;
-use spares::Saved;
-use state::State;
+pub(crate) use operation::{ExpectedBookmark, OperationId, SERIAL, idempotency_key_of};
+use operation::{SendAttempt, TrackedOperation};
+use records::FinalRecords;
+pub(crate) use records::decides;
+use redundancy::SavedPositions;
+use scan::SerialScan;
+use state::OracleState;
 
-use crate::clients::Token;
-use crate::plan::Plan;
+use crate::clients::SimToken;
+use crate::plan::SimPlan;
 
 /// What the oracle must know of a call, besides the request.
 #[derive(Clone, Debug, Default)]
-pub(crate) struct Context {
-    pub(crate) cover: Cover,
-    pub(crate) token: Option<Token>,
+pub(crate) struct CallContext {
+    pub(crate) cover: ExpectedBookmark,
+    pub(crate) token: Option<SimToken>,
     /// The call whose page token this one carries.
     pub(crate) continues: Option<CallId>,
     /// The client knows that the request is bad.
@@ -57,40 +57,40 @@ pub(crate) struct Context {
 }
 
 #[derive(Debug)]
-struct Asked {
+struct OpenCall {
     call: Call,
     bookmark: Option<Bookmark>,
-    context: Context,
+    context: CallContext,
     region: Region,
     epoch: Epoch,
     /// The latest position that had been acked anywhere.
     acked: Position,
     /// The end of the global log.
     head: Position,
-    /// Its place among its errand's sends.
+    /// Its place among its operation's sends.
     send: usize,
 }
 
 /// A search or a history, as far as its pages have gone.
 #[derive(Clone, Debug, Default)]
-struct Pages {
+struct PagedQuery {
     position: Position,
     hits: Vec<Key>,
     changes: usize,
 }
 
 pub(crate) struct Oracle {
-    plan: Arc<Plan>,
-    ledger: Ledger,
-    log: Log,
-    scan: Scan,
-    state: State,
-    errands: BTreeMap<Tag, Errand>,
-    asked: BTreeMap<u64, Asked>,
+    plan: Arc<SimPlan>,
+    records: FinalRecords,
+    log: GlobalLog,
+    scan: SerialScan,
+    state: OracleState,
+    operations: BTreeMap<OperationId, TrackedOperation>,
+    asked: BTreeMap<u64, OpenCall>,
     /// Answers from positions that the scan has yet to reach, in the order that they were given.
-    held: VecDeque<(CallId, Asked, Result<Reply, Error>)>,
-    pages: BTreeMap<u64, Pages>,
-    ids: Ids,
+    held: VecDeque<(CallId, OpenCall, Result<Reply, Error>)>,
+    pages: BTreeMap<u64, PagedQuery>,
+    ids: UsedIds,
     /// The holder, if any, whose ids go under each name.
     owners: BTreeMap<Key, Option<Key>>,
     /// The batches that final blocks cover.
@@ -98,28 +98,28 @@ pub(crate) struct Oracle {
     acked: Position,
     /// For each region, the writes that it has given a regional ack, in that order; `None`
     /// for one that was lost with the region.
-    regional_acks: Vec<Vec<Option<Tag>>>,
+    regional_acks: Vec<Vec<Option<OperationId>>>,
     destroyed: BTreeSet<Origin>,
     /// Those that a stripe has committed after its log was closed, not having heard.
-    lost_writes: BTreeSet<(Region, Stripe, Tag)>,
+    lost_writes: BTreeSet<(Region, Stripe, OperationId)>,
     forks: Forks,
-    saved: Saved,
+    saved: SavedPositions,
 }
 
 impl Oracle {
-    pub(crate) fn new(plan: Arc<Plan>) -> Self {
+    pub(crate) fn new(plan: Arc<SimPlan>) -> Self {
         let (regions, lanes) = (plan.cluster.regions().len(), plan.cluster.lanes().len());
         Self {
             plan,
-            ledger: Ledger::default(),
-            log: Log::new(regions, lanes),
-            scan: Scan::new(regions),
-            state: State::default(),
-            errands: BTreeMap::new(),
+            records: FinalRecords::default(),
+            log: GlobalLog::new(regions, lanes),
+            scan: SerialScan::new(regions),
+            state: OracleState::default(),
+            operations: BTreeMap::new(),
             asked: BTreeMap::new(),
             held: VecDeque::new(),
             pages: BTreeMap::new(),
-            ids: Ids::default(),
+            ids: UsedIds::default(),
             owners: BTreeMap::new(),
             sealed: BTreeMap::new(),
             acked: Position::ZERO,
@@ -127,7 +127,7 @@ impl Oracle {
             destroyed: BTreeSet::new(),
             lost_writes: BTreeSet::new(),
             forks: Forks::default(),
-            saved: Saved::default(),
+            saved: SavedPositions::default(),
         }
     }
 
@@ -143,11 +143,11 @@ impl Oracle {
 
     /// Whether this is a plain write that is already in its region's log.
     pub(crate) fn has_logged(&self, call: &Call) -> bool {
-        Tag::of_call(call).and_then(|tag| self.errands.get(&tag)?.batch).is_some()
+        OperationId::of_call(call).and_then(|tag| self.operations.get(&tag)?.batch).is_some()
     }
 
     /// A write that has had a regional ack, and has no position yet.
-    pub(crate) fn unmerged(&self) -> Option<&Tag> {
+    pub(crate) fn unmerged(&self) -> Option<&OperationId> {
         self.regional_acks.iter().flatten().flatten().find(|tag| self.position_of(tag).is_none())
     }
 
@@ -164,20 +164,20 @@ impl Oracle {
     }
 
     /// `holder` has written this to its disk.
-    pub(crate) fn written(&mut self, holder: Peer, change: &Change) {
-        let Change::Append { tape, first, records } = change else { return };
+    pub(crate) fn written(&mut self, holder: Peer, change: &DiskChange) {
+        let DiskChange::Append { tape, first, records } = change else { return };
         if decides(holder, *tape) {
             return;
         }
         for (index, record) in (first.0..).map(Index).zip(records) {
-            let news = self.ledger.decided(holder, *tape, index, &record.data);
-            let derived = matches!(tape, TapeId::Rulings | TapeId::Shares);
+            let news = self.records.decided(holder, *tape, index, &record.data);
+            let derived = matches!(tape, TapeId::VerdictBatches | TapeId::CommitBatches);
             assert!(derived || !news, "{holder} copied {index} of {tape:?} before it was final");
         }
     }
 
-    pub(crate) fn synced(&mut self, holder: Peer, change: &Change) {
-        self.ledger.synced(holder, change);
+    pub(crate) fn synced(&mut self, holder: Peer, change: &DiskChange) {
+        self.records.synced(holder, change);
         self.note_saved(holder, change);
     }
 
@@ -185,13 +185,13 @@ impl Oracle {
     /// the moment by which it must be durable.
     pub(crate) fn committed(&mut self, holder: Peer, tape: TapeId, index: Index, data: &Bytes) {
         if self.is_on_a_fork(holder, tape, index, data)
-            || !self.ledger.decided(holder, tape, index, data)
+            || !self.records.decided(holder, tape, index, data)
         {
             return;
         }
-        let reel = ledger::reel(holder, tape);
+        let reel = records::global_tape_id(holder, tape);
         let regions = if tape == TapeId::Folds { self.cluster().regions().len() } else { 1 };
-        let holders = self.ledger.holders(reel, index);
+        let holders = self.records.holders(reel, index);
         let has_most = |region: &Region| {
             let there = holders.iter().filter(|holder| holder.region() == *region);
             there.count() > self.cluster().lanes().len() / 2
@@ -201,22 +201,24 @@ impl Oracle {
             "not durable: {holder} calls {index} of {tape:?} committed, but only {holders:?} have synced it"
         );
         match reel {
-            (TapeId::Batches(log), Some(stripe)) if self.ledger.is_lost(reel, index) => {
-                let batch: Batch = self.ledger.get(reel, index).expect("it was just decided");
-                let tags =
-                    batch.updates.iter().map(|it| Tag::of_write(Some(&it.stamp), &it.changes));
+            (TapeId::Batches(log), Some(stripe)) if self.records.is_lost(reel, index) => {
+                let batch: Batch = self.records.get(reel, index).expect("it was just decided");
+                let tags = batch
+                    .updates
+                    .iter()
+                    .map(|it| OperationId::of_write(Some(&it.idempotency_key), &it.changes));
                 self.lost_writes.extend(tags.flatten().map(|tag| (log.region, stripe, tag)));
             }
-            _ if self.ledger.is_lost(reel, index) => {}
+            _ if self.records.is_lost(reel, index) => {}
             (TapeId::Batches(origin), Some(stripe)) => self.batch_is_final(origin, stripe, index),
             (TapeId::Blocks(origin), _) => {
-                let block: Block = self.ledger.get(reel, index).expect("it was just decided");
+                let block: Block = self.records.get(reel, index).expect("it was just decided");
                 for growth in block.growth {
                     self.sealed.insert((origin.region, growth.stripe), growth.to.batches);
                 }
             }
             _ => {
-                let closed = self.log.fold_is_final(&self.ledger, index);
+                let closed = self.log.fold_is_final(&self.records, index);
                 closed.into_iter().for_each(|last| self.closed(last));
             }
         }
@@ -227,16 +229,18 @@ impl Oracle {
         &mut self,
         id: CallId,
         region: Region,
-        request: &Request,
-        mut context: Context,
+        request: &CallRequest,
+        mut context: CallContext,
     ) {
         context.cover.writes.retain(|write| !self.forks.doomed.contains(write));
         let call = self.as_allowed(request.call.clone(), context.token.as_ref());
         let acked = self.acked;
         let mut send = 0;
-        if let Some(tag) = Tag::of_call(&call) {
-            stamp_of(&call).into_iter().for_each(|stamp| self.ids.note(stamp, &tag));
-            let errand = self.errands.entry(tag).or_insert_with(|| Errand {
+        if let Some(tag) = OperationId::of_call(&call) {
+            idempotency_key_of(&call)
+                .into_iter()
+                .for_each(|idempotency_key| self.ids.note(idempotency_key, &tag));
+            let operation = self.operations.entry(tag).or_insert_with(|| TrackedOperation {
                 call: call.clone(),
                 cover: context.cover.clone(),
                 token: context.token.clone(),
@@ -246,43 +250,44 @@ impl Oracle {
                 origin: None,
             });
             // A client whose bookmark was refused resends without it.
-            errand.cover.writes.retain(|write| context.cover.writes.contains(write));
-            send = errand.sends.len();
+            operation.cover.writes.retain(|write| context.cover.writes.contains(write));
+            send = operation.sends.len();
             let regional_acks = self.regional_acks[region.index()].len();
-            errand.sends.push(Send { region, acked, regional_acks, refused: false });
+            operation.sends.push(SendAttempt { region, acked, regional_acks, refused: false });
         }
         let (bookmark, head) = (request.bookmark.clone(), self.head());
         let epoch = self.log.origin(region).epoch;
         self.asked
-            .insert(id.0, Asked { call, bookmark, context, region, epoch, acked, head, send });
+            .insert(id.0, OpenCall { call, bookmark, context, region, epoch, acked, head, send });
     }
 
     fn batch_is_final(&mut self, origin: Origin, stripe: Stripe, index: Index) {
         let reel = (TapeId::Batches(origin), Some(stripe));
-        let batch: Batch = self.ledger.get(reel, index).expect("it was just decided");
+        let batch: Batch = self.records.get(reel, index).expect("it was just decided");
         for update in batch.updates {
-            let (tag, errand) = self.errand(Tag::of_write(Some(&update.stamp), &update.changes));
-            let unchanged = matches!(&errand.call, Call::Write { entity, changes, .. }
+            let (tag, operation) = self
+                .operation(OperationId::of_write(Some(&update.idempotency_key), &update.changes));
+            let unchanged = matches!(&operation.call, Call::Write { entity, changes, .. }
                 if *entity == update.entity && by_name(changes) == by_name(&update.changes));
-            assert!(unchanged, "{update:?} was logged for {:?}", errand.call);
-            errand.cause(&tag, origin.region);
-            let earlier = errand.batch.replace((origin.region, stripe, index.into()));
+            assert!(unchanged, "{update:?} was logged for {:?}", operation.call);
+            operation.cause(&tag, origin.region);
+            let earlier = operation.batch.replace((origin.region, stripe, index.into()));
             assert!(earlier.is_none(), "a resend took effect: {tag:?} was already in {earlier:?}");
-            assert!(!self.stripe_has_a_rival(&tag, origin.region), "{tag:?} ran under a used id");
+            assert!(!self.stripe_saw_reuse(&tag, origin.region), "{tag:?} ran under a used id");
         }
     }
 
     /// The request behind something that was found in a log.
-    fn errand(&mut self, tag: Option<Tag>) -> (Tag, &mut Errand) {
-        let errand = tag.as_ref().and_then(|tag| self.errands.get_mut(tag));
-        match (tag, errand) {
-            (Some(tag), Some(errand)) => (tag, errand),
+    fn operation(&mut self, tag: Option<OperationId>) -> (OperationId, &mut TrackedOperation) {
+        let operation = tag.as_ref().and_then(|tag| self.operations.get_mut(tag));
+        match (tag, operation) {
+            (Some(tag), Some(operation)) => (tag, operation),
             (tag, _) => panic!("the log holds {tag:?}, which no client sent"),
         }
     }
 
-    fn position_of(&self, tag: &Tag) -> Option<Position> {
-        self.errands[tag].outcome.as_ref().map(|outcome| outcome.position())
+    fn position_of(&self, tag: &OperationId) -> Option<Position> {
+        self.operations[tag].outcome.as_ref().map(|outcome| outcome.position())
     }
 
     fn cluster(&self) -> &Cluster {

@@ -1,23 +1,24 @@
 //! Runs the global log through the model, one position at a time, and compares every verdict.
 //!
-//! Each fold is scanned once a judge has written its ruling. The ruling is what is being checked;
-//! all that the scan takes from it is leave to expire, forget, refuse or put off, where that is justified.
+//! Each fold is scanned once a certifier has written its verdict batch. The verdict batch is what
+//! is being checked; all that the scan takes from it is leave to expire, forget, refuse or put off,
+//! where that is justified.
 
 use meridian_model::api::Call;
 use meridian_model::{Entry, Index, LogTime, Outcome, Position, Read, Region, Transaction, Write};
-use meridian_protocol::Denial;
+use meridian_protocol::DenialReason;
 use meridian_protocol::disk::TapeId;
-use meridian_protocol::records::{Evidence, Motion, Proposal, Ruling, Update, Verdict};
+use meridian_protocol::records::{BatchedWrite, Command, PreRead, Proposal, Verdict, VerdictBatch};
 
 use super::ids::as_remembered;
-use super::log::{Item, Stretch};
-use super::{Oracle, Tag, budgets, serial, stamp_of};
-use crate::Tally;
+use super::log::{FoldSpan, LogPosition};
+use super::{OperationId, Oracle, budgets, idempotency_key_of, serial};
+use crate::PathCoverage;
 use crate::clients::imported;
 use crate::plan::Scenario;
 
 #[derive(Debug, Default)]
-pub(super) struct Scan {
+pub(super) struct SerialScan {
     pub(super) head: Position,
     fold: Index,
     /// For each region, how many of its regional acks are known to have positions.
@@ -27,14 +28,14 @@ pub(super) struct Scan {
     pub(super) imported: bool,
 }
 
-impl Scan {
+impl SerialScan {
     pub(super) fn new(regions: usize) -> Self {
         Self { merged_acks: vec![0; regions], ..Self::default() }
     }
 }
 
 /// A proposal, with all that bears on its verdict apart from the state.
-struct Case<'a> {
+struct ScannedProposal<'a> {
     origin: Region,
     proposal: &'a Proposal,
     time: LogTime,
@@ -44,53 +45,70 @@ struct Case<'a> {
 
 impl Oracle {
     /// Scans every fold that has been ruled on since the last call.
-    pub(crate) fn scan(&mut self, tally: &mut Tally) {
-        while let Some(ruling) = self.ledger.get((TapeId::Rulings, None), self.scan.fold.next()) {
+    pub(crate) fn scan(&mut self, tally: &mut PathCoverage) {
+        while let Some(verdict_batch) =
+            self.records.get((TapeId::VerdictBatches, None), self.scan.fold.next())
+        {
             self.scan.fold += 1;
-            let stretch = self.log.unruled.pop_front().expect("a judge rules only on final folds");
-            self.scan_fold(stretch, &ruling);
-            ruling.verdicts.iter().for_each(|verdict| tally.verdict(verdict));
+            let stretch =
+                self.log.uncertified.pop_front().expect("a certifier rules only on final folds");
+            self.scan_fold(stretch, &verdict_batch);
+            verdict_batch.verdicts.iter().for_each(|verdict| tally.verdict(verdict));
         }
         self.check_held_answers();
     }
 
-    fn scan_fold(&mut self, Stretch { time, items }: Stretch, ruling: &Ruling) {
-        let (fold, after, horizon) = (self.scan.fold, self.scan.head, ruling.horizon.position);
-        let mut verdicts = ruling.verdicts.iter();
+    fn scan_fold(&mut self, FoldSpan { time, items }: FoldSpan, verdict_batch: &VerdictBatch) {
+        let (fold, after, horizon) =
+            (self.scan.fold, self.scan.head, verdict_batch.horizon.position);
+        let mut verdicts = verdict_batch.verdicts.iter();
         for (origin, item) in items {
             self.scan.head += 1;
             match item {
-                Item::Write(update) => self.scan_write(origin, update),
-                Item::Proposal(ref proposal) => {
+                LogPosition::Write(update) => self.scan_write(origin, update),
+                LogPosition::Proposal(ref proposal) => {
                     let verdict = verdicts.next().expect("every proposal has a verdict");
-                    self.scan_proposal(&Case { origin, proposal, time, horizon, verdict });
+                    self.scan_proposal(&ScannedProposal {
+                        origin,
+                        proposal,
+                        time,
+                        horizon,
+                        verdict,
+                    });
                 }
             }
         }
         assert_eq!(verdicts.next(), None, "a verdict on nothing in fold {fold}");
-        let (layout, head) = (&ruling.layout, self.scan.head);
+        let (layout, head) = (&verdict_batch.layout, self.scan.head);
         assert_eq!((layout.after, layout.through, layout.time), (after, head, time), "fold {fold}");
-        self.check_horizon(ruling);
+        self.check_horizon(verdict_batch);
     }
 
-    fn scan_write(&mut self, origin: Region, Update { stamp, entity, changes }: Update) {
-        let (tag, _) = self.errand(Tag::of_write(Some(&stamp), &changes));
+    fn scan_write(
+        &mut self,
+        origin: Region,
+        BatchedWrite { idempotency_key, entity, changes }: BatchedWrite,
+    ) {
+        let (tag, _) = self.operation(OperationId::of_write(Some(&idempotency_key), &changes));
         let outcome = Outcome::Committed { position: self.scan.head };
         self.place(tag, origin, outcome, vec![Write { entity, removed: false, changes }]);
     }
 
-    fn scan_proposal(&mut self, case: &Case<'_>) {
-        let (Case { proposal, verdict, .. }, position) = (case, self.scan.head);
-        assert_eq!((verdict.position, &verdict.stamp), (position, &proposal.stamp));
-        let (result, writes) = match &proposal.motion {
-            Motion::Import { recipe } => return self.scan_import(recipe, verdict),
-            Motion::Transact { transaction, evidence } => {
-                self.judge(case, transaction, evidence.as_ref())
+    fn scan_proposal(&mut self, case: &ScannedProposal<'_>) {
+        let (ScannedProposal { proposal, verdict, .. }, position) = (case, self.scan.head);
+        assert_eq!(
+            (verdict.position, &verdict.idempotency_key),
+            (position, &proposal.idempotency_key)
+        );
+        let (result, writes) = match &proposal.command {
+            Command::Import { recipe } => return self.scan_import(recipe, verdict),
+            Command::Transact { transaction, pre_read } => {
+                self.check_verdict(case, transaction, pre_read.as_ref())
             }
         };
         assert!(
             (&verdict.result, &verdict.writes) == (&result, &writes),
-            "wrong verdict at {position}: the judge says {:?} {:?}, \
+            "wrong verdict at {position}: the certifier says {:?} {:?}, \
              and a serial scan {result:?} {writes:?}, of {proposal:?}",
             verdict.result,
             verdict.writes
@@ -108,41 +126,45 @@ impl Oracle {
         }
     }
 
-    fn judge(
+    fn check_verdict(
         &mut self,
-        case: &Case<'_>,
+        case: &ScannedProposal<'_>,
         logged: &Transaction,
-        evidence: Option<&Evidence>,
-    ) -> (Result<Outcome, Denial>, Vec<Write>) {
-        let (position, stamp) = (self.scan.head, &case.proposal.stamp);
-        let (tag, errand) = self.errand(Tag::of_transaction(Some(stamp), logged));
-        let Call::Transact { transaction, .. } = errand.call.clone() else {
-            panic!("{logged:?} was logged for {:?}", errand.call);
+        pre_read: Option<&PreRead>,
+    ) -> (Result<Outcome, DenialReason>, Vec<Write>) {
+        let (position, idempotency_key) = (self.scan.head, &case.proposal.idempotency_key);
+        let (tag, operation) =
+            self.operation(OperationId::of_transaction(Some(idempotency_key), logged));
+        let Call::Transact { transaction, .. } = operation.call.clone() else {
+            panic!("{logged:?} was logged for {:?}", operation.call);
         };
-        let (first, may_pass_its_quota) = (errand.outcome.clone(), errand.may_pass_its_quota());
+        let (first, may_pass_its_quota) =
+            (operation.outcome.clone(), operation.may_pass_its_quota());
         // A gateway is the client of the ids that it makes up.
-        self.ids.note(stamp, &tag);
-        if case.verdict.result == Err(Denial::TooOld) && self.may_be_forgotten(&tag, &stamp.id) {
-            return (Err(Denial::TooOld), Vec::new());
+        self.ids.note(idempotency_key, &tag);
+        if case.verdict.result == Err(DenialReason::TooOld)
+            && self.may_be_forgotten(&tag, &idempotency_key.id)
+        {
+            return (Err(DenialReason::TooOld), Vec::new());
         } else if let Some(first) = first {
             return (Ok(as_remembered(&first)), Vec::new());
-        } else if self.judges_have_a_rival(&tag) {
-            return (Err(Denial::IdReused), Vec::new());
-        } else if case.verdict.result == Err(Denial::OverQuota) && may_pass_its_quota {
-            return (Err(Denial::OverQuota), Vec::new());
+        } else if self.certifiers_saw_reuse(&tag) {
+            return (Err(DenialReason::IdReused), Vec::new());
+        } else if case.verdict.result == Err(DenialReason::OverQuota) && may_pass_its_quota {
+            return (Err(DenialReason::OverQuota), Vec::new());
         } else if transaction.reads.iter().any(|read| read.position >= position) {
-            return (Err(Denial::Malformed), Vec::new());
-        } else if let Err(Denial::OverBudget(next)) = case.verdict.result {
+            return (Err(DenialReason::Malformed), Vec::new());
+        } else if let Err(DenialReason::OverBudget(next)) = case.verdict.result {
             let budget = case.proposal.budget;
             let since = transaction.reads.iter().map(|read| read.position);
-            let since = since.chain(evidence.map(|it| it.position)).min().unwrap_or(position);
+            let since = since.chain(pre_read.map(|it| it.position)).min().unwrap_or(position);
             let is_justified =
                 budgets::may_pass(&self.state, &transaction, since, position, budget);
             assert!(is_justified && next > budget, "needlessly over budget: {:?}", case.proposal);
-            return (Err(Denial::OverBudget(next)), Vec::new());
+            return (Err(DenialReason::OverBudget(next)), Vec::new());
         }
         let (outcome, writes) = if case.verdict.result == Ok(Outcome::Expired { position }) {
-            self.check_expiry(case, &transaction.reads, evidence);
+            self.check_expiry(case, &transaction.reads, pre_read);
             (Outcome::Expired { position }, Vec::new())
         } else {
             serial::run(&self.state, &transaction, position)
@@ -151,11 +173,11 @@ impl Oracle {
         (Ok(outcome), writes)
     }
 
-    fn check_expiry(&self, case: &Case<'_>, reads: &[Read], evidence: Option<&Evidence>) {
-        let rechecked = evidence.filter(|evidence| evidence.overtaken.is_some());
-        let floor = rechecked.map_or(Position::ZERO, |evidence| evidence.position);
+    fn check_expiry(&self, case: &ScannedProposal<'_>, reads: &[Read], pre_read: Option<&PreRead>) {
+        let rechecked = pre_read.filter(|pre_read| pre_read.overtaken.is_some());
+        let floor = rechecked.map_or(Position::ZERO, |pre_read| pre_read.position);
         let bases = reads.iter().map(|read| read.position.max(floor));
-        let stale = bases.chain(evidence.map(|e| e.position)).any(|base| base < case.horizon);
+        let stale = bases.chain(pre_read.map(|e| e.position)).any(|base| base < case.horizon);
         let late = case.time > case.proposal.deadline;
         let before_import =
             reads.iter().any(|read| read.position == Position::ZERO) && self.scan.imported;
@@ -163,40 +185,41 @@ impl Oracle {
         // the tiny budget forgets too soon for that.
         let calm = self.plan.scenario == Scenario::Calm;
         // Even then the network may keep the only copy of a proposal for seconds.
-        let may_be_late = !calm || self.plan.weather.stragglers > 0.0;
+        let may_be_late = !calm || self.plan.network_conditions.stragglers > 0.0;
         let justified =
             before_import || (late && may_be_late) || (stale && (!calm || self.plan.tiny));
         assert!(justified, "needless expiry at {}: {:?}", self.scan.head, case.proposal);
     }
 
     /// The horizon must leave the certifier's whole reach to transactions.
-    fn check_horizon(&mut self, Ruling { layout, horizon, .. }: &Ruling) {
+    fn check_horizon(&mut self, VerdictBatch { layout, horizon, .. }: &VerdictBatch) {
         self.scan.ends.push((layout.through, layout.time, layout.weight));
         let Some(fold) = horizon.fold.0.checked_sub(1) else { return };
         let ((position, time, weight), reach) =
-            (self.scan.ends[fold as usize], self.plan.budget().reach);
+            (self.scan.ends[fold as usize], self.plan.budget().window_size);
         let out_of_reach = layout.time - time > reach.time || layout.weight - weight > reach.weight;
         assert!(out_of_reach && position == horizon.position, "{horizon:?} is too near {layout:?}");
     }
 
     /// Gives a request its first position, which must come after all that preceded it.
-    fn place(&mut self, tag: Tag, origin: Region, outcome: Outcome, writes: Vec<Write>) {
+    fn place(&mut self, tag: OperationId, origin: Region, outcome: Outcome, writes: Vec<Write>) {
         self.check_right_to(&tag, &writes);
-        let (errand, position) = (&self.errands[&tag], outcome.position());
-        let send = errand.cause(&tag, origin);
-        let floor = send.acked.max(errand.cover.position);
+        let (operation, position) = (&self.operations[&tag], outcome.position());
+        let send = operation.cause(&tag, origin);
+        let floor = send.acked.max(operation.cover.position);
         assert!(position > floor, "real time: {tag:?} is at {position}, not after {floor}");
         let merged = self.scan.merged_acks[origin.index()];
         let acked_before = self.regional_acks[origin.index()].iter().take(send.regional_acks);
-        for earlier in acked_before.skip(merged).flatten().chain(&errand.cover.writes) {
+        for earlier in acked_before.skip(merged).flatten().chain(&operation.cover.writes) {
             let placed = self.position_of(earlier).is_some();
             assert!(placed, "real time: {tag:?} is at {position}, ahead of {earlier:?}");
         }
         self.scan.merged_acks[origin.index()] = merged.max(send.regional_acks);
-        let (_, errand) = self.errand(Some(tag));
-        (errand.outcome, errand.origin) = (Some(outcome), Some(origin));
+        let (_, operation) = self.operation(Some(tag));
+        (operation.outcome, operation.origin) = (Some(outcome), Some(origin));
         if !writes.is_empty() {
-            let id = stamp_of(&errand.call).map(|stamp| stamp.id.clone());
+            let id = idempotency_key_of(&operation.call)
+                .map(|idempotency_key| idempotency_key.id.clone());
             self.state.commit(Entry { position, origin, id, writes });
         }
     }

@@ -1,32 +1,32 @@
 //! What a transaction must come to, if it is simply run on the whole state before its position.
 //!
 //! This is the certifier's slow twin, and follows `docs/guide/api.md`. It knows nothing of screens,
-//! evidence or horizons, and is built unlike the judge, so that the two do not share a mistake: it
-//! works out every test whether or not that is needed, compares numbers by their decimal digits,
+//! evidence or horizons, and is built unlike the certifier, so that the two do not share a mistake:
+//! it works out every test whether or not that is needed, compares numbers by their decimal digits,
 //! and finds what is written by looking back through a flat list of steps.
 
 use std::cmp::Ordering;
 use std::collections::BTreeSet;
 
 use meridian_model::{
-    Condition, Conflict, Decline, Edit, Fence, Field, Intent, Key, Name, Outcome, Position, Read,
-    Selection, Target, Test, Transaction, Value, Write, limits,
+    Condition, Conflict, Decline, Edit, Field, Key, KeyScope, Name, Outcome, Position, Read,
+    Selection, Test, Transaction, Value, Write, WriteIntent, WriteTarget, limits,
 };
 
 use super::rights::is_inside;
-use super::state::State;
+use super::state::OracleState;
 
 /// Whether a condition holds; or why that cannot be said.
 type Truth = Result<bool, Decline>;
 /// An entity is given an attribute's new value, or with `None` is removed.
-type Step = (Key, Option<(Name, Option<Value>)>);
+type SerialEdit = (Key, Option<(Name, Option<Value>)>);
 
 pub(super) fn run(
-    state: &State,
+    state: &OracleState,
     transaction: &Transaction,
     position: Position,
 ) -> (Outcome, Vec<Write>) {
-    let before = Before { state, at: position.previous() };
+    let before = PriorState { state, at: position.previous() };
     let mut conflicts: Vec<Conflict> =
         transaction.reads.iter().flat_map(|read| before.conflicts(read)).collect();
     conflicts.sort_by(|a, b| (&a.entity, &a.attribute).cmp(&(&b.entity, &b.attribute)));
@@ -41,12 +41,12 @@ pub(super) fn run(
 }
 
 /// The state just before the transaction.
-struct Before<'a> {
-    state: &'a State,
+struct PriorState<'a> {
+    state: &'a OracleState,
     at: Position,
 }
 
-impl Before<'_> {
+impl PriorState<'_> {
     fn value(&self, field: &Field) -> Option<Value> {
         self.state.value(field, self.at)
     }
@@ -130,7 +130,7 @@ impl Before<'_> {
     fn writes(&self, transaction: &Transaction) -> Result<Vec<Write>, Decline> {
         let mut steps = Vec::new();
         for intent in &transaction.writes {
-            steps.extend(self.steps(intent, &transaction.fence)?);
+            steps.extend(self.steps(intent, &transaction.key_scope)?);
         }
         let write = |entity: &Key| {
             let newest_first = steps.iter().rev().filter(|(key, _)| key == entity);
@@ -147,17 +147,17 @@ impl Before<'_> {
 
     fn steps(
         &self,
-        Intent { target, remove, edits }: &Intent,
-        fence: &Fence,
-    ) -> Result<Vec<Step>, Decline> {
+        WriteIntent { target, remove, edits }: &WriteIntent,
+        key_scope: &KeyScope,
+    ) -> Result<Vec<SerialEdit>, Decline> {
         let entity = match target {
-            Target::Key(key) => key.clone(),
-            Target::From(field) => match self.value(field) {
+            WriteTarget::Key(key) => key.clone(),
+            WriteTarget::From(field) => match self.value(field) {
                 None => return Ok(Vec::new()),
                 Some(Value::String(key))
                     if !key.is_empty()
                         && key.len() <= limits::KEY_BYTES
-                        && is_inside(fence, &key) =>
+                        && is_inside(key_scope, &key) =>
                 {
                     key
                 }

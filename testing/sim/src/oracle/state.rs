@@ -4,18 +4,18 @@
 
 use std::collections::BTreeMap;
 
-use meridian_model::query::{Cell, EntityState, Filter, Search};
+use meridian_model::query::{Cell, EntityState, KeyFilter, Search};
 use meridian_model::{Attributes, Entry, Field, Key, Position, Selection, Value, ValueRef, Write};
 
 use super::rights::is_inside;
 
 #[derive(Debug, Default)]
-pub(super) struct State {
+pub(super) struct OracleState {
     histories: BTreeMap<Key, Vec<(Position, Write)>>,
     entries: Vec<Entry>,
 }
 
-impl State {
+impl OracleState {
     pub(super) fn import(&mut self, write: Write) {
         self.histories.insert(write.entity.clone(), vec![(Position::ZERO, write)]);
     }
@@ -71,11 +71,16 @@ impl State {
             search.equals.iter().all(|(name, value)| state.value(name) == Some(value))
                 && words(&search.text).all(|word| found.contains(&word))
         };
-        let visible = self.entities(at).filter(|(key, _)| is_inside(&search.fence, key));
+        let visible = self.entities(at).filter(|(key, _)| is_inside(&search.key_scope, key));
         visible.filter(|(_, state)| matches(state)).map(|(key, _)| key.clone()).collect()
     }
 
-    pub(super) fn events(&self, filter: &Filter, after: Position, through: Position) -> Vec<Entry> {
+    pub(super) fn events(
+        &self,
+        filter: &KeyFilter,
+        after: Position,
+        through: Position,
+    ) -> Vec<Entry> {
         let range = after.next()..=through;
         let entries = self.entries.iter().filter(|entry| range.contains(&entry.position));
         let filtered = entries.map(|entry| {

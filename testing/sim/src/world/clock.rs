@@ -4,12 +4,12 @@ use std::time::Duration;
 
 use meridian_model::Instant;
 
-use crate::dice::Dice;
+use crate::rng::SimRng;
 
 const PER_MILLE: u64 = 1_000;
 
 #[derive(Debug)]
-pub(super) struct Clock {
+pub(super) struct SimClock {
     started: Duration,
     /// What it read at `started`, plus every leap since.
     origin: Instant,
@@ -19,12 +19,12 @@ pub(super) struct Clock {
     usual_rate: u64,
 }
 
-impl Clock {
+impl SimClock {
     /// `drift` is the most that it may gain or lose, in parts per thousand.
-    pub(super) fn new(now: Duration, drift: u64, dice: &mut Dice) -> Self {
+    pub(super) fn new(now: Duration, drift: u64, rng: &mut SimRng) -> Self {
         // A real process starts near zero, where "never" and "just now" are easily confused.
-        let origin = if dice.chance(0.5) { 0 } else { dice.within(0..=1 << 40) };
-        let rate = dice.within(PER_MILLE - drift..=PER_MILLE + drift);
+        let origin = if rng.chance(0.5) { 0 } else { rng.within(0..=1 << 40) };
+        let rate = rng.within(PER_MILLE - drift..=PER_MILLE + drift);
         Self { started: now, origin: Instant::from_micros(origin), rate, usual_rate: rate }
     }
 

@@ -2,15 +2,16 @@
 
 use std::sync::atomic::AtomicU64;
 
-use meridian_model::query::{Answer, Budget, Query};
+use meridian_model::query::{Query, QueryAnswer, QueryBudget};
 use meridian_model::{FoldNumber, Position};
-use meridian_protocol::records::{FeedBatch, Mark};
+use meridian_protocol::records::{FeedBatch, Watermark};
 use meridian_stores::{
-    AnswerError, Checkpoint, Chunk, Dataset, Gauge, Pace, Store, StoreError, Urge,
+    AnswerError, Checkpoint, Chunk, Dataset, QueryMeter, SaveUrgency, ScrubThrottle, Store,
+    StoreError,
 };
 
 /// A store at some of whose positions every query needs more than a light budget.
-pub(super) struct Costly<'a>(pub(super) &'a dyn Store);
+pub(super) struct CostlyStore<'a>(pub(super) &'a dyn Store);
 
 macro_rules! forward {
     ($($name:ident($($argument:ident: $type:ty),*) -> $result:ty;)*) => {$(
@@ -20,32 +21,32 @@ macro_rules! forward {
     )*};
 }
 
-impl Store for Costly<'_> {
+impl Store for CostlyStore<'_> {
     fn answer_under(
         &self,
-        gauge: &Gauge,
+        query_meter: &QueryMeter,
         at: Position,
         query: &Query,
-    ) -> Result<Answer, AnswerError> {
+    ) -> Result<QueryAnswer, AnswerError> {
         let too_small = match at.0 % 64 {
-            1..=4 => Some(Budget::Light),
-            5 => Some(Budget::Medium),
-            6 => Some(Budget::Heavy),
+            1..=4 => Some(QueryBudget::Light),
+            5 => Some(QueryBudget::Medium),
+            6 => Some(QueryBudget::Heavy),
             _ => None,
         };
-        gauge.spend(too_small.map_or(0, |budget| budget.work() as usize + 1))?;
-        self.0.answer_under(gauge, at, query)
+        query_meter.spend(too_small.map_or(0, |budget| budget.work() as usize + 1))?;
+        self.0.answer_under(query_meter, at, query)
     }
 
     forward! {
         import(dataset: &dyn Dataset, done: &AtomicU64) -> Result<(), StoreError>;
         apply(first: FoldNumber, batches: &[FeedBatch]) -> Result<(), StoreError>;
-        applied() -> Mark;
-        saved() -> Mark;
-        urge() -> Urge;
+        applied() -> Watermark;
+        saved() -> Watermark;
+        save_urgency() -> SaveUrgency;
         save() -> Result<(), StoreError>;
         checkpoint() -> Result<Option<Box<dyn Checkpoint>>, StoreError>;
         restore(chunk: &Chunk) -> Result<(), StoreError>;
-        scrub(pace: Pace<'_>) -> Result<(), StoreError>;
+        scrub(interval: ScrubThrottle<'_>) -> Result<(), StoreError>;
     }
 }

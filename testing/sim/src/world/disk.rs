@@ -12,26 +12,27 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use bytes::Bytes;
 use meridian_model::Index;
 use meridian_protocol::disk::{
-    Change, Identity, Note, Record, Recovered, RecoveredTape, Shelf, SyncId, TapeId,
+    DiskChange, DiskIdentity, MetadataKey, RecoveredDisk, RecoveredTape, SyncId, TapeId,
+    TapeReader, TapeRecord,
 };
 
 #[derive(Clone, Debug, Default)]
-struct Tape {
+struct SimTape {
     first: Index,
-    records: VecDeque<Record>,
-    notes: BTreeMap<Note, Bytes>,
+    records: VecDeque<TapeRecord>,
+    metadata: BTreeMap<MetadataKey, Bytes>,
 }
 
-impl Tape {
+impl SimTape {
     fn end(&self) -> Index {
         self.first + self.records.len() as u64
     }
 
-    fn get(&self, index: Index) -> Option<&Record> {
+    fn get(&self, index: Index) -> Option<&TapeRecord> {
         self.records.get(index.0.checked_sub(self.first.0)? as usize)
     }
 
-    fn append(&mut self, id: TapeId, first: Index, records: &[Record]) {
+    fn append(&mut self, id: TapeId, first: Index, records: &[TapeRecord]) {
         let end = self.end();
         if self.records.is_empty() {
             self.first = first;
@@ -52,57 +53,62 @@ impl Tape {
 
 /// Everything on one disk at one moment.
 #[derive(Clone, Debug, Default)]
-pub(crate) struct Image(BTreeMap<TapeId, Tape>, Identity);
+pub(crate) struct DiskImage(BTreeMap<TapeId, SimTape>, DiskIdentity);
 
-impl Image {
+impl DiskImage {
     pub(super) fn set_id(&mut self, id: u64) {
         self.1.id = id;
     }
 
-    fn apply(&mut self, change: &Change) {
-        let (Change::Append { tape: id, .. }
-        | Change::Trim { tape: id, .. }
-        | Change::Clear { tape: id }
-        | Change::Put { tape: id, .. }) = change;
+    fn apply(&mut self, change: &DiskChange) {
+        let (DiskChange::Append { tape: id, .. }
+        | DiskChange::Trim { tape: id, .. }
+        | DiskChange::Clear { tape: id }
+        | DiskChange::Put { tape: id, .. }) = change;
         let tape = self.0.entry(id.slot()).or_default();
         match change {
-            Change::Append { first, records, .. } => tape.append(*id, *first, records),
-            Change::Trim { through, .. } => tape.trim(*through),
-            Change::Clear { .. } => tape.records.clear(),
-            Change::Put { note, value, .. } => drop(tape.notes.insert(*note, value.clone())),
+            DiskChange::Append { first, records, .. } => tape.append(*id, *first, records),
+            DiskChange::Trim { through, .. } => tape.trim(*through),
+            DiskChange::Clear { .. } => tape.records.clear(),
+            DiskChange::Put { key, value, .. } => drop(tape.metadata.insert(*key, value.clone())),
         }
     }
 
-    fn get(&self, tape: TapeId, index: Index) -> Option<&Record> {
+    fn get(&self, tape: TapeId, index: Index) -> Option<&TapeRecord> {
         self.0.get(&tape.slot())?.get(index)
     }
 }
 
 #[derive(Debug, Default)]
-struct Platter {
-    written: Image,
-    durable: Image,
+struct DiskMedia {
+    written: DiskImage,
+    durable: DiskImage,
 }
 
 #[derive(Debug, Default)]
-struct Shared(Mutex<Platter>);
+struct SharedMedia(Mutex<DiskMedia>);
 
-impl Shared {
-    fn lock(&self) -> MutexGuard<'_, Platter> {
+impl SharedMedia {
+    fn lock(&self) -> MutexGuard<'_, DiskMedia> {
         self.0.lock().expect("a run ends at its first panic")
     }
 }
 
-impl Shelf for Shared {
-    fn read(&self, tape: TapeId, range: RangeInclusive<Index>, max_bytes: usize) -> Vec<Record> {
+impl TapeReader for SharedMedia {
+    fn read(
+        &self,
+        tape: TapeId,
+        range: RangeInclusive<Index>,
+        max_bytes: usize,
+    ) -> Vec<TapeRecord> {
         assert!(!range.is_empty(), "an empty range of {tape:?} was read: {range:?}");
-        let platter = self.lock();
+        let media = self.lock();
         let (mut records, mut bytes) = (Vec::new(), 0);
         for index in (range.start().0..=range.end().0).map(Index) {
-            let Some(record) = platter.written.get(tape, index) else {
+            let Some(record) = media.written.get(tape, index) else {
                 panic!("{tape:?} was read at {index}, which is not on the disk");
             };
-            let synced = platter.durable.get(tape, index) == Some(record);
+            let synced = media.durable.get(tape, index) == Some(record);
             assert!(synced, "{tape:?} was read at {index}, which is not synced");
             bytes += record.data.len();
             if bytes > max_bytes && !records.is_empty() {
@@ -115,36 +121,36 @@ impl Shelf for Shared {
 }
 
 #[derive(Debug, Default)]
-pub(crate) struct Disk {
-    platter: Arc<Shared>,
-    unsynced: VecDeque<(Vec<Change>, Option<SyncId>)>,
+pub(crate) struct SimDisk {
+    media: Arc<SharedMedia>,
+    unsynced: VecDeque<(Vec<DiskChange>, Option<SyncId>)>,
     last_sync: Option<SyncId>,
 }
 
-impl Disk {
-    pub(super) fn holding(image: Image) -> Self {
-        let platter = Platter { written: image.clone(), durable: image };
-        Self { platter: Arc::new(Shared(Mutex::new(platter))), ..Self::default() }
+impl SimDisk {
+    pub(super) fn holding(image: DiskImage) -> Self {
+        let media = DiskMedia { written: image.clone(), durable: image };
+        Self { media: Arc::new(SharedMedia(Mutex::new(media))), ..Self::default() }
     }
 
-    pub(super) fn image(&self) -> Image {
-        self.platter.lock().durable.clone()
+    pub(super) fn image(&self) -> DiskImage {
+        self.media.lock().durable.clone()
     }
 
-    pub(super) fn recover(&self) -> Recovered {
-        let recovered = |tape: &Tape| RecoveredTape {
+    pub(super) fn recover(&self) -> RecoveredDisk {
+        let recovered = |tape: &SimTape| RecoveredTape {
             last: (!tape.records.is_empty()).then(|| tape.end().previous()),
-            notes: tape.notes.clone(),
+            metadata: tape.metadata.clone(),
         };
-        let image = &self.platter.lock().durable;
+        let image = &self.media.lock().durable;
         let tapes = image.0.iter().map(|(id, tape)| (*id, recovered(tape))).collect();
-        Recovered { tapes, shelf: self.platter.clone(), identity: image.1 }
+        RecoveredDisk { tapes, tape_reader: self.media.clone(), identity: image.1 }
     }
 
     /// What has been written at the indexes after `after`, through `through`.
     pub(super) fn written(&self, id: TapeId, after: Index, through: Index) -> Vec<(Index, Bytes)> {
-        let platter = self.platter.lock();
-        let Some(tape) = platter.written.0.get(&id.slot()) else { return Vec::new() };
+        let media = self.media.lock();
+        let Some(tape) = media.written.0.get(&id.slot()) else { return Vec::new() };
         let indexes = after.next().max(tape.first).0..through.next().min(tape.end()).0;
         indexes
             .map(Index)
@@ -152,12 +158,12 @@ impl Disk {
             .collect()
     }
 
-    /// Makes one change visible. It is part of the write that [`Disk::queue`] is given next.
-    pub(crate) fn change(&mut self, change: &Change) {
-        self.platter.lock().written.apply(change);
+    /// Makes one change visible. It is part of the write that [`SimDisk::queue`] is given next.
+    pub(crate) fn change(&mut self, change: &DiskChange) {
+        self.media.lock().written.apply(change);
     }
 
-    pub(crate) fn queue(&mut self, changes: Vec<Change>, sync: Option<SyncId>) {
+    pub(crate) fn queue(&mut self, changes: Vec<DiskChange>, sync: Option<SyncId>) {
         if sync.is_some() {
             assert!(sync > self.last_sync, "{sync:?} was asked for after {:?}", self.last_sync);
             self.last_sync = sync;
@@ -171,7 +177,7 @@ impl Disk {
     }
 
     /// Makes the writes through `sync` durable, and returns their changes.
-    pub(crate) fn sync(&mut self, sync: SyncId) -> Vec<Change> {
+    pub(crate) fn sync(&mut self, sync: SyncId) -> Vec<DiskChange> {
         let at = self.unsynced.iter().position(|(_, id)| *id == Some(sync));
         self.land(at.map_or(0, |at| at + 1))
     }
@@ -181,24 +187,27 @@ impl Disk {
     }
 
     pub(super) fn unsynced_bytes(&self) -> u64 {
-        let bytes = |change: &Change| match change {
-            Change::Append { records, .. } => records.iter().map(|it| it.data.len() as u64).sum(),
+        let bytes = |change: &DiskChange| match change {
+            DiskChange::Append { records, .. } => {
+                records.iter().map(|it| it.data.len() as u64).sum()
+            }
             _ => 0,
         };
         self.unsynced.iter().flat_map(|(changes, _)| changes).map(bytes).sum()
     }
 
     /// Keeps the first `kept` unsynced writes, whose changes it returns, and loses the others.
-    pub(super) fn crash(&mut self, kept: usize) -> Vec<Change> {
+    pub(super) fn crash(&mut self, kept: usize) -> Vec<DiskChange> {
         let landed = self.land(kept);
         *self = Self::holding(self.image());
         landed
     }
 
-    fn land(&mut self, writes: usize) -> Vec<Change> {
-        let landed: Vec<Change> = self.unsynced.drain(..writes).flat_map(|write| write.0).collect();
-        let mut platter = self.platter.lock();
-        landed.iter().for_each(|change| platter.durable.apply(change));
+    fn land(&mut self, writes: usize) -> Vec<DiskChange> {
+        let landed: Vec<DiskChange> =
+            self.unsynced.drain(..writes).flat_map(|write| write.0).collect();
+        let mut media = self.media.lock();
+        landed.iter().for_each(|change| media.durable.apply(change));
         landed
     }
 }
@@ -210,16 +219,16 @@ mod tests {
     const TAPE: TapeId = TapeId::Folds;
 
     /// Appends one record, and asks for the sync of the same number.
-    fn append(disk: &mut Disk, at: u64) {
-        let records = vec![Record::default()];
-        let change = Change::Append { tape: TAPE, first: Index(at), records };
+    fn append(disk: &mut SimDisk, at: u64) {
+        let records = vec![TapeRecord::default()];
+        let change = DiskChange::Append { tape: TAPE, first: Index(at), records };
         disk.change(&change);
         disk.queue(vec![change], Some(SyncId(at)));
     }
 
     #[test]
     fn a_crash_keeps_what_was_synced_and_a_prefix_of_the_rest() {
-        let mut disk = Disk::default();
+        let mut disk = SimDisk::default();
         (1..=4).for_each(|at| append(&mut disk, at));
         disk.sync(SyncId(2));
         disk.crash(1);
@@ -229,7 +238,7 @@ mod tests {
     #[test]
     #[should_panic(expected = "cannot go on at 3")]
     fn a_gap_is_a_breach() {
-        let mut disk = Disk::default();
+        let mut disk = SimDisk::default();
         append(&mut disk, 1);
         append(&mut disk, 3);
     }
@@ -237,8 +246,8 @@ mod tests {
     #[test]
     #[should_panic(expected = "is not synced")]
     fn reading_ahead_of_the_sync_is_a_breach() {
-        let mut disk = Disk::default();
+        let mut disk = SimDisk::default();
         append(&mut disk, 1);
-        disk.recover().shelf.read(TAPE, Index(1)..=Index(1), 0);
+        disk.recover().tape_reader.read(TAPE, Index(1)..=Index(1), 0);
     }
 }

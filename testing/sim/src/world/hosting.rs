@@ -4,17 +4,17 @@ use std::time::Duration;
 
 use meridian_model::api::Code;
 use meridian_model::{Index, Origin, Peer, codec};
-use meridian_protocol::disk::{Change, SyncId, TapeId};
+use meridian_protocol::disk::{DiskChange, SyncId, TapeId};
 use meridian_protocol::status::{GroupStatus, Status};
 use meridian_protocol::timing::HEARTBEAT;
-use meridian_protocol::{Boot, Effect, Flow, Input, Message};
+use meridian_protocol::{BootId, Effect, Input, Message, TapeMessage};
 use meridian_roles::gateway::CallId;
-use meridian_stores::{Desk, Job};
+use meridian_stores::{JobClass, StoreJob};
 
-use super::clock::Clock;
-use super::costly::Costly;
-use super::process::{Arrival, Hosted, Life};
-use super::{Event, Pid, World};
+use super::clock::SimClock;
+use super::costly::CostlyStore;
+use super::process::{ProcessInput, SimRole, VolatileState};
+use super::{Pid, SimEvent, World};
 use crate::Detail;
 use crate::trace::headline;
 
@@ -29,19 +29,19 @@ impl World {
     pub(super) fn boot(&mut self, pid: Pid) {
         let (now, process) = (self.now(), &mut self.processes[pid]);
         if process.down == 0 && process.life.is_none() {
-            let clock = Clock::new(now, self.plan.drift, &mut self.dice);
-            match process.start(&self.plan, Boot(self.dice.any()), clock, now) {
+            let clock = SimClock::new(now, self.plan.drift, &mut self.rng);
+            match process.start(&self.plan, BootId(self.rng.any()), clock, now) {
                 Ok(()) => self.make_runnable(pid),
                 Err(error) => self.store_failed(pid, &error),
             }
         }
     }
 
-    pub(super) fn arrive(&mut self, pid: Pid, arrival: Arrival) {
+    pub(super) fn arrive(&mut self, pid: Pid, arrival: ProcessInput) {
         match (&mut self.processes[pid].life, arrival) {
-            (None, Arrival::Call(id, _)) => self.hang_up(id, Code::Unavailable),
+            (None, ProcessInput::Call(id, _)) => self.hang_up(id, Code::Unavailable),
             (None, _) => {}
-            (Some(life), Arrival::Done(boot, _)) if boot != life.boot => {}
+            (Some(life), ProcessInput::Done(boot, _)) if boot != life.boot => {}
             (Some(life), arrival) => {
                 life.inbox.push(arrival);
                 self.make_runnable(pid);
@@ -52,8 +52,8 @@ impl World {
     pub(super) fn make_runnable(&mut self, pid: Pid) {
         if let Some(life) = self.processes[pid].life.as_mut().filter(|life| !life.runnable) {
             life.runnable = true;
-            let delay = Duration::from_micros(10) + self.dice.up_to(SCHEDULING);
-            self.agenda.after(delay, Event::Run(pid));
+            let delay = Duration::from_micros(10) + self.rng.up_to(SCHEDULING);
+            self.event_queue.after(delay, SimEvent::Run(pid));
         }
     }
 
@@ -75,7 +75,7 @@ impl World {
         let delay = life.clock.until(now, life.wake_at);
         if life.alarm.is_none_or(|alarm| now + delay < alarm) {
             life.alarm = Some(now + delay);
-            self.agenda.after(delay, Event::Alarm(pid));
+            self.event_queue.after(delay, SimEvent::Alarm(pid));
         }
     }
 
@@ -86,38 +86,40 @@ impl World {
         if process.paused > 0 {
             return;
         }
-        self.trace.absorb(self.agenda.now(), &pid.to_le_bytes());
+        self.trace.absorb(self.event_queue.now(), &pid.to_le_bytes());
         let effects = self.step(pid);
         for effect in effects {
             match effect {
                 Effect::Send { to, message } => self.send(pid, to, message),
                 Effect::Write { changes, sync } => self.write(pid, changes, sync),
-                Effect::Took(..) => {}
+                Effect::HopTime(..) => {}
             }
         }
         self.observe(pid);
         self.hand_out_jobs(pid);
         self.finish_calls(pid);
-        self.oracle.scan(&mut self.tally);
+        self.oracle.scan(&mut self.coverage);
         self.set_alarm(pid);
     }
 
     fn step(&mut self, pid: Pid) -> Vec<Effect> {
-        let (time, process) = (self.agenda.now(), &mut self.processes[pid]);
+        let (time, process) = (self.event_queue.now(), &mut self.processes[pid]);
         let (me, life) = (process.peer, process.life.as_mut().expect("it is running"));
         let (now, mut effects) = (life.clock.read(time), Vec::new());
         for arrival in life.inbox.drain(..) {
             match (arrival, &mut life.hosted) {
-                (Arrival::Input(input), hosted) => {
+                (ProcessInput::Input(input), hosted) => {
                     self.trace.print(Detail::Wire, time, format_args!("{me} gets {input:?}"));
                     hosted.role().step(now, input, &mut effects);
                 }
-                (Arrival::Done(_, done), Hosted::Store(replica, _)) => replica.done(now, *done),
-                (Arrival::Call(id, call), Hosted::Gateway(gateway)) => {
+                (ProcessInput::Done(_, done), SimRole::Store(replica, _)) => {
+                    replica.done(now, *done)
+                }
+                (ProcessInput::Call(id, call), SimRole::Gateway(gateway)) => {
                     let (request, context) = *call;
                     self.trace.print(Detail::Calls, time, format_args!("{me} {id:?} {request:?}"));
                     if self.oracle.has_logged(&request.call) {
-                        self.tally.note("client: write resent after it was logged");
+                        self.coverage.note("client: write resent after it was logged");
                     }
                     self.oracle.called(id, me.region(), &request, context);
                     life.calls.insert(id.0, now + request.timeout);
@@ -133,8 +135,10 @@ impl World {
 
     fn send(&mut self, pid: Pid, to: Peer, mut message: Message) {
         let (now, Some(receiver)) = (self.now(), self.route(pid, to)) else { return };
-        if let Message::Flow(TapeId::Batches(log) | TapeId::Blocks(log), Flow::Records { .. }) =
-            &message
+        if let Message::Tape(
+            TapeId::Batches(log) | TapeId::Blocks(log),
+            TapeMessage::Records { .. },
+        ) = &message
             && self.processes[receiver].starved_of == Some(log.region)
         {
             return;
@@ -142,13 +146,13 @@ impl World {
         if (self.processes[receiver].is_deaf_to)(&message) {
             return;
         }
-        if matches!(message, Message::Claim(log) if self.oracle.is_open(log)) {
-            self.tally.note("recovery: positions claimed");
+        if matches!(message, Message::FetchDedupSnapshot(log) if self.oracle.is_open(log)) {
+            self.coverage.note("recovery: positions claimed");
         }
         if matches!(message, Message::Cancel(_)) {
-            self.tally.note("query: costly one cancelled");
+            self.coverage.note("query: costly one cancelled");
         }
-        if self.dice.chance(ENCODED) {
+        if self.rng.chance(ENCODED) {
             let bytes = codec::encode(&message);
             self.trace.absorb(now, &bytes);
             message = codec::decode(&bytes).expect("whatever a role sends can be decoded");
@@ -156,13 +160,13 @@ impl World {
         let (from, here, there) =
             (self.processes[pid].peer, self.processes[pid].node, self.processes[receiver].node);
         for message in std::iter::repeat_n(message, self.network.copies(here, there)) {
-            let arrival = Arrival::Input(Input::Message { from, message });
+            let arrival = ProcessInput::Input(Input::Message { from, message });
             let delay = self.network.delay(now, here, there);
-            self.agenda.after(delay, Event::Arrive(receiver, arrival));
+            self.event_queue.after(delay, SimEvent::Arrive(receiver, arrival));
         }
     }
 
-    fn write(&mut self, pid: Pid, changes: Vec<Change>, sync: Option<SyncId>) {
+    fn write(&mut self, pid: Pid, changes: Vec<DiskChange>, sync: Option<SyncId>) {
         let me = self.processes[pid].peer;
         self.trace.print(
             Detail::Wire,
@@ -170,23 +174,23 @@ impl World {
             format_args!("{me} writes {changes:?} {sync:?}"),
         );
         let life = self.processes[pid].life.as_ref().expect("it is running");
-        self.oracle.check_spares(me, &life.status, &changes);
+        self.oracle.check_redundancy(me, &life.status, &changes);
         for change in &changes {
             // A replica may commit a record and trim it, all between two looks at its status.
-            if let Change::Trim { tape, through } = change
+            if let DiskChange::Trim { tape, through } = change
                 && crate::oracle::decides(me, *tape)
             {
                 self.show_committed(pid, *tape, *through);
             }
             // A hub may commit a closing and act on it in the same way.
-            if let Change::Append { tape: TapeId::Blocks(origin), .. } = change
+            if let DiskChange::Append { tape: TapeId::Blocks(origin), .. } = change
                 && self.oracle.is_yet_to_open(*origin)
                 && let (time, life) = (self.now(), self.life(pid))
                 && let Status::Hub(hub) = life.hosted.role().status(life.clock.read(time))
             {
                 self.show_committed(pid, TapeId::Folds, hub.merger.committed);
             }
-            self.tally.change(me, change);
+            self.coverage.change(me, change);
             self.oracle.written(me, change);
             self.processes[pid].tapes.change(change);
         }
@@ -200,24 +204,24 @@ impl World {
             self.life(pid).syncing = true;
             let (delay, boot) = (self.disk_delay(pid), self.life(pid).boot);
             let process = &self.processes[pid];
-            let toil = process.toil(process.tapes.unsynced_bytes());
-            self.agenda.after(delay + toil, Event::Synced(pid, boot, sync));
+            let toil = process.work_time(process.tapes.unsynced_bytes());
+            self.event_queue.after(delay + toil, SimEvent::Synced(pid, boot, sync));
         }
     }
 
     fn disk_delay(&mut self, pid: Pid) -> Duration {
         let most = if self.processes[pid].slowed > 0 { SLOW_DISK } else { self.plan.sync };
-        Duration::from_micros(50) + self.dice.up_to(most)
+        Duration::from_micros(50) + self.rng.up_to(most)
     }
 
-    pub(super) fn synced(&mut self, pid: Pid, boot: Boot, sync: SyncId) {
+    pub(super) fn synced(&mut self, pid: Pid, boot: BootId, sync: SyncId) {
         let process = &mut self.processes[pid];
         let Some(life) = process.living(boot) else { return };
         life.syncing = false;
         for change in process.tapes.sync(sync) {
             self.oracle.synced(process.peer, &change);
         }
-        self.arrive(pid, Arrival::Input(Input::Synced(sync)));
+        self.arrive(pid, ProcessInput::Input(Input::Synced(sync)));
         self.start_sync(pid);
     }
 
@@ -247,9 +251,9 @@ impl World {
             Status::Gateway(_) => {}
         }
         let life = self.processes[pid].life.as_mut().expect("it is running");
-        self.tally.transition(me, &life.status, &status);
-        if self.trace.shows(Detail::Story) && headline(&life.status) != headline(&status) {
-            self.trace.print(Detail::Story, time, format_args!("{me} is {}", headline(&status)));
+        self.coverage.transition(me, &life.status, &status);
+        if self.trace.shows(Detail::Scenario) && headline(&life.status) != headline(&status) {
+            self.trace.print(Detail::Scenario, time, format_args!("{me} is {}", headline(&status)));
         }
         life.status = status;
     }
@@ -266,40 +270,44 @@ impl World {
     }
 
     fn hand_out_jobs(&mut self, pid: Pid) {
-        let Life { hosted: Hosted::Store(replica, _), boot, .. } = self.life(pid) else { return };
-        let (jobs, boot): (Vec<Job>, _) = (replica.jobs().collect(), *boot);
+        let VolatileState { hosted: SimRole::Store(replica, _), boot, .. } = self.life(pid) else {
+            return;
+        };
+        let (jobs, boot): (Vec<StoreJob>, _) = (replica.jobs().collect(), *boot);
         for job in jobs {
-            let delay = match job.desk() {
-                Desk::Urgent | Desk::Apply => self.dice.up_to(SCHEDULING),
+            let delay = match job.job_class() {
+                JobClass::Urgent | JobClass::Apply => self.rng.up_to(SCHEDULING),
                 // Longer than a store makes a query wait for one.
-                Desk::Digest if self.dice.chance(0.05) => self.dice.up_to(Duration::from_secs(2)),
+                JobClass::Digest if self.rng.chance(0.05) => self.rng.up_to(Duration::from_secs(2)),
                 _ => self.disk_delay(pid),
             };
-            self.agenda.after(delay, Event::Work(pid, boot, Box::new(job)));
+            self.event_queue.after(delay, SimEvent::Work(pid, boot, Box::new(job)));
         }
     }
 
     /// A store's thread does a job. If the disk fails under it, the process dies and starts again.
-    pub(super) fn work(&mut self, pid: Pid, boot: Boot, job: Job) {
-        let Some(Life { hosted: Hosted::Store(_, store), .. }) = self.processes[pid].living(boot)
+    pub(super) fn work(&mut self, pid: Pid, boot: BootId, job: StoreJob) {
+        let Some(VolatileState { hosted: SimRole::Store(_, store), .. }) =
+            self.processes[pid].living(boot)
         else {
             return;
         };
-        let (before, is_apply) = (store.applied().position, job.desk() == Desk::Apply);
-        match job.run(&Costly(&**store)) {
+        let (before, is_apply) = (store.applied().position, job.job_class() == JobClass::Apply);
+        match job.run(&CostlyStore(&**store)) {
             Ok(done) => {
                 let applied = if is_apply { store.applied().position - before } else { 0 };
-                let delay = self.dice.up_to(SCHEDULING) + self.processes[pid].toil(applied);
-                let done = Arrival::Done(boot, Box::new(done));
-                self.agenda.after(delay, Event::Arrive(pid, done));
+                let delay = self.rng.up_to(SCHEDULING) + self.processes[pid].work_time(applied);
+                let done = ProcessInput::Done(boot, Box::new(done));
+                self.event_queue.after(delay, SimEvent::Arrive(pid, done));
             }
             Err(error) => self.store_failed(pid, &error),
         }
     }
 
     fn finish_calls(&mut self, pid: Pid) {
-        let (time, process) = (self.agenda.now(), &mut self.processes[pid]);
-        let Some(Life { hosted: Hosted::Gateway(gateway), calls, clock, .. }) = &mut process.life
+        let (time, process) = (self.event_queue.now(), &mut self.processes[pid]);
+        let Some(VolatileState { hosted: SimRole::Gateway(gateway), calls, clock, .. }) =
+            &mut process.life
         else {
             return;
         };
@@ -313,13 +321,13 @@ impl World {
             let line = format!("{me} {id:?} gets {answer:?}");
             self.trace.absorb(time, line.as_bytes());
             self.trace.print(Detail::Calls, time, format_args!("{line}"));
-            self.tally.answer(&answer);
+            self.coverage.answer(&answer);
             self.oracle.answered(id, &answer);
             self.answer(id, answer);
         }
     }
 
-    fn life(&mut self, pid: Pid) -> &mut Life {
+    fn life(&mut self, pid: Pid) -> &mut VolatileState {
         self.processes[pid].life.as_mut().expect("it is running")
     }
 }

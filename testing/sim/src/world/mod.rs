@@ -3,12 +3,12 @@
 //! It does what a node's host does, and no role can tell the difference. Everything that a role
 //! writes, commits or answers is shown to the [`Oracle`] as it happens.
 
-mod agenda;
 mod clock;
 mod costly;
 mod disk;
+mod event_queue;
 mod hosting;
-mod levers;
+mod injection;
 mod network;
 mod process;
 mod replacing;
@@ -18,29 +18,29 @@ use std::fmt;
 use std::sync::Arc;
 use std::time::Duration;
 
-pub(crate) use agenda::Agenda;
-pub(crate) use disk::Disk;
+pub(crate) use disk::SimDisk;
+pub(crate) use event_queue::EventQueue;
 pub(crate) use hosting::SLOW_DISK;
-pub(crate) use levers::Backup;
+pub(crate) use injection::Backup;
 use meridian_model::Peer;
-use meridian_model::api::{Code, Error, Request, Response};
+use meridian_model::api::{CallRequest, CallResponse, Code, Error};
 use meridian_protocol::disk::SyncId;
 use meridian_protocol::status::Status;
-use meridian_protocol::{Boot, Input, Order};
+use meridian_protocol::{AdminCommand, BootId, Input};
 use meridian_roles::gateway::CallId;
-use meridian_stores::Job;
-use network::Network;
-pub(crate) use network::{Node, regions_of_nodes};
-use process::Arrival;
-pub(crate) use process::{Hosted, Process};
+use meridian_stores::StoreJob;
+use network::SimNetwork;
+pub(crate) use network::{NodeIndex, regions_of_nodes};
+use process::ProcessInput;
+pub(crate) use process::{SimProcess, SimRole};
 use replacing::OldMachine;
 
-use crate::dice::Dice;
-use crate::oracle::{Context, Oracle};
-use crate::plan::Plan;
-use crate::tasks::Wait;
+use crate::oracle::{CallContext, Oracle};
+use crate::plan::SimPlan;
+use crate::rng::SimRng;
+use crate::tasks::WaitId;
 use crate::trace::Trace;
-use crate::{Detail, Tally};
+use crate::{Detail, PathCoverage};
 
 /// Several times what the busiest healthy run takes. Past this, some role is spinning.
 const MOST_EVENTS: u32 = 20_000_000;
@@ -48,62 +48,62 @@ const MOST_EVENTS: u32 = 20_000_000;
 /// A process, by its place in [`World::processes`].
 type Pid = usize;
 
-enum Event {
-    Arrive(Pid, Arrival),
+enum SimEvent {
+    Arrive(Pid, ProcessInput),
     /// The process gets a core, and takes in whatever has arrived.
     Run(Pid),
     /// Its `wake_at` may have come.
     Alarm(Pid),
-    Synced(Pid, Boot, SyncId),
+    Synced(Pid, BootId, SyncId),
     /// One of a store's threads takes up a job.
-    Work(Pid, Boot, Box<Job>),
+    Work(Pid, BootId, Box<StoreJob>),
     Boot(Pid),
-    Resume(Wait),
+    Resume(WaitId),
 }
 
 /// A client's side of a call.
-struct Line {
-    wait: Wait,
-    answer: Option<Result<Response, Error>>,
+struct CallSlot {
+    wait: WaitId,
+    answer: Option<Result<CallResponse, Error>>,
 }
 
 pub(crate) struct World {
-    plan: Arc<Plan>,
-    agenda: Agenda<Event>,
+    plan: Arc<SimPlan>,
+    event_queue: EventQueue<SimEvent>,
     /// In the order of their peers, and then the successors of replaced machines.
-    processes: Vec<Process>,
-    pids: meridian_model::Lookup<Peer, Pid>,
+    processes: Vec<SimProcess>,
+    pids: meridian_model::UnorderedMap<Peer, Pid>,
     old_machines: BTreeMap<Peer, OldMachine>,
-    lines: BTreeMap<u64, Line>,
+    call_slots: BTreeMap<u64, CallSlot>,
     calls: u64,
     /// What the run is waiting for, and the time by which it must have happened.
     deadline: (&'static str, Duration),
-    pub(crate) network: Network,
-    pub(crate) dice: Dice,
+    pub(crate) network: SimNetwork,
+    pub(crate) rng: SimRng,
     pub(crate) oracle: Oracle,
     pub(crate) trace: Trace,
-    pub(crate) tally: Tally,
+    pub(crate) coverage: PathCoverage,
 }
 
 impl World {
     /// Every role is started, from an empty disk.
-    pub(crate) fn new(plan: Arc<Plan>, mut dice: Dice, detail: Detail) -> Self {
+    pub(crate) fn new(plan: Arc<SimPlan>, mut rng: SimRng, detail: Detail) -> Self {
         let mut world = Self {
-            agenda: Agenda::new(),
-            processes: plan.cluster.peers().map(|peer| Process::new(&plan, peer)).collect(),
-            pids: meridian_model::Lookup::default(),
+            event_queue: EventQueue::new(),
+            processes: plan.cluster.peers().map(|peer| SimProcess::new(&plan, peer)).collect(),
+            pids: meridian_model::UnorderedMap::default(),
             old_machines: BTreeMap::new(),
-            lines: BTreeMap::new(),
+            call_slots: BTreeMap::new(),
             calls: 0,
             deadline: ("nothing", Duration::MAX),
-            network: Network::new(&plan, dice.fork()),
-            dice,
+            network: SimNetwork::new(&plan, rng.fork()),
+            rng,
             oracle: Oracle::new(plan.clone()),
             trace: Trace::new(detail),
-            tally: Tally::default(),
+            coverage: PathCoverage::default(),
             plan,
         };
-        world.tell(format_args!("the plan:\n{}", world.plan));
+        world.narrate(format_args!("the plan:\n{}", world.plan));
         for pid in 0..world.processes.len() {
             world.pids.insert(world.processes[pid].peer, pid);
             world.boot(pid);
@@ -112,21 +112,21 @@ impl World {
     }
 
     pub(crate) fn now(&self) -> Duration {
-        self.agenda.now()
+        self.event_queue.now()
     }
 
     pub(crate) fn events(&self) -> u32 {
-        self.agenda.scheduled()
+        self.event_queue.scheduled()
     }
 
     /// Adds a line to the story of the run.
-    pub(crate) fn tell(&self, line: fmt::Arguments<'_>) {
-        self.trace.print(Detail::Story, self.now(), line);
+    pub(crate) fn narrate(&self, line: fmt::Arguments<'_>) {
+        self.trace.print(Detail::Scenario, self.now(), line);
     }
 
     /// Fails the run unless this is called again within `limit`.
     pub(crate) fn await_within(&mut self, what: &'static str, limit: Duration) {
-        self.tell(format_args!("waiting for {what}"));
+        self.narrate(format_args!("waiting for {what}"));
         self.deadline = (what, self.now() + limit);
     }
 
@@ -135,65 +135,65 @@ impl World {
         self.processes[self.pid(peer)].life.as_ref().map(|life| &life.status)
     }
 
-    pub(crate) fn order(&mut self, peer: Peer, order: Order) {
-        self.tell(format_args!("{peer} is told {order:?}"));
-        self.arrive(self.pid(peer), Arrival::Input(Input::Order(order)));
+    pub(crate) fn order(&mut self, peer: Peer, order: AdminCommand) {
+        self.narrate(format_args!("{peer} is told {order:?}"));
+        self.arrive(self.pid(peer), ProcessInput::Input(Input::Admin(order)));
     }
 
-    pub(crate) fn order_after(&mut self, lag: Duration, peer: Peer, order: Order) {
-        self.tell(format_args!("{peer} is told {order:?}, after {lag:?}"));
-        let order = Arrival::Input(Input::Order(order));
-        self.agenda.after(lag, Event::Arrive(self.pid(peer), order));
+    pub(crate) fn order_after(&mut self, lag: Duration, peer: Peer, order: AdminCommand) {
+        self.narrate(format_args!("{peer} is told {order:?}, after {lag:?}"));
+        let order = ProcessInput::Input(Input::Admin(order));
+        self.event_queue.after(lag, SimEvent::Arrive(self.pid(peer), order));
     }
 
     /// Gives a request to a gateway, and ends `wait` when there is an answer to collect.
     pub(crate) fn call(
         &mut self,
         gateway: Peer,
-        request: Request,
-        context: Context,
-        wait: Option<Wait>,
+        request: CallRequest,
+        context: CallContext,
+        wait: Option<WaitId>,
     ) -> CallId {
         self.calls += 1;
         let id = CallId(self.calls);
-        self.lines.extend(wait.map(|wait| (id.0, Line { wait, answer: None })));
-        let call = Arrival::Call(id, Box::new((request, context)));
-        let delay = self.dice.micros(50..=1_000);
-        self.agenda.after(delay, Event::Arrive(self.pid(gateway), call));
+        self.call_slots.extend(wait.map(|wait| (id.0, CallSlot { wait, answer: None })));
+        let call = ProcessInput::Call(id, Box::new((request, context)));
+        let delay = self.rng.micros(50..=1_000);
+        self.event_queue.after(delay, SimEvent::Arrive(self.pid(gateway), call));
         id
     }
 
-    pub(crate) fn collect(&mut self, id: CallId) -> Option<Result<Response, Error>> {
-        self.lines.remove(&id.0)?.answer
+    pub(crate) fn collect(&mut self, id: CallId) -> Option<Result<CallResponse, Error>> {
+        self.call_slots.remove(&id.0)?.answer
     }
 
-    pub(crate) fn resume_after(&mut self, delay: Duration, wait: Wait) {
-        self.agenda.after(delay, Event::Resume(wait));
+    pub(crate) fn resume_after(&mut self, delay: Duration, wait: WaitId) {
+        self.event_queue.after(delay, SimEvent::Resume(wait));
     }
 
     /// Runs the roles until it is some task's turn.
-    pub(crate) fn run_until_resume(&mut self) -> Wait {
+    pub(crate) fn run_until_resume(&mut self) -> WaitId {
         loop {
-            let event = self.agenda.advance().expect("a live role always has an alarm set");
+            let event = self.event_queue.advance().expect("a live role always has an alarm set");
             assert!(self.events() < MOST_EVENTS, "no progress: some role is spinning");
             let (awaited, deadline) = self.deadline;
             assert!(self.now() <= deadline, "no progress: still waiting for {awaited}");
             match event {
-                Event::Arrive(pid, arrival) => self.arrive(pid, arrival),
-                Event::Run(pid) => self.run(pid),
-                Event::Alarm(pid) => self.alarm(pid),
-                Event::Synced(pid, boot, sync) => self.synced(pid, boot, sync),
-                Event::Work(pid, boot, job) => self.work(pid, boot, *job),
-                Event::Boot(pid) => self.boot(pid),
-                Event::Resume(wait) => return wait,
+                SimEvent::Arrive(pid, arrival) => self.arrive(pid, arrival),
+                SimEvent::Run(pid) => self.run(pid),
+                SimEvent::Alarm(pid) => self.alarm(pid),
+                SimEvent::Synced(pid, boot, sync) => self.synced(pid, boot, sync),
+                SimEvent::Work(pid, boot, job) => self.work(pid, boot, *job),
+                SimEvent::Boot(pid) => self.boot(pid),
+                SimEvent::Resume(wait) => return wait,
             }
         }
     }
 
     /// Prints what every role says of itself.
-    pub(crate) fn roll_call(&self) {
-        for Process { peer, life, .. } in &self.processes {
-            self.tell(format_args!("{peer}: {:?}", life.as_ref().map(|life| &life.status)));
+    pub(crate) fn statuses(&self) {
+        for SimProcess { peer, life, .. } in &self.processes {
+            self.narrate(format_args!("{peer}: {:?}", life.as_ref().map(|life| &life.status)));
         }
     }
 
@@ -201,10 +201,10 @@ impl World {
         *self.pids.get(&peer).unwrap_or_else(|| panic!("{peer} is not in the cluster"))
     }
 
-    fn answer(&mut self, id: CallId, answer: Result<Response, Error>) {
-        if let Some(line) = self.lines.get_mut(&id.0) {
+    fn answer(&mut self, id: CallId, answer: Result<CallResponse, Error>) {
+        if let Some(line) = self.call_slots.get_mut(&id.0) {
             line.answer = Some(answer);
-            self.agenda.after(self.dice.micros(50..=1_000), Event::Resume(line.wait));
+            self.event_queue.after(self.rng.micros(50..=1_000), SimEvent::Resume(line.wait));
         }
     }
 

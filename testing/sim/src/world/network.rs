@@ -4,17 +4,17 @@ use std::time::Duration;
 
 use meridian_model::{Cluster, Region};
 
-use crate::dice::Dice;
-use crate::plan::{Plan, Weather};
+use crate::plan::{NetworkConditions, SimPlan};
+use crate::rng::SimRng;
 
 /// A node, by its place in the cluster file.
-pub(crate) type Node = usize;
+pub(crate) type NodeIndex = usize;
 
 /// The longest that a message can wander. Its sender may have died and come back meanwhile.
 const STRAGGLE: Duration = Duration::from_secs(4);
 
 #[derive(Clone, Debug, Default)]
-struct Link {
+struct SimLink {
     latency: Duration,
     /// How many faults are holding it down.
     cuts: u8,
@@ -23,66 +23,68 @@ struct Link {
     last_arrival: Duration,
 }
 
-pub(crate) struct Network {
+pub(crate) struct SimNetwork {
     /// By sender, then by receiver.
-    links: Vec<Vec<Link>>,
-    pub(crate) weather: Weather,
-    dice: Dice,
+    links: Vec<Vec<SimLink>>,
+    pub(crate) network_conditions: NetworkConditions,
+    rng: SimRng,
 }
 
-impl Network {
-    pub(super) fn new(plan: &Plan, dice: Dice) -> Self {
+impl SimNetwork {
+    pub(super) fn new(plan: &SimPlan, rng: SimRng) -> Self {
         let regions = regions_of_nodes(&plan.cluster);
-        let link = |from, to| Link { latency: plan.round_trip(from, to) / 2, ..Link::default() };
+        let link =
+            |from, to| SimLink { latency: plan.round_trip(from, to) / 2, ..SimLink::default() };
         let links = regions.iter().map(|from| regions.iter().map(|to| link(*from, *to)).collect());
-        Self { links: links.collect(), weather: plan.weather, dice }
+        Self { links: links.collect(), network_conditions: plan.network_conditions, rng }
     }
 
-    /// Drops what `from` sends to `to`, until a matching [`Network::mend`].
-    pub(crate) fn cut(&mut self, from: Node, to: Node) {
+    /// Drops what `from` sends to `to`, until a matching [`SimNetwork::heal`].
+    pub(crate) fn cut(&mut self, from: NodeIndex, to: NodeIndex) {
         self.links[from][to].cuts += 1;
     }
 
-    pub(crate) fn mend(&mut self, from: Node, to: Node) {
+    pub(crate) fn heal(&mut self, from: NodeIndex, to: NodeIndex) {
         self.links[from][to].cuts -= 1;
     }
 
-    /// Delays what `from` sends to `to` by this much more, until a matching [`Network::hasten`].
-    pub(crate) fn slow(&mut self, from: Node, to: Node, delay: Duration) {
+    /// Delays what `from` sends to `to` by this much more, until a matching
+    /// [`SimNetwork::speed_up`].
+    pub(crate) fn slow(&mut self, from: NodeIndex, to: NodeIndex, delay: Duration) {
         self.links[from][to].latency += delay;
     }
 
-    pub(crate) fn hasten(&mut self, from: Node, to: Node, delay: Duration) {
+    pub(crate) fn speed_up(&mut self, from: NodeIndex, to: NodeIndex, delay: Duration) {
         self.links[from][to].latency -= delay;
     }
 
-    pub(crate) fn jam(&mut self, from: Node, to: Node, until: Duration) {
+    pub(crate) fn jam(&mut self, from: NodeIndex, to: NodeIndex, until: Duration) {
         let link = &mut self.links[from][to];
         link.jammed_until = link.jammed_until.max(until);
     }
 
     /// How many times a message sent now will arrive.
-    pub(super) fn copies(&mut self, from: Node, to: Node) -> usize {
+    pub(super) fn copies(&mut self, from: NodeIndex, to: NodeIndex) -> usize {
         if from == to {
             1
-        } else if self.links[from][to].cuts > 0 || self.dice.chance(self.weather.loss) {
+        } else if self.links[from][to].cuts > 0 || self.rng.chance(self.network_conditions.loss) {
             0
         } else {
-            1 + usize::from(self.dice.chance(self.weather.duplication))
+            1 + usize::from(self.rng.chance(self.network_conditions.duplication))
         }
     }
 
-    pub(super) fn delay(&mut self, now: Duration, from: Node, to: Node) -> Duration {
+    pub(super) fn delay(&mut self, now: Duration, from: NodeIndex, to: NodeIndex) -> Duration {
         if from == to {
             return Duration::ZERO;
         }
         let link = &mut self.links[from][to];
         let jam = link.jammed_until.saturating_sub(now);
-        let delay = jam + link.latency + self.dice.up_to(self.weather.jitter);
-        if self.dice.chance(self.weather.stragglers) {
-            return delay + self.dice.up_to(STRAGGLE);
+        let delay = jam + link.latency + self.rng.up_to(self.network_conditions.jitter);
+        if self.rng.chance(self.network_conditions.stragglers) {
+            return delay + self.rng.up_to(STRAGGLE);
         }
-        if !self.weather.reorders {
+        if !self.network_conditions.reorders {
             link.last_arrival = link.last_arrival.max(now + delay);
             return link.last_arrival - now;
         }

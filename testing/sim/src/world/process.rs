@@ -4,35 +4,37 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use meridian_model::api::Request;
+use meridian_model::api::CallRequest;
 use meridian_model::{Index, Instant, Peer, Region};
 use meridian_protocol::disk::TapeId;
 use meridian_protocol::status::Status;
-use meridian_protocol::{Boot, Input, Message, Role};
+use meridian_protocol::{BootId, Input, Message, Role};
 use meridian_roles::gateway::{CallId, Gateway};
 use meridian_roles::{Hub, StripeReplica};
-use meridian_stores::{Done, Medium, MemoryDisk, Recipes, Replica, Spec, Store, StoreError};
+use meridian_stores::{
+    JobDone, Medium, MemoryDisk, Recipes, Store, StoreError, StoreReplica, StoreSpec,
+};
 
-use super::Node;
-use super::clock::Clock;
-use super::disk::Disk;
+use super::NodeIndex;
+use super::clock::SimClock;
+use super::disk::SimDisk;
 use crate::clients::imported;
-use crate::oracle::Context;
-use crate::plan::Plan;
+use crate::oracle::CallContext;
+use crate::plan::SimPlan;
 
-pub(super) enum Arrival {
+pub(super) enum ProcessInput {
     Input(Input),
-    Call(CallId, Box<(Request, Context)>),
-    Done(Boot, Box<Done>),
+    Call(CallId, Box<(CallRequest, CallContext)>),
+    Done(BootId, Box<JobDone>),
 }
 
-pub(crate) enum Hosted {
+pub(crate) enum SimRole {
     Log(Box<dyn Role>),
-    Store(Box<Replica>, Arc<dyn Store>),
+    Store(Box<StoreReplica>, Arc<dyn Store>),
     Gateway(Box<Gateway>),
 }
 
-impl Hosted {
+impl SimRole {
     pub(crate) fn role(&mut self) -> &mut dyn Role {
         match self {
             Self::Log(role) => &mut **role,
@@ -42,11 +44,11 @@ impl Hosted {
     }
 }
 
-pub(crate) struct Process {
+pub(crate) struct SimProcess {
     pub(super) peer: Peer,
-    pub(crate) node: Node,
+    pub(crate) node: NodeIndex,
     /// A hub or a stripe replica uses the first, and a store the second.
-    pub(crate) tapes: Disk,
+    pub(crate) tapes: SimDisk,
     pub(super) rows: MemoryDisk,
     /// How many faults are keeping it down, keeping it paused, and slowing its disk.
     pub(super) down: u8,
@@ -57,20 +59,20 @@ pub(crate) struct Process {
     pub(super) is_deaf_to: fn(&Message) -> bool,
     /// The most that it can do in a second: positions for a store, and bytes for a tape's disk.
     pub(super) speed: Option<u32>,
-    pub(super) life: Option<Life>,
+    pub(super) life: Option<VolatileState>,
 }
 
 /// All that a crash loses.
-pub(super) struct Life {
-    pub(super) hosted: Hosted,
-    pub(super) boot: Boot,
-    pub(super) clock: Clock,
+pub(super) struct VolatileState {
+    pub(super) hosted: SimRole,
+    pub(super) boot: BootId,
+    pub(super) clock: SimClock,
     pub(super) status: Status,
-    pub(super) inbox: Vec<Arrival>,
-    /// Whether a run, or a sync, is already on the agenda.
+    pub(super) inbox: Vec<ProcessInput>,
+    /// Whether a run, or a sync, is already on the event queue.
     pub(super) runnable: bool,
     pub(super) syncing: bool,
-    /// When it wants its next tick, and the earliest alarm that is on the agenda for it.
+    /// When it wants its next tick, and the earliest alarm that is on the event queue for it.
     pub(super) wake_at: Instant,
     pub(super) alarm: Option<Duration>,
     /// How much of each of its groups' tapes the oracle has been shown as committed.
@@ -79,8 +81,8 @@ pub(super) struct Life {
     pub(super) calls: BTreeMap<u64, Instant>,
 }
 
-impl Process {
-    pub(crate) fn new(plan: &Plan, peer: Peer) -> Self {
+impl SimProcess {
+    pub(crate) fn new(plan: &SimPlan, peer: Peer) -> Self {
         let node = plan.cluster.host(peer).expect("the cluster lists only roles that it places");
         let (tapes, rows) = Default::default();
         Self {
@@ -100,14 +102,14 @@ impl Process {
 
     pub(super) fn start(
         &mut self,
-        plan: &Plan,
-        boot: Boot,
-        clock: Clock,
+        plan: &SimPlan,
+        boot: BootId,
+        clock: SimClock,
         now: Duration,
     ) -> Result<(), StoreError> {
         let now = clock.read(now);
         let mut hosted = self.open(plan, boot, now)?;
-        self.life = Some(Life {
+        self.life = Some(VolatileState {
             status: hosted.role().status(now),
             hosted,
             boot,
@@ -124,33 +126,40 @@ impl Process {
     }
 
     /// What this much work takes, on top of the usual delays.
-    pub(super) fn toil(&self, work: u64) -> Duration {
+    pub(super) fn work_time(&self, work: u64) -> Duration {
         self.speed.map_or(Duration::ZERO, |speed| Duration::from_secs(work) / speed)
     }
 
     /// Its present life, if that is still the one that `boot` began.
-    pub(super) fn living(&mut self, boot: Boot) -> Option<&mut Life> {
+    pub(super) fn living(&mut self, boot: BootId) -> Option<&mut VolatileState> {
         self.life.as_mut().filter(|life| life.boot == boot)
     }
 
-    pub(crate) fn open(&self, plan: &Plan, boot: Boot, now: Instant) -> Result<Hosted, StoreError> {
+    pub(crate) fn open(
+        &self,
+        plan: &SimPlan,
+        boot: BootId,
+        now: Instant,
+    ) -> Result<SimRole, StoreError> {
         let (cluster, me, budget) = (plan.cluster.clone(), self.peer, plan.budget());
         let disk = self.tapes.recover();
         Ok(match me {
             Peer::Hub { .. } => {
-                Hosted::Log(Box::new(Hub::new(cluster, me, boot, disk, budget, now)))
+                SimRole::Log(Box::new(Hub::new(cluster, me, boot, disk, budget, now)))
             }
             Peer::Stripe { .. } => {
-                Hosted::Log(Box::new(StripeReplica::new(cluster, me, boot, disk, budget, now)))
+                SimRole::Log(Box::new(StripeReplica::new(cluster, me, boot, disk, budget, now)))
             }
-            Peer::Gateway { .. } => Hosted::Gateway(Box::new(Gateway::new(cluster, me, boot, now))),
+            Peer::Gateway { .. } => {
+                SimRole::Gateway(Box::new(Gateway::new(cluster, me, boot, now)))
+            }
             Peer::Store { kind, shard, .. } => {
-                let spec = Spec::new(&cluster, kind, shard, plan.tuning());
+                let spec = StoreSpec::new(&cluster, kind, shard, plan.tuning());
                 if plan.tiny && boot.0.is_multiple_of(2) {
                     self.rows.stop_caching();
                 }
                 let store = meridian_stores::open(&spec, Medium::Memory(&self.rows))?;
-                let replica = Replica::new(
+                let replica = StoreReplica::new(
                     &cluster,
                     me,
                     boot,
@@ -158,7 +167,7 @@ impl Process {
                     Recipes::new(|it| imported(it).ok_or("it is not a seed")),
                     now,
                 );
-                Hosted::Store(Box::new(replica), store)
+                SimRole::Store(Box::new(replica), store)
             }
         })
     }

@@ -3,24 +3,24 @@
 use meridian_model::Peer;
 use meridian_protocol::status::Status;
 
-use super::{Backup, Node, Pid, Process, World};
+use super::{Backup, NodeIndex, Pid, SimProcess, World};
 
 /// A process that has been replaced and still runs. No other fault touches it.
 pub(super) struct OldMachine {
     pid: Pid,
     /// These talk to it, and not to its successor.
-    nodes: Vec<Node>,
+    nodes: Vec<NodeIndex>,
 }
 
 impl World {
     /// Starts a successor from this disk. For now, nobody talks to the old machine.
     pub(crate) fn replace(&mut self, peer: Peer, disk: Backup) {
-        self.tell(format_args!("{peer} is replaced, and runs on"));
-        self.tally.note("fault: a replaced machine ran on");
+        self.narrate(format_args!("{peer} is replaced, and runs on"));
+        self.coverage.note("fault: a replaced machine ran on");
         let (pid, successor) = (self.pid(peer), self.processes.len());
         let old = &mut self.processes[pid];
         let (paused, slowed) = (std::mem::take(&mut old.paused), std::mem::take(&mut old.slowed));
-        self.processes.push(Process { paused, slowed, ..Process::new(&self.plan, peer) });
+        self.processes.push(SimProcess { paused, slowed, ..SimProcess::new(&self.plan, peer) });
         self.pids.insert(peer, successor);
         self.old_machines.insert(peer, OldMachine { pid, nodes: Vec::new() });
         self.swap_disk(peer, disk);
@@ -28,25 +28,25 @@ impl World {
         self.make_runnable(pid);
     }
 
-    pub(crate) fn route_to_old_machine(&mut self, peer: Peer, nodes: Vec<Node>) {
-        self.tell(format_args!("{nodes:?} talk to the old {peer}"));
+    pub(crate) fn route_to_old_machine(&mut self, peer: Peer, nodes: Vec<NodeIndex>) {
+        self.narrate(format_args!("{nodes:?} talk to the old {peer}"));
         self.old_machines.get_mut(&peer).expect("it has been replaced").nodes = nodes;
     }
 
     /// Returns what it last said of itself.
     pub(crate) fn stop_old_machine(&mut self, peer: Peer) -> Status {
         let OldMachine { pid, .. } = self.old_machines.remove(&peer).expect("it has been replaced");
-        let gone = Process { down: 1, ..Process::new(&self.plan, peer) };
+        let gone = SimProcess { down: 1, ..SimProcess::new(&self.plan, peer) };
         std::mem::replace(&mut self.processes[pid], gone).life.expect("it has run on").status
     }
 
     /// The process that gets what `sender` sends to `to`; `None` if it talks to the sender's rival.
     pub(super) fn route(&self, sender: Pid, to: Peer) -> Option<Pid> {
-        let seen_from = |node: Node, peer: Peer| match self.old_machines.get(&peer) {
+        let seen_from = |node: NodeIndex, peer: Peer| match self.old_machines.get(&peer) {
             Some(old) if old.nodes.contains(&node) => old.pid,
             _ => self.pid(peer),
         };
-        let Process { peer: from, node, .. } = self.processes[sender];
+        let SimProcess { peer: from, node, .. } = self.processes[sender];
         let receiver = seen_from(node, to);
         (seen_from(self.processes[receiver].node, from) == sender).then_some(receiver)
     }

@@ -1,6 +1,6 @@
-//! Feeds a stripe's screen, and answers the judges' questions from it.
+//! Feeds a stripe's screen, and answers the certifiers' questions from it.
 //!
-//! The screen learns a fold's runs from its share, or sooner from a judge's question: a share
+//! The screen learns a fold's runs from its share, or sooner from a certifier's question: a share
 //! needs the verdicts, and the verdicts need the screen. What a question says is only a **guess**,
 //! because its fold may never be committed. A guess is taken back if a share or another question
 //! says otherwise, and a question is answered only from shares and from what it says itself.
@@ -12,38 +12,38 @@ use bytes::Bytes;
 use meridian_certifier::Screen;
 use meridian_model::{FoldNumber, Instant, Peer, Position, Write, cost};
 use meridian_protocol::planted::Bug;
-use meridian_protocol::records::{Batch, Mark, Run, Share};
-use meridian_protocol::{Ask, Effect, Message, Screened, SendTo};
+use meridian_protocol::records::{Batch, BatchRun, CommitBatch, Watermark};
+use meridian_protocol::{Effect, Message, ScreenRequest, ScreenResponse, SendTo};
 
-use super::{Batches, Stock};
+use super::{Availability, RegionBatches};
 
-/// Questions that wait for batches. A judge asks again, so the rest can be dropped.
+/// Questions that wait for batches. A certifier asks again, so the rest can be dropped.
 const PARKED: usize = 192;
 pub(crate) const PARKED_BYTES: usize = 8 << 20;
 const PARKED_FOR: Duration = Duration::from_millis(500);
 
-pub(super) struct Screening {
+pub(super) struct ScreenDriver {
     /// `None` until a share says at which position the screen starts.
     screen: Option<Screen>,
     /// The runs of the screen's last folds, whose shares have yet to come.
-    guesses: VecDeque<Vec<Run>>,
+    speculations: VecDeque<Vec<BatchRun>>,
     /// The horizon of each fold in the window.
-    horizons: VecDeque<(FoldNumber, Mark)>,
+    horizons: VecDeque<(FoldNumber, Watermark)>,
     keeps_after: FoldNumber,
-    parked: BTreeMap<(FoldNumber, Peer), Parked>,
+    parked: BTreeMap<(FoldNumber, Peer), ParkedRequest>,
 }
 
-struct Parked {
-    ask: Ask,
+struct ParkedRequest {
+    ask: ScreenRequest,
     since: Instant,
     bytes: usize,
 }
 
-impl Screening {
+impl ScreenDriver {
     pub(super) fn after(fold: FoldNumber) -> Self {
         let screen = (fold == FoldNumber::ZERO).then(Screen::default);
-        let (guesses, horizons, parked) = Default::default();
-        Self { screen, guesses, horizons, keeps_after: fold, parked }
+        let (speculations, horizons, parked) = Default::default();
+        Self { screen, speculations, horizons, keeps_after: fold, parked }
     }
 
     /// The screen must be able to rebuild itself from the shares after this one.
@@ -52,15 +52,15 @@ impl Screening {
     }
 
     pub(super) fn skip_to(&mut self, fold: FoldNumber) {
-        let guessed = self.guesses.len() as u64;
+        let guessed = self.speculations.len() as u64;
         if self.screen.take_if(|screen| screen.fold() < fold + guessed).is_some() {
-            self.guesses.clear();
+            self.speculations.clear();
         }
     }
 
-    pub(super) fn on_ask(&mut self, now: Instant, from: Peer, ask: Ask) {
+    pub(super) fn on_request(&mut self, now: Instant, from: Peer, ask: ScreenRequest) {
         let bytes = ask.probes.iter().map(|it| cost::read(&it.entity, &it.attributes)).sum();
-        self.parked.insert((ask.fold, from), Parked { ask, since: now, bytes });
+        self.parked.insert((ask.fold, from), ParkedRequest { ask, since: now, bytes });
         let mut bytes: usize = self.parked.values().map(|parked| parked.bytes).sum();
         // The earliest is kept whatever its size, or its fold would never be ruled on.
         while self.parked.len() > PARKED || (bytes > PARKED_BYTES && self.parked.len() > 1) {
@@ -68,43 +68,56 @@ impl Screening {
         }
     }
 
-    pub(super) fn on_share(&mut self, fold: FoldNumber, share: &Share, batches: &Batches) {
-        let screen = self.screen.get_or_insert_with(|| Screen::after(fold.previous(), share.after));
-        if self.guesses.pop_front_if(|guess| is_right(guess, &share.runs)).is_none() {
-            take_back(screen, &mut self.guesses, 0);
-            if !take_in(screen, &share.runs, batches) {
-                *screen = Screen::after(fold, share.through);
+    pub(super) fn on_commit_batch(
+        &mut self,
+        fold: FoldNumber,
+        commit_batch: &CommitBatch,
+        batches: &RegionBatches,
+    ) {
+        let screen =
+            self.screen.get_or_insert_with(|| Screen::after(fold.previous(), commit_batch.after));
+        if self.speculations.pop_front_if(|guess| is_right(guess, &commit_batch.runs)).is_none() {
+            roll_back(screen, &mut self.speculations, 0);
+            if !apply_runs(screen, &commit_batch.runs, batches) {
+                *screen = Screen::after(fold, commit_batch.through);
             }
         }
-        // It keeps a second window, for judges that have come back from a crash a little behind.
-        self.horizons.push_back((fold, share.horizon));
+        // It keeps a second window, for certifiers that have come back from a crash a little
+        // behind.
+        self.horizons.push_back((fold, commit_batch.horizon));
         while let Some((_, horizon)) =
-            self.horizons.pop_front_if(|(at, _)| *at <= share.horizon.fold)
+            self.horizons.pop_front_if(|(at, _)| *at <= commit_batch.horizon.fold)
         {
             screen.forget_through(horizon.position);
             self.keeps_after = self.keeps_after.max(horizon.fold);
         }
     }
 
-    pub(super) fn answer(&mut self, now: Instant, batches: &Batches, effects: &mut Vec<Effect>) {
+    pub(super) fn answer(
+        &mut self,
+        now: Instant,
+        batches: &RegionBatches,
+        effects: &mut Vec<Effect>,
+    ) {
         let Some(screen) = &mut self.screen else { return };
-        self.parked.retain(|(fold, judge), Parked { ask, since, .. }| {
-            if !guess_through(screen, &mut self.guesses, ask, batches) {
+        self.parked.retain(|(fold, certifier), ParkedRequest { ask, since, .. }| {
+            if !speculate_through(screen, &mut self.speculations, ask, batches) {
                 return now - *since < PARKED_FOR;
             }
-            let (fold, term, findings) = (*fold, ask.term, screen.answer(&ask.probes));
-            effects.send(*judge, Message::Screened(Screened { fold, term, findings }));
+            let (fold, term, results) = (*fold, ask.term, screen.answer(&ask.probes));
+            effects
+                .send(*certifier, Message::ScreenResponse(ScreenResponse { fold, term, results }));
             false
         });
     }
 }
 
 /// Brings the screen through the fold in question, as the question has it. Returns whether it could.
-fn guess_through(
+fn speculate_through(
     screen: &mut Screen,
-    guesses: &mut VecDeque<Vec<Run>>,
-    ask: &Ask,
-    batches: &Batches,
+    guesses: &mut VecDeque<Vec<BatchRun>>,
+    ask: &ScreenRequest,
+    batches: &RegionBatches,
 ) -> bool {
     let unshared = (ask.fold + guesses.len() as u64 - screen.fold()) as usize;
     let Some(shared) = ask.runs.len().checked_sub(unshared) else { return false };
@@ -112,42 +125,45 @@ fn guess_through(
         if guesses.get(at).is_some_and(|guess| is_right(guess, runs)) {
             return true;
         }
-        take_back(screen, guesses, at);
+        roll_back(screen, guesses, at);
         // A fold that has lost to a shared one may put its writes anywhere.
         let fits = runs.first().is_none_or(|run| screen.is_before(run.first));
-        let is_taken = fits && take_in(screen, runs, batches);
+        let is_taken = fits && apply_runs(screen, runs, batches);
         guesses.extend(is_taken.then(|| runs.clone()));
         is_taken
     });
     // A later guess may follow a rival of this fold that ended sooner, and so lie among its positions.
     let reach = ask.probes.iter().map(|probe| probe.before).max().unwrap_or_default();
-    let intrudes = |runs: &Vec<Run>| runs.first().is_some_and(|run| run.first < reach);
+    let intrudes = |runs: &Vec<BatchRun>| runs.first().is_some_and(|run| run.first < reach);
     if let Some(at) = guesses.iter().skip(unshared).position(intrudes)
         && !Bug::KeepLaterGuess.is_planted()
     {
-        take_back(screen, guesses, unshared + at);
+        roll_back(screen, guesses, unshared + at);
     }
     is_through
 }
 
-fn is_right(guess: &[Run], runs: &[Run]) -> bool {
+fn is_right(guess: &[BatchRun], runs: &[BatchRun]) -> bool {
     guess == runs || Bug::KeepWrongGuess.is_planted()
 }
 
 /// Of all the guesses but the first `kept`.
-fn take_back(screen: &mut Screen, guesses: &mut VecDeque<Vec<Run>>, kept: usize) {
-    guesses.drain(kept..).rev().for_each(|runs| screen.retreat(runs.first().map(|run| run.first)));
+fn roll_back(screen: &mut Screen, guesses: &mut VecDeque<Vec<BatchRun>>, kept: usize) {
+    guesses
+        .drain(kept..)
+        .rev()
+        .for_each(|runs| screen.roll_back(runs.first().map(|run| run.first)));
 }
 
 /// Moves the screen over its next fold, if that fold's batches are held.
-fn take_in(screen: &mut Screen, runs: &[Run], batches: &Batches) -> bool {
-    let is_held = batches.stock(runs) == Stock::Held;
+fn apply_runs(screen: &mut Screen, runs: &[BatchRun], batches: &RegionBatches) -> bool {
+    let is_held = batches.availability(runs) == Availability::Held;
     if is_held {
         let writes = |batch: Bytes| -> Vec<Write> {
             Batch::open(&batch).1.iter().map(|update| update.write(&batch)).collect()
         };
         // A fold that lost to a closing may name batches that the next epoch has made longer.
-        let placed = |run: &Run| {
+        let placed = |run: &BatchRun| {
             let positions = (run.first.0..).map(Position).take(run.growth.writes() as usize);
             positions.zip(batches.in_run(run).flat_map(writes))
         };

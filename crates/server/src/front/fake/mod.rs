@@ -5,20 +5,20 @@ mod model;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
-use meridian_model::api::{Error, Request};
+use meridian_model::api::{CallRequest, Error};
 use meridian_model::cluster::ClusterFile;
 use meridian_model::{Cluster, ClusterId, Region};
-pub use model::Model;
+pub use model::FakeModel;
 use tokio::net::TcpListener;
 use tokio::task::JoinHandle;
 
-use super::{Job, Ping, Responder};
+use super::{ClientPing, GatewayJob, Responder};
 
 /// Gateways 0 to 2 are in `east`, 3 to 5 in `central`, and 6 to 8 in `west`.
 pub const GATEWAYS: usize = 9;
 
 #[derive(Clone, Debug, Default, PartialEq)]
-pub enum Mood {
+pub enum GatewayBehaviour {
     #[default]
     Healthy,
     /// Answers nothing, and runs nothing.
@@ -34,21 +34,21 @@ pub enum Mood {
 
 pub struct Fake {
     pub cluster: Arc<Cluster>,
-    state: Arc<Mutex<State>>,
+    state: Arc<Mutex<FakeState>>,
     servers: Vec<JoinHandle<std::convert::Infallible>>,
 }
 
 /// What a test can look at and change.
-pub struct State {
-    pub model: Model,
-    pub moods: [Mood; GATEWAYS],
+pub struct FakeState {
+    pub model: FakeModel,
+    pub behaviours: [GatewayBehaviour; GATEWAYS],
     /// Every call that reached a gateway, with that gateway's number.
-    pub calls: Vec<(usize, Request)>,
+    pub calls: Vec<(usize, CallRequest)>,
     /// The calls that have not been answered.
-    pub held: Vec<(usize, Request, Responder)>,
+    pub held: Vec<(usize, CallRequest, Responder)>,
     /// How many pings have come. Every session opens with one.
     pub pings: usize,
-    held_pings: Vec<(usize, Ping)>,
+    held_pings: Vec<(usize, ClientPing)>,
 }
 
 impl Fake {
@@ -62,16 +62,17 @@ impl Fake {
             listeners.push(listener);
         }
         let cluster = Arc::new(Cluster::new(file).expect("the compact layout is valid"));
-        let (model, moods) = (Model::new(cluster.clone()), Default::default());
+        let (model, behaviours) = (FakeModel::new(cluster.clone()), Default::default());
         let (calls, held, pings, held_pings) = Default::default();
-        let state = Arc::new(Mutex::new(State { model, moods, calls, held, pings, held_pings }));
+        let state =
+            Arc::new(Mutex::new(FakeState { model, behaviours, calls, held, pings, held_pings }));
         let servers = listeners.into_iter().enumerate().map(|(gateway, listener)| {
             let state = state.clone();
             let service = move |job| lock(&state).take(gateway, job);
             tokio::spawn(crate::front::serve(
                 listener,
                 crate::front::router(cluster.clone(), service, 256 << 20),
-                crate::front::Gate::plain(""),
+                crate::front::Authenticator::plain(""),
                 usize::MAX,
             ))
         });
@@ -82,12 +83,12 @@ impl Fake {
         &self.cluster.nodes()[gateway].api
     }
 
-    pub fn state(&self) -> MutexGuard<'_, State> {
+    pub fn state(&self) -> MutexGuard<'_, FakeState> {
         lock(&self.state)
     }
 
-    pub fn set(&self, gateways: impl IntoIterator<Item = usize>, mood: Mood) {
-        gateways.into_iter().for_each(|gateway| self.state().moods[gateway] = mood.clone());
+    pub fn set(&self, gateways: impl IntoIterator<Item = usize>, mood: GatewayBehaviour) {
+        gateways.into_iter().for_each(|gateway| self.state().behaviours[gateway] = mood.clone());
     }
 
     /// Closes a gateway's port and its connections.
@@ -105,15 +106,15 @@ impl Fake {
 
     /// Makes a gateway healthy, and answers all that it kept.
     pub fn thaw(&self, gateway: usize) {
-        let State { model, moods, held, held_pings, .. } = &mut *self.state();
-        moods[gateway] = Mood::Healthy;
+        let FakeState { model, behaviours, held, held_pings, .. } = &mut *self.state();
+        behaviours[gateway] = GatewayBehaviour::Healthy;
         held_pings.extract_if(.., |(at, _)| *at == gateway).for_each(|(_, ping)| ping.answer());
         for (_, request, responder) in held.extract_if(.., |(at, ..)| *at == gateway) {
             responder.send(model.run(region(gateway), &request));
         }
     }
 
-    pub async fn until(&self, condition: impl Fn(&State) -> bool) {
+    pub async fn until(&self, condition: impl Fn(&FakeState) -> bool) {
         for _ in 0..10_000 {
             if condition(&self.state()) {
                 return;
@@ -130,27 +131,27 @@ impl Drop for Fake {
     }
 }
 
-impl State {
-    fn take(&mut self, gateway: usize, job: Job) {
-        self.pings += usize::from(matches!(job, Job::Ping(_)));
+impl FakeState {
+    fn take(&mut self, gateway: usize, job: GatewayJob) {
+        self.pings += usize::from(matches!(job, GatewayJob::Ping(_)));
         let (request, responder) = match job {
-            Job::Ping(ping) if self.moods[gateway] == Mood::Frozen => {
+            GatewayJob::Ping(ping) if self.behaviours[gateway] == GatewayBehaviour::Frozen => {
                 return self.held_pings.push((gateway, ping));
             }
-            Job::Ping(_) if self.moods[gateway] == Mood::Paused => return,
-            Job::Ping(ping) => return ping.answer(),
-            Job::Call(request, responder) => (request, responder),
+            GatewayJob::Ping(_) if self.behaviours[gateway] == GatewayBehaviour::Paused => return,
+            GatewayJob::Ping(ping) => return ping.answer(),
+            GatewayJob::Call(request, responder) => (request, responder),
         };
         self.calls.push((gateway, request.clone()));
-        match &self.moods[gateway] {
-            Mood::Healthy => responder.send(self.model.run(region(gateway), &request)),
-            Mood::Refusing(error) => responder.send(Err(error.clone())),
-            Mood::Paused | Mood::Slow | Mood::Frozen => {
+        match &self.behaviours[gateway] {
+            GatewayBehaviour::Healthy => responder.send(self.model.run(region(gateway), &request)),
+            GatewayBehaviour::Refusing(error) => responder.send(Err(error.clone())),
+            GatewayBehaviour::Paused | GatewayBehaviour::Slow | GatewayBehaviour::Frozen => {
                 self.held.push((gateway, request, responder))
             }
-            Mood::PausesAfterRunning => {
+            GatewayBehaviour::PausesAfterRunning => {
                 drop(self.model.run(region(gateway), &request));
-                self.moods[gateway] = Mood::Paused;
+                self.behaviours[gateway] = GatewayBehaviour::Paused;
                 self.held.push((gateway, request, responder));
             }
         }
@@ -161,6 +162,6 @@ pub fn region(gateway: usize) -> Region {
     Region(gateway as u8 / 3)
 }
 
-fn lock(state: &Mutex<State>) -> MutexGuard<'_, State> {
+fn lock(state: &Mutex<FakeState>) -> MutexGuard<'_, FakeState> {
     state.lock().expect("the model does not panic")
 }

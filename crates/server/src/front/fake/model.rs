@@ -5,16 +5,17 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use meridian_model::api::{
-    Ack, At, Call, Code, CopyDigest, Error, PageToken, Reply, Request, Response, Stamp,
+    Ack, At, Call, CallRequest, CallResponse, Code, CopyDigest, Error, IdempotencyKey, PageToken,
+    Reply,
 };
-use meridian_model::query::{Cell, EntityState, Filter, Search, words};
+use meridian_model::query::{Cell, EntityState, KeyFilter, Search, words};
 use meridian_model::{
-    BlockId, BlockNumber, Bookmark, Cluster, Condition, Conflict, Decline, Edit, Entry, Field,
-    Intent, Key, Origin, Outcome, Position, Read, Region, RequestId, Selection, Target, Test,
-    Transaction, Value, ValueRef, Write,
+    BlockId, BlockNumber, Bookmark, Cluster, Condition, Conflict, Decline, Edit, Entry, Field, Key,
+    Origin, Outcome, Position, Read, Region, RequestId, Selection, Test, Transaction, Value,
+    ValueRef, Write, WriteIntent, WriteTarget,
 };
 
-pub struct Model {
+pub struct FakeModel {
     cluster: Arc<Cluster>,
     /// A transaction that did not commit is an entry with no writes.
     pub log: Vec<Entry>,
@@ -30,28 +31,30 @@ pub struct Model {
 
 type Entities = BTreeMap<Key, EntityState>;
 
-impl Model {
+impl FakeModel {
     pub(super) fn new(cluster: Arc<Cluster>) -> Self {
         let (log, digests, replies) = Default::default();
         Self { cluster, log, oldest: Position::ZERO, expiring: 0, digests, replies }
     }
 
-    pub fn run(&mut self, region: Region, request: &Request) -> Result<Response, Error> {
+    pub fn run(&mut self, region: Region, request: &CallRequest) -> Result<CallResponse, Error> {
         request.call.validate(self.cluster.attributes())?;
         let reply = match &request.call {
-            Call::Write { stamp, entity, changes, ack } => {
-                self.once(Some(region), stamp, |model| {
+            Call::Write { idempotency_key, entity, changes, ack } => {
+                self.once(Some(region), idempotency_key, |model| {
                     let write =
                         Write { entity: entity.clone(), removed: false, changes: changes.clone() };
-                    let position = model.append(region, stamp, vec![write]);
+                    let position = model.append(region, idempotency_key, vec![write]);
                     Reply::Write { position: (*ack == Ack::Global).then_some(position) }
                 })
             }
-            Call::Transact { stamp, transaction } => self.once(None, stamp, |model| {
-                let (outcome, writes) = model.judge(transaction);
-                model.append(region, stamp, writes);
-                Reply::Transact(outcome)
-            }),
+            Call::Transact { idempotency_key, transaction } => {
+                self.once(None, idempotency_key, |model| {
+                    let (outcome, writes) = model.certify(transaction);
+                    model.append(region, idempotency_key, writes);
+                    Reply::Transact(outcome)
+                })
+            }
             Call::Import { .. } => Reply::Import { position: self.append(region, &None, vec![]) },
             Call::Verify { .. } => {
                 Reply::Verify { position: self.last(), copies: self.digests.clone() }
@@ -63,7 +66,7 @@ impl Model {
             let number = BlockNumber(self.last().0);
             bookmark.cover(BlockId { origin: Origin::first(region), number });
         }
-        Ok(Response { reply, bookmark })
+        Ok(CallResponse { reply, bookmark })
     }
 
     fn last(&self) -> Position {
@@ -73,18 +76,24 @@ impl Model {
     fn once(
         &mut self,
         region: Option<Region>,
-        stamp: &Option<Stamp>,
+        idempotency_key: &Option<IdempotencyKey>,
         run: impl FnOnce(&mut Self) -> Reply,
     ) -> Reply {
-        let key = stamp.as_ref().map(|stamp| (region, stamp.id.clone()));
+        let key =
+            idempotency_key.as_ref().map(|idempotency_key| (region, idempotency_key.id.clone()));
         let first = key.as_ref().and_then(|key| self.replies.get(key)).cloned();
         let reply = first.unwrap_or_else(|| run(self));
         self.replies.extend(key.map(|key| (key, reply.clone())));
         reply
     }
 
-    fn append(&mut self, origin: Region, stamp: &Option<Stamp>, writes: Vec<Write>) -> Position {
-        let id = stamp.as_ref().map(|stamp| stamp.id.clone());
+    fn append(
+        &mut self,
+        origin: Region,
+        idempotency_key: &Option<IdempotencyKey>,
+        writes: Vec<Write>,
+    ) -> Position {
+        let id = idempotency_key.as_ref().map(|idempotency_key| idempotency_key.id.clone());
         self.log.push(Entry { position: self.last().next(), origin, id, writes });
         self.last()
     }
@@ -108,7 +117,7 @@ impl Model {
         entities
     }
 
-    fn judge(&mut self, transaction: &Transaction) -> (Outcome, Vec<Write>) {
+    fn certify(&mut self, transaction: &Transaction) -> (Outcome, Vec<Write>) {
         let (position, now) = (self.last().next(), self.entities(self.last()));
         if self.expiring > 0 {
             self.expiring -= 1;
@@ -160,13 +169,13 @@ impl Model {
                 let hits = self
                     .entities(position)
                     .into_iter()
-                    .filter(|(key, it)| search.fence.admits(key) && finds(search, it));
+                    .filter(|(key, it)| search.key_scope.admits(key) && finds(search, it));
                 let (entities, next_page) = cut(hits.map(|(key, _)| key), position, skip, *limit);
                 Reply::Search { position, entities, next_page }
             }
             Call::History { entity, limit, page, at } => {
                 let (position, skip) = self.place(*at, page)?;
-                let own = Filter { entity: Some(entity.clone()), ..Filter::default() };
+                let own = KeyFilter { entity: Some(entity.clone()), ..KeyFilter::default() };
                 let own = self.entries(&own, Position::ZERO).filter(|it| it.position <= position);
                 let own = own.map(|mut entry| (entry.position, entry.writes.remove(0)));
                 let (changes, next_page) = cut(own, position, skip, *limit);
@@ -189,7 +198,7 @@ impl Model {
         })
     }
 
-    fn entries(&self, filter: &Filter, after: Position) -> impl Iterator<Item = Entry> {
+    fn entries(&self, filter: &KeyFilter, after: Position) -> impl Iterator<Item = Entry> {
         self.log[after.0 as usize..].iter().cloned().filter_map(|mut entry| {
             entry.writes.retain(|write| filter.matches(&write.entity));
             (!entry.writes.is_empty()).then_some(entry)
@@ -249,10 +258,10 @@ fn holds(condition: &Condition, now: &Entities) -> bool {
     }
 }
 
-fn resolve(intent: &Intent, now: &Entities) -> Option<Write> {
+fn resolve(intent: &WriteIntent, now: &Entities) -> Option<Write> {
     let entity = match &intent.target {
-        Target::Key(key) => key.clone(),
-        Target::From(field) => value(field, now)?.as_str()?.into(),
+        WriteTarget::Key(key) => key.clone(),
+        WriteTarget::From(field) => value(field, now)?.as_str()?.into(),
     };
     let changes = intent.edits.iter().map(|(name, edit)| match edit {
         Edit::Set(value) => (name, Some(value.as_ref())),

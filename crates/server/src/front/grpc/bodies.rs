@@ -20,8 +20,8 @@ use meridian_model::api::Error;
 use prost::Message;
 use tonic::Status;
 
-use crate::front::allowance::{Charge, Postage, stamped};
-use crate::front::service::Front;
+use crate::front::memory::{MemoryCharge, ResponseCharge, stamped};
+use crate::front::service::FrontEnd;
 
 /// A flag, and the length of the message that follows.
 const HEADER_BYTES: usize = 5;
@@ -29,55 +29,61 @@ const HEADER_BYTES: usize = 5;
 const FREE_BYTES: usize = 8 << 10;
 
 /// In place of a stream of responses, since [`streamed`] sends those.
-pub(super) type Elsewhere<T> = stream::Empty<Result<T, Status>>;
+pub(super) type StreamedSeparately<T> = stream::Empty<Result<T, Status>>;
 
 /// What a handler leaves in its response, for [`meter`].
 #[derive(Clone)]
-enum Enclosure {
-    Postage(Arc<Postage>),
+enum ResponseExtension {
+    ResponseCharge(Arc<ResponseCharge>),
     Body(Arc<Mutex<Body>>),
 }
 
-/// Leaves the caller's [`Front`] in the request.
+/// Leaves the caller's [`FrontEnd`] in the request.
 pub(super) async fn meter(
-    State(front): State<Arc<Front>>,
+    State(front): State<Arc<FrontEnd>>,
     mut request: Request,
     next: Next,
 ) -> Response {
     let front = front.for_caller(request.extensions());
     request.extensions_mut().insert(Arc::clone(&front));
     let offload = front.offload.clone();
-    let mut intake =
-        Intake { front, header: Vec::new(), left: 0, size: 0, largest: FREE_BYTES, paid: None };
-    let request =
-        request.map(|body| {
-            let pieces = body.into_data_stream().map(move |piece| {
-                let piece = piece.map_err(|error| Status::from_error(error.into_inner()))?;
-                let ended = intake.follow(&piece).map_err(status_from_error)?;
-                Ok::<_, Status>((piece, ended))
-            });
-            // The library decodes a message as soon as it has the last piece.
-            Body::from_stream(pieces.and_then(move |(piece, ended)| {
-                offload.clone().give_way(ended).map(|()| Ok(piece))
-            }))
+    let mut intake = RequestMeter {
+        front,
+        header: Vec::new(),
+        left: 0,
+        size: 0,
+        largest: FREE_BYTES,
+        paid: None,
+    };
+    let request = request.map(|body| {
+        let pieces = body.into_data_stream().map(move |piece| {
+            let piece = piece.map_err(|error| Status::from_error(error.into_inner()))?;
+            let ended = intake.follow(&piece).map_err(status_from_error)?;
+            Ok::<_, Status>((piece, ended))
         });
+        // The library decodes a message as soon as it has the last piece.
+        Body::from_stream(pieces.and_then(move |(piece, ended)| {
+            offload.clone().yield_to_others(ended).map(|()| Ok(piece))
+        }))
+    });
     let mut response = next.run(request).await;
     match response.extensions_mut().remove() {
         None => response,
-        Some(Enclosure::Postage(postage)) => response.map(|body| {
-            let stamp = move |frame: Frame<_>| frame.map_data(|it| stamped(it, postage.clone()));
-            Body::new(body.map_frame(stamp))
+        Some(ResponseExtension::ResponseCharge(response_charge)) => response.map(|body| {
+            let idempotency_key =
+                move |frame: Frame<_>| frame.map_data(|it| stamped(it, response_charge.clone()));
+            Body::new(body.map_frame(idempotency_key))
         }),
-        Some(Enclosure::Body(body)) => {
+        Some(ResponseExtension::Body(body)) => {
             response.map(|_| std::mem::take(&mut *body.lock().expect("nobody else has it")))
         }
     }
 }
 
-pub(super) fn single<T>(message: T, postage: Option<Postage>) -> tonic::Response<T> {
+pub(super) fn single<T>(message: T, response_charge: Option<ResponseCharge>) -> tonic::Response<T> {
     let mut response = tonic::Response::new(message);
-    if let Some(postage) = postage {
-        response.extensions_mut().insert(Enclosure::Postage(postage.into()));
+    if let Some(response_charge) = response_charge {
+        response.extensions_mut().insert(ResponseExtension::ResponseCharge(response_charge.into()));
     }
     response
 }
@@ -85,12 +91,12 @@ pub(super) fn single<T>(message: T, postage: Option<Postage>) -> tonic::Response
 /// Each message comes with what is to be kept until it has been sent.
 pub(super) fn streamed<T: Message + 'static, P: Send + 'static>(
     messages: impl Stream<Item = Result<(T, P), Status>> + Send + 'static,
-) -> tonic::Response<Elsewhere<T>> {
+) -> tonic::Response<StreamedSeparately<T>> {
     let frames = stream::unfold(Some(messages.boxed()), async |messages| {
         let mut messages = messages?;
         let (frame, rest) = match messages.next().await.unwrap_or_else(|| Err(Status::ok(""))) {
-            Ok((message, postage)) => {
-                (Frame::data(stamped(framed(&message), postage)), Some(messages))
+            Ok((message, response_charge)) => {
+                (Frame::data(stamped(framed(&message), response_charge)), Some(messages))
             }
             Err(ending) => (trailers(&ending), None),
         };
@@ -98,7 +104,7 @@ pub(super) fn streamed<T: Message + 'static, P: Send + 'static>(
     });
     let mut response = tonic::Response::new(stream::empty());
     let body = Body::new(StreamBody::new(frames));
-    response.extensions_mut().insert(Enclosure::Body(Arc::new(body.into())));
+    response.extensions_mut().insert(ResponseExtension::Body(Arc::new(body.into())));
     response
 }
 
@@ -118,18 +124,18 @@ fn trailers(status: &Status) -> Frame<Bytes> {
 }
 
 /// Follows the messages of a request as they arrive, and pays for the largest.
-struct Intake {
-    front: Arc<Front>,
+struct RequestMeter {
+    front: Arc<FrontEnd>,
     /// As much as has come of the next message's header; or what is left of this message.
     header: Vec<u8>,
     left: usize,
     /// Of this message, until it has ended.
     size: usize,
     largest: usize,
-    paid: Option<Charge>,
+    paid: Option<MemoryCharge>,
 }
 
-impl Intake {
+impl RequestMeter {
     /// Gives the size of the messages that end in `piece`.
     fn follow(&mut self, mut piece: &[u8]) -> Result<usize, Error> {
         let mut ended = 0;

@@ -8,7 +8,7 @@ use std::task::{Context, Poll};
 
 use axum::Router;
 use axum::middleware::from_fn_with_state;
-use bodies::Elsewhere;
+use bodies::StreamedSeparately;
 use futures_util::future::BoxFuture;
 use futures_util::{FutureExt, Stream, StreamExt, stream};
 use meridian_api::proto::v1::meridian_server::{Meridian, MeridianServer, SERVICE_NAME};
@@ -23,12 +23,12 @@ use meridian_model::{Cluster, limits};
 use prost::Message;
 use tonic::{Request, Response, Status, Streaming};
 
-use super::allowance::Postage;
-use super::service::{Answer, Front, Parcel};
-use super::session::Session;
+use super::memory::ResponseCharge;
+use super::service::{CallResult, ChargedResult, FrontEnd};
+use super::session::ServerSession;
 use super::watch;
 
-pub(crate) fn routes(front: Arc<Front>) -> Router {
+pub(crate) fn routes(front: Arc<FrontEnd>) -> Router {
     let server = MeridianServer::new(Grpc).max_decoding_message_size(MESSAGE_BYTES);
     let routes = Router::new().route_service(&format!("/{SERVICE_NAME}/{{method}}"), server);
     routes.route_layer(from_fn_with_state(front, bodies::meter))
@@ -38,21 +38,31 @@ struct Grpc;
 
 type Answered<T> = Result<Response<T>, Status>;
 
-fn open<T>(request: Request<T>) -> (Arc<Front>, T) {
+fn open<T>(request: Request<T>) -> (Arc<FrontEnd>, T) {
     let (_, mut extensions, message) = request.into_parts();
     (extensions.remove().expect("every call has been metered"), message)
 }
 
-async fn make(front: &Arc<Front>, call: Call) -> Result<(Reply, Option<Postage>), Status> {
+async fn make(
+    front: &Arc<FrontEnd>,
+    call: Call,
+) -> Result<(Reply, Option<ResponseCharge>), Status> {
     let bytes = call.encoded_len();
     let request = decode_request(Some(call)).map_err(status_from_error)?;
     encode(front, front.call(request, bytes).await).await
 }
 
-async fn encode(front: &Front, answer: Parcel) -> Result<(Reply, Option<Postage>), Status> {
-    let (response, postage) = answer.map_err(status_from_error)?;
-    let (cluster, bytes) = (front.cluster.clone(), postage.as_ref().map_or(0, |it| it.bytes));
-    Ok(front.offload.run(bytes, move || (encode_response(response, &cluster), postage)).await)
+async fn encode(
+    front: &FrontEnd,
+    answer: ChargedResult,
+) -> Result<(Reply, Option<ResponseCharge>), Status> {
+    let (response, response_charge) = answer.map_err(status_from_error)?;
+    let (cluster, bytes) =
+        (front.cluster.clone(), response_charge.as_ref().map_or(0, |it| it.bytes));
+    Ok(front
+        .offload
+        .run(bytes, move || (encode_response(response, &cluster), response_charge))
+        .await)
 }
 
 fn mismatch() -> Status {
@@ -64,7 +74,7 @@ macro_rules! unary {
     ($name:ident, $request:ident) => {{
         let (front, message) = open($request);
         match make(&front, Call::$name(message)).await? {
-            (Reply::$name(reply), postage) => Ok(bodies::single(reply, postage)),
+            (Reply::$name(reply), response_charge) => Ok(bodies::single(reply, response_charge)),
             _ => Err(mismatch()),
         }
     }};
@@ -112,7 +122,7 @@ impl Meridian for Grpc {
         unary!(Import, call)
     }
 
-    type WatchStream = Elsewhere<v1::WatchResponse>;
+    type WatchStream = StreamedSeparately<v1::WatchResponse>;
 
     async fn watch(&self, call: Request<v1::WatchRequest>) -> Answered<Self::WatchStream> {
         let (front, start) = open(call);
@@ -120,45 +130,45 @@ impl Meridian for Grpc {
         let steps = watch::open(Arc::clone(&front), start, limits::DEFAULT_TIMEOUT).await;
         let steps = steps.map_err(status_from_error)?.zip(stream::repeat(front));
         let messages = steps.then(async |(step, front)| {
-            let (reply, postage) = encode(&front, step).await?;
+            let (reply, response_charge) = encode(&front, step).await?;
             let kind = match reply {
                 Reply::Scan(page) => Kind::Snapshot(page),
                 Reply::Events(events) => Kind::Events(events),
                 _ => return Err(mismatch()),
             };
-            Ok((v1::WatchResponse { kind: Some(kind) }, postage))
+            Ok((v1::WatchResponse { kind: Some(kind) }, response_charge))
         });
         Ok(bodies::streamed(messages))
     }
 
-    type SessionStream = Elsewhere<v1::SessionResponse>;
+    type SessionStream = StreamedSeparately<v1::SessionResponse>;
 
     async fn session(
         &self,
         calls: Request<Streaming<v1::SessionRequest>>,
     ) -> Answered<Self::SessionStream> {
         let (front, calls) = open(calls);
-        let lapse = Arc::clone(&front).lapse().boxed();
-        let (session, incoming) = (Session::new(Arc::clone(&front)), Some(calls));
+        let lapse = Arc::clone(&front).expiry().boxed();
+        let (session, incoming) = (ServerSession::new(Arc::clone(&front)), Some(calls));
         let batches = GrpcSession { session, incoming, waiting: Default::default(), lapse };
         Ok(bodies::streamed(batches.zip(stream::repeat(front)).then(async |(batch, front)| {
             let (batch, cluster) = (batch?, front.cluster.clone());
-            let bytes = batch.postage.iter().map(|it| it.bytes).sum();
+            let bytes = batch.response_charge.iter().map(|it| it.bytes).sum();
             Ok(front.offload.run(bytes, move || batch.encode(&cluster)).await)
         })))
     }
 }
 
 /// What a session sends in one message.
-struct Batch {
-    answers: Vec<(u64, Answer)>,
+struct ResponseBatch {
+    answers: Vec<(u64, CallResult)>,
     pong: bool,
-    postage: Vec<Postage>,
+    response_charge: Vec<ResponseCharge>,
 }
 
-impl Batch {
-    fn encode(self, cluster: &Cluster) -> (v1::SessionResponse, Vec<Postage>) {
-        let response = |(tag, answer): (u64, Answer)| {
+impl ResponseBatch {
+    fn encode(self, cluster: &Cluster) -> (v1::SessionResponse, Vec<ResponseCharge>) {
+        let response = |(tag, answer): (u64, CallResult)| {
             let reply = match answer {
                 Ok(response) => encode_response(response, cluster),
                 Err(error) => Reply::Error(error.into()),
@@ -166,13 +176,13 @@ impl Batch {
             v1::Response { tag, reply: Some(reply) }
         };
         let responses = self.answers.into_iter().map(response).collect();
-        (v1::SessionResponse { responses, pong: self.pong }, self.postage)
+        (v1::SessionResponse { responses, pong: self.pong }, self.response_charge)
     }
 }
 
 /// The stream of a session's responses, which also reads its requests.
 struct GrpcSession {
-    session: Session,
+    session: ServerSession,
     /// `None` once the client has closed its side.
     incoming: Option<Streaming<v1::SessionRequest>>,
     /// The rest of a message that had more requests than there was room for.
@@ -209,14 +219,15 @@ impl GrpcSession {
 }
 
 impl Stream for GrpcSession {
-    type Item = Result<Batch, Status>;
+    type Item = Result<ResponseBatch, Status>;
 
     fn poll_next(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Option<Self::Item>> {
         self.admit(context)?;
         let mut answers = Vec::new();
-        let (pong, postage) = self.session.take(context.waker(), |tag, it| answers.push((tag, it)));
+        let (pong, response_charge) =
+            self.session.take(context.waker(), |tag, it| answers.push((tag, it)));
         if pong || !answers.is_empty() {
-            Poll::Ready(Some(Ok(Batch { answers, pong, postage })))
+            Poll::Ready(Some(Ok(ResponseBatch { answers, pong, response_charge })))
         } else if !self.session.owes_nothing() {
             // To end now as `unauthenticated` would say of these calls that they had no effect.
             Poll::Pending

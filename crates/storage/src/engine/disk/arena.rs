@@ -9,15 +9,15 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 const CHUNK_WORDS: usize = 8 << 10;
 const FAN: usize = 256;
 
-type Chunk = Box<[AtomicU64; CHUNK_WORDS]>;
-type Fan<T> = Box<[OnceLock<T>; FAN]>;
+type ArenaChunk = Box<[AtomicU64; CHUNK_WORDS]>;
+type ChunkTable<T> = Box<[OnceLock<T>; FAN]>;
 
 fn boxed<T: Default, const N: usize>() -> Box<[T; N]> {
     let items: Box<[T]> = std::iter::repeat_with(T::default).take(N).collect();
     items.try_into().unwrap_or_else(|_| unreachable!("there are that many"))
 }
 
-pub(super) struct Arena(Fan<Fan<Chunk>>);
+pub(super) struct Arena(ChunkTable<ChunkTable<ArenaChunk>>);
 
 impl Default for Arena {
     fn default() -> Self {

@@ -18,7 +18,7 @@ use crate::varint;
 
 /// A row, or its deletion.
 #[derive(Clone, Copy)]
-pub(super) struct Change<'a> {
+pub(super) struct RowChange<'a> {
     pub(super) key: &'a [u8],
     pub(super) version: Position,
     pub(super) value: Option<&'a [u8]>,
@@ -32,14 +32,14 @@ pub(super) fn shared_bytes(one: &[u8], other: &[u8]) -> usize {
 }
 
 #[derive(Default)]
-pub(super) struct Builder {
+pub(super) struct BlockBuilder {
     /// That of the last change.
     pub(super) key: Vec<u8>,
     /// Whether a reader can be relied on to know `key`.
     is_known: bool,
 }
 
-impl Builder {
+impl BlockBuilder {
     /// Makes the next change one that a reader can start at.
     pub(super) fn restart(&mut self) {
         self.is_known = false;
@@ -47,7 +47,7 @@ impl Builder {
 
     /// Says how the change's key compares with the last.
     #[inline]
-    pub(super) fn push(&mut self, change: Change<'_>, block: &mut Vec<u8>) -> Ordering {
+    pub(super) fn push(&mut self, change: RowChange<'_>, block: &mut Vec<u8>) -> Ordering {
         let shared = shared_bytes(&self.key, change.key);
         let order = change.key.get(shared).cmp(&self.key.get(shared));
         if order.is_eq() && self.is_known {
@@ -68,7 +68,7 @@ impl Builder {
 }
 
 /// A change as it is stored.
-struct Stored<'a> {
+struct EncodedChange<'a> {
     /// What it shares with the key before it, and the rest; unless it is the same key.
     key: Option<(usize, &'a [u8])>,
     version: Position,
@@ -76,7 +76,7 @@ struct Stored<'a> {
 }
 
 #[inline(always)]
-fn take<'a>(rest: &mut &'a [u8]) -> Result<Stored<'a>, DecodeError> {
+fn take<'a>(rest: &mut &'a [u8]) -> Result<EncodedChange<'a>, DecodeError> {
     let key = match varint::take(rest)?.checked_sub(1) {
         Some(shared) => Some((shared as usize, varint::take_bytes(rest)?)),
         None => None,
@@ -84,12 +84,12 @@ fn take<'a>(rest: &mut &'a [u8]) -> Result<Stored<'a>, DecodeError> {
     let version = Position(varint::take(rest)?);
     let length = varint::take(rest)?.checked_sub(1);
     let value = length.map(|length| varint::take_exactly(length, rest)).transpose()?;
-    Ok(Stored { key, version, value })
+    Ok(EncodedChange { key, version, value })
 }
 
 /// Goes through a block, spelling out each key.
 #[derive(Default)]
-pub(super) struct Cursor {
+pub(super) struct BlockCursor {
     /// Where the next change starts.
     next: usize,
     pub(super) key: Vec<u8>,
@@ -99,7 +99,7 @@ pub(super) struct Cursor {
     value: Option<Range<usize>>,
 }
 
-impl Cursor {
+impl BlockCursor {
     pub(super) fn rewind(&mut self) {
         self.next = 0;
     }
@@ -108,7 +108,7 @@ impl Cursor {
     #[inline]
     pub(super) fn advance(&mut self, block: &[u8]) -> Result<bool, DecodeError> {
         let Some(mut rest @ [_, ..]) = block.get(self.next..) else { return Ok(false) };
-        let Stored { key, version, value } = take(&mut rest)?;
+        let EncodedChange { key, version, value } = take(&mut rest)?;
         if let Some((shared, own)) = key {
             self.key.truncate(shared);
             self.key.extend_from_slice(own);
@@ -120,14 +120,14 @@ impl Cursor {
     }
 
     #[inline]
-    pub(super) fn change<'a>(&'a self, block: &'a [u8]) -> Change<'a> {
+    pub(super) fn change<'a>(&'a self, block: &'a [u8]) -> RowChange<'a> {
         let value = self.value.clone().map(|value| &block[value]);
-        Change { key: &self.key, version: self.version, value }
+        RowChange { key: &self.key, version: self.version, value }
     }
 }
 
 /// Goes through a block, only comparing each key with the one that it is looking for.
-pub(super) struct Probe<'a> {
+pub(super) struct BlockSeeker<'a> {
     pub(super) rest: &'a [u8],
     wanted: &'a [u8],
     /// How the last key compared with `wanted`, and how many bytes they shared.
@@ -136,29 +136,29 @@ pub(super) struct Probe<'a> {
 }
 
 /// A change whose key is less than, equal to or greater than the one wanted.
-pub(super) struct Sighting<'a> {
+pub(super) struct SeekResult<'a> {
     pub(super) order: Ordering,
     pub(super) version: Position,
     pub(super) value: Option<&'a [u8]>,
 }
 
-impl<'a> Probe<'a> {
+impl<'a> BlockSeeker<'a> {
     pub(super) fn new(block: &'a [u8], wanted: &'a [u8]) -> Self {
         Self { rest: block, wanted, order: Ordering::Greater, matched: 0 }
     }
 
     #[inline]
-    pub(super) fn next(&mut self) -> Result<Option<Sighting<'a>>, DecodeError> {
+    pub(super) fn next(&mut self) -> Result<Option<SeekResult<'a>>, DecodeError> {
         if self.rest.is_empty() {
             return Ok(None);
         }
-        let Stored { key, version, value } = take(&mut self.rest)?;
+        let EncodedChange { key, version, value } = take(&mut self.rest)?;
         // A key that shares more than that with the last differs from `wanted` in the same way.
         if let Some((shared, own)) = key.filter(|(shared, _)| *shared <= self.matched) {
             let more = shared_bytes(own, &self.wanted[shared..]);
             self.matched = shared + more;
             self.order = own.get(more).cmp(&self.wanted.get(self.matched));
         }
-        Ok(Some(Sighting { order: self.order, version, value }))
+        Ok(Some(SeekResult { order: self.order, version, value }))
     }
 }

@@ -1,6 +1,6 @@
 //! Merges runs, so that there are few of them and old versions go.
 //!
-//! Which runs to merge is for the [`census`](super::census) to say.
+//! Which runs to merge is for the [`picker`](super::picker) to say.
 //!
 //! A merge goes through the keys in steps. Each step is committed, and frees the tables that it
 //! has passed. So a merge needs little spare disk, a crash wastes one step, and newer runs can be
@@ -9,14 +9,14 @@
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::{Condvar, Mutex};
 
-use super::block::Change;
-use super::census::Census;
-use super::merged::Merged;
-use super::scribe::Scribe;
-use super::{Shared, all_keys, lock};
+use super::block::RowChange;
+use super::merge_iterator::MergeIterator;
+use super::picker::CompactionPicker;
+use super::table_writer::TableWriter;
+use super::{EngineShared, all_keys, lock};
 use crate::StoreError;
-use crate::engine::{Fate, Reach, Slice, Sweep};
-use crate::volume::Haste;
+use crate::engine::{CompactionFilter, CompactionScope, FilterDecision, Slice};
+use crate::volume::WritePriority;
 
 /// A step reads about this many tables' worth.
 const STEP_TABLES: usize = 4;
@@ -24,12 +24,12 @@ const STEP_TABLES: usize = 4;
 /// What the compactor's thread and the engine tell each other.
 #[derive(Default)]
 pub(super) struct Compactor {
-    state: Mutex<State>,
+    state: Mutex<CompactorState>,
     changed: Condvar,
 }
 
 #[derive(Default)]
-struct State {
+struct CompactorState {
     wanted: bool,
     running: bool,
     closing: bool,
@@ -50,8 +50,9 @@ impl Compactor {
 
     /// Returns once the engine is `ready`, or there is nothing left to merge.
     pub(super) fn wait_until(&self, ready: impl Fn() -> bool) -> Result<(), StoreError> {
-        let waits =
-            |now: &mut State| now.failure.is_none() && (now.wanted || now.running) && !ready();
+        let waits = |now: &mut CompactorState| {
+            now.failure.is_none() && (now.wanted || now.running) && !ready()
+        };
         let mut state = lock(&self.state);
         state.waiters += 1;
         let mut state = self.changed.wait_while(state, waits).expect("no holder panics");
@@ -64,11 +65,11 @@ impl Compactor {
         state.closing || state.waiters > 0
     }
 
-    pub(super) fn run_until_closed(&self, engine: &Shared) {
+    pub(super) fn run_until_closed(&self, engine: &EngineShared) {
         // Those under way. Each is of newer runs than the one before, and goes first.
         let mut merges = Vec::new();
         loop {
-            let idle = |now: &mut State| !now.wanted && !now.closing;
+            let idle = |now: &mut CompactorState| !now.wanted && !now.closing;
             let state = self.changed.wait_while(lock(&self.state), idle);
             let mut state = state.expect("no holder panics");
             if state.closing || state.failure.is_some() {
@@ -89,9 +90,9 @@ impl Compactor {
 }
 
 /// Whether there was anything to do.
-fn step(engine: &Shared, merges: &mut Vec<Merge>) -> Result<bool, StoreError> {
+fn step(engine: &EngineShared, merges: &mut Vec<Compaction>) -> Result<bool, StoreError> {
     let free_from = merges.last().map_or(0, |merge| merge.runs[0] + 1);
-    merges.extend(Merge::begin(engine, free_from));
+    merges.extend(Compaction::begin(engine, free_from));
     let Some(mut merge) = merges.pop() else { return Ok(false) };
     if merge.step(engine)? {
         merges.push(merge);
@@ -99,26 +100,27 @@ fn step(engine: &Shared, merges: &mut Vec<Merge>) -> Result<bool, StoreError> {
     Ok(true)
 }
 
-struct Merge {
+struct Compaction {
     /// Neighbours, newest first. What is merged goes into the last.
     runs: Vec<u64>,
-    reach: Reach,
+    reach: CompactionScope,
     /// Between steps, it has the first change of the next in hand.
-    changes: Merged,
-    sweep: Option<Box<dyn Sweep>>,
+    changes: MergeIterator,
+    sweep: Option<Box<dyn CompactionFilter>>,
     /// The keys before this are done.
     from: Slice,
     clearings: u64,
 }
 
-impl Merge {
-    fn begin(engine: &Shared, free_from: u64) -> Option<Self> {
+impl Compaction {
+    fn begin(engine: &EngineShared, free_from: u64) -> Option<Self> {
         let saved = lock(&engine.saved);
-        let (runs, reach) = Census::of(&saved, &engine.shelf.tuning).choose(free_from)?;
+        let (runs, reach) =
+            CompactionPicker::of(&saved, &engine.table_folder.tuning).choose(free_from)?;
         let all = &saved.manifest.runs;
         let streams = Vec::from_iter(runs.iter().map(|number| all[number].stream(&all_keys())));
         Some(Self {
-            changes: Merged::new(streams.into_iter()),
+            changes: MergeIterator::new(streams.into_iter()),
             sweep: saved.sweeper.as_ref().map(|sweeper| sweeper(reach)),
             from: all_keys().start,
             clearings: saved.clearings,
@@ -128,13 +130,15 @@ impl Merge {
     }
 
     /// Whether there is more to do.
-    fn step(&mut self, engine: &Shared) -> Result<bool, StoreError> {
-        let haste =
-            || Haste::brisk_if(engine.compactor.is_awaited() || engine.census().is_behind());
-        let mut scribe = Scribe::new(&engine.shelf, &haste);
-        let next = self.copy(STEP_TABLES * engine.shelf.tuning.table_bytes, &mut scribe)?;
+    fn step(&mut self, engine: &EngineShared) -> Result<bool, StoreError> {
+        let write_priority = || {
+            WritePriority::normal_if(engine.compactor.is_awaited() || engine.picker().is_behind())
+        };
+        let mut table_writer = TableWriter::new(&engine.table_folder, &write_priority);
+        let next =
+            self.copy(STEP_TABLES * engine.table_folder.tuning.table_bytes, &mut table_writer)?;
         let done = self.from.clone()..next.clone().unwrap_or(all_keys().end);
-        let tables = scribe.finish()?;
+        let tables = table_writer.finish()?;
         let saved = lock(&engine.saved);
         if saved.clearings != self.clearings {
             return Ok(false);
@@ -154,7 +158,7 @@ impl Merge {
     fn copy(
         &mut self,
         mut bytes: usize,
-        scribe: &mut Scribe<'_>,
+        table_writer: &mut TableWriter<'_>,
     ) -> Result<Option<Slice>, StoreError> {
         if self.changes.change().is_none() {
             self.changes.advance()?;
@@ -165,14 +169,16 @@ impl Merge {
             }
             bytes = bytes.saturating_sub(change.key.len() + change.value.map_or(0, <[u8]>::len));
             let fate = match (change.value, &mut self.sweep) {
-                (Some(value), Some(sweep)) => sweep.fate(change.key, change.version, value),
-                (None, _) if self.reach == Reach::Oldest => Fate::Vanish,
-                _ => Fate::Keep,
+                (Some(value), Some(sweep)) => sweep.decide(change.key, change.version, value),
+                (None, _) if self.reach == CompactionScope::Oldest => FilterDecision::Remove,
+                _ => FilterDecision::Keep,
             };
             match fate {
-                Fate::Keep => scribe.write(change)?,
-                Fate::Replace(value) => scribe.write(Change { value: Some(&value), ..change })?,
-                Fate::Vanish => {}
+                FilterDecision::Keep => table_writer.write(change)?,
+                FilterDecision::Replace(value) => {
+                    table_writer.write(RowChange { value: Some(&value), ..change })?
+                }
+                FilterDecision::Remove => {}
             }
             self.changes.advance()?;
         }

@@ -1,26 +1,27 @@
-//! The engine on a real disk: layers in memory over sorted runs, and one thread that merges those.
+//! The engine on a real disk: memtables in memory over sorted runs, and one thread that merges
+//! those.
 //!
-//! Writes go to the newest [`layer`]. A seal starts another, and a save writes the sealed ones out
-//! as one [`run`] and names it, with the note, in the [`manifest`]. A read asks the layers and then
-//! the runs, newest first, and stops as soon as it has enough. Rising keys lie in a run of their own,
-//! which each save extends and no merge touches.
+//! Writes go to the newest [`memtable`]. A seal starts another, and a save writes the sealed ones
+//! out as one [`run`] and names it, with the note, in the [`manifest`]. A read asks the memtables
+//! and then the runs, newest first, and stops as soon as it has enough. Rising keys lie in a run of
+//! their own, which each save extends and no merge touches.
 //!
-//! Readers use a [`Shape`], which is replaced and never changed. A point read takes no lock, and is
-//! not left to free a layer or delete a table.
+//! Readers use a [`LsmVersion`], which is replaced and never changed. A point read takes no lock,
+//! and is not left to free a memtable or delete a table.
 
 #![allow(clippy::disallowed_methods, reason = "it waits for its readers")]
 
 mod arena;
 mod block;
-mod census;
 mod compactor;
-mod layer;
+pub(crate) mod footer;
 pub(crate) mod manifest;
-mod merged;
+mod memtable;
+mod merge_iterator;
+mod picker;
 mod run;
-mod scribe;
-pub(crate) mod summary;
 mod table;
+mod table_writer;
 #[cfg(test)]
 mod tests;
 
@@ -33,21 +34,24 @@ use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use arc_swap::{ArcSwap, Guard};
-use block::Change;
-use census::Census;
+use block::RowChange;
 use compactor::Compactor;
-use layer::Layer;
-use manifest::{Manifest, Runs};
-use merged::{Merged, Streams};
+use footer::FilterHash;
+use manifest::{EngineManifest, Runs};
+use memtable::Memtable;
+use merge_iterator::{BlockSources, MergeIterator};
 use meridian_model::Position;
-use run::Run;
-use scribe::Scribe;
-use summary::Print;
-use table::Shelf;
+use picker::CompactionPicker;
+use run::SortedRun;
+use table::TableFolder;
+use table_writer::TableWriter;
 
-use super::{Engine, EngineTuning, KeyBuf, Limits, RESERVED, Row, Rows, Slice, Sweeper, Visit};
-use crate::volume::{FileSystem, Haste, Volume};
-use crate::{Pace, StoreError};
+use super::{
+    CompactionFilterFactory, Engine, EngineTuning, KeyBuf, LookupLimits, RESERVED, Row, Rows,
+    Slice, VersionVisitor,
+};
+use crate::volume::{FileSystem, Volume, WritePriority};
+use crate::{ScrubThrottle, StoreError};
 
 const TABLES_FOLDER: &str = "tables";
 
@@ -58,49 +62,54 @@ const RETIRING_MS: usize = 10;
 const KEPT_BUFFER_BYTES: usize = 16 << 10;
 
 pub struct DiskEngine {
-    shared: Arc<Shared>,
-    recovered_note: Option<Vec<u8>>,
-    /// The note of the last seal, until it is saved. It is held while layers are set aside.
+    shared: Arc<EngineShared>,
+    recovered_metadata: Option<Vec<u8>>,
+    /// The note of the last seal, until it is saved. It is held while memtables are set aside.
     sealed: Mutex<Option<Vec<u8>>>,
-    /// The next layer to be written to, in the memory of one that has been saved.
-    spare: Mutex<Option<Layer>>,
+    /// The next memtable to be written to, in the memory of one that has been saved.
+    spare: Mutex<Option<Memtable>>,
     compactor: Option<JoinHandle<()>>,
 }
 
-struct Shared {
+struct EngineShared {
     folder: PathBuf,
-    shelf: Arc<Shelf>,
+    table_folder: Arc<TableFolder>,
     /// Held while the manifest is written.
-    saved: Mutex<Saved>,
-    shape: ArcSwap<Shape>,
+    saved: Mutex<SavedState>,
+    version: ArcSwap<LsmVersion>,
     compactor: Compactor,
 }
 
-struct Saved {
-    manifest: Manifest,
-    sweeper: Option<Sweeper>,
+struct SavedState {
+    manifest: EngineManifest,
+    sweeper: Option<CompactionFilterFactory>,
     /// A merge that a clearing has overtaken is given up.
     clearings: u64,
 }
 
 /// Where the rows are, at one moment.
 #[derive(Clone, Default)]
-struct Shape {
-    active: Arc<Layer>,
+struct LsmVersion {
+    active: Arc<Memtable>,
     /// Oldest first.
-    sealed: Vec<Arc<Layer>>,
+    sealed: Vec<Arc<Memtable>>,
     runs: Arc<Runs>,
 }
 
-impl Shape {
+impl LsmVersion {
     /// Newest first.
-    fn layers(&self) -> impl Iterator<Item = &Arc<Layer>> {
+    fn memtables(&self) -> impl Iterator<Item = &Arc<Memtable>> {
         std::iter::once(&self.active).chain(self.sealed.iter().rev())
     }
 
-    fn search(&self, search: &mut Search<'_>, steps: &mut usize, buffer: &mut Vec<u8>) -> Flow {
-        for layer in self.layers() {
-            if layer.search(search, steps, buffer)?.is_break() {
+    fn search(
+        &self,
+        search: &mut PointLookup<'_>,
+        steps: &mut usize,
+        buffer: &mut Vec<u8>,
+    ) -> LookupFlow {
+        for memtable in self.memtables() {
+            if memtable.search(search, steps, buffer)?.is_break() {
                 return Ok(ControlFlow::Break(()));
             }
         }
@@ -114,24 +123,24 @@ impl Shape {
 }
 
 /// One key's versions, on their way to a visitor.
-struct Search<'a> {
+struct PointLookup<'a> {
     key: &'a [u8],
-    print: Print,
+    hash: FilterHash,
     /// Versions from this one up are too new, or were given already.
     below: Position,
     may_wait: bool,
-    visit: Visit<'a>,
+    visit: VersionVisitor<'a>,
 }
 
 /// Whether a search is to go on.
-type Flow = Result<ControlFlow<()>, StoreError>;
+type LookupFlow = Result<ControlFlow<()>, StoreError>;
 
-impl<'a> Search<'a> {
-    fn new(key: &'a [u8], at: Position, visit: Visit<'a>) -> Self {
-        Self { key, print: Print::of(key), below: at.next(), may_wait: true, visit }
+impl<'a> PointLookup<'a> {
+    fn new(key: &'a [u8], at: Position, visit: VersionVisitor<'a>) -> Self {
+        Self { key, hash: FilterHash::of(key), below: at.next(), may_wait: true, visit }
     }
 
-    fn offer(&mut self, version: Position, value: Option<&[u8]>) -> Flow {
+    fn offer(&mut self, version: Position, value: Option<&[u8]>) -> LookupFlow {
         if version >= self.below {
             return Ok(ControlFlow::Continue(()));
         }
@@ -153,12 +162,12 @@ fn all_keys() -> Range<Slice> {
     Slice::default()..Slice::from([RESERVED])
 }
 
-/// What `layers` hold now.
-fn streams_of<'a, L>(layers: L, start: &Slice) -> impl Streams + use<L>
+/// What `memtables` hold now.
+fn streams_of<'a, L>(memtables: L, start: &Slice) -> impl BlockSources + use<L>
 where
-    L: Iterator<Item = &'a Arc<Layer>>,
+    L: Iterator<Item = &'a Arc<Memtable>>,
 {
-    Vec::from_iter(layers.map(|layer| layer.streams(start.clone()))).into_iter().flatten()
+    Vec::from_iter(memtables.map(|memtable| memtable.streams(start.clone()))).into_iter().flatten()
 }
 
 impl DiskEngine {
@@ -171,15 +180,15 @@ impl DiskEngine {
         folder: &Path,
         tuning: &EngineTuning,
     ) -> Result<Self, StoreError> {
-        let shelf = Arc::new(Shelf::new(volume, folder.join(TABLES_FOLDER), *tuning));
-        let manifest = Manifest::open(folder, &shelf)?;
-        let recovered_note = manifest.note.clone();
-        let shape = Shape { runs: Arc::new(manifest.runs.clone()), ..Shape::default() };
-        let shared = Arc::new(Shared {
+        let table_folder = Arc::new(TableFolder::new(volume, folder.join(TABLES_FOLDER), *tuning));
+        let manifest = EngineManifest::open(folder, &table_folder)?;
+        let recovered_metadata = manifest.metadata.clone();
+        let shape = LsmVersion { runs: Arc::new(manifest.runs.clone()), ..LsmVersion::default() };
+        let shared = Arc::new(EngineShared {
             folder: folder.into(),
-            shelf,
-            saved: Mutex::new(Saved { manifest, sweeper: None, clearings: 0 }),
-            shape: ArcSwap::from_pointee(shape),
+            table_folder,
+            saved: Mutex::new(SavedState { manifest, sweeper: None, clearings: 0 }),
+            version: ArcSwap::from_pointee(shape),
             compactor: Compactor::default(),
         });
         let compactor = thread::Builder::new().name("compactor".into()).spawn({
@@ -187,55 +196,58 @@ impl DiskEngine {
             move || shared.compactor.run_until_closed(&shared)
         })?;
         let (sealed, spare) = Default::default();
-        Ok(Self { shared, recovered_note, sealed, spare, compactor: Some(compactor) })
+        Ok(Self { shared, recovered_metadata, sealed, spare, compactor: Some(compactor) })
     }
 
-    fn set_active_aside(&self) {
-        let active = Arc::clone(&self.shared.shape().active);
+    fn freeze_memtable(&self) {
+        let active = Arc::clone(&self.shared.version().active);
         if active.bytes() > 0 {
             let successor = Arc::new(lock(&self.spare).take().unwrap_or_default());
-            self.shared.reshape(|shape| {
+            self.shared.install_version(|shape| {
                 shape.active = Arc::clone(&successor);
                 shape.sealed.push(Arc::clone(&active));
             });
         }
     }
 
-    /// Makes a run of the oldest `layers` sealed layers. With no `note`, the last one stands.
-    fn write_out(&self, layers: usize, note: Option<Vec<u8>>) -> Result<(), StoreError> {
-        let Shared { shelf, saved, compactor, .. } = &*self.shared;
-        let mut sealed = self.shared.shape().sealed[..layers].to_vec();
+    /// Makes a run of the oldest `memtables` sealed memtables. With no `note`, the last one stands.
+    fn flush(&self, memtables: usize, note: Option<Vec<u8>>) -> Result<(), StoreError> {
+        let EngineShared { table_folder, saved, compactor, .. } = &*self.shared;
+        let mut sealed = self.shared.version().sealed[..memtables].to_vec();
         // A load waits for a save that has no note.
-        let is_behind = || note.is_none() || self.unsealed_bytes() >= shelf.tuning.save_bytes / 2;
-        let haste = || Haste::brisk_if(is_behind());
-        let mut scribe = Scribe::new(shelf, &haste);
-        let mut changes = Merged::new(streams_of(sealed.iter().rev(), &Slice::default()));
+        let is_behind =
+            || note.is_none() || self.unsealed_bytes() >= table_folder.tuning.save_bytes / 2;
+        let write_priority = || WritePriority::normal_if(is_behind());
+        let mut table_writer = TableWriter::new(table_folder, &write_priority);
+        let mut changes = MergeIterator::new(streams_of(sealed.iter().rev(), &Slice::default()));
         while let Some(change) = changes.advance()? {
-            scribe.write(change)?;
+            table_writer.write(change)?;
         }
         drop(changes);
-        let (tables, saved) = (scribe.finish()?, lock(saved));
+        let (tables, saved) = (table_writer.finish()?, lock(saved));
         let mut manifest = saved.manifest.clone();
-        manifest.note = note.or(manifest.note);
-        manifest.add(shelf, tables, None);
-        self.shared.commit(saved, manifest, layers)?;
+        manifest.metadata = note.or(manifest.metadata);
+        manifest.add(table_folder, tables, None);
+        self.shared.commit(saved, manifest, memtables)?;
         compactor.wake();
         // One that grew while saves were behind would keep its memory for good.
-        let is_usual = |layer: &Layer| layer.bytes() < shelf.tuning.save_bytes / 2 * 3;
-        if let Some(layer) = sealed.pop().and_then(Arc::into_inner).filter(is_usual) {
-            *lock(&self.spare) = Some(layer.recycled());
+        let is_usual =
+            |memtable: &Memtable| memtable.bytes() < table_folder.tuning.save_bytes / 2 * 3;
+        if let Some(memtable) = sealed.pop().and_then(Arc::into_inner).filter(is_usual) {
+            *lock(&self.spare) = Some(memtable.recycled());
         }
         Ok(())
     }
 
     /// The newest run's number, if `row` comes after all that it holds.
     fn run_before(&self, row: &Row) -> Result<Option<u64>, StoreError> {
-        let (runs, tuning) = (Arc::clone(&self.shared.shape().runs), &self.shared.shelf.tuning);
+        let (runs, tuning) =
+            (Arc::clone(&self.shared.version().runs), &self.shared.table_folder.tuning);
         let newest = runs.iter().rfind(|(_, run)| !run.is_rising(tuning));
         let Some((number, run)) = newest else { return Ok(None) };
         let is_last_key = run.last_key() <= Some(&*row.key);
         let mut stop = |_, _: &[u8]| Ok(ControlFlow::Break(()));
-        let mut search = Search::new(&row.key, row.version, &mut stop);
+        let mut search = PointLookup::new(&row.key, row.version, &mut stop);
         Ok((is_last_key && run.search(&mut search, &mut Vec::new())?.is_continue())
             .then_some(*number))
     }
@@ -246,10 +258,10 @@ impl Engine for DiskEngine {
         &self,
         key: &[u8],
         at: Position,
-        limits: &mut Limits,
-        visit: Visit<'_>,
+        limits: &mut LookupLimits,
+        visit: VersionVisitor<'_>,
     ) -> Result<(), StoreError> {
-        let (shape, mut search) = (self.shared.shape(), Search::new(key, at, visit));
+        let (shape, mut search) = (self.shared.version(), PointLookup::new(key, at, visit));
         search.may_wait = limits.may_wait;
         // Memory that is used again and again stays in the processor's cache.
         thread_local!(static BUFFER: RefCell<Vec<u8>> = RefCell::default());
@@ -266,87 +278,88 @@ impl Engine for DiskEngine {
         if start >= end {
             return Box::new(std::iter::empty());
         }
-        let (shape, range) = (Arc::clone(&self.shared.shape()), start.into()..end.into());
+        let (shape, range) = (Arc::clone(&self.shared.version()), start.into()..end.into());
         let runs = Vec::from_iter(shape.runs.values().rev().map(|run| run.stream(&range)));
-        Merged::new(streams_of(shape.layers(), &range.start).chain(runs)).rows(range.end.clone())
+        MergeIterator::new(streams_of(shape.memtables(), &range.start).chain(runs))
+            .rows(range.end.clone())
     }
 
     fn approximate_rows(&self) -> u64 {
-        let shape = Arc::clone(&self.shared.shape());
-        let saved =
-            shape.runs.values().flat_map(|run| &run.0).map(|piece| piece.table.summary.rows);
-        shape.layers().map(|layer| layer.rows()).chain(saved).sum()
+        let shape = Arc::clone(&self.shared.version());
+        let saved = shape.runs.values().flat_map(|run| &run.0).map(|piece| piece.table.footer.rows);
+        shape.memtables().map(|memtable| memtable.rows()).chain(saved).sum()
     }
 
     fn last_saved_key(&self) -> Option<Slice> {
-        let shape = self.shared.shape();
-        shape.runs.values().filter_map(Run::last_key).max().map(Slice::from)
+        let shape = self.shared.version();
+        shape.runs.values().filter_map(SortedRun::last_key).max().map(Slice::from)
     }
 
     fn prefetch(&self, keys: &mut dyn Iterator<Item = KeyBuf>) {
-        self.shared.shape().active.prefetch(keys);
+        self.shared.version().active.prefetch(keys);
     }
 
     fn put_version(&self, key: &[u8], version: Position, value: &[u8]) {
-        self.shared.shape().active.write(Change { key, version, value: Some(value) });
+        self.shared.version().active.write(RowChange { key, version, value: Some(value) });
     }
 
     fn delete(&self, key: &[u8]) {
-        self.shared.shape().active.write(Change { key, version: Position::ZERO, value: None });
+        self.shared.version().active.write(RowChange { key, version: Position::ZERO, value: None });
     }
 
     fn unsealed_bytes(&self) -> usize {
-        self.shared.shape().active.bytes()
+        self.shared.version().active.bytes()
     }
 
     fn seal(&self, note: &[u8]) {
         let mut sealed = lock(&self.sealed);
         *sealed = Some(note.to_vec());
-        self.set_active_aside();
+        self.freeze_memtable();
     }
 
     fn save(&self) -> Result<(), StoreError> {
-        self.shared.compactor.wait_until(|| self.shared.census().has_room())?;
+        self.shared.compactor.wait_until(|| self.shared.picker().has_room())?;
         let mut sealed = lock(&self.sealed);
         let Some(note) = sealed.take() else { return Ok(()) };
-        let layers = self.shared.shape().sealed.len();
+        let memtables = self.shared.version().sealed.len();
         drop(sealed);
-        self.write_out(layers, Some(note))
+        self.flush(memtables, Some(note))
     }
 
-    fn recovered_note(&self) -> Option<Vec<u8>> {
-        self.recovered_note.clone()
+    fn recovered_metadata(&self) -> Option<Vec<u8>> {
+        self.recovered_metadata.clone()
     }
 
     fn clear(&self, note: &[u8]) -> Result<(), StoreError> {
         *lock(&self.sealed) = None;
-        self.set_active_aside();
-        let layers = self.shared.shape().sealed.len();
+        self.freeze_memtable();
+        let memtables = self.shared.version().sealed.len();
         let mut saved = lock(&self.shared.saved);
         (saved.sweeper, saved.clearings) = (None, saved.clearings + 1);
-        let manifest = Manifest { note: Some(note.to_vec()), runs: Runs::new() };
-        self.shared.commit(saved, manifest, layers)
+        let manifest = EngineManifest { metadata: Some(note.to_vec()), runs: Runs::new() };
+        self.shared.commit(saved, manifest, memtables)
     }
 
     fn load(&self, rows: &mut dyn Iterator<Item = Row>) -> Result<(), StoreError> {
-        let Shared { shelf, saved, compactor, .. } = &*self.shared;
-        self.set_active_aside();
-        let layers = self.shared.shape().sealed.len();
-        if layers > 0 {
+        let EngineShared { table_folder, saved, compactor, .. } = &*self.shared;
+        self.freeze_memtable();
+        let memtables = self.shared.version().sealed.len();
+        if memtables > 0 {
             *lock(&self.sealed) = None;
-            self.write_out(layers, None)?;
+            self.flush(memtables, None)?;
         }
         // A run must not grow while it is being merged.
         compactor.wait_until(|| false)?;
         let mut rows = rows.peekable();
         let Some(first) = rows.peek() else { return Ok(()) };
-        let (run, mut scribe) = (self.run_before(first)?, Scribe::new(shelf, &|| Haste::Hurried));
+        let (run, mut table_writer) =
+            (self.run_before(first)?, TableWriter::new(table_folder, &|| WritePriority::High));
         for Row { key, version, value } in rows {
-            scribe.write(Change { key: &key, version, value: Some(&value) })?;
+            table_writer.write(RowChange { key: &key, version, value: Some(&value) })?;
         }
-        let (tables, saved) = (scribe.finish()?, lock(saved));
+        let (tables, saved) = (table_writer.finish()?, lock(saved));
         let mut manifest = saved.manifest.clone();
-        manifest.add(shelf, tables, run);
+        manifest.add(table_folder, tables, run);
         self.shared.commit(saved, manifest, 0)?;
         compactor.wake();
         Ok(())
@@ -354,7 +367,7 @@ impl Engine for DiskEngine {
 
     fn discard(&self, start: &[u8], end: &[u8]) -> Result<(), StoreError> {
         let saved = lock(&self.shared.saved);
-        let is_due = |run: &Run| run.first_key() >= Some(start) && run.has_table_before(end);
+        let is_due = |run: &SortedRun| run.first_key() >= Some(start) && run.has_table_before(end);
         if !saved.manifest.runs.values().any(is_due) {
             return Ok(());
         }
@@ -364,11 +377,11 @@ impl Engine for DiskEngine {
         self.shared.commit(saved, manifest, 0)
     }
 
-    fn sweep_with(&self, sweeper: Sweeper) {
+    fn set_compaction_filter(&self, sweeper: CompactionFilterFactory) {
         lock(&self.shared.saved).sweeper = Some(sweeper);
     }
 
-    fn scrub(&self, pace: Pace<'_>) -> Result<(), StoreError> {
+    fn scrub(&self, pace: ScrubThrottle<'_>) -> Result<(), StoreError> {
         // Holding a table keeps its file, so only one is held at a time. Those written since the
         // start are left for the next scrub.
         let tables: Vec<_> =
@@ -387,43 +400,44 @@ impl Drop for DiskEngine {
     fn drop(&mut self) {
         self.shared.compactor.close();
         self.compactor.take().map(JoinHandle::join);
-        self.shared.shelf.is_closed.store(true, SeqCst);
+        self.shared.table_folder.is_closed.store(true, SeqCst);
     }
 }
 
-impl Shared {
-    fn shape(&self) -> Guard<Arc<Shape>> {
-        self.shape.load()
+impl EngineShared {
+    fn version(&self) -> Guard<Arc<LsmVersion>> {
+        self.version.load()
     }
 
-    fn census(&self) -> Census {
-        Census::of(&lock(&self.saved), &self.shelf.tuning)
+    fn picker(&self) -> CompactionPicker {
+        CompactionPicker::of(&lock(&self.saved), &self.table_folder.tuning)
     }
 
     /// Returns the old shape. If another change gets in first, this one is made again.
-    fn reshape(&self, change: impl Fn(&mut Shape)) -> Arc<Shape> {
-        self.shape.rcu(|shape| {
-            let mut next = Shape::clone(shape);
+    fn install_version(&self, change: impl Fn(&mut LsmVersion)) -> Arc<LsmVersion> {
+        self.version.rcu(|shape| {
+            let mut next = LsmVersion::clone(shape);
             change(&mut next);
             next
         })
     }
 
-    /// Makes `manifest` durable, and shows it to readers in place of the oldest `layers` layers.
+    /// Makes `manifest` durable, and shows it to readers in place of the oldest `memtables`
+    /// memtables.
     fn commit(
         &self,
-        mut saved: MutexGuard<'_, Saved>,
-        manifest: Manifest,
-        layers: usize,
+        mut saved: MutexGuard<'_, SavedState>,
+        manifest: EngineManifest,
+        memtables: usize,
     ) -> Result<(), StoreError> {
-        saved.manifest.replace(&*self.shelf.volume, &self.folder, manifest)?;
+        saved.manifest.replace(&*self.table_folder.volume, &self.folder, manifest)?;
         let runs = Arc::new(saved.manifest.runs.clone());
-        let old = self.reshape(|shape| {
+        let old = self.install_version(|shape| {
             shape.runs = Arc::clone(&runs);
-            shape.sealed.drain(..layers);
+            shape.sealed.drain(..memtables);
         });
         drop(saved);
-        // Its last holder frees layers and deletes files, which is too slow for a get to do.
+        // Its last holder frees memtables and deletes files, which is too slow for a get to do.
         for _ in (0..RETIRING_MS).take_while(|_| Arc::strong_count(&old) > 1) {
             thread::sleep(Duration::from_millis(1));
         }

@@ -5,36 +5,36 @@ use std::sync::Arc;
 
 use meridian_model::Position;
 
-use super::merged::Blocks;
-use super::table::{Scan, Table};
-use super::{Flow, Search};
+use super::merge_iterator::BlockSource;
+use super::table::{SsTable, TableScan};
+use super::{LookupFlow, PointLookup};
 use crate::StoreError;
 use crate::engine::{EngineTuning, Slice};
 
 #[derive(Clone, Default)]
-pub(super) struct Run(pub(super) Vec<Piece>);
+pub(super) struct SortedRun(pub(super) Vec<TableSlice>);
 
 /// A table from `start` on. A merge has taken over what it holds before that.
 #[derive(Clone)]
-pub(super) struct Piece {
-    pub(super) table: Arc<Table>,
+pub(super) struct TableSlice {
+    pub(super) table: Arc<SsTable>,
     pub(super) start: Slice,
 }
 
-impl From<Table> for Piece {
-    fn from(table: Table) -> Self {
+impl From<SsTable> for TableSlice {
+    fn from(table: SsTable) -> Self {
         Self { start: table.first_key().into(), table: Arc::new(table) }
     }
 }
 
-impl Run {
+impl SortedRun {
     pub(super) fn bytes(&self) -> u64 {
-        self.0.iter().map(|piece| piece.table.label.bytes).sum()
+        self.0.iter().map(|piece| piece.table.meta.bytes).sum()
     }
 
     /// The latest version that it may hold.
     pub(super) fn newest(&self) -> Position {
-        self.0.iter().map(|piece| piece.table.summary.newest).max().unwrap_or_default()
+        self.0.iter().map(|piece| piece.table.footer.newest).max().unwrap_or_default()
     }
 
     pub(super) fn first_key(&self) -> Option<&[u8]> {
@@ -49,12 +49,12 @@ impl Run {
         self.0.last().map(|piece| piece.table.last_key())
     }
 
-    pub(super) fn append(&mut self, tables: Vec<Table>) {
-        self.0.extend(tables.into_iter().map(Piece::from));
+    pub(super) fn append(&mut self, tables: Vec<SsTable>) {
+        self.0.extend(tables.into_iter().map(TableSlice::from));
     }
 
     /// The pieces that have keys from `key` on.
-    fn from(&self, key: &[u8]) -> &[Piece] {
+    fn from(&self, key: &[u8]) -> &[TableSlice] {
         &self.0[self.0.partition_point(|piece| piece.table.last_key() < key)..]
     }
 
@@ -69,7 +69,7 @@ impl Run {
 
     /// Takes the keys in `range` out of the run, and puts `tables` in their place. No piece may
     /// have keys on both sides of the range's start.
-    pub(super) fn replace(&mut self, range: &Range<Slice>, tables: Vec<Table>) {
+    pub(super) fn replace(&mut self, range: &Range<Slice>, tables: Vec<SsTable>) {
         let mut after = Self(self.from(&range.end).to_vec());
         for piece in after.0.iter_mut().take_while(|piece| piece.start < range.end) {
             piece.start = range.end.clone();
@@ -79,7 +79,7 @@ impl Run {
         self.0.append(&mut after.0);
     }
 
-    pub(super) fn search(&self, search: &mut Search<'_>, buffer: &mut Vec<u8>) -> Flow {
+    pub(super) fn search(&self, search: &mut PointLookup<'_>, buffer: &mut Vec<u8>) -> LookupFlow {
         let key = search.key;
         for piece in self.from(key).iter().take_while(|piece| *piece.start <= *key) {
             if piece.table.search(search, buffer)?.is_break() {
@@ -90,32 +90,32 @@ impl Run {
     }
 
     /// Its last block may go on past `range`.
-    pub(super) fn stream(&self, range: &Range<Slice>) -> Box<dyn Blocks> {
+    pub(super) fn stream(&self, range: &Range<Slice>) -> Box<dyn BlockSource> {
         let pieces = self.from(&range.start).iter().take_while(|piece| piece.start < range.end);
-        let piece = |Piece { table, start }: &Piece| Piece {
+        let piece = |TableSlice { table, start }: &TableSlice| TableSlice {
             table: Arc::clone(table),
             start: start.max(&range.start).clone(),
         };
-        Box::new(Reader { pieces: Vec::from_iter(pieces.map(piece)).into_iter(), scan: None })
+        Box::new(RunReader { pieces: Vec::from_iter(pieces.map(piece)).into_iter(), scan: None })
     }
 }
 
 /// It lets go of each table once it has passed it.
-struct Reader {
-    pieces: std::vec::IntoIter<Piece>,
-    scan: Option<Scan>,
+struct RunReader {
+    pieces: std::vec::IntoIter<TableSlice>,
+    scan: Option<TableScan>,
 }
 
-impl Blocks for Reader {
+impl BlockSource for RunReader {
     fn next_block(&mut self, block: &mut Vec<u8>) -> Result<Option<Slice>, StoreError> {
         let mut first = Slice::default();
         loop {
-            if let Some(next) = self.scan.as_mut().map_or(Ok(None), Scan::next_block)? {
+            if let Some(next) = self.scan.as_mut().map_or(Ok(None), TableScan::next_block)? {
                 next.clone_into(block);
                 return Ok(Some(first));
             }
-            let Some(Piece { table, start }) = self.pieces.next() else { return Ok(None) };
-            (self.scan, first) = (Some(Scan::new(table, &start)?), start);
+            let Some(TableSlice { table, start }) = self.pieces.next() else { return Ok(None) };
+            (self.scan, first) = (Some(TableScan::new(table, &start)?), start);
         }
     }
 }

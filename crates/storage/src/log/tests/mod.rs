@@ -6,35 +6,38 @@ use std::path::PathBuf;
 
 use bytes::Bytes;
 use meridian_model::{Epoch, Index, Origin, Region};
-use meridian_protocol::disk::{Note, Record, TapeId};
+use meridian_protocol::disk::{MetadataKey, TapeId, TapeRecord};
 use rand::{RngExt, SeedableRng};
 use rand_pcg::Pcg64Mcg;
 
 use super::*;
 use crate::failure::catch;
 
-const TAPES: [TapeId; 3] =
-    [TapeId::Folds, TapeId::Shares, TapeId::Batches(Origin { region: Region(2), epoch: Epoch(0) })];
+const TAPES: [TapeId; 3] = [
+    TapeId::Folds,
+    TapeId::CommitBatches,
+    TapeId::Batches(Origin { region: Region(2), epoch: Epoch(0) }),
+];
 
 /// The slow, obvious twin of a disk.
 #[derive(Clone, Debug, Default, PartialEq)]
-struct Twin {
-    records: BTreeMap<(TapeId, Index), Record>,
-    notes: BTreeMap<(TapeId, Note), Bytes>,
+struct ReferenceLog {
+    records: BTreeMap<(TapeId, Index), TapeRecord>,
+    notes: BTreeMap<(TapeId, MetadataKey), Bytes>,
 }
 
-impl Twin {
-    fn apply(&mut self, change: Change) {
+impl ReferenceLog {
+    fn apply(&mut self, change: DiskChange) {
         match change {
-            Change::Append { tape, first, records } => {
+            DiskChange::Append { tape, first, records } => {
                 self.records.retain(|(on, index), _| *on != tape || *index < first);
                 self.records.extend((0..).map(|n| (tape, first + n)).zip(records));
             }
-            Change::Trim { tape, through } => {
+            DiskChange::Trim { tape, through } => {
                 self.records.retain(|(on, index), _| *on != tape || *index > through);
             }
-            Change::Clear { tape } => self.records.retain(|(on, _), _| *on != tape),
-            Change::Put { tape, note, value } => drop(self.notes.insert((tape, note), value)),
+            DiskChange::Clear { tape } => self.records.retain(|(on, _), _| *on != tape),
+            DiskChange::Put { tape, key, value } => drop(self.notes.insert((tape, key), value)),
         }
     }
 
@@ -44,10 +47,11 @@ impl Twin {
     }
 
     /// Everything on a real disk, from where this twin's tapes start.
-    fn read_back(&self, tapes: &Tapes) -> Result<Self, Failure> {
+    fn read_back(&self, tapes: &LogReader) -> Result<Self, RoleFailure> {
         let mut read = Self::default();
         for (tape, found) in tapes.found()? {
-            read.notes.extend(found.notes.into_iter().map(|(note, value)| ((tape, note), value)));
+            read.notes
+                .extend(found.metadata.into_iter().map(|(note, value)| ((tape, note), value)));
             let first = self.span(tape).map_or(0, |(first, _)| first);
             for index in found.last.into_iter().flat_map(|last| (first..=last.0).map(Index)) {
                 read.records.insert((tape, index), tapes.read(tape, index..=index, 0)?.remove(0));
@@ -57,22 +61,22 @@ impl Twin {
     }
 }
 
-fn append(tape: TapeId, first: u64, count: usize, fill: u8, bytes: usize) -> Change {
+fn append(tape: TapeId, first: u64, count: usize, fill: u8, bytes: usize) -> DiskChange {
     let record =
-        Record { term: fill.into(), context: Bytes::new(), data: vec![fill; bytes].into() };
-    Change::Append { tape, first: Index(first), records: vec![record; count] }
+        TapeRecord { term: fill.into(), context: Bytes::new(), data: vec![fill; bytes].into() };
+    DiskChange::Append { tape, first: Index(first), records: vec![record; count] }
 }
 
-fn space() -> Arc<Space> {
-    Space::watch(Path::new(env!("CARGO_MANIFEST_DIR")), None).unwrap()
+fn space() -> Arc<SpaceMonitor> {
+    SpaceMonitor::watch(Path::new(env!("CARGO_MANIFEST_DIR")), None).unwrap()
 }
 
-fn real(dir: &Path) -> Directory {
-    Directory { volume: Arc::new(FileSystem), path: dir.into() }
+fn real(dir: &Path) -> LogDirectory {
+    LogDirectory { volume: Arc::new(FileSystem), path: dir.into() }
 }
 
-fn open(dir: &Path) -> (Arc<Tapes>, Writer) {
-    Tapes::open(real(dir), &space()).unwrap()
+fn open(dir: &Path) -> (Arc<LogReader>, LogWriter) {
+    LogReader::open(real(dir), &space()).unwrap()
 }
 
 fn log_files(dir: &Path) -> Vec<PathBuf> {
@@ -83,7 +87,7 @@ fn log_files(dir: &Path) -> Vec<PathBuf> {
 #[test]
 fn it_agrees_with_its_twin_through_overwrites_clears_new_files_and_restarts() {
     let dir = tempfile::tempdir().unwrap();
-    let (mut rng, mut twin) = (Pcg64Mcg::seed_from_u64(1), Twin::default());
+    let (mut rng, mut twin) = (Pcg64Mcg::seed_from_u64(1), ReferenceLog::default());
     for _restart in 0..25 {
         let (tapes, mut writer) = open(dir.path());
         assert_eq!(twin.read_back(&tapes).unwrap(), twin);
@@ -93,11 +97,11 @@ fn it_agrees_with_its_twin_through_overwrites_clears_new_files_and_restarts() {
             let (first, last) = twin.span(tape).unwrap_or((anywhere, anywhere));
             let within = rng.random_range(first..=last + 1);
             let change = match rng.random_range(0..10) {
-                0 => Change::Clear { tape },
-                1 | 2 => Change::Trim { tape, through: Index(within) },
+                0 => DiskChange::Clear { tape },
+                1 | 2 => DiskChange::Trim { tape, through: Index(within) },
                 3 => {
-                    let note = Note::ALL[rng.random_range(0..3)];
-                    Change::Put { tape, note, value: vec![rng.random(); 3].into() }
+                    let key = MetadataKey::ALL[rng.random_range(0..3)];
+                    DiskChange::Put { tape, key, value: vec![rng.random(); 3].into() }
                 }
                 4 | 5 => append(tape, within, rng.random_range(1..4), rng.random(), 5),
                 _ => append(tape, last + 1, rng.random_range(1..4), rng.random(), 0),
@@ -109,7 +113,7 @@ fn it_agrees_with_its_twin_through_overwrites_clears_new_files_and_restarts() {
                 if rng.random_ratio(1, 4) {
                     writer.start_file().unwrap();
                 }
-                writer.rescue_notes().unwrap();
+                writer.carry_metadata_forward().unwrap();
             }
         }
         writer.commit().unwrap();
@@ -122,11 +126,15 @@ fn trimmed_files_are_used_again_and_live_records_are_never_copied() {
     let dir = tempfile::tempdir().unwrap();
     let (tapes, mut writer) = open(dir.path());
     let (tape, mut written) = (TapeId::Folds, 0);
-    writer.stage(Change::Put { tape: TapeId::Shares, note: Note::Ballot, value: "once".into() });
+    writer.stage(DiskChange::Put {
+        tape: TapeId::CommitBatches,
+        key: MetadataKey::HardState,
+        value: "once".into(),
+    });
     for index in 1..=20 {
-        writer.rescue_notes().unwrap();
+        writer.carry_metadata_forward().unwrap();
         writer.stage(append(tape, index, 1, 1, 100_000));
-        writer.stage(Change::Trim { tape, through: Index(index.saturating_sub(3)) });
+        writer.stage(DiskChange::Trim { tape, through: Index(index.saturating_sub(3)) });
         written += writer.commit().unwrap();
         writer.start_file().unwrap();
     }
@@ -134,20 +142,20 @@ fn trimmed_files_are_used_again_and_live_records_are_never_copied() {
     assert!(written < 2_010_000);
     assert_eq!(log_files(dir.path()).len(), 6);
     let found = open(dir.path()).0.found().unwrap();
-    assert_eq!(found[&TapeId::Shares].notes[&Note::Ballot], "once");
+    assert_eq!(found[&TapeId::CommitBatches].metadata[&MetadataKey::HardState], "once");
     assert_eq!(found[&tape].last, Some(Index(20)));
 }
 
 #[test]
 fn files_that_are_not_needed_are_deleted_once_the_disk_is_short_of_room() {
     let (dir, space) = (tempfile::tempdir().unwrap(), space());
-    let (_, mut writer) = Tapes::open(real(dir.path()), &space).unwrap();
+    let (_, mut writer) = LogReader::open(real(dir.path()), &space).unwrap();
     for index in 1..=6 {
         writer.stage(append(TapeId::Folds, index, 1, 1, 100_000));
         writer.commit().unwrap();
         writer.start_file().unwrap();
     }
-    writer.stage(Change::Trim { tape: TapeId::Folds, through: Index(4) });
+    writer.stage(DiskChange::Trim { tape: TapeId::Folds, through: Index(4) });
     (0..3).for_each(|_| _ = writer.commit().unwrap());
     assert_eq!(log_files(dir.path()).len(), 7);
     // The gauge may find the real disk ample again in between.
@@ -165,20 +173,24 @@ fn a_trim_on_a_full_disk_frees_its_files_with_no_further_write() {
     let dir = tempfile::tempdir().unwrap();
     let small = tempfile::tempdir().unwrap();
     fs::File::create(small.path().join("filler")).unwrap().set_len(1 << 30).unwrap();
-    let space = Space::watch(small.path(), Some(std::num::NonZeroU32::MIN)).unwrap();
-    let (_, mut writer) = Tapes::open(real(dir.path()), &space).unwrap();
-    writer.stage(Change::Put { tape: TapeId::Shares, note: Note::Ballot, value: "once".into() });
+    let space = SpaceMonitor::watch(small.path(), Some(std::num::NonZeroU32::MIN)).unwrap();
+    let (_, mut writer) = LogReader::open(real(dir.path()), &space).unwrap();
+    writer.stage(DiskChange::Put {
+        tape: TapeId::CommitBatches,
+        key: MetadataKey::HardState,
+        value: "once".into(),
+    });
     for index in 1..=6 {
         writer.stage(append(TapeId::Folds, index, 1, 1, 100));
         writer.commit().unwrap();
         writer.start_file().unwrap();
     }
-    writer.stage(Change::Trim { tape: TapeId::Folds, through: Index(4) });
+    writer.stage(DiskChange::Trim { tape: TapeId::Folds, through: Index(4) });
     writer.commit().unwrap();
     writer.make_room().unwrap();
     assert_eq!(log_files(dir.path()).len(), 3);
     let found = open(dir.path()).0.found().unwrap();
-    assert_eq!(found[&TapeId::Shares].notes[&Note::Ballot], "once");
+    assert_eq!(found[&TapeId::CommitBatches].metadata[&MetadataKey::HardState], "once");
     assert_eq!(found[&TapeId::Folds].last, Some(Index(6)));
 }
 
@@ -197,7 +209,8 @@ fn tear(path: &Path, was: &[u8], rng: &mut Pcg64Mcg) {
 #[test]
 fn a_power_cut_that_keeps_any_sectors_of_a_write_loses_at_most_that_write() {
     let (dir, tape) = (tempfile::tempdir().unwrap(), TapeId::Folds);
-    let (mut rng, mut twin, mut survivors) = (Pcg64Mcg::seed_from_u64(1), Twin::default(), 0);
+    let (mut rng, mut twin, mut survivors) =
+        (Pcg64Mcg::seed_from_u64(1), ReferenceLog::default(), 0);
     let (_, mut writer) = open(dir.path());
     for _cut in 0..200 {
         let (mut before, mut was) = (twin.clone(), Vec::new());
@@ -207,7 +220,7 @@ fn a_power_cut_that_keeps_any_sectors_of_a_write_loses_at_most_that_write() {
             // Files are soon used again, with records of the same sizes at the same places.
             for change in [
                 append(tape, last + 1, 1, rng.random(), 700 * rng.random_range(0..4)),
-                Change::Trim { tape, through: Index(last.saturating_sub(3)) },
+                DiskChange::Trim { tape, through: Index(last.saturating_sub(3)) },
             ] {
                 twin.apply(change.clone());
                 writer.stage(change);
@@ -229,12 +242,13 @@ fn a_power_cut_that_keeps_any_sectors_of_a_write_loses_at_most_that_write() {
 }
 
 /// Two files of three writes each, and the twin after each write.
-fn written(dir: &Path) -> Vec<Twin> {
+fn written(dir: &Path) -> Vec<ReferenceLog> {
     let (_tapes, mut writer) = open(dir);
-    let mut states = vec![Twin::default()];
+    let mut states = vec![ReferenceLog::default()];
     for n in 1..=6 {
         let mut twin = states[states.len() - 1].clone();
-        let ballot = Change::Put { tape: TAPES[1], note: Note::Ballot, value: vec![n].into() };
+        let ballot =
+            DiskChange::Put { tape: TAPES[1], key: MetadataKey::HardState, value: vec![n].into() };
         for change in [append(TAPES[0], n.into(), 1, n, 4), ballot] {
             twin.apply(change.clone());
             writer.stage(change);
@@ -259,11 +273,11 @@ fn outcomes(file: usize, ways: impl Fn(&[u8]) -> Vec<Vec<u8>>) -> Vec<Option<usi
         log_files(dir.path()).into_iter().for_each(|path| fs::remove_file(path).unwrap());
         files.iter().for_each(|(bytes, path)| fs::write(path, bytes).unwrap());
         fs::write(&files[file].1, spoiled).unwrap();
-        match Tapes::open(real(dir.path()), &space())
+        match LogReader::open(real(dir.path()), &space())
             .and_then(|(tapes, _)| states[6].read_back(&tapes))
         {
             Ok(read) => Some(states.iter().position(|state| *state == read).expect("a past state")),
-            Err(Failure::Damaged(_)) => None,
+            Err(RoleFailure::Damaged(_)) => None,
             Err(failure) => panic!("{failure}"),
         }
     };
@@ -321,7 +335,7 @@ fn a_shortened_or_missing_older_file_is_damage() {
     written(dir.path());
     drop(open(dir.path()));
     fs::remove_file(&log_files(dir.path())[1]).unwrap();
-    assert!(matches!(Tapes::open(real(dir.path()), &space()), Err(Failure::Damaged(_))));
+    assert!(matches!(LogReader::open(real(dir.path()), &space()), Err(RoleFailure::Damaged(_))));
 }
 
 #[test]
@@ -337,15 +351,15 @@ fn a_scrub_finds_a_flipped_bit_anywhere_in_a_log_that_is_not_being_trimmed() {
     scrub().unwrap();
     for at in (50..1_000_120).step_by(50_003) {
         fs::write(path, [&sound[..at], &[!sound[at]], &sound[at + 1..]].concat()).unwrap();
-        assert!(matches!(scrub(), Err(Failure::Damaged(_))), "at {at}");
+        assert!(matches!(scrub(), Err(RoleFailure::Damaged(_))), "at {at}");
     }
 }
 
 /// A disk with one record of `fill`, once that is synced.
-async fn disk_with(dir: &Path, fill: u8) -> (Disk, Recovered) {
+async fn disk_with(dir: &Path, fill: u8) -> (LogStore, RecoveredDisk) {
     let (report, mut reports) = tokio::sync::mpsc::unbounded_channel();
     let synced = move |sync: Result<_, _>| report.send(sync.unwrap()).unwrap();
-    let (disk, found) = Disk::open(dir, &space(), DiskMetrics::default(), synced).unwrap();
+    let (disk, found) = LogStore::open(dir, &space(), DiskMetrics::default(), synced).unwrap();
     disk.write(vec![append(TapeId::Folds, 1, 1, fill, 100)], Some(SyncId(1))).await;
     assert_eq!(reports.recv().await, Some(SyncId(1)));
     (disk, found)
@@ -357,7 +371,7 @@ async fn damage_met_in_a_read_unwinds_the_reader() {
     let (disk, found) = disk_with(dir.path(), 1).await;
     let file = fs::File::options().write(true).open(&log_files(dir.path())[0]).unwrap();
     std::os::unix::fs::FileExt::write_all_at(&file, &[9], 100).unwrap();
-    let read = catch(move || found.shelf.read(TapeId::Folds, Index(1)..=Index(1), 0));
-    assert!(matches!(read, Err(Failure::Damaged(_))));
+    let read = catch(move || found.tape_reader.read(TapeId::Folds, Index(1)..=Index(1), 0));
+    assert!(matches!(read, Err(RoleFailure::Damaged(_))));
     disk.close();
 }

@@ -4,10 +4,10 @@ use meridian_checker::BreachKind::{self, *};
 use meridian_checker::DESCRIBED;
 use meridian_model::api::Ack::{Global, Regional};
 use meridian_model::api::{At, Call, Code, CopyDigest, Reply};
-use meridian_model::query::{Digest, Filter};
+use meridian_model::query::{Digest, KeyFilter};
 use meridian_model::*;
 
-use crate::world::{World, blank, strings};
+use crate::world::{CheckerWorld, blank, strings};
 
 /// Binds part of a reply, so that a test can change it.
 macro_rules! part {
@@ -20,8 +20,8 @@ macro_rules! part {
 mod reads;
 
 /// Writes at positions 2, 3 and 4, and a transaction at 5 that puts container 0 in slot 3.
-fn busy() -> World {
-    let mut world = World::new();
+fn busy() -> CheckerWorld {
+    let mut world = CheckerWorld::new();
     world.write(0, 0, "loaded", Global);
     world.write(1, 1, "loaded", Global);
     world.write(2, 0, "sailing", Global);
@@ -31,7 +31,11 @@ fn busy() -> World {
 
 /// Runs `story` on a busy world, which must pass; then `plant` must cause exactly `kind`.
 #[track_caller]
-fn planted(kind: BreachKind, story: impl FnOnce(&mut World), plant: impl FnOnce(&mut World)) {
+fn planted(
+    kind: BreachKind,
+    story: impl FnOnce(&mut CheckerWorld),
+    plant: impl FnOnce(&mut CheckerWorld),
+) {
     let mut world = busy();
     story(&mut world);
     world.shows(&[]);
@@ -40,7 +44,7 @@ fn planted(kind: BreachKind, story: impl FnOnce(&mut World), plant: impl FnOnce(
 }
 
 #[track_caller]
-fn caught(kind: BreachKind, plant: impl FnOnce(&mut World)) {
+fn caught(kind: BreachKind, plant: impl FnOnce(&mut CheckerWorld)) {
     planted(kind, |_| {}, plant);
 }
 
@@ -50,7 +54,7 @@ fn commit(position: Position) -> Outcome {
 
 #[test]
 fn a_regional_ack_is_lost() {
-    let lose = |world: &mut World| {
+    let lose = |world: &mut CheckerWorld| {
         world.write(1, 2, "held", Regional);
         world.system.backlog(Region(1)).clear();
         world.close();
@@ -81,14 +85,14 @@ fn the_ack_that_made_an_entity_is_lost() {
 
 #[test]
 fn a_backlog_is_merged_out_of_order() {
-    let swap = |world: &mut World| {
+    let swap = |world: &mut CheckerWorld| {
         world.write(1, 2, "first", Regional);
         world.write(4, 2, "second", Regional);
         world.system.backlog(Region(1)).swap(0, 1);
         world.merge();
     };
     planted(RealTime, swap, |world| _ = world.watch());
-    planted(LostAck, swap, World::close);
+    planted(LostAck, swap, CheckerWorld::close);
 }
 
 #[test]
@@ -99,12 +103,12 @@ fn a_write_is_altered() {
 
 #[test]
 fn a_refusal_or_a_rejection_takes_effect() {
-    let refuse = |world: &mut World| {
+    let refuse = |world: &mut CheckerWorld| {
         let call = world.set_status(2, "held", Global);
         world.send_unheard(0, call, Code::Overloaded);
     };
     planted(RefusalTookEffect, refuse, |world| _ = world.watch());
-    let expire = |world: &mut World| {
+    let expire = |world: &mut CheckerWorld| {
         let position = Position(6);
         *world.transact(1, 4, None).reply() = Reply::Transact(Outcome::Expired { position });
     };
@@ -114,7 +118,7 @@ fn a_refusal_or_a_rejection_takes_effect() {
 #[test]
 fn a_transaction_that_nests_too_deeply_takes_effect() {
     let send = |code| {
-        move |world: &mut World| {
+        move |world: &mut CheckerWorld| {
             let mut call = world.reassign(1, 4, None);
             let Call::Transact { transaction, .. } = &mut call else { unreachable!() };
             for _ in 0..=limits::CONDITION_DEPTH {
@@ -137,7 +141,7 @@ fn a_sound_request_is_called_invalid() {
     }
     fn write(name: &str) -> Call {
         Call::Write {
-            stamp: None,
+            idempotency_key: None,
             entity: "e".into(),
             changes: strings(&[(name, "x")]),
             ack: Global,
@@ -151,7 +155,7 @@ fn a_sound_request_is_called_invalid() {
         };
         Call::Search { search, limit: 1, page: None, at: At::Recent }
     }
-    let reassign = |seen| World::new().reassign(1, 4, Some(Position(seen)));
+    let reassign = |seen| CheckerWorld::new().reassign(1, 4, Some(Position(seen)));
     let pairs = [
         (read("", At::Recent), read("e", At::Recent)),
         (read("e", At::Exactly(Position(6))), read("e", At::Exactly(Position(5)))),
@@ -161,14 +165,14 @@ fn a_sound_request_is_called_invalid() {
     ];
     for (mut unsound, mut sound) in pairs {
         for call in [&mut unsound, &mut sound] {
-            if let Call::Transact { stamp, .. } = call {
-                *stamp = None;
+            if let Call::Transact { idempotency_key, .. } = call {
+                *idempotency_key = None;
             }
         }
-        let refuse = |call| |world: &mut World| _ = world.fail(3, call, Code::Invalid);
+        let refuse = |call| |world: &mut CheckerWorld| _ = world.fail(3, call, Code::Invalid);
         planted(NeedlessInvalid, refuse(unsound), refuse(sound));
     }
-    let lost = |world: &mut World| {
+    let lost = |world: &mut CheckerWorld| {
         world.destroyed.push(Region(1));
         world.write(1, 2, "held", Regional);
         world.fail(1, read("e", At::Recent), Code::Invalid);
@@ -203,7 +207,7 @@ fn a_write_in_doubt_is_counted_and_excuses_only_its_own_value() {
     world.ops.pop();
 
     // A resend, an event and a history each settle it.
-    let settlers: [&dyn Fn(&mut World); 3] =
+    let settlers: [&dyn Fn(&mut CheckerWorld); 3] =
         [&|world| _ = world.send(0, call.clone()), &|world| _ = world.watch(), &|world| {
             _ = world.history("shipment/0", 2)
         }];
@@ -219,7 +223,7 @@ fn a_write_in_doubt_is_counted_and_excuses_only_its_own_value() {
 #[test]
 fn a_stale_read_or_a_false_condition_commits() {
     let force = |seen| {
-        move |world: &mut World| {
+        move |world: &mut CheckerWorld| {
             world.system.forced = Some(commit);
             world.transact(1, 3, seen);
         }
@@ -229,20 +233,20 @@ fn a_stale_read_or_a_false_condition_commits() {
 }
 
 #[test]
-fn a_pointer_or_a_search_goes_past_the_callers_fence() {
-    let fence = |world: &mut World| match &mut world.last().call {
-        Call::Transact { transaction, .. } => transaction.fence = Fence::Around([].into()),
-        Call::Search { search, .. } => search.fence = Fence::Around([].into()),
+fn a_pointer_or_a_search_goes_past_the_callers_key_scope() {
+    let key_scope = |world: &mut CheckerWorld| match &mut world.last().call {
+        Call::Transact { transaction, .. } => transaction.key_scope = KeyScope::Prefixes([].into()),
+        Call::Search { search, .. } => search.key_scope = KeyScope::Prefixes([].into()),
         _ => unreachable!(),
     };
-    planted(FalseCommit, |world| _ = world.transact(0, 4, None), fence);
-    planted(StaleHit, |world| _ = world.search("loaded", "fish", 100), fence);
+    planted(FalseCommit, |world| _ = world.transact(0, 4, None), key_scope);
+    planted(StaleHit, |world| _ = world.search("loaded", "fish", 100), key_scope);
 }
 
 #[test]
 fn two_containers_end_in_one_slot() {
     // As far as positions can tell, the read was fresh.
-    planted(DoubleBooking, |it| _ = it.transact(1, 3, Some(Position(5))), World::close);
+    planted(DoubleBooking, |it| _ = it.transact(1, 3, Some(Position(5))), CheckerWorld::close);
 }
 
 #[test]
@@ -274,7 +278,7 @@ fn a_rejection_names_the_wrong_write() {
 
 #[test]
 fn a_write_in_doubt_excuses_only_a_conflict_with_its_own_value() {
-    let story = |world: &mut World| {
+    let story = |world: &mut CheckerWorld| {
         let call = world.reassign(2, 4, None);
         world.send_unheard(2, call, Code::Unknown);
         world.transact(1, 4, Some(Position(5)));
@@ -314,7 +318,7 @@ fn a_resend_runs_again() {
         let call = world.last().call.clone();
         world.send(0, call);
     });
-    let twice = |world: &mut World| {
+    let twice = |world: &mut CheckerWorld| {
         let call = world.write(0, 2, "held", Regional).call.clone();
         world.system.forget_ids();
         world.send(0, call);
@@ -325,14 +329,14 @@ fn a_resend_runs_again() {
 
 #[test]
 fn a_different_request_under_a_used_id_is_answered_as_the_first() {
-    let changes: [fn(&mut World) -> _; 2] = [
+    let changes: [fn(&mut CheckerWorld) -> _; 2] = [
         |world| (world.set_status(2, "held", Global), world.set_status(2, "lost", Global)),
         |world| (world.reassign(1, 4, None), world.reassign(2, 4, None)),
     ];
     for change in changes {
         let mut world = busy();
         let (mut first, mut other) = change(&mut world);
-        *other.stamp_mut().unwrap() = first.stamp_mut().unwrap().clone();
+        *other.idempotency_key_mut().unwrap() = first.idempotency_key_mut().unwrap().clone();
         world.fail(0, other.clone(), Code::Unknown);
         world.send(0, first);
         world.fail(0, other.clone(), Code::Invalid);
@@ -362,7 +366,7 @@ fn a_rejection_omits_values_that_are_small() {
             position: Position(5),
         }];
         let call = Call::Transact {
-            stamp: world.stamp(),
+            idempotency_key: world.idempotency_key(),
             transaction: Transaction { reads, ..Default::default() },
         };
         let op = world.send(0, call);
@@ -389,7 +393,7 @@ fn a_write_is_ordered_before_an_earlier_ack() {
 
 #[test]
 fn a_write_is_invented() {
-    let unasked = |world: &mut World| {
+    let unasked = |world: &mut CheckerWorld| {
         world.write(0, 0, "held", Global);
         world.ops.pop();
     };
@@ -404,7 +408,7 @@ fn a_write_is_invented() {
 #[test]
 fn digests_differ() {
     let verify = |terms: [u64; 2]| {
-        move |world: &mut World| {
+        move |world: &mut CheckerWorld| {
             let copy = |terms| {
                 let digest = Digest { terms: Some(terms), ..Digest::default() };
                 CopyDigest { region: Region(0), kind: StoreKind::Index, copy: 0, digest }

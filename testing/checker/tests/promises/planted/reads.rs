@@ -22,7 +22,7 @@ fn a_read_is_wrong() {
 #[test]
 fn a_scan_omits_an_entity() {
     caught(WrongScan, |world| {
-        let (filter, at) = (Filter::default(), At::Latest);
+        let (filter, at) = (KeyFilter::default(), At::Latest);
         let op =
             world.send(0, Call::Scan { filter, after: None, after_attribute: None, limit: 99, at });
         part!(op, Reply::Scan { entities, .. } => _ = entities.remove(7));
@@ -31,9 +31,9 @@ fn a_scan_omits_an_entity() {
 
 #[test]
 fn a_scan_is_short_though_it_is_only_a_tenth_full() {
-    let scan = |world: &mut World| {
+    let scan = |world: &mut CheckerWorld| {
         world.write(0, 0, &"x".repeat(100_000), Global);
-        let (filter, at) = (Filter::default(), At::Latest);
+        let (filter, at) = (KeyFilter::default(), At::Latest);
         world.send(0, Call::Scan { filter, after: None, after_attribute: None, limit: 99, at });
     };
     planted(WrongPage, scan, |world| {
@@ -41,25 +41,25 @@ fn a_scan_is_short_though_it_is_only_a_tenth_full() {
     });
 }
 
-fn last_hits(world: &mut World) -> &mut Vec<Key> {
+fn last_hits(world: &mut CheckerWorld) -> &mut Vec<Key> {
     part!(world.last(), Reply::Search { entities, .. } => entities)
 }
 
 #[test]
 fn a_search_is_wrong() {
     // Shipments 2 to 5 are still new, and the last page has one of them.
-    let search = |world: &mut World| _ = world.search("new", "fish", 3);
+    let search = |world: &mut CheckerWorld| _ = world.search("new", "fish", 3);
     planted(StaleHit, search, |world| last_hits(world).push("shipment/0".into()));
     planted(RepeatedHit, search, |world| last_hits(world).push("shipment/5".into()));
     planted(MissingHit, search, |world| last_hits(world).clear());
     // This one matches only since it was written.
-    let search = |world: &mut World| _ = world.search("loaded", "CAFÉ", 3);
+    let search = |world: &mut CheckerWorld| _ = world.search("loaded", "CAFÉ", 3);
     planted(MissingHit, search, |world| last_hits(world).clear());
 }
 
 #[test]
 fn a_page_is_short_or_moves() {
-    let search = |world: &mut World| _ = world.search("new", "fish", 3);
+    let search = |world: &mut CheckerWorld| _ = world.search("new", "fish", 3);
     planted(WrongPage, search, |world| {
         let first = world.ops.len() - 2;
         let hit = part!(world.ops[first], Reply::Search { entities, .. } => entities.remove(0));
@@ -71,7 +71,7 @@ fn a_page_is_short_or_moves() {
 }
 
 /// Plants nothing but a higher limit, in each call from `first` on. Their pages are then short.
-fn raise_limits(world: &mut World, first: usize) {
+fn raise_limits(world: &mut CheckerWorld, first: usize) {
     for op in &mut world.ops[first..] {
         if let Call::Search { limit, .. } | Call::History { limit, .. } | Call::Scan { limit, .. } =
             &mut op.call
@@ -83,12 +83,12 @@ fn raise_limits(world: &mut World, first: usize) {
 
 /// A page may be short with `enough` items, but not with one fewer.
 #[track_caller]
-fn is_full_at(enough: u32, writes: &[(String, Changes)], ask: impl Fn(&mut World, u32)) {
+fn is_full_at(enough: u32, writes: &[(String, Changes)], ask: impl Fn(&mut CheckerWorld, u32)) {
     for (limit, breaches) in [(enough, &[][..]), (enough - 1, &[WrongPage])] {
         let mut world = busy();
         for (entity, changes) in writes.iter().cloned() {
-            let (stamp, entity) = (world.stamp(), entity.into());
-            world.send(0, Call::Write { stamp, entity, changes, ack: Global });
+            let (idempotency_key, entity) = (world.idempotency_key(), entity.into());
+            world.send(0, Call::Write { idempotency_key, entity, changes, ack: Global });
         }
         let first = world.ops.len();
         ask(&mut world, limit);
@@ -105,7 +105,7 @@ fn a_page_is_short_although_it_has_room_for_one_more() {
 
     let entities = Vec::from_iter((10..22).map(|nth| (format!("a/{nth}"), note.clone())));
     is_full_at(10, &entities, |world, limit| {
-        let (filter, at) = (Filter::default(), At::Latest);
+        let (filter, at) = (KeyFilter::default(), At::Latest);
         world.send(0, Call::Scan { filter, after: None, after_attribute: None, limit, at });
     });
 
@@ -116,7 +116,7 @@ fn a_page_is_short_although_it_has_room_for_one_more() {
 }
 
 /// Reads at position 4, and records that `at` was asked for.
-fn read_at_4(world: &mut World, client: u8, asked: At) {
+fn read_at_4(world: &mut CheckerWorld, client: u8, asked: At) {
     let op = world.read(client, "shipment/0", At::Exactly(Position(4)));
     let Call::Read { at, .. } = &mut op.call else { unreachable!() };
     *at = asked;
@@ -133,7 +133,7 @@ fn a_read_is_at_the_wrong_position() {
 #[test]
 fn too_old_names_a_range_that_has_the_position() {
     let refuse = |oldest| {
-        move |world: &mut World| {
+        move |world: &mut CheckerWorld| {
             let call = Call::Read { entities: Vec::new(), at: At::Exactly(Position(3)) };
             let error = world.fail(0, call, Code::TooOld).result.as_mut().unwrap_err();
             error.kept = Some((Position(oldest), Position(5)));
@@ -144,8 +144,8 @@ fn too_old_names_a_range_that_has_the_position() {
 
 #[test]
 fn a_bookmark_with_a_regional_ack_is_ignored() {
-    let story = |call: fn(&mut World)| {
-        move |world: &mut World| {
+    let story = |call: fn(&mut CheckerWorld)| {
+        move |world: &mut CheckerWorld| {
             world.write(1, 2, "held", Regional);
             call(world);
             world.merge();
@@ -153,7 +153,7 @@ fn a_bookmark_with_a_regional_ack_is_ignored() {
         }
     };
     // Client 3 is in another region, and was handed the bookmark.
-    let hand_over = |world: &mut World| {
+    let hand_over = |world: &mut CheckerWorld| {
         let ack = world.ops.len() - 3;
         let bookmark = world.ops[ack].response().bookmark.clone();
         world.ops[ack + 1].response().bookmark.join(&bookmark);

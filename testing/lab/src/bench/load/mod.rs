@@ -2,11 +2,11 @@
 //!
 //! Each worker is one thread with its own clients, so an operation never moves between threads.
 
-mod notes;
+mod assignment;
 mod operation;
 mod reassign;
-mod roster;
 mod runners;
+mod stats;
 mod worker;
 
 use std::sync::Arc;
@@ -14,36 +14,37 @@ use std::thread;
 use std::time::Instant;
 
 use anyhow::{Context, Result};
-pub(crate) use notes::Notes;
-use operation::Mix;
-pub(crate) use roster::Roster;
+pub(crate) use assignment::ClientAssignment;
+use operation::WorkerContext;
+pub(crate) use stats::SharedStats;
 use tokio::sync::{oneshot, watch};
 use worker::Worker;
 
-use super::caller::Desk;
-use super::workload::Plan;
+use super::caller::CallerFactory;
+use super::workload::RunPlan;
 
 /// The cause of failure for an operation that was never sent, because too many were in progress.
 pub(crate) const SHED: &str = "shed by the generator";
 
 /// Workers whose clients are all connected. They stop when this is dropped.
-pub(crate) struct Generator {
+pub(crate) struct LoadGenerator {
     start: watch::Sender<Option<Instant>>,
     finished: Vec<oneshot::Receiver<()>>,
 }
 
-impl Generator {
+impl LoadGenerator {
     pub(crate) async fn connect(
-        plan: &Arc<Plan>,
-        roster: Roster,
-        notes: &Arc<Notes>,
-        new_desk: impl Fn() -> Desk,
+        plan: &Arc<RunPlan>,
+        roster: ClientAssignment,
+        notes: &Arc<SharedStats>,
+        new_desk: impl Fn() -> CallerFactory,
     ) -> Result<Self> {
         let (roster, start) = (Arc::new(roster), watch::Sender::new(None));
         let (mut finished, mut readiness) = (Vec::new(), Vec::new());
         for number in 0..roster.workers {
             let ((ready, is_ready), (mut done, is_done)) = (oneshot::channel(), oneshot::channel());
-            let (roster, mix, desk) = (Arc::clone(&roster), Mix::new(plan, notes), new_desk());
+            let (roster, mix, desk) =
+                (Arc::clone(&roster), WorkerContext::new(plan, notes), new_desk());
             let (runtime, start) = (worker::runtime()?, start.subscribe());
             let work = move || {
                 let connecting = Worker::connect(number, roster, mix, desk);

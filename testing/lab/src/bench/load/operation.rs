@@ -3,128 +3,135 @@
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
-use meridian_client::Ticket;
-use meridian_freight::{Entity, Kind, Popularity};
+use meridian_client::PreparedRequest;
+use meridian_freight::{EntityKind, FreightEntity, Zipfian};
 use meridian_model::api::{Ack, At, Call, Code, PlainWrite, Reply};
 use meridian_model::{Position, Selection, limits};
 use rand::{RngExt, SeedableRng};
 use rand_pcg::Pcg64Mcg;
 use tokio::time::{sleep, sleep_until};
 
-use super::{Notes, SHED};
-use crate::bench::caller::Caller;
+use super::{SHED, SharedStats};
+use crate::bench::caller::RecordingClient;
 use crate::bench::lock;
-use crate::bench::schedule::{Arrival, Operation};
-use crate::bench::tally::{Class, Sample, Tally, Work};
-use crate::bench::workload::{Plan, Updates};
+use crate::bench::schedule::{Operation, ScheduledOperation};
+use crate::bench::tally::{LatencyClass, LoadTally, OperationSample, WorkCounts};
+use crate::bench::workload::{RunPlan, UpdatesSpec};
 
 const OWN_WRITE_SHARE: f64 = 0.1;
 /// The hot containers whose commits are also counted apart.
 const BUSIEST: u64 = 10;
 const PAGE: u32 = 100;
 /// Operations that are tallied together. That takes far less than a round.
-const JOTTED: usize = 32;
+const FLUSH_EVERY: usize = 32;
 /// The pause before each resend of a request whose outcome is unknown.
 const RESEND_PAUSE: std::ops::Range<Duration> = Duration::from_secs(1)..Duration::from_secs(3);
 
 /// Why an operation got no final answer.
-pub(super) type Failure = &'static str;
+pub(super) type OperationFailure = &'static str;
 /// The checker reports this as a breach.
-pub(super) const WRONG_REPLY: Failure = "wrong kind of reply";
+pub(super) const WRONG_REPLY: OperationFailure = "wrong kind of reply";
 
 /// What one worker's operations share.
-pub(super) struct Mix {
-    pub(super) plan: Arc<Plan>,
-    pub(super) notes: Arc<Notes>,
-    shipments: Popularity,
-    hot_containers: Popularity,
-    jottings: Mutex<Jottings>,
+pub(super) struct WorkerContext {
+    pub(super) plan: Arc<RunPlan>,
+    pub(super) stats: Arc<SharedStats>,
+    shipments: Zipfian,
+    hot_containers: Zipfian,
+    pending_stats: Mutex<PendingStats>,
 }
 
 /// Noting one of these at a time waits for memory. Noting many lets those waits overlap.
 #[derive(Default)]
-struct Jottings {
-    samples: Vec<Sample>,
+struct PendingStats {
+    samples: Vec<OperationSample>,
     touched: Vec<u64>,
-    tally: Tally,
+    tally: LoadTally,
 }
 
-impl Jottings {
-    fn write_up(&mut self, notes: &Notes) {
+impl PendingStats {
+    fn flush(&mut self, notes: &SharedStats) {
         self.samples.drain(..).for_each(|sample| self.tally.record(&sample));
         notes.touch(&mut self.touched);
     }
 }
 
-impl Mix {
-    pub(super) fn new(plan: &Arc<Plan>, notes: &Arc<Notes>) -> Self {
-        let popularity = |count, zipf| Popularity::new(count, zipf).expect("the plan was checked");
+impl WorkerContext {
+    pub(super) fn new(plan: &Arc<RunPlan>, notes: &Arc<SharedStats>) -> Self {
+        let popularity = |count, zipf| Zipfian::new(count, zipf).expect("the plan was checked");
         Self {
             plan: Arc::clone(plan),
-            notes: Arc::clone(notes),
-            shipments: popularity(plan.freight.count(Kind::Shipment), plan.workload.updates.zipf),
+            stats: Arc::clone(notes),
+            shipments: popularity(
+                plan.freight.count(EntityKind::Shipment),
+                plan.workload.updates.zipf,
+            ),
             hot_containers: popularity(plan.hot_containers, plan.workload.transactions.hot_zipf),
-            jottings: Mutex::default(),
+            pending_stats: Mutex::default(),
         }
     }
 
     pub(super) fn touch(&self, shipment: u64) {
-        lock(&self.jottings).touched.push(shipment);
+        lock(&self.pending_stats).touched.push(shipment);
     }
 
-    fn record(&self, sample: Sample) {
-        let mut jottings = lock(&self.jottings);
-        jottings.samples.push(sample);
-        if jottings.samples.len() >= JOTTED {
-            jottings.write_up(&self.notes);
+    fn record(&self, sample: OperationSample) {
+        let mut pending_stats = lock(&self.pending_stats);
+        pending_stats.samples.push(sample);
+        if pending_stats.samples.len() >= FLUSH_EVERY {
+            pending_stats.flush(&self.stats);
         }
     }
 
-    pub(super) fn hand_in_tally(&self) {
-        let mut jottings = lock(&self.jottings);
-        jottings.write_up(&self.notes);
-        self.notes.add(&jottings.tally);
+    pub(super) fn flush_tally(&self) {
+        let mut pending_stats = lock(&self.pending_stats);
+        pending_stats.flush(&self.stats);
+        self.stats.add(&pending_stats.tally);
     }
 }
 
 /// One of the workload's clients.
-pub(super) struct Member {
-    caller: Caller,
-    last_written: Mutex<Option<Entity>>,
+pub(super) struct WorkloadClient {
+    caller: RecordingClient,
+    last_written: Mutex<Option<FreightEntity>>,
 }
 
-impl Member {
-    pub(super) fn new(caller: Caller) -> Self {
+impl WorkloadClient {
+    pub(super) fn new(caller: RecordingClient) -> Self {
         Self { caller, last_written: Mutex::default() }
     }
 }
 
-pub(super) struct Running {
-    pub(super) mix: Arc<Mix>,
-    member: Arc<Member>,
-    pub(super) arrival: Arrival,
+pub(super) struct RunningOperation {
+    pub(super) mix: Arc<WorkerContext>,
+    member: Arc<WorkloadClient>,
+    pub(super) arrival: ScheduledOperation,
     pub(super) rng: Pcg64Mcg,
     pub(super) due: Instant,
     pub(super) deadline: Instant,
     is_shed: bool,
-    class: Class,
-    pub(super) work: Work,
+    class: LatencyClass,
+    pub(super) work: WorkCounts,
     /// What the last response said.
     pub(super) must_read_again: bool,
     /// A request that may yet take effect.
-    unknown: Option<Box<Ticket>>,
+    unknown: Option<Box<PreparedRequest>>,
 }
 
-impl Running {
-    pub(super) fn new(mix: &Arc<Mix>, member: &Arc<Member>, arrival: Arrival) -> Self {
-        let due = mix.notes.began() + arrival.due;
-        let (class, patience) = match arrival.operation {
-            Operation::Write => (Class::Update, limits::DEFAULT_TIMEOUT),
-            Operation::Cold => (Class::Cold, mix.plan.deadline()),
-            Operation::Hot => (Class::Hot, mix.plan.deadline()),
-            Operation::Get => (Class::Get, limits::DEFAULT_TIMEOUT),
-            Operation::Search => (Class::Search, limits::DEFAULT_TIMEOUT),
-            Operation::History => (Class::History, limits::DEFAULT_TIMEOUT),
+impl RunningOperation {
+    pub(super) fn new(
+        mix: &Arc<WorkerContext>,
+        member: &Arc<WorkloadClient>,
+        arrival: ScheduledOperation,
+    ) -> Self {
+        let due = mix.stats.began() + arrival.due;
+        let (class, timeout) = match arrival.operation {
+            Operation::Write => (LatencyClass::Update, limits::DEFAULT_TIMEOUT),
+            Operation::Cold => (LatencyClass::Cold, mix.plan.deadline()),
+            Operation::Hot => (LatencyClass::Hot, mix.plan.deadline()),
+            Operation::Get => (LatencyClass::Get, limits::DEFAULT_TIMEOUT),
+            Operation::Search => (LatencyClass::Search, limits::DEFAULT_TIMEOUT),
+            Operation::History => (LatencyClass::History, limits::DEFAULT_TIMEOUT),
         };
         Self {
             mix: Arc::clone(mix),
@@ -132,10 +139,10 @@ impl Running {
             arrival,
             rng: Pcg64Mcg::seed_from_u64(arrival.seed),
             due,
-            deadline: due + patience,
+            deadline: due + timeout,
             is_shed: false,
             class,
-            work: Work::default(),
+            work: WorkCounts::default(),
             must_read_again: false,
             unknown: None,
         }
@@ -153,7 +160,7 @@ impl Running {
             Operation::Cold | Operation::Hot => self.reassign().await,
             Operation::Get | Operation::Search | Operation::History => self.query().await,
         };
-        self.mix.record(Sample {
+        self.mix.record(OperationSample {
             class: self.class,
             region: self.arrival.region,
             due: self.arrival.due,
@@ -170,30 +177,30 @@ impl Running {
         Some(async move { self.settle(*ticket).await })
     }
 
-    pub(super) fn hot_container(&mut self) -> Entity {
+    pub(super) fn hot_container(&mut self) -> FreightEntity {
         let nth = self.mix.hot_containers.draw(&mut self.rng);
-        Kind::Container.numbered(self.mix.plan.container(self.arrival.due, nth))
+        EntityKind::Container.numbered(self.mix.plan.container(self.arrival.due, nth))
     }
 
-    pub(super) fn is_busiest(&self, container: Entity) -> bool {
+    pub(super) fn is_busiest(&self, container: FreightEntity) -> bool {
         let mut busiest = (1..=BUSIEST).map(|rank| self.mix.hot_containers.ranked(rank));
         busiest.any(|nth| self.mix.plan.container(self.arrival.due, nth) == container.number)
     }
 
-    pub(super) fn any(&mut self, kind: Kind) -> Entity {
+    pub(super) fn any(&mut self, kind: EntityKind) -> FreightEntity {
         kind.numbered(self.rng.random_range(0..self.mix.plan.freight.count(kind)))
     }
 
-    fn popular_shipment(&mut self) -> Entity {
-        Kind::Shipment.numbered(self.mix.shipments.draw(&mut self.rng))
+    fn popular_shipment(&mut self) -> FreightEntity {
+        EntityKind::Shipment.numbered(self.mix.shipments.draw(&mut self.rng))
     }
 
     /// Sends a call with the client's bookmark.
-    pub(super) async fn call(&mut self, call: Call) -> Result<Reply, Failure> {
+    pub(super) async fn call(&mut self, call: Call) -> Result<Reply, OperationFailure> {
         self.send(self.member.caller.prepare(call, self.deadline)).await
     }
 
-    async fn send(&mut self, mut ticket: Ticket) -> Result<Reply, Failure> {
+    async fn send(&mut self, mut ticket: PreparedRequest) -> Result<Reply, OperationFailure> {
         if ticket.request().timeout.is_zero() {
             return Err("gave up");
         }
@@ -211,15 +218,19 @@ impl Running {
         }
     }
 
-    fn follow_regional_ack(&self, ticket: &Ticket, reply: &Reply) {
-        let stamp = match (&ticket.request().call, reply) {
-            (Call::Write { stamp, .. }, Reply::Write { position: None }) => stamp,
+    fn follow_regional_ack(&self, ticket: &PreparedRequest, reply: &Reply) {
+        let idempotency_key = match (&ticket.request().call, reply) {
+            (Call::Write { idempotency_key, .. }, Reply::Write { position: None }) => {
+                idempotency_key
+            }
             (Call::Writes { writes, .. }, Reply::Writes(results)) if results[0] == Ok(None) => {
-                &writes[0].stamp
+                &writes[0].idempotency_key
             }
             _ => &None,
         };
-        stamp.iter().for_each(|stamp| self.mix.notes.acked_regionally(&stamp.id));
+        idempotency_key
+            .iter()
+            .for_each(|idempotency_key| self.mix.stats.acked_regionally(&idempotency_key.id));
     }
 
     pub(super) fn outcome_is_unknown(&self) -> bool {
@@ -227,8 +238,8 @@ impl Running {
     }
 
     /// Many writes count as one operation, which fails if any of them does.
-    async fn write(&mut self) -> Result<(), Failure> {
-        let Updates { ack, writes_per_call, .. } = self.mix.plan.workload.updates;
+    async fn write(&mut self) -> Result<(), OperationFailure> {
+        let UpdatesSpec { ack, writes_per_call, .. } = self.mix.plan.workload.updates;
         if writes_per_call == 1 {
             let (write, drawn) = self.draw_write();
             let reply = self.call(write.into_call(ack)).await?;
@@ -250,7 +261,7 @@ impl Running {
     }
 
     /// With its entity, and how many attributes it sets.
-    fn draw_write(&mut self) -> (PlainWrite, (Entity, u64)) {
+    fn draw_write(&mut self) -> (PlainWrite, (FreightEntity, u64)) {
         let updates = self.mix.plan.workload.updates;
         let on_container = self.rng.random_bool(updates.on_hot_containers);
         let entity = if on_container { self.hot_container() } else { self.popular_shipment() };
@@ -262,23 +273,26 @@ impl Running {
         let count = self.rng.random_range(least..=most).min(freight.plain_attributes(entity.kind));
         let changes = freight.update(entity.kind, count, &mut self.rng);
         self.work.attributes_offered += count as u64;
-        (PlainWrite { stamp: None, entity: entity.key(), changes }, (entity, count as u64))
+        (
+            PlainWrite { idempotency_key: None, entity: entity.key(), changes },
+            (entity, count as u64),
+        )
     }
 
-    fn note_ack(&mut self, (entity, attributes): (Entity, u64), position: Option<Position>) {
-        position.into_iter().for_each(|position| self.mix.notes.acked(position));
+    fn note_ack(&mut self, (entity, attributes): (FreightEntity, u64), position: Option<Position>) {
+        position.into_iter().for_each(|position| self.mix.stats.acked(position));
         self.work.attributes_acked += attributes;
         *lock(&self.member.last_written) = Some(entity);
     }
 
     /// A plain get carries no bookmark, so that it never waits for the client's own write. Nor
     /// does a search or a history when that would mean waiting for a regional ack to be merged.
-    async fn query(&mut self) -> Result<(), Failure> {
+    async fn query(&mut self) -> Result<(), OperationFailure> {
         let global = self.mix.plan.workload.updates.ack == Ack::Global;
         let (limit, page, at) = (PAGE, None, At::Recent);
         let (call, with_bookmark) = match self.arrival.operation {
             Operation::Search => {
-                let shipment = self.any(Kind::Shipment).number;
+                let shipment = self.any(EntityKind::Shipment).number;
                 let search = self.mix.plan.freight.search_for(shipment, &mut self.rng);
                 (Call::Search { search, limit, page, at }, global)
             }
@@ -288,7 +302,7 @@ impl Running {
             _ => {
                 let follows = self.rng.random_bool(OWN_WRITE_SHARE);
                 let own = lock(&self.member.last_written).filter(|_| follows);
-                self.class = if own.is_some() { Class::OwnGet } else { Class::Get };
+                self.class = if own.is_some() { LatencyClass::OwnGet } else { LatencyClass::Get };
                 let entity = own.unwrap_or_else(|| self.popular_shipment());
                 (Call::Read { entities: vec![(entity.key(), Selection::All)], at }, own.is_some())
             }
@@ -298,13 +312,13 @@ impl Running {
     }
 
     /// Resends until the outcome is known, but never during a fault or a burst.
-    async fn settle(&mut self, ticket: Ticket) {
+    async fn settle(&mut self, ticket: PreparedRequest) {
         let is_at_risk = self.member.caller.may_have_lost(&ticket);
         let ticket = if is_at_risk { ticket.with_bookmark(None) } else { ticket };
         let mut ticket = ticket.with_timeout(limits::DEFAULT_TIMEOUT);
-        let Mix { plan, notes, .. } = &*self.mix;
-        while !notes.has_given_up() {
-            sleep_until((notes.began() + plan.calm_from(notes.began().elapsed())).into()).await;
+        let WorkerContext { plan, stats, .. } = &*self.mix;
+        while !stats.has_given_up() {
+            sleep_until((stats.began() + plan.calm_from(stats.began().elapsed())).into()).await;
             sleep(self.rng.random_range(RESEND_PAUSE)).await;
             let is_unknown = match self.member.caller.send(&mut ticket).await {
                 Ok(response) => leaves_unknown(&response.reply),
@@ -314,7 +328,7 @@ impl Running {
                 return;
             }
         }
-        notes.left_unsettled();
+        stats.left_unsettled();
     }
 }
 

@@ -3,14 +3,14 @@
 use std::time::Duration;
 
 use meridian_client::{Update, update, update_from, when};
-use meridian_freight::Kind;
+use meridian_freight::EntityKind;
 use meridian_model::api::{At, Call, Reply};
 use meridian_model::{
-    Conflict, Intent, Key, Outcome, Position, Read, Selection, Transaction, Value,
+    Conflict, Key, Outcome, Position, Read, Selection, Transaction, Value, WriteIntent,
 };
 use rand::RngExt;
 
-use super::operation::{Failure, Running, WRONG_REPLY};
+use super::operation::{OperationFailure, RunningOperation, WRONG_REPLY};
 use crate::bench::schedule::Operation;
 
 const TRUCKS: u32 = 100_000;
@@ -25,7 +25,7 @@ struct Move {
 }
 
 /// What a move depends on, at one position.
-struct View {
+struct MoveInputs {
     position: Position,
     old_slot: Option<Value>,
     holder: Option<Value>,
@@ -39,7 +39,7 @@ impl Move {
         fields.map(|(entity, attribute)| (entity.clone(), Selection::only([attribute])))
     }
 
-    fn writes(&self, old_slot: Option<Update>) -> Vec<Intent> {
+    fn writes(&self, old_slot: Option<Update>) -> Vec<WriteIntent> {
         let moves = [
             update(self.slot.clone()).set("holder", self.container.clone()),
             update(self.container.clone()).set("slot", self.slot.clone()),
@@ -54,7 +54,7 @@ impl Move {
             .collect()
     }
 
-    fn as_seen_in(&self, view: &View) -> Transaction {
+    fn as_seen_in(&self, view: &MoveInputs) -> Transaction {
         let read = |(entity, attributes)| Read { entity, attributes, position: view.position };
         Transaction {
             reads: self.selections().map(read).collect(),
@@ -76,7 +76,7 @@ impl Move {
     }
 }
 
-impl View {
+impl MoveInputs {
     /// A rejection lists all that was overtaken, so the retry needs no new read unless it
     /// says so. The client's transaction closure does the same.
     fn move_to(&mut self, position: Position, conflicts: Vec<Conflict>) {
@@ -91,8 +91,8 @@ impl View {
     }
 }
 
-impl Running {
-    pub(super) async fn reassign(&mut self) -> Result<(), Failure> {
+impl RunningOperation {
+    pub(super) async fn reassign(&mut self) -> Result<(), OperationFailure> {
         let wanted = self.draw_move();
         // One that fails before it learns of its slot counts against the share that committed.
         self.work.slot_free = 1;
@@ -110,25 +110,30 @@ impl Running {
             self.hot_container()
         } else {
             let plan = &self.mix.plan;
-            let cold = plan.hot_containers..plan.freight.count(Kind::Container);
-            Kind::Container.numbered(plan.container(self.arrival.due, self.rng.random_range(cold)))
+            let cold = plan.hot_containers..plan.freight.count(EntityKind::Container);
+            EntityKind::Container
+                .numbered(plan.container(self.arrival.due, self.rng.random_range(cold)))
         };
         let (least, most) = self.mix.plan.workload.transactions.entities;
         let count = self.rng.random_range(least..=most) - 2;
-        let mut shipments: Vec<u64> = (0..count).map(|_| self.any(Kind::Shipment).number).collect();
+        let mut shipments: Vec<u64> =
+            (0..count).map(|_| self.any(EntityKind::Shipment).number).collect();
         shipments.sort_unstable();
         shipments.dedup();
         shipments.iter().for_each(|shipment| self.mix.touch(*shipment));
         Move {
             container: container.key(),
             is_busiest: self.is_busiest(container),
-            slot: self.any(Kind::Slot).key(),
-            shipments: shipments.into_iter().map(|n| Kind::Shipment.numbered(n).key()).collect(),
+            slot: self.any(EntityKind::Slot).key(),
+            shipments: shipments
+                .into_iter()
+                .map(|n| EntityKind::Shipment.numbered(n).key())
+                .collect(),
             truck: format!("truck/{}", self.rng.random_range(0..TRUCKS)).into(),
         }
     }
 
-    async fn by_conditions(&mut self, wanted: &Move) -> Result<(), Failure> {
+    async fn by_conditions(&mut self, wanted: &Move) -> Result<(), OperationFailure> {
         loop {
             match self.attempt(wanted.as_conditions()).await? {
                 Outcome::Committed { .. } => return Ok(()),
@@ -138,7 +143,7 @@ impl Running {
         }
     }
 
-    async fn by_reading(&mut self, wanted: &Move) -> Result<(), Failure> {
+    async fn by_reading(&mut self, wanted: &Move) -> Result<(), OperationFailure> {
         let think = Duration::from_secs_f64(self.mix.plan.workload.transactions.think_ms / 1e3);
         let mut view = self.look(wanted).await?;
         while view.holder.is_none() {
@@ -178,28 +183,28 @@ impl Running {
     }
 
     /// That the slot is taken is a final answer too.
-    fn find_taken(&mut self, at_first_look: bool) -> Result<(), Failure> {
+    fn find_taken(&mut self, at_first_look: bool) -> Result<(), OperationFailure> {
         (self.work.slot_taken, self.work.slot_free) = (1, u64::from(!at_first_look));
         Ok(())
     }
 
-    async fn look(&mut self, wanted: &Move) -> Result<View, Failure> {
+    async fn look(&mut self, wanted: &Move) -> Result<MoveInputs, OperationFailure> {
         let call = Call::Read { entities: wanted.selections().collect(), at: At::Recent };
         let Reply::Read { position, entities } = self.call(call).await? else {
             return Err(WRONG_REPLY);
         };
         let [(_, container), (_, slot), ..] = &entities[..] else { return Err(WRONG_REPLY) };
         let (old_slot, holder) = (container.value("slot").cloned(), slot.value("holder").cloned());
-        Ok(View { position, old_slot, holder })
+        Ok(MoveInputs { position, old_slot, holder })
     }
 
-    async fn attempt(&mut self, transaction: Transaction) -> Result<Outcome, Failure> {
-        let reply = self.call(Call::Transact { stamp: None, transaction }).await;
+    async fn attempt(&mut self, transaction: Transaction) -> Result<Outcome, OperationFailure> {
+        let reply = self.call(Call::Transact { idempotency_key: None, transaction }).await;
         self.work.attempts += u64::from(reply.is_ok() || self.outcome_is_unknown());
         let Reply::Transact(outcome) = reply? else { return Err(WRONG_REPLY) };
         self.work.rejections += u64::from(matches!(outcome, Outcome::Rejected { .. }));
         if let Outcome::Committed { position } = outcome {
-            self.mix.notes.acked(position);
+            self.mix.stats.acked(position);
             self.work.commits = 1;
             self.work.commits_within_1s = u64::from(self.due.elapsed() <= Duration::from_secs(1));
         }

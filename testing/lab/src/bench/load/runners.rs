@@ -9,7 +9,7 @@ use std::task::{Poll, Waker};
 
 use tokio::task::JoinSet;
 
-use super::operation::Running;
+use super::operation::RunningOperation;
 use crate::bench::lock;
 
 /// Operations in progress. At a worker's full rate, that is a deadline's worth.
@@ -20,28 +20,28 @@ const MOST_SETTLING: usize = 1_000_000;
 #[derive(Default)]
 pub(super) struct Runners {
     tasks: JoinSet<()>,
-    board: Arc<Mutex<Board>>,
+    pool: Arc<Mutex<RunnerPool>>,
 }
 
 #[derive(Default)]
-struct Board {
+struct RunnerPool {
     /// The last is the one that finished last.
     idle: Vec<usize>,
-    trays: Vec<Tray>,
+    slots: Vec<RunnerSlot>,
     /// An unknown outcome may wait out a whole fault, and must not keep new operations out.
     settling: JoinSet<()>,
     is_closed: bool,
 }
 
 /// Where one runner is given its next operation.
-struct Tray {
-    next: Option<Running>,
+struct RunnerSlot {
+    next: Option<RunningOperation>,
     runner: Option<Waker>,
 }
 
 impl Runners {
-    pub(super) fn start(&mut self, mut operation: Running) {
-        let mut board = lock(&self.board);
+    pub(super) fn start(&mut self, mut operation: RunningOperation) {
+        let mut board = lock(&self.pool);
         while let Some(ended) = board.settling.try_join_next() {
             ended.expect("a resend does not panic");
         }
@@ -50,24 +50,24 @@ impl Runners {
             operation.shed();
         }
         let Some(number) = board.idle.pop() else {
-            self.tasks.spawn(run(board.trays.len(), Arc::clone(&self.board)));
-            return board.trays.push(Tray { next: Some(operation), runner: None });
+            self.tasks.spawn(run(board.slots.len(), Arc::clone(&self.pool)));
+            return board.slots.push(RunnerSlot { next: Some(operation), runner: None });
         };
-        board.trays[number].next = Some(operation);
-        board.trays[number].wake();
+        board.slots[number].next = Some(operation);
+        board.slots[number].wake();
     }
 
     /// Waits until every operation has ended and been settled.
     pub(super) async fn finish(self) {
-        lock(&self.board).is_closed = true;
-        lock(&self.board).trays.iter_mut().for_each(Tray::wake);
+        lock(&self.pool).is_closed = true;
+        lock(&self.pool).slots.iter_mut().for_each(RunnerSlot::wake);
         self.tasks.join_all().await;
-        let settling = std::mem::take(&mut lock(&self.board).settling);
+        let settling = std::mem::take(&mut lock(&self.pool).settling);
         settling.join_all().await;
     }
 }
 
-async fn run(number: usize, board: Arc<Mutex<Board>>) {
+async fn run(number: usize, board: Arc<Mutex<RunnerPool>>) {
     while let Some(mut operation) = poll_fn(|it| lock(&board).next(number, it.waker())).await {
         operation.perform().await;
         let mut board = lock(&board);
@@ -76,9 +76,9 @@ async fn run(number: usize, board: Arc<Mutex<Board>>) {
     }
 }
 
-impl Board {
-    fn next(&mut self, number: usize, runner: &Waker) -> Poll<Option<Running>> {
-        let tray = &mut self.trays[number];
+impl RunnerPool {
+    fn next(&mut self, number: usize, runner: &Waker) -> Poll<Option<RunningOperation>> {
+        let tray = &mut self.slots[number];
         if tray.next.is_none() && !self.is_closed {
             tray.runner = Some(runner.clone());
             return Poll::Pending;
@@ -87,7 +87,7 @@ impl Board {
     }
 }
 
-impl Tray {
+impl RunnerSlot {
     fn wake(&mut self) {
         self.runner.take().into_iter().for_each(Waker::wake);
     }

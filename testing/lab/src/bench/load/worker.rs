@@ -13,10 +13,10 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use tokio::runtime::{Builder, Runtime};
 use tokio::task::yield_now;
 
-use super::operation::{Member, Mix, Running};
-use super::roster::Roster;
+use super::assignment::ClientAssignment;
+use super::operation::{RunningOperation, WorkerContext, WorkloadClient};
 use super::runners::Runners;
-use crate::bench::caller::Desk;
+use crate::bench::caller::CallerFactory;
 use crate::bench::schedule::Schedule;
 
 /// With the kernel's slack of 50 µs, the most that a worker with time to spare is late in starting
@@ -37,18 +37,18 @@ pub(super) fn runtime() -> io::Result<Runtime> {
 }
 
 pub(super) struct Worker {
-    mix: Arc<Mix>,
+    mix: Arc<WorkerContext>,
     round: Duration,
     /// By number; `None` for the clients of other workers.
-    members: Vec<Option<Arc<Member>>>,
+    members: Vec<Option<Arc<WorkloadClient>>>,
 }
 
 impl Worker {
     pub(super) async fn connect(
         number: usize,
-        roster: Arc<Roster>,
-        mix: Mix,
-        desk: Desk,
+        roster: Arc<ClientAssignment>,
+        mix: WorkerContext,
+        desk: CallerFactory,
     ) -> Result<Self> {
         let mut members = vec![None; roster.count];
         let connecting = stream::iter(roster.clients(number))
@@ -56,7 +56,7 @@ impl Worker {
             .buffer_unordered(CONNECTING);
         for caller in connecting.try_collect::<Vec<_>>().await? {
             let number = caller.number() as usize;
-            members[number] = Some(Arc::new(Member::new(caller)));
+            members[number] = Some(Arc::new(WorkloadClient::new(caller)));
         }
         let round = if roster.has_dispatchers(number) { ROUND } else { DEPOTS_ROUND };
         Ok(Self { mix: Arc::new(mix), round, members })
@@ -76,7 +76,7 @@ impl Worker {
             let mut starts = 0;
             for arrival in due.take(STARTS) {
                 let member = member(arrival.client).expect("only its own are scheduled");
-                runners.start(Running::new(&self.mix, member, arrival));
+                runners.start(RunningOperation::new(&self.mix, member, arrival));
                 starts += 1;
             }
             // The first yield sends those and polls the sockets; the second takes the answers.
@@ -87,6 +87,6 @@ impl Worker {
             }
         }
         runners.finish().await;
-        self.mix.hand_in_tally();
+        self.mix.flush_tally();
     }
 }

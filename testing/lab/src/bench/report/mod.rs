@@ -1,4 +1,5 @@
-//! What a run came to. The JSON report is [`Report`] as it stands; the summary is its `Display`.
+//! What a run came to. The JSON report is [`BenchReport`] as it stands; the summary is its
+//! `Display`.
 //!
 //! An infinite figure is spelled `null`. A percentile of no operations at all is 0.
 
@@ -13,17 +14,17 @@ use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use meridian_checker::{Breach, BreachKind, Sample};
+use meridian_checker::{Breach, BreachKind, EntitySample};
 use meridian_model::{Cluster, Position, StoreKind};
-pub use recovery::Recovery;
+pub use recovery::FaultRecovery;
 use serde::Serialize;
-pub use series::{Moment, NodeUse, Surge};
+pub use series::{BurstFigures, NodeUse, SecondFigures};
 
-use super::faults::Episode;
-use super::monitor::Sweep;
-use super::tally::{Class, Tally, Work};
-use super::waits::Waits;
-use super::workload::Plan;
+use super::faults::FaultEpisode;
+use super::latencies::Latencies;
+use super::monitor::ClusterSample;
+use super::tally::{LatencyClass, LoadTally, WorkCounts};
+use super::workload::RunPlan;
 use crate::local::FaultKind;
 
 /// If more than a hundredth of the operations start later than this, the generator is to blame
@@ -36,11 +37,11 @@ pub type ByRegion = BTreeMap<String, f64>;
 /// Everything that was measured, before it is boiled down.
 #[derive(Default)]
 pub(crate) struct Measured {
-    pub(crate) tally: Tally,
+    pub(crate) tally: LoadTally,
     /// Acks with their positions. One may be left out if an earlier ack had a later position.
     pub(crate) acks: Vec<(Duration, Position)>,
-    pub(crate) sweeps: Vec<Sweep>,
-    pub(crate) episodes: Vec<Episode>,
+    pub(crate) sweeps: Vec<ClusterSample>,
+    pub(crate) episodes: Vec<FaultEpisode>,
     pub(crate) generator_cores: f64,
     pub(crate) import_s: f64,
     pub(crate) began_unix_s: f64,
@@ -49,7 +50,7 @@ pub(crate) struct Measured {
 }
 
 #[derive(Clone, Debug, Serialize)]
-pub struct Report {
+pub struct BenchReport {
     pub breaches: Vec<Breach>,
     /// What went wrong that is no wrong answer: a crash, or a cluster that never settled.
     pub errors: Vec<String>,
@@ -57,26 +58,26 @@ pub struct Report {
     pub notes: Vec<String>,
     pub answers_checked: u64,
     pub server_cores: f64,
-    pub updates: Updates,
-    pub transactions: Transactions,
-    pub reads: Reads,
+    pub updates: UpdateFigures,
+    pub transactions: TransactionFigures,
+    pub reads: ReadFigures,
     pub visible_p99_ms: BTreeMap<StoreKind, f64>,
-    pub faults: Vec<Recovery>,
-    pub bursts: Vec<Surge>,
+    pub faults: Vec<FaultRecovery>,
+    pub bursts: Vec<BurstFigures>,
     /// Operations with no final answer, by cause.
     pub failures: BTreeMap<Cow<'static, str>, u64>,
     /// The same, by kind of operation.
     pub unanswered: BTreeMap<&'static str, u64>,
-    pub run: Run,
-    pub generator: Generator,
-    pub checker: Checked,
+    pub run: RunInfo,
+    pub generator: GeneratorFigures,
+    pub checker: CheckerFigures,
     pub nodes: Vec<NodeUse>,
-    pub series: Vec<Moment>,
+    pub series: Vec<SecondFigures>,
 }
 
 /// Counted in attributes.
 #[derive(Clone, Debug, Serialize)]
-pub struct Updates {
+pub struct UpdateFigures {
     pub offered_per_s: f64,
     pub acked_per_s: f64,
     pub p50_ms: ByRegion,
@@ -84,17 +85,17 @@ pub struct Updates {
 }
 
 #[derive(Clone, Debug, Serialize)]
-pub struct Transactions {
+pub struct TransactionFigures {
     pub offered_per_s: f64,
     pub commits_per_s: f64,
     /// Those whose final answer was that the slot is taken.
     pub slot_taken_per_s: f64,
-    pub cold: Cold,
-    pub hot: Hot,
+    pub cold: ColdFigures,
+    pub hot: HotFigures,
 }
 
 #[derive(Clone, Debug, Serialize)]
-pub struct Cold {
+pub struct ColdFigures {
     pub p50_ms: ByRegion,
     pub p99_ms: ByRegion,
     pub p999_ms: ByRegion,
@@ -102,7 +103,7 @@ pub struct Cold {
 }
 
 #[derive(Clone, Debug, Serialize)]
-pub struct Hot {
+pub struct HotFigures {
     pub p50_ms: ByRegion,
     pub p99_ms: ByRegion,
     /// A share of those that found their slot free.
@@ -115,7 +116,7 @@ pub struct Hot {
 }
 
 #[derive(Clone, Debug, Serialize)]
-pub struct Reads {
+pub struct ReadFigures {
     pub answered_per_s: f64,
     /// Leaves out the gets that follow their client's own write.
     pub get_p99_ms: f64,
@@ -125,7 +126,7 @@ pub struct Reads {
 }
 
 #[derive(Clone, Debug, Serialize)]
-pub struct Run {
+pub struct RunInfo {
     pub scale: f64,
     pub data_scale: f64,
     pub duration_s: f64,
@@ -140,7 +141,7 @@ pub struct Run {
 }
 
 #[derive(Clone, Debug, Serialize)]
-pub struct Generator {
+pub struct GeneratorFigures {
     pub kept_up: bool,
     /// How long after their scheduled starts operations were begun. The waits include this.
     pub late_p50_ms: f64,
@@ -151,29 +152,29 @@ pub struct Generator {
 }
 
 #[derive(Clone, Debug, Serialize)]
-pub struct Checked {
+pub struct CheckerFigures {
     /// `breaches` describes only the first few of each kind.
     pub breach_counts: BTreeMap<BreachKind, u64>,
     /// The share of the entities whose reads and searches were checked.
     pub sampled_share: f64,
-    pub checked: meridian_checker::Tally,
-    pub unchecked: meridian_checker::Tally,
+    pub checked: meridian_checker::CheckCounts,
+    pub unchecked: meridian_checker::CheckCounts,
     pub unsettled: u64,
     pub closing_entities: u64,
 }
 
-impl Report {
+impl BenchReport {
     pub(crate) fn new(
-        plan: &Plan,
+        plan: &RunPlan,
         cluster: &Cluster,
         measured: Measured,
-        checked: meridian_checker::Report,
-        sample: Sample,
+        checked: meridian_checker::CheckReport,
+        sample: EntitySample,
     ) -> Self {
         let run = run(plan, &measured);
         let Measured { tally, acks, sweeps, episodes, errors, .. } = measured;
-        let figures = Figures { plan, tally: &tally };
-        let acks = visibility::Acks::new(acks);
+        let figures = ReportBuilder { plan, tally: &tally };
+        let acks = visibility::AckTimes::new(acks);
         let loaded = &sweeps[..sweeps.partition_point(|sweep| sweep.at < plan.duration)];
         let lags =
             StoreKind::ALL.map(|kind| (kind, visibility::lags(cluster, kind, loaded, &acks)));
@@ -189,7 +190,7 @@ impl Report {
             reads: figures.reads(),
             visible_p99_ms: lags.iter().map(|(kind, lags)| (*kind, p99_ms(lags))).collect(),
             faults: recovery::assess(&episodes, &sweeps, &tally),
-            bursts: series::surges(plan, &tally),
+            bursts: series::burst_figures(plan, &tally),
             run,
             generator,
             nodes,
@@ -197,7 +198,7 @@ impl Report {
             unanswered: figures.unanswered(),
             failures: tally.failures,
             breaches: checked.breaches,
-            checker: Checked {
+            checker: CheckerFigures {
                 breach_counts: checked.breach_counts,
                 sampled_share: sample.share(),
                 checked: checked.checked,
@@ -214,44 +215,44 @@ impl Report {
     }
 }
 
-struct Figures<'a> {
-    plan: &'a Plan,
-    tally: &'a Tally,
+struct ReportBuilder<'a> {
+    plan: &'a RunPlan,
+    tally: &'a LoadTally,
 }
 
-impl Figures<'_> {
-    fn updates(&self) -> Updates {
-        let work = self.tally.work(Class::Update, None);
-        Updates {
+impl ReportBuilder<'_> {
+    fn updates(&self) -> UpdateFigures {
+        let work = self.tally.work(LatencyClass::Update, None);
+        UpdateFigures {
             offered_per_s: self.per_s(work.attributes_offered),
             acked_per_s: self.per_s(work.attributes_acked),
-            p50_ms: self.quantiles(Class::Update, 0.5),
-            p99_ms: self.quantiles(Class::Update, 0.99),
+            p50_ms: self.quantiles(LatencyClass::Update, 0.5),
+            p99_ms: self.quantiles(LatencyClass::Update, 0.99),
         }
     }
 
-    fn transactions(&self) -> Transactions {
-        let classes = [Class::Cold, Class::Hot];
+    fn transactions(&self) -> TransactionFigures {
+        let classes = [LatencyClass::Cold, LatencyClass::Hot];
         let [cold, hot] = classes.map(|class| self.tally.work(class, None));
         let offered = classes.map(|class| self.tally.waits(class, None).count());
-        let hot_share = |count: fn(Work) -> u64| {
+        let hot_share = |count: fn(WorkCounts) -> u64| {
             by_region(self.plan, |at| {
-                ratio(count(self.tally.work(Class::Hot, Some(at))), count(hot))
+                ratio(count(self.tally.work(LatencyClass::Hot, Some(at))), count(hot))
             })
         };
-        Transactions {
+        TransactionFigures {
             offered_per_s: self.per_s(offered.iter().sum()),
             commits_per_s: self.per_s(cold.commits + hot.commits),
             slot_taken_per_s: self.per_s(cold.slot_taken + hot.slot_taken),
-            cold: Cold {
-                p50_ms: self.quantiles(Class::Cold, 0.5),
-                p99_ms: self.quantiles(Class::Cold, 0.99),
-                p999_ms: self.quantiles(Class::Cold, 0.999),
+            cold: ColdFigures {
+                p50_ms: self.quantiles(LatencyClass::Cold, 0.5),
+                p99_ms: self.quantiles(LatencyClass::Cold, 0.99),
+                p999_ms: self.quantiles(LatencyClass::Cold, 0.999),
                 attempts_per_commit: ratio(cold.attempts, cold.commits),
             },
-            hot: Hot {
-                p50_ms: self.quantiles(Class::Hot, 0.5),
-                p99_ms: self.quantiles(Class::Hot, 0.99),
+            hot: HotFigures {
+                p50_ms: self.quantiles(LatencyClass::Hot, 0.5),
+                p99_ms: self.quantiles(LatencyClass::Hot, 0.99),
                 committed_within_1s: ratio(hot.commits_within_1s, hot.slot_free),
                 attempts_per_commit: ratio(hot.attempts, hot.commits),
                 commits_per_s: self.per_s(hot.commits),
@@ -261,31 +262,38 @@ impl Figures<'_> {
         }
     }
 
-    fn reads(&self) -> Reads {
-        let classes = [Class::Get, Class::OwnGet, Class::Search, Class::History];
+    fn reads(&self) -> ReadFigures {
+        let classes =
+            [LatencyClass::Get, LatencyClass::OwnGet, LatencyClass::Search, LatencyClass::History];
         let waits = classes.map(|class| self.tally.waits(class, None));
         let answered = waits.iter().map(|waits| waits.count() - waits.failed()).sum();
         let [get_p99_ms, own_write_get_p99_ms, search_p99_ms, history_p99_ms] =
             waits.map(|waits| waits.quantile_ms(0.99));
         let answered_per_s = self.per_s(answered);
-        Reads { answered_per_s, get_p99_ms, own_write_get_p99_ms, search_p99_ms, history_p99_ms }
+        ReadFigures {
+            answered_per_s,
+            get_p99_ms,
+            own_write_get_p99_ms,
+            search_p99_ms,
+            history_p99_ms,
+        }
     }
 
     fn unanswered(&self) -> BTreeMap<&'static str, u64> {
         let failed =
-            Class::NAMED.map(|(class, name)| (name, self.tally.waits(class, None).failed()));
+            LatencyClass::NAMED.map(|(class, name)| (name, self.tally.waits(class, None).failed()));
         failed.into_iter().filter(|(_, count)| *count > 0).collect()
     }
 
-    fn generator(&self, cores: f64) -> Generator {
+    fn generator(&self, cores: f64) -> GeneratorFigures {
         let [late_p50_ms, late_p99_ms, late_p999_ms] =
             [0.5, 0.99, 0.999].map(|q| self.tally.lateness.quantile_ms(q));
         let shed = self.tally.failures.contains_key(crate::bench::load::SHED);
         let kept_up = late_p99_ms <= TOLERABLE_LATENESS_MS && !shed;
-        Generator { kept_up, late_p50_ms, late_p99_ms, late_p999_ms, cores }
+        GeneratorFigures { kept_up, late_p50_ms, late_p99_ms, late_p999_ms, cores }
     }
 
-    fn quantiles(&self, class: Class, share: f64) -> ByRegion {
+    fn quantiles(&self, class: LatencyClass, share: f64) -> ByRegion {
         by_region(self.plan, |region| self.tally.waits(class, Some(region)).quantile_ms(share))
     }
 
@@ -294,8 +302,8 @@ impl Figures<'_> {
     }
 }
 
-fn run(plan: &Plan, measured: &Measured) -> Run {
-    Run {
+fn run(plan: &RunPlan, measured: &Measured) -> RunInfo {
+    RunInfo {
         scale: plan.scale,
         data_scale: plan.data_scale,
         duration_s: plan.duration.as_secs_f64(),
@@ -310,10 +318,10 @@ fn run(plan: &Plan, measured: &Measured) -> Run {
 }
 
 fn notes(
-    generator: &Generator,
-    episodes: &[Episode],
-    checked: &meridian_checker::Report,
-    sample: Sample,
+    generator: &GeneratorFigures,
+    episodes: &[FaultEpisode],
+    checked: &meridian_checker::CheckReport,
+    sample: EntitySample,
 ) -> Vec<String> {
     let mut notes = Vec::new();
     if !generator.kept_up {
@@ -329,7 +337,7 @@ fn notes(
     if episodes.iter().any(|e| e.kind == FaultKind::OldDisk && !e.regions.is_empty()) {
         notes.push("no promise covers old disks under every replica of a group at once".into());
     }
-    if sample != Sample::ALL {
+    if sample != EntitySample::ALL {
         notes.push(format!(
             "every ack and verdict was checked, and the reads of {:.1}% of the entities",
             100.0 * sample.share()
@@ -341,7 +349,7 @@ fn notes(
     notes
 }
 
-fn by_region(plan: &Plan, figure: impl Fn(usize) -> f64) -> ByRegion {
+fn by_region(plan: &RunPlan, figure: impl Fn(usize) -> f64) -> ByRegion {
     plan.regions().iter().enumerate().map(|(at, name)| (name.clone(), figure(at))).collect()
 }
 
@@ -351,7 +359,7 @@ fn ratio(part: u64, whole: u64) -> f64 {
 }
 
 fn p99_ms(lags: &[Duration]) -> f64 {
-    let mut waits = Waits::fine();
+    let mut waits = Latencies::fine();
     lags.iter().for_each(|lag| waits.record(Some(*lag)));
     waits.quantile_ms(0.99)
 }

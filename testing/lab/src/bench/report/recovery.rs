@@ -6,10 +6,10 @@ use std::time::Duration;
 use meridian_model::Region;
 use serde::Serialize;
 
-use crate::bench::faults::Episode;
-use crate::bench::monitor::Sweep;
-use crate::bench::tally::{Class, Tally};
-use crate::bench::waits::Waits;
+use crate::bench::faults::FaultEpisode;
+use crate::bench::latencies::Latencies;
+use crate::bench::monitor::ClusterSample;
+use crate::bench::tally::{LatencyClass, LoadTally};
 use crate::local::FaultKind;
 
 /// A node is current when it has everything that any node had this long ago.
@@ -18,7 +18,7 @@ const CURRENT: Duration = Duration::from_secs(1);
 const AFTERMATH: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Debug, Serialize)]
-pub struct Recovery {
+pub struct FaultRecovery {
     pub kind: FaultKind,
     pub target: String,
     /// What it hit; empty if it was applied from outside to nodes unknown.
@@ -43,7 +43,11 @@ pub struct Recovery {
     pub caught_up_s: f64,
 }
 
-pub(super) fn assess(episodes: &[Episode], sweeps: &[Sweep], tally: &Tally) -> Vec<Recovery> {
+pub(super) fn assess(
+    episodes: &[FaultEpisode],
+    sweeps: &[ClusterSample],
+    tally: &LoadTally,
+) -> Vec<FaultRecovery> {
     let current: Vec<Option<Duration>> = episodes.iter().map(|e| current_at(e, sweeps)).collect();
     let outages = || episodes.iter().zip(&current).map(|(e, at)| (e, at.unwrap_or(Duration::MAX)));
     let is_out = |region: usize, second: usize| {
@@ -52,7 +56,7 @@ pub(super) fn assess(episodes: &[Episode], sweeps: &[Sweep], tally: &Tally) -> V
                 && seconds(episode.span.start..over).contains(&second)
         })
     };
-    let assess = |((episode, over), current): ((&Episode, Duration), &Option<Duration>)| {
+    let assess = |((episode, over), current): ((&FaultEpisode, Duration), &Option<Duration>)| {
         let later = episodes.iter().map(|other| other.span.start).filter(|at| *at > over);
         let next = later.map(|at| at.saturating_sub(2 * CURRENT)).min().unwrap_or(Duration::MAX);
         let blamed =
@@ -62,23 +66,25 @@ pub(super) fn assess(episodes: &[Episode], sweeps: &[Sweep], tally: &Tally) -> V
             .flat_map(|(at, second)| second.longest_unrejected_ms.iter().map(move |it| (at, it)))
             .filter(|(at, (region, _))| !is_out(**region, *at))
             .fold(0.0, |longest, (_, (_, ms))| ms.max(longest));
-        let stalls: Waits = seconds
+        let stalls: Latencies = seconds
             .flat_map(|(at, second)| second.waits.iter().map(move |waits| (at, waits)))
-            .filter(|(at, ((class, region), _))| *class == Class::Cold && !is_out(*region, *at))
+            .filter(|(at, ((class, region), _))| {
+                *class == LatencyClass::Cold && !is_out(*region, *at)
+            })
             .map(|(_, (_, waits))| waits)
             .collect();
         let spared_p99 = |span: Range<Duration>| {
             let (first, end) = (span.start.as_secs() as usize, span.end.as_secs() as usize);
             let waits = tally.seconds.iter().take(end).skip(first).flat_map(|second| &second.waits);
             let is_spared = |region: usize| !episode.regions.contains(&Region(region as u8));
-            let cold =
-                waits.filter(|((class, region), _)| *class == Class::Cold && is_spared(*region));
-            cold.map(|(_, waits)| waits).collect::<Waits>().quantile_ms(0.99)
+            let cold = waits
+                .filter(|((class, region), _)| *class == LatencyClass::Cold && is_spared(*region));
+            cold.map(|(_, waits)| waits).collect::<Latencies>().quantile_ms(0.99)
         };
         let first_fault = episodes.iter().map(|it| it.span.start).min().unwrap_or_default();
-        let (unmerged, entries_behind) = arrears(episode, sweeps);
+        let (unmerged, entries_behind) = count_entries_behind(episode, sweeps);
         let cut_off = episode.kind.cuts() && !episode.regions.is_empty();
-        Recovery {
+        FaultRecovery {
             kind: episode.kind,
             target: episode.target.clone(),
             nodes: episode.names.clone(),
@@ -103,23 +109,23 @@ fn seconds(span: Range<Duration>) -> Range<usize> {
 }
 
 /// The first sweep after the fault's end that finds everything it hit well and current.
-fn current_at(episode: &Episode, sweeps: &[Sweep]) -> Option<Duration> {
+fn current_at(episode: &FaultEpisode, sweeps: &[ClusterSample]) -> Option<Duration> {
     let head_at = |at: Duration| {
         let before = sweeps.partition_point(|sweep| sweep.at <= at);
-        sweeps[..before].last().map(Sweep::head).unwrap_or_default()
+        sweeps[..before].last().map(ClusterSample::head).unwrap_or_default()
     };
-    let is_current = |sweep: &&Sweep| {
+    let is_current = |sweep: &&ClusterSample| {
         let wanted = head_at(episode.span.end.max(sweep.at.saturating_sub(CURRENT)));
         let mut hit = episode.nodes.iter().map(|node| sweep.nodes[*node].as_ref());
-        hit.all(|node| node.is_some_and(|node| node.well && node.position() >= wanted))
+        hit.all(|node| node.is_some_and(|node| node.is_healthy && node.position() >= wanted))
     };
     sweeps.iter().filter(|sweep| sweep.at > episode.undone).find(is_current).map(|sweep| sweep.at)
 }
 
 /// The most that any node it hit had yet to merge, and to apply, as last seen before its end.
-fn arrears(episode: &Episode, sweeps: &[Sweep]) -> (u64, u64) {
+fn count_entries_behind(episode: &FaultEpisode, sweeps: &[ClusterSample]) -> (u64, u64) {
     let before = &sweeps[..sweeps.partition_point(|sweep| sweep.at <= episode.span.end)];
-    let head = before.last().map(Sweep::head).unwrap_or_default();
+    let head = before.last().map(ClusterSample::head).unwrap_or_default();
     let last_seen =
         |node: &usize| before.iter().rev().find_map(|sweep| sweep.nodes[*node].as_ref());
     let hit = episode.nodes.iter().filter_map(last_seen);

@@ -8,16 +8,16 @@ use meridian_model::{Cluster, StoreKind};
 use serde::Serialize;
 
 use super::{ByRegion, by_region};
-use crate::bench::monitor::{Sighting, Sweep};
-use crate::bench::tally::{Class, Second, Tally};
-use crate::bench::waits::Waits;
-use crate::bench::workload::{Burst, Plan};
+use crate::bench::latencies::Latencies;
+use crate::bench::monitor::{ClusterSample, NodeSample};
+use crate::bench::tally::{LatencyClass, LoadTally, Second};
+use crate::bench::workload::{Burst, RunPlan};
 
 const MIB: f64 = (1 << 20) as f64;
 
 /// One second. Counts are of what ended in it, and waits of what was due in it.
 #[derive(Clone, Debug, Serialize)]
-pub struct Moment {
+pub struct SecondFigures {
     pub t_s: usize,
     pub attributes_acked: u64,
     /// Of those that were due in it.
@@ -43,7 +43,7 @@ pub struct Moment {
 
 /// The cold transactions that were due in the seconds of one burst.
 #[derive(Clone, Debug, Serialize)]
-pub struct Surge {
+pub struct BurstFigures {
     pub at_s: f64,
     pub cold_p50_ms: ByRegion,
     pub cold_p99_ms: ByRegion,
@@ -58,13 +58,16 @@ pub struct NodeUse {
     pub peak_rss_mib: f64,
 }
 
-pub(super) fn surges(plan: &Plan, tally: &Tally) -> Vec<Surge> {
+pub(super) fn burst_figures(plan: &RunPlan, tally: &LoadTally) -> Vec<BurstFigures> {
     let surge = |&Burst { at_s, for_s, .. }: &Burst| {
         let seconds = tally.seconds.iter().take((at_s + for_s).ceil() as usize).skip(at_s as usize);
-        let cold = |region| -> Waits {
-            seconds.clone().filter_map(|second| second.waits.get(&(Class::Cold, region))).collect()
+        let cold = |region| -> Latencies {
+            seconds
+                .clone()
+                .filter_map(|second| second.waits.get(&(LatencyClass::Cold, region)))
+                .collect()
         };
-        Surge {
+        BurstFigures {
             at_s,
             cold_p50_ms: by_region(plan, |region| cold(region).quantile_ms(0.5)),
             cold_p99_ms: by_region(plan, |region| cold(region).quantile_ms(0.99)),
@@ -74,7 +77,7 @@ pub(super) fn surges(plan: &Plan, tally: &Tally) -> Vec<Surge> {
     plan.workload.bursts.iter().map(surge).collect()
 }
 
-pub(super) fn node_use(cluster: &Cluster, sweeps: &[Sweep]) -> Vec<NodeUse> {
+pub(super) fn node_use(cluster: &Cluster, sweeps: &[ClusterSample]) -> Vec<NodeUse> {
     let nodes = cluster.nodes().iter().enumerate().map(|(index, node)| NodeUse {
         name: node.name.clone(),
         roles: node.roles.clone(),
@@ -86,11 +89,11 @@ pub(super) fn node_use(cluster: &Cluster, sweeps: &[Sweep]) -> Vec<NodeUse> {
 
 /// `lags` has each store's lag at each of the sweeps.
 pub(super) fn moments(
-    plan: &Plan,
-    tally: &Tally,
-    sweeps: &[Sweep],
+    plan: &RunPlan,
+    tally: &LoadTally,
+    sweeps: &[ClusterSample],
     lags: &[(StoreKind, Vec<Duration>)],
-) -> Vec<Moment> {
+) -> Vec<SecondFigures> {
     let idle = Second::default();
     let nodes = 0..sweeps.first().map_or(0, |sweep| sweep.nodes.len());
     let before = |t_s| sweeps.partition_point(|sweep| (sweep.at.as_secs() as usize) < t_s);
@@ -104,23 +107,23 @@ pub(super) fn moments(
         let longest = |lags: &[Duration]| ms(lags[from..to].iter().copied().max());
         let sightings = sweeps[from..to].iter().flat_map(|sweep| sweep.nodes.iter().flatten());
         let spanning = &sweeps[from.saturating_sub(1)..to];
-        Moment {
+        SecondFigures {
             t_s,
             attributes_acked: second.done.attributes_acked,
             updates_acked: by_region(plan, |region| {
-                let waits = second.waits.get(&(Class::Update, region));
+                let waits = second.waits.get(&(LatencyClass::Update, region));
                 waits.map_or(0, |waits| waits.count() - waits.failed()) as f64
             }),
             commits: second.done.commits,
             reads_answered: second.reads_answered,
             failed: second.waits.values().map(|waits| waits.failed()).sum(),
-            cold_p50_ms: quantiles(Class::Cold, 0.5),
-            cold_p99_ms: quantiles(Class::Cold, 0.99),
-            cold_max_ms: quantiles(Class::Cold, 1.0),
-            hot_p99_ms: quantiles(Class::Hot, 0.99),
-            update_p50_ms: quantiles(Class::Update, 0.5),
-            update_p99_ms: quantiles(Class::Update, 0.99),
-            get_p99_ms: quantiles(Class::Get, 0.99),
+            cold_p50_ms: quantiles(LatencyClass::Cold, 0.5),
+            cold_p99_ms: quantiles(LatencyClass::Cold, 0.99),
+            cold_max_ms: quantiles(LatencyClass::Cold, 1.0),
+            hot_p99_ms: quantiles(LatencyClass::Hot, 0.99),
+            update_p50_ms: quantiles(LatencyClass::Update, 0.5),
+            update_p99_ms: quantiles(LatencyClass::Update, 0.99),
+            get_p99_ms: quantiles(LatencyClass::Get, 0.99),
             store_lag_ms: lags.iter().map(|(kind, lags)| (*kind, longest(lags))).collect(),
             backlog_entries: sightings.map(|node| node.backlog).max().unwrap_or(0),
             server_cores: nodes.clone().map(|node| cores(spanning, node)).sum(),
@@ -131,14 +134,17 @@ pub(super) fn moments(
     (0..plan.duration.as_secs_f64().ceil() as usize).map(moment).collect()
 }
 
-fn sightings(sweeps: &[Sweep], node: usize) -> impl Iterator<Item = &Sighting> + Clone {
+fn node_samples(
+    sweeps: &[ClusterSample],
+    node: usize,
+) -> impl Iterator<Item = &NodeSample> + Clone {
     sweeps.iter().filter_map(move |sweep| sweep.nodes[node].as_ref())
 }
 
 /// CPU time over wall time, from the first sweep to the last.
-pub(super) fn cores(sweeps: &[Sweep], node: usize) -> f64 {
+pub(super) fn cores(sweeps: &[ClusterSample], node: usize) -> f64 {
     // Sweeps overlap, so a node may answer them out of order.
-    let mut seen: Vec<&Sighting> = sightings(sweeps, node).collect();
+    let mut seen: Vec<&NodeSample> = node_samples(sweeps, node).collect();
     seen.sort_by_key(|sighting| sighting.at);
     let spent = seen.array_windows().map(|[earlier, later]| {
         let [earlier, later] = [earlier, later].map(|sighting| sighting.usage.cpu_seconds);
@@ -151,8 +157,8 @@ pub(super) fn cores(sweeps: &[Sweep], node: usize) -> f64 {
     }
 }
 
-fn peak_rss_mib(sweeps: &[Sweep], node: usize) -> f64 {
-    let bytes = sightings(sweeps, node).map(|sighting| sighting.usage.resident_bytes).max();
+fn peak_rss_mib(sweeps: &[ClusterSample], node: usize) -> f64 {
+    let bytes = node_samples(sweeps, node).map(|sighting| sighting.usage.resident_bytes).max();
     (bytes.unwrap_or(0) as f64 / MIB).round()
 }
 

@@ -2,7 +2,7 @@
 
 use std::fmt::{self, Display, Formatter};
 
-use super::{ByRegion, Hot, Report};
+use super::{BenchReport, ByRegion, HotFigures};
 
 /// A figure to one decimal place, or `never` if it is infinite.
 struct Figure(f64);
@@ -13,7 +13,7 @@ impl Display for Figure {
     }
 }
 
-impl Display for Report {
+impl Display for BenchReport {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
         self.write_rates(f)?;
         self.write_waits(f)?;
@@ -23,7 +23,7 @@ impl Display for Report {
     }
 }
 
-impl Report {
+impl BenchReport {
     fn write_rates(&self, f: &mut Formatter<'_>) -> fmt::Result {
         let Self { run, updates, transactions, generator, .. } = self;
         let (seconds, nodes) = (run.duration_s, self.nodes.len());
@@ -50,7 +50,8 @@ impl Report {
         let percent = |shares: &ByRegion| {
             list(run.regions.iter().map(|name| format!("{name} {:.1}%", 100.0 * shares[name])))
         };
-        let Hot { commits_per_s, commit_share, busiest_commit_share, .. } = &transactions.hot;
+        let HotFigures { commits_per_s, commit_share, busiest_commit_share, .. } =
+            &transactions.hot;
         writeln!(f, "hot commits   {commits_per_s:.0}/s: {}", percent(commit_share))?;
         writeln!(f, "ten busiest   {}", percent(busiest_commit_share))?;
         writeln!(f, "reads         {:.0}/s answered", self.reads.answered_per_s)?;

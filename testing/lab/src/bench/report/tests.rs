@@ -6,8 +6,8 @@ use meridian_server::Usage;
 use serde_json::{Value, json};
 
 use super::*;
-use crate::bench::monitor::Sighting;
-use crate::bench::tally::{Sample, Work};
+use crate::bench::monitor::NodeSample;
+use crate::bench::tally::{OperationSample, WorkCounts};
 use crate::bench::workload::{Scale, Workload};
 
 const SECONDS: u64 = 40;
@@ -18,25 +18,27 @@ fn ms(millis: u64) -> Duration {
 }
 
 /// A run in which position N is acked at N ms, and every node uses half a core.
-struct Story {
+struct MadeUpRun {
     cluster: Cluster,
     measured: Measured,
 }
 
-impl Story {
+impl MadeUpRun {
     /// `applied` says where a role is at a time in ms.
     fn new(applied: impl Fn(Peer, u64) -> u64) -> Self {
         let file = ClusterFile::example(ClusterId(1), &["east", "central", "west"], 3, 1);
         let cluster = Cluster::new(file).unwrap();
-        let sighting = |node, now| Sighting {
+        let sighting = |node, now| NodeSample {
             at: ms(now),
             usage: Usage { cpu_seconds: now as f64 / 2e3, resident_bytes: 1 << 20 },
-            well: true,
+            is_healthy: true,
             backlog: 0,
             positions: cluster.hosted_by(node).map(|it| (it, Position(applied(it, now)))).collect(),
         };
-        let sweep =
-            |now| Sweep { at: ms(now), nodes: (0..9).map(|n| Some(sighting(n, now))).collect() };
+        let sweep = |now| ClusterSample {
+            at: ms(now),
+            nodes: (0..9).map(|n| Some(sighting(n, now))).collect(),
+        };
         let measured = Measured {
             acks: (1..=SECONDS * 1_000).map(|n| (ms(n), Position(n))).collect(),
             sweeps: (0..SECONDS * 1_000).step_by(97).map(sweep).collect(),
@@ -47,19 +49,19 @@ impl Story {
 
     /// A wait of `None` is a failure.
     fn cold(&mut self, region: usize, due_ms: u64, wait_ms: Option<u64>, late_ms: u64) {
-        self.measured.tally.record(&Sample {
-            class: Class::Cold,
+        self.measured.tally.record(&OperationSample {
+            class: LatencyClass::Cold,
             region,
             due: ms(due_ms),
             late: ms(late_ms),
             ended: ms(due_ms + wait_ms.unwrap_or(5_000)),
             failure: wait_ms.is_none().then_some("refused"),
-            work: Work::default(),
+            work: WorkCounts::default(),
         });
     }
 
     fn cut_west(&mut self, from_ms: u64, to_ms: u64) {
-        self.measured.episodes.push(Episode {
+        self.measured.episodes.push(FaultEpisode {
             kind: FaultKind::Cut,
             target: "west".into(),
             span: ms(from_ms)..ms(to_ms),
@@ -73,13 +75,13 @@ impl Story {
     fn report(self) -> Value {
         let workload = Workload::parse(include_str!("../../../../workloads/peak.toml")).unwrap();
         let scale = Scale { load: 0.01, data: None, duration_s: Some(SECONDS as f64) };
-        let plan = Plan::new(workload, scale).unwrap();
-        json!(Report::new(
+        let plan = RunPlan::new(workload, scale).unwrap();
+        json!(BenchReport::new(
             &plan,
             &self.cluster,
             self.measured,
             Default::default(),
-            meridian_checker::Sample::ALL
+            meridian_checker::EntitySample::ALL
         ))
     }
 }
@@ -91,7 +93,7 @@ fn assert_near(found: &Value, expected: f64, within: f64) {
 
 #[test]
 fn every_key_that_outside_tools_read_is_there() {
-    let mut story = Story::new(|_, now| now);
+    let mut story = MadeUpRun::new(|_, now| now);
     story.cut_west(1_000, 2_000);
     let report = story.report();
     let keys = "answers_checked server_cores updates/offered_per_s updates/acked_per_s \
@@ -111,7 +113,7 @@ fn every_key_that_outside_tools_read_is_there() {
 
 #[test]
 fn visibility_is_that_of_the_slowest_region_however_the_store_applies() {
-    let report = Story::new(|peer, now| match peer {
+    let report = MadeUpRun::new(|peer, now| match peer {
         Peer::Store { kind: StoreKind::Kv, region: WEST, .. } => now.saturating_sub(30),
         // Wiped for a second. What it had already shown does not count as unseen.
         Peer::Store { kind: StoreKind::Stream, .. } if now / 1_000 == 30 => 0,
@@ -128,7 +130,7 @@ fn visibility_is_that_of_the_slowest_region_however_the_store_applies() {
 
 #[test]
 fn a_cut_is_charged_with_the_other_regions_stalls_until_it_has_caught_up() {
-    let mut story = Story::new(|peer, now| match now {
+    let mut story = MadeUpRun::new(|peer, now| match now {
         10_000..23_000 if peer.region() == WEST => 10_000,
         _ => now,
     });
@@ -151,17 +153,17 @@ fn a_cut_is_charged_with_the_other_regions_stalls_until_it_has_caught_up() {
 
 #[test]
 fn a_run_of_lost_races_is_told_apart_from_a_stall() {
-    let mut story = Story::new(|_, now| now);
+    let mut story = MadeUpRun::new(|_, now| now);
     story.cut_west(10_000, 20_000);
     story.cold(0, 15_000, Some(300), 0);
-    story.measured.tally.record(&Sample {
-        class: Class::Cold,
+    story.measured.tally.record(&OperationSample {
+        class: LatencyClass::Cold,
         region: 0,
         due: ms(15_000),
         late: ms(0),
         ended: ms(19_000),
         failure: None,
-        work: Work { rejections: 40, ..Work::default() },
+        work: WorkCounts { rejections: 40, ..WorkCounts::default() },
     });
     let fault = &story.report()["faults"][0];
     assert_near(&fault["longest_stall_ms"], 4_000.0, 40.0);
@@ -170,7 +172,7 @@ fn a_run_of_lost_races_is_told_apart_from_a_stall() {
 
 #[test]
 fn a_failure_outside_the_cut_is_an_infinite_stall() {
-    let mut story = Story::new(|peer, now| if peer.region() == WEST { 0 } else { now });
+    let mut story = MadeUpRun::new(|peer, now| if peer.region() == WEST { 0 } else { now });
     story.cut_west(10_000, 20_000);
     story.cold(1, 15_000, None, 0);
     let fault = &story.report()["faults"][0];
@@ -180,7 +182,7 @@ fn a_failure_outside_the_cut_is_an_infinite_stall() {
 #[test]
 fn it_says_so_when_the_generator_was_late() {
     for (late_ms, kept_up) in [(1, true), (50, false)] {
-        let mut story = Story::new(|_, now| now);
+        let mut story = MadeUpRun::new(|_, now| now);
         story.cold(0, 0, Some(100), late_ms);
         let report = story.report();
         assert_eq!(report["generator"]["kept_up"], kept_up);

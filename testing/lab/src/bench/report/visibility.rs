@@ -11,12 +11,12 @@ use std::time::Duration;
 
 use meridian_model::{Cluster, Peer, Position, StoreKind};
 
-use crate::bench::monitor::Sweep;
+use crate::bench::monitor::ClusterSample;
 
 /// When each position was first passed by an ack. Times and positions both rise.
-pub(super) struct Acks(Vec<(Duration, Position)>);
+pub(super) struct AckTimes(Vec<(Duration, Position)>);
 
-impl Acks {
+impl AckTimes {
     pub(super) fn new(mut acks: Vec<(Duration, Position)>) -> Self {
         acks.sort_unstable();
         acks.dedup_by(|later, earlier| later.1 <= earlier.1);
@@ -34,14 +34,14 @@ impl Acks {
 pub(super) fn lags(
     cluster: &Cluster,
     kind: StoreKind,
-    sweeps: &[Sweep],
-    acks: &Acks,
+    sweeps: &[ClusterSample],
+    acks: &AckTimes,
 ) -> Vec<Duration> {
     let shards =
         |region| cluster.shards(kind).map(move |shard| cluster.copies(region, kind, shard));
     let shards: Vec<Vec<Peer>> = cluster.regions().flat_map(shards).collect();
     let mut seen: BTreeMap<Peer, (Position, Duration)> = BTreeMap::new();
-    let lag = |sweep: &Sweep| {
+    let lag = |sweep: &ClusterSample| {
         for node in sweep.nodes.iter().flatten() {
             for (peer, position) in &node.positions {
                 let (furthest, when) = seen.entry(*peer).or_default();

@@ -1,6 +1,6 @@
 //! A workload file as it is written. `testing/workloads/peak.toml` explains every key.
 //!
-//! Its figures are full scale; a [`Plan`] is what one run offers.
+//! Its figures are full scale; a [`RunPlan`] is what one run offers.
 
 mod plan;
 
@@ -8,11 +8,11 @@ use anyhow::{Result, ensure};
 use meridian_freight::Recipe;
 use meridian_model::api::Ack;
 use meridian_model::limits;
-use meridian_planner::Load;
-pub use plan::{Plan, Scale};
+use meridian_planner::ExpectedLoad;
+pub use plan::{RunPlan, Scale};
 use serde::Deserialize;
 
-use crate::local::{FaultKind, Lever};
+use crate::local::{FaultKind, FaultSpec};
 
 /// The longest time that any key may give: a month.
 const MOST_SECONDS: f64 = 30.0 * 86_400.0;
@@ -22,20 +22,20 @@ const MOST_SECONDS: f64 = 30.0 * 86_400.0;
 pub struct Workload {
     pub seed: u64,
     pub duration_s: f64,
-    pub data: Data,
-    pub regions: Regions,
-    pub updates: Updates,
-    pub transactions: Transactions,
-    pub reads: Reads,
+    pub data: DataSpec,
+    pub regions: RegionsSpec,
+    pub updates: UpdatesSpec,
+    pub transactions: TransactionsSpec,
+    pub reads: ReadsSpec,
     #[serde(default)]
     pub bursts: Vec<Burst>,
     #[serde(default)]
-    pub faults: Vec<Fault>,
+    pub faults: Vec<ScheduledFault>,
 }
 
 #[derive(Clone, Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
-pub struct Data {
+pub struct DataSpec {
     pub shipments: u64,
     pub containers: u64,
     pub attributes: u16,
@@ -44,7 +44,7 @@ pub struct Data {
 
 #[derive(Clone, Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
-pub struct Regions {
+pub struct RegionsSpec {
     pub names: Vec<String>,
     pub share: Vec<f64>,
     /// First-second, first-third, second-third.
@@ -53,7 +53,7 @@ pub struct Regions {
 
 #[derive(Clone, Copy, Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
-pub struct Updates {
+pub struct UpdatesSpec {
     pub attributes_per_s: f64,
     pub attributes_per_write: (usize, usize),
     pub clients: u64,
@@ -70,7 +70,7 @@ fn one() -> usize {
 
 #[derive(Clone, Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
-pub struct Transactions {
+pub struct TransactionsSpec {
     pub per_s: f64,
     pub clients: u64,
     pub entities: (usize, usize),
@@ -97,7 +97,7 @@ fn default_deadline_ms() -> f64 {
 
 #[derive(Clone, Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
-pub struct Reads {
+pub struct ReadsSpec {
     pub gets_per_s: f64,
     pub searches_per_s: f64,
     pub histories_per_s: f64,
@@ -118,7 +118,7 @@ pub struct Burst {
 
 #[derive(Clone, Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
-pub struct Fault {
+pub struct ScheduledFault {
     pub at_s: f64,
     pub for_s: f64,
     pub kind: FaultKind,
@@ -126,9 +126,9 @@ pub struct Fault {
     pub ms: Option<u32>,
 }
 
-impl Fault {
-    pub fn lever(&self) -> Lever {
-        Lever { kind: self.kind, target: self.target.clone(), ms: self.ms }
+impl ScheduledFault {
+    pub fn fault_spec(&self) -> FaultSpec {
+        FaultSpec { kind: self.kind, target: self.target.clone(), ms: self.ms }
     }
 }
 
@@ -146,10 +146,10 @@ impl Workload {
     }
 
     /// For the planner, with every rate multiplied by `burst`.
-    pub fn load(&self, burst: f64) -> Load {
+    pub fn load(&self, burst: f64) -> ExpectedLoad {
         let Self { data, regions, updates, transactions, reads, .. } = self;
         let mean = |(least, most): (usize, usize)| (least + most) as f64 / 2.0;
-        Load {
+        ExpectedLoad {
             attributes: updates.attributes_per_s * burst,
             attributes_per_write: mean(updates.attributes_per_write),
             transactions: transactions.per_s * burst,
@@ -164,7 +164,7 @@ impl Workload {
             entities: (data.shipments + data.containers) as f64,
             attributes_per_entity: data.attributes.into(),
             value_bytes: f64::from(data.value_bytes.0 + data.value_bytes.1) / 2.0,
-            ..Load::PEAK
+            ..ExpectedLoad::PEAK
         }
     }
 
@@ -203,7 +203,7 @@ impl Workload {
     }
 
     fn check_shape(&self) -> Result<()> {
-        let Regions { names, share, round_trip_ms } = &self.regions;
+        let RegionsSpec { names, share, round_trip_ms } = &self.regions;
         let pairs = names.len() * names.len().saturating_sub(1) / 2;
         ensure!([1, 3, 5].contains(&names.len()), "regions.names must list 1, 3 or 5 regions");
         ensure!(share.len() == names.len(), "regions.share needs a figure for each region");
@@ -232,7 +232,7 @@ impl Workload {
     }
 
     fn recipe(&self, shipments: u64, containers: u64) -> Recipe {
-        let Data { attributes, value_bytes, .. } = self.data;
+        let DataSpec { attributes, value_bytes, .. } = self.data;
         Recipe { seed: self.seed, shipments, containers, attributes, value_bytes }
     }
 }
@@ -244,6 +244,6 @@ mod tests {
     #[test]
     fn the_planners_peak_is_the_workload_files() {
         let peak = Workload::parse(include_str!("../../../../workloads/peak.toml")).unwrap();
-        assert_eq!(Load { busiest_share: 0.0, ..peak.load(1.0) }, Load::PEAK);
+        assert_eq!(ExpectedLoad { busiest_share: 0.0, ..peak.load(1.0) }, ExpectedLoad::PEAK);
     }
 }

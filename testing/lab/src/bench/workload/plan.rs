@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use meridian_freight::{Freight, Kind};
-use meridian_planner::Load;
+use meridian_freight::{EntityKind, Freight};
+use meridian_planner::ExpectedLoad;
 
-use super::{Fault, MOST_SECONDS, Workload};
+use super::{MOST_SECONDS, ScheduledFault, Workload};
 use crate::bench::schedule::Operation;
 
 #[derive(Clone, Copy, Debug)]
@@ -18,7 +18,7 @@ pub struct Scale {
 }
 
 #[derive(Clone, Debug)]
-pub struct Plan {
+pub struct RunPlan {
     /// The times, sizes, shares and ranges, which are not scaled.
     pub workload: Workload,
     pub scale: f64,
@@ -37,7 +37,7 @@ pub struct Plan {
     rates: [f64; Operation::ALL.len()],
 }
 
-impl Plan {
+impl RunPlan {
     pub fn new(workload: Workload, scale: Scale) -> Result<Self> {
         let (load, data) = (scale.load, scale.data.unwrap_or(scale.load));
         let seconds = scale.duration_s.unwrap_or(workload.duration_s);
@@ -74,8 +74,8 @@ impl Plan {
             duration: Duration::from_secs_f64(seconds),
             freight,
             hot_containers,
-            depots: deal(count(updates.clients, load), &shares),
-            dispatchers: deal(count(transactions.clients, load), &shares),
+            depots: apportion(count(updates.clients, load), &shares),
+            dispatchers: apportion(count(transactions.clients, load), &shares),
             subscribers: match count(reads.subscribers, load) {
                 0 => 0,
                 some => some.max(shares.len() as u64),
@@ -92,9 +92,9 @@ impl Plan {
     }
 
     /// For the planner, outside any burst.
-    pub fn load(&self) -> Load {
+    pub fn load(&self) -> ExpectedLoad {
         let whole = self.workload.load(1.0);
-        Load {
+        ExpectedLoad {
             transactions: self.rate(Operation::Cold) + self.rate(Operation::Hot),
             entities: whole.entities * self.data_scale,
             ..whole.scaled(self.scale)
@@ -118,7 +118,7 @@ impl Plan {
     }
 
     /// Those that start before the load ends.
-    pub fn faults(&self) -> impl Iterator<Item = &Fault> {
+    pub fn faults(&self) -> impl Iterator<Item = &ScheduledFault> {
         self.workload.faults.iter().filter(|fault| fault.at_s < self.duration.as_secs_f64())
     }
 
@@ -156,7 +156,7 @@ impl Plan {
     pub fn container(&self, at: Duration, nth: u64) -> u64 {
         let every = self.workload.transactions.hot_moves_every_s;
         let moves = if every > 0.0 { (at.as_secs_f64() / every) as u128 } else { 0 };
-        let containers = u128::from(self.freight.count(Kind::Container));
+        let containers = u128::from(self.freight.count(EntityKind::Container));
         ((moves % containers * u128::from(self.hot_containers) + u128::from(nth)) % containers)
             as u64
     }
@@ -172,7 +172,7 @@ fn count(figure: u64, scale: f64) -> u64 {
 }
 
 /// Shares clients out among the regions, with at least one in each.
-fn deal(clients: u64, shares: &[f64]) -> Vec<u64> {
+fn apportion(clients: u64, shares: &[f64]) -> Vec<u64> {
     let (mut covered, mut dealt) = (0.0, 0);
     let hand = |share: &f64| {
         covered += share;
@@ -191,5 +191,5 @@ fn attributes_per_write(workload: &Workload, freight: &Freight) -> f64 {
         total as f64 / (most - least + 1) as f64
     };
     let hot = workload.updates.on_hot_containers;
-    hot * mean(Kind::Container) + (1.0 - hot) * mean(Kind::Shipment)
+    hot * mean(EntityKind::Container) + (1.0 - hot) * mean(EntityKind::Shipment)
 }

@@ -17,7 +17,7 @@ use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
-use meridian_server::Pace;
+use meridian_server::WakeCoalescer;
 use mio::net::{TcpListener, TcpStream};
 use mio::{Events, Interest, Poll, Token, Waker};
 use rustix::event::{PollFd, PollFlags, Timespec};
@@ -32,43 +32,43 @@ const ROUND: Duration = Duration::from_micros(300);
 
 /// The way from one node to the node behind a relay.
 #[derive(Debug, Default)]
-pub(crate) struct Route {
+pub(crate) struct RelayRoute {
     /// When no fault has changed it.
     pub(crate) round_trip: Duration,
-    /// Of each [`Way`] now, in microseconds.
+    /// Of each [`Direction`] now, in microseconds.
     delays: [AtomicU64; 2],
-    /// How many faults are cutting each [`Way`] now.
+    /// How many faults are cutting each [`Direction`] now.
     cuts: [AtomicU32; 2],
 }
 
 /// Nodes send both ways on a connection, whichever of them dialled.
 #[derive(Clone, Copy, Debug)]
-pub(crate) enum Way {
+pub(crate) enum Direction {
     FromDialler,
     ToDialler,
 }
 
-impl Way {
+impl Direction {
     const BOTH: [Self; 2] = [Self::FromDialler, Self::ToDialler];
 }
 
-impl Route {
+impl RelayRoute {
     pub(crate) fn new(round_trip: Duration) -> Arc<Self> {
         let route = Self { round_trip, ..Self::default() };
-        Way::BOTH.into_iter().for_each(|way| route.set_delay(way, round_trip / 2));
+        Direction::BOTH.into_iter().for_each(|way| route.set_delay(way, round_trip / 2));
         Arc::new(route)
     }
 
     /// Bytes that are on their way keep their delay, and are not overtaken.
-    pub(crate) fn set_delay(&self, way: Way, delay: Duration) {
+    pub(crate) fn set_delay(&self, way: Direction, delay: Duration) {
         self.delays[way as usize].store(delay.as_micros() as u64, Ordering::Relaxed);
     }
 
-    pub(crate) fn cut(&self, way: Way) {
+    pub(crate) fn cut(&self, way: Direction) {
         self.cuts[way as usize].fetch_add(1, Ordering::Relaxed);
     }
 
-    pub(crate) fn mend(&self, way: Way) {
+    pub(crate) fn heal(&self, way: Direction) {
         self.cuts[way as usize].fetch_sub(1, Ordering::Relaxed);
     }
 
@@ -83,19 +83,19 @@ impl Route {
 }
 
 /// By the name of the node that dials.
-pub(crate) type Routes = BTreeMap<String, Arc<Route>>;
+pub(crate) type RelayRoutes = BTreeMap<String, Arc<RelayRoute>>;
 
 /// It runs on a thread of its own until it is dropped.
-pub(crate) struct Relay {
+pub(crate) struct WanRelay {
     pub(crate) address: SocketAddr,
-    pub(crate) routes: Routes,
+    pub(crate) routes: RelayRoutes,
     stop: Arc<AtomicBool>,
     waker: Waker,
     thread: Option<JoinHandle<()>>,
 }
 
-impl Relay {
-    pub(crate) fn start(node: SocketAddr, routes: Routes) -> io::Result<Self> {
+impl WanRelay {
+    pub(crate) fn start(node: SocketAddr, routes: RelayRoutes) -> io::Result<Self> {
         let mut listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0).into())?;
         let address = listener.local_addr()?;
         let poll = Poll::new()?;
@@ -119,7 +119,7 @@ impl Relay {
     }
 }
 
-impl Drop for Relay {
+impl Drop for WanRelay {
     fn drop(&mut self) {
         self.stop.store(true, Ordering::SeqCst);
         if let (Ok(()), Some(thread)) = (self.waker.wake(), self.thread.take()) {
@@ -130,7 +130,7 @@ impl Drop for Relay {
 
 struct Pump {
     node: SocketAddr,
-    routes: Routes,
+    routes: RelayRoutes,
     listener: TcpListener,
     poll: Poll,
     /// The two ends of pipe `n` have the tokens `2n` and `2n + 1`.
@@ -144,11 +144,11 @@ struct Pump {
 impl Pump {
     fn run(mut self, stop: &AtomicBool) {
         let mut events = Events::with_capacity(256);
-        let mut pace = Pace::new(ROUND);
+        let mut interval = WakeCoalescer::new(ROUND);
         while !stop.load(Ordering::SeqCst) {
-            pace.before_waiting();
+            interval.before_waiting();
             self.wait(&mut events);
-            pace.after_waiting();
+            interval.after_waiting();
             for event in &events {
                 match event.token() {
                     LISTENER => self.accept(),
@@ -172,7 +172,7 @@ impl Pump {
     /// Waiting in `Poll` rounds up to a whole millisecond, so a timed wait is made *on* it instead.
     fn wait(&mut self, events: &mut Events) {
         events.clear();
-        let mut patience = None;
+        let mut timeout = None;
         if let Some((at, _)) = self.alarms.first() {
             let left = Timespec::try_from(at.saturating_duration_since(Instant::now())).ok();
             let queue = self.poll.registry().as_fd();
@@ -181,10 +181,10 @@ impl Pump {
             {
                 return;
             }
-            patience = Some(Duration::ZERO);
+            timeout = Some(Duration::ZERO);
         }
         // The only error to be had is an interruption, and the caller comes straight back.
-        let _ = self.poll.poll(events, patience);
+        let _ = self.poll.poll(events, timeout);
     }
 
     fn accept(&mut self) {

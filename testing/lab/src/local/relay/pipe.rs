@@ -10,7 +10,7 @@ use meridian_server::Hello;
 use mio::event::Event;
 use mio::net::TcpStream;
 
-use super::{Route, Routes};
+use super::{RelayRoute, RelayRoutes};
 
 /// In flight each way; past it the sender is held back. It allows 500 MB/s at 60 ms.
 const FLIGHT_BYTES: usize = 32 << 20;
@@ -21,9 +21,9 @@ const DIALLER: usize = 0;
 pub(super) struct Closed;
 
 pub(super) struct Pipe {
-    ends: [End; 2],
+    ends: [PipeEnd; 2],
     /// Unknown until the dialler's hello has arrived.
-    route: Option<Arc<Route>>,
+    route: Option<Arc<RelayRoute>>,
     hello: Vec<u8>,
     /// Nothing sets out before this.
     connected: Instant,
@@ -31,7 +31,7 @@ pub(super) struct Pipe {
     broken: [bool; 2],
 }
 
-struct End {
+struct PipeEnd {
     /// The node is dialled only when the first bytes are due there, as it would hear of nothing sooner.
     socket: Option<TcpStream>,
     readable: bool,
@@ -47,7 +47,7 @@ struct End {
 
 impl Pipe {
     pub(super) fn new(dialler: TcpStream) -> Self {
-        let ends = [Some(dialler), None].map(|socket| End {
+        let ends = [Some(dialler), None].map(|socket| PipeEnd {
             socket,
             readable: false,
             writable: false,
@@ -69,7 +69,7 @@ impl Pipe {
     /// Moves whatever can move, and says when to call again if no socket stirs first.
     pub(super) fn serve(
         &mut self,
-        routes: &Routes,
+        routes: &RelayRoutes,
         scratch: &mut [u8],
         dial: impl FnOnce() -> io::Result<TcpStream>,
     ) -> Result<Option<Instant>, Closed> {
@@ -86,7 +86,7 @@ impl Pipe {
         // A dialler that has been cut off does not even learn that the other end has died.
         let silent =
             self.broken.contains(&true) || self.route.as_ref().is_some_and(|route| route.is_cut(1));
-        let finished = |end: &End| end.drained && end.flight.is_empty();
+        let finished = |end: &PipeEnd| end.drained && end.flight.is_empty();
         if finished(&self.ends[DIALLER]) || (finished(&self.ends[1]) && !silent) {
             return Err(Closed);
         }
@@ -96,7 +96,12 @@ impl Pipe {
         Ok(sides.filter_map(|side| Some(self.ends[side].flight.front()?.0)).min())
     }
 
-    fn take(&mut self, side: usize, routes: &Routes, scratch: &mut [u8]) -> Result<(), Closed> {
+    fn take(
+        &mut self,
+        side: usize,
+        routes: &RelayRoutes,
+        scratch: &mut [u8],
+    ) -> Result<(), Closed> {
         loop {
             let end = &mut self.ends[side];
             if !end.readable || end.drained || end.flight_bytes >= FLIGHT_BYTES {
@@ -115,7 +120,7 @@ impl Pipe {
         }
     }
 
-    fn launch(&mut self, side: usize, bytes: &[u8], routes: &Routes) -> Result<(), Closed> {
+    fn launch(&mut self, side: usize, bytes: &[u8], routes: &RelayRoutes) -> Result<(), Closed> {
         let Some(route) = &self.route else {
             self.hello.extend_from_slice(bytes);
             let Some(hello) = Hello::peek(&self.hello) else {
@@ -158,7 +163,7 @@ impl Pipe {
     }
 }
 
-impl End {
+impl PipeEnd {
     fn socket(&self) -> &TcpStream {
         self.socket.as_ref().expect("it is neither readable nor writable until it has one")
     }

@@ -8,7 +8,7 @@ use super::*;
 const ROUND_TRIP: Duration = Duration::from_millis(20);
 
 /// A relay in front of a node that sends back whatever it is sent.
-fn relay_to_echo() -> Relay {
+fn relay_to_echo() -> WanRelay {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let address = listener.local_addr().unwrap();
     thread::spawn(move || {
@@ -17,11 +17,11 @@ fn relay_to_echo() -> Relay {
             thread::spawn(move || io::copy(&mut &stream, &mut &stream));
         }
     });
-    let routes = ["east", "west"].map(|name| (name.to_owned(), Route::new(ROUND_TRIP)));
-    Relay::start(address, routes.into()).unwrap()
+    let routes = ["east", "west"].map(|name| (name.to_owned(), RelayRoute::new(ROUND_TRIP)));
+    WanRelay::start(address, routes.into()).unwrap()
 }
 
-fn dial(relay: &Relay, from: &str) -> io::Result<TcpStream> {
+fn dial(relay: &WanRelay, from: &str) -> io::Result<TcpStream> {
     let mut stream = TcpStream::connect(relay.address)?;
     stream.set_nodelay(true)?;
     echo(&mut stream, &Hello { from: from.into(), ..Hello::default() }.to_bytes())?;
@@ -53,7 +53,7 @@ fn a_connection_takes_a_round_trip_to_open_and_then_follows_its_routes_delay() {
     let (relay, started) = (relay_to_echo(), Instant::now());
     let mut stream = dial(&relay, "east").unwrap();
     assert!(started.elapsed() >= 2 * ROUND_TRIP);
-    relay.routes["east"].set_delay(Way::ToDialler, 5 * ROUND_TRIP);
+    relay.routes["east"].set_delay(Direction::ToDialler, 5 * ROUND_TRIP);
     let started = Instant::now();
     echo(&mut stream, b"ping").unwrap();
     assert!(started.elapsed() >= 5 * ROUND_TRIP);
@@ -80,12 +80,12 @@ fn a_cut_is_silence_for_one_dialler_until_it_dials_again() {
     let silent = |result: io::Result<()>| result.unwrap_err().kind() == ErrorKind::WouldBlock;
     let (mut east, mut west) = (dial(&relay, "east").unwrap(), dial(&relay, "west").unwrap());
 
-    Way::BOTH.into_iter().for_each(|way| relay.routes["east"].cut(way));
+    Direction::BOTH.into_iter().for_each(|way| relay.routes["east"].cut(way));
     assert!(silent(echo(&mut east, b"lost")));
     assert!(silent(dial(&relay, "east").map(drop)));
     echo(&mut west, b"heard").unwrap();
 
-    Way::BOTH.into_iter().for_each(|way| relay.routes["east"].mend(way));
+    Direction::BOTH.into_iter().for_each(|way| relay.routes["east"].heal(way));
     assert!(silent(echo(&mut east, b"after a gap")));
     dial(&relay, "east").unwrap();
 }
@@ -93,6 +93,7 @@ fn a_cut_is_silence_for_one_dialler_until_it_dials_again() {
 #[test]
 fn a_dead_node_closes_the_connection() {
     let nobody = crate::local::port::Port::reserve("").unwrap();
-    let relay = Relay::start(nobody.address, [("east".into(), Route::new(ROUND_TRIP))].into());
+    let relay =
+        WanRelay::start(nobody.address, [("east".into(), RelayRoute::new(ROUND_TRIP))].into());
     assert_ne!(dial(&relay.unwrap(), "east").unwrap_err().kind(), ErrorKind::WouldBlock);
 }

@@ -11,7 +11,9 @@ use rand::{RngExt, SeedableRng};
 use rand_pcg::Pcg64Mcg;
 
 use super::DiskEngine;
-use crate::engine::{Engine, EngineTuning, Fate, MemoryDisk, MemoryEngine, Row, Rows, Sweep};
+use crate::engine::{
+    CompactionFilter, Engine, EngineTuning, FilterDecision, MemoryDisk, MemoryEngine, Row, Rows,
+};
 
 const KEYS: u32 = 400;
 
@@ -20,8 +22,8 @@ fn all(rows: Rows) -> Vec<Row> {
 }
 
 /// Low keys are hot, and some share a long prefix or end in zeros. Even keys have versions; odd ones are overwritten and deleted.
-fn any_key(dice: &mut Pcg64Mcg) -> (Vec<u8>, bool) {
-    let number = dice.random_range(0..KEYS) >> dice.random_range(0..8);
+fn any_key(rng: &mut Pcg64Mcg) -> (Vec<u8>, bool) {
+    let number = rng.random_range(0..KEYS) >> rng.random_range(0..8);
     let prefix = ["", "k", "twenty-two bytes long.", "longer than what a sort keeps at hand"];
     let (prefix, zeros) = (prefix[number as usize / 6 % 4], "\0".repeat(number as usize / 2 % 3));
     let key = format!("{prefix}{}{zeros}", number / 24 * 2 + number % 2);
@@ -38,13 +40,13 @@ fn versions(engine: &dyn Engine, key: &[u8], at: Position) -> Vec<(Position, Vec
     found
 }
 
-fn write_some(engines: [&dyn Engine; 2], dice: &mut Pcg64Mcg, now: &mut Position) {
-    for _ in 0..dice.random_range(0..300) {
-        *now += dice.random_range(0..2);
-        let (key, has_versions) = any_key(dice);
-        let length = dice.random_range(0..6_000) >> dice.random_range(0..16);
+fn write_some(engines: [&dyn Engine; 2], rng: &mut Pcg64Mcg, now: &mut Position) {
+    for _ in 0..rng.random_range(0..300) {
+        *now += rng.random_range(0..2);
+        let (key, has_versions) = any_key(rng);
+        let length = rng.random_range(0..6_000) >> rng.random_range(0..16);
         let value: Vec<u8> =
-            (0..length).map(|nth| if nth % 64 < 32 { dice.random() } else { 0 }).collect();
+            (0..length).map(|nth| if nth % 64 < 32 { rng.random() } else { 0 }).collect();
         for engine in engines {
             match (has_versions, length % 3) {
                 (true, _) => engine.put_version(&key, *now, &value),
@@ -55,12 +57,12 @@ fn write_some(engines: [&dyn Engine; 2], dice: &mut Pcg64Mcg, now: &mut Position
     }
 }
 
-fn compare(disk: &dyn Engine, twin: &dyn Engine, dice: &mut Pcg64Mcg, now: Position) {
+fn compare(disk: &dyn Engine, twin: &dyn Engine, rng: &mut Pcg64Mcg, now: Position) {
     for _ in 0..20 {
-        let (key, at) = (any_key(dice).0, Position(dice.random_range(0..=now.0)));
+        let (key, at) = (any_key(rng).0, Position(rng.random_range(0..=now.0)));
         assert!(versions(disk, &key, at) == versions(twin, &key, at), "{key:?} at {at}");
     }
-    let (start, end) = (any_key(dice).0, any_key(dice).0);
+    let (start, end) = (any_key(rng).0, any_key(rng).0);
     assert!(all(disk.range(&start, &end)) == all(twin.range(&start, &end)));
 }
 
@@ -68,19 +70,19 @@ fn compare(disk: &dyn Engine, twin: &dyn Engine, dice: &mut Pcg64Mcg, now: Posit
 #[test]
 fn it_agrees_with_its_twin_through_saves_merges_and_crashes() {
     for seed in 0..2 {
-        let (folder, platter) = (tempfile::tempdir().unwrap(), MemoryDisk::default());
-        let (dice, mut now) = (&mut Pcg64Mcg::seed_from_u64(seed), Position::ZERO);
+        let (folder, sim_volume) = (tempfile::tempdir().unwrap(), MemoryDisk::default());
+        let (rng, mut now) = (&mut Pcg64Mcg::seed_from_u64(seed), Position::ZERO);
         let tuning = EngineTuning::tiny();
         for _ in 0..8 {
             let disk = DiskEngine::open(folder.path(), &tuning).unwrap();
-            let twin = MemoryEngine::open(&platter);
-            assert_eq!(disk.recovered_note(), twin.recovered_note());
+            let twin = MemoryEngine::open(&sim_volume);
+            assert_eq!(disk.recovered_metadata(), twin.recovered_metadata());
             let engines: [&dyn Engine; 2] = [&disk, &twin];
-            write_some(engines, dice, &mut now);
+            write_some(engines, rng, &mut now);
             let (early, expected) = (disk.snapshot(), all(twin.snapshot()));
             for _ in 0..12 {
-                write_some(engines, dice, &mut now);
-                let (note, action) = (now.0.to_le_bytes(), dice.random_range(0..40));
+                write_some(engines, rng, &mut now);
+                let (note, action) = (now.0.to_le_bytes(), rng.random_range(0..40));
                 for engine in engines {
                     match action {
                         0 => engine.clear(&note).unwrap(),
@@ -92,7 +94,7 @@ fn it_agrees_with_its_twin_through_saves_merges_and_crashes() {
                         }
                     }
                 }
-                compare(&disk, &twin, dice, now);
+                compare(&disk, &twin, rng, now);
             }
             assert!(all(early) == expected, "a range does not change");
         }
@@ -103,14 +105,14 @@ fn it_agrees_with_its_twin_through_saves_merges_and_crashes() {
 fn loads_that_split_a_key_make_one_run_and_an_overwriting_load_makes_another() {
     let (folder, twin) = (tempfile::tempdir().unwrap(), MemoryEngine::open(&MemoryDisk::default()));
     let other = MemoryEngine::open(&MemoryDisk::default());
-    let (dice, mut now) = (&mut Pcg64Mcg::seed_from_u64(1), Position::ZERO);
-    (0..10).for_each(|_| write_some([&twin, &other], dice, &mut now));
+    let (rng, mut now) = (&mut Pcg64Mcg::seed_from_u64(1), Position::ZERO);
+    (0..10).for_each(|_| write_some([&twin, &other], rng, &mut now));
     let (disk, rows) =
         (DiskEngine::open(folder.path(), &EngineTuning::tiny()).unwrap(), twin.snapshot());
     let rows = all(rows);
     rows.chunks(50).for_each(|some| disk.load(&mut some.iter().cloned()).unwrap());
-    assert_eq!(disk.shared.shape().runs.len(), 1);
-    compare(&disk, &twin, dice, now);
+    assert_eq!(disk.shared.version().runs.len(), 1);
+    compare(&disk, &twin, rng, now);
 
     let again = Row { value: "again".into(), ..rows[rows.len() - 1].clone() };
     disk.load(&mut [again.clone()].into_iter()).unwrap();
@@ -120,20 +122,20 @@ fn loads_that_split_a_key_make_one_run_and_an_overwriting_load_makes_another() {
 #[test]
 fn saves_wait_for_a_slow_compactor_rather_than_fill_the_disk() {
     struct Slow;
-    impl Sweep for Slow {
-        fn fate(&mut self, _: &[u8], _: Position, _: &[u8]) -> Fate {
+    impl CompactionFilter for Slow {
+        fn decide(&mut self, _: &[u8], _: Position, _: &[u8]) -> FilterDecision {
             std::thread::sleep(Duration::from_millis(20));
-            Fate::Keep
+            FilterDecision::Keep
         }
     }
     let folder = tempfile::tempdir().unwrap();
     let disk = DiskEngine::open(folder.path(), &EngineTuning::tiny()).unwrap();
-    disk.sweep_with(Arc::new(|_| Box::new(Slow)));
+    disk.set_compaction_filter(Arc::new(|_| Box::new(Slow)));
     for _ in 0..20 {
         (0..10).for_each(|key| disk.put(&[key], &[7; 2_000]));
         disk.seal(&[]);
         disk.save().unwrap();
-        assert!(disk.shared.shape().runs.values().map(|run| run.bytes()).sum::<u64>() < 130_000);
+        assert!(disk.shared.version().runs.values().map(|run| run.bytes()).sum::<u64>() < 130_000);
     }
 }
 
@@ -146,11 +148,13 @@ fn runs_stay_few_and_dead_rows_and_files_go() {
         disk.seal(&[]);
         disk.save().unwrap();
         disk.shared.compactor.wait_until(|| false).unwrap();
-        assert!(disk.shared.shape().runs.len() <= 8);
+        assert!(disk.shared.version().runs.len() <= 8);
     }
     let listed = super::lock(&disk.shared.saved).manifest.table_numbers().len();
-    assert_eq!(std::fs::read_dir(&disk.shared.shelf.folder).unwrap().count(), listed);
-    assert!(disk.shared.shape().runs.values().map(|run| run.bytes()).sum::<u64>() < 3 * 200 * 200);
+    assert_eq!(std::fs::read_dir(&disk.shared.table_folder.folder).unwrap().count(), listed);
+    assert!(
+        disk.shared.version().runs.values().map(|run| run.bytes()).sum::<u64>() < 3 * 200 * 200
+    );
 }
 
 #[test]
@@ -159,9 +163,9 @@ fn rising_rows_are_compressed_and_stay_where_they_are_while_others_merge() {
         (tempfile::tempdir().unwrap(), EngineTuning { rising_from: 9, ..EngineTuning::tiny() });
     let disk = DiskEngine::open(folder.path(), &tuning).unwrap();
     let rising = || {
-        let runs = Arc::clone(&disk.shared.shape().runs);
+        let runs = Arc::clone(&disk.shared.version().runs);
         let pieces = runs.values().filter(|run| run.is_rising(&tuning)).flat_map(|run| &run.0);
-        Vec::from_iter(pieces.map(|piece| (piece.table.label.number, piece.table.label.bytes)))
+        Vec::from_iter(pieces.map(|piece| (piece.table.meta.number, piece.table.meta.bytes)))
     };
     for round in 0..50 {
         let before = rising();
@@ -171,7 +175,7 @@ fn rising_rows_are_compressed_and_stay_where_they_are_while_others_merge() {
         disk.save().unwrap();
         disk.shared.compactor.wait_until(|| false).unwrap();
         assert!(matches!(rising().strip_prefix(&*before), Some([(_, ..200)])));
-        assert!(disk.shared.shape().runs.len() <= 9);
+        assert!(disk.shared.version().runs.len() <= 9);
     }
     disk.discard(&[9], &[9, 30]).unwrap();
     assert_eq!((rising().len(), all(disk.snapshot()).len()), (20, 9 + 20));

@@ -1,0 +1,135 @@
+//! Notices a voter that, if it led the merger, would leave some region's blocks unfolded.
+//!
+//! A voter could commit a region's blocks as far as a quorum that it reaches, itself among them, is
+//! ready for them. That is its **reach** into the region's log, and it tells the other voters. It
+//! falls short in two ways, whatever the cause:
+//!
+//! - Another voter's reach is further. As leader, this one would leave that region waiting.
+//! - It is ready for more than its reach. As leader, it would propose folds that no quorum can take,
+//!   and leave every region waiting.
+
+use std::time::Duration;
+
+use meridian_model::{BlockNumber, Instant, Peer, Region};
+use meridian_protocol::Readiness;
+use meridian_replication::{FitnessInputs, LinkMonitor, VoterSet};
+
+use crate::BacklogLimiter;
+
+/// How long anybody may lag, beyond the round trip in which that is heard of.
+const TIMEOUT: Duration = Duration::from_millis(500);
+
+#[derive(Debug)]
+pub struct MergeLagDetector {
+    me: Peer,
+    voters: Vec<Peer>,
+    voter_set: VoterSet,
+    /// For each region.
+    reach: Vec<LagTimer>,
+    /// For each voter and then each region: how it keeps up with what this one is ready for.
+    lags: Vec<Vec<LagTimer>>,
+}
+
+/// Times how long one place in a log takes to catch up with another.
+#[derive(Clone, Copy, Debug, Default)]
+struct LagTimer {
+    at: BlockNumber,
+    goal: BlockNumber,
+    since: Instant,
+}
+
+impl LagTimer {
+    /// A backlog comes to each voter at a pace of its own, so in one, any progress will do.
+    fn measure(
+        &mut self,
+        now: Instant,
+        [at, ahead]: [BlockNumber; 2],
+        is_backlog: bool,
+    ) -> Duration {
+        // Whoever set the goal may since have lost what it had.
+        self.goal = self.goal.min(ahead);
+        if at >= self.goal || (is_backlog && at > self.at) {
+            (self.goal, self.since) = (ahead, now);
+        }
+        self.at = at;
+        now - self.since
+    }
+}
+
+impl MergeLagDetector {
+    pub fn new(me: Peer, regions: usize, voters: impl Iterator<Item = Peer>) -> Self {
+        let voters: Vec<Peer> = voters.collect();
+        Self {
+            me,
+            voter_set: VoterSet::of(voters.iter().copied().enumerate()),
+            reach: vec![Default::default(); regions],
+            lags: vec![vec![LagTimer::default(); regions]; voters.len()],
+            voters,
+        }
+    }
+
+    /// For each region.
+    pub fn reach(&self) -> Vec<BlockNumber> {
+        self.reach.iter().map(|reach| reach.at).collect()
+    }
+
+    /// Call it every heartbeat, with how far this voter is `ready` in each region's log.
+    pub fn review(
+        &mut self,
+        now: Instant,
+        ready: &[BlockNumber],
+        links: &LinkMonitor,
+        backlogs: &BacklogLimiter,
+    ) -> FitnessInputs {
+        let heard = |voter: &Peer| links.round_trip(*voter).and(backlogs.readiness(now, *voter));
+        let reports: Vec<Option<&Readiness>> = self.voters.iter().map(heard).collect();
+        let ready_of = |at: usize| match reports[at] {
+            _ if self.voters[at] == self.me => ready,
+            report => report.map_or(&[][..], |report| &report.ready),
+        };
+        let all_ready: Vec<&[BlockNumber]> = (0..reports.len()).map(ready_of).collect();
+        let to_quorum = self.working_quorum(now, ready, &all_ready, links, backlogs);
+        let nearest = || self.voter_set.round_trip(|at| links.round_trip(self.voters[at]));
+        let timeout = TIMEOUT + to_quorum.or_else(nearest).unwrap_or_default();
+
+        let mut missing = 0;
+        for ((region, lag), own) in (0..).map(Region).zip(&mut self.reach).zip(ready) {
+            let ready_at = |at: usize| all_ready[at].get(region.index()).map(|it| *it.min(own));
+            let is_committable = |block: &BlockNumber| {
+                self.voter_set.includes_quorum(|at| ready_at(at) >= Some(*block))
+            };
+            let reach = (0..reports.len()).filter_map(ready_at).filter(is_committable).max();
+            let reach = reach.unwrap_or_default();
+            let is_backlog = region != self.me.region() && backlogs.has_backlog(region);
+            let others = reports.iter().flatten().filter_map(|it| it.reach.get(region.index()));
+            let best = others.copied().fold(*own, BlockNumber::max);
+            missing += u16::from(lag.measure(now, [reach, best], is_backlog) >= timeout);
+        }
+        let missing = missing.max(u16::from(to_quorum.is_none()));
+        FitnessInputs { missing, to_quorum, ..FitnessInputs::default() }
+    }
+
+    /// The round trip to the nearest quorum that keeps up. Nearer voters may answer pings, and yet
+    /// take no fold.
+    fn working_quorum(
+        &mut self,
+        now: Instant,
+        own: &[BlockNumber],
+        all_ready: &[&[BlockNumber]],
+        links: &LinkMonitor,
+        backlogs: &BacklogLimiter,
+    ) -> Option<Duration> {
+        let round_trip =
+            |((voter, lags), theirs): ((&Peer, &mut Vec<LagTimer>), &&[BlockNumber])| {
+                let each = (0..).map(Region).zip(lags).zip(theirs.iter().zip(own));
+                let lags = each.map(|((region, lag), (theirs, own))| {
+                    lag.measure(now, [*theirs, *own], backlogs.has_backlog(region))
+                });
+                let lag = lags.max()?;
+                links.round_trip(*voter).filter(|round_trip| lag < TIMEOUT + *round_trip)
+            };
+        let voters = self.voters.iter().zip(&mut self.lags).zip(all_ready);
+        let round_trips: Vec<Option<Duration>> = voters.map(round_trip).collect();
+        self.voter_set.round_trip(|at| round_trips[at])
+    }
+}

@@ -1,0 +1,56 @@
+//! Where a write lies: first in its region's stripe, and later in the global log.
+
+use meridian_model::{Position, StripeOffset};
+use meridian_protocol::records::{BatchRun, StripeLength};
+use meridian_replication::MemorySize;
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum WriteLocation {
+    Regional(StripeOffset),
+    Global(Position),
+}
+
+impl MemorySize for WriteLocation {}
+
+/// The runs seen since the last checkpoint. Looking a resend up here is much cheaper than
+/// updating a session for every write that gets its position.
+#[derive(Debug, Default)]
+pub(super) struct WriteLocator {
+    runs: Vec<BatchRun>,
+    /// Every write through here has a position, whether or not it is still known.
+    placed: StripeLength,
+}
+
+impl WriteLocator {
+    pub(super) fn learn(&mut self, run: &BatchRun) {
+        if run.growth.to.batches > self.placed.batches {
+            self.placed = run.growth.to;
+            self.runs.push(*run);
+        }
+    }
+
+    pub(super) fn placed(&self) -> StripeLength {
+        self.placed
+    }
+
+    pub(super) fn forget_through(&mut self, offset: StripeOffset) {
+        self.runs.retain(|run| run.growth.to.writes > offset);
+    }
+
+    /// `None` if the write has a position that this replica never saw, having been re-seeded.
+    pub(super) fn refine(&self, place: WriteLocation) -> Option<WriteLocation> {
+        match place {
+            WriteLocation::Regional(offset) if offset <= self.placed.writes => {
+                let at = self.runs.partition_point(|run| run.growth.to.writes < offset);
+                position_in(self.runs.get(at)?, offset).map(WriteLocation::Global)
+            }
+            _ => Some(place),
+        }
+    }
+}
+
+pub(super) fn position_in(run: &BatchRun, offset: StripeOffset) -> Option<Position> {
+    let inside = run.growth.from.writes < offset && offset <= run.growth.to.writes;
+    inside.then(|| run.first + (offset - run.growth.from.writes - 1))
+}

@@ -1,0 +1,116 @@
+//! How a cluster slows its rounds as it grows, so that no role's messages grow with it.
+//!
+//! Some things go to many peers at once: a fold to every stripe and express gateway, a batch's acks
+//! to every gateway. Each round of those is given time in proportion to its peers, and so their
+//! messages a second stay level while each carries more. With three machines to a region
+//! they make no difference.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use meridian_model::{Cluster, Lane, Peer};
+
+use crate::timing::BEAT;
+
+/// For each message that a fold makes a hub exchange with a stripe or a gateway.
+const FOLD_SLOT: Duration = Duration::from_micros(120);
+/// A question, its answer, and a share.
+const FOLD_MESSAGES_PER_STRIPE: u32 = 3;
+/// For each gateway that sends the sequencer's leader proposals, beyond the three of the smallest cluster.
+const PROPOSAL_SLOT: Duration = Duration::from_micros(300);
+const FEW_GATEWAYS: u32 = 3;
+/// On each beat every gateway sends every stripe writes, and every stripe syncs nine disks. So the beat
+/// is doubled past a few stripes, and lengthened by one for each so many gateways. Past three, a write
+/// would wait too long.
+const FEW_STRIPES: u32 = 4;
+const GATEWAYS_TO_A_BEAT: u32 = 20;
+const MOST_BEATS: u32 = 3;
+
+/// The peers of one hub.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct PeerCounts {
+    /// The machines that run its lane's stripe replicas. Messages to one machine travel together.
+    pub stripes: u32,
+    /// Its region's gateways of each kind.
+    pub express: u32,
+    pub ordinary: u32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct SendIntervals {
+    /// The least time between folds.
+    pub folds: Duration,
+    /// And between one gateway's messages to the sequencer.
+    pub proposals: Duration,
+    /// Of plain writes: a whole number of [`BEAT`]s.
+    pub beat: Duration,
+    /// The same, of the hubs' news to gateways. A transaction may have to wait for that.
+    pub news: Duration,
+}
+
+impl Default for SendIntervals {
+    fn default() -> Self {
+        PeerCounts::default().intervals()
+    }
+}
+
+impl PeerCounts {
+    /// The most of each kind that any region has.
+    pub fn of(cluster: &Cluster) -> Self {
+        let widen = |most: Self, region| {
+            let replica = |stripe| cluster.host(Peer::Stripe { region, stripe, lane: Lane(0) });
+            let machines: BTreeSet<usize> = cluster.stripes().filter_map(replica).collect();
+            let gateways = cluster.gateways(region);
+            let express = gateways.iter().filter(|it| cluster.is_express(**it)).count();
+            Self {
+                stripes: most.stripes.max(machines.len() as u32),
+                express: most.express.max(express as u32),
+                ordinary: most.ordinary.max((gateways.len() - express) as u32),
+            }
+        };
+        cluster.regions().fold(Self::default(), widen)
+    }
+
+    pub fn intervals(self) -> SendIntervals {
+        let Self { stripes, express, ordinary } = self;
+        let transacting = if express == 0 { ordinary } else { express };
+        let news = BEAT * (express + ordinary).div_ceil(GATEWAYS_TO_A_BEAT).clamp(1, MOST_BEATS);
+        SendIntervals {
+            folds: FOLD_SLOT * (FOLD_MESSAGES_PER_STRIPE * stripes + transacting),
+            proposals: PROPOSAL_SLOT * transacting.saturating_sub(FEW_GATEWAYS),
+            beat: news.max(if stripes > FEW_STRIPES { 2 * BEAT } else { BEAT }),
+            news,
+        }
+    }
+}
+
+impl SendIntervals {
+    pub fn of(cluster: &Cluster) -> Self {
+        PeerCounts::of(cluster).intervals()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use meridian_model::ClusterId;
+    use meridian_model::cluster::ClusterFile;
+
+    use super::*;
+
+    #[test]
+    fn three_machines_to_a_region_wait_for_nothing_however_many_stripes_they_run() {
+        let file = ClusterFile::example(ClusterId(1), &["a", "b", "c"], 3, 16);
+        let intervals = SendIntervals::of(&Cluster::new(file).unwrap());
+        assert!(intervals.folds < Duration::from_millis(1));
+        assert_eq!(intervals, SendIntervals { folds: intervals.folds, ..SendIntervals::default() });
+    }
+
+    #[test]
+    fn ordinary_gateways_do_not_slow_the_transactions_of_express_ones() {
+        let intervals = |ordinary| PeerCounts { stripes: 8, express: 6, ordinary }.intervals();
+        assert_eq!(
+            (intervals(4).folds, intervals(4).proposals),
+            (intervals(400).folds, intervals(400).proposals)
+        );
+    }
+}

@@ -1,0 +1,252 @@
+//! Remembers how each client's requests ended, so that a resend takes effect once.
+//!
+//! A request is forgotten in only two ways. Either its client settles it or moves on from it, after
+//! which it is [`DedupResult::TooOld`] and is never run; or its client has been silent for longer
+//! than the promise lasts. **Where there is no room, new requests are refused, and no more is
+//! forgotten.** Room is counted for each token's holder apart: see [`quota`].
+//!
+//! What happens depends on nothing but the calls made, so replicas agree.
+
+mod quota;
+mod refusals;
+mod reservations;
+mod session;
+mod snapshot;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use foldhash::fast::RandomState;
+use indexmap::IndexMap;
+use meridian_model::api::IdempotencyKey;
+use meridian_model::{Key, LogTime, limits};
+use meridian_protocol::planted::Bug;
+use meridian_protocol::status::{DedupStatus, QuotaUse};
+use serde::{Deserialize, Serialize};
+
+pub use self::quota::SESSIONS_BYTES;
+use self::quota::{DedupQuota, QuotaHeadroom};
+pub use self::refusals::Refusals;
+pub use self::reservations::{Reservation, Reservations};
+use self::session::{ClientSession, DedupEntry, SESSION_BYTES};
+use self::snapshot::IncrementalSnapshot;
+
+const SWEEP_EVERY: Duration = Duration::from_secs(60);
+
+/// How a request ended, in 16 bytes and whatever those point to.
+pub trait MemorySize: Serialize {
+    /// Roughly the memory that it points to. It must be the same on every machine, and never change.
+    fn weight(&self) -> usize {
+        0
+    }
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub enum DedupResult<'a, T> {
+    New,
+    Seen(&'a T),
+    /// Its id is remembered, for a different request.
+    Reused,
+    TooOld,
+}
+
+/// The sessions that are charged to one quota.
+#[derive(Debug, Serialize, Deserialize)]
+struct QuotaAccount<T> {
+    /// As its latest request gave it.
+    quota: usize,
+    bytes: usize,
+    /// In the order that they came, which is the same for every replica whatever the seed.
+    clients: IndexMap<Key, ClientSession<T>, RandomState>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct DedupTable<T> {
+    accounts: BTreeMap<Key, QuotaAccount<T>>,
+    /// Of all the accounts but the gateways'.
+    holders_bytes: usize,
+    /// Some account has been crowded since the last sweep.
+    is_nearly_full: bool,
+    swept: LogTime,
+    #[serde(skip)]
+    snapshot: Option<IncrementalSnapshot>,
+}
+
+impl<T> Default for DedupTable<T> {
+    fn default() -> Self {
+        let accounts = BTreeMap::new();
+        Self {
+            accounts,
+            holders_bytes: 0,
+            is_nearly_full: false,
+            swept: LogTime::ZERO,
+            snapshot: None,
+        }
+    }
+}
+
+impl<T: MemorySize> DedupTable<T> {
+    pub fn lookup(&self, idempotency_key: &IdempotencyKey) -> DedupResult<'_, T> {
+        let Some(session) = self.session(idempotency_key) else { return DedupResult::New };
+        match session.get(idempotency_key.id.sequence) {
+            Some(_) if Bug::ForgetIds.is_planted() => DedupResult::New,
+            Some(first) if first.fingerprint == idempotency_key.fingerprint => {
+                DedupResult::Seen(&first.outcome)
+            }
+            Some(first) if Bug::IgnoreFingerprints.is_planted() => {
+                DedupResult::Seen(&first.outcome)
+            }
+            Some(_) => DedupResult::Reused,
+            None if session.has_forgotten(idempotency_key.id.sequence) => DedupResult::TooOld,
+            None => DedupResult::New,
+        }
+    }
+
+    /// Whether a request that is [`DedupResult::New`] may be remembered with this ending.
+    pub fn has_room(&self, idempotency_key: &IdempotencyKey, ending: &T) -> bool {
+        let (room, bytes) = (self.room(idempotency_key, 0, 0), DedupEntry::bytes_for(ending));
+        // With room to spare, there is no need to look for its session.
+        room.is_ample_for(SESSION_BYTES + idempotency_key.id.client.len() + bytes)
+            || room.takes(self.growth(idempotency_key, bytes, room), bytes)
+    }
+
+    /// Notes how a request that was [`DedupResult::New`] ended. It has run, so this cannot fail.
+    pub fn insert(&mut self, time: LogTime, idempotency_key: &IdempotencyKey, ending: T) {
+        let (quota, client) = (DedupQuota::of(idempotency_key), &idempotency_key.id.client);
+        let account = match self.accounts.get_mut(quota.account) {
+            Some(account) => account,
+            None => self.accounts.entry(quota.account.into()).or_insert_with(QuotaAccount::new),
+        };
+        let room = quota.room(account.bytes, self.holders_bytes);
+        let known = account.clients.get_index_of(client);
+        let at = known
+            .unwrap_or_else(|| account.clients.insert_full(client.clone(), ClientSession::new()).0);
+        let session = &mut account.clients[at];
+        if let Some(snapshot) = &mut self.snapshot {
+            snapshot.preserve(quota.account, at, (client, session));
+        }
+        let before = known.map_or(0, |_| session.charge(client));
+        session.add(time, idempotency_key, ending, room);
+        let after = session.charge(client);
+        (account.quota, account.bytes) = (quota.bytes, account.bytes + after - before);
+        if quota.account != quota::GATEWAYS {
+            self.holders_bytes = self.holders_bytes + after - before;
+            self.is_nearly_full |= room.is_nearly_full;
+        }
+    }
+
+    /// Drops the clients that have long been silent. Call it at every step of the log.
+    pub fn sweep(&mut self, time: LogTime) {
+        if time - self.swept < SWEEP_EVERY {
+            return;
+        }
+        (self.swept, self.snapshot) = (time, None);
+        for QuotaAccount { clients, .. } in self.accounts.values_mut() {
+            clients.retain(|_, session| time - session.active <= limits::RESEND_HORIZON);
+            clients.shrink_to(2 * clients.len());
+        }
+        self.recount();
+    }
+
+    /// Whether somebody has used enough of a quota to be waiting for a sweep, now or soon.
+    pub fn is_nearly_full(&self) -> bool {
+        self.is_nearly_full
+    }
+
+    pub fn status(&self) -> DedupStatus {
+        let used = |holder: &str, bytes: usize, quota: usize| QuotaUse {
+            holder: holder.into(),
+            bytes: bytes as u64,
+            quota_bytes: quota as u64,
+        };
+        let shared = used("", self.holders_bytes, quota::SHARED_BYTES);
+        let own =
+            self.holders().map(|(holder, account)| used(holder, account.bytes, account.quota));
+        let accounts = self.accounts.values();
+        DedupStatus {
+            clients: accounts.clone().map(|account| account.clients.len() as u64).sum(),
+            bytes: accounts.map(|account| account.bytes as u64).sum(),
+            fullest: own.fold(shared, |a, b| if b.ratio() > a.ratio() { b } else { a }),
+        }
+    }
+
+    /// None may be given another weight.
+    pub fn outcomes_mut(&mut self) -> impl Iterator<Item = &mut T> {
+        let sessions = self.accounts.values_mut().flat_map(|account| account.clients.values_mut());
+        sessions.flat_map(ClientSession::entries_mut).map(|entry| &mut entry.outcome)
+    }
+
+    /// Calls `merge` for every request that both tables remember, with its ending in each.
+    pub fn merge(&mut self, other: &Self, merge: impl Fn(&mut T, &T)) {
+        for (name, account) in &mut self.accounts {
+            let Some(QuotaAccount { clients: others, .. }) = other.accounts.get(name) else {
+                continue;
+            };
+            for (client, session) in &mut account.clients {
+                let Some(other) = others.get(client) else { continue };
+                for ours in session.entries_mut() {
+                    let theirs = other.get(ours.sequence);
+                    if let Some(theirs) = theirs.filter(|it| it.fingerprint == ours.fingerprint) {
+                        merge(&mut ours.outcome, &theirs.outcome);
+                    }
+                }
+            }
+        }
+    }
+
+    /// Forgets these requests as if they had never been made, so that a resend runs.
+    pub fn undo(&mut self, is_undone: impl Fn(&T) -> bool) {
+        let sessions = self.accounts.values_mut().flat_map(|account| account.clients.values_mut());
+        sessions.for_each(|session| session.undo(&is_undone));
+        self.recount();
+    }
+
+    fn session(&self, idempotency_key: &IdempotencyKey) -> Option<&ClientSession<T>> {
+        self.accounts
+            .get(DedupQuota::of(idempotency_key).account)?
+            .clients
+            .get(&idempotency_key.id.client)
+    }
+
+    fn holders(&self) -> impl Iterator<Item = (&Key, &QuotaAccount<T>)> {
+        self.accounts.iter().filter(|(name, _)| *name != quota::GATEWAYS)
+    }
+
+    /// As it would be if the request's holder had `own` bytes more, and all holders `all` more.
+    fn room(&self, idempotency_key: &IdempotencyKey, own: usize, all: usize) -> QuotaHeadroom {
+        let quota = DedupQuota::of(idempotency_key);
+        let used = self.accounts.get(quota.account).map_or(0, |account| account.bytes);
+        quota.room(used + own, self.holders_bytes + all)
+    }
+
+    /// What the request's account would be charged for `bytes` more in its session.
+    fn growth(&self, idempotency_key: &IdempotencyKey, bytes: usize, room: QuotaHeadroom) -> usize {
+        let client = &idempotency_key.id.client;
+        match self.session(idempotency_key) {
+            Some(it) => {
+                it.charge_with(idempotency_key, bytes, room).saturating_sub(it.charge(client))
+            }
+            None => ClientSession::<T>::new().charge_with(idempotency_key, bytes, room),
+        }
+    }
+
+    fn recount(&mut self) {
+        self.accounts.retain(|_, account| !account.clients.is_empty());
+        for QuotaAccount { bytes, clients, .. } in self.accounts.values_mut() {
+            *bytes = clients.iter().map(|(client, session)| session.charge(client)).sum();
+        }
+        self.holders_bytes = self.holders().map(|(_, account)| account.bytes).sum();
+        let is_crowded = |(name, account): (&Key, &QuotaAccount<T>)| {
+            let quota = DedupQuota { account: name, bytes: account.quota };
+            quota.room(account.bytes, self.holders_bytes).is_nearly_full
+        };
+        let is_crowded = self.holders().any(is_crowded);
+        self.is_nearly_full = is_crowded;
+    }
+}
+
+impl<T> QuotaAccount<T> {
+    fn new() -> Self {
+        Self { quota: 0, bytes: 0, clients: IndexMap::default() }
+    }
+}

@@ -1,0 +1,92 @@
+//! Who is charged for a request's id, and how much more they may have.
+//!
+//! | account | its quota |
+//! |---|---|
+//! | a token's holder | what the token says; it goes through the log with each request |
+//! | every client of a cluster that has no tokens | all that holders share |
+//! | the gateways, for requests that came with no id | a part of their own, and they are never refused |
+//!
+//! Quotas may add up to more than the table. If holders fill what they share, each can still have
+//! [`GUARANTEED_BYTES`], from a reserve.
+
+use meridian_model::RequestId;
+use meridian_model::api::IdempotencyKey;
+
+use super::session::SESSION_BYTES;
+
+pub(super) const SHARED_BYTES: usize = 112 << 20;
+/// The size of the reserve, and also of the gateways' part.
+const RESERVE_BYTES: usize = 8 << 20;
+const GUARANTEED_BYTES: usize = 128 << 10;
+/// The table stays within this, but for the latest few requests of each gateway.
+pub const SESSIONS_BYTES: usize = SHARED_BYTES + 2 * RESERVE_BYTES;
+
+/// The name of the gateways' account. No holder can have it.
+pub(super) const GATEWAYS: &str = ":";
+
+#[derive(Clone, Copy)]
+pub(super) struct DedupQuota<'a> {
+    pub account: &'a str,
+    pub bytes: usize,
+}
+
+/// What one account may yet take.
+#[derive(Clone, Copy)]
+pub(super) struct QuotaHeadroom {
+    /// Until it is at its quota, or the table is full for it.
+    pub free: usize,
+    /// Until it has used half of its quota.
+    ample: usize,
+    /// It has used an eighth of what it could have.
+    pub is_nearly_full: bool,
+    /// A gateway's ids are kept only while their calls last, and serve every holder at once.
+    is_never_refused: bool,
+}
+
+impl<'a> DedupQuota<'a> {
+    pub(super) fn of(idempotency_key: &'a IdempotencyKey) -> Self {
+        match idempotency_key.quota_kib {
+            _ if idempotency_key.id.client.starts_with(RequestId::GATEWAY_PREFIX) => {
+                Self { account: GATEWAYS, bytes: RESERVE_BYTES }
+            }
+            Some(kib) => {
+                let bytes = SHARED_BYTES.min((kib.get() as usize) << 10);
+                Self { account: idempotency_key.id.holder(), bytes }
+            }
+            // Not `""`: that points at no memory, which makes `memcmp` a hundred times slower.
+            None => Self { account: &idempotency_key.id.client[..0], bytes: SHARED_BYTES },
+        }
+    }
+
+    /// For an account that has `used` bytes, when all holders together have `all`.
+    pub(super) fn room(self, used: usize, all: usize) -> QuotaHeadroom {
+        let is_gateways = self.account == GATEWAYS;
+        let shared = SHARED_BYTES.saturating_sub(all);
+        let reserve = (SHARED_BYTES + RESERVE_BYTES).saturating_sub(all);
+        let guaranteed = GUARANTEED_BYTES.saturating_sub(used).min(reserve);
+        let own = self.bytes.saturating_sub(used);
+        let free = if is_gateways { own } else { own.min(shared.max(guaranteed)) };
+        QuotaHeadroom {
+            free,
+            ample: (self.bytes / 2).saturating_sub(used).min(free),
+            is_nearly_full: 8 * used >= used + free,
+            is_never_refused: is_gateways,
+        }
+    }
+}
+
+impl QuotaHeadroom {
+    pub(super) fn is_ample_for(self, growth: usize) -> bool {
+        growth <= self.ample
+    }
+
+    /// Whether the account may grow by `growth`, for an entry of `bytes`.
+    ///
+    /// Large entries are kept out of the second half of a quota. So whoever shares an account with
+    /// others cannot fill it with a few requests. They are rejections and declines, so to refuse
+    /// one holds up no commit.
+    pub(super) fn takes(self, growth: usize, bytes: usize) -> bool {
+        let free = if bytes > SESSION_BYTES { self.ample } else { self.free };
+        self.is_never_refused || growth <= free
+    }
+}

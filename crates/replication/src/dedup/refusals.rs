@@ -1,0 +1,51 @@
+//! Makes a refusal for want of room final.
+//!
+//! `refused` promises that a send had no effect. But another copy of that send may be on its way,
+//! from the gateway or repeated by the network, and may find room when it comes. So once a
+//! correlation id has been refused, it is refused again.
+//!
+//! A gateway's correlation ids rise, so it is enough to keep the highest that was refused, for each
+//! holder and each boot of a gateway. An earlier request of that holder's which arrives after it is
+//! refused too, and may be sent afresh.
+
+use std::collections::BTreeMap;
+
+use meridian_model::api::IdempotencyKey;
+use meridian_model::{Key, LogTime, limits};
+use meridian_protocol::CorrelationId;
+use serde::{Deserialize, Serialize};
+
+use super::quota::DedupQuota;
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Refusals(BTreeMap<(Key, u32), (CorrelationId, LogTime)>);
+
+impl Refusals {
+    pub fn covers(&self, idempotency_key: &IdempotencyKey, correlation_id: CorrelationId) -> bool {
+        !self.0.is_empty()
+            && self
+                .0
+                .get(&key(idempotency_key, correlation_id))
+                .is_some_and(|it| correlation_id <= it.0)
+    }
+
+    pub fn add(
+        &mut self,
+        time: LogTime,
+        idempotency_key: &IdempotencyKey,
+        correlation_id: CorrelationId,
+    ) {
+        let key = key(idempotency_key, correlation_id);
+        if !self.0.contains_key(&key) {
+            self.0.retain(|_, (_, last)| time - *last <= limits::RESEND_HORIZON);
+        }
+        let (highest, last) = self.0.entry(key).or_insert((correlation_id, time));
+        (*highest, *last) = (correlation_id.max(*highest), time);
+    }
+}
+
+/// Each boot counts up from a random number, so a correlation id's high bits tell the boots apart.
+/// Where they do not, more is refused than need be, and never less.
+fn key(idempotency_key: &IdempotencyKey, correlation_id: CorrelationId) -> (Key, u32) {
+    (DedupQuota::of(idempotency_key).account.into(), (correlation_id.0 >> 32) as u32)
+}

@@ -1,0 +1,95 @@
+//! Room for requests that a leader has taken, and that its table will not have until they commit.
+//!
+//! Without it, a burst could pass its quota by as much as the leader's queue holds.
+
+use meridian_model::api::IdempotencyKey;
+use meridian_model::{Key, UnorderedMap};
+use meridian_protocol::DenialReason;
+
+use super::quota::{DedupQuota, GATEWAYS};
+use super::session::{DedupEntry, SESSION_BYTES};
+use super::{DedupTable, MemorySize};
+
+#[derive(Debug, Default)]
+pub struct Reservations {
+    /// The size of each client's entries that are on their way.
+    entries: UnorderedMap<Key, usize>,
+    /// The most that they will add to each account, and to all.
+    growth: UnorderedMap<Key, usize>,
+    all_growth: usize,
+}
+
+/// One request's part of the [`Reservations`].
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Reservation {
+    entry: usize,
+    growth: usize,
+}
+
+impl Reservations {
+    /// For a request that is new. It is deferred if only those before it stand in its way, since
+    /// they may take less than was set aside for them.
+    pub fn reserve<T: MemorySize>(
+        &mut self,
+        sessions: &DedupTable<T>,
+        idempotency_key: &IdempotencyKey,
+        ending: &T,
+    ) -> Result<Reservation, DenialReason> {
+        let (account, client) =
+            (DedupQuota::of(idempotency_key).account, &idempotency_key.id.client);
+        if account == GATEWAYS {
+            return Ok(Reservation::default());
+        }
+        let entry = DedupEntry::bytes_for(ending);
+        let room = sessions.room(idempotency_key, amount(&self.growth, account), self.all_growth);
+        // With room to spare, it is quicker to set aside the most that it could take than to look.
+        if room.is_ample_for(SESSION_BYTES + entry) {
+            return Ok(
+                self.hold(idempotency_key, Reservation { entry: 0, growth: SESSION_BYTES + entry })
+            );
+        }
+        let earlier = amount(&self.entries, client);
+        let with_earlier = sessions.growth(idempotency_key, earlier + entry, room);
+        let growth = if earlier == 0 { with_earlier } else { with_earlier.min(entry) };
+        if !room.takes(growth, entry) {
+            let is_over = !sessions.has_room(idempotency_key, ending);
+            return Err(if is_over { DenialReason::OverQuota } else { DenialReason::Deferred });
+        }
+        Ok(self.hold(idempotency_key, Reservation { entry, growth }))
+    }
+
+    /// The request is now in the table.
+    pub fn release(
+        &mut self,
+        idempotency_key: &IdempotencyKey,
+        Reservation { entry, growth }: Reservation,
+    ) {
+        subtract(&mut self.entries, &idempotency_key.id.client, entry);
+        subtract(&mut self.growth, DedupQuota::of(idempotency_key).account, growth);
+        self.all_growth -= growth;
+    }
+
+    fn hold(&mut self, idempotency_key: &IdempotencyKey, reservation: Reservation) -> Reservation {
+        add(&mut self.entries, &idempotency_key.id.client, reservation.entry);
+        add(&mut self.growth, DedupQuota::of(idempotency_key).account, reservation.growth);
+        self.all_growth += reservation.growth;
+        reservation
+    }
+}
+
+fn amount(amounts: &UnorderedMap<Key, usize>, name: &str) -> usize {
+    amounts.get(name).copied().unwrap_or(0)
+}
+
+fn add(amounts: &mut UnorderedMap<Key, usize>, name: &str, bytes: usize) {
+    if bytes > 0 {
+        *amounts.entry(name.into()).or_default() += bytes;
+    }
+}
+
+fn subtract(amounts: &mut UnorderedMap<Key, usize>, name: &str, bytes: usize) {
+    if bytes > 0 {
+        let left = amounts.remove(name).expect("it was reserved") - bytes;
+        add(amounts, name, left);
+    }
+}

@@ -1,0 +1,103 @@
+//! Encodes a table as it was at one moment, a little at a time, while it goes on changing.
+//!
+//! A full table takes a quarter of a second to encode, which no thread on a transaction's path can
+//! spare. So this is copy-on-write: a session that is about to change before its turn has come is
+//! encoded first. The bytes are exactly those of encoding the whole table at the start.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use meridian_model::{Key, codec};
+use serde::Serialize;
+
+use super::DedupTable;
+use super::session::ClientSession;
+
+#[derive(Debug)]
+pub(super) struct IncrementalSnapshot {
+    encoded: Vec<u8>,
+    /// The accounts that have yet to be finished.
+    accounts: BTreeMap<Key, AccountCursor>,
+    /// What follows the accounts.
+    end: Vec<u8>,
+}
+
+#[derive(Debug)]
+struct AccountCursor {
+    /// What comes before its sessions, until that has been written.
+    start: Vec<u8>,
+    /// The sessions that remain, by their index. Only a sweep changes one's index.
+    sessions: Range<usize>,
+    /// What those of them that have changed used to be.
+    originals: BTreeMap<usize, Vec<u8>>,
+}
+
+impl IncrementalSnapshot {
+    /// Call it before a session is changed.
+    pub(super) fn preserve<T: Serialize>(
+        &mut self,
+        account: &str,
+        index: usize,
+        session: (&Key, &ClientSession<T>),
+    ) {
+        let account = self.accounts.get_mut(account).filter(|it| it.sessions.contains(&index));
+        if let Some(AccountCursor { originals, .. }) = account {
+            originals.entry(index).or_insert_with(|| encode(&session));
+        }
+    }
+}
+
+impl<T: Serialize> DedupTable<T> {
+    /// Starts a snapshot of the table, followed by `more`. Until it is finished, only
+    /// [`DedupTable::insert`] and [`DedupTable::sweep`] may change the table. A sweep may abandon
+    /// it.
+    pub fn start_snapshot(&mut self, more: &impl Serialize) {
+        let end = encode(&(self.holders_bytes, self.is_nearly_full, self.swept, more));
+        // Sessions are charged for more than their encoding, so this is seldom copied to grow.
+        let room = self.accounts.values().map(|account| account.bytes).sum::<usize>();
+        let mut encoded = Vec::with_capacity(room + end.len());
+        // A map is encoded as its length, and then each key with its value.
+        codec::encode_into(&self.accounts.len(), &mut encoded);
+        let accounts = self.accounts.iter().map(|(name, account)| {
+            let start = encode(&(name, account.quota, account.bytes, account.clients.len()));
+            let (sessions, originals) = (0..account.clients.len(), BTreeMap::new());
+            (name.clone(), AccountCursor { start, sessions, originals })
+        });
+        self.snapshot = Some(IncrementalSnapshot { encoded, accounts: accounts.collect(), end });
+    }
+
+    pub fn has_snapshot(&self) -> bool {
+        self.snapshot.is_some()
+    }
+
+    /// Encodes about this much more of the snapshot, and returns it if it is finished.
+    pub fn continue_snapshot(&mut self, bytes: usize) -> Option<Vec<u8>> {
+        let IncrementalSnapshot { encoded, accounts, .. } = self.snapshot.as_mut()?;
+        let enough = encoded.len().saturating_add(bytes);
+        while let Some(mut first) = accounts.first_entry() {
+            let clients = &self.accounts[first.key()].clients;
+            let AccountCursor { start, sessions, originals } = first.get_mut();
+            encoded.append(start);
+            for index in sessions {
+                match originals.remove(&index) {
+                    Some(original) => encoded.extend(original),
+                    None => {
+                        let session = clients.get_index(index).expect("only a sweep removes one");
+                        codec::encode_into(&session, encoded);
+                    }
+                }
+                if encoded.len() >= enough {
+                    return None;
+                }
+            }
+            first.remove();
+        }
+        let IncrementalSnapshot { mut encoded, end, .. } = self.snapshot.take()?;
+        encoded.extend(end);
+        Some(encoded)
+    }
+}
+
+fn encode(value: &impl Serialize) -> Vec<u8> {
+    codec::encode(value).into()
+}

@@ -1,0 +1,312 @@
+//! What a replica does while it leads.
+
+use std::time::Duration;
+
+use meridian_model::{Index, Instant};
+use meridian_protocol::timing::FAILURE_TIMEOUT;
+use meridian_protocol::{Obstacles, ReplicaState};
+use raft::eraftpb::{Message as RaftMessage, MessageType};
+use raft::{Progress, ProgressState, SnapshotStatus};
+
+use super::leadership::LeaderTransfer;
+use super::quorum::AckedRange;
+use super::{IN_FLIGHT, MemberState, RaftGroup, raft_id, registrations};
+
+/// How long a snapshot is given, beyond a round trip, before another is sent.
+const RESEND: Duration = Duration::from_secs(1);
+/// A wide-area leader that commits nothing for this long resigns. Its heartbeats pass every gate,
+/// so nobody else would notice that its records do not.
+const STALL: Duration = Duration::from_secs(1);
+/// On slow disks it waits for this many syncs as well: of what the gate wants, and of its record.
+const STALL_SYNCS: u32 = 4;
+/// And for this many round trips: one for its voters to find a new source of data, and one to vote.
+/// One that knows what is wrong does without the first.
+const STALL_ROUND_TRIPS: u32 = 2;
+/// A successor may lack this many records, which are on their way to it.
+pub(super) const NEARLY_CAUGHT_UP: u64 = 200;
+
+#[derive(Debug)]
+pub(super) struct LeaderState {
+    term: u64,
+    /// It steps down if by then it has not heard from a quorum.
+    answer_by: Instant,
+    /// The last commit index, and since when it has been waiting to move.
+    waiting: (u64, Instant),
+    pub(super) transfer: LeaderTransfer,
+}
+
+/// What the leader keeps for each member, for one term and one boot.
+#[derive(Debug, Default)]
+pub(super) struct FollowerProgress {
+    /// What it has acknowledged. The library may have been told less.
+    acked: Index,
+    /// Its standing when it did. It may have been registered since, by a later leader.
+    acked_as: Option<ReplicaState>,
+    /// This term's records through here may be older than its boot.
+    met_after: Index,
+    /// The election showed that its disk is good, so it counts as registered in this term.
+    is_trusted: bool,
+    snapshot: SnapshotState,
+}
+
+#[derive(Debug, Default)]
+enum SnapshotState {
+    #[default]
+    No,
+    JustSent,
+    Since(Instant),
+}
+
+impl FollowerProgress {
+    fn acknowledge(&mut self, index: Index, replica_state: ReplicaState) {
+        let is_good = self.is_trusted && replica_state == ReplicaState::Unregistered;
+        (self.acked, self.acked_as) =
+            (index, Some(if is_good { ReplicaState::Registered } else { replica_state }));
+    }
+
+    fn claim(&self) -> AckedRange {
+        let replica_state = self.acked_as.unwrap_or(ReplicaState::Empty);
+        let after =
+            if replica_state == ReplicaState::Registered { Index::ZERO } else { self.met_after };
+        AckedRange { after, through: self.acked, replica_state }
+    }
+
+    pub(super) fn acked(&self) -> Index {
+        self.acked
+    }
+
+    pub(super) fn sent_snapshot(&mut self) {
+        self.snapshot = SnapshotState::JustSent;
+    }
+}
+
+impl RaftGroup {
+    /// The term, if this replica leads and every record of its predecessors is decided. From then
+    /// until the term changes, the records after the decided ones are exactly what it proposed.
+    pub fn leading(&self) -> Option<u64> {
+        let settled = self.is_leader() && self.tape().term(self.committed) == self.term();
+        settled.then(|| self.term())
+    }
+
+    /// The term, if this replica leads. Its predecessors' last records may be undecided for another
+    /// round trip, but its own will follow them.
+    pub fn elected(&self) -> Option<u64> {
+        self.is_leader().then(|| self.term())
+    }
+
+    /// Whether a leader with at most `undecided` records outstanding may propose another.
+    pub fn has_room(&self, undecided: u64) -> bool {
+        let log = &self.node.raft.raft_log;
+        // Its followers can commit without its own disk, as long as that is not too far behind.
+        let is_pipeline_full = log.last_index() - log.committed >= undecided;
+        self.is_leader()
+            && !self.is_transferring()
+            && !is_pipeline_full
+            && !self.tape().is_backed_up()
+    }
+
+    /// Only after [`RaftGroup::has_room`].
+    pub fn propose(&mut self, data: Vec<u8>) -> Index {
+        self.node.propose(Vec::new(), data).expect("a leader with room takes a proposal");
+        Index(self.node.raft.raft_log.last_index())
+    }
+
+    pub(super) fn tick_leader(&mut self, now: Instant) {
+        if !self.become_leader(now) {
+            return;
+        }
+        self.pass_on_acks();
+        for member in 0..self.members.len() {
+            self.propose_registration(member);
+            self.renew_for(member);
+            self.watch_snapshot(now, member);
+        }
+        // With one member blank and one unregistered, only an election can make a quorum again.
+        let replica_state = |member: usize| self.members[member].replica_state;
+        let may_be_stuck = self.wide_area || !self.voter_set.is_quorum(replica_state);
+        if self.is_stalled(now) && may_be_stuck {
+            self.name_successor(now);
+            self.step_down(now);
+        }
+    }
+
+    pub(super) fn count_ack(&mut self, now: Instant, from: usize, index: Index) {
+        self.become_leader(now);
+        if index.0 <= self.node.raft.raft_log.last_index() {
+            let MemberState { progress: led, replica_state, .. } = &mut self.members[from];
+            led.acknowledge(led.acked.max(index), *replica_state);
+            let progress = self.progress(from);
+            progress.recent_active = true;
+            // An acknowledgement that is not passed on must still undo a late rejection, or the
+            // same records would be sent for ever.
+            progress.next_idx = progress.next_idx.max(index.0 + 1);
+        }
+    }
+
+    /// For a leader that has just been elected: these voters' disks are known to be good.
+    pub(super) fn trust(&mut self, now: Instant, voters: impl Iterator<Item = usize>) {
+        if self.become_leader(now) {
+            voters.for_each(|voter| self.members[voter].progress.is_trusted = true);
+        }
+    }
+
+    /// A vote, for or against, says where the voter's log ends. If that is within this leader's, records
+    /// can go to it at once. The library would spend a round trip or two on finding the place.
+    pub(super) fn start_streaming(&mut self, now: Instant, voter: usize, vote: &RaftMessage) {
+        let log = &self.node.raft.raft_log;
+        let is_prefix = vote.log_term > 0 && log.match_term(vote.index, vote.log_term);
+        let is_vote =
+            (vote.msg_type, vote.term) == (MessageType::MsgRequestVoteResponse, self.term());
+        // The library is never told of more than is committed: see `pass_on_acks`.
+        let matched = vote.index.min(log.committed);
+        if is_vote && is_prefix && self.become_leader(now) {
+            let progress = self.progress(voter);
+            if progress.state == ProgressState::Probe && progress.matched == 0 {
+                progress.matched = matched;
+                progress.become_replicate();
+                progress.next_idx = vote.index + 1;
+                self.node.raft.send_append(raft_id(voter));
+            }
+        }
+    }
+
+    pub(super) fn forget_progress(&mut self, now: Instant, member: usize) {
+        if self.become_leader(now) {
+            let last = self.node.raft.raft_log.last_index();
+            self.members[member].progress =
+                FollowerProgress { met_after: Index(last), ..FollowerProgress::default() };
+            *self.progress(member) = Progress::new(last + 1, IN_FLIGHT);
+        }
+    }
+
+    /// Call it before the library's tick. That deposes a leader which has not heard from a bare
+    /// majority since its last roll call. A quorum may be fewer, and may miss one: a new leader
+    /// cannot have heard from anybody yet.
+    pub(super) fn answer_roll_call(&mut self, now: Instant) {
+        let raft = &self.node.raft;
+        let is_due = raft.election_elapsed + 1 >= raft.election_timeout() && self.is_leader();
+        let Some(lead) = self.lead.as_mut().filter(|_| is_due) else { return };
+        let heard = |at: usize| raft.prs().get(raft_id(at)).is_some_and(|it| it.recent_active);
+        if self.voter_set.includes_quorum(|at| at == self.me || heard(at)) {
+            lead.answer_by = lead.answer_by.max(now + FAILURE_TIMEOUT);
+        }
+        if now < lead.answer_by {
+            (0..self.members.len()).for_each(|member| self.progress(member).recent_active = true);
+        }
+    }
+
+    /// Starts afresh in each term. Returns whether this replica leads.
+    fn become_leader(&mut self, now: Instant) -> bool {
+        let term = self.term();
+        if !self.is_leader() {
+            self.lead = None;
+        } else if self.lead.as_ref().is_none_or(|lead| lead.term != term) {
+            self.lead = Some(LeaderState {
+                term,
+                answer_by: now + self.round_trip + FAILURE_TIMEOUT,
+                waiting: (0, now),
+                transfer: LeaderTransfer::None,
+            });
+            self.members
+                .iter_mut()
+                .for_each(|member| member.progress = FollowerProgress::default());
+        }
+        self.lead.is_some()
+    }
+
+    /// The library would commit whatever a bare majority has acknowledged, so it is told of each
+    /// acknowledgement only as far as a true quorum has come.
+    fn pass_on_acks(&mut self) {
+        let (log, replica_state) = (&self.node.raft.raft_log, self.replica_state());
+        let me = &mut self.members[self.me];
+        (me.replica_state, me.boot) = (replica_state, Some(self.boot));
+        me.progress.acknowledge(Index(log.persisted), replica_state);
+        let safe = self.voter_set.held(|member| self.members[member].progress.claim());
+        let (safe, term) = (safe.max(Index(log.committed)), self.term());
+        self.node.raft.raft_log.maybe_commit(safe.0, term);
+        for at in (0..self.members.len()).filter(|at| *at != self.me).collect::<Vec<_>>() {
+            let index = self.members[at].progress.acked.min(safe);
+            if index.0 > self.progress(at).matched {
+                self.step(RaftMessage {
+                    msg_type: MessageType::MsgAppendResponse,
+                    from: raft_id(at),
+                    to: raft_id(self.me),
+                    term,
+                    index: index.0,
+                    ..RaftMessage::default()
+                });
+            }
+        }
+    }
+
+    /// Logs the boot of a member that needs vouching for, once it is near enough to get it soon.
+    /// One that has been superseded stays so, or it could retire its own successor.
+    fn propose_registration(&mut self, at: usize) {
+        let MemberState { boot, replica_state, progress, .. } = &self.members[at];
+        let is_new = !matches!(replica_state, ReplicaState::Registered | ReplicaState::Superseded);
+        let Some(boot) = boot.filter(|_| is_new) else { return };
+        let is_near =
+            progress.acked > Index::ZERO && self.committed - progress.acked <= NEARLY_CAUGHT_UP;
+        // It must have run since the last registration, or a dead boot's late word could retire a
+        // live one.
+        let is_next = self
+            .registrations()
+            .latest(at)
+            .is_none_or(|last| last.boot != boot && last.index <= progress.acked);
+        if is_near && is_next && !self.is_transferring() {
+            let _ = self.node.propose(registrations::context(at, boot), Vec::new());
+        }
+    }
+
+    /// A member that is not registered speaks only for records that are newer than its boot. If it
+    /// is level and there are none, it is given an empty one. Its registration will not do if that
+    /// was logged before a late message from an earlier boot made this leader meet it again.
+    fn renew_for(&mut self, at: usize) {
+        let (log, led) = (&self.node.raft.raft_log, &self.members[at].progress);
+        let claim = led.claim();
+        let is_mute = claim.after == claim.through && claim.through.0 == log.last_index();
+        if is_mute && log.committed < log.last_index() && !self.is_transferring() {
+            let _ = self.node.propose(Vec::new(), Vec::new());
+        }
+    }
+
+    /// The library sends a member nothing more until it is told what became of a snapshot.
+    fn watch_snapshot(&mut self, now: Instant, at: usize) {
+        let timeout = RESEND + self.members[at].round_trip.unwrap_or_default();
+        let snapshot = &mut self.members[at].progress.snapshot;
+        match *snapshot {
+            SnapshotState::JustSent => *snapshot = SnapshotState::Since(now),
+            SnapshotState::Since(sent) if now - sent >= timeout => {
+                *snapshot = SnapshotState::No;
+                self.node.report_snapshot(raft_id(at), SnapshotStatus::Finish);
+            }
+            SnapshotState::No | SnapshotState::Since(_) => {}
+        }
+    }
+
+    fn is_stalled(&mut self, now: Instant) -> bool {
+        let log = &self.node.raft.raft_log;
+        let lead = self.lead.as_mut().expect("only a leader stalls");
+        if log.committed != lead.waiting.0 || log.committed == log.last_index() {
+            lead.waiting = (log.committed, now);
+        }
+        let waited = now - lead.waiting.1;
+        waited >= STALL && waited >= STALL + self.commit_time() && self.members.len() > 1
+    }
+
+    /// What a commit may fairly take.
+    fn commit_time(&self) -> Duration {
+        // Replicas that have restarted count for less, so the quorum may need the furthest as well.
+        let reached = || self.members.iter().filter(|member| member.round_trip.is_some());
+        let needs_all = reached().any(|member| member.replica_state != ReplicaState::Registered);
+        let furthest = reached().filter_map(|member| member.round_trip).max();
+        let round_trip = furthest.filter(|_| needs_all).unwrap_or_default().max(self.round_trip);
+        let has_obstacles = self.fitness().obstacles != Obstacles::default();
+        let round_trips = STALL_ROUND_TRIPS - u32::from(has_obstacles && !needs_all);
+        STALL_SYNCS * self.timer.sync_time() + round_trips * round_trip
+    }
+
+    fn progress(&mut self, member: usize) -> &mut Progress {
+        self.node.raft.mut_prs().get_mut(raft_id(member)).expect("the members never change")
+    }
+}

@@ -1,0 +1,95 @@
+//! Which process speaks for each member, according to this replica's log.
+//!
+//! A **registration** is a record that names a member and one of its boots. Its index is that
+//! boot's **incarnation**; a founder's is zero. It works like a change of membership in Raft, in
+//! two steps:
+//!
+//! 1. From the moment that it is in a replica's log, committed or not, that replica counts no
+//!    earlier incarnation of the member. So no earlier one can help to commit it.
+//! 2. The boot that it names is registered only once it is committed.
+//!
+//! By then a quorum of the *other* members has it, and any quorum that counts the old process meets
+//! that one. So whoever has not heard of the successor can neither win an election nor commit.
+
+use std::collections::BTreeMap;
+
+use meridian_model::{Index, codec};
+use meridian_protocol::BootId;
+use raft::eraftpb::Entry;
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) struct Registration {
+    pub index: Index,
+    pub boot: BootId,
+}
+
+/// The last for each member that has had one.
+pub(super) type CommittedRegistrations = BTreeMap<u8, Registration>;
+
+/// It outlasts the records, which are trimmed. Each method that changes it returns whether it did.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct Registrations {
+    committed: CommittedRegistrations,
+    /// Those that Raft may yet replace, oldest first.
+    pending: Vec<(u8, Registration)>,
+}
+
+/// What a registration's record has in place of data.
+pub(super) fn context(member: usize, boot: BootId) -> Vec<u8> {
+    codec::encode(&(member as u8, boot)).into()
+}
+
+impl Registrations {
+    pub(super) fn committed(&self) -> &CommittedRegistrations {
+        &self.committed
+    }
+
+    pub(super) fn latest(&self, member: usize) -> Option<Registration> {
+        let pending = self.pending.iter().filter(|(named, _)| usize::from(*named) == member);
+        let all = pending
+            .map(|(_, registration)| registration)
+            .chain(self.committed.get(&(member as u8)));
+        all.max_by_key(|registration| registration.index).copied()
+    }
+
+    pub(super) fn supersede(&self, member: usize, incarnation: Index) -> bool {
+        self.latest(member).is_some_and(|registration| registration.index > incarnation)
+    }
+
+    /// These entries replace the log from the first of them on.
+    pub(super) fn append(&mut self, entries: &[Entry]) -> bool {
+        let Some(first) = entries.first().map(|entry| Index(entry.index)) else { return false };
+        let before = self.pending.len();
+        self.pending.retain(|(_, registration)| registration.index < first);
+        let kept = self.pending.len();
+        for entry in entries.iter().filter(|entry| !entry.context.is_empty()) {
+            if let Ok((member, boot)) = codec::decode(&entry.context) {
+                self.pending.push((member, Registration { index: Index(entry.index), boot }));
+            }
+        }
+        kept < before.max(self.pending.len())
+    }
+
+    pub(super) fn commit(&mut self, through: Index) -> bool {
+        let count = self.pending.partition_point(|(_, registration)| registration.index <= through);
+        let settled: Vec<_> = self.pending.drain(..count).collect();
+        self.learn(settled);
+        count > 0
+    }
+
+    /// A snapshot replaces the whole log, and brings what its sender knew to be committed.
+    pub(super) fn install(&mut self, committed: CommittedRegistrations) {
+        self.pending.clear();
+        self.learn(committed);
+    }
+
+    fn learn(&mut self, committed: impl IntoIterator<Item = (u8, Registration)>) {
+        for (member, registration) in committed {
+            let known = self.committed.entry(member).or_insert(registration);
+            if registration.index > known.index {
+                *known = registration;
+            }
+        }
+    }
+}

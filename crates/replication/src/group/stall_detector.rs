@@ -1,0 +1,58 @@
+//! Notices a machine that keeps stalling, or whose disk does.
+//!
+//! A quorum goes round a slow follower, but everything waits for a slow leader. So each replica
+//! counts how often its own timer is late, or finds a sync still waiting from the tick before.
+
+use std::time::Duration;
+
+use meridian_model::Instant;
+use meridian_protocol::disk::TapeId;
+
+use super::election::TICK;
+
+/// A tick that is later than this was held up by more than the thread's own rounds.
+const LATE: Duration = Duration::from_millis(5);
+/// A batch is a round trip ahead of the transactions that need it, so a stripe's leader may be later.
+/// Its successor would have to open new connections abroad, which start slowly.
+const LATE_FOR_A_STRIPE: Duration = Duration::from_millis(30);
+/// About how many ticks are averaged: ten seconds' worth.
+const TICKS: f32 = 200.0;
+/// Leading may itself be what makes a replica late. One that has handed over keeps its record for
+/// this long, so that the lead does not go round and round.
+const REMEMBERED: Duration = Duration::from_secs(120);
+
+#[derive(Debug)]
+pub(super) struct StallDetector {
+    tolerance: Duration,
+    share_late: f32,
+    record: Option<(u16, Instant)>,
+}
+
+impl StallDetector {
+    pub(super) fn new(tape: TapeId) -> Self {
+        let tolerance = if let TapeId::Batches(_) = tape { LATE_FOR_A_STRIPE } else { LATE };
+        Self { tolerance, share_late: 0.0, record: None }
+    }
+
+    pub(super) fn on_tick(&mut self, now: Instant, due: Instant, is_disk_late: bool) {
+        // A stall that swallows a tick counts twice, and no more: one long pause is not a habit.
+        let late =
+            u8::from(now - due > self.tolerance || is_disk_late) + u8::from(now - due > TICK);
+        self.share_late += (f32::from(late) - self.share_late) / TICKS;
+        self.record.take_if(|(_, at)| now - *at >= REMEMBERED);
+    }
+
+    /// See [`meridian_protocol::Fitness::stall_rate`].
+    pub(super) fn stall_rate(&self) -> u16 {
+        ((1_000.0 * self.share_late) as u16)
+            .max(self.record.map_or(0, |(stall_rate, _)| stall_rate))
+    }
+
+    pub(super) fn note_hand_over(&mut self, now: Instant) {
+        self.record = Some((self.stall_rate(), now));
+    }
+
+    pub(super) fn has_handed_over(&self) -> bool {
+        self.record.is_some()
+    }
+}

@@ -1,0 +1,183 @@
+//! Shows a [`Tape`] to the Raft library as its log.
+
+use bytes::Bytes;
+use meridian_model::{Format, FormatRegistry, Index, codec};
+use meridian_protocol::disk::{MetadataKey, RecoveredDisk, SyncId, TapeRecord};
+use meridian_protocol::{BootId, records};
+use raft::eraftpb::{ConfState, Entry, HardState, Snapshot};
+use raft::{GetEntriesContext, RaftState, StorageError};
+use serde::{Deserialize, Serialize};
+
+use super::RaftGroupConfig;
+use super::registrations::{self, CommittedRegistrations, Registrations};
+use crate::{DiskQueue, Tape};
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(super) struct PersistentState {
+    pub term: u64,
+    pub vote: u64,
+    pub commit: Index,
+    /// False from an empty disk until the replica has founded its group or caught up with it.
+    pub joined: bool,
+    /// The disk on which it was last known to be good: see [`super::restored`].
+    pub disk: u64,
+}
+
+pub(super) struct RaftStorage {
+    pub tape: Tape,
+    pub state: PersistentState,
+    pub registrations: Registrations,
+    pub size: u64,
+    /// The disk that it is on now.
+    pub disk: u64,
+}
+
+impl RaftStorage {
+    pub(super) fn open(config: &RaftGroupConfig, disk: &RecoveredDisk) -> Self {
+        let found = disk.tapes.get(&config.tape);
+        let note =
+            |note| found.and_then(|it| it.metadata.get(&note)).map_or(&[][..], |bytes| bytes);
+        let mut state: PersistentState = records::read(note(MetadataKey::HardState));
+        if !state.joined || disk.identity.is_complete {
+            state.disk = disk.identity.id;
+        }
+        Self {
+            tape: Tape::open(config.tape, disk, config.tail_bytes),
+            state,
+            registrations: records::read(note(MetadataKey::Registrations)),
+            size: config.members.len() as u64,
+            disk: disk.identity.id,
+        }
+    }
+
+    /// The same tape, for a group that starts again from this ballot.
+    pub(super) fn reset(&self, state: PersistentState) -> Self {
+        let Self { size, disk, .. } = *self;
+        let (state, registrations) = (PersistentState { disk, ..state }, Registrations::default());
+        Self { tape: self.tape.clone(), state, registrations, size, disk }
+    }
+
+    pub(super) fn save_state(&self, disk: &mut DiskQueue) -> SyncId {
+        self.tape.put(MetadataKey::HardState, &self.state, disk)
+    }
+
+    pub(super) fn save_registrations(&self, disk: &mut DiskQueue) {
+        self.tape.put(MetadataKey::Registrations, &self.registrations, disk);
+    }
+
+    pub(super) fn set_hard_state(&mut self, hard: &HardState, disk: &mut DiskQueue) {
+        let commit = Index(hard.commit);
+        self.state = PersistentState { term: hard.term, vote: hard.vote, commit, ..self.state };
+        if self.registrations.commit(commit) {
+            self.save_registrations(disk);
+        }
+    }
+
+    pub(super) fn append(&mut self, entries: Vec<Entry>, disk: &mut DiskQueue) {
+        let Some(first) = entries.first().map(|entry| Index(entry.index)) else { return };
+        if self.registrations.append(&entries) {
+            self.save_registrations(disk);
+        }
+        let record = |Entry { term, context, data, .. }| TapeRecord { term, context, data };
+        self.tape.replace_from(first, entries.into_iter().map(record).collect(), disk);
+    }
+
+    pub(super) fn install(&mut self, snapshot: &Snapshot, disk: &mut DiskQueue) {
+        let start = snapshot.get_metadata();
+        let SnapshotContents { checkpoint, registrations } =
+            SnapshotContents::of(snapshot).expect("checked when it arrived");
+        self.registrations.install(registrations);
+        self.save_registrations(disk);
+        self.tape.rebase(Index(start.index), start.term, checkpoint, disk);
+    }
+
+    fn voters(&self) -> ConfState {
+        ConfState { voters: (1..=self.size).collect(), ..ConfState::default() }
+    }
+}
+
+/// What a snapshot carries.
+#[derive(Serialize, Deserialize)]
+pub(super) struct SnapshotContents {
+    checkpoint: Option<(Index, Bytes)>,
+    registrations: CommittedRegistrations,
+}
+
+impl SnapshotContents {
+    pub(super) fn of(snapshot: &Snapshot) -> Result<Self, codec::DecodeError> {
+        codec::decode(&snapshot.data)
+    }
+}
+
+impl raft::Storage for RaftStorage {
+    fn initial_state(&self) -> raft::Result<RaftState> {
+        let PersistentState { term, vote, commit, .. } = self.state;
+        let hard_state = HardState { term, vote, commit: commit.0, ..HardState::default() };
+        Ok(RaftState::new(hard_state, self.voters()))
+    }
+
+    fn entries(
+        &self,
+        low: u64,
+        high: u64,
+        max_size: impl Into<Option<u64>>,
+        _context: GetEntriesContext,
+    ) -> raft::Result<Vec<Entry>> {
+        if Index(low) <= self.tape.base() {
+            return Err(StorageError::Compacted.into());
+        }
+        let mut room = max_size.into().unwrap_or(u64::MAX).try_into().unwrap_or(usize::MAX);
+        let mut entries = Vec::new();
+        loop {
+            let first = low + entries.len() as u64;
+            if first >= high || (room == 0 && first > low) {
+                break;
+            }
+            let records = self.tape.records(Index(first), Index(high - 1), room);
+            for (index, TapeRecord { term, context, data }) in (first..).zip(records) {
+                room = room.saturating_sub(data.len());
+                entries.push(Entry { index, term, context, data, ..Entry::default() });
+            }
+        }
+        Ok(entries)
+    }
+
+    fn term(&self, index: u64) -> raft::Result<u64> {
+        match Index(index) {
+            index if index < self.tape.base() => Err(StorageError::Compacted.into()),
+            index if index > self.tape.head() => Err(StorageError::Unavailable.into()),
+            index => Ok(self.tape.term(index)),
+        }
+    }
+
+    fn first_index(&self) -> raft::Result<u64> {
+        Ok(self.tape.base().next().0)
+    }
+
+    fn last_index(&self) -> raft::Result<u64> {
+        Ok(self.tape.head().0)
+    }
+
+    /// The snapshot stands at the tape's base, although the checkpoint in it is usually later. A
+    /// replica that installs it is then sent every record that is still kept, and so ends up as
+    /// good a source for others as the one it copied.
+    fn snapshot(&self, _request_index: u64, _to: u64) -> raft::Result<Snapshot> {
+        let data = codec::encode(&SnapshotContents {
+            checkpoint: self.tape.checkpoint().cloned(),
+            registrations: self.registrations.committed().clone(),
+        });
+        let mut snapshot = Snapshot { data, ..Snapshot::default() };
+        let start = snapshot.mut_metadata();
+        start.index = self.tape.base().0;
+        start.term = self.tape.term(self.tape.base());
+        start.set_conf_state(self.voters());
+        Ok(snapshot)
+    }
+}
+
+pub(crate) fn describe_format(formats: &mut impl FormatRegistry) {
+    formats.shape::<PersistentState>(Format::Checkpoints, "ballot");
+    formats.shape::<Registrations>(Format::Checkpoints, "registrations");
+    formats.shape::<SnapshotContents>(Format::Peer, "snapshot");
+    formats.sample(Format::Records, "registration", &registrations::context(1, BootId(2)));
+}

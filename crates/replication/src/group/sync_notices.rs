@@ -1,0 +1,81 @@
+//! Lets a replica learn of a commit without waiting for the leader to announce it.
+//!
+//! A record is committed once most of the replicas in most of the regions have synced it. So the
+//! replicas in the leader's region tell the other regions when they have, and those there tell each
+//! other. In a group of three the leader's word and a follower's own disk are enough.
+//!
+//! The leader's neighbours hear of a commit from the leader, and from their own lanes abroad. So a
+//! record needs the leader only on its way out, and not again a round trip later.
+
+use meridian_model::{Index, Peer};
+use meridian_protocol::planted::Bug;
+use meridian_protocol::{Effect, Message, ReplicaState, SendTo, SyncNotice};
+
+use super::RaftGroup;
+use super::quorum::AckedRange;
+
+impl RaftGroup {
+    pub fn on_sync_notice(&mut self, from: Peer, sync_notice: SyncNotice) {
+        if let Some(member) = self.members.iter_mut().find(|member| member.peer == from) {
+            member.sync_notice = member.sync_notice.max(Some(sync_notice));
+        }
+    }
+
+    /// Commits what a quorum holds, and took in the record's own term. Returns whether that is news.
+    pub(super) fn count_sync_notices(&mut self) -> bool {
+        self.members[self.me].sync_notice = self.sync_notice();
+        let term = self.term();
+        let counts = |at: usize, sync_notice: &SyncNotice| {
+            sync_notice.term == term
+                && self.weigh(at, ReplicaState::Registered, sync_notice.incarnation)
+                    == ReplicaState::Registered
+        };
+        let said =
+            |at: usize| self.members[at].sync_notice.filter(|sync_notice| counts(at, sync_notice));
+        let told =
+            (0..self.members.len()).filter_map(said).map(|sync_notice| sync_notice.committed).max();
+        let claim = |at: usize| AckedRange::registered(said(at).map_or(Index::ZERO, |it| it.index));
+        let held = self.voter_set.held(claim).max(told.unwrap_or_default());
+        let held = held.min(self.tape().head());
+        self.node.raft.raft_log.maybe_commit(held.0, term)
+    }
+
+    pub(super) fn announce_sync_notice(&mut self, effects: &mut Vec<Effect>) {
+        let (Some(news), Some(leader)) = (self.sync_notice(), self.leader()) else { return };
+        let last = self.announced.replace(news).filter(|last| last.term == news.term);
+        let holds_more = last.is_none_or(|last| last.index != news.index);
+        let commits_more = last.is_none_or(|last| last.committed != news.committed);
+        let me = self.members[self.me].peer;
+        let tells_neighbours = match (me == leader, self.wide_area) {
+            (true, true) => commits_more,
+            // Followers are told of a commit too if they cannot have worked it out.
+            (true, false) => holds_more || (news.committed > news.index && commits_more),
+            (false, _) => holds_more && me.region() != leader.region(),
+        };
+        let is_told = |peer: &Peer| {
+            if peer.region() == me.region() {
+                tells_neighbours && *peer != me
+            } else if me.region() == leader.region() {
+                holds_more
+            } else {
+                let is_beside_leader = peer.region() == leader.region() && *peer != leader;
+                commits_more && is_beside_leader && peer.lane() == me.lane()
+            }
+        };
+        for peer in self.members.iter().map(|member| member.peer).filter(is_told) {
+            effects.send(peer, Message::SyncNotice(self.tape().id(), news));
+        }
+    }
+
+    /// Only a leader knows whose boot is older than which record, so only a leader can count a
+    /// replica that is not registered.
+    fn sync_notice(&self) -> Option<SyncNotice> {
+        let (term, index) = (self.term(), self.tape().synced());
+        let current = index >= self.tape().base() && self.tape().term(index) == term;
+        let Self { incarnation, committed, .. } = *self;
+        let sync_notice = SyncNotice { term, incarnation, index, committed };
+        let counts =
+            self.replica_state() == ReplicaState::Registered || Bug::HoldUnregistered.is_planted();
+        (current && counts).then_some(sync_notice)
+    }
+}

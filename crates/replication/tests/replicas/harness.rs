@@ -1,0 +1,263 @@
+//! A group of real replicas. A story says which of them run; the others are paused and cut off.
+//!
+//! After every step, each replica's decided records must be those that any other ever decided.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+use meridian_model::{Index, Instant, Lane, Peer, Region};
+use meridian_protocol::disk::SyncId;
+use meridian_protocol::{
+    AdminCommand, BootId, Effect, Message, RaftEnvelope, ReplicaState, SyncNotice,
+};
+use meridian_replication::{RaftGroup, RaftGroupConfig};
+use protobuf::Message as _;
+use raft::eraftpb::{Message as RaftMessage, MessageType};
+
+use crate::disk::{TAPE, TestDisk, TestDiskImage};
+
+const STEP: Duration = Duration::from_millis(10);
+/// Time for several elections, and for the last resort.
+const LONG: Duration = Duration::from_secs(10);
+
+/// A group of this size spans the regions.
+pub(crate) const MERGER: usize = 9;
+
+pub(crate) struct TestReplica {
+    pub group: RaftGroup,
+    pub disk: TestDisk,
+    /// How long each sync takes. The replica goes on talking meanwhile.
+    pub sync_time: Duration,
+    /// Its machine stands still for the first 30 ms of every 200.
+    pub stalls: bool,
+    /// It does nothing in this step, though its clock goes on.
+    pub is_frozen: bool,
+    syncing: Option<(SyncId, Instant)>,
+    now: Instant,
+}
+
+#[derive(Clone)]
+pub(crate) struct InFlightMessage {
+    pub from: usize,
+    pub to: usize,
+    /// `None` for a blank replica's answer to a candidate.
+    pub kind: Option<MessageType>,
+    raft: RaftEnvelope,
+}
+
+pub(crate) struct GroupHarness {
+    pub replicas: Vec<TestReplica>,
+    /// Only this replica's calls for an election arrive; or if it is none of them, everybody's.
+    pub favourite: usize,
+    pub loses: fn(&InFlightMessage) -> bool,
+    /// Everything ever sent, whether or not it arrived.
+    pub sent: Vec<InFlightMessage>,
+    /// Each with its sender. None arrives unless a story says so.
+    pub sync_notices: Vec<(usize, SyncNotice)>,
+    decided: BTreeMap<Index, Bytes>,
+    boots: u64,
+}
+
+/// Nine are three regions of three, as the merger's voters are. Fewer are in one region.
+pub(crate) fn peer(size: usize, member: usize) -> Peer {
+    let lanes = if size == 9 { 3 } else { size };
+    Peer::Hub { region: Region((member / lanes) as u8), lane: Lane((member % lanes) as u8) }
+}
+
+fn boot(size: usize, member: usize, boot: BootId, image: TestDiskImage) -> TestReplica {
+    let config = RaftGroupConfig {
+        tape: TAPE,
+        members: (0..size).map(|member| peer(size, member)).collect(),
+        me: peer(size, member),
+        boot,
+        tail_bytes: 0,
+        message_bytes: 1 << 10,
+        wide_area: size == MERGER,
+    };
+    let (disk, now) = (TestDisk::sync_notice(image), Instant::ZERO);
+    let group = RaftGroup::open(config, &disk.recover(), now);
+    TestReplica {
+        group,
+        disk,
+        sync_time: Duration::ZERO,
+        stalls: false,
+        is_frozen: false,
+        syncing: None,
+        now,
+    }
+}
+
+impl GroupHarness {
+    /// Every replica is registered, and there has been no election.
+    pub(crate) fn bootstrapped(size: usize) -> Self {
+        let found = |member| {
+            let name = BootId(member as u64);
+            let mut replica = boot(size, member, name, TestDiskImage::default());
+            replica.group.on_admin(AdminCommand::Bootstrap(name), &mut replica.disk.queue);
+            replica.group.on_synced(replica.disk.sync().unwrap(), &mut Vec::new());
+            replica
+        };
+        Self {
+            replicas: (0..size).map(found).collect(),
+            favourite: 0,
+            loses: |_| false,
+            sent: Vec::new(),
+            sync_notices: Vec::new(),
+            decided: BTreeMap::new(),
+            boots: size as u64,
+        }
+    }
+
+    pub(crate) fn order(&mut self, member: usize, order: impl Fn(BootId) -> AdminCommand) {
+        let TestReplica { group, disk, .. } = &mut self.replicas[member];
+        group.on_admin(order(group.status().boot), &mut disk.queue);
+    }
+
+    pub(crate) fn replica_state(&self, member: usize) -> ReplicaState {
+        self.replicas[member].group.replica_state()
+    }
+
+    pub(crate) fn leads(&self, member: usize) -> bool {
+        self.replicas[member].group.leader() == Some(peer(self.replicas.len(), member))
+    }
+
+    /// The decided records that a replica still keeps, without Raft's own.
+    pub(crate) fn records(&self, member: usize) -> Vec<Bytes> {
+        let decided = self.replicas[member].group.decided();
+        decided.between(decided.base(), decided.head()).filter(|data| !data.is_empty()).collect()
+    }
+
+    pub(crate) fn backup(&self, member: usize) -> TestDiskImage {
+        self.replicas[member].disk.image()
+    }
+
+    pub(crate) fn restore(&mut self, member: usize, image: TestDiskImage) {
+        self.boots += 1;
+        self.replicas[member] = boot(self.replicas.len(), member, BootId(self.boots), image);
+    }
+
+    /// Starts another machine under a member's name. Returns the old one, which is still running.
+    pub(crate) fn replace(&mut self, member: usize, image: TestDiskImage) -> TestReplica {
+        self.boots += 1;
+        let new = boot(self.replicas.len(), member, BootId(self.boots), image);
+        self.reroute(member, new)
+    }
+
+    /// From now on a member's address leads to this machine. Returns the one that it led to.
+    pub(crate) fn reroute(&mut self, member: usize, machine: TestReplica) -> TestReplica {
+        std::mem::replace(&mut self.replicas[member], machine)
+    }
+
+    pub(crate) fn restart(&mut self, member: usize) {
+        self.restore(member, self.backup(member));
+    }
+
+    pub(crate) fn wipe(&mut self, member: usize) {
+        self.restore(member, TestDiskImage::default());
+    }
+
+    /// Whether `candidate` can be elected, and commit, with only these replicas running.
+    pub(crate) fn elects(&mut self, candidate: usize, among: &[usize]) -> bool {
+        self.favourite = candidate;
+        self.reaches(among, |bench| bench.replicas[candidate].group.leading().is_some())
+    }
+
+    /// Proposes a record, and gives it time to reach these replicas.
+    pub(crate) fn propose(&mut self, leader: usize, record: &str, among: &[usize]) {
+        self.replicas[leader].group.propose(record.into());
+        (0..20).for_each(|_| self.step(among));
+    }
+
+    /// Runs these replicas until the goal is reached, or for long enough that it never will be.
+    pub(crate) fn reaches(&mut self, among: &[usize], goal: impl Fn(&Self) -> bool) -> bool {
+        (0..LONG.as_millis() / STEP.as_millis()).any(|_| {
+            self.step(among);
+            goal(self)
+        })
+    }
+
+    /// Delivers, however late, what was sent of one kind between two replicas, and then the answers.
+    pub(crate) fn replay(&mut self, from: usize, to: usize, kind: MessageType) {
+        let matches = |letter: &&InFlightMessage| {
+            (letter.from, letter.to, letter.kind) == (from, to, Some(kind))
+        };
+        let letters: Vec<InFlightMessage> = self.sent.iter().filter(matches).cloned().collect();
+        assert!(!letters.is_empty(), "{from} never sent {to} a {kind:?}");
+        letters.into_iter().for_each(|letter| self.deliver(letter, &[]));
+        let answered = self.sent.len();
+        (0..2).for_each(|_| self.step(&[to]));
+        let answers = self.sent[answered..].iter().filter(|letter| letter.to == from).cloned();
+        answers.collect::<Vec<_>>().into_iter().for_each(|letter| self.deliver(letter, &[]));
+        self.step(&[from]);
+    }
+
+    /// Delivers all that one replica has said of what it holds, to whomever it said it.
+    pub(crate) fn replay_sync_notices(&mut self, from: usize, to: usize) {
+        let sender = peer(self.replicas.len(), from);
+        for (_, sync_notice) in self.sync_notices.iter().filter(|(by, _)| *by == from) {
+            self.replicas[to].group.on_sync_notice(sender, *sync_notice);
+        }
+        self.step(&[to]);
+    }
+
+    pub(crate) fn step(&mut self, among: &[usize]) {
+        for &member in among {
+            let TestReplica { group, disk, sync_time, stalls, is_frozen, syncing, now } =
+                &mut self.replicas[member];
+            let mut effects = Vec::new();
+            *now = *now + STEP;
+            if *is_frozen || (*stalls && (*now - Instant::ZERO).as_millis() % 200 < 30) {
+                continue;
+            }
+            *syncing = syncing.or_else(|| Some((disk.sync()?, *now)));
+            if let Some((sync, _)) = syncing.take_if(|(_, began)| *now - *began >= *sync_time) {
+                group.on_synced(sync, &mut effects);
+            }
+            group.tick(*now, |_| true, &mut disk.queue, &mut effects);
+            let decided = group.decided();
+            for index in (decided.base().0 + 1..=decided.head().0).map(Index) {
+                let record = decided.get(index).unwrap();
+                let first = self.decided.entry(index).or_insert_with(|| record.clone());
+                assert_eq!(*first, record, "replica {member} decided otherwise at {index}");
+            }
+            self.post(member, effects, among);
+        }
+    }
+
+    fn post(&mut self, from: usize, effects: Vec<Effect>, among: &[usize]) {
+        for effect in effects {
+            if let Effect::Send { message: Message::SyncNotice(_, sync_notice), .. } = effect {
+                self.sync_notices.push((from, sync_notice));
+            }
+            let Effect::Send { to, message: Message::Raft(_, raft) } = effect else { continue };
+            let body = RaftMessage::parse_from_bytes(&raft.body).unwrap();
+            let is_vote = matches!(
+                body.msg_type,
+                MessageType::MsgRequestVoteResponse | MessageType::MsgRequestPreVoteResponse
+            );
+            let kind =
+                (!is_vote || raft.replica_state != ReplicaState::Empty).then_some(body.msg_type);
+            let to = 3 * to.region().index() + to.lane().unwrap().index();
+            let letter = InFlightMessage { from, to, kind, raft };
+            self.sent.push(letter.clone());
+            let is_shunned = from != self.favourite && self.favourite < self.replicas.len();
+            let is_rival = kind == Some(MessageType::MsgRequestPreVote) && is_shunned;
+            if among.contains(&letter.to) && !is_rival && !(self.loses)(&letter) {
+                self.deliver(letter, among);
+            }
+        }
+    }
+
+    fn deliver(
+        &mut self,
+        InFlightMessage { from, to, raft, .. }: InFlightMessage,
+        among: &[usize],
+    ) {
+        let from = peer(self.replicas.len(), from);
+        let TestReplica { group, now, .. } = &mut self.replicas[to];
+        let mut effects = Vec::new();
+        group.receive(*now, from, raft, &mut effects);
+        self.post(to, effects, among);
+    }
+}

@@ -1,0 +1,63 @@
+//! Which of the region's groups have no room on their disks.
+//!
+//! A leader's denial comes too late for `refused`, which promises that nothing was sent. So the
+//! hubs say beforehand what is full, and their last word stands when a full disk has stopped them.
+
+use meridian_model::api::Error;
+use meridian_model::{Cluster, Instant, Lane, Stripe};
+use meridian_protocol::{DiskPressure, RegionMetadata};
+
+use super::unavailable;
+use super::view::REGION_METADATA_LIFE;
+
+#[derive(Clone, Default)]
+struct HubDiskReport {
+    heard: Instant,
+    hub: DiskPressure,
+    stripes: Vec<DiskPressure>,
+}
+
+/// What each hub last said.
+pub(super) struct DiskPressureView(Vec<HubDiskReport>);
+
+impl DiskPressureView {
+    pub(super) fn new(cluster: &Cluster) -> Self {
+        Self(vec![HubDiskReport::default(); cluster.lanes().len()])
+    }
+
+    pub(super) fn on_region_metadata(
+        &mut self,
+        now: Instant,
+        lane: Lane,
+        region_metadata: &RegionMetadata,
+    ) {
+        self.0[lane.index()] = HubDiskReport {
+            heard: now,
+            hub: region_metadata.disk_pressure,
+            stripes: region_metadata.stripe_disk_pressure.clone(),
+        };
+    }
+
+    /// For a write to `stripe`, or with `None` for a proposal. Both need the sequencer.
+    pub(super) fn require(&self, stripe: Option<Stripe>) -> Result<(), Error> {
+        if self.have_room(stripe) {
+            return Ok(());
+        }
+        Err(unavailable("this region's disks have no room for more writes"))
+    }
+
+    pub(super) fn have_room(&self, stripe: Option<Stripe>) -> bool {
+        let latest = self.0.iter().map(|word| word.heard).max().unwrap_or_default();
+        let is_current = |word: &HubDiskReport| latest - word.heard < REGION_METADATA_LIFE;
+        let sequencer =
+            DiskPressure::of_group(self.0.iter().map(|word| (word.hub, is_current(word))));
+        // One hub may be going by old news from a replica that it cannot hear.
+        let is_full = |stripe: Stripe| {
+            let mut said = self.0.iter().filter(|word| is_current(word));
+            said.all(|word| {
+                word.stripes.get(stripe.index()).is_some_and(|it| *it != DiskPressure::Normal)
+            })
+        };
+        sequencer == DiskPressure::Normal && !stripe.is_some_and(is_full)
+    }
+}

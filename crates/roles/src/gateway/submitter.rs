@@ -1,0 +1,440 @@
+//! Gets writes, proposals and barriers into the log, whoever leads it.
+//!
+//! Everything sent carries an id, so it can be sent again whenever there is doubt. A caller is told
+//! `refused` only if no copy was sent. A leader's denial proves nothing, because the network may
+//! have repeated that copy; so an overloaded leader is spared by refusing the calls that come next.
+//! The exception is a denial for a token's quota, which is made to hold for every copy.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use meridian_model::api::{Ack, Code, Error, IdempotencyKey};
+use meridian_model::{
+    BlockId, Cluster, Epoch, Instant, Key, Lane, Outcome, Peer, Region, RequestId, Stripe, cost,
+    limits,
+};
+use meridian_protocol::records::{BatchedWrite, Proposal, ReplyTo};
+use meridian_protocol::turns::TurnClaim;
+use meridian_protocol::{
+    CorrelationId, DenialReason, Effect, LeaderHint, Message, RegionHealth, SendIntervals,
+    Submission, WriteAck,
+};
+
+use super::routes::LeaderRoutes;
+use super::slab_map::SlabMap;
+use super::view::{RegionState, refusal};
+use super::{TaskId, overloaded};
+
+/// Without a change of leader, a resend is only for a lost message, so it can wait: this long, or
+/// for as many round trips as a commit may take.
+const RESEND: Duration = Duration::from_millis(800);
+const RESEND_ROUND_TRIPS: u32 = 2;
+/// A request that has waited this long raises doubt of the way to its leader.
+const SUSPECT_AFTER: Duration = Duration::from_millis(300);
+/// A new leader takes nothing until it has committed its first record.
+const RESEND_IF_TURNED_AWAY: Duration = Duration::from_millis(15);
+/// After a leader says that it is overloaded, it is sent nothing new for this long.
+const OVERLOAD_BACKOFF: Duration = Duration::from_millis(100);
+/// Room for ids comes back as clients settle them, or else only after many minutes.
+const QUOTA_HINT: Duration = Duration::from_secs(1);
+/// A message to a leader ends with the item that takes it past this.
+const MESSAGE_BYTES: usize = 1 << 20;
+
+pub(super) enum Payload {
+    Write(Stripe, Ack, BatchedWrite),
+    Proposal(Box<Proposal>),
+    Barrier,
+}
+
+impl Payload {
+    /// `None` if it is for the sequencer.
+    pub(super) fn stripe(&self) -> Option<Stripe> {
+        match self {
+            Self::Write(stripe, ..) => Some(*stripe),
+            Self::Proposal(_) | Self::Barrier => None,
+        }
+    }
+}
+
+pub(super) enum Logged {
+    Written(WriteAck),
+    Certified(Outcome),
+    Passed(BlockId),
+    /// It is being sent again, with a larger budget.
+    OverBudget,
+}
+
+pub(super) type SubmitResult = Result<Logged, Error>;
+
+struct PendingSubmit {
+    task: TaskId,
+    payload: Payload,
+    started: Instant,
+    /// How many leaders it has been sent to.
+    leaders_tried: u32,
+    /// Copies sent since one was last turned away.
+    unanswered: u32,
+    leader: Option<LeaderHint>,
+    resend_at: Instant,
+}
+
+impl PendingSubmit {
+    fn stripe(&self) -> Option<Stripe> {
+        self.payload.stripe()
+    }
+
+    /// The error for giving up now, where `refusal` would be right if nothing had been sent.
+    fn giving_up(&self, refusal: Error) -> Error {
+        if self.leaders_tried == 0 || matches!(self.payload, Payload::Barrier) {
+            return refusal;
+        }
+        let advice = "it may yet take effect; resend it with the same id to find out";
+        Error::new(Code::Unknown, format!("there was no answer in time, and {advice}"))
+    }
+}
+
+type StripeAppends = Vec<(CorrelationId, Ack, BatchedWrite)>;
+
+#[derive(Default)]
+struct SubmitOutbox {
+    submissions: BTreeMap<Peer, Vec<Submission>>,
+    /// By leader and term.
+    appends: BTreeMap<(Peer, u64), StripeAppends>,
+}
+
+pub(super) struct Submitter {
+    region: Region,
+    gateway: u16,
+    /// The client name for requests that came without an id.
+    alias: Key,
+    next_correlation_id: CorrelationId,
+    pending: SlabMap<CorrelationId, PendingSubmit>,
+    /// Nothing is due to be resent sooner.
+    first_resend: Instant,
+    outbox: SubmitOutbox,
+    routes: LeaderRoutes,
+    stripes: u16,
+    appends_due: Instant,
+    submissions_due: Instant,
+    intervals: SendIntervals,
+    /// When each overloaded stripe's respite ends, and the sequencer's.
+    backoffs: BTreeMap<Option<Stripe>, Instant>,
+}
+
+impl Submitter {
+    pub(super) fn new(
+        cluster: &Cluster,
+        region: Region,
+        gateway: u16,
+        first: CorrelationId,
+    ) -> Self {
+        Self {
+            region,
+            gateway,
+            alias: format!("{}{:x}", RequestId::GATEWAY_PREFIX, first.0).into(),
+            next_correlation_id: first,
+            pending: SlabMap::new(),
+            first_resend: Instant::NEVER,
+            outbox: SubmitOutbox::default(),
+            routes: LeaderRoutes::new(cluster),
+            stripes: cluster.stripes().len() as u16,
+            appends_due: Instant::ZERO,
+            submissions_due: Instant::ZERO,
+            intervals: SendIntervals::of(cluster),
+            backoffs: BTreeMap::new(),
+        }
+    }
+
+    /// For the next payload.
+    pub(super) fn caller(&self, turn_claim: Option<TurnClaim>) -> ReplyTo {
+        ReplyTo { gateway: self.gateway, correlation_id: self.next_correlation_id, turn_claim }
+    }
+
+    /// One that no payload will have.
+    pub(super) fn spare_correlation_id(&mut self) -> CorrelationId {
+        self.next_correlation_id.0 += 1;
+        CorrelationId(self.next_correlation_id.0 - 1)
+    }
+
+    /// For the next payload, if its client gave no id.
+    pub(super) fn idempotency_key(&self) -> IdempotencyKey {
+        let oldest = self.pending.keys().next().unwrap_or(self.next_correlation_id);
+        let id = RequestId { client: self.alias.clone(), sequence: self.next_correlation_id.0 };
+        IdempotencyKey::new(id, oldest.0)
+    }
+
+    pub(super) fn require_room(&self, now: Instant, payload: &Payload) -> Result<(), Error> {
+        let is_spared = self.backoffs.get(&payload.stripe()).is_some_and(|end| now < *end);
+        if is_spared { Err(overloaded()) } else { Ok(()) }
+    }
+
+    pub(super) fn start(
+        &mut self,
+        now: Instant,
+        task: TaskId,
+        payload: Payload,
+        view: &RegionState,
+    ) -> CorrelationId {
+        let correlation_id = self.next_correlation_id;
+        self.next_correlation_id.0 += 1;
+        let mut sending = PendingSubmit {
+            task,
+            payload,
+            started: now,
+            leaders_tried: 0,
+            unanswered: 0,
+            leader: None,
+            resend_at: now,
+        };
+        self.outbox.send(now, self.region, correlation_id, &mut sending, view);
+        self.first_resend = self.first_resend.min(sending.resend_at);
+        self.pending.insert(correlation_id, sending);
+        correlation_id
+    }
+
+    pub(super) fn cancel(&mut self, correlation_id: CorrelationId) {
+        self.pending.remove(correlation_id);
+    }
+
+    /// What to tell a caller whose time has run out.
+    pub(super) fn overdue(&self, correlation_id: CorrelationId, health: RegionHealth) -> Error {
+        self.pending.get(correlation_id).expect("its task is logging").giving_up(refusal(health))
+    }
+
+    /// A leader's answer to one copy, or a certifier's verdict on one. Every certifier sends it.
+    pub(super) fn answered(
+        &mut self,
+        now: Instant,
+        correlation_id: CorrelationId,
+        result: Result<Logged, DenialReason>,
+    ) -> Option<(TaskId, SubmitResult)> {
+        let sending = self.pending.get_mut(correlation_id)?;
+        let wait = match result {
+            Ok(logged) => return Some((sending.task, Ok(logged))),
+            Err(DenialReason::OverBudget(budget)) => {
+                let Payload::Proposal(proposal) = &mut sending.payload else { return None };
+                // Each certifier says so, and of every copy.
+                if budget <= proposal.budget {
+                    return None;
+                }
+                proposal.budget = budget;
+                (sending.unanswered, sending.resend_at, self.first_resend) = (0, now, now);
+                return Some((sending.task, Ok(Logged::OverBudget)));
+            }
+            Err(DenialReason::NotLeader) => RESEND_IF_TURNED_AWAY,
+            Err(DenialReason::Deferred) => OVERLOAD_BACKOFF,
+            Err(DenialReason::Overloaded) => {
+                self.backoffs.insert(sending.stripe(), now + OVERLOAD_BACKOFF);
+                OVERLOAD_BACKOFF
+            }
+            Err(denial) => return Some((sending.task, Err(explain(denial, sending)))),
+        };
+        sending.unanswered = 0;
+        sending.resend_at = sending.resend_at.min(now + wait);
+        self.first_resend = self.first_resend.min(sending.resend_at);
+        None
+    }
+
+    /// Has the next sweep look at everything, because a leader has changed.
+    pub(super) fn recheck_leaders(&mut self, now: Instant) {
+        self.first_resend = now;
+    }
+
+    /// Looks for a better way to the leaders that have kept requests waiting.
+    pub(super) fn heartbeat(
+        &mut self,
+        now: Instant,
+        view: &RegionState,
+        effects: &mut Vec<Effect>,
+    ) {
+        let old = self.pending.values().take_while(|it| now - it.started >= SUSPECT_AFTER);
+        let late: BTreeSet<Option<Stripe>> = old.map(PendingSubmit::stripe).collect();
+        let stripes = (0..self.stripes).map(|stripe| Some(Stripe(stripe)));
+        for group in stripes.chain([None]) {
+            if let Some(leader) = view.leader(group) {
+                let leader = replica(self.region, group, leader);
+                self.routes.maintain(now, leader, late.contains(&group), effects);
+            }
+        }
+    }
+
+    /// What went by the old way is sent again by the new.
+    pub(super) fn on_probe(&mut self, now: Instant, way: (Peer, Option<Lane>), sent: Instant) {
+        if self.routes.on_probe(now, way, sent) {
+            self.first_resend = now;
+            self.pending.for_each_mut(|_, sending| {
+                if sending.leader.map(|it| replica(self.region, sending.stripe(), it))
+                    == Some(way.0)
+                {
+                    (sending.resend_at, sending.unanswered) = (now, 0);
+                }
+            });
+        }
+    }
+
+    /// Resends what is due, and gives up on what a cut-off region cannot finish, so that its
+    /// caller can try another.
+    pub(super) fn sweep(
+        &mut self,
+        now: Instant,
+        view: &RegionState,
+    ) -> Vec<(TaskId, SubmitResult)> {
+        let mut endings = Vec::new();
+        if now < self.first_resend && view.health() != RegionHealth::CutOff {
+            return endings;
+        }
+        self.first_resend = Instant::NEVER;
+        self.pending.for_each_mut(|correlation_id, sending| {
+            let is_regional = matches!(sending.payload, Payload::Write(_, Ack::Regional, _));
+            if view.health() == RegionHealth::CutOff && !is_regional {
+                endings.push((sending.task, Err(sending.giving_up(refusal(RegionHealth::CutOff)))));
+            } else if now >= sending.resend_at || sending.leader != view.leader(sending.stripe()) {
+                self.outbox.send(now, self.region, correlation_id, sending, view);
+            }
+            self.first_resend = self.first_resend.min(sending.resend_at);
+        });
+        endings
+    }
+
+    pub(super) fn drop_unsent(&mut self) {
+        self.outbox = SubmitOutbox::default();
+    }
+
+    pub(super) fn flush(&mut self, now: Instant, epoch: Epoch, effects: &mut Vec<Effect>) {
+        if now >= self.submissions_due {
+            for (leader, submissions) in std::mem::take(&mut self.outbox.submissions) {
+                self.submissions_due = now + self.intervals.proposals;
+                for part in split(submissions, submission_bytes) {
+                    self.routes.send(leader, Message::Submit(epoch, part), effects);
+                }
+            }
+        }
+        if now >= self.appends_due {
+            for ((leader, term), writes) in std::mem::take(&mut self.outbox.appends) {
+                self.appends_due = now.next_beat(self.intervals.beat);
+                for writes in split(writes, |(.., it)| write_bytes(it)) {
+                    self.routes.send(leader, Message::Append { epoch, term, writes }, effects);
+                }
+            }
+        }
+    }
+
+    pub(super) fn wake_at(&self) -> Instant {
+        let appends = self.outbox.appends.keys().map(|_| self.appends_due);
+        let submissions = self.outbox.submissions.keys().map(|_| self.submissions_due);
+        appends.chain(submissions).min().unwrap_or(Instant::NEVER)
+    }
+}
+
+impl SubmitOutbox {
+    fn send(
+        &mut self,
+        now: Instant,
+        region: Region,
+        correlation_id: CorrelationId,
+        sending: &mut PendingSubmit,
+        view: &RegionState,
+    ) {
+        let last = std::mem::replace(&mut sending.leader, view.leader(sending.payload.stripe()));
+        let Some(leader) = sending.leader else { return };
+        let (term, leader) = (leader.term, replica(region, sending.stripe(), leader));
+        sending.leaders_tried += u32::from(last != sending.leader);
+        sending.unanswered += 1;
+        let commit = match sending.payload {
+            Payload::Write(_, Ack::Regional, _) | Payload::Barrier => Duration::ZERO,
+            _ => RESEND_ROUND_TRIPS * view.round_trip(),
+        };
+        sending.resend_at = now + commit.max(RESEND * sending.unanswered);
+        let submission = match &sending.payload {
+            Payload::Write(_, ack, update) => {
+                return self.appends.entry((leader, term)).or_default().push((
+                    correlation_id,
+                    *ack,
+                    update.clone(),
+                ));
+            }
+            Payload::Proposal(proposal) => Submission::Proposal(proposal.clone()),
+            Payload::Barrier => Submission::Barrier(correlation_id),
+        };
+        self.submissions.entry(leader).or_default().push(submission);
+    }
+}
+
+/// A new leader is sent everything that is pending, which may be more than one message can hold.
+fn split<T>(mut items: Vec<T>, bytes: impl Fn(&T) -> usize) -> Vec<Vec<T>> {
+    let (mut parts, mut sum) = (Vec::new(), 0);
+    for at in (1..items.len()).rev() {
+        sum += bytes(&items[at]);
+        if sum >= MESSAGE_BYTES {
+            parts.push(items.split_off(at));
+            sum = 0;
+        }
+    }
+    parts.push(items);
+    parts.reverse();
+    parts
+}
+
+fn submission_bytes(submission: &Submission) -> usize {
+    match submission {
+        Submission::Proposal(proposal) => cost::ATTRIBUTE_OVERHEAD + proposal.budget as usize,
+        Submission::Barrier(_) => cost::ATTRIBUTE_OVERHEAD,
+    }
+}
+
+fn write_bytes(update: &BatchedWrite) -> usize {
+    cost::ATTRIBUTE_OVERHEAD + update.entity.len() + update.changes.as_bytes().len()
+}
+
+/// With no stripe, the sequencer's.
+fn replica(region: Region, stripe: Option<Stripe>, LeaderHint { lane, .. }: LeaderHint) -> Peer {
+    stripe.map_or(Peer::Hub { region, lane }, |stripe| Peer::Stripe { region, stripe, lane })
+}
+
+pub(super) fn too_large() -> Error {
+    let most = limits::REQUEST_BYTES >> 20;
+    Error::invalid(format!("the values that it needs or would write pass {most} MiB; split it up"))
+}
+
+const OVER_QUOTA: &str = "the quota of remembered request ids is used up, for this token or for all; \
+               keep to the same client names, and send `settled_below`";
+
+fn over_quota() -> Error {
+    Error::new(Code::Overloaded, OVER_QUOTA).retry_after(QUOTA_HINT)
+}
+
+pub(super) fn is_over_quota(error: &Error) -> bool {
+    error.message == OVER_QUOTA
+}
+
+fn explain(denial: DenialReason, sending: &PendingSubmit) -> Error {
+    let has_own_id = match &sending.payload {
+        Payload::Write(.., update) => update.idempotency_key.id.public().is_some(),
+        Payload::Proposal(proposal) => proposal.idempotency_key.id.public().is_some(),
+        Payload::Barrier => false,
+    };
+    match denial {
+        DenialReason::NotLeader
+        | DenialReason::Overloaded
+        | DenialReason::Deferred
+        | DenialReason::OverBudget(_) => overloaded(),
+        DenialReason::TooOld if has_own_id => Error::new(
+            Code::TooOld,
+            "this client has moved so far on that the id is forgotten; it was not run again",
+        ),
+        DenialReason::TooOld => {
+            Error::new(Code::Unknown, "the outcome was lost; send an id to avoid this")
+        }
+        DenialReason::IdReused => Error::invalid(
+            "this id has been used for a different request; this one had no effect, and needs a new id",
+        ),
+        // One leader of a stripe cannot speak for the copies that another was sent.
+        DenialReason::OverQuota if sending.stripe().is_some() && sending.leaders_tried > 1 => {
+            sending.giving_up(over_quota())
+        }
+        DenialReason::OverQuota => over_quota(),
+        DenialReason::Malformed => Error::invalid("a read's position is past the end of the log"),
+        DenialReason::TooLarge => too_large(),
+        DenialReason::NotEmpty => Error::invalid("data can be imported only into an empty cluster"),
+    }
+}

@@ -1,0 +1,512 @@
+//! Keeps the tape of verdict batches growing: by trying committed folds, or by copying another
+//! certifier.
+//!
+//! Every certifier tries every fold, so there is no leader to elect and nothing to fail over. One
+//! that has fallen behind copies instead, which is quicker, and works when the screens have moved
+//! on.
+//!
+//! A certification opens as soon as its fold is on the merger's tape, so the screens answer while
+//! the voters sync. **It is ruled on only once that very fold is committed.**
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::task::Poll;
+use std::time::Duration;
+
+use bytes::Bytes;
+use meridian_certifier::{Certification, Certifier, ConflictWindow, WindowSize, WriteFilter};
+use meridian_log::lay_out;
+use meridian_model::{BlockId, Cluster, FoldNumber, Index, Instant, Peer, Position, Stripe, codec};
+use meridian_protocol::disk::{RecoveredDisk, SyncId, TapeId};
+use meridian_protocol::planted::Bug;
+use meridian_protocol::records::{self, BatchRun, EpochEnd, FoldLayout, VerdictBatch, Watermark};
+use meridian_protocol::{
+    Effect, Message, ScreenRequest, ScreenResponse, SendTo, TapeMessage, TapeOffer,
+};
+use meridian_replication::{
+    CommittedTape, DiskQueue, Follower, LinkMonitor, Publisher, RaftGroup, Tape, TapeSource,
+};
+
+use super::hubs;
+use super::lane::LaneView;
+use crate::RoleBudget;
+
+/// Folds that may be on trial at once, and what they may weigh. It takes a round trip's worth.
+const MAX_CERTIFICATIONS: usize = 64;
+pub(crate) const CERTIFICATIONS_WEIGHT: u64 = 64 << 20;
+/// With this much found, only the next certification takes a screen's findings. The others ask
+/// again.
+pub(crate) const FOUND_BYTES: usize = 16 << 20;
+/// With more at its gate, a certifier copies at once. Its lane's stores would wait for it
+/// meanwhile.
+const GATED_FOLDS: u64 = 8;
+/// Copied verdict batches taken in on one tick.
+const COPIES: usize = 64;
+/// A tick makes verdict batches until their folds weigh this much. The hub then sees to its votes
+/// and blocks.
+const TICK_WEIGHT: u64 = 4 << 20;
+/// Each new source sends a window of its own. Past this, they are dropped, to be sent again.
+pub(crate) const COPIES_BYTES: usize = 32 << 20;
+/// Every later fold waits for a question too, so it is put to two screens at once; and to all of them
+/// when both are slow.
+const FIRST_SCREENS: usize = 2;
+const FIRST_TIMEOUT: Duration = Duration::from_millis(20);
+const LATER_TIMEOUT: Duration = Duration::from_millis(100);
+/// Only so many of the oldest unanswered certifications are asked again. Slow screens are usually
+/// busy ones, and verdict batches are made in order, so repeating every question would only put
+/// them further behind.
+const REPEATED_CERTIFICATIONS: usize = 8;
+/// A costly question takes longer to answer, and to send again. It is given this much for each byte
+/// of its transactions' budgets.
+const TIMEOUT_PER_BYTE: Duration = Duration::from_nanos(20);
+
+struct PendingCertification {
+    certification: Certification,
+    /// Of its fold.
+    term: u64,
+    is_committed: bool,
+    /// When to ask the screens; `None` before the first time.
+    ask_again: Option<Instant>,
+}
+
+impl PendingCertification {
+    fn is_ready(&self) -> bool {
+        self.is_committed && self.certification.unanswered().is_empty()
+    }
+}
+
+pub(super) struct CertifierDriver {
+    cluster: Arc<Cluster>,
+    window_size: WindowSize,
+    tape: Tape,
+    follower: Follower,
+    publisher: Publisher,
+    core: Certifier,
+    window: ConflictWindow,
+    filter: WriteFilter,
+    /// Of the last verdict batch.
+    layout: FoldLayout,
+    horizon: Watermark,
+    /// The folds after the last verdict batch.
+    certifications: VecDeque<PendingCertification>,
+    /// Other certifiers' verdict batches on the folds after the last verdict batch.
+    copies: VecDeque<Bytes>,
+    copied_this_tick: usize,
+    weight_this_tick: u64,
+    is_busy: bool,
+    /// The head and the horizon when the certifier's latest checkpoint was started.
+    checkpointing: (Index, FoldNumber),
+    checkpoint_step_bytes: usize,
+}
+
+impl CertifierDriver {
+    /// `start` has each region's log before its first block.
+    pub(super) fn open(
+        cluster: Arc<Cluster>,
+        me: Peer,
+        start: Vec<BlockId>,
+        disk: &RecoveredDisk,
+        budget: RoleBudget,
+    ) -> Self {
+        let source = |hub: Peer| TapeSource::ranked(hub, u8::from(hub.region() != me.region()));
+        let sources = hubs(&cluster).filter(|hub| *hub != me).map(source);
+        let mut certifier_driver = Self {
+            window_size: budget.window_size,
+            tape: Tape::open(TapeId::VerdictBatches, disk, budget.tail_bytes),
+            follower: Follower::new(TapeId::VerdictBatches, sources),
+            publisher: Publisher::new(TapeId::VerdictBatches),
+            core: Certifier::default(),
+            window: ConflictWindow::new(budget.window_size),
+            filter: WriteFilter::new(cluster.stripes().len()),
+            layout: FoldLayout {
+                taken: vec![0; start.len()],
+                folded: start,
+                ..FoldLayout::default()
+            },
+            horizon: Watermark::default(),
+            certifications: VecDeque::new(),
+            copies: VecDeque::new(),
+            copied_this_tick: 0,
+            weight_this_tick: 0,
+            is_busy: false,
+            checkpointing: Default::default(),
+            checkpoint_step_bytes: budget.checkpoint_step_bytes,
+            cluster,
+        };
+        certifier_driver.recover();
+        certifier_driver
+    }
+
+    pub(super) fn verdict_batches(&self) -> CommittedTape<'_> {
+        self.tape.committed()
+    }
+
+    pub(super) fn layout(&self) -> &FoldLayout {
+        &self.layout
+    }
+
+    pub(super) fn head(&self) -> Watermark {
+        Watermark { fold: self.tape.head().into(), position: self.layout.through }
+    }
+
+    pub(super) fn core(&self) -> &Certifier {
+        &self.core
+    }
+
+    pub(super) fn epoch_ends(&self) -> &[EpochEnd] {
+        self.core.epoch_ends()
+    }
+
+    /// False between a rebase and the first verdict batch after it.
+    pub(super) fn knows_head(&self) -> bool {
+        self.tape.head() > self.tape.base()
+    }
+
+    pub(super) fn fresh_from(&self) -> Position {
+        self.window.fresh_from()
+    }
+
+    pub(super) fn offered_head(&self, now: Instant) -> Index {
+        self.follower.offered_head(now).unwrap_or_default()
+    }
+
+    pub(super) fn bytes(&self) -> u64 {
+        self.tape.bytes()
+    }
+
+    pub(super) fn wake_at(&self) -> Instant {
+        if self.is_busy {
+            return Instant::ZERO;
+        }
+        let repeated = self.unanswered().take(REPEATED_CERTIFICATIONS);
+        repeated
+            .filter_map(|at| self.certifications[at].ask_again)
+            .fold(self.publisher.wake_at(), Instant::min)
+    }
+
+    pub(super) fn offered(&mut self, now: Instant, from: Peer, offers: &[TapeOffer]) {
+        self.follower.offered(now, from, false, offers);
+    }
+
+    pub(super) fn update_sources(&mut self, links: &LinkMonitor) {
+        self.follower.update_sources(links);
+    }
+
+    pub(super) fn on_tape_message(
+        &mut self,
+        now: Instant,
+        from: Peer,
+        flow: TapeMessage,
+        disk: &mut DiskQueue,
+    ) {
+        let have = self.tape.head() + self.copies.len() as u64;
+        match flow {
+            TapeMessage::Records { .. }
+                if self.copies.iter().map(Bytes::len).sum::<usize>() > COPIES_BYTES => {}
+            TapeMessage::Records { first, records } => {
+                self.copies.extend(self.follower.received(now, from, have, first, records));
+            }
+            TapeMessage::Rebase { base, checkpoint: checkpoint @ Some(_) } => {
+                if self.follower.must_rebase(now, from, have, base) {
+                    self.tape.rebase(base, 0, checkpoint, disk);
+                    self.recover();
+                }
+            }
+            _ => self.publisher.requested(now, from, &flow),
+        }
+    }
+
+    pub(super) fn on_screened(&mut self, stripe: Stripe, screened: ScreenResponse) {
+        let ScreenResponse { fold, term, results } = screened;
+        let at = (fold - self.head().fold).checked_sub(1);
+        let found =
+            || self.certifications.iter().map(|it| it.certification.found_bytes()).sum::<usize>();
+        let is_empty = results.as_ref().is_none_or(|results| results.last_writes.is_empty());
+        let at = at.filter(|at| *at == 0 || is_empty || found() < FOUND_BYTES);
+        let pending = at.and_then(|at| self.certifications.get_mut(at as usize));
+        if let Some((pending, results)) = pending.filter(|it| it.term == term).zip(results) {
+            pending.certification.answer(stripe, results);
+        }
+    }
+
+    pub(super) fn on_synced(&mut self, sync: SyncId) {
+        self.tape.on_synced(sync);
+    }
+
+    /// Lays out as many folds as there is room for, unless it has a copy to go on with.
+    pub(super) fn open_certifications(
+        &mut self,
+        folds: &RaftGroup,
+        blocks: &[CommittedTape<'_>],
+        lane: &LaneView,
+    ) {
+        let committed = FoldNumber::from(folds.decided().head());
+        self.review_certifications(folds, committed);
+        if self.next_copy(lane).is_some() {
+            return;
+        }
+        // A tape that is behind the verdict batches may go on from other folds than those ruled on.
+        while self.certifications.len() < MAX_CERTIFICATIONS
+            && !self.is_far_behind()
+            && committed >= self.head().fold
+        {
+            let fold = self.head().fold + self.certifications.len() as u64 + 1;
+            let previous =
+                self.certifications.back().map_or(&self.layout, |last| last.certification.layout());
+            let has_room = previous.weight - self.layout.weight < CERTIFICATIONS_WEIGHT;
+            let Some((term, next)) = folds.peek_uncommitted(fold).filter(|_| has_room) else {
+                return;
+            };
+            let Some(proposal_batch) = lay_out(previous, &records::read(&next), blocks) else {
+                return;
+            };
+            let horizon = self.window.horizon_for(&proposal_batch.layout);
+            self.window.extend(fold, &proposal_batch.layout);
+            self.filter.add_fold(&proposal_batch);
+            let (certification, is_committed) = (
+                Certification::new(proposal_batch, horizon, &self.cluster, &self.filter),
+                fold <= committed,
+            );
+            self.certifications.push_back(PendingCertification {
+                certification,
+                term,
+                is_committed,
+                ask_again: None,
+            });
+        }
+    }
+
+    /// Drops the certifications whose folds have been replaced, and notes which are committed.
+    fn review_certifications(&mut self, folds: &RaftGroup, committed: FoldNumber) {
+        let certified = self.head().fold;
+        while let Some(last) = self.certifications.back().filter(|last| !last.is_committed)
+            && let fold = certified + self.certifications.len() as u64
+            && folds.peek_uncommitted(fold).is_none_or(|(term, _)| term != last.term)
+        {
+            self.certifications.pop_back();
+            self.window.cut_back_to(fold.previous());
+        }
+        let decided = self.certifications.iter_mut().take((committed - certified) as usize);
+        decided.for_each(|pending| pending.is_committed = true);
+    }
+
+    /// Adds one verdict batch to the tape, if one can be had.
+    pub(super) fn next_verdict_batch(
+        &mut self,
+        folds: &RaftGroup,
+        blocks: &[CommittedTape<'_>],
+        lane: &LaneView,
+        disk: &mut DiskQueue,
+    ) -> Option<(FoldNumber, VerdictBatch)> {
+        if self.tape.is_backed_up() {
+            disk.expedite();
+            return None;
+        } else if self.weight_this_tick >= TICK_WEIGHT {
+            return None;
+        }
+        let (verdict_batch, record) =
+            self.certify(disk).or_else(|| self.copy(folds, blocks, lane))?;
+        self.weight_this_tick += verdict_batch.layout.weight.saturating_sub(self.layout.weight);
+        self.copies.pop_front();
+        self.window.settle(verdict_batch.horizon);
+        self.tape.extend([record], disk);
+        (self.layout, self.horizon) = (verdict_batch.layout.clone(), verdict_batch.horizon);
+        Some((self.head().fold, verdict_batch))
+    }
+
+    pub(super) fn tick(
+        &mut self,
+        now: Instant,
+        folds: &RaftGroup,
+        lane: &LaneView,
+        effects: &mut Vec<Effect>,
+    ) {
+        let can_rule = self.certifications.front().is_some_and(|next| self.can_certify(next));
+        let is_full = std::mem::take(&mut self.weight_this_tick) >= TICK_WEIGHT;
+        let has_more = std::mem::take(&mut self.copied_this_tick) == COPIES || is_full || can_rule;
+        self.is_busy = has_more && !self.tape.is_backed_up();
+        self.ask_screens(now, lane, effects);
+        let head = self.tape.head();
+        // One that hears no leader would otherwise stop each time that it drew level.
+        let is_left_out = !folds.is_current() || folds.arrived() - folds.taken() > GATED_FOLDS;
+        if self.is_behind() || is_left_out {
+            self.follower.tick(now, head + self.copies.len() as u64, head, effects);
+        } else {
+            self.follower.pause(now, effects);
+        }
+        self.publisher.tick(now, &mut self.tape.committed(), effects);
+    }
+
+    /// Starts a checkpoint, or goes on with one. When it is written, returns the fold after which the
+    /// verdict batches must be kept, to rebuild the window.
+    pub(super) fn checkpoint(&mut self, disk: &mut DiskQueue) -> Poll<Option<FoldNumber>> {
+        if !self.core.has_unfinished_checkpoint() {
+            if self.tape.head() <= self.checkpointed() {
+                return Poll::Ready(None);
+            }
+            self.core.start_checkpoint();
+            self.checkpointing = (self.tape.head(), self.horizon.fold);
+        }
+        let Some(state) = self.core.continue_checkpoint(self.checkpoint_step_bytes) else {
+            return Poll::Pending;
+        };
+        let (head, horizon) = self.checkpointing;
+        self.tape.set_checkpoint(head, state, disk);
+        Poll::Ready(Some(horizon))
+    }
+
+    pub(super) fn checkpoint_bytes(&self) -> usize {
+        self.tape.checkpoint().map_or(0, |(_, state)| state.len())
+    }
+
+    pub(super) fn trim(&mut self, through: FoldNumber, disk: &mut DiskQueue) {
+        self.tape.trim(through.into(), disk);
+    }
+
+    fn checkpointed(&self) -> Index {
+        self.tape.checkpoint().map_or(Index::ZERO, |(index, _)| *index)
+    }
+
+    /// After a hiccup it tries folds as well as asking for copies, which may be a long round trip away.
+    fn is_far_behind(&self) -> bool {
+        let head = self.tape.head();
+        head < self.checkpointed() || self.follower.exclude() - head > 2 * MAX_CERTIFICATIONS as u64
+    }
+
+    fn is_behind(&self) -> bool {
+        self.tape.head() < self.follower.exclude().max(self.checkpointed())
+    }
+
+    /// Screens keep two windows. Waiting for the horizon to be synced means that a certifier that
+    /// crashes comes back less than one window behind them, so they can still answer it.
+    fn can_certify(&self, next: &PendingCertification) -> bool {
+        let is_synced = Index::from(next.certification.horizon().fold) <= self.tape.synced();
+        next.is_ready() && (is_synced || Bug::OutrunOwnDisk.is_planted())
+    }
+
+    fn certify(&mut self, disk: &mut DiskQueue) -> Option<(VerdictBatch, Bytes)> {
+        let next = self.certifications.front()?;
+        if !self.can_certify(next) {
+            if next.is_ready() {
+                disk.expedite();
+            }
+            return None;
+        }
+        let verdict_batch = self.core.certify_fold(self.certifications.pop_front()?.certification);
+        let record = codec::encode(&verdict_batch);
+        assert!(
+            self.copies.front().is_none_or(|copy| *copy == record),
+            "all certifiers rule alike"
+        );
+        Some((verdict_batch, record))
+    }
+
+    /// A region announces a position only when it holds the data, so that it can serve that
+    /// snapshot even if it is cut off the next moment.
+    fn next_copy(&self, lane: &LaneView) -> Option<(&Bytes, FoldLayout)> {
+        let record = self.copies.front()?;
+        let layout: FoldLayout =
+            codec::decode_prefix(record).expect("a verdict batch starts with a layout");
+        layout
+            .runs
+            .iter()
+            .all(|run| lane.holds(run.origin, &run.growth))
+            .then_some((record, layout))
+    }
+
+    fn copy(
+        &mut self,
+        folds: &RaftGroup,
+        blocks: &[CommittedTape<'_>],
+        lane: &LaneView,
+    ) -> Option<(VerdictBatch, Bytes)> {
+        let (record, layout) = self.next_copy(lane).filter(|_| self.copied_this_tick < COPIES)?;
+        let record = record.clone();
+        self.copied_this_tick += 1;
+        let verdict_batch: VerdictBatch = records::read(&record);
+        let fold = self.head().fold.next();
+        if self.certifications.pop_front().is_none_or(|pending| !pending.is_committed) {
+            self.certifications.clear();
+            self.window.extend(fold, &layout);
+            // It will soon be trying folds again. With a gap in its filter, it would ask every screen
+            // about each of them, and so stay behind.
+            let is_near = self.knows_head() && !self.is_far_behind();
+            let own = is_near.then(|| folds.decided().get(fold)).flatten();
+            let proposal_batch =
+                own.and_then(|own| lay_out(&self.layout, &records::read(&own), blocks));
+            match proposal_batch.filter(|proposal_batch| proposal_batch.layout == layout) {
+                Some(proposal_batch) => self.filter.add_fold(&proposal_batch),
+                None => self.filter.skip_through(layout.through),
+            }
+        }
+        self.append_verdicts(fold, &verdict_batch);
+        Some((verdict_batch, record))
+    }
+
+    fn append_verdicts(&mut self, fold: FoldNumber, verdict_batch: &VerdictBatch) {
+        if Index::from(fold) <= self.checkpointed() {
+            self.core.previous_outcome(verdict_batch);
+        } else {
+            self.core.adopt(verdict_batch);
+        }
+    }
+
+    /// Rebuilds the certifier from the tape's checkpoint and the verdict batches around it.
+    fn recover(&mut self) {
+        self.certifications.clear();
+        self.copies.clear();
+        self.window = ConflictWindow::new(self.window_size);
+        self.core =
+            self.tape.checkpoint().map(|(_, state)| Certifier::restore(state)).unwrap_or_default();
+        let read = |certifier_driver: &Self, fold| {
+            certifier_driver.verdict_batches().get(fold).map(|r| records::read::<VerdictBatch>(&r))
+        };
+        let Some(last) = read(self, self.head().fold) else { return };
+        let after = last.horizon.fold.min(self.checkpointed().into()).max(self.tape.base().into());
+        for fold in (after.next().0..=self.head().fold.0).map(FoldNumber) {
+            let verdict_batch = read(self, fold).expect("it is after the base");
+            self.window.advance(fold, &verdict_batch.layout, verdict_batch.horizon);
+            self.append_verdicts(fold, &verdict_batch);
+        }
+        self.filter.skip_through(last.layout.through);
+        (self.layout, self.horizon) = (last.layout, last.horizon);
+    }
+
+    /// The indices of the certifications that wait for a screen.
+    fn unanswered(&self) -> impl Iterator<Item = usize> {
+        (0..self.certifications.len())
+            .filter(|at| !self.certifications[*at].certification.unanswered().is_empty())
+    }
+
+    fn ask_screens(&mut self, now: Instant, lane: &LaneView, effects: &mut Vec<Effect>) {
+        for (nth, at) in Vec::from_iter(self.unanswered()).into_iter().enumerate() {
+            let (screens, timeout) = match self.certifications[at].ask_again {
+                None => (FIRST_SCREENS, FIRST_TIMEOUT),
+                Some(due) if due <= now && nth < REPEATED_CERTIFICATIONS => {
+                    (usize::MAX, LATER_TIMEOUT)
+                }
+                Some(_) => continue,
+            };
+            let needed = TIMEOUT_PER_BYTE * self.certifications[at].certification.budget();
+            self.certifications[at].ask_again = Some(now + timeout.max(needed));
+            for stripe in self.certifications[at].certification.unanswered() {
+                for screen in lane.screens(now, *stripe).take(screens) {
+                    effects.send(screen, Message::ScreenRequest(self.ask(at, *stripe)));
+                }
+            }
+        }
+    }
+
+    fn ask(&self, at: usize, stripe: Stripe) -> ScreenRequest {
+        let runs_in = |pending: &PendingCertification| -> Vec<BatchRun> {
+            let runs = pending.certification.layout().runs.iter();
+            runs.filter(|run| run.growth.stripe == stripe).copied().collect()
+        };
+        ScreenRequest {
+            fold: self.head().fold + at as u64 + 1,
+            term: self.certifications[at].term,
+            runs: self.certifications.range(..=at).map(runs_in).collect(),
+            probes: self.certifications[at].certification.probes(stripe).to_vec(),
+        }
+    }
+}

@@ -1,0 +1,194 @@
+//! Serves each stripe its part of the verdict batches.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use meridian_model::{Cluster, FoldNumber, Index, Instant, Peer, Stripe, Write, codec};
+use meridian_protocol::disk::TapeId;
+use meridian_protocol::records::{self, Verdict, VerdictBatch};
+use meridian_protocol::{Effect, TapeMessage};
+use meridian_replication::{CommittedTape, Publisher, RecordSource};
+
+/// The latest verdict batches are kept split, since every stripe is about to want them.
+const SPLIT_VERDICT_BATCHES: usize = 16;
+pub(crate) const SPLIT_BYTES: usize = 8 << 20;
+
+pub(super) struct CommitBatchPublisher {
+    cluster: Arc<Cluster>,
+    publisher: Publisher,
+    split: VecDeque<(FoldNumber, Vec<Bytes>)>,
+    split_bytes: usize,
+}
+
+impl CommitBatchPublisher {
+    pub(super) fn new(cluster: Arc<Cluster>) -> Self {
+        Self {
+            cluster,
+            publisher: Publisher::new(TapeId::CommitBatches),
+            split: VecDeque::new(),
+            split_bytes: 0,
+        }
+    }
+
+    pub(super) fn requested(&mut self, now: Instant, from: Peer, flow: &TapeMessage) {
+        self.publisher.requested(now, from, flow);
+    }
+
+    pub(super) fn learn(&mut self, fold: FoldNumber, verdict_batch: &VerdictBatch) {
+        let weight =
+            |commit_batches: &[Bytes]| commit_batches.iter().map(Bytes::len).sum::<usize>();
+        let commit_batches = split(&self.cluster, verdict_batch);
+        self.split_bytes += weight(&commit_batches);
+        while (self.split.len() == SPLIT_VERDICT_BATCHES || self.split_bytes > SPLIT_BYTES)
+            && let Some((_, oldest)) = self.split.pop_front()
+        {
+            self.split_bytes -= weight(&oldest);
+        }
+        self.split.push_back((fold, commit_batches));
+    }
+
+    pub(super) fn tick(
+        &mut self,
+        now: Instant,
+        verdict_batches: CommittedTape<'_>,
+        effects: &mut Vec<Effect>,
+    ) {
+        let mut record_source =
+            CommitBatchSource { cluster: &self.cluster, split: &self.split, verdict_batches };
+        self.publisher.tick(now, &mut record_source, effects);
+    }
+
+    pub(super) fn queues(&self) -> impl Iterator<Item = (Peer, Duration)> {
+        self.publisher.queues()
+    }
+
+    pub(super) fn wake_at(&self) -> Instant {
+        self.publisher.wake_at()
+    }
+}
+
+struct CommitBatchSource<'a> {
+    cluster: &'a Cluster,
+    split: &'a VecDeque<(FoldNumber, Vec<Bytes>)>,
+    verdict_batches: CommittedTape<'a>,
+}
+
+impl RecordSource for CommitBatchSource<'_> {
+    fn extent(&self) -> (Index, Index) {
+        self.verdict_batches.extent()
+    }
+
+    fn read_for(&mut self, reader: Peer, first: Index, max_bytes: usize) -> Vec<Bytes> {
+        let Peer::Stripe { stripe, .. } = reader else {
+            unreachable!("only stripes follow shares")
+        };
+        let commit_batch_of = |(fold, verdict_batch): (u64, &Bytes)| match self
+            .split
+            .iter()
+            .rfind(|(split, _)| split.0 == fold)
+        {
+            Some((_, commit_batches)) => commit_batches[stripe.index()].clone(),
+            None => split(self.cluster, &records::read(verdict_batch)).swap_remove(stripe.index()),
+        };
+        let verdict_batches = { self.verdict_batches }.read_for(reader, first, max_bytes);
+        (first.0..).zip(&verdict_batches).map(commit_batch_of).collect()
+    }
+}
+
+/// The encoding of each stripe's [`CommitBatch`](records::CommitBatch). Every write of every
+/// transaction passes through here, so it is encoded from where it lies. The test has the obvious
+/// way.
+fn split(cluster: &Cluster, verdict_batch: &VerdictBatch) -> Vec<Bytes> {
+    let VerdictBatch { layout, horizon, verdicts, import } = verdict_batch;
+    let mut parts: Vec<Vec<(&Verdict, &Write)>> = vec![Vec::new(); cluster.stripes().len()];
+    for verdict in verdicts {
+        for write in &verdict.writes {
+            parts[cluster.stripe_of(&write.entity).index()].push((verdict, write));
+        }
+    }
+    let mut buffer = Vec::new();
+    let commit_batch = |(stripe, part): (Stripe, Vec<(&Verdict, &Write)>)| {
+        let runs = Vec::from_iter(layout.runs.iter().filter(|run| run.growth.stripe == stripe));
+        let entries = part.chunk_by(|a, b| a.0.position == b.0.position);
+        let start = (layout.after, layout.through, layout.time, horizon, runs);
+        buffer.clear();
+        // A list is encoded as its length, and then its items.
+        codec::encode_into(&(start, entries.clone().count()), &mut buffer);
+        for writes in entries {
+            let Verdict { position, origin, idempotency_key, .. } = writes[0].0;
+            codec::encode_into(
+                &(position, origin, idempotency_key.id.public(), writes.len()),
+                &mut buffer,
+            );
+            writes.iter().for_each(|(_, write)| codec::encode_into(write, &mut buffer));
+        }
+        codec::encode_into(import, &mut buffer);
+        Bytes::copy_from_slice(&buffer)
+    };
+    cluster.stripes().zip(parts).map(commit_batch).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use meridian_model::api::IdempotencyKey;
+    use meridian_model::cluster::ClusterFile;
+    use meridian_model::{ClusterId, Entry, Origin, Outcome, Position, Region, RequestId};
+    use meridian_protocol::CorrelationId;
+    use meridian_protocol::records::{
+        BatchRun, CommitBatch, FoldLayout, ReplyTo, StripeGrowth, StripeLength, Watermark,
+    };
+
+    use super::*;
+
+    fn verdict(nth: u64) -> Verdict {
+        let changes = [("slot", None)].into_iter().collect();
+        let write = Write { entity: "".into(), removed: nth == 3, changes };
+        let write = |part| Write { entity: format!("e/{nth}/{part}").into(), ..write.clone() };
+        let client = ["desk", "\0gateway"][nth as usize % 2].into();
+        Verdict {
+            position: Position(nth),
+            origin: Region(1),
+            caller: ReplyTo { gateway: 0, correlation_id: CorrelationId(nth), turn_claim: None },
+            idempotency_key: IdempotencyKey::new(RequestId { client, sequence: nth }, 0),
+            result: Ok(Outcome::Committed { position: Position(nth) }),
+            writes: (0..nth % 7).map(write).collect(),
+        }
+    }
+
+    #[test]
+    fn each_stripe_is_given_its_own_runs_and_writes() {
+        let cluster = Cluster::new(ClusterFile::example(ClusterId(1), &["east"], 1, 3)).unwrap();
+        let growth = StripeGrowth {
+            stripe: Stripe(1),
+            from: StripeLength::default(),
+            to: StripeLength::default(),
+        };
+        let run = BatchRun { origin: Origin::first(Region(0)), growth, first: Position(2) };
+        let (after, through) = (Position(1), Position(400));
+        let verdict_batch = VerdictBatch {
+            layout: FoldLayout { after, through, runs: vec![run], ..FoldLayout::default() },
+            horizon: Watermark { fold: FoldNumber(7), position: after },
+            verdicts: (2..=400).map(verdict).collect(),
+            import: Some("recipe".into()),
+        };
+        for (stripe, commit_batch) in cluster.stripes().zip(split(&cluster, &verdict_batch)) {
+            let entry = |Verdict { position, origin, idempotency_key, mut writes, .. }| {
+                writes.retain(|write| cluster.stripe_of(&write.entity) == stripe);
+                (!writes.is_empty()).then(|| Entry {
+                    position,
+                    origin,
+                    id: idempotency_key.id.public(),
+                    writes,
+                })
+            };
+            let VerdictBatch { layout, horizon, verdicts, import } = verdict_batch.clone();
+            let runs = Vec::from_iter((stripe == Stripe(1)).then_some(run));
+            let entries = verdicts.into_iter().filter_map(entry).collect();
+            let time = layout.time;
+            let wanted = CommitBatch { after, through, time, horizon, runs, entries, import };
+            assert_eq!(records::read::<CommitBatch>(&commit_batch), wanted);
+        }
+    }
+}

@@ -1,0 +1,54 @@
+//! What a hub does when a region's log is closed.
+//!
+//! It learns of that from its own certifier, or sooner from another hub: a certifier that lacks the
+//! new epoch's blocks could not rule its way to anything later.
+
+use meridian_model::{BlockNumber, Instant};
+use meridian_protocol::records::EpochEnd;
+use meridian_protocol::{Effect, Message, SendTo};
+
+use super::health::HealthMonitor;
+use super::{Hub, hubs, stripe_replicas};
+
+impl Hub {
+    pub(super) fn learn_epoch_ends(&mut self, now: Instant, epoch_ends: Vec<EpochEnd>) {
+        if epoch_ends.len() > self.epoch_ends.len() {
+            epoch_ends.iter().for_each(|epoch_end| self.close(now, epoch_end));
+            self.epoch_ends = epoch_ends;
+            self.next_heartbeat = now;
+        }
+    }
+
+    pub(super) fn learn_own_epoch_ends(&mut self, now: Instant) {
+        if self.certifier.epoch_ends().len() > self.epoch_ends.len() {
+            self.learn_epoch_ends(now, self.certifier.epoch_ends().to_vec());
+        }
+    }
+
+    pub(super) fn announce_epoch_ends(&self, effects: &mut Vec<Effect>) {
+        if !self.epoch_ends.is_empty() {
+            let others = hubs(&self.cluster).filter(|hub| *hub != self.me);
+            for peer in others.chain(stripe_replicas(&self.cluster, self.me.region())) {
+                effects.send(peer, Message::EpochEnds(self.epoch_ends.clone()));
+            }
+        }
+    }
+
+    fn close(&mut self, now: Instant, epoch_end: &EpochEnd) {
+        let (log, logs) = (epoch_end.last.origin, &mut self.logs);
+        if !self.cluster.regions().any(|region| logs.origin(region) == log) {
+            return;
+        }
+        let ready: &mut BlockNumber = &mut logs.ready[log.region.index()];
+        *ready = epoch_end.last.number.min(*ready);
+        if let Some(mirror) = &mut logs.mirrors[log.region.index()] {
+            mirror.enter_next_epoch(log.next().epoch, epoch_end.last.number.into(), &mut self.disk);
+        } else {
+            logs.sequencer.enter_next_epoch(epoch_end, now, &mut self.disk);
+            logs.publisher.retarget(logs.own_tape());
+            // What it knew of its health was measured in the old log's blocks.
+            self.health_monitor = HealthMonitor::new(now);
+            self.lane.forget_held();
+        }
+    }
+}

@@ -1,0 +1,94 @@
+//! A hub's checkpoints, and the trimming of its tapes behind them.
+
+use std::task::Poll;
+use std::time::Duration;
+
+use meridian_model::{FoldNumber, Instant, Peer};
+use meridian_protocol::DiskPressure;
+use meridian_protocol::planted::Bug;
+use meridian_protocol::records::{self, VerdictBatch};
+use meridian_replication::CommittedTape;
+
+use super::{Hub, hubs};
+use crate::{LogRole, RoleBudget};
+
+/// Between the steps of the certifier's checkpoint. Each takes about half as long.
+const CHECKPOINT_PAUSE: Duration = Duration::from_millis(1);
+
+impl LogRole for Hub {
+    fn log_bytes(&self) -> u64 {
+        let mirrors = self.logs.mirrors.iter().flatten().map(|mirror| mirror.tape.bytes());
+        let own =
+            [self.logs.sequencer.group.bytes(), self.merger.group.bytes(), self.certifier.bytes()];
+        mirrors.chain(own).sum()
+    }
+
+    fn set_budget(&mut self, budget: RoleBudget) {
+        self.budget = budget;
+    }
+}
+
+impl Hub {
+    pub(super) fn disk_pressure(&self) -> DiskPressure {
+        self.budget.disk_pressure(self.disk_bytes(), self.low_on_disk)
+    }
+
+    fn disk_bytes(&self) -> u64 {
+        let tapes =
+            self.logs.all().chain([self.merger.group.decided(), self.certifier.verdict_batches()]);
+        self.budget.weigh(self.log_bytes(), tapes.map(CommittedTape::count).sum())
+    }
+
+    pub(super) fn maintenance(&mut self, now: Instant) {
+        let (log, checkpoint) = (self.disk_bytes(), self.certifier.checkpoint_bytes());
+        let is_due = match self.resume_checkpoint_at {
+            Some(at) => now >= at,
+            None => self.checkpoint_schedule.is_due(now, &self.budget, log, checkpoint),
+        };
+        if !is_due {
+            return;
+        }
+        let written = self.certifier.checkpoint(&mut self.disk);
+        self.resume_checkpoint_at = written.is_pending().then(|| now + CHECKPOINT_PAUSE);
+        let Poll::Ready(horizon) = written else { return };
+        self.logs.sequencer.checkpoint(&mut self.disk);
+        self.merger.checkpoint(&mut self.disk);
+        let Some(horizon) = horizon else { return };
+        let base = FoldNumber::from(self.certifier.verdict_batches().base());
+        let wanted = if self.low_on_disk || self.disk_bytes() > self.budget.retain_bytes {
+            self.retention.expendable(base.next())
+        } else {
+            self.retention.unneeded(now, base)
+        };
+        let passed_on = if Bug::TrimUnpublished.is_planted() { horizon } else { self.passed_on() };
+        self.trim(wanted.min(horizon).min(passed_on));
+    }
+
+    /// The verdict batches that would outlive this hub's copy: a majority of each of the region's
+    /// stripes has its share of them, and a certifier in another region has them whole.
+    fn passed_on(&self) -> FoldNumber {
+        let region = self.me.region();
+        let by_majority = |stripe| {
+            let replicas = self.cluster.lanes().map(|lane| Peer::Stripe { region, stripe, lane });
+            let mut done: Vec<_> = replicas.map(|replica| self.retention.done(replica)).collect();
+            done.sort_unstable();
+            done[done.len() / 2]
+        };
+        let remote = hubs(&self.cluster).filter(|hub| hub.region() != region);
+        let elsewhere = remote.map(|hub| self.retention.done(hub)).max();
+        self.cluster.stripes().map(by_majority).chain(elsewhere).min().unwrap_or_default()
+    }
+
+    fn trim(&mut self, through: FoldNumber) {
+        let Some(verdict_batch) = self.certifier.verdict_batches().get(through) else { return };
+        let VerdictBatch { layout, .. } = records::read(&verdict_batch);
+        for (mirror, folded) in self.logs.mirrors.iter_mut().zip(layout.folded) {
+            match mirror {
+                Some(mirror) => mirror.tape.trim(folded.number.into(), &mut self.disk),
+                None => self.logs.sequencer.group.trim(folded.number.into(), &mut self.disk),
+            }
+        }
+        self.merger.group.trim(through.into(), &mut self.disk);
+        self.certifier.trim(through, &mut self.disk);
+    }
+}

@@ -1,0 +1,164 @@
+//! The gateways that listen to this hub, and what each has yet to be told.
+//!
+//! Every hub sends a gateway its verdicts at once. News with no verdict in it goes on the beat, and
+//! the hubs take a beat each in turn, so one that is silent costs only its own.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use meridian_model::{Cluster, Instant, Outcome, Peer, Region};
+use meridian_protocol::records::{Verdict, Watermark};
+use meridian_protocol::timing::HEARTBEAT;
+use meridian_protocol::{
+    BootId, CertifierProgress, CorrelationId, DenialReason, Effect, Message, RegionMetadata,
+    SendIntervals, SendTo,
+};
+
+use super::certifier_driver::CertifierDriver;
+
+/// A gateway not heard from for this long is forgotten.
+const LEASE: Duration = Duration::from_secs(1);
+/// How long a gateway is taken to be running transactions, after its last verdict.
+const ACTIVE_FOR: Duration = Duration::from_secs(5);
+/// So many gateways get their region updates together, and the next as many this much earlier.
+const TOGETHER: u16 = 4;
+const STAGGER: Duration = Duration::from_millis(4);
+
+#[derive(Debug, Default)]
+struct GatewaySubscription {
+    heard: Instant,
+    verdicts: Vec<(CorrelationId, Result<Outcome, DenialReason>)>,
+    last_verdict: Option<Instant>,
+    told: (Watermark, Instant),
+    next_region_metadata: Instant,
+}
+
+#[derive(Debug)]
+pub(super) struct GatewaySubscriptions {
+    region: Region,
+    gateways: BTreeMap<u16, GatewaySubscription>,
+    /// Those that are meant for transactions.
+    transacting: BTreeSet<Peer>,
+    beat: Duration,
+    /// This hub's place among the region's, and how many they are.
+    lane: u32,
+    lanes: u32,
+    /// See [`CertifierProgress::queue`].
+    pub(super) queue: Duration,
+    region_metadata: Option<RegionMetadata>,
+    revision: (BootId, u64),
+    wake_at: Instant,
+}
+
+impl GatewaySubscriptions {
+    pub(super) fn new(cluster: &Cluster, me: Peer, boot: BootId) -> Self {
+        let region = me.region();
+        Self {
+            region,
+            gateways: BTreeMap::new(),
+            transacting: cluster.gateways_for(region, true).into_iter().collect(),
+            beat: SendIntervals::of(cluster).news,
+            lane: me.lane().map_or(0, |lane| lane.0.into()),
+            lanes: cluster.lanes().len() as u32,
+            queue: Duration::ZERO,
+            region_metadata: None,
+            revision: (boot, 0),
+            wake_at: Instant::NEVER,
+        }
+    }
+
+    pub(super) fn revision(&self) -> (BootId, u64) {
+        self.revision
+    }
+
+    pub(super) fn gateways(&self) -> impl Iterator<Item = u16> {
+        self.gateways.keys().copied()
+    }
+
+    /// Those that are meant for transactions, and any other that has had a verdict lately.
+    pub(super) fn transacting(&self, now: Instant) -> impl Iterator<Item = Peer> {
+        self.gateways.iter().filter_map(move |(number, listener)| {
+            let gateway = Peer::Gateway { region: self.region, number: *number };
+            let is_active = listener.last_verdict.is_some_and(|at| now - at < ACTIVE_FOR);
+            (is_active || self.transacting.contains(&gateway)).then_some(gateway)
+        })
+    }
+
+    pub(super) fn renew(&mut self, now: Instant, gateway: u16) {
+        self.gateways.entry(gateway).or_default().heard = now;
+    }
+
+    pub(super) fn learn(&mut self, verdicts: Vec<Verdict>) {
+        for Verdict { origin, caller, result, .. } in verdicts {
+            if origin == self.region {
+                self.tell(caller.gateway, caller.correlation_id, result);
+            }
+        }
+    }
+
+    /// Returns whether that gateway is listening.
+    pub(super) fn tell(
+        &mut self,
+        gateway: u16,
+        correlation_id: CorrelationId,
+        verdict: Result<Outcome, DenialReason>,
+    ) -> bool {
+        let listener = self.gateways.get_mut(&gateway);
+        listener.map(|listener| listener.verdicts.push((correlation_id, verdict))).is_some()
+    }
+
+    pub(super) fn tick(
+        &mut self,
+        now: Instant,
+        mut region_metadata: RegionMetadata,
+        certifier_driver: &CertifierDriver,
+        effects: &mut Vec<Effect>,
+    ) {
+        self.gateways.retain(|_, listener| now - listener.heard < LEASE);
+        self.wake_at = Instant::NEVER;
+        let is_news = self.region_metadata.as_ref() != Some(&region_metadata);
+        self.revision.1 += u64::from(is_news);
+        region_metadata.revision = self.revision;
+        let head = certifier_driver.head();
+        let Self { beat, lane, lanes, .. } = *self;
+        for (number, listener) in &mut self.gateways {
+            let gateway = Peer::Gateway { region: self.region, number: *number };
+            let is_due = is_news || now >= listener.next_region_metadata;
+            let (told, told_at) = listener.told;
+            let tell_at = match listener.verdicts.is_empty() {
+                true if told == head => Instant::NEVER,
+                true => (told_at + beat).next_beat_at(beat * lanes, beat * lane),
+                false => now,
+            };
+            if certifier_driver.knows_head() && (is_due || now >= tell_at) {
+                listener.told = (head, now);
+                if !listener.verdicts.is_empty() {
+                    listener.last_verdict = Some(now);
+                }
+                let progress = CertifierProgress {
+                    head,
+                    time: certifier_driver.layout().time,
+                    fresh_from: certifier_driver.fresh_from(),
+                    folded: certifier_driver.layout().folded.clone(),
+                    closed: certifier_driver.layout().closed.clone(),
+                    queue: self.queue,
+                    verdicts: std::mem::take(&mut listener.verdicts),
+                };
+                effects.send(gateway, Message::Progress(progress));
+            } else if certifier_driver.knows_head() {
+                self.wake_at = self.wake_at.min(tell_at);
+            }
+            if is_due {
+                let ahead = now + STAGGER * u32::from(number / TOGETHER);
+                listener.next_region_metadata = now + (ahead.next_beat(HEARTBEAT) - ahead);
+                effects.send(gateway, Message::RegionMetadata(region_metadata.clone()));
+            }
+            self.wake_at = self.wake_at.min(listener.next_region_metadata);
+        }
+        self.region_metadata = Some(region_metadata);
+    }
+
+    pub(super) fn wake_at(&self) -> Instant {
+        self.wake_at
+    }
+}

@@ -1,0 +1,52 @@
+//! Speaks for the hub's turns. Every hub keeps them, and only the sequencer's leader is heard.
+
+use std::collections::BTreeMap;
+
+use meridian_model::{Instant, Peer};
+use meridian_protocol::turns::TurnRequest;
+use meridian_protocol::{Effect, Message, SendTo};
+
+use super::Hub;
+
+impl Hub {
+    pub(super) fn on_turn_requests(
+        &mut self,
+        now: Instant,
+        gateway: u16,
+        turn_requests: Vec<TurnRequest>,
+    ) {
+        for turn_request in turn_requests {
+            self.turns.request_turn(now, gateway, turn_request, self.certifier.core());
+        }
+    }
+
+    pub(super) fn send_turn_signals(&mut self, now: Instant, effects: &mut Vec<Effect>) {
+        let turn_signals = self.turns.tick(now).into_iter().filter(|_| self.is_turn_coordinator());
+        let mut by_gateway: BTreeMap<u16, Vec<_>> = BTreeMap::new();
+        for (gateway, correlation_id, turn_signal) in turn_signals {
+            by_gateway.entry(gateway).or_default().push((correlation_id, turn_signal));
+        }
+        for (number, turn_signals) in by_gateway {
+            if self.subscribers.gateways().any(|listener| listener == number) {
+                effects.send(self.gateway(number), Message::TurnSignals(turn_signals));
+            }
+        }
+    }
+
+    pub(super) fn announce_hot_fields(&mut self, now: Instant, effects: &mut Vec<Effect>) {
+        let fields = self.turns.review(now);
+        if self.is_turn_coordinator() && !fields.is_empty() {
+            for gateway in self.subscribers.transacting(now) {
+                effects.send(gateway, Message::HotFields(fields.clone()));
+            }
+        }
+    }
+
+    fn is_turn_coordinator(&self) -> bool {
+        self.logs.sequencer.group.leader() == Some(self.me)
+    }
+
+    fn gateway(&self, number: u16) -> Peer {
+        Peer::Gateway { region: self.me.region(), number }
+    }
+}

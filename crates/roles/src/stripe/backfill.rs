@@ -1,0 +1,68 @@
+//! Tells when a restarted replica holds again all that the rest of the cluster may count on it for.
+//!
+//! Its group vouches only for its own region's batches. But a fold may have been committed because
+//! this disk had another region's, and verdict batches trimmed because it had their shares; and
+//! nobody knows how much it has forgotten. So it waits for a fold that is newer than its boot,
+//! which is the one that places its registration. **It is backfilled once it has synced all that is
+//! named through that fold.** No later fold rests on what it held before, because a hub that has
+//! the registration's block takes no report from before the registration: see
+//! [`meridian_protocol::records::StripeLength::control_records`].
+//!
+//! Until then it counts as its group's one bad disk. It votes meanwhile: its group's own log is
+//! whole, and a cut-off region, which gets no folds, must go on taking writes.
+
+use meridian_log::StripeLog;
+use meridian_model::BatchNumber;
+use meridian_protocol::ReplicaState;
+use meridian_protocol::disk::SyncId;
+use meridian_protocol::planted::Bug;
+use meridian_replication::DiskQueue;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+enum BackfillStep {
+    #[default]
+    Registration,
+    /// The share that places this batch of its own region.
+    CommitBatch(BatchNumber),
+    Sync(SyncId),
+    Nothing,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Backfill {
+    awaited: BackfillStep,
+    synced: SyncId,
+}
+
+impl Backfill {
+    pub(super) fn is_done(&self) -> bool {
+        self.awaited == BackfillStep::Nothing || Bug::SkipBackfilling.is_planted()
+    }
+
+    /// Its own region's log has been closed, so it is a blank replica once more.
+    pub(super) fn start_again(&mut self) {
+        self.awaited = BackfillStep::Registration;
+    }
+
+    pub(super) fn on_synced(&mut self, sync: SyncId) {
+        self.synced = sync;
+    }
+
+    /// `log` learns of a run only once the replica holds every batch that is folded through it.
+    pub(super) fn tick(&mut self, log: &StripeLog, disk: &DiskQueue) {
+        self.awaited = match self.awaited {
+            // Folds may since have rested on the disk of the process that took its place.
+            _ if log.group.replica_state() == ReplicaState::Superseded => {
+                BackfillStep::Registration
+            }
+            BackfillStep::Registration if log.group.is_current() => {
+                BackfillStep::CommitBatch(log.length().batches)
+            }
+            BackfillStep::CommitBatch(batch) if log.placed().batches >= batch => {
+                BackfillStep::Sync(disk.so_far())
+            }
+            BackfillStep::Sync(sync) if self.synced >= sync => BackfillStep::Nothing,
+            unchanged => unchanged,
+        };
+    }
+}

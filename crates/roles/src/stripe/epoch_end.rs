@@ -1,0 +1,227 @@
+//! A stripe replica's part in rebuilding a region: it keeps the other regions' dedup snapshots,
+//! cuts a closed log back, and in the rebuilt region claims the dedup snapshot that its new log
+//! starts from. A replica that has missed the positions of its own region's writes claims one too.
+//!
+//! **A copy's dedup snapshot is never older than its first batch,** so it can always be brought up
+//! to a closing. Usually its origin has sent a newer one by the time that the batches are trimmed.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+use meridian_log::dedup_snapshot::{self, DedupSnapshotBuilder};
+use meridian_model::{BatchNumber, Instant, Lane, Origin, Peer, Region};
+use meridian_protocol::records::EpochEnd;
+use meridian_protocol::{Effect, Message, SendTo};
+use meridian_replication::Tape;
+
+use super::{StripeReplica, replicas};
+
+/// A larger dedup snapshot is not sent unasked: the other regions work it out from the batches.
+const DEDUP_SNAPSHOT_BYTES: usize = 8 << 20;
+/// One tick takes this fraction of a tape's tail into a dedup snapshot, which is about a
+/// millisecond's work.
+const BUILD_FRACTION: u64 = 32;
+/// How long one replica is given to answer a claim, before the next is asked.
+const FETCH_TIMEOUT: Duration = Duration::from_millis(300);
+
+#[derive(Default)]
+pub(super) struct EpochTransition {
+    /// All that it has heard of since it started, oldest first.
+    epoch_ends: Vec<EpochEnd>,
+    fetches: usize,
+    next_fetch: Instant,
+    /// The dedup snapshots that are being brought up to date.
+    builders: BTreeMap<Region, DedupSnapshotBuilder>,
+}
+
+impl EpochTransition {
+    fn epoch_end(&self, log: Origin) -> Option<&EpochEnd> {
+        self.epoch_ends.iter().find(|epoch_end| epoch_end.last.origin == log)
+    }
+}
+
+impl StripeReplica {
+    pub(super) fn learn_epoch_ends(&mut self, now: Instant, epoch_ends: Vec<EpochEnd>) {
+        if epoch_ends.len() > self.epoch_transition.epoch_ends.len() {
+            epoch_ends.iter().for_each(|epoch_end| self.close(now, epoch_end));
+            self.epoch_transition.epoch_ends = epoch_ends;
+            self.next_heartbeat = now;
+        }
+    }
+
+    fn close(&mut self, now: Instant, epoch_end: &EpochEnd) {
+        let (log, batches) = (epoch_end.last.origin, &mut self.batches);
+        if !self.cluster.regions().any(|region| batches.origin(region) == log) {
+            return;
+        }
+        if let Some(mirror) = &mut batches.mirrors[log.region.index()] {
+            let shared = epoch_end.length(self.stripe).batches.into();
+            mirror.enter_next_epoch(log.next().epoch, shared, &mut self.disk);
+        } else {
+            batches.log.enter_next_epoch(log.next().epoch, now, &mut self.disk);
+            batches.publisher.retarget(batches.own_tape());
+            self.backfill.start_again();
+            // The feed so far names batches that are now gone.
+            self.commit_batches.tape.trim(self.fed.fold.into(), &mut self.disk);
+            let runs = self.trim_points.runs_through(self.fed.fold, log.region);
+            runs.for_each(|run| batches.log.on_placed(run));
+        }
+    }
+
+    /// The leader leaves its checkpoint with every replica in the other regions.
+    pub(super) fn send_dedup_snapshot(&self, dedup_snapshot: &Bytes, effects: &mut Vec<Effect>) {
+        if self.batches.log.group.leading().is_some()
+            && dedup_snapshot.len() <= DEDUP_SNAPSHOT_BYTES
+        {
+            let log = self.batches.origin(self.me.region());
+            for peer in self.remote_replicas().filter(|peer| self.may_talk_to(*peer)) {
+                effects.send(peer, Message::DedupSnapshot(log, dedup_snapshot.clone()));
+            }
+        }
+    }
+
+    pub(super) fn on_dedup_snapshot(&mut self, now: Instant, log: Origin, dedup_snapshot: Bytes) {
+        let reach = dedup_snapshot::reach(&dedup_snapshot);
+        if let Some(Some(mirror)) = self.batches.mirrors.get_mut(log.region.index()) {
+            if reach > dedup_snapshot::reach(dedup_snapshot_in(&mirror.tape)) {
+                mirror.tape.set_checkpoint(reach.into(), dedup_snapshot, &mut self.disk);
+            }
+        } else if let Some(epoch_end) = self.unfetched() {
+            self.batches.log.install_initial_checkpoint(
+                epoch_end.length(self.stripe),
+                &dedup_snapshot,
+                now,
+                &mut self.disk,
+            );
+        } else if log.region == self.me.region() && self.batches.log.has_gaps() {
+            self.batches.log.fill_gaps(&dedup_snapshot);
+        }
+    }
+
+    /// The last batch that the dedup snapshot of another region speaks for.
+    pub(super) fn dedup_snapshot_reach(&self, region: Region) -> Option<BatchNumber> {
+        let mirror = self.batches.mirrors[region.index()].as_ref()?;
+        Some(dedup_snapshot::reach(dedup_snapshot_in(&mirror.tape)))
+    }
+
+    /// Brings another region's dedup snapshot up to `through`, which this replica has fed.
+    pub(super) fn extend_dedup_snapshot(&mut self, region: Region, through: BatchNumber) {
+        let Some(mirror) = &mut self.batches.mirrors[region.index()] else { return };
+        let (old, runs) =
+            (dedup_snapshot_in(&mirror.tape), self.trim_points.runs_through(self.fed.fold, region));
+        if dedup_snapshot::reach(old) < through
+            && let Some(new) = dedup_snapshot::extend(old, through, mirror.tape.committed(), runs)
+        {
+            mirror.tape.set_checkpoint(through.into(), new, &mut self.disk);
+        }
+    }
+
+    /// Like [`Self::extend_dedup_snapshot`], over the ticks to come. A rejoining region cannot send
+    /// its own, and a backlog's worth at once would stop the screens of all three lanes together.
+    pub(super) fn start_dedup_snapshot(&mut self, region: Region, through: BatchNumber) {
+        let Some(mirror) = &self.batches.mirrors[region.index()] else { return };
+        let (old, drafts) = (dedup_snapshot_in(&mirror.tape), &mut self.epoch_transition.builders);
+        if dedup_snapshot::reach(old) < through && !drafts.contains_key(&region) {
+            drafts.extend(DedupSnapshotBuilder::open(old, through).map(|draft| (region, draft)));
+        }
+    }
+
+    /// Does one tick's work on the drafts. Returns whether there is more.
+    pub(super) fn advance_dedup_snapshots(&mut self) -> bool {
+        let Some((region, mut draft)) = self.epoch_transition.builders.pop_first() else {
+            return false;
+        };
+        let mirror = self.batches.mirrors[region.index()].as_mut().expect("it is another region");
+        let (through, bytes) = (draft.through(), self.budget.tail_bytes as u64 / BUILD_FRACTION);
+        let is_wanted = dedup_snapshot::reach(dedup_snapshot_in(&mirror.tape)) < through;
+        match is_wanted.then(|| draft.advance(mirror.tape.committed(), bytes)).flatten() {
+            Some(true) => {
+                let new = draft.finish(self.trim_points.runs_through(self.fed.fold, region));
+                mirror.tape.set_checkpoint(through.into(), new, &mut self.disk);
+            }
+            Some(false) => drop(self.epoch_transition.builders.insert(region, draft)),
+            None => {}
+        }
+        !self.epoch_transition.builders.is_empty()
+    }
+
+    pub(super) fn fetch_dedup_snapshot(&mut self, now: Instant, effects: &mut Vec<Effect>) {
+        let Some(epoch_end) = self.unfetched().filter(|_| now >= self.epoch_transition.next_fetch)
+        else {
+            return;
+        };
+        let holders: Vec<Peer> = self.remote_replicas().collect();
+        if let Some(turn) = self.epoch_transition.fetches.checked_rem(holders.len()) {
+            effects.send(holders[turn], Message::FetchDedupSnapshot(epoch_end.last.origin));
+        }
+        self.epoch_transition.fetches += 1;
+        self.epoch_transition.next_fetch = now + FETCH_TIMEOUT;
+    }
+
+    /// Asks another replica at each checkpoint, those abroad first, until it has no gaps.
+    pub(super) fn fetch_positions(&mut self, effects: &mut Vec<Effect>) {
+        if !self.batches.log.has_gaps() {
+            return;
+        }
+        let home = self.me.region();
+        let all = replicas(&self.cluster, self.stripe, Lane(0));
+        let neighbours = all.filter(|peer| peer.region() == home && *peer != self.me);
+        let holders: Vec<Peer> = self.remote_replicas().chain(neighbours).collect();
+        if let Some(turn) = self.epoch_transition.fetches.checked_rem(holders.len()) {
+            effects.send(holders[turn], Message::FetchDedupSnapshot(self.batches.origin(home)));
+        }
+        self.epoch_transition.fetches += 1;
+    }
+
+    pub(super) fn on_dedup_snapshot_fetch(
+        &mut self,
+        from: Peer,
+        log: Origin,
+        effects: &mut Vec<Effect>,
+    ) {
+        if log.region == from.region()
+            && let Some(dedup_snapshot) = self.dedup_snapshot_for(log)
+        {
+            effects.send(from, Message::DedupSnapshot(log, dedup_snapshot));
+        }
+    }
+
+    /// Of a closed log, only once it has fed the whole, and so knows its positions.
+    fn dedup_snapshot_for(&mut self, log: Origin) -> Option<Bytes> {
+        let epoch_end = self.epoch_transition.epoch_end(log);
+        if epoch_end.is_none() && log.region == self.me.region() {
+            return Some(self.batches.log.checkpoint(&mut self.disk));
+        }
+        let end = match epoch_end {
+            Some(epoch_end) if epoch_end.position > self.fed.position => return None,
+            Some(epoch_end) => epoch_end.length(self.stripe).batches,
+            None => {
+                self.trim_points.runs_through(self.fed.fold, log.region).last()?.growth.to.batches
+            }
+        };
+        let is_open = epoch_end.is_none();
+        self.extend_dedup_snapshot(log.region, end);
+        let dedup_snapshot =
+            dedup_snapshot_in(&self.batches.mirrors[log.region.index()].as_ref()?.tape);
+        (is_open || dedup_snapshot::reach(dedup_snapshot) == end)
+            .then(|| Bytes::copy_from_slice(dedup_snapshot))
+    }
+
+    /// The closing that this replica's own log starts from, while it lacks the dedup snapshot.
+    fn unfetched(&self) -> Option<&EpochEnd> {
+        let own = self.batches.origin(self.me.region());
+        let epoch_end =
+            self.epoch_transition.epoch_ends.iter().find(|it| it.last.origin.next() == own);
+        epoch_end.filter(|_| self.batches.log.group.awaits_initial_checkpoint())
+    }
+
+    pub(super) fn remote_replicas(&self) -> impl Iterator<Item = Peer> + use<> {
+        let (home, lane) = (self.me.region(), self.me.lane().unwrap_or(Lane(0)));
+        replicas(&self.cluster, self.stripe, lane).filter(move |peer| peer.region() != home)
+    }
+}
+
+fn dedup_snapshot_in(tape: &Tape) -> &[u8] {
+    tape.checkpoint().map_or(&[], |(_, dedup_snapshot)| dedup_snapshot)
+}

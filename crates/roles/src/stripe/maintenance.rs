@@ -1,0 +1,254 @@
+//! A stripe replica's checkpoints, and the trimming of its tapes behind them.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use meridian_model::{BatchNumber, FoldNumber, Instant, Peer, Region, codec};
+use meridian_protocol::planted::Bug;
+use meridian_protocol::records::{self, BatchRun, CommitBatch, Watermark};
+use meridian_protocol::{DiskPressure, Effect, Message, SendTo};
+use meridian_replication::{CommittedTape, DiskQueue, Tape};
+use serde::{Deserialize, Serialize};
+
+use super::{StripeReplica, stores};
+use crate::{LogRole, RoleBudget};
+
+/// Past this many, every other trim point is dropped.
+const TRIM_POINTS: usize = 1_024;
+/// Runs are kept while their region's dedup snapshot lacks them. Past this many, it is made to take
+/// them.
+const UNSNAPSHOTTED_RUNS: usize = 8_192;
+
+/// One region's latest runs, each with its fold. A replica that was away for longer than the log
+/// is kept learns from these where its last writes went. For older ones it claims a dedup snapshot.
+type LastRuns = VecDeque<(FoldNumber, BatchRun)>;
+
+/// What is kept beside the shares.
+pub(crate) type StripeCheckpoint = (Vec<TrimPoint>, BTreeMap<Region, LastRuns>);
+
+/// A point at which all the tapes can be cut together.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct TrimPoint {
+    fold: FoldNumber,
+    /// For each region.
+    batches: Vec<BatchNumber>,
+}
+
+/// They are the checkpoint of the shares' tape.
+#[derive(Debug)]
+pub(super) struct TrimPoints {
+    passed: Vec<TrimPoint>,
+    /// For each region, the batches that have been fed.
+    batches: Vec<BatchNumber>,
+    last_runs: BTreeMap<Region, LastRuns>,
+    /// Where the tapes are to be cut, once the dedup snapshots reach that far.
+    trimming: Option<TrimPoint>,
+}
+
+impl TrimPoints {
+    pub(super) fn recover(commit_batches: &Tape, regions: usize) -> Self {
+        let (passed, last_runs): StripeCheckpoint =
+            commit_batches.checkpoint().map(|(_, state)| records::read(state)).unwrap_or_default();
+        let batches = passed.last().map(|last| last.batches.clone());
+        let batches = batches.unwrap_or_else(|| vec![BatchNumber::ZERO; regions]);
+        Self { passed, batches, last_runs, trimming: None }
+    }
+
+    /// Takes the last runs from the checkpoint that came with a rebase.
+    pub(super) fn install_initial_checkpoint(
+        &mut self,
+        checkpoint: &[u8],
+        commit_batches: &mut Tape,
+        disk: &mut DiskQueue,
+    ) {
+        let decoded = codec::decode::<StripeCheckpoint>(checkpoint);
+        self.last_runs = decoded.map(|(_, last_runs)| last_runs).unwrap_or_default();
+        self.save(commit_batches, disk);
+    }
+
+    /// The runs of one region that are remembered, though their shares are gone.
+    pub(super) fn runs_through(
+        &self,
+        base: FoldNumber,
+        region: Region,
+    ) -> impl Iterator<Item = &BatchRun> {
+        let runs = self.last_runs.get(&region).into_iter().flatten();
+        runs.filter(move |(fold, _)| *fold <= base).map(|(_, run)| run)
+    }
+
+    /// Where a restarted replica takes up its shares: two windows before the last trim point, so
+    /// that its screen knows again all that it did.
+    pub(super) fn restart_after(&self, commit_batches: CommittedTape<'_>) -> FoldNumber {
+        let horizon = |fold| Some(CommitBatch::outline(&commit_batches.get(fold)?).horizon.fold);
+        let start = self.passed.last().map(|last| last.fold).and_then(horizon).and_then(horizon);
+        start.unwrap_or_default().max(commit_batches.base().into())
+    }
+
+    pub(super) fn pass(&mut self, fold: FoldNumber, commit_batch: &CommitBatch) {
+        for run in &commit_batch.runs {
+            let batches = &mut self.batches[run.origin.region.index()];
+            *batches = run.growth.to.batches.max(*batches);
+            let last = self.last_runs.entry(run.origin.region).or_default();
+            if last.back().is_none_or(|(_, known)| known.growth.to.batches < run.growth.to.batches)
+            {
+                last.push_back((fold, *run));
+            }
+        }
+    }
+
+    /// Drops a region's runs before the last `kept`, as far as they lie within `settled` batches.
+    fn forget_runs(&mut self, region: Region, settled: BatchNumber, kept: usize) {
+        let last = self.last_runs.entry(region).or_default();
+        let settled = last.partition_point(|(_, run)| run.growth.to.batches <= settled);
+        last.drain(..settled.min(last.len().saturating_sub(kept)));
+    }
+
+    fn add(&mut self, fold: FoldNumber, commit_batches: &mut Tape, disk: &mut DiskQueue) {
+        if self.passed.last().is_some_and(|last| last.fold >= fold) {
+            return;
+        }
+        self.passed.retain(|trim_point| trim_point.fold > commit_batches.base().into());
+        if self.passed.len() >= TRIM_POINTS {
+            self.passed = self.passed.iter().step_by(2).cloned().collect();
+        }
+        self.passed.push(TrimPoint { fold, batches: self.batches.clone() });
+        self.save(commit_batches, disk);
+    }
+
+    fn save(&self, commit_batches: &mut Tape, disk: &mut DiskQueue) {
+        let fold = self.passed.last().map(|last| last.fold).unwrap_or_default();
+        commit_batches.set_checkpoint(
+            fold.into(),
+            codec::encode(&(&self.passed, &self.last_runs)),
+            disk,
+        );
+    }
+}
+
+impl LogRole for StripeReplica {
+    fn log_bytes(&self) -> u64 {
+        let mirrors = self.batches.mirrors.iter().flatten().chain([&self.commit_batches]);
+        mirrors.map(|mirror| mirror.tape.bytes()).sum::<u64>() + self.batches.log.group.bytes()
+    }
+
+    fn set_budget(&mut self, budget: RoleBudget) {
+        self.budget = budget;
+    }
+}
+
+impl StripeReplica {
+    pub(super) fn disk_pressure(&self) -> DiskPressure {
+        self.budget.disk_pressure(self.disk_bytes(), self.low_on_disk)
+    }
+
+    fn disk_bytes(&self) -> u64 {
+        let tapes = self.batches.all().chain([self.commit_batches.tape.committed()]);
+        self.budget.weigh(self.log_bytes(), tapes.map(CommittedTape::count).sum())
+    }
+
+    /// Call it on every tick. Returns whether it has left work for the next.
+    pub(super) fn maintenance(&mut self, now: Instant, effects: &mut Vec<Effect>) -> bool {
+        if self.trim_points.trimming.is_none()
+            && self.checkpoint_schedule.is_due(
+                now,
+                &self.budget,
+                self.disk_bytes(),
+                self.checkpoint_bytes,
+            )
+        {
+            self.checkpoint(now, effects);
+        }
+        let is_drafting = self.advance_dedup_snapshots();
+        if let Some(trim_point) = self.trim_points.trimming.take_if(|_| !is_drafting) {
+            self.trim(trim_point);
+        }
+        is_drafting
+    }
+
+    fn checkpoint(&mut self, now: Instant, effects: &mut Vec<Effect>) {
+        self.shed_runs();
+        self.feed.is_pressed = self.low_on_disk || self.disk_bytes() > self.budget.retain_bytes;
+        self.trim_points.add(self.fed.fold, &mut self.commit_batches.tape, &mut self.disk);
+        let dedup_snapshot = self.batches.log.checkpoint(&mut self.disk);
+        self.checkpoint_bytes = dedup_snapshot.len();
+        self.ask_for_saves(effects);
+        self.send_dedup_snapshot(&dedup_snapshot, effects);
+        self.fetch_positions(effects);
+        let saved =
+            Watermark { fold: self.commit_batches.tape.synced().into(), ..Watermark::default() };
+        for lane in self.cluster.lanes() {
+            effects.send(Peer::Hub { region: self.me.region(), lane }, Message::Saved(saved));
+        }
+        let base = FoldNumber::from(self.commit_batches.tape.base());
+        let mut ahead = self.trim_points.passed.iter().filter(|trim_point| trim_point.fold > base);
+        let Some(nearest) = ahead.clone().next() else { return };
+        let wanted = if self.feed.is_pressed {
+            self.retention.expendable(nearest.fold)
+        } else {
+            self.retention.unneeded(now, base)
+        };
+        let limit = wanted.min(self.screening.keeps_after()).min(self.stored_twice());
+        if let Some(trim_point) = ahead.rfind(|trim_point| trim_point.fold <= limit).cloned() {
+            for (region, through) in self.cluster.regions().zip(&trim_point.batches) {
+                self.start_dedup_snapshot(region, *through);
+            }
+            self.trim_points.trimming = Some(trim_point);
+        }
+    }
+
+    /// Stores save at their own pace until the space is wanted. Then none may keep more of the log
+    /// than the screen does.
+    fn ask_for_saves(&self, effects: &mut Vec<Effect>) {
+        if self.low_on_disk || self.disk_bytes() > self.budget.refuse_bytes / 2 {
+            let fold = self.screening.keeps_after();
+            for (store, _) in self.saved.iter().filter(|(_, saved)| **saved < fold) {
+                effects.send(*store, Message::Save(fold));
+            }
+        }
+    }
+
+    fn shed_runs(&mut self) {
+        for region in self.cluster.regions() {
+            let fed = self.trim_points.batches[region.index()];
+            if self.trim_points.runs_through(self.fed.fold, region).count() > UNSNAPSHOTTED_RUNS {
+                self.start_dedup_snapshot(region, fed);
+            }
+            let base = self.batches.of(region).base().into();
+            // Runs whose batches are gone are of no use to a dedup snapshot.
+            let reach = self.dedup_snapshot_reach(region).filter(|reach| *reach >= base);
+            self.trim_points.forget_runs(region, reach.unwrap_or(fed), self.budget.last_runs);
+        }
+    }
+
+    /// How far every shard of every store is saved in two regions (or in the only one). The log
+    /// after that is a last safe copy, and is never trimmed.
+    fn stored_twice(&self) -> FoldNumber {
+        let regions = self.cluster.regions().len();
+        let mut shards = BTreeMap::new();
+        for store in stores(&self.cluster, self.stripe) {
+            let Peer::Store { region, kind, shard, .. } = store else { continue };
+            let best =
+                shards.entry((kind, shard)).or_insert_with(|| vec![FoldNumber::ZERO; regions]);
+            let saved = self.saved.get(&store).copied().unwrap_or_default();
+            best[region.index()] = best[region.index()].max(saved);
+        }
+        let second_best = |mut by_region: Vec<FoldNumber>| {
+            by_region.sort_unstable();
+            by_region[regions.saturating_sub(if Bug::TrimStoredOnce.is_planted() { 1 } else { 2 })]
+        };
+        shards.into_values().map(second_best).min().unwrap_or_default()
+    }
+
+    fn trim(&mut self, TrimPoint { fold, batches }: TrimPoint) {
+        self.commit_batches.tape.trim(fold.into(), &mut self.disk);
+        for (region, through) in self.cluster.regions().zip(&batches) {
+            self.extend_dedup_snapshot(region, *through);
+        }
+        for (mirror, through) in self.batches.mirrors.iter_mut().zip(batches) {
+            match mirror {
+                Some(mirror) => mirror.tape.trim(through.into(), &mut self.disk),
+                None => self.batches.log.group.trim(through.into(), &mut self.disk),
+            }
+        }
+        self.bases = self.batches.all().map(CommittedTape::base).collect();
+    }
+}

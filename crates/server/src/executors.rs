@@ -1,0 +1,252 @@
+//! Which thread runs which role.
+//!
+//! A role has one **executor** for life: a thread that also reads the connections that bring its
+//! messages, and writes those that take its messages away. So a message wakes one thread at most,
+//! and no bulk work or crowd of clients is ever ahead of a hub. Executors follow from the cluster
+//! file alone, so a sender knows which of its messages can share a connection.
+//!
+//! A node has few executors, since a few busy threads cost less than many that are mostly asleep:
+//! the roles of one executor share its wake-ups and its packets.
+
+use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::time::Duration;
+
+use foldhash::HashMap;
+use meridian_model::{Cluster, Peer, StoreKind};
+use meridian_storage::failure::spawn_thread;
+use rustix::time::{ClockId, clock_gettime};
+use serde::{Deserialize, Serialize};
+use tokio::runtime::{Builder, Handle, Runtime};
+
+use crate::coalescer::WakeCoalescer;
+use crate::front::BulkThreads;
+
+/// A verdict waits half a round at each busy executor that it crosses: four times at a front, and
+/// once at a key-value store. It waits for no stripe.
+const FRONT_ROUND: Duration = Duration::from_micros(500);
+const KV_ROUND: Duration = Duration::from_millis(1);
+const STRIPE_ROUND: Duration = Duration::from_micros(1_500);
+/// Nor does it wait for a bulk thread. A plain write does, but waits longer for the beat.
+const BULK_ROUND: Duration = Duration::from_millis(2);
+/// A gateway's own thread is full before this many others are, reading and writing for it.
+const MOST_HELPERS: usize = 8;
+/// A gateway that can have more than this accepts connections on other threads, and so is spared HTTP
+/// and gRPC. With fewer, the wake-ups would cost more than that gives.
+const FEW_HELPERS: usize = 2;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub(crate) enum Executor {
+    /// Client connections. The first also has the gateway; and on a node of one core, every role
+    /// but a hub that runs alone.
+    Front(usize),
+    Hub,
+    /// The first also has the archives and streams, which only hand out jobs there.
+    Stripes(usize),
+    /// The first also has the indexes, likewise; and on a crowded node of two cores, the stripes' roles too.
+    Kv(usize),
+}
+
+impl Default for Executor {
+    fn default() -> Self {
+        Self::MAIN
+    }
+}
+
+impl Executor {
+    /// The thread that started the node.
+    pub(crate) const MAIN: Self = Self::Front(0);
+
+    /// For every role in the cluster.
+    pub(crate) fn plan(cluster: &Cluster) -> BTreeMap<Peer, Self> {
+        let mut executors = BTreeMap::new();
+        for (host, node) in cluster.nodes().iter().enumerate() {
+            let cores = node.cores.map_or(usize::MAX, usize::from);
+            executors.extend(Self::assign(&Vec::from_iter(cluster.hosted_by(host)), cores));
+        }
+        executors
+    }
+
+    /// For the roles of one node. Each kind of work that it does gets an equal part of its cores.
+    fn assign(roles: &[Peer], cores: usize) -> impl Iterator<Item = (Peer, Self)> {
+        let kinds = kinds_of_work(roles);
+        let (mut stripes, mut kvs) = (0, 0);
+        let next = move |seated: &mut usize| {
+            *seated += 1;
+            (*seated - 1) % cores.div_ceil(kinds)
+        };
+        roles.iter().map(move |&peer| {
+            let executor = match peer {
+                Peer::Hub { .. } if kinds == 1 => Self::Hub,
+                _ if cores <= 1 => Self::MAIN,
+                Peer::Gateway { .. } => Self::MAIN,
+                Peer::Hub { .. } => Self::Hub,
+                _ if cores == 2 && kinds > 2 => Self::Kv(0),
+                Peer::Stripe { .. } => Self::Stripes(next(&mut stripes)),
+                Peer::Store { kind: StoreKind::Kv, .. } => Self::Kv(next(&mut kvs)),
+                Peer::Store { kind: StoreKind::Index, .. } => Self::Kv(0),
+                Peer::Store { .. } => Self::Stripes(0),
+            };
+            (peer, executor)
+        })
+    }
+
+    pub(crate) fn runtime(self) -> io::Result<Runtime> {
+        let round = match self {
+            Self::Front(_) => FRONT_ROUND,
+            // A verdict crosses it seven times, and blocks and folds batch its work already.
+            Self::Hub => return Builder::new_current_thread().enable_all().build(),
+            Self::Stripes(_) => STRIPE_ROUND,
+            Self::Kv(_) => KV_ROUND,
+        };
+        WakeCoalescer::new(round).runtime()
+    }
+
+    pub(crate) fn name(self) -> String {
+        match self {
+            Self::Front(number) => format!("front-{number}"),
+            Self::Hub => "hub".to_owned(),
+            Self::Stripes(number) => format!("stripes-{number}"),
+            Self::Kv(number) => format!("kv-{number}"),
+        }
+    }
+}
+
+fn kinds_of_work(roles: &[Peer]) -> usize {
+    let kind = |peer: &Peer| match peer {
+        Peer::Gateway { .. } => "gateway",
+        Peer::Hub { .. } => "hub",
+        Peer::Stripe { .. } => "stripes",
+        Peer::Store { kind: StoreKind::Kv, .. } => "key-value stores",
+        Peer::Store { .. } => "other stores",
+    };
+    roles.iter().map(kind).collect::<BTreeSet<_>>().len().max(1)
+}
+
+/// The threads of one node. They last as long as the process.
+pub(crate) struct Executors {
+    /// Every role in the cluster, with its node. Each message is looked up here.
+    executors: HashMap<Peer, (usize, Executor)>,
+    running: BTreeMap<Executor, Handle>,
+    /// The fronts that accept clients' connections.
+    acceptors: Vec<Executor>,
+}
+
+impl Executors {
+    /// Call it on the main executor's runtime.
+    pub(crate) fn start(cluster: &Cluster, host: usize, cores: usize) -> io::Result<Self> {
+        let executors = Executor::plan(cluster);
+        let mut running = BTreeMap::from([(Executor::MAIN, Handle::current())]);
+        let roles = Vec::from_iter(cluster.hosted_by(host));
+        let acceptors = match helpers(&roles, cores) {
+            0..=FEW_HELPERS => vec![Executor::MAIN],
+            many => (1..=many).map(Executor::Front).collect(),
+        };
+        for &executor in roles.iter().map(|peer| &executors[peer]).chain(&acceptors) {
+            if let Entry::Vacant(vacant) = running.entry(executor) {
+                vacant.insert(drive(&executor.name(), executor.runtime()?));
+            }
+        }
+        let locate = |(peer, executor)| Some((peer, (cluster.host(peer)?, executor)));
+        Ok(Self {
+            executors: executors.into_iter().filter_map(locate).collect(),
+            running,
+            acceptors,
+        })
+    }
+
+    /// Of any role in the cluster.
+    pub(crate) fn executor(&self, peer: Peer) -> Executor {
+        self.executors[&peer].1
+    }
+
+    /// The node and the executor of a role, if there is such a one.
+    pub(crate) fn locate(&self, peer: Peer) -> Option<(usize, Executor)> {
+        self.executors.get(&peer).copied()
+    }
+
+    /// Of one of this node's executors.
+    pub(crate) fn runtime(&self, executor: Executor) -> &Handle {
+        &self.running[&executor]
+    }
+
+    pub(crate) fn acceptors(&self) -> &[Executor] {
+        &self.acceptors
+    }
+}
+
+/// How many threads may read and write for a gateway beside these roles: its part of the cores.
+fn helpers(roles: &[Peer], cores: usize) -> usize {
+    cores.div_ceil(kinds_of_work(roles)).min(cores / 2).min(MOST_HELPERS)
+}
+
+/// For a node that has a gateway. One with a single core has none.
+pub(crate) fn bulk_threads(
+    cluster: &Cluster,
+    host: usize,
+    cores: usize,
+) -> io::Result<Option<BulkThreads>> {
+    let start = |nth| Ok(drive(&format!("bulk-{nth}"), WakeCoalescer::new(BULK_ROUND).runtime()?));
+    let threads = (0..helpers(&Vec::from_iter(cluster.hosted_by(host)), cores)).map(start);
+    Ok(BulkThreads::new(threads.collect::<io::Result<Vec<_>>>()?))
+}
+
+/// Gives a runtime a thread for life.
+fn drive(name: &str, runtime: Runtime) -> Handle {
+    let handle = runtime.handle().clone();
+    spawn_thread(name, move || runtime.block_on(std::future::pending()));
+    handle
+}
+
+/// All that this thread has used.
+pub(crate) fn cpu_time() -> Duration {
+    Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default()
+}
+
+/// A thread for clients' TLS handshakes, even on a node of one core. The kernel then shares that
+/// core, and no role's turn waits behind thousands of them.
+pub(crate) fn handshakes() -> io::Result<Handle> {
+    Ok(drive("handshakes", Builder::new_current_thread().enable_time().build()?))
+}
+
+/// Threads for work that nobody is waiting for. They, and any that they start, give way to
+/// executors.
+pub(crate) fn background_runtime() -> io::Result<Runtime> {
+    Builder::new_current_thread().thread_name("chore").on_thread_start(lower_priority).build()
+}
+
+/// Has this thread yield to those of the roles. Only Linux has a priority for each thread.
+pub fn lower_priority() {
+    /// A third of the usual share of a busy core. Any less, and a busy machine would starve stores.
+    const NICENESS: i32 = 5;
+    if cfg!(target_os = "linux") {
+        let _ = rustix::process::nice(NICENESS);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use meridian_model::{Lane, Region, Shard, Stripe};
+
+    use super::*;
+
+    #[test]
+    fn a_kind_of_role_has_its_part_of_the_cores_and_no_more_threads() {
+        let region = Region(0);
+        let store = |kind, shard| Peer::Store { region, kind, shard: Shard(shard), copy: 0 };
+        let kvs = [0, 1, 2, 3].map(|shard| store(StoreKind::Kv, shard));
+        let stripes =
+            [0, 1, 2].map(|nth| Peer::Stripe { region, stripe: Stripe(nth), lane: Lane(0) });
+        let others = [Peer::Gateway { region, number: 0 }, store(StoreKind::Stream, 0)];
+        let worker = [&kvs[..], &stripes, &others].concat();
+        let threads = |roles, cores| {
+            Executor::assign(roles, cores)
+                .map(|(_, executor)| executor)
+                .collect::<BTreeSet<_>>()
+                .len()
+        };
+        assert_eq!([1, 2, 4, 8, usize::MAX].map(|cores| threads(&worker, cores)), [1, 2, 3, 5, 8]);
+        assert_eq!([1, 2, 4, 8].map(|cores| threads(&kvs, cores)), [1, 2, 4, 4]);
+    }
+}

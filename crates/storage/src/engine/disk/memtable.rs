@@ -1,0 +1,333 @@
+//! What has been written but not saved: records in an [`Arena`], chained by the hash of their key.
+//!
+//! ```text
+//! record   version   older record, value's length   key's length   key   value
+//! ```
+//!
+//! A write appends a record and moves one pointer. It compares no keys, so a chain may now and then
+//! mix two, and readers tell them apart. A point read takes no lock, so a writer that has lost its
+//! core holds none up. Nothing is sorted until a save or a range asks for it, and nothing is ever
+//! changed in place, so the arena's length is a snapshot.
+
+use std::cmp::Ordering;
+use std::hash::BuildHasher;
+use std::ops::{ControlFlow, Range};
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
+use std::sync::atomic::{AtomicU64, AtomicUsize};
+use std::sync::{Arc, Mutex, OnceLock};
+
+use meridian_model::Position;
+use smallvec::SmallVec;
+
+use super::arena::{Arena, words};
+use super::block::{BlockBuilder, RowChange};
+use super::merge_iterator::{BlockSource, BlockSources};
+use super::{LookupFlow, PointLookup, lock};
+use crate::StoreError;
+use crate::engine::{KeyBuf, Slice};
+
+const HEADER_WORDS: usize = 3;
+const PREFIX_WORDS: usize = 3;
+const FEWEST_SLOTS: usize = 64;
+
+/// A range is read in blocks of this many records, or fewer if they are large.
+const BLOCK_RECORDS: usize = 64;
+const BLOCK_BYTES: usize = 16 << 10;
+
+#[derive(Default)]
+pub(super) struct Memtable {
+    arena: Arena,
+    /// The words, the records and the chains that have been written.
+    length: AtomicUsize,
+    records: AtomicUsize,
+    chains: AtomicUsize,
+    /// Each is twice the size of the last, which a reader may still be using.
+    heads: [OnceLock<HashSlots>; 26],
+    newest_heads: AtomicUsize,
+    hasher: foldhash::fast::RandomState,
+    order: Mutex<SortedSegments>,
+}
+
+/// Open addressing. A slot is 0, or half a hash and then a [`RecordPointer`].
+struct HashSlots(Box<[AtomicU64]>);
+
+/// One more than where a record starts, or 0 for none.
+type RecordPointer = u32;
+
+impl HashSlots {
+    fn with_slots(slots: usize) -> Self {
+        Self(std::iter::repeat_with(AtomicU64::default).take(slots).collect())
+    }
+
+    /// The slot that is `hash`'s, or that would be, and the link in it.
+    #[inline]
+    fn find(&self, hash: u32) -> (&AtomicU64, RecordPointer) {
+        let mut nth = hash as usize;
+        loop {
+            let slot = &self.0[nth & (self.0.len() - 1)];
+            let held = slot.load(Acquire);
+            if held == 0 || (held >> 32) as u32 == hash {
+                return (slot, held as RecordPointer);
+            }
+            nth += 1;
+        }
+    }
+
+    fn doubled(&self) -> Self {
+        let larger = Self::with_slots(2 * self.0.len());
+        for held in self.0.iter().map(|slot| slot.load(Relaxed)).filter(|held| *held != 0) {
+            larger.find((held >> 32) as u32).0.store(held, Relaxed);
+        }
+        larger
+    }
+}
+
+struct MemtableRecord {
+    version: Position,
+    older: RecordPointer,
+    key_at: usize,
+    key_bytes: usize,
+    /// `None` is a deletion.
+    value_bytes: Option<usize>,
+}
+
+impl MemtableRecord {
+    fn value_at(&self) -> usize {
+        self.key_at + words(self.key_bytes)
+    }
+}
+
+/// The records before `sorted_to`, in a few sorted segments: oldest and longest first.
+#[derive(Default)]
+struct SortedSegments {
+    sorted_to: usize,
+    segments: Vec<Arc<Vec<SortEntry>>>,
+    /// Memory for the next.
+    spare: Vec<SortEntry>,
+}
+
+/// Where a record starts, with enough of its key that sorting seldom has to go there.
+#[derive(Clone, Copy)]
+struct SortEntry {
+    prefix: [u64; PREFIX_WORDS],
+    key_bytes: u32,
+    at: u32,
+}
+
+impl Memtable {
+    /// An empty memtable in the same memory, which need not stop to grow or to fault pages in.
+    pub(super) fn recycled(mut self) -> Self {
+        let mut next = Self { arena: self.arena, ..Self::default() };
+        if let Some(mut heads) = self.heads[*self.newest_heads.get_mut()].take() {
+            heads.0.fill_with(AtomicU64::default);
+            next.heads[0] = heads.into();
+        }
+        let longest =
+            self.order.into_inner().expect("no holder panics").segments.into_iter().next();
+        let mut spare = longest.and_then(Arc::into_inner).unwrap_or_default();
+        spare.clear();
+        next.order = SortedSegments { spare, ..SortedSegments::default() }.into();
+        next
+    }
+
+    fn chains(&self) -> usize {
+        self.chains.load(Relaxed)
+    }
+
+    pub(super) fn rows(&self) -> u64 {
+        self.records.load(Relaxed) as u64
+    }
+
+    /// With what it will take to sort.
+    pub(super) fn bytes(&self) -> usize {
+        let words = self.length.load(Relaxed) + 3 * self.chains();
+        8 * words + size_of::<SortEntry>() * self.records.load(Relaxed)
+    }
+
+    fn heads(&self) -> &HashSlots {
+        self.heads[self.newest_heads.load(Acquire)]
+            .get_or_init(|| HashSlots::with_slots(FEWEST_SLOTS))
+    }
+
+    fn hash(&self, key: &[u8]) -> u32 {
+        self.hasher.hash_one(key) as u32
+    }
+
+    pub(super) fn prefetch(&self, keys: impl Iterator<Item = KeyBuf>) {
+        let HashSlots(slots) = self.heads();
+        let places: SmallVec<[usize; 64]> =
+            keys.map(|key| self.hash(&key) as usize & (slots.len() - 1)).collect();
+        std::hint::black_box(places.iter().fold(0, |sum, at| sum ^ slots[*at].load(Relaxed)));
+    }
+
+    /// For one thread at a time.
+    pub(super) fn write(&self, RowChange { key, version, value }: RowChange<'_>) {
+        let (heads, hash, at) = (self.heads(), self.hash(key), self.length.load(Relaxed));
+        let (slot, older) = heads.find(hash);
+        let value_bytes = value.map_or(0, |value| value.len() as u64 + 1);
+        let header = [version.0, value_bytes << 32 | u64::from(older), key.len() as u64];
+        let header = header.map(u64::to_le_bytes);
+        let parts = [header.as_flattened(), key, value.unwrap_or_default()];
+        let end = parts.into_iter().fold(at, |at, part| self.arena.write(at, part));
+        self.length.store(end, Release);
+        slot.store(u64::from(hash) << 32 | (at as u64 + 1), Release);
+
+        let chains = self.chains() + usize::from(older == 0);
+        self.chains.store(chains, Relaxed);
+        self.records.store(self.records.load(Relaxed) + 1, Relaxed);
+        if chains > heads.0.len() / 4 * 3 {
+            let next = self.newest_heads.load(Relaxed) + 1;
+            self.heads[next].get_or_init(|| heads.doubled());
+            self.newest_heads.store(next, Release);
+        }
+    }
+
+    #[inline(always)]
+    fn record(&self, at: usize) -> MemtableRecord {
+        let [version, both, key_bytes] =
+            [self.arena.word(at), self.arena.word(at + 1), self.arena.word(at + 2)];
+        MemtableRecord {
+            version: Position(version),
+            older: both as RecordPointer,
+            key_at: at + HEADER_WORDS,
+            key_bytes: key_bytes as usize,
+            value_bytes: ((both >> 32) as usize).checked_sub(1),
+        }
+    }
+
+    pub(super) fn search(
+        &self,
+        search: &mut PointLookup<'_>,
+        steps: &mut usize,
+        buffer: &mut Vec<u8>,
+    ) -> LookupFlow {
+        let mut link = self.heads().find(self.hash(search.key)).1;
+        while let Some(at) = link.checked_sub(1) {
+            let record = self.record(at as usize);
+            link = record.older;
+            if record.version >= search.below {
+                *steps = steps.saturating_sub(1);
+                if *steps == 0 {
+                    return Ok(ControlFlow::Break(()));
+                }
+                continue;
+            } else if self.arena.read(record.key_at, record.key_bytes, buffer) != search.key {
+                continue;
+            }
+            let value = record.value_bytes.map(|it| self.arena.read(record.value_at(), it, buffer));
+            if search.offer(record.version, value)?.is_break() {
+                return Ok(ControlFlow::Break(()));
+            }
+        }
+        Ok(ControlFlow::Continue(()))
+    }
+
+    /// What it holds now from `start` on, newest first. Nothing is sorted until one is taken, so a
+    /// snapshot may be made while the writer waits.
+    pub(super) fn streams(self: &Arc<Self>, start: Slice) -> impl BlockSources + use<> {
+        let (memtable, length) = (Arc::clone(self), self.length.load(Acquire));
+        std::iter::once(memtable).flat_map(move |memtable| {
+            let (segments, start) = (memtable.sorted(), start.clone());
+            segments.into_iter().rev().map(move |segment| {
+                let left = memtable.count_before(&segment, &start)..segment.len();
+                Box::new(MemtableReader { memtable: Arc::clone(&memtable), length, segment, left })
+                    as _
+            })
+        })
+    }
+
+    fn count_before(&self, segment: &[SortEntry], key: &[u8]) -> usize {
+        let mut buffer = Vec::new();
+        segment.partition_point(|place| {
+            let key_at = place.at as usize + HEADER_WORDS;
+            self.arena.read(key_at, place.key_bytes as usize, &mut buffer) < key
+        })
+    }
+
+    /// Sorts what is new, together with any segments that are not much longer.
+    fn sorted(&self) -> Vec<Arc<Vec<SortEntry>>> {
+        let SortedSegments { sorted_to, segments, spare } = &mut *lock(&self.order);
+        let length = self.length.load(Acquire);
+        if *sorted_to == length {
+            return segments.clone();
+        }
+        let sorted: usize = segments.iter().map(|segment| segment.len()).sum();
+        let mut places = std::mem::take(spare);
+        places.reserve(self.records.load(Relaxed).saturating_sub(sorted));
+        while *sorted_to < length {
+            let record = self.record(*sorted_to);
+            let prefix = std::array::from_fn(|nth| self.key_word(&record, nth));
+            places.push(SortEntry {
+                prefix,
+                key_bytes: record.key_bytes as u32,
+                at: *sorted_to as u32,
+            });
+            *sorted_to = record.value_at() + words(record.value_bytes.unwrap_or(0));
+        }
+        while let Some(older) = segments.pop_if(|older| older.len() <= 2 * places.len()) {
+            places.extend_from_slice(&older);
+        }
+        places.sort_unstable_by(|one, other| self.compare(one, other));
+        segments.push(places.into());
+        segments.clone()
+    }
+
+    /// These compare as the key's bytes do.
+    fn key_word(&self, record: &MemtableRecord, nth: usize) -> u64 {
+        let is_held = nth < words(record.key_bytes);
+        if is_held { self.arena.word(record.key_at + nth).swap_bytes() } else { 0 }
+    }
+
+    /// By key, and then the later first.
+    #[inline]
+    fn compare(&self, one: &SortEntry, other: &SortEntry) -> Ordering {
+        let front = |it: &SortEntry| u128::from(it.prefix[0]) << 64 | u128::from(it.prefix[1]);
+        let rest = |place: &SortEntry| {
+            let record = self.record(place.at as usize);
+            (PREFIX_WORDS..words(record.key_bytes)).map(move |nth| self.key_word(&record, nth))
+        };
+        let are_long = || one.key_bytes.min(other.key_bytes) as usize > 8 * PREFIX_WORDS;
+        (front(one), one.prefix[2])
+            .cmp(&(front(other), other.prefix[2]))
+            .then_with(|| if are_long() { rest(one).cmp(rest(other)) } else { Ordering::Equal })
+            .then_with(|| (one.key_bytes, other.at).cmp(&(other.key_bytes, one.at)))
+    }
+}
+
+struct MemtableReader {
+    memtable: Arc<Memtable>,
+    /// The records from here on came after it was made.
+    length: usize,
+    segment: Arc<Vec<SortEntry>>,
+    left: Range<usize>,
+}
+
+impl BlockSource for MemtableReader {
+    fn next_block(&mut self, block: &mut Vec<u8>) -> Result<Option<Slice>, StoreError> {
+        if self.left.is_empty() {
+            return Ok(None);
+        }
+        let (memtable, places) = (&*self.memtable, self.segment[self.left.clone()].iter());
+        // They lie all over memory. Reading all the headers first lets those misses overlap.
+        let records =
+            Vec::from_iter(places.take(BLOCK_RECORDS).map(|it| memtable.record(it.at as usize)));
+        let (mut builder, mut buffer) = (BlockBuilder::default(), Vec::new());
+        block.clear();
+        for record in records {
+            self.left.start += 1;
+            if record.key_at > self.length {
+                continue;
+            }
+            let value_from = 8 * words(record.key_bytes);
+            let length = value_from + record.value_bytes.unwrap_or(0);
+            let both = memtable.arena.read(record.key_at, length, &mut buffer);
+            let value = record.value_bytes.map(|_| &both[value_from..]);
+            let key = &both[..record.key_bytes];
+            builder.push(RowChange { key, version: record.version, value }, block);
+            if block.len() >= BLOCK_BYTES {
+                break;
+            }
+        }
+        Ok(Some(Slice::default()))
+    }
+}

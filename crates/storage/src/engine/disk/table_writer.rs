@@ -1,0 +1,136 @@
+//! Writes changes, which come in order, into tables. It never splits a key between two,
+//! and never puts rising keys in one with others.
+
+use std::io::Write;
+use std::sync::Arc;
+
+use meridian_model::{Position, codec};
+use zstd::bulk::Compressor;
+
+use super::block::{BlockBuilder, RowChange};
+use super::footer::{BlockHandle, FooterBuilder};
+use super::table::{SsTable, TableFolder, TableMeta};
+use crate::StoreError;
+use crate::volume::{ThrottledWriter, WritePriority};
+
+/// A point read copies and checks a whole block, and each has some twenty bytes in memory.
+const BLOCK_BYTES: usize = 2 << 10;
+const COMPRESSED_BLOCK_BYTES: usize = 4 << 10;
+
+/// The fastest level that still shortens what it finds no match for.
+const ZSTD_LEVEL: i32 = 1;
+
+type Urgency<'a> = &'a dyn Fn() -> WritePriority;
+
+pub(super) struct TableWriter<'a> {
+    table_folder: &'a Arc<TableFolder>,
+    write_priority: Urgency<'a>,
+    /// From the first rising key on.
+    compressor: Option<Compressor<'static>>,
+    compressed: Vec<u8>,
+    tables: Vec<SsTable>,
+    /// The table in hand, once any of it has been written; and its number.
+    file: Option<(ThrottledWriter<Urgency<'a>>, u64)>,
+    footer_builder: FooterBuilder,
+    /// The size of its blocks, after and before compression.
+    written: u64,
+    plain_bytes: usize,
+    block: Vec<u8>,
+    builder: BlockBuilder,
+    version: Position,
+}
+
+impl<'a> TableWriter<'a> {
+    pub(super) fn new(table_folder: &'a Arc<TableFolder>, write_priority: Urgency<'a>) -> Self {
+        Self {
+            table_folder,
+            write_priority,
+            compressor: None,
+            compressed: Vec::new(),
+            tables: Vec::new(),
+            file: None,
+            footer_builder: FooterBuilder::default(),
+            written: 0,
+            plain_bytes: 0,
+            block: Vec::new(),
+            builder: BlockBuilder::default(),
+            version: Position::ZERO,
+        }
+    }
+
+    #[inline]
+    pub(super) fn write(&mut self, change: RowChange<'_>) -> Result<(), StoreError> {
+        let table_bytes = self.table_folder.tuning.table_bytes;
+        let most = if self.compressor.is_some() { COMPRESSED_BLOCK_BYTES } else { BLOCK_BYTES };
+        if self.compressor.is_none() && self.table_folder.tuning.is_rising(change.key) {
+            self.close_table()?;
+            self.compressor = Some(Compressor::new(ZSTD_LEVEL).expect("the level is valid"));
+        } else if self.plain_bytes >= table_bytes && change.key != self.builder.key {
+            self.close_table()?;
+        } else if self.block.len() + change.value.map_or(0, <[u8]>::len) > most.min(table_bytes / 8)
+        {
+            self.close_block()?;
+        }
+        let order = self.builder.push(change, &mut self.block);
+        assert!(order.then(self.version.cmp(&change.version)).is_gt(), "rows must be in order");
+        self.footer_builder.add_row(change.key, change.version, order.is_gt());
+        self.version = change.version;
+        Ok(())
+    }
+
+    /// The tables are durable, but no manifest names them yet.
+    pub(super) fn finish(mut self) -> Result<Vec<SsTable>, StoreError> {
+        self.close_table()?;
+        if !self.tables.is_empty() {
+            self.table_folder.volume.sync_folder(&self.table_folder.folder)?;
+        }
+        Ok(self.tables)
+    }
+
+    fn close_block(&mut self) -> Result<(), StoreError> {
+        if self.block.is_empty() {
+            return Ok(());
+        }
+        let (plain, compressed) = (&self.block, &mut self.compressed);
+        let is_smaller = self.compressor.as_mut().is_some_and(|compressor| {
+            compressed.clear();
+            compressed.reserve(plain.len());
+            let bytes = compressor.compress_to_buffer(plain, compressed);
+            bytes.is_ok_and(|bytes| bytes < plain.len() / 8 * 7)
+        });
+        let (stored, plain_bytes) =
+            if is_smaller { (&*compressed, plain.len()) } else { (plain, 0) };
+        let site = BlockHandle::of(stored, self.written, plain_bytes);
+        self.footer_builder.add_block(&self.builder.key, self.version, site);
+        let (file, _) = match &mut self.file {
+            Some(open) => open,
+            none => {
+                let number = self.table_folder.take_number();
+                let file = self.table_folder.volume.create(&self.table_folder.path(number))?;
+                none.insert((
+                    ThrottledWriter::new(file, self.write_priority)
+                        .seldom_read(self.compressor.is_some()),
+                    number,
+                ))
+            }
+        };
+        file.write_all(stored)?;
+        self.written += stored.len() as u64;
+        self.plain_bytes += self.block.len();
+        self.block.clear();
+        self.builder.restart();
+        Ok(())
+    }
+
+    fn close_table(&mut self) -> Result<(), StoreError> {
+        self.close_block()?;
+        let Some((mut file, number)) = self.file.take() else { return Ok(()) };
+        let footer = codec::encode(&std::mem::take(&mut self.footer_builder).finish());
+        file.write_all(&footer)?;
+        file.flush()?;
+        let label = TableMeta::new(number, self.written, &footer);
+        self.tables.push(SsTable::open(self.table_folder, label, false)?);
+        (self.written, self.plain_bytes) = (0, 0);
+        Ok(())
+    }
+}

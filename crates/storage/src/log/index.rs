@@ -1,0 +1,88 @@
+//! Where each live record and note lies. It is all that a log keeps in memory.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use meridian_model::Index;
+use meridian_protocol::disk::{MetadataKey, TapeId};
+
+use super::item::{ItemHeader, ItemLocation};
+
+#[derive(Default)]
+pub(super) struct LogIndex {
+    pub(super) tapes: BTreeMap<TapeId, RecordLocations>,
+    pub(super) metadata: BTreeMap<(TapeId, MetadataKey), ItemLocation>,
+    /// Those that are still needed.
+    pub(super) files: BTreeMap<u64, FileExtent>,
+}
+
+/// Where a file's writes lie, after its start, and how they are salted.
+#[derive(Clone, Copy, Default)]
+pub(super) struct FileExtent {
+    pub(super) salt: u32,
+    pub(super) start: u32,
+    pub(super) end: u32,
+}
+
+/// Of one tape's records.
+#[derive(Default)]
+pub(super) struct RecordLocations {
+    first: Index,
+    locations: VecDeque<ItemLocation>,
+}
+
+impl LogIndex {
+    /// Takes in an item of a write that is durable.
+    pub(super) fn enter(&mut self, label: &ItemHeader, place: ItemLocation) {
+        match *label {
+            ItemHeader::Start { salt, .. } => {
+                self.files
+                    .insert(place.file, FileExtent { salt, start: place.end(), end: place.end() });
+            }
+            ItemHeader::Record { tape, index, .. } => {
+                self.tapes.entry(tape).or_default().replace_from(index, place);
+            }
+            ItemHeader::Trim { tape, through } => self.tapes.entry(tape).or_default().trim(through),
+            ItemHeader::Metadata { tape, key } => drop(self.metadata.insert((tape, key), place)),
+            ItemHeader::Commit { oldest, .. } => {
+                while self.files.first_key_value().is_some_and(|(file, _)| *file < oldest) {
+                    self.files.pop_first();
+                }
+                self.files.entry(place.file).or_default().end = place.end();
+            }
+        }
+    }
+
+    /// The first file that holds a live record.
+    pub(super) fn oldest_record(&self) -> Option<u64> {
+        self.tapes.values().filter_map(|tape| tape.locations.front()).map(|place| place.file).min()
+    }
+}
+
+impl RecordLocations {
+    pub(super) fn last(&self) -> Option<Index> {
+        (!self.locations.is_empty()).then(|| (self.first + self.locations.len() as u64).previous())
+    }
+
+    /// Of the record at `index` and all those after it, if it is held.
+    pub(super) fn from(&self, index: Index) -> impl Iterator<Item = ItemLocation> {
+        let skipped = index.0.checked_sub(self.first.0).unwrap_or(u64::MAX);
+        self.locations.range(self.locations.len().min(skipped as usize)..).copied()
+    }
+
+    fn replace_from(&mut self, index: Index, place: ItemLocation) {
+        self.locations.truncate((index - self.first) as usize);
+        if self.locations.is_empty() {
+            self.first = index;
+        }
+        assert_eq!(self.first + self.locations.len() as u64, index, "a tape has no gaps");
+        self.locations.push_back(place);
+    }
+
+    fn trim(&mut self, through: Index) {
+        let count = through.0.saturating_add(1).saturating_sub(self.first.0);
+        let count = count.min(self.locations.len() as u64);
+        self.locations.drain(..count as usize);
+        self.first += count;
+        self.locations.shrink_to(2 * self.locations.len());
+    }
+}

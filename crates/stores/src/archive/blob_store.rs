@@ -1,0 +1,81 @@
+//! Where the archive's files lie: a folder, the simulator's disk, or a server.
+//!
+//! A file appears whole or not at all, and is durable by the time the call that made it returns.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use bytes::Bytes;
+
+use crate::{MemoryDisk, StoreError};
+
+pub trait BlobStore: Send + Sync {
+    fn put(&self, path: &str, bytes: Bytes) -> Result<(), StoreError>;
+
+    /// For a file that may not fit in memory.
+    fn upload(&self, path: &str) -> Result<Box<dyn Upload>, StoreError>;
+
+    /// Exactly that range. A file that is missing or too short is damage.
+    fn read(&self, path: &str, range: Range<u64>) -> Result<Bytes, StoreError>;
+
+    /// The size of every file under `folder`, which may be empty for the whole blob store.
+    fn list(&self, folder: &str) -> Result<BTreeMap<String, u64>, StoreError>;
+
+    /// A crash may undo it.
+    fn delete(&self, path: &str) -> Result<(), StoreError>;
+}
+
+/// Dropping it leaves no file.
+pub trait Upload: Send {
+    fn write(&mut self, bytes: &[u8]) -> Result<(), StoreError>;
+
+    fn finish(self: Box<Self>) -> Result<(), StoreError>;
+}
+
+pub(super) fn damaged(path: &str, problem: impl std::fmt::Display) -> StoreError {
+    StoreError::Damaged(format!("{path}: {problem}"))
+}
+
+impl BlobStore for MemoryDisk {
+    fn put(&self, path: &str, bytes: Bytes) -> Result<(), StoreError> {
+        self.set_file(path, Some(bytes))
+    }
+
+    fn upload(&self, path: &str) -> Result<Box<dyn Upload>, StoreError> {
+        Ok(Box::new(MemoryUpload { disk: self.clone(), path: path.into(), bytes: Vec::new() }))
+    }
+
+    fn read(&self, path: &str, range: Range<u64>) -> Result<Bytes, StoreError> {
+        let files = self.files();
+        let holds = |file: &&Bytes| range.start <= range.end && range.end <= file.len() as u64;
+        let file = files.get(path).filter(holds).ok_or_else(|| damaged(path, "it is too short"))?;
+        Ok(file.slice(range.start as usize..range.end as usize))
+    }
+
+    fn list(&self, folder: &str) -> Result<BTreeMap<String, u64>, StoreError> {
+        let files = self.files();
+        let within = files.iter().filter(|(path, _)| path.starts_with(folder));
+        Ok(within.map(|(path, bytes)| (path.clone(), bytes.len() as u64)).collect())
+    }
+
+    fn delete(&self, path: &str) -> Result<(), StoreError> {
+        self.set_file(path, None)
+    }
+}
+
+struct MemoryUpload {
+    disk: MemoryDisk,
+    path: String,
+    bytes: Vec<u8>,
+}
+
+impl Upload for MemoryUpload {
+    fn write(&mut self, bytes: &[u8]) -> Result<(), StoreError> {
+        self.bytes.extend_from_slice(bytes);
+        Ok(())
+    }
+
+    fn finish(self: Box<Self>) -> Result<(), StoreError> {
+        self.disk.put(&self.path, self.bytes.into())
+    }
+}

@@ -1,0 +1,169 @@
+//! The archive's digest, worked out from every byte that it holds.
+//!
+//! The state needs all the writes of an attribute together, and they lie in many objects. So the
+//! attributes are taken a *window* at a time: each pass replays the objects, oldest first, reading only
+//! the row groups in its window, and narrows the window whenever it outgrows its memory. A window may
+//! begin or end inside an entity, which may be larger than memory.
+
+use std::collections::BTreeMap;
+
+use meridian_model::query::Digest;
+use meridian_model::{Key, Position, Write};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::columns::ArchiveRow;
+use super::object::ObjectMeta;
+use super::snapshot::ArchiveSnapshot;
+use crate::{AnswerError, digest};
+
+/// What a cell takes in its map, whose nodes are about half full.
+const CELL_BYTES: usize = 2 * size_of::<(u64, u64)>();
+
+/// An attribute: its entity, and the hash of its name. The sums of an entity's writes go with 0.
+type AttributeBound = (Key, u64);
+
+pub(super) fn digest(
+    snapshot: &ArchiveSnapshot<'_>,
+    changes_after: Position,
+    memory: usize,
+) -> Result<Digest, AnswerError> {
+    // Only outside readers use the footers, so nothing else would notice damage in one.
+    for file in snapshot.catalog.files() {
+        file.verify(snapshot.blob_store)?;
+        snapshot.query_meter.show(0, 1)?;
+    }
+    let (mut state, mut changes, mut rows) = (0_u64, 0_u64, 0);
+    let all_rows = snapshot.catalog.objects.iter().map(|object| object.rows).sum();
+    let mut next = Some(AttributeBound::default());
+    while let Some(first) = next {
+        let sums = BTreeMap::new();
+        let mut window = AttributeRange { first, end: None, sums, bytes: 0, memory, changes_after };
+        for object in &snapshot.catalog.objects {
+            window.replay(snapshot, object)?;
+            snapshot.query_meter.show(rows, all_rows)?;
+        }
+        let unsaved = snapshot.unsaved.all().take_while(|(position, _)| *position <= snapshot.at);
+        for (position, Write { entity, removed, changes }) in unsaved {
+            if window.meets(&entity) {
+                let changes = &Vec::from_iter(changes.iter());
+                window.add(ArchiveRow { position, entity: &entity, removed, changes });
+            }
+        }
+        for tally in window.sums.values() {
+            state = tally.cells.values().fold(state, |sum, cell| sum.wrapping_add(*cell));
+            changes = changes.wrapping_add(tally.changes);
+            rows += tally.rows;
+        }
+        next = window.end;
+    }
+    Ok(Digest { state: Some(state), terms: None, changes: Some(changes) })
+}
+
+/// The attributes from `first` up to, but not including, `end`.
+struct AttributeRange {
+    first: AttributeBound,
+    end: Option<AttributeBound>,
+    sums: BTreeMap<Key, EntitySums>,
+    bytes: usize,
+    memory: usize,
+    changes_after: Position,
+}
+
+/// One entity's part of the sums.
+#[derive(Default)]
+struct EntitySums {
+    /// The hash of each attribute that is present, by the hash of its name.
+    cells: BTreeMap<u64, u64>,
+    changes: u64,
+    rows: u64,
+}
+
+impl AttributeRange {
+    fn replay(
+        &mut self,
+        snapshot: &ArchiveSnapshot<'_>,
+        object: &ObjectMeta,
+    ) -> Result<(), AnswerError> {
+        if object.first_position > snapshot.at {
+            return Ok(());
+        }
+        let groups = object.directory(snapshot.blob_store)?;
+        let later = groups.partition_point(|group| group.first_entity < self.first.0);
+        for group in &groups[later.saturating_sub(1)..] {
+            if self.ends_by(&group.first_entity, 0) {
+                break;
+            }
+            let (first, end) = (self.first.0.clone(), self.end.clone().map(|it| it.0 + "\0"));
+            object.scan(snapshot.blob_store, group, &first, end.as_deref(), |row| {
+                if row.position <= snapshot.at && self.meets(row.entity) {
+                    self.add(row);
+                }
+            })?;
+        }
+        Ok(())
+    }
+
+    fn ends_by(&self, entity: &str, name: u64) -> bool {
+        self.end.as_ref().is_some_and(|end| (&*end.0, end.1) <= (entity, name))
+    }
+
+    fn meets(&self, entity: &str) -> bool {
+        *self.first.0 <= *entity && !self.ends_by(entity, 0)
+    }
+
+    fn add(&mut self, row: ArchiveRow<'_>) {
+        let ArchiveRow { position, entity, removed, changes } = row;
+        let least = if self.first.0 == entity { self.first.1 } else { 0 };
+        let end = self.end.as_ref().filter(|end| end.0 == entity).map(|end| end.1);
+        let tally = self.sums.entry(entity.into()).or_insert_with(|| {
+            self.bytes += EntitySums::weight(entity);
+            EntitySums::default()
+        });
+        if least == 0 {
+            tally.rows += 1;
+            if position > self.changes_after {
+                let write = digest::write(position, &row.to_write());
+                tally.changes = tally.changes.wrapping_add(write);
+            }
+        }
+        self.bytes -= CELL_BYTES * tally.cells.len();
+        if removed {
+            tally.cells.clear();
+        }
+        for &(name, value) in changes {
+            let hash = xxh3_64(name.as_bytes());
+            if hash < least || end.is_some_and(|end| end <= hash) {
+                continue;
+            }
+            match value {
+                Some(it) => tally.cells.insert(hash, digest::cell(entity, name, it, position)),
+                None => tally.cells.remove(&hash),
+            };
+        }
+        self.bytes += CELL_BYTES * tally.cells.len();
+        self.narrow();
+    }
+
+    /// Gives up the last entities; and if only one is left, its last attributes.
+    fn narrow(&mut self) {
+        while self.bytes > self.memory && self.sums.len() > 1 {
+            let (last, tally) = self.sums.pop_last().expect("it has several");
+            self.bytes -= EntitySums::weight(&last) + CELL_BYTES * tally.cells.len();
+            self.end = Some((last, 0));
+        }
+        while self.bytes > self.memory
+            && let Some(mut only) = self.sums.first_entry().filter(|it| it.get().cells.len() > 1)
+        {
+            let (name, _) = only.get_mut().cells.pop_last().expect("it has several");
+            self.bytes -= CELL_BYTES;
+            self.end = Some((only.key().clone(), name));
+        }
+    }
+}
+
+impl EntitySums {
+    /// Before it has any cell.
+    fn weight(entity: &str) -> usize {
+        2 * size_of::<(Key, Self)>() + entity.len()
+    }
+}

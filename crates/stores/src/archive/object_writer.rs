@@ -1,0 +1,130 @@
+//! An object on its way to the blob store, one row group at a time.
+//!
+//! It is never whole in memory, and its bytes reach the disk at the pace at which they are made.
+
+use meridian_model::{Position, codec};
+
+use super::FORMAT;
+use super::blob_store::{BlobStore, Upload};
+use super::catalog::ArchiveSizes;
+use super::columns::{self, FileWriter};
+use super::file::PartChecksum;
+use super::names::AttributeBits;
+use super::object::{ObjectMeta, RowGroupMeta};
+use super::postings::{GroupNumber, GroupPosting, PostingHash};
+use super::shred::{Shredded, Shredder};
+use super::write_buffer::{BufferedWrite, WriteBuffer};
+use crate::StoreError;
+
+const ENCODES: &str = "any write can be encoded in memory";
+
+pub(super) struct ObjectWriter<'a> {
+    writes: &'a WriteBuffer,
+    group_bytes: usize,
+    object: ObjectMeta,
+    upload: Box<dyn Upload>,
+    file: FileWriter,
+    shredder: Shredder,
+    groups: Vec<RowGroupMeta>,
+    postings: Vec<GroupPosting>,
+}
+
+impl<'a> ObjectWriter<'a> {
+    /// `None` if there are no `writes`. Its row groups are numbered from `first`.
+    pub(super) fn begin(
+        blob_store: &dyn BlobStore,
+        writes: &'a WriteBuffer,
+        first: GroupNumber,
+        ArchiveSizes { group_bytes, .. }: ArchiveSizes,
+    ) -> Result<Option<Self>, StoreError> {
+        let Some((first_position, last_position)) = writes.positions() else { return Ok(None) };
+        let source = codec::fingerprint(&(writes.fingerprint(), group_bytes));
+        let groups = first..first;
+        let mut object =
+            ObjectMeta { first_position, last_position, groups, source, ..ObjectMeta::default() };
+        object.file.path = object.path();
+        Ok(Some(Self {
+            writes,
+            group_bytes,
+            upload: blob_store.upload(&object.file.path)?,
+            object,
+            file: columns::file_writer().expect(ENCODES),
+            shredder: Shredder::new(),
+            groups: Vec::new(),
+            postings: Vec::new(),
+        }))
+    }
+
+    /// Returns the object, which is then durable, and what the index must learn of it.
+    pub(super) fn write(
+        mut self,
+        names: &mut AttributeBits,
+    ) -> Result<(ObjectMeta, Vec<GroupPosting>), StoreError> {
+        let (mut sorted, mut rows) = (self.writes.sorted().peekable(), Vec::new());
+        while sorted.peek().is_some() {
+            let mut bytes = 0;
+            while bytes < self.group_bytes
+                && let Some(write) = sorted.next()
+            {
+                bytes += write.0.len();
+                rows.push(write);
+            }
+            self.write_group(&rows, names)?;
+            rows.clear();
+        }
+        let Self { mut object, mut upload, mut file, groups, postings, .. } = self;
+        let (start, directory) = (file.bytes_written() as u64, codec::seal(FORMAT, &groups));
+        file.write_all(&directory).expect(ENCODES);
+        object.directory = start..file.bytes_written() as u64;
+        object.directory_hash = PartChecksum::of(&directory);
+        object.first_entity = groups[0].first_entity.clone();
+        let rest = file.into_inner().expect(ENCODES);
+        object.file.extend(&rest);
+        upload.write(&rest)?;
+        upload.finish()?;
+        Ok((object, postings))
+    }
+
+    fn write_group(
+        &mut self,
+        rows: &[BufferedWrite<'_>],
+        names: &mut AttributeBits,
+    ) -> Result<(), StoreError> {
+        self.shred(rows, names);
+        let Shredded { bytes, columns } = self.shredder.finish().expect(ENCODES);
+        let positions = rows.iter().map(|write| write.position());
+        self.groups.push(RowGroupMeta {
+            first_entity: rows[0].key(),
+            least_position: positions.clone().min().unwrap_or(Position::ZERO),
+            most_position: positions.max().unwrap_or(Position::ZERO),
+            rows: rows.len(),
+            offset: self.file.bytes_written() as u64,
+            lengths: std::array::from_fn(|column| columns[column].bytes_written as u32),
+            checksum: crc32c::crc32c(&bytes),
+        });
+        self.object.rows += rows.len() as u64;
+        self.object.groups.end = self.object.groups.end.plus(1);
+
+        let mut group = self.file.next_row_group().expect(ENCODES);
+        columns.into_iter().for_each(|column| group.append_column(&bytes, column).expect(ENCODES));
+        group.close().expect(ENCODES);
+        let written = self.file.inner_mut();
+        self.object.file.extend(written);
+        self.upload.write(written)?;
+        written.clear();
+        Ok(())
+    }
+
+    /// Gives the shredder one group's rows, and adds a posting for each of its entities.
+    fn shred(&mut self, rows: &[BufferedWrite<'_>], names: &mut AttributeBits) {
+        // The rows lie all over memory. Touching them first lets their cache misses overlap.
+        let lines = rows.iter().flat_map(|write| write.0.iter().step_by(64).chain(write.0.last()));
+        std::hint::black_box(lines.fold(0, |sum, byte| sum ^ byte));
+        for writes in rows.chunk_by(|one, next| one.entity() == next.entity()) {
+            let mut touched = self.shredder.push(writes[0], names);
+            writes[1..].iter().for_each(|write| touched.add(self.shredder.push(*write, names)));
+            let (key, group) = (PostingHash::of(writes[0].entity()), self.object.groups.end);
+            self.postings.push(GroupPosting { key, group, touched });
+        }
+    }
+}

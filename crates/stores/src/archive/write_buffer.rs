@@ -1,0 +1,243 @@
+//! The writes that are applied and not yet in an object, packed end to end.
+//!
+//! They are written thousands of times for each time they are read, so they have no index: a
+//! lookup scans a list of their keys' hashes. A clone is a cheap snapshot.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use meridian_model::{Changes, Key, Position, Write};
+use xxhash_rust::xxh3::{Xxh3Default, xxh3_64};
+
+const SEGMENT_BYTES: usize = 128 << 10;
+
+/// What a write takes beside its bytes: its hash, its end, and its place while it is sorted.
+const WRITE_OVERHEAD: usize = 8 + size_of::<SortKey>();
+
+/// In order of position.
+#[derive(Clone, Default)]
+pub(super) struct WriteBuffer(Vec<Arc<Segment>>);
+
+/// The segments of the last save, emptied. Fresh memory costs more than filling it does.
+#[derive(Default)]
+pub(super) struct SpareSegments(Vec<Segment>);
+
+#[derive(Clone, Default)]
+struct Segment {
+    hashes: Vec<u32>,
+    ends: Vec<u32>,
+    text: Vec<u8>,
+}
+
+/// A write as it lies in memory: `position removed key_length key changes`.
+#[derive(Clone, Copy)]
+pub(super) struct BufferedWrite<'a>(pub(super) &'a [u8]);
+
+impl<'a> BufferedWrite<'a> {
+    const HEADER: usize = 11;
+
+    fn push(position: Position, write: &Write, text: &mut Vec<u8>) {
+        let length = u16::try_from(write.entity.len()).expect("keys are short");
+        text.extend(position.0.to_le_bytes());
+        text.push(write.removed.into());
+        text.extend(length.to_le_bytes());
+        text.extend_from_slice(write.entity.as_bytes());
+        text.extend_from_slice(write.changes.as_bytes());
+    }
+
+    pub(super) fn position(self) -> Position {
+        Position(u64::from_le_bytes(*self.0.first_chunk().expect("it has a header")))
+    }
+
+    pub(super) fn removed(self) -> bool {
+        self.0[8] != 0
+    }
+
+    pub(super) fn entity(self) -> &'a [u8] {
+        &self.0[Self::HEADER..][..u16::from_le_bytes([self.0[9], self.0[10]]).into()]
+    }
+
+    pub(super) fn key(self) -> Key {
+        Key::from_utf8(self.entity()).expect("it was a key")
+    }
+
+    pub(super) fn changes(self) -> &'a [u8] {
+        &self.0[Self::HEADER + self.entity().len()..]
+    }
+
+    pub(super) fn unpack(self) -> (Position, Write) {
+        let changes = Changes::from_logged_bytes(Bytes::copy_from_slice(self.changes()));
+        (self.position(), Write { entity: self.key(), removed: self.removed(), changes })
+    }
+}
+
+/// Where a write lies, behind enough of its key to sort it by.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct SortKey {
+    /// The key's first bytes, and then its length if they are all of it.
+    head: (u128, u64),
+    segment: u32,
+    nth: u32,
+}
+
+impl SortKey {
+    const HEAD_BYTES: usize = 23;
+
+    fn head(key: &[u8]) -> (u128, u64) {
+        let (mut head, shown) = ([0; Self::HEAD_BYTES + 1], key.len().min(Self::HEAD_BYTES));
+        head[..shown].copy_from_slice(&key[..shown]);
+        head[Self::HEAD_BYTES] = key.len().min(Self::HEAD_BYTES + 1) as u8;
+        let (high, low) = (head.first_chunk(), head.last_chunk());
+        (u128::from_be_bytes(*high.expect("it fits")), u64::from_be_bytes(*low.expect("it fits")))
+    }
+
+    fn is_cut_short(&self) -> bool {
+        usize::from(self.head.1 as u8) > Self::HEAD_BYTES
+    }
+}
+
+impl Segment {
+    fn get(&self, nth: usize) -> BufferedWrite<'_> {
+        let start = nth.checked_sub(1).map_or(0, |before| self.ends[before]);
+        BufferedWrite(&self.text[start as usize..self.ends[nth] as usize])
+    }
+
+    fn writes(&self) -> impl DoubleEndedIterator<Item = BufferedWrite<'_>> {
+        (0..self.ends.len()).map(|nth| self.get(nth))
+    }
+}
+
+fn hash(entity: &str) -> u32 {
+    // The low bits chose the shard, so they say little here.
+    (xxh3_64(entity.as_bytes()) >> 32) as u32
+}
+
+impl WriteBuffer {
+    /// Returns the memory that they take.
+    pub(super) fn extend<'a>(
+        &mut self,
+        writes: impl Iterator<Item = (Position, &'a Write)>,
+        spares: &mut SpareSegments,
+    ) -> usize {
+        let size = |write: &Write| {
+            BufferedWrite::HEADER + write.entity.len() + write.changes.as_bytes().len()
+        };
+        let (mut writes, mut bytes) = (writes.peekable(), 0);
+        while let Some((_, next)) = writes.peek() {
+            let is_full = |last: &Arc<Segment>| last.text.len() + size(next) > SEGMENT_BYTES;
+            if self.0.last().is_none_or(is_full) {
+                self.0.push(spares.0.pop().unwrap_or_default().into());
+            }
+            // A snapshot seldom shares it, and it is small.
+            let Segment { hashes, ends, text } = Arc::make_mut(self.0.last_mut().expect("pushed"));
+            text.reserve_exact(SEGMENT_BYTES.max(size(next)) - text.len());
+            while let Some((position, write)) =
+                writes.next_if(|(_, write)| text.len() + size(write) <= text.capacity())
+            {
+                BufferedWrite::push(position, write, text);
+                hashes.push(hash(&write.entity));
+                ends.push(text.len() as u32);
+                bytes += size(write) + WRITE_OVERHEAD;
+            }
+        }
+        bytes
+    }
+
+    /// A snapshot that later writes do not join, so that it can be forgotten.
+    pub(super) fn cut(&mut self) -> Self {
+        let cut = self.clone();
+        self.0.push(Arc::default());
+        cut
+    }
+
+    pub(super) fn forget(&mut self, cut: &Self) {
+        self.0.drain(..cut.0.len());
+    }
+
+    pub(super) fn into_spares(self) -> SpareSegments {
+        let mut spares = Vec::from_iter(self.0.into_iter().filter_map(Arc::into_inner));
+        spares.retain(|segment| segment.text.capacity() == SEGMENT_BYTES);
+        for Segment { hashes, ends, text } in &mut spares {
+            hashes.clear();
+            ends.clear();
+            text.clear();
+        }
+        SpareSegments(spares)
+    }
+
+    pub(super) fn writes(&self) -> usize {
+        self.0.iter().map(|segment| segment.ends.len()).sum()
+    }
+
+    pub(super) fn all(&self) -> impl Iterator<Item = (Position, Write)> {
+        self.packed().map(BufferedWrite::unpack)
+    }
+
+    pub(super) fn of<'a>(
+        &'a self,
+        entity: &'a str,
+    ) -> impl DoubleEndedIterator<Item = BufferedWrite<'a>> {
+        let wanted = hash(entity);
+        let likely = self.0.iter().filter(move |segment| segment.hashes.contains(&wanted));
+        let matches = likely.flat_map(move |segment| {
+            let hashes = segment.hashes.iter().enumerate();
+            hashes.filter(move |(_, hash)| **hash == wanted).map(|(nth, _)| segment.get(nth))
+        });
+        matches.filter(|write| write.entity() == entity.as_bytes())
+    }
+
+    /// The first and the last; `None` if there are no writes.
+    pub(super) fn positions(&self) -> Option<(Position, Position)> {
+        Some((self.packed().next()?.position(), self.packed().next_back()?.position()))
+    }
+
+    /// A hash of all the writes.
+    pub(super) fn fingerprint(&self) -> u64 {
+        let mut hash = Xxh3Default::new();
+        self.0.iter().for_each(|segment| hash.update(&segment.text));
+        hash.digest()
+    }
+
+    /// By entity, and then by position.
+    pub(super) fn sorted(&self) -> impl Iterator<Item = BufferedWrite<'_>> {
+        let mut places = Vec::with_capacity(self.writes());
+        for (held, segment) in self.0.iter().zip(0..) {
+            let heads = held.writes().map(|write| SortKey::head(write.entity()));
+            places.extend(heads.zip(0..).map(|(head, nth)| SortKey { head, segment, nth }));
+        }
+        places.sort_unstable();
+        let write = |place: SortKey| self.0[place.segment as usize].get(place.nth as usize);
+        for alike in places.chunk_by_mut(|one, next| one.is_cut_short() && one.head == next.head) {
+            alike.sort_by_key(|place| write(*place).entity());
+        }
+        places.into_iter().map(write)
+    }
+
+    fn packed(&self) -> impl DoubleEndedIterator<Item = BufferedWrite<'_>> {
+        self.0.iter().flat_map(|segment| segment.writes())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn it_sorts_as_whole_keys_do_and_keeps_each_ones_writes_in_order() {
+        let stems = ["", "a", &"a".repeat(21), &"a".repeat(22), &"a".repeat(400)].map(Key::from);
+        let ends = ["b", "", "\0", "a", "\0\0", "\0a", "é", "aa"];
+        let write = |nth: usize| {
+            let entity = stems[nth % stems.len()].clone() + ends[nth % ends.len()];
+            (Position(nth as u64), Write { entity, removed: true, changes: Changes::default() })
+        };
+        let mut writes: Vec<_> = (0..5_000).map(write).collect();
+        let mut unsaved = WriteBuffer::default();
+        unsaved.extend(
+            writes.iter().map(|(position, write)| (*position, write)),
+            &mut SpareSegments::default(),
+        );
+        assert!(unsaved.0.len() > 1);
+        writes.sort_by_key(|(_, write)| write.entity.clone());
+        assert!(unsaved.sorted().map(BufferedWrite::unpack).eq(writes));
+    }
+}

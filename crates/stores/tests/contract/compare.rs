@@ -1,0 +1,184 @@
+//! Puts every kind of query that a store answers to it and to the model, at one position.
+
+use meridian_model::query::{Digest, EntityState, Query, QueryAnswer, QueryError};
+use meridian_model::{Key, Position, StoreKind};
+use meridian_stores::{AnswerError, Store, Tuning};
+use rand::RngExt;
+
+use crate::model::{ReferenceState, ReferenceStore, forgetting, is_hit};
+use crate::traffic::RandomFeed;
+
+/// The oldest position that `store` says it keeps.
+pub(crate) fn oldest(store: &dyn Store) -> Position {
+    match store.answer(Position::ZERO, &Query::digest(Position::ZERO)) {
+        Ok(_) => Position::ZERO,
+        Err(AnswerError::Query(QueryError::TooOld { oldest, newest })) => {
+            assert_eq!(newest, store.applied().position);
+            oldest
+        }
+        Err(error) => panic!("no digest at position 0: {error}"),
+    }
+}
+
+pub(crate) struct ModelComparison<'a> {
+    pub(crate) kind: StoreKind,
+    pub(crate) store: &'a dyn Store,
+    pub(crate) model: &'a ReferenceStore,
+    pub(crate) traffic: &'a mut RandomFeed,
+    pub(crate) oldest: Position,
+    pub(crate) at: Position,
+}
+
+impl ModelComparison<'_> {
+    pub(crate) fn run(&mut self) {
+        let state = self.model.state(self.at);
+        match self.kind {
+            StoreKind::Kv => {
+                self.get(&state);
+                self.scan(&state);
+            }
+            StoreKind::Index => (0..4).for_each(|_| self.search(&state)),
+            StoreKind::Archive => {
+                self.get(&state);
+                self.history();
+            }
+            StoreKind::Stream => self.events(),
+        }
+        self.digest();
+    }
+
+    fn ask(&self, query: &Query) -> QueryAnswer {
+        let at = self.at;
+        self.store.answer(at, query).unwrap_or_else(|error| panic!("{query:?} at {at}: {error}"))
+    }
+
+    fn earlier_position(&mut self) -> Position {
+        Position(self.traffic.rng.random_range(self.oldest.0..=self.at.0))
+    }
+
+    /// Removals after this must not be forgotten yet.
+    fn removals_due(&self) -> Position {
+        self.model.position_ago(self.store.applied().fold, Tuning::tiny().removals)
+    }
+
+    fn get(&mut self, state: &ReferenceState) {
+        let wanted: Vec<_> =
+            (0..8).map(|_| (self.traffic.key_to_read(), self.traffic.selection())).collect();
+        let QueryAnswer::Entities { entities, removals_after, .. } =
+            self.ask(&Query::Get(wanted.clone()))
+        else {
+            panic!("not the answer to a get")
+        };
+        assert!(removals_after <= self.removals_due());
+        assert_eq!(entities.len(), wanted.len());
+        for ((key, selection), got) in wanted.iter().zip(entities) {
+            let mut expected = state.get(key).cloned().unwrap_or_default();
+            expected.cells.retain(|cell| selection.contains(&cell.attribute));
+            let [got, expected] = [got, expected].map(|it| forgetting(it, removals_after));
+            assert_eq!(got, expected, "{key:?} at {}", self.at);
+        }
+    }
+
+    fn scan(&mut self, state: &ReferenceState) {
+        let (filter, limit) = (self.traffic.filter(), self.traffic.limit());
+        let (mut got, mut after_attribute) = (Vec::<(Key, EntityState)>::new(), None);
+        loop {
+            let (after, filter) = (got.last().map(|(key, _)| key.clone()), filter.clone());
+            let is_resumed = after_attribute.is_some();
+            let query = Query::Scan { filter, after, after_attribute, limit };
+            let QueryAnswer::Scanned { mut entities, more, partial } = self.ask(&query) else {
+                panic!("not the answer to {query:?}")
+            };
+            assert!(entities.len() <= limit as usize && !(more && entities.is_empty()));
+            assert!(got.len() < 100_000, "the pages never end");
+            if is_resumed {
+                let ((key, rest), begun) = (entities.remove(0), got.last_mut().unwrap());
+                assert_eq!(key, begun.0);
+                begun.1.cells.extend(rest.cells);
+            }
+            got.extend(entities);
+            after_attribute =
+                partial.then(|| got[got.len() - 1].1.cells.last().unwrap().attribute.clone());
+            if !more {
+                break;
+            }
+        }
+        let mut expected = state.clone();
+        expected
+            .retain(|key, it| filter.matches(key) && it.cells.iter().any(|it| it.value.is_some()));
+        let present = |(key, entity)| (key, forgetting(entity, self.at));
+        let expected = Vec::from_iter(expected.into_iter().map(present));
+        assert_eq!(got, expected, "{filter:?} at {}", self.at);
+    }
+
+    fn search(&mut self, state: &ReferenceState) {
+        let (search, limit) = (self.traffic.search(), self.traffic.limit());
+        let hits = pages(limit, |after: Option<&(_, Key)>| {
+            let after = after.map(|(ordinal, _)| *ordinal);
+            match self.ask(&Query::Search { search: search.clone(), after, limit }) {
+                QueryAnswer::Hits { hits, more } => (hits, more),
+                other => panic!("{other:?} does not answer a search"),
+            }
+        });
+        assert!(hits.is_sorted_by(|a, b| a.0 < b.0), "hits come in order of ordinal");
+        let mut got: Vec<&Key> = hits.iter().map(|(_, key)| key).collect();
+        got.sort();
+        let expected = state.iter().filter(|(_, it)| is_hit(it, &search)).map(|(key, _)| key);
+        assert_eq!(got, expected.collect::<Vec<_>>(), "{search:?} at {}", self.at);
+    }
+
+    fn history(&mut self) {
+        let (entity, limit) = (self.traffic.key_to_read(), self.traffic.limit());
+        let got = pages(limit, |after: Option<&(Position, _)>| {
+            let after = after.map(|(position, _)| *position);
+            match self.ask(&Query::History { entity: entity.clone(), after, limit }) {
+                QueryAnswer::History { changes, more } => (changes, more),
+                other => panic!("{other:?} does not answer a history"),
+            }
+        });
+        let expected = self.model.writes(self.at).filter(|(_, write)| write.entity == entity);
+        assert_eq!(got, expected.collect::<Vec<_>>(), "{entity:?} at {}", self.at);
+    }
+
+    fn events(&mut self) {
+        let (filter, limit) = (self.traffic.filter(), self.traffic.limit());
+        let mut after = self.earlier_position();
+        while after < self.at {
+            let query = Query::Events { filter: filter.clone(), after, limit };
+            let QueryAnswer::Events { entries, through } = self.ask(&query) else {
+                panic!("not the answer to {query:?}")
+            };
+            assert!(after < through && through <= self.store.applied().position);
+            assert!(entries.len() <= limit as usize);
+            assert_eq!(entries, self.model.events(&filter, after, through), "{query:?}");
+            after = through;
+        }
+    }
+
+    fn digest(&mut self) {
+        let changes_after = self.earlier_position();
+        let all = self.model.digest(self.at, changes_after);
+        let expected = match self.kind {
+            StoreKind::Kv => Digest { changes: None, ..all },
+            StoreKind::Index => Digest { terms: all.terms, ..Digest::default() },
+            StoreKind::Archive => Digest { terms: None, ..all },
+            StoreKind::Stream => Digest { changes: all.changes, ..Digest::default() },
+        };
+        let got = self.ask(&Query::digest(changes_after));
+        assert_eq!(got, QueryAnswer::Digest(expected), "at {}, after {changes_after}", self.at);
+    }
+}
+
+/// Joins pages. `page` is given the last item so far, and says whether there are more.
+fn pages<T>(limit: u32, page: impl Fn(Option<&T>) -> (Vec<T>, bool)) -> Vec<T> {
+    let mut all = Vec::new();
+    loop {
+        let (items, more) = page(all.last());
+        assert!(items.len() <= limit as usize && !(more && items.is_empty()));
+        assert!(all.len() < 100_000, "the pages never end");
+        all.extend(items);
+        if !more {
+            return all;
+        }
+    }
+}

@@ -1,0 +1,268 @@
+"""Stories in which nothing has quite failed: half a link, a slow disk, a wrong clock, a crowd."""
+
+import itertools
+import time
+from collections import Counter
+
+from clients import PREFIX
+from demo import REGIONS
+from targeted_faults import BLOWS, merger_leader
+from authorization_clients import LETTERBOX
+from liveness import started
+from contention_clients import GATE, ContentionClient
+
+HALVES = ["mute", "deafen"]
+BARS = ["bar_out", "bar_in"]
+MINUTE, HOUR, DAY, YEAR = 60, 3600, 86_400, 365 * 86_400
+CROWD = 20
+STOP_SECONDS = 2
+# What docs/operations/security.md says that a MiB holds.
+QUOTA_CLIENTS = 2**20 // 384
+
+
+def leaders(op):
+    """Those of the merger, a sequencer and a stripe, each looked up when its turn comes."""
+    yield merger_leader(op)
+    yield op.random.choice(op.demo.status()["regions"])["sequencer_leader"] or op.node()
+    yield op.random.choice(op.demo.status()["regions"])["stripe_leaders"][0] or op.node()
+
+
+def others(region):
+    return [other for other in REGIONS if other != region]
+
+
+def leaders_are_half_cut(op):
+    for kind in HALVES + BARS:
+        for leader in leaders(op):
+            op.fault(kind, leader)
+            op.wait(0.5, 2)
+            op.owe(others(op.demo.homes[leader]))
+            op.expect_answers(*REGIONS)
+            op.heal()
+            op.wait(0, 1)
+
+
+def regions_are_half_cut(op):
+    for kind in op.random.sample(HALVES, 2) + op.random.sample(BARS, 2):
+        region = op.demo.homes[merger_leader(op)]
+        op.fault(kind, region)
+        op.wait(1, 3)
+        op.expect_answers(*others(region))
+        op.expect_regional_acks(region)
+        op.heal()
+    a, b, c = op.regions()
+    op.fault("mute", f"{a}-{b}")
+    op.wait(1, 3)
+    op.expect_answers(a, b, c)
+    op.fault("mute", f"{b}-{c}")
+    op.wait(1, 3)
+    op.expect_answers(a, c)
+    op.fault("mute", f"{c}-{a}")
+    op.wait(1, 3)
+
+
+def a_refill_is_half_cut(op):
+    a, b, _ = op.regions()
+    (node,) = op.fault(op.random.choice(["wipe", "old_disk"]), f"{a}/log")
+    op.wait(1, 2)
+    for kind in op.random.sample(HALVES, 2):
+        op.heal()
+        op.wait(0, 0.3)
+        op.fault(kind, node)
+        op.slow_disks(op.random.uniform(0, 0.3), node)
+        op.fault(op.random.choice(BLOWS), f"{b}/log")
+        op.wait(1, 3)
+        op.expect_answers(*REGIONS)
+
+
+def a_leaders_disk_hangs(op):
+    """Its node still talks, so nobody can tell from silence that it has to be replaced."""
+    for leader in leaders(op):
+        op.hang_disks(leader)
+        # The second time, whatever queues for that disk has had time to fill.
+        for least, most in ((1, 2), (6, 9)):
+            op.wait(least, most)
+            op.expect_progress(*REGIONS)
+        if op.random.random() < 0.5:
+            op.fault("kill", leader)
+        op.recover()
+
+
+def too_many_disks_hang(op):
+    """An ack that came meanwhile would be one that had not been synced where it should be."""
+    a, b, c = op.regions()
+    op.hang_disks(*op.random.sample(op.demo.hosts(op.random.choice(["hub", "stripe"]), a), 2))
+    op.wait(2, 3)
+    op.expect_progress(b, c)
+    op.recover()
+    op.hang_disks(*op.demo.machines(b, c))
+    op.wait(2, 3)
+    op.expect_regional_acks(a)
+    op.fault("kill", op.random.choice(["all", b]))
+
+
+def a_region_is_rebuilt_on_slow_disks(op):
+    def slow_all():
+        for node in op.demo.machines():
+            op.slow_disks(op.random.uniform(0.01, 0.2), node)
+
+    a, b, c = op.regions()
+    slow_all()
+    op.wait(2, 3)
+    op.expect_answers(a, b, c)
+    destroyed_at = op.destroy(a)
+    op.expect_answers(b, c)
+    op.heal()
+    slow_all()
+    op.rebuild(a, destroyed_at, b)
+    op.expect_answers(a, b, c)
+
+
+def dates_jump(op):
+    """The far ones are outside the life of any certificate or token."""
+    a, b, c = op.regions()
+    for node in op.demo.machines():
+        op.shift_date(op.random.choice([-1, 1]) * op.random.choice([1, MINUTE, 12 * HOUR]), node)
+    op.revive(*op.fault("kill", "merger"))
+    op.expect_answers(a, b, c)
+    op.expect_health()
+    for node in op.demo.machines(a):
+        op.shift_date(op.random.choice([-50 * YEAR, -2 * DAY, 40 * DAY, 30 * YEAR]), node)
+    op.wait(1, 2)
+    op.revive(*op.fault("kill", f"{a}/log"))
+    op.wait(1, 3)
+    op.expect_answers(b, c)
+
+
+def clocks_leap_and_race(op):
+    """A leap ends every timer at once, and one of an hour outlasts all that is kept for resends."""
+    for seconds in (2, HOUR, DAY):
+        for leader in leaders(op):
+            op.leap(seconds, leader)
+            op.wait(0.2, 0.8)
+    op.leap(HOUR, *op.demo.machines())
+    op.expect_answers(*REGIONS)
+    for leader in leaders(op):
+        with op.racing_clock(leader):
+            op.wait(1, 2)
+            op.expect_answers(*REGIONS)
+
+
+def a_region_is_restarted_politely(op):
+    """The demo would call a node that stops a crash, so each is first taken out of its hands."""
+    for node in op.demo.machines(op.demo.homes[merger_leader(op)]):
+        op.revive(*op.fault("kill", node))
+        op.expect_health()
+        op.note(f"terminate {node}", "fault", fault="terminate", nodes=[node])
+        op.insist(f"{node} stopped in time", "stopping", op.demo.terminate(node, STOP_SECONDS))
+        op.expect_answers(*REGIONS)
+        op.recover()
+
+
+def a_crowd_comes_to_the_gate(op):
+    """Five times as many callers want one attribute. It must go on changing hands, in every region."""
+
+    def commits_in(seconds):
+        first = len(op.record.rows)
+        time.sleep(seconds)
+        rows = [row for row in op.record.rows[first:] if row["kind"] == "transact"]
+        at_gate = [row for row in rows if row["sent"]["writes"][0]["entity"] == GATE]
+        return Counter(row["region"] for row in at_gate if row["status"] == 200)
+
+    def jostle(rival):
+        while op.record.now() < until:
+            rival.queue_at_the_gate()
+            rival.settle_one()
+
+    calm, until = commits_in(8), op.record.now() + 10
+    op.note("a crowd comes", "fault", fault="crowd", nodes=[])
+    crowd = [started(jostle, op.probe(region, ContentionClient)) for region in REGIONS * CROWD]
+    time.sleep(2)
+    crowded = commits_in(8)
+    for thread in crowd:
+        thread.join()
+    what = f"the gate's {calm.total()} commits became {dict(crowded)}"
+    is_fair = all(10 * crowded[region] >= crowded.total() for region in REGIONS)
+    op.insist(what, 21, is_fair and 2 * crowded.total() >= calm.total() > 0)
+
+
+def a_token_uses_up_its_quota(op):
+    """It takes a new name for each write. Only it is refused, by the next leader too, and never a resend."""
+    region, numbers, acked = op.regions()[0], itertools.count(), []
+    op.mint("waster", rights="town", quota=["--ids-mib", "1"])
+    write = {"entity": f"{PREFIX}waste", "set": {"a": 1}, "ack": "regional"}
+
+    def waste(probe):
+        probe.line.holder, name = "waster", f"waster:audit-{next(numbers)}"
+        row = probe.call("write", {**write, "id": {"client": name, "sequence": 1}}, None, False)
+        if row["status"] in (200, None, 504):
+            (acked if row["status"] == 200 else probe.in_doubt).append(row)
+        return row["status"]
+
+    def fill(probe):
+        for _ in range(QUOTA_CLIENTS):
+            if waste(probe) == 429:
+                return
+
+    op.owe(REGIONS)
+    wasters = [op.probe(region) for _ in range(32)]
+    for thread in [started(fill, probe) for probe in wasters]:
+        thread.join()
+    is_fair = 0.9 * QUOTA_CLIENTS < len(acked) < 1.1 * QUOTA_CLIENTS
+    op.insist(f"its quota held {len(acked)} clients", 23, is_fair)
+    op.revive(*op.fault("kill", f"{region}/stripe"))
+    op.expect_progress(*REGIONS)
+    op.expect("it is still refused", 23, lambda: waste(wasters[0]) == 429)
+    op.expect("its resend is answered", 8, lambda: wasters[0].resend(acked[0]))
+    op.expect("others go on", 23, lambda: op.probe(region).submit("write", write)["status"] == 200)
+    op.mint("waster", rights="town", quota=["--ids-mib", "4"])
+    op.expect("a larger quota works", 23, lambda: waste(wasters[0]) == 200)
+
+
+def a_token_is_revoked(op):
+    """One node hears of it only when it wakes, and another when it starts with an empty disk."""
+    a, b, c = op.regions()
+    op.mint("leaver", rights="town")
+    probe, until = op.probe(c), op.record.now() + 60
+    sent, is_late = {"prefix": LETTERBOX}, lambda _: op.record.now() > until
+    watch = []
+    started(lambda: watch.append(probe.line.watch(op.gateway(c), sent, is_late, holder="leaver")))
+    op.fault("pause", op.node(a))
+    op.fault("wipe", op.node(b))
+    op.wait(1, 2)
+    op.change_secrets("revoke", "leaver")
+    is_ended = lambda: watch and [it["error"]["code"] for it in watch[0]["errors"]]
+    op.expect("the leaver's watch is ended", "tokens", lambda: is_ended() == ["unauthenticated"])
+    op.recover()
+    op.demo.ask("secrets", "confirm")
+    op.demo.tokens["revoked"] = op.demo.tokens["leaver"]
+
+
+def the_authority_is_replaced(op):
+    """The runbook's three steps, each taken while something else is broken."""
+    old = op.demo.tokens["town"]
+    for step, blow in zip(["rotate", "renew", "retire"], op.random.sample(BLOWS, 3)):
+        op.fault(blow, op.random.choice(["merger", *REGIONS]))
+        op.change_secrets(step)
+        op.demo.trust()
+        op.wait(1, 2)
+        op.recover()
+        op.demo.ask("secrets", "confirm")
+        op.mint_all()
+        op.expect_answers(*REGIONS)
+    op.demo.tokens["retired"] = old
+
+
+GREY_FAULTS = [
+    leaders_are_half_cut,
+    regions_are_half_cut,
+    a_refill_is_half_cut,
+    a_leaders_disk_hangs,
+    too_many_disks_hang,
+    a_region_is_rebuilt_on_slow_disks,
+    dates_jump,
+    clocks_leap_and_race,
+    a_region_is_restarted_politely,
+    a_crowd_comes_to_the_gate,
+]
+SECURED = [a_token_uses_up_its_quota, a_token_is_revoked, the_authority_is_replaced]

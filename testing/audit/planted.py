@@ -1,0 +1,544 @@
+"""Breaches planted in a copy of a real record, each of which one named check must catch.
+
+A plant returns the rows that it has altered, or nothing if the record has no place for it.
+"""
+
+import copy
+import multiprocessing
+import os
+
+import checks
+import api_checks
+from demo import REGIONS
+from replay import id_of
+from conformance_clients import LEDGER
+from adversarial_clients import CRATES
+
+WORKERS = min(4, os.cpu_count())
+# The workers inherit these when they fork, since the record is too large to send to them.
+TRIALS = []
+
+
+def altered(rows, wanted, alter):
+    """A changed copy of the first row that is wanted."""
+    for row in rows:
+        if wanted(row):
+            row = copy.deepcopy(row)
+            alter(row)
+            return [row]
+    return []
+
+
+def answer(r, kind, wanted, alter):
+    return altered(r.answered(kind), wanted, lambda row: alter(row["got"]))
+
+
+def request(r, wanted, alter):
+    """Changes what a committed transaction asked for, as if the judge had overlooked it."""
+    once = (row for row in r.answered("transact") if len(r.sends[id_of(row["sent"])]) == 1)
+    return altered(
+        once,
+        lambda row: row["status"] == 200 and wanted(row["sent"]),
+        lambda row: alter(row["sent"]),
+    )
+
+
+def in_every_watch(r, wanted, replace):
+    """Changes one entry for every subscriber alike, so that no two of them disagree."""
+    victim = next((r.log[position] for position in r.positions if wanted(r.log[position])), None)
+    rows = []
+    for row in r.of("watch"):
+        if victim in row["entries"]:
+            at = row["entries"].index(victim)
+            rows.append(
+                {**row, "entries": row["entries"][:at] + replace(victim) + row["entries"][at + 1 :]}
+            )
+    return rows
+
+
+def acked_as(r, ack):
+    def wanted(entry):
+        row = r.sends[id_of(entry)][0]
+        return row["status"] == 200 and row["sent"].get("ack") == ack
+
+    return wanted
+
+
+def outcome(name):
+    return lambda row: row["got"]["outcome"] == name
+
+
+def plants(r):
+    late = r.positions[len(r.positions) // 2]
+    is_late = lambda row: (row["got"]["position"] or 0) > late
+    is_alone = lambda row: len(r.sends[id_of(row["sent"])]) == 1
+    has_mark = lambda row: (
+        row["mark"]
+        and "sent" in r.rows[row["mark"]]
+        and r.position_of(r.rows[row["mark"]])
+        and "at" not in row["sent"]
+    )
+    go_back = lambda got: got.update(position=1)
+    has_entries = lambda row: len(row["entries"]) > 1
+    writes = list(r.answered("write"))
+
+    yield (
+        "a lost global ack",
+        checks.acks_are_durable,
+        in_every_watch(r, acked_as(r, "global"), lambda _: []),
+    )
+    yield (
+        "a lost regional ack",
+        checks.acks_are_durable,
+        in_every_watch(r, acked_as(r, "regional"), lambda _: []),
+    )
+    yield (
+        "a partial commit",
+        checks.entries_are_whole,
+        in_every_watch(
+            r,
+            lambda entry: len(entry["writes"]) > 1,
+            lambda entry: [{**entry, "writes": entry["writes"][1:]}],
+        ),
+    )
+    yield (
+        "a refused write that ran",
+        checks.entries_are_whole,
+        altered(writes, is_alone, lambda row: row.update(status=503)),
+    )
+    yield (
+        "a write that ran twice",
+        checks.resends_run_once,
+        in_every_watch(r, bool, lambda entry: [entry, {**entry, "position": r.positions[-1] + 1}]),
+    )
+    yield (
+        "a resend with a new outcome",
+        checks.resends_run_once,
+        answer(
+            r,
+            "transact",
+            lambda row: sum(it["status"] == 200 for it in r.sends[id_of(row["sent"])]) > 1,
+            go_back,
+        ),
+    )
+    yield (
+        "a different request answered as the first",
+        checks.used_ids_are_refused,
+        altered(r.of("write"), lambda row: row.get("reuses"), lambda row: row.update(status=200)),
+    )
+    yield (
+        "small values left out of a rejection",
+        checks.rejections_are_needed,
+        answer(
+            r,
+            "transact",
+            lambda row: "conflicts" in row["got"] and "bulky" not in str(row["sent"]),
+            lambda got: got.update(values_omitted=True),
+        ),
+    )
+    yield (
+        "an outcome never settled",
+        checks.doubts_are_settled,
+        altered(writes, is_alone, lambda row: row.update(status=504)),
+    )
+    yield (
+        "a stale commit",
+        checks.commits_are_fresh,
+        request(
+            r,
+            lambda sent: (
+                sent.get("reads")
+                and r.between(sent["reads"][0]["entity"], 1, sent["reads"][0]["position"])
+            ),
+            lambda sent: sent.update(reads=[{"entity": sent["reads"][0]["entity"], "position": 1}]),
+        ),
+    )
+    yield (
+        "a commit on a false condition",
+        checks.commits_are_fresh,
+        request(
+            r,
+            lambda sent: "equals" in sent.get("conditions", [{}])[-1],
+            lambda sent: sent["conditions"][-1].update(equals="never"),
+        ),
+    )
+    yield (
+        "a needless rejection",
+        checks.rejections_are_needed,
+        answer(
+            r,
+            "transact",
+            outcome("rejected"),
+            lambda got: got["conflicts"][0].update(overtaken_at=1),
+        ),
+    )
+    yield (
+        "a rejection that leaves out a write",
+        checks.rejections_tell_all,
+        answer(
+            r,
+            "transact",
+            lambda row: len(row["got"].get("conflicts", [])) > 1,
+            lambda got: got["conflicts"].pop(),
+        ),
+    )
+    yield (
+        "a share that skips",
+        checks.shares_divide_the_log,
+        altered(
+            r.of("watch"),
+            lambda row: has_entries(row) and "share" in row["sent"],
+            lambda row: row["entries"].pop(0),
+        ),
+    )
+    yield (
+        "a needless decline",
+        checks.rejections_are_needed,
+        altered(
+            r.answered("transact"),
+            lambda row: outcome("committed")(row) and "conditions" in row["sent"],
+            lambda row: row["got"].update(outcome="declined", reason="condition", condition=0),
+        ),
+    )
+    yield (
+        "a mixed read",
+        checks.reads_are_snapshots,
+        answer(
+            r,
+            "read",
+            lambda row: all(row["got"]["entities"].values()),
+            lambda got: got["entities"].update({min(got["entities"]): {}}),
+        ),
+    )
+    yield (
+        "a search that skips",
+        checks.searches_are_snapshots,
+        answer(
+            r,
+            "search",
+            lambda row: row["got"]["entities"] and not row["got"]["next_page"],
+            lambda got: got["entities"].pop(),
+        ),
+    )
+    yield (
+        "a page from another position",
+        checks.searches_are_snapshots,
+        answer(
+            r,
+            "search",
+            lambda row: "page" in row["sent"],
+            lambda got: got.update(position=got["position"] + 1),
+        ),
+    )
+    yield (
+        "a history with a gap",
+        checks.histories_are_prefixes,
+        answer(
+            r,
+            "history",
+            lambda row: len(row["got"]["changes"]) > 2,
+            lambda got: got["changes"].pop(1),
+        ),
+    )
+    yield (
+        "a watch that skips",
+        checks.watches_are_complete,
+        altered(r.of("watch"), has_entries, lambda row: row["entries"].pop(0)),
+    )
+    yield (
+        "a watch that repeats",
+        checks.watches_are_complete,
+        altered(r.of("watch"), has_entries, lambda row: row["entries"].append(row["entries"][-1])),
+    )
+    yield (
+        "two verdicts at one position",
+        checks.positions_are_unique,
+        answer(r, "transact", outcome("declined"), lambda got: got.update(position=late)),
+    )
+    yield (
+        "a write ordered before an earlier ack",
+        checks.order_follows_real_time,
+        altered(writes, is_alone, lambda row: row.update(start=writes[-1]["end"])),
+    )
+    yield (
+        "a stale `latest`",
+        checks.order_follows_real_time,
+        answer(r, "read", lambda row: is_late(row) and "latest" in row["sent"], go_back),
+    )
+    yield (
+        "a bookmark ignored",
+        checks.bookmarks_are_honoured,
+        answer(r, "read", lambda row: is_late(row) and has_mark(row), go_back),
+    )
+    yield (
+        "bad input accepted",
+        checks.bad_input_is_turned_away,
+        altered(r.of("read"), lambda row: row.get("bad"), lambda row: row.update(status=200)),
+    )
+    yield (
+        "a stall",
+        checks.progress_is_made,
+        altered(r.of("expectation"), bool, lambda row: row.update(met=False)),
+    )
+
+
+def more_plants(r):
+    """For the finer points of the documents."""
+    is_ledger = lambda row: row["sent"]["entities"][0].startswith(LEDGER)
+    is_join = lambda row: r.rows.get(row["mark"], {}).get("kind") == "join"
+    declined = lambda reason: lambda row: row["got"].get("reason") == reason
+    is_first_page = lambda row: "at" in row["sent"] and "page" not in row["sent"]
+    is_recent = lambda row: row["sent"].get("at", 0) > r.positions[0] and row["end"] < 60
+    too_old = lambda row: row.update(
+        status=410, got={"error": {"kept": {"oldest": 10**15, "newest": 10**15}}}
+    )
+
+    def integers(row):
+        cells = (cell for state in row["got"]["entities"].values() for cell in state.values())
+        return [it for it in cells if type(it["value"]) is int and abs(it["value"]) < 3]
+
+    def blur(row):
+        cell = integers(row)[0]
+        cell["value"] = float(cell["value"])
+
+    yield (
+        "an integer that became a float",
+        api_checks.values_keep_their_types,
+        altered(r.answered("read"), lambda row: is_ledger(row) and integers(row), blur),
+    )
+    yield (
+        "a decline for the wrong reason",
+        checks.rejections_are_needed,
+        answer(r, "transact", declined("wrong_type"), lambda got: got.update(reason="overflow")),
+    )
+    yield (
+        "a commit that overflowed",
+        checks.commits_are_fresh,
+        request(
+            r,
+            lambda sent: "add" in sent["writes"][0],
+            lambda sent: sent["writes"][0].update(add={"unseen": 2**63}),
+        ),
+    )
+    yield (
+        "an id forgotten before it was settled",
+        checks.resends_run_once,
+        altered(
+            r.answered("transact"),
+            lambda row: row["sent"]["id"].get("settled_below"),
+            lambda row: row.update(status=410),
+        ),
+    )
+    yield (
+        "a joined bookmark ignored",
+        checks.bookmarks_are_honoured,
+        answer(
+            r,
+            "read",
+            lambda row: is_join(row) and "at" not in row["sent"],
+            lambda got: got.update(position=0),
+        ),
+    )
+    yield (
+        "a watch's bookmark ignored",
+        checks.bookmarks_are_honoured,
+        altered(
+            r.of("watch"),
+            lambda row: row.get("mark") and row["snapshot"],
+            lambda row: row["snapshot"][0].update(position=0),
+        ),
+    )
+    yield (
+        "a watch of the present that skips",
+        checks.watches_are_complete,
+        altered(
+            r.of("watch"),
+            lambda row: list(row["sent"]) == ["prefix"] and len(row["entries"]) > 2,
+            lambda row: row["entries"].pop(1),
+        ),
+    )
+    yield (
+        "a false origin",
+        api_checks.origins_are_true,
+        in_every_watch(r, bool, lambda entry: [{**entry, "origin": "elsewhere"}]),
+    )
+    yield (
+        "a refusal with no hint",
+        api_checks.errors_are_typed,
+        altered(
+            r.of("transact"),
+            lambda row: row["status"] in (429, 503),
+            lambda row: row["got"]["error"].pop("retry_after_ms"),
+        ),
+    )
+    yield (
+        "a page past its limit",
+        api_checks.pages_keep_to_their_limits,
+        answer(r, "search", bool, lambda got: got["entities"].extend(range(101))),
+    )
+    yield (
+        "a past read refused",
+        api_checks.the_past_is_kept,
+        altered(r.answered("read"), is_first_page, too_old),
+    )
+    yield (
+        "a recent search refused",
+        api_checks.the_past_is_kept,
+        altered(r.answered("search"), is_recent, too_old),
+    )
+    yield (
+        "stores that differed for a while",
+        api_checks.stores_agree,
+        answer(r, "verify", lambda row: "agree" in row["got"], lambda got: got.update(agree=False)),
+    )
+    yield (
+        "an object rewritten",
+        api_checks.objects_never_change,
+        altered(
+            list(r.of("objects"))[1:],
+            bool,
+            lambda row: row.update(digests=dict.fromkeys(next(r.of("objects"))["digests"], "")),
+        ),
+    )
+    yield (
+        "an ack before any sync",
+        api_checks.acks_wait_for_disks,
+        altered(
+            r.faults("hung disk"),
+            bool,
+            lambda row: row.update(
+                spared=dict.fromkeys(row["spared"], dict.fromkeys(REGIONS, 1)), end=0
+            ),
+        ),
+    )
+    for status, name in ((401, "a bad token let in"), (403, "a token past its rights")):
+        wanted = lambda row, status=status: (
+            row.get("denied") == status and row["holder"] != "expired"
+        )
+        yield (
+            name,
+            api_checks.tokens_are_obeyed,
+            altered(r.of("read"), wanted, lambda row: row.update(status=200)),
+        )
+    yield (
+        "a search past its token's prefixes",
+        checks.searches_are_snapshots,
+        altered(
+            r.answered("search"),
+            lambda row: (
+                row["holder"] == "town" and any("/2" in it for it in row["got"]["entities"])
+            ),
+            lambda row: row.update(holder="lodger"),
+        )
+        if any(row["holder"] == "lodger" for row in r.of("search"))
+        else [],
+    )
+
+
+def trick_plants(r):
+    """For what the tricksters and the pulse are there to find."""
+    twins = [row for row in r.of("write", "transact") if row.get("is_twin")]
+    refused = lambda kind: lambda row: (row["kind"], row["status"]) == (kind, 400)
+    succeed = lambda row: row.update(status=200, got={"position": r.positions[0]})
+    is_alone = lambda row: len(r.sends[id_of(row["sent"])]) == 1
+    crate = lambda sent: next((it for it in sent.get("reads", []) if it["entity"] in CRATES), None)
+    history = lambda read: r.between(read["entity"], 0, read["position"])
+
+    def read_before_the_last_write(sent):
+        crate(sent).update(position=history(crate(sent))[-1][0] - 1)
+
+    def follow_a_later_regional_ack():
+        """An ack that really was given later is said to have come just before this was sent."""
+        verdict = next(filter(is_alone, filter(outcome("rejected"), r.answered("transact"))))
+        is_later = lambda row: (
+            (row["region"], row["got"]["position"]) == (verdict["region"], None)
+            and (r.position_of(row) or 0) > verdict["got"]["position"]
+        )
+        hasten = lambda row: row.update(end=verdict["start"] - 1e-6)
+        return altered(r.answered("write"), is_later, hasten)
+
+    def stall():
+        for debt, _, beat in checks.stalls(r):
+            if beat and (debt["until"] or 0) > (end := debt["since"] + debt["bound"] + 0.01):
+                return [{**beat, "start": debt["since"], "end": end}]
+        return []
+
+    yield (
+        "a twin told of another's effect",
+        checks.acks_are_durable,
+        altered(twins, refused("write"), succeed),
+    )
+    yield (
+        "twins that both ran",
+        checks.twins_are_told_apart,
+        altered(twins, refused("transact"), succeed),
+    )
+    yield (
+        "a twin that ran and was called invalid",
+        checks.twins_are_told_apart,
+        altered(twins, lambda row: row["status"] == 200, lambda row: row.update(status=400)),
+    )
+    yield (
+        "a resend taken for another request",
+        checks.bookmarks_are_honoured,
+        altered(
+            r.answered("write"),
+            lambda row: next(iter(row["sent"])) == "timeout_ms" and not row["mark"],
+            lambda row: row.update(status=400),
+        ),
+    )
+    yield (
+        "values left out in silence",
+        api_checks.omissions_are_declared,
+        answer(
+            r,
+            "transact",
+            lambda row: row["got"].get("values_omitted"),
+            lambda got: got.pop("values_omitted"),
+        ),
+    )
+    yield (
+        "a page token taken with another `at`",
+        checks.bad_input_is_turned_away,
+        altered(
+            r.of("search", "history"),
+            lambda row: row.get("bad") and {"page", "at"} <= row["sent"].keys(),
+            lambda row: row.update(status=200),
+        ),
+    )
+    yield (
+        "a commit past one plain write",
+        checks.commits_are_fresh,
+        request(
+            r,
+            lambda sent: crate(sent) and "attributes" not in crate(sent) and history(crate(sent)),
+            read_before_the_last_write,
+        ),
+    )
+    yield (
+        "a rejection ahead of a regional ack",
+        checks.order_follows_real_time,
+        follow_a_later_regional_ack(),
+    )
+    yield (
+        "an entity split between pages in silence",
+        checks.watches_are_complete,
+        altered(
+            r.of("watch"),
+            lambda row: row["through"] and any(it.get("partial") for it in row["snapshot"]),
+            lambda row: [page.pop("partial", None) for page in row["snapshot"]],
+        ),
+    )
+    yield "a stall just past the bound", checks.progress_is_prompt, stall()
+
+
+def try_all(r):
+    """Each plant's name, and whether it was caught: None if it had no place."""
+    TRIALS[:] = [(r, *plant) for plant in (*plants(r), *more_plants(r), *trick_plants(r))]
+    with multiprocessing.get_context("fork").Pool(WORKERS) as pool:
+        return pool.map(try_one, range(len(TRIALS)), chunksize=1)
+
+
+def try_one(number):
+    r, name, check, rows = TRIALS[number]
+    return name, any(check(r.altered(rows))) if rows else None

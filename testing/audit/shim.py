@@ -1,0 +1,40 @@
+"""Slow disks and wrong clocks for a demo's nodes, through the library in shim.c."""
+
+import ctypes
+import mmap
+import os
+import subprocess
+from pathlib import Path
+
+NANOSECONDS = 10**9
+
+
+class Dials(ctypes.Structure):
+    _fields_ = [(name, ctypes.c_int64) for name in ("sync", "wall", "monotonic")]
+
+
+class Shim:
+    def __init__(self, folder, nodes):
+        folder.mkdir(parents=True)
+        library, source = folder / "shim.so", Path(__file__).with_suffix(".c")
+        subprocess.run(["cc", "-O2", "-shared", "-fPIC", "-o", library, source, "-ldl"], check=True)
+        self.environment = {**os.environ, "LD_PRELOAD": str(library), "AUDIT_SHIM": str(folder)}
+        self.dials = {}
+        for node in nodes:
+            (folder / node).write_bytes(bytes(Dials()))
+            with open(folder / node, "r+b") as file:
+                self.dials[node] = Dials.from_buffer(mmap.mmap(file.fileno(), 0))
+
+    def slow_syncs(self, node, seconds):
+        self.dials[node].sync = int(seconds * NANOSECONDS)
+
+    def shift_date(self, node, seconds):
+        self.dials[node].wall = int(seconds * NANOSECONDS)
+
+    def leap(self, node, seconds):
+        """Moves the monotonic clock on. That cannot be undone."""
+        self.dials[node].monotonic += int(seconds * NANOSECONDS)
+
+    def mend(self):
+        for dials in self.dials.values():
+            dials.sync = dials.wall = 0

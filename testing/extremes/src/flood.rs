@@ -1,0 +1,232 @@
+//! Sends a plan's requests: one alone, or from many connections at once and without a pause.
+//!
+//! A crowd starts as a burst, and goes on in a closed loop. It stops at its time, or once it has
+//! used its share of the disk, where each byte of the log is held some twenty times.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
+
+use anyhow::{Result, bail, ensure};
+use meridian_model::api::CallRequest;
+use meridian_model::{ClusterId, Position, limits};
+use tokio::sync::Barrier;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::bystander::BystanderRecord;
+use crate::kinds::{ClientBehaviour, RequestContext, RequestPlan};
+use crate::monitor::ProcessMonitor;
+use crate::subjects::TargetEntity;
+use crate::wire::{
+    ANSWERED, EncodedRequests, GatewayEndpoint, HUNG_UP, ReadBehaviour, RequestOutcome,
+    WireProtocol,
+};
+
+const DISK_BYTES_PER_S: f64 = 500e6;
+/// With more in progress than this, a connection carries several if its spelling can.
+const CONNECTIONS: usize = 64;
+/// Far less than a refusal asks for.
+const PAUSE_IF_REFUSED: Duration = Duration::from_millis(10);
+/// How long past its timeout the answer to a call may take to arrive.
+const GRACE: Duration = Duration::from_secs(15);
+/// A subject is grown by about this many bytes at a time.
+const GROWTH_BYTES: usize = 4 << 20;
+const GROWTH_ATTEMPTS: usize = 200;
+/// A caller by itself that only waits, or makes the gateway wait, gives up after this long.
+const LONE_DELAY: Duration = Duration::from_millis(300);
+
+/// How many requests came to each ending.
+#[derive(Default)]
+pub(crate) struct OutcomeCounts(BTreeMap<RequestOutcome, usize>);
+
+impl Extend<RequestOutcome> for OutcomeCounts {
+    fn extend<I: IntoIterator<Item = RequestOutcome>>(&mut self, endings: I) {
+        endings.into_iter().for_each(|ending| *self.0.entry(ending).or_default() += 1);
+    }
+}
+
+impl fmt::Display for OutcomeCounts {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let parts = self.0.iter().map(|(ending, count)| format!("{count} {ending}"));
+        f.write_str(&Vec::from_iter(parts).join(", "))
+    }
+}
+
+#[derive(Clone)]
+pub(crate) struct RequestSender {
+    pub cluster: ClusterId,
+    /// Every gateway: with the token for extreme requests, and with the operator's.
+    pub gateways: Vec<GatewayEndpoint>,
+    pub as_admin: Vec<GatewayEndpoint>,
+    pub bystanders: Arc<BystanderRecord>,
+    pub monitor: Arc<ProcessMonitor>,
+    /// See [`RequestContext::grown`].
+    pub grown: Position,
+}
+
+/// What the connections of one plan share.
+struct RequestFlood {
+    sender: RequestSender,
+    plan: Arc<RequestPlan>,
+    /// How long it goes on. That is also its calls' timeout, so that none long outlasts it.
+    lasts: Duration,
+    most_disk_bytes: u64,
+    /// Made once, if the plan's requests are alike.
+    alike: Option<EncodedRequests>,
+    made: AtomicUsize,
+}
+
+impl RequestSender {
+    /// A write that is `invalid` has met a limit on the size of an entity, which is no failure.
+    pub(crate) async fn grow(&self, subject: TargetEntity) -> Result<OutcomeCounts> {
+        let timeout = limits::DEFAULT_TIMEOUT;
+        let request = |nth| CallRequest { call: subject.write(nth), bookmark: None, timeout };
+        let (mut tally, session) = (OutcomeCounts::default(), WireProtocol::Session);
+        let writes = Vec::from_iter((0..subject.writes()).map(request));
+        let bytes = session.encode(&[request(0)])?.bytes();
+        for writes in writes.chunks((GROWTH_BYTES / bytes).clamp(1, session.depth())) {
+            let mut left = writes.to_vec();
+            for attempt in 1.. {
+                let encoded = session.encode(&left)?;
+                let endings =
+                    send(&encoded, &self.gateways[0], ReadBehaviour::Prompt, timeout).await?;
+                let mut is_over = endings.iter().map(|it| [ANSWERED, "invalid"].contains(it));
+                left.retain(|_| is_over.next() == Some(false));
+                tally.extend(endings);
+                if left.is_empty() {
+                    break;
+                }
+                ensure!(attempt < GROWTH_ATTEMPTS, "some writes were never taken: {tally}");
+                sleep(10 * PAUSE_IF_REFUSED).await;
+            }
+        }
+        Ok(tally)
+    }
+
+    /// A request by itself may be turned down, but must not be left in doubt.
+    pub(crate) async fn send_one(&self, plan: &RequestPlan) -> Result<OutcomeCounts> {
+        let is_prompt = plan.behaviour == ClientBehaviour::Prompt;
+        let timeout = if is_prompt { limits::DEFAULT_TIMEOUT } else { LONE_DELAY };
+        let (encoded, mut tally) = (self.encode(plan, 0..1, timeout)?, OutcomeCounts::default());
+        let manner = manner(plan, Instant::now() + timeout);
+        let endings = send(&encoded, self.gateway(plan, 0), manner, timeout).await?;
+        if ["unknown", "forbidden", "unauthenticated", HUNG_UP].contains(&endings[0]) {
+            bail!("the request was {}", endings[0]);
+        }
+        tally.extend(endings);
+        Ok(tally)
+    }
+
+    /// All the plans at once.
+    pub(crate) async fn send_many(
+        &self,
+        plans: &[Arc<RequestPlan>],
+        seconds: f64,
+    ) -> Result<OutcomeCounts> {
+        let connections = |plan: &RequestPlan| plan.in_flight / depth(plan);
+        let start = Arc::new(Barrier::new(plans.iter().map(|plan| connections(plan)).sum()));
+        let (mut callers, lasts) = (JoinSet::new(), Duration::from_secs_f64(seconds));
+        let most_disk_bytes = self.monitor.disk_bytes() + (DISK_BYTES_PER_S * seconds) as u64;
+        for plan in plans {
+            let alike = plan.is_alike.then(|| self.encode(plan, 0..depth(plan), lasts));
+            let crowd = Arc::new(RequestFlood {
+                sender: self.clone(),
+                plan: Arc::clone(plan),
+                lasts,
+                most_disk_bytes,
+                alike: alike.transpose()?,
+                made: AtomicUsize::new(1),
+            });
+            for nth in 0..connections(plan) {
+                let (crowd, start) = (Arc::clone(&crowd), Arc::clone(&start));
+                callers.spawn(async move { crowd.call(nth, &start).await });
+            }
+        }
+        let mut tally = OutcomeCounts::default();
+        while let Some(endings) = callers.join_next().await {
+            tally.extend(endings??);
+        }
+        Ok(tally)
+    }
+
+    fn gateway(&self, plan: &RequestPlan, nth: usize) -> &GatewayEndpoint {
+        let all = if plan.is_for_admin { &self.as_admin } else { &self.gateways };
+        &all[(plan.first_gateway + nth % plan.gateways) % all.len()]
+    }
+
+    fn encode(
+        &self,
+        plan: &RequestPlan,
+        numbers: Range<usize>,
+        timeout: Duration,
+    ) -> Result<EncodedRequests> {
+        if let Some(page) = plan.page {
+            return Ok(plan.spelling.get(page, numbers.len()));
+        }
+        let (head, grown, cluster) = (self.bystanders.head(), self.grown, self.cluster);
+        let turn =
+            |nth| RequestContext { nth: if plan.is_alike { 0 } else { nth }, head, grown, cluster };
+        plan.spelling.encode(&Vec::from_iter(numbers.map(|nth| plan.request(turn(nth), timeout))))
+    }
+}
+
+impl RequestFlood {
+    /// The work of its `nth` connection.
+    async fn call(&self, nth: usize, start: &Barrier) -> Result<Vec<RequestOutcome>> {
+        let first = self.next_requests();
+        start.wait().await;
+        let (mut requests, mut all, end) = (first?, Vec::new(), Instant::now() + self.lasts);
+        let (to, manner) = (self.sender.gateway(&self.plan, nth), manner(&self.plan, end));
+        loop {
+            let endings = send(&requests, to, manner, self.lasts).await?;
+            let is_refused = endings.iter().all(|ending| ["refused", HUNG_UP].contains(ending));
+            all.extend(endings);
+            if Instant::now() >= end || self.sender.monitor.disk_bytes() > self.most_disk_bytes {
+                return Ok(all);
+            } else if is_refused {
+                sleep(PAUSE_IF_REFUSED).await;
+            } else {
+                requests = self.next_requests()?;
+            }
+        }
+    }
+
+    fn next_requests(&self) -> Result<EncodedRequests> {
+        let depth = depth(&self.plan);
+        let first = self.made.fetch_add(depth, Relaxed);
+        let make = || self.sender.encode(&self.plan, first..first + depth, self.lasts);
+        self.alike.clone().map_or_else(make, Ok)
+    }
+}
+
+/// How many requests each connection has in progress.
+fn depth(plan: &RequestPlan) -> usize {
+    plan.in_flight.div_ceil(CONNECTIONS).min(plan.spelling.depth())
+}
+
+fn manner(plan: &RequestPlan, until: Instant) -> ReadBehaviour {
+    match plan.behaviour {
+        ClientBehaviour::Prompt
+        | ClientBehaviour::WaitsAtStore
+        | ClientBehaviour::WaitsAtGateway => ReadBehaviour::Prompt,
+        ClientBehaviour::NeverReads => ReadBehaviour::NeverReads(until),
+        ClientBehaviour::NeverFinishes => ReadBehaviour::NeverFinishes(until),
+    }
+}
+
+/// A gateway may hang up on a caller, but may not leave one waiting long past its `timeout`.
+async fn send(
+    requests: &EncodedRequests,
+    to: &GatewayEndpoint,
+    manner: ReadBehaviour,
+    patience: Duration,
+) -> Result<Vec<RequestOutcome>> {
+    let Ok(endings) = timeout(patience + GRACE, requests.send(to, manner)).await else {
+        bail!("{} had given no answer {GRACE:?} after a call's timeout", to.name);
+    };
+    Ok(endings.unwrap_or_else(|_| vec![HUNG_UP; requests.requests]))
+}

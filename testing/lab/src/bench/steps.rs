@@ -1,0 +1,263 @@
+//! The steps of a run, from the import to the last read. Every machine takes them all, in order.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant, SystemTime};
+
+use anyhow::{Context, Result, bail, ensure};
+use futures_util::future::try_join_all;
+use meridian_admin::ClusterStatus;
+use meridian_checker::{EntitySample, Spool};
+use meridian_freight::Freight;
+use meridian_model::api::{Call, Code, Reply};
+use meridian_model::{Cluster, Position, codec};
+use meridian_server::Usage;
+use serde::{Deserialize, Serialize};
+
+use super::caller::{CallerFactory, PreferredGateway, RecordingClient};
+use super::load::{ClientAssignment, LoadGenerator, SharedStats};
+use super::monitor::{self, PartialSample, Sampler};
+use super::progress::RunStage;
+use super::report::Measured;
+use super::subscribers::Subscribers;
+use super::tally::LoadTally;
+use super::team::Team;
+use super::workload::RunPlan;
+use super::{faults, final_reads, observers};
+use crate::local::{FaultKind, FaultTarget, LocalCluster};
+
+/// How long a healthy cluster gets to settle the outcomes that are still unknown.
+const SETTLING: Duration = Duration::from_secs(30);
+const IMPORT_ATTEMPTS: u32 = 10;
+
+pub(crate) struct BenchRun<'a> {
+    pub plan: &'a Arc<RunPlan>,
+    pub cluster: &'a Arc<Cluster>,
+    pub local: Option<&'a LocalCluster>,
+    pub team: &'a Team,
+    pub spool: &'a Spool,
+    pub nearest: Option<&'a PreferredGateway>,
+    pub sample: EntitySample,
+    pub watched: bool,
+    pub epoch: Instant,
+    pub stats: Arc<SharedStats>,
+}
+
+/// What one machine measured.
+#[derive(Serialize, Deserialize)]
+struct MachineResults {
+    tally: LoadTally,
+    acks: Vec<(Duration, Position)>,
+    samples: Vec<PartialSample>,
+    generator_cores: f64,
+    errors: Vec<String>,
+}
+
+impl BenchRun<'_> {
+    /// Once the load has run, trouble with the cluster no longer ends the run: it is listed in the
+    /// report, and the record is still checked.
+    pub(crate) async fn measure(
+        &self,
+        roster: ClientAssignment,
+        at: Option<SystemTime>,
+    ) -> Result<Measured> {
+        let Self { plan, cluster, stats, team, .. } = self;
+        let (imported, import_s) = team.once(self.import()).await??;
+
+        RunStage::announce(format_args!("connecting {} clients", roster.own.len()));
+        // A token with prefixes costs more to enforce than the operator's, and is the usual kind.
+        let kinds = ["shipment/", "container/", "slot/"].map(Into::into);
+        let confined = self.local.map(|local| local.confined_to(&kinds)).transpose()?;
+        let desk = || self.caller_factory_at(confined.as_ref().unwrap_or(self.cluster));
+        let generator = LoadGenerator::connect(plan, roster, stats, desk).await?;
+        let mut subscribers = Some(self.subscribe(plan.subscribers, imported).await?);
+
+        let began = team.start(at).await?;
+        let began_unix_s = unix_seconds(began);
+        stats.begin(began);
+        generator.start(began);
+        let (duration, monitor) = (plan.duration, Sampler::start(cluster, team, began));
+        let stage = format!("offering the load for {duration:?}, from Unix time {began_unix_s:.3}");
+        let watching = async {
+            if self.watched {
+                observers::watch(cluster, began, began + duration).await
+            } else {
+                Ok(())
+            }
+        };
+        let (generator_cores, episodes, ()) = tokio::try_join!(
+            watch_load(RunStage::announce(stage), began, duration),
+            faults::run(plan, cluster, self.local, began),
+            watching
+        )?;
+
+        let mut outcome = self.settle(generator).await?;
+        let samples = monitor.stop(team.once(async { Ok(began.elapsed()) }).await??).await;
+        if outcome.is_ok() {
+            outcome = self.close(imported, &mut subscribers).await?;
+        }
+        if let Some(subscribers) = subscribers {
+            subscribers.abandon().await;
+        }
+        let (tally, acks) = stats.take();
+        let part =
+            MachineResults { tally, acks, samples, generator_cores, errors: self.errors(outcome) };
+        let machines = team.mesh.machines();
+        Ok(Measured { episodes, import_s, began_unix_s, machines, ..self.add_up(&part).await? })
+    }
+
+    fn caller_factory(&self) -> CallerFactory {
+        self.caller_factory_at(self.cluster)
+    }
+
+    fn caller_factory_at(&self, cluster: &Arc<Cluster>) -> CallerFactory {
+        let wipes = self.plan.faults().filter(|fault| fault.kind == FaultKind::Wipe);
+        let doomed = wipes.filter_map(|fault| match fault.fault_spec().aim(self.cluster) {
+            Ok(FaultTarget::Region(region)) => Some(region),
+            _ => None,
+        });
+        CallerFactory::new(cluster, self.nearest, self.spool, self.epoch, doomed.collect())
+    }
+
+    /// A caller in each of this machine's regions, for the calls that are not part of the load.
+    async fn inspectors(&self) -> Result<Vec<RecordingClient>> {
+        let desk = self.caller_factory();
+        try_join_all(self.team.regions().map(|it| desk.connect("bench", u32::MAX, it))).await
+    }
+
+    /// Gives its position, and the seconds that it took.
+    async fn import(&self) -> Result<(Position, f64)> {
+        let (freight, began) = (&self.plan.freight, Instant::now());
+        let stage = RunStage::announce(format_args!("importing {} entities", freight.total()));
+        let empty = ClusterStatus::take(self.cluster).await.head() == Position::ZERO;
+        ensure!(empty, "the benchmark needs an empty cluster, and this one has been written to");
+        let position = send_import(&self.inspectors().await?[0], freight).await?;
+        self.unless_crashed(stage.wait_for(self.cluster, position)).await?;
+        Ok((position, began.elapsed().as_secs_f64()))
+    }
+
+    async fn subscribe(&self, count: u64, after: Position) -> Result<Subscribers> {
+        Subscribers::start(count, after, self.plan, self.team, &self.stats, || {
+            self.caller_factory()
+        })
+        .await
+    }
+
+    /// Lets the cluster catch up, and the unknown outcomes be settled. Here and in
+    /// [`close`](Self::close), the outer error is the team's and the inner one the cluster's.
+    async fn settle(&self, generator: LoadGenerator) -> Result<Result<()>> {
+        let stage = RunStage::announce("waiting for the cluster to catch up");
+        let outcome = self.team.once(self.catch_up(&stage)).await?;
+        self.stats.give_up_after(if outcome.is_ok() { SETTLING } else { Duration::ZERO });
+        generator.finish().await?;
+        if outcome.is_ok() { self.team.once(self.catch_up(&stage)).await } else { Ok(outcome) }
+    }
+
+    async fn catch_up(&self, stage: &RunStage) -> Result<()> {
+        let head = ClusterStatus::take(self.cluster).await.head();
+        self.unless_crashed(stage.wait_for(self.cluster, head)).await
+    }
+
+    /// A node that has crashed is not coming back, so it is not waited for.
+    async fn unless_crashed(&self, waiting: impl Future<Output = Result<()>>) -> Result<()> {
+        let crashed = async {
+            while self.local.is_none_or(|local| local.crashes().is_empty()) {
+                tokio::time::sleep(Duration::from_secs(1)).await;
+            }
+        };
+        tokio::select! {
+            waited = waiting => waited,
+            () = crashed => bail!("a node has crashed"),
+        }
+    }
+
+    async fn close(
+        &self,
+        imported: Position,
+        subscribers: &mut Option<Subscribers>,
+    ) -> Result<Result<()>> {
+        RunStage::announce("reading back the final state, and comparing the stores");
+        let end = self.team.once(async {
+            final_reads::position(&self.inspectors().await?[0])
+                .await
+                .context("finding the log's end")
+        });
+        let read = match end.await? {
+            Ok(end) => self.read_back(imported, end, subscribers).await,
+            Err(error) => return Ok(Err(error)),
+        };
+        let verified =
+            self.team.once(async { final_reads::verify(&self.inspectors().await?[0]).await });
+        Ok(read.and(verified.await?))
+    }
+
+    async fn read_back(
+        &self,
+        imported: Position,
+        end: Position,
+        subscribers: &mut Option<Subscribers>,
+    ) -> Result<()> {
+        let Self { plan, stats, team, sample, .. } = self;
+        final_reads::read_back(plan, stats, team, *sample, &self.inspectors().await?, end).await?;
+        if let Some(subscribers) = subscribers.take() {
+            subscribers.finish(end).await?;
+        }
+        if plan.subscribers == 0 {
+            // The checker still wants the log: nothing else shows where a regional ack went.
+            let count = plan.regions().len() * team.mesh.machines();
+            self.subscribe(count as u64, imported).await?.finish(end).await?;
+        }
+        Ok(())
+    }
+
+    fn errors(&self, outcome: Result<()>) -> Vec<String> {
+        let mut errors = self.local.map(LocalCluster::crashes).unwrap_or_default();
+        errors.extend(outcome.err().map(|error| format!("{error:#}")));
+        match self.stats.unsettled() {
+            0 => {}
+            count => errors.push(format!("resending never settled {count} unknown outcomes")),
+        }
+        errors
+    }
+
+    /// The parts are decoded one at a time, since a histogram is far larger than its encoding.
+    async fn add_up(&self, own: &MachineResults) -> Result<Measured> {
+        let (mut sum, mut glimpses) = (Measured::default(), Vec::new());
+        for part in self.team.gather(codec::encode(own)).await? {
+            let mut part: MachineResults = codec::decode(&part)?;
+            sum.tally.add(&part.tally);
+            sum.acks.extend(part.acks);
+            sum.generator_cores += part.generator_cores;
+            part.errors.retain(|error| !sum.errors.contains(error));
+            sum.errors.extend(part.errors);
+            glimpses.push(part.samples);
+        }
+        Ok(Measured { sweeps: monitor::join(glimpses, self.cluster.nodes().len()), ..sum })
+    }
+}
+
+/// Returns at the end of the load, with the cores that this process used during it.
+async fn watch_load(stage: RunStage, began: Instant, duration: Duration) -> Result<f64> {
+    let cpu_seconds = || Usage::of(std::process::id()).unwrap_or_default().cpu_seconds;
+    tokio::time::sleep_until(began.into()).await;
+    let used = cpu_seconds();
+    stage.count_down(began, duration).await;
+    Ok((cpu_seconds() - used) / began.elapsed().as_secs_f64())
+}
+
+fn unix_seconds(moment: Instant) -> f64 {
+    let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+    (now + moment.saturating_duration_since(Instant::now())).as_secs_f64()
+}
+
+/// A busy gateway may be slow to answer, and sending the same recipe again is harmless.
+async fn send_import(caller: &RecordingClient, freight: &Freight) -> Result<Position> {
+    for _ in 0..IMPORT_ATTEMPTS {
+        match caller.ask(Call::Import { recipe: freight.recipe().to_string() }).await {
+            Ok(Reply::Import { position }) => return Ok(position),
+            Ok(reply) => bail!("an import was given {reply:?}"),
+            Err(error) if error.code == Code::Unknown => {}
+            Err(error) => return Err(error).context("the import failed"),
+        }
+    }
+    bail!("the outcome of the import is unknown after {IMPORT_ATTEMPTS} attempts")
+}

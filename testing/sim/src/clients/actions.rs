@@ -1,0 +1,324 @@
+//! The things that a client does, one at a time.
+
+use std::time::Duration;
+
+use meridian_model::api::{Ack, At, Call, IdempotencyKey, Reply};
+use meridian_model::{
+    Condition, Field, Key, Name, Outcome, Position, Read, Selection, Test, Transaction, Value,
+    ValueRef, WriteTarget,
+};
+use meridian_protocol::status::Status;
+
+use super::{SimClient, TrackedBookmark, data};
+use crate::oracle::SERIAL;
+use crate::rng::SimRng;
+
+/// The most pages that a client turns before it loses interest.
+const PAGES: usize = 6;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum ClientAction {
+    Write(Ack),
+    /// Many writes at once, with nobody waiting: enough to push the log past its windows.
+    Burst,
+    /// Reads a container's slot and another slot's holder, and moves the container if it can.
+    Reassign,
+    /// The same, as a condition and a write `from` the old slot.
+    ReassignIfFree,
+    /// Reads anything, and commits anything on the strength of it, at once or seconds later.
+    ReadThenCommit,
+    SlowReader,
+    /// Any conditions and edits, with no reads.
+    Conditional,
+    Read,
+    Search,
+    History,
+    Scan,
+    Watch,
+    Verify,
+    /// Sends again something whose outcome it has long known.
+    Resend,
+    /// Sends a different request under an id that it has used.
+    Reuse,
+    SwapBookmark,
+    ChangeRegion,
+    InvalidCall,
+}
+
+impl ClientAction {
+    pub(crate) fn draw_mix(rng: &mut SimRng) -> Vec<Self> {
+        use ClientAction::*;
+        let writes = [Write(Ack::Global), Write(Ack::Regional), Burst];
+        let transactions = [Reassign, ReassignIfFree, ReadThenCommit, SlowReader, Conditional];
+        let reads = [Read, Search, History, Scan, Watch];
+        let others = [Verify, Resend, Reuse, SwapBookmark, ChangeRegion, InvalidCall];
+        let mut mix = rng.some(&others, 0.5);
+        for actions in [&writes[..], &transactions, &reads] {
+            for action in rng.some(actions, 0.5) {
+                mix.extend(vec![action; rng.within(1..=3) as usize]);
+            }
+        }
+        mix
+    }
+}
+
+impl SimClient {
+    pub(super) async fn act(&mut self, action: ClientAction) {
+        match action {
+            ClientAction::Write(ack) => {
+                let write = self.write(ack);
+                self.submit(write).await;
+            }
+            ClientAction::Burst => self.burst(),
+            ClientAction::Reassign => drop(self.reassign().await),
+            ClientAction::ReassignIfFree => self.reassign_if_free().await,
+            ClientAction::ReadThenCommit => {
+                drop(self.read_then_commit(Duration::from_millis(50)).await)
+            }
+            ClientAction::SlowReader => drop(self.read_then_commit(Duration::from_secs(8)).await),
+            ClientAction::Conditional => {
+                let transaction = self.any_transaction(Vec::new(), true);
+                self.transact(transaction).await;
+            }
+            ClientAction::Read => {
+                let (entities, at) = (self.any_entities(), self.any_snapshot());
+                self.ask(Call::Read { entities, at }, None).await;
+            }
+            ClientAction::Search => {
+                let (search, at) = (data::search(&mut self.rng), self.any_snapshot());
+                let limit = self.rng.pick(&[1, 1, 2, 100]);
+                self.page_through(Call::Search { search, limit, page: None, at }, PAGES).await;
+            }
+            ClientAction::History => {
+                let (entity, at) = (data::entity(&mut self.rng), self.any_snapshot());
+                let limit = self.rng.pick(&[1, 3, 10, 1_000]);
+                self.page_through(Call::History { entity, limit, page: None, at }, PAGES).await;
+            }
+            ClientAction::Scan => {
+                let (filter, at) = (data::filter(&mut self.rng), self.any_snapshot());
+                let limit = self.rng.pick(&[1, 3, 100]);
+                self.page_through(
+                    Call::Scan { filter, after: None, after_attribute: None, limit, at },
+                    PAGES,
+                )
+                .await;
+            }
+            ClientAction::Watch => self.watch().await,
+            ClientAction::Verify => drop(self.page_through(Call::Verify { resume: None }, 8).await),
+            ClientAction::Resend | ClientAction::Reuse if self.finished.is_empty() => {}
+            ClientAction::Resend => {
+                let operation = self.rng.pick(&self.finished);
+                let operation = self.respelled(operation);
+                let region = self.resend_region(&operation);
+                self.duplicate(&operation, region, Duration::ZERO);
+            }
+            ClientAction::Reuse => {
+                let operation = self.rng.pick(&self.finished);
+                self.reuse_id(&operation, Duration::ZERO);
+            }
+            ClientAction::SwapBookmark => {
+                self.session = self.shared_bookmarks.replace(self.session.clone())
+            }
+            ClientAction::ChangeRegion => self.region = self.any_region(),
+            ClientAction::InvalidCall => self.invalid_call().await,
+        }
+    }
+
+    /// Either an id, or an attribute to set in its stead.
+    fn mark(&mut self) -> (Option<IdempotencyKey>, Option<(Name, Value)>) {
+        if self.rng.chance(0.85) {
+            return (Some(self.idempotency_key()), None);
+        }
+        (None, Some(self.serial()))
+    }
+
+    pub(super) fn serial(&mut self) -> (Name, Value) {
+        (SERIAL.into(), Value::Integer(self.rng.any() as i64))
+    }
+
+    fn write(&mut self, ack: Ack) -> Call {
+        let (idempotency_key, serial) = self.mark();
+        let entity = data::entity(&mut self.rng);
+        Call::Write { idempotency_key, entity, changes: data::changes(&mut self.rng, serial), ack }
+    }
+
+    fn burst(&mut self) {
+        let span = self.rng.millis(0..=30);
+        for _ in 0..self.rng.within(2..=12) {
+            self.fire_write(span);
+        }
+    }
+
+    /// Sends a plain write within `delay`, and does not wait.
+    pub(crate) fn fire_write(&mut self, delay: Duration) {
+        let (serial, ack) = (self.serial(), self.rng.pick(&[Ack::Global, Ack::Regional]));
+        let entity = data::entity(&mut self.rng);
+        let changes = data::changes(&mut self.rng, Some(serial));
+        self.fire(Call::Write { idempotency_key: None, entity, changes, ack }, delay);
+    }
+
+    /// Claims to have read whatever its gateway knows of, and does not wait for the verdict.
+    pub(crate) fn fire_transaction(&mut self) {
+        let gateway = self.gateway(self.region);
+        let Some(known) = self.sim.world().status(gateway).map(Status::position) else { return };
+        let ((name, value), entities) = (self.serial(), self.any_entities());
+        let writes = vec![data::set(WriteTarget::Key("coup".into()), &name, Some(value))];
+        let transaction =
+            Transaction { reads: reads_at(&entities, known), writes, ..Default::default() };
+        self.fire(Call::Transact { idempotency_key: None, transaction }, Duration::ZERO);
+    }
+
+    fn fire(&mut self, call: Call, delay: Duration) {
+        if let Some(operation) = self.operation(call) {
+            self.duplicate(&operation, self.region, delay);
+        }
+    }
+
+    async fn transact(&mut self, mut transaction: Transaction) -> Option<Outcome> {
+        let (idempotency_key, serial) = self.mark();
+        if let Some((name, value)) = serial {
+            let target = WriteTarget::Key(data::entity(&mut self.rng));
+            transaction.writes.push(data::set(target, &name, Some(value)));
+        }
+        match self.submit(Call::Transact { idempotency_key, transaction }).await? {
+            Reply::Transact(outcome) => Some(outcome),
+            _ => None,
+        }
+    }
+
+    /// Retries once on a rejection, from the position and the fresh values that it brought.
+    async fn reassign(&mut self) -> Option<()> {
+        let (container, slot) = (data::container(&mut self.rng), data::slot(&mut self.rng));
+        let wanted = [(container.clone(), "slot"), (slot.clone(), "holder")];
+        let entities = wanted.map(|(key, name)| (key, Selection::only([name]))).to_vec();
+        let read = Call::Read { entities: entities.clone(), at: At::Recent };
+        let (_, Reply::Read { position, entities: seen }) = self.ask(read, None).await? else {
+            return None;
+        };
+        let old = seen[0].1.value("slot").and_then(Value::as_str).filter(|old| !old.is_empty());
+        let moved = move_to(&container, &slot, old.map(|old| WriteTarget::Key(old.into())));
+        let first = Transaction { reads: reads_at(&entities, position), ..moved.clone() };
+        if let Outcome::Rejected { position, .. } = self.transact(first).await? {
+            self.transact(Transaction { reads: reads_at(&entities, position), ..moved }).await;
+        }
+        Some(())
+    }
+
+    async fn reassign_if_free(&mut self) {
+        let (container, slot) = (data::container(&mut self.rng), data::slot(&mut self.rng));
+        let old = WriteTarget::From(Field::new(container.clone(), "slot"));
+        let conditions = vec![Condition::Test(Field::new(slot.clone(), "holder"), Test::Absent)];
+        self.transact(Transaction { conditions, ..move_to(&container, &slot, Some(old)) }).await;
+    }
+
+    async fn read_then_commit(&mut self, think: Duration) -> Option<Outcome> {
+        let mut reads = Vec::new();
+        for _ in 0..self.rng.pick(&[1, 1, 1, 2]) {
+            let (entities, at) = (self.any_entities(), self.any_snapshot());
+            let read = Call::Read { entities: entities.clone(), at };
+            if let (_, Reply::Read { position, .. }) = self.ask(read, None).await? {
+                reads.extend(reads_at(&entities, position));
+            }
+            self.pause(think).await;
+        }
+        let inputs = self.rng.chance(0.3);
+        let transaction = self.any_transaction(reads, inputs);
+        self.transact(transaction).await
+    }
+
+    fn any_transaction(&mut self, reads: Vec<Read>, inputs: bool) -> Transaction {
+        let rng = &mut self.rng;
+        let tests = if inputs { rng.pick(&[0, 1, 1, 2]) } else { 0 };
+        let conditions = (0..tests).map(|_| data::condition(rng, 2)).collect();
+        let intents = rng.within(u64::from(reads.is_empty())..=3);
+        let writes = (0..intents).map(|_| data::intent(rng, inputs)).collect();
+        Transaction { reads, conditions, writes, ..Default::default() }
+    }
+
+    fn any_entities(&mut self) -> Vec<(Key, Selection)> {
+        let rng = &mut self.rng;
+        (0..rng.pick(&[1, 1, 2, 4])).map(|_| (data::entity(rng), data::selection(rng))).collect()
+    }
+
+    fn any_snapshot(&mut self) -> At {
+        let head = self.sim.world().oracle.head();
+        let back = self.rng.pick(&[0, 0, 3, 20, head.0]).min(head.0);
+        let past = Position(head.0 - self.rng.within(0..=back));
+        let soon = head + self.rng.within(0..=2);
+        self.rng.pick(&[At::Recent, At::Recent, At::Latest, At::Exactly(past), At::AtLeast(soon)])
+    }
+
+    /// Follows a search, a history, a scan or a verify, and says whether it came to the end.
+    pub(crate) async fn page_through(&mut self, mut call: Call, most_pages: usize) -> bool {
+        let mut earlier = None;
+        for _ in 0..most_pages {
+            let Some((id, reply)) = self.ask(call.clone(), earlier).await else { return false };
+            match (&mut call, reply) {
+                (Call::Search { page, .. }, Reply::Search { next_page: Some(next), .. })
+                | (Call::History { page, .. }, Reply::History { next_page: Some(next), .. }) => {
+                    (*page, earlier) = (Some(next), Some(id));
+                }
+                (
+                    Call::Scan { after, at, .. },
+                    Reply::Scan { position, entities, more: true, .. },
+                ) => {
+                    *after = entities.last().map(|(key, _)| key.clone());
+                    *at = At::Exactly(position);
+                }
+                (Call::Verify { resume }, Reply::Verifying { resume: next, .. }) => {
+                    *resume = Some(next)
+                }
+                _ => return true,
+            }
+            self.pause(Duration::from_millis(200)).await;
+        }
+        false
+    }
+
+    /// Resumes where it left off, or now and then from somewhere else.
+    async fn watch(&mut self) {
+        if self.rng.chance(0.15) {
+            let head = self.sim.world().oracle.head();
+            self.cursor = self.rng.chance(0.7).then(|| Position(self.rng.within(0..=head.0)));
+        }
+        let (filter, limit) = (data::filter(&mut self.rng), self.rng.pick(&[1, 3, 100, 100]));
+        let call = Call::Events { filter, after: self.cursor, limit };
+        if let Some((_, Reply::Events { through, .. })) = self.ask(call, None).await {
+            self.cursor = Some(through);
+        }
+    }
+
+    /// A plain write to a transactional attribute, or a read that it cannot have made.
+    async fn invalid_call(&mut self) {
+        let (idempotency_key, entity) = (Some(self.idempotency_key()), data::slot(&mut self.rng));
+        let call = if self.rng.chance(0.5) {
+            let changes = [("holder", Some(ValueRef::String("nobody")))].into_iter().collect();
+            Call::Write { idempotency_key, entity, changes, ack: Ack::Global }
+        } else {
+            let reads = reads_at(&[(entity, Selection::All)], Position(1 << 40));
+            Call::Transact { idempotency_key, transaction: self.any_transaction(reads, false) }
+        };
+        let sequence = self.identity.borrow().last;
+        if let Some(call) = self.admit(call) {
+            let (request, mut context) = self.request(call, &TrackedBookmark::default());
+            context.invalid = true;
+            let gateway = self.gateway(self.region);
+            let _ = self.sim.call(gateway, request, context).await;
+        }
+        self.identity.borrow_mut().unsettled.remove(&sequence);
+    }
+}
+
+fn reads_at(entities: &[(Key, Selection)], position: Position) -> Vec<Read> {
+    let read = |(entity, attributes)| Read { entity, attributes, position };
+    entities.iter().cloned().map(read).collect()
+}
+
+fn move_to(container: &Key, slot: &Key, old_slot: Option<WriteTarget>) -> Transaction {
+    let link = |from: &Key, name, to: &Key| {
+        data::set(WriteTarget::Key(from.clone()), name, Some(to.clone().into()))
+    };
+    let vacate = old_slot.map(|old| data::set(old, "holder", None));
+    let links = [link(container, "slot", slot), link(slot, "holder", container)];
+    Transaction { writes: vacate.into_iter().chain(links).collect(), ..Transaction::default() }
+}

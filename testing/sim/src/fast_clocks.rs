@@ -1,0 +1,111 @@
+//! Some clocks race until they have counted more than request ids are kept for. Then requests from
+//! before, only minutes old, are resent, and the oracle sees whether any runs again.
+//!
+//! The clocks are a whole region's, which may also be cut off. If there is only one region, they are
+//! one machine's. Or they are *scattered*: those of a region's hubs and stripe replicas, and of one
+//! lane's in both other regions, which is the most that is tolerated.
+
+use std::time::Duration;
+
+use meridian_model::api::{Ack, Call, CallRequest, IdempotencyKey};
+use meridian_model::{
+    Lane, Peer, Region, RequestId, Transaction, Value, ValueRef, WriteTarget, limits,
+};
+use meridian_protocol::AdminCommand;
+use meridian_protocol::status::Status;
+
+use crate::clients::set;
+use crate::faults::{FaultScope, Nemesis, SimFault};
+use crate::oracle::{CallContext, SERIAL};
+use crate::scenario::CONVERGENCE;
+use crate::tasks::{Sim, TaskHandle};
+use crate::world::regions_of_nodes;
+
+const RATE: u32 = 10;
+/// Silent clients are looked for once a minute.
+const SWEEPS: Duration = Duration::from_secs(3 * 60);
+/// Between the writes that keep the stripes' time moving.
+const INTERVAL: Duration = Duration::from_millis(100);
+const SILENT_CLIENTS: i64 = 8;
+
+pub(crate) async fn run(sim: &Sim, is_scattered: bool) -> Vec<TaskHandle> {
+    let (nemesis, mut rng, cluster) = (Nemesis::new(sim), sim.rng(), &sim.plan.cluster);
+    let span = (limits::RESEND_HORIZON + SWEEPS) / RATE;
+    sim.world().await_within("old requests to be resent", span + 2 * CONVERGENCE);
+    let is_alone = cluster.regions().len() == 1;
+    let leaders_node = merger_leader(sim).and_then(|leader| cluster.host(leader));
+    let victim = leaders_node.filter(|_| is_alone).unwrap_or_else(|| nemesis.choose_victim());
+    let region = regions_of_nodes(cluster)[victim];
+    let mut peers =
+        nemesis.peers(if is_alone { FaultScope::Node } else { FaultScope::Region }, victim);
+    send_all(sim, region).await;
+
+    let is_cut_off = !is_alone && rng.chance(0.3);
+    let cut =
+        is_cut_off.then(|| nemesis.inject(SimFault::Isolate(FaultScope::Region), victim, span));
+    if is_scattered {
+        let lane = Some(Lane(rng.below(cluster.lanes().len()) as u8));
+        peers.retain(|peer| peer.lane().is_some());
+        peers.extend(cluster.peers().filter(|peer| peer.region() != region && peer.lane() == lane));
+    }
+    peers.iter().for_each(|peer| sim.world().race_clock(*peer, RATE));
+    let (end, mut serial) = (sim.now() + span, SILENT_CLIENTS);
+    while sim.now() < end {
+        serial += 1;
+        let (gateway, call) = (rng.pick(&cluster.gateways(region)), write(None, serial));
+        sim.world().call(gateway, request(call), CallContext::default(), None);
+        // A racing machine finds itself late, and hands the lead over. It is given it back.
+        if let Some(other) = merger_leader(sim).filter(|it| is_alone && !peers.contains(it)) {
+            sim.world().order(other, AdminCommand::StepDown);
+        }
+        sim.sleep(INTERVAL).await;
+    }
+    peers.iter().for_each(|peer| sim.world().race_clock(*peer, 1));
+    sim.join(cut.as_slice()).await;
+    send_all(sim, region).await;
+    Vec::new()
+}
+
+fn merger_leader(sim: &Sim) -> Option<Peer> {
+    let leader = |peer: Peer| match sim.world().status(peer)? {
+        Status::Hub(hub) => hub.merger.leader,
+        _ => None,
+    };
+    sim.plan.cluster.peers().find_map(leader)
+}
+
+/// The same requests each time, each until it is answered.
+async fn send_all(sim: &Sim, region: Region) {
+    let gateway = sim.plan.cluster.gateways(region)[0];
+    for client in 0..SILENT_CLIENTS {
+        let id = RequestId { client: format!("silent-{client}").into(), sequence: 1 };
+        let idempotency_key = Some(IdempotencyKey::new(id, 0));
+        let call = if client % 2 == 0 {
+            transact(idempotency_key, client)
+        } else {
+            write(idempotency_key, client)
+        };
+        while sim.call(gateway, request(call.clone()), CallContext::default()).await.1.is_err() {
+            sim.sleep(INTERVAL).await;
+        }
+    }
+}
+
+fn write(idempotency_key: Option<IdempotencyKey>, serial: i64) -> Call {
+    let changes = [(SERIAL, Some(ValueRef::Integer(serial)))].into_iter().collect();
+    let entity = format!("shipment/{}", serial % SILENT_CLIENTS).into();
+    Call::Write { idempotency_key, entity, changes, ack: Ack::Regional }
+}
+
+fn transact(idempotency_key: Option<IdempotencyKey>, serial: i64) -> Call {
+    let target = WriteTarget::Key(format!("shipment/{serial}").into());
+    let writes = vec![set(target, SERIAL, Some(Value::Integer(serial)))];
+    Call::Transact {
+        idempotency_key,
+        transaction: Transaction { writes, ..Transaction::default() },
+    }
+}
+
+fn request(call: Call) -> CallRequest {
+    CallRequest { call, bookmark: None, timeout: Duration::from_secs(2) }
+}

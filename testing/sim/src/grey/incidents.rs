@@ -1,0 +1,121 @@
+//! Patterns that once stopped real clusters, whose hubs and stripes were on separate nodes.
+
+use std::time::Duration;
+
+use meridian_model::{Lane, Peer, Region};
+
+use super::GreyPattern;
+use super::liveness::groups;
+use super::pattern::NodeFault;
+use crate::tasks::Sim;
+use crate::world::{NodeIndex, regions_of_nodes};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Incident {
+    /// The merger's leader hears only one replica of a stripe, and not the one in its own lane:
+    /// that is paused, and its link to the third is broken.
+    MergerWithoutBatches,
+    /// A sequencer's leader keeps its quorum, but cannot reach two replicas of a stripe.
+    SequencerWithoutStripe,
+    /// A gateway can reach neither its sequencer's leader nor its stripe's.
+    GatewayWithoutLeaders,
+    /// The same, and it is 300 ms further from everything else.
+    DistantGatewayWithoutLeaders,
+    /// A stripe's leader is starved of another region's batches, which no link shows.
+    StripeLeaderStarved,
+    /// One region is away, and the round trip between the others is 640 ms.
+    TwoDistantRegions,
+    /// 334 ms is added each way to every link of the merger's leader.
+    DistantLeader,
+    /// Every round trip between regions jumps to 2 s at once.
+    AllDistant,
+    /// Regions are 2 s apart. The merger's leader, and every replica of a stripe in its region, can
+    /// no longer send abroad, or receive from there, or both. The leader may pause as well. So its
+    /// neighbours stand first, and could not lead.
+    DistantStripeCutOff { outward: bool, inward: bool, pauses: bool },
+    /// Regions are 2 s apart. The merger's leader pauses, and its first neighbour in line is starved
+    /// of another region's blocks, which no link shows.
+    DistantSuccessorStarved,
+}
+
+impl Incident {
+    pub(super) async fn pattern(self, sim: &Sim) -> GreyPattern {
+        let cluster = &sim.plan.cluster;
+        let (mut pattern, regions) = (GreyPattern::default(), regions_of_nodes(cluster));
+        let merger = leader(sim, Peer::Hub { region: Region(0), lane: Lane(0) }, 1).await;
+        let sequencer = leader(sim, merger, 0).await;
+        let node = |peer| cluster.host(peer).expect("a leader is in the cluster");
+        let stripe = &groups(cluster, merger.region())[1];
+        let replica = cluster.hosted_by(stripe[0]).next().expect("it runs one");
+        let stripe_leader = leader(sim, replica, 0).await;
+        let other_region = Region((merger.region().0 + 1) % 3);
+        let all: Vec<NodeIndex> = (0..regions.len()).collect();
+        match self {
+            Self::MergerWithoutBatches => {
+                let lane = merger.lane().expect("a hub has a lane").index();
+                let (hub, lost) = ([node(merger)], [stripe[(lane + 1) % 3]]);
+                pattern.sick.insert(stripe[lane], NodeFault::Paused);
+                pattern.sever(&hub, &lost);
+                pattern.sever(&lost, &hub);
+            }
+            Self::SequencerWithoutStripe => {
+                // The one that it still reaches is cut off from the other two.
+                let (hub, lost) = ([node(sequencer), stripe[0]], &stripe[1..]);
+                pattern.sever(&hub, lost);
+                pattern.sever(lost, &hub);
+            }
+            Self::GatewayWithoutLeaders | Self::DistantGatewayWithoutLeaders => {
+                let leaders = [sequencer, stripe_leader].map(node);
+                let gateway = [node(cluster.gateways(merger.region())[0])];
+                pattern.sever(&gateway, &leaders);
+                pattern.sever(&leaders, &gateway);
+                if self == Self::DistantGatewayWithoutLeaders {
+                    pattern.slow(&gateway, &all, Duration::from_millis(300));
+                }
+            }
+            Self::StripeLeaderStarved => {
+                pattern.sick.insert(node(stripe_leader), NodeFault::Starved(other_region));
+            }
+            Self::TwoDistantRegions => {
+                let away = all.iter().filter(|node| regions[**node] == Region(1));
+                pattern.sick.extend(away.map(|node| (*node, NodeFault::Paused)));
+                pattern.reroute([Region(0), Region(2)], Duration::from_millis(640));
+            }
+            Self::AllDistant => {
+                for pair in [[0, 1], [0, 2], [1, 2]] {
+                    pattern.reroute(pair.map(Region), Duration::from_secs(2));
+                }
+            }
+            Self::DistantStripeCutOff { outward, inward, pauses } => {
+                pattern.sick.extend(pauses.then_some((node(merger), NodeFault::Paused)));
+                let lost = [&stripe[..], &[node(merger)]].concat();
+                let mut remote = all;
+                remote.retain(|node| regions[*node] != merger.region());
+                pattern.sever(if outward { &lost } else { &[] }, &remote);
+                pattern.sever(if inward { &remote } else { &[] }, &lost);
+            }
+            Self::DistantSuccessorStarved => {
+                let mut neighbours = groups(cluster, merger.region()).swap_remove(0);
+                neighbours.retain(|it| *it != node(merger));
+                pattern.sick.insert(node(merger), NodeFault::Paused);
+                pattern.sick.insert(neighbours[0], NodeFault::Starved(other_region));
+            }
+            Self::DistantLeader => {
+                pattern.slow(&[node(merger)], &all, Duration::from_millis(334));
+                pattern.slow(&all, &[node(merger)], Duration::from_millis(334));
+            }
+        }
+        pattern
+    }
+}
+
+/// Of a replica's own group, or with `nth` at 1, of the merger.
+async fn leader(sim: &Sim, replica: Peer, nth: usize) -> Peer {
+    let mut leader = None;
+    sim.until(|world| {
+        leader = world.status(replica).and_then(|status| status.groups().nth(nth)?.leader);
+        leader.is_some()
+    })
+    .await;
+    leader.expect("it has been waited for")
+}

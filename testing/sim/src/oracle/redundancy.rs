@@ -1,0 +1,118 @@
+//! What must be on some disk before the cluster may go on, or trim its log.
+//!
+//! A breach of these does no harm until just the wrong machines fail, which a run will seldom
+//! arrange. So they are checked at the moment when they are relied on.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use meridian_model::{FoldNumber, Index, Peer, Stripe};
+use meridian_protocol::disk::{DiskChange, TapeId};
+use meridian_protocol::records::{self, VerdictBatch};
+use meridian_protocol::status::Status;
+
+use super::Oracle;
+
+/// The furthest that each role has ever come, whatever has become of its disk since.
+#[derive(Debug, Default)]
+pub(super) struct SavedPositions(BTreeMap<Peer, FoldNumber>);
+
+impl SavedPositions {
+    fn of(&self, peer: Peer) -> FoldNumber {
+        self.0.get(&peer).copied().unwrap_or_default()
+    }
+}
+
+impl Oracle {
+    /// A store has saved its state through this fold, a hub its verdict batches, or a stripe
+    /// replica its shares.
+    pub(crate) fn saved(&mut self, peer: Peer, fold: FoldNumber) {
+        let known = self.saved.0.entry(peer).or_default();
+        *known = fold.max(*known);
+    }
+
+    pub(super) fn note_saved(&mut self, holder: Peer, change: &DiskChange) {
+        if let DiskChange::Append {
+            tape: TapeId::VerdictBatches | TapeId::CommitBatches,
+            first,
+            records,
+        } = change
+        {
+            self.saved(holder, (*first + records.len() as u64).previous().into());
+        }
+    }
+
+    /// `holder` is about to write these.
+    pub(crate) fn check_redundancy(&self, holder: Peer, status: &Status, changes: &[DiskChange]) {
+        // One that is catching up drops the shares whose batches it has had to skip.
+        let is_skip =
+            |it: &DiskChange| matches!(it, DiskChange::Clear { tape: TapeId::Batches(_) });
+        let skips = changes.iter().any(is_skip)
+            || matches!(status, Status::Stripe(stripe) if !stripe.backfilled);
+        for change in changes {
+            match (holder, change) {
+                (_, DiskChange::Append { tape: TapeId::VerdictBatches, records, .. }) => {
+                    let last =
+                        records.last().map(|record| records::read::<VerdictBatch>(&record.data));
+                    self.check_verdict_batch_is_in_reach(
+                        holder,
+                        last.unwrap_or_default().horizon.fold,
+                    );
+                }
+                (_, DiskChange::Trim { tape: TapeId::VerdictBatches, through }) => {
+                    self.check_passed_on(holder, *through);
+                }
+                (
+                    Peer::Stripe { stripe, .. },
+                    DiskChange::Trim { tape: TapeId::CommitBatches, through },
+                ) if !skips => {
+                    self.check_stored_twice(holder, stripe, *through);
+                }
+                _ => {}
+            }
+        }
+    }
+
+    /// Screens forget what lies two windows back. Were every certifier to come back from a power
+    /// loss further back than that, none could ever rule again.
+    fn check_verdict_batch_is_in_reach(&self, certifier: Peer, horizon: FoldNumber) {
+        let mut hubs = self.cluster().peers().filter(|peer| matches!(peer, Peer::Hub { .. }));
+        assert!(
+            hubs.any(|hub| self.saved.of(hub) >= horizon),
+            "{certifier} is a whole window ahead: no certifier has synced the ruling on fold {horizon}"
+        );
+    }
+
+    /// A verdict batch cannot be made again once the screens have moved on, nor a share without it.
+    fn check_passed_on(&self, hub: Peer, through: Index) {
+        let has_it = |peer: &Peer| self.saved.of(*peer) >= through.into();
+        for stripe in self.cluster().stripes() {
+            let mut replicas = self
+                .cluster()
+                .peers()
+                .filter(|peer| matches!(peer, Peer::Stripe { stripe: of, .. } if *of == stripe));
+            assert!(
+                replicas.any(|replica| has_it(&replica)),
+                "{hub} trims its verdict batches through {through}, before stripe {stripe} has its shares"
+            );
+        }
+    }
+
+    /// The log is all that a store can be refilled from, until another region has a copy too.
+    fn check_stored_twice(&self, replica: Peer, stripe: Stripe, through: Index) {
+        let mut regions = BTreeMap::<_, BTreeSet<_>>::new();
+        for store in self.cluster().peers() {
+            if let Peer::Store { region, kind, shard, .. } = store
+                && self.cluster().shard_stripe(kind, shard) == stripe
+            {
+                let has_it = self.saved.of(store) >= through.into();
+                regions.entry((kind, shard)).or_default().extend(has_it.then_some(region));
+            }
+        }
+        for (shard, regions) in regions {
+            assert!(
+                regions.len() >= self.cluster().regions().len().min(2),
+                "{replica} trims a last safe copy: {shard:?} has fold {through} only in {regions:?}"
+            );
+        }
+    }
+}

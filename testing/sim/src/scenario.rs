@@ -1,0 +1,170 @@
+//! The course of every run: found the cluster, put it through its scenario, and see it converge.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use meridian_model::api::{Call, CallRequest};
+use meridian_model::{Peer, Shard, StoreKind};
+use meridian_protocol::status::Status;
+use meridian_protocol::{AdminCommand, RegionHealth};
+
+use crate::clients::{self, probe};
+use crate::contention::{self, ContentionResult};
+use crate::failover::{self, FailoverResult};
+use crate::faults::{FaultScope, Nemesis, SimFault};
+use crate::oracle::CallContext;
+use crate::overload::{self, OverloadResult};
+use crate::plan::{NetworkConditions, Scenario};
+use crate::rejoin::{self, RejoinResult};
+use crate::stalls::{self, RegionLatencies};
+use crate::tasks::{Sim, TaskHandle};
+use crate::world::{World, regions_of_nodes};
+use crate::{disaster, fast_clocks, flood, fork, grey, rollback};
+
+/// What a cluster with nothing broken is given to settle down, however badly it was broken before.
+pub(crate) const CONVERGENCE: Duration = Duration::from_secs(30);
+const CALM: Duration = Duration::from_secs(4);
+/// A single fault outlasts the longest stall that is allowed, so that waiting it out is a failure.
+const LONG_FAULT: Duration = Duration::from_secs(5);
+/// How long the probes go on after that, to see that the return stalls nobody either.
+const RETURN: Duration = Duration::from_secs(2);
+
+/// What the scenarios that measure something have found.
+#[derive(Clone, Default)]
+pub(crate) struct Measurements {
+    pub(crate) contention: Rc<RefCell<ContentionResult>>,
+    pub(crate) failover: Rc<RefCell<FailoverResult>>,
+    pub(crate) overload: Rc<RefCell<OverloadResult>>,
+    pub(crate) rejoin: Rc<RefCell<RejoinResult>>,
+    pub(crate) waits: Rc<RefCell<Vec<RegionLatencies>>>,
+}
+
+pub(crate) async fn run(sim: Sim, findings: Measurements) {
+    sim.world().await_within("the cluster to be founded", CONVERGENCE);
+    bootstrap(&sim).await;
+    let tasks = match sim.plan.scenario.clone() {
+        Scenario::Calm => calm(&sim),
+        Scenario::Single(fault) => single(&sim, fault).await,
+        Scenario::Storm { faults, gap, length } => storm(&sim, &faults, gap, length).await,
+        Scenario::Contention(rush) => contention::run(&sim, rush, findings.contention).await,
+        Scenario::Failover(outage) => failover::run(&sim, outage, &findings.failover).await,
+        Scenario::Stalls => stalls::run(&sim, &findings.waits).await,
+        Scenario::Rejoin(hindrance) => rejoin::run(&sim, hindrance, &findings.rejoin).await,
+        Scenario::Flood(flood) => flood::run(&sim, flood).await,
+        Scenario::Overload(it) => overload::run(&sim, it, &findings.overload).await,
+        Scenario::Disaster { faults } => disaster::run(&sim, &faults).await,
+        Scenario::Erosion => disaster::erosion(&sim).await,
+        Scenario::Restoration => disaster::restoration(&sim).await,
+        Scenario::Fork => fork::run(&sim).await,
+        Scenario::Rollback => rollback::run(&sim).await,
+        Scenario::Grey(incident) => grey::run(&sim, incident).await,
+        Scenario::FastClocks { is_scattered } => fast_clocks::run(&sim, is_scattered).await,
+    };
+    sim.join(&tasks).await;
+    sim.world().network.network_conditions = NetworkConditions::default();
+    sim.world().await_within("every role to reach the end of the log", CONVERGENCE);
+    sim.until(|world| has_converged(&sim, world)).await;
+    sim.world().await_within("every region to pass its audit", CONVERGENCE);
+    let audit = |region| sim.spawn(probe::audit(sim.clone(), region));
+    sim.join(&sim.plan.cluster.regions().map(audit).collect::<Vec<_>>()).await;
+    sim.until(|world| world.oracle.is_current()).await;
+}
+
+async fn bootstrap(sim: &Sim) {
+    for peer in sim.plan.cluster.peers() {
+        let mut world = sim.world();
+        let boot = world.status(peer).and_then(|status| Some(status.groups().next()?.boot));
+        boot.into_iter().for_each(|boot| world.order(peer, AdminCommand::Bootstrap(boot)));
+    }
+    sim.until(|world| all(sim, world, |status| status.trouble().is_none())).await;
+    if sim.plan.import {
+        let call = Call::Import { recipe: sim.rng().any().to_string() };
+        let timeout = Duration::from_secs(2) + 2 * sim.plan.longest_round_trip();
+        let request = CallRequest { call, bookmark: None, timeout };
+        let gateway = sim.plan.cluster.peers().find(|peer| matches!(peer, Peer::Gateway { .. }));
+        let gateway = gateway.expect("every region has a gateway");
+        // Its first answer is taken to be lost.
+        for _ in 0..2 {
+            while sim.call(gateway, request.clone(), CallContext::default()).await.1.is_err() {
+                sim.sleep(Duration::from_millis(20)).await;
+            }
+        }
+        sim.until(|world| has_converged(sim, world)).await;
+    }
+}
+
+fn calm(sim: &Sim) -> Vec<TaskHandle> {
+    let end = sim.now() + CALM;
+    sim.world().await_within("the clients to finish", CALM + CONVERGENCE);
+    let probe = |region| sim.spawn(probe::final_answers(sim.clone(), region, end, true));
+    let mut tasks = clients::start(sim, end);
+    tasks.extend(sim.plan.cluster.regions().map(probe));
+    if sim.plan.tiny {
+        return tasks;
+    }
+    let (reader, later) = (sim.spawn(probe::slow_reader(sim.clone())), sim.clone());
+    vec![sim.spawn(async move {
+        later.join(&tasks).await;
+        later.world().await_within("the slow reader to finish", probe::LONG_THINK_TIME);
+        later.join(&[reader]).await;
+    })]
+}
+
+async fn single(sim: &Sim, fault: SimFault) -> Vec<TaskHandle> {
+    let (cluster, nemesis) = (&sim.plan.cluster, Nemesis::new(sim));
+    let (warm_up, end) = (sim.rng().millis(200..=1_000), LONG_FAULT + RETURN);
+    let mut tasks = clients::start(sim, sim.now() + warm_up + end);
+    sim.sleep(warm_up).await;
+    sim.world().await_within("the clients to finish", end + CONVERGENCE);
+    let victim = nemesis.choose_victim();
+    let home = regions_of_nodes(cluster)[victim];
+    tasks.push(nemesis.inject(fault, victim, LONG_FAULT));
+    let regional = [SimFault::Crash, SimFault::Pause, SimFault::Isolate, SimFault::OneWay]
+        .map(|kind| kind(FaultScope::Region))
+        .contains(&fault);
+    let spare_store = cluster.regions().len() > 1
+        || cluster.copies(home, StoreKind::Kv, Shard(0)).len() > 1 && fault != SimFault::NodeLink;
+    for region in cluster.regions().filter(|region| !regional || *region != home) {
+        let probe = probe::final_answers(sim.clone(), region, sim.now() + end, spare_store);
+        tasks.push(sim.spawn(probe));
+    }
+    if fault == SimFault::Isolate(FaultScope::Region) {
+        tasks.push(sim.spawn(probe::while_cut_off(sim.clone(), home, sim.now() + LONG_FAULT)));
+    }
+    tasks
+}
+
+async fn storm(sim: &Sim, faults: &[SimFault], gap: Duration, length: Duration) -> Vec<TaskHandle> {
+    let (nemesis, mut rng, end) = (Nemesis::new(sim), sim.rng(), sim.now() + length);
+    sim.world()
+        .await_within("the clients to finish, and bad disks to catch up", length + CONVERGENCE);
+    let mut tasks = clients::start(sim, end + Duration::from_secs(1));
+    loop {
+        sim.sleep(gap.mul_f64(rng.within(0..=200) as f64 / 100.0)).await;
+        let Some(left) = end.checked_sub(sim.now()) else { return tasks };
+        let span = rng.up_to(Duration::from_secs(8)).min(left);
+        tasks.push(nemesis.inject(rng.pick(faults), nemesis.choose_victim(), span));
+    }
+}
+
+/// Every ack is in the log, and every role is well and has come to the log's end.
+fn has_converged(sim: &Sim, world: &World) -> bool {
+    let head = world.oracle.head();
+    let is_done = |status: &Status| {
+        let idle = match status {
+            Status::Hub(hub) => hub.backlog == 0,
+            Status::Stripe(stripe) => stripe.waiting == 0,
+            Status::Store(store) => store.waiting == 0,
+            Status::Gateway(gateway) => {
+                gateway.waiting == 0 && gateway.health == RegionHealth::Open
+            }
+        };
+        idle && status.trouble().is_none() && status.position() == head
+    };
+    world.oracle.unmerged().is_none() && all(sim, world, is_done)
+}
+
+fn all(sim: &Sim, world: &World, holds: impl Fn(&Status) -> bool) -> bool {
+    sim.plan.cluster.peers().all(|peer| world.status(peer).is_some_and(&holds))
+}

@@ -1,0 +1,162 @@
+//! What a fault can do to a process. Faults may overlap, so each lever counts who is holding it.
+
+use std::time::Duration;
+
+use meridian_model::api::Code;
+use meridian_model::{Peer, Region};
+use meridian_protocol::{Input, Message};
+use meridian_roles::gateway::CallId;
+use meridian_stores::{MemoryDisk, StoreError};
+
+use super::disk::{DiskImage, SimDisk};
+use super::process::ProcessInput;
+use super::{Pid, SimEvent, World};
+use crate::rng::SimRng;
+
+/// A copy of one process's disk. The default is an empty disk.
+#[derive(Default)]
+pub(crate) struct Backup(DiskImage, MemoryDisk);
+
+impl Backup {
+    /// Its host will know that it is a copy.
+    pub(crate) fn declared(mut self, rng: &mut SimRng) -> Self {
+        self.0.set_id(rng.any());
+        self
+    }
+}
+
+impl World {
+    /// It stays down until a matching [`World::restart`].
+    pub(crate) fn crash(&mut self, peer: Peer) {
+        let pid = self.pid(peer);
+        self.processes[pid].down += 1;
+        self.die(pid);
+    }
+
+    pub(crate) fn restart(&mut self, peer: Peer) {
+        let pid = self.pid(peer);
+        self.processes[pid].down -= 1;
+        self.boot(pid);
+    }
+
+    pub(crate) fn pause(&mut self, peer: Peer) {
+        let pid = self.pid(peer);
+        self.processes[pid].paused += 1;
+    }
+
+    pub(crate) fn resume(&mut self, peer: Peer) {
+        let pid = self.pid(peer);
+        self.processes[pid].paused -= 1;
+        self.make_runnable(pid);
+    }
+
+    pub(crate) fn slow_disk(&mut self, peer: Peer) {
+        let pid = self.pid(peer);
+        self.processes[pid].slowed += 1;
+    }
+
+    pub(crate) fn restore_disk_speed(&mut self, peer: Peer) {
+        let pid = self.pid(peer);
+        self.processes[pid].slowed -= 1;
+    }
+
+    /// See [`super::SimProcess::speed`].
+    pub(crate) fn limit_speed(&mut self, peer: Peer, speed: Option<u32>) {
+        let pid = self.pid(peer);
+        self.processes[pid].speed = speed;
+    }
+
+    pub(crate) fn fill_disk(&mut self, peer: Peer) {
+        self.slow_disk(peer);
+        self.arrive(self.pid(peer), ProcessInput::Input(Input::LowOnDisk(true)));
+    }
+
+    pub(crate) fn free_disk(&mut self, peer: Peer) {
+        self.restore_disk_speed(peer);
+        self.arrive(self.pid(peer), ProcessInput::Input(Input::LowOnDisk(false)));
+    }
+
+    /// From now on it gets no records of this region's log; with `None`, it gets everything.
+    pub(crate) fn starve(&mut self, peer: Peer, of: Option<Region>) {
+        self.narrate(format_args!("{peer} is starved of {of:?}"));
+        let pid = self.pid(peer);
+        self.processes[pid].starved_of = of;
+    }
+
+    /// From now on it gets none of these messages.
+    pub(crate) fn deafen(&mut self, peer: Peer, is_lost: fn(&Message) -> bool) {
+        let pid = self.pid(peer);
+        self.processes[pid].is_deaf_to = is_lost;
+    }
+
+    /// Every disk of the region has just been lost. The oracle is shown what is left elsewhere.
+    pub(crate) fn destroyed(&mut self, region: Region) {
+        let remote = self.processes.iter().filter(|process| process.peer.region() != region);
+        let disks: Vec<_> =
+            remote.map(|it| (it.peer, SimDisk::holding(it.tapes.image()).recover())).collect();
+        self.oracle.destroyed(region, &disks);
+    }
+
+    pub(crate) fn leap_clock(&mut self, peer: Peer, span: Duration) {
+        let pid = self.pid(peer);
+        self.processes[pid].life.iter_mut().for_each(|life| life.clock.leap(span));
+        self.make_runnable(pid);
+    }
+
+    pub(crate) fn race_clock(&mut self, peer: Peer, times: u32) {
+        self.narrate(format_args!("{peer}'s clock runs at {times} times its rate"));
+        let (pid, now) = (self.pid(peer), self.now());
+        self.processes[pid].life.iter_mut().for_each(|life| life.clock.race(now, times));
+        self.make_runnable(pid);
+    }
+
+    pub(crate) fn back_up(&self, peer: Peer) -> Backup {
+        let process = &self.processes[self.pid(peer)];
+        Backup(process.tapes.image(), process.rows.copy())
+    }
+
+    pub(crate) fn swap_disk(&mut self, peer: Peer, Backup(image, rows): Backup) {
+        let pid = self.pid(peer);
+        let process = &mut self.processes[pid];
+        assert!(process.life.is_none(), "a disk is swapped only while its process is down");
+        (process.tapes, process.rows) = (SimDisk::holding(image), rows);
+    }
+
+    /// The store's disk fails after this many more steps of writing; with `None`, it does not.
+    pub(crate) fn fail_store_after(&mut self, peer: Peer, steps: Option<u64>) {
+        let rows = &self.processes[self.pid(peer)].rows;
+        steps.map_or_else(|| rows.repair(), |steps| rows.fail_after(steps));
+    }
+
+    pub(super) fn store_failed(&mut self, pid: Pid, error: &StoreError) {
+        let peer = self.processes[pid].peer;
+        assert!(matches!(error, StoreError::Disk(_)), "{peer} has spoiled its own data: {error}");
+        self.narrate(format_args!("{peer} dies while writing"));
+        self.coverage.note("fault: store died while saving");
+        self.die(pid);
+        // Sometimes it dies again, while it is recovering.
+        let again = self.rng.chance(0.3).then(|| self.rng.within(0..=3));
+        self.fail_store_after(peer, again);
+        self.event_queue.after(self.rng.up_to(Duration::from_millis(500)), SimEvent::Boot(pid));
+    }
+
+    fn die(&mut self, pid: Pid) {
+        let process = &mut self.processes[pid];
+        let Some(life) = process.life.take() else { return };
+        let unsynced = process.tapes.unsynced();
+        let kept = self.rng.below(unsynced + 1);
+        let kept = self.rng.pick(&[0, 0, kept, unsynced]);
+        self.coverage.add("fault: unsynced writes lost", (unsynced - kept) as u64);
+        for change in process.tapes.crash(kept) {
+            self.oracle.synced(process.peer, &change);
+        }
+        let unread = life.inbox.iter().filter_map(|arrival| match arrival {
+            ProcessInput::Call(id, _) => Some(*id),
+            _ => None,
+        });
+        for id in life.calls.keys().copied().map(CallId).chain(unread) {
+            self.coverage.note("fault: call lost with its gateway");
+            self.hang_up(id, Code::Unknown);
+        }
+    }
+}

@@ -1,0 +1,82 @@
+//! Promise 21: a storm on hot containers neither collapses commits nor starves a region.
+//!
+//! Each storm is the busiest hundred containers of `testing/workloads/hot.toml` at their full rates. They
+//! take half of its traffic and cause nearly all of its conflicts.
+
+use std::thread::available_parallelism;
+use std::time::Duration;
+
+use meridian_sim::{
+    CROWDS, Contention, ContentionFault, ContentionResult, Detail, RetryPolicy, contention, sweep,
+};
+
+fn storm() -> Contention {
+    Contention {
+        per_s: 1_030.0,
+        containers: 100,
+        length: Duration::from_secs(6),
+        ..Contention::default()
+    }
+}
+
+/// The other 9,900 containers would add as many commits as they were offered, with 2% more attempts.
+fn as_if_whole(figures: &ContentionResult) -> (f64, f64) {
+    let rest = figures.offered as f64 * 970.0 / 1_030.0;
+    let commits = figures.committed() as f64 + rest;
+    (commits / (figures.offered as f64 + rest), (figures.attempts as f64 + 1.02 * rest) / commits)
+}
+
+fn assert_weathered(storm: Contention) -> ContentionResult {
+    let figures = contention(1, storm).unwrap();
+    let (committed, attempts) = as_if_whole(&figures);
+    assert!(committed >= 0.7 && attempts <= 1.5, "{committed} at {attempts}: {figures:?}");
+    assert!(
+        ContentionResult::shares(figures.busiest_commits).iter().all(|it| *it >= 0.1),
+        "{figures:?}"
+    );
+    figures
+}
+
+#[test]
+fn every_region_has_its_turns_and_five_times_the_rate_commits_no_fewer() {
+    let usual = assert_weathered(storm());
+    assert!(
+        ContentionResult::shares(usual.commits).iter().all(|share| *share >= 0.28),
+        "{usual:?}"
+    );
+
+    let fivefold = Contention { per_s: 5.0 * storm().per_s, length: storm().length / 2, ..storm() };
+    let fivefold = contention(1, fivefold).unwrap();
+    assert!(2 * fivefold.committed() >= usual.committed(), "{fivefold:?}");
+    assert!(fivefold.busiest_by_second[2] >= usual.busiest_by_second[2] * 8 / 10, "{fivefold:?}");
+}
+
+#[test]
+fn callers_who_ignore_hints_are_paced_all_the_same() {
+    let figures = assert_weathered(Contention { retry_policy: RetryPolicy::Plain, ..storm() });
+    assert!(figures.refusals <= 10 * figures.offered, "{figures:?}");
+}
+
+#[test]
+fn turns_follow_a_moving_storm_across_many_gateways() {
+    let moves_every = Duration::from_secs(3);
+    assert_weathered(Contention { moves_every, gateways_per_region: 30, reports: 1, ..storm() });
+}
+
+#[test]
+fn turns_go_on_after_a_leader_crashes_and_through_a_cut() {
+    for mishap in [ContentionFault::LeaderCrashes, ContentionFault::Cut] {
+        let figures = contention(1, Contention { fault: Some(mishap), ..storm() }).unwrap();
+        let [_, before, _, during, _, after, ..] = figures.busiest_by_second[..] else { panic!() };
+        assert!(during >= before / 2 && after >= before * 3 / 4, "{mishap:?}: {figures:?}");
+    }
+}
+
+#[test]
+fn a_crowd_gets_right_answers_through_every_kind_of_fault() {
+    let sweep = sweep(CROWDS..CROWDS + 24, available_parallelism().unwrap(), Detail::Quiet);
+    assert_eq!(sweep.failures, []);
+    for path in ["turn: bid", "turn: taken", "turn: caller told to read again", "turn: refused"] {
+        assert!(sweep.reached.get(path) > 0, "no run reached {path:?}");
+    }
+}
