@@ -1,7 +1,31 @@
 # The journal
 
 One entry for each decision: the problem, the options with their numbers, and the wrong guesses. An entry
-describes the code as it was then. [ARCHITECTURE.md](../ARCHITECTURE.md) describes it as it is.
+describes the code as it was then. [ARCHITECTURE.md](../ARCHITECTURE.md) describes it as it is, and
+[the glossary](../docs/internals/glossary.md#older-words-in-the-journal) translates the entries' older words.
+
+## The ten decisions that matter most
+
+Triples are east / central / west, in ms. The least that physics allows a commit is 40 / 40 / 80.
+
+1. **[Split conflict detection by kind of write, not by key](reading.md).** A plain write always commits, so checking reads against plain writes shards without loss.
+   Only transactions depend on each other's verdicts, and [one thread](the-judges-thread.md) certifies one in 5 µs. So no transaction is rejected needlessly.
+2. **[Commit in one round trip](merger.md).** A voter accepts a fold only once it holds the data too, so one acknowledgement covers both. Replicating
+   first and ordering afterwards would take 80 to 160 ms. The median on a quiet machine is about 13 ms over the floor.
+3. **[Distrust a restarted disk](old-disks.md).** Raft assumes that a replica never forgets. Ours counts for less in a quorum until the leader has logged its return, so an
+   old or empty disk cannot lose an ack. The rule is model-checked.
+4. **[Keep plain writes off the transactions' path](holding-back.md).** A batch is ordered only once another region has it, and [a filter](write-filter.md) spares most conflict checks.
+   Those two waits had a p99 of up to 500 and 320 ms at peak. Plain writes pay a second round trip.
+5. **[Contended callers take turns](hot-entities.md),** in a queue that is derived from the log. Attempts for each commit fell from 6.1 to 1.3, and the
+   far region's share of the busiest entities rose from 3% to 31%.
+6. **[One rule moves every leader](leadership.md),** by whether it can get work done. With the five rules before it, 118 of 400 random patterns of broken links stalled.
+7. **[One flow control](flow-control.md),** by queueing delay, in place of four that guessed from lateness. A region rejoins after a ten-minute cut in under 30 s, where it took 250.
+8. **[Stores have no log of their own](store-trait.md).** Each saves its data and its position atomically, and replays the feed. On [our own LSM tree](own-tables.md) a write takes about 3 µs, where
+   a library's took 10.
+9. **[Watch the transport](congestion-control.md).** BBR stalled every long link once in ten seconds, and [a cold receive window](receive-window.md) held a sudden load for over a second. One
+   machine shows neither. Without BBR, west's p99 at light load fell from over 130 to 92.
+10. **[Roles do no IO](simulator.md),** so the real code runs in a deterministic simulator, where one seed decides every fault. Its oracle watches the disks as well as the clients, and
+    must catch each bug that is planted.
 
 ## Results
 - [baseline](baseline.md): the first whole version, and later ones measured against it.
