@@ -90,3 +90,5 @@ removes the drafts that a crash left.
 - Only a shard's first 126 attribute names have a bit in the postings. A `Get` that wants any other
   reads every group in which the entity wrote such a name.
 - Seeding copies every object, even those that the copy had.
+
+The `archive_load` example has since been removed. Commit b5a9967 has it.

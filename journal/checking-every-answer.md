@@ -55,3 +55,5 @@ says more than wall time.
 - Random records showed that one lost transaction with a `from` target left every later search
   unchecked, even under a subscriber that saw everything. Such a doubt now ends where all buckets are
   watched. They also showed that recording a transaction that nests too deeply made the checker panic.
+
+The `scale` example has since been removed. Commit b5a9967 has it.

@@ -56,3 +56,5 @@ report 7 s after the load ended. All were on one machine; separate machines have
 - Finding what a search missed makes every imported entity. That is what `--check-share` is for. (Each share also
   walked every key, [at first](cold-misses.md).)
   We first made the sample one range of buckets, which would have left most shards' reads unchecked.
+
+The `scale` example has since been removed. Commit b5a9967 has it.

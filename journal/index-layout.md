@@ -65,3 +65,5 @@ The second column was measured before the spool's keys were reused (below). [Lat
 - A key keeps its number, and about a dozen bytes, even after its entity is removed. A shard holds 2^32 keys in its life.
 - A settlement reads every page of each zone that changed. An indexed attribute with a different value for every entity makes that
   a page for each entity. That is correct, but its speed was not measured.
+
+The `index_load` example has since been removed. Commit b5a9967 has it.

@@ -53,3 +53,5 @@ outliers want another look on a quiet machine.
 **Removals.** A sweep that sees only some of an entity's rows cannot drop a removal: an older value
 might come back. So a removal is forgotten, after an hour, when it is part of an image or when a merge
 reaches the oldest run. A store that nobody writes to does not merge, and keeps them.
+
+The `kv_load` example has since been removed. Commit b5a9967 has it.

@@ -47,3 +47,5 @@ applying may be a little.
   One fold of 5.4 million new words took it 140 s of CPU, where 1.2 million took 7 s.
 - The index takes an entry whole, so the new words of one transaction, which may have 2 MiB of them, are in memory together.
 - In PostgreSQL each write to a split entity is a round trip, and its removal rewrites every row.
+
+The `kv_load` example has since been removed. Commit b5a9967 has it.

@@ -59,3 +59,5 @@ One shard of 32 at full size, which is 14.4 million entities, took **155 bytes o
 - **Memory grows with the disk,** by about 2% of it. Nothing is paged out.
 - **What is learnt is never learnt again.** Strings that stop resembling the first 16 KiB are stored as they
   are, and so are values of bytes, and all attributes after the first 127.
+
+The `kv_load` example has since been removed. Commit b5a9967 has it.

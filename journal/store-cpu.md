@@ -51,3 +51,5 @@ And we first stopped checking changes in all four stores. The fuzzer showed that
 
 **What would halve it** is less work, not quicker work: a second copy that holds only what transactions read. It needs a filtered feed, import and digest, and
 gateways that route by attribute, and plain gets would lose their second copy in the region. It is not built.
+
+The `kv_load` example has since been removed. Commit b5a9967 has it.

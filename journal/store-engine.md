@@ -82,3 +82,5 @@ flat: indexes, filters, the cache and the kernel each miss the processor's cache
   in the store needs a quiet machine.
 - **The import** is no quicker: 20 s for 2.8 million entities, against 19. Each of three stores makes the
   data for itself, on one thread.
+
+The `kv_load` example has since been removed. Commit b5a9967 has it.

@@ -37,3 +37,5 @@ The disk is bounded either way and cores are what we count, so the tables are no
 carries the engine's note under one fixed key, so new tables overlap each other there, and are
 rewritten. [The second engine](store-engine.md) keeps its note in its manifest, and the stream's ledger
 now follows its last block. Nothing is rewritten, and compacting costs nothing.
+
+The `archive_load` example has since been removed. Commit b5a9967 has it.

@@ -85,3 +85,5 @@ all screens each 100 ms. It now tries no fold that it has a copy for, feeds its 
 only its eight oldest trials. This came from reading, and **we have not measured it**: the simulator has no shortage of CPU.
 
 **What is left.** A read that is older than the filter, 0.8 to 1.6 s at the peak, makes every hub decode its fold twice and ask that stripe.
+
+The `hub_load` example has since been removed. Commit b5a9967 has it.

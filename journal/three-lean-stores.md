@@ -77,3 +77,5 @@ second, spelling all replies, of which events are most, fell from 3.3 to 1.6 s i
 
 **Not built.** Handing stores the feed's bytes, in place of decoded entries, would save part of the
 0.3 µs in each. It changes the store trait and every test of it.
+
+The `archive_load` and `index_load` examples have since been removed. Commit b5a9967 has them.

@@ -1,27 +1,31 @@
-//! Says where transactions or writes have gone undecided for longer than any fault may stall them.
+//! Tells a stall from a pause.
+//!
+//! An election or a leadership transfer stops a group for a moment in a healthy cluster. Undecided
+//! work, or a group with no leader, is a problem only once it outlasts the recovery bound.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use meridian_model::cluster::RoleName;
 use meridian_model::{Cluster, Peer};
-use meridian_protocol::RegionHealth;
 use meridian_protocol::status::Undecided;
+use meridian_protocol::{RegionHealth, Trouble};
 
 use crate::ClusterStatus;
 use crate::diagnosis::{Cause, Symptom};
 use crate::survey::{POLL, longest_round_trip};
 
-/// Promise 19's bound: this long, and so many round trips.
+/// The recovery bound of promise 19 is this long, plus `STALL_ROUND_TRIPS` round trips.
 const STALL: Duration = Duration::from_secs(3);
 const STALL_ROUND_TRIPS: u32 = 5;
 
 impl ClusterStatus {
-    /// Asking starts probes. This asks again until those have got through, or count as stalled.
-    pub async fn take_probed(cluster: &Arc<Cluster>) -> Self {
+    /// The status to show an operator. A status request makes idle roles send probes; this polls
+    /// until the probes are decided and every group has a leader, or the recovery bound has passed.
+    pub async fn take_settled(cluster: &Arc<Cluster>) -> Self {
         let (mut survey, mut waited) = (Self::take(cluster).await, Duration::ZERO);
         let started = Instant::now();
-        while survey.is_in_doubt(waited) {
+        while survey.has_pending_work(waited) || survey.has_pending_election(waited) {
             tokio::time::sleep(POLL).await;
             waited = started.elapsed();
             survey = Self::take(cluster).await;
@@ -29,11 +33,17 @@ impl ClusterStatus {
         survey
     }
 
-    /// Whether something has been undecided all the while, though not yet for too long.
-    fn is_in_doubt(&self, waited: Duration) -> bool {
-        let in_doubt = waited..=self.longest_stall();
+    /// Whether a replica knows no leader, and its group may still elect one in time.
+    fn has_pending_election(&self, waited: Duration) -> bool {
+        waited <= self.longest_stall()
+            && self.roles().any(|(_, status)| status.trouble() == Some(Trouble::Leaderless))
+    }
+
+    /// Whether some work has been undecided since polling began, but not yet for too long.
+    fn has_pending_work(&self, waited: Duration) -> bool {
+        let pending = waited..=self.longest_stall();
         let is_cut_off = |region| self.hubs(region).all(|hub| hub.health == RegionHealth::CutOff);
-        self.undecided().any(|(peer, it)| in_doubt.contains(&it.time) && !is_cut_off(peer.region()))
+        self.undecided().any(|(peer, it)| pending.contains(&it.time) && !is_cut_off(peer.region()))
     }
 
     pub(crate) fn stalls(&self) -> Vec<Symptom> {
@@ -51,12 +61,12 @@ impl ClusterStatus {
         let seen = self.roles().flat_map(|(peer, status)| {
             status.undecided(peer).into_iter().map(move |undecided| (peer, undecided))
         });
-        seen.filter(|(peer, _)| self.is_believed(*peer))
+        seen.filter(|(peer, _)| self.is_credible(*peer))
     }
 
-    /// A stripe's replica that knows of no leader may merely be cut off from it. It is believed
-    /// only if all the others are waiting too.
-    fn is_believed(&self, peer: Peer) -> bool {
+    /// A stripe follower may only be partitioned from a working leader. So a stall counts if the
+    /// leader reports it, or if there is no leader and every replica reports it.
+    fn is_credible(&self, peer: Peer) -> bool {
         let group = |peer: Peer| (peer.region(), RoleName::from(peer));
         let mut replicas = self.roles().filter(|(other, _)| group(*other) == group(peer));
         let Peer::Stripe { .. } = peer else { return true };

@@ -30,7 +30,7 @@ struct RegionSummary<'a> {
 }
 
 pub(crate) async fn run(context: &GlobalArgs) -> Result<Exit> {
-    let survey = ClusterStatus::take_probed(&Arc::new(context.load_cluster()?)).await;
+    let survey = ClusterStatus::take_settled(&Arc::new(context.load_cluster()?)).await;
     let cluster = &survey.cluster;
     let regions: Vec<_> = cluster.regions().map(|region| view(&survey, region)).collect();
     let merger = survey.merger_leader().map(|leader| survey.host_name(leader));

@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context as _, Result, ensure};
 use clap::builder::RangedI64ValueParser;
@@ -18,7 +18,7 @@ use meridian_lab::local::{FEWEST_NODES, LocalCluster, LocalLayout, LocalOptions}
 use meridian_lab::traffic;
 use meridian_model::api::Code;
 use meridian_model::cluster::{ClusterFile, NodeConfig, RoleName};
-use meridian_model::{Cluster, Position, Region, Shard, StoreKind};
+use meridian_model::{Cluster, Peer, Position, Region, Shard, StoreKind};
 use serde_json::json;
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -32,6 +32,10 @@ const SHIPMENTS: u64 = 20_000;
 const CONTAINERS: u64 = 1_000;
 const IMPORT_TIMEOUT: Duration = Duration::from_secs(60);
 const IMPORT_ATTEMPTS: u32 = 10;
+/// The merger's leadership moves here soon after a start, since it is nearest to the other two.
+const MIDDLE_REGION: Region = Region(1);
+/// On a busy machine another region may rightly keep the leadership, so this wait is bounded.
+const LEADER_PLACEMENT_TIMEOUT: Duration = Duration::from_secs(3);
 const CRASH_POLL: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
@@ -145,15 +149,20 @@ async fn check_database(layout: &ClusterFile) -> Result<()> {
     Ok(())
 }
 
+/// Returns once every role has the data, and the first leadership transfer is over.
 async fn load(local: &LocalCluster, freight: &Freight) -> Result<()> {
     let mut head = local.survey().await.head();
     if head == Position::ZERO {
         let config = Config::for_cluster(local.cluster(), Region(0)).timeout(IMPORT_TIMEOUT);
         head = import(&Client::new(config), freight).await?;
     }
-    let is_loaded =
-        |survey: &ClusterStatus| (0..survey.nodes.len()).all(|at| survey.is_current(at, head));
-    local.wait_for(is_loaded).await.map(drop)
+    let imported = Instant::now();
+    let is_ready = |status: &ClusterStatus| {
+        let is_placed = status.merger_leader().map(Peer::region) == Some(MIDDLE_REGION);
+        (is_placed || imported.elapsed() > LEADER_PLACEMENT_TIMEOUT)
+            && (0..status.nodes.len()).all(|node| status.is_current(node, head))
+    };
+    local.wait_for(is_ready).await.map(drop)
 }
 
 /// An import has no id, so the client cannot resend it when a busy gateway is slow to answer. But

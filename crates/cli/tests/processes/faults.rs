@@ -197,7 +197,7 @@ async fn a_lagging_store_stops_no_commit_and_catches_up_through_a_crash() {
     let hit = demo.fault("lag east/archive");
     others_commit(&demo, &[]).await;
     assert!(lag() > Some(0));
-    let survey = ClusterStatus::take(&demo.cluster).await;
+    let survey = ClusterStatus::take_settled(&demo.cluster).await;
     let problems = survey.problems();
     assert_eq!(problems.len(), 2, "both shards are held: {problems:?}");
     assert!(problems.iter().all(|problem| problem.starts_with("archive")), "{problems:?}");

@@ -120,9 +120,10 @@ impl DemoProcess {
         wait_for(&self.cluster, TIMEOUT, ClusterStatus::is_healthy).await.unwrap();
     }
 
-    /// Nothing is healed or waited for, since a node that has stalled has been harmed.
+    /// Nothing is healed, and a node that is slow to answer counts as harmed. Like `status`, this
+    /// allows only for an election that ends within the recovery bound.
     pub(crate) async fn is_unharmed(&self) {
-        assert_eq!(ClusterStatus::take(&self.cluster).await.problems(), [] as [String; 0]);
+        assert_eq!(ClusterStatus::take_settled(&self.cluster).await.problems(), [] as [String; 0]);
         for words in ["this node is stopping", "starts empty"] {
             assert_eq!(self.logged(words), [] as [String; 0]);
         }

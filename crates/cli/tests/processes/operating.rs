@@ -7,7 +7,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 
 use crate::harness::{
-    FREIGHT, HttpGateway, RunningCommand, TIMEOUT, meridian, read_cluster, run, succeed,
+    FREIGHT, HttpGateway, RunningCommand, TIMEOUT, eventually, meridian, read_cluster, run, succeed,
 };
 
 async fn get(address: &str, path: &str) -> (u16, String) {
@@ -28,11 +28,11 @@ async fn a_bare_start_founds_itself_serves_and_resumes() {
     gateway.commit_something().await;
     assert_eq!(get(&gateway.0, "/livez").await.0, 200);
     assert_eq!(get(&gateway.0, "/readyz").await.0, 200);
-    let (_, metrics) = get(&gateway.0, "/metrics").await;
     for line in
         ["meridian_position{role=\"hub\"} 2", "meridian_log_sync_seconds_count{role=\"hub\"}"]
     {
-        assert!(metrics.contains(line), "{line} is not in {metrics}");
+        let is_shown = async || get(&gateway.0, "/metrics").await.1.contains(line).then_some(());
+        eventually(&format!("the metrics show {line}"), is_shown).await;
     }
     node.stop(Signal::KILL);
 
@@ -136,7 +136,7 @@ async fn a_cluster_from_init_serves_once_bootstrapped_and_after_its_leader_is_st
     assert_eq!(get(&cluster.nodes()[0].api, "/readyz").await.0, 503);
     succeed(root, "init --found");
 
-    let leader = ClusterStatus::take(&cluster).await.merger_leader().unwrap();
+    let leader = ClusterStatus::take_settled(&cluster).await.merger_leader().unwrap();
     let host = cluster.host(leader).unwrap();
     let logged = |message: &str| {
         let log = std::fs::read_to_string(root.join(format!("{}.log", cluster.nodes()[host].name)));
