@@ -93,6 +93,9 @@ round trip for each other, in turn. To see more of it we forced such distances, 
 The counts are small, and the last three may not differ. Terms of their own let a candidate with a short log end a better one's campaign, so that one now stands again
 at once. That mended three of the three such misses that we read.
 
+At first one that was only asking for pre-votes did so too. In one seed of 22,000 it thus unseated a winner and then lost, which cost about four round trips. Now it must have passed
+its own pre-vote, and that run passes. On the same 448 forced patterns, three missed the bound before and after, and also with no standing again at all.
+
 **A seed's pattern is drawn after its warm-up,** so any change to the roles redraws it, and a seed that then passes shows nothing. With the change switched on only at the fault,
 both seeds that had failed pass, and so do seven of ten forced patterns that had. Without the wait for the winner, or without the terms, one of the two still failed.
 

@@ -268,10 +268,11 @@ impl RaftGroup {
 
     /// Whether a rival with a shorter log is about to end its campaign. That one may well lose, and
     /// has deposed any leader already, so another pre-vote would only waste a round trip.
+    /// Without a first pre-vote it has no reason to think that it would do better than the rival.
     fn should_outbid(&self, rival: usize, request: &RaftMessage) -> bool {
         let mine = self.fitness().obstacles;
         self.wide_area
-            && matches!(self.node.raft.state, StateRole::PreCandidate | StateRole::Candidate)
+            && self.node.raft.state == StateRole::Candidate
             && request.term > self.term()
             && LogEnd::of(request) < self.log_end()
             && !mine.lacks_quorum

@@ -2,7 +2,7 @@
 
 use raft::eraftpb::MessageType;
 
-use crate::harness::{GroupHarness, MERGER};
+use crate::harness::{GroupHarness, InFlightMessage, MERGER};
 
 #[test]
 fn two_candidates_that_cannot_hear_each_other_do_not_split_the_vote() {
@@ -20,4 +20,16 @@ fn two_candidates_that_cannot_hear_each_other_do_not_split_the_vote() {
         bench.replay(candidate, voter, MessageType::MsgRequestVote);
     }
     assert!(bench.leads(0));
+}
+
+#[test]
+fn a_longer_log_that_has_passed_no_pre_vote_does_not_unseat_a_winner() {
+    let mut bench = GroupHarness::bootstrapped(MERGER);
+    assert!(bench.elects(0, &Vec::from_iter(0..MERGER)));
+    bench.propose(0, "doubtful", &[0, 3]);
+    // The first region is lost. The one survivor with that record asks for pre-votes, unheard.
+    (0..200).for_each(|_| bench.step(&[3]));
+    assert!(bench.elects(6, &[3, 4, 5, 6, 7, 8]));
+    let asked_for_votes = |it: &InFlightMessage| it.kind == Some(MessageType::MsgRequestVote);
+    assert!(!bench.sent.iter().any(|letter| letter.from == 3 && asked_for_votes(letter)));
 }
