@@ -17,8 +17,8 @@ use std::time::Duration;
 use meridian_model::Instant;
 use meridian_protocol::timing::{FAILURE_TIMEOUT, HEARTBEAT};
 use meridian_protocol::{BootId, Obstacles, ReplicaState};
-use raft::eraftpb::{Message as RaftMessage, MessageType};
-use raft::{CAMPAIGN_ELECTION, INVALID_ID, StateRole};
+use raft::StateRole;
+use raft::eraftpb::Message as RaftMessage;
 use rand::{RngExt, SeedableRng};
 use rand_pcg::Pcg32;
 
@@ -134,9 +134,8 @@ impl ElectionTimer {
 
 impl RaftGroup {
     pub(super) fn step_down_if_unfit(&mut self) {
-        if self.node.raft.state != StateRole::Follower && !self.may_lead() {
-            let term = self.term();
-            self.node.raft.become_follower(term, INVALID_ID);
+        if self.node.role() != StateRole::Follower && !self.may_lead() {
+            self.node.become_follower();
         }
     }
 
@@ -146,49 +145,42 @@ impl RaftGroup {
         }
         self.check_own_fitness(now);
         self.review_leadership(now);
-        if self.node.raft.state == StateRole::Follower {
+        if self.node.role() == StateRole::Follower {
             self.timer.stood_with = self.fitness().obstacles;
         }
         // After a pause the missed ticks stay missed: the leader's messages are probably waiting.
         self.timer.due = now.next_beat(TICK);
-        let leader = self.leader_index();
+        let leader = self.node.leader();
         self.time_syncs(now);
         let holds_back = now < self.timer.abstains_until.max(self.timer.awaits_votes_until);
         if self.replica_state == ReplicaState::Empty || (holds_back && !self.is_in_leader_lease()) {
             return;
         }
         if self.members.len() == 1 && leader.is_none() && self.may_lead() {
-            let _ = self.node.campaign();
+            self.node.campaign();
             return;
         }
         if leader.is_some() {
             self.timer.led_at = now;
         }
-        let stood = leader.is_none() && self.node.raft.election_elapsed == 0;
+        let stood = leader.is_none() && self.node.election_elapsed() == 0;
         if leader != self.timer.leader || stood {
             self.timer.leader = leader;
             self.timer.timeout = LEADER_LEASE_TICKS + 1 + self.election_rank(leader);
         }
-        // The library would draw its own, from a source that the simulator cannot seed.
         let timeout = self.timer.timeout + self.election_delay();
-        self.node.raft.set_randomized_election_timeout(timeout.min(MOST_TICKS - 1));
         self.answer_roll_call(now);
-        self.node.tick();
-        let elapsed = self.node.raft.election_elapsed;
+        self.node.tick(timeout.min(MOST_TICKS - 1));
+        let elapsed = self.node.election_elapsed();
         // The tick at which the first in line stands is timed to the leader's silence, not to the beat.
         if let Some(leader) = leader.filter(|it| *it != self.me && elapsed == LEADER_LEASE_TICKS) {
             self.timer.due = (self.members[leader].heard_at + FAILURE_TIMEOUT).max(now + TICK / 2);
         }
     }
 
-    pub(super) fn log_end(&self) -> LogEnd {
-        let log = &self.node.raft.raft_log;
-        LogEnd { term: log.last_term(), index: log.last_index() }
-    }
-
     /// Whether it leads, or has heard from its leader lately.
     fn is_in_leader_lease(&self) -> bool {
-        self.leader_index().is_some() && self.node.raft.election_elapsed < LEADER_LEASE_TICKS
+        self.node.leader().is_some() && self.node.election_elapsed() < LEADER_LEASE_TICKS
     }
 
     /// The ticks that it waits beyond its place in line, as things stand now.
@@ -201,10 +193,10 @@ impl RaftGroup {
         };
         // A campaign that it has voted in needs time, and the nearest voters may not be the ones that
         // carry it. A pre-vote is simply repeated, since late answers count.
-        let raft = &self.node.raft;
-        let is_undecided = self.log_end().term < raft.term && raft.state != StateRole::PreCandidate;
-        let has_voted = raft.vote != INVALID_ID && is_undecided;
-        let for_votes = match self.leader_index() {
+        let is_undecided =
+            self.node.log_end().term < self.term() && self.node.role() != StateRole::PreCandidate;
+        let has_voted = self.node.voted_for().is_some() && is_undecided;
+        let for_votes = match self.node.leader() {
             None if has_voted => self.voting_time(),
             _ => Duration::ZERO,
         };
@@ -227,7 +219,7 @@ impl RaftGroup {
     fn time_syncs(&mut self, now: Instant) {
         let waited = self.unsynced.front().map_or(0, |round| round.ticks.min(SLOWEST_SYNC));
         self.unsynced.iter_mut().for_each(|round| round.ticks += 1);
-        let (is_leaderless, is_loyal) = (self.leader_index().is_none(), self.is_in_leader_lease());
+        let (is_leaderless, is_loyal) = (self.node.leader().is_none(), self.is_in_leader_lease());
         let timer = &mut self.timer;
         timer.sync_time = timer.sync_time.saturating_sub(TICK / 10).max(TICK * waited);
         if is_loyal {
@@ -241,27 +233,24 @@ impl RaftGroup {
 
     /// Asks for votes. Across regions it skips terms, and the most if it has no obstacles.
     pub(super) fn stand(&mut self, now: Instant) {
-        if self.wide_area {
-            let is_fit = self.fitness().obstacles == Obstacles::default();
-            let rank = (1 + usize::from(is_fit)) * self.members.len() - 1 - self.me;
-            self.node.raft.term += rank as u64;
-        }
-        self.node.raft.campaign(CAMPAIGN_ELECTION);
+        let is_fit = self.fitness().obstacles == Obstacles::default();
+        let rank = (1 + usize::from(is_fit)) * self.members.len() - 1 - self.me;
+        self.node.request_votes(if self.wide_area { rank as u64 } else { 0 });
         self.pledge(now);
     }
 
     pub(super) fn on_vote_request(&mut self, now: Instant, rival: usize, request: RaftMessage) {
         // Either this is a copy, or the candidate has forgotten a term that it may have won. Leading
         // that again, it could put other records at the same indexes.
-        let wanted = (request.term, request.from);
-        if wanted == (self.term(), self.node.raft.vote) {
+        let wanted = (request.term, Some(rival));
+        if wanted == (self.term(), self.node.voted_for()) {
             return;
         }
         let outbids = self.should_outbid(rival, &request) && self.timer.outbid.insert(rival);
-        self.step(request);
+        self.node.step(request);
         if outbids {
             self.stand(now);
-        } else if wanted == (self.term(), self.node.raft.vote) {
+        } else if wanted == (self.term(), self.node.voted_for()) {
             self.pledge(now);
         }
     }
@@ -272,9 +261,9 @@ impl RaftGroup {
     fn should_outbid(&self, rival: usize, request: &RaftMessage) -> bool {
         let mine = self.fitness().obstacles;
         self.wide_area
-            && self.node.raft.state == StateRole::Candidate
+            && self.node.role() == StateRole::Candidate
             && request.term > self.term()
-            && LogEnd::of(request) < self.log_end()
+            && LogEnd::of(request) < self.node.log_end()
             && !mine.lacks_quorum
             && mine <= self.members[rival].fitness.obstacles
     }
@@ -293,7 +282,7 @@ impl RaftGroup {
         let turn = FAILURE_TIMEOUT + self.campaign_time();
         // A rival may have withdrawn for the obstacles that this one stood with, so it goes by those.
         let mut mine = self.fitness().obstacles;
-        if self.node.raft.state == StateRole::PreCandidate && !mine.lacks_quorum {
+        if self.node.role() == StateRole::PreCandidate && !mine.lacks_quorum {
             mine = mine.min(self.timer.stood_with);
         }
         let theirs = self.members[rival].fitness.obstacles.cmp(&mine);
@@ -301,7 +290,7 @@ impl RaftGroup {
         if now < self.timer.pledged_until && request.term > self.term() {
             return;
         }
-        let has_my_log = self.members[rival].log_end >= self.log_end();
+        let has_my_log = self.members[rival].log_end >= self.node.log_end();
         let would_support = theirs.is_le() && has_my_log;
         let fresh = PreVoteRound { term: request.term, first: now, last: now };
         let canvass = self.timer.pre_candidates.entry(rival).or_insert(fresh);
@@ -314,19 +303,19 @@ impl RaftGroup {
         canvass.last = now;
         let has_had_its_turn = now - canvass.first > turn;
         match theirs {
-            _ if has_had_its_turn || request.term <= self.term() => self.step(request),
+            _ if has_had_its_turn || request.term <= self.term() => self.node.step(request),
             // It will ask again, should nobody fitter be able to win.
             Ordering::Greater => {}
-            Ordering::Less if !has_my_log => self.step(request),
+            Ordering::Less if !has_my_log => self.node.step(request),
             Ordering::Less => {
-                self.step(request);
+                self.node.step(request);
                 self.withdraw();
                 self.timer.awaits_votes_until = now + self.campaign_time();
             }
-            Ordering::Equal if self.wide_area => self.step(request),
+            Ordering::Equal if self.wide_area => self.node.step(request),
             Ordering::Equal => {
                 self.give_way(now, rival, &request);
-                self.step(request);
+                self.node.step(request);
                 self.await_candidate(now);
             }
         }
@@ -343,7 +332,7 @@ impl RaftGroup {
         let is_fitter = |member: &MemberState| {
             let theirs = member.fitness.obstacles;
             // With a shorter log it would not have this replica's vote.
-            let is_level = |grant| LogEnd::of(grant) >= self.log_end();
+            let is_level = |grant| LogEnd::of(grant) >= self.node.log_end();
             matches!(&member.grant, Some((grant, ReplicaState::Registered)) if is_level(grant))
                 && now - member.heard_at <= FAILURE_TIMEOUT
                 && theirs < mine
@@ -352,7 +341,7 @@ impl RaftGroup {
         let fitter = self.members.iter().enumerate().filter(|(_, member)| is_fitter(member));
         let fittest = fitter.min_by_key(|(_, member)| member.fitness);
         let Some((to, _)) = fittest.filter(|_| mine > self.timer.stood_with) else { return false };
-        self.ask_to_campaign(to, self.committed.0);
+        self.node.send_timeout_now(to, self.committed.0);
         self.members.iter_mut().for_each(|member| member.grant = None);
         self.step_down(now);
         true
@@ -360,25 +349,20 @@ impl RaftGroup {
 
     /// Leaves the field to the others, for as long as one of them needs to be heard from.
     pub(super) fn step_down(&mut self, now: Instant) {
-        let term = self.term();
-        self.node.raft.become_follower(term, INVALID_ID);
+        self.node.become_follower();
         self.timer.abstains_until = now + 2 * self.round_trip + ABSTAIN_FOR;
     }
 
     pub(super) fn withdraw(&mut self) {
-        let raft = &mut self.node.raft;
-        if raft.state == StateRole::PreCandidate {
-            raft.become_follower(raft.term, INVALID_ID);
+        if self.node.role() == StateRole::PreCandidate {
+            self.node.become_follower();
         }
     }
 
     /// If it has just granted a pre-vote. The candidate is silent until its own vote is synced, and
     /// all who stood meanwhile would vote for themselves.
     fn await_candidate(&mut self, now: Instant) {
-        let is_grant = |answer: &RaftMessage| {
-            answer.msg_type == MessageType::MsgRequestPreVoteResponse && !answer.reject
-        };
-        if self.node.raft.msgs.last().is_some_and(is_grant) {
+        if self.node.just_granted_pre_vote() {
             self.timer.awaits_votes_until = now + self.campaign_time();
         }
     }
@@ -388,12 +372,12 @@ impl RaftGroup {
     /// one that the other cannot hear.
     fn give_way(&mut self, now: Instant, rival: usize, request: &RaftMessage) {
         let comes_first = rival < self.me || self.members[rival].round_trip.is_none();
-        if (LogEnd::of(request), comes_first) > (self.log_end(), false) {
+        if (LogEnd::of(request), comes_first) > (self.node.log_end(), false) {
             self.withdraw();
         }
         // The rival asks for votes only once it has synced its own, and may not need this one's.
-        let (raft, timer) = (&self.node.raft, &mut self.timer);
-        if raft.leader_id == INVALID_ID && request.term > raft.term.max(timer.yielded) {
+        let timer = &mut self.timer;
+        if self.node.leader().is_none() && request.term > self.node.term().max(timer.yielded) {
             timer.yielded = request.term;
             timer.awaits_votes_until = timer.awaits_votes_until.max(now + 2 * timer.sync_time);
         }

@@ -100,7 +100,7 @@ impl RaftGroup {
 
     /// Whether it lacks records that are known to be committed.
     pub(super) fn is_outrun(&self) -> bool {
-        self.node.raft.raft_log.last_index() < self.copied.0 && !Bug::IgnoreCopies.is_planted()
+        self.node.last_index() < self.copied.0 && !Bug::IgnoreCopies.is_planted()
     }
 
     /// One that is outrun can win an election only if all its group's disks are old copies. It would

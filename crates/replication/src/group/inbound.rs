@@ -58,13 +58,13 @@ impl RaftGroup {
             }
             MessageType::MsgRequestVoteResponse if for_this_boot && self.is_leader() => {
                 self.start_streaming(now, sender, &message);
-                self.step(message);
+                self.node.step(message);
             }
             MessageType::MsgRequestPreVoteResponse => {
                 self.members[sender].log_end = LogEnd::of(&message);
                 // Only to learn of a later term. The library would give up at a bare majority.
                 if message.term > self.term() {
-                    self.step(message);
+                    self.node.step(message);
                 }
             }
             MessageType::MsgAppendResponse
@@ -74,14 +74,14 @@ impl RaftGroup {
             }
             MessageType::MsgHeartbeat => {
                 // The leader may be going by what an earlier boot held.
-                if !for_this_boot || message.commit > self.node.raft.raft_log.last_index() {
+                if !for_this_boot || message.commit > self.node.last_index() {
                     message.commit = 0;
                 }
-                self.step(message);
+                self.node.step(message);
             }
             MessageType::MsgAppend if self.tape().is_backed_up() => {}
             MessageType::MsgAppend if self.wide_area => self.hold_at_gate(message),
-            _ => self.step(message),
+            _ => self.node.step(message),
         }
     }
 
@@ -113,14 +113,14 @@ impl RaftGroup {
                 return;
             }
             let append = self.gated.pop_front().expect("there is a front");
-            self.step(self.without_committed(append));
+            self.node.step(self.without_committed(append));
         }
     }
 
     /// The library would drop the whole of an append that starts among committed records, and the
     /// rest would take a round trip to come again.
     fn without_committed(&self, mut append: RaftMessage) -> RaftMessage {
-        let known = self.node.raft.raft_log.committed.saturating_sub(append.index) as usize;
+        let known = self.node.committed().saturating_sub(append.index) as usize;
         if (1..append.entries.len()).contains(&known) {
             let last = &append.entries[known - 1];
             (append.index, append.log_term) = (last.index, last.term);
@@ -168,7 +168,7 @@ impl RaftGroup {
         let known = member.boot.replace(raft.boot);
         if is_rival {
             (member.grant, member.log_end) = (None, LogEnd::default());
-            self.node.raft.msgs.retain(|message| message.to != raft_id(sender));
+            self.node.drop_messages_to(sender);
             self.gated.retain(|append| append.from != raft_id(sender));
         }
         if known != Some(raft.boot) {
@@ -178,7 +178,7 @@ impl RaftGroup {
     }
 
     fn count_vote(&mut self, now: Instant, voter: usize, grant: RaftMessage) {
-        let wanted = match self.node.raft.state {
+        let wanted = match self.node.role() {
             StateRole::PreCandidate => (MessageType::MsgRequestPreVoteResponse, self.term() + 1),
             StateRole::Candidate => (MessageType::MsgRequestVoteResponse, self.term()),
             StateRole::Follower | StateRole::Leader => return,
@@ -209,14 +209,14 @@ impl RaftGroup {
     /// The library is never shown a vote, since it would count to a bare majority.
     fn win(&mut self, now: Instant) {
         let grants: Vec<_> = self.members.iter_mut().map(|member| member.grant.take()).collect();
-        if self.node.raft.state == StateRole::PreCandidate {
+        if self.node.role() == StateRole::PreCandidate {
             return self.stand(now);
         }
-        self.node.raft.become_leader();
+        self.node.become_leader();
         for (voter, grant) in grants.iter().enumerate() {
             grant.iter().for_each(|(grant, _)| self.start_streaming(now, voter, grant));
         }
-        self.node.raft.bcast_append();
+        self.node.broadcast_append();
     }
 
     /// Turns away what no member sends, some of which would make the library panic.
@@ -224,7 +224,7 @@ impl RaftGroup {
         let addressed = (message.from, message.to) == (raft_id(sender), raft_id(self.me));
         let plausible = [message.term, message.index].iter().all(|number| *number < u64::MAX / 2);
         // The library says that a record it lacks is of term 0, and would find that they match.
-        let is_beyond = message.index > self.node.raft.raft_log.last_index();
+        let is_beyond = message.index > self.node.last_index();
         let shaped = match message.msg_type {
             MessageType::MsgAppend if is_beyond && message.log_term == 0 => false,
             MessageType::MsgAppend => (1..).zip(message.entries.iter()).all(|(offset, entry)| {

@@ -6,11 +6,10 @@ use meridian_model::{Index, Instant};
 use meridian_protocol::timing::FAILURE_TIMEOUT;
 use meridian_protocol::{Obstacles, ReplicaState};
 use raft::eraftpb::{Message as RaftMessage, MessageType};
-use raft::{Progress, ProgressState, SnapshotStatus};
 
 use super::leadership::LeaderTransfer;
 use super::quorum::AckedRange;
-use super::{IN_FLIGHT, MemberState, RaftGroup, raft_id, registrations};
+use super::{LogEnd, MemberState, RaftGroup, registrations};
 
 /// How long a snapshot is given, beyond a round trip, before another is sent.
 const RESEND: Duration = Duration::from_secs(1);
@@ -96,9 +95,8 @@ impl RaftGroup {
 
     /// Whether a leader with at most `undecided` records outstanding may propose another.
     pub fn has_room(&self, undecided: u64) -> bool {
-        let log = &self.node.raft.raft_log;
         // Its followers can commit without its own disk, as long as that is not too far behind.
-        let is_pipeline_full = log.last_index() - log.committed >= undecided;
+        let is_pipeline_full = self.node.last_index() - self.node.committed() >= undecided;
         self.is_leader()
             && !self.is_transferring()
             && !is_pipeline_full
@@ -108,7 +106,7 @@ impl RaftGroup {
     /// Only after [`RaftGroup::has_room`].
     pub fn propose(&mut self, data: Vec<u8>) -> Index {
         self.node.propose(Vec::new(), data).expect("a leader with room takes a proposal");
-        Index(self.node.raft.raft_log.last_index())
+        Index(self.node.last_index())
     }
 
     pub(super) fn tick_leader(&mut self, now: Instant) {
@@ -132,14 +130,10 @@ impl RaftGroup {
 
     pub(super) fn count_ack(&mut self, now: Instant, from: usize, index: Index) {
         self.become_leader(now);
-        if index.0 <= self.node.raft.raft_log.last_index() {
+        if index.0 <= self.node.last_index() {
             let MemberState { progress: led, replica_state, .. } = &mut self.members[from];
             led.acknowledge(led.acked.max(index), *replica_state);
-            let progress = self.progress(from);
-            progress.recent_active = true;
-            // An acknowledgement that is not passed on must still undo a late rejection, or the
-            // same records would be sent for ever.
-            progress.next_idx = progress.next_idx.max(index.0 + 1);
+            self.node.note_withheld_ack(from, index.0);
         }
     }
 
@@ -153,29 +147,19 @@ impl RaftGroup {
     /// A vote, for or against, says where the voter's log ends. If that is within this leader's, records
     /// can go to it at once. The library would spend a round trip or two on finding the place.
     pub(super) fn start_streaming(&mut self, now: Instant, voter: usize, vote: &RaftMessage) {
-        let log = &self.node.raft.raft_log;
-        let is_prefix = vote.log_term > 0 && log.match_term(vote.index, vote.log_term);
         let is_vote =
             (vote.msg_type, vote.term) == (MessageType::MsgRequestVoteResponse, self.term());
-        // The library is never told of more than is committed: see `pass_on_acks`.
-        let matched = vote.index.min(log.committed);
-        if is_vote && is_prefix && self.become_leader(now) {
-            let progress = self.progress(voter);
-            if progress.state == ProgressState::Probe && progress.matched == 0 {
-                progress.matched = matched;
-                progress.become_replicate();
-                progress.next_idx = vote.index + 1;
-                self.node.raft.send_append(raft_id(voter));
-            }
+        if is_vote && self.node.extends(LogEnd::of(vote)) && self.become_leader(now) {
+            self.node.stream_after(voter, vote.index);
         }
     }
 
     pub(super) fn forget_progress(&mut self, now: Instant, member: usize) {
         if self.become_leader(now) {
-            let last = self.node.raft.raft_log.last_index();
+            let last = self.node.last_index();
             self.members[member].progress =
                 FollowerProgress { met_after: Index(last), ..FollowerProgress::default() };
-            *self.progress(member) = Progress::new(last + 1, IN_FLIGHT);
+            self.node.reset_progress(member);
         }
     }
 
@@ -183,15 +167,13 @@ impl RaftGroup {
     /// majority since its last roll call. A quorum may be fewer, and may miss one: a new leader
     /// cannot have heard from anybody yet.
     pub(super) fn answer_roll_call(&mut self, now: Instant) {
-        let raft = &self.node.raft;
-        let is_due = raft.election_elapsed + 1 >= raft.election_timeout() && self.is_leader();
+        let is_due = self.node.is_quorum_check_due();
         let Some(lead) = self.lead.as_mut().filter(|_| is_due) else { return };
-        let heard = |at: usize| raft.prs().get(raft_id(at)).is_some_and(|it| it.recent_active);
-        if self.voter_set.includes_quorum(|at| at == self.me || heard(at)) {
+        if self.voter_set.includes_quorum(|at| at == self.me || self.node.is_active(at)) {
             lead.answer_by = lead.answer_by.max(now + FAILURE_TIMEOUT);
         }
         if now < lead.answer_by {
-            (0..self.members.len()).for_each(|member| self.progress(member).recent_active = true);
+            self.node.mark_all_active();
         }
     }
 
@@ -217,25 +199,15 @@ impl RaftGroup {
     /// The library would commit whatever a bare majority has acknowledged, so it is told of each
     /// acknowledgement only as far as a true quorum has come.
     fn pass_on_acks(&mut self) {
-        let (log, replica_state) = (&self.node.raft.raft_log, self.replica_state());
+        let replica_state = self.replica_state();
         let me = &mut self.members[self.me];
         (me.replica_state, me.boot) = (replica_state, Some(self.boot));
-        me.progress.acknowledge(Index(log.persisted), replica_state);
+        me.progress.acknowledge(Index(self.node.persisted()), replica_state);
         let safe = self.voter_set.held(|member| self.members[member].progress.claim());
-        let (safe, term) = (safe.max(Index(log.committed)), self.term());
-        self.node.raft.raft_log.maybe_commit(safe.0, term);
-        for at in (0..self.members.len()).filter(|at| *at != self.me).collect::<Vec<_>>() {
-            let index = self.members[at].progress.acked.min(safe);
-            if index.0 > self.progress(at).matched {
-                self.step(RaftMessage {
-                    msg_type: MessageType::MsgAppendResponse,
-                    from: raft_id(at),
-                    to: raft_id(self.me),
-                    term,
-                    index: index.0,
-                    ..RaftMessage::default()
-                });
-            }
+        let safe = safe.max(Index(self.node.committed()));
+        self.node.commit(safe.0);
+        for (at, member) in self.members.iter().enumerate().filter(|(at, _)| *at != self.me) {
+            self.node.forge_ack(at, member.progress.acked.min(safe).0);
         }
     }
 
@@ -262,10 +234,9 @@ impl RaftGroup {
     /// is level and there are none, it is given an empty one. Its registration will not do if that
     /// was logged before a late message from an earlier boot made this leader meet it again.
     fn renew_for(&mut self, at: usize) {
-        let (log, led) = (&self.node.raft.raft_log, &self.members[at].progress);
-        let claim = led.claim();
-        let is_mute = claim.after == claim.through && claim.through.0 == log.last_index();
-        if is_mute && log.committed < log.last_index() && !self.is_transferring() {
+        let claim = self.members[at].progress.claim();
+        let is_mute = claim.after == claim.through && claim.through.0 == self.node.last_index();
+        if is_mute && self.node.committed() < self.node.last_index() && !self.is_transferring() {
             let _ = self.node.propose(Vec::new(), Vec::new());
         }
     }
@@ -278,17 +249,18 @@ impl RaftGroup {
             SnapshotState::JustSent => *snapshot = SnapshotState::Since(now),
             SnapshotState::Since(sent) if now - sent >= timeout => {
                 *snapshot = SnapshotState::No;
-                self.node.report_snapshot(raft_id(at), SnapshotStatus::Finish);
+                self.node.finish_snapshot(at);
             }
             SnapshotState::No | SnapshotState::Since(_) => {}
         }
     }
 
     fn is_stalled(&mut self, now: Instant) -> bool {
-        let log = &self.node.raft.raft_log;
         let lead = self.lead.as_mut().expect("only a leader stalls");
-        if log.committed != lead.waiting.0 || log.committed == log.last_index() {
-            lead.waiting = (log.committed, now);
+        if self.node.committed() != lead.waiting.0
+            || self.node.committed() == self.node.last_index()
+        {
+            lead.waiting = (self.node.committed(), now);
         }
         let waited = now - lead.waiting.1;
         waited >= STALL && waited >= STALL + self.commit_time() && self.members.len() > 1
@@ -304,9 +276,5 @@ impl RaftGroup {
         let has_obstacles = self.fitness().obstacles != Obstacles::default();
         let round_trips = STALL_ROUND_TRIPS - u32::from(has_obstacles && !needs_all);
         STALL_SYNCS * self.timer.sync_time() + round_trips * round_trip
-    }
-
-    fn progress(&mut self, member: usize) -> &mut Progress {
-        self.node.raft.mut_prs().get_mut(raft_id(member)).expect("the members never change")
     }
 }

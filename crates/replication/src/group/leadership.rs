@@ -8,10 +8,9 @@ use std::time::Duration;
 use meridian_model::{Instant, Peer};
 use meridian_protocol::timing::FAILURE_TIMEOUT;
 use meridian_protocol::{Advantage, Fitness, Obstacles, ReplicaState};
-use raft::eraftpb::{Message as RaftMessage, MessageType};
 
 use super::leader::NEARLY_CAUGHT_UP;
-use super::{MemberState, RaftGroup, raft_id};
+use super::{MemberState, RaftGroup};
 use crate::LinkMonitor;
 
 /// Another replica must look better for this long, beyond the time that its news takes to come. Any
@@ -80,7 +79,8 @@ impl RaftGroup {
         let detour = DETOUR + 2 * self.round_trip;
         let to_audience: Duration =
             audience.iter().map(|it| it.unwrap_or(detour).min(detour)).sum();
-        let would_vote = |it: &MemberState| it.round_trip.is_some() && it.log_end <= self.log_end();
+        let would_vote =
+            |it: &MemberState| it.round_trip.is_some() && it.log_end <= self.node.log_end();
         let could_win = self.voter_set.includes_quorum(|at| would_vote(&self.members[at]));
         let lacks_quorum = !could_win || !self.may_lead();
         let fitness = &mut self.members[self.me].fitness;
@@ -108,9 +108,8 @@ impl RaftGroup {
     pub(super) fn check_own_fitness(&mut self, now: Instant) {
         let is_disk_late = self.unsynced.front().is_some_and(|round| round.ticks > 0);
         self.stall_detector.on_tick(now, self.timer.due(), is_disk_late);
-        let log = &self.node.raft.raft_log;
-        if log.persisted >= self.trailing.0 {
-            self.trailing = (log.committed, now);
+        if self.node.persisted() >= self.trailing.0 {
+            self.trailing = (self.node.committed(), now);
         }
         let fitness = &mut self.members[self.me].fitness;
         fitness.stall_rate = self.stall_detector.stall_rate();
@@ -122,7 +121,7 @@ impl RaftGroup {
         let Some(transfer) = self.lead.as_ref().map(|lead| lead.transfer) else { return };
         match (transfer, self.fitter_member(now)) {
             (LeaderTransfer::Begun { to, invites_until, .. }, _) if now < invites_until => {
-                self.invite(to)
+                self.node.send_timeout_now(to, self.node.last_index())
             }
             (LeaderTransfer::Begun { waits_until, .. }, _) if now < waits_until => {}
             (LeaderTransfer::Begun { .. }, _) | (_, None) => {
@@ -158,7 +157,7 @@ impl RaftGroup {
     /// else can take, so a fitter replica is asked to stand without them.
     pub(super) fn name_successor(&mut self, now: Instant) {
         if let Some((Advantage::FewerObstacles, to)) = self.fitter_member(now) {
-            self.ask_to_campaign(to, self.committed.0);
+            self.node.send_timeout_now(to, self.committed.0);
         }
     }
 
@@ -168,7 +167,7 @@ impl RaftGroup {
     pub(super) fn answer_invitation(&mut self, now: Instant) {
         let is_due =
             |(at, _): &mut (Instant, _)| self.gated.is_empty() || now - *at >= FAILURE_TIMEOUT / 2;
-        let last = self.node.raft.raft_log.last_index();
+        let last = self.node.last_index();
         if let Some((_, invitation)) = self.invitation.take_if(is_due)
             && invitation.index <= last
         {
@@ -176,7 +175,7 @@ impl RaftGroup {
             if invitation.term >= self.term() {
                 self.withdraw();
             }
-            self.step(invitation);
+            self.node.step(invitation);
         }
     }
 
@@ -225,25 +224,7 @@ impl RaftGroup {
         let waits_until =
             invites_until + FAILURE_TIMEOUT / 2 + round_trip * 3 / 2 + 2 * self.timer.sync_time();
         self.set_transfer(LeaderTransfer::Begun { to, invites_until, waits_until });
-        self.invite(to);
-    }
-
-    /// The library would first wait to hear that the successor is level. Leaving that to the
-    /// successor saves a round trip, in which nothing could be proposed.
-    fn invite(&mut self, to: usize) {
-        self.ask_to_campaign(to, self.node.raft.raft_log.last_index());
-    }
-
-    pub(super) fn ask_to_campaign(&mut self, to: usize, once_it_has: u64) {
-        let invitation = RaftMessage {
-            msg_type: MessageType::MsgTimeoutNow,
-            from: raft_id(self.me),
-            to: raft_id(to),
-            term: self.term(),
-            index: once_it_has,
-            ..RaftMessage::default()
-        };
-        self.node.raft.msgs.push(invitation);
+        self.node.send_timeout_now(to, self.node.last_index());
     }
 
     fn set_transfer(&mut self, transfer: LeaderTransfer) {

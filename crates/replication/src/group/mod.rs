@@ -13,6 +13,7 @@ mod fork_check;
 mod inbound;
 mod leader;
 mod leadership;
+mod node;
 mod quorum;
 mod registrations;
 mod restored;
@@ -33,12 +34,13 @@ use meridian_protocol::{
     SyncNotice,
 };
 use protobuf::Message as _;
+use raft::StateRole;
 use raft::eraftpb::{Message as RaftMessage, MessageType};
-use raft::{RawNode, StateRole};
 
 use self::election::{ElectionTimer, LogEnd};
 use self::fork_check::ForkComparison;
 pub use self::leadership::FitnessInputs;
+use self::node::{RaftNode, raft_id};
 pub use self::quorum::VoterSet;
 use self::registrations::Registrations;
 use self::stall_detector::StallDetector;
@@ -99,7 +101,7 @@ struct UnsyncedReady {
 
 pub struct RaftGroup {
     config: RaftGroupConfig,
-    node: RawNode<RaftStorage>,
+    node: RaftNode,
     members: Vec<MemberState>,
     voter_set: VoterSet,
     me: usize,
@@ -161,7 +163,7 @@ impl RaftGroup {
             skip_bcast_commit: true,
             ..ElectionTimer::config()
         };
-        let quiet = slog::Logger::root(slog::Discard, slog::o!());
+
         let unheard = |peer| MemberState {
             peer,
             boot: None,
@@ -176,7 +178,7 @@ impl RaftGroup {
         };
         Self {
             config,
-            node: RawNode::new(&settings, store, &quiet).expect("the configuration is fixed"),
+            node: RaftNode::new(&settings, store),
             replica_state: match (ballot.joined, members.len()) {
                 (false, _) => ReplicaState::Empty,
                 (true, 1) => ReplicaState::Registered,
@@ -246,16 +248,16 @@ impl RaftGroup {
     /// was known to be good, it has then decided one that is newer than its boot.
     pub fn is_current(&self) -> bool {
         self.replica_state() == ReplicaState::Registered
-            && self.leader_index().is_some()
+            && self.node.leader().is_some()
             && self.tape().term(self.committed) == self.term()
     }
 
     pub fn term(&self) -> u64 {
-        self.node.raft.term
+        self.node.term()
     }
 
     pub fn leader(&self) -> Option<Peer> {
-        self.leader_index().map(|member| self.members[member].peer)
+        self.node.leader().map(|member| self.members[member].peer)
     }
 
     pub fn bytes(&self) -> u64 {
@@ -378,10 +380,7 @@ impl RaftGroup {
             });
             let messages = self.address(held);
             let ready_number = ready.number();
-            self.node.advance_append_async(ready);
-            // Roles read the tape, so nothing waits to be applied. The library's own way of
-            // saying so panics on a snapshot that is not yet synced.
-            self.node.raft.raft_log.applied = self.node.raft.raft_log.committed;
+            self.node.advance(ready);
             self.unsynced.push_back(UnsyncedReady {
                 sync: self.last_sync,
                 ready: ready_number,
@@ -436,7 +435,7 @@ impl RaftGroup {
             if matches!(message.msg_type, MsgRequestVoteResponse | MsgRequestPreVoteResponse)
                 && self.replica_state != ReplicaState::Empty
             {
-                LogEnd { term: message.log_term, index: message.index } = self.log_end();
+                LogEnd { term: message.log_term, index: message.index } = self.node.log_end();
             }
             if message.msg_type == MessageType::MsgSnapshot {
                 self.members[to].progress.sent_snapshot();
@@ -501,20 +500,6 @@ impl RaftGroup {
     }
 
     fn is_leader(&self) -> bool {
-        self.node.raft.state == StateRole::Leader
+        self.node.role() == StateRole::Leader
     }
-
-    fn leader_index(&self) -> Option<usize> {
-        (self.node.raft.leader_id as usize).checked_sub(1)
-    }
-
-    /// The library refuses only what it has no use for, such as a stale response.
-    fn step(&mut self, message: RaftMessage) {
-        let _ = self.node.step(message);
-    }
-}
-
-/// The library keeps 0 to mean nobody.
-fn raft_id(member: usize) -> u64 {
-    member as u64 + 1
 }

@@ -37,7 +37,7 @@ impl RaftGroup {
         let claim = |at: usize| AckedRange::registered(said(at).map_or(Index::ZERO, |it| it.index));
         let held = self.voter_set.held(claim).max(told.unwrap_or_default());
         let held = held.min(self.tape().head());
-        self.node.raft.raft_log.maybe_commit(held.0, term)
+        self.node.commit(held.0)
     }
 
     pub(super) fn announce_sync_notice(&mut self, effects: &mut Vec<Effect>) {

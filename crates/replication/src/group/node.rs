@@ -1,0 +1,242 @@
+//! The only code that can reach inside `raft-rs`.
+//!
+//! The library counts a bare majority, trusts every disk, and draws its own random timeouts. The
+//! group needs other rules, for which there are no hooks. Each method here that goes past the
+//! [`RawNode`] interface says why. Recheck them all when the library is upgraded.
+
+use raft::eraftpb::{Message as RaftMessage, MessageType};
+use raft::{
+    CAMPAIGN_ELECTION, INVALID_ID, Progress, ProgressState, RawNode, Ready, SnapshotStatus,
+    StateRole,
+};
+
+use super::IN_FLIGHT;
+use super::election::LogEnd;
+use super::storage::RaftStorage;
+
+/// The library's id for a member. It reserves 0 for "nobody".
+pub(super) fn raft_id(member: usize) -> u64 {
+    member as u64 + 1
+}
+
+pub(super) struct RaftNode(RawNode<RaftStorage>);
+
+/// The library's ordinary interface.
+impl RaftNode {
+    pub(super) fn new(config: &raft::Config, storage: RaftStorage) -> Self {
+        let quiet = slog::Logger::root(slog::Discard, slog::o!());
+        Self(RawNode::new(config, storage, &quiet).expect("the configuration is fixed"))
+    }
+
+    pub(super) fn store(&self) -> &RaftStorage {
+        self.0.store()
+    }
+
+    pub(super) fn mut_store(&mut self) -> &mut RaftStorage {
+        self.0.mut_store()
+    }
+
+    /// Errors are dropped: the library refuses only useless messages, such as stale responses.
+    pub(super) fn step(&mut self, message: RaftMessage) {
+        let _ = self.0.step(message);
+    }
+
+    pub(super) fn campaign(&mut self) {
+        let _ = self.0.campaign();
+    }
+
+    pub(super) fn propose(&mut self, context: Vec<u8>, data: Vec<u8>) -> raft::Result<()> {
+        self.0.propose(context, data)
+    }
+
+    pub(super) fn has_ready(&self) -> bool {
+        self.0.has_ready()
+    }
+
+    pub(super) fn ready(&mut self) -> Ready {
+        self.0.ready()
+    }
+
+    pub(super) fn on_persist_ready(&mut self, number: u64) {
+        self.0.on_persist_ready(number);
+    }
+
+    pub(super) fn finish_snapshot(&mut self, member: usize) {
+        self.0.report_snapshot(raft_id(member), SnapshotStatus::Finish);
+    }
+}
+
+/// Reads. `Ready` and `Status` show only some of these, and the group needs them between steps.
+impl RaftNode {
+    pub(super) fn term(&self) -> u64 {
+        self.0.raft.term
+    }
+
+    pub(super) fn role(&self) -> StateRole {
+        self.0.raft.state
+    }
+
+    pub(super) fn leader(&self) -> Option<usize> {
+        (self.0.raft.leader_id as usize).checked_sub(1)
+    }
+
+    pub(super) fn voted_for(&self) -> Option<usize> {
+        (self.0.raft.vote as usize).checked_sub(1)
+    }
+
+    /// Ticks since the election timer was last reset.
+    pub(super) fn election_elapsed(&self) -> usize {
+        self.0.raft.election_elapsed
+    }
+
+    pub(super) fn last_index(&self) -> u64 {
+        self.0.raft.raft_log.last_index()
+    }
+
+    pub(super) fn log_end(&self) -> LogEnd {
+        LogEnd { term: self.0.raft.raft_log.last_term(), index: self.last_index() }
+    }
+
+    pub(super) fn committed(&self) -> u64 {
+        self.0.raft.raft_log.committed
+    }
+
+    pub(super) fn persisted(&self) -> u64 {
+        self.0.raft.raft_log.persisted
+    }
+
+    /// Whether a log that ends at `end` is a non-empty prefix of this replica's.
+    pub(super) fn extends(&self, end: LogEnd) -> bool {
+        end.term > 0 && self.0.raft.raft_log.match_term(end.index, end.term)
+    }
+
+    /// `step` does not say how it answered, so this looks at the last outgoing message.
+    pub(super) fn just_granted_pre_vote(&self) -> bool {
+        let last = self.0.raft.msgs.last();
+        last.is_some_and(|it| it.msg_type == MessageType::MsgRequestPreVoteResponse && !it.reject)
+    }
+
+    /// Whether the next tick runs CheckQuorum, which deposes a leader that hears no majority.
+    pub(super) fn is_quorum_check_due(&self) -> bool {
+        self.role() == StateRole::Leader
+            && self.election_elapsed() + 1 >= self.0.raft.election_timeout()
+    }
+
+    /// Whether a member has been heard from since the last CheckQuorum.
+    pub(super) fn is_active(&self, member: usize) -> bool {
+        self.0.raft.prs().get(raft_id(member)).is_some_and(|it| it.recent_active)
+    }
+}
+
+/// Overrides of the library's elections.
+impl RaftNode {
+    /// The library would draw its own timeout, from a source that the simulator cannot seed.
+    pub(super) fn tick(&mut self, election_timeout: usize) {
+        self.0.raft.set_randomized_election_timeout(election_timeout);
+        self.0.tick();
+    }
+
+    /// `RawNode::campaign` always starts with a pre-vote, and then takes the very next term.
+    pub(super) fn request_votes(&mut self, skipped_terms: u64) {
+        self.0.raft.term += skipped_terms;
+        self.0.raft.campaign(CAMPAIGN_ELECTION);
+    }
+
+    /// Shown the votes, the library would declare a win at a bare majority, so the group counts
+    /// them. Follow this with [`Self::broadcast_append`].
+    pub(super) fn become_leader(&mut self) {
+        self.0.raft.become_leader();
+    }
+
+    /// The library does this by itself only after a win that it has counted.
+    pub(super) fn broadcast_append(&mut self) {
+        self.0.raft.bcast_append();
+    }
+
+    /// The interface has no way to stop leading or campaigning without naming a successor.
+    pub(super) fn become_follower(&mut self) {
+        self.0.raft.become_follower(self.term(), INVALID_ID);
+    }
+
+    /// Asks `to` to campaign once it has the record at `index`. `transfer_leader` would first wait
+    /// a round trip to hear that, with proposals blocked, and only a leader may call it.
+    pub(super) fn send_timeout_now(&mut self, to: usize, index: u64) {
+        let (from, to, term) = (self.0.raft.id, raft_id(to), self.term());
+        let msg_type = MessageType::MsgTimeoutNow;
+        self.0.raft.msgs.push(RaftMessage {
+            msg_type,
+            from,
+            to,
+            term,
+            index,
+            ..Default::default()
+        });
+    }
+
+    /// Lets the next CheckQuorum pass. It wants a bare majority, and four of nine can be a quorum.
+    pub(super) fn mark_all_active(&mut self) {
+        self.0.raft.mut_prs().iter_mut().for_each(|(_, progress)| progress.recent_active = true);
+    }
+}
+
+/// Overrides of the library's replication.
+impl RaftNode {
+    /// Also marks all that is committed as applied, since roles read the tape for themselves.
+    /// `advance_apply` would panic on a snapshot that is not yet synced.
+    pub(super) fn advance(&mut self, ready: Ready) {
+        self.0.advance_append_async(ready);
+        self.0.raft.raft_log.applied = self.committed();
+    }
+
+    /// Commits through `index` if that record is of the current term, and returns whether the commit
+    /// index moved. The library commits only by its own count of acks, or when the leader says so.
+    pub(super) fn commit(&mut self, index: u64) -> bool {
+        let term = self.term();
+        self.0.raft.raft_log.maybe_commit(index, term)
+    }
+
+    /// For a real ack, which the library is not shown because it would commit at a bare majority.
+    /// The ack must still undo a late rejection, or the same records would be sent for ever.
+    pub(super) fn note_withheld_ack(&mut self, member: usize, index: u64) {
+        let progress = self.progress(member);
+        progress.recent_active = true;
+        progress.next_idx = progress.next_idx.max(index + 1);
+    }
+
+    /// Opens the member's send window, as only an ack can. `index` must be one that a true quorum
+    /// holds, so that whatever the library commits on seeing it is safe.
+    pub(super) fn forge_ack(&mut self, member: usize, index: u64) {
+        if index > self.progress(member).matched {
+            let (from, to, term) = (raft_id(member), self.0.raft.id, self.term());
+            let msg_type = MessageType::MsgAppendResponse;
+            self.step(RaftMessage { msg_type, from, to, term, index, ..Default::default() });
+        }
+    }
+
+    /// Streams to a member that is known to match through `index`, unless it has acked already. The
+    /// library would spend a round trip or two probing for that point.
+    pub(super) fn stream_after(&mut self, member: usize, index: u64) {
+        let matched = index.min(self.committed());
+        let progress = self.progress(member);
+        if progress.state == ProgressState::Probe && progress.matched == 0 {
+            progress.matched = matched;
+            progress.become_replicate();
+            progress.next_idx = index + 1;
+            self.0.raft.send_append(raft_id(member));
+        }
+    }
+
+    /// The library never lowers a member's match index, but a restarted one may have lost records.
+    pub(super) fn reset_progress(&mut self, member: usize) {
+        *self.progress(member) = Progress::new(self.last_index() + 1, IN_FLIGHT);
+    }
+
+    /// The library knows nothing of boots, and would send the new one what was meant for the old.
+    pub(super) fn drop_messages_to(&mut self, member: usize) {
+        self.0.raft.msgs.retain(|message| message.to != raft_id(member));
+    }
+
+    fn progress(&mut self, member: usize) -> &mut Progress {
+        self.0.raft.mut_prs().get_mut(raft_id(member)).expect("the members never change")
+    }
+}
