@@ -18,6 +18,8 @@ instructions that wait for memory, each about 0.7% of the thread. No function of
 - **What a read found travels packed** (`model/cells.rs`). The store, the gateway and the client each used to build
   every cell, and encode it again.
 - **The gateway's calls stay where they lie** (`gateway/rack.rs`), and are swept only when one may be due.
+  That hand-made map has since been given back: the gateway gained 2% from all these changes together, and a `BTreeMap`
+  of boxed calls moves as little, for one allocation a call. The exchange was not timed by itself.
 
 | cores, before and after, in three pairs | | | |
 |---|---|---|---|

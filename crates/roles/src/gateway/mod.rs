@@ -14,7 +14,6 @@ mod pre_read;
 mod queries;
 mod reading;
 mod routes;
-mod slab_map;
 mod slots;
 mod steps;
 mod submitter;
@@ -22,7 +21,7 @@ mod turns;
 mod view;
 mod watchdog;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -43,7 +42,6 @@ use self::admission::{Admission, HeavyCost};
 use self::disk_pressure::DiskPressureView;
 use self::fair_queue::FlowId;
 use self::queries::QueryRouter;
-use self::slab_map::SlabMap;
 pub use self::slots::SLOTS_BYTES;
 use self::submitter::{Logged, Submitter};
 use self::turns::{TurnClient, TurnState, TurnWait};
@@ -151,7 +149,8 @@ pub struct Gateway {
     queries: QueryRouter,
     turns: TurnClient,
     watchdog: Watchdog,
-    tasks: SlabMap<TaskId, Task>,
+    /// Boxed, because a task is large and leaves the map for each of its steps.
+    tasks: BTreeMap<TaskId, Box<Task>>,
     /// No task is due sooner, so until then a sweep need not look at them.
     first_deadline: Instant,
     task_bytes: usize,
@@ -187,7 +186,7 @@ impl Gateway {
             queries: QueryRouter::new(&cluster, region, number, first_correlation_id),
             turns: TurnClient::default(),
             watchdog: Watchdog::new(&cluster),
-            tasks: SlabMap::new(),
+            tasks: BTreeMap::new(),
             first_deadline: Instant::NEVER,
             task_bytes: 0,
             most_task_bytes: TASK_BYTES,
@@ -255,7 +254,7 @@ impl Gateway {
             turn_state: TurnState::NotRequested,
         };
         self.task_bytes += task.bytes;
-        self.drive(now, task, |gateway, task| gateway.start(now, task));
+        self.drive(now, Box::new(task), |gateway, task| gateway.start(now, task));
     }
 
     pub fn finished(&mut self) -> impl Iterator<Item = (CallId, Result<CallResponse, Error>)> + '_ {
@@ -264,7 +263,7 @@ impl Gateway {
 
     /// Ends each read that has a costly query, and whose caller `has_gone`.
     pub fn drop_unwanted(&mut self, now: Instant, has_gone: impl Fn(CallId) -> bool) {
-        let tasks = self.queries.costly_tasks().filter_map(|id| self.tasks.get(id));
+        let tasks = self.queries.costly_tasks().filter_map(|id| self.tasks.get(&id));
         let reads = tasks.filter(|task| !matches!(task.call, Call::Transact { .. }));
         for id in Vec::from_iter(reads.filter(|task| has_gone(task.caller)).map(|task| task.id)) {
             self.resume(now, id, |_, _| Err(unavailable("the caller has gone")));
@@ -304,7 +303,7 @@ impl Gateway {
     fn drive(
         &mut self,
         now: Instant,
-        mut task: Task,
+        mut task: Box<Task>,
         step: impl FnOnce(&mut Self, &mut Task) -> TaskResult,
     ) {
         if matches!(task.stage, TaskStage::Waiting(_)) {
@@ -334,7 +333,7 @@ impl Gateway {
             _ => None,
         };
         self.timings.extend(hop.map(|hop| Effect::HopTime(hop, now - task.proceeded)));
-        let Task { caller, mut bookmark, .. } = task;
+        let Task { caller, mut bookmark, .. } = *task;
         self.view.settle(&mut bookmark);
         self.finished.push((caller, ending.map(|reply| CallResponse { reply, bookmark })));
     }
@@ -345,7 +344,7 @@ impl Gateway {
         id: TaskId,
         step: impl FnOnce(&mut Self, &mut Task) -> TaskResult,
     ) {
-        if let Some(task) = self.tasks.remove(id) {
+        if let Some(task) = self.tasks.remove(&id) {
             self.drive(now, task, step);
         }
     }
@@ -462,7 +461,7 @@ impl Gateway {
     fn enter(&mut self, now: Instant, epoch: Epoch) {
         if self.view.enter(epoch) {
             self.submitter.drop_unsent();
-            for id in self.tasks.keys().collect::<Vec<_>>() {
+            for id in self.tasks.keys().copied().collect::<Vec<_>>() {
                 self.resume(now, id, |gateway, task| gateway.time_out(now, task));
             }
         }
@@ -524,7 +523,7 @@ impl Gateway {
             for id in overdue.map(|task| task.id).collect::<Vec<_>>() {
                 self.resume(now, id, |gateway, task| gateway.time_out(now, task));
             }
-            let deadlines = self.tasks.values().map(Task::due);
+            let deadlines = self.tasks.values().map(|task| task.due());
             self.first_deadline = deadlines.min().unwrap_or(Instant::NEVER);
         }
         self.sweep_pauses(now);

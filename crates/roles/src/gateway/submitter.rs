@@ -21,7 +21,6 @@ use meridian_protocol::{
 };
 
 use super::routes::LeaderRoutes;
-use super::slab_map::SlabMap;
 use super::view::{RegionState, refusal};
 use super::{TaskId, overloaded};
 
@@ -108,7 +107,7 @@ pub(super) struct Submitter {
     /// The client name for requests that came without an id.
     alias: Key,
     next_correlation_id: CorrelationId,
-    pending: SlabMap<CorrelationId, PendingSubmit>,
+    pending: BTreeMap<CorrelationId, PendingSubmit>,
     /// Nothing is due to be resent sooner.
     first_resend: Instant,
     outbox: SubmitOutbox,
@@ -133,7 +132,7 @@ impl Submitter {
             gateway,
             alias: format!("{}{:x}", RequestId::GATEWAY_PREFIX, first.0).into(),
             next_correlation_id: first,
-            pending: SlabMap::new(),
+            pending: BTreeMap::new(),
             first_resend: Instant::NEVER,
             outbox: SubmitOutbox::default(),
             routes: LeaderRoutes::new(cluster),
@@ -158,7 +157,7 @@ impl Submitter {
 
     /// For the next payload, if its client gave no id.
     pub(super) fn idempotency_key(&self) -> IdempotencyKey {
-        let oldest = self.pending.keys().next().unwrap_or(self.next_correlation_id);
+        let oldest = self.pending.keys().next().unwrap_or(&self.next_correlation_id);
         let id = RequestId { client: self.alias.clone(), sequence: self.next_correlation_id.0 };
         IdempotencyKey::new(id, oldest.0)
     }
@@ -193,12 +192,12 @@ impl Submitter {
     }
 
     pub(super) fn cancel(&mut self, correlation_id: CorrelationId) {
-        self.pending.remove(correlation_id);
+        self.pending.remove(&correlation_id);
     }
 
     /// What to tell a caller whose time has run out.
     pub(super) fn overdue(&self, correlation_id: CorrelationId, health: RegionHealth) -> Error {
-        self.pending.get(correlation_id).expect("its task is logging").giving_up(refusal(health))
+        self.pending.get(&correlation_id).expect("its task is logging").giving_up(refusal(health))
     }
 
     /// A leader's answer to one copy, or a certifier's verdict on one. Every certifier sends it.
@@ -208,7 +207,7 @@ impl Submitter {
         correlation_id: CorrelationId,
         result: Result<Logged, DenialReason>,
     ) -> Option<(TaskId, SubmitResult)> {
-        let sending = self.pending.get_mut(correlation_id)?;
+        let sending = self.pending.get_mut(&correlation_id)?;
         let wait = match result {
             Ok(logged) => return Some((sending.task, Ok(logged))),
             Err(DenialReason::OverBudget(budget)) => {
@@ -262,13 +261,13 @@ impl Submitter {
     pub(super) fn on_probe(&mut self, now: Instant, way: (Peer, Option<Lane>), sent: Instant) {
         if self.routes.on_probe(now, way, sent) {
             self.first_resend = now;
-            self.pending.for_each_mut(|_, sending| {
+            for sending in self.pending.values_mut() {
                 if sending.leader.map(|it| replica(self.region, sending.stripe(), it))
                     == Some(way.0)
                 {
                     (sending.resend_at, sending.unanswered) = (now, 0);
                 }
-            });
+            }
         }
     }
 
@@ -284,7 +283,7 @@ impl Submitter {
             return endings;
         }
         self.first_resend = Instant::NEVER;
-        self.pending.for_each_mut(|correlation_id, sending| {
+        for (&correlation_id, sending) in &mut self.pending {
             let is_regional = matches!(sending.payload, Payload::Write(_, Ack::Regional, _));
             if view.health() == RegionHealth::CutOff && !is_regional {
                 endings.push((sending.task, Err(sending.giving_up(refusal(RegionHealth::CutOff)))));
@@ -292,7 +291,7 @@ impl Submitter {
                 self.outbox.send(now, self.region, correlation_id, sending, view);
             }
             self.first_resend = self.first_resend.min(sending.resend_at);
-        });
+        }
         endings
     }
 

@@ -204,7 +204,8 @@ impl Gateway {
     pub(super) fn sweep_pauses(&mut self, now: Instant) {
         let turn_coordinator = self.view.leader(None);
         let is_over = |id: &TaskId| {
-            let Some(Task { stage: TaskStage::Paused(pause), deadline, .. }) = self.tasks.get(*id)
+            let Some(Task { stage: TaskStage::Paused(pause), deadline, .. }) =
+                self.tasks.get(id).map(Box::as_ref)
             else {
                 return false;
             };
