@@ -182,7 +182,7 @@ impl Merger {
     }
 
     fn apply(&mut self, now: Instant) {
-        let folds = self.group.decided();
+        let folds = self.group.committed();
         if let Some(state) = folds.restore(&mut self.applied) {
             self.last = (records::read(state), now);
         }
@@ -197,7 +197,7 @@ impl Merger {
     /// The last fold on the tape, decided or not. A new leader goes on from there without waiting,
     /// since its own folds cannot commit unless that one does.
     fn last_taken(&self) -> Fold {
-        let undecided = (self.applied.next().0..=self.group.taken().0).rev();
+        let undecided = (self.applied.next().0..=self.group.last_index().0).rev();
         let mut folds = undecided.filter_map(|index| self.group.peek_uncommitted(Index(index)));
         let last = folds.find(|(_, fold)| !fold.is_empty());
         last.map_or_else(|| self.last.0.clone(), |(_, fold)| records::read(&fold))

@@ -235,7 +235,7 @@ impl Sequencer {
     }
 
     fn apply(&mut self) {
-        let blocks = self.group.decided();
+        let blocks = self.group.committed();
         if let Some(state) = blocks.restore(&mut self.applied) {
             self.sum = records::read(state);
         }

@@ -98,7 +98,7 @@ impl SequencerHarness {
             }
         }
         self.sequencer.tick(self.now, &mut self.disk, &mut Vec::new());
-        let (blocks, mut budgets) = (self.sequencer.group.decided(), Vec::new());
+        let (blocks, mut budgets) = (self.sequencer.group.committed(), Vec::new());
         for block in blocks.between(std::mem::replace(&mut self.read, blocks.head()), blocks.head())
         {
             let proposals = records::read::<Block>(&block).proposals;

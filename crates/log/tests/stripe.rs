@@ -199,12 +199,13 @@ fn the_first_write_is_batched_at_once_and_the_rest_after_each_beat_or_if_sparse_
         let mut leader = StripeHarness::elected();
         let start = leader.now.next_beat(Duration::from_secs(1));
         let is_batched = |millis: &u64| {
-            let (taken, now) = (leader.log.group.taken(), start + Duration::from_millis(*millis));
+            let (taken, now) =
+                (leader.log.group.last_index(), start + Duration::from_millis(*millis));
             if millis.is_multiple_of(every_ms) {
                 leader.write(ack, 10);
             }
             leader.log.tick(now, &mut leader.disk, &mut Vec::new());
-            leader.log.group.taken() > taken
+            leader.log.group.last_index() > taken
         };
         Vec::from_iter((8..30).filter(is_batched))
     };
@@ -289,7 +290,7 @@ fn a_dedup_snapshot_is_brought_up_to_date_a_little_at_a_time() {
         leader.write(Ack::Regional, 1_000);
         leader.commit();
     }
-    let (batches, through) = (leader.log.group.decided(), leader.log.length().batches);
+    let (batches, through) = (leader.log.group.committed(), leader.log.length().batches);
     let mut draft = dedup_snapshot::DedupSnapshotBuilder::open(&[], through).unwrap();
     let steps = (1..).find(|_| draft.advance(batches, 2_000).unwrap());
     assert_eq!(steps, Some(10));

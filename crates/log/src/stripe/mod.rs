@@ -487,7 +487,7 @@ impl StripeLog {
     }
 
     fn apply(&mut self) {
-        let batches = self.group.decided();
+        let batches = self.group.committed();
         let mut applied = Index::from(self.state.length.batches);
         if let Some(state) = batches.restore(&mut applied) {
             self.state = records::read(state);

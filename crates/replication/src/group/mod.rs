@@ -215,12 +215,12 @@ impl RaftGroup {
         }
     }
 
-    pub fn decided(&self) -> CommittedTape<'_> {
+    pub fn committed(&self) -> CommittedTape<'_> {
         self.tape().committed_through(self.committed)
     }
 
     /// The last record on the tape, decided or not.
-    pub fn taken(&self) -> Index {
+    pub fn last_index(&self) -> Index {
         self.tape().head()
     }
 
@@ -234,7 +234,7 @@ impl RaftGroup {
     /// The last record that is on the tape or waits at the gate.
     pub fn arrived(&self) -> Index {
         let gated = self.gated.back().and_then(|append| append.entries.last());
-        gated.map_or(Index::ZERO, |entry| Index(entry.index)).max(self.taken())
+        gated.map_or(Index::ZERO, |entry| Index(entry.index)).max(self.last_index())
     }
 
     pub fn replica_state(&self) -> ReplicaState {

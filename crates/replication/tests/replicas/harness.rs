@@ -124,7 +124,7 @@ impl GroupHarness {
 
     /// The decided records that a replica still keeps, without Raft's own.
     pub(crate) fn records(&self, member: usize) -> Vec<Bytes> {
-        let decided = self.replicas[member].group.decided();
+        let decided = self.replicas[member].group.committed();
         decided.between(decided.base(), decided.head()).filter(|data| !data.is_empty()).collect()
     }
 
@@ -215,7 +215,7 @@ impl GroupHarness {
                 group.on_synced(sync, &mut effects);
             }
             group.tick(*now, |_| true, &mut disk.queue, &mut effects);
-            let decided = group.decided();
+            let decided = group.committed();
             for index in (decided.base().0 + 1..=decided.head().0).map(Index) {
                 let record = decided.get(index).unwrap();
                 let first = self.decided.entry(index).or_insert_with(|| record.clone());

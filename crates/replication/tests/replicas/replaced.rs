@@ -54,7 +54,7 @@ fn a_member_remembers_the_replacement_through_a_trim_a_snapshot_and_a_restart() 
     let old = replace(&mut bench, 2, TestDiskImage::default(), ALL);
     bench.propose(0, "trimmed", ALL);
     let leader = &mut bench.replicas[0];
-    let head = leader.group.decided().head();
+    let head = leader.group.committed().head();
     leader.group.checkpoint(head, "state".into(), &mut leader.disk.queue);
     leader.group.trim(head, &mut leader.disk.queue);
     for fault in [GroupHarness::wipe, GroupHarness::restart] {

@@ -240,7 +240,7 @@ impl CertifierDriver {
         blocks: &[CommittedTape<'_>],
         lane: &LaneView,
     ) {
-        let committed = FoldNumber::from(folds.decided().head());
+        let committed = FoldNumber::from(folds.committed().head());
         self.review_certifications(folds, committed);
         if self.next_copy(lane).is_some() {
             return;
@@ -328,7 +328,7 @@ impl CertifierDriver {
         self.ask_screens(now, lane, effects);
         let head = self.tape.head();
         // One that hears no leader would otherwise stop each time that it drew level.
-        let is_left_out = !folds.is_current() || folds.arrived() - folds.taken() > GATED_FOLDS;
+        let is_left_out = !folds.is_current() || folds.arrived() - folds.last_index() > GATED_FOLDS;
         if self.is_behind() || is_left_out {
             self.follower.tick(now, head + self.copies.len() as u64, head, effects);
         } else {
@@ -431,7 +431,7 @@ impl CertifierDriver {
             // It will soon be trying folds again. With a gap in its filter, it would ask every screen
             // about each of them, and so stay behind.
             let is_near = self.knows_head() && !self.is_far_behind();
-            let own = is_near.then(|| folds.decided().get(fold)).flatten();
+            let own = is_near.then(|| folds.committed().get(fold)).flatten();
             let proposal_batch =
                 own.and_then(|own| lay_out(&self.layout, &records::read(&own), blocks));
             match proposal_batch.filter(|proposal_batch| proposal_batch.layout == layout) {

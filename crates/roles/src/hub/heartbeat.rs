@@ -123,9 +123,9 @@ impl Hub {
             round_trip: self.round_trip,
             is_joined: self.logs.sequencer.group.replica_state() != ReplicaState::Empty,
             is_registered: self.merger.group.replica_state() == ReplicaState::Registered,
-            sealed: self.logs.sequencer.group.decided().head().into(),
+            sealed: self.logs.sequencer.group.committed().head().into(),
             folded: self.certifier.layout().folded[self.me.region().index()].number,
-            known: self.merger.group.decided().head().max(offered).into(),
+            known: self.merger.group.committed().head().max(offered).into(),
             offered: offered.into(),
             certified: self.certifier.head().fold,
         }

@@ -38,7 +38,7 @@ impl Hub {
         let span = |entered: Index, left: Index| (entered.0, left.0);
         let (blocks, folds) = (&logs.sequencer.group, &merger.group);
         hops.seal.watch(now, logs.sequencer.proposals(), effects);
-        hops.replicate.watch(now, span(blocks.taken(), blocks.decided().head()), effects);
+        hops.replicate.watch(now, span(blocks.last_index(), blocks.committed().head()), effects);
         for (region, ready) in logs.ready.iter().enumerate() {
             if region != me.region().index() {
                 hops.batches[region].watch(now, (logs.of(region).head().0, ready.0), effects);
@@ -48,8 +48,12 @@ impl Hub {
                 None => hops.fold[region] = Stopwatch::new(Hop::Fold),
             }
         }
-        hops.gate.watch(now, span(folds.arrived(), folds.taken()), effects);
-        hops.vote.watch(now, span(folds.taken(), folds.decided().head()), effects);
-        hops.screen.watch(now, span(folds.decided().head(), certifier.head().fold.into()), effects);
+        hops.gate.watch(now, span(folds.arrived(), folds.last_index()), effects);
+        hops.vote.watch(now, span(folds.last_index(), folds.committed().head()), effects);
+        hops.screen.watch(
+            now,
+            span(folds.committed().head(), certifier.head().fold.into()),
+            effects,
+        );
     }
 }

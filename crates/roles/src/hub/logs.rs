@@ -48,7 +48,7 @@ impl RegionLogs {
     pub(super) fn of(&self, region: usize) -> CommittedTape<'_> {
         match &self.mirrors[region] {
             Some(mirror) => mirror.tape.committed(),
-            None => self.sequencer.group.decided(),
+            None => self.sequencer.group.committed(),
         }
     }
 

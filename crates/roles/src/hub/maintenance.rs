@@ -34,8 +34,10 @@ impl Hub {
     }
 
     fn disk_bytes(&self) -> u64 {
-        let tapes =
-            self.logs.all().chain([self.merger.group.decided(), self.certifier.verdict_batches()]);
+        let tapes = self
+            .logs
+            .all()
+            .chain([self.merger.group.committed(), self.certifier.verdict_batches()]);
         self.budget.weigh(self.log_bytes(), tapes.map(CommittedTape::count).sum())
     }
 

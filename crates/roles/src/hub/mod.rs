@@ -311,7 +311,7 @@ impl Hub {
         logs.sequencer.tick(now, &mut self.disk, effects);
         logs.publisher.folded =
             self.certifier.layout().folded[self.me.region().index()].number.into();
-        logs.publisher.tick(now, &mut logs.sequencer.group.decided(), effects);
+        logs.publisher.tick(now, &mut logs.sequencer.group.committed(), effects);
         logs.mirrors.iter_mut().flatten().for_each(|mirror| mirror.tick(now, effects));
         self.unfinished = self.find_ready();
 

@@ -80,7 +80,7 @@ impl RegionBatches {
     fn received_remotely(&self) -> Index {
         let (group, is_alone) = (&self.log.group, self.mirrors.len() == 1);
         if is_alone {
-            group.decided().head()
+            group.committed().head()
         } else {
             self.publisher.received_remotely().max(group.copied())
         }
@@ -89,7 +89,7 @@ impl RegionBatches {
     pub(super) fn of(&self, region: Region) -> CommittedTape<'_> {
         match &self.mirrors[region.index()] {
             Some(mirror) => mirror.tape.committed(),
-            None => self.log.group.decided(),
+            None => self.log.group.committed(),
         }
     }
 
@@ -103,7 +103,7 @@ impl RegionBatches {
     }
 
     pub(super) fn own_tape(&self) -> TapeId {
-        self.log.group.decided().offer().tape
+        self.log.group.committed().offer().tape
     }
 
     pub(super) fn availability(&self, runs: &[BatchRun]) -> Availability {

@@ -302,7 +302,7 @@ impl StripeReplica {
                 self.disk.flush_by(due);
                 mirror.delay_after(head, due);
             }
-        } else if tape == log.group.decided().offer().tape {
+        } else if tape == log.group.committed().offer().tape {
             publisher.requested(now, from, &flow);
         }
     }
@@ -327,7 +327,7 @@ impl StripeReplica {
 
         let RegionBatches { log, publisher, mirrors, .. } = &mut self.batches;
         publisher.folded = log.placed().batches.into();
-        publisher.tick(now, &mut log.group.decided(), effects);
+        publisher.tick(now, &mut log.group.committed(), effects);
         mirrors.iter_mut().flatten().for_each(|mirror| mirror.tick(now, effects));
         self.commit_batches.tick_after(now, self.fed.fold.into(), effects);
         let is_heartbeat = now >= self.next_heartbeat;
@@ -407,7 +407,7 @@ impl StripeReplica {
         let log = &self.batches.log;
         let held = |mirror: &Option<Mirror>| match mirror {
             Some(mirror) => (mirror.tape.id().epoch(), BatchNumber::from(mirror.tape.synced())),
-            None => (log.group.epoch(), log.group.decided().head().into()),
+            None => (log.group.epoch(), log.group.committed().head().into()),
         };
         // What it holds would be taken for its successor's, who answers for the lane from now on.
         let speaks = |_: &_| log.group.replica_state() != ReplicaState::Superseded;
