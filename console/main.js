@@ -16,8 +16,8 @@ const main = document.querySelector('main');
 const lookup = element('lookup');
 
 let overview = null;
-/** A fault is being made or healed; and what went wrong with the last one. */
-const lever = { isBusy: false, complaint: null };
+/** Whether a fault is being injected or healed, and why the last such request failed. */
+const faultRequest = { isBusy: false, error: null };
 
 async function refresh() {
   let fresh;
@@ -31,21 +31,21 @@ async function refresh() {
   main.hidden = false;
   main.classList.remove('stale');
   element('lost').hidden = true;
-  for (const showPart of [showVantage, showFindings, showHops, showHottest, record]) showPart(overview);
-  showLevers();
+  for (const showPart of [showServedBy, showFindings, showHops, showHottest, record]) showPart(overview);
+  showControls();
   if (isFirst && overview.faults) lookUp(DEMO_ENTITY);
 }
 
-function showLevers() {
-  showPath(overview, lever.isBusy);
-  showDemo(overview, lever.isBusy, lever.complaint);
+function showControls() {
+  showPath(overview, faultRequest.isBusy);
+  showDemo(overview, faultRequest.isBusy, faultRequest.error);
 }
 
-function showVantage({ regions, served_by, sweep_s }) {
+function showServedBy({ regions, served_by, sweep_s }) {
   const nodes = counted(sum(regions, (region) => region.nodes.length), 'node');
-  show('vantage',
+  show('served-by',
     `${nodes}, seen from ${served_by}`,
-    sweep_s > 1 && `. Hubs are asked every second, the rest every ${sweep_s} s`,
+    sweep_s > 1 && `. Hubs are polled every second, the rest every ${sweep_s} s`,
     hasToken() && h('button', { 'data-sign-out': true }, 'Sign out'));
 }
 
@@ -53,7 +53,7 @@ function askForToken(error) {
   main.hidden = element('lost').hidden = true;
   element('sign-in').hidden = false;
   show('verdict', h('span.pill', 'Signed out'));
-  show('vantage');
+  show('served-by');
   show('denial', hasToken() && error.message);
   forgetToken();
 }
@@ -70,16 +70,16 @@ function loseContact(error) {
     others.length > 0 && [' The console is also at', others.map(({ name, url }) => h('a', { href: url }, name))]);
 }
 
-async function pull(order) {
-  Object.assign(lever, { isBusy: true, complaint: null });
-  showLevers();
+async function setFault(request) {
+  Object.assign(faultRequest, { isBusy: true, error: null });
+  showControls();
   try {
-    overview.faults = await call('admin/faults', order);
+    overview.faults = await call('admin/faults', request);
   } catch (error) {
-    lever.complaint = error.message;
+    faultRequest.error = error.message;
   }
-  lever.isBusy = false;
-  showLevers();
+  faultRequest.isBusy = false;
+  showControls();
 }
 
 function lookUp(entity, at = '') {
@@ -91,8 +91,8 @@ function lookUp(entity, at = '') {
 
 document.addEventListener('click', ({ target }) => {
   const { fault, target: aim, heal, entity, at, signOut } = target.closest('button')?.dataset ?? {};
-  if (fault !== undefined) pull({ fault: { kind: fault, target: aim } });
-  if (heal !== undefined) pull({ fault: null });
+  if (fault !== undefined) setFault({ fault: { kind: fault, target: aim } });
+  if (heal !== undefined) setFault({ fault: null });
   if (entity !== undefined) {
     lookUp(entity, at);
     element('inspector').scrollIntoView({ block: 'nearest' });

@@ -11,7 +11,7 @@ const HOPS = {
   fold: ['Fold', 'into the global log'],
   gate: ['Gate', 'a voter waits for the data'],
   vote: ['Vote', 'a second region holds it'],
-  screen: ['Screen', 'look for overtaken reads'],
+  screen: ['Screen', 'check reads for conflicts'],
   wire: ['Travel', 'the rest, between regions'],
   verdict: ['Verdict', 'all of it, from Seal on'],
 };
@@ -59,9 +59,9 @@ export function showHops({ regions }) {
 }
 
 export function showHottest({ hottest }) {
-  if (hottest.length === 0) return show('hottest', h('p.empty', 'No transactions are colliding.'));
+  if (hottest.length === 0) return show('hottest', h('p.empty', 'No transactions are conflicting.'));
   show('hottest', h('table',
-    h('tr', h('th', 'Entity'), ['Conflicts/s', 'Commits/s', 'Refused/s', 'In line'].map((it) => h('th.figure', it))),
+    h('tr', h('th', 'Entity'), ['Conflicts/s', 'Commits/s', 'Refused/s', 'Queued'].map((it) => h('th.figure', it))),
     hottest.map((spot) => h('tr',
       h('td', h('button.link', { 'data-entity': spot.entity }, spot.entity), h('span.note', spot.attribute)),
       [spot.conflicts_per_s, spot.commits_per_s, spot.refusals_per_s, spot.waiting]

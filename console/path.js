@@ -18,7 +18,7 @@ const HEALTH = {
   behind: ['warn', 'Catching up'],
   cut_off: ['bad', 'Cut off'],
   starting: ['warn', 'Starting'],
-  null: ['bad', 'Out of sight'],
+  null: ['bad', 'Unreachable'],
 };
 
 const TROUBLES = {
@@ -63,7 +63,7 @@ function row(overview, region, index, isBusy) {
       h('div.nodes', region.nodes.map(({ name, state, roles }) =>
         h(`i.node.${state}`, { title: `${name} is ${state}: ${roles.join(' ')}` })),
         h('small.note', counted(region.nodes.length, 'node'))),
-      overview.faults && levers(overview, region, isBusy)),
+      overview.faults && faultButtons(overview, region, isBusy)),
     stage('gateway', gateway, rate(sum(Object.values(region.calls), Number) + region.refusals_per_s),
       'calls a second', refused),
     wire('to-stripe', logging),
@@ -72,31 +72,31 @@ function row(overview, region, index, isBusy) {
     stage('sequencer', hub, exactly(region.backlog), 'in the backlog', isBacklogged && 'waiting to merge'),
     wire('to-merger', logging || isBacklogged, isLinked),
     wire('to-certifier', applying, isLinked),
-    stage('certifier', hub, exactly(region.position), lagText(region.behind), !isLinked && 'standing still'),
+    stage('certifier', hub, exactly(region.position), lagText(region.behind), !isLinked && 'stalled'),
     wire('to-stores', applying),
     h('div.stores', { style: 'grid-column: stores' },
       Object.entries(STORES).map(([kind, name]) => store(kind, name, region.stages[kind], overview))));
 }
 
-function stage(column, { roles, silent, trouble }, figure, unit, warning) {
-  const isDark = silent === roles;
-  const complaint = silent > 0 ? `${silent} of ${roles} silent` : TROUBLES[trouble] ?? warning;
-  const tone = isDark ? 'dark' : complaint ? 'warn' : '';
+function stage(column, { roles, unreachable, trouble }, figure, unit, warning) {
+  const isDark = unreachable === roles;
+  const problem = unreachable > 0 ? `${unreachable} of ${roles} unreachable` : TROUBLES[trouble] ?? warning;
+  const tone = isDark ? 'dark' : problem ? 'warn' : '';
   return h(`div.stage.${tone}`, { 'data-stage': column, style: `grid-column: ${column}` },
     fitted(isDark ? NOTHING : figure),
     !isDark && h('span', unit),
-    complaint && h('small', complaint));
+    problem && h('small', problem));
 }
 
-function store(kind, name, { roles, silent, trouble, position, behind }, overview) {
-  const complaint = silent > 0 ? `${silent} of ${roles} silent` : TROUBLES[trouble];
-  const isLate = complaint || trouble === 'lagging';
+function store(kind, name, { roles, unreachable, trouble, position, behind }, overview) {
+  const problem = unreachable > 0 ? `${unreachable} of ${roles} unreachable` : TROUBLES[trouble];
+  const isLate = problem || trouble === 'lagging';
   return h(`div.store.${isLate ? 'warn' : ''}`, { 'data-stage': kind },
     h('span', name),
-    // Where shards are asked in turn, their lags can be compared but their positions cannot.
+    // Where shards are polled in rotation, their lags can be compared but their positions cannot.
     h('b', { title: exactly(position) }, overview.sweep_s === 1 && tail(position)),
     h('div.bar', h('i.lag', { style: `width: ${Math.round((100 * behind) / widestLag(overview))}%` })),
-    h('small', [complaint, silent === 0 && lagText(behind)].filter(Boolean).join(', ')));
+    h('small', [problem, unreachable === 0 && lagText(behind)].filter(Boolean).join(', ')));
 }
 
 /** What fills a store's bar. A second's worth of lag is normal, so that is always a sliver. */
@@ -112,7 +112,7 @@ const tail = (position) => (position < 1e7 ? exactly(position) : `…${exactly(p
 
 function lagText(behind) {
   if (behind === null) return NOTHING;
-  return behind === 0 ? 'in step' : `${roughly(behind)} behind`;
+  return behind === 0 ? 'caught up' : `${roughly(behind)} behind`;
 }
 
 function merger({ regions, position, positions_per_s, merger_leader }) {
@@ -121,29 +121,29 @@ function merger({ regions, position, positions_per_s, merger_leader }) {
     h('span', 'global position'),
     fitted(exactly(position)),
     h('span', `${roughly(positions_per_s)} a second`),
-    h('small', merger_leader ? `led by ${merger_leader}` : 'no leader in sight'));
+    h('small', merger_leader ? `led by ${merger_leader}` : 'no leader known'));
 }
 
 /** Never offers to kill the node that serves this page, which would take "Heal" with it. */
-function levers({ faults, served_by }, region, isBusy) {
+function faultButtons({ faults, served_by }, region, isBusy) {
   const has = (kind, target) => faults.some((fault) => fault.kind === kind && fault.target === target);
-  const victim = region.nodes.findLast(({ name, state }) => name !== served_by && state !== 'silent');
-  const lever = (label, kind, target, title) => h('button', {
+  const victim = region.nodes.findLast(({ name, state }) => name !== served_by && state !== 'unreachable');
+  const button = (label, kind, target, title) => h('button', {
     'data-fault': kind,
     'data-target': target,
     title,
     disabled: isBusy || !target || has(kind, target),
   }, label);
-  return h('div.levers',
-    lever('Cut off', 'cut', region.name, `Cut the links between ${region.name} and the other regions`),
-    lever('Kill a node', 'kill', victim?.name, victim && `Kill ${victim.name}`),
-    lever('Hold archive', 'lag', `${region.name}/archive`, `Stop ${region.name}'s archive from applying`));
+  return h('div.faults',
+    button('Cut off', 'cut', region.name, `Cut the links between ${region.name} and the other regions`),
+    button('Kill a node', 'kill', victim?.name, victim && `Kill ${victim.name}`),
+    button('Hold archive', 'lag', `${region.name}/archive`, `Stop ${region.name}'s archive from applying`));
 }
 
-export function showDemo({ faults }, isBusy, complaint) {
+export function showDemo({ faults }, isBusy, problem) {
   if (!faults) return show('demo');
   const hint = faults.length > 0 ? counted(faults.length, 'fault') : 'A demo: try cutting a region off';
   show('demo',
-    complaint ? h('span.bad', complaint) : h('span.note', hint),
+    problem ? h('span.bad', problem) : h('span.note', hint),
     h('button.primary', { 'data-heal': true, disabled: isBusy || faults.length === 0 }, 'Heal'));
 }

@@ -87,7 +87,7 @@ def test_a_node_is_killed_and_an_archive_held_back(busy, page):
     pull(page, "east", "Kill a node")
     pull(page, "central", "Hold archive")
     expect(page.locator("#findings")).to_contain_text("No answer from east-2")
-    expect(stage(page, "east", "gateway")).to_contain_text("1 of 3 silent")
+    expect(stage(page, "east", "gateway")).to_contain_text("1 of 3 unreachable")
     expect(stage(page, "central", "archive")).to_contain_text(
         re.compile(r"held back, \d\d+ behind")
     )
@@ -130,13 +130,13 @@ def test_a_thousand_nodes_fit_and_regions_out_of_sight_are_said_to_be(busy, page
         for region in overview["regions"][1:]:
             region |= {"health": None, "position": None, "behind": None, "backlog": None}
             for it in region["stages"].values():
-                it |= {"silent": it["roles"], "position": None, "behind": None}
+                it |= {"unreachable": it["roles"], "position": None, "behind": None}
         route.fulfill(json=overview)
 
     page.route("**/admin/overview", enlarge)
     page.goto(busy.url("east-1"))
     expect(page.locator(".node")).to_have_count(999)
-    expect(page.locator(".region .pill")).to_have_text(["Open", "Out of sight", "Out of sight"])
+    expect(page.locator(".region .pill")).to_have_text(["Open", "Unreachable", "Unreachable"])
     assert page.locator("#path").bounding_box()["height"] < 600
     overflowing = "boxes => boxes.filter((it) => it.scrollWidth > it.clientWidth)"
     overflowing += ".map((it) => it.className + it.textContent)"

@@ -13,7 +13,7 @@ const LISTED_DETAILS: usize = 8;
 const UNDECIDED: &str = "If nothing else here explains it, look at the links between these nodes and \
     the leaders below, and restart any leader that they cannot reach.";
 
-/// Causes come before what they cause.
+/// Ordered so that a root cause is listed before its consequences.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Cause {
     NotBootstrapped,
@@ -64,11 +64,11 @@ pub fn diagnose(cluster: &Cluster, symptoms: Vec<Symptom>) -> Vec<Finding> {
     for symptom in symptoms {
         groups.entry((symptom.cause, symptom.region)).or_default().push(symptom);
     }
-    let is_explained = |ailment: Cause, region| {
-        ailment.causes().iter().any(|cause| groups.contains_key(&(*cause, region)))
+    let is_explained = |cause: Cause, region| {
+        cause.root_causes().iter().any(|root| groups.contains_key(&(*root, region)))
     };
-    let roots = groups.iter().filter(|((ailment, region), _)| !is_explained(*ailment, *region));
-    roots.map(|(&(ailment, region), group)| finding(cluster, ailment, region, group)).collect()
+    let roots = groups.iter().filter(|((cause, region), _)| !is_explained(*cause, *region));
+    roots.map(|(&(cause, region), group)| finding(cluster, cause, region, group)).collect()
 }
 
 fn finding(
@@ -129,8 +129,9 @@ impl From<Trouble> for Cause {
 }
 
 impl Cause {
-    /// Beside any of these in the same region, it needs no remedy of its own.
-    fn causes(self) -> &'static [Self] {
+    /// If the same region also has one of these, that explains this cause, which is then not
+    /// reported.
+    fn root_causes(self) -> &'static [Self] {
         match self {
             Self::Lagging => {
                 &[Self::Destroyed, Self::Forked, Self::CutOff, Self::Backlog, Self::Recovering]
@@ -151,7 +152,7 @@ impl Cause {
         let remedy = |headline, advice, anchor| Remedy { headline, advice, anchor };
         match self {
             Self::NotBootstrapped => remedy(
-                "The cluster has not been founded",
+                "The cluster has not been bootstrapped",
                 "If it is new, run `meridian init --found`.",
                 "bringing-up-a-secured-cluster",
             ),
@@ -161,7 +162,7 @@ impl Cause {
                 "a-region-is-destroyed",
             ),
             Self::Forked => remedy(
-                "{region} went on from old disks, and its log has been stopped",
+                "{region}'s log forked after a restart from old disks, and has been stopped",
                 "Nothing from it has reached the other regions. Stop {region}, empty its folders, \
                  start it, and run `meridian rebuild {region}`. The regional acks that it gave \
                  meanwhile are lost.",
@@ -186,13 +187,13 @@ impl Cause {
             ),
             Self::CutOff => remedy(
                 "{region} is cut off from the other regions",
-                "It still takes regional writes and serves its last snapshot. Mend the network, \
+                "It still takes regional writes and serves its last snapshot. Repair the network, \
                  and its backlog merges by itself.",
                 "a-region-is-cut-off",
             ),
             Self::Silent => remedy(
                 "No answer from {who}",
-                "Start whatever has stopped, or mend the network to it. It catches up by itself.",
+                "Start whatever has stopped, or repair the network to it. It catches up by itself.",
                 "a-node-is-down",
             ),
             Self::FullDisk => remedy(
@@ -201,7 +202,7 @@ impl Cause {
                 "a-disk-is-full",
             ),
             Self::OverBudget => remedy(
-                "The log has used its share of the disk on {who}",
+                "The log has used up its disk budget on {who}",
                 "Bring back the region or the store that it is being kept for.",
                 "a-disk-is-full",
             ),
@@ -232,7 +233,7 @@ impl Cause {
             ),
             Self::Held => remedy(
                 "A store is being held back on {who}",
-                "Other copies answer for it. `meridian heal` lets it go on from its exact position.",
+                "Other copies answer for it. `meridian heal` resumes it from its exact position.",
                 "a-store-is-behind",
             ),
             Self::Recovering => remedy(
@@ -242,7 +243,7 @@ impl Cause {
             ),
             Self::Lagging => remedy(
                 "Behind the log on {who}",
-                "Reads go round it. If the gap grows, look at the node's CPU and disk.",
+                "Reads are routed around it. If the gap grows, look at the node's CPU and disk.",
                 "a-store-is-behind",
             ),
             Self::IdsFull => remedy(
@@ -278,7 +279,7 @@ mod tests {
     }
 
     #[test]
-    fn a_cause_is_told_first_and_once_and_explains_only_its_own_region() {
+    fn a_root_cause_is_reported_first_and_once_and_explains_only_its_own_region() {
         let found =
             findings(&[(Lagging, 0), (Lagging, 6), (Leaderless, 7), (CutOff, 6), (CutOff, 7)]);
         let headlines: Vec<_> = found.iter().map(|it| (it.headline.as_str(), it.count)).collect();
@@ -292,11 +293,22 @@ mod tests {
         let headings = headings.filter_map(|line| line.strip_prefix("## "));
         let anchor = |it: &str| it.to_lowercase().replace(',', "").replace(' ', "-");
         let anchors: Vec<String> = headings.map(anchor).collect();
-        let grave =
+        let severe =
             [NotBootstrapped, Destroyed, Forked, OldCopies, CutOff, Silent, FullDisk, OverBudget];
-        let others = [Leaderless, Stuck, Backlog, Held, Recovering, Lagging, IdsFull, Certificate];
+        let others = [
+            Superseded,
+            Restored,
+            Leaderless,
+            Stuck,
+            Backlog,
+            Held,
+            Recovering,
+            Lagging,
+            IdsFull,
+            Certificate,
+        ];
         let undecided = [UndecidedTransactions, UndecidedWrites];
-        for cause in grave.into_iter().chain(others).chain(undecided) {
+        for cause in severe.into_iter().chain(others).chain(undecided) {
             assert!(anchors.iter().any(|it| it == cause.remedy().anchor), "{cause:?}");
         }
     }

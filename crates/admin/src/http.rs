@@ -17,7 +17,7 @@ use tokio::net::TcpStream;
 
 const ANSWER_BYTES: usize = 64 << 20;
 
-/// A `host:port`; and if it is secured, what to show there.
+/// A `host:port`, with the credentials to present if it is secured.
 #[derive(Clone, Copy)]
 pub struct HttpEndpoint<'a> {
     pub address: &'a str,
@@ -53,7 +53,7 @@ pub async fn post<T: DeserializeOwned>(
     parse(request(server, path, Some(serde_json::to_vec(body)?), timeout).await?)
 }
 
-/// A `POST` if there is a body, and otherwise a `GET`. Gives the status code and the answer.
+/// A `POST` if there is a body, and otherwise a `GET`. Returns the status code and the body.
 pub async fn request(
     server: impl Into<HttpEndpoint<'_>>,
     path: &str,
@@ -63,8 +63,8 @@ pub async fn request(
     AdminConnection::default().request(server.into(), path, body, timeout).await
 }
 
-/// For many requests to one server, since a handshake costs both ends far more than a request does.
-/// It connects when it is first used, and again after any failure.
+/// A keep-alive connection, since a handshake costs both ends far more than a request. It connects
+/// on first use, and again after any failure.
 #[derive(Default)]
 pub struct AdminConnection(Option<SendRequest<Full<Bytes>>>);
 

@@ -1,8 +1,8 @@
-//! What an operator does to a running cluster, wherever it runs, through its nodes' admin ports.
+//! Operator actions on a running cluster, made through its nodes' admin endpoints.
 //!
-//! A [`ClusterStatus`] asks every node how it is, and [`diagnose`] says what is wrong and what to
-//! do. [`bootstrap`] starts a new cluster, and [`rebuild()`] a destroyed region. The [`console`] shows
-//! a survey in a browser.
+//! A [`ClusterStatus`] polls every node, and [`diagnose`] turns its symptoms into advice.
+//! [`bootstrap`] starts a new cluster, and [`rebuild()`] a destroyed region. The [`console`] shows
+//! the status in a browser.
 
 #![allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "this crate does IO")]
 
@@ -11,13 +11,13 @@ mod diagnosis;
 pub mod http;
 mod rebuild;
 mod stalls;
-mod survey;
+mod status;
 
 pub use diagnosis::{Finding, Symptom, diagnose};
 use meridian_model::ClusterId;
 use rand::RngExt;
 pub use rebuild::rebuild;
-pub use survey::{ClusterStatus, POLL, bootstrap, order, wait_for};
+pub use status::{ClusterStatus, POLL, bootstrap, send_command, wait_for};
 
 pub fn new_cluster_id() -> ClusterId {
     ClusterId(rand::rng().random_range(1..1 << 53))

@@ -8,11 +8,11 @@ use futures_util::future::join_all;
 use meridian_model::{Cluster, Epoch, Region};
 use meridian_protocol::rebuild::{Rebuild, RebuildRefusal, RebuildStep, RebuildWait};
 
-use crate::survey::POLL;
-use crate::{ClusterStatus, order};
+use crate::status::POLL;
+use crate::{ClusterStatus, send_command};
 
-/// Rebuilds a destroyed region, and gives the epoch in which it is open again. It tells `progress`
-/// whenever it starts to wait for something else, and gives up on a wait that outlasts `timeout`.
+/// Rebuilds a destroyed region, and returns its new epoch. Calls `progress` at the start of each
+/// step, and fails if one step takes longer than `timeout`.
 pub async fn rebuild(
     cluster: &Arc<Cluster>,
     region: Region,
@@ -22,9 +22,9 @@ pub async fn rebuild(
     let (mut rebuild, name) = (Rebuild::of(region), cluster.region_name(region));
     let mut waiting = (String::new(), Instant::now());
     loop {
-        let survey = ClusterStatus::take(cluster).await;
-        let (awaited, orders) = match rebuild.next(cluster, &survey.roles().collect()) {
-            RebuildStep::Wait(awaited, orders) => (describe(&survey, name, awaited), orders),
+        let status = ClusterStatus::take(cluster).await;
+        let (awaited, commands) = match rebuild.next(cluster, &status.roles().collect()) {
+            RebuildStep::Wait(awaited, commands) => (describe(&status, name, awaited), commands),
             RebuildStep::Done(epoch) => return Ok(epoch),
             RebuildStep::Refuse(RebuildRefusal::OnlyRegion) => {
                 bail!("there is no other region to rebuild from")
@@ -32,7 +32,7 @@ pub async fn rebuild(
             RebuildStep::Refuse(RebuildRefusal::NotEmpty(hub)) => bail!(
                 "{name} is not destroyed: {} holds its log, which may have acks that are nowhere \
                  else; nothing was changed",
-                survey.describe(hub)
+                status.describe(hub)
             ),
         };
         if awaited != waiting.0 {
@@ -44,22 +44,23 @@ pub async fn rebuild(
             "gave up waiting for {}; see `meridian status`, and then run this again",
             waiting.0
         );
-        // An order that is lost is given again at the next step.
-        join_all(orders.into_iter().map(|(peer, what)| order(cluster, peer, what))).await;
+        // Failures are ignored: a lost command is sent again on the next poll.
+        join_all(commands.into_iter().map(|(peer, command)| send_command(cluster, peer, command)))
+            .await;
         tokio::time::sleep(POLL).await;
     }
 }
 
-fn describe(survey: &ClusterStatus, region: &str, awaited: RebuildWait) -> String {
+fn describe(status: &ClusterStatus, region: &str, awaited: RebuildWait) -> String {
     match awaited {
-        RebuildWait::Answer(peer) => format!("{} to answer", survey.describe(peer)),
+        RebuildWait::Answer(peer) => format!("{} to answer", status.describe(peer)),
         RebuildWait::Merger => "the other regions to elect the merger's leader".into(),
-        RebuildWait::Abandonment => format!("{region}'s hubs to give up its old log"),
+        RebuildWait::Abandonment => format!("{region}'s hubs to abandon its old log"),
         RebuildWait::EpochEnd => format!("the merger to close {region}'s old log"),
         RebuildWait::NextEpoch(peer) => {
-            format!("{} to learn where the old log ended", survey.describe(peer))
+            format!("{} to learn where the old log ended", status.describe(peer))
         }
-        RebuildWait::Stripes => format!("{region}'s stripes to be founded"),
+        RebuildWait::Stripes => format!("{region}'s stripes to be bootstrapped"),
         RebuildWait::Opening => format!("{region} to catch up and open"),
     }
 }

@@ -13,7 +13,7 @@ use meridian_protocol::{RegionHealth, Trouble};
 
 use crate::ClusterStatus;
 use crate::diagnosis::{Cause, Symptom};
-use crate::survey::{POLL, longest_round_trip};
+use crate::status::{POLL, longest_round_trip};
 
 /// The recovery bound of promise 19 is this long, plus `STALL_ROUND_TRIPS` round trips.
 const STALL: Duration = Duration::from_secs(3);
@@ -23,14 +23,14 @@ impl ClusterStatus {
     /// The status to show an operator. A status request makes idle roles send probes; this polls
     /// until the probes are decided and every group has a leader, or the recovery bound has passed.
     pub async fn take_settled(cluster: &Arc<Cluster>) -> Self {
-        let (mut survey, mut waited) = (Self::take(cluster).await, Duration::ZERO);
+        let (mut status, mut waited) = (Self::take(cluster).await, Duration::ZERO);
         let started = Instant::now();
-        while survey.has_pending_work(waited) || survey.has_pending_election(waited) {
+        while status.has_pending_work(waited) || status.has_pending_election(waited) {
             tokio::time::sleep(POLL).await;
             waited = started.elapsed();
-            survey = Self::take(cluster).await;
+            status = Self::take(cluster).await;
         }
-        survey
+        status
     }
 
     /// Whether a replica knows no leader, and its group may still elect one in time.

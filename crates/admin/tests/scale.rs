@@ -1,4 +1,4 @@
-//! The overview of a large cluster, whose nodes are stand-ins that count how often they are asked.
+//! The overview of a large cluster, whose nodes are stubs that count how often they are polled.
 
 #![allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "it does IO")]
 
@@ -32,12 +32,12 @@ const MOST_ASKED_IN_A_ROUND: u64 = 9 + 16 + 32;
 struct FakeCluster {
     cluster: Arc<Cluster>,
     console: String,
-    asks: Arc<AtomicU64>,
+    polls: Arc<AtomicU64>,
 }
 
 impl FakeCluster {
     /// Every role has a node to itself. Those in `silent` regions accept, and never answer.
-    async fn set(silent: &[&str]) -> Self {
+    async fn start(silent: &[&str]) -> Self {
         meridian_server::raise_open_file_limit();
         let mut file = ClusterFile::example(ClusterId(1), &["east", "central", "west"], 3, STRIPES);
         let mut listeners = Vec::new();
@@ -52,12 +52,12 @@ impl FakeCluster {
             }
         }
         let cluster = Arc::new(Cluster::new(file).unwrap());
-        let (asks, started) = (Arc::new(AtomicU64::new(0)), Instant::now());
+        let (polls, started) = (Arc::new(AtomicU64::new(0)), Instant::now());
         for (index, listener) in listeners.into_iter().enumerate() {
             let is_silent = silent.contains(&cluster.nodes()[index].region.as_str());
-            let (cluster, asks) = (Arc::clone(&cluster), Arc::clone(&asks));
+            let (cluster, polls) = (Arc::clone(&cluster), Arc::clone(&polls));
             let answer = move || async move {
-                asks.fetch_add(1, Relaxed);
+                polls.fetch_add(1, Relaxed);
                 if is_silent {
                     std::future::pending::<()>().await;
                 }
@@ -70,7 +70,7 @@ impl FakeCluster {
         let console_node =
             ConsoleNode { cluster: Arc::clone(&cluster), node: 0, secrets: None, demo: None };
         serve(listener, meridian_admin::console::routes(console_node));
-        Self { cluster, console, asks }
+        Self { cluster, console, polls }
     }
 
     async fn overview(&self) -> Value {
@@ -82,7 +82,7 @@ fn serve(listener: TcpListener, routes: Router) {
     tokio::spawn(axum::serve(listener, routes).into_future());
 }
 
-/// Of a node that is well, and that everything has happened `count` times to.
+/// The status of a healthy node, with every position and counter at `count`.
 fn status(cluster: &Cluster, index: usize, count: u64) -> NodeStatus {
     let peer = cluster.hosted_by(index).next().unwrap();
     let mark = Watermark { fold: FoldNumber(count), position: Position(count) };
@@ -163,13 +163,13 @@ fn regions(overview: &Value) -> impl Iterator<Item = &Value> {
 }
 
 #[tokio::test]
-async fn a_crowd_of_readers_sees_hundreds_of_nodes_for_a_fixed_number_of_asks_a_second() {
-    let stage = FakeCluster::set(&[]).await;
-    assert!(stage.cluster.nodes().len() > 400);
-    assert_eq!(stage.asks.load(Relaxed), 0, "with no reader, nobody is asked");
+async fn many_readers_see_hundreds_of_nodes_for_a_fixed_number_of_polls_a_second() {
+    let fake = FakeCluster::start(&[]).await;
+    assert!(fake.cluster.nodes().len() > 400);
+    assert_eq!(fake.polls.load(Relaxed), 0, "with no reader, nobody is asked");
     let started = Instant::now();
     let overview = loop {
-        let overview = join_all([(); 20].map(|()| stage.overview())).await.remove(0);
+        let overview = join_all([(); 20].map(|()| fake.overview())).await.remove(0);
         let nodes = regions(&overview).flat_map(|it| it["nodes"].as_array().unwrap());
         if nodes.filter(|node| node["state"] == "unseen").count() == 0 {
             break overview;
@@ -179,7 +179,7 @@ async fn a_crowd_of_readers_sees_hundreds_of_nodes_for_a_fixed_number_of_asks_a_
         assert!(started.elapsed() < Duration::from_secs(60), "some nodes are never asked");
     };
     let rounds = started.elapsed().as_secs() + 1;
-    assert!(stage.asks.load(Relaxed) <= rounds * MOST_ASKED_IN_A_ROUND);
+    assert!(fake.polls.load(Relaxed) <= rounds * MOST_ASKED_IN_A_ROUND);
 
     for region in regions(&overview) {
         assert_eq!(region["is_measured"], true);
@@ -192,9 +192,9 @@ async fn a_crowd_of_readers_sees_hundreds_of_nodes_for_a_fixed_number_of_asks_a_
 }
 
 #[tokio::test]
-async fn a_region_that_hears_no_other_still_sees_itself_move() {
-    let stage = FakeCluster::set(&["central", "west"]).await;
-    let (before, after) = (stage.overview().await, stage.overview().await);
+async fn an_isolated_region_still_shows_its_own_progress() {
+    let fake = FakeCluster::start(&["central", "west"]).await;
+    let (before, after) = (fake.overview().await, fake.overview().await);
     let healths: Vec<_> = regions(&after).map(|region| &region["health"]).collect();
     assert_eq!(healths, [&json!("open"), &Value::Null, &Value::Null]);
     assert!(after["position"].as_u64() > before["position"].as_u64());

@@ -5,7 +5,7 @@ use meridian_model::{Attributes, Name};
 #[derive(clap::Args)]
 #[group(id = "attributes")]
 #[command(next_help_heading = "The attributes of a new cluster, which cannot be changed later")]
-pub(crate) struct Chosen {
+pub(crate) struct AttributeArgs {
     /// Searchable by exact value
     #[arg(long, value_name = "NAME,...", value_delimiter = ',')]
     indexed: Vec<Name>,
@@ -17,7 +17,7 @@ pub(crate) struct Chosen {
     transactional: Vec<Name>,
 }
 
-impl Chosen {
+impl AttributeArgs {
     pub(crate) fn added_to(&self, mut attributes: Attributes) -> Attributes {
         attributes.indexed.extend(self.indexed.iter().cloned());
         attributes.text.extend(self.text.iter().cloned());

@@ -16,7 +16,7 @@ use crate::heap;
 
 /// For the subscribers and the monitor. The load has threads of its own.
 const THREADS: usize = 3;
-/// A generator of this many clients would start late while it faulted in about this much heap.
+/// With this many clients, page faults on about this much heap would delay the first operations.
 const MANY_CLIENTS: u64 = 2_000;
 const HEAP_BYTES: usize = 512 << 20;
 
@@ -83,22 +83,22 @@ pub(crate) fn run(context: &GlobalArgs, args: BenchArgs) -> Result<Exit> {
         (None, None) => Rendezvous::Alone,
     };
     if context.cluster.is_none() && (region.is_some() || !matches!(rendezvous, Rendezvous::Alone)) {
-        return Ok(context.misuse("machines can share a run only on a --cluster"));
+        return Ok(context.usage_error("machines can share a run only on a --cluster"));
     }
     if context.cluster.is_some() && args.secure {
-        return Ok(context.misuse("a --cluster's own file says whether it is secured"));
+        return Ok(context.usage_error("a --cluster's own file says whether it is secured"));
     }
     if context.cluster.is_some() && args.nodes.is_some() {
-        return Ok(context.misuse("a --cluster's own file says what nodes it has"));
+        return Ok(context.usage_error("a --cluster's own file says what nodes it has"));
     }
     if context.cluster.is_none() && args.gateway.is_some() {
-        return Ok(context.misuse("only a --cluster has gateways whose addresses are known"));
+        return Ok(context.usage_error("only a --cluster has gateways whose addresses are known"));
     }
     let named = || format!("the workload {}", workload.display());
     let text = fs::read_to_string(&workload).with_context(named)?;
     let scale = Scale { load: scale, data: data_scale, duration_s: duration };
     let plan = Workload::parse(&text).and_then(|it| RunPlan::new(it, scale)).with_context(named)?;
-    // Only a cluster that is named: the benchmark must not wander into a demo that lies nearby.
+    // Only an explicit --cluster is used, never a demo that happens to be in this folder.
     let cluster = context.cluster.is_some().then(|| context.load_cluster()).transpose()?;
     let start_at = args.start_at.map(|at| SystemTime::UNIX_EPOCH + Duration::from_secs(at.into()));
     let (binary, secure, check_share) = (std::env::current_exe()?, args.secure, args.check_share);

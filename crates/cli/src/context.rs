@@ -22,10 +22,10 @@ pub(crate) struct GlobalArgs {
     /// A secured cluster's certificates and keys [default: secrets, beside the cluster file]
     #[arg(long, global = true, env = "MERIDIAN_SECRETS", value_name = "DIR")]
     secrets: Option<PathBuf>,
-    /// The token to show [default: $MERIDIAN_TOKEN, or else admin.token among the secrets]
+    /// The bearer token to present [default: $MERIDIAN_TOKEN, or else admin.token among the secrets]
     #[arg(long, global = true, value_name = "FILE")]
     token_file: Option<PathBuf>,
-    /// Print JSON, and log it
+    /// Print results and logs as JSON
     #[arg(long, global = true)]
     pub(crate) json: bool,
 }
@@ -75,8 +75,8 @@ impl GlobalArgs {
         self.secrets.as_ref().map_or_else(|| Secrets::beside(cluster_file), Secrets::at)
     }
 
-    /// Never an argument, which any user of the machine could see. Nor does an error name the
-    /// file, in case the token itself was given in its place.
+    /// The token is never a command-line argument, which other users could see. Errors do not name
+    /// the file, in case the token itself was passed by mistake.
     fn token(&self) -> Result<Option<Token>> {
         let text = match &self.token_file {
             Some(file) => Some(std::fs::read_to_string(file).context("cannot read --token-file")?),
@@ -85,7 +85,7 @@ impl GlobalArgs {
         Ok(text.map(|text| text.parse()).transpose()?)
     }
 
-    /// Prints one of two spellings of the same result. A closed pipe is not an error.
+    /// Prints a result as JSON or as text. A closed pipe is not an error.
     pub(crate) fn print(&self, json: &serde_json::Value, text: &str) {
         let _ = if self.json {
             writeln!(io::stdout(), "{json}")
@@ -103,7 +103,7 @@ impl GlobalArgs {
     }
 
     /// For a usage error that the argument parser cannot see.
-    pub(crate) fn misuse(&self, why: &str) -> Exit {
+    pub(crate) fn usage_error(&self, why: &str) -> Exit {
         self.fail(&anyhow::anyhow!("{why}"));
         Exit::Usage
     }
@@ -113,7 +113,7 @@ impl GlobalArgs {
         let filter = EnvFilter::try_from_default_env()
             .unwrap_or_else(|_| EnvFilter::new("warn,meridian=info"));
         let logs = tracing_subscriber::fmt().with_env_filter(filter).with_writer(io::stderr);
-        // Complaining on stderr that stderr is full would be a panic.
+        // Reporting a failed write to stderr on stderr would panic.
         let logs = logs.log_internal_errors(false);
         if self.json {
             logs.json().flatten_event(true).init();

@@ -39,7 +39,7 @@ enum CliCommand {
     Demo(demo::DemoArgs),
     /// Run one node; or with no arguments, a whole cluster in one process.
     Start(start::StartArgs),
-    /// Write a cluster file for some machines, or found the cluster that runs on them.
+    /// Write a cluster file for some machines, or bootstrap the cluster that runs on them.
     Init(init::InitArgs),
     /// Make a token for a client of a secured cluster.
     Token(secrets::TokenArgs),
@@ -48,17 +48,17 @@ enum CliCommand {
     Secrets(secrets::SecretsCommand),
     #[command(flatten)]
     Call(Box<calls::CallCommand>),
-    /// Show what is wrong and what to do; and leaders, positions and lag.
+    /// Show health, leaders, positions and lag, with advice on any problem.
     Status,
-    /// Start a destroyed region again, from the other two.
+    /// Rebuild a destroyed region from the other two.
     Rebuild(rebuild::RebuildArgs),
-    /// Break part of a demo, until it is healed.
+    /// Inject a fault into a demo, until it is healed.
     #[cfg(feature = "lab")]
     Fault(demo::control::FaultArgs),
     /// End every fault in a demo.
     #[cfg(feature = "lab")]
     Heal,
-    /// Offer a workload to a cluster, measure every wait, and check every answer.
+    /// Run a workload against a cluster, measure its latencies, and check every answer.
     #[cfg(feature = "lab")]
     Bench(bench::BenchArgs),
     /// Print a script that completes these commands in a shell.
@@ -68,7 +68,7 @@ enum CliCommand {
 fn main() -> ExitCode {
     heap::configure();
     let Cli { context, command } = Cli::parse();
-    // A survey has a connection to every node at once.
+    // Polling the status opens a connection to every node at once.
     meridian_server::raise_open_file_limit();
     let result = match command {
         #[cfg(feature = "lab")]

@@ -24,7 +24,7 @@ pub(crate) async fn run(
 ) -> Result<Exit> {
     let cluster = Arc::new(context.load_cluster()?);
     let Some(region) = cluster.region_named(&name) else {
-        return Ok(context.misuse(&format!("the cluster has no region called {name:?}")));
+        return Ok(context.usage_error(&format!("the cluster has no region called {name:?}")));
     };
     let progress = |awaited: &str| {
         if !context.json {

@@ -1,4 +1,4 @@
-//! `meridian token` and `meridian secrets`. They change files here; the operator passes those on.
+//! `meridian token` and `meridian secrets`. They change local files, which the operator distributes.
 
 use std::num::NonZeroU32;
 use std::sync::Arc;
@@ -12,7 +12,7 @@ use serde_json::json;
 
 use crate::context::{Exit, GlobalArgs, block_on, read_cluster};
 
-const LONGEST_LIFE: Duration = Duration::from_secs(3_650 * 24 * 3_600);
+const MAX_LIFETIME: Duration = Duration::from_secs(3_650 * 24 * 3_600);
 /// A node looks at its files every second.
 const TIMEOUT: Duration = Duration::from_secs(15);
 const POLL: Duration = Duration::from_millis(200);
@@ -39,7 +39,7 @@ pub(crate) struct TokenArgs {
     #[arg(long, group = "rights")]
     admin: bool,
     /// How long until it expires
-    #[arg(long, default_value = "30d", value_parser = life)]
+    #[arg(long, default_value = "30d", value_parser = lifetime)]
     valid: Duration,
     /// The most connections that its holder may have to one node; 0 is no limit
     #[arg(long, default_value_t = 1_000)]
@@ -47,8 +47,8 @@ pub(crate) struct TokenArgs {
     /// The most calls a second that its holder may make to one gateway [default: no limit]
     #[arg(long)]
     calls_per_s: Option<NonZeroU32>,
-    /// The most that its holder's request ids may take of each table that remembers them
-    /// [default: 16, or 64 with --admin]
+    /// The most memory that its holder's request ids may take in each dedup table [default: 16, or
+    /// 64 with --admin]
     #[arg(long, value_name = "MIB", value_parser = clap::value_parser!(u32).range(1..=112))]
     ids_mib: Option<u32>,
 }
@@ -59,7 +59,7 @@ pub(crate) enum SecretsCommand {
     Create,
     /// Give every node a new certificate, and the operator a new token.
     Renew,
-    /// End every token that has been made for one holder.
+    /// Revoke every token that has been made for one holder.
     Revoke { holder: String },
     /// Start to sign with new keys, and go on trusting the old.
     Rotate,
@@ -133,8 +133,8 @@ async fn confirm(context: &GlobalArgs, secrets: &Secrets) -> Result<Exit> {
     }
 }
 
-fn life(text: &str) -> Result<Duration> {
-    let life = humantime::parse_duration(text)?;
-    ensure!(life <= LONGEST_LIFE, "a token may last ten years at most");
-    Ok(life)
+fn lifetime(text: &str) -> Result<Duration> {
+    let lifetime = humantime::parse_duration(text)?;
+    ensure!(lifetime <= MAX_LIFETIME, "a token may last ten years at most");
+    Ok(lifetime)
 }

@@ -17,11 +17,11 @@ use meridian_server::{
 use meridian_stores::Recipes;
 use serde_json::json;
 
-use crate::attributes::Chosen;
+use crate::attributes::AttributeArgs;
 use crate::context::{Exit, GlobalArgs, START_DIR, read_cluster};
 use crate::heap;
 
-/// A store may have a long way to replay.
+/// How long a bare `start` waits to become healthy. A store may have much log to replay.
 const TIMEOUT: Duration = Duration::from_secs(600);
 
 #[derive(clap::Args)]
@@ -35,7 +35,7 @@ pub(crate) struct StartArgs {
     /// Its folder has just been restored from a backup, or from a snapshot of its disk
     #[arg(long, requires = "node")]
     restored: bool,
-    /// Its folder is a copy of all that it had when it last stopped, and so needs no checking
+    /// Its folder is a complete copy, made while it was stopped, and so needs no checking
     #[arg(long, requires = "node", conflicts_with = "restored")]
     moved: bool,
     /// Keep this node's archives on the S3 server that the AWS_* variables describe
@@ -57,7 +57,7 @@ pub(crate) struct StartArgs {
     #[arg(long, hide = true, requires = "node")]
     until_stdin_closes: bool,
     #[command(flatten)]
-    attributes: Chosen,
+    attributes: AttributeArgs,
 }
 
 pub(crate) fn run(context: &GlobalArgs, args: StartArgs) -> Result<Exit> {
@@ -66,7 +66,9 @@ pub(crate) fn run(context: &GlobalArgs, args: StartArgs) -> Result<Exit> {
     let archive = args.archive.as_deref();
     let plain = if args.insecure { Protection::Nothing } else { Protection::Loopback };
     match (args.node, &context.cluster) {
-        (None, None) => alone(context, &dir, args.listen, &args.attributes, archive, plain)?,
+        (None, None) => {
+            run_single_node(context, &dir, args.listen, &args.attributes, archive, plain)?
+        }
         (Some(name), Some(file)) => {
             #[cfg(feature = "lab")]
             if args.until_stdin_closes {
@@ -96,7 +98,7 @@ pub(crate) fn run(context: &GlobalArgs, args: StartArgs) -> Result<Exit> {
                 std::future::pending(),
             )?;
         }
-        _ => return Ok(context.misuse("--cluster FILE and --node NAME go together")),
+        _ => return Ok(context.usage_error("--cluster FILE and --node NAME go together")),
     }
     Ok(Exit::Success)
 }
@@ -116,11 +118,11 @@ fn recipes() -> Recipes {
     Recipes::default()
 }
 
-fn alone(
+fn run_single_node(
     context: &GlobalArgs,
     dir: &Path,
     listen: String,
-    chosen: &Chosen,
+    requested: &AttributeArgs,
     archive: Option<&str>,
     protection: Protection,
 ) -> Result<()> {
@@ -128,14 +130,14 @@ fn alone(
     let mut file = if path.exists() {
         read_cluster(&path)?.file().clone()
     } else {
-        // The folder is stamped before the file is written, and a crash may have come between.
+        // The folder's owner file is written first, and a crash may have come between the two.
         let id = cluster_of_folder(dir).unwrap_or_else(new_cluster_id);
-        let attributes = chosen.added_to(Attributes::default());
+        let attributes = requested.added_to(Attributes::default());
         ClusterFile { attributes, ..ClusterFile::compact(id, &["local"], 1, 1) }
     };
     ensure!(file.nodes.len() == 1, "{} belongs to a cluster of several nodes", dir.display());
     ensure!(
-        chosen.added_to(file.attributes.clone()) == file.attributes,
+        requested.added_to(file.attributes.clone()) == file.attributes,
         "{} was made with other attributes, and they cannot be changed",
         dir.display()
     );
@@ -153,9 +155,9 @@ fn alone(
     let console_node =
         ConsoleNode { cluster: Arc::clone(&cluster), node: 0, secrets: None, demo: None };
     node.run(meridian_admin::console::routes(console_node), recipes(), async {
-        let survey = wait_for(&cluster, TIMEOUT, ClusterStatus::is_complete).await?;
-        if !survey.has_history() {
-            bootstrap(&survey).await.context("cannot found the cluster")?;
+        let status = wait_for(&cluster, TIMEOUT, ClusterStatus::is_complete).await?;
+        if !status.has_history() {
+            bootstrap(&status).await.context("cannot bootstrap the cluster")?;
         }
         wait_for(&cluster, TIMEOUT, ClusterStatus::is_healthy).await?;
         let http = format!("http://{}", cluster.nodes()[0].api);

@@ -19,7 +19,7 @@ struct RegionSummary<'a> {
     name: &'a str,
     /// A gateway that answers, if any does.
     http: String,
-    /// `None`, here and below, if nothing that could say has answered.
+    /// `None`, here and below, if no role that knows the figure has answered.
     health: Option<RegionHealth>,
     position: Option<Position>,
     backlog: Option<u64>,
@@ -30,20 +30,20 @@ struct RegionSummary<'a> {
 }
 
 pub(crate) async fn run(context: &GlobalArgs) -> Result<Exit> {
-    let survey = ClusterStatus::take_settled(&Arc::new(context.load_cluster()?)).await;
-    let cluster = &survey.cluster;
-    let regions: Vec<_> = cluster.regions().map(|region| view(&survey, region)).collect();
-    let merger = survey.merger_leader().map(|leader| survey.host_name(leader));
-    let (symptoms, hottest) = (survey.symptoms(), survey.hottest());
+    let status = ClusterStatus::take_settled(&Arc::new(context.load_cluster()?)).await;
+    let cluster = &status.cluster;
+    let regions: Vec<_> = cluster.regions().map(|region| summarize(&status, region)).collect();
+    let merger = status.merger_leader().map(|leader| status.host_name(leader));
+    let (symptoms, hottest) = (status.symptoms(), status.hottest());
     let problems = Vec::from_iter(symptoms.iter().map(|symptom| symptom.text.clone()));
-    let ids = survey.fullest_ids().map(|(_, used)| used);
+    let ids = status.fullest_ids().map(|(_, used)| used);
     let findings = diagnose(cluster, symptoms);
-    let nodes = cluster.nodes().iter().zip(&survey.nodes).map(|(node, answer)| {
+    let nodes = cluster.nodes().iter().zip(&status.nodes).map(|(node, answer)| {
         json!({"name": node.name, "region": node.region, "http": cluster.url(node),
                "up": answer.is_ok(), "status": answer.as_ref().ok()})
     });
     let json = json!({
-        "healthy": problems.is_empty(), "problems": problems, "position": survey.head(),
+        "healthy": problems.is_empty(), "problems": problems, "position": status.head(),
         "merger_leader": merger, "regions": regions, "nodes": nodes.collect::<Vec<_>>(),
         "findings": findings, "hottest": hottest, "fullest_ids": ids,
     });
@@ -52,17 +52,17 @@ pub(crate) async fn run(context: &GlobalArgs) -> Result<Exit> {
         1 => "1 problem".to_owned(),
         count => format!("{count} problems"),
     };
-    let (head, merger) = (survey.head(), merger.unwrap_or("nobody"));
+    let (head, merger) = (status.head(), merger.unwrap_or("nobody"));
     let mut text =
         format!("{headline}. The log is at position {head}; {merger} leads the merger.\n");
     text.extend(findings.iter().map(paragraph));
-    text += &format!("\n{}\n{}", region_table(&regions), node_table(&survey));
+    text += &format!("\n{}\n{}", region_table(&regions), node_table(&status));
     text.extend(ids.map(|used| format!("\nRequest ids take at most {used}.\n")));
     if !hottest.is_empty() {
         text += &format!("\n{}", hot_table(&hottest));
     }
     context.print(&json, &text);
-    Ok(if survey.nodes.iter().any(Result::is_ok) { Exit::Success } else { Exit::Error })
+    Ok(if status.nodes.iter().any(Result::is_ok) { Exit::Success } else { Exit::Error })
 }
 
 fn paragraph(Finding { headline, advice, runbook, details, count, .. }: &Finding) -> String {
@@ -74,18 +74,18 @@ fn paragraph(Finding { headline, advice, runbook, details, count, .. }: &Finding
     text + &format!("  {advice}\n  See {runbook}\n")
 }
 
-fn view(survey: &ClusterStatus, region: Region) -> RegionSummary<'_> {
-    let cluster = &survey.cluster;
-    let here = || survey.roles().filter(move |(peer, _)| peer.region() == region);
-    let hubs = || survey.hubs(region);
-    let leader = |replica| survey.leader_beside(replica).map(|leader| survey.host_name(leader));
+fn summarize(status: &ClusterStatus, region: Region) -> RegionSummary<'_> {
+    let cluster = &status.cluster;
+    let here = || status.roles().filter(move |(peer, _)| peer.region() == region);
+    let hubs = || status.hubs(region);
+    let leader = |replica| status.leader_beside(replica).map(|leader| status.host_name(leader));
     let lag = |wanted| {
         let copies =
             here().filter(|(peer, _)| matches!(peer, Peer::Store { kind, .. } if *kind == wanted));
-        (wanted, copies.map(|(_, status)| survey.head() - status.position()).max())
+        (wanted, copies.map(|(_, store)| status.head() - store.position()).max())
     };
     let gateways = cluster.gateways(region).into_iter().filter_map(|peer| cluster.host(peer));
-    let gateway = gateways.min_by_key(|host| survey.nodes[*host].is_err());
+    let gateway = gateways.min_by_key(|host| status.nodes[*host].is_err());
     let lane = Lane(0);
     RegionSummary {
         name: cluster.region_name(region),
@@ -102,13 +102,13 @@ fn view(survey: &ClusterStatus, region: Region) -> RegionSummary<'_> {
     }
 }
 
-fn hot_table(spots: &[Hotspot]) -> String {
-    let row = |spot: &Hotspot| {
-        let names = [&spot.entity, &spot.attribute].map(|name| name.escape_debug().to_string());
-        let rates = [spot.conflicts_per_s, spot.commits_per_s, spot.refusals_per_s];
-        [&names[..], &rates.map(|rate| format!("{rate:.1}")), &[spot.waiting.to_string()]].concat()
+fn hot_table(fields: &[Hotspot]) -> String {
+    let row = |field: &Hotspot| {
+        let names = [&field.entity, &field.attribute].map(|name| name.escape_debug().to_string());
+        let rates = [field.conflicts_per_s, field.commits_per_s, field.refusals_per_s];
+        [&names[..], &rates.map(|rate| format!("{rate:.1}")), &[field.waiting.to_string()]].concat()
     };
-    table("HOT ENTITY,ATTRIBUTE,CONFLICTS/S,COMMITS/S,REFUSED/S,WAITING", spots.iter().map(row))
+    table("HOT ENTITY,ATTRIBUTE,CONFLICTS/S,COMMITS/S,REFUSED/S,QUEUED", fields.iter().map(row))
 }
 
 fn region_table(regions: &[RegionSummary<'_>]) -> String {
@@ -138,8 +138,8 @@ fn region_table(regions: &[RegionSummary<'_>]) -> String {
     table(heads, regions.iter().map(row))
 }
 
-fn node_table(survey: &ClusterStatus) -> String {
-    let rows = survey.cluster.nodes().iter().zip(&survey.nodes).map(|(node, answer)| {
+fn node_table(status: &ClusterStatus) -> String {
+    let rows = status.cluster.nodes().iter().zip(&status.nodes).map(|(node, answer)| {
         let usage = answer.as_ref().ok().map(|status| status.usage);
         let roles: Vec<String> = node.roles.iter().map(ToString::to_string).collect();
         vec![

@@ -206,7 +206,7 @@ async fn a_breach_fails_the_command() {
     let dir = folder();
     let local = cluster(dir.path()).await;
     let mut bench = bench(dir.path(), WORKLOAD, &["--cluster", "cluster/cluster.toml"]);
-    while local.survey().await.head() < Position(1) {
+    while local.status().await.head() < Position(1) {
         assert!(bench.try_wait().unwrap().is_none(), "it ended before its import");
         tokio::time::sleep(POLL).await;
     }

@@ -9,8 +9,8 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Costs {
-    /// The cores that one role of a busy cluster spends on **rounds**: the messages, syncs and wake-ups
-    /// that come at a fixed pace, however much each carries.
+    /// The fixed overhead of one role in a busy cluster, in cores. It is spent on *rounds*: the
+    /// messages, syncs and wake-ups that recur at a fixed interval, however much each carries.
     pub hub_rounds: f64,
     pub stripe_rounds: f64,
     pub gateway_rounds: f64,
@@ -18,7 +18,7 @@ pub struct Costs {
     /// With this many writes and transactions a second, half of all rounds have something to carry.
     pub half_busy_per_s: f64,
 
-    /// Microseconds of CPU, for the **work** itself.
+    /// The cost of the work itself, in microseconds of CPU for each operation.
     pub gateway_call_us: f64,
     pub hub_transaction_us: f64,
     /// A write here is to one entity, from any region.

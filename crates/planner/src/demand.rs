@@ -1,7 +1,8 @@
 //! What each role costs, once it is known how many there are of each.
 //!
-//! Its cores are its share of the load's work, which splitting divides, and its rounds, which
-//! splitting multiplies. So the cheapest cluster that holds a load is the one with the fewest roles.
+//! A role's CPU is its share of the work, which sharding divides, plus a fixed overhead (its
+//! rounds), which sharding multiplies. So the cheapest cluster that holds a load has the fewest
+//! roles.
 
 use std::iter::Sum;
 use std::time::Duration;
@@ -15,7 +16,7 @@ use crate::PlanInput;
 const MICROS: f64 = 1e-6;
 /// A log may keep this share of its disk for readers that are away.
 const RETAINED_SHARE: f64 = 0.4;
-/// What the key-value store keeps of every write, besides a second copy of its data before a merge.
+/// What the key-value store keeps of every write, besides a second copy of its data before a compaction.
 const KV_VERSIONS: Duration = Duration::from_secs(5 * 60);
 /// Hubs and streams trim to what they are given; this much serves them.
 const HUB_DISK: f64 = 1.5e9;
@@ -34,7 +35,7 @@ pub struct RoleCounts {
     pub ordinary: u16,
 }
 
-/// Roles of one part cost the same.
+/// Roles of one kind cost the same. `Express` is a gateway reserved for transactions.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum RoleKind {
     Hub,
@@ -47,7 +48,7 @@ pub enum RoleKind {
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Demand {
     pub cores: f64,
-    /// Of `cores`: all but the rounds; and the most of that which one thread must do.
+    /// `cores` without the fixed overhead; and the most of that which falls on a single thread.
     pub work: f64,
     pub thread: f64,
     /// In bytes: for data, and for the log that an outage leaves waiting.
@@ -71,30 +72,30 @@ impl Sum for Demand {
 }
 
 impl PlanInput {
-    /// Of one role, in the region that has the most calls.
-    pub fn demand(&self, shape: RoleCounts, part: RoleKind) -> Demand {
+    /// The demand of one role, in the busiest region.
+    pub fn demand(&self, shape: RoleCounts, role_kind: RoleKind) -> Demand {
         let Self { load, costs, .. } = self;
-        let rounds = match part {
+        let rounds = match role_kind {
             RoleKind::Hub => costs.hub_rounds,
             RoleKind::Stripe => costs.stripe_rounds,
             RoleKind::Express | RoleKind::Gateway => costs.gateway_rounds,
             RoleKind::Store(_) => costs.store_rounds,
         };
         let changes = load.writes() + load.transactions;
-        let (own_us, other_us) = self.work_us(shape, part);
+        let (own_us, other_us) = self.work_us(shape, role_kind);
         let work = (own_us + other_us) * MICROS;
         Demand {
             cores: work + rounds * changes / (changes + costs.half_busy_per_s),
             work,
             thread: own_us * MICROS,
-            disk: self.disk(shape, part),
-            backlog: if part == RoleKind::Stripe { self.backlog(shape) } else { 0.0 },
-            memory: self.memory(shape, part),
+            disk: self.disk(shape, role_kind),
+            backlog: if role_kind == RoleKind::Stripe { self.backlog(shape) } else { 0.0 },
+            memory: self.memory(shape, role_kind),
         }
     }
 
-    /// Each second: on the role's own thread, and on others.
-    fn work_us(&self, shape: RoleCounts, part: RoleKind) -> (f64, f64) {
+    /// Microseconds of CPU a second: on the role's own thread, and on its worker threads.
+    fn work_us(&self, shape: RoleCounts, role_kind: RoleKind) -> (f64, f64) {
         let Self { load, costs, .. } = self;
         // A region serves its share of the calls, and applies the writes of all regions.
         let share = load.busiest_share.max(1.0 / shape.regions as f64);
@@ -103,7 +104,7 @@ impl PlanInput {
         };
         let transacting = 2.0 * load.transactions;
         let others = load.writes() + load.gets + load.searches + load.histories;
-        let kind = match part {
+        let kind = match role_kind {
             RoleKind::Hub => return (load.transactions * costs.hub_transaction_us, 0.0),
             RoleKind::Stripe => {
                 return (load.writes() * costs.stripe_write_us / f64::from(shape.stripes), 0.0);
@@ -122,7 +123,8 @@ impl PlanInput {
                 let gets = share * gets / f64::from(shape.copies);
                 (writes * costs.kv_write_us + gets * costs.kv_get_us, 0.0)
             }
-            // An index looks only at plain writes, and the few attributes that it is told of.
+            // An index is charged only for plain writes, since transactions seldom touch indexed
+            // attributes.
             StoreKind::Index => {
                 let searched = share * load.searches * load.entities / 1e6;
                 (load.writes() * costs.index_write_us, searched * costs.index_search_us)
@@ -136,10 +138,10 @@ impl PlanInput {
         (own / shards, other / shards)
     }
 
-    fn disk(&self, shape: RoleCounts, part: RoleKind) -> f64 {
+    fn disk(&self, shape: RoleCounts, role_kind: RoleKind) -> f64 {
         let Self { load, costs, .. } = self;
-        let RoleKind::Store(kind) = part else {
-            return if part == RoleKind::Hub { HUB_DISK } else { 0.0 };
+        let RoleKind::Store(kind) = role_kind else {
+            return if role_kind == RoleKind::Hub { HUB_DISK } else { 0.0 };
         };
         let imported = load.entities * load.attributes_per_entity * load.value_bytes;
         let written = |time: Duration| {
@@ -170,9 +172,9 @@ impl PlanInput {
         kept * load.outage.as_secs_f64() / RETAINED_SHARE / f64::from(shape.stripes)
     }
 
-    fn memory(&self, shape: RoleCounts, part: RoleKind) -> f64 {
+    fn memory(&self, shape: RoleCounts, role_kind: RoleKind) -> f64 {
         let Self { load, costs, .. } = self;
-        let RoleKind::Store(StoreKind::Index) = part else { return ROLE_MEMORY };
+        let RoleKind::Store(StoreKind::Index) = role_kind else { return ROLE_MEMORY };
         let whole =
             load.entities * costs.index_memory_bytes + load.writes() * costs.index_recent_bytes;
         ROLE_MEMORY + whole / f64::from(shape.shards.index)

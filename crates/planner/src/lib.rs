@@ -34,9 +34,9 @@ const HEAP_STEP_MIB: u32 = 128;
 pub struct PlanInput {
     pub load: ExpectedLoad,
     pub costs: Costs,
-    /// Of each group in each region.
+    /// Replicas of each Raft group in each region.
     pub replicas: u8,
-    /// Of each key-value shard in each region. `None` leaves it to the machines and their disks.
+    /// Copies of each key-value shard in each region. `None` chooses by the machines and disks.
     pub copies: Option<u8>,
     pub fewest_stripes: u16,
     /// Use every machine, though fewer would hold the load.
@@ -50,7 +50,7 @@ pub struct MachineSize {
     pub disk_gb: u32,
 }
 
-/// What one machine has been dealt.
+/// The roles placed on one machine, and their expected demand.
 #[derive(Clone, Debug)]
 pub struct Assignment {
     pub size: MachineSize,
@@ -60,7 +60,7 @@ pub struct Assignment {
 
 #[derive(Clone, Debug)]
 pub struct ClusterPlan {
-    /// It has only the machines that are needed.
+    /// Lists only the machines that the load needs.
     pub cluster: Cluster,
     pub shape: RoleCounts,
     /// One for each of the cluster's nodes.
@@ -83,7 +83,7 @@ pub enum PlanError {
 }
 
 impl ClusterPlan {
-    /// It is made with none.
+    /// A plan starts with no special attributes.
     #[must_use]
     pub fn with_attributes(self, attributes: Attributes) -> Self {
         let file = ClusterFile { attributes, ..self.cluster.file().clone() };
@@ -103,11 +103,10 @@ impl PlanInput {
     }
 }
 
-/// Gives the nodes their roles. It plans for machines that are too few as well as it can, and lists
-/// what they are short of.
+/// Places roles on the machines. If they are too few it still returns a plan, with its shortages.
 pub fn plan(
     id: ClusterId,
-    brief: &PlanInput,
+    input: &PlanInput,
     machines: &[(NodeConfig, MachineSize)],
 ) -> Result<ClusterPlan, PlanError> {
     let mut regions: Vec<String> = Vec::new();
@@ -121,26 +120,27 @@ pub fn plan(
     let sizes = regions.iter().map(|region| within(region.clone()).map(|it| it.1).collect());
     let sizes: Vec<Vec<MachineSize>> = sizes.collect();
     for (region, sizes) in regions.iter().zip(&sizes) {
-        if sizes.len() < brief.fewest_machines() {
-            return Err(PlanError::TooFew(region.clone(), brief.fewest_machines()));
+        if sizes.len() < input.fewest_machines() {
+            return Err(PlanError::TooFew(region.clone(), input.fewest_machines()));
         } else if sizes.len() > MOST_MACHINES {
             return Err(PlanError::TooMany(region.clone()));
         }
     }
-    let (replicas, attributes) = (brief.replicas, Attributes::default());
+    let (replicas, attributes) = (input.replicas, Attributes::default());
     // The shape of the cluster is checked before anything is worked out from it.
     let names: Vec<&str> = regions.iter().map(String::as_str).collect();
     Cluster::new(ClusterFile::compact(id, &names, replicas, 1))?;
 
-    let fitted = if brief.spread { None } else { smallest_that_fits(brief, &sizes) };
+    let fitted = if input.spread { None } else { smallest_that_fits(input, &sizes) };
     let Placement { shape, assignments } =
-        fitted.unwrap_or_else(|| on_every_machine(brief, &sizes));
+        fitted.unwrap_or_else(|| on_every_machine(input, &sizes));
     let nodes = regions.iter().flat_map(|region| within(region.clone())).zip(assignments);
-    let needed = nodes.filter(|(_, hand)| !hand.roles.is_empty());
-    let (nodes, assignments): (Vec<NodeConfig>, Vec<Assignment>) =
-        needed.map(|((node, _), hand)| (fill_cluster_file(node, &hand), hand)).unzip();
+    let needed = nodes.filter(|(_, assignment)| !assignment.roles.is_empty());
+    let (nodes, assignments): (Vec<NodeConfig>, Vec<Assignment>) = needed
+        .map(|((node, _), assignment)| (fill_cluster_file(node, &assignment), assignment))
+        .unzip();
     let named: Vec<_> = nodes.iter().map(|node| node.name.as_str()).zip(&assignments).collect();
-    let shortages = Shortage::all(&brief.load, &named);
+    let shortages = Shortage::all(&input.load, &named);
     let RoleCounts { stripes, shards, .. } = shape;
     let file =
         ClusterFile { id, regions, replicas, stripes, shards, attributes, nodes, secure: false };
@@ -150,7 +150,7 @@ pub fn plan(
 /// The plan for as many machines of one size as the load needs, named `REGION-1` and so on.
 pub fn plan_for_size(
     id: ClusterId,
-    brief: &PlanInput,
+    input: &PlanInput,
     regions: &[impl AsRef<str>],
     size: MachineSize,
 ) -> Result<ClusterPlan, PlanError> {
@@ -160,15 +160,15 @@ pub fn plan_for_size(
     };
     let plenty =
         regions.iter().flat_map(|it| (1..=MOST_MACHINES).map(|nth| machine(it.as_ref(), nth)));
-    let plan = plan(id, &PlanInput { spread: false, ..*brief }, &Vec::from_iter(plenty))?;
+    let plan = plan(id, &PlanInput { spread: false, ..*input }, &Vec::from_iter(plenty))?;
     fits(&plan.assignments).then_some(plan).ok_or(PlanError::TooLarge)
 }
 
-fn fill_cluster_file(node: &NodeConfig, hand: &Assignment) -> NodeConfig {
-    let mut roles: Vec<_> = hand.roles.iter().map(|(role, _)| *role).collect();
+fn fill_cluster_file(node: &NodeConfig, assignment: &Assignment) -> NodeConfig {
+    let mut roles: Vec<_> = assignment.roles.iter().map(|(role, _)| *role).collect();
     roles.sort_unstable();
-    let express = hand.roles.iter().any(|(_, part)| *part == RoleKind::Express);
-    let steps = (hand.demand.work * HEAP_MIB_PER_CORE) as u32 / HEAP_STEP_MIB;
+    let express = assignment.roles.iter().any(|(_, kind)| *kind == RoleKind::Express);
+    let steps = (assignment.demand.work * HEAP_MIB_PER_CORE) as u32 / HEAP_STEP_MIB;
     NodeConfig {
         roles,
         express,
@@ -177,57 +177,66 @@ fn fill_cluster_file(node: &NodeConfig, hand: &Assignment) -> NodeConfig {
     }
 }
 
-/// The hands of all regions, in the order of their machines.
+/// The assignments of all regions, in the order of their machines.
 struct Placement {
     shape: RoleCounts,
     assignments: Vec<Assignment>,
 }
 
 impl Placement {
-    fn utilization(&self, limit: Resource) -> f64 {
-        self.assignments.iter().map(|hand| hand.utilization(limit)).fold(0.0, f64::max)
+    fn utilization(&self, resource: Resource) -> f64 {
+        self.assignments
+            .iter()
+            .map(|assignment| assignment.utilization(resource))
+            .fold(0.0, f64::max)
     }
 }
 
-/// A hub that has its machine to itself cannot be helped by any more of them.
-fn fits(hands: &[Assignment]) -> bool {
-    let mut others = hands.iter().filter(|hand| !matches!(hand.roles[..], [(_, RoleKind::Hub)]));
-    others.all(|hand| Resource::ALL.into_iter().all(|limit| hand.utilization(limit) <= 1.0))
+/// Ignores dedicated hubs, whose load no number of extra machines would lower.
+fn fits(assignments: &[Assignment]) -> bool {
+    let mut others = assignments
+        .iter()
+        .filter(|assignment| !matches!(assignment.roles[..], [(_, RoleKind::Hub)]));
+    others.all(|assignment| {
+        Resource::ALL.into_iter().all(|resource| assignment.utilization(resource) <= 1.0)
+    })
 }
 
-/// Past the smallest cluster, hubs run alone if they can, so that nothing is ahead of their syncs.
-fn smallest_that_fits(brief: &PlanInput, regions: &[Vec<MachineSize>]) -> Option<Placement> {
+/// Beyond the smallest cluster, dedicated hubs are preferred, so that no other role's IO delays
+/// their syncs.
+fn smallest_that_fits(input: &PlanInput, regions: &[Vec<MachineSize>]) -> Option<Placement> {
     let most = regions.iter().map(Vec::len).min()?;
-    let counts = brief.fewest_machines()..=most;
+    let counts = input.fewest_machines()..=most;
     let mut rings =
-        Vec::from_iter(counts.flat_map(|count| Ring::both(brief, regions.len(), count)));
-    rings[1..].sort_by_key(|ring| !ring.has_lone_hubs());
-    let dealt = rings.into_iter().map(|ring| {
+        Vec::from_iter(counts.flat_map(|count| Ring::both(input, regions.len(), count)));
+    rings[1..].sort_by_key(|ring| !ring.has_dedicated_hubs());
+    let placement = rings.into_iter().map(|ring| {
         let shape = ring.shape();
         Placement {
             shape,
             assignments: regions.iter().flat_map(|sizes| ring.place(shape, sizes)).collect(),
         }
     });
-    dealt.into_iter().find(|dealt| fits(&dealt.assignments))
+    placement.into_iter().find(|placement| fits(&placement.assignments))
 }
 
-/// Here hubs share machines only if that relieves workers that are short of cores. Data comes before
-/// a second copy of it.
-fn on_every_machine(brief: &PlanInput, regions: &[Vec<MachineSize>]) -> Placement {
-    let deal = |ring: Ring<'_>| {
+/// Uses every machine. Hubs share machines with workers only if that relieves a shortage of cores,
+/// and the second key-value copy is dropped if the disks cannot hold it.
+fn on_every_machine(input: &PlanInput, regions: &[Vec<MachineSize>]) -> Placement {
+    let place = |ring: Ring<'_>| {
         let shape = ring.shape();
-        let hands = regions.iter().flat_map(|sizes| ring.filling(sizes.len()).place(shape, sizes));
-        Placement { shape, assignments: hands.collect() }
+        let assignments =
+            regions.iter().flat_map(|sizes| ring.filling(sizes.len()).place(shape, sizes));
+        Placement { shape, assignments: assignments.collect() }
     };
-    let within_disks = |ring: Ring<'_>| match deal(ring) {
-        dealt if dealt.utilization(Resource::Disk) <= 1.0 => dealt,
-        _ => deal(ring.with_copies(1)),
+    let within_disks = |ring: Ring<'_>| match place(ring) {
+        placement if placement.utilization(Resource::Disk) <= 1.0 => placement,
+        _ => place(ring.with_copies(1)),
     };
     let fewest = regions.iter().map(Vec::len).min().expect("there is a region");
-    let mut rings = Ring::both(brief, regions.len(), fewest);
-    rings.truncate(if brief.spread { 1 } else { 2 });
-    let short = |dealt: &Placement| dealt.utilization(Resource::Cores).max(1.0);
+    let mut rings = Ring::both(input, regions.len(), fewest);
+    rings.truncate(if input.spread { 1 } else { 2 });
+    let short = |placement: &Placement| placement.utilization(Resource::Cores).max(1.0);
     let best = rings.into_iter().map(within_disks).min_by(|a, b| short(a).total_cmp(&short(b)));
     best.expect("the machines were counted")
 }

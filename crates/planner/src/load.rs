@@ -12,12 +12,12 @@ pub struct ExpectedLoad {
     pub gets: f64,
     pub searches: f64,
     pub histories: f64,
-    /// Between them they follow every entity.
+    /// Watch subscribers, which together cover every entity.
     pub subscribers: f64,
     /// Connections: of clients that run transactions, and of the others.
     pub transacting_clients: f64,
     pub other_clients: f64,
-    /// Of the calls, in the region that has the most. An even share is assumed if this is less.
+    /// The busiest region's fraction of the calls. An even share is assumed if this is less.
     pub busiest_share: f64,
 
     pub entities: f64,
@@ -31,7 +31,7 @@ pub struct ExpectedLoad {
 }
 
 impl ExpectedLoad {
-    /// Marlowe Freight's, as in `testing/workloads/peak.toml`.
+    /// The load of `testing/workloads/peak.toml`.
     pub const PEAK: Self = Self {
         attributes: 1.5e6,
         attributes_per_write: 6.0,
@@ -70,7 +70,7 @@ impl ExpectedLoad {
         self
     }
 
-    /// Plain writes.
+    /// Plain writes a second.
     pub fn writes(&self) -> f64 {
         self.attributes / self.attributes_per_write.max(1.0)
     }

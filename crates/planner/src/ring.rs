@@ -11,13 +11,14 @@ use meridian_model::{Bucket, Shard, StoreKind, Stripe};
 use crate::shortage::BUSIEST_THREAD;
 use crate::{Assignment, MachineSize, PlanInput, RoleCounts, RoleKind};
 
-/// Each stripe, and each gateway that takes transactions, spaces the folds further apart. So a ring
-/// of more workers than this has only so many of each, and those gateways are express.
+/// The interval between folds grows with the number of stripes and of gateways that take
+/// transactions. So a larger ring still has only this many of each, and reserves those gateways for
+/// transactions (*express* gateways).
 const MOST_FOLD_PEERS: usize = 16;
 const MOST_STRIPES: u16 = 256;
 /// A hub has no use for more cores than this, so larger machines are better spent as workers.
 const HUB_CORES: u16 = 4;
-/// From this many machines on, one of them is stalling so often that reads need a way round it.
+/// With this many machines, some machine stalls often enough that reads need a second copy.
 const MACHINES_FOR_TWO_COPIES: usize = 6;
 
 #[derive(Clone, Copy, Debug)]
@@ -25,42 +26,43 @@ pub(crate) struct Ring<'a> {
     input: &'a PlanInput,
     regions: usize,
     /// Machines that run a hub and nothing else: one for each replica, or none.
-    lone_hubs: usize,
+    dedicated_hubs: usize,
     workers: usize,
     copies: u8,
 }
 
 impl<'a> Ring<'a> {
-    /// On so many `machines`, with the hubs apart; and then with the hubs on workers.
+    /// The possible rings on this many `machines`: first with dedicated hubs, then with shared
+    /// ones.
     pub(crate) fn both(input: &'a PlanInput, regions: usize, machines: usize) -> Vec<Self> {
         let usual = if machines >= MACHINES_FOR_TWO_COPIES { 2 } else { 1 };
-        let ring = |lone_hubs| {
-            let workers = machines.checked_sub(lone_hubs)?;
-            let ring = Self { input, regions, lone_hubs, workers, copies: 1 };
+        let ring = |dedicated_hubs| {
+            let workers = machines.checked_sub(dedicated_hubs)?;
+            let ring = Self { input, regions, dedicated_hubs, workers, copies: 1 };
             (workers >= input.fewest_machines()).then(|| ring.with_copies(usual))
         };
         [input.replicas.into(), 0].into_iter().filter_map(ring).collect()
     }
 
-    /// Of each key-value shard, unless the brief says how many.
+    /// Sets the copies of each key-value shard, unless the input fixes them.
     pub(crate) fn with_copies(self, copies: u8) -> Self {
         Self { copies: self.input.copies.unwrap_or(copies).max(self.fewest_copies()), ..self }
     }
 
     /// With a worker on each of these `machines` that is not a hub's.
     pub(crate) fn filling(self, machines: usize) -> Self {
-        Self { workers: machines - self.lone_hubs, ..self }
+        Self { workers: machines - self.dedicated_hubs, ..self }
     }
 
-    pub(crate) fn has_lone_hubs(&self) -> bool {
-        self.lone_hubs > 0
+    pub(crate) fn has_dedicated_hubs(&self) -> bool {
+        self.dedicated_hubs > 0
     }
 
-    /// The fewest stripes and shards that go evenly round the workers, and leave no thread too busy.
+    /// The fewest stripes and shards that divide evenly among the workers, and leave no thread too busy.
     pub(crate) fn shape(&self) -> RoleCounts {
         let stride = self.stride();
         // In the smallest region every machine has a replica of every stripe, however few there are.
-        let is_smallest = self.lone_hubs + self.workers == usize::from(self.input.replicas);
+        let is_smallest = self.dedicated_hubs + self.workers == usize::from(self.input.replicas);
         let step = if is_smallest { 1 } else { (self.workers / stride) as u16 };
         let express = if stride > 1 { step } else { 0 };
         let with = |stripes: u16| RoleCounts {
@@ -71,7 +73,8 @@ impl<'a> Ring<'a> {
             express,
             ordinary: self.workers as u16 - express,
         };
-        let is_too_busy = |shape, part| self.input.demand(shape, part).thread > BUSIEST_THREAD;
+        let is_too_busy =
+            |shape, role_kind| self.input.demand(shape, role_kind).thread > BUSIEST_THREAD;
         let mut shape = with(self.input.fewest_stripes.max(1).next_multiple_of(step));
         while is_too_busy(shape, RoleKind::Stripe) && shape.stripes + step <= MOST_STRIPES {
             shape = with(shape.stripes + step);
@@ -87,13 +90,15 @@ impl<'a> Ring<'a> {
         shape
     }
 
-    /// A hand for each of a region's machines, in their order. Those that are not needed are empty.
+    /// One assignment for each of a region's machines, in their order. Unneeded machines get no
+    /// roles.
     pub(crate) fn place(&self, shape: RoleCounts, machines: &[MachineSize]) -> Vec<Assignment> {
         let (hubs, workers) = self.choose(machines);
         let mut roles = vec![Vec::new(); machines.len()];
         hubs.iter().for_each(|machine| roles[*machine].push((RoleName::Hub, RoleKind::Hub)));
-        let mut give =
-            |nth: usize, role, part| roles[workers[nth % workers.len()]].push((role, part));
+        let mut give = |nth: usize, role, role_kind| {
+            roles[workers[nth % workers.len()]].push((role, role_kind))
+        };
 
         let (replicas, stride) = (usize::from(self.input.replicas), self.stride());
         for nth in 0..self.workers {
@@ -110,7 +115,7 @@ impl<'a> Ring<'a> {
                 give(nth, RoleName::Stripe(Stripe(stripe)), RoleKind::Stripe);
             }
         }
-        // One shard of each stripe in turn, so that the shards go round the ring in step with the stripes.
+        // Interleave the stripes' shards, so that each shard lands beside the stripe that feeds it.
         let shards = StoreKind::ALL.into_iter().flat_map(|kind| {
             let each = shape.shards.of(kind) / shape.stripes;
             let round = move |nth| (0..shape.stripes).map(move |at| (kind, Shard(at * each + nth)));
@@ -122,18 +127,19 @@ impl<'a> Ring<'a> {
                 give(nth + copy, RoleName::Store(kind, shard), RoleKind::Store(kind));
             }
         }
-        let hand = |(size, roles): (&MachineSize, Vec<(RoleName, RoleKind)>)| {
-            let demand = roles.iter().map(|(_, part)| self.input.demand(shape, *part)).sum();
+        let assignment = |(size, roles): (&MachineSize, Vec<(RoleName, RoleKind)>)| {
+            let demand =
+                roles.iter().map(|(_, role_kind)| self.input.demand(shape, *role_kind)).sum();
             Assignment { size: *size, roles, demand }
         };
-        machines.iter().zip(roles).map(hand).collect()
+        machines.iter().zip(roles).map(assignment).collect()
     }
 
     /// The hubs' machines, and the workers. Of machines that are alike, the first listed go first.
     fn choose(&self, machines: &[MachineSize]) -> (Vec<usize>, Vec<usize>) {
         let mut hubs = Vec::from_iter(0..machines.len());
         hubs.sort_by_key(|at| (Reverse(machines[*at].cores.min(HUB_CORES)), machines[*at]));
-        let mut workers = hubs.split_off(self.lone_hubs);
+        let mut workers = hubs.split_off(self.dedicated_hubs);
         workers.sort_by_key(|at| (Reverse(machines[*at]), *at));
         workers.truncate(self.workers);
         if hubs.is_empty() {

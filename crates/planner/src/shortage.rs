@@ -5,13 +5,13 @@ use std::fmt;
 
 use crate::{Assignment, ExpectedLoad, RoleKind};
 
-/// A queue's tail grows long well before its server is full. The idle half is also for bursts, for
-/// catching up after a cut, and for the network's own work.
+/// Tail latency rises well before a CPU is saturated. The idle half also absorbs bursts, catch-up
+/// after a partition, and the kernel's network work.
 const BUSIEST_CORES: f64 = 0.5;
-/// How busy its work may keep a role's one thread, which has its rounds to do as well, and needs room
-/// to catch up at several times its usual rate.
+/// The highest utilization of a role's own thread by its work. The thread also has its fixed
+/// overhead, and must be able to catch up at several times its usual rate.
 pub(crate) const BUSIEST_THREAD: f64 = 0.3;
-/// The rest of a disk is its reserve, and room to merge.
+/// The rest of a disk is its reserve, and room for compaction.
 const FULLEST_DISK: f64 = 14.0 / 16.0;
 /// A node gives its logs no more than this when it has other things to keep.
 const LOGS_BESIDE_STORES: f64 = 9.0 / 16.0;
@@ -37,10 +37,10 @@ impl Resource {
 
 impl Assignment {
     /// 1 is at the limit.
-    pub fn utilization(&self, limit: Resource) -> f64 {
+    pub fn utilization(&self, resource: Resource) -> f64 {
         let Self { demand, size, .. } = self;
         let (cores, disk) = (f64::from(size.cores), f64::from(size.disk_gb) * GIB);
-        match limit {
+        match resource {
             Resource::Disk => demand.disk / (disk * FULLEST_DISK),
             Resource::Memory => demand.memory / (cores * MEMORY_PER_CORE * FULLEST_MEMORY),
             Resource::Cores => demand.cores / (cores * BUSIEST_CORES),
@@ -53,13 +53,13 @@ impl Assignment {
         }
     }
 
-    fn explanation(&self, limit: Resource, load: &ExpectedLoad) -> String {
-        let (Self { demand, size, .. }, strain) = (self, self.utilization(limit));
+    fn explanation(&self, resource: Resource, load: &ExpectedLoad) -> String {
+        let (Self { demand, size, .. }, utilization) = (self, self.utilization(resource));
         let (cores, has) = (demand.cores, size.cores);
-        match limit {
+        match resource {
             Resource::Disk => format!(
                 "needs {:.0} GiB of disk for its data and {} minutes of writes, and has {}",
-                (strain * f64::from(size.disk_gb)).ceil(),
+                (utilization * f64::from(size.disk_gb)).ceil(),
                 load.span.as_secs() / 60,
                 size.disk_gb
             ),
@@ -70,48 +70,50 @@ impl Assignment {
                 format!("cannot keep up: it needs {cores:.1} cores, and has {has}")
             }
             Resource::Cores => {
-                format!("will have {cores:.1} of its {has} cores busy, so waits will be long")
+                format!("will have {cores:.1} of its {has} cores busy, so latency will be high")
             }
             Resource::Thread => format!(
-                "has a role whose work alone takes {:.0}% of its one thread, so waits will be long",
+                "has a role whose work alone takes {:.0}% of its one thread, so latency will be high",
                 demand.thread * 100.0
             ),
             Resource::Backlog => format!(
-                "can keep the log for a cut of {:.1} minutes, not {}; after a longer one, the \
+                "can keep the log for an outage of {:.1} minutes, not {}; after a longer one, the \
                  returning region's stores are copied whole",
-                load.outage.as_secs_f64() / 60.0 / strain,
+                load.outage.as_secs_f64() / 60.0 / utilization,
                 load.outage.as_secs() / 60
             ),
         }
     }
 }
 
-/// One limit that some machines are past.
+/// A resource that some machines have too little of.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Shortage {
-    pub limit: Resource,
+    pub resource: Resource,
     machines: usize,
-    /// The one that is furthest past it.
+    /// The machine that is shortest of it.
     worst: String,
     explanation: String,
 }
 
 impl Shortage {
     /// Worst first.
-    pub(crate) fn all(load: &ExpectedLoad, hands: &[(&str, &Assignment)]) -> Vec<Self> {
-        let shortage = |limit: Resource| {
-            let past = hands.iter().filter(|(_, hand)| hand.utilization(limit) > 1.0);
-            let (name, hand) = past
+    pub(crate) fn all(load: &ExpectedLoad, assignments: &[(&str, &Assignment)]) -> Vec<Self> {
+        let shortage = |resource: Resource| {
+            let past =
+                assignments.iter().filter(|(_, assignment)| assignment.utilization(resource) > 1.0);
+            let (name, assignment) = past
                 .clone()
-                .max_by(|a, b| a.1.utilization(limit).total_cmp(&b.1.utilization(limit)))?;
-            let parts: BTreeSet<RoleKind> = hand.roles.iter().map(|(_, part)| *part).collect();
-            let parts: Vec<String> = parts.iter().map(RoleKind::to_string).collect();
-            let worst = format!("{name} ({})", parts.join(", "));
+                .max_by(|a, b| a.1.utilization(resource).total_cmp(&b.1.utilization(resource)))?;
+            let kinds: BTreeSet<RoleKind> =
+                assignment.roles.iter().map(|(_, role_kind)| *role_kind).collect();
+            let kinds: Vec<String> = kinds.iter().map(RoleKind::to_string).collect();
+            let worst = format!("{name} ({})", kinds.join(", "));
             Some(Self {
-                limit,
+                resource,
                 machines: past.count(),
                 worst,
-                explanation: hand.explanation(limit, load),
+                explanation: assignment.explanation(resource, load),
             })
         };
         Resource::ALL.into_iter().filter_map(shortage).collect()

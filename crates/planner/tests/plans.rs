@@ -30,22 +30,22 @@ fn sized(cores: &[u16]) -> Vec<MachineSize> {
     cores.iter().map(|cores| MachineSize { cores: *cores, disk_gb: 8 }).collect()
 }
 
-fn plan_regions(brief: &PlanInput, regions: &[Vec<MachineSize>]) -> Result<ClusterPlan, PlanError> {
+fn plan_regions(input: &PlanInput, regions: &[Vec<MachineSize>]) -> Result<ClusterPlan, PlanError> {
     let machines = REGIONS.iter().zip(regions).flat_map(|(region, sizes)| {
         (1..).zip(sizes).map(move |(number, size)| {
             let (name, region) = (format!("{region}-{number}"), (*region).to_owned());
             (NodeConfig { name, region, ..NodeConfig::default() }, *size)
         })
     });
-    plan(ClusterId(1), brief, &machines.collect::<Vec<_>>())
+    plan(ClusterId(1), input, &machines.collect::<Vec<_>>())
 }
 
 fn plan_each(load: ExpectedLoad, sizes: &[MachineSize]) -> ClusterPlan {
     plan_regions(&PlanInput::new(load), &vec![sizes.to_vec(); 3]).unwrap()
 }
 
-fn limits(plan: &ClusterPlan) -> Vec<Resource> {
-    plan.shortages.iter().map(|shortage| shortage.limit).collect()
+fn short_of(plan: &ClusterPlan) -> Vec<Resource> {
+    plan.shortages.iter().map(|shortage| shortage.resource).collect()
 }
 
 /// Three machines of four cores, listed last, and some of eight.
@@ -56,9 +56,11 @@ fn large_machines(workers: usize, disk_gb: u32) -> Vec<MachineSize> {
 
 /// The first region's machines that are used: those that are only hubs, and the others.
 fn cores_used(plan: &ClusterPlan) -> [Vec<u16>; 2] {
-    let hands = plan.assignments[..plan.assignments.len() / REGIONS.len()].iter();
-    let with = |alone| hands.clone().filter(move |hand| (hand.roles.len() == 1) == alone);
-    [true, false].map(|alone| with(alone).map(|hand| hand.size.cores).collect())
+    let assignments = plan.assignments[..plan.assignments.len() / REGIONS.len()].iter();
+    let with = |alone| {
+        assignments.clone().filter(move |assignment| (assignment.roles.len() == 1) == alone)
+    };
+    [true, false].map(|alone| with(alone).map(|assignment| assignment.size.cores).collect())
 }
 
 #[test]
@@ -75,7 +77,7 @@ fn the_peak_on_eleven_machines_is_the_layout_that_was_made_by_hand() {
             (shape.stripes, shape.shards, shape.copies, shape.ordinary),
             (8, shards, copies, 8)
         );
-        assert_eq!(limits(&plan).contains(&Resource::Disk), entities > 4e8);
+        assert_eq!(short_of(&plan).contains(&Resource::Disk), entities > 4e8);
     }
 }
 
@@ -100,13 +102,13 @@ fn hubs_share_machines_when_the_workers_would_be_too_few() {
 #[test]
 fn the_machines_that_it_asks_for_are_enough_and_one_fewer_are_not() {
     for (cores, disk_gb, express) in [(8, 200, false), (2, 8, true)] {
-        let (brief, size) = (PlanInput::new(ExpectedLoad::PEAK), MachineSize { cores, disk_gb });
-        let plan = plan_for_size(ClusterId(1), &brief, &REGIONS, size).unwrap();
-        assert_eq!((limits(&plan), plan.shape.express > 0), (vec![], express));
+        let (input, size) = (PlanInput::new(ExpectedLoad::PEAK), MachineSize { cores, disk_gb });
+        let plan = plan_for_size(ClusterId(1), &input, &REGIONS, size).unwrap();
+        assert_eq!((short_of(&plan), plan.shape.express > 0), (vec![], express));
         assert!(plan.shape.stripes <= 16);
-        let brief = PlanInput { spread: true, copies: Some(plan.shape.copies), ..brief };
+        let input = PlanInput { spread: true, copies: Some(plan.shape.copies), ..input };
         let fewer = vec![vec![size; plan.assignments.len() / 3 - 1]; 3];
-        assert_ne!(plan_regions(&brief, &fewer).unwrap().shortages, []);
+        assert_ne!(plan_regions(&input, &fewer).unwrap().shortages, []);
     }
 }
 
@@ -115,10 +117,10 @@ fn the_smallest_cluster_is_not_split_and_has_every_lane_on_one_machine() {
     let light = ExpectedLoad { entities: SMALL.entities, ..SMALL.scaled(0.01) };
     for (load, is_short) in [(light, false), (SMALL.scaled(1.0), true)] {
         let plan = plan_each(load, &sized(&[1, 2, 1]));
-        assert_eq!(limits(&plan).contains(&Resource::Cores), is_short);
+        assert_eq!(short_of(&plan).contains(&Resource::Cores), is_short);
         assert_eq!((plan.shape.stripes, plan.shape.express), (1, 0));
-        for hand in &plan.assignments {
-            let runs = |wanted| hand.roles.iter().any(|(_, part)| *part == wanted);
+        for assignment in &plan.assignments {
+            let runs = |wanted| assignment.roles.iter().any(|(_, kind)| *kind == wanted);
             assert!([RoleKind::Hub, RoleKind::Stripe, RoleKind::Gateway].into_iter().all(runs));
         }
         let stores = |machine: usize| plan.assignments[machine].roles.len() - 3;
@@ -141,9 +143,12 @@ fn each_thing_that_can_be_short_is_named() {
         (ExpectedLoad { gets: 2e5, ..light }, Resource::Thread, "of its one thread"),
     ];
     assert_eq!(plan_each(light, &three).shortages, []);
-    for (load, limit, words) in cases {
+    for (load, resource, words) in cases {
         let shortage = plan_each(load, &three).shortages.remove(0);
-        assert!(shortage.limit == limit && shortage.to_string().contains(words), "{shortage}");
+        assert!(
+            shortage.resource == resource && shortage.to_string().contains(words),
+            "{shortage}"
+        );
     }
     let error = plan_regions(&PlanInput::new(light), &[sized(&[4, 4])]).unwrap_err();
     assert_eq!(error, PlanError::TooFew("east".into(), 3));
@@ -195,8 +200,8 @@ proptest! {
         copies in prop::option::of(1..=3u8),
     ) {
         let regions: Vec<_> = regions.iter().map(|count| sized(&vec![2; *count])).collect();
-        let brief = PlanInput { replicas, copies, ..spread(ExpectedLoad::PEAK.scaled(scale)) };
-        let plan = plan_regions(&brief, &regions).unwrap();
+        let input = PlanInput { replicas, copies, ..spread(ExpectedLoad::PEAK.scaled(scale)) };
+        let plan = plan_regions(&input, &regions).unwrap();
         prop_assert_eq!(plan.cluster.nodes().len(), regions.concat().len());
     }
 
@@ -210,12 +215,12 @@ proptest! {
         copies in prop::option::of(1..=3u8),
     ) {
         let regions: Vec<_> = regions.iter().map(|it| sized(it)).collect();
-        let brief = PlanInput { replicas, copies, ..PlanInput::new(ExpectedLoad::PEAK.scaled(scale)) };
-        let plan = plan_regions(&brief, &regions[..if is_alone { 1 } else { 3 }]).unwrap();
-        for (node, hand) in plan.cluster.nodes().iter().zip(&plan.assignments) {
-            prop_assert!(hand.demand.cores.is_finite());
+        let input = PlanInput { replicas, copies, ..PlanInput::new(ExpectedLoad::PEAK.scaled(scale)) };
+        let plan = plan_regions(&input, &regions[..if is_alone { 1 } else { 3 }]).unwrap();
+        for (node, assignment) in plan.cluster.nodes().iter().zip(&plan.assignments) {
+            prop_assert!(assignment.demand.cores.is_finite());
             let most = regions[plan.cluster.region_named(&node.region).unwrap().index()].iter();
-            let larger = most.filter(|size| size.cores > hand.size.cores).count();
+            let larger = most.filter(|size| size.cores > assignment.size.cores).count();
             prop_assert!(!node.roles.contains(&RoleName::Hub) || larger < replicas.into());
         }
     }

@@ -36,7 +36,7 @@ fn busy_cores_are_predicted_within_30_percent() {
 
 fn predict(report: &Value) -> f64 {
     let figure = |pointer| report.pointer(pointer).unwrap().as_f64().unwrap();
-    let brief = PlanInput::new(ExpectedLoad {
+    let input = PlanInput::new(ExpectedLoad {
         attributes: figure("/updates/acked_per_s"),
         entities: ExpectedLoad::PEAK.entities * figure("/run/data_scale"),
         ..ExpectedLoad::PEAK.scaled(figure("/run/scale"))
@@ -64,5 +64,5 @@ fn predict(report: &Value) -> f64 {
         express: 0,
         ordinary: count(RoleKind::Gateway),
     };
-    roles.iter().map(|role| brief.demand(shape, part(role)).cores).sum()
+    roles.iter().map(|role| input.demand(shape, part(role)).cores).sum()
 }

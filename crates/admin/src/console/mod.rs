@@ -1,16 +1,15 @@
 //! The console: the files in `console/`, and the two calls that they make besides the client API.
 //!
-//! A page talks only to the node that served it. That node asks the others, and what it costs them
-//! does not grow with the number of readers or of nodes (`poller`). With no reader it costs
-//! nothing.
+//! A page talks only to the node that served it, and that node polls the others. The polling cost
+//! does not grow with the number of readers or nodes (see `poller`), and is zero with no reader.
 //!
-//! A node has no token of its own. It asks the others with a reader's, so the console gives nobody
-//! more than `meridian status` would.
+//! A node has no token of its own. It polls with the reader's token, so the console reveals no more
+//! than `meridian status` would.
 
 mod overview;
 mod page;
 mod poller;
-mod readings;
+mod rates;
 
 use std::sync::Arc;
 
@@ -52,7 +51,7 @@ pub trait Demo: Send + Sync {
         credentials: Option<&'a Credentials>,
     ) -> BoxFuture<'a, anyhow::Result<()>>;
 
-    /// Those that have not been healed.
+    /// The faults that are active.
     fn faults<'a>(
         &'a self,
         credentials: Option<&'a Credentials>,
@@ -60,14 +59,14 @@ pub trait Demo: Send + Sync {
 }
 
 impl ConsoleNode {
-    /// For asking others on behalf of the reader who showed `token`.
+    /// Credentials for calling other nodes on behalf of the reader who presented `token`.
     fn credentials(&self, token: Option<Token>) -> anyhow::Result<Option<Credentials>> {
         let secured = self.secrets.as_ref().zip(token);
         secured.map(|(secrets, token)| secrets.credentials(Some(token))).transpose()
     }
 }
 
-/// To be served behind a gate, which sees to tokens and to other sites' pages.
+/// Serve these behind the authenticator, which checks tokens and refuses cross-site requests.
 pub fn routes(console_node: ConsoleNode) -> Router {
     let calls = Router::new().route(OVERVIEW_PATH, get(overview)).route(FAULTS_PATH, post(faults));
     page::routes().merge(calls.with_state(Arc::new(Poller::new(console_node))))
@@ -92,8 +91,8 @@ struct FaultRequest {
     fault: Option<Value>,
 }
 
-/// It insists on JSON's content type. A browser sends that for another origin's page only if a
-/// server has agreed to it, which no node does: so not even a page on this machine can call it.
+/// Requires JSON's content type. A browser sends that cross-origin only after a CORS preflight,
+/// which no node grants, so no other page can inject a fault.
 async fn faults(
     State(poller): State<Arc<Poller>>,
     headers: HeaderMap,

@@ -1,6 +1,6 @@
 //! All that the page shows of the cluster. It is for the page alone, and may change with it.
 //!
-//! `None` means that nothing which could say has answered.
+//! `None` means that no role that knows the figure has answered.
 
 use std::collections::BTreeMap;
 
@@ -12,16 +12,16 @@ use serde::Serialize;
 use serde_json::Value;
 
 use super::ConsoleNode;
-use super::readings::{Readings, RecentActivity};
+use super::rates::{RateTracker, RecentActivity};
 use crate::{ClusterStatus, Finding, Symptom, diagnose};
 
-/// In each region, for a page that loses its own node to link to.
+/// Gateways listed for each region, which the page links to if its own node stops answering.
 const LISTED_GATEWAYS: usize = 2;
 
 #[derive(Serialize)]
 pub(crate) struct Overview<'a> {
     served_by: &'a str,
-    /// How long it takes to ask every node.
+    /// Seconds until every node has been polled once.
     sweep_s: usize,
     position: Position,
     positions_per_s: Option<f64>,
@@ -38,7 +38,7 @@ pub(crate) struct Overview<'a> {
 struct RegionOverview<'a> {
     name: &'a str,
     health: Option<RegionHealth>,
-    /// Of its foremost certifier.
+    /// Of its furthest certifier.
     position: Option<Position>,
     behind: Option<u64>,
     backlog: Option<u64>,
@@ -56,7 +56,7 @@ struct RegionOverview<'a> {
 #[derive(Default, Serialize)]
 struct StageOverview {
     roles: usize,
-    silent: usize,
+    unreachable: usize,
     position: Option<Position>,
     behind: Option<u64>,
     trouble: Option<Trouble>,
@@ -78,24 +78,24 @@ struct GatewayUrl<'a> {
 impl<'a> Overview<'a> {
     pub(crate) fn new(
         console_node: &ConsoleNode,
-        survey: &'a ClusterStatus,
-        readings: &Readings,
+        status: &'a ClusterStatus,
+        rates: &RateTracker,
         faults: Option<Vec<Value>>,
         sweep_s: usize,
     ) -> Self {
-        let cluster = &survey.cluster;
-        let mut symptoms = survey.symptoms();
-        symptoms.retain(|it| it.node.is_none_or(|node| readings.times_asked(node) > 0));
-        let sight = OverviewInputs { survey, readings, symptoms: &symptoms };
+        let cluster = &status.cluster;
+        let mut symptoms = status.symptoms();
+        symptoms.retain(|it| it.node.is_none_or(|node| rates.times_polled(node) > 0));
+        let inputs = OverviewInputs { status, rates, symptoms: &symptoms };
         Self {
             served_by: &cluster.nodes()[console_node.node].name,
             sweep_s,
-            position: survey.head(),
-            positions_per_s: readings.positions_per_s(),
-            merger_leader: survey.merger_leader().map(|leader| survey.host_name(leader)),
-            regions: cluster.regions().map(|region| sight.region(region)).collect(),
+            position: status.head(),
+            positions_per_s: rates.positions_per_s(),
+            merger_leader: status.merger_leader().map(|leader| status.host_name(leader)),
+            regions: cluster.regions().map(|region| inputs.region(region)).collect(),
             findings: diagnose(cluster, symptoms),
-            hottest: survey.hottest(),
+            hottest: status.hottest(),
             attributes: cluster.attributes(),
             faults,
         }
@@ -103,15 +103,15 @@ impl<'a> Overview<'a> {
 }
 
 struct OverviewInputs<'a, 'b> {
-    survey: &'a ClusterStatus,
-    readings: &'b Readings,
+    status: &'a ClusterStatus,
+    rates: &'b RateTracker,
     symptoms: &'b [Symptom],
 }
 
 impl<'a> OverviewInputs<'a, '_> {
     fn region(&self, region: Region) -> RegionOverview<'a> {
-        let Self { survey, readings, .. } = self;
-        let cluster = &*survey.cluster;
+        let Self { status, rates, .. } = self;
+        let cluster = &*status.cluster;
         let name = cluster.region_name(region);
         let here = |node: &usize| cluster.nodes()[*node].region == name;
         let nodes: Vec<usize> = (0..cluster.nodes().len()).filter(here).collect();
@@ -121,51 +121,50 @@ impl<'a> OverviewInputs<'a, '_> {
             let node = &cluster.nodes()[node];
             GatewayUrl { name: &node.name, url: cluster.url(node) }
         };
-        let answering = gateways().filter(|node| survey.nodes[*node].is_ok());
-        let position = survey.hubs(region).map(|hub| hub.certified.position).max();
+        let answering = gateways().filter(|node| status.nodes[*node].is_ok());
+        let position = status.hubs(region).map(|hub| hub.certified.position).max();
         RegionOverview {
             name,
-            health: survey.hubs(region).map(|hub| hub.health).min(),
+            health: status.hubs(region).map(|hub| hub.health).min(),
             position,
-            behind: position.map(|position| survey.head() - position),
-            backlog: survey.hubs(region).map(|hub| hub.backlog).max(),
+            behind: position.map(|position| status.head() - position),
+            backlog: status.hubs(region).map(|hub| hub.backlog).max(),
             stages: self.stages(region),
             nodes: nodes.iter().map(|node| self.node(*node)).collect(),
             gateways: answering.take(LISTED_GATEWAYS).map(link).collect(),
-            is_measured: gateways().all(|node| readings.times_asked(node) > 1),
-            activity: readings.activity(&nodes),
+            is_measured: gateways().all(|node| rates.times_polled(node) > 1),
+            activity: rates.activity(&nodes),
         }
     }
 
     fn stages(&self, region: Region) -> BTreeMap<String, StageOverview> {
-        let cluster = &self.survey.cluster;
+        let cluster = &self.status.cluster;
         let mut stages = BTreeMap::<String, StageOverview>::new();
         for peer in cluster.peers().filter(|peer| peer.region() == region) {
             let stage = stages.entry(kind(peer)).or_default();
             stage.roles += 1;
-            let asked = cluster.host(peer).filter(|node| self.readings.times_asked(*node) > 0);
+            let asked = cluster.host(peer).filter(|node| self.rates.times_polled(*node) > 0);
             let Some(node) = asked else { continue };
-            let mut answers = self.survey.nodes[node].iter().flat_map(|answer| &answer.roles);
-            let Some(status) = answers.find(|it| it.peer == peer).and_then(|it| it.status.as_ref())
+            let mut answers = self.status.nodes[node].iter().flat_map(|answer| &answer.roles);
+            let Some(role) = answers.find(|it| it.peer == peer).and_then(|it| it.status.as_ref())
             else {
-                stage.silent += 1;
+                stage.unreachable += 1;
                 continue;
             };
-            stage.position = stage.position.into_iter().chain([status.position()]).min();
-            stage.behind = stage.behind.max(Some(self.survey.lag(node, status)));
-            stage.trouble =
-                stage.trouble.into_iter().chain(self.survey.trouble(node, status)).min();
+            stage.position = stage.position.into_iter().chain([role.position()]).min();
+            stage.behind = stage.behind.max(Some(self.status.lag(node, role)));
+            stage.trouble = stage.trouble.into_iter().chain(self.status.trouble(node, role)).min();
         }
         stages
     }
 
     fn node(&self, index: usize) -> NodeOverview<'a> {
-        let node = &self.survey.cluster.nodes()[index];
-        let state = match &self.survey.nodes[index] {
-            _ if self.readings.times_asked(index) == 0 => "unseen",
-            Err(_) => "silent",
-            Ok(_) if self.symptoms.iter().any(|it| it.node == Some(index)) => "troubled",
-            Ok(_) => "well",
+        let node = &self.status.cluster.nodes()[index];
+        let state = match &self.status.nodes[index] {
+            _ if self.rates.times_polled(index) == 0 => "unseen",
+            Err(_) => "unreachable",
+            Ok(_) if self.symptoms.iter().any(|it| it.node == Some(index)) => "unhealthy",
+            Ok(_) => "healthy",
         };
         NodeOverview { name: &node.name, state, roles: &node.roles }
     }

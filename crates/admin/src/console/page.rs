@@ -6,7 +6,7 @@ use axum::http::header::{
 };
 use axum::routing::get;
 
-/// Nothing comes from elsewhere or goes elsewhere, and no other page may frame the buttons.
+/// The page loads from and connects to its own origin only, and may not be framed.
 const POLICY: &str =
     "default-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
 

@@ -23,7 +23,7 @@ pub(crate) enum CallCommand {
     Write(write::WriteArgs),
     /// Read entities at one position.
     Read(query::ReadArgs),
-    /// Write several entities at once, if what you read still holds.
+    /// Write several entities atomically, if nothing that you read has changed.
     Transact(write::TransactArgs),
     /// Find entities by exact values and by words.
     Search(query::SearchArgs),
@@ -57,22 +57,19 @@ struct CliClient<'a> {
 }
 
 pub(crate) async fn run(context: &GlobalArgs, command: CallCommand) -> Result<Exit> {
-    let caller = CliClient::new(context, &command)?;
+    let cli = CliClient::new(context, &command)?;
     let response = match command {
-        CallCommand::Write(write) => caller.client.call(write.call()).await,
-        CallCommand::Transact(transact) => transact.run(&caller.client).await,
-        CallCommand::Read(read) => caller.client.call(read.call()).await,
-        CallCommand::Search(search) => search.run(&caller.client).await,
-        CallCommand::History(history) => history.run(&caller.client).await,
-        CallCommand::Verify(_) => caller.verify().await,
+        CallCommand::Write(write) => cli.client.call(write.call()).await,
+        CallCommand::Transact(transact) => transact.run(&cli.client).await,
+        CallCommand::Read(read) => cli.client.call(read.call()).await,
+        CallCommand::Search(search) => search.run(&cli.client).await,
+        CallCommand::History(history) => history.run(&cli.client).await,
+        CallCommand::Verify(_) => cli.verify().await,
         CallCommand::Watch(watch) => {
-            return Ok(watch
-                .run(&caller)
-                .await
-                .map_or_else(|e| caller.fail(e), |()| Exit::Success));
+            return Ok(watch.run(&cli).await.map_or_else(|e| cli.fail(e), |()| Exit::Success));
         }
     };
-    Ok(response.map_or_else(|error| caller.fail(error), |response| caller.answer(&response)))
+    Ok(response.map_or_else(|error| cli.fail(error), |response| cli.answer(&response)))
 }
 
 impl<'a> CliClient<'a> {

@@ -43,7 +43,7 @@ struct PagingArgs {
     /// The most results in a page
     #[arg(long, default_value_t = limits::DEFAULT_PAGE)]
     limit: u32,
-    /// Go on from an earlier page
+    /// Continue from an earlier page
     #[arg(long, value_name = "TOKEN")]
     page: Option<String>,
     /// Fetch every page

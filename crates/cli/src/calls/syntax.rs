@@ -1,6 +1,6 @@
-//! How values, conditions and writes are spelt in arguments.
+//! How values, conditions and writes are written in arguments.
 //!
-//! In `ENTITY.ATTRIBUTE` the attribute follows the last dot. What cannot be spelt here can be
+//! In `ENTITY.ATTRIBUTE` the attribute follows the last dot. What cannot be written here can be
 //! given to `transact` as JSON.
 
 use meridian_api::json;

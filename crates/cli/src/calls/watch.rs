@@ -40,7 +40,7 @@ pub(crate) struct WatchArgs {
 
 impl WatchArgs {
     /// Prints a line of JSON for each event, or a line of text for each write.
-    pub(super) async fn run(self, caller: &CliClient<'_>) -> Result<(), Error> {
+    pub(super) async fn run(self, cli: &CliClient<'_>) -> Result<(), Error> {
         let (prefix, buckets) =
             (self.prefix.unwrap_or_default(), self.share.unwrap_or(Buckets::ALL));
         let start = match self.after {
@@ -49,9 +49,8 @@ impl WatchArgs {
             None => Start::Now,
         };
         // A watch waits out any outage, which is no help to someone whose cluster is not running.
-        caller.client.ready().await?;
-        let mut watch =
-            caller.client.watch(KeyFilter { entity: self.entity, prefix, buckets }, start);
+        cli.client.ready().await?;
+        let mut watch = cli.client.watch(KeyFilter { entity: self.entity, prefix, buckets }, start);
         let mut entries = 0;
         while Some(entries) != self.count {
             let reply = match watch.next().await? {
@@ -67,7 +66,7 @@ impl WatchArgs {
                     Reply::Events { through: entry.position, entries: vec![entry], more: false }
                 }
             };
-            if print(caller, reply).is_err() {
+            if print(cli, reply).is_err() {
                 break;
             }
         }
@@ -76,14 +75,14 @@ impl WatchArgs {
 }
 
 /// Fails once whoever reads the output has had enough.
-fn print(caller: &CliClient<'_>, reply: Reply) -> io::Result<()> {
-    let step = query::response(&caller.client, reply);
-    if caller.context.json {
-        let events = json::events(&step, &caller.cluster);
+fn print(cli: &CliClient<'_>, reply: Reply) -> io::Result<()> {
+    let step = query::response(&cli.client, reply);
+    if cli.context.json {
+        let events = json::events(&step, &cli.cluster);
         events
             .iter()
             .try_for_each(|event| writeln!(io::stdout(), "{}", serde_json::json!(event.data)))
     } else {
-        writeln!(io::stdout(), "{}", show::response(&step, &caller.cluster))
+        writeln!(io::stdout(), "{}", show::response(&step, &cli.cluster))
     }
 }

@@ -20,7 +20,7 @@ pub(crate) struct WriteArgs {
     /// A regional ack works in a cut-off region, but is lost if that is destroyed before it rejoins
     #[arg(long, default_value = "global", value_parser = ["global", "regional"])]
     ack: String,
-    /// Makes it safe to repeat the command, in the same region
+    /// An idempotency key, which makes it safe to repeat the command, in the same region
     #[arg(long, value_name = "CLIENT:SEQUENCE", value_parser = syntax::idempotency_key)]
     id: Option<IdempotencyKey>,
     #[command(flatten)]
@@ -59,7 +59,7 @@ pub(crate) struct TransactArgs {
     body: Option<String>,
     #[command(flatten)]
     parts: TransactionParts,
-    /// Makes it safe to repeat the command
+    /// An idempotency key, which makes it safe to repeat the command
     #[arg(long, value_name = "CLIENT:SEQUENCE", value_parser = syntax::idempotency_key)]
     id: Option<IdempotencyKey>,
     #[command(flatten)]
@@ -68,10 +68,10 @@ pub(crate) struct TransactArgs {
 
 #[derive(clap::Args)]
 struct TransactionParts {
-    /// Be rejected if this was written after that position; ENTITY.* is the whole entity
+    /// Reject the transaction if this was written after that position; ENTITY.* is the whole entity
     #[arg(long, value_name = "FIELD@POSITION", value_parser = syntax::read)]
     read: Vec<Read>,
-    /// Be declined unless this holds; also != < <= > >=, and null is absent
+    /// Decline the transaction unless this holds; also != < <= > >=, and null is absent
     #[arg(long = "if", value_name = "FIELD=VALUE", value_parser = syntax::condition)]
     conditions: Vec<Condition>,
     /// Set an attribute; null removes it

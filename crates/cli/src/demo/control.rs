@@ -24,15 +24,13 @@ pub(crate) struct FaultArgs {
 /// Injects `fault`, or heals everything.
 pub(crate) async fn run(context: &GlobalArgs, fault: Option<FaultArgs>) -> Result<Exit> {
     let cluster = context.load_cluster()?;
-    let fault_spec = fault.map(|FaultArgs { kind, target, ms }| FaultSpec { kind, target, ms });
-    if let Some(Err(error)) =
-        fault_spec.as_ref().map(|fault_spec| FaultTarget::parse(&cluster, &fault_spec.target))
-    {
-        return Ok(context.misuse(&error.to_string()));
+    let spec = fault.map(|FaultArgs { kind, target, ms }| FaultSpec { kind, target, ms });
+    if let Some(Err(error)) = spec.as_ref().map(|spec| FaultTarget::parse(&cluster, &spec.target)) {
+        return Ok(context.usage_error(&error.to_string()));
     }
-    let is_heal = fault_spec.is_none();
+    let is_heal = spec.is_none();
     let demo = DemoControl::beside(&context.cluster_path()?, cluster.id());
-    let faults = demo.inject(fault_spec, cluster.credentials()).await?;
+    let faults = demo.inject(spec, cluster.credentials()).await?;
 
     let (mut listed, mut text) = (Vec::new(), String::new());
     for InjectedFault { kind, target, nodes, .. } in &faults {

@@ -95,14 +95,14 @@ async fn serve(context: &GlobalArgs, args: DemoArgs) -> Result<Infallible> {
     }
     announce(context, &local, &args);
 
-    let mut told = BTreeSet::new();
+    let mut reported = BTreeSet::new();
     loop {
         tokio::time::sleep(CRASH_POLL).await;
         let crashes: BTreeSet<String> = local.crashes().into_iter().collect();
-        for crash in crashes.difference(&told) {
+        for crash in crashes.difference(&reported) {
             eprintln!("{crash}\n`meridian heal` starts it again.");
         }
-        told = crashes;
+        reported = crashes;
     }
 }
 
@@ -137,7 +137,7 @@ fn layout(args: &DemoArgs) -> Result<ClusterFile> {
     Ok(layout)
 }
 
-/// A node would keep trying, and say why only in its log.
+/// Fails early on a bad database URL. A node would retry for ever, and say why only in its log.
 async fn check_database(layout: &ClusterFile) -> Result<()> {
     let cluster = Cluster::new(layout.clone())?;
     for peer in cluster.peers() {
@@ -151,7 +151,7 @@ async fn check_database(layout: &ClusterFile) -> Result<()> {
 
 /// Returns once every role has the data, and the first leadership transfer is over.
 async fn load(local: &LocalCluster, freight: &Freight) -> Result<()> {
-    let mut head = local.survey().await.head();
+    let mut head = local.status().await.head();
     if head == Position::ZERO {
         let config = Config::for_cluster(local.cluster(), Region(0)).timeout(IMPORT_TIMEOUT);
         head = import(&Client::new(config), freight).await?;
@@ -165,8 +165,8 @@ async fn load(local: &LocalCluster, freight: &Freight) -> Result<()> {
     local.wait_for(is_ready).await.map(drop)
 }
 
-/// An import has no id, so the client cannot resend it when a busy gateway is slow to answer. But
-/// a log takes only one: if a second finds the log in use, the first got there.
+/// An import has no request id, so the client does not resend it. But only an empty log accepts
+/// one: if a retry is refused as invalid, an earlier attempt committed.
 async fn import(client: &Client, freight: &Freight) -> Result<Position, Error> {
     let mut attempts = 0;
     loop {

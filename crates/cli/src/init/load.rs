@@ -18,7 +18,7 @@ const REGIONS: [&str; 3] = ["east", "central", "west"];
 pub(super) struct LoadArgs {
     #[cfg(feature = "lab")]
     #[command(flatten)]
-    workload: super::workload::Named,
+    workload: super::workload::WorkloadArgs,
     /// Attribute updates a second [default: 15000]
     #[arg(long, value_name = "N")]
     attributes_per_s: Option<u32>,
@@ -37,7 +37,7 @@ pub(super) struct LoadArgs {
     /// For how long the disks must hold what this load writes. The archive keeps all of it
     #[arg(long, value_name = "MINUTES", default_value_t = 15)]
     span: u32,
-    /// Replicas of each group in each region: 3, or 1 for a trial
+    /// Replicas of each Raft group in each region: 3, or 1 for testing
     #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u8).range(1..=3))]
     replicas: u8,
     /// Copies of each key-value shard in each region. By default 2, on six machines or more whose disks hold them
@@ -52,9 +52,9 @@ pub(super) struct LoadArgs {
 }
 
 impl LoadArgs {
-    /// And the regions, for when no machines are listed.
+    /// Also returns the regions to plan for when no machines are listed.
     pub(super) fn plan_input(&self) -> Result<(PlanInput, Vec<String>)> {
-        let (mut load, regions) = self.before_figures()?;
+        let (mut load, regions) = self.base_load()?;
         load.attributes = self.attributes_per_s.map_or(load.attributes, f64::from);
         load.transactions = self.transactions_per_s.map_or(load.transactions, f64::from);
         load.gets = self.gets_per_s.map_or(load.gets, f64::from);
@@ -69,7 +69,7 @@ impl LoadArgs {
         ))
     }
 
-    /// Those that the load needs.
+    /// The attributes that the load needs.
     pub(super) fn attributes(&self) -> Attributes {
         #[cfg(feature = "lab")]
         if self.workload.is_named() {
@@ -78,7 +78,7 @@ impl LoadArgs {
         Attributes::default()
     }
 
-    fn before_figures(&self) -> Result<(ExpectedLoad, Vec<String>)> {
+    fn base_load(&self) -> Result<(ExpectedLoad, Vec<String>)> {
         #[cfg(feature = "lab")]
         if let Some(named) = self.workload.load()? {
             return Ok(named);

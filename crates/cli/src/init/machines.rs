@@ -37,7 +37,7 @@ struct ListedMachine {
 }
 
 impl MachineArgs {
-    /// With no roles yet.
+    /// The listed machines, as nodes with no roles yet.
     pub(super) fn nodes(&self) -> Result<Vec<(NodeConfig, MachineSize)>> {
         let (mut nodes, mut counts, mut addresses) = (Vec::new(), BTreeMap::new(), BTreeSet::new());
         for (region, ListedMachine { host, port, cores, disk_gb }) in self.machines() {
@@ -57,7 +57,7 @@ impl MachineArgs {
         Ok(nodes)
     }
 
-    /// Of a machine that does not state its own.
+    /// The size of a machine that does not state its own.
     pub(super) fn usual_size(&self) -> MachineSize {
         MachineSize { cores: self.cores.unwrap_or(UNSTATED_CORES), disk_gb: self.disk_gb }
     }

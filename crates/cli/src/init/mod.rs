@@ -1,5 +1,4 @@
-//! `meridian init`: plans a cluster and writes its file; and with `--found`, founds the cluster that
-//! runs from it.
+//! `meridian init`: plans a cluster and writes its file. With `--found`, bootstraps that cluster.
 
 mod load;
 mod machines;
@@ -21,7 +20,7 @@ use meridian_server::write_durably;
 use serde_json::json;
 
 use self::summary::PlanSummary;
-use crate::attributes::Chosen;
+use crate::attributes::AttributeArgs;
 use crate::context::{Exit, GlobalArgs};
 
 const TIMEOUT: Duration = Duration::from_secs(30);
@@ -33,7 +32,7 @@ const TIMEOUT: Duration = Duration::from_secs(30);
   meridian start --cluster cluster.toml --node east-1 --dir /var/lib/meridian   # on each machine
   meridian init --found --cluster cluster.toml")]
 pub(crate) struct InitArgs {
-    /// Found the groups of a new cluster whose nodes have all been started. Run it once
+    /// Bootstrap the Raft groups of a new cluster whose nodes have all been started. Run it once
     #[arg(long, conflicts_with_all = ["regions", "attributes"])]
     found: bool,
     /// Say how many machines of --cores and --disk-gb the load needs, and write nothing
@@ -47,7 +46,7 @@ pub(crate) struct InitArgs {
     #[command(flatten)]
     load: load::LoadArgs,
     #[command(flatten)]
-    attributes: Chosen,
+    attributes: AttributeArgs,
 }
 
 pub(crate) async fn run(context: &GlobalArgs, args: InitArgs) -> Result<Exit> {
@@ -55,14 +54,14 @@ pub(crate) async fn run(context: &GlobalArgs, args: InitArgs) -> Result<Exit> {
         let cluster = Arc::new(context.load_cluster()?);
         bootstrap(&wait_for(&cluster, TIMEOUT, ClusterStatus::is_complete).await?).await?;
         wait_for(&cluster, TIMEOUT, ClusterStatus::is_healthy).await?;
-        context.print(&json!({"founded": true}), "The cluster is founded, and ready.");
+        context.print(&json!({"founded": true}), "The cluster is bootstrapped, and ready.");
     } else if args.size {
-        let (brief, regions) = args.load.plan_input()?;
-        let plan = plan_for_size(new_cluster_id(), &brief, &regions, args.machines.usual_size())?;
-        let account = PlanSummary::of(&plan);
+        let (input, regions) = args.load.plan_input()?;
+        let plan = plan_for_size(new_cluster_id(), &input, &regions, args.machines.usual_size())?;
+        let summary = PlanSummary::of(&plan);
         let warnings = shortages(&plan);
-        let json = json!({"shape": plan.shape, "machines": account, "warnings": warnings});
-        context.print(&json, &warned(format!("{account}"), &warnings));
+        let json = json!({"shape": plan.shape, "machines": summary, "warnings": warnings});
+        context.print(&json, &warned(format!("{summary}"), &warnings));
     } else {
         write(context, &args)?;
     }
@@ -72,15 +71,15 @@ pub(crate) async fn run(context: &GlobalArgs, args: InitArgs) -> Result<Exit> {
 fn write(context: &GlobalArgs, args: &InitArgs) -> Result<()> {
     let path = context.cluster.clone().unwrap_or_else(|| PathBuf::from("cluster.toml"));
     ensure!(!path.exists(), "{} exists; a new one would be a new cluster", path.display());
-    let (brief, _) = args.load.plan_input()?;
+    let (input, _) = args.load.plan_input()?;
     let machines = args.machines.nodes()?;
     let attributes = args.attributes.added_to(args.load.attributes());
-    let plan = plan(new_cluster_id(), &brief, &machines)?.with_attributes(attributes);
+    let plan = plan(new_cluster_id(), &input, &machines)?.with_attributes(attributes);
     let mut warnings = shortages(&plan);
     let largest = machines.iter().map(|(_, size)| *size).max().expect("a plan has machines");
     if !warnings.is_empty()
         && let Ok(enough) =
-            plan_for_size(new_cluster_id(), &brief, &plan.cluster.file().regions, largest)
+            plan_for_size(new_cluster_id(), &input, &plan.cluster.file().regions, largest)
     {
         let needs = PlanSummary::of(&enough).order();
         warnings.push(format!("for this load, each region should have {needs}"));
@@ -102,10 +101,10 @@ fn write(context: &GlobalArgs, args: &InitArgs) -> Result<()> {
     }
     write_durably(&path, cluster.to_toml().as_bytes())
         .with_context(|| format!("cannot write {}", path.display()))?;
-    let account = PlanSummary::of(&plan);
+    let summary = PlanSummary::of(&plan);
     let json = json!({
         "cluster": path, "nodes": plan.cluster.nodes(), "shape": plan.shape,
-        "machines": account, "warnings": warnings, "secrets": secrets.as_ref().map(Secrets::dir),
+        "machines": summary, "warnings": warnings, "secrets": secrets.as_ref().map(Secrets::dir),
     });
     let (copy, flag) = match secrets.as_ref().map(|secrets| secrets.dir().display()) {
         Some(dir) => (format!(", and from {dir}: ca.pem, tokens.toml and nodes/NAME.pem"), ""),
@@ -113,7 +112,7 @@ fn write(context: &GlobalArgs, args: &InitArgs) -> Result<()> {
     };
     let path = path.display();
     let text = format!(
-        "Wrote {path}. Check its [attributes]: they cannot be changed later.\n\n{account}\n\
+        "Wrote {path}. Check its [attributes]: they cannot be changed later.\n\n{summary}\n\
          Copy to each:     {path}{copy}\n\
          On each machine:  meridian start --cluster {path} --node NAME --dir DIR{flag}\n\
          Then, once:       meridian init --found --cluster {path}\n"

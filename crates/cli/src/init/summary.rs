@@ -22,7 +22,7 @@ struct MachineGroup {
     size: MachineSize,
     runs: String,
     nodes: Vec<String>,
-    /// Of the busiest among them.
+    /// This and `data_gb` are the highest of any machine in the group.
     busy_cores: f64,
     data_gb: f64,
 }
@@ -30,23 +30,24 @@ struct MachineGroup {
 impl PlanSummary {
     pub(super) fn of(plan: &ClusterPlan) -> Self {
         let mut groups = BTreeMap::new();
-        for (node, hand) in plan.cluster.nodes().iter().zip(&plan.assignments) {
-            let mut parts: Vec<RoleKind> = hand.roles.iter().map(|(_, part)| *part).collect();
-            parts.sort_unstable();
-            let key = (plan.cluster.region_named(&node.region), parts.clone(), hand.size);
+        for (node, assignment) in plan.cluster.nodes().iter().zip(&plan.assignments) {
+            let mut kinds: Vec<RoleKind> = assignment.roles.iter().map(|(_, kind)| *kind).collect();
+            kinds.sort_unstable();
+            let key = (plan.cluster.region_named(&node.region), kinds.clone(), assignment.size);
             let group = groups.entry(key).or_insert_with(|| MachineGroup {
                 region: node.region.clone(),
-                size: hand.size,
-                runs: describe(&parts),
+                size: assignment.size,
+                runs: describe(&kinds),
                 nodes: Vec::new(),
                 busy_cores: 0.0,
                 data_gb: 0.0,
             });
             group.nodes.push(node.name.clone());
-            group.busy_cores = group.busy_cores.max(hand.demand.cores);
-            group.data_gb = group.data_gb.max((hand.demand.disk + hand.demand.backlog) / GIB);
+            group.busy_cores = group.busy_cores.max(assignment.demand.cores);
+            group.data_gb =
+                group.data_gb.max((assignment.demand.disk + assignment.demand.backlog) / GIB);
         }
-        let busy_cores = plan.assignments.iter().map(|hand| hand.demand.cores).sum();
+        let busy_cores = plan.assignments.iter().map(|assignment| assignment.demand.cores).sum();
         Self { shape: plan.shape, busy_cores, groups: groups.into_values().collect() }
     }
 
@@ -70,12 +71,12 @@ impl PlanSummary {
     }
 }
 
-fn describe(parts: &[RoleKind]) -> String {
+fn describe(kinds: &[RoleKind]) -> String {
     let named = |same: &[RoleKind]| match same.len() {
         1 => same[0].to_string(),
         count => format!("{count} x {}", same[0]),
     };
-    let named: Vec<String> = parts.chunk_by(PartialEq::eq).map(named).collect();
+    let named: Vec<String> = kinds.chunk_by(PartialEq::eq).map(named).collect();
     if named.is_empty() { "nothing".to_owned() } else { named.join(", ") }
 }
 

@@ -9,7 +9,7 @@ use meridian_planner::ExpectedLoad;
 use super::load::read;
 
 #[derive(clap::Args)]
-pub(super) struct Named {
+pub(super) struct WorkloadArgs {
     /// Plan for this workload file, and give the cluster its attributes. The figures below override it
     #[arg(long, value_name = "FILE")]
     workload: Option<PathBuf>,
@@ -21,12 +21,12 @@ pub(super) struct Named {
     data_scale: Option<f64>,
 }
 
-impl Named {
+impl WorkloadArgs {
     pub(super) fn is_named(&self) -> bool {
         self.workload.is_some()
     }
 
-    /// And its regions. `None` if no file is named.
+    /// The workload's load and regions, or `None` if no file is named.
     pub(super) fn load(&self) -> Result<Option<(ExpectedLoad, Vec<String>)>> {
         let Some(path) = &self.workload else { return Ok(None) };
         let workload = read(path, Workload::parse)?;

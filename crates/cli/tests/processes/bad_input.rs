@@ -183,7 +183,7 @@ async fn commands_say_what_is_wrong_with_their_arguments() {
         ("start --node east-1 --dir x", 2, "go together"),
         ("init east", 2, "REGION=HOST"),
         ("init east=a,b", 1, "needs 3 machines"),
-        ("init --found", 1, "founded before"),
+        ("init --found", 1, "already bootstrapped"),
         ("demo", 1, "already running"),
     ] {
         let (code, printed) = run(demo.root.path(), arguments);

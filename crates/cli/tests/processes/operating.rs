@@ -132,7 +132,7 @@ async fn a_cluster_from_init_serves_once_bootstrapped_and_after_its_leader_is_st
     let mut nodes: Vec<RunningCommand> = nodes.collect();
 
     wait_for(&cluster, TIMEOUT, ClusterStatus::is_complete).await.unwrap();
-    assert!(run(root, "status").1.contains("has not been founded"));
+    assert!(run(root, "status").1.contains("has not been bootstrapped"));
     assert_eq!(get(&cluster.nodes()[0].api, "/readyz").await.0, 503);
     succeed(root, "init --found");
 

@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use futures_util::future::{join, join_all};
-use meridian_admin::{ClusterStatus, diagnose, order};
+use meridian_admin::{ClusterStatus, diagnose, send_command};
 use meridian_client::{Client, Config, update, when};
 use meridian_lab::local::{FaultSpec, LocalCluster, LocalLayout, LocalOptions};
 use meridian_model::api::{Ack, Call, Reply};
@@ -60,7 +60,7 @@ impl ProgressHarness {
             seed: 0,
         };
         let local = LocalCluster::start(ClusterFile { secure, ..layout }, options).await.unwrap();
-        let mut trial = Self { survey: local.survey().await, local, dir };
+        let mut trial = Self { survey: local.status().await, local, dir };
         for fate in trial.call(&trial.all(), Duration::ZERO, Duration::from_secs(60)).await {
             assert_eq!(fate.failure, None);
         }
@@ -75,7 +75,7 @@ impl ProgressHarness {
             if sequencer == self.merger_leader() {
                 return self;
             }
-            order(self.cluster(), sequencer, AdminCommand::StepDown).await.unwrap();
+            send_command(self.cluster(), sequencer, AdminCommand::StepDown).await.unwrap();
             let has_moved = |now: &ClusterStatus| {
                 is_settled(now) && now.leader_beside(sequencer) != Some(sequencer)
             };
@@ -154,7 +154,7 @@ impl ProgressHarness {
         {
             println!("  {what} at {sent:.1?} waited {wait:.1?}: {failure:?}");
         }
-        let survey = self.local.survey().await;
+        let survey = self.local.status().await;
         assert!(
             breaches.is_empty() && refused_late == 0,
             "{} of {} calls failed or were late, and {refused_late} were refused late\n{:#?}\n{}",
@@ -176,7 +176,7 @@ impl ProgressHarness {
         let (cluster, mut survey) = (self.cluster(), self.survey.clone());
         let gateways = regions.iter().flat_map(|region| cluster.gateways(*region));
         let nodes: Vec<usize> = gateways.filter_map(|gateway| cluster.host(gateway)).collect();
-        survey.renew(&nodes, cluster.credentials()).await;
+        survey.refresh(&nodes, cluster.credentials()).await;
         let tallies =
             nodes.iter().map(|node| survey.nodes[*node].clone().unwrap().tallies.unwrap());
         tallies.map(|tallies| tallies.refusals).sum()

@@ -117,7 +117,7 @@ impl LocalCluster {
     }
 
     /// Leaves out the nodes that a fault has killed or paused.
-    pub async fn survey(&self) -> ClusterStatus {
+    pub async fn status(&self) -> ClusterStatus {
         ClusterStatus::take_of(&self.cluster, |node| self.is_running(node)).await
     }
 
@@ -188,7 +188,7 @@ impl LocalCluster {
     pub async fn wait_for(&self, done: impl Fn(&ClusterStatus) -> bool) -> Result<ClusterStatus> {
         let started = Instant::now();
         loop {
-            let survey = self.survey().await;
+            let survey = self.status().await;
             if done(&survey) {
                 return Ok(survey);
             }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use meridian_admin::{ClusterStatus, POLL, order};
+use meridian_admin::{ClusterStatus, POLL, send_command};
 use meridian_model::{Peer, Region};
 use meridian_protocol::AdminCommand;
 use serde::{Deserialize, Serialize};
@@ -261,7 +261,9 @@ impl LocalCluster {
 
     async fn hold(&self, store: Peer, hold: bool) -> Result<()> {
         let started = Instant::now();
-        while let Err(error) = order(&*self.as_operator()?, store, AdminCommand::Hold(hold)).await {
+        while let Err(error) =
+            send_command(&*self.as_operator()?, store, AdminCommand::Hold(hold)).await
+        {
             if started.elapsed() > START_TIMEOUT {
                 return Err(error).context("a store could not be held or released");
             }

@@ -47,17 +47,20 @@ impl<'a> LocalLayout<'a> {
         };
         let machines =
             self.regions.iter().flat_map(|it| (1..=self.nodes).map(move |nth| machine(it, nth)));
-        let brief = PlanInput {
+        let input = PlanInput {
             spread: true,
             fewest_stripes: self.fewest_stripes,
             ..PlanInput::new(self.load)
         };
-        let plan = plan(new_cluster_id(), &brief, &machines.collect::<Vec<_>>())?;
+        let plan = plan(new_cluster_id(), &input, &machines.collect::<Vec<_>>())?;
 
-        let busiest = plan.assignments.iter().map(|hand| hand.demand.work).fold(0.0, f64::max);
-        let has_lone_hubs =
-            plan.assignments.iter().any(|hand| matches!(hand.roles[..], [(_, RoleKind::Hub)]));
-        let most = if has_lone_hubs { BUSIEST_CORE_OF_A_WORKER } else { BUSIEST_CORE };
+        let busiest =
+            plan.assignments.iter().map(|assignment| assignment.demand.work).fold(0.0, f64::max);
+        let has_dedicated_hubs = plan
+            .assignments
+            .iter()
+            .any(|assignment| matches!(assignment.roles[..], [(_, RoleKind::Hub)]));
+        let most = if has_dedicated_hubs { BUSIEST_CORE_OF_A_WORKER } else { BUSIEST_CORE };
         let cores = ((busiest / most).ceil() as u16).clamp(1, size.cores);
         let mut file = plan.with_attributes(Attributes::freight()).cluster.file().clone();
         file.nodes.iter_mut().for_each(|node| node.cores = Some(cores));

@@ -1,4 +1,6 @@
-//! Asks every node of a cluster how it is, and founds a cluster that is new.
+//! Polls every node for its status, lists what is wrong, and bootstraps a new cluster.
+//!
+//! Nodes answer at slightly different times, so a status is not an atomic snapshot.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -22,24 +24,24 @@ use tokio::time::timeout_at;
 use crate::diagnosis::{Cause, Symptom};
 use crate::http::{self, HttpEndpoint};
 
-/// For a node's answer, beside the round trips: one to connect, one for TLS and one to ask.
+/// How long a node may take to answer, plus three round trips: TCP, TLS and the request.
 const TIMEOUT: Duration = Duration::from_secs(1);
 const ROUND_TRIPS_TO_ASK: u32 = 3;
 const LONGEST_TIMEOUT: Duration = Duration::from_secs(8);
 pub const POLL: Duration = Duration::from_millis(50);
-/// A role this many folds behind the foremost certifier is some seconds behind.
+/// A role this many folds behind the furthest certifier is seconds behind, and counts as lagging.
 const LAGGING_FOLDS: u64 = 1_000;
 const LISTED_HOTSPOTS: usize = 10;
 const IDS_NEARLY_FULL: f64 = 0.95;
 
-/// What every node said at about one time.
+/// The status of every node, taken at about the same time.
 #[derive(Clone, Debug)]
 pub struct ClusterStatus {
     pub cluster: Arc<Cluster>,
     /// In the order of the cluster file: each node's answer, or why there was none.
     pub nodes: Vec<Result<NodeStatus, String>>,
-    /// For each node, how far the log had come when it was asked.
-    fronts: Vec<Watermark>,
+    /// For each node, the head of the log when it was last polled. Its lag is measured from there.
+    heads: Vec<Watermark>,
 }
 
 impl ClusterStatus {
@@ -47,23 +49,23 @@ impl ClusterStatus {
         Self::take_of(cluster, |_| true).await
     }
 
-    /// Asks only the nodes whose index is `wanted`, so as not to wait for one known to be paused.
+    /// Polls only the `wanted` nodes, so as not to wait for one that is known to be paused.
     pub async fn take_of(cluster: &Arc<Cluster>, wanted: impl Fn(usize) -> bool) -> Self {
         let wanted: Vec<usize> = (0..cluster.nodes().len()).filter(|at| wanted(*at)).collect();
-        let mut survey = Self::unasked(cluster);
-        survey.ask(&wanted, STATUS_PATH, cluster.credentials()).await;
-        survey
+        let mut polled = Self::unpolled(cluster);
+        polled.ask(&wanted, STATUS_PATH, cluster.credentials()).await;
+        polled
     }
 
-    pub fn unasked(cluster: &Arc<Cluster>) -> Self {
+    pub fn unpolled(cluster: &Arc<Cluster>) -> Self {
         let count = cluster.nodes().len();
         let nodes = vec![Err("it was not asked".to_owned()); count];
-        Self { cluster: Arc::clone(cluster), nodes, fronts: vec![Watermark::default(); count] }
+        Self { cluster: Arc::clone(cluster), nodes, heads: vec![Watermark::default(); count] }
     }
 
-    /// Asks these nodes again, for their tallies too, and keeps what the others last said. Include
+    /// Polls these nodes again, with their counters, and keeps the others' last answers. Include
     /// the hubs, since lag is measured from them.
-    pub async fn renew(&mut self, nodes: &[usize], credentials: Option<&Credentials>) {
+    pub async fn refresh(&mut self, nodes: &[usize], credentials: Option<&Credentials>) {
         self.ask(nodes, TALLIED_PATH, credentials).await;
     }
 
@@ -84,8 +86,8 @@ impl ClusterStatus {
             self.nodes[*at] = Err(format!("no answer within {timeout:.1?}"));
         }
         let fold = self.roles().filter_map(|(_, status)| Some(status.mark()?.fold)).max();
-        let front = Watermark { fold: fold.unwrap_or_default(), position: self.head() };
-        nodes.iter().for_each(|at| self.fronts[*at] = front);
+        let head = Watermark { fold: fold.unwrap_or_default(), position: self.head() };
+        nodes.iter().for_each(|at| self.heads[*at] = head);
     }
 
     /// Every role that answered.
@@ -94,7 +96,7 @@ impl ClusterStatus {
         roles.filter_map(|role| Some((role.peer, role.status.as_ref()?)))
     }
 
-    /// Those of a region that answered.
+    /// The hubs of `region` that answered.
     pub fn hubs(&self, region: Region) -> impl Iterator<Item = &HubStatus> {
         self.roles().filter_map(move |(peer, status)| match status {
             Status::Hub(hub) if peer.region() == region => Some(hub),
@@ -102,41 +104,42 @@ impl ClusterStatus {
         })
     }
 
-    /// Every hub sees all the conflicts, and only the refusals that it gave itself.
+    /// The most contended fields. Every hub counts all conflicts but only its own refusals, so only
+    /// the refusals are summed.
     pub fn hottest(&self) -> Vec<Hotspot> {
-        let mut spots: Vec<Hotspot> = Vec::new();
+        let mut fields: Vec<Hotspot> = Vec::new();
         let hubs = self.cluster.regions().flat_map(|region| self.hubs(region));
-        for spot in hubs.flat_map(|hub| &hub.hottest) {
+        for field in hubs.flat_map(|hub| &hub.hottest) {
             let is_same =
-                |it: &&mut Hotspot| it.entity == spot.entity && it.attribute == spot.attribute;
-            match spots.iter_mut().find(is_same) {
-                Some(known) => known.refusals_per_s += spot.refusals_per_s,
-                None => spots.push(spot.clone()),
+                |it: &&mut Hotspot| it.entity == field.entity && it.attribute == field.attribute;
+            match fields.iter_mut().find(is_same) {
+                Some(known) => known.refusals_per_s += field.refusals_per_s,
+                None => fields.push(field.clone()),
             }
         }
-        let pressure = |spot: &Hotspot| spot.conflicts_per_s + spot.refusals_per_s;
-        spots.sort_by(|a, b| pressure(b).total_cmp(&pressure(a)));
-        spots.truncate(LISTED_HOTSPOTS);
-        spots
+        let pressure = |field: &Hotspot| field.conflicts_per_s + field.refusals_per_s;
+        fields.sort_by(|a, b| pressure(b).total_cmp(&pressure(a)));
+        fields.truncate(LISTED_HOTSPOTS);
+        fields
     }
 
     /// How many positions a role on this node was behind, when it answered.
     pub fn lag(&self, node: usize, status: &Status) -> u64 {
-        self.fronts[node].position - status.position()
+        self.heads[node].position - status.position()
     }
 
-    /// What a role on this node says of itself, or else whether it is far behind.
+    /// The trouble that a role on this node reports, or else `Lagging` if it is far behind.
     pub fn trouble(&self, node: usize, status: &Status) -> Option<Trouble> {
-        let is_far = |mark: Watermark| self.fronts[node].fold - mark.fold > LAGGING_FOLDS;
+        let is_far = |mark: Watermark| self.heads[node].fold - mark.fold > LAGGING_FOLDS;
         status.trouble().or(status.mark().is_some_and(is_far).then_some(Trouble::Lagging))
     }
 
-    /// The furthest position that any certifier has ruled on.
+    /// The furthest position that any certifier has certified.
     pub fn head(&self) -> Position {
         self.roles().map(|(_, status)| status.position()).max().unwrap_or_default()
     }
 
-    /// Whether this node answers, is well, and has every role at or past `position`.
+    /// Whether this node answers, is healthy, and has every role at or past `position`.
     pub fn is_current(&self, node: usize, position: Position) -> bool {
         self.nodes[node].as_ref().is_ok_and(|node| {
             node.roles.iter().all(|role| {
@@ -175,8 +178,9 @@ impl ClusterStatus {
         })
     }
 
-    /// Everything that is wrong with the cluster itself, as sentences. A healthy one has none. A
-    /// quota that its clients have used up is left out, so that nobody waits for it to start or heal.
+    /// Everything that is wrong with the cluster itself, as sentences; empty if it is healthy. A
+    /// full dedup quota is left out: clients cause that, so start-up and healing must not wait for
+    /// it.
     pub fn problems(&self) -> Vec<String> {
         let own = self.symptoms().into_iter().filter(|it| it.cause != Cause::IdsFull);
         own.map(|symptom| symptom.text).collect()
@@ -185,7 +189,7 @@ impl ClusterStatus {
     pub fn symptoms(&self) -> Vec<Symptom> {
         let mut groups = self.roles().flat_map(|(_, status)| status.groups());
         if self.is_complete() && groups.all(|group| group.replica_state == ReplicaState::Empty) {
-            let text = "the cluster has not been founded: run `meridian init --found`".into();
+            let text = "the cluster has not been bootstrapped: run `meridian init --found`".into();
             return vec![Symptom { cause: Cause::NotBootstrapped, region: None, node: None, text }];
         }
         let mut symptoms = self.destroyed_regions();
@@ -233,7 +237,7 @@ impl ClusterStatus {
         symptoms
     }
 
-    /// Of all the tables of request ids, the one in which a quota is nearest to being used up.
+    /// The role whose dedup table has the most nearly exhausted quota.
     pub fn fullest_ids(&self) -> Option<(Peer, &QuotaUse)> {
         let tables = self.roles().filter_map(|(peer, status)| Some((peer, &status.ids()?.fullest)));
         tables.max_by(|(_, a), (_, b)| a.ratio().total_cmp(&b.ratio()))
@@ -257,8 +261,9 @@ impl ClusterStatus {
     }
 
     fn destroyed_regions(&self) -> Vec<Symptom> {
-        let (cluster, roll) = (&self.cluster, self.roles().collect());
-        let destroyed = cluster.regions().filter(|region| looks_destroyed(cluster, &roll, *region));
+        let (cluster, roles) = (&self.cluster, self.roles().collect());
+        let destroyed =
+            cluster.regions().filter(|region| looks_destroyed(cluster, &roles, *region));
         let symptom = |region| {
             let name = cluster.region_name(region);
             let text = format!(
@@ -285,7 +290,7 @@ impl ClusterStatus {
     }
 }
 
-/// To any region that a hub on this node can reach.
+/// The longest round trip that a hub on this node has measured to any region.
 pub(crate) fn longest_round_trip(node: &NodeStatus) -> Duration {
     let trips = node.roles.iter().filter_map(|role| match &role.status {
         Some(Status::Hub(hub)) => hub.round_trips.iter().flatten().max(),
@@ -307,28 +312,36 @@ async fn ask(
     Ok(status)
 }
 
-/// Hands `order` to a role.
-pub async fn order(cluster: &Cluster, to: Peer, order: AdminCommand) -> Result<()> {
+/// Sends an admin command to one role.
+pub async fn send_command(cluster: &Cluster, to: Peer, order: AdminCommand) -> Result<()> {
     let node = &cluster.nodes()[cluster.host(to).context("the cluster has no such role")?];
     let request = OrderRequest { cluster: cluster.id(), to, order };
     let sent =
         http::post(HttpEndpoint::of(cluster, node), ORDER_PATH, &request, LONGEST_TIMEOUT).await;
-    sent.with_context(|| format!("{} did not take an order", node.name))
+    sent.with_context(|| format!("{} did not accept the command", node.name))
 }
 
-/// Founds every group. It refuses unless every role answers, and none has any history: founding
-/// beside a replica that holds data could fork the log.
-pub async fn bootstrap(survey: &ClusterStatus) -> Result<()> {
-    let absent = survey.unreachable_nodes();
-    ensure!(absent.is_empty(), "every node must be up to found a cluster: {}", absent.join("; "));
-    ensure!(!survey.has_history(), "this cluster was founded before; nothing was changed");
-    let orders = survey.roles().filter_map(|(peer, status)| {
-        Some(order(&survey.cluster, peer, AdminCommand::Bootstrap(status.groups().next()?.boot)))
+/// Bootstraps every Raft group. Refuses unless every role answers and none has any history, since
+/// bootstrapping beside a replica that holds data could fork the log.
+pub async fn bootstrap(polled: &ClusterStatus) -> Result<()> {
+    let absent = polled.unreachable_nodes();
+    ensure!(
+        absent.is_empty(),
+        "every node must be up to bootstrap a cluster: {}",
+        absent.join("; ")
+    );
+    ensure!(!polled.has_history(), "this cluster is already bootstrapped; nothing was changed");
+    let commands = polled.roles().filter_map(|(peer, status)| {
+        Some(send_command(
+            &polled.cluster,
+            peer,
+            AdminCommand::Bootstrap(status.groups().next()?.boot),
+        ))
     });
-    try_join_all(orders.collect::<Vec<_>>()).await.map(drop)
+    try_join_all(commands.collect::<Vec<_>>()).await.map(drop)
 }
 
-/// Surveys the cluster until it is `done`; or fails, saying what is wrong with it.
+/// Polls the cluster until `done` holds. On a timeout, the error lists the cluster's problems.
 pub async fn wait_for(
     cluster: &Arc<Cluster>,
     timeout: Duration,
@@ -336,11 +349,11 @@ pub async fn wait_for(
 ) -> Result<ClusterStatus> {
     let started = Instant::now();
     loop {
-        let survey = ClusterStatus::take(cluster).await;
-        if done(&survey) {
-            return Ok(survey);
+        let polled = ClusterStatus::take(cluster).await;
+        if done(&polled) {
+            return Ok(polled);
         }
-        survey.give_up_after(started, timeout)?;
+        polled.give_up_after(started, timeout)?;
         tokio::time::sleep(POLL).await;
     }
 }

@@ -1,6 +1,6 @@
-//! Turns counts that only grow into rates, and into the waits of the last few seconds.
+//! Turns cumulative counters into rates, and cumulative histograms into recent latencies.
 //!
-//! Each node is compared only with itself, so it does not matter how often each is asked.
+//! Each node is compared only with itself, so it does not matter how often each is polled.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
@@ -11,18 +11,18 @@ use serde::Serialize;
 
 use crate::ClusterStatus;
 
-/// Rates and waits are over this long, or over the time between two readings if that is longer.
+/// Rates and latencies are over this long, or over the time between two samples if that is longer.
 const WINDOW: Duration = Duration::from_secs(4);
 
-pub(crate) struct Readings {
+pub(crate) struct RateTracker {
     head: SampleWindow<Position>,
-    nodes: Vec<NodeReadings>,
+    nodes: Vec<NodeCounters>,
 }
 
 #[derive(Default)]
-struct NodeReadings {
+struct NodeCounters {
     asked: usize,
-    /// Of one run of its process.
+    /// Cleared when the node restarts, since its counters then start from zero.
     tallies: SampleWindow<ConsoleCounters>,
 }
 
@@ -41,7 +41,7 @@ struct LatencySummary {
     p99_ms: f64,
 }
 
-impl Readings {
+impl RateTracker {
     pub(crate) fn new(nodes: usize) -> Self {
         Self {
             head: SampleWindow::default(),
@@ -49,13 +49,13 @@ impl Readings {
         }
     }
 
-    /// Takes the tallies out of the answers of the nodes just `asked`.
-    pub(crate) fn note(&mut self, now: Instant, survey: &mut ClusterStatus, asked: &[usize]) {
-        self.head.push(now, survey.head());
+    /// Takes the counters out of the answers of the nodes just polled.
+    pub(crate) fn record(&mut self, now: Instant, status: &mut ClusterStatus, asked: &[usize]) {
+        self.head.push(now, status.head());
         for &node in asked {
-            let NodeReadings { asked, tallies: window } = &mut self.nodes[node];
+            let NodeCounters { asked, tallies: window } = &mut self.nodes[node];
             *asked += 1;
-            let tallies = survey.nodes[node].as_mut().ok().and_then(|it| it.tallies.take());
+            let tallies = status.nodes[node].as_mut().ok().and_then(|it| it.tallies.take());
             let started = |tallies: &ConsoleCounters| tallies.started_ms;
             if window.0.back().map(|(_, last)| started(last)) != tallies.as_ref().map(started) {
                 window.0.clear();
@@ -64,7 +64,7 @@ impl Readings {
         }
     }
 
-    pub(crate) fn times_asked(&self, node: usize) -> usize {
+    pub(crate) fn times_polled(&self, node: usize) -> usize {
         self.nodes[node].asked
     }
 
@@ -84,27 +84,27 @@ impl Readings {
                 let before = before.calls.get(call).copied().unwrap_or(0);
                 *activity.calls.entry(call.clone()).or_default() += rate(before, *count);
             }
-            for (hop, spread) in &after.hops {
+            for (hop, histogram) in &after.hops {
                 let none = SparseHistogram::default();
                 let before = before.hops.get(hop).unwrap_or(&none);
-                hops.entry(hop).or_default().add_growth(before, spread);
+                hops.entry(hop).or_default().add_growth(before, histogram);
             }
         }
-        let wait = |(hop, spread): (&str, SparseHistogram)| {
-            let millis = |share| Some(spread.quantile(share)?.as_micros() as f64 / 1e3);
+        let summarize = |(hop, histogram): (&str, SparseHistogram)| {
+            let millis = |quantile| Some(histogram.quantile(quantile)?.as_micros() as f64 / 1e3);
             Some((hop.to_owned(), LatencySummary { p50_ms: millis(0.5)?, p99_ms: millis(0.99)? }))
         };
-        RecentActivity { hops: hops.into_iter().filter_map(wait).collect(), ..activity }
+        RecentActivity { hops: hops.into_iter().filter_map(summarize).collect(), ..activity }
     }
 }
 
-/// The readings of the last [`WINDOW`], and the one before them.
+/// The samples of the last [`WINDOW`], and the one before them.
 #[derive(Default)]
 struct SampleWindow<T>(VecDeque<(Instant, T)>);
 
 impl<T> SampleWindow<T> {
-    fn push(&mut self, now: Instant, reading: T) {
-        self.0.push_back((now, reading));
+    fn push(&mut self, now: Instant, sample: T) {
+        self.0.push_back((now, sample));
         while self.0.get(1).is_some_and(|(time, _)| now - *time >= WINDOW) {
             self.0.pop_front();
         }
