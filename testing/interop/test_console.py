@@ -50,7 +50,7 @@ def test_it_shows_the_traffic_and_asks_nobody_but_its_own_node(busy, page):
     asked = []
     page.on("request", lambda request: asked.append(request.url))
     visit(page, busy.url("east-1"))
-    expect(page.locator(".node.well")).to_have_count(9)
+    expect(page.locator(".node.healthy")).to_have_count(9)
     for region in ["east", "central", "west"]:
         for name in ["gateway", "stripe", "certifier", "kv", "index", "archive", "stream"]:
             expect(stage(page, region, name).locator("b")).to_have_text(SOME)
