@@ -112,7 +112,7 @@ fn passes_lints() -> bool {
         && lints.iter().all(|what| succeeds(&mut in_background(&clippy(what))))
 }
 
-/// Only `cli` may use a crate from `testing/`, and only through a feature.
+/// Outside tests, only `cli` may use a crate from `testing/`, and only through a feature.
 fn needs_nothing_from_testing() -> bool {
     let mut metadata = cargo("metadata --no-deps --format-version 1");
     let printed = metadata.current_dir(root()).output().expect("cargo runs").stdout;
@@ -126,7 +126,8 @@ fn needs_nothing_from_testing() -> bool {
         list(&metadata["packages"]).iter().filter(|it| is_in(&it["manifest_path"], "crates"))
     {
         for used in list(&user["dependencies"]).iter().filter(|it| is_in(&it["path"], "testing")) {
-            if user["name"] != "meridian-cli" || used["optional"] != true {
+            let is_feature_of_cli = user["name"] == "meridian-cli" && used["optional"] == true;
+            if !is_feature_of_cli && used["kind"] != "dev" {
                 eprintln!("{} may not depend on {}", user["name"], used["name"]);
                 passed = false;
             }

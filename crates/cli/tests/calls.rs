@@ -2,27 +2,27 @@
 
 #![allow(clippy::disallowed_methods, reason = "these tests do IO")]
 
-use meridian_model::api::CopyDigest;
+use meridian_harness::{GatewayBehaviour, TestCluster, region};
+use meridian_model::api::{CopyDigest, Reply};
 use meridian_model::query::Digest;
-use meridian_model::{Region, StoreKind};
-use meridian_server::front::fake::{Fake, GatewayBehaviour, region};
+use meridian_model::{Position, Region, StoreKind};
 use serde_json::{Value as Json, json};
 use tempfile::TempDir;
 use tokio::process::Command;
 
 /// A folder in which a demo seems to be running.
 struct Shell {
-    fake: Fake,
+    cluster: TestCluster,
     folder: TempDir,
 }
 
 impl Shell {
     async fn open() -> Self {
-        let (fake, folder) = (Fake::start().await, TempDir::new().unwrap());
+        let (cluster, folder) = (TestCluster::start().await, TempDir::new().unwrap());
         let demo = folder.path().join("meridian-demo");
         std::fs::create_dir(&demo).unwrap();
-        std::fs::write(demo.join("cluster.toml"), fake.cluster.to_toml()).unwrap();
-        Self { fake, folder }
+        std::fs::write(demo.join("cluster.toml"), cluster.file.to_toml()).unwrap();
+        Self { cluster, folder }
     }
 
     async fn run(&self, line: &str, exit: i32) -> String {
@@ -43,7 +43,7 @@ async fn a_write_is_read_found_listed_and_watched() {
     let shell = Shell::open().await;
     let write = "write shipment/1 status=loaded pallets=12 description=fish --region west";
     assert_eq!(shell.run(write, 0).await, "written at 1\n");
-    assert_eq!(region(shell.fake.state().calls[0].0), Region(2));
+    assert_eq!(region(shell.cluster.state().calls[0].0), Region(2));
     assert_eq!(
         shell.json("write shipment/1 pallets=null --ack regional", 0).await["position"],
         Json::Null
@@ -56,7 +56,7 @@ async fn a_write_is_read_found_listed_and_watched() {
     assert_eq!(history["changes"][1], json!({"position": 2, "set": {"pallets": null}}));
     let watched = shell.run("watch --after 1 --prefix shipment/ --count 1", 0).await;
     assert_eq!(watched, "         2  east     shipment/1  pallets=null\n");
-    assert_eq!(shell.json("watch --after 0 --count 1", 0).await["origin"], "west");
+    assert_eq!(shell.json("watch --after 0 --count 1", 0).await["origin"], "east");
 }
 
 #[tokio::test]
@@ -75,10 +75,10 @@ async fn the_exit_code_says_what_happened() {
         shell.run(usage, 2).await;
     }
 
-    shell.fake.set(0..3, GatewayBehaviour::Slow);
+    shell.cluster.set(0..3, GatewayBehaviour::Slow);
     let id = shell.json("write e n=1 --timeout-ms 1500", 4).await["id"].take();
-    shell.fake.set(0..3, GatewayBehaviour::Healthy);
-    shell.fake.release();
+    shell.cluster.set(0..3, GatewayBehaviour::Healthy);
+    shell.cluster.release();
     let again = format!("write e n=1 --id {}:{}", id["client"].as_str().unwrap(), id["sequence"]);
     assert_eq!(shell.run(&again, 0).await, "written at 5\n");
 }
@@ -90,13 +90,21 @@ async fn verify_fails_and_names_the_copy_that_differs() {
         let digest = Digest { state, terms, changes: None };
         CopyDigest { region: Region(region), kind, copy: 0, digest }
     };
-    shell.fake.state().model.digests = vec![
+    assert!(shell.run("verify", 0).await.ends_with("copies agree at position 0\n"));
+    let mut copies = vec![
         copy(0, StoreKind::Kv, Some(1), Some(2)),
         copy(0, StoreKind::Archive, Some(1), None),
         copy(1, StoreKind::Index, None, Some(2)),
     ];
+    let script = |copies: &[CopyDigest]| {
+        let reply = Reply::Verify { position: Position::ZERO, copies: copies.into() };
+        shell.cluster.set(0..9, GatewayBehaviour::RepliesOnce(reply.into()));
+    };
+    script(&copies);
     assert!(shell.run("verify", 0).await.ends_with("all 3 copies agree at position 0\n"));
-    shell.fake.state().model.digests.push(copy(2, StoreKind::Index, None, Some(3)));
+    copies.push(copy(2, StoreKind::Index, None, Some(3)));
+    script(&copies);
     assert!(shell.run("verify", 1).await.ends_with("0000000000000003  west/index.0\n"));
+    script(&copies);
     assert_eq!(shell.json("verify", 1).await["differing"], json!(["terms"]));
 }

@@ -5,43 +5,43 @@
 use std::time::Duration;
 
 use meridian_client::{Client, Config, Error, Event, Start, remove, update, when};
-use meridian_model::api::{At, Call, Code};
+use meridian_harness::{GatewayBehaviour, HeldCall, TestCluster, too_old};
+use meridian_model::api::{At, Call, Code, Reply};
 use meridian_model::query::{KeyFilter, Search};
-use meridian_model::{Bookmark, ClusterId, Position, Region, Selection, Value};
-use meridian_server::front::fake::{Fake, GatewayBehaviour};
+use meridian_model::{Bookmark, ClusterId, Outcome, Position, Region, Selection, Value};
 use tokio::task::JoinSet;
 
-fn client(fake: &Fake, region: u8) -> Client {
-    Client::new(Config::for_cluster(&fake.cluster, Region(region)).timeout(Duration::from_secs(30)))
+fn client(cluster: &TestCluster, region: u8) -> Client {
+    Client::new(Config::for_cluster(&cluster.file, Region(region)).timeout(Duration::from_secs(30)))
 }
 
 /// A client in east, and its rival in west.
-async fn start() -> (Fake, Client, Client) {
-    let fake = Fake::start().await;
-    let (own, rival) = (client(&fake, 0), client(&fake, 2));
-    (fake, own, rival)
+async fn start() -> (TestCluster, Client, Client) {
+    let cluster = TestCluster::start().await;
+    let (own, rival) = (client(&cluster, 0), client(&cluster, 2));
+    (cluster, own, rival)
 }
 
-fn reads(fake: &Fake) -> usize {
-    fake.state().calls.iter().filter(|(_, sent)| matches!(sent.call, Call::Read { .. })).count()
+fn reads(cluster: &TestCluster) -> usize {
+    cluster.state().calls.iter().filter(|(_, sent)| matches!(sent.call, Call::Read { .. })).count()
 }
 
 #[tokio::test]
 async fn bookmarks_are_carried_handed_over_and_pruned() {
-    let (fake, writer, reader) = start().await;
+    let (cluster, writer, reader) = start().await;
     writer.write_regional(update("e").set("n", 1)).await.unwrap();
     let handed = writer.bookmark().unwrap();
     assert_eq!(handed.unmerged.len(), 1);
     reader.join_bookmark(&handed).unwrap();
     assert_eq!(reader.get("e").await.unwrap().value("n"), Some(&1.into()));
-    assert_eq!(fake.state().calls[1].1.bookmark, Some(handed));
-    assert_eq!(reader.bookmark(), Some(Bookmark::at(fake.cluster.id(), Position(1))));
+    assert_eq!(cluster.state().calls[1].1.bookmark, Some(handed));
+    assert_eq!(reader.bookmark(), Some(Bookmark::at(cluster.file.id(), Position(1))));
     assert!(reader.join_bookmark(&Bookmark::at(ClusterId(8), Position(1))).is_err());
 }
 
 #[tokio::test]
 async fn an_answer_to_an_earlier_request_does_not_uncover_a_regional_write() {
-    let (_fake, client, _) = start().await;
+    let (_cluster, client, _) = start().await;
     let mut earlier = client.prepare(Call::Verify { resume: None });
     client.write_regional(update("e").set("n", 1)).await.unwrap();
     client.send(&mut earlier).await.unwrap();
@@ -50,13 +50,13 @@ async fn an_answer_to_an_earlier_request_does_not_uncover_a_regional_write() {
 
 #[tokio::test]
 async fn what_cannot_be_sent_is_invalid_and_spoils_nothing() {
-    let (fake, client, _) = start().await;
+    let (cluster, client, _) = start().await;
     let large = "x".repeat(1 << 20);
     let too_large = (0..5).fold(update("e"), |it, n| it.set(n.to_string(), large.as_str()));
     for bad in [too_large, update("e").add("n", 1), remove("e")] {
         assert_eq!(client.write(bad).await.unwrap_err().code(), Some(Code::Invalid));
     }
-    assert_eq!(fake.state().calls.len(), 0);
+    assert_eq!(cluster.state().calls.len(), 0);
     let nothing = client.read([("e", Selection::Only(Vec::new()))], At::Recent).await;
     assert_eq!(nothing.unwrap_err().code(), Some(Code::Invalid));
     client.write(update("e").set("n", large.as_str())).await.unwrap();
@@ -71,7 +71,7 @@ async fn a_rerun_sees_exactly_the_snapshot_at_its_rejection_without_reading_agai
         remove("e").set("b", 9),
         update("f").set("a", 9).set("unread", 9),
     ] {
-        let (fake, client, rival) = start().await;
+        let (cluster, client, rival) = start().await;
         client.write(update("e").set("a", 1).set("b", 1).set("c", 1)).await.unwrap();
         let wanted = [("e", Selection::All), ("f", Selection::only(["a"]))];
         let mut interference = Some(interference);
@@ -84,14 +84,14 @@ async fn a_rerun_sees_exactly_the_snapshot_at_its_rejection_without_reading_agai
             Ok(seen)
         });
         let done = done.await.unwrap();
-        assert_eq!((done.attempts, done.position, reads(&fake)), (2, Position(4), 1));
+        assert_eq!((done.attempts, done.position, reads(&cluster)), (2, Position(4), 1));
         assert_eq!(done.value, client.read(wanted, At::Exactly(Position(3))).await.unwrap());
     }
 }
 
 #[tokio::test]
 async fn a_rerun_rereads_what_its_rejection_does_not_register_for() {
-    let (fake, client, rival) = start().await;
+    let (cluster, client, rival) = start().await;
     let mut run = 0;
     let done = client.transact(async |attempt| {
         run += 1;
@@ -105,43 +105,46 @@ async fn a_rerun_rereads_what_its_rejection_does_not_register_for() {
         Ok(b)
     });
     assert_eq!(done.await.unwrap().value, Some(Value::Integer(2)));
-    assert_eq!(reads(&fake), 3);
+    assert_eq!(reads(&cluster), 3);
 }
 
 #[tokio::test]
 async fn a_rerun_rereads_after_an_expiry_or_a_list_that_may_be_cut_short() {
-    let (fake, client, rival) = start().await;
-    fake.state().model.expiring = 1;
+    let (cluster, client, rival) = start().await;
     let mut run = 0;
     let done = client.transact(async |attempt| {
         run += 1;
         attempt.read([("e", Selection::All)]).await?;
-        if run == 2 {
+        if run == 1 {
+            let expired = Reply::Transact(Outcome::Expired { position: Position::ZERO });
+            let gateway = cluster.state().calls[0].0;
+            cluster.set([gateway], GatewayBehaviour::RepliesOnce(expired.into()));
+        } else if run == 2 {
             rival.write((0..300).fold(update("e"), |it, n| it.set(n.to_string(), n))).await?;
         }
         attempt.write(update("g").set("n", 1));
         Ok(())
     });
-    assert_eq!((done.await.unwrap().attempts, reads(&fake)), (3, 3));
+    assert_eq!((done.await.unwrap().attempts, reads(&cluster)), (3, 3));
 }
 
 #[tokio::test]
 async fn a_rerun_rereads_when_its_rejection_was_held_while_others_committed() {
-    let (fake, client, rival) = start().await;
+    let (cluster, client, rival) = start().await;
     let transact = client.transact(async |attempt| {
         let seen = attempt.get("e", "a").await?;
         if seen.is_none() {
             rival.write(update("e").set("a", 1)).await?;
-            fake.set(0..3, GatewayBehaviour::Slow);
+            cluster.set(0..3, GatewayBehaviour::Slow);
         }
         attempt.write(update("e").set("a", 0));
         Ok(seen)
     });
     let hold = async {
-        fake.until(|state| !state.held.is_empty()).await;
-        fake.set(0..3, GatewayBehaviour::Healthy);
-        let (_, request, responder) = fake.state().held.remove(0);
-        let mut rejection = fake.state().model.run(Region(0), &request).unwrap();
+        cluster.until(|state| !state.held.is_empty()).await;
+        cluster.set(0..3, GatewayBehaviour::Healthy);
+        let HeldCall { request, responder, .. } = cluster.state().held.remove(0);
+        let mut rejection = cluster.call(request).await.unwrap();
         rejection.bookmark.position = rival.write(update("e").set("a", 2)).await.unwrap();
         responder.send(Ok(rejection));
     };
@@ -151,8 +154,8 @@ async fn a_rerun_rereads_when_its_rejection_was_held_while_others_committed() {
 
 #[tokio::test]
 async fn a_closure_ends_without_effect_when_it_must() {
-    let (fake, _, rival) = start().await;
-    let client = Client::new(Config::new([fake.address(0)]).attempts(3));
+    let (cluster, _, rival) = start().await;
+    let client = Client::new(Config::new([cluster.address(0)]).attempts(3));
     let contended = client.transact(async |attempt| {
         attempt.get("e", "a").await?;
         rival.write(update("e").set("a", 1)).await?;
@@ -171,17 +174,17 @@ async fn a_closure_ends_without_effect_when_it_must() {
         Err(Error::abort("second thoughts"))
     });
     assert!(matches!(aborted.await, Err(Error::Aborted(_))));
-    let logged = fake.state().model.log.len();
+    let logged = cluster.position().await;
     let looked = client.transact(async |attempt| attempt.get("g", "n").await).await.unwrap();
-    assert_eq!((looked.value, fake.state().model.log.len()), (None, logged));
+    assert_eq!((looked.value, cluster.position().await), (None, logged));
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn racing_increments_are_all_counted() {
-    let fake = Fake::start().await;
+    let cluster = TestCluster::start().await;
     let mut racers = JoinSet::new();
     for n in 0..12 {
-        let client = client(&fake, n % 3);
+        let client = client(&cluster, n % 3);
         racers.spawn(async move {
             let increment = client.transact(async |attempt| {
                 let count = match attempt.get("counter", "n").await? {
@@ -195,12 +198,12 @@ async fn racing_increments_are_all_counted() {
         });
     }
     racers.join_all().await;
-    assert_eq!(client(&fake, 0).get("counter").await.unwrap().value("n"), Some(&12.into()));
+    assert_eq!(client(&cluster, 0).get("counter").await.unwrap().value("n"), Some(&12.into()));
 }
 
 #[tokio::test]
 async fn pages_are_all_from_one_position() {
-    let (_fake, client, other) = start().await;
+    let (_cluster, client, other) = start().await;
     for key in ["a", "b", "c", "b", "b"] {
         client.write(update(key).set("status", "loaded")).await.unwrap();
     }
@@ -219,7 +222,7 @@ async fn pages_are_all_from_one_position() {
 
 #[tokio::test]
 async fn a_watch_outlives_its_region_with_no_gap_and_no_repeat() {
-    let (fake, client, writer) = start().await;
+    let (cluster, client, writer) = start().await;
     writer.write(update("shipment/0").set("n", 0)).await.unwrap();
     let filter = KeyFilter { prefix: "shipment/".into(), ..KeyFilter::default() };
     let mut watch = client.watch(filter.clone(), Start::Snapshot);
@@ -227,8 +230,8 @@ async fn a_watch_outlives_its_region_with_no_gap_and_no_repeat() {
     assert!(matches!(&snapshot, Event::Snapshot { entities, .. } if entities.len() == 1));
     for n in 1..=6 {
         match n {
-            2 => fake.kill(0),
-            4 => fake.set(1..3, GatewayBehaviour::Paused),
+            2 => cluster.kill(0),
+            4 => cluster.set(1..3, GatewayBehaviour::Paused),
             _ => {}
         }
         writer.write(update("other").set("n", n)).await.unwrap();
@@ -239,7 +242,7 @@ async fn a_watch_outlives_its_region_with_no_gap_and_no_repeat() {
     let last = writer.write(update("other").set("n", 0)).await.unwrap();
     assert_eq!(watch.next().await.unwrap(), Event::Progress(last));
 
-    fake.state().model.oldest = last;
+    cluster.set(3..9, GatewayBehaviour::Refusing(too_old(last)));
     let mut stale = client.watch(filter, Start::After(snapshot.resume_after().unwrap()));
     assert_eq!(stale.next().await.unwrap_err().code(), Some(Code::TooOld));
 }

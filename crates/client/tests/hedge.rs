@@ -1,5 +1,5 @@
-//! Going round a stalled gateway. The sockets are real, and the clock moves only when all that is
-//! on them has been handled, so the times are the same on a busy machine.
+//! Failing over from a stalled gateway. The sockets are real, and the clock moves only when they
+//! and the node are idle, so the times are the same on a busy machine.
 
 #![allow(clippy::disallowed_methods, reason = "these tests do IO")]
 
@@ -7,12 +7,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use meridian_client::{Client, Config, update};
+use meridian_harness::{EAST, GatewayBehaviour, TestCluster};
 use meridian_model::Region;
-use meridian_server::front::fake::{Fake, GatewayBehaviour};
 use tokio::task::{JoinSet, yield_now};
 use tokio::time::{Instant, advance, pause, sleep};
 
-const EAST: std::ops::Range<usize> = 0..3;
 /// A link is given up for its silence only after 350 ms.
 const PROMPTLY: Duration = ms(20);
 
@@ -20,25 +19,27 @@ const fn ms(millis: u64) -> Duration {
     Duration::from_millis(millis)
 }
 
-async fn start() -> (Arc<Fake>, Config) {
+async fn start() -> (Arc<TestCluster>, Config) {
+    let cluster = Arc::new(TestCluster::start().await);
     pause();
-    tokio::spawn(async {
+    let watched = Arc::clone(&cluster);
+    tokio::spawn(async move {
         loop {
             for _ in 0..30 {
                 yield_now().await;
+                watched.wait_for_node();
             }
             advance(ms(1)).await;
         }
     });
-    let fake = Fake::start().await;
-    let config = Config::for_cluster(&fake.cluster, Region(0));
-    (Arc::new(fake), config)
+    let config = Config::for_cluster(&cluster.file, Region(0));
+    (cluster, config)
 }
 
 /// The gateway that the client is using.
-async fn current(fake: &Fake, client: &Client) -> usize {
+async fn current(cluster: &TestCluster, client: &Client) -> usize {
     client.get("e").await.unwrap();
-    fake.state().calls.last().unwrap().0
+    cluster.state().calls.last().unwrap().0
 }
 
 async fn transact(client: &Client) {
@@ -52,13 +53,13 @@ async fn timed(call: impl Future) -> Duration {
 }
 
 /// For 100 ms in every 300.
-fn keep_freezing(fake: &Arc<Fake>, gateway: usize) -> tokio::task::JoinHandle<()> {
-    let fake = Arc::clone(fake);
+fn keep_freezing(cluster: &Arc<TestCluster>, gateway: usize) -> tokio::task::JoinHandle<()> {
+    let cluster = Arc::clone(cluster);
     tokio::spawn(async move {
         loop {
-            fake.set([gateway], GatewayBehaviour::Frozen);
+            cluster.set([gateway], GatewayBehaviour::Frozen);
             sleep(ms(100)).await;
-            fake.thaw(gateway);
+            cluster.thaw(gateway);
             sleep(ms(200)).await;
         }
     })
@@ -66,38 +67,38 @@ fn keep_freezing(fake: &Arc<Fake>, gateway: usize) -> tokio::task::JoinHandle<()
 
 #[tokio::test]
 async fn a_transaction_goes_round_a_stalled_gateway_and_commits_once() {
-    let (fake, config) = start().await;
+    let (cluster, config) = start().await;
     let client = Client::new(config);
-    fake.set([current(&fake, &client).await], GatewayBehaviour::PausesAfterRunning);
+    cluster.set([current(&cluster, &client).await], GatewayBehaviour::PausesAfterRunning);
     let took = timed(transact(&client)).await;
     assert!(took < PROMPTLY, "{took:?}");
-    assert_eq!(fake.state().model.log.len(), 1);
+    assert_eq!(cluster.log().await.len(), 1);
 }
 
 #[tokio::test]
 async fn calls_that_share_a_link_move_together_and_a_plain_write_is_not_sent_twice() {
-    let (fake, config) = start().await;
+    let (cluster, config) = start().await;
     let client = Client::new(config);
-    let stalled = current(&fake, &client).await;
-    fake.set([stalled], GatewayBehaviour::Frozen);
-    let pings = fake.state().pings;
+    let stalled = current(&cluster, &client).await;
+    cluster.set([stalled], GatewayBehaviour::Frozen);
+    let pings = cluster.state().pings;
     let reads = JoinSet::from_iter((0..50).map(|_| client.clone()).map(|client| async move {
         client.get("e").await.unwrap();
     }));
     let (written, ()) = tokio::join!(client.write(update("e").set("n", 1)), async {
         let took = timed(reads.join_all()).await;
         assert!(took < PROMPTLY, "{took:?}");
-        assert_eq!(fake.state().pings, pings + 2, "one probe, and one new session");
-        assert!(fake.state().model.log.is_empty());
-        fake.thaw(stalled);
+        assert_eq!(cluster.state().pings, pings + 2, "one probe, and one new session");
+        assert!(cluster.log().await.is_empty());
+        cluster.thaw(stalled);
     });
     written.unwrap();
 }
 
 #[tokio::test]
 async fn clients_leave_a_gateway_that_keeps_freezing_and_spread_over_the_others() {
-    let (fake, config) = start().await;
-    keep_freezing(&fake, 0);
+    let (cluster, config) = start().await;
+    keep_freezing(&cluster, 0);
     let clients = JoinSet::from_iter((0..60).map(|number| {
         let client = Client::new(config.clone());
         async move {
@@ -110,22 +111,22 @@ async fn clients_leave_a_gateway_that_keeps_freezing_and_spread_over_the_others(
         }
     }));
     sleep(ms(2_500)).await;
-    fake.state().calls.clear();
+    cluster.state().calls.clear();
     clients.join_all().await;
-    let calls_at = |gateway| fake.state().calls.iter().filter(|(at, _)| *at == gateway).count();
+    let calls_at = |gateway| cluster.state().calls.iter().filter(|(at, _)| *at == gateway).count();
     let [frozen, second, third] = [0, 1, 2].map(calls_at);
     assert!(frozen * 50 < second + third && second > 0 && third > 0, "{frozen} {second} {third}");
 }
 
 #[tokio::test]
 async fn a_new_client_stays_with_a_gateway_that_is_merely_busy() {
-    let (fake, config) = start().await;
-    let client = Client::connect(config.prefer(fake.address(0))).await.unwrap();
+    let (cluster, config) = start().await;
+    let client = Client::connect(config.prefer(cluster.address(0))).await.unwrap();
     for _ in 0..3 {
-        fake.set([0], GatewayBehaviour::Frozen);
-        let (gateway, ()) = tokio::join!(current(&fake, &client), async {
+        cluster.set([0], GatewayBehaviour::Frozen);
+        let (gateway, ()) = tokio::join!(current(&cluster, &client), async {
             sleep(ms(9)).await;
-            fake.thaw(0);
+            cluster.thaw(0);
         });
         assert_eq!(gateway, 0);
     }
@@ -133,53 +134,53 @@ async fn a_new_client_stays_with_a_gateway_that_is_merely_busy() {
 
 #[tokio::test]
 async fn a_slow_cluster_moves_nobody_and_is_soon_not_even_pinged() {
-    let (fake, config) = start().await;
+    let (cluster, config) = start().await;
     let client = Client::connect(config).await.unwrap();
-    fake.set(EAST, GatewayBehaviour::Slow);
+    cluster.set(EAST, GatewayBehaviour::Slow);
     let mut pings = Vec::new();
     for _ in 0..20 {
         tokio::join!(transact(&client), async {
             sleep(ms(60)).await;
-            fake.release();
+            cluster.release();
         });
-        pings.push(fake.state().pings);
+        pings.push(cluster.state().pings);
     }
-    assert_eq!((fake.state().calls.len(), pings[19]), (20, pings[3]));
+    assert_eq!((cluster.state().calls.len(), pings[19]), (20, pings[3]));
 }
 
 #[tokio::test]
 async fn when_every_gateway_stalls_few_are_dialled_and_no_call_is_sent_twice() {
-    let (fake, config) = start().await;
+    let (cluster, config) = start().await;
     let client = Client::connect(config).await.unwrap();
-    let home = current(&fake, &client).await;
-    fake.state().calls.clear();
-    let pings = fake.state().pings;
+    let home = current(&cluster, &client).await;
+    cluster.state().calls.clear();
+    let pings = cluster.state().pings;
     for _ in 0..10 {
-        fake.set(EAST, GatewayBehaviour::Frozen);
+        cluster.set(EAST, GatewayBehaviour::Frozen);
         tokio::join!(transact(&client), async {
             sleep(ms(50)).await;
-            fake.thaw(home);
+            cluster.thaw(home);
         });
         for _ in 0..8 {
             transact(&client).await;
         }
     }
-    let dials = fake.state().pings - pings - 10;
+    let dials = cluster.state().pings - pings - 10;
     assert!((1..=3 + 90 / 20).contains(&dials), "{dials}");
-    assert_eq!(fake.state().calls.len(), 90);
+    assert_eq!(cluster.state().calls.len(), 90);
 }
 
 #[tokio::test]
 async fn a_client_that_is_always_stalled_runs_out_of_dials() {
-    let (fake, config) = start().await;
+    let (cluster, config) = start().await;
     let client = Client::new(config);
     let mut moves = 0;
     for _ in 0..5 {
-        let stalled = current(&fake, &client).await;
-        fake.set([stalled], GatewayBehaviour::Frozen);
+        let stalled = current(&cluster, &client).await;
+        cluster.set([stalled], GatewayBehaviour::Frozen);
         let (took, ()) = tokio::join!(timed(transact(&client)), async {
             sleep(ms(100)).await;
-            fake.thaw(stalled);
+            cluster.thaw(stalled);
         });
         moves += usize::from(took < PROMPTLY);
     }
@@ -188,34 +189,34 @@ async fn a_client_that_is_always_stalled_runs_out_of_dials() {
 
 #[tokio::test]
 async fn a_regions_only_gateway_is_waited_for() {
-    let (fake, _) = start().await;
-    let client = Client::new(Config::new([fake.address(0)]).or_region([fake.address(3)]));
+    let (cluster, _) = start().await;
+    let client = Client::new(Config::new([cluster.address(0)]).or_region([cluster.address(3)]));
     client.ready().await.unwrap();
-    fake.set([0], GatewayBehaviour::Frozen);
+    cluster.set([0], GatewayBehaviour::Frozen);
     tokio::join!(transact(&client), async {
         sleep(ms(100)).await;
-        fake.thaw(0);
+        cluster.thaw(0);
     });
-    assert_eq!(fake.state().calls.len(), 1);
+    assert_eq!(cluster.state().calls.len(), 1);
 }
 
 #[tokio::test]
 async fn a_preferred_gateway_that_keeps_freezing_is_tried_less_and_less_but_not_given_up() {
-    let (fake, config) = start().await;
-    let client = Client::connect(config.prefer(fake.address(1))).await.unwrap();
-    let freezer = keep_freezing(&fake, 1);
+    let (cluster, config) = start().await;
+    let client = Client::connect(config.prefer(cluster.address(1))).await.unwrap();
+    let freezer = keep_freezing(&cluster, 1);
     let (mut returns, mut last) = (0, 1);
     for _ in 0..300 {
         sleep(ms(70)).await;
-        let gateway = current(&fake, &client).await;
+        let gateway = current(&cluster, &client).await;
         returns += usize::from(gateway == 1 && last != 1);
         last = gateway;
     }
     assert!(returns <= 2 && last != 1, "{returns}");
     freezer.abort();
-    fake.thaw(1);
+    cluster.thaw(1);
     let began = Instant::now();
-    while current(&fake, &client).await != 1 {
+    while current(&cluster, &client).await != 1 {
         assert!(began.elapsed() < Duration::from_secs(60), "it never went back");
         sleep(ms(500)).await;
     }

@@ -42,7 +42,7 @@ pub use folder::{Provenance, cluster_of_folder};
 pub use formats::describe_formats;
 pub use hello::{Channel, Hello, HelloError};
 pub use meridian_storage::space::{DiskStatus, SpaceLevel};
-pub use node::{Node, Protection, memory_share};
+pub use node::{Node, Protection, RunningNode, memory_share};
 pub use report::{
     ConsoleCounters, NodeStatus, ORDER_PATH, OrderRequest, RoleStatus, STATUS_PATH, TALLIED_PATH,
 };

@@ -11,7 +11,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use axum::Router;
 use meridian_api::trust::{Keyring, Secrets};
-use meridian_model::api::{Call, Code};
+use meridian_model::api::{Call, CallRequest, CallResponse, Code, Error};
 use meridian_model::{Cluster, Peer};
 use meridian_protocol::AdminCommand;
 use meridian_protocol::status::Status;
@@ -26,7 +26,7 @@ use crate::admin::{Admin, CachedPages};
 use crate::executors::{Executor, Executors, background_runtime, bulk_threads, handshakes};
 use crate::files::open_file_limit;
 use crate::folder::{NodeFolder, Provenance};
-use crate::front::{Authenticator, BulkThreads, GatewayJob, Service};
+use crate::front::{Authenticator, BulkThreads, FrontEnd, GatewayJob, Service};
 use crate::host::{NodeClock, RoleHost};
 use crate::inbox::{Inbox, InboxItem};
 use crate::metrics::{CallMetrics, Metrics};
@@ -120,19 +120,34 @@ impl Node {
         companion: impl Future<Output = Result<()>> + Send,
     ) -> Result<()> {
         halt_on_panic();
-        // The process's own thread cannot be named without renaming the process.
+        let (mut terminate, mut interrupt) = {
+            let _inside = self.runtime.enter();
+            (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?)
+        };
+        let until_signal = async move |node: RunningNode| {
+            tokio::select! {
+                _ = terminate.recv() => {}
+                _ = interrupt.recv() => {}
+                result = companion => return result,
+            }
+            node.drain().await;
+            Ok(())
+        };
+        // The process's main thread cannot be named without renaming the process.
         thread::scope(|scope| {
             let main = thread::Builder::new().name(Executor::MAIN.name());
-            let main = main.spawn_scoped(scope, || self.serve(console, &recipes, companion))?;
+            let main = main.spawn_scoped(scope, || self.serve(console, &recipes, until_signal))?;
             main.join().expect("a panic stops the process")
         })
     }
 
-    fn serve(
+    /// Serves on this thread until `companion` ends. Unlike [`Node::run`], it installs no signal
+    /// handler and no panic hook, so the node can share its process.
+    pub fn serve(
         self,
         console: Router,
         recipes: &Recipes,
-        companion: impl Future<Output = Result<()>>,
+        companion: impl AsyncFnOnce(RunningNode) -> Result<()>,
     ) -> Result<()> {
         let Self { cluster, index, cores, keyring, folder, peers, clients, runtime } = self;
         let background = background_runtime()?;
@@ -140,35 +155,53 @@ impl Node {
             spawn_thread("keyring", move || keyring.keep_fresh());
         }
         let result = runtime.block_on(async {
-            let mut terminate = signal(SignalKind::terminate())?;
-            let mut interrupt = signal(SignalKind::interrupt())?;
-            let (admin, queues) = start(&cluster, index, cores, keyring, &folder, recipes, background.handle())?;
+            let background = background.handle();
+            let (admin, queues) =
+                start(&cluster, index, cores, keyring, &folder, recipes, background)?;
             let (node, version) = (&cluster.nodes()[index].name, env!("CARGO_PKG_VERSION"));
             let (api, peer) = (clients.local_addr()?, peers.local_addr()?);
-            tracing::info!(node, version, %api, %peer, most_clients = queues.clients, "this node serves clients");
+            let most_clients = queues.clients;
+            tracing::info!(node, version, %api, %peer, most_clients, "this node serves clients");
             tokio::spawn(status_log::log_changes(Arc::clone(&admin)));
             tokio::spawn(Arc::clone(&admin.transport).listen(peers));
             admin.transport.dial_ahead();
-            serve_clients(&admin, clients, routes(&admin, console, queues, cores)?, queues)?;
-            tokio::select! {
-                _ = terminate.recv() => {}
-                _ = interrupt.recv() => {}
-                result = companion => return result,
-            }
-            admin.is_stopping.store(true, Ordering::Relaxed);
-            // A group of one has nobody to hand over to.
-            if cluster.lanes().len() * cluster.regions().len() > 1 {
-                hand_over(&admin).await;
-            }
-            tracing::info!(node, "this node has stopped");
-            Ok(())
+            let front = front_end(&admin, queues, cores)?;
+            let api = front.clone().map(|front| crate::front::routes(front).merge(console));
+            serve_clients(&admin, clients, admin.routes().merge(api.unwrap_or_default()), queues)?;
+            companion(RunningNode { admin, front }).await
         });
         // Nothing needs saving: whatever was acked is synced, and stores replay from the log.
         runtime.shutdown_background();
         background.shutdown_background();
-        // Threads may yet be writing, so the folder stays locked until the process has gone.
+        // Threads may still be writing, so the folder stays locked until the process exits.
         std::mem::forget(folder);
         result
+    }
+}
+
+/// A handle on a node that is serving.
+#[derive(Clone)]
+pub struct RunningNode {
+    admin: Arc<Admin>,
+    front: Option<Arc<FrontEnd>>,
+}
+
+impl RunningNode {
+    /// Makes a call at the node's gateway, as a client with no token would.
+    pub async fn call(&self, request: CallRequest) -> Result<CallResponse, Error> {
+        let front = self.front.as_ref().ok_or(Error::invalid("this node has no gateway"))?;
+        Ok(front.call(request, 0).await?.0)
+    }
+
+    /// Fails the readiness probe, and transfers the leadership of every group that the node leads.
+    async fn drain(&self) {
+        let Admin { cluster, index, is_stopping, .. } = &*self.admin;
+        is_stopping.store(true, Ordering::Relaxed);
+        // A group of one has no other member to take over.
+        if cluster.lanes().len() * cluster.regions().len() > 1 {
+            hand_over(&self.admin).await;
+        }
+        tracing::info!(node = cluster.nodes()[*index].name, "this node has stopped");
     }
 }
 
@@ -262,21 +295,16 @@ fn serve_clients(
     Ok(())
 }
 
-fn routes(
-    admin: &Arc<Admin>,
-    console: Router,
-    queues: QueueLimits,
-    cores: usize,
-) -> Result<Router> {
+/// `None` if the node has no gateway.
+fn front_end(admin: &Admin, queues: QueueLimits, cores: usize) -> Result<Option<Arc<FrontEnd>>> {
     let mut inboxes = admin.transport.inboxes.iter();
     let Some((_, gateway)) = inboxes.find(|(peer, _)| matches!(peer, Peer::Gateway { .. })) else {
-        return Ok(admin.routes());
+        return Ok(None);
     };
     let bulk = bulk_threads(&admin.cluster, admin.index, cores)?;
     let service =
         GatewayHandle { gateway: Arc::clone(gateway), calls: admin.metrics.calls.clone(), bulk };
-    let api = crate::front::router(Arc::clone(&admin.cluster), service, queues.calls);
-    Ok(admin.routes().merge(api).merge(console))
+    Ok(Some(FrontEnd::new(Arc::clone(&admin.cluster), service, queues.calls)))
 }
 
 /// Where the front leaves calls for the gateway.

@@ -14,11 +14,11 @@ use hyper::client::conn::http2;
 use hyper_util::rt::{TokioExecutor, TokioIo};
 use meridian_api::frames;
 use meridian_api::trust::{Authority, ClientTls, Keyring, MaybeTlsStream, Quota, Rights, Secrets};
+use meridian_harness::TestCluster;
 use meridian_model::api::{Call, CallRequest, CallResponse, Reply};
 use meridian_model::cluster::ClusterFile;
 use meridian_model::query::KeyFilter;
 use meridian_model::{Bookmark, Cluster, ClusterId, Position, Token, limits};
-use meridian_server::front::fake::Fake;
 use meridian_server::front::{Authenticator, GatewayJob};
 use tempfile::TempDir;
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
@@ -187,7 +187,7 @@ fn bearer(token: &Token) -> String {
 
 #[tokio::test]
 async fn a_plain_gate_keeps_out_other_sites_pages() {
-    let fake = Fake::start().await;
+    let cluster = TestCluster::start().await;
     for (headers, status) in [
         ("host: 127.0.0.1:1\r\n", 200),
         ("host: [::1]:1\r\norigin: http://[::1]:1\r\n", 200),
@@ -199,7 +199,7 @@ async fn a_plain_gate_keeps_out_other_sites_pages() {
         ("host: evil.example:1\r\norigin: http://evil.example:1\r\n", 403),
         ("host: evil.example:1\r\n", 403),
     ] {
-        let socket = TcpStream::connect(fake.address(0)).await.unwrap();
+        let socket = TcpStream::connect(cluster.address(0)).await.unwrap();
         let mut connection = TestConnection(BufReader::new(socket.into()));
         connection.send(headers, "read", READ).await;
         assert_eq!(connection.status().await, status, "{headers}");

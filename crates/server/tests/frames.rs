@@ -6,9 +6,9 @@ use std::collections::BTreeMap;
 
 use meridian_api::frames::{self, Deframer, PATH, PING, PROTOCOL};
 use meridian_api::proto::SESSION_REQUESTS;
+use meridian_harness::{GatewayBehaviour, TestCluster};
 use meridian_model::api::{Ack, Call, CallRequest, Code};
 use meridian_model::{ValueRef, limits};
-use meridian_server::front::fake::{Fake, GatewayBehaviour};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
@@ -49,13 +49,13 @@ async fn a_session_has_bounded_calls_in_progress_and_answers_each_once() {
     sent.extend([&1_u32.to_le_bytes()[..], &(WRITES + 1).to_le_bytes(), &[255]].concat());
     frames::put_ping(&mut sent);
 
-    let fake = Fake::start().await;
-    fake.set([3], GatewayBehaviour::Slow);
-    let (answers, ()) = tokio::join!(session(fake.address(3), &sent), async {
-        fake.until(|state| state.held.len() >= SESSION_REQUESTS).await;
-        assert_eq!(fake.state().held.len(), SESSION_REQUESTS);
-        fake.set([3], GatewayBehaviour::Healthy);
-        fake.release();
+    let cluster = TestCluster::start().await;
+    cluster.set([3], GatewayBehaviour::Slow);
+    let (answers, ()) = tokio::join!(session(cluster.address(3), &sent), async {
+        cluster.until(|state| state.held.len() >= SESSION_REQUESTS).await;
+        assert_eq!(cluster.state().held.len(), SESSION_REQUESTS);
+        cluster.set([3], GatewayBehaviour::Healthy);
+        cluster.release();
     });
     let due = (PING..=WRITES + 1).map(|tag| (tag, vec![(tag > WRITES).then_some(Code::Invalid)]));
     assert_eq!(answers, due.collect());

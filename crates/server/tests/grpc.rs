@@ -9,14 +9,14 @@ use meridian_api::proto::v1::meridian_client::MeridianClient;
 use meridian_api::proto::v1::response::Reply;
 use meridian_api::proto::v1::watch_response::Kind;
 use meridian_api::proto::{MESSAGE_BYTES, SESSION_REQUESTS, error_from_status, v1};
+use meridian_harness::{GatewayBehaviour, TestCluster, too_old};
 use meridian_model::Position;
 use meridian_model::api::Code;
-use meridian_server::front::fake::{Fake, GatewayBehaviour};
 use prost::Message;
 use tonic::transport::Channel;
 
-async fn connect(fake: &Fake) -> MeridianClient<Channel> {
-    let endpoint = Channel::from_shared(format!("http://{}", fake.address(3))).unwrap();
+async fn connect(cluster: &TestCluster) -> MeridianClient<Channel> {
+    let endpoint = Channel::from_shared(format!("http://{}", cluster.address(3))).unwrap();
     MeridianClient::new(endpoint.connect().await.unwrap()).max_decoding_message_size(usize::MAX)
 }
 
@@ -36,8 +36,8 @@ fn batch(calls: impl Iterator<Item = Option<v1::request::Call>>) -> v1::SessionR
     v1::SessionRequest { requests, ping: true }
 }
 
-async fn session(fake: &Fake, batch: v1::SessionRequest) -> Vec<v1::Response> {
-    let mut client = connect(fake).await;
+async fn session(cluster: &TestCluster, batch: v1::SessionRequest) -> Vec<v1::Response> {
+    let mut client = connect(cluster).await;
     let mut replies = client.session(stream::iter([batch])).await.unwrap().into_inner();
     let (mut responses, mut pongs) = (Vec::new(), 0);
     while let Some(message) = replies.message().await.unwrap() {
@@ -50,37 +50,38 @@ async fn session(fake: &Fake, batch: v1::SessionRequest) -> Vec<v1::Response> {
 
 #[tokio::test]
 async fn unary_calls_answer_or_carry_a_typed_error() {
-    let fake = Fake::start().await;
-    let mut client = connect(&fake).await;
+    let cluster = TestCluster::start().await;
+    let mut client = connect(&cluster).await;
     let written = client.write(write("a", 1 << 20)).await.unwrap().into_inner();
     assert_eq!(written.position, Some(1));
     let own = v1::ReadRequest { bookmark: written.bookmark, ..read("a") };
     let found = client.read(own).await.unwrap().into_inner();
     assert!(found.entities[0].cells[0].value == write("a", 1 << 20).set[0].value);
 
-    fake.state().model.oldest = Position(1);
+    cluster.set([3], GatewayBehaviour::Refusing(too_old(Position(1))));
     let at = Some(v1::At { snapshot: Some(v1::at::Snapshot::Exactly(0)) });
     let status = client.read(v1::ReadRequest { at, ..read("a") }).await.unwrap_err();
     let error = error_from_status(&status);
     assert_eq!((status.code(), error.code), (tonic::Code::OutOfRange, Code::TooOld));
     assert_eq!(error.kept, Some((Position(1), Position(1))));
 
+    cluster.set([3], GatewayBehaviour::Healthy);
     let status = client.write(v1::WriteRequest { ack: 9, ..write("a", 1) }).await.unwrap_err();
     assert_eq!(status.code(), tonic::Code::InvalidArgument);
     client.write(write("a", MESSAGE_BYTES)).await.unwrap_err();
-    assert_eq!(fake.state().model.log.len(), 1);
+    assert_eq!(cluster.log().await.len(), 1);
 }
 
 #[tokio::test]
 async fn a_session_has_bounded_calls_in_progress_and_answers_each_once() {
-    let fake = Fake::start().await;
-    fake.set([3], GatewayBehaviour::Slow);
+    let cluster = TestCluster::start().await;
+    cluster.set([3], GatewayBehaviour::Slow);
     let writes = (0..4_000).map(|_| Some(v1::request::Call::Write(write("a", 1))));
-    let (responses, ()) = tokio::join!(session(&fake, batch(writes.chain([None]))), async {
-        fake.until(|state| !state.held.is_empty()).await;
-        assert_eq!(fake.state().held.len(), SESSION_REQUESTS);
-        fake.set([3], GatewayBehaviour::Healthy);
-        fake.release();
+    let (responses, ()) = tokio::join!(session(&cluster, batch(writes.chain([None]))), async {
+        cluster.until(|state| !state.held.is_empty()).await;
+        assert_eq!(cluster.state().held.len(), SESSION_REQUESTS);
+        cluster.set([3], GatewayBehaviour::Healthy);
+        cluster.release();
     });
     assert_eq!(responses.len(), 4_001);
     assert_eq!(BTreeSet::from_iter(responses.iter().map(|it| it.tag)), (0..=4_000).collect());
@@ -91,11 +92,18 @@ async fn a_session_has_bounded_calls_in_progress_and_answers_each_once() {
 
 #[tokio::test]
 async fn large_answers_do_not_pile_up_behind_a_session() {
-    let fake = Fake::start().await;
-    connect(&fake).await.write(write("a", 1 << 20)).await.unwrap();
+    let cluster = TestCluster::start().await;
+    connect(&cluster).await.write(write("a", 1 << 20)).await.unwrap();
     let reads = (0..100).map(|_| Some(v1::request::Call::Read(read("a"))));
     let calls = reads.chain([Some(v1::request::Call::Write(write("b", 1)))]);
-    let replies = session(&fake, batch(calls)).await.into_iter().map(|it| it.reply.unwrap());
+    cluster.set([3], GatewayBehaviour::Slow);
+    let (responses, ()) = tokio::join!(session(&cluster, batch(calls)), async {
+        cluster.until(|state| state.held.len() == 101).await;
+        // This blocks the session's thread, so every answer is queued before any is sent.
+        cluster.release();
+        cluster.wait_for_node();
+    });
+    let replies = responses.into_iter().map(|it| it.reply.unwrap());
     let (mut answered, mut refused, mut written) = (0, 0, 0);
     replies.for_each(|reply| match reply {
         Reply::Read(_) => answered += 1,
@@ -107,10 +115,10 @@ async fn large_answers_do_not_pile_up_behind_a_session() {
 
 #[tokio::test]
 async fn a_paged_snapshot_is_at_one_position_and_the_log_follows_it() {
-    let fake = Fake::start().await;
+    let cluster = TestCluster::start().await;
     let writes = (0..2_500).map(|n| Some(v1::request::Call::Write(write(&n.to_string(), 1))));
-    session(&fake, batch(writes)).await;
-    let mut client = connect(&fake).await;
+    session(&cluster, batch(writes)).await;
+    let mut client = connect(&cluster).await;
     let start = Some(v1::watch_request::Start::Snapshot(true));
     let watch = v1::WatchRequest { start, ..Default::default() };
     let mut stream = client.watch(watch).await.unwrap().into_inner();
@@ -127,5 +135,5 @@ async fn a_paged_snapshot_is_at_one_position_and_the_log_follows_it() {
         }
     };
     assert!(keys.len() == 2_500 && keys.is_sorted_by(|a, b| a < b));
-    assert_eq!((entry.position, entry.origin.unwrap().name.as_str()), (2_501, "central"));
+    assert_eq!((entry.position, entry.origin.unwrap().name.as_str()), (2_501, "east"));
 }

@@ -5,9 +5,9 @@
 use std::time::Duration;
 
 use meridian_api::frames::{PATH, PROTOCOL};
-use meridian_model::api::{Code, Error};
-use meridian_model::{Buckets, Position};
-use meridian_server::front::fake::{Fake, GatewayBehaviour};
+use meridian_harness::{GatewayBehaviour, TestCluster, too_old};
+use meridian_model::api::{Code, Error, Reply};
+use meridian_model::{Buckets, Outcome, Position};
 use serde_json::{Value as Json, json};
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
@@ -19,8 +19,8 @@ struct HttpExchange {
 }
 
 /// HTTP/1.0, so that a body is never chunked.
-async fn request(fake: &Fake, line: &str, headers: &str, body: &[u8]) -> HttpExchange {
-    let mut socket = TcpStream::connect(fake.address(0)).await.unwrap();
+async fn request(cluster: &TestCluster, line: &str, headers: &str, body: &[u8]) -> HttpExchange {
+    let mut socket = TcpStream::connect(cluster.address(0)).await.unwrap();
     let head = format!("{line} HTTP/1.0\r\nContent-Length: {}\r\n{headers}\r\n", body.len());
     socket.write_all(&[head.as_bytes(), body].concat()).await.unwrap();
     let (mut body, mut head) = (BufReader::new(socket), String::new());
@@ -64,65 +64,65 @@ fn without_bookmark(mut json: Json) -> Json {
     json
 }
 
-async fn post(fake: &Fake, call: &str, body: impl ToString) -> (u16, Json) {
+async fn post(cluster: &TestCluster, call: &str, body: impl ToString) -> (u16, Json) {
     let (line, body) = (format!("POST /v1/{call}"), body.to_string());
-    let (status, json) = request(fake, &line, "", body.as_bytes()).await.json().await;
+    let (status, json) = request(cluster, &line, "", body.as_bytes()).await.json().await;
     (status, without_bookmark(json))
 }
 
-async fn write(fake: &Fake, entity: &str, set: Json) {
-    assert_eq!(post(fake, "write", json!({"entity": entity, "set": set})).await.0, 200);
+async fn write(cluster: &TestCluster, entity: &str, set: Json) {
+    assert_eq!(post(cluster, "write", json!({"entity": entity, "set": set})).await.0, 200);
 }
 
-async fn watch(fake: &Fake, query: &str, headers: &str) -> HttpExchange {
-    request(fake, &format!("GET /v1/watch?{query}"), headers, b"").await
+async fn watch(cluster: &TestCluster, query: &str, headers: &str) -> HttpExchange {
+    request(cluster, &format!("GET /v1/watch?{query}"), headers, b"").await
 }
 
 #[tokio::test]
 async fn writes_reads_searches_and_histories_have_the_documented_shapes() {
-    let fake = &Fake::start().await;
+    let cluster = &TestCluster::start().await;
     let loaded = json!({"entity": "shipment/1", "set": {"status": "loaded"}, "ack": "global",
         "id": {"client": "depot-17", "sequence": 42}, "timeout_ms": 900});
     for _ in 0..2 {
-        assert_eq!(post(fake, "write", &loaded).await, (200, json!({"position": 1})));
+        assert_eq!(post(cluster, "write", &loaded).await, (200, json!({"position": 1})));
     }
-    assert_eq!(fake.state().calls[0].1.timeout, Duration::from_millis(900));
+    assert_eq!(cluster.state().calls[0].1.timeout, Duration::from_millis(900));
     assert_eq!(
-        post(fake, "history", json!({"entity": "shipment/1"})).await.1,
+        post(cluster, "history", json!({"entity": "shipment/1"})).await.1,
         json!({"position": 1, "changes": [{"position": 1, "set": {"status": "loaded"}}], "next_page": null})
     );
     let set = json!({"carrier": "x", "description": "Fish, frozen", "gone": null});
     let regional = json!({"entity": "shipment/1", "set": set, "ack": "regional"});
-    assert_eq!(post(fake, "write", regional).await, (200, json!({"position": null})));
+    assert_eq!(post(cluster, "write", regional).await, (200, json!({"position": null})));
 
     let read = json!({"entities": ["shipment/1", "slot/7"], "attributes": ["status", "gone"]});
     let status = json!({"status": {"value": "loaded", "version": 1}});
     assert_eq!(
-        post(fake, "read", read).await.1,
+        post(cluster, "read", read).await.1,
         json!({"position": 2, "entities": {"shipment/1": status, "slot/7": {}}})
     );
-    let whole = post(fake, "read", json!({"entities": ["shipment/1"], "latest": true})).await.1;
+    let whole = post(cluster, "read", json!({"entities": ["shipment/1"], "latest": true})).await.1;
     assert_eq!(whole["entities"]["shipment/1"].as_object().unwrap().len(), 3);
-    let earlier = post(fake, "read", json!({"entities": ["shipment/1"], "at": 1})).await.1;
+    let earlier = post(cluster, "read", json!({"entities": ["shipment/1"], "at": 1})).await.1;
     assert_eq!(earlier, json!({"position": 1, "entities": {"shipment/1": status}}));
 
     let search = json!({"where": {"status": "loaded", "carrier": "x"}, "text": "frozen fish",
         "limit": 100, "page": null});
     assert_eq!(
-        post(fake, "search", search).await,
+        post(cluster, "search", search).await,
         (200, json!({"position": 2, "entities": ["shipment/1"], "next_page": null}))
     );
-    let first = post(fake, "history", json!({"entity": "shipment/1", "limit": 1})).await.1;
+    let first = post(cluster, "history", json!({"entity": "shipment/1", "limit": 1})).await.1;
     let rest = json!({"entity": "shipment/1", "page": first["next_page"]});
     assert_eq!(
-        post(fake, "history", rest).await.1["changes"],
+        post(cluster, "history", rest).await.1["changes"],
         json!([{"position": 2, "set": set}])
     );
 }
 
 #[tokio::test]
 async fn verdicts_have_the_documented_shapes() {
-    let fake = &Fake::start().await;
+    let cluster = &TestCluster::start().await;
     let claim = |read: &str| {
         json!({
             "reads": [{"entity": read, "attributes": ["holder"], "position": 0}],
@@ -130,42 +130,43 @@ async fn verdicts_have_the_documented_shapes() {
             "writes": [{"entity": "slot/8", "set": {"holder": "container/3"}}]})
     };
     let committed = json!({"outcome": "committed", "position": 1});
-    assert_eq!(post(fake, "transact", claim("slot/7")).await, (200, committed));
+    assert_eq!(post(cluster, "transact", claim("slot/7")).await, (200, committed));
     let rejected = json!({"outcome": "rejected", "position": 2, "conflicts":
         [{"entity": "slot/8", "attribute": "holder", "overtaken_at": 1, "value": "container/3"}]});
-    assert_eq!(post(fake, "transact", claim("slot/8")).await, (409, rejected));
+    assert_eq!(post(cluster, "transact", claim("slot/8")).await, (409, rejected));
     let declined = json!({"outcome": "declined", "position": 3, "reason": "condition", "condition": 0,
         "found": [{"entity": "slot/8", "attribute": "holder", "value": "container/3"}]});
-    assert_eq!(post(fake, "transact", claim("slot/7")).await, (409, declined));
-    fake.state().model.expiring = 1;
+    assert_eq!(post(cluster, "transact", claim("slot/7")).await, (409, declined));
+    let expired = Reply::Transact(Outcome::Expired { position: Position(4) });
+    cluster.set([0], GatewayBehaviour::RepliesOnce(expired.into()));
     let expired = json!({"outcome": "expired", "position": 4});
-    assert_eq!(post(fake, "transact", claim("slot/7")).await, (409, expired));
+    assert_eq!(post(cluster, "transact", claim("slot/7")).await, (409, expired));
 
     let from = json!({"from": {"entity": "slot/8", "attribute": "holder"}});
-    post(fake, "transact", json!({"writes": [{"entity": from, "remove": true}]})).await;
-    let history = post(fake, "history", json!({"entity": "container/3"})).await.1;
-    assert_eq!(history["changes"], json!([{"position": 5, "remove": true, "set": {}}]));
+    post(cluster, "transact", json!({"writes": [{"entity": from, "remove": true}]})).await;
+    let history = post(cluster, "history", json!({"entity": "container/3"})).await.1;
+    assert_eq!(history["changes"], json!([{"position": 4, "remove": true, "set": {}}]));
 }
 
 #[tokio::test]
 async fn values_and_bookmarks_come_back_as_they_went() {
-    let fake = &Fake::start().await;
+    let cluster = &TestCluster::start().await;
     let set = json!({"least": i64::MIN, "most": i64::MAX, "whole": 2.0, "tiny": 5e-324,
         "flag": false, "text": "æ\n\"🚚", "empty": "", "bytes": {"base64": "AP8="}});
     let body = json!({"entity": "e", "set": set}).to_string();
-    let written = request(fake, "POST /v1/write", "", body.as_bytes()).await.json().await.1;
+    let written = request(cluster, "POST /v1/write", "", body.as_bytes()).await.json().await.1;
     let read =
-        post(fake, "read", json!({"entities": ["e"], "bookmark": written["bookmark"]})).await;
+        post(cluster, "read", json!({"entities": ["e"], "bookmark": written["bookmark"]})).await;
     for (name, value) in set.as_object().unwrap() {
         assert_eq!(&read.1["entities"]["e"][name]["value"], value);
     }
-    assert_eq!(fake.state().calls[1].1.bookmark.as_ref().unwrap().position, Position(1));
-    write(fake, "e", json!({"large": "\u{1}".repeat(1 << 20)})).await;
+    assert_eq!(cluster.state().calls[1].1.bookmark.as_ref().unwrap().position, Position(1));
+    write(cluster, "e", json!({"large": "\u{1}".repeat(1 << 20)})).await;
 }
 
 #[tokio::test]
 async fn errors_have_the_documented_codes() {
-    let fake = &Fake::start().await;
+    let cluster = &TestCluster::start().await;
     let read = json!({"entities": ["e"], "at": 0});
     for (code, status, name) in [
         (Code::Invalid, 400, "invalid"),
@@ -176,38 +177,36 @@ async fn errors_have_the_documented_codes() {
         (Code::Unavailable, 503, "refused"),
         (Code::Unknown, 504, "unknown"),
     ] {
-        fake.set([0], GatewayBehaviour::Refusing(Error::new(code, "why")));
+        cluster.set([0], GatewayBehaviour::Refusing(Error::new(code, "why")));
         let error = json!({"error": {"code": name, "message": "why"}});
-        assert_eq!(post(fake, "read", &read).await, (status, error));
+        assert_eq!(post(cluster, "read", &read).await, (status, error));
     }
     let busy = Error::new(Code::Overloaded, "busy").retry_after(Duration::from_millis(1_200));
-    fake.set([0], GatewayBehaviour::Refusing(busy));
-    let refused = request(fake, "POST /v1/read", "", read.to_string().as_bytes()).await;
+    cluster.set([0], GatewayBehaviour::Refusing(busy));
+    let refused = request(cluster, "POST /v1/read", "", read.to_string().as_bytes()).await;
     assert!(refused.head.contains("retry-after: 2\r\n"), "{}", refused.head);
     assert_eq!(refused.json().await.1["error"]["retry_after_ms"], 1_200);
 
-    fake.set([0], GatewayBehaviour::Healthy);
-    write(fake, "e", json!({"n": 1})).await;
-    fake.state().model.oldest = Position(1);
-    let (status, gone) = post(fake, "read", &read).await;
+    cluster.set([0], GatewayBehaviour::Refusing(too_old(Position(1))));
+    let (status, gone) = post(cluster, "read", &read).await;
     assert_eq!((status, &gone["error"]["kept"]), (410, &json!({"oldest": 1, "newest": 1})));
 }
 
 #[tokio::test]
 async fn a_write_that_the_gateway_drops_is_unknown() {
-    let fake = &Fake::start().await;
-    fake.set([0], GatewayBehaviour::Slow);
+    let cluster = &TestCluster::start().await;
+    cluster.set([0], GatewayBehaviour::Slow);
     let ((status, _), ()) =
-        tokio::join!(post(fake, "write", json!({"entity": "e", "set": {"n": 1}})), async {
-            fake.until(|state| !state.held.is_empty()).await;
-            fake.state().held.clear();
+        tokio::join!(post(cluster, "write", json!({"entity": "e", "set": {"n": 1}})), async {
+            cluster.until(|state| !state.held.is_empty()).await;
+            cluster.state().held.clear();
         });
     assert_eq!(status, 504);
 }
 
 #[tokio::test]
 async fn bad_input_gets_an_error_and_harms_nothing() {
-    let fake = &Fake::start().await;
+    let cluster = &TestCluster::start().await;
     let huge = json!({"entity": "e", "set": {"n": "x".repeat(9 << 20)}}).to_string();
     for (line, body, status) in [
         ("POST /v1/write", &b"\xff\xfe"[..], 400),
@@ -224,7 +223,7 @@ async fn bad_input_gets_an_error_and_harms_nothing() {
         ("GET /v1/watch?share=8/8", b"", 400),
         ("GET /v1/watch?after=0&snapshot=true", b"", 400),
     ] {
-        let (found, json) = request(fake, line, "", body).await.json().await;
+        let (found, json) = request(cluster, line, "", body).await.json().await;
         assert_eq!((found, &json["error"]["code"]), (status, &json!("invalid")), "{line}: {json}");
     }
     let noise: Vec<u8> =
@@ -234,47 +233,47 @@ async fn bad_input_gets_an_error_and_harms_nothing() {
     let framed = format!("{session}\0\x40\0\0");
     for opening in ["", "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n", "POST / HTTP/1.1\r\n", session, &framed]
     {
-        let mut socket = TcpStream::connect(fake.address(0)).await.unwrap();
+        let mut socket = TcpStream::connect(cluster.address(0)).await.unwrap();
         // The server may hang up at any point.
         let _ = socket.write_all(&[opening.as_bytes(), &noise].concat()).await;
         let _ = socket.shutdown().await;
         let _ = socket.read_to_end(&mut Vec::new()).await;
     }
-    write(fake, "e", json!({"n": 1})).await;
-    assert_eq!(fake.state().model.log.len(), 1);
+    write(cluster, "e", json!({"n": 1})).await;
+    assert_eq!(cluster.log().await.len(), 1);
 }
 
 #[tokio::test]
 async fn a_watch_shows_matching_entries_and_resumes_exactly() {
-    let fake = &Fake::start().await;
-    write(fake, "shipment/0", json!({"n": 0})).await;
-    let mut stream = watch(fake, "after=1&prefix=shipment/", "").await;
+    let cluster = &TestCluster::start().await;
+    write(cluster, "shipment/0", json!({"n": 0})).await;
+    let mut stream = watch(cluster, "after=1&prefix=shipment/", "").await;
     assert!(stream.head.contains("content-type: text/event-stream"));
     assert_eq!(stream.event().await, ("event: progress\nid: 1".into(), json!({"position": 1})));
-    write(fake, "slot/1", json!({"n": 1})).await;
+    write(cluster, "slot/1", json!({"n": 1})).await;
     let id = json!({"client": "depot-17", "sequence": 42});
-    post(fake, "write", json!({"entity": "shipment/1", "set": {"n": 2}, "id": id})).await;
+    post(cluster, "write", json!({"entity": "shipment/1", "set": {"n": 2}, "id": id})).await;
     let writes = json!([{"entity": "shipment/1", "set": {"n": 2}}]);
     let event = json!({"position": 3, "origin": "east", "id": id, "writes": writes});
     assert_eq!(stream.entry().await, ("id: 3".into(), event));
 
-    write(fake, "shipment/2", json!({"n": 3})).await;
-    let mut resumed = watch(fake, "after=0&prefix=shipment/", "Last-Event-ID: 3\r\n").await;
+    write(cluster, "shipment/2", json!({"n": 3})).await;
+    let mut resumed = watch(cluster, "after=0&prefix=shipment/", "Last-Event-ID: 3\r\n").await;
     assert_eq!(resumed.entry().await.0, "id: 4");
-    assert_eq!(watch(fake, "after=0&entity=slot/1", "").await.entry().await.0, "id: 2");
+    assert_eq!(watch(cluster, "after=0&entity=slot/1", "").await.entry().await.0, "id: 2");
     let share = (0..64).find(|part| Buckets::part(*part, 64).holds("shipment/2")).unwrap();
     assert_eq!(
-        watch(fake, &format!("after=0&share={share}/64"), "").await.entry().await.0,
+        watch(cluster, &format!("after=0&share={share}/64"), "").await.entry().await.0,
         "id: 4"
     );
 }
 
 #[tokio::test]
 async fn a_snapshot_is_followed_by_what_came_after_it() {
-    let fake = &Fake::start().await;
-    write(fake, "a", json!({"n": 1})).await;
-    let mut stream = watch(fake, "snapshot=true", "").await;
-    write(fake, "a", json!({"n": 2})).await;
+    let cluster = &TestCluster::start().await;
+    write(cluster, "a", json!({"n": 1})).await;
+    let mut stream = watch(cluster, "snapshot=true", "").await;
+    write(cluster, "a", json!({"n": 2})).await;
     let entities = json!({"a": {"n": {"value": 1, "version": 1}}});
     let page = json!({"position": 1, "entities": entities, "more": false, "partial": false});
     assert_eq!(stream.event().await, ("event: snapshot\nid: 1".into(), page));
@@ -283,24 +282,22 @@ async fn a_snapshot_is_followed_by_what_came_after_it() {
 
 #[tokio::test]
 async fn a_watch_fails_rather_than_jumps() {
-    let fake = &Fake::start().await;
-    let mut stream = watch(fake, "after=0", "").await;
-    fake.set([0], GatewayBehaviour::Slow);
-    fake.until(|state| !state.held.is_empty()).await;
-    fake.set([0], GatewayBehaviour::Healthy);
-    write(fake, "a", json!({"n": 1})).await;
-    fake.state().model.oldest = Position(1);
-    fake.release();
+    let cluster = &TestCluster::start().await;
+    let mut stream = watch(cluster, "after=0", "").await;
+    cluster.set([0], GatewayBehaviour::Slow);
+    cluster.until(|state| !state.held.is_empty()).await;
+    cluster.set([0], GatewayBehaviour::Refusing(too_old(Position(1))));
+    cluster.state().held.remove(0).responder.send(Err(too_old(Position(1))));
     let (fields, error) = stream.entry().await;
     assert_eq!((fields.as_str(), &error["error"]["code"]), ("event: error", &json!("too_old")));
     assert_eq!(stream.body.read(&mut [0]).await.unwrap(), 0);
-    assert_eq!(watch(fake, "after=0", "").await.json().await.0, 410);
+    assert_eq!(watch(cluster, "after=0", "").await.json().await.0, 410);
 }
 
 #[tokio::test]
 async fn a_body_that_seems_late_because_the_clock_leapt_may_be_sent_again() {
-    let fake = Fake::start().await;
-    let mut socket = BufReader::new(TcpStream::connect(fake.address(0)).await.unwrap());
+    let cluster = TestCluster::start().await;
+    let mut socket = BufReader::new(TcpStream::connect(cluster.address(0)).await.unwrap());
     let head = "POST /v1/read HTTP/1.1\r\nContent-Length: 2\r\nExpect: 100-continue\r\n\r\n";
     socket.write_all(head.as_bytes()).await.unwrap();
     let mut heard = String::new();
@@ -318,23 +315,26 @@ async fn a_body_that_seems_late_because_the_clock_leapt_may_be_sent_again() {
 
 #[tokio::test]
 async fn many_writes_succeed_or_fail_one_by_one_and_are_resent_safely() {
-    let fake = Fake::start().await;
+    let cluster = TestCluster::start().await;
     let write = |sequence: u64, attribute: &str| {
         let id = json!({"client": "depot", "sequence": sequence});
         json!({"entity": format!("shipment/{sequence}"), "set": {attribute: 1}, "id": id})
     };
     let body = json!({"writes": [write(1, "n"), write(2, "holder"), write(3, "n")]});
     for _ in 0..2 {
-        let (status, json) = post(&fake, "writes", &body).await;
+        let (status, json) = post(&cluster, "writes", &body).await;
         let [first, second, third] = &json["results"].as_array().unwrap()[..] else { panic!() };
         assert_eq!((status, first, third), (200, &json!({"position": 1}), &json!({"position": 2})));
         assert_eq!(second["error"]["code"], "invalid");
     }
-    assert_eq!(post(&fake, "write", write(3, "n")).await, (200, json!({"position": 2})));
+    assert_eq!(post(&cluster, "write", write(3, "n")).await, (200, json!({"position": 2})));
     let regional = json!({"writes": [write(4, "n")], "ack": "regional"});
-    assert_eq!(post(&fake, "writes", regional).await.1, json!({"results": [{"position": null}]}));
+    assert_eq!(
+        post(&cluster, "writes", regional).await.1,
+        json!({"results": [{"position": null}]})
+    );
 
-    let calls = fake.state().calls.len();
+    let calls = cluster.state().calls.len();
     let large = json!({"entity": "e", "set": {"n": "x".repeat(700_000)}});
     let whole = [
         json!({"writes": []}),
@@ -343,9 +343,9 @@ async fn many_writes_succeed_or_fail_one_by_one_and_are_resent_safely() {
         json!({"writes": [write(5, "n")], "id": {"client": "depot", "sequence": 5}}),
     ];
     for body in whole {
-        assert_eq!(post(&fake, "writes", body).await.0, 400);
+        assert_eq!(post(&cluster, "writes", body).await.0, 400);
     }
-    assert_eq!(fake.state().calls.len(), calls);
-    fake.set([0], GatewayBehaviour::Refusing(Error::new(Code::Overloaded, "no")));
-    assert_eq!(post(&fake, "writes", body).await.0, 429);
+    assert_eq!(cluster.state().calls.len(), calls);
+    cluster.set([0], GatewayBehaviour::Refusing(Error::new(Code::Overloaded, "no")));
+    assert_eq!(post(&cluster, "writes", body).await.0, 429);
 }

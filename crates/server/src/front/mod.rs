@@ -7,8 +7,6 @@
 
 mod auth;
 mod bulk;
-#[cfg(feature = "fake")]
-pub mod fake;
 mod grpc;
 mod http;
 mod listen;
@@ -29,6 +27,7 @@ use axum::Router;
 pub use bulk::BulkThreads;
 pub use listen::{CONNECTION_BYTES, serve};
 use meridian_model::Cluster;
+pub(crate) use service::FrontEnd;
 pub use service::{ClientPing, GatewayJob, Responder, Service};
 
 /// The whole client API. It has no fallback, so other routes can be merged into it. Run it
@@ -36,6 +35,9 @@ pub use service::{ClientPing, GatewayJob, Responder, Service};
 ///
 /// It has `bytes` for calls in progress and answers that wait to be sent, and then refuses.
 pub fn router(cluster: Arc<Cluster>, service: impl Service, bytes: usize) -> Router {
-    let front = service::FrontEnd::new(cluster, service, bytes);
+    routes(FrontEnd::new(cluster, service, bytes))
+}
+
+pub(crate) fn routes(front: Arc<FrontEnd>) -> Router {
     http::routes(front.clone()).merge(grpc::routes(front))
 }
