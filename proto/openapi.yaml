@@ -560,7 +560,7 @@ components:
               value: {$ref: "#/components/schemas/MaybeValue"}
     Expired:
       type: object
-      description: It reached the log too late to be judged. That is not a conflict.
+      description: It reached the log too late to be certified. That is not a conflict.
       required: [outcome, position, bookmark]
       properties:
         outcome: {const: expired}
